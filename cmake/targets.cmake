@@ -1,0 +1,38 @@
+find_program(FLATC_PROGRAM flatc REQUIRED)
+set(FLOE_GENERATED_DIRECTORY ${PROJECT_BINARY_DIR}/generated)
+
+# Compiles each *.fbs file of the current directory to <directory>/<name>.fbs.h, and makes `target` depend on them.
+function(floe_add_schemas target)
+  file(GLOB schemas CONFIGURE_DEPENDS *.fbs)
+  file(GLOB_RECURSE all_schemas ${PROJECT_SOURCE_DIR}/src/*.fbs)
+  cmake_path(GET CMAKE_CURRENT_SOURCE_DIR FILENAME directory)
+  foreach(schema IN LISTS schemas)
+    cmake_path(GET schema STEM name)
+    set(header ${FLOE_GENERATED_DIRECTORY}/${directory}/${name}.fbs.h)
+    add_custom_command(
+      OUTPUT ${header}
+      COMMAND ${FLATC_PROGRAM} --cpp --cpp-std c++17 --gen-object-api --gen-compare --gen-name-strings --scoped-enums
+              --keep-prefix --filename-suffix .fbs --no-warnings -I ${PROJECT_SOURCE_DIR}/src
+              -o ${FLOE_GENERATED_DIRECTORY}/${directory} ${schema}
+      DEPENDS ${all_schemas}
+      VERBATIM)
+    target_sources(${target} PRIVATE ${header})
+  endforeach()
+endfunction()
+
+# Builds the *.cc files of the current directory as the static library `target`, which links the remaining arguments,
+# and its *_test.cc files as the GoogleTest program `<target>_test`, which also links the simulated environment.
+function(floe_add_library target)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
+  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
+  list(FILTER sources EXCLUDE REGEX "(_test|main)\\.cc$")
+  add_library(${target} STATIC ${sources})
+  set_target_properties(${target} PROPERTIES LINKER_LANGUAGE CXX)
+  target_link_libraries(${target} PUBLIC ${ARGN})
+  floe_add_schemas(${target})
+  if(FLOE_BUILD_TESTS AND test_sources)
+    add_executable(${target}_test ${test_sources})
+    target_link_libraries(${target}_test PRIVATE ${target} floe_sim_env GTest::gmock GTest::gtest_main rapidcheck)
+    gtest_discover_tests(${target}_test DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 600)
+  endif()
+endfunction()

@@ -1,0 +1,74 @@
+/* The Floe C API. Link with -lfloe. */
+#ifndef FLOE_FLOE_H_
+#define FLOE_FLOE_H_
+
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+typedef struct floe_client floe_client;
+typedef struct floe_region {
+  void* address;
+  size_t size;
+} floe_region;
+
+typedef enum floe_status {
+  FLOE_OK = 0,
+  FLOE_INVALID_ARGUMENT,
+  FLOE_NOT_FOUND,
+  FLOE_NO_SPACE,
+  FLOE_UNAVAILABLE, /* Refused or timed out. A call within one page had no effect. */
+  FLOE_ROLLED_BACK, /* This client's generation has ended. Disconnect and connect again. */
+  FLOE_DISCONNECTED /* The node is gone. The outcome of a call in progress is unknown. */
+} floe_status;
+
+/* One client per process, usable from any thread. A NULL socket_path means $FLOE_SOCKET. */
+floe_status floe_connect(const char* socket_path, floe_client** client);
+void floe_disconnect(floe_client* client);
+uint64_t floe_get_generation(const floe_client* client);
+const char* floe_get_last_error(void); /* Thread-local message for the last failed call. */
+
+/* size > 0 creates the region if it is absent (another size is FLOE_INVALID_ARGUMENT); size == 0 only opens. */
+floe_status floe_open_region(floe_client* client, const char* name, size_t size, floe_region* region);
+floe_status floe_delete_region(floe_client* client, const char* name);
+
+/* Plain loads, stores and atomic instructions on a region behave as between the cores of one machine; they stall
+   while a page is unavailable and raise SIGBUS if it can never be served. These two calls return a status instead.
+   Each is atomic per page with respect to other such calls and to cuts. A negative timeout_ms waits forever. */
+floe_status floe_read(floe_client* client, const void* shared_source, void* destination, size_t size, int timeout_ms);
+floe_status floe_write(floe_client* client, void* shared_destination, const void* source, size_t size, int timeout_ms);
+
+/* Returns FLOE_OK once a cut that holds every earlier acknowledged write is durable. For plain clients. */
+floe_status floe_checkpoint(floe_client* client, uint64_t* cut_id);
+
+typedef struct floe_task {
+  floe_client* client;
+  uint32_t task_index, task_count;
+  uint64_t step_index;
+} floe_task;
+typedef enum floe_step_result {
+  FLOE_STEP_NEXT,  /* Wait at the barrier, then run step_index + 1. */
+  FLOE_STEP_DONE,  /* This task has finished. The job is done when every task is. */
+  FLOE_STEP_YIELD, /* Progress is saved in the space: call again with the same step_index, on any node. */
+  FLOE_STEP_FAILED /* Fail the job. */
+} floe_step_result;
+typedef floe_step_result (*floe_step_function)(const floe_task* task, void* user_data);
+
+/* For a program started by `floe run`: calls step, from any step_index, until the task is done or has moved. */
+floe_status floe_run_task(floe_client* client, floe_step_function step, void* user_data);
+int floe_should_yield(const floe_task* task); /* Nonzero when a cut or a detach waits for this task. Cheap. */
+
+/* Collectives, inside a step only. Results are combined in an order fixed by task index, so they do not depend
+   on placement. The job fails if a task ends its step while others wait in one. */
+typedef enum floe_reduction { FLOE_SUM, FLOE_MIN, FLOE_MAX } floe_reduction;
+floe_status floe_barrier(const floe_task* task);
+floe_status floe_allreduce(const floe_task* task, double* values, size_t count, floe_reduction reduction);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif /* FLOE_FLOE_H_ */

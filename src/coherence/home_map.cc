@@ -1,0 +1,31 @@
+#include "coherence/home_map.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "base/hash.h"
+
+namespace floe {
+namespace {
+
+constexpr uint64_t kShardCount = 16384;
+
+}  // namespace
+
+void HomeMap::set_homes(std::vector<NodeId> homes) {
+  FLOE_CHECK(!homes.empty());
+  homes_ = std::move(homes);
+  home_by_shard_.assign(kShardCount, NodeId::kNone);
+}
+
+NodeId HomeMap::get_home(uint64_t key) const {
+  const uint64_t shard = mix_bits(key) % kShardCount;
+  NodeId& home = home_by_shard_.at(shard);
+  if (home == NodeId::kNone) {
+    home = std::ranges::max(homes_, {}, [shard](NodeId node) { return mix_bits((shard << 16) | to_index(node)); });
+  }
+  return home;
+}
+
+}  // namespace floe

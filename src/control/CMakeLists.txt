@@ -1,0 +1,1 @@
+floe_add_library(floe_control floe_coherence floe_jobs)

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/duration.h"
+#include "base/ids.h"
+
+namespace floe {
+
+struct NodeAddress {
+  NodeId id = NodeId::kNone;
+  std::string address;  ///< HOST:PORT.
+};
+
+struct NodeOptions {
+  NodeId id = NodeId::kNone;
+  std::string address;  ///< HOST:PORT.
+  /// Equal on all nodes of a cluster. A disk with another cluster's id is refused.
+  std::string cluster_id;
+  /// Nodes to contact at start-up. If none of them has stored state, they are the members of a new cluster.
+  std::vector<NodeAddress> seeds;
+  /// Nodes that a power-on does not wait for, because they never come back.
+  std::vector<NodeId> absent_nodes;
+
+  bool is_battery = false;
+  uint64_t memory_limit = 0;  ///< Bytes of page frames. 0: unlimited.
+  uint64_t disk_size = 0;     ///< Bytes of the store's files. 0: limited by the file system only.
+
+  Duration deadline = 4min;
+  Duration checkpoint_interval = 5min;  ///< 0: no checkpoint is taken unless it is requested.
+  Duration node_timeout = 30s;
+};
+
+}  // namespace floe

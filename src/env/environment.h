@@ -1,0 +1,25 @@
+#pragma once
+
+#include "env/clock.h"
+#include "env/disk.h"
+#include "env/metadata_store.h"
+#include "env/network.h"
+#include "env/page_mapping.h"
+#include "env/random.h"
+#include "env/task_launcher.h"
+
+namespace floe {
+
+/// The seam between node code and its machine, real or simulated. Only Node takes all of it; each component takes
+/// the parts that it uses. Everything runs on one event loop thread.
+struct Environment {
+  Clock& clock;
+  Random& random;
+  Network& network;
+  Disk& disk;
+  PageMapping& mapping;
+  MetadataStore& metadata;
+  TaskLauncher& launcher;
+};
+
+}  // namespace floe

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/buffer.h"
+#include "base/duration.h"
+#include "base/executor.h"
+#include "base/ids.h"
+
+namespace floe {
+
+/// An independent ordered stream between two nodes. kBulk never delays kControl by more than one small record.
+enum class Lane : uint8_t { kControl, kBulk };
+
+/// One message. A received `header` is aligned to 8 bytes.
+struct Packet {
+  Buffer header;
+  Buffer payload;
+};
+
+/// The limit on the size of a header, and on the size of a payload.
+inline constexpr size_t kMaxPacketPartSize = size_t{256} << 20;
+
+/// Authenticated links to the other nodes, opened on demand.
+///
+/// Between two node processes, each lane delivers packets in order and exactly once, across reconnects. If either
+/// process restarts, packets in transit are lost, except that one never transmitted may reach the new process.
+class Network {
+ public:
+  using Receiver = Function<void(NodeId sender, Lane lane, Packet packet)>;
+
+  virtual ~Network() = default;
+
+  /// `receiver` runs on the event loop, never inside `send`. A null receiver discards packets.
+  virtual void set_receiver(Receiver receiver) = 0;
+
+  /// Sets the HOST:PORT of `peer`. The address of a peer that connects to this node is learned from its handshake.
+  virtual void set_address(NodeId peer, const std::string& address) = 0;
+
+  /// Queues `packet` without blocking. `peer` is not this node. A packet whose transmission has not begun within
+  /// `time_to_live` is discarded, which bounds the queue to an unreachable peer.
+  virtual void send(NodeId peer, Lane lane, Packet packet, Duration time_to_live) = 0;
+
+  /// Opens the link now and keeps it open, so that a later `send` needs no handshake.
+  virtual void connect(NodeId peer, Lane lane) = 0;
+
+  /// Discards the packets queued for `peer` and stops reconnecting to it, until the next `send` or `connect`.
+  virtual void disconnect(NodeId peer) = 0;
+};
+
+}  // namespace floe

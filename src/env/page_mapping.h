@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "base/executor.h"
+#include "base/ids.h"
+#include "base/pages.h"
+
+namespace floe {
+
+/// A client thread that is blocked on an access to `page`.
+struct PageFault {
+  ClientId client{};
+  uint32_t thread_id = 0;
+  PageIndex page = 0;
+  Access access = Access::kRead;
+};
+
+/// This node's page frames, and the page tables of the clients that map them.
+///
+/// A client can access a page only as `map` has allowed, whether or not the page has a frame. Every call takes effect
+/// before it returns, and ignores a client that has gone. A run may span chunks.
+class PageMapping {
+ public:
+  using FaultHandler = Function<void(PageFault fault)>;
+
+  virtual ~PageMapping() = default;
+
+  /// `handler` runs on the event loop, never inside another call. The same fault may be reported more than once.
+  virtual void set_fault_handler(FaultHandler handler) = 0;
+
+  /// Ends the current generation: frees every frame, and makes every access by an existing client raise SIGBUS.
+  /// New clients belong to `generation`; with kAnyGeneration, none can attach.
+  virtual void reset(Generation generation) = 0;
+
+  /// Copies into the frames at byte `offset` of the space, allocating them, zero-filled, as needed.
+  virtual void write_frames(uint64_t offset, std::span<const std::byte> source) = 0;
+  /// Copies out of allocated frames at byte `offset` of the space.
+  virtual void read_frames(uint64_t offset, std::span<std::byte> destination) = 0;
+  /// Allocates zero-filled frames for `run`, which has none.
+  virtual void allocate_frames(PageRun run) = 0;
+  /// Unmaps `run` from every client and frees its frames.
+  virtual void free_frames(PageRun run) = 0;
+
+  /// Allows `client` at least `access` to `run`, which has frames, and wakes its threads that are blocked in `run`.
+  virtual void map(ClientId client, PageRun run, Access access) = 0;
+  /// Withdraws write access to `run` from every client. No store changes those frames after this returns.
+  virtual void write_protect(PageRun run) = 0;
+  /// Raises SIGBUS for the access of `fault`.
+  virtual void fail(const PageFault& fault) = 0;
+};
+
+}  // namespace floe

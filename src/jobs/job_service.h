@@ -1,0 +1,78 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "env/task_launcher.h"
+#include "wire/jobs.fbs.h"
+#include "wire/router.h"
+
+namespace floe {
+
+/// What jobs need to know of the cluster.
+class JobCluster {
+ public:
+  virtual ~JobCluster() = default;
+
+  /// The node that holds the record, progress and output of the job. It changes only while jobs are locked.
+  virtual NodeId get_job_home(const std::string& name) const = 0;
+  /// The nodes that may be given tasks, in ascending order: active, and not leaving.
+  virtual std::vector<NodeId> get_task_hosts() const = 0;
+  /// The task hosts that get tasks without being named.
+  virtual std::vector<NodeId> get_default_task_hosts() const = 0;
+  /// Called at the job's home once a new job exists. Its first step waits for the result, whether or not it is an
+  /// error; until then the job is at the boundary before step 0.
+  virtual Future<> checkpoint_new_job() = 0;
+};
+
+struct JobCapture {
+  /// The serialized records, progress and output of the jobs whose home is this node. Empty if there are none.
+  Buffer snapshot;
+  /// Each job as a restore of `snapshot` would leave it.
+  std::vector<wire::JobSummaryT> jobs;
+};
+
+/// This node's part in jobs for one generation: home of some jobs, host of some tasks, and server of the job and task
+/// requests on the client socket. The destructor kills this node's tasks. It starts locked.
+class JobService : public AsyncScope {
+ public:
+  JobService(wire::Router& router, wire::ClientDispatcher& clients, Random& random, TaskLauncher& launcher,
+             JobCluster& cluster, Generation generation);
+
+  /// Stops each job whose home is this node at a step boundary, or where all its tasks have yielded, and keeps it
+  /// there until `release_jobs`. A job created meanwhile is held before its first step. Completes, with the output so
+  /// far at the home, once all are held or after `timeout`, with the names of those that are not; they are still held
+  /// when they reach a boundary. May be called again before `release_jobs`.
+  Future<std::vector<std::string>> hold_jobs(Duration timeout);
+  void release_jobs();
+
+  /// Called while no client can write. A running job that is not held is captured mid-step: it repeats the step if it
+  /// is restartable, and is otherwise restored as interrupted.
+  JobCapture capture_jobs();
+
+  /// While locked, requests that create or control a job wait, and no process is started. Steps and barriers go on.
+  void lock_jobs();
+  /// Also starts the tasks of restored jobs, placing those of nodes that are no task hosts elsewhere.
+  void unlock_jobs();
+
+  /// Sends each job of `snapshot`, from any node of an earlier generation, to its home. Every node is locked.
+  Future<> restore_jobs(Buffer snapshot, bool is_paused);
+  /// Sends each job whose home is no longer this node to its new home. Every node is locked; the job may be mid-step.
+  Future<> hand_over_jobs();
+
+  /// Moves tasks of the jobs whose home is this node, at a boundary or a yield and also while held: off nodes that are
+  /// no task hosts, and evenly over the default hosts if the job named no nodes. Completes once the old processes have
+  /// exited and their output is at the home. No job then sends to, or waits for, a node that is no task host.
+  Future<> rebalance_tasks();
+
+  void handle_client_closed(ClientId client);
+
+  /// The jobs whose home is this node.
+  std::vector<wire::JobSummaryT> list_jobs() const;
+  /// The tasks that this node hosts.
+  uint32_t get_task_count() const;
+  /// A recent upper estimate of the time that this node's tasks take to reach a boundary or to yield.
+  Duration get_boundary_delay() const;
+};
+
+}  // namespace floe

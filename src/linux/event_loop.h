@@ -1,0 +1,59 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <asio/io_context.hpp>
+#include <asio/steady_timer.hpp>
+#include <utility>
+
+#include "env/clock.h"
+
+namespace floe {
+
+/// The node's event loop: the Executor and Clock of the thread that constructs it and calls `run`.
+/// Other threads hand results to it with `post`; everything else is for its own thread.
+class EventLoop : public Executor, public Clock {
+ public:
+  EventLoop() = default;
+  ~EventLoop() override;
+
+  asio::io_context& get_context() { return context_; }
+
+  /// Runs callbacks until `stop`.
+  void run();
+  void stop() { context_.stop(); }
+
+  /// Runs callbacks until `future` is ready.
+  template <typename T>
+  Result<T> run_until_ready(Future<T> future) {
+    std::optional<Result<T>> result;
+    future.then([&](Result<T> ready) {
+      result.emplace(std::move(ready));
+      stop();
+    });
+    while (!result) {
+      run();
+    }
+    return std::move(*result);
+  }
+
+  void post(Callback callback) override;
+  TimePoint now() const override;
+  TimerId schedule(Duration delay, Callback callback) override;
+  void cancel(TimerId timer) override;
+
+ private:
+  void arm_timer();
+  void run_expired_timers();
+
+  asio::io_context context_{1};
+  // One kernel timer serves all timers, since most are timeouts that are cancelled long before they expire.
+  asio::steady_timer wakeup_timer_{context_};
+  TimePoint wakeup_time_ = TimePoint::max();
+  absl::btree_map<std::pair<TimePoint, TimerId>, Callback> timers_;
+  absl::flat_hash_map<TimerId, TimePoint> expiry_by_timer_;
+  uint64_t timer_count_ = 0;
+};
+
+}  // namespace floe

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+
+#include "control/node_options.h"
+#include "env/environment.h"
+#include "wire/dispatcher.h"
+
+namespace floe {
+
+/// One machine's Floe, on a real or a simulated environment. Destroying it at any instant is a crash.
+class Node {
+ public:
+  Node(const Environment& environment, NodeOptions options);
+  ~Node();
+
+  /// Opens the disk, then joins the running cluster or takes part in its power-on. Completes only when the process
+  /// should exit: with an error that names why this node cannot run.
+  Future<> run();
+
+  /// Handles one request of client.fbs, admin.fbs or jobs.fbs. `reply_sink` receives the encoded reply or error,
+  /// possibly before this returns; the transport sets its envelope.
+  void handle_client_request(ClientId client, const Packet& request, wire::ClientDispatcher::ReplySink reply_sink);
+  void handle_client_closed(ClientId client);
+
+ private:
+  class Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace floe

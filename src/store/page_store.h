@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/buffer.h"
+#include "base/future.h"
+#include "wire/store_format.fbs.h"
+
+namespace floe {
+
+/// Returns the location `page_count` pages after `location` in the same stripe.
+inline wire::Location advance_location(const wire::Location& location, uint64_t page_count) {
+  return {location.stripe(), location.group(), location.stripe_page_count(),
+          static_cast<uint16_t>(location.page_offset() + page_count)};
+}
+
+/// Durable, immutable storage of pages: the part of the Store that coherence uses.
+class PageStore {
+ public:
+  virtual ~PageStore() = default;
+
+  /// The most pages that the next `write_stripe` should carry. A stripe of an earlier value is still accepted.
+  virtual uint32_t get_stripe_capacity() const = 0;
+
+  /// Completes when one more stripe in flight would raise the throughput. This paces a flush and bounds its memory.
+  virtual Future<> wait_for_write_capacity() = 0;
+
+  /// Stores whole pages as one stripe and returns the location of the first once every fragment is synced.
+  /// It does not fail: it writes elsewhere if a holder is slow, silent or full, and waits while no group accepts it.
+  virtual Future<wire::Location> write_stripe(Buffer pages) = 0;
+
+  /// Returns `page_count` checksum-verified pages of one stripe, reading around bad and silent holders. Fails with
+  /// kDataLoss if they can never be read, or kUnavailable if too many holders are silent; either names the nodes.
+  virtual Future<Buffer> read_pages(wire::Location first, uint32_t page_count) = 0;
+};
+
+}  // namespace floe

@@ -1,0 +1,38 @@
+// Pure functions on the placement map. The leader calls them and publishes the result.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/ids.h"
+#include "wire/store_format.fbs.h"
+
+namespace floe {
+
+struct PlacementGoal {
+  /// The nodes that are to hold fragments. Not empty.
+  std::vector<NodeId> holders;
+  /// Nodes whose fragments cannot be relied on: absent, wiped, or back with an old disk. They may be in `holders`.
+  std::vector<NodeId> lost_nodes;
+};
+
+/// Returns the successor of `current` (empty for a new cluster), or `current` itself if it already meets `goal`.
+/// In the result, new stripes go only to `goal.holders`, and every group that must move, be rebuilt or be re-coded
+/// has a pending migration. `current` may itself have pending migrations.
+wire::PlacementMapT plan_placement(const wire::PlacementMapT& current, const PlacementGoal& goal);
+
+bool has_pending_migration(const wire::PlacementMapT& map);
+
+/// Returns the successor of `map` once Store::migrate_fragments has succeeded under `map` on every node.
+wire::PlacementMapT finish_migration(const wire::PlacementMapT& map);
+
+/// Whether any stripe may have, or may get, a fragment on `node`.
+bool depends_on_node(const wire::PlacementMapT& map, NodeId node);
+
+/// How many more disks every stripe can lose, given the lost fragments that `map` records.
+uint32_t get_redundancy(const wire::PlacementMapT& map);
+
+/// Disk bytes written for each byte of a new stripe: 1.25 for 8+2.
+double get_write_amplification(const wire::PlacementMapT& map);
+
+}  // namespace floe

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "env/clock.h"
+#include "env/network.h"
+#include "env/random.h"
+#include "wire/dispatcher.h"
+
+namespace floe::wire {
+
+/// Messages and remote calls between nodes, over a Network. One per node process; components use a Messenger.
+/// A node may address itself, with the same ordering as on a link.
+class Router : public AsyncScope {
+ public:
+  Router(NodeId self, Clock& clock, Network& network, Random& random);
+  ~Router();
+
+  NodeId get_self() const { return self_; }
+  Clock& get_clock() const { return clock_; }
+  Network& get_network() const { return network_; }
+  Dispatcher<NodeId>& get_dispatcher() { return dispatcher_; }
+
+  /// `packet` comes from `encode` and is not shared.
+  void send(NodeId peer, Lane lane, Packet packet, Generation generation);
+  /// Fails with kTimeout after `timeout`, and the request may still run. The reply returns on the same lane.
+  Future<Packet> call(NodeId peer, Lane lane, Packet request, Generation generation, Duration timeout);
+
+ private:
+  struct PendingCall {
+    NodeId peer;
+    Promise<Packet> reply;
+    std::optional<Clock::TimerId> timer;
+  };
+
+  void transmit(NodeId peer, Lane lane, Packet packet, Duration time_to_live);
+  void receive_packet(NodeId sender, Lane lane, Packet packet);
+  void complete_call(uint64_t request_id, NodeId peer, Result<Packet> reply);
+
+  NodeId self_;
+  Clock& clock_;
+  Network& network_;
+  Dispatcher<NodeId> dispatcher_;
+  absl::btree_map<uint64_t, PendingCall> pending_calls_;
+  uint64_t next_request_id_;
+};
+
+/// A component's typed endpoint in one generation, or in kAnyGeneration.
+class Messenger : public HandlerSet<NodeId> {
+ public:
+  Messenger(Router& router, Generation generation) : HandlerSet(router.get_dispatcher(), generation), router_(router) {}
+
+  NodeId get_self() const { return router_.get_self(); }
+
+  template <typename Message>
+  void send(NodeId peer, const Message& message, Lane lane = Lane::kControl) {
+    router_.send(peer, lane, encode(message), get_generation());
+  }
+
+  template <typename Reply = Ok, typename Request>
+  Future<Reply> call(NodeId peer, const Request& request, Duration timeout, Lane lane = Lane::kControl) {
+    return decode_reply<Reply>(router_.call(peer, lane, encode(request), get_generation(), timeout));
+  }
+
+ private:
+  template <typename Reply>
+  static Future<Reply> decode_reply(Future<Packet> reply) {
+    const Packet packet = co_await std::move(reply);
+    co_return decode<Reply>(packet);
+  }
+
+  Router& router_;
+};
+
+}  // namespace floe::wire
