@@ -188,8 +188,9 @@ class CoroutinePromise {
  public:
   CoroutinePromise() = default;
   /// Selected for a member of an AsyncScope, and for a function whose first parameter is one.
-  /// GCC 12 matches the object parameter against `Scope&` only, not against a forwarding or a base class reference.
-  template <std::derived_from<AsyncScope> Scope, typename... Parameters>
+  /// GCC 12 matches the object parameter only against `Scope&`, and deduces `Scope` as a reference.
+  template <typename Scope, typename... Parameters>
+  requires std::derived_from<std::remove_cvref_t<Scope>, AsyncScope>
   explicit CoroutinePromise(Scope& scope, Parameters&... /*parameters*/) : lifetime_(scope.get_lifetime()) {}
 
   bool is_scope_destroyed() const { return lifetime_ && lifetime_->expired(); }
