@@ -47,6 +47,9 @@ class Network {
 
   /// Discards the packets queued for `peer` and stops reconnecting to it, until the next `send` or `connect`.
   virtual void disconnect(NodeId peer) = 0;
+
+  /// Returns why the last connection to `peer` failed, or an empty string if none has failed since one succeeded.
+  virtual std::string get_last_error(NodeId /*peer*/) { return {}; }
 };
 
 }  // namespace floe

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "base/result.h"
+
+namespace floe {
+
+/// The PEM files with which one node authenticates itself and its peers. Its etcd member uses the same files.
+struct CredentialPaths {
+  std::filesystem::path authority_certificate;
+  std::filesystem::path certificate;
+  std::filesystem::path private_key;
+};
+
+/// Creates a cluster's certificate authority (ECDSA P-256) as ca.crt and ca.key in `authority_directory`, creating
+/// the directory if needed. Fails if ca.key exists, since replacing it would orphan every issued certificate.
+Result<> create_certificate_authority(const std::filesystem::path& authority_directory);
+
+/// Returns the paths of ca.crt, node.crt and node.key in `directory`.
+CredentialPaths get_credential_paths(const std::filesystem::path& directory);
+
+/// Writes a new key for `node`, its certificate and a copy of the authority's certificate to
+/// `get_credential_paths(output_directory)`, creating the directory if needed and replacing existing files. `host` is
+/// an IP address or a DNS name, without a port. The certificate is valid for TLS servers and clients, and never
+/// expires. Keys have mode 0600 from their creation. The files are not synced. Thread-safe.
+Result<CredentialPaths> issue_node_credentials(const std::filesystem::path& authority_directory, NodeId node,
+                                               const std::string& host, const std::filesystem::path& output_directory);
+
+/// Returns the node that the common name of a certificate identifies, if any.
+std::optional<NodeId> parse_node_common_name(std::string_view common_name);
+
+}  // namespace floe
