@@ -17,6 +17,7 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
 # GCC 12 reports false positives for std::variant and std::string in optimized builds (GCC bugs 80635 and 105651).
 add_compile_options("$<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-maybe-uninitialized;-Wno-restrict>")
 
+set(CMAKE_INSTALL_LIBDIR lib)
 include(GNUInstallDirs)
 set(CMAKE_INSTALL_RPATH "$ORIGIN/../${CMAKE_INSTALL_LIBDIR}")
 find_package(PkgConfig REQUIRED)
@@ -33,7 +34,7 @@ if(FLOE_BUILD_TESTS)
 endif()
 
 # Each directory depends only on directories that precede it.
-foreach(directory base env wire store coherence jobs control node linux client cli)
+foreach(directory base env wire ipc store coherence jobs control node linux client cli)
   add_subdirectory(src/${directory})
 endforeach()
 add_subdirectory(examples/ocean)

@@ -1,30 +1,90 @@
 #pragma once
 
+#include <condition_variable>
+#include <map>
 #include <memory>
+#include <mutex>
+#include <optional>
 #include <string>
 
 #include "base/duration.h"
+#include "ipc/frame.h"
 #include "wire/codec.h"
 
 namespace floe {
 
 /// A blocking connection to a node's client socket, for libfloe and the command line. Any number of threads may have
 /// calls in progress.
+///
+/// It has no thread of its own: one of the waiting callers receives for all of them. A single caller therefore pays
+/// one send and one receive.
 class NodeConnection {
  public:
   /// Fails with kDisconnected, naming the path and the cause.
   static Result<std::unique_ptr<NodeConnection>> open(const std::string& socket_path);
 
+  NodeConnection(FileDescriptor socket, std::string socket_path)
+      : socket_(std::move(socket)), socket_path_(std::move(socket_path)) {}
+
   /// Fails with the node's error, with kTimeout, or with kDisconnected if the node is gone.
   template <typename Reply = Ok, typename Request>
-  Result<Reply> call(const Request& request, Duration timeout = kForever) {
-    const Result<Packet> reply = call_packet(wire::encode(request), timeout);
+  Result<Reply> call(const Request& request, Duration timeout = kForever, ipc::Descriptors descriptors = {}) {
+    const Result<Packet> reply = call_packet(wire::encode(request), timeout, std::move(descriptors));
     FLOE_RETURN_IF_ERROR(reply);
     return wire::decode<Reply>(*reply);
   }
 
+  /// Ends every call, in progress or later, with kDisconnected.
+  void shut_down();
+
+  /// For polling only.
+  int get_socket() const { return socket_.get(); }
+  Generation get_generation() const { return generation_; }
+
+  // The remaining functions require that no call is in progress.
+
+  /// Sets the generation in the envelopes of later requests.
+  void set_generation(Generation generation) { generation_ = generation; }
+  /// `handler` runs when the connection fails, before any call reports that.
+  void set_disconnect_handler(Callback handler) { disconnect_handler_ = std::move(handler); }
+  /// Returns the file descriptors that arrived with replies.
+  ipc::Descriptors take_descriptors() { return reader_.take_descriptors(); }
+  /// In the child of a fork: closes the child's descriptor and fails its calls. Async-signal-safe.
+  void close_after_fork() { socket_.reset(); }
+
  private:
-  Result<Packet> call_packet(Packet request, Duration timeout);
+  struct PendingCall {
+    std::optional<Packet> reply;
+    std::condition_variable wakeup;
+    bool is_waiting = false;
+  };
+  /// Empty: no timeout.
+  using Deadline = std::optional<TimePoint>;
+
+  Result<Packet> call_packet(Packet request, Duration timeout, ipc::Descriptors descriptors);
+  /// Returns false at `deadline`.
+  Result<bool> send_frame(ipc::OutgoingFrame frame, Deadline deadline);
+  /// Returns nothing at `deadline`.
+  Result<std::optional<Packet>> receive_packet(Deadline deadline);
+
+  // These require `mutex_`.
+  void wait_for_reply(std::unique_lock<std::mutex>& lock, PendingCall& call, Deadline deadline);
+  void deliver_reply(Packet reply);
+  void wake_next_receiver();
+  void record_failure(const Error& cause);
+
+  FileDescriptor socket_;
+  std::string socket_path_;
+  Generation generation_ = kAnyGeneration;
+  Callback disconnect_handler_;
+  std::timed_mutex send_mutex_;
+  ipc::FrameReader reader_;  ///< Belongs to the thread that set `is_receiving_`.
+
+  std::mutex mutex_;  ///< Guards the members below.
+  std::map<uint64_t, PendingCall> pending_calls_;
+  uint64_t request_count_ = 0;
+  bool is_receiving_ = false;
+  std::optional<Error> failure_;
 };
 
 }  // namespace floe

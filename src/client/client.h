@@ -1,0 +1,38 @@
+// The internals that the functions of <floe/floe.h> share.
+#pragma once
+
+#include <exception>
+#include <memory>
+
+#include "client/node_connection.h"
+#include "floe/floe.h"
+
+namespace floe {
+
+class SpaceMapping;
+
+/// Makes the message of `error` this thread's floe_get_last_error, and returns the status for its code.
+floe_status report_error(const Error& error);
+
+/// Runs the body of a C function, `Result<T> body()`, and converts its error or exception to a status.
+template <typename Body>
+floe_status run_api_call(Body body) {
+  try {
+    const auto result = body();
+    return result ? FLOE_OK : report_error(result.error());
+  } catch (const std::exception& exception) {
+    return report_error({ErrorCode::kSystem, exception.what()});
+  }
+}
+
+/// Fails with kInvalidArgument if `pointer` is null.
+Result<> check_not_null(const void* pointer, const char* parameter_name);
+
+}  // namespace floe
+
+struct floe_client {  // NOLINT(readability-identifier-naming): the C API fixes the name.
+  /// Attached: its requests carry the client's generation.
+  std::unique_ptr<floe::NodeConnection> connection;
+  /// Declared last, because it polls the socket of `connection`.
+  std::shared_ptr<floe::SpaceMapping> mapping;
+};

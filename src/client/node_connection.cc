@@ -1,0 +1,155 @@
+#include "client/node_connection.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+
+#include "ipc/unix_socket.h"
+
+namespace floe {
+namespace {
+
+bool is_expired(std::optional<TimePoint> deadline) { return deadline && std::chrono::steady_clock::now() >= *deadline; }
+
+/// May return early.
+void poll_socket(int socket, short events, std::optional<TimePoint> deadline) {
+  int timeout_ms = -1;
+  if (deadline) {
+    const Duration remaining = std::clamp<Duration>(*deadline - std::chrono::steady_clock::now(), 0s, 1h);
+    timeout_ms = static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(remaining).count());
+  }
+  pollfd entry{.fd = socket, .events = events};
+  ::poll(&entry, 1, timeout_ms);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<NodeConnection>> NodeConnection::open(const std::string& socket_path) {
+  Result<FileDescriptor> socket = ipc::connect_unix_socket(socket_path);
+  if (!socket) {
+    return Error{ErrorCode::kDisconnected, socket.error().message};
+  }
+  return std::make_unique<NodeConnection>(*std::move(socket), socket_path);
+}
+
+void NodeConnection::shut_down() { ::shutdown(socket_.get(), SHUT_RDWR); }
+
+Result<Packet> NodeConnection::call_packet(Packet request, Duration timeout, ipc::Descriptors descriptors) {
+  if (!socket_) {
+    return Error{ErrorCode::kDisconnected, "the client belongs to the parent process: call floe_connect after fork"};
+  }
+  FLOE_RETURN_IF_ERROR(ipc::check_frame_size(ipc::get_frame_size(request)));
+  const Deadline deadline = timeout < kForever ? Deadline(std::chrono::steady_clock::now() + timeout) : std::nullopt;
+
+  std::unique_lock lock(mutex_);
+  const uint64_t request_id = ++request_count_;
+  PendingCall& call = pending_calls_[request_id];
+  lock.unlock();
+  wire::set_envelope(request, wire::MessageKind::kRequest, request_id, generation_);
+  const Result<bool> is_sent = send_frame(ipc::OutgoingFrame(std::move(request), std::move(descriptors)), deadline);
+  lock.lock();
+  if (!is_sent) {
+    record_failure(is_sent.error());
+  } else if (*is_sent) {
+    wait_for_reply(lock, call, deadline);
+  }
+  std::optional<Packet> reply = std::move(call.reply);
+  pending_calls_.erase(request_id);
+  wake_next_receiver();
+
+  if (reply) {
+    return *std::move(reply);
+  }
+  if (failure_) {
+    return *failure_;
+  }
+  return make_error(ErrorCode::kTimeout, "the node at {} did not reply within {:g} s", socket_path_,
+                    to_seconds(timeout));
+}
+
+Result<bool> NodeConnection::send_frame(ipc::OutgoingFrame frame, Deadline deadline) {
+  std::unique_lock lock(send_mutex_, std::defer_lock);
+  if (!deadline) {
+    lock.lock();
+  } else if (!lock.try_lock_until(*deadline)) {
+    return false;
+  }
+  while (true) {
+    Result<bool> is_complete = frame.send(socket_.get());
+    if (!is_complete || *is_complete) {
+      return is_complete;
+    }
+    if (is_expired(deadline)) {
+      if (frame.is_started()) {
+        shut_down();  // No other frame can follow a partial one.
+      }
+      return false;
+    }
+    poll_socket(socket_.get(), POLLOUT, deadline);
+  }
+}
+
+Result<std::optional<Packet>> NodeConnection::receive_packet(Deadline deadline) {
+  while (true) {
+    Result<std::optional<Packet>> packet = reader_.receive(socket_.get(), deadline ? MSG_DONTWAIT : 0);
+    if (!packet || packet->has_value() || is_expired(deadline)) {
+      return packet;
+    }
+    poll_socket(socket_.get(), POLLIN, deadline);
+  }
+}
+
+void NodeConnection::wait_for_reply(std::unique_lock<std::mutex>& lock, PendingCall& call, Deadline deadline) {
+  call.is_waiting = true;
+  while (!call.reply && !failure_ && !is_expired(deadline)) {
+    if (is_receiving_) {
+      call.wakeup.wait_until(lock, deadline.value_or(std::chrono::steady_clock::now() + kForever));
+      continue;
+    }
+    is_receiving_ = true;
+    lock.unlock();
+    Result<std::optional<Packet>> packet = receive_packet(deadline);
+    lock.lock();
+    is_receiving_ = false;
+    if (!packet) {
+      record_failure(packet.error());
+    } else if (packet->has_value()) {
+      deliver_reply(**std::move(packet));
+    }
+  }
+}
+
+void NodeConnection::deliver_reply(Packet reply) {
+  const Result<wire::Envelope> envelope = wire::read_envelope(reply);
+  if (!envelope) {
+    record_failure(envelope.error());
+  } else if (const auto call = pending_calls_.find(envelope->request_id); call != pending_calls_.end()) {
+    call->second.reply = std::move(reply);
+    call->second.wakeup.notify_one();
+  }
+}
+
+// Every call runs this as it ends, so the role of receiver, and a failure, pass from each waiter to the next.
+void NodeConnection::wake_next_receiver() {
+  if (is_receiving_) {
+    return;
+  }
+  const auto waiter = std::ranges::find_if(pending_calls_, [](const auto& entry) { return entry.second.is_waiting; });
+  if (waiter != pending_calls_.end()) {
+    waiter->second.wakeup.notify_one();
+  }
+}
+
+void NodeConnection::record_failure(const Error& cause) {
+  if (failure_) {
+    return;
+  }
+  failure_ = make_error(ErrorCode::kDisconnected, "lost the node at {}: {}", socket_path_, cause.message);
+  shut_down();
+  if (disconnect_handler_) {
+    disconnect_handler_();
+  }
+}
+
+}  // namespace floe

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+
+#include "base/file_descriptor.h"
+#include "env/page_mapping.h"
+#include "linux/event_loop.h"
+
+namespace floe {
+
+class ClientPageTable;
+
+/// PageMapping on Linux. The frames are the pages of one sparse memfd for each generation, which every client maps;
+/// a client's userfaultfd decides which of them it can access. The node never maps the memfd, so it has no page tables
+/// for it. For the event loop's thread only.
+class UserfaultMapping : public PageMapping, public AsyncScope {
+ public:
+  /// Fails, naming the cause, if the kernel lacks a feature. No client can attach before the first `reset`.
+  static Result<std::unique_ptr<UserfaultMapping>> open(EventLoop& loop);
+
+  UserfaultMapping(EventLoop& loop, FileDescriptor frames);
+  ~UserfaultMapping() override;
+
+  void set_fault_handler(FaultHandler handler) override { fault_handler_ = std::move(handler); }
+  void reset(Generation generation) override;
+  void write_frames(uint64_t offset, std::span<const std::byte> source) override;
+  void read_frames(uint64_t offset, std::span<std::byte> destination) override;
+  void allocate_frames(PageRun run) override;
+  void free_frames(PageRun run) override;
+  void map(ClientId client, PageRun run, Access access) override;
+  void write_protect(PageRun run) override;
+  /// For about 10 ms, until the client discards the poisoned entry, its other accesses to the page raise SIGBUS too.
+  void fail(const PageFault& fault) override;
+
+  // For ClientServer.
+
+  Generation get_generation() const { return generation_; }
+  /// `handler` runs at the end of every `reset`.
+  void set_reset_handler(Callback handler) { reset_handler_ = std::move(handler); }
+  /// Returns a descriptor of the memfd. Fails with kUnavailable unless `generation` is the current one.
+  Result<FileDescriptor> share_frames(Generation generation) const;
+  /// Serves the faults of `client`, which has mapped the memfd of the current generation.
+  Result<> add_client(ClientId client, FileDescriptor userfault, FileDescriptor notice_socket);
+  /// Withdraws the write access of `client`, whose process may still run, and forgets it.
+  void remove_client(ClientId client);
+
+ private:
+  /// Returns null unless `client` belongs to the current generation.
+  ClientPageTable* find_page_table(ClientId client);
+  void wait_for_faults(ClientId client);
+  void handle_faults(ClientId client);
+  void punch_hole(PageRun run);
+  /// Removes `page` from the page tables of all clients, and preserves its frame.
+  void unmap_page(PageIndex page);
+
+  EventLoop& loop_;
+  FileDescriptor frames_;
+  Generation generation_ = kAnyGeneration;
+  FaultHandler fault_handler_;
+  Callback reset_handler_;
+  absl::btree_map<ClientId, std::unique_ptr<ClientPageTable>> page_tables_;
+};
+
+}  // namespace floe
