@@ -4,8 +4,22 @@
 
 namespace floe::sim {
 
+TimePoint MachineClock::now() const { return scheduler_.now(); }
+
+Clock::TimerId MachineClock::schedule(Duration delay, Callback callback) {
+  return scheduler_.add_timer(delay, {std::move(callback), this});
+}
+
+void MachineClock::cancel(TimerId timer) { scheduler_.cancel(timer); }
+
+void MachineClock::resume() {
+  is_paused_ = false;
+  scheduler_.timers_.merge(scheduler_.suspended_timers_);  // Those of other paused clocks are suspended again.
+}
+
 Scheduler::~Scheduler() {
   // Destroying a callback can destroy a coroutine, which may post callbacks or cancel timers.
+  timers_.merge(suspended_timers_);
   while (!ready_.empty() || !timers_.empty()) {
     const std::deque<Callback> abandoned = std::exchange(ready_, {});
     if (!timers_.empty()) {
@@ -16,16 +30,21 @@ Scheduler::~Scheduler() {
 }
 
 Clock::TimerId Scheduler::schedule(Duration delay, Callback callback) {
+  return add_timer(delay, {std::move(callback), nullptr});
+}
+
+Clock::TimerId Scheduler::add_timer(Duration delay, PendingTimer pending) {
   const TimerId timer{++timer_count_};
   const TimePoint expiry = now_ + std::max(delay, Duration::zero());
-  timers_.emplace(std::pair(expiry, timer), std::move(callback));
+  timers_.emplace(std::pair(expiry, timer), std::move(pending));
   expiry_by_timer_.emplace(timer, expiry);
   return timer;
 }
 
 void Scheduler::cancel(TimerId timer) {
   if (const auto expiry = expiry_by_timer_.extract(timer)) {
-    const auto destroyed_after_removal = timers_.extract({expiry.mapped(), timer});
+    const std::pair key(expiry.mapped(), timer);
+    const auto destroyed_after_removal = (suspended_timers_.contains(key) ? suspended_timers_ : timers_).extract(key);
   }
 }
 
@@ -55,9 +74,13 @@ bool Scheduler::run_next(TimePoint limit) {
     return false;
   }
   auto timer = timers_.extract(timers_.begin());
-  now_ = timer.key().first;
+  now_ = std::max(now_, timer.key().first);
+  if (const MachineClock* clock = timer.mapped().clock; clock != nullptr && clock->is_paused()) {
+    suspended_timers_.insert(std::move(timer));
+    return true;
+  }
   expiry_by_timer_.erase(timer.key().second);
-  timer.mapped()();
+  timer.mapped().callback();
   return true;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 #include <map>
 #include <utility>
@@ -7,6 +9,28 @@
 #include "env/clock.h"
 
 namespace floe::sim {
+
+class Scheduler;
+
+/// One machine's view of virtual time. Every event reaches a machine through a timer of its clock, so pausing the
+/// clock suspends the machine.
+class MachineClock : public Clock {
+ public:
+  explicit MachineClock(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  TimePoint now() const override;
+  TimerId schedule(Duration delay, Callback callback) override;
+  void cancel(TimerId timer) override;
+
+  bool is_paused() const { return is_paused_; }
+  /// Time still advances, but no timer runs until `resume`, which runs the expired ones in order.
+  void pause() { is_paused_ = true; }
+  void resume();
+
+ private:
+  Scheduler& scheduler_;
+  bool is_paused_ = false;
+};
 
 /// Virtual time and the deterministic run queue of a simulation. It is the Executor of the constructing thread.
 /// Posted callbacks take no time; the clock jumps to the next timer when none is left.
@@ -18,6 +42,9 @@ class Scheduler : public Executor, public Clock {
   TimePoint now() const override { return now_; }
   TimerId schedule(Duration delay, Callback callback) override;
   void cancel(TimerId timer) override;
+
+  /// The clock belongs to the scheduler, so it outlives every callback.
+  MachineClock& create_machine_clock() { return machine_clocks_.emplace_back(*this); }
 
   /// Runs callbacks until `predicate` holds, and returns false if it does not within `timeout` of virtual time.
   bool run_until(Function<bool()> predicate, Duration timeout);
@@ -33,13 +60,24 @@ class Scheduler : public Executor, public Clock {
   }
 
  private:
+  friend class MachineClock;
+
+  struct PendingTimer {
+    Callback callback;
+    const MachineClock* clock;  ///< Null for a timer of the scheduler itself.
+  };
+  using TimerQueue = std::map<std::pair<TimePoint, TimerId>, PendingTimer>;
+
+  TimerId add_timer(Duration delay, PendingTimer pending);
   /// Runs one callback that is due by `limit`, if there is one.
   bool run_next(TimePoint limit);
 
   TimePoint now_{1h};
   std::deque<Callback> ready_;
-  std::map<std::pair<TimePoint, TimerId>, Callback> timers_;
-  std::map<TimerId, TimePoint> expiry_by_timer_;
+  TimerQueue timers_;
+  TimerQueue suspended_timers_;  ///< Expired while their clock was paused.
+  absl::flat_hash_map<TimerId, TimePoint> expiry_by_timer_;
+  std::deque<MachineClock> machine_clocks_;
   uint64_t timer_count_ = 0;
 };
 

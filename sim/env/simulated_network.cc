@@ -1,0 +1,247 @@
+#include "sim/env/simulated_network.h"
+
+#include <algorithm>
+
+#include "sim/env/sampling.h"
+
+namespace floe::sim {
+namespace {
+
+constexpr uint64_t kSegmentSize = 64 << 10;
+constexpr uint64_t kWindowSize = 4 * kSegmentSize;
+/// Approximates the framing, TLS and TCP headers of one packet.
+constexpr uint64_t kFramingSize = 64;
+
+uint64_t get_size(const Packet& packet) { return packet.header.size() + packet.payload.size(); }
+
+void count_packet(TrafficCounters& counters, const Packet& packet) {
+  ++counters.message_count;
+  counters.byte_count += get_size(packet);
+}
+
+}  // namespace
+
+TimePoint SimulatedNetwork::Port::reserve(TimePoint now, Lane lane, uint64_t byte_count) {
+  const TimePoint bulk_end = bulk.reserve(now, byte_count);
+  return lane == Lane::kBulk ? bulk_end : control.reserve(now, byte_count);
+}
+
+SimulatedNetwork::SimulatedNetwork(NetworkFabric& fabric, NodeId self, Clock& clock)
+    : fabric_(fabric), self_(self), clock_(clock) {
+  set_rate(fabric.options_.bytes_per_second);
+}
+
+void SimulatedNetwork::set_rate(uint64_t bytes_per_second) {
+  for (Port* port : {&egress_, &ingress_}) {
+    port->control.set_rate(bytes_per_second);
+    port->bulk.set_rate(bytes_per_second);
+  }
+}
+
+void SimulatedNetwork::set_address(NodeId peer, const std::string& /*address*/) { learn_address(peer); }
+
+void SimulatedNetwork::learn_address(NodeId peer) {
+  if (known_peers_.insert(peer).second) {
+    fabric_.resume_links(self_, peer);
+  }
+}
+
+void SimulatedNetwork::send(NodeId peer, Lane lane, Packet packet, Duration time_to_live) {
+  FLOE_CHECK(peer != self_, "node {} sent a packet to itself", self_);
+  FLOE_CHECK(std::max(packet.header.size(), packet.payload.size()) <= kMaxPacketPartSize, "{} bytes", get_size(packet));
+  if (!is_running_) {
+    return;
+  }
+  count_packet(sent_, packet);
+  count_packet(fabric_.total_sent_, packet);
+  linked_peers_.insert(peer);
+  NetworkFabric::Link& link = fabric_.get_link(self_, peer, lane);
+  link.queued.push_back({std::move(packet), clock_.now() + std::min(time_to_live, kForever)});
+  fabric_.transmit(link);
+}
+
+void SimulatedNetwork::connect(NodeId peer, Lane /*lane*/) {
+  linked_peers_.insert(peer);
+  if (fabric_.can_connect(self_, peer)) {
+    SimulatedNetwork& remote = fabric_.nodes_.at(peer);
+    remote.linked_peers_.insert(self_);
+    remote.learn_address(self_);
+  }
+}
+
+void SimulatedNetwork::disconnect(NodeId peer) {
+  fabric_.visit_links(self_, peer, [](NetworkFabric::Link& link) { link.queued.clear(); });
+}
+
+void SimulatedNetwork::stop_process() {
+  is_running_ = false;
+  known_peers_.clear();
+  linked_peers_.clear();
+  for (const NodeId peer : fabric_.neighbors_[self_]) {
+    disconnect(peer);
+    fabric_.visit_links(peer, self_, NetworkFabric::discard_in_transit);
+  }
+}
+
+void SimulatedNetwork::start_process() {
+  is_running_ = true;
+  for (const NodeId peer : fabric_.neighbors_[self_]) {
+    fabric_.visit_links(self_, peer, NetworkFabric::discard_in_transit);
+    fabric_.resume_links(peer, self_);
+  }
+}
+
+NetworkFabric::NetworkFabric(Scheduler& scheduler, uint64_t seed, NetworkOptions options)
+    : scheduler_(scheduler), random_(seed), options_(options) {}
+
+SimulatedNetwork& NetworkFabric::add_node(NodeId node, Clock& clock) {
+  const auto [entry, is_new] = nodes_.try_emplace(node, *this, node, clock);
+  FLOE_CHECK(is_new, "node {} exists", node);
+  entry->second.start_process();
+  return entry->second;
+}
+
+void NetworkFabric::unblock(NodeId sender, NodeId receiver) {
+  blocked_.erase({sender, receiver});
+  resume_links(sender, receiver);
+}
+
+void NetworkFabric::isolate(NodeId node) {
+  for (const auto& [peer, network] : nodes_) {
+    if (peer != node) {
+      block(node, peer);
+      block(peer, node);
+    }
+  }
+}
+
+void NetworkFabric::heal() {
+  for (const auto& [sender, receiver] : std::exchange(blocked_, {})) {
+    resume_links(sender, receiver);
+  }
+}
+
+NetworkFabric::Link& NetworkFabric::get_link(NodeId sender, NodeId receiver, Lane lane) {
+  const auto [entry, is_new] = links_.try_emplace({sender, receiver, lane});
+  if (is_new) {
+    entry->second = {sender, receiver, lane, options_.min_delay + draw_duration(random_, options_.link_delay_spread)};
+    neighbors_[sender].insert(receiver);
+    neighbors_[receiver].insert(sender);
+  }
+  return entry->second;
+}
+
+SimulatedNetwork* NetworkFabric::find_running_node(NodeId node) {
+  const auto found = nodes_.find(node);
+  return found != nodes_.end() && found->second.is_running_ ? &found->second : nullptr;
+}
+
+bool NetworkFabric::can_connect(NodeId sender, NodeId receiver) {
+  const SimulatedNetwork* source = find_running_node(sender);
+  return source != nullptr && find_running_node(receiver) != nullptr && !is_blocked(sender, receiver) &&
+         (!options_.requires_addresses || source->known_peers_.contains(receiver));
+}
+
+void NetworkFabric::visit_links(NodeId sender, NodeId receiver, Function<void(Link&)> visit) {
+  for (const Lane lane : {Lane::kControl, Lane::kBulk}) {
+    if (const auto found = links_.find({sender, receiver, lane}); found != links_.end()) {
+      visit(found->second);
+    }
+  }
+}
+
+template <typename Callable>
+void NetworkFabric::schedule_on_link(Clock& clock, Link& link, TimePoint time, Callable callback) {
+  clock.schedule(time - clock.now(), [&link, connection = link.connection, callback] {
+    if (link.connection == connection) {
+      callback();
+    }
+  });
+}
+
+void NetworkFabric::resume_links(NodeId sender, NodeId receiver) {
+  visit_links(sender, receiver, [this](Link& link) {
+    for (size_t held_count = std::exchange(link.arrived_count, 0); held_count > 0; --held_count) {
+      propagate_packet(link);
+    }
+    transmit(link);
+  });
+}
+
+void NetworkFabric::discard_in_transit(Link& link) {
+  ++link.connection;
+  link.in_transit.clear();
+  link.unsent_bytes = 0;
+  link.window_bytes = 0;
+  link.arrived_count = 0;
+}
+
+void NetworkFabric::transmit(Link& link) {
+  const bool is_open = can_connect(link.sender, link.receiver);
+  while (true) {
+    while (!link.queued.empty() && link.queued.front().expiry < scheduler_.now()) {
+      link.queued.pop_front();
+    }
+    if (!is_open || link.window_bytes >= kWindowSize || (link.unsent_bytes == 0 && link.queued.empty())) {
+      return;
+    }
+    if (link.unsent_bytes == 0) {
+      link.unsent_bytes = get_size(link.queued.front().packet) + kFramingSize;
+      link.in_transit.push_back(std::move(link.queued.front().packet));
+      link.queued.pop_front();
+    }
+    transmit_segment(link);
+  }
+}
+
+void NetworkFabric::transmit_segment(Link& link) {
+  const uint64_t size = std::min(link.unsent_bytes, kSegmentSize);
+  link.unsent_bytes -= size;
+  link.window_bytes += size;
+  const auto leave_ingress = [this, &link, size, is_last = link.unsent_bytes == 0] {
+    link.window_bytes -= size;
+    if (is_last) {
+      propagate_packet(link);
+    }
+    transmit(link);
+  };
+  const auto leave_egress = [this, &link, size, leave_ingress] {
+    const TimePoint end = nodes_.at(link.receiver).ingress_.reserve(scheduler_.now(), link.lane, size);
+    schedule_on_link(scheduler_, link, end, leave_ingress);
+  };
+  const TimePoint end = nodes_.at(link.sender).egress_.reserve(scheduler_.now(), link.lane, size);
+  schedule_on_link(scheduler_, link, end, leave_egress);
+}
+
+void NetworkFabric::propagate_packet(Link& link) {
+  Duration delay = link.delay + draw_duration(random_, options_.jitter);
+  if (draw_chance(random_, options_.long_delay_probability)) {
+    delay += draw_duration(random_, options_.long_delay);
+  }
+  link.last_arrival = std::max(link.last_arrival, scheduler_.now() + delay);
+  schedule_on_link(nodes_.at(link.receiver).clock_, link, link.last_arrival, [this, &link] { deliver_packet(link); });
+}
+
+void NetworkFabric::deliver_packet(Link& link) {
+  if (is_blocked(link.sender, link.receiver)) {
+    ++link.arrived_count;
+    return;
+  }
+  Packet packet = std::move(link.in_transit.front());
+  link.in_transit.pop_front();
+  if (reinterpret_cast<uintptr_t>(packet.header.data()) % alignof(uint64_t) != 0) {
+    packet.header = Buffer::copy_from(packet.header.span());
+  }
+  SimulatedNetwork& receiver = nodes_.at(link.receiver);
+  count_packet(receiver.received_, packet);
+  receiver.linked_peers_.insert(link.sender);
+  receiver.learn_address(link.sender);
+  if (observer_) {
+    observer_(link.sender, link.receiver, link.lane, packet);
+  }
+  if (receiver.receiver_) {
+    receiver.receiver_(link.sender, link.lane, std::move(packet));
+  }
+}
+
+}  // namespace floe::sim
