@@ -1,0 +1,112 @@
+#include "sim/env/simulated_launcher.h"
+
+#include <csignal>
+#include <optional>
+#include <utility>
+
+namespace floe::sim {
+
+SimulatedProcess::SimulatedProcess(SimulatedLauncher& launcher, TaskCommand command,
+                                   Function<void(bool is_stderr, std::string text)> write_output)
+    : launcher_(launcher),
+      command_(std::move(command)),
+      client_(static_cast<ClientId>(launcher.next_client_id_++)),
+      write_output_(std::move(write_output)) {
+  ++launcher_.process_count_;
+}
+
+SimulatedProcess::~SimulatedProcess() {
+  --launcher_.process_count_;
+  post(launcher_.guard([&launcher = launcher_, client = client_] {
+    if (launcher.on_close_) {
+      launcher.on_close_(client);
+    }
+  }));
+}
+
+uint64_t SimulatedProcess::get_number(std::string_view variable) const {
+  const std::string prefix = fmt::format("{}=", variable);
+  const auto found =
+      std::ranges::find_if(command_.environment, [&](const std::string& entry) { return entry.starts_with(prefix); });
+  FLOE_CHECK(found != command_.environment.end(), "{} is not set", variable);
+  return std::stoull(found->substr(prefix.size()));
+}
+
+Future<Packet> SimulatedProcess::call_packet(Packet request) {
+  Promise<Packet> reply;
+  Future<Packet> future = reply.get_future();
+  post(guard([this, request = std::move(request), reply = std::move(reply)]() mutable {
+    if (launcher_.on_request_) {
+      launcher_.on_request_(client_, request,
+                            [reply = std::move(reply)](Packet packet) mutable { reply.set(std::move(packet)); });
+    }
+  }));
+  return future;
+}
+
+class SimulatedLauncher::ProcessHandle : public TaskProcess, public AsyncScope {
+ public:
+  ProcessHandle(SimulatedLauncher& launcher, Program program, const TaskCommand& command, TaskCallbacks callbacks)
+      : launcher_(launcher), program_(std::move(program)), callbacks_(std::move(callbacks)) {
+    process_.emplace(launcher, command,
+                     [this](bool is_stderr, std::string text) { write_output(is_stderr, std::move(text)); });
+    post(process_->guard([this] { run_program(); }));
+  }
+
+  void drain_output() override {
+    for (const auto& [is_stderr, text] : std::exchange(pipe_, {})) {
+      callbacks_.on_output(is_stderr, text);
+    }
+  }
+
+  void kill() override { end_process({.signal = SIGKILL}); }
+
+ private:
+  void run_program() {
+    program_(*process_).then(process_->guard([this](Result<int> exit_code) {
+      if (!exit_code) {
+        write_output(true, exit_code.error().message + "\n");
+      }
+      end_process({.exit_code = exit_code ? *exit_code : 1});
+    }));
+  }
+
+  void write_output(bool is_stderr, std::string text) {
+    pipe_.emplace_back(is_stderr, std::move(text));
+    if (!launcher_.is_output_delayed_) {
+      post(guard([this] { drain_output(); }));
+    }
+  }
+
+  void end_process(ExitStatus status) {
+    if (!process_) {
+      return;
+    }
+    process_.reset();
+    post(guard([this, status] {
+      drain_output();
+      std::exchange(callbacks_.on_exit, nullptr)(status);
+    }));
+  }
+
+  SimulatedLauncher& launcher_;
+  Program program_;
+  TaskCallbacks callbacks_;
+  std::vector<std::pair<bool, std::string>> pipe_;
+  std::optional<SimulatedProcess> process_;
+};
+
+void SimulatedLauncher::connect_node(RequestHandler on_request, Function<void(ClientId)> on_close) {
+  on_request_ = std::move(on_request);
+  on_close_ = std::move(on_close);
+}
+
+Result<std::unique_ptr<TaskProcess>> SimulatedLauncher::launch(const TaskCommand& command, TaskCallbacks callbacks) {
+  const auto found = programs_.find(command.program);
+  if (found == programs_.end()) {
+    return make_error(ErrorCode::kNotFound, "execute {}: no such program is registered", command.program);
+  }
+  return std::make_unique<ProcessHandle>(*this, found->second, command, std::move(callbacks));
+}
+
+}  // namespace floe::sim

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "env/task_launcher.h"
+#include "wire/dispatcher.h"
+
+namespace floe::sim {
+
+class SimulatedLauncher;
+
+/// What a simulated program sees of its process. It is destroyed when the process ends, so a coroutine whose first
+/// parameter is a `SimulatedProcess&` never resumes after a kill.
+class SimulatedProcess : public AsyncScope {
+ public:
+  SimulatedProcess(SimulatedLauncher& launcher, TaskCommand command,
+                   Function<void(bool is_stderr, std::string text)> write_output);
+  ~SimulatedProcess();
+
+  const TaskCommand& get_command() const { return command_; }
+  ClientId get_client() const { return client_; }
+  /// Returns the value of a numeric environment variable, which must be set.
+  uint64_t get_number(std::string_view variable) const;
+
+  void print(std::string text) { write_output_(false, std::move(text)); }
+  void print_error(std::string text) { write_output_(true, std::move(text)); }
+
+  /// Sends `request` on the process's connection to its node.
+  template <typename Reply = Ok, typename Request>
+  Future<Reply> call(const Request& request) {
+    return decode_reply<Reply>(call_packet(wire::encode(request)));
+  }
+
+ private:
+  Future<Packet> call_packet(Packet request);
+
+  template <typename Reply>
+  static Future<Reply> decode_reply(Future<Packet> reply) {
+    const Packet packet = co_await std::move(reply);
+    co_return wire::decode<Reply>(packet);
+  }
+
+  SimulatedLauncher& launcher_;
+  TaskCommand command_;
+  ClientId client_;
+  Function<void(bool is_stderr, std::string text)> write_output_;
+};
+
+/// Runs coroutines in place of processes, for one machine.
+class SimulatedLauncher : public TaskLauncher, public AsyncScope {
+ public:
+  /// Completes with the exit code. An error is printed to stderr and gives exit code 1.
+  using Program = std::function<Future<int>(SimulatedProcess& process)>;
+  using RequestHandler = Function<void(ClientId, const Packet&, wire::ClientDispatcher::ReplySink)>;
+
+  /// The ids of processes' connections start here, clear of those that a test gives to plain clients.
+  static constexpr uint64_t kFirstClientId = uint64_t{1} << 40;
+
+  void register_program(std::string path, Program program) { programs_[std::move(path)] = std::move(program); }
+
+  /// Connects processes to the node's client socket. With null handlers, their requests fail with kDisconnected.
+  /// Both are called from the event loop, never from inside a call by the node.
+  void connect_node(RequestHandler on_request, Function<void(ClientId)> on_close);
+
+  /// If true, output stays in its pipe until `drain_output` or the exit: the slowest delivery that is allowed.
+  void set_output_delayed(bool is_delayed) { is_output_delayed_ = is_delayed; }
+
+  /// The processes that have not ended.
+  size_t get_process_count() const { return process_count_; }
+
+  Result<std::unique_ptr<TaskProcess>> launch(const TaskCommand& command, TaskCallbacks callbacks) override;
+
+ private:
+  friend class SimulatedProcess;
+  class ProcessHandle;
+
+  std::map<std::string, Program> programs_;
+  RequestHandler on_request_;
+  Function<void(ClientId)> on_close_;
+  bool is_output_delayed_ = false;
+  size_t process_count_ = 0;
+  uint64_t next_client_id_ = kFirstClientId;
+};
+
+}  // namespace floe::sim

@@ -1,0 +1,20 @@
+// Constants that a node and the processes of its tasks share.
+#pragma once
+
+#include <cstddef>
+
+#include "wire/tasks.fbs.h"
+
+namespace floe {
+
+// Environment variables of a task. The numbers are decimal.
+inline constexpr const char* kJobNameVariable = "FLOE_JOB_NAME";
+inline constexpr const char* kJobIdVariable = "FLOE_JOB_ID";
+inline constexpr const char* kTaskIndexVariable = "FLOE_TASK_INDEX";
+inline constexpr const char* kTaskCountVariable = "FLOE_TASK_COUNT";
+inline constexpr const char* kTaskTokenVariable = "FLOE_TASK_TOKEN";
+
+/// A longer reduction takes several requests, so that it does not delay other control messages.
+inline constexpr size_t kMaxCollectiveValueCount = 8192;
+
+}  // namespace floe
