@@ -7,7 +7,9 @@ SimulatedMachine::SimulatedMachine(SimulatedWorld& world, NodeId node)
       clock(world.scheduler.create_machine_clock()),
       random(world.random()),
       network(world.fabric.add_node(node, clock)),
-      disk(clock, world.random(), world.options.disk) {}
+      disk(clock, world.random(), world.options.disk),
+      mapping(clock, world.random(), world.options.mapping),
+      metadata(world.metadata_service, node, clock) {}
 
 wire::Router& SimulatedMachine::get_router() {
   FLOE_CHECK(is_running_, "machine {} has no process", id);
@@ -19,6 +21,9 @@ void SimulatedMachine::crash() {
   router_.reset();
   network.stop_process();
   disk.abandon_operations();
+  mapping.set_fault_handler(nullptr);
+  mapping.reset(kAnyGeneration);
+  metadata.stop_all_members();
   clock.resume();
 }
 
@@ -34,7 +39,10 @@ void SimulatedMachine::start() {
 }
 
 SimulatedWorld::SimulatedWorld(size_t machine_count, const WorldOptions& world_options)
-    : options(world_options), random(options.seed), fabric(scheduler, random(), options.network) {
+    : options(world_options),
+      random(options.seed),
+      fabric(scheduler, random(), options.network),
+      metadata_service(fabric, random(), options.metadata) {
   while (machines_.size() < machine_count) {
     add_machine();
   }

@@ -6,6 +6,8 @@
 
 #include "sim/env/scheduler.h"
 #include "sim/env/simulated_disk.h"
+#include "sim/env/simulated_mapping.h"
+#include "sim/env/simulated_metadata_store.h"
 #include "sim/env/simulated_network.h"
 #include "wire/router.h"
 
@@ -15,6 +17,8 @@ struct WorldOptions {
   uint64_t seed = 1;
   NetworkOptions network;
   DiskOptions disk;
+  MappingOptions mapping;
+  MetadataOptions metadata;
 };
 
 class SimulatedWorld;
@@ -29,7 +33,7 @@ class SimulatedMachine {
   /// Returns the Router of the current process, creating it on first use. Not for a machine that runs a Node.
   wire::Router& get_router();
 
-  /// Ends the process. Unsynced writes survive.
+  /// Ends the process, with its frames, clients and ensemble members. Unsynced writes survive.
   void crash();
   /// Ends the process, if any, and drops or tears unsynced writes.
   void cut_power();
@@ -41,6 +45,8 @@ class SimulatedMachine {
   Random random;
   SimulatedNetwork& network;
   SimulatedDisk disk;
+  SimulatedMapping mapping;
+  SimulatedMetadataStore metadata;
 
  private:
   bool is_running_ = true;
@@ -66,6 +72,7 @@ class SimulatedWorld {
   Scheduler scheduler;
   Random random;  ///< Seeds the devices. Tests may draw from it too.
   NetworkFabric fabric;
+  MetadataService metadata_service;
 
  private:
   std::deque<SimulatedMachine> machines_;
