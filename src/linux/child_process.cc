@@ -1,0 +1,209 @@
+#include "linux/child_process.h"
+
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <cstdlib>
+#include <thread>
+
+#include "base/system_error.h"
+#include "linux/process_tree.h"
+#include "linux/signal_blocker.h"
+
+namespace floe {
+namespace {
+
+/// Everything that the child needs between vfork and execve, where it shares the node's memory and must not allocate.
+struct ExecutionPlan {
+  enum class Step : uint8_t { kPrepare, kChangeDirectory, kExecute };
+
+  const ChildProcess::Options& options;
+  std::vector<std::string> program_paths;
+  std::vector<char*> arguments;
+  std::vector<char*> environment;
+  std::array<int, 3> standard_streams;
+  pid_t parent_id = ::getpid();
+  // Written by the child.
+  volatile Step step = Step::kPrepare;
+  volatile int error_number = 0;
+};
+
+std::vector<char*> make_pointer_array(const std::vector<std::string>& strings) {
+  std::vector<char*> pointers;
+  pointers.reserve(strings.size() + 1);
+  for (const std::string& text : strings) {
+    pointers.push_back(const_cast<char*>(text.c_str()));
+  }
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+std::vector<std::string> list_program_paths(const std::string& program) {
+  if (program.find('/') != std::string::npos) {
+    return {program};
+  }
+  const char* search_path = std::getenv("PATH");
+  std::vector<std::string> paths = absl::StrSplit(search_path != nullptr ? search_path : "/usr/bin:/bin", ':');
+  for (std::string& path : paths) {
+    path = std::filesystem::path(path) / program;
+  }
+  return paths;
+}
+
+bool install_standard_streams(std::array<int, 3> sources) {
+  // A source may itself be 0, 1 or 2, so move them all out of that range first.
+  for (int& source : sources) {
+    source = ::fcntl(source, F_DUPFD, STDERR_FILENO + 1);
+  }
+  return ::dup2(sources[0], STDIN_FILENO) >= 0 && ::dup2(sources[1], STDOUT_FILENO) >= 0 &&
+         ::dup2(sources[2], STDERR_FILENO) >= 0 && ::close_range(STDERR_FILENO + 1, ~0U, 0) == 0;
+}
+
+void reset_signals() {
+  for (int signal_number = 1; signal_number < NSIG; ++signal_number) {
+    ::signal(signal_number, SIG_DFL);
+  }
+  sigset_t no_signals;
+  sigemptyset(&no_signals);
+  ::sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+}
+
+/// Runs in the child. Returns only on failure, with its errno.
+[[gnu::noinline]] int execute_plan(ExecutionPlan& plan) {
+  // The node may have died before the parent-death signal was set.
+  if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != plan.parent_id ||
+      ::prctl(PR_SET_CHILD_SUBREAPER, plan.options.kills_descendants ? 1 : 0) != 0 ||
+      !install_standard_streams(plan.standard_streams)) {
+    return errno;
+  }
+  plan.step = ExecutionPlan::Step::kChangeDirectory;
+  if (!plan.options.working_directory.empty() && ::chdir(plan.options.working_directory.c_str()) != 0) {
+    return errno;
+  }
+  plan.step = ExecutionPlan::Step::kExecute;
+  reset_signals();
+  int error_number = ENOENT;
+  for (const std::string& path : plan.program_paths) {
+    ::execve(path.c_str(), plan.arguments.data(), plan.environment.data());
+    // An inaccessible directory in PATH also yields EACCES, and must not mask ENOENT.
+    const int attempt_error_number = errno;
+    if (plan.program_paths.size() == 1 || ::access(path.c_str(), F_OK) == 0) {
+      error_number = attempt_error_number;
+    }
+  }
+  return error_number;
+}
+
+/// vfork copies no page tables, so its cost does not depend on the size of the node. posix_spawn would do the same but
+/// cannot set a parent-death signal.
+[[gnu::noinline]] pid_t start_child(ExecutionPlan& plan) {
+  const SignalBlocker signal_blocker;  // A handler of the node must not run in the child.
+  const pid_t process_id = ::vfork();
+  if (process_id == 0) {
+    plan.error_number = execute_plan(plan);
+    ::_exit(127);
+  }
+  if (process_id < 0) {
+    plan.error_number = errno;
+  }
+  return process_id;
+}
+
+Error describe_failure(const ExecutionPlan& plan) {
+  const std::string& program = plan.options.program;
+  errno = plan.error_number;
+  if (plan.step == ExecutionPlan::Step::kChangeDirectory) {
+    return make_system_error("entering the working directory {}", plan.options.working_directory.native());
+  }
+  return make_system_error("{} {}", plan.step == ExecutionPlan::Step::kExecute ? "executing" : "starting", program);
+}
+
+ExitStatus reap_process(pid_t process_id) {
+  int status = 0;
+  if (TEMP_FAILURE_RETRY(::waitpid(process_id, &status, 0)) < 0) {
+    return {.exit_code = -1};
+  }
+  return WIFSIGNALED(status) ? ExitStatus{.signal = WTERMSIG(status)} : ExitStatus{.exit_code = WEXITSTATUS(status)};
+}
+
+void run_in_background(Callback function) {
+  const SignalBlocker signal_blocker;
+  std::thread(std::move(function)).detach();
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ChildProcess>> ChildProcess::spawn(EventLoop& loop, const Options& options) {
+  if (options.program.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "the program name is empty");
+  }
+  const FileDescriptor null_device(::open("/dev/null", O_RDWR | O_CLOEXEC));
+  if (!null_device) {
+    return make_system_error("opening /dev/null");
+  }
+  const auto select_stream = [&](int descriptor) { return descriptor >= 0 ? descriptor : null_device.get(); };
+  ExecutionPlan plan{
+      options,
+      list_program_paths(options.program),
+      make_pointer_array(options.arguments),
+      make_pointer_array(options.environment),
+      {null_device.get(), select_stream(options.output_descriptor), select_stream(options.error_descriptor)}};
+  // If the node inherited SIG_IGN, the kernel would discard exit statuses.
+  if (struct sigaction action{}; ::sigaction(SIGCHLD, nullptr, &action) == 0 && action.sa_handler == SIG_IGN) {
+    ::signal(SIGCHLD, SIG_DFL);
+  }
+  const pid_t process_id = start_child(plan);
+  if (process_id < 0) {
+    return describe_failure(plan);
+  }
+  FileDescriptor process = open_process(process_id);
+  if (plan.error_number != 0 || !process) {
+    Error error = process ? describe_failure(plan) : make_system_error("opening a pidfd for {}", options.program);
+    ::kill(process_id, SIGKILL);
+    reap_process(process_id);
+    return error;
+  }
+  return std::unique_ptr<ChildProcess>(
+      new ChildProcess(loop, process_id, process.release(), options.kills_descendants));
+}
+
+ChildProcess::ChildProcess(EventLoop& loop, pid_t process_id, int process_descriptor, bool kills_descendants)
+    : process_id_(process_id),
+      kills_descendants_(kills_descendants),
+      process_descriptor_(loop.get_context(), process_descriptor) {
+  process_descriptor_.async_wait(asio::posix::descriptor_base::wait_read, guard([this](std::error_code /*error*/) {
+                                   exit_status_ = reap_process(process_id_);
+                                   exited_.notify_all();
+                                 }));
+}
+
+ChildProcess::~ChildProcess() {
+  if (is_running()) {
+    kill();
+    run_in_background([process_id = process_id_] { reap_process(process_id); });
+  }
+}
+
+Future<ExitStatus> ChildProcess::wait_for_exit() {
+  if (is_running()) {
+    co_await exited_.wait();
+  }
+  co_return *exit_status_;
+}
+
+void ChildProcess::kill() {
+  if (!is_running() || std::exchange(is_killed_, true)) {
+    return;
+  }
+  FileDescriptor root = kills_descendants_ ? open_process(process_id_) : FileDescriptor();
+  // The child stops at once, whereas finding its descendants takes a scan of /proc.
+  send_signal(process_descriptor_.native_handle(), root ? SIGSTOP : SIGKILL);
+  if (root) {
+    run_in_background([root_id = process_id_, root = std::move(root)] { kill_process_tree(root_id, root); });
+  }
+}
+
+}  // namespace floe

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <asio/posix/stream_descriptor.hpp>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/future.h"
+#include "env/task_launcher.h"
+#include "linux/event_loop.h"
+
+namespace floe {
+
+/// A program that the node runs. It is in the node's process group, starts with default signal dispositions and only
+/// its three standard streams, and receives SIGKILL when the event loop's thread ends. For the event loop's thread.
+class ChildProcess : public AsyncScope {
+ public:
+  struct Options {
+    /// A name without a slash is searched in the node's PATH.
+    std::string program;
+    std::vector<std::string> arguments;       ///< Includes argument 0.
+    std::vector<std::string> environment;     ///< NAME=VALUE entries. Nothing is inherited.
+    std::filesystem::path working_directory;  ///< If empty, the node's.
+    /// Borrowed descriptors of pipes or files. A negative one means /dev/null, which is also the standard input.
+    int output_descriptor = -1;
+    int error_descriptor = -1;
+    /// Makes `kill` end the processes that the child started, too. The child adopts its orphaned descendants.
+    bool kills_descendants = false;
+  };
+
+  /// Returns once the program is executing. A missing program or working directory is kNotFound.
+  static Result<std::unique_ptr<ChildProcess>> spawn(EventLoop& loop, const Options& options);
+  /// Kills the process, and reaps it in the background.
+  ~ChildProcess();
+
+  pid_t get_process_id() const { return process_id_; }
+  bool is_running() const { return !exit_status_; }
+  /// Completes once the process has exited and has been reaped.
+  Future<ExitStatus> wait_for_exit();
+  /// Sends SIGKILL, unless the process has exited. Does not block.
+  void kill();
+
+ private:
+  ChildProcess(EventLoop& loop, pid_t process_id, int process_descriptor, bool kills_descendants);
+
+  const pid_t process_id_;
+  const bool kills_descendants_;
+  asio::posix::stream_descriptor process_descriptor_;
+  bool is_killed_ = false;
+  std::optional<ExitStatus> exit_status_;
+  Condition exited_;
+};
+
+}  // namespace floe

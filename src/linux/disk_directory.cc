@@ -1,0 +1,256 @@
+#include "linux/disk_directory.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+
+#include <algorithm>
+
+#include "base/pages.h"
+#include "base/system_error.h"
+
+namespace floe {
+namespace {
+
+/// Returns the concatenation of `parts` at an address that O_DIRECT accepts.
+Buffer gather_aligned(const std::vector<Buffer>& parts) {
+  if (parts.size() == 1 && reinterpret_cast<uintptr_t>(parts[0].data()) % kPageSize == 0) {
+    return parts[0];
+  }
+  Buffer buffer = Buffer::allocate_aligned(count_bytes(parts));
+  std::byte* destination = buffer.data();
+  for (const Buffer& part : parts) {
+    destination = std::ranges::copy(part.span(), destination).out;
+  }
+  return buffer;
+}
+
+Result<> write_fully(const FileDescriptor& file, const std::string& path, uint64_t offset, const Buffer& buffer) {
+  for (size_t total = 0; total < buffer.size();) {
+    const ssize_t count =
+        ::pwrite(file.get(), buffer.data() + total, buffer.size() - total, static_cast<off_t>(offset + total));
+    if (count < 0) {
+      return make_system_error("writing {} bytes at offset {} of {}", buffer.size(), offset, path);
+    }
+    total += count;
+  }
+  return Ok{};
+}
+
+/// Reads up to `size` bytes, and never past the end of the file.
+Result<Buffer> read_fully(const FileDescriptor& file, const std::string& path, uint64_t offset, uint64_t size) {
+  struct stat status {};
+  if (::fstat(file.get(), &status) != 0) {
+    return make_system_error("reading the size of {}", path);
+  }
+  const auto file_size = static_cast<uint64_t>(status.st_size);
+  size = std::min(size, file_size - std::min(offset, file_size));
+  const Buffer buffer = Buffer::allocate_aligned(count_pages(size) * kPageSize);
+  size_t total = 0;
+  while (total < size) {
+    const ssize_t count =
+        ::pread(file.get(), buffer.data() + total, buffer.size() - total, static_cast<off_t>(offset + total));
+    if (count < 0) {
+      return make_system_error("reading {} bytes at offset {} of {}", size, offset, path);
+    }
+    if (count == 0) {
+      break;
+    }
+    total += count;
+  }
+  return buffer.slice(0, total);
+}
+
+/// Creates `path` and its missing ancestors, and syncs the parent of each.
+Result<> create_directories_durably(const std::filesystem::path& path) {
+  if (path.empty() || ::access(path.c_str(), F_OK) == 0 || errno != ENOENT) {
+    return Ok{};
+  }
+  FLOE_RETURN_IF_ERROR(create_directories_durably(path.parent_path()));
+  if (::mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) {
+    return make_system_error("creating the directory {}", path.native());
+  }
+  const FileDescriptor parent(::open((path / "..").c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!parent || ::fsync(parent.get()) != 0) {
+    return make_system_error("syncing the parent of {}", path.native());
+  }
+  return Ok{};
+}
+
+}  // namespace
+
+size_t count_bytes(const std::vector<Buffer>& parts) {
+  size_t byte_count = 0;
+  for (const Buffer& part : parts) {
+    byte_count += part.size();
+  }
+  return byte_count;
+}
+
+Result<std::unique_ptr<DiskDirectory>> DiskDirectory::open(const std::filesystem::path& path) {
+  FLOE_RETURN_IF_ERROR(create_directories_durably(path));
+  FileDescriptor descriptor(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!descriptor) {
+    return make_system_error("opening the data directory {}", path.native());
+  }
+  if (::flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) {
+    return errno == EWOULDBLOCK ? make_error(ErrorCode::kUnavailable,
+                                             "the data directory {} is in use by another node process", path.native())
+                                : make_system_error("locking the data directory {}", path.native());
+  }
+  auto directory = std::make_unique<DiskDirectory>(path, std::move(descriptor));
+  // A killed predecessor may have renamed a file without syncing: what this process reads must be durable.
+  FLOE_RETURN_IF_ERROR(directory->sync_directory());
+  return directory;
+}
+
+Result<std::vector<FileInfo>> DiskDirectory::list_files() const {
+  std::vector<FileInfo> files;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path_, error), end; !error && entry != end; entry.increment(error)) {
+    std::string name = entry->path().filename();
+    struct stat status {};
+    if (::fstatat(descriptor_.get(), name.c_str(), &status, 0) != 0 && errno != ENOENT) {
+      return make_system_error("reading the size of {}", get_path(name));
+    }
+    if (S_ISREG(status.st_mode) && !name.starts_with('.')) {
+      files.push_back({std::move(name), static_cast<uint64_t>(status.st_size)});
+    }
+  }
+  if (error) {
+    return make_error(ErrorCode::kSystem, "listing {}: {}", path_.native(), error.message());
+  }
+  std::ranges::sort(files, {}, &FileInfo::name);
+  return files;
+}
+
+Result<> DiskDirectory::write(const std::string& name, uint64_t offset, const std::vector<Buffer>& parts) {
+  const auto file = get_cached_file(name, O_CREAT);
+  FLOE_RETURN_IF_ERROR(file);
+  return write_fully((*file)->descriptor, get_path(name), offset, gather_aligned(parts));
+}
+
+Result<> DiskDirectory::sync(const std::string& name) {
+  if (const std::scoped_lock lock(mutex_); sync_errors_.contains(name)) {
+    return sync_errors_.at(name);
+  }
+  const auto file = get_cached_file(name);
+  FLOE_RETURN_IF_ERROR(file);
+  if (::fdatasync((*file)->descriptor.get()) != 0) {
+    Error error = make_system_error("syncing {}", get_path(name));
+    const std::scoped_lock lock(mutex_);
+    sync_errors_.emplace(name, error);
+    return error;
+  }
+  if (!(*file)->is_directory_entry_synced) {
+    FLOE_RETURN_IF_ERROR(sync_directory());
+    (*file)->is_directory_entry_synced = true;
+  }
+  return Ok{};
+}
+
+Result<Buffer> DiskDirectory::read(const std::string& name, uint64_t offset, size_t size) {
+  const auto file = get_cached_file(name);
+  FLOE_RETURN_IF_ERROR(file);
+  return read_fully((*file)->descriptor, get_path(name), offset, size);
+}
+
+Result<> DiskDirectory::punch_hole(const std::string& name, uint64_t offset, uint64_t size) {
+  const auto file = get_cached_file(name);
+  FLOE_RETURN_IF_ERROR(file);
+  if (size > 0 && ::fallocate((*file)->descriptor.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                              static_cast<off_t>(offset), static_cast<off_t>(size)) != 0) {
+    return make_system_error("freeing {} bytes at offset {} of {}", size, offset, get_path(name));
+  }
+  return Ok{};
+}
+
+Result<> DiskDirectory::remove_file(const std::string& name) {
+  if (::unlinkat(descriptor_.get(), name.c_str(), 0) != 0) {
+    return make_system_error("removing {}", get_path(name));
+  }
+  forget_file(name);
+  return sync_directory();
+}
+
+Result<> DiskDirectory::replace_file(const std::string& name, const Buffer& contents) {
+  const std::string temporary_name = "." + name;
+  const auto file = open_file(temporary_name, O_WRONLY | O_CREAT | O_TRUNC);
+  FLOE_RETURN_IF_ERROR(file);
+  Result<> result = write_fully(*file, get_path(temporary_name), 0, contents);
+  if (result && (::fdatasync(file->get()) != 0 ||
+                 ::renameat(descriptor_.get(), temporary_name.c_str(), descriptor_.get(), name.c_str()) != 0)) {
+    result = make_system_error("replacing {}", get_path(name));
+  }
+  if (!result) {
+    ::unlinkat(descriptor_.get(), temporary_name.c_str(), 0);
+    return result;
+  }
+  forget_file(name);
+  return sync_directory();
+}
+
+Result<Buffer> DiskDirectory::read_file(const std::string& name) const {
+  const auto file = open_file(name, O_RDONLY);
+  FLOE_RETURN_IF_ERROR(file);
+  return read_fully(*file, get_path(name), 0, UINT64_MAX);
+}
+
+uint64_t DiskDirectory::get_free_bytes() const {
+  struct statvfs status {};
+  return ::fstatvfs(descriptor_.get(), &status) == 0 ? status.f_bavail * status.f_frsize : 0;
+}
+
+Result<FileDescriptor> DiskDirectory::open_file(const std::string& name, int flags) const {
+  FileDescriptor file(::openat(descriptor_.get(), name.c_str(), flags | O_CLOEXEC, 0600));
+  if (!file) {
+    return make_system_error("opening {}", get_path(name));
+  }
+  return file;
+}
+
+Result<std::shared_ptr<DiskDirectory::OpenFile>> DiskDirectory::get_cached_file(const std::string& name,
+                                                                                int creation_flags) {
+  std::unique_lock lock(mutex_);
+  const auto cached = std::ranges::find(cached_files_, name, &OpenFile::name);
+  if (cached != cached_files_.end()) {
+    cached_files_.splice(cached_files_.begin(), cached_files_, cached);
+    return *cached;
+  }
+  lock.unlock();
+  auto descriptor = open_file(name, O_RDWR | creation_flags);
+  FLOE_RETURN_IF_ERROR(descriptor);
+  // Unlike open, fcntl leaves a usable descriptor where O_DIRECT is unsupported, as on tmpfs before Linux 6.6.
+  ::fcntl(descriptor->get(), F_SETFL, O_DIRECT);
+  auto file = std::make_shared<OpenFile>(OpenFile{name, *std::move(descriptor)});
+  lock.lock();
+  cached_files_.push_front(file);
+  if (cached_files_.size() > kMaxCachedFileCount) {
+    cached_files_.pop_back();
+  }
+  return file;
+}
+
+void DiskDirectory::forget_file(const std::string& name) {
+  // The last close of an unlinked file frees its blocks, which is too slow to do under the lock.
+  std::vector<std::shared_ptr<OpenFile>> closed_after_unlock;
+  const std::scoped_lock lock(mutex_);
+  cached_files_.remove_if([&](const std::shared_ptr<OpenFile>& file) {
+    if (file->name == name) {
+      closed_after_unlock.push_back(file);
+    }
+    return file->name == name;
+  });
+  sync_errors_.erase(name);
+}
+
+Result<> DiskDirectory::sync_directory() {
+  const std::scoped_lock lock(directory_sync_mutex_);
+  if (!directory_sync_error_ && ::fsync(descriptor_.get()) != 0) {
+    directory_sync_error_ = make_system_error("syncing the directory {}", path_.native());
+  }
+  return directory_sync_error_ ? Result<>(*directory_sync_error_) : Ok{};
+}
+
+}  // namespace floe

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <filesystem>
+#include <list>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "base/file_descriptor.h"
+#include "env/disk.h"
+
+namespace floe {
+
+/// The blocking system calls behind DirectDisk; env/disk.h defines the operations. Thread-safe, provided that
+/// `remove_file` and `replace_file` overlap no other call for their file, and that its `sync` calls do not overlap.
+/// Names that start with a dot are reserved for temporary files.
+class DiskDirectory {
+ public:
+  static constexpr size_t kMaxCachedFileCount = 64;
+
+  /// Creates `path` if it is absent, and locks it until destruction.
+  static Result<std::unique_ptr<DiskDirectory>> open(const std::filesystem::path& path);
+  DiskDirectory(std::filesystem::path path, FileDescriptor descriptor)
+      : path_(std::move(path)), descriptor_(std::move(descriptor)) {}
+
+  Result<std::vector<FileInfo>> list_files() const;
+  Result<> write(const std::string& name, uint64_t offset, const std::vector<Buffer>& parts);
+  Result<> sync(const std::string& name);
+  Result<Buffer> read(const std::string& name, uint64_t offset, size_t size);
+  Result<> punch_hole(const std::string& name, uint64_t offset, uint64_t size);
+  Result<> remove_file(const std::string& name);
+  Result<> replace_file(const std::string& name, const Buffer& contents);
+  Result<Buffer> read_file(const std::string& name) const;
+  uint64_t get_free_bytes() const;
+
+ private:
+  struct OpenFile {
+    std::string name;
+    FileDescriptor descriptor;
+    bool is_directory_entry_synced = false;
+  };
+
+  std::string get_path(const std::string& name) const { return path_ / name; }
+  Result<FileDescriptor> open_file(const std::string& name, int flags) const;
+  Result<std::shared_ptr<OpenFile>> get_cached_file(const std::string& name, int creation_flags = 0);
+  void forget_file(const std::string& name);
+  Result<> sync_directory();
+
+  const std::filesystem::path path_;
+  const FileDescriptor descriptor_;
+
+  std::mutex mutex_;  // Guards the next two members.
+  /// Most recently used first.
+  std::list<std::shared_ptr<OpenFile>> cached_files_;
+  /// Linux reports a writeback error once, and a second sync would succeed without the data.
+  std::map<std::string, Error> sync_errors_;
+
+  std::mutex directory_sync_mutex_;
+  std::optional<Error> directory_sync_error_;
+};
+
+/// Returns the total size of `parts`.
+size_t count_bytes(const std::vector<Buffer>& parts);
+
+}  // namespace floe

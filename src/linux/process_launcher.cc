@@ -1,0 +1,129 @@
+#include "linux/process_launcher.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+
+#include <array>
+
+#include "base/file_descriptor.h"
+#include "base/system_error.h"
+#include "linux/child_process.h"
+
+namespace floe {
+namespace {
+
+constexpr std::string_view kSocketVariablePrefix = "FLOE_SOCKET=";
+
+struct Pipe {
+  FileDescriptor read_end;
+  FileDescriptor write_end;
+};
+
+Result<Pipe> create_pipe() {
+  std::array<int, 2> ends{};
+  if (::pipe2(ends.data(), O_CLOEXEC) != 0) {
+    return make_system_error("creating a pipe for a task's output");
+  }
+  Pipe pipe{FileDescriptor(ends[0]), FileDescriptor(ends[1])};
+  ::fcntl(pipe.read_end.get(), F_SETFL, O_NONBLOCK);
+  return pipe;
+}
+
+/// Passes the bytes of a pipe to a callback. It never has a read in flight, so `drain` cannot reorder them.
+class PipeReader : public AsyncScope {
+ public:
+  PipeReader(EventLoop& loop, FileDescriptor read_end, Function<void(std::string_view)> on_text)
+      : pipe_(loop.get_context(), read_end.release()), on_text_(std::move(on_text)) {
+    wait_for_text();
+  }
+
+  /// Delivers the bytes that are in the pipe now, and returns their number.
+  size_t drain() {
+    int byte_count = 0;
+    if (!pipe_.is_open() || ::ioctl(pipe_.native_handle(), FIONREAD, &byte_count) != 0 || byte_count == 0) {
+      return 0;
+    }
+    std::string text(byte_count, '\0');
+    text.resize(std::max<ssize_t>(0, ::read(pipe_.native_handle(), text.data(), text.size())));
+    on_text_(text);
+    return text.size();
+  }
+
+  void drain_and_close() {
+    drain();
+    pipe_.close();
+  }
+
+ private:
+  bool is_at_end() {
+    pollfd request{pipe_.native_handle(), POLLIN};
+    return ::poll(&request, 1, 0) == 1 && (request.revents & POLLIN) == 0;
+  }
+
+  void wait_for_text() {
+    pipe_.async_wait(asio::posix::descriptor_base::wait_read, guard([this](std::error_code /*error*/) {
+                       if (pipe_.is_open() && (drain() > 0 || !is_at_end())) {
+                         wait_for_text();
+                       }
+                     }));
+  }
+
+  asio::posix::stream_descriptor pipe_;
+  Function<void(std::string_view)> on_text_;
+};
+
+class LaunchedProcess final : public TaskProcess, public AsyncScope {
+ public:
+  LaunchedProcess(EventLoop& loop, std::unique_ptr<ChildProcess> process, FileDescriptor output, FileDescriptor errors,
+                  TaskCallbacks callbacks)
+      : callbacks_(std::move(callbacks)),
+        output_(loop, std::move(output), [this](std::string_view text) { callbacks_.on_output(false, text); }),
+        errors_(loop, std::move(errors), [this](std::string_view text) { callbacks_.on_output(true, text); }),
+        process_(std::move(process)) {
+    process_->wait_for_exit().then(guard([this](Result<ExitStatus> status) { report_exit(*status); }));
+  }
+
+  void drain_output() override {
+    output_.drain();
+    errors_.drain();
+  }
+  void kill() override { process_->kill(); }
+
+ private:
+  void report_exit(ExitStatus status) {
+    // A descendant may keep the pipes open, so this does not wait for their end.
+    output_.drain_and_close();
+    errors_.drain_and_close();
+    std::exchange(callbacks_.on_exit, nullptr)(status);
+  }
+
+  TaskCallbacks callbacks_;
+  PipeReader output_;
+  PipeReader errors_;
+  std::unique_ptr<ChildProcess> process_;  // Destroyed first: SIGPIPE must not end it before its descendants.
+};
+
+}  // namespace
+
+Result<std::unique_ptr<TaskProcess>> ProcessLauncher::launch(const TaskCommand& command, TaskCallbacks callbacks) {
+  auto output = create_pipe();
+  FLOE_RETURN_IF_ERROR(output);
+  auto errors = create_pipe();
+  FLOE_RETURN_IF_ERROR(errors);
+  ChildProcess::Options options{.program = command.program,
+                                .arguments = command.arguments,
+                                .environment = command.environment,
+                                .working_directory = command.working_directory,
+                                .output_descriptor = output->write_end.get(),
+                                .error_descriptor = errors->write_end.get(),
+                                .kills_descendants = true};
+  std::erase_if(options.environment, [](const std::string& entry) { return entry.starts_with(kSocketVariablePrefix); });
+  options.environment.push_back(fmt::format("{}{}", kSocketVariablePrefix, socket_path_.native()));
+  auto process = ChildProcess::spawn(loop_, options);
+  FLOE_RETURN_IF_ERROR(process);
+  return std::make_unique<LaunchedProcess>(loop_, *std::move(process), std::move(output->read_end),
+                                           std::move(errors->read_end), std::move(callbacks));
+}
+
+}  // namespace floe
