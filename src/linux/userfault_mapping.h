@@ -36,7 +36,6 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
 
   // For ClientServer.
 
-  Generation get_generation() const { return generation_; }
   /// `handler` runs at the end of every `reset`.
   void set_reset_handler(Callback handler) { reset_handler_ = std::move(handler); }
   /// Returns a descriptor of the memfd. Fails with kUnavailable unless `generation` is the current one.

@@ -1,0 +1,88 @@
+// The lifetime of the process's one client.
+#include <pthread.h>
+
+#include <atomic>
+#include <cstdlib>
+
+#include "client/client.h"
+#include "client/retry.h"
+#include "client/space_mapping.h"
+#include "wire/client.fbs.h"
+
+namespace floe {
+namespace {
+
+std::atomic<floe_client*> process_client = nullptr;
+
+/// The child gets no use of the parent's client, and does not keep its connection open. It may connect its own.
+void close_client_in_child() {
+  if (floe_client* client = process_client.exchange(nullptr)) {
+    client->connection->close_after_fork();
+    client->mapping->close_after_fork();
+  }
+}
+
+Result<std::unique_ptr<floe_client>> attach_client(const std::string& socket_path) {
+  auto connection = NodeConnection::open(socket_path);
+  FLOE_RETURN_IF_ERROR(connection);
+  auto client = std::make_unique<floe_client>();
+  client->connection = *std::move(connection);
+
+  const auto reply = client->connection->call<wire::AttachReplyT>(wire::AttachRequestT{});
+  FLOE_RETURN_IF_ERROR(reply);
+  ipc::Descriptors descriptors = client->connection->take_descriptors();
+  if (descriptors.size() != 1) {
+    return make_error(ErrorCode::kSystem, "did not receive the memfd of the node at {}: check `ulimit -n`",
+                      socket_path);
+  }
+  client->connection->set_generation(reply->generation);
+
+  auto mapping = SpaceMapping::open(*client->connection, std::move(descriptors[0]));
+  if (mapping.has_error(ErrorCode::kRolledBack)) {
+    return make_error(ErrorCode::kUnavailable, "generation {} ended during floe_connect", reply->generation);
+  }
+  FLOE_RETURN_IF_ERROR(mapping);
+  client->mapping = *std::move(mapping);
+  return client;
+}
+
+Result<> connect_client(const char* socket_path, floe_client** result) {
+  FLOE_RETURN_IF_ERROR(check_not_null(result, "client"));
+  if (process_client != nullptr) {
+    return Error{ErrorCode::kInvalidArgument, "this process already has a client: call floe_disconnect first"};
+  }
+  *result = nullptr;
+  if (socket_path == nullptr) {
+    socket_path = std::getenv("FLOE_SOCKET");
+  }
+  if (socket_path == nullptr) {
+    return Error{ErrorCode::kInvalidArgument, "socket_path is NULL and FLOE_SOCKET is not set"};
+  }
+  static std::once_flag registration;
+  std::call_once(registration, [] { ::pthread_atfork(nullptr, nullptr, close_client_in_child); });
+
+  // Of two concurrent calls, only one can map the space.
+  auto client = retry_while_unavailable([&] { return attach_client(socket_path); });
+  FLOE_RETURN_IF_ERROR(client);
+  *result = (*client).release();
+  process_client = *result;
+  return Ok{};
+}
+
+}  // namespace
+}  // namespace floe
+
+floe_status floe_connect(const char* socket_path, floe_client** client) {
+  return floe::run_api_call([&] { return floe::connect_client(socket_path, client); });
+}
+
+void floe_disconnect(floe_client* client) {
+  floe_client* expected = client;
+  if (floe::process_client.compare_exchange_strong(expected, nullptr)) {
+    delete client;
+  }
+}
+
+uint64_t floe_get_generation(const floe_client* client) {
+  return client != nullptr ? client->connection->get_generation() : floe::kAnyGeneration;
+}

@@ -1,0 +1,158 @@
+#include "client/space_mapping.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <csignal>
+
+#include "base/system_error.h"
+#include "ipc/userfault.h"
+#include "wire/client.fbs.h"
+
+namespace floe {
+namespace {
+
+/// The time that a woken thread has to reach a poisoned entry. One that is later faults, and is failed, again.
+constexpr int kDiscardDelayMs = 10;
+
+void* get_page_address(PageIndex page) { return reinterpret_cast<void*>(kSpaceAddress + page * kPageSize); }
+
+/// Maps `file` over the space, and excludes it from forks and core dumps.
+bool map_file(const FileDescriptor& file, int protection, int placement_flag) {
+  void* const space = get_page_address(0);
+  if (::mmap(space, kSpaceSize, protection, MAP_SHARED | MAP_NORESERVE | placement_flag, file.get(), 0) != space) {
+    return false;
+  }
+  ::madvise(space, kSpaceSize, MADV_DONTFORK);
+  ::madvise(space, kSpaceSize, MADV_DONTDUMP);
+  return true;
+}
+
+/// Blocks all signals of this thread for its lifetime.
+class SignalBlocker {
+ public:
+  SignalBlocker() {
+    sigset_t all_signals;
+    ::sigfillset(&all_signals);
+    ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask_);
+  }
+  SignalBlocker(const SignalBlocker&) = delete;
+  SignalBlocker& operator=(const SignalBlocker&) = delete;
+  ~SignalBlocker() { ::pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr); }
+
+ private:
+  sigset_t previous_mask_{};
+};
+
+}  // namespace
+
+Result<std::unique_ptr<SpaceMapping>> SpaceMapping::open(NodeConnection& connection, FileDescriptor frames) {
+  auto mapping = std::make_unique<SpaceMapping>(connection);
+  FLOE_RETURN_IF_ERROR(mapping->map_space(frames));
+  FLOE_RETURN_IF_ERROR(mapping->register_with_node());
+  connection.set_disconnect_handler([self = mapping.get()] { self->revoke_access(); });
+  mapping->start_watchdog();
+  return mapping;
+}
+
+SpaceMapping::~SpaceMapping() {
+  connection_.set_disconnect_handler(nullptr);
+  connection_.shut_down();
+  if (watchdog_.joinable()) {
+    watchdog_.join();
+  }
+  if (is_mapped_) {
+    ::munmap(get_page_address(0), kSpaceSize);
+  }
+}
+
+void SpaceMapping::apply_discard_notices() {
+  const std::scoped_lock lock(notice_mutex_);
+  ipc::DiscardNotice notice;
+  while (::recv(notice_socket_.get(), &notice, sizeof(notice), MSG_DONTWAIT) == sizeof(notice)) {
+    if (notice.run.first < kSpacePageCount && notice.run.count <= kSpacePageCount - notice.run.first) {
+      ::madvise(get_page_address(notice.run.first), notice.run.get_byte_count(), MADV_DONTNEED);
+    }
+  }
+}
+
+void SpaceMapping::close_after_fork() {
+  userfault_.reset();
+  empty_file_.reset();
+  notice_socket_.reset();
+}
+
+Result<> SpaceMapping::map_space(const FileDescriptor& frames) {
+  Result<FileDescriptor> userfault = ipc::open_userfault();
+  FLOE_RETURN_IF_ERROR(userfault);
+  userfault_ = *std::move(userfault);
+  empty_file_.reset(::memfd_create("floe-revoked", MFD_CLOEXEC));
+  if (!empty_file_) {
+    return make_system_error("cannot create a memfd");
+  }
+  is_mapped_ = map_file(frames, PROT_NONE, MAP_FIXED_NOREPLACE);
+  if (!is_mapped_) {
+    return make_system_error("cannot map {} bytes at {:#x} (the range must be unused, and `ulimit -v` unlimited)",
+                             kSpaceSize, kSpaceAddress);
+  }
+  // The space becomes accessible only once it is registered, so no thread reaches a frame without the node.
+  uffdio_register registration{
+      .range = ipc::get_address_range(ipc::kAllPages),
+      .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_MINOR | UFFDIO_REGISTER_MODE_WP};
+  if (::ioctl(userfault_.get(), UFFDIO_REGISTER, &registration) != 0 ||
+      ::mprotect(get_page_address(0), kSpaceSize, PROT_READ | PROT_WRITE) != 0) {
+    return make_system_error("cannot register the space with userfaultfd");
+  }
+  return Ok{};
+}
+
+Result<> SpaceMapping::register_with_node() {
+  std::array<int, 2> sockets{};
+  if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
+    return make_system_error("cannot create a socket pair");
+  }
+  notice_socket_.reset(sockets[0]);
+  ipc::Descriptors descriptors(2);
+  descriptors[1].reset(sockets[1]);
+  descriptors[0].reset(::fcntl(userfault_.get(), F_DUPFD_CLOEXEC, 0));
+  if (!descriptors[0]) {
+    return make_system_error("cannot duplicate the userfaultfd");
+  }
+  return connection_.call(wire::RegisterMappingRequestT{}, kForever, std::move(descriptors));
+}
+
+void SpaceMapping::start_watchdog() {
+  const SignalBlocker blocker;  // The new thread inherits the mask.
+  watchdog_ = std::thread([this] { run_watchdog(); });
+  ::pthread_setname_np(watchdog_.native_handle(), "floe-watchdog");
+}
+
+void SpaceMapping::run_watchdog() {
+  // POLLRDHUP alone: replies do not wake this thread.
+  std::array<pollfd, 2> entries{
+      {{.fd = connection_.get_socket(), .events = POLLRDHUP}, {.fd = notice_socket_.get(), .events = POLLIN}}};
+  while (true) {
+    ::poll(entries.data(), entries.size(), -1);
+    if (::poll(entries.data(), 1, kDiscardDelayMs) == 1) {
+      break;
+    }
+    apply_discard_notices();
+  }
+  revoke_access();
+}
+
+void SpaceMapping::revoke_access() {
+  std::call_once(revocation_, [this] {
+    // An access beyond the end of a mapped file raises SIGBUS. If that mapping fails, PROT_NONE still stops access.
+    if (!map_file(empty_file_, PROT_READ | PROT_WRITE, MAP_FIXED)) {
+      ::mprotect(get_page_address(0), kSpaceSize, PROT_NONE);
+    }
+    ipc::wake_threads(userfault_.get(), ipc::kAllPages);
+  });
+}
+
+}  // namespace floe

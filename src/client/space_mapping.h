@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "client/node_connection.h"
+
+namespace floe {
+
+/// This process's mapping of the whole space, and the watchdog thread that revokes it when the connection ends.
+///
+/// The client keeps its own userfaultfd open. If the node held the last reference, its death would unregister the
+/// mapping, and loads of absent pages would return zeros.
+class SpaceMapping {
+ public:
+  /// Maps `frames` and registers the mapping with the node. `connection` is attached, and outlives the mapping.
+  static Result<std::unique_ptr<SpaceMapping>> open(NodeConnection& connection, FileDescriptor frames);
+
+  explicit SpaceMapping(NodeConnection& connection) : connection_(connection) {}
+  SpaceMapping(const SpaceMapping&) = delete;
+  SpaceMapping& operator=(const SpaceMapping&) = delete;
+  /// Shuts the connection down and unmaps the space.
+  ~SpaceMapping();
+
+  /// Applies the node's discard notices now, without the watchdog's delay. Thread-safe.
+  void apply_discard_notices();
+
+  /// In the child of a fork, which has neither the mapping nor the thread, and must not destroy this object.
+  void close_after_fork();
+
+ private:
+  Result<> map_space(const FileDescriptor& frames);
+  Result<> register_with_node();
+  void start_watchdog();
+  void run_watchdog();
+  /// Makes every access raise SIGBUS, blocked ones included. Thread-safe and idempotent.
+  void revoke_access();
+
+  NodeConnection& connection_;
+  FileDescriptor userfault_;
+  FileDescriptor empty_file_;  ///< Created in advance, so that revocation needs no free descriptor.
+  FileDescriptor notice_socket_;
+  bool is_mapped_ = false;
+  std::mutex notice_mutex_;
+  std::once_flag revocation_;
+  std::thread watchdog_;
+};
+
+}  // namespace floe

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <asio/posix/stream_descriptor.hpp>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "env/page_mapping.h"
+#include "linux/page_set.h"
+
+namespace floe {
+
+/// One client's page table entries for the space, controlled through its userfaultfd.
+///
+/// Invariant: the kernel's entries allow no more than `mapped_` and `writable_` do. They may allow less, because the
+/// kernel and the client can drop an entry at any time. Every call also works while the client is stopped or exiting.
+class ClientPageTable {
+ public:
+  ClientPageTable(asio::io_context& context, ClientId client, FileDescriptor userfault, FileDescriptor notice_socket);
+
+  bool is_retired() const { return is_retired_; }
+  asio::posix::stream_descriptor& get_userfault() { return userfault_; }
+  bool allows(PageIndex page, Access access) const;
+
+  /// Returns a bounded batch of the pending faults, without blocking.
+  std::vector<PageFault> read_faults();
+
+  void map(PageRun run, Access access);
+  void write_protect(PageRun run);
+  /// Installs the entry of an allowed `page` again, if it was dropped, and wakes the threads blocked on it.
+  void restore(PageIndex page);
+  /// Records that a hole punch has removed the entries of `run`.
+  void record_unmap(PageRun run);
+  /// Makes accesses to `page`, which is not mapped, raise SIGBUS until the client has discarded the entry.
+  void poison(PageIndex page);
+  void wake(PageRun run);
+  /// Records that the client's memfd was truncated, and wakes all its threads.
+  void retire();
+
+ private:
+  /// Stops at the first entry that exists or cannot be installed.
+  void install_entries(PageRun run, Access access);
+  void change_protection(PageRun run, uint64_t mode);
+  /// Unprotecting is what removes the marker that a write-protected entry leaves behind. `run` is not mapped.
+  void clear_markers(PageRun run) { change_protection(run, 0); }
+  void reclaim_empty_chunks();
+  bool can_send_notice() const;
+  void send_notice(PageRun run);
+
+  ClientId client_;
+  bool is_retired_ = false;
+  asio::posix::stream_descriptor userfault_;
+  FileDescriptor notice_socket_;
+  PageSet mapped_;
+  PageSet writable_;  ///< A subset of `mapped_`.
+  /// Chunks with no mapped page, for each of which the kernel still keeps a page table.
+  absl::btree_set<uint64_t> empty_chunks_;
+};
+
+}  // namespace floe

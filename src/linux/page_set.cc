@@ -1,0 +1,74 @@
+#include "linux/page_set.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace floe {
+namespace {
+
+constexpr uint64_t kWordSize = 64;
+
+/// Returns the bits of word `index` that lie in `run`.
+uint64_t get_mask(uint64_t index, PageRun run) {
+  const PageIndex first = std::max(run.first, index * kWordSize);
+  const PageIndex end = std::min(run.end(), (index + 1) * kWordSize);
+  return first < end ? ~uint64_t{0} >> (kWordSize - (end - first)) << (first % kWordSize) : 0;
+}
+
+}  // namespace
+
+bool PageSet::contains(PageIndex page) const {
+  const auto word = words_.find(page / kWordSize);
+  return word != words_.end() && (word->second >> (page % kWordSize) & 1) != 0;
+}
+
+void PageSet::insert(PageRun run) {
+  for (uint64_t index = run.first / kWordSize; run.count > 0 && index * kWordSize < run.end(); ++index) {
+    words_[index] |= get_mask(index, run);
+  }
+}
+
+std::vector<PageRun> PageSet::erase(PageRun run) {
+  std::vector<PageRun> removed_runs = find_runs(run);
+  auto word = words_.lower_bound(run.first / kWordSize);
+  while (word != words_.end() && word->first * kWordSize < run.end()) {
+    word->second &= ~get_mask(word->first, run);
+    word = word->second == 0 ? words_.erase(word) : std::next(word);
+  }
+  return removed_runs;
+}
+
+std::vector<PageRun> PageSet::find_runs(PageRun run) const {
+  std::vector<PageRun> runs;
+  for (auto word = words_.lower_bound(run.first / kWordSize);
+       word != words_.end() && word->first * kWordSize < run.end(); ++word) {
+    uint64_t bits = word->second & get_mask(word->first, run);
+    while (bits != 0) {
+      const int offset = std::countr_zero(bits);
+      const PageRun piece{word->first * kWordSize + offset, static_cast<uint64_t>(std::countr_one(bits >> offset))};
+      bits &= ~get_mask(word->first, piece);
+      if (!runs.empty() && runs.back().end() == piece.first) {
+        runs.back().count += piece.count;
+      } else {
+        runs.push_back(piece);
+      }
+    }
+  }
+  return runs;
+}
+
+std::vector<PageRun> PageSet::find_gaps(PageRun run) const {
+  std::vector<PageRun> members = find_runs(run);
+  members.push_back({run.end(), 0});
+  std::vector<PageRun> gaps;
+  PageIndex first = run.first;
+  for (const PageRun member : members) {
+    if (first < member.first) {
+      gaps.push_back({first, member.first - first});
+    }
+    first = member.end();
+  }
+  return gaps;
+}
+
+}  // namespace floe

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <vector>
+
+#include "base/pages.h"
+
+namespace floe {
+
+/// A sparse bitmap of pages: 16 bytes for each aligned group of 64 pages that has a member.
+class PageSet {
+ public:
+  bool contains(PageIndex page) const;
+  void insert(PageRun run);
+  /// Returns the maximal runs that were removed, in ascending order.
+  std::vector<PageRun> erase(PageRun run);
+
+  /// These return the maximal runs of members, and of non-members, inside `run`, in ascending order.
+  std::vector<PageRun> find_runs(PageRun run) const;
+  std::vector<PageRun> find_gaps(PageRun run) const;
+
+ private:
+  absl::btree_map<uint64_t, uint64_t> words_;  ///< By page index / 64. No word is zero.
+};
+
+}  // namespace floe

@@ -1,0 +1,184 @@
+#include "linux/userfault_mapping.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include <array>
+
+#include "base/system_error.h"
+#include "ipc/userfault.h"
+#include "linux/client_page_table.h"
+
+namespace floe {
+namespace {
+
+Result<FileDescriptor> create_frame_file() {
+  FileDescriptor file(::memfd_create("floe-frames", MFD_CLOEXEC));
+  if (!file || ::ftruncate(file.get(), kSpaceSize) != 0) {
+    return make_system_error("cannot create a sparse memfd of {} bytes", kSpaceSize);
+  }
+  return file;
+}
+
+/// Repeats `transfer`, which is pread or pwrite, until all of `bytes` is copied.
+template <typename Byte, typename Transfer>
+void copy_frames(Transfer transfer, int file, uint64_t offset, std::span<Byte> bytes) {
+  while (!bytes.empty()) {
+    const ssize_t size = TEMP_FAILURE_RETRY(transfer(file, bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+    FLOE_CHECK(size > 0, "{}", make_system_error("cannot copy {} bytes at offset {}", bytes.size(), offset).message);
+    bytes = bytes.subspan(static_cast<size_t>(size));
+    offset += static_cast<size_t>(size);
+  }
+}
+
+void call_fallocate(int file, int mode, PageRun run) {
+  const auto offset = static_cast<off_t>(run.first * kPageSize);
+  const auto size = static_cast<off_t>(run.get_byte_count());
+  const bool is_done = size == 0 || TEMP_FAILURE_RETRY(::fallocate(file, mode, offset, size)) == 0;
+  FLOE_CHECK(is_done, "{}", make_system_error("fallocate mode {} of {} pages", mode, run.count).message);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<UserfaultMapping>> UserfaultMapping::open(EventLoop& loop) {
+  if (const long page_size = ::sysconf(_SC_PAGESIZE); page_size != kPageSize) {
+    return make_error(ErrorCode::kSystem, "this kernel's page size is {} bytes: Floe needs {}", page_size, kPageSize);
+  }
+  FLOE_RETURN_IF_ERROR(ipc::open_userfault());
+  Result<FileDescriptor> frames = create_frame_file();
+  FLOE_RETURN_IF_ERROR(frames);
+  return std::make_unique<UserfaultMapping>(loop, *std::move(frames));
+}
+
+UserfaultMapping::UserfaultMapping(EventLoop& loop, FileDescriptor frames) : loop_(loop), frames_(std::move(frames)) {}
+
+UserfaultMapping::~UserfaultMapping() = default;
+
+void UserfaultMapping::reset(Generation generation) {
+  // An access beyond the end of a mapped file raises SIGBUS.
+  const bool is_truncated = ::ftruncate(frames_.get(), 0) == 0;
+  FLOE_CHECK(is_truncated, "{}", make_system_error("cannot truncate the frames").message);
+  frames_.reset();
+  frames_ = *create_frame_file();
+  generation_ = generation;
+  for (const auto& [client, page_table] : page_tables_) {
+    page_table->retire();
+  }
+  if (reset_handler_) {
+    reset_handler_();
+  }
+}
+
+void UserfaultMapping::write_frames(uint64_t offset, std::span<const std::byte> source) {
+  copy_frames(::pwrite, frames_.get(), offset, source);
+}
+
+void UserfaultMapping::read_frames(uint64_t offset, std::span<std::byte> destination) {
+  copy_frames(::pread, frames_.get(), offset, destination);
+}
+
+void UserfaultMapping::allocate_frames(PageRun run) { call_fallocate(frames_.get(), 0, run); }
+
+void UserfaultMapping::free_frames(PageRun run) {
+  punch_hole(run);
+  for (const auto& [client, page_table] : page_tables_) {
+    page_table->record_unmap(run);
+  }
+}
+
+void UserfaultMapping::map(ClientId client, PageRun run, Access access) {
+  if (ClientPageTable* page_table = find_page_table(client)) {
+    page_table->map(run, access);
+  }
+}
+
+void UserfaultMapping::write_protect(PageRun run) {
+  for (const auto& [client, page_table] : page_tables_) {
+    page_table->write_protect(run);
+  }
+}
+
+void UserfaultMapping::fail(const PageFault& fault) {
+  ClientPageTable* page_table = find_page_table(fault.client);
+  if (page_table == nullptr || page_table->allows(fault.page, fault.access)) {
+    return;
+  }
+  if (page_table->allows(fault.page, Access::kRead)) {
+    unmap_page(fault.page);  // The kernel poisons only an empty entry.
+    page_table->record_unmap({fault.page, 1});
+  }
+  page_table->poison(fault.page);
+}
+
+Result<FileDescriptor> UserfaultMapping::share_frames(Generation generation) const {
+  if (generation == kAnyGeneration || generation != generation_) {
+    return make_error(ErrorCode::kUnavailable, "the node does not map generation {} now", generation);
+  }
+  FileDescriptor copy(::fcntl(frames_.get(), F_DUPFD_CLOEXEC, 0));
+  if (!copy) {
+    return make_system_error("the node cannot duplicate its memfd");
+  }
+  return copy;
+}
+
+Result<> UserfaultMapping::add_client(ClientId client, FileDescriptor userfault, FileDescriptor notice_socket) {
+  if (page_tables_.contains(client)) {
+    return make_error(ErrorCode::kInvalidArgument, "client {} has already registered a mapping", client);
+  }
+  if (!ipc::wake_threads(userfault.get(), ipc::kAllPages)) {
+    return make_error(ErrorCode::kInvalidArgument, "the descriptor from client {} is not a userfaultfd", client);
+  }
+  page_tables_[client] =
+      std::make_unique<ClientPageTable>(loop_.get_context(), client, std::move(userfault), std::move(notice_socket));
+  wait_for_faults(client);
+  return Ok{};
+}
+
+void UserfaultMapping::remove_client(ClientId client) {
+  if (ClientPageTable* page_table = find_page_table(client)) {
+    page_table->write_protect(ipc::kAllPages);
+  }
+  page_tables_.erase(client);
+}
+
+ClientPageTable* UserfaultMapping::find_page_table(ClientId client) {
+  const auto found = page_tables_.find(client);
+  return found != page_tables_.end() && !found->second->is_retired() ? found->second.get() : nullptr;
+}
+
+void UserfaultMapping::wait_for_faults(ClientId client) {
+  page_tables_.at(client)->get_userfault().async_wait(asio::posix::descriptor_base::wait_read,
+                                                      guard([this, client](std::error_code error) {
+                                                        if (!error && page_tables_.contains(client)) {
+                                                          handle_faults(client);
+                                                          wait_for_faults(client);
+                                                        }
+                                                      }));
+}
+
+void UserfaultMapping::handle_faults(ClientId client) {
+  ClientPageTable& page_table = *page_tables_.at(client);
+  for (const PageFault& fault : page_table.read_faults()) {
+    if (page_table.is_retired()) {
+      page_table.wake({fault.page, 1});  // The fault raced with `reset`. Its retry raises SIGBUS.
+    } else if (page_table.allows(fault.page, fault.access)) {
+      page_table.restore(fault.page);
+    } else if (fault_handler_) {
+      fault_handler_(fault);
+    }
+  }
+}
+
+void UserfaultMapping::punch_hole(PageRun run) {
+  call_fallocate(frames_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, run);
+}
+
+void UserfaultMapping::unmap_page(PageIndex page) {
+  std::array<std::byte, kPageSize> contents;
+  write_protect({page, 1});
+  read_frames(page * kPageSize, contents);
+  punch_hole({page, 1});
+  write_frames(page * kPageSize, contents);
+}
+
+}  // namespace floe
