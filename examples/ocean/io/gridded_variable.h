@@ -1,0 +1,61 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "ocean/io/axis.h"
+#include "ocean/io/input_file.h"
+
+namespace floe::ocean {
+
+/// How to find a variable in a file.
+struct VariableQuery {
+  std::string name;  ///< The user's choice. If it is empty, `default_names` apply.
+  /// Lower-case variable names or CF standard names, the most preferred first.
+  std::vector<std::string_view> default_names;
+  std::string_view option;  ///< The command-line option that sets `name`, for messages.
+};
+
+/// The spellings of one unit, in lower case with no spaces, '.', '_', '^' or '*', and its value in SI units.
+struct Unit {
+  std::vector<std::string_view> spellings;
+  double factor;
+};
+
+/// A variable with a latitude and a longitude dimension, in either order, and optionally a time dimension. Any other
+/// dimension has length 1. It refers to its InputFile, which must outlive it.
+class GriddedVariable {
+ public:
+  static Result<GriddedVariable> open(const InputFile& file, const VariableQuery& query);
+
+  const std::string& get_name() const { return info_->name; }
+  std::string get_text_attribute(const char* name) const { return file_->get_text_attribute(*info_, name); }
+  const Axis& get_longitudes() const { return longitudes_; }
+  const Axis& get_latitudes() const { return latitudes_; }
+  size_t get_record_count() const { return time_position_ ? info_->dimensions[*time_position_].length : 1; }
+
+  /// Returns the factor of the one of `units` that the `units` attribute names, if any.
+  std::optional<double> find_unit_factor(std::span<const Unit> units) const;
+
+  /// Reads one time record, ordered by the canonical axes with longitude varying fastest. Missing values are NaN.
+  Result<std::vector<double>> read_record(size_t record_index) const;
+
+ private:
+  GriddedVariable(const InputFile& file, const VariableInfo& info) : file_(&file), info_(&info) {}
+
+  Result<> load_dimensions();
+
+  const InputFile* file_;
+  const VariableInfo* info_;
+  Axis longitudes_;
+  Axis latitudes_;
+  // Positions among the variable's dimensions.
+  std::optional<size_t> longitude_position_;
+  std::optional<size_t> latitude_position_;
+  std::optional<size_t> time_position_;
+};
+
+}  // namespace floe::ocean

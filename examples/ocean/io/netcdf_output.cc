@@ -1,0 +1,127 @@
+#include "ocean/io/netcdf_output.h"
+
+#include <netcdf.h>
+
+#include <string>
+#include <utility>
+#include <vector>
+
+namespace floe::ocean {
+namespace {
+
+using Attributes = std::vector<std::pair<const char*, std::string>>;
+
+/// Builds a file. Calls after a failure are harmless, and `close_file` returns the first error.
+class Writer {
+ public:
+  explicit Writer(const std::filesystem::path& path) : path_(path) {
+    record_status(nc_create(path.c_str(), NC_CLOBBER | NC_64BIT_OFFSET, &id_));
+  }
+
+  void add_attributes(int variable, const Attributes& attributes) {
+    for (const auto& [name, text] : attributes) {
+      record_status(nc_put_att_text(id_, variable, name, text.size(), text.data()));
+    }
+  }
+
+  void add_number(int variable, const char* name, double value) {
+    record_status(nc_put_att_double(id_, variable, name, NC_DOUBLE, 1, &value));
+  }
+
+  /// Adds a dimension and its coordinate variable, and returns the dimension's id.
+  int add_axis(const char* name, std::vector<double> values, const Attributes& attributes) {
+    int dimension = -1;
+    record_status(nc_def_dim(id_, name, values.size(), &dimension));
+    add_variable(name, {dimension}, std::move(values), attributes);
+    return dimension;
+  }
+
+  int add_variable(const char* name, const std::vector<int>& dimensions, std::vector<double> values,
+                   const Attributes& attributes) {
+    int variable = -1;
+    record_status(nc_def_var(id_, name, NC_DOUBLE, static_cast<int>(dimensions.size()), dimensions.data(), &variable));
+    add_attributes(variable, attributes);
+    variables_.emplace_back(variable, std::move(values));
+    return variable;
+  }
+
+  Result<> close_file() {
+    record_status(nc_enddef(id_));
+    for (const auto& [variable, values] : variables_) {
+      record_status(nc_put_var_double(id_, variable, values.data()));
+    }
+    record_status(nc_close(id_));
+    if (status_ != NC_NOERR) {
+      return make_error(ErrorCode::kSystem, "write {}: {}", path_.string(), nc_strerror(status_));
+    }
+    return Ok{};
+  }
+
+ private:
+  void record_status(int status) { status_ = status_ == NC_NOERR ? status : status_; }
+
+  std::filesystem::path path_;
+  int id_ = -1;
+  int status_ = NC_NOERR;
+  std::vector<std::pair<int, std::vector<double>>> variables_;
+};
+
+/// `offset` is 0 for cell centres and 0.5 for faces.
+int add_longitudes(Writer& writer, const char* name, const Grid& grid, double offset) {
+  std::vector<double> values(grid.column_count);
+  for (int column = 0; column < grid.column_count; ++column) {
+    values[column] = grid.get_longitude(column + offset);
+  }
+  return writer.add_axis(name, values, {{"standard_name", "longitude"}, {"units", "degrees_east"}, {"axis", "X"}});
+}
+
+int add_latitudes(Writer& writer, const char* name, const Grid& grid, double offset) {
+  std::vector<double> values(grid.row_count);
+  for (int row = 0; row < grid.row_count; ++row) {
+    values[row] = grid.get_latitude(row + offset);
+  }
+  return writer.add_axis(name, values, {{"standard_name", "latitude"}, {"units", "degrees_north"}, {"axis", "Y"}});
+}
+
+std::vector<double> mask_land(const Snapshot& snapshot, std::vector<double> values) {
+  for (size_t cell = 0; cell < values.size(); ++cell) {
+    values[cell] = snapshot.depth[cell] > 0 ? values[cell] : NC_FILL_DOUBLE;
+  }
+  return values;
+}
+
+}  // namespace
+
+Result<> write_netcdf(const Snapshot& snapshot, const std::filesystem::path& path) {
+  Writer writer(path);
+  writer.add_attributes(NC_GLOBAL, {{"Conventions", "CF-1.8"},
+                                    {"title", "Wind-driven barotropic ocean circulation"},
+                                    {"source", "floe-ocean: linear shallow-water equations on a spherical C-grid"}});
+  writer.add_number(NC_GLOBAL, "step_count", static_cast<double>(snapshot.step_count));
+  writer.add_number(NC_GLOBAL, "time_step_seconds", snapshot.time_step);
+
+  const int time = writer.add_axis("time", {snapshot.get_time()},
+                                   {{"standard_name", "time"},
+                                    {"units", "seconds since 2000-01-01 00:00:00"},
+                                    {"calendar", "standard"},
+                                    {"axis", "T"}});
+  const int lon = add_longitudes(writer, "lon", snapshot.grid, 0);
+  const int lat = add_latitudes(writer, "lat", snapshot.grid, 0);
+  const int lon_u = add_longitudes(writer, "lon_u", snapshot.grid, 0.5);
+  const int lat_v = add_latitudes(writer, "lat_v", snapshot.grid, 0.5);
+
+  const auto add_field = [&](const char* name, const std::vector<int>& dimensions, const std::vector<double>& values,
+                             const char* standard_name, const char* units) {
+    const int variable = writer.add_variable(name, dimensions, mask_land(snapshot, values),
+                                             {{"standard_name", standard_name}, {"units", units}});
+    writer.add_number(variable, "_FillValue", NC_FILL_DOUBLE);
+  };
+  add_field("depth", {lat, lon}, snapshot.depth, "sea_floor_depth_below_geoid", "m");
+  add_field("eta", {time, lat, lon}, snapshot.elevation, "sea_surface_height_above_geoid", "m");
+  add_field("u", {time, lat, lon_u}, snapshot.u, "barotropic_eastward_sea_water_velocity", "m s-1");
+  add_field("v", {time, lat_v, lon}, snapshot.v, "barotropic_northward_sea_water_velocity", "m s-1");
+  add_field("psi", {time, lat_v, lon_u}, snapshot.streamfunction, "ocean_barotropic_streamfunction", "m3 s-1");
+  return writer.close_file();
+}
+
+}  // namespace floe::ocean

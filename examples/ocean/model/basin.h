@@ -1,0 +1,27 @@
+#pragma once
+
+#include <vector>
+
+#include "ocean/model/model_view.h"
+
+namespace floe::ocean {
+
+inline constexpr double kWaterDensity = 1025;        ///< kg/m^3
+inline constexpr double kBottomDragVelocity = 1e-3;  ///< m/s: bottom stress is density * this * velocity.
+
+/// The physical problem. Each array has one value for each cell centre, indexed by Grid::get_cell_index.
+struct Basin {
+  Grid grid;                            ///< No cell touches a pole.
+  std::vector<float> depth;             ///< In m. Zero on land.
+  std::vector<float> eastward_stress;   ///< Of the wind, in Pa.
+  std::vector<float> northward_stress;  ///< Of the wind, in Pa.
+};
+
+/// Returns a time step, in seconds, that satisfies the stability limits of gravity waves, rotation and viscosity in
+/// every cell.
+double compute_time_step(const Basin& basin);
+
+/// Writes the coefficients of `rows`, and an ocean at rest in both time levels. Touches no other row of `model`.
+void initialize_rows(const Basin& basin, double time_step, RowRange rows, const ModelView& model);
+
+}  // namespace floe::ocean

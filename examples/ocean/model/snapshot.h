@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "ocean/model/model_view.h"
+
+namespace floe::ocean {
+
+/// A private copy of the ocean at one time, in physical units. Arrays are indexed by Grid::get_cell_index.
+struct Snapshot {
+  Grid grid;
+  uint64_t step_count = 0;
+  double time_step = 0;                ///< s
+  std::vector<double> depth;           ///< At cell centres, in m. Zero on land.
+  std::vector<double> elevation;       ///< At cell centres, in m.
+  std::vector<double> u;               ///< On eastern faces, in m/s.
+  std::vector<double> v;               ///< On northern faces, in m/s.
+  std::vector<double> streamfunction;  ///< Of the volume transport, at north-eastern corners, in m^3/s.
+
+  double get_time() const { return static_cast<double>(step_count) * time_step; }
+};
+
+/// Copies the state after `step_count` steps. The streamfunction is zero on the southern wall, and the flow is
+/// clockwise around its maxima.
+Snapshot take_snapshot(const ModelView& model, uint64_t step_count, double time_step);
+
+/// Returns the SHA-256, in hexadecimal, of the bytes of `elevation`, `u` and `v`, in that order.
+std::string compute_digest(const Snapshot& snapshot);
+
+}  // namespace floe::ocean
