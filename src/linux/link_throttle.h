@@ -1,0 +1,58 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <mutex>
+
+#include "base/rate_limiter.h"
+#include "env/network.h"
+
+namespace floe {
+
+/// Shares the rate limit of one direction among all links. Thread-safe.
+///
+/// A transfer of at most one quantum starts once the limiter is out of debt, and is then charged. The links of a lane
+/// take turns in a queue. The control lane may start while the debt is a little over one quantum, which is the most
+/// that the bulk lane can cause: it has strict priority and does not wait for bulk transfers.
+///
+/// While any link has bytes to transfer, time lost to a late timer or a descheduled thread stays available as credit.
+/// Only an idle limiter is cut back to its small burst.
+class LinkThrottle {
+ public:
+  /// One direction of one link. It must be released before it is destroyed.
+  struct Client {
+    Lane lane = Lane::kControl;
+    /// Called with the throttle's lock held, on any thread, when the client reaches the head of its queue.
+    Callback wake;
+    // Written by the throttle, only during the client's own calls.
+    bool is_backlogged = false;
+    bool is_queued = false;
+  };
+
+  /// A `bytes_per_second` of 0 is unlimited.
+  explicit LinkThrottle(uint64_t bytes_per_second);
+
+  bool is_limited() const { return limiter_.get_rate() != 0; }
+  size_t get_quantum() const { return quantum_; }
+
+  /// Returns `now` if `client` may transfer `byte_count` bytes, which are then charged. Otherwise returns the time at
+  /// which to call again, or TimePoint::max() if the client is to call again when it is woken.
+  TimePoint acquire(Client& client, TimePoint now, size_t byte_count);
+  /// Records that `client` has nothing more that it can transfer.
+  void release(Client& client);
+  /// Charges bytes that cannot wait: handshakes and acknowledgements.
+  void charge(TimePoint now, size_t byte_count);
+
+ private:
+  TimePoint reserve(TimePoint now, size_t byte_count);
+  void leave_queue(Client& client);
+
+  std::mutex mutex_;
+  RateLimiter limiter_;
+  const size_t quantum_;
+  const Duration control_allowance_;
+  size_t backlogged_count_ = 0;
+  std::array<std::deque<Client*>, 2> queue_by_lane_;
+};
+
+}  // namespace floe
