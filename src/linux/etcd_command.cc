@@ -4,13 +4,15 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <array>
 #include <asio/ip/address.hpp>
+#include <optional>
 
 namespace floe {
 namespace {
 
 /// journal/etcd.md has the measurements behind these values.
-const std::vector<std::string> kFixedArguments = {
+constexpr std::array kFixedArguments = {
     "etcd",
     "--client-cert-auth",
     "--peer-client-cert-auth",
@@ -85,7 +87,7 @@ Result<EtcdCommand> make_etcd_command(const Ensemble& ensemble, NodeId self,
   const auto rank = std::ranges::find(peers, own_peer->get_url(), &EtcdEndpoint::get_url) - peers.begin();
   const EtcdEndpoint client{own_peer->host, static_cast<uint16_t>(own_peer->port + 1)};
 
-  std::vector<std::string> arguments = kFixedArguments;
+  std::vector<std::string> arguments(kFixedArguments.begin(), kFixedArguments.end());
   const auto add_flag = [&](std::string_view name, const std::string& value) {
     arguments.push_back(fmt::format("--{}={}", name, value));
   };
