@@ -47,7 +47,7 @@ Result<std::unique_ptr<floe_client>> attach_client(const std::string& socket_pat
 }
 
 Result<> connect_client(const char* socket_path, floe_client** result) {
-  FLOE_RETURN_IF_ERROR(check_not_null(result, "client"));
+  FLOE_RETURN_IF_ERROR(check_not_null(static_cast<const void*>(result), "client"));
   if (process_client != nullptr) {
     return Error{ErrorCode::kInvalidArgument, "this process already has a client: call floe_disconnect first"};
   }

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
+#include "wire/admin.fbs.h"
 #include "wire/client.fbs.h"
 #include "wire/transfer_limit.h"
 
@@ -18,6 +19,9 @@ constexpr size_t kBatchSize = 16;
 using WaitType = asio::posix::descriptor_base::wait_type;
 
 size_t predict_reply_size(const Packet& request, wire::TypeId type) {
+  if (type == wire::get_type_id<wire::ReadExportRequestT>()) {
+    return wire::kMaxTransferSize;
+  }
   if (type != wire::get_type_id<wire::ReadMemoryRequestT>()) {
     return 0;
   }

@@ -1,0 +1,4 @@
+floe_add_library(floe_fake_node floe_linux floe_client)
+add_executable(page_mapping_benchmark ${PROJECT_SOURCE_DIR}/bench/page_mapping_benchmark.cc)
+target_link_libraries(page_mapping_benchmark PRIVATE floe_fake_node)
+target_include_directories(page_mapping_benchmark PRIVATE .)

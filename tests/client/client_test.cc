@@ -1,0 +1,252 @@
+#include <gmock/gmock.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <csetjmp>
+#include <csignal>
+#include <filesystem>
+#include <numeric>
+
+#include "fake_node.h"
+#include "floe/floe.h"
+#include "ipc/frame.h"
+#include "ipc/unix_socket.h"
+#include "ipc/userfault.h"
+#include "wire/admin.fbs.h"
+#include "wire/client.fbs.h"
+
+namespace floe {
+namespace {
+
+using State = FakeNode::State;
+using testing::HasSubstr;
+
+thread_local sigjmp_buf sigbus_target;
+
+uint64_t* get_page(PageIndex page) { return reinterpret_cast<uint64_t*>(kSpaceAddress + page * kPageSize); }
+uint64_t load_word(PageIndex page) { return std::atomic_ref(*get_page(page)).load(); }
+void store_word(PageIndex page, uint64_t value) { std::atomic_ref(*get_page(page)).store(value); }
+
+bool raises_sigbus(PageIndex page, Access access) {
+  std::signal(SIGBUS, [](int) { siglongjmp(sigbus_target, 1); });
+  if (sigsetjmp(sigbus_target, 1) != 0) {
+    return true;
+  }
+  access == Access::kWrite ? store_word(page, 1) : static_cast<void>(load_word(page));
+  return false;
+}
+
+class ClientTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    std::filesystem::create_directories(std::filesystem::path(socket_path).parent_path());
+    node.emplace(socket_path);
+    ASSERT_EQ(floe_connect(socket_path.c_str(), &client), FLOE_OK) << floe_get_last_error();
+  }
+  void TearDown() override {
+    floe_disconnect(client);
+    node.reset();
+    std::filesystem::remove_all(directory);
+  }
+
+  void wait_until(const std::function<bool(State&)>& predicate) {
+    while (!node->run(predicate)) {
+      std::this_thread::sleep_for(1ms);
+    }
+  }
+  size_t get_fault_count() {
+    return node->run([](State& state) { return state.faults.size(); });
+  }
+
+  /// Runs `end_client` while a load and a call are blocked, and expects both, and all later ones, to fail.
+  void expect_client_ends(floe_status expected_status, const std::function<void()>& end_client) {
+    store_word(0, 1);
+    node->run([](State& state) { state.ignores_faults = true; });
+    uint64_t value = 0;
+    auto load = std::async(std::launch::async, raises_sigbus, 1, Access::kRead);
+    auto call = std::async(std::launch::async, floe_checkpoint, client, &value);
+    wait_until([](State& state) { return state.faults.back().page == 1 && !state.unanswered_calls.empty(); });
+    end_client();
+    EXPECT_TRUE(load.get());
+    EXPECT_EQ(call.get(), expected_status);
+    EXPECT_TRUE(raises_sigbus(0, Access::kWrite));
+    EXPECT_TRUE(raises_sigbus(2, Access::kRead));
+    EXPECT_EQ(floe_read(client, get_page(0), &value, sizeof(value), -1), expected_status);
+    floe_disconnect(client);
+  }
+
+  std::string directory = fmt::format("{}floe-client-{}", testing::TempDir(), ::getpid());
+  std::string socket_path = directory + "/" + std::string(150, 'd') + "/socket";  // Longer than sun_path.
+  std::optional<FakeNode> node;
+  floe_client* client = nullptr;
+};
+
+TEST_F(ClientTest, FaultsOnlyForAccessThatIsNotAllowed) {
+  store_word(3, 7);
+  const PageFault fault = node->run([](State& state) { return state.faults.at(0); });
+  EXPECT_EQ(fault.access, Access::kWrite);
+  EXPECT_EQ(fault.thread_id, ::gettid());
+  node->run([&](State& state) { state.mapping->map(fault.client, {3, 1}, Access::kRead); });
+  ::madvise(get_page(3), kPageSize, MADV_DONTNEED);
+  store_word(3, 8);
+  node->run([](State& state) { state.mapping->write_protect(ipc::kAllPages); });
+  ::madvise(get_page(3), kPageSize, MADV_DONTNEED);
+  EXPECT_EQ(load_word(3), 8);
+  EXPECT_EQ(get_fault_count(), 1);
+  store_word(3, 9);
+  EXPECT_EQ(get_fault_count(), 2);
+  node->run([](State& state) { state.free_frames({3, 1}); });
+  EXPECT_EQ(load_word(3), 0);
+}
+
+TEST_F(ClientTest, FailedPagesWorkOnceServable) {
+  store_word(1, 5);
+  store_word(2, 5);
+  node->run([](State& state) {
+    state.mapping->write_protect({1, 2});
+    state.free_frames({2, 1});
+    state.servable_run = {};
+  });
+  for (const PageIndex page : {0, 1, 2}) {
+    EXPECT_TRUE(raises_sigbus(page, Access::kWrite));
+  }
+  node->run([](State& state) { state.servable_run = {0, 4}; });
+  while (raises_sigbus(1, Access::kRead)) {  // The watchdog discards the poison.
+  }
+  EXPECT_EQ(load_word(1), 5);
+  EXPECT_TRUE(raises_sigbus(4, Access::kRead));
+  node->run([](State& state) { state.servable_run = {0, 5}; });
+  floe_region region;
+  ASSERT_EQ(floe_open_region(client, "grid", 5 * kPageSize, &region), FLOE_OK);
+  EXPECT_FALSE(raises_sigbus(4, Access::kWrite));
+}
+
+TEST_F(ClientTest, ResetRollsClientBack) {
+  expect_client_ends(FLOE_ROLLED_BACK, [&] {
+    node->run([](State& state) {
+      state.unanswered_calls.clear();
+      state.mapping->reset(state.generation = 2);
+      state.refusal_count = 2;
+    });
+  });
+  ASSERT_EQ(floe_connect(socket_path.c_str(), &client), FLOE_OK);
+  EXPECT_EQ(floe_get_generation(client), 2);
+}
+
+TEST_F(ClientTest, NodeExitRevokesAccess) {
+  expect_client_ends(FLOE_DISCONNECTED, [&] { node.reset(); });
+  node.emplace(socket_path);
+  ASSERT_EQ(floe_connect(socket_path.c_str(), &client), FLOE_OK);
+  EXPECT_EQ(load_word(0), 0);
+}
+
+TEST_F(ClientTest, WriteProtectStopsRunningStoppedAndExitingChild) {
+  EXPECT_EQ(load_word(0), 0);
+  const pid_t child = ::fork();
+  if (child == 0) {
+    floe_region region;
+    FLOE_CHECK(floe_open_region(client, "grid", 1, &region) == FLOE_DISCONNECTED);
+    floe_disconnect(client);
+    FLOE_CHECK(floe_connect(socket_path.c_str(), &client) == FLOE_OK);
+    for (uint64_t value = 1;; ++value) {
+      store_word(0, value);
+    }
+  }
+  uint64_t value = 0;
+  for (const int signal : {SIGCONT, SIGSTOP, SIGKILL}) {
+    wait_until([&](State&) { return load_word(0) > value; });
+    ::kill(child, signal);
+    const size_t fault_count = node->run([](State& state) {
+      state.ignores_faults = true;
+      state.mapping->write_protect({0, 1});
+      return state.faults.size();
+    });
+    value = load_word(0);
+    if (signal != SIGKILL) {
+      ::kill(child, SIGCONT);
+      wait_until([&](State& state) { return state.faults.size() > fault_count; });
+      EXPECT_EQ(load_word(0), value);
+      node->run([](State& state) { state.mapping->map(state.faults.back().client, {0, 1}, Access::kWrite); });
+    }
+  }
+  ::waitpid(child, nullptr, 0);
+  EXPECT_EQ(load_word(0), value);
+}
+
+TEST_F(ClientTest, ThreadsTransferConcurrently) {
+  std::vector<std::jthread> threads;
+  for (const uint64_t index : {0, 1, 2, 3, 4, 5, 6, 7, 8, 9}) {
+    threads.emplace_back([this, index] {
+      std::vector<uint64_t> expected(index % 2 == 0 ? 1'200'000 : 10);
+      std::iota(expected.begin(), expected.end(), index);
+      std::vector<uint64_t> actual(expected.size());
+      uint64_t* shared = get_page(index * 4096) + 1;
+      EXPECT_EQ(floe_write(client, shared, expected.data(), expected.size() * sizeof(uint64_t), -1), FLOE_OK);
+      EXPECT_EQ(floe_read(client, shared, actual.data(), actual.size() * sizeof(uint64_t), -1), FLOE_OK);
+      EXPECT_TRUE(actual == expected);
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(floe_read(client, get_page(4096) + 1, get_page(8000), sizeof(uint64_t), -1), FLOE_OK);
+  EXPECT_EQ(load_word(8000), 1);
+}
+
+TEST_F(ClientTest, RejectsBadInput) {
+  uint64_t value = 0;
+  EXPECT_EQ(floe_read(client, &value, &value, sizeof(value), -1), FLOE_INVALID_ARGUMENT);
+  EXPECT_THAT(floe_get_last_error(), HasSubstr("outside every region"));
+  EXPECT_EQ(floe_write(client, get_page(0), nullptr, 1, -1), FLOE_INVALID_ARGUMENT);
+  EXPECT_EQ(floe_connect(socket_path.c_str(), &client), FLOE_INVALID_ARGUMENT);
+  for (const char filler : {'\0', '\xff'}) {
+    const FileDescriptor socket = *ipc::connect_unix_socket(socket_path);
+    const std::string garbage(8, filler);
+    ASSERT_EQ(::send(socket.get(), garbage.data(), garbage.size(), 0), 8);
+    EXPECT_EQ(::recv(socket.get(), &value, sizeof(value), 0), 0);
+  }
+  EXPECT_EQ(floe_read(client, get_page(0), &value, sizeof(value), -1), FLOE_OK);
+}
+
+TEST_F(ClientTest, KilledNodeRevokesAccessAndLeavesReplaceableSocket) {
+  floe_disconnect(client);
+  node.reset();
+  const pid_t child = ::fork();
+  if (child == 0) {
+    node.emplace(socket_path);
+    ::pause();
+  }
+  while (floe_connect(socket_path.c_str(), &client) != FLOE_OK) {
+    std::this_thread::sleep_for(1ms);
+  }
+  store_word(0, 1);
+  ::kill(child, SIGKILL);
+  ::waitpid(child, nullptr, 0);
+  EXPECT_TRUE(raises_sigbus(1, Access::kRead));
+  EXPECT_TRUE(raises_sigbus(0, Access::kWrite));
+  node.emplace(socket_path);
+  EXPECT_TRUE(ipc::connect_unix_socket(socket_path));
+}
+
+TEST_F(ClientTest, ClientThatNeverReadsIsPaused) {
+  const FileDescriptor socket = *ipc::connect_unix_socket(socket_path);
+  const auto send_request = [&](Packet request) {
+    wire::set_envelope(request, wire::MessageKind::kRequest, 1, kAnyGeneration);
+    EXPECT_TRUE(*ipc::OutgoingFrame(request).send(socket.get()));
+  };
+  for (int index = 0; index < 20; ++index) {
+    send_request(wire::encode(wire::CutRequestT{}));
+    send_request(wire::encode(wire::ReadMemoryRequestT{.size = size_t{8} << 20}));
+  }
+  wait_until([](State& state) { return state.unanswered_calls.size() >= 8; });
+  uint64_t value = 0;
+  EXPECT_EQ(floe_read(client, get_page(0), &value, sizeof(value), -1), FLOE_OK);
+  EXPECT_EQ(node->run([](State& state) { return state.unanswered_calls.size(); }), 8);
+}
+
+TEST(UserfaultTest, OldKernelErrorNamesFeatureAndVersion) {
+  EXPECT_THAT(ipc::check_userfault_features(~ipc::kPoisonFeature).error().message,
+              HasSubstr("lacks POISON: Floe needs Linux 6.6"));
+}
+
+}  // namespace
+}  // namespace floe
