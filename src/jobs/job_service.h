@@ -1,36 +1,18 @@
 #pragma once
 
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "env/task_launcher.h"
-#include "wire/jobs.fbs.h"
+#include "jobs/job_cluster.h"
 #include "wire/router.h"
 
 namespace floe {
 
-/// What jobs need to know of the cluster.
-class JobCluster {
- public:
-  virtual ~JobCluster() = default;
-
-  /// The node that holds the record, progress and output of the job. It changes only while jobs are locked.
-  virtual NodeId get_job_home(const std::string& name) const = 0;
-  /// The nodes that may be given tasks, in ascending order: active, and not leaving.
-  virtual std::vector<NodeId> get_task_hosts() const = 0;
-  /// The task hosts that get tasks without being named.
-  virtual std::vector<NodeId> get_default_task_hosts() const = 0;
-  /// Called at the job's home once a new job exists. Its first step waits for the result, whether or not it is an
-  /// error; until then the job is at the boundary before step 0.
-  virtual Future<> checkpoint_new_job() = 0;
-};
-
-struct JobCapture {
-  /// The serialized records, progress and output of the jobs whose home is this node. Empty if there are none.
-  Buffer snapshot;
-  /// Each job as a restore of `snapshot` would leave it.
-  std::vector<wire::JobSummaryT> jobs;
-};
+class JobForwarder;
+class JobHome;
+class TaskHost;
 
 /// This node's part in jobs for one generation: home of some jobs, host of some tasks, and server of the job and task
 /// requests on the client socket. The destructor kills this node's tasks. It starts locked.
@@ -38,6 +20,7 @@ class JobService : public AsyncScope {
  public:
   JobService(wire::Router& router, wire::ClientDispatcher& clients, Random& random, TaskLauncher& launcher,
              JobCluster& cluster, Generation generation);
+  ~JobService();
 
   /// Stops each job whose home is this node at a step boundary, or where all its tasks have yielded, and keeps it
   /// there until `release_jobs`. A job created meanwhile is held before its first step. Completes, with the output so
@@ -51,6 +34,8 @@ class JobService : public AsyncScope {
   JobCapture capture_jobs();
 
   /// While locked, requests that create or control a job wait, and no process is started. Steps and barriers go on.
+  /// After this node's first unlock, a start that a job's home decided before its own lock still completes here:
+  /// otherwise that job could reach no boundary.
   void lock_jobs();
   /// Also starts the tasks of restored jobs, placing those of nodes that are no task hosts elsewhere.
   void unlock_jobs();
@@ -58,11 +43,13 @@ class JobService : public AsyncScope {
   /// Sends each job of `snapshot`, from any node of an earlier generation, to its home. Every node is locked.
   Future<> restore_jobs(Buffer snapshot, bool is_paused);
   /// Sends each job whose home is no longer this node to its new home. Every node is locked; the job may be mid-step.
+  /// Until this completes, a job may be in no node's capture.
   Future<> hand_over_jobs();
 
   /// Moves tasks of the jobs whose home is this node, at a boundary or a yield and also while held: off nodes that are
   /// no task hosts, and evenly over the default hosts if the job named no nodes. Completes once the old processes have
   /// exited and their output is at the home. No job then sends to, or waits for, a node that is no task host.
+  /// It waits only a few seconds for a move that merely evens the load, which then happens later.
   Future<> rebalance_tasks();
 
   void handle_client_closed(ClientId client);
@@ -73,6 +60,12 @@ class JobService : public AsyncScope {
   uint32_t get_task_count() const;
   /// A recent upper estimate of the time that this node's tasks take to reach a boundary or to yield.
   Duration get_boundary_delay() const;
+
+ private:
+  std::unique_ptr<JobHome> home_;
+  std::unique_ptr<TaskHost> host_;
+  std::unique_ptr<JobForwarder> forwarder_;
+  wire::Messenger messenger_;
 };
 
 }  // namespace floe

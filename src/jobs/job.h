@@ -1,0 +1,119 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <optional>
+
+#include "jobs/arrival_set.h"
+#include "jobs/job_cluster.h"
+#include "jobs/output_log.h"
+#include "jobs/yield_schedule.h"
+#include "wire/router.h"
+
+namespace floe {
+
+/// The conditions that apply to all the jobs of one home.
+struct HomeState {
+  bool is_locked = true;
+  bool is_holding = false;
+  /// Notified when the output, the state or the hosts of a job change, or it stops. Not notified at each step.
+  Condition changed;
+};
+
+/// One job at its home: its record and output, and the root of its barrier tree.
+///
+/// The job is *stopped* when no task runs or can run until this object sends a release. That happens at a step
+/// boundary, by withholding the release, or once every host has answered one YieldRequest. Invariants:
+/// - While the job is stopped, the record and the output are exact, and no task is between FLOE_STEP_DONE and its exit.
+/// - Tasks are assigned to hosts only while the job is stopped, or to kill them. One assignment runs at a time.
+/// - `runtime_` holds every pending intention, so another home can take the job over between assignments.
+class Job : public AsyncScope {
+ public:
+  /// `record` is valid. The job does nothing until `advance_job`.
+  Job(wire::Messenger& messenger, Clock& clock, JobCluster& cluster, HomeState& home, wire::JobRecordT record,
+      wire::JobRuntimeT runtime);
+
+  const wire::JobRecordT& get_record() const { return record_; }
+  const OutputLog& get_output() const { return output_; }
+  /// Whether a cut can save the job as it is.
+  bool is_stopped() const { return runtime_.is_stopped; }
+  bool is_assigning() const { return is_assigning_; }
+  bool is_rebalancing() const { return runtime_.is_rebalance_requested || is_assigning_; }
+  /// Whether the job has a host that is not among the ascending `nodes`.
+  bool has_host_outside(const std::vector<NodeId>& nodes) const;
+
+  /// Takes the next action that the job's state and the HomeState call for. Call it whenever the latter changes.
+  void advance_job();
+
+  /// Kills the processes, then leaves the job failed. Does nothing if it has failed or is done.
+  void fail_job(std::string reason);
+  void request_pause();
+  /// Requires a paused job.
+  void resume_job();
+  void request_rebalance();
+
+  void handle_arrival(NodeId host, wire::BarrierArrivalT arrival);
+  void handle_tasks_yielded(NodeId host, const wire::TasksYieldedT& message);
+  void handle_report(NodeId host, const wire::TaskReportT& report);
+
+  /// Returns the record from which a restore continues.
+  wire::JobRecordT capture_record() const;
+  /// Returns the job for its next home. Requires `!is_assigning()`. The caller then destroys this object.
+  wire::AdoptJobRequestT export_job();
+
+ private:
+  // job.cc: the life cycle.
+  bool is_ending() const { return runtime_.next_state != wire::JobState::kRunning; }
+  void advance_running_job();
+  void advance_stopped_job();
+  void enter_next_state();
+  void handle_event(const wire::TaskEventT& event);
+  bool has_task_with(wire::TaskProgress progress) const;
+  wire::JobRecordT copy_record() const;
+
+  // job_barrier.cc: rounds and yields.
+  void start_round();
+  void release_round(bool is_collective, std::vector<double> values = {});
+  void release_stopped_job();
+  void complete_round();
+  void complete_step();
+  void send_yield_request(bool should_yield);
+  void stop_if_yielded();
+  void stop_job(bool is_yielded);
+
+  // job_assignment.cc: placement.
+  void set_hosts(const std::vector<NodeId>& hosts);
+  std::vector<NodeId> get_hosts() const;
+  /// Returns the tasks with their new nodes.
+  Result<std::vector<wire::TaskRecord>> plan_placement() const;
+  void place_job();
+  /// Sends the placement in the record to the old and the new hosts. An ending job has no new hosts.
+  Future<> assign_hosts();
+
+  wire::Messenger& messenger_;
+  Clock& clock_;
+  JobCluster& cluster_;
+  HomeState& home_;
+  /// Its `output` is null.
+  wire::JobRecordT record_;
+  OutputLog output_;
+  /// Its `hosts` are empty.
+  wire::JobRuntimeT runtime_;
+  /// The sequence of the last TaskReport from each host.
+  absl::btree_map<NodeId, uint64_t> hosts_;
+  bool is_assigning_ = false;
+  bool is_checkpoint_started_ = false;
+  /// A task that was done in the current step, which no collective of this step may wait for.
+  std::optional<uint32_t> task_done_in_step_;
+
+  std::vector<NodeId> children_;
+  absl::btree_set<NodeId> awaited_children_;
+  ArrivalSet arrivals_;
+
+  YieldSchedule yield_schedule_;
+  absl::btree_set<NodeId> yielded_hosts_;
+  absl::btree_set<uint32_t> tasks_finished_at_yield_;
+};
+
+}  // namespace floe

@@ -1,0 +1,127 @@
+// How a job's home places its tasks and tells the hosts.
+#include <algorithm>
+#include <ranges>
+
+#include "jobs/job.h"
+#include "jobs/job_record.h"
+#include "jobs/retry.h"
+#include "jobs/task_placement.h"
+
+namespace floe {
+namespace {
+
+using Assignments = absl::btree_map<NodeId, wire::AssignTasksRequestT>;
+
+std::vector<NodeId> list_keys(const auto& map) {
+  const auto keys = std::views::keys(map);
+  return {keys.begin(), keys.end()};
+}
+
+/// Returns an assignment for each node that has a task that is not done.
+Assignments build_assignments(const wire::JobRecordT& record) {
+  Assignments assignments;
+  for (uint32_t index = 0; index < record.tasks.size(); ++index) {
+    if (const wire::TaskRecord& task = record.tasks[index]; !is_task_done(task)) {
+      assignments[task.node()].tasks.emplace_back(index, task.progress() == wire::TaskProgress::kFinishedStep);
+    }
+  }
+  const std::vector<NodeId> hosts = list_keys(assignments);
+  for (const std::span<const NodeId> subtree : split_into_subtrees(hosts)) {
+    for (const NodeId host : subtree) {
+      assignments[host].request = std::make_unique<wire::RunJobRequestT>(*record.request);
+      assignments[host].step_index = record.step_index;
+      if (host != subtree.front()) {
+        assignments[host].parent = subtree.front();
+        assignments[subtree.front()].children.push_back(host);
+      }
+    }
+  }
+  return assignments;
+}
+
+}  // namespace
+
+std::vector<NodeId> Job::get_hosts() const { return list_keys(hosts_); }
+
+void Job::set_hosts(const std::vector<NodeId>& hosts) {
+  absl::erase_if(hosts_, [&](const auto& entry) { return !std::ranges::binary_search(hosts, entry.first); });
+  children_.clear();
+  for (const std::span<const NodeId> subtree : split_into_subtrees(hosts)) {
+    children_.push_back(subtree.front());
+  }
+}
+
+bool Job::has_host_outside(const std::vector<NodeId>& nodes) const {
+  return !std::ranges::includes(nodes, get_hosts());
+}
+
+Result<std::vector<wire::TaskRecord>> Job::plan_placement() const {
+  std::vector<NodeId> current;
+  for (const wire::TaskRecord& task : record_.tasks) {
+    if (!is_task_done(task)) {
+      current.push_back(task.node());
+    }
+  }
+  const Result<std::vector<NodeId>> nodes = place_tasks(
+      std::move(current), {cluster_.get_task_hosts(), cluster_.get_default_task_hosts(), record_.request->nodes});
+  FLOE_RETURN_IF_ERROR(nodes);
+  std::vector<wire::TaskRecord> tasks = record_.tasks;
+  auto node = nodes->begin();
+  for (wire::TaskRecord& task : tasks) {
+    if (!is_task_done(task)) {
+      task = {task.last_step_index(), *node++, task.progress()};
+    }
+  }
+  return tasks;
+}
+
+void Job::request_rebalance() {
+  if (hosts_.empty() || is_ending()) {
+    return;
+  }
+  const Result<std::vector<wire::TaskRecord>> tasks = plan_placement();
+  runtime_.is_rebalance_requested = tasks && (*tasks != record_.tasks || has_host_outside(cluster_.get_task_hosts()));
+  advance_job();
+}
+
+void Job::place_job() {
+  runtime_.is_rebalance_requested = false;
+  if (Result<std::vector<wire::TaskRecord>> tasks = plan_placement()) {
+    runtime_.needs_launch = runtime_.needs_launch || hosts_.empty() || *tasks != record_.tasks;
+    record_.tasks = *std::move(tasks);
+    assign_hosts().detach();
+  } else if (hosts_.empty()) {
+    fail_job(tasks.error().message);
+  } else {
+    advance_job();
+  }
+}
+
+Future<> Job::assign_hosts() {
+  is_assigning_ = true;
+  Assignments assignments = is_ending() ? Assignments() : build_assignments(record_);
+  const std::vector<NodeId> new_hosts = list_keys(assignments);
+  for (const NodeId host : new_hosts) {
+    hosts_.try_emplace(host, 0);
+  }
+  std::vector<Future<>> replies;
+  for (const NodeId host : get_hosts()) {
+    wire::AssignTasksRequestT& assignment = assignments[host];
+    assignment.job_id = record_.id;
+    assignment.must_kill = runtime_.next_state == wire::JobState::kFailed;
+    replies.push_back(call_until_served(*this, messenger_, clock_, host, std::move(assignment)));
+  }
+  const Result<std::vector<Ok>> result = co_await wait_for_all(std::move(replies)).as_result();
+  is_assigning_ = false;
+  set_hosts(new_hosts);
+  home_.changed.notify_all();
+  if (!result) {
+    fail_job(fmt::format("a node refused the job's tasks: {}", result.error().message));
+  } else if (new_hosts.empty() && !is_ending()) {
+    runtime_.next_state = wire::JobState::kDone;
+  }
+  advance_job();
+  co_return Ok{};
+}
+
+}  // namespace floe

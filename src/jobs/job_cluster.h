@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/future.h"
+#include "base/ids.h"
+#include "wire/jobs.fbs.h"
+
+namespace floe {
+
+/// What jobs need to know of the cluster.
+class JobCluster {
+ public:
+  virtual ~JobCluster() = default;
+
+  /// The node that holds the record, progress and output of the job. It changes only while jobs are locked.
+  virtual NodeId get_job_home(const std::string& name) const = 0;
+  /// The nodes that may be given tasks, in ascending order: active, and not leaving.
+  virtual std::vector<NodeId> get_task_hosts() const = 0;
+  /// The task hosts that get tasks without being named.
+  virtual std::vector<NodeId> get_default_task_hosts() const = 0;
+  /// Called at the job's home once a new job exists. Its first step waits for the result, whether or not it is an
+  /// error; until then the job is at the boundary before step 0.
+  virtual Future<> checkpoint_new_job() = 0;
+};
+
+struct JobCapture {
+  /// The serialized records, progress and output of the jobs whose home is this node. Empty if there are none.
+  Buffer snapshot;
+  /// Each job as a restore of `snapshot` would leave it.
+  std::vector<wire::JobSummaryT> jobs;
+};
+
+}  // namespace floe

@@ -1,0 +1,57 @@
+#include "jobs/job_forwarder.h"
+
+#include <algorithm>
+
+#include "jobs/job_home.h"
+#include "jobs/job_record.h"
+#include "jobs/retry.h"
+
+namespace floe {
+namespace {
+
+constexpr Duration kReplyTimeout = 5s;
+constexpr int kMaxTimeoutCount = 6;
+constexpr double kMaxWatchSeconds = 60;
+
+}  // namespace
+
+template <typename Reply, typename Request>
+Future<Reply> JobForwarder::forward_request(ClientId client, std::string name, Request request, Duration wait) {
+  clients_.insert(client);
+  int timeout_count = 0;
+  while (clients_.contains(client)) {
+    Result<Reply> reply =
+        co_await messenger_.call<Reply>(cluster_.get_job_home(name), request, wait + kReplyTimeout).as_result();
+    timeout_count = reply.has_error(ErrorCode::kTimeout) ? timeout_count + 1 : 0;
+    if (timeout_count == kMaxTimeoutCount || (timeout_count == 0 && !reply.has_error(ErrorCode::kUnavailable))) {
+      co_return reply;
+    }
+    co_await sleep_for(clock_, kJobRetryDelay);
+  }
+  co_return make_error(ErrorCode::kDisconnected, "client {} has disconnected", client);
+}
+
+JobForwarder::JobForwarder(wire::Router& router, wire::ClientDispatcher& clients, Random& random, JobCluster& cluster,
+                           Generation generation)
+    : messenger_(router, generation),
+      client_handlers_(clients, generation),
+      clock_(router.get_clock()),
+      cluster_(cluster) {
+  client_handlers_.serve<wire::RunJobRequestT>(
+      [this, &random](ClientId client, const auto& run) -> Future<wire::JobSummaryT> {
+        FLOE_RETURN_IF_ERROR(validate_run_request(run));
+        wire::CreateJobRequestT request;
+        request.id = random();
+        request.request = std::make_unique<wire::RunJobRequestT>(run);
+        return forward_request<wire::JobSummaryT>(client, run.name, std::move(request), 0s);
+      });
+  client_handlers_.serve<wire::ControlJobRequestT>([this](ClientId client, const auto& request) {
+    return forward_request<wire::JobSummaryT>(client, request.name, request, JobHome::kControlWaitTimeout);
+  });
+  client_handlers_.serve<wire::WatchJobRequestT>([this](ClientId client, auto request) {
+    request.wait_seconds = std::min(std::max(0.0, request.wait_seconds), kMaxWatchSeconds);
+    return forward_request<wire::WatchJobReplyT>(client, request.name, request, from_seconds(request.wait_seconds));
+  });
+}
+
+}  // namespace floe

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <string>
+
+#include "jobs/job_cluster.h"
+#include "wire/router.h"
+
+namespace floe {
+
+/// Serves the job requests of this node's clients by calling the job's home.
+///
+/// Every request may be repeated without harm. It is, to the home of that moment, while the home is locked or changes,
+/// until the client disconnects or the home has been silent for about half a minute.
+class JobForwarder : public AsyncScope {
+ public:
+  JobForwarder(wire::Router& router, wire::ClientDispatcher& clients, Random& random, JobCluster& cluster,
+               Generation generation);
+
+  void handle_client_closed(ClientId client) { clients_.erase(client); }
+
+ private:
+  /// `wait` is how long the home may hold the request.
+  template <typename Reply, typename Request>
+  Future<Reply> forward_request(ClientId client, std::string name, Request request, Duration wait);
+
+  wire::Messenger messenger_;
+  wire::ClientHandlers client_handlers_;
+  Clock& clock_;
+  JobCluster& cluster_;
+  /// The connected clients that have made a job request.
+  absl::btree_set<ClientId> clients_;
+};
+
+}  // namespace floe

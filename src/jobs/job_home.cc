@@ -1,0 +1,222 @@
+#include "jobs/job_home.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "jobs/job_record.h"
+#include "jobs/retry.h"
+
+namespace floe {
+namespace {
+
+/// How long `rebalance_tasks` waits for moves that only even the load. They still happen later.
+constexpr Duration kOptionalMoveTimeout = 5s;
+/// The set of task hosts changes with no notification.
+constexpr Duration kTaskHostPollInterval = 100ms;
+/// How long after the start of a lock a hand-over is expected to have delivered its jobs.
+constexpr Duration kAdoptionTimeout = 10s;
+
+}  // namespace
+
+JobHome::JobHome(wire::Router& router, JobCluster& cluster, Generation generation)
+    : messenger_(router, generation), clock_(router.get_clock()), cluster_(cluster) {
+  messenger_.serve<wire::CreateJobRequestT>(
+      [this](NodeId /*sender*/, auto request) { return create_job(std::move(request)); });
+  messenger_.serve<wire::ControlJobRequestT>(
+      [this](NodeId /*sender*/, auto request) { return control_job(std::move(request)); });
+  messenger_.serve<wire::WatchJobRequestT>(
+      [this](NodeId /*sender*/, auto request) { return watch_job(std::move(request)); });
+  messenger_.serve<wire::AdoptJobRequestT>(
+      [this](NodeId /*sender*/, auto request) { return adopt_job(std::move(request)); });
+  messenger_.serve<wire::TaskReportT>([this](NodeId host, const auto& report) -> Future<> {
+    Job* job = find_job_by_id(report.job_id);
+    if (job == nullptr) {
+      return make_error(ErrorCode::kUnavailable, "node {} is not the home of job {}", messenger_.get_self(),
+                        report.job_id);
+    }
+    job->handle_report(host, report);
+    return Ok{};
+  });
+  messenger_.receive<wire::TasksYieldedT>([this](NodeId host, const auto& message) {
+    if (Job* job = find_job_by_id(message.job_id)) {
+      job->handle_tasks_yielded(host, message);
+    }
+  });
+}
+
+void JobHome::handle_arrival(NodeId host, wire::BarrierArrivalT arrival) {
+  if (Job* job = find_job_by_id(arrival.job_id)) {
+    job->handle_arrival(host, std::move(arrival));
+  }
+}
+
+Job* JobHome::find_job(const std::string& name) const {
+  const auto found = jobs_.find(name);
+  return found == jobs_.end() ? nullptr : found->second.get();
+}
+
+Job* JobHome::find_job_by_id(uint64_t job_id) const {
+  const auto found = std::ranges::find(jobs_, job_id, [](const auto& entry) { return entry.second->get_record().id; });
+  return found == jobs_.end() ? nullptr : found->second.get();
+}
+
+Job& JobHome::add_job(wire::JobRecordT record, wire::JobRuntimeT runtime) {
+  std::unique_ptr<Job>& job = jobs_[record.request->name];
+  job = std::make_unique<Job>(messenger_, clock_, cluster_, state_, std::move(record), std::move(runtime));
+  job->advance_job();
+  state_.changed.notify_all();
+  return *job;
+}
+
+void JobHome::advance_jobs() {
+  for (const auto& [name, job] : jobs_) {
+    job->advance_job();
+  }
+  state_.changed.notify_all();
+}
+
+Future<> JobHome::wait_for_change(TimePoint deadline) {
+  const Clock::TimerId timer = clock_.schedule(deadline - clock_.now(), guard([this] { state_.changed.notify_all(); }));
+  co_await state_.changed.wait();
+  clock_.cancel(timer);
+  co_return Ok{};
+}
+
+Future<std::vector<std::string>> JobHome::hold_jobs(Duration timeout) {
+  const TimePoint deadline = clock_.now() + timeout;
+  state_.is_holding = true;
+  advance_jobs();
+  while (true) {
+    std::vector<std::string> running_jobs;
+    for (const auto& [name, job] : jobs_) {
+      if (!job->is_stopped()) {
+        running_jobs.push_back(name);
+      }
+    }
+    if (running_jobs.empty() || clock_.now() >= deadline || !state_.is_holding) {
+      co_return running_jobs;
+    }
+    co_await wait_for_change(deadline);
+  }
+}
+
+void JobHome::release_jobs() {
+  state_.is_holding = false;
+  advance_jobs();
+}
+
+void JobHome::set_locked(bool is_locked) {
+  if (std::exchange(state_.is_locked, is_locked) != is_locked) {
+    adoption_deadline_ = clock_.now() + (is_locked ? kAdoptionTimeout : 0s);
+  }
+  advance_jobs();
+}
+
+JobCapture JobHome::capture_jobs() const {
+  JobCapture capture;
+  std::vector<wire::JobRecordT> records;
+  for (const auto& [name, job] : jobs_) {
+    records.push_back(job->capture_record());
+    capture.jobs.push_back(summarize_record(records.back()));
+  }
+  capture.snapshot = serialize_snapshot(records);
+  return capture;
+}
+
+std::vector<wire::JobSummaryT> JobHome::list_jobs() const {
+  std::vector<wire::JobSummaryT> summaries;
+  summaries.reserve(jobs_.size());
+  for (const auto& [name, job] : jobs_) {
+    summaries.push_back(summarize_record(job->get_record()));
+  }
+  return summaries;
+}
+
+Future<> JobHome::restore_jobs(Buffer snapshot, bool is_paused) {
+  std::vector<wire::JobRecordT> records = co_await deserialize_snapshot(snapshot);
+  std::vector<Future<>> adoptions;
+  for (wire::JobRecordT& record : records) {
+    if (is_paused && record.state == wire::JobState::kRunning) {
+      record.state = wire::JobState::kPaused;
+    }
+    const NodeId home = cluster_.get_job_home(record.request->name);
+    wire::AdoptJobRequestT request;
+    request.record = std::make_unique<wire::JobRecordT>(std::move(record));
+    request.runtime = std::make_unique<wire::JobRuntimeT>();
+    adoptions.push_back(call_until_served(*this, messenger_, clock_, home, std::move(request), Lane::kBulk));
+  }
+  co_await wait_for_all(std::move(adoptions));
+  co_return Ok{};
+}
+
+Future<> JobHome::adopt_job(wire::AdoptJobRequestT request) {
+  FLOE_RETURN_IF_ERROR(validate_record(*request.record));
+  if (request.runtime->next_state > wire::JobState::kFailed) {
+    return make_error(ErrorCode::kInvalidArgument, "job '{}' has an invalid next state", request.record->request->name);
+  }
+  add_job(std::move(*request.record), std::move(*request.runtime));
+  return Ok{};
+}
+
+Future<> JobHome::hand_over_jobs() {
+  std::vector<Future<>> hand_overs;
+  for (const wire::JobSummaryT& job : list_jobs()) {
+    hand_overs.push_back(hand_over_job(job.name));
+  }
+  co_await wait_for_all(std::move(hand_overs));
+  co_return Ok{};
+}
+
+Future<> JobHome::hand_over_job(std::string name) {
+  Job* job = nullptr;
+  while (true) {
+    job = find_job(name);
+    if (job == nullptr || cluster_.get_job_home(name) == messenger_.get_self()) {
+      co_return Ok{};
+    }
+    if (!job->is_assigning()) {
+      break;
+    }
+    count_probe<"jobs.hand_over_awaited_assignment">();
+    co_await state_.changed.wait();
+  }
+  const wire::RedirectJobRequestT redirect{.job_id = job->get_record().id, .home = cluster_.get_job_home(name)};
+  wire::AdoptJobRequestT request = job->export_job();
+  const std::vector<wire::HostRecord> hosts = request.runtime->hosts;
+  jobs_.erase(name);
+  state_.changed.notify_all();
+  co_await call_until_served(*this, messenger_, clock_, redirect.home, std::move(request), Lane::kBulk);
+  std::vector<Future<>> replies;
+  replies.reserve(hosts.size());
+  for (const wire::HostRecord& host : hosts) {
+    replies.push_back(call_until_served(*this, messenger_, clock_, host.node(), redirect));
+  }
+  co_await wait_for_all(std::move(replies));
+  co_return Ok{};
+}
+
+Future<> JobHome::rebalance_tasks() {
+  const TimePoint optional_move_deadline = clock_.now() + kOptionalMoveTimeout;
+  std::optional<std::vector<NodeId>> planned_hosts;
+  while (true) {
+    const std::vector<NodeId> task_hosts = cluster_.get_task_hosts();
+    const bool have_hosts_changed = std::exchange(planned_hosts, task_hosts) != task_hosts;
+    bool must_wait = false;
+    for (const auto& [name, job] : jobs_) {
+      const bool must_move = job->has_host_outside(task_hosts);
+      if (must_move && task_hosts.empty()) {
+        co_return make_error(ErrorCode::kUnavailable, "no other node can host the tasks of job '{}'", name);
+      }
+      if (have_hosts_changed || (must_move && !job->is_rebalancing())) {
+        job->request_rebalance();
+      }
+      must_wait = must_wait || must_move || (job->is_rebalancing() && clock_.now() < optional_move_deadline);
+    }
+    if (!must_wait) {
+      co_return Ok{};
+    }
+    co_await wait_for_change(clock_.now() + kTaskHostPollInterval);
+  }
+}
+
+}  // namespace floe

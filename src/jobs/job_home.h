@@ -1,0 +1,64 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "jobs/job.h"
+
+namespace floe {
+
+/// The jobs whose home is this node. JobService documents the public functions that have the names of its own.
+///
+/// A forwarded request that this node cannot serve yet, or no longer, fails with kUnavailable and has no effect that a
+/// retry would repeat, so no queue of requests builds up here.
+class JobHome : public AsyncScope {
+ public:
+  /// Beyond this, a new job replaces the oldest finished one.
+  static constexpr size_t kMaxJobCount = 128;
+  /// How long a ControlJobRequest waits for its effect before the sender must repeat it.
+  static constexpr Duration kControlWaitTimeout = 2s;
+
+  JobHome(wire::Router& router, JobCluster& cluster, Generation generation);
+
+  Future<std::vector<std::string>> hold_jobs(Duration timeout);
+  void release_jobs();
+  JobCapture capture_jobs() const;
+  void set_locked(bool is_locked);
+  Future<> restore_jobs(Buffer snapshot, bool is_paused);
+  Future<> hand_over_jobs();
+  Future<> rebalance_tasks();
+  std::vector<wire::JobSummaryT> list_jobs() const;
+
+  void handle_arrival(NodeId host, wire::BarrierArrivalT arrival);
+
+ private:
+  // job_home_requests.cc: the requests of users.
+  Future<wire::JobSummaryT> create_job(wire::CreateJobRequestT request);
+  Result<> remove_replaced_job(const std::string& name);
+  Future<wire::JobSummaryT> control_job(wire::ControlJobRequestT request);
+  Future<wire::WatchJobReplyT> watch_job(wire::WatchJobRequestT request);
+  Result<> check_accepting(const std::string& name) const;
+
+  Job* find_job(const std::string& name) const;
+  Job* find_job_by_id(uint64_t job_id) const;
+  Job& add_job(wire::JobRecordT record, wire::JobRuntimeT runtime);
+  void advance_jobs();
+  Future<> adopt_job(wire::AdoptJobRequestT request);
+  Future<> hand_over_job(std::string name);
+  /// Completes when a job changes, at `deadline`, or spuriously.
+  Future<> wait_for_change(TimePoint deadline);
+
+  wire::Messenger messenger_;
+  Clock& clock_;
+  JobCluster& cluster_;
+  HomeState state_;
+  /// Until then, a job that is absent may still be on its way here.
+  TimePoint adoption_deadline_ = TimePoint::max();
+  /// By name.
+  absl::btree_map<std::string, std::unique_ptr<Job>> jobs_;
+};
+
+}  // namespace floe

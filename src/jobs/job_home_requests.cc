@@ -1,0 +1,150 @@
+// How a home serves the requests that create, control and watch a job.
+#include <algorithm>
+
+#include "jobs/job_home.h"
+#include "jobs/job_record.h"
+
+namespace floe {
+namespace {
+
+using wire::JobState;
+
+bool is_finished(const Job& job) {
+  return job.get_record().state == JobState::kDone || job.get_record().state == JobState::kFailed;
+}
+
+Error make_not_found_error(const std::string& name) {
+  return make_error(ErrorCode::kNotFound, "there is no job named '{}'", name);
+}
+
+/// Explains why a job that is done, failed or interrupted cannot be paused or resumed.
+Error make_ended_error(const wire::JobRecordT& record) {
+  if (record.state == JobState::kDone) {
+    return make_error(ErrorCode::kConflict, "job '{}' is done", record.request->name);
+  }
+  return make_error(ErrorCode::kConflict,
+                    "job '{}' {} ({}); to continue it, find a cut that holds it with `floe cuts`, then run "
+                    "`floe restore --cut ID`",
+                    record.request->name, record.state == JobState::kFailed ? "has failed" : "is interrupted",
+                    record.reason);
+}
+
+/// Starts `action`, which may be repeated, and returns whether it has taken effect.
+Result<bool> apply_action(Job& job, wire::JobAction action) {
+  const wire::JobRecordT& record = job.get_record();
+  if (action == wire::JobAction::kCancel) {
+    job.fail_job("cancelled");
+    return is_finished(job);
+  }
+  if (action > wire::JobAction::kResume) {
+    return make_error(ErrorCode::kInvalidArgument, "unknown job action {}", static_cast<int>(action));
+  }
+  if (record.state != JobState::kRunning && record.state != JobState::kPaused) {
+    return make_ended_error(record);
+  }
+  if (action == wire::JobAction::kResume) {
+    if (record.state == JobState::kPaused) {
+      job.resume_job();
+    }
+    return true;
+  }
+  if (record.state == JobState::kRunning) {
+    job.request_pause();
+  }
+  return record.state == JobState::kPaused;
+}
+
+}  // namespace
+
+Result<> JobHome::check_accepting(const std::string& name) const {
+  if (state_.is_locked || cluster_.get_job_home(name) != messenger_.get_self()) {
+    return make_error(ErrorCode::kUnavailable, "node {} is locked, or is not the home of job '{}'",
+                      messenger_.get_self(), name);
+  }
+  return Ok{};
+}
+
+Future<wire::JobSummaryT> JobHome::create_job(wire::CreateJobRequestT request) {
+  FLOE_RETURN_IF_ERROR(validate_run_request(*request.request));
+  if (const Job* job = find_job_by_id(request.id)) {
+    return summarize_record(job->get_record());
+  }
+  FLOE_RETURN_IF_ERROR(check_accepting(request.request->name));
+  FLOE_RETURN_IF_ERROR(
+      validate_run_nodes(*request.request, cluster_.get_task_hosts(), cluster_.get_default_task_hosts().size()));
+  FLOE_RETURN_IF_ERROR(remove_replaced_job(request.request->name));
+  uint64_t creation_index = 0;
+  for (const auto& [name, job] : jobs_) {
+    creation_index = std::max(creation_index, job->get_record().creation_index + 1);
+  }
+  const Job& job =
+      add_job(create_record(request.id, creation_index, std::move(*request.request)), {.needs_checkpoint = true});
+  return summarize_record(job.get_record());
+}
+
+Result<> JobHome::remove_replaced_job(const std::string& name) {
+  if (const Job* job = find_job(name)) {
+    if (!is_finished(*job)) {
+      return make_error(ErrorCode::kConflict,
+                        "job '{0}' exists and has not finished: choose another name, or run `floe cancel {0}`", name);
+    }
+    jobs_.erase(name);
+  } else if (jobs_.size() >= kMaxJobCount) {
+    const auto oldest = std::ranges::min_element(jobs_, {}, [](const auto& entry) {
+      return std::pair(!is_finished(*entry.second), entry.second->get_record().creation_index);
+    });
+    if (!is_finished(*oldest->second)) {
+      return make_error(ErrorCode::kNoSpace, "node {} is the home of {} unfinished jobs, which is the limit",
+                        messenger_.get_self(), jobs_.size());
+    }
+    jobs_.erase(oldest);
+  }
+  return Ok{};
+}
+
+Future<wire::JobSummaryT> JobHome::control_job(wire::ControlJobRequestT request) {
+  const TimePoint deadline = clock_.now() + kControlWaitTimeout;
+  std::optional<uint64_t> job_id;
+  do {
+    co_await check_accepting(request.name);
+    Job* job = find_job(request.name);
+    if (job == nullptr || job_id.value_or(job->get_record().id) != job->get_record().id) {
+      co_return make_not_found_error(request.name);
+    }
+    job_id = job->get_record().id;
+    const bool has_taken_effect = co_await apply_action(*job, request.action);
+    if (has_taken_effect) {
+      co_return summarize_record(job->get_record());
+    }
+    co_await wait_for_change(deadline);
+  } while (clock_.now() < deadline);
+  co_return make_error(ErrorCode::kUnavailable, "job '{}' has not stopped yet", request.name);
+}
+
+Future<wire::WatchJobReplyT> JobHome::watch_job(wire::WatchJobRequestT request) {
+  const TimePoint deadline = clock_.now() + from_seconds(std::max(0.0, request.wait_seconds));
+  while (true) {
+    const Job* job = find_job(request.name);
+    if (job == nullptr) {
+      if (cluster_.get_job_home(request.name) != messenger_.get_self() || clock_.now() < adoption_deadline_) {
+        co_return make_error(ErrorCode::kUnavailable, "job '{}' may be moving between homes", request.name);
+      }
+      co_return make_not_found_error(request.name);
+    }
+    const OutputLog& output = job->get_output();
+    request.cursor = std::min(request.cursor, output.get_end_offset());
+    const bool has_output = request.include_output && request.cursor < output.get_end_offset();
+    if (has_output || job->get_record().state != JobState::kRunning || clock_.now() >= deadline) {
+      wire::WatchJobReplyT reply;
+      reply.job = std::make_unique<wire::JobSummaryT>(summarize_record(job->get_record()));
+      reply.next_cursor = request.cursor;
+      if (has_output) {
+        output.read_output(request.cursor, reply);
+      }
+      co_return reply;
+    }
+    co_await wait_for_change(deadline);
+  }
+}
+
+}  // namespace floe

@@ -1,0 +1,42 @@
+// The stored record of a job: its limits, its validation, and the snapshot that holds it.
+#pragma once
+
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/ids.h"
+#include "base/result.h"
+#include "wire/job_protocol.fbs.h"
+
+namespace floe {
+
+inline constexpr size_t kMaxJobNameSize = 64;
+inline constexpr uint32_t kMaxTaskCount = 16384;
+/// Applies when a job is created. A job keeps running if detaches leave it fewer nodes.
+inline constexpr uint32_t kMaxTasksPerNode = 256;
+/// The program, arguments, environment and directory together.
+inline constexpr size_t kMaxCommandSize = size_t{1} << 20;
+inline constexpr uint32_t kJobSnapshotVersion = 1;
+
+/// Checks what does not depend on the cluster.
+Result<> validate_run_request(const wire::RunJobRequestT& request);
+/// Checks that the nodes of `request` are among the ascending `task_hosts`, and are enough for its tasks.
+Result<> validate_run_nodes(const wire::RunJobRequestT& request, const std::vector<NodeId>& task_hosts,
+                            size_t default_host_count);
+Result<> validate_record(const wire::JobRecordT& record);
+
+/// Requires a valid `request`.
+wire::JobRecordT create_record(uint64_t id, uint64_t creation_index, wire::RunJobRequestT request);
+wire::JobSummaryT summarize_record(const wire::JobRecordT& record);
+void set_task_progress(wire::TaskRecord& task, wire::TaskProgress progress);
+bool is_task_done(const wire::TaskRecord& task);
+
+/// Turns the record of a job whose tasks are running into one that a restore can use: all the tasks of the current
+/// step repeat it if the job is restartable, and otherwise the job is interrupted.
+void interrupt_step(wire::JobRecordT& record);
+
+Buffer serialize_snapshot(const std::vector<wire::JobRecordT>& records);
+/// Returns valid records, or kDataLoss. An empty `snapshot` has none.
+Result<std::vector<wire::JobRecordT>> deserialize_snapshot(const Buffer& snapshot);
+
+}  // namespace floe

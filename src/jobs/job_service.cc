@@ -1,0 +1,56 @@
+#include "jobs/job_service.h"
+
+#include "jobs/job_forwarder.h"
+#include "jobs/job_home.h"
+#include "jobs/task_host.h"
+
+namespace floe {
+
+JobService::JobService(wire::Router& router, wire::ClientDispatcher& clients, Random& random, TaskLauncher& launcher,
+                       JobCluster& cluster, Generation generation)
+    : home_(std::make_unique<JobHome>(router, cluster, generation)),
+      host_(std::make_unique<TaskHost>(router, clients, random, launcher, generation)),
+      forwarder_(std::make_unique<JobForwarder>(router, clients, random, cluster, generation)),
+      messenger_(router, generation) {
+  // One node may be both the root of a job's barrier tree and a relay in it.
+  messenger_.receive<wire::BarrierArrivalT>([this](NodeId sender, wire::BarrierArrivalT arrival) {
+    if (arrival.is_for_home) {
+      home_->handle_arrival(sender, std::move(arrival));
+    } else {
+      host_->handle_child_arrival(sender, std::move(arrival));
+    }
+  });
+}
+
+JobService::~JobService() = default;
+
+Future<std::vector<std::string>> JobService::hold_jobs(Duration timeout) { return home_->hold_jobs(timeout); }
+
+void JobService::release_jobs() { home_->release_jobs(); }
+
+JobCapture JobService::capture_jobs() { return home_->capture_jobs(); }
+
+void JobService::lock_jobs() { home_->set_locked(true); }
+
+void JobService::unlock_jobs() {
+  home_->set_locked(false);
+  host_->allow_launches();
+}
+
+Future<> JobService::restore_jobs(Buffer snapshot, bool is_paused) {
+  return home_->restore_jobs(std::move(snapshot), is_paused);
+}
+
+Future<> JobService::hand_over_jobs() { return home_->hand_over_jobs(); }
+
+Future<> JobService::rebalance_tasks() { return home_->rebalance_tasks(); }
+
+void JobService::handle_client_closed(ClientId client) { forwarder_->handle_client_closed(client); }
+
+std::vector<wire::JobSummaryT> JobService::list_jobs() const { return home_->list_jobs(); }
+
+uint32_t JobService::get_task_count() const { return host_->get_task_count(); }
+
+Duration JobService::get_boundary_delay() const { return host_->get_boundary_delay(); }
+
+}  // namespace floe

@@ -1,0 +1,129 @@
+#include "jobs/output_log.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace floe {
+namespace {
+
+constexpr size_t kTargetChunkSize = size_t{16} << 10;
+/// Charged for each chunk, which bounds their number when stdout and stderr alternate.
+constexpr size_t kChunkOverhead = 64;
+constexpr size_t kMaxPartialByteCount = size_t{1} << 20;
+constexpr size_t kTargetReplySize = size_t{64} << 10;
+
+std::string format_drop_notice(uint64_t byte_count) {
+  return fmt::format("[floe: {} bytes of output were dropped here]\n", byte_count);
+}
+
+std::unique_ptr<wire::OutputChunkT> make_chunk(bool is_stderr, std::string text) {
+  return std::make_unique<wire::OutputChunkT>(wire::OutputChunkT{.is_stderr = is_stderr, .text = std::move(text)});
+}
+
+}  // namespace
+
+OutputLog::OutputLog(wire::StoredOutputT stored) : end_offset_(stored.dropped_byte_count) {
+  for (const auto& chunk : stored.chunks) {
+    append_bytes(chunk->is_stderr, chunk->text);
+  }
+  std::copy_n(stored.open_line_tasks.begin(), std::min(stored.open_line_tasks.size(), open_line_tasks_.size()),
+              open_line_tasks_.begin());
+  for (const auto& line : stored.partial_lines) {
+    append_output(line->task_index, line->is_stderr, line->text);
+  }
+}
+
+wire::StoredOutputT OutputLog::to_stored() const {
+  wire::StoredOutputT stored;
+  stored.dropped_byte_count = get_start_offset();
+  for (const Chunk& chunk : chunks_) {
+    stored.chunks.push_back(make_chunk(chunk.is_stderr, chunk.text));
+  }
+  for (const auto& [stream, text] : partial_lines_) {
+    stored.partial_lines.push_back(std::make_unique<wire::PartialLineT>(
+        wire::PartialLineT{.task_index = stream.first, .is_stderr = stream.second, .text = text}));
+  }
+  stored.open_line_tasks.assign(open_line_tasks_.begin(), open_line_tasks_.end());
+  return stored;
+}
+
+void OutputLog::append_output(uint32_t task_index, bool is_stderr, std::string_view text) {
+  const Stream stream{task_index, is_stderr};
+  if (const size_t last_newline = text.rfind('\n'); last_newline != std::string_view::npos) {
+    const std::string_view lines = text.substr(0, last_newline + 1);
+    partial_lines_[stream] += lines;
+    partial_byte_count_ += lines.size();
+    flush_stream(stream);
+    text.remove_prefix(lines.size());
+  }
+  if (text.empty()) {
+    return;
+  }
+  const size_t line_size = partial_lines_[stream].append(text).size();
+  partial_byte_count_ += text.size();
+  if (line_size > kMaxLineSize || partial_byte_count_ > kMaxPartialByteCount) {
+    flush_stream(stream);
+  }
+}
+
+void OutputLog::append_drop_notice(uint64_t byte_count) {
+  flush_all_tasks();
+  append_text(kNoTask, true, format_drop_notice(byte_count));
+}
+
+void OutputLog::flush_task(uint32_t task_index) {
+  flush_stream({task_index, false});
+  flush_stream({task_index, true});
+}
+
+void OutputLog::flush_all_tasks() {
+  while (!partial_lines_.empty()) {
+    flush_stream(partial_lines_.begin()->first);
+  }
+}
+
+void OutputLog::flush_stream(Stream stream) {
+  if (const auto line = partial_lines_.extract(stream)) {
+    partial_byte_count_ -= line.mapped().size();
+    append_text(static_cast<int32_t>(stream.first), stream.second, line.mapped());
+  }
+}
+
+void OutputLog::append_text(int32_t task_index, bool is_stderr, std::string_view text) {
+  int32_t& open_line_task = open_line_tasks_[is_stderr ? 1 : 0];
+  if (open_line_task != kNoTask && open_line_task != task_index) {
+    append_bytes(is_stderr, "\n");
+  }
+  append_bytes(is_stderr, text);
+  open_line_task = text.ends_with('\n') ? kNoTask : task_index;
+}
+
+void OutputLog::append_bytes(bool is_stderr, std::string_view text) {
+  if (chunks_.empty() || chunks_.back().is_stderr != is_stderr || chunks_.back().text.size() >= kTargetChunkSize) {
+    chunks_.push_back({end_offset_, is_stderr, {}});
+  }
+  chunks_.back().text += text;
+  end_offset_ += text.size();
+  while (end_offset_ - get_start_offset() + chunks_.size() * kChunkOverhead > kMaxRetainedSize) {
+    chunks_.pop_front();
+  }
+}
+
+void OutputLog::read_output(uint64_t cursor, wire::WatchJobReplyT& reply) const {
+  if (cursor < get_start_offset()) {
+    reply.output.push_back(make_chunk(true, format_drop_notice(get_start_offset() - cursor)));
+  }
+  cursor = std::clamp(cursor, get_start_offset(), end_offset_);
+  const uint64_t limit = std::min(cursor + kTargetReplySize, end_offset_);
+  auto chunk = std::ranges::partition_point(
+      chunks_, [&](const Chunk& candidate) { return candidate.offset + candidate.text.size() <= cursor; });
+  for (; cursor < limit; ++chunk) {
+    reply.output.push_back(make_chunk(chunk->is_stderr, chunk->text.substr(cursor - chunk->offset)));
+    cursor = chunk->offset + chunk->text.size();
+  }
+  reply.next_cursor = cursor;
+  reply.has_more_output = cursor < end_offset_;
+}
+
+}  // namespace floe

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+#include <deque>
+#include <string>
+#include <string_view>
+
+#include "wire/job_protocol.fbs.h"
+
+namespace floe {
+
+/// The newest output of a job, addressed by byte offset. It assembles each task's bytes into lines, so that no line
+/// holds the text of two tasks.
+class OutputLog {
+ public:
+  static constexpr size_t kMaxRetainedSize = size_t{4} << 20;
+  /// A longer line is appended in pieces, and is broken if another task prints between them.
+  static constexpr size_t kMaxLineSize = size_t{64} << 10;
+
+  OutputLog() = default;
+  explicit OutputLog(wire::StoredOutputT stored);
+  wire::StoredOutputT to_stored() const;
+
+  void append_output(uint32_t task_index, bool is_stderr, std::string_view text);
+  /// Appends a line that says that `byte_count` bytes were lost on the way here.
+  void append_drop_notice(uint64_t byte_count);
+  /// Appends the unterminated lines of one task, or of all.
+  void flush_task(uint32_t task_index);
+  void flush_all_tasks();
+
+  uint64_t get_end_offset() const { return end_offset_; }
+  /// Sets the output and cursor fields of `reply` to a bounded amount of output from offset `cursor`.
+  void read_output(uint64_t cursor, wire::WatchJobReplyT& reply) const;
+
+ private:
+  static constexpr int32_t kNoTask = -1;
+
+  struct Chunk {
+    uint64_t offset;
+    bool is_stderr;
+    std::string text;
+  };
+  /// A task index, and whether the stream is stderr.
+  using Stream = std::pair<uint32_t, bool>;
+
+  void flush_stream(Stream stream);
+  void append_text(int32_t task_index, bool is_stderr, std::string_view text);
+  void append_bytes(bool is_stderr, std::string_view text);
+  uint64_t get_start_offset() const { return chunks_.empty() ? end_offset_ : chunks_.front().offset; }
+
+  std::deque<Chunk> chunks_;
+  uint64_t end_offset_ = 0;
+  absl::btree_map<Stream, std::string> partial_lines_;
+  size_t partial_byte_count_ = 0;
+  /// For stdout and stderr, the task whose unterminated line ends `chunks_`.
+  std::array<int32_t, 2> open_line_tasks_{kNoTask, kNoTask};
+};
+
+}  // namespace floe

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string_view>
+
+#include "wire/job_protocol.fbs.h"
+#include "wire/router.h"
+
+namespace floe {
+
+/// Delivers the output and the exits of one job's local tasks to the job's home, in order and exactly once, also while
+/// the home changes. Beyond kMaxQueuedSize it drops the oldest output, and never another event.
+class ReportQueue : public AsyncScope {
+ public:
+  static constexpr size_t kMaxQueuedSize = size_t{8} << 20;
+
+  ReportQueue(wire::Messenger& messenger, Clock& clock, uint64_t job_id, NodeId home)
+      : messenger_(messenger), retry_timer_(clock), job_id_(job_id), home_(home) {}
+
+  NodeId get_home() const { return home_; }
+  void set_home(NodeId home);
+
+  void push_event(uint32_t task_index, wire::TaskEventKind kind, std::string_view text = {});
+  /// Completes once the home has every event that was pushed before the call and not dropped.
+  Future<> flush_events();
+
+ private:
+  struct QueuedEvent {
+    uint64_t serial;
+    wire::TaskEventT event;
+  };
+
+  void drop_oldest_output();
+  void start_next_report();
+  void send_report();
+  /// The serial of the oldest event that the home may lack.
+  uint64_t get_first_unacknowledged() const;
+
+  wire::Messenger& messenger_;
+  Timer retry_timer_;
+  uint64_t job_id_;
+  NodeId home_;
+  std::deque<QueuedEvent> events_;
+  size_t queued_size_ = 0;
+  uint64_t dropped_byte_count_ = 0;
+  uint64_t next_serial_ = 1;
+  /// The report in flight. Its sequence is the serial of its first event.
+  std::optional<wire::TaskReportT> report_;
+  uint64_t attempt_count_ = 0;
+  Condition acknowledged_;
+};
+
+}  // namespace floe

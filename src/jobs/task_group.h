@@ -1,0 +1,98 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <memory>
+#include <optional>
+
+#include "jobs/boundary_estimator.h"
+#include "jobs/local_task.h"
+
+namespace floe {
+
+/// The tasks of one job on one node, and that node's vertex of the job's barrier tree.
+///
+/// The job advances in rounds. A BarrierRelease from the parent starts one. Once every local task has ended its step,
+/// waits in a collective or is done, and every child has arrived, the group sends one BarrierArrival to the parent.
+/// It tells the home of an arrival or a yield only after the home has all the earlier output and exits of its tasks.
+class TaskGroup : public AsyncScope {
+ public:
+  TaskGroup(wire::Messenger& messenger, Clock& clock, Random& random, TaskLauncher& launcher, uint64_t job_id,
+            NodeId home);
+
+  /// Completes once the processes of the tasks that `assignment` omits have exited, and the home has their output.
+  Future<> assign_tasks(NodeId home, wire::AssignTasksRequestT assignment);
+  void redirect_to_home(NodeId home);
+  void handle_release(const wire::BarrierReleaseT& release);
+  void handle_child_arrival(NodeId child, wire::BarrierArrivalT arrival);
+  void handle_yield_request(wire::YieldRequestT request);
+
+  /// While not allowed, released tasks wait to be launched.
+  void set_launch_allowed(bool is_allowed);
+
+  /// Returns null if no local task has `token`. After passing a request to the task, call `advance_round`.
+  LocalTask* find_task(uint64_t token) const;
+  /// Acts on the present state of the tasks.
+  void advance_round();
+
+  uint32_t get_task_count() const { return static_cast<uint32_t>(tasks_.size() + retired_tasks_.size()); }
+  Duration get_boundary_delay() const { return estimator_.get_delay(clock_.now()); }
+
+ private:
+  /// By task index.
+  using Tasks = absl::btree_map<uint32_t, std::unique_ptr<LocalTask>>;
+
+  struct Round {
+    bool have_local_tasks_arrived = false;
+    bool is_local_output_flushed = false;
+    absl::btree_set<NodeId> awaited_children;
+    ArrivalSet arrivals;
+    /// Kept for a new home.
+    std::optional<wire::BarrierArrivalT> sent_arrival;
+  };
+
+  void launch_tasks();
+  void handle_task_exit(uint32_t task_index);
+  Future<> flush_output();
+
+  Future<> handle_local_arrival();
+  void send_arrival_if_complete();
+  void send_arrival();
+
+  /// Whether the YieldRequest is for a round that has not reached this node yet.
+  bool is_yield_request_early() const { return yield_request_ && yield_request_->round > round_number_; }
+  bool must_yield() const { return yield_request_ && yield_request_->should_yield && !is_yield_request_early(); }
+  void update_yield_flags();
+  Future<> report_yield();
+
+  wire::Messenger& messenger_;
+  Clock& clock_;
+  Random& random_;
+  TaskLauncher& launcher_;
+  uint64_t job_id_;
+  wire::RunJobRequestT request_;
+  ReportQueue reports_;
+  Tasks tasks_;
+  /// Tasks that have left this node, until their processes exit.
+  Tasks retired_tasks_;
+  Condition task_exited_;
+  bool is_launch_allowed_ = false;
+
+  NodeId parent_ = NodeId::kNone;
+  std::vector<NodeId> children_;
+  uint64_t step_index_ = 0;
+  uint64_t round_number_ = 0;
+  /// The last round that a release started other than by ending a collective.
+  uint64_t step_round_number_ = 0;
+  /// Empty from an assignment to the next release.
+  std::optional<Round> round_;
+
+  std::optional<wire::YieldRequestT> yield_request_;
+  uint64_t yield_sequence_ = 0;
+  bool is_yield_reported_ = false;
+  TimePoint yield_request_time_;
+  BoundaryEstimator estimator_;
+};
+
+}  // namespace floe

@@ -1,0 +1,100 @@
+#include "jobs/task_host.h"
+
+#include <algorithm>
+
+#include "wire/task_protocol.h"
+
+namespace floe {
+
+void TaskHost::visit_group(uint64_t job_id, auto visit) {
+  if (const auto found = groups_.find(job_id); found != groups_.end()) {
+    visit(*found->second);
+  }
+}
+
+template <typename Request>
+void TaskHost::serve_task_request(auto handle) {
+  using Reply = std::invoke_result_t<decltype(handle), LocalTask&, Request>;
+  client_handlers_.serve<Request>([this, handle](ClientId /*client*/, Request request) -> Reply {
+    for (const auto& [job_id, group] : groups_) {
+      if (LocalTask* task = group->find_task(request.token)) {
+        Reply reply = handle(*task, std::move(request));
+        group->advance_round();
+        return reply;
+      }
+    }
+    return make_error(ErrorCode::kNotFound, "node {} hosts no task with {}={}: its job has ended or it has moved",
+                      messenger_.get_self(), kTaskTokenVariable, request.token);
+  });
+}
+
+TaskHost::TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random& random, TaskLauncher& launcher,
+                   Generation generation)
+    : messenger_(router, generation),
+      client_handlers_(clients, generation),
+      clock_(router.get_clock()),
+      random_(random),
+      launcher_(launcher) {
+  messenger_.serve<wire::AssignTasksRequestT>(
+      [this](NodeId home, auto assignment) { return assign_tasks(home, std::move(assignment)); });
+  messenger_.serve<wire::RedirectJobRequestT>([this](NodeId /*sender*/, const auto& request) -> Future<> {
+    visit_group(request.job_id, [&](TaskGroup& group) { group.redirect_to_home(request.home); });
+    return Ok{};
+  });
+  messenger_.receive<wire::BarrierReleaseT>([this](NodeId /*sender*/, const auto& release) {
+    visit_group(release.job_id, [&](TaskGroup& group) { group.handle_release(release); });
+  });
+  messenger_.receive<wire::YieldRequestT>([this](NodeId /*sender*/, const auto& request) {
+    visit_group(request.job_id, [&](TaskGroup& group) { group.handle_yield_request(request); });
+  });
+  serve_task_request<wire::StepRequestT>(
+      [](LocalTask& task, const auto& request) { return task.handle_step_request(request.result); });
+  serve_task_request<wire::CollectiveRequestT>(
+      [](LocalTask& task, auto request) { return task.handle_collective_request(std::move(request)); });
+  serve_task_request<wire::WatchYieldRequestT>(
+      [](LocalTask& task, const auto& request) { return task.watch_yield_flag(request.should_yield); });
+}
+
+Future<> TaskHost::assign_tasks(NodeId home, wire::AssignTasksRequestT assignment) {
+  const uint64_t job_id = assignment.job_id;
+  const bool is_removal = assignment.tasks.empty();
+  std::unique_ptr<TaskGroup>& group = groups_[job_id];
+  if (!group) {
+    group = std::make_unique<TaskGroup>(messenger_, clock_, random_, launcher_, job_id, home);
+    group->set_launch_allowed(is_launch_allowed_);
+  }
+  co_await group->assign_tasks(home, std::move(assignment));
+  if (is_removal) {
+    groups_.erase(job_id);
+  }
+  co_return Ok{};
+}
+
+void TaskHost::allow_launches() {
+  is_launch_allowed_ = true;
+  for (const auto& [job_id, group] : groups_) {
+    group->set_launch_allowed(true);
+  }
+}
+
+void TaskHost::handle_child_arrival(NodeId child, wire::BarrierArrivalT arrival) {
+  visit_group(arrival.job_id, [&](TaskGroup& group) { group.handle_child_arrival(child, std::move(arrival)); });
+}
+
+uint32_t TaskHost::get_task_count() const {
+  uint32_t count = 0;
+  for (const auto& [job_id, group] : groups_) {
+    count += group->get_task_count();
+  }
+  return count;
+}
+
+Duration TaskHost::get_boundary_delay() const {
+  Duration delay{};
+  for (const auto& [job_id, group] : groups_) {
+    delay = std::max(delay, group->get_boundary_delay());
+  }
+  return delay;
+}
+
+}  // namespace floe

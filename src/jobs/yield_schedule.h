@@ -1,0 +1,63 @@
+#pragma once
+
+#include <algorithm>
+
+#include "env/clock.h"
+
+namespace floe {
+
+/// Decides when the tasks of a job that must stop are asked to yield.
+///
+/// A task that has yielded may block another that spins on it or waits in a collective, so a request is withdrawn
+/// after a window, and the job runs on towards its boundary for twice as long. Each window is twice the last, so that
+/// tasks that check the flag rarely are caught too.
+class YieldSchedule {
+ public:
+  /// A job with shorter steps stops at its boundary with no extra message.
+  static constexpr Duration kInitialDelay = 10ms;
+  static constexpr Duration kFirstWindow = 200ms;
+  static constexpr Duration kMaxWindow = 60s;
+
+  /// `set_flag` sends the request to yield, or its withdrawal.
+  YieldSchedule(Clock& clock, Function<void(bool should_yield)> set_flag)
+      : timer_(clock), set_flag_(std::move(set_flag)) {}
+
+  bool is_window_open() const { return is_window_open_; }
+
+  /// Does nothing if the schedule has started.
+  void start_schedule() {
+    if (!timer_.is_pending()) {
+      timer_.start(kInitialDelay, [this] { open_window(kFirstWindow); });
+    }
+  }
+
+  /// Withdraws an open request.
+  void cancel_schedule() {
+    if (is_window_open_) {
+      set_flag_(false);
+    }
+    reset_schedule();
+  }
+
+  /// Leaves an open request in force: the job has stopped, or a release has superseded it.
+  void reset_schedule() {
+    timer_.cancel();
+    is_window_open_ = false;
+  }
+
+ private:
+  void open_window(Duration window) {
+    is_window_open_ = true;
+    set_flag_(true);
+    timer_.start(window, [this, window] {
+      cancel_schedule();
+      timer_.start(2 * window, [this, window] { open_window(std::min(2 * window, kMaxWindow)); });
+    });
+  }
+
+  Timer timer_;
+  Function<void(bool should_yield)> set_flag_;
+  bool is_window_open_ = false;
+};
+
+}  // namespace floe
