@@ -1,0 +1,2 @@
+add_executable(link_benchmark link_benchmark.cc)
+target_link_libraries(link_benchmark PRIVATE floe_linux)

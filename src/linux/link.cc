@@ -58,8 +58,11 @@ void Link::retry_now() {
 }
 
 void Link::handle_address_change() {
-  dial_.reset();
-  retry_now();
+  // While connected, a dial is the winner of a tie, for which the peer may have closed the current connection.
+  if (!is_connected_) {
+    dial_.reset();
+    retry_now();
+  }
 }
 
 bool Link::adopt(EstablishedConnection established) {

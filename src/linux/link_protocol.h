@@ -22,6 +22,7 @@ inline constexpr uint32_t kLinkMagic = 0x454f4c46;  // "FLOE"
 inline constexpr uint32_t kLinkProtocolVersion = 1;
 
 /// The dialer sends its hello first, and the acceptor answers even if it then refuses the connection.
+/// A hello ends its TLS record.
 struct Hello {
   uint32_t magic = kLinkMagic;
   uint32_t version = kLinkProtocolVersion;  ///< Every version begins with `magic` and `version`.

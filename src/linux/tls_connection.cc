@@ -102,7 +102,7 @@ int TlsConnection::supply_ciphertext(std::span<std::byte> destination) {
   size_t size = 0;
   if (is_batching_) {
     size = std::min(destination.size(), input_.size());
-    std::ranges::copy(input_.first(size), destination.data());
+    std::copy_n(input_.data(), size, destination.data());
     input_ = input_.subspan(size);
   } else if (const auto received = receive_into(destination)) {
     size = *received;

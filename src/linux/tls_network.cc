@@ -10,6 +10,7 @@
 
 #include "linux/bind_weak.h"
 #include "linux/link.h"
+#include "linux/signal_blocker.h"
 
 namespace floe {
 namespace {
@@ -192,6 +193,7 @@ class TlsNetworkImpl final : public TlsNetwork {
 
   asio::io_context& assign_worker() {
     const size_t index = bulk_link_count_++ % worker_count_;
+    const SignalBlocker signal_blocker;  // A new thread inherits the mask.
     return (index < workers_.size() ? workers_[index] : workers_.emplace_back()).get_context();
   }
 
