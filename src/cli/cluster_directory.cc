@@ -1,0 +1,178 @@
+#include "cli/cluster_directory.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <algorithm>
+#include <random>
+
+#include "base/system_error.h"
+#include "base/units.h"
+#include "cli/loopback_range.h"
+#include "cli/progress.h"
+#include "cli/waiting.h"
+#include "linux/credentials.h"
+
+namespace floe::cli {
+
+namespace fs = std::filesystem;
+
+ClusterDirectory::ClusterDirectory(const Path& path) : path_(fs::weakly_canonical(fs::absolute(path))) {
+  if (!path_.has_filename()) {
+    path_ = path_.parent_path();
+  }
+}
+
+Result<ClusterDirectory> ClusterDirectory::open(const Path& path) {
+  ClusterDirectory cluster(path);
+  if (!cluster.has_cluster()) {
+    return make_error(ErrorCode::kNotFound, "there is no cluster in {}; `floe up --nodes N` creates one",
+                      path.native());
+  }
+  return cluster;
+}
+
+Result<FileDescriptor> ClusterDirectory::lock() const {
+  FileDescriptor directory(::open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory) {
+    return make_system_error("open {}", path_.native());
+  }
+  while (::flock(directory.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) {
+      return make_system_error("lock {}", path_.native());
+    }
+    show_progress("waiting for another `floe up` or `floe down` on this cluster");
+    FLOE_RETURN_IF_ERROR(sleep_for(kPollInterval));
+  }
+  return directory;
+}
+
+bool ClusterDirectory::has_cluster() const {
+  return fs::exists(get_defaults_path()) && !fs::exists(get_creation_marker_path());
+}
+
+Result<> ClusterDirectory::create(NodeConfiguration defaults, size_t node_count) const {
+  FLOE_RETURN_IF_ERROR(remove_uncommitted_cluster());
+  FLOE_RETURN_IF_ERROR(write_text_file(get_creation_marker_path(), ""));
+  const Result<std::string> first_address = choose_loopback_range();
+  FLOE_RETURN_IF_ERROR(first_address);
+  std::random_device random;
+  defaults.node.id = NodeId::kFirst;
+  defaults.node.address = *first_address;
+  defaults.node.cluster_id = fmt::format("{:08x}{:08x}", random(), random());
+  defaults.seeds_file = "../seeds.toml";
+  FLOE_RETURN_IF_ERROR(write_node_configuration(get_defaults_path(), defaults));
+  FLOE_RETURN_IF_ERROR(create_certificate_authority(get_authority_directory()));
+  for (size_t index = 0; index < node_count; ++index) {
+    FLOE_RETURN_IF_ERROR(check_interrupt());
+    show_progress(fmt::format("issuing credentials: {} of {} nodes", index, node_count));
+    FLOE_RETURN_IF_ERROR(add_node(defaults, to_node_id(index)));
+  }
+  return update_seeds();
+}
+
+Result<> ClusterDirectory::remove_uncommitted_cluster() const {
+  std::vector<Path> entries = {get_authority_directory(), get_defaults_path(), get_seeds_path()};
+  for (const NodeId node : list_nodes()) {
+    entries.push_back(get_node_directory(node));
+  }
+  const bool is_uncommitted = fs::exists(get_creation_marker_path());
+  for (const Path& entry : entries) {
+    if (is_uncommitted) {
+      fs::remove_all(entry);
+    } else if (fs::exists(entry)) {
+      return make_error(ErrorCode::kConflict, "cannot create a cluster in {}: {} exists", path_.native(),
+                        entry.native());
+    }
+  }
+  return Ok{};
+}
+
+Result<> ClusterDirectory::commit_creation() const {
+  fs::remove(get_creation_marker_path());
+  return sync_file_system();
+}
+
+Result<NodeConfiguration> ClusterDirectory::read_defaults() const {
+  return read_node_configuration(get_defaults_path());
+}
+
+Result<> ClusterDirectory::add_node(NodeConfiguration configuration, NodeId node) const {
+  const Result<std::string> address = get_loopback_address(configuration.node.address, node);
+  FLOE_RETURN_IF_ERROR(address);
+  configuration.node.id = node;
+  configuration.node.address = *address;
+  FLOE_RETURN_IF_ERROR(create_private_directory(get_node_directory(node)));
+  FLOE_RETURN_IF_ERROR(issue_node_credentials(get_authority_directory(), node, get_host(*address),
+                                              get_node_directory(node) / configuration.credentials_directory));
+  return write_node_configuration(get_configuration_path(node), configuration);
+}
+
+Result<> ClusterDirectory::update_seeds() const {
+  const Result<NodeConfiguration> defaults = read_defaults();
+  FLOE_RETURN_IF_ERROR(defaults);
+  std::vector<NodeAddress> seeds;
+  for (const NodeId node : list_nodes()) {
+    const Result<std::string> address = get_loopback_address(defaults->node.address, node);
+    FLOE_RETURN_IF_ERROR(address);
+    seeds.push_back({node, *address});
+  }
+  FLOE_RETURN_IF_ERROR(write_seeds(get_seeds_path(), seeds));
+  return has_cluster() ? sync_file_system() : Ok{};
+}
+
+std::vector<NodeId> ClusterDirectory::list_nodes() const {
+  constexpr std::string_view kPrefix = "node";
+  std::vector<NodeId> nodes;
+  for (const fs::directory_entry& entry : fs::directory_iterator(path_)) {
+    const std::string name = entry.path().filename();
+    if (name.starts_with(kPrefix)) {
+      const Result<uint64_t> index = parse_integer(name.substr(kPrefix.size()), 0, to_index(NodeId::kLast));
+      if (index && entry.path() == get_node_directory(to_node_id(*index))) {
+        nodes.push_back(to_node_id(*index));
+      }
+    }
+  }
+  // A seed remains a node if its directory is deleted.
+  if (const Result<std::vector<NodeAddress>> seeds = read_seeds(get_seeds_path())) {
+    std::ranges::transform(*seeds, std::back_inserter(nodes), &NodeAddress::id);
+  }
+  std::ranges::sort(nodes);
+  nodes.erase(std::ranges::unique(nodes).begin(), nodes.end());
+  return nodes;
+}
+
+Result<> ClusterDirectory::check_nodes_exist(const std::vector<NodeId>& nodes) const {
+  const std::vector<NodeId> existing = list_nodes();
+  std::vector<NodeId> unknown = nodes;
+  std::erase_if(unknown, [&](NodeId node) { return std::ranges::binary_search(existing, node); });
+  if (!unknown.empty()) {
+    return make_error(ErrorCode::kNotFound, "the cluster has no node {}; its nodes are {}", format_node_list(unknown),
+                      format_node_list(existing));
+  }
+  return Ok{};
+}
+
+bool ClusterDirectory::is_absent(NodeId node) const { return fs::exists(get_absence_marker_path(node)); }
+
+Result<> ClusterDirectory::set_absent(const std::vector<NodeId>& nodes, bool is_absent) const {
+  for (const NodeId node : nodes) {
+    if (!is_absent) {
+      fs::remove(get_absence_marker_path(node));
+    } else {
+      FLOE_RETURN_IF_ERROR(create_private_directory(get_node_directory(node)));
+      FLOE_RETURN_IF_ERROR(write_text_file(get_absence_marker_path(node), ""));
+    }
+  }
+  return Ok{};
+}
+
+Result<> ClusterDirectory::sync_file_system() const {
+  const FileDescriptor directory(::open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory || ::syncfs(directory.get()) != 0) {
+    return make_system_error("sync {}", path_.native());
+  }
+  return Ok{};
+}
+
+}  // namespace floe::cli

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "cli/node_configuration.h"
+
+namespace floe::cli {
+
+/// The files of a local cluster. docs/cli.md shows the layout. Copies refer to the same directory.
+class ClusterDirectory {
+ public:
+  /// Does not require a cluster there. Symbolic links are resolved, so that a cluster has one path.
+  explicit ClusterDirectory(const Path& path);
+  /// Fails with kNotFound unless `path` holds a cluster.
+  static Result<ClusterDirectory> open(const Path& path);
+
+  const Path& get_path() const { return path_; }
+  Path get_node_directory(NodeId node) const { return path_ / fmt::format("node{}", node); }
+  Path get_socket_path(NodeId node) const { return get_node_directory(node) / "socket"; }
+  Path get_configuration_path(NodeId node) const { return get_node_directory(node) / "node.toml"; }
+  Path get_log_path(NodeId node) const { return get_node_directory(node) / "log"; }
+  Path get_pid_path(NodeId node) const { return get_node_directory(node) / "pid"; }
+  Path get_disk_directory(NodeId node) const { return get_node_directory(node) / "disk"; }
+
+  /// Excludes other commands that start or stop nodes, while the descriptor is open. The directory exists.
+  Result<FileDescriptor> lock() const;
+
+  /// True from `commit_creation` on. Until then the cluster holds no data, and `create` may replace it.
+  bool has_cluster() const;
+  /// Writes the credentials and the configuration of `node_count` nodes with the limits and times of `defaults`.
+  Result<> create(NodeConfiguration defaults, size_t node_count) const;
+  Result<> commit_creation() const;
+
+  /// Returns the configuration that was given at creation.
+  Result<NodeConfiguration> read_defaults() const;
+  /// Writes the credentials and the configuration of a new node, which `update_seeds` makes known to the others.
+  Result<> add_node(NodeConfiguration configuration, NodeId node) const;
+  /// Lists all nodes in the seeds file, and makes the configuration of the cluster durable.
+  Result<> update_seeds() const;
+
+  /// Returns, in ascending order, every node that was created or added.
+  std::vector<NodeId> list_nodes() const;
+  /// Fails with kNotFound, naming those of `nodes` that the cluster does not have.
+  Result<> check_nodes_exist(const std::vector<NodeId>& nodes) const;
+
+  /// An absent node is detached, or was named in --without. A power-on neither starts it nor waits for it.
+  bool is_absent(NodeId node) const;
+  Result<> set_absent(const std::vector<NodeId>& nodes, bool is_absent) const;
+
+ private:
+  Path get_defaults_path() const { return path_ / "cluster.toml"; }
+  Path get_seeds_path() const { return path_ / "seeds.toml"; }
+  Path get_creation_marker_path() const { return path_ / "creating"; }
+  Path get_authority_directory() const { return path_ / "authority"; }
+  Path get_absence_marker_path(NodeId node) const { return get_node_directory(node) / "absent"; }
+
+  Result<> remove_uncommitted_cluster() const;
+  Result<> sync_file_system() const;
+
+  Path path_;
+};
+
+}  // namespace floe::cli

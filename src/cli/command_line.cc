@@ -1,0 +1,310 @@
+#include "cli/command_line.h"
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <map>
+#include <span>
+
+#include "base/units.h"
+#include "cli/cut_commands.h"
+#include "cli/demo_command.h"
+#include "cli/detach_command.h"
+#include "cli/job_commands.h"
+#include "cli/lifecycle_commands.h"
+#include "cli/node_command.h"
+#include "cli/status_command.h"
+#include "cli/transfer_commands.h"
+
+namespace floe::cli {
+namespace {
+
+constexpr uint64_t kMaxTaskCount = 1 << 20;
+
+/// Adds an option or a positional argument whose text `parse` converts to a Result for `destination`.
+template <typename T, typename Parser>
+CLI::Option* add_parsed(CLI::App* command, const std::string& name, const std::string& type_name, T& destination,
+                        Parser parse, const std::string& description) {
+  const auto assign = [name, &destination, parse](const std::string& text) {
+    auto value = parse(text);
+    if (!value) {
+      throw CLI::ValidationError(name, value.error().message);
+    }
+    destination = static_cast<T>(*std::move(value));
+  };
+  return command->add_option_function<std::string>(name, assign, description)->type_name(type_name);
+}
+
+auto make_count_parser(uint64_t maximum) {
+  return [maximum](std::string_view text) { return parse_integer(text, 1, maximum); };
+}
+
+Result<double> parse_seconds(std::string_view text) {
+  const Result<Duration> duration = parse_duration(text);
+  FLOE_RETURN_IF_ERROR(duration);
+  return to_seconds(*duration);
+}
+
+CLI::Option* add_cut_id(CLI::App* command, const std::string& name, CutId& cut, const std::string& description) {
+  return add_parsed(command, name, "ID", cut, make_count_parser(UINT64_MAX), description);
+}
+
+CLI::Option* add_node_list(CLI::App* command, const std::string& name, std::vector<NodeId>& nodes,
+                           const std::string& description) {
+  return add_parsed(command, name, "LIST", nodes, parse_node_list, description);
+}
+
+/// The grammar of `floe`, and the values that it parses.
+class CommandLine {
+ public:
+  CommandLine() {
+    app_.set_version_flag("--version", "floe " FLOE_VERSION);
+    app_.footer(
+        "Sizes, rates and durations carry units: 64MiB, 150MB/s, 500ms, 4m. A node list is 3, 3,7 or 10-39.\n"
+        "Exit codes: 0 success, 1 failure, 2 usage error, 3 outcome unknown.");
+    app_.require_subcommand(0, 1);
+    add_common_options(&app_);
+    add_up_command();
+    add_process_commands();
+    add_job_commands();
+    add_cut_commands();
+    add_transfer_commands();
+  }
+
+  bool is_json() const { return is_json_; }
+
+  Report run(int argument_count, char** arguments) {
+    try {
+      parse(argument_count, arguments);
+    } catch (const CLI::CallForVersion& version) {
+      return {.text = fmt::format("{}\n", version.what()), .json = {{"version", FLOE_VERSION}}};
+    } catch (const CLI::Success&) {
+      return {.text = app_.help(), .json = {{"help", app_.help()}}};
+    } catch (const CLI::ParseError& error) {
+      return make_error_report(ExitCode::kUsageError, fmt::format("{}; see --help", error.what()));
+    }
+    Result<Report> report = handlers_.at(app_.get_subcommands().front())();
+    return report ? *std::move(report) : make_error_report(ExitCode::kFailure, report.error().message);
+  }
+
+ private:
+  using Handler = std::function<Result<Report>()>;
+
+  void parse(int argument_count, char** arguments) {
+    // What follows `--` in `floe run` is the job's, and must not be parsed as options or lists.
+    const std::span<char*> all(arguments, argument_count);
+    const auto separator = std::ranges::find(all, std::string_view("--"));
+    const auto is_given = [&](std::string_view word) { return std::find(all.begin(), separator, word) != separator; };
+    is_json_ = is_given("--json");  // Also for the report of a usage error.
+    if (is_given("run") && separator != all.end()) {
+      run_.request.arguments.assign(separator + 1, all.end());
+      argument_count = static_cast<int>(separator - all.begin());
+    }
+    app_.parse(argument_count, arguments);
+    if (app_.get_subcommands().empty()) {
+      throw CLI::RequiredError("A command");
+    }
+    if (app_.got_subcommand("run") && run_.request.arguments.empty()) {
+      throw CLI::RequiredError("-- PROGRAM");
+    }
+    if (const char* directory = std::getenv("FLOE_CLUSTER"); !cluster_path_ && directory != nullptr) {
+      cluster_path_ = directory;
+    }
+    if (cluster_path_.value_or("").empty() && !app_.got_subcommand("node") && !app_.got_subcommand("demo")) {
+      throw CLI::RequiredError("--cluster DIR or $FLOE_CLUSTER");
+    }
+  }
+
+  void add_common_options(CLI::App* command) {
+    command->add_option("--cluster", cluster_path_, "The cluster's directory (default: $FLOE_CLUSTER)")
+        ->type_name("DIR");
+    command->add_flag("--json")->description("Print one JSON object on stdout");
+  }
+
+  CLI::App* add_command(const std::string& name, const std::string& description, Handler handler) {
+    CLI::App* command = app_.add_subcommand(name, description);
+    add_common_options(command);
+    handlers_[command] = std::move(handler);
+    return command;
+  }
+
+  /// Adds a command that needs an existing cluster.
+  CLI::App* add_cluster_command(const std::string& name, const std::string& description,
+                                std::function<Result<Report>(const ClusterDirectory&)> handler) {
+    return add_command(name, description, [this, handler = std::move(handler)]() -> Result<Report> {
+      const Result<ClusterDirectory> cluster = ClusterDirectory::open(*cluster_path_);
+      FLOE_RETURN_IF_ERROR(cluster);
+      return handler(*cluster);
+    });
+  }
+
+  void add_up_command() {
+    CLI::App* up = add_command("up", "Create a local cluster, power it on again, or start some of its nodes",
+                               [this] { return bring_cluster_up(*cluster_path_, up_); });
+    NodeConfiguration& configuration = up_.configuration;
+    NodeOptions& node = configuration.node;
+    CLI::Option* nodes = add_parsed(up, "--nodes", "N", up_.node_count, make_count_parser(to_index(NodeId::kLast) + 1),
+                                    "Create a cluster of N nodes");
+    CLI::Option* named =
+        add_node_list(up, "--node", up_.named_nodes, "Start, restart or add these nodes")->excludes(nodes);
+    for (CLI::Option* creation_option : {
+             add_parsed(up, "--memory", "SIZE", node.memory_limit, parse_size, "Memory limit of each node"),
+             add_parsed(up, "--network-rate", "RATE", configuration.network_rate, parse_rate,
+                        "Limit on each direction of each node"),
+             add_parsed(up, "--deadline", "TIME", node.deadline, parse_duration,
+                        "The time that the UPS gives (default: 4m)"),
+             add_parsed(up, "--checkpoint-interval", "TIME|off", node.checkpoint_interval, parse_interval,
+                        "Time between checkpoints (default: 5m)"),
+             add_parsed(up, "--node-timeout", "TIME", node.node_timeout, parse_duration,
+                        "Silence after which a node counts as lost (default: 30s)"),
+         }) {
+      creation_option->needs(nodes);
+    }
+    const std::vector<CLI::Option*> disk_options = {
+        add_parsed(up, "--disk-size", "SIZE", node.disk_size, parse_size, "Disk space limit of each node"),
+        add_parsed(up, "--disk-rate", "RATE", configuration.disk_rate, parse_rate, "Disk rate limit of each node")};
+    up->add_flag("--battery", node.is_battery, "The nodes run on their own batteries")->needs(named);
+    add_node_list(up, "--without", up_.absent_nodes, "Power on without these nodes, which never come back")
+        ->excludes(nodes, named);
+    add_cut_id(up, "--cut", up_.cut, "Power on with this cut instead of the last one")->excludes(nodes, named);
+    add_parsed(up, "--timeout", "TIME", up_.timeout, parse_duration,
+               "Fail if the nodes do not serve by then (default: 10m)");
+    up->callback([=] {
+      for (const CLI::Option* option : disk_options) {
+        if (*option && !*nodes && !*named) {
+          throw CLI::RequiresError(option->get_name(), "--nodes or --node");
+        }
+      }
+    });
+  }
+
+  void add_process_commands() {
+    add_cluster_command("down", "Freeze, then stop every process", [this](const auto& cluster) {
+      return bring_cluster_down(cluster, is_forced_);
+    })->add_flag("--force", is_forced_, "Kill the processes with no freeze");
+    add_cluster_command("status", "Show the state of the cluster", show_status);
+
+    CLI::App* detach = add_cluster_command("detach", "Move everything off nodes, so that they can be powered off",
+                                           [this](const auto& cluster) { return detach_nodes(cluster, detach_); });
+    add_node_list(detach, "nodes", detach_.nodes, "The nodes to detach")->required();
+    add_parsed(detach, "--deadline", "TIME", detach_.deadline_seconds, parse_seconds,
+               "Report by then (default: the cluster's deadline)");
+    detach->add_flag("--dry-run", detach_.is_dry_run, "Only predict the result and the time");
+
+    CLI::App* node = add_command("node", "Run one node in the foreground", [this] { return run_node(node_); });
+    node->add_option("--config", node_.configuration_path, "The node's TOML file")->type_name("FILE")->required();
+    add_node_list(node, "--without", node_.absent_nodes, "Nodes that the power-on does not wait for");
+    node->add_option("--launcher-descriptor", node_.launcher_descriptor)->group("");  // Hidden: for `floe up`.
+
+    CLI::App* demo = add_command("demo", "Run an ocean model through a power cut on a temporary cluster",
+                                 [this] { return run_demo(demo_); });
+    demo->add_option("--output", demo_.output_directory, "Where the results go (default: a new temporary directory)")
+        ->type_name("DIR");
+    add_parsed(demo, "--steps", "N", demo_.step_count, make_count_parser(UINT32_MAX), "The model's step count");
+  }
+
+  void add_job_commands() {
+    CLI::App* run = add_cluster_command("run", "Start `-- PROGRAM ARGS...` as a job and stream its output",
+                                        [this](const auto& cluster) {
+                                          run_.is_json = is_json_;
+                                          return run_job(cluster, run_);
+                                        });
+    run->add_option("--name", run_.request.name, "The job's name")->type_name("JOB")->required();
+    add_parsed(run, "--tasks", "N", run_.request.task_count, make_count_parser(kMaxTaskCount), "The number of tasks")
+        ->required();
+    add_node_list(run, "--on", run_.request.nodes, "The initial placement (default: all nodes)");
+    run->add_flag("--restartable", run_.request.is_restartable, "Tasks may repeat an interrupted step from its start");
+    run->add_flag("--background", run_.is_background, "Return once the job has started");
+
+    const auto make_control_handler = [this](wire::JobAction action) {
+      return [this, action](const ClusterDirectory& cluster) {
+        return control_job(cluster, {.name = name_, .action = action});
+      };
+    };
+    for (CLI::App* command : {
+             add_cluster_command("wait", "Wait for a job; exit 0 if it is done",
+                                 [this](const auto& cluster) { return wait_for_job(cluster, name_); }),
+             add_cluster_command("logs", "Print the output of a job",
+                                 [this](const auto& cluster) { return print_job_output(cluster, name_, is_json_); }),
+             add_cluster_command("cancel", "Stop a job", make_control_handler(wire::JobAction::kCancel)),
+             add_cluster_command("pause", "Stop a job at a step boundary",
+                                 make_control_handler(wire::JobAction::kPause)),
+             add_cluster_command("resume", "Start a paused job again", make_control_handler(wire::JobAction::kResume)),
+         }) {
+      command->add_option("job", name_, "The job's name")->required();
+    }
+  }
+
+  void add_cut_commands() {
+    add_cluster_command("checkpoint", "Save a cut and carry on",
+                        [](const auto& cluster) { return save_cut(cluster, {.kind = wire::CutKind::kCheckpoint}); });
+    CLI::App* freeze = add_cluster_command("freeze", "Save a cut and admit no write until a thaw",
+                                           [this](const auto& cluster) { return save_cut(cluster, freeze_); });
+    add_parsed(freeze, "--deadline", "TIME", freeze_.deadline_seconds, parse_seconds,
+               "Report by then (default: the cluster's deadline)");
+    freeze->add_flag("--alarm", freeze_.is_alarm, "On failure, stay stopped and retry");
+    add_cluster_command("thaw", "Admit writes again", thaw_cluster);
+
+    CLI::App* restore = add_cluster_command("restore", "Roll the space and every job back to a cut",
+                                            [this](const auto& cluster) { return restore_cut(cluster, restore_); });
+    add_cut_id(restore, "--cut", restore_.cut, "The cut (default: the last completed one)");
+    add_node_list(restore, "--without", restore_.absent_nodes, "Nodes that never come back");
+    restore->add_flag("--paused", restore_.is_paused, "Leave the jobs paused");
+
+    add_cluster_command("cuts", "List the retained cuts", list_cuts);
+    for (const bool is_pinned : {true, false}) {
+      CLI::App* command = add_cluster_command(
+          is_pinned ? "pin" : "unpin", is_pinned ? "Retain a cut" : "Let a pinned cut be deleted",
+          [this, is_pinned](const auto& cluster) { return set_cut_pinned(cluster, cut_, is_pinned); });
+      add_cut_id(command, "cut", cut_, "The cut")->required();
+    }
+    CLI::App* verify = add_cluster_command("verify", "Check the checksums, redundancy and ownership of a cut",
+                                           [this](const auto& cluster) { return verify_cut(cluster, cut_); });
+    add_cut_id(verify, "--cut", cut_, "The cut (default: the last completed one)");
+  }
+
+  void add_transfer_commands() {
+    CLI::App* import_command =
+        add_cluster_command("import", "Copy a file into a new region",
+                            [this](const auto& cluster) { return import_region(cluster, name_, file_); });
+    CLI::App* export_command =
+        add_cluster_command("export", "Copy a region, as of one instant, into a file",
+                            [this](const auto& cluster) { return export_region(cluster, name_, file_, cut_); });
+    for (CLI::App* command : {import_command, export_command}) {
+      command->add_option("region", name_, "The region's name")->required();
+      command->add_option("file", file_, "The file of raw bytes")->required();
+    }
+    add_cut_id(export_command, "--cut", cut_, "The cut to read (default: the live region)");
+  }
+
+  CLI::App app_{"Floe: shared virtual memory that freezes to disk before a UPS dies", "floe"};
+  std::map<const CLI::App*, Handler> handlers_;
+
+  std::optional<std::string> cluster_path_;
+  bool is_json_ = false;
+  bool is_forced_ = false;
+  std::string name_;  ///< Of a job or a region.
+  std::string file_;
+  CutId cut_ = kNoCut;
+  UpOptions up_;
+  NodeCommandOptions node_;
+  DemoOptions demo_;
+  RunOptions run_;
+  wire::CutRequestT freeze_{.kind = wire::CutKind::kFreeze};
+  wire::RestoreRequestT restore_;
+  wire::DetachRequestT detach_;
+};
+
+}  // namespace
+
+ExitCode run_command_line(int argument_count, char** arguments) {
+  CommandLine command_line;
+  Report report;
+  try {
+    report = command_line.run(argument_count, arguments);
+  } catch (const std::system_error& error) {  // From std::filesystem or std::thread.
+    report = make_error_report(ExitCode::kFailure, error.what());
+  }
+  return print_report(std::move(report), command_line.is_json());
+}
+
+}  // namespace floe::cli

@@ -1,0 +1,135 @@
+#include "cli/detach_command.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/pages.h"
+#include "base/units.h"
+#include "cli/cluster_client.h"
+#include "cli/status_command.h"
+
+namespace floe::cli {
+namespace {
+
+constexpr Duration kStatusInterval = 1s;
+constexpr size_t kMaxProgressNodeCount = 8;
+
+std::string describe_remaining_work(const wire::StatusReplyT& status, const std::vector<NodeId>& nodes) {
+  std::vector<std::string> parts;
+  for (const auto& node : status.nodes) {
+    if (node->state != wire::NodeState::kDetached && std::ranges::count(nodes, node->id) != 0) {
+      parts.push_back(fmt::format("node {}: {} dirty, {} owned, {} on disk, {}", node->id,
+                                  format_size(node->dirty_bytes), format_size(node->owned_pages * kPageSize),
+                                  format_size(node->disk_used_bytes), format_count(node->task_count, "task")));
+    }
+  }
+  const size_t remaining_count = parts.size();
+  if (parts.size() > kMaxProgressNodeCount) {
+    parts.resize(kMaxProgressNodeCount);
+    parts.emplace_back("...");
+  }
+  return fmt::format("detaching, {} of {} left; {}", remaining_count, nodes.size(), fmt::join(parts, "; "));
+}
+
+/// Shows the remaining work, without ever blocking the wait for the DetachReply.
+class DetachProgress {
+ public:
+  DetachProgress(ClusterClient& client, const std::vector<NodeId>& nodes) : client_(client), nodes_(nodes) {}
+
+  void update() {
+    if (!status_.valid() && get_time() >= next_request_time_) {
+      status_ = client_.start_call<wire::StatusReplyT>(wire::StatusRequestT{}, kRequestTimeout);
+    } else if (status_.valid() && status_.wait_for(0s) == std::future_status::ready) {
+      if (const Result<wire::StatusReplyT> status = status_.get()) {
+        text_ = describe_remaining_work(*status, nodes_);
+      }
+      next_request_time_ = get_time() + kStatusInterval;
+    }
+    show_progress(text_);
+  }
+
+ private:
+  ClusterClient& client_;
+  const std::vector<NodeId>& nodes_;
+  std::future<Result<wire::StatusReplyT>> status_;
+  TimePoint next_request_time_;
+  std::string text_ = "detaching";
+};
+
+Json convert_result_to_json(const wire::DetachResultT& result) {
+  return {{"id", to_index(result.id)},
+          {"result", result.is_detached ? "detached" : "failed"},
+          {"seconds", result.seconds},
+          {"reason", result.reason}};
+}
+
+std::vector<NodeId> select_detached_nodes(const wire::DetachReplyT& reply) {
+  std::vector<NodeId> nodes;
+  for (const auto& result : reply.nodes) {
+    if (result->is_detached) {
+      nodes.push_back(result->id);
+    }
+  }
+  return nodes;
+}
+
+Report report_detach(const wire::DetachRequestT& request, const wire::DetachReplyT& reply) {
+  const std::vector<NodeId> detached = select_detached_nodes(reply);
+  Report report{
+      .exit_code = detached.size() == request.nodes.size() ? ExitCode::kSuccess : ExitCode::kFailure,
+      .json = {{"nodes", convert_to_json_array(reply.nodes, convert_result_to_json)}, {"dry_run", request.is_dry_run}}};
+  std::map<std::string, std::vector<NodeId>> failed_nodes_by_reason;
+  double seconds = 0;
+  for (const auto& result : reply.nodes) {
+    if (result->is_detached) {
+      seconds = std::max(seconds, result->seconds);
+    } else {
+      failed_nodes_by_reason[result->reason].push_back(result->id);
+    }
+  }
+  report.text = fmt::format("{} of {} {}", detached.size(), format_count(request.nodes.size(), "node"),
+                            request.is_dry_run ? "can detach" : "detached");
+  report.text += detached.empty() ? "\n" : fmt::format(" in {:.2f} s: node {}\n", seconds, format_node_list(detached));
+  for (const auto& [reason, nodes] : failed_nodes_by_reason) {
+    report.text += fmt::format("node {} must stay on: {}\n", format_node_list(nodes), reason);
+  }
+  return report;
+}
+
+Report report_detach_error(const wire::DetachRequestT& request, const Error& error, Duration elapsed) {
+  wire::DetachReplyT reply;
+  for (const NodeId node : request.nodes) {
+    reply.nodes.push_back(std::make_unique<wire::DetachResultT>(
+        wire::DetachResultT{.id = node, .seconds = to_seconds(elapsed), .reason = error.message}));
+  }
+  Report report = report_call_error(error);
+  report.json = report_detach(request, reply).json;
+  return report;
+}
+
+}  // namespace
+
+Result<Report> detach_nodes(const ClusterDirectory& cluster, const wire::DetachRequestT& request) {
+  const TimePoint start = get_time();
+  if (const Result<> exist = cluster.check_nodes_exist(request.nodes); !exist) {
+    return report_detach_error(request, exist.error(), 0s);
+  }
+  ClusterClient client(cluster, request.nodes);
+  DetachProgress progress(client, request.nodes);
+  const auto update_progress = [&] {
+    progress.update();
+    return Ok{};
+  };
+  // A request for a node that is leaving joins the earlier one, so it can be repeated if the relaying node leaves too.
+  const Result<wire::DetachReplyT> reply =
+      client.call_with_deadline<wire::DetachReplyT>(request, {.is_idempotent = true, .poll = update_progress});
+  if (!reply) {
+    return report_detach_error(request, reply.error(), get_time() - start);
+  }
+  if (!request.is_dry_run) {
+    FLOE_RETURN_IF_ERROR(cluster.set_absent(select_detached_nodes(*reply), true));
+  }
+  return report_detach(request, *reply);
+}
+
+}  // namespace floe::cli

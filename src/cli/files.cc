@@ -1,0 +1,65 @@
+#include "cli/files.h"
+
+#include <fcntl.h>
+
+#include <array>
+
+#include "base/file_descriptor.h"
+#include "base/system_error.h"
+
+namespace floe::cli {
+
+Result<std::string> read_text_file(const Path& path) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) {
+    return make_system_error("open {}", path.native());
+  }
+  std::string text;
+  std::array<char, 16384> block;
+  while (const ssize_t size = ::read(file.get(), block.data(), block.size())) {
+    if (size < 0) {
+      return make_system_error("read {}", path.native());
+    }
+    text.append(block.data(), size);
+  }
+  return text;
+}
+
+Result<> write_text_file(const Path& path, std::string_view text) {
+  const Path temporary = fmt::format("{}.{}", path.native(), ::getpid());
+  const FileDescriptor file(::open(temporary.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644));
+  if (!file) {
+    return make_system_error("create {}", path.native());
+  }
+  FLOE_RETURN_IF_ERROR(write_all(file.get(), text, path));
+  if (::rename(temporary.c_str(), path.c_str()) != 0) {
+    return make_system_error("replace {}", path.native());
+  }
+  return Ok{};
+}
+
+Result<> write_all(int descriptor, std::string_view bytes, const Path& path) {
+  while (!bytes.empty()) {
+    const ssize_t size = ::write(descriptor, bytes.data(), bytes.size());
+    if (size < 0) {
+      return make_system_error("write {}", path.native());
+    }
+    bytes.remove_prefix(size);
+  }
+  return Ok{};
+}
+
+Result<> create_private_directory(const Path& path) {
+  std::error_code error;
+  if (std::filesystem::create_directories(path, error)) {
+    std::filesystem::permissions(path, std::filesystem::perms::owner_all, error);
+  }
+  if (error) {
+    return make_error(ErrorCode::kSystem, "create directory {}: {}", path.native(), error.message());
+  }
+  return Ok{};
+}
+
+Path get_executable_path() { return std::filesystem::read_symlink("/proc/self/exe"); }
+
+}  // namespace floe::cli

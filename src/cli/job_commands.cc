@@ -1,0 +1,160 @@
+#include "cli/job_commands.h"
+
+#include <absl/strings/str_split.h>
+
+#include <iostream>
+
+#include "cli/child_process.h"
+#include "cli/status_command.h"
+
+namespace floe::cli {
+namespace {
+
+constexpr Duration kWatchInterval = 500ms;
+/// A node that is silent for this long is presumed paused or cut off, and another is used.
+constexpr Duration kWatchReplyTimeout = 5s;
+
+bool is_executable_file(const Path& path) {
+  std::error_code ignored;
+  return std::filesystem::is_regular_file(path, ignored) && ::access(path.c_str(), X_OK) == 0;
+}
+
+/// Resolves `program` as a shell does.
+Result<Path> find_program(const std::string& program) {
+  if (program.find('/') != std::string::npos) {
+    if (!is_executable_file(program)) {
+      return make_error(ErrorCode::kNotFound, "program '{}' is not an executable file", program);
+    }
+    return std::filesystem::absolute(program);
+  }
+  const char* search_path = std::getenv("PATH");
+  const std::vector<std::string> directories =
+      absl::StrSplit(search_path != nullptr ? search_path : "/usr/bin:/bin", ':');
+  for (const std::string& directory : directories) {
+    if (const Path candidate = Path(directory) / program; is_executable_file(candidate)) {
+      return std::filesystem::absolute(candidate);
+    }
+  }
+  return make_error(ErrorCode::kNotFound, "program '{}' is not found in PATH", program);
+}
+
+void print_chunk(const wire::OutputChunkT& chunk, std::ostream& standard_output) {
+  clear_progress();
+  (chunk.is_stderr ? std::cerr : standard_output) << chunk.text << std::flush;
+}
+
+bool has_ended(const wire::JobSummaryT& job) {
+  return job.state != wire::JobState::kRunning && job.state != wire::JobState::kPaused;
+}
+
+Report report_job(const wire::JobSummaryT& job) {
+  return {.text = describe_job(job) + "\n", .json = convert_to_json(job)};
+}
+
+/// Has no text, so that stdout holds only the output of the job.
+Report report_job_end(const wire::JobSummaryT& job) {
+  Report report =
+      job.state == wire::JobState::kDone ? Report() : make_error_report(ExitCode::kFailure, describe_job(job));
+  report.json = convert_to_json(job);
+  return report;
+}
+
+}  // namespace
+
+Result<wire::JobSummaryT> watch_job(const ClusterDirectory& cluster, const std::string& name,
+                                    const WatchOptions& options) {
+  ClusterClient client(cluster);
+  wire::WatchJobRequestT request{.name = name, .include_output = options.consume_output != nullptr};
+  std::optional<uint64_t> job_id;
+  while (true) {
+    const Result<wire::WatchJobReplyT> reply = client.call<wire::WatchJobReplyT>(
+        request, {.is_idempotent = true, .retry_timeout = options.retry_timeout, .reply_timeout = kWatchReplyTimeout});
+    if (!reply) {
+      return job_id ? make_error(reply.error().code, "lost job {}: {}", name, reply.error().message) : reply.error();
+    }
+    const wire::JobSummaryT& job = *reply->job;
+    if (job_id.value_or(job.id) != job.id) {
+      return make_error(ErrorCode::kConflict, "job {} was replaced by another job with that name", name);
+    }
+    job_id = job.id;
+    for (const auto& chunk : reply->output) {
+      options.consume_output(*chunk);
+    }
+    request.cursor = reply->next_cursor;
+    request.wait_seconds = to_seconds(kWatchInterval);
+    if (request.include_output && reply->has_more_output) {
+      continue;
+    }
+    if (has_ended(job) || (options.should_stop && options.should_stop(job))) {
+      return job;
+    }
+    // The node replies at once for a paused job, and may for unfetched output.
+    const bool is_paused = job.state == wire::JobState::kPaused;
+    if (is_paused) {
+      show_progress(fmt::format("{}; waiting for `floe resume`", describe_job(job)));
+    }
+    FLOE_RETURN_IF_ERROR(sleep_for(is_paused ? kWatchInterval : request.include_output ? 0ms : kPollInterval));
+  }
+}
+
+Result<Report> run_job(const ClusterDirectory& cluster, RunOptions options) {
+  wire::RunJobRequestT& request = options.request;
+  FLOE_RETURN_IF_ERROR(cluster.check_nodes_exist(request.nodes));
+  const Result<Path> program = find_program(request.arguments.front());
+  FLOE_RETURN_IF_ERROR(program);
+  request.program = *program;
+  request.environment = get_environment();
+  request.working_directory = std::filesystem::current_path();
+  const Result<wire::JobSummaryT> started = ClusterClient(cluster).call<wire::JobSummaryT>(
+      request, {.activity = "starting the job", .reply_timeout = kForever});
+  if (!started) {
+    return report_call_error(started.error());
+  }
+  if (options.is_background) {
+    return report_job(*started);
+  }
+  std::ostream& standard_output = options.is_json ? std::cerr : std::cout;
+  const Result<wire::JobSummaryT> job = watch_job(
+      cluster, request.name, {.consume_output = [&](const auto& chunk) { print_chunk(chunk, standard_output); }});
+  FLOE_RETURN_IF_ERROR(job);
+  return report_job_end(*job);
+}
+
+Result<Report> wait_for_job(const ClusterDirectory& cluster, const std::string& name) {
+  const auto show_step = [](const wire::JobSummaryT& job) {
+    show_progress(describe_job(job));
+    return false;
+  };
+  const Result<wire::JobSummaryT> job = watch_job(cluster, name, {.should_stop = show_step});
+  FLOE_RETURN_IF_ERROR(job);
+  return job->state == wire::JobState::kDone ? report_job(*job) : report_job_end(*job);
+}
+
+Result<Report> print_job_output(const ClusterDirectory& cluster, const std::string& name, bool is_json) {
+  std::string standard_output;
+  std::string standard_error;
+  const auto consume_output = [&](const wire::OutputChunkT& chunk) {
+    if (is_json) {
+      (chunk.is_stderr ? standard_error : standard_output) += chunk.text;
+    } else {
+      print_chunk(chunk, std::cout);
+    }
+  };
+  const Result<wire::JobSummaryT> job = watch_job(cluster, name,
+                                                  {.consume_output = consume_output,
+                                                   .should_stop = [](const auto&) { return true; },
+                                                   .retry_timeout = kRequestTimeout});
+  FLOE_RETURN_IF_ERROR(job);
+  Report report{.json = convert_to_json(*job)};
+  report.json["stdout"] = standard_output;
+  report.json["stderr"] = standard_error;
+  return report;
+}
+
+Result<Report> control_job(const ClusterDirectory& cluster, const wire::ControlJobRequestT& request) {
+  const Result<wire::JobSummaryT> job = ClusterClient(cluster).call<wire::JobSummaryT>(
+      request, {.activity = "waiting for the tasks of job " + request.name, .reply_timeout = kForever});
+  return job ? report_job(*job) : report_call_error(job.error());
+}
+
+}  // namespace floe::cli

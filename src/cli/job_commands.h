@@ -1,0 +1,36 @@
+// The commands that start, watch and control jobs.
+#pragma once
+
+#include "cli/cluster_client.h"
+
+namespace floe::cli {
+
+struct RunOptions {
+  /// `arguments` holds PROGRAM ARGS... as the user gave them. The program, directory and environment are derived.
+  wire::RunJobRequestT request;
+  bool is_background = false;
+  /// With --json, stdout is reserved for the report, so all output of the job goes to stderr.
+  bool is_json = false;
+};
+
+Result<Report> run_job(const ClusterDirectory& cluster, RunOptions options);
+Result<Report> wait_for_job(const ClusterDirectory& cluster, const std::string& name);
+/// Prints the output so far. With `is_json`, returns it in the report instead.
+Result<Report> print_job_output(const ClusterDirectory& cluster, const std::string& name, bool is_json);
+Result<Report> control_job(const ClusterDirectory& cluster, const wire::ControlJobRequestT& request);
+
+struct WatchOptions {
+  /// If null, no output is fetched.
+  std::function<void(const wire::OutputChunkT&)> consume_output;
+  /// Called once all output so far is consumed. True ends the watch before the job has ended.
+  std::function<bool(const wire::JobSummaryT&)> should_stop;
+  /// The limit on each period in which nodes run but none answers, as during a restore.
+  Duration retry_timeout = kForever;
+};
+
+/// Follows a job until it is done, failed or interrupted, across restores and the loss of nodes. Fails if no node runs,
+/// or if the job ceases to exist.
+Result<wire::JobSummaryT> watch_job(const ClusterDirectory& cluster, const std::string& name,
+                                    const WatchOptions& options);
+
+}  // namespace floe::cli

@@ -1,0 +1,203 @@
+#include "cli/lifecycle_commands.h"
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "cli/cluster_client.h"
+#include "cli/cut_commands.h"
+#include "cli/detach_command.h"
+#include "cli/process_groups.h"
+#include "cli/readiness.h"
+#include "cli/status_command.h"
+
+namespace floe::cli {
+namespace {
+
+bool contains(const std::vector<NodeId>& nodes, NodeId node) { return std::ranges::find(nodes, node) != nodes.end(); }
+
+/// Writes the configuration of a new node, or applies the options of `overrides` to that of an existing one.
+Result<> configure_node(const ClusterDirectory& cluster, NodeId node, const NodeConfiguration& overrides) {
+  const Path path = cluster.get_configuration_path(node);
+  const bool is_new = !std::filesystem::exists(path);
+  Result<NodeConfiguration> configuration = is_new ? cluster.read_defaults() : read_node_configuration(path);
+  FLOE_RETURN_IF_ERROR(configuration);
+  if (overrides.disk_rate != 0) {
+    configuration->disk_rate = overrides.disk_rate;
+  }
+  if (overrides.node.disk_size != 0) {
+    configuration->node.disk_size = overrides.node.disk_size;
+  }
+  configuration->node.is_battery |= overrides.node.is_battery;
+  if (is_new) {
+    configuration->is_founder = false;
+    // Until it has joined, a power-on must not start it.
+    FLOE_RETURN_IF_ERROR(cluster.set_absent({node}, true));
+  }
+  if (configuration->node.is_battery) {
+    FLOE_RETURN_IF_ERROR(create_private_directory(cluster.get_node_directory(node) / "power_supply"));
+  }
+  return is_new ? cluster.add_node(*configuration, node) : write_node_configuration(path, *configuration);
+}
+
+/// Detaches those of `nodes` that run and may hold the only copy of a page, so that a restart loses nothing.
+Result<> prepare_restart(const ClusterDirectory& cluster, const std::vector<NodeId>& nodes) {
+  std::vector<NodeId> members = find_running_nodes(cluster, nodes);
+  if (members.empty()) {
+    return Ok{};
+  }
+  const Result<wire::StatusReplyT> status = ClusterClient(cluster, nodes).get_status();
+  FLOE_RETURN_IF_ERROR(status);
+  const std::vector<NodeId> detached = select_nodes(*status, wire::NodeState::kDetached);
+  std::erase_if(members, [&](NodeId node) { return contains(detached, node); });
+  if (members.empty()) {
+    return Ok{};
+  }
+  const Result<Report> report = detach_nodes(cluster, {.nodes = members});
+  FLOE_RETURN_IF_ERROR(report);
+  if (report->exit_code != ExitCode::kSuccess) {
+    return make_error(ErrorCode::kConflict, "node {} is running, and cannot be restarted before it is detached:\n{}{}",
+                      format_node_list(members), report->text, report->error);
+  }
+  return Ok{};
+}
+
+Result<wire::StatusReplyT> start_named_nodes(NodeLauncher& launcher, const UpOptions& options) {
+  const ClusterDirectory& cluster = launcher.get_cluster();
+  if (find_running_nodes(cluster, cluster.list_nodes()).empty()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the cluster in {} is not running; `floe up` without --node powers it on",
+                      cluster.get_path().native());
+  }
+  FLOE_RETURN_IF_ERROR(prepare_restart(cluster, options.named_nodes));
+  for (const NodeId node : options.named_nodes) {
+    FLOE_RETURN_IF_ERROR(configure_node(cluster, node, options.configuration));
+  }
+  FLOE_RETURN_IF_ERROR(launcher.start_nodes(options.named_nodes, {}));
+  Result<wire::StatusReplyT> status = wait_until_serving(launcher, {.is_joining = true, .timeout = options.timeout});
+  FLOE_RETURN_IF_ERROR(status);
+  FLOE_RETURN_IF_ERROR(cluster.set_absent(options.named_nodes, false));
+  FLOE_RETURN_IF_ERROR(cluster.update_seeds());
+  return status;
+}
+
+std::string quote_for_shell(const std::string& text) {
+  std::string quoted = "'";
+  for (const char character : text) {
+    quoted += character == '\'' ? std::string("'\\''") : std::string(1, character);
+  }
+  return quoted + "'";
+}
+
+Report report_started_nodes(const NodeLauncher& launcher, const wire::StatusReplyT& status) {
+  const ClusterDirectory& cluster = launcher.get_cluster();
+  const std::vector<NodeId> nodes = launcher.get_nodes();
+  Report report{.text = fmt::format("{}started node {}\n\n"
+                                    "  export FLOE_CLUSTER={}\n"
+                                    "  export FLOE_SOCKET=\"$FLOE_CLUSTER/node{}/socket\"\n"
+                                    "  floe status\n",
+                                    format_verdict(status), format_node_list(nodes),
+                                    quote_for_shell(cluster.get_path()), nodes.front()),
+                .json = convert_to_json(status)};
+  report.json["cluster"] = cluster.get_path();
+  return report;
+}
+
+/// Makes a later power-on start exactly the nodes that are members now. Without a status, the records stay as they are.
+Result<> record_membership(const ClusterDirectory& cluster) {
+  const Result<wire::StatusReplyT> status = ClusterClient(cluster).get_status(1s);
+  if (!status) {
+    return Ok{};
+  }
+  FLOE_RETURN_IF_ERROR(cluster.set_absent(select_nodes(*status, wire::NodeState::kDetached), true));
+  return cluster.set_absent(select_nodes(*status, wire::NodeState::kActive), false);
+}
+
+}  // namespace
+
+Result<wire::StatusReplyT> create_cluster(NodeLauncher& launcher, const UpOptions& options) {
+  const ClusterDirectory& cluster = launcher.get_cluster();
+  if (cluster.has_cluster()) {
+    return make_error(ErrorCode::kConflict,
+                      "a cluster already exists in {}; `floe up` without --nodes powers it on with its options",
+                      cluster.get_path().native());
+  }
+  FLOE_RETURN_IF_ERROR(cluster.create(options.configuration, options.node_count));
+  FLOE_RETURN_IF_ERROR(launcher.start_nodes(cluster.list_nodes(), {}));
+  Result<wire::StatusReplyT> status = wait_until_serving(launcher, {.timeout = options.timeout});
+  FLOE_RETURN_IF_ERROR(status);
+  FLOE_RETURN_IF_ERROR(cluster.commit_creation());
+  return status;
+}
+
+Result<wire::StatusReplyT> power_on_cluster(NodeLauncher& launcher, const UpOptions& options) {
+  const ClusterDirectory& cluster = launcher.get_cluster();
+  FLOE_RETURN_IF_ERROR(cluster.check_nodes_exist(options.absent_nodes));
+  std::vector<NodeId> present_nodes;
+  std::vector<NodeId> absent_nodes;
+  for (const NodeId node : cluster.list_nodes()) {
+    const bool is_absent = cluster.is_absent(node) || contains(options.absent_nodes, node);
+    (is_absent ? absent_nodes : present_nodes).push_back(node);
+  }
+  if (present_nodes.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "no node is left to start without node {}",
+                      format_node_list(absent_nodes));
+  }
+  if (const std::vector<NodeId> running = find_running_nodes(cluster, cluster.list_nodes()); !running.empty()) {
+    return make_error(ErrorCode::kConflict,
+                      "the cluster in {} is already running (node {}); `floe up --node LIST` starts single nodes, and "
+                      "`floe down` stops all",
+                      cluster.get_path().native(), format_node_list(running));
+  }
+  FLOE_RETURN_IF_ERROR(kill_nodes(cluster, absent_nodes));
+  FLOE_RETURN_IF_ERROR(launcher.start_nodes(present_nodes, absent_nodes));
+  Result<wire::StatusReplyT> status =
+      wait_until_serving(launcher, {.cut = options.cut, .absent_nodes = absent_nodes, .timeout = options.timeout});
+  FLOE_RETURN_IF_ERROR(status);
+  FLOE_RETURN_IF_ERROR(cluster.set_absent(options.absent_nodes, true));
+  return status;
+}
+
+Result<Report> bring_cluster_up(const Path& directory, const UpOptions& options) {
+  catch_interrupts();
+  const bool is_creation = options.node_count != 0;
+  if (is_creation) {
+    FLOE_RETURN_IF_ERROR(create_private_directory(directory));
+  } else {
+    FLOE_RETURN_IF_ERROR(ClusterDirectory::open(directory));
+  }
+  const ClusterDirectory cluster(directory);
+  const Result<FileDescriptor> lock = cluster.lock();
+  FLOE_RETURN_IF_ERROR(lock);
+  NodeLauncher launcher(cluster);
+  const auto start = is_creation ? create_cluster : options.named_nodes.empty() ? power_on_cluster : start_named_nodes;
+  const Result<wire::StatusReplyT> status = start(launcher, options);
+  FLOE_RETURN_IF_ERROR(status);
+  Report report = report_started_nodes(launcher, *status);
+  FLOE_RETURN_IF_ERROR(launcher.commit());
+  return report;
+}
+
+Result<Report> bring_cluster_down(const ClusterDirectory& cluster, bool is_forced) {
+  const Result<FileDescriptor> lock = cluster.lock();
+  FLOE_RETURN_IF_ERROR(lock);
+  const std::vector<NodeId> running = find_running_nodes(cluster, cluster.list_nodes());
+  Report report;
+  if (!is_forced && !running.empty()) {
+    report = save_cut(cluster, {.kind = wire::CutKind::kFreeze});
+    if (report.exit_code != ExitCode::kSuccess) {
+      report.exit_code = ExitCode::kFailure;
+      report.error =
+          "the freeze did not complete, so the cluster keeps running; `floe down --force` kills it, and "
+          "loses every write since the last cut";
+      return report;
+    }
+    FLOE_RETURN_IF_ERROR(record_membership(cluster));
+  }
+  FLOE_RETURN_IF_ERROR(kill_nodes(cluster, cluster.list_nodes()));
+  report.text += running.empty() ? "the cluster is not running\n"
+                                 : fmt::format("stopped {}\n", format_count(running.size(), "node"));
+  report.json["stopped_node_count"] = running.size();
+  return report;
+}
+
+}  // namespace floe::cli

@@ -1,0 +1,17 @@
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cstdlib>
+
+#include "cli/command_line.h"
+
+int main(int argument_count, char** arguments) {
+  // If the caller closed a standard stream, the next file to be opened must not take its place.
+  for (int descriptor = STDIN_FILENO; descriptor <= STDERR_FILENO; ++descriptor) {
+    if (::fcntl(descriptor, F_GETFD) < 0) {
+      ::open("/dev/null", O_RDWR);
+    }
+  }
+  // Threads of abandoned calls may still run, so no static destructor may.
+  std::quick_exit(static_cast<int>(floe::cli::run_command_line(argument_count, arguments)));
+}

@@ -1,0 +1,105 @@
+#include "cli/node_command.h"
+
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "base/system_error.h"
+#include "cli/node_configuration.h"
+#include "cli/node_launcher.h"
+#include "linux/client_server.h"
+#include "linux/direct_disk.h"
+#include "linux/etcd_metadata_store.h"
+#include "linux/process_launcher.h"
+#include "linux/tls_network.h"
+#include "linux/userfault_mapping.h"
+#include "node/node.h"
+
+namespace floe::cli {
+namespace {
+
+/// Returns the configuration with absolute paths and complete NodeOptions.
+Result<NodeConfiguration> load_configuration(const NodeCommandOptions& options) {
+  Result<NodeConfiguration> configuration = read_node_configuration(options.configuration_path);
+  FLOE_RETURN_IF_ERROR(configuration);
+  const Path directory = std::filesystem::absolute(options.configuration_path).parent_path();
+  for (Path* path : {&configuration->seeds_file, &configuration->socket, &configuration->disk_directory,
+                     &configuration->credentials_directory}) {
+    *path = directory / *path;
+  }
+  Result<std::vector<NodeAddress>> seeds = read_seeds(configuration->seeds_file);
+  FLOE_RETURN_IF_ERROR(seeds);
+  NodeOptions& node = configuration->node;
+  node.seeds = *std::move(seeds);
+  if (!configuration->is_founder) {
+    std::erase_if(node.seeds, [&](const NodeAddress& seed) { return seed.id == node.id; });
+  }
+  node.absent_nodes = options.absent_nodes;
+  return configuration;
+}
+
+Result<> prepare_process() {
+  std::signal(SIGPIPE, SIG_IGN);
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("floe"));
+  spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v");
+  spdlog::cfg::load_env_levels();
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  if (::setrlimit(RLIMIT_NOFILE, &limit) != 0) {
+    return make_system_error("raise the descriptor limit to {}", limit.rlim_max);
+  }
+  return Ok{};
+}
+
+Result<> run_on_linux(const NodeConfiguration& configuration) {
+  const NodeOptions& options = configuration.node;
+  const CredentialPaths credentials = get_credential_paths(configuration.credentials_directory);
+  EventLoop loop;
+  std::random_device entropy;
+  std::seed_seq seed{entropy(), entropy(), entropy(), entropy()};
+  Random random(seed);
+  const auto mapping = UserfaultMapping::open(loop);
+  FLOE_RETURN_IF_ERROR(mapping);
+  // The disk's lock comes before the metadata store, whose construction deletes files.
+  const auto disk = DirectDisk::open(loop, configuration.disk_directory, configuration.disk_rate);
+  FLOE_RETURN_IF_ERROR(disk);
+  const auto network = TlsNetwork::open(loop, {.self = options.id,
+                                               .address = options.address,
+                                               .credentials = credentials,
+                                               .bytes_per_second = configuration.network_rate});
+  FLOE_RETURN_IF_ERROR(network);
+  EtcdMetadataStore metadata(loop, options.id, configuration.disk_directory / "etcd", credentials);
+  ProcessLauncher launcher(loop, configuration.socket);
+  const Environment environment{loop, random, **network, **disk, **mapping, metadata, launcher};
+
+  Node node(environment, options);
+  const auto server = ClientServer::open(
+      loop, configuration.socket, **mapping,
+      [&](ClientId client, const Packet& request, ClientServer::ReplySink reply_sink) {
+        node.handle_client_request(client, request, std::move(reply_sink));
+      },
+      [&](ClientId client) { node.handle_client_closed(client); });
+  FLOE_RETURN_IF_ERROR(server);
+  spdlog::info("floe {}: node {} of cluster {} listens on {}", FLOE_VERSION, options.id, options.cluster_id,
+               options.address);
+  return loop.run_until_ready(node.run());
+}
+
+}  // namespace
+
+Result<Report> run_node(const NodeCommandOptions& options) {
+  if (options.launcher_descriptor >= 0) {
+    watch_launcher(options.launcher_descriptor);
+  }
+  FLOE_RETURN_IF_ERROR(prepare_process());
+  const Result<NodeConfiguration> configuration = load_configuration(options);
+  FLOE_RETURN_IF_ERROR(configuration);
+  FLOE_RETURN_IF_ERROR(run_on_linux(*configuration));
+  return Report();
+}
+
+}  // namespace floe::cli

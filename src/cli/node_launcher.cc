@@ -1,0 +1,130 @@
+#include "cli/node_launcher.h"
+
+#include <fcntl.h>
+#include <poll.h>
+
+#include <array>
+#include <csignal>
+#include <deque>
+#include <fstream>
+#include <ranges>
+
+#include "base/system_error.h"
+#include "base/units.h"
+#include "cli/child_process.h"
+#include "cli/process_groups.h"
+#include "cli/progress.h"
+#include "cli/waiting.h"
+
+namespace floe::cli {
+namespace {
+
+/// Returns the last lines of `path` after `offset`, each preceded by a newline and indented.
+std::string quote_log(const Path& path, off_t offset) {
+  constexpr size_t kMaxLineCount = 10;
+  std::ifstream log(path);
+  log.seekg(offset);
+  std::deque<std::string> lines;
+  for (std::string line; std::getline(log, line);) {
+    lines.push_back("\n  " + line);
+    if (lines.size() > kMaxLineCount) {
+      lines.pop_front();
+    }
+  }
+  return fmt::format("{}", fmt::join(lines, ""));
+}
+
+}  // namespace
+
+NodeLauncher::~NodeLauncher() {
+  if (processes_.empty()) {
+    return;
+  }
+  write_end_.reset();
+  if (const Result<> killed = kill_nodes(cluster_, get_nodes()); !killed) {
+    print_message("floe: " + killed.error().message);
+  }
+  for (const auto& [node, process] : processes_) {
+    poll_child(process.id);
+  }
+}
+
+std::vector<NodeId> NodeLauncher::get_nodes() const {
+  const auto nodes = std::views::keys(processes_);
+  return {nodes.begin(), nodes.end()};
+}
+
+Result<> NodeLauncher::start_nodes(const std::vector<NodeId>& nodes, const std::vector<NodeId>& absent_nodes) {
+  FLOE_RETURN_IF_ERROR(kill_nodes(cluster_, nodes));
+  std::signal(SIGCHLD, SIG_DFL);  // If the caller ignores it, waitpid reports no exit.
+  std::array<int, 2> ends{};
+  if (::pipe2(ends.data(), O_CLOEXEC) != 0) {
+    return make_system_error("create a pipe");
+  }
+  read_end_.reset(ends[0]);
+  write_end_.reset(ends[1]);
+  for (const NodeId node : nodes) {
+    FLOE_RETURN_IF_ERROR(check_interrupt());
+    show_progress(fmt::format("starting nodes: {} of {}", processes_.size(), nodes.size()));
+    FLOE_RETURN_IF_ERROR(start_node(node, absent_nodes));
+  }
+  return Ok{};
+}
+
+Result<> NodeLauncher::start_node(NodeId node, const std::vector<NodeId>& absent_nodes) {
+  const Path log_path = cluster_.get_log_path(node);
+  const FileDescriptor log(::open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+  if (!log) {
+    return make_system_error("open {}", log_path.native());
+  }
+  const off_t log_offset = ::lseek(log.get(), 0, SEEK_END);
+  ChildOptions options{.arguments = {get_executable_path(), "node", "--config", cluster_.get_configuration_path(node),
+                                     "--launcher-descriptor", std::to_string(kExtraDescriptor)},
+                       .environment = get_environment(),
+                       .output_descriptor = log.get(),
+                       .extra_descriptor = read_end_.get(),
+                       .is_daemon = true};
+  if (!absent_nodes.empty()) {
+    options.arguments.insert(options.arguments.end(), {"--without", format_node_list(absent_nodes)});
+  }
+  std::erase_if(options.environment, [](const std::string& entry) { return entry.starts_with("FLOE_SOCKET="); });
+  options.environment.push_back(get_process_marker(cluster_, node));
+  const Result<pid_t> id = start_child(options);
+  FLOE_RETURN_IF_ERROR(id);
+  processes_[node] = {*id, log_offset};
+  return write_text_file(cluster_.get_pid_path(node), fmt::format("{}\n", *id));
+}
+
+Result<> NodeLauncher::check_nodes_running() const {
+  for (const auto& [node, process] : processes_) {
+    if (const std::optional<int> status = poll_child(process.id)) {
+      ::killpg(process.id, SIGKILL);  // Its etcd members carry no marker that kill_nodes could find.
+      const Path log_path = cluster_.get_log_path(node);
+      return make_error(ErrorCode::kSystem, "node {} {}; the end of {}:{}", node, describe_wait_status(*status),
+                        log_path.native(), quote_log(log_path, process.log_offset));
+    }
+  }
+  return Ok{};
+}
+
+Result<> NodeLauncher::commit() {
+  if (::write(write_end_.get(), "\n", 1) != 1) {
+    return make_system_error("write to the pipe of the nodes");
+  }
+  processes_.clear();
+  return Ok{};
+}
+
+void watch_launcher(int descriptor) {
+  ::fcntl(descriptor, F_SETFD, FD_CLOEXEC);
+  std::thread([pipe = FileDescriptor(descriptor)] {
+    // No node reads the byte, so that all of them see it.
+    pollfd event{.fd = pipe.get(), .events = POLLIN};
+    TEMP_FAILURE_RETRY(::poll(&event, 1, -1));
+    if ((event.revents & POLLIN) == 0) {
+      ::killpg(::getpid(), SIGKILL);
+    }
+  }).detach();
+}
+
+}  // namespace floe::cli

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "cli/cluster_directory.h"
+
+namespace floe::cli {
+
+/// Starts node processes that outlive this process only after `commit`.
+///
+/// Every node holds the read end of one pipe. If the write end closes with no byte in the pipe, as when this process
+/// is killed, each node kills its process group. The destructor of an uncommitted launcher also waits for that.
+class NodeLauncher {
+ public:
+  explicit NodeLauncher(ClusterDirectory cluster) : cluster_(std::move(cluster)) {}
+  NodeLauncher(const NodeLauncher&) = delete;
+  NodeLauncher& operator=(const NodeLauncher&) = delete;
+  ~NodeLauncher();
+
+  const ClusterDirectory& get_cluster() const { return cluster_; }
+  std::vector<NodeId> get_nodes() const;
+
+  /// Kills what remains of the earlier processes of `nodes`, then starts them. Call it once.
+  Result<> start_nodes(const std::vector<NodeId>& nodes, const std::vector<NodeId>& absent_nodes);
+
+  /// Fails, quoting its log, if a node process has exited.
+  Result<> check_nodes_running() const;
+
+  Result<> commit();
+
+ private:
+  struct NodeProcess {
+    pid_t id = 0;
+    off_t log_offset = 0;  ///< The size of the log before the process started.
+  };
+
+  Result<> start_node(NodeId node, const std::vector<NodeId>& absent_nodes);
+
+  ClusterDirectory cluster_;
+  FileDescriptor read_end_;
+  FileDescriptor write_end_;
+  std::map<NodeId, NodeProcess> processes_;
+};
+
+/// For a node that a NodeLauncher started: watches the pipe `descriptor` on a new thread, and takes ownership of it.
+void watch_launcher(int descriptor);
+
+}  // namespace floe::cli

@@ -1,0 +1,49 @@
+#include "cli/output_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "base/system_error.h"
+
+namespace floe::cli {
+
+Result<OutputFile> OutputFile::open(const Path& path) {
+  struct stat target {};
+  struct stat standard_output {};
+  const bool exists = ::stat(path.c_str(), &target) == 0;
+  OutputFile file;
+  file.path_ = path;
+  file.is_standard_output_ = exists && ::fstat(STDOUT_FILENO, &standard_output) == 0 &&
+                             target.st_dev == standard_output.st_dev && target.st_ino == standard_output.st_ino;
+  if (file.is_standard_output_) {
+    file.descriptor_.reset(::dup(STDOUT_FILENO));
+  } else if (exists && !S_ISREG(target.st_mode)) {
+    file.descriptor_.reset(::open(path.c_str(), O_WRONLY | O_CLOEXEC));
+  } else {
+    file.path_ = std::filesystem::weakly_canonical(path);  // A symbolic link stays, and its target is replaced.
+    file.temporary_path_ = file.path_.parent_path() / fmt::format(".floe-export-{}", ::getpid());
+    const mode_t mode = exists ? target.st_mode & ACCESSPERMS : DEFFILEMODE;
+    file.descriptor_.reset(::open(file.temporary_path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+  }
+  if (!file.descriptor_) {
+    return make_system_error("create {}", path.native());
+  }
+  return file;
+}
+
+OutputFile::~OutputFile() {
+  if (descriptor_ && !temporary_path_.empty()) {
+    ::unlink(temporary_path_.c_str());
+  }
+}
+
+Result<> OutputFile::commit() {
+  if (!temporary_path_.empty() &&
+      (::fsync(descriptor_.get()) != 0 || ::rename(temporary_path_.c_str(), path_.c_str()) != 0)) {
+    return make_system_error("write {}", path_.native());
+  }
+  descriptor_.reset();
+  return Ok{};
+}
+
+}  // namespace floe::cli

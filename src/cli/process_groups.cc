@@ -1,0 +1,129 @@
+#include "cli/process_groups.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <csignal>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "base/units.h"
+#include "cli/progress.h"
+#include "cli/waiting.h"
+
+namespace floe::cli {
+namespace {
+
+constexpr Duration kExitTimeout = 60s;
+
+struct Process {
+  pid_t id = 0;
+  pid_t group = 0;
+  /// It runs no more user code, but may still hold its sockets and files.
+  bool is_exiting = false;
+};
+
+/// Returns nothing for a zombie, which holds no resources and which a container's init process may never reap, and for
+/// a process whose group is not its session.
+std::optional<Process> read_process(pid_t id) {
+  // Indices of the fields of proc_pid_stat(5), counted from the one after the command name.
+  enum Field { kState = 0, kGroup = 2, kSession = 3, kFlags = 6, kThreadCount = 17, kPendingSignals = 28 };
+  constexpr uint64_t kExitingFlag = 0x4;  // PF_EXITING
+  const Result<std::string> stat = read_text_file(fmt::format("/proc/{}/stat", id));
+  if (!stat || stat->empty()) {
+    return std::nullopt;
+  }
+  const std::vector<std::string> fields = absl::StrSplit(stat->substr(stat->rfind(')') + 2), ' ');
+  const bool is_zombie = (fields[kState] == "Z" || fields[kState] == "X") && std::stoi(fields[kThreadCount]) <= 1;
+  if (is_zombie || fields[kGroup] != fields[kSession]) {
+    return std::nullopt;
+  }
+  const bool is_killed = (std::stoull(fields[kPendingSignals]) & (uint64_t{1} << (SIGKILL - 1))) != 0;
+  return Process{id, std::stoi(fields[kGroup]), is_killed || (std::stoull(fields[kFlags]) & kExitingFlag) != 0};
+}
+
+std::vector<Process> list_processes() {
+  std::vector<Process> processes;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
+    if (const Result<uint64_t> id = parse_integer(entry.path().filename().native(), 1, INT32_MAX)) {
+      if (const std::optional<Process> process = read_process(static_cast<pid_t>(*id))) {
+        processes.push_back(*process);
+      }
+    }
+  }
+  return processes;
+}
+
+bool has_environment_entry(pid_t id, const std::string& entry) {
+  const Result<std::string> environment = read_text_file(fmt::format("/proc/{}/environ", id));
+  return environment && ('\0' + *environment).find('\0' + entry + '\0') != std::string::npos;
+}
+
+std::optional<pid_t> read_group_id(const ClusterDirectory& cluster, NodeId node) {
+  Result<std::string> text = read_text_file(cluster.get_pid_path(node));
+  if (!text) {
+    return std::nullopt;
+  }
+  absl::StripAsciiWhitespace(&*text);
+  const Result<uint64_t> id = parse_integer(*text, 2, INT32_MAX);
+  return id ? std::optional(static_cast<pid_t>(*id)) : std::nullopt;
+}
+
+}  // namespace
+
+std::string get_process_marker(const ClusterDirectory& cluster, NodeId node) {
+  return "FLOE_SOCKET=" + cluster.get_socket_path(node).native();
+}
+
+std::vector<NodeId> find_running_nodes(const ClusterDirectory& cluster, const std::vector<NodeId>& nodes) {
+  std::vector<NodeId> running = nodes;
+  std::erase_if(running, [&](NodeId node) {
+    const std::optional<pid_t> id = read_group_id(cluster, node);
+    const std::optional<Process> leader = id ? read_process(*id) : std::nullopt;
+    return !leader || leader->is_exiting || !has_environment_entry(*id, get_process_marker(cluster, node));
+  });
+  return running;
+}
+
+Result<> kill_nodes(const ClusterDirectory& cluster, const std::vector<NodeId>& nodes) {
+  std::map<pid_t, std::vector<NodeId>> nodes_by_group;
+  for (const NodeId node : nodes) {
+    if (const std::optional<pid_t> group = read_group_id(cluster, node)) {
+      nodes_by_group[*group].push_back(node);
+    }
+  }
+  std::set<pid_t> killed_groups;
+  for (const TimePoint deadline = get_time() + kExitTimeout;; std::this_thread::sleep_for(10ms)) {
+    std::vector<NodeId> remaining;
+    for (const Process& process : list_processes()) {
+      for (const NodeId node : nodes_by_group[process.group]) {
+        if (!killed_groups.contains(process.group) &&
+            has_environment_entry(process.id, get_process_marker(cluster, node))) {
+          ::killpg(process.group, SIGKILL);
+          killed_groups.insert(process.group);
+        }
+        // An exiting process has no environment to identify it. It is awaited, and gets no signal.
+        if (killed_groups.contains(process.group) || read_process(process.id).value_or(Process{}).is_exiting) {
+          remaining.push_back(node);
+        }
+      }
+    }
+    if (remaining.empty()) {
+      break;
+    }
+    if (get_time() > deadline) {
+      return make_error(ErrorCode::kTimeout, "processes of node {} remain {} after SIGKILL",
+                        format_node_list(remaining), format_exact_duration(kExitTimeout));
+    }
+    show_progress(fmt::format("waiting for the processes of node {} to exit", format_node_list(remaining)));
+  }
+  for (const NodeId node : nodes) {
+    std::filesystem::remove(cluster.get_pid_path(node));
+    std::filesystem::remove(cluster.get_socket_path(node));
+  }
+  return Ok{};
+}
+
+}  // namespace floe::cli

@@ -1,0 +1,22 @@
+// The process groups that the pid files of a local cluster name.
+//
+// A pid file may be stale and its id reused. A group counts as a node's only if it is a session, and a member has
+// FLOE_SOCKET set to the node's socket, as the node process and its tasks do.
+#pragma once
+
+#include <vector>
+
+#include "cli/cluster_directory.h"
+
+namespace floe::cli {
+
+/// Returns the environment entry that identifies the processes of `node`.
+std::string get_process_marker(const ClusterDirectory& cluster, NodeId node);
+
+/// Returns those of `nodes` whose node process exists, paused or not, and is not being killed.
+std::vector<NodeId> find_running_nodes(const ClusterDirectory& cluster, const std::vector<NodeId>& nodes);
+
+/// Sends SIGKILL to the groups of `nodes`, waits until only zombies remain, and removes the pid files and sockets.
+Result<> kill_nodes(const ClusterDirectory& cluster, const std::vector<NodeId>& nodes);
+
+}  // namespace floe::cli

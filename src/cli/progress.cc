@@ -1,0 +1,52 @@
+#include "cli/progress.h"
+
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <iostream>
+#include <string>
+
+#include "cli/waiting.h"
+
+namespace floe::cli {
+namespace {
+
+constexpr Duration kRepeatInterval = 30s;
+
+TimePoint last_output_time = get_time();
+std::string last_progress;
+bool is_line_shown = false;
+
+}  // namespace
+
+void show_progress(std::string_view text) {
+  winsize terminal{};
+  const bool is_terminal = ::ioctl(STDERR_FILENO, TIOCGWINSZ, &terminal) == 0 && terminal.ws_col > 0;
+  const Duration change_interval = is_line_shown ? 100ms : 1000ms;
+  const bool is_repeated = text == last_progress && !is_terminal;
+  if (get_time() - last_output_time < (is_repeated ? kRepeatInterval : change_interval)) {
+    return;
+  }
+  last_progress = text;
+  if (!is_terminal) {
+    print_message(text);
+    return;
+  }
+  std::cerr << fmt::format("\r{}\x1b[K", text.substr(0, terminal.ws_col - 1));
+  is_line_shown = true;
+  last_output_time = get_time();
+}
+
+void clear_progress() {
+  if (std::exchange(is_line_shown, false)) {
+    std::cerr << "\r\x1b[K";
+  }
+}
+
+void print_message(std::string_view text) {
+  clear_progress();
+  std::cerr << fmt::format("{}\n", text);
+  last_output_time = get_time();
+}
+
+}  // namespace floe::cli

@@ -1,0 +1,151 @@
+#include "cli/status_command.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "base/pages.h"
+#include "base/units.h"
+#include "cli/cluster_client.h"
+
+namespace floe::cli {
+namespace {
+
+constexpr size_t kMaxNodeRowCount = 20;
+
+/// Converts kRunning to running. FlatBuffers names an unknown value with an empty string.
+std::string convert_enumerator_name(const char* name) {
+  return *name == '\0' ? "unknown" : absl::AsciiStrToLower(name + 1);
+}
+
+Json convert_node_to_json(const wire::NodeStatusT& node) {
+  return {{"id", to_index(node.id)},
+          {"state", get_name(node.state)},
+          {"address", node.address},
+          {"controller", node.is_controller},
+          {"dirty_bytes", node.dirty_bytes},
+          {"dirty_peak_bytes", node.dirty_peak_bytes},
+          {"dirty_limit_bytes", node.dirty_limit_bytes},
+          {"owned_pages", node.owned_pages},
+          {"resident_bytes", node.resident_bytes},
+          {"disk_used_bytes", node.disk_used_bytes},
+          {"task_count", node.task_count}};
+}
+
+Json convert_region_to_json(const wire::RegionT& region) {
+  return {{"name", region.name},
+          {"address", fmt::format("{:#x}", kSpaceAddress + region.first_page * kPageSize)},
+          {"size", region.size}};
+}
+
+std::string format_inactive_nodes(const wire::StatusReplyT& status) {
+  std::string text;
+  for (const auto state : {wire::NodeState::kUnreachable, wire::NodeState::kLeaving, wire::NodeState::kDetached}) {
+    if (const std::vector<NodeId> nodes = select_nodes(status, state); !nodes.empty()) {
+      text += fmt::format("{}: node {}\n", get_name(state), format_node_list(nodes));
+    }
+  }
+  return text;
+}
+
+/// In a large cluster, shows the nodes with the most dirty bytes, which determine the time of a freeze.
+std::string format_node_table(const wire::StatusReplyT& status) {
+  std::vector<const wire::NodeStatusT*> nodes;
+  std::ranges::transform(status.nodes, std::back_inserter(nodes), [](const auto& node) { return node.get(); });
+  if (nodes.size() > kMaxNodeRowCount) {
+    std::ranges::stable_sort(nodes, std::greater(), &wire::NodeStatusT::dirty_bytes);
+    nodes.resize(kMaxNodeRowCount);
+  }
+  constexpr std::string_view kRow = "{:>5}  {:<11}  {:<21}  {:>9}  {:>9}  {:>9}  {:>9}  {:>9}  {:>5}{}\n";
+  std::string text =
+      fmt::format(kRow, "NODE", "STATE", "ADDRESS", "DIRTY", "PEAK", "LIMIT", "OWNED", "DISK", "TASKS", "");
+  for (const wire::NodeStatusT* node : nodes) {
+    const char* role = node->id == status.leader ? "  leader" : node->is_controller ? "  controller" : "";
+    text += fmt::format(kRow, node->id, get_name(node->state), node->address, format_size(node->dirty_bytes),
+                        format_size(node->dirty_peak_bytes), format_size(node->dirty_limit_bytes),
+                        format_size(node->owned_pages * kPageSize), format_size(node->disk_used_bytes),
+                        node->task_count, role);
+  }
+  if (nodes.size() < status.nodes.size()) {
+    text += fmt::format("{} more, with no more dirty bytes than these; --json lists all\n",
+                        status.nodes.size() - nodes.size());
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string get_name(wire::ClusterState state) { return convert_enumerator_name(wire::EnumNameClusterState(state)); }
+std::string get_name(wire::NodeState state) { return convert_enumerator_name(wire::EnumNameNodeState(state)); }
+std::string get_name(wire::JobState state) { return convert_enumerator_name(wire::EnumNameJobState(state)); }
+std::string get_name(wire::CutKind kind) { return convert_enumerator_name(wire::EnumNameCutKind(kind)); }
+std::string get_name(wire::CutOutcome outcome) { return convert_enumerator_name(wire::EnumNameCutOutcome(outcome)); }
+
+std::vector<NodeId> select_nodes(const wire::StatusReplyT& status, wire::NodeState state) {
+  std::vector<NodeId> nodes;
+  for (const auto& node : status.nodes) {
+    if (node->state == state) {
+      nodes.push_back(node->id);
+    }
+  }
+  std::ranges::sort(nodes);
+  return nodes;
+}
+
+std::string format_verdict(const wire::StatusReplyT& status) {
+  return fmt::format("{}: {} of {} active, generation {}, {}\n{}{}", get_name(status.state),
+                     select_nodes(status, wire::NodeState::kActive).size(), format_count(status.nodes.size(), "node"),
+                     status.generation,
+                     status.last_cut == kNoCut ? "no cut yet" : fmt::format("last cut {}", status.last_cut),
+                     status.reason, status.reason.empty() ? "" : "\n");
+}
+
+std::string describe_job(const wire::JobSummaryT& job) {
+  return fmt::format("job {} is {} at step {}{}{}", job.name, get_name(job.state), job.step_index,
+                     job.reason.empty() ? "" : ": ", job.reason);
+}
+
+Json convert_to_json(const wire::JobSummaryT& job) {
+  return {{"name", job.name},
+          {"state", get_name(job.state)},
+          {"step_index", job.step_index},
+          {"task_count", job.task_count},
+          {"reason", job.reason}};
+}
+
+Json convert_to_json(const std::vector<std::unique_ptr<wire::JobSummaryT>>& jobs) {
+  return convert_to_json_array(jobs, [](const wire::JobSummaryT& job) { return convert_to_json(job); });
+}
+
+Json convert_to_json(const wire::StatusReplyT& status) {
+  return {{"state", get_name(status.state)},
+          {"reason", status.reason},
+          {"generation", status.generation},
+          {"last_cut", convert_cut_to_json(status.last_cut)},
+          {"leader", status.leader == NodeId::kNone ? Json() : Json(to_index(status.leader))},
+          {"deadline_seconds", status.deadline_seconds},
+          {"dirty_bytes", status.dirty_bytes},
+          {"predicted_freeze_seconds", status.predicted_freeze_seconds},
+          {"write_stall_seconds", status.write_stall_seconds},
+          {"nodes", convert_to_json_array(status.nodes, convert_node_to_json)},
+          {"jobs", convert_to_json(status.jobs)},
+          {"regions", convert_to_json_array(status.regions, convert_region_to_json)}};
+}
+
+Result<Report> show_status(const ClusterDirectory& cluster) {
+  const Result<wire::StatusReplyT> status = ClusterClient(cluster).get_status();
+  FLOE_RETURN_IF_ERROR(status);
+  std::string text = format_verdict(*status) + format_inactive_nodes(*status);
+  text += fmt::format("{} dirty; a freeze would take {:.1f} s of the {:g} s deadline; writers have stalled {:.1f} s\n",
+                      format_size(status->dirty_bytes), status->predicted_freeze_seconds, status->deadline_seconds,
+                      status->write_stall_seconds);
+  for (const auto& job : status->jobs) {
+    text += describe_job(*job) + "\n";
+  }
+  for (const auto& region : status->regions) {
+    text += fmt::format("region {} has {}\n", region->name, format_size(region->size));
+  }
+  return Report{.text = text + "\n" + format_node_table(*status), .json = convert_to_json(*status)};
+}
+
+}  // namespace floe::cli

@@ -1,0 +1,145 @@
+#include "cli/transfer_commands.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <deque>
+
+#include "base/pages.h"
+#include "base/system_error.h"
+#include "base/units.h"
+#include "cli/cluster_client.h"
+#include "cli/output_file.h"
+#include "wire/transfer_limit.h"
+
+namespace floe::cli {
+namespace {
+
+constexpr uint64_t kBlockSize = kChunkPageCount * kPageSize;
+constexpr size_t kMaxOutstandingBlockCount = 8;
+static_assert(kBlockSize <= wire::kMaxTransferSize);
+
+/// Calls `start(offset, size)` for each block of `total_size` bytes, with several blocks outstanding, and then
+/// `finish(reply, size)` in the same order.
+template <typename Reply, typename Starter, typename Finisher>
+Result<> transfer_blocks(std::string_view activity, uint64_t total_size, Starter start, Finisher finish) {
+  const auto get_block_size = [&](uint64_t offset) { return std::min(kBlockSize, total_size - offset); };
+  std::deque<std::future<Result<Reply>>> replies;
+  uint64_t next_offset = 0;
+  for (uint64_t offset = 0; offset < total_size; offset += kBlockSize, replies.pop_front()) {
+    for (; next_offset < total_size && replies.size() < kMaxOutstandingBlockCount; next_offset += kBlockSize) {
+      Result<std::future<Result<Reply>>> started = start(next_offset, get_block_size(next_offset));
+      FLOE_RETURN_IF_ERROR(started);
+      replies.push_back(*std::move(started));
+    }
+    const auto poll = [&] {
+      show_progress(fmt::format("{}: {} of {}", activity, format_size(offset), format_size(total_size)));
+      return check_interrupt();
+    };
+    FLOE_RETURN_IF_ERROR(poll());
+    const Result<Reply> reply = wait_for_result(std::move(replies.front()), poll);
+    FLOE_RETURN_IF_ERROR(reply);
+    FLOE_RETURN_IF_ERROR(finish(*reply, get_block_size(offset)));
+  }
+  return Ok{};
+}
+
+/// Reads the next `size` bytes of the file.
+Result<Buffer> read_block(int descriptor, size_t size, const Path& path) {
+  Buffer block = Buffer::allocate(size);
+  for (size_t offset = 0; offset < size;) {
+    const ssize_t count = ::read(descriptor, block.data() + offset, size - offset);
+    if (count <= 0) {
+      return count < 0 ? make_system_error("read {}", path.native())
+                       : make_error(ErrorCode::kSystem, "{} became shorter during the import", path.native());
+    }
+    offset += count;
+  }
+  return block;
+}
+
+Result<> write_region(ClusterClient& client, const wire::RegionT& region, int descriptor, const Path& path) {
+  const auto start = [&](uint64_t offset, size_t size) -> Result<std::future<Result<>>> {
+    Result<Buffer> block = read_block(descriptor, size, path);
+    FLOE_RETURN_IF_ERROR(block);
+    return client.start_call(
+        wire::WithPayload<wire::WriteMemoryRequestT>{{.offset = region.first_page * kPageSize + offset},
+                                                     *std::move(block)},
+        kForever);
+  };
+  return transfer_blocks<Ok>("importing", region.size, start, [](Ok, size_t) { return Result<>(Ok{}); });
+}
+
+/// Returns `cause`, and what became of the region.
+Error delete_partial_region(const ClusterDirectory& cluster, const std::string& name, const Error& cause) {
+  clear_interrupt();
+  const Result<> deleted = ClusterClient(cluster).call(
+      wire::DeleteRegionRequestT{.name = name}, {.activity = "deleting the partial region", .is_idempotent = true});
+  if (deleted || deleted.has_error(ErrorCode::kNotFound)) {
+    return make_error(cause.code, "region {} was not imported: {}", name, cause.message);
+  }
+  return make_error(cause.code, "region {} is incomplete: {}; it could not be deleted: {}", name, cause.message,
+                    deleted.error().message);
+}
+
+Report report_transfer(std::string text, const std::string& name, const Path& path, uint64_t size) {
+  return {.text = std::move(text), .json = {{"region", name}, {"file", path}, {"size", size}}};
+}
+
+}  // namespace
+
+Result<Report> import_region(const ClusterDirectory& cluster, const std::string& name, const Path& path) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  struct stat information {};
+  if (!file || ::fstat(file.get(), &information) != 0) {
+    return make_system_error("open {}", path.native());
+  }
+  if (!S_ISREG(information.st_mode) || information.st_size == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot import {}: it is {}", path.native(),
+                      S_ISREG(information.st_mode) ? "empty" : "not a regular file");
+  }
+  catch_interrupts();
+  ClusterClient client(cluster);
+  FLOE_RETURN_IF_ERROR(client.attach());
+  const wire::OpenRegionRequestT request{
+      .name = name, .size = static_cast<uint64_t>(information.st_size), .must_create = true};
+  // This wait ignores signals: only the reply tells whether the region is this command's to delete.
+  const Result<wire::RegionT> region = client.start_call<wire::RegionT>(request, kRequestTimeout).get();
+  if (!region) {
+    return report_call_error(region.error());
+  }
+  if (const Result<> written = write_region(client, *region, file.get(), path); !written) {
+    client.disconnect();
+    return delete_partial_region(cluster, name, written.error());
+  }
+  return report_transfer(fmt::format("imported {} into region {}\n", format_size(region->size), name), name, path,
+                         region->size);
+}
+
+Result<Report> export_region(const ClusterDirectory& cluster, const std::string& name, const Path& path, CutId cut) {
+  using Block = wire::WithPayload<wire::AcknowledgementT>;
+  catch_interrupts();
+  Result<OutputFile> file = OutputFile::open(path);
+  FLOE_RETURN_IF_ERROR(file);
+  ClusterClient client(cluster);
+  const Result<wire::OpenExportReplyT> image = client.call<wire::OpenExportReplyT>(
+      wire::OpenExportRequestT{.region = name, .cut = cut},
+      {.activity = "capturing region " + name, .is_idempotent = true, .reply_timeout = kForever});
+  FLOE_RETURN_IF_ERROR(image);
+  const auto start = [&](uint64_t offset, size_t size) {
+    return client.start_call<Block>(wire::ReadExportRequestT{.offset = offset, .size = size}, kForever);
+  };
+  const auto finish = [&](const Block& block, size_t size) -> Result<> {
+    if (block.payload.size() != size) {
+      return make_error(ErrorCode::kSystem, "the node sent {} bytes instead of {}", block.payload.size(), size);
+    }
+    return file->append(block.payload.as_text());
+  };
+  FLOE_RETURN_IF_ERROR(transfer_blocks<Block>("exporting", image->size, start, finish));
+  FLOE_RETURN_IF_ERROR(file->commit());
+  const std::string text =
+      fmt::format("exported {} of region {} to {}\n", format_size(image->size), name, path.native());
+  return report_transfer(file->is_standard_output() ? "" : text, name, path, image->size);
+}
+
+}  // namespace floe::cli

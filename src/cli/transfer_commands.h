@@ -1,0 +1,16 @@
+// `floe import` and `floe export`. On failure, or on SIGINT, SIGTERM or SIGHUP, neither leaves a partial result.
+#pragma once
+
+#include "cli/cluster_directory.h"
+#include "cli/report.h"
+
+namespace floe::cli {
+
+/// Creates the region `name` with the size and the bytes of the regular file `path`.
+Result<Report> import_region(const ClusterDirectory& cluster, const std::string& name, const Path& path);
+
+/// Writes the region as of `cut`, or with kNoCut as of one instant now. A regular file is replaced atomically; a pipe
+/// or a device is written in place.
+Result<Report> export_region(const ClusterDirectory& cluster, const std::string& name, const Path& path, CutId cut);
+
+}  // namespace floe::cli
