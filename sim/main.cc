@@ -1,0 +1,110 @@
+// floe-sim: runs each seed in a child process, so that a failed check ends only that seed.
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <cstring>
+
+#include "base/probe.h"
+#include "sim/simulation.h"
+
+namespace floe::sim {
+namespace {
+
+struct Options {
+  std::vector<uint64_t> seed_range{1};
+  std::optional<size_t> node_count;
+  size_t job_count = 1;
+  unsigned timeout_seconds = 600;
+  bool is_verbose = false;
+  bool checks_replay = false;
+};
+
+/// The sum of each probe over the child processes, in the order of get_probe_counts.
+std::span<uint64_t> map_probe_totals() {
+  const size_t count = get_probe_counts().size();
+  void* address = mmap(nullptr, count * sizeof(uint64_t), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  FLOE_CHECK(address != MAP_FAILED, "mmap: {}", std::strerror(errno));
+  return {static_cast<uint64_t*>(address), count};
+}
+
+void run_seed(const Options& options, uint64_t seed, std::span<uint64_t> probe_totals) {
+  alarm(options.timeout_seconds);
+  spdlog::default_logger()->set_level(options.is_verbose ? spdlog::level::debug : spdlog::level::off);
+  const uint64_t trace_hash = Simulation(draw_scenario(seed, options.node_count)).run();
+  for (size_t index = 0; const auto& [name, count] : get_probe_counts()) {
+    std::atomic_ref(probe_totals[index++]) += count;
+  }
+  if (options.checks_replay) {
+    const uint64_t replay_hash = Simulation(draw_scenario(seed, options.node_count)).run();
+    FLOE_CHECK(replay_hash == trace_hash, "the replay has trace hash {:016x}, not {:016x}", replay_hash, trace_hash);
+  }
+  if (options.is_verbose || options.seed_range.size() == 1) {
+    fmt::print("seed {}: trace hash {:016x}\n", seed, trace_hash);
+  }
+}
+
+/// Waits for one of `seeds_by_process` to exit, and adds its seed to `failed_seeds` if it failed.
+void wait_for_seed(std::map<pid_t, uint64_t>& seeds_by_process, std::set<uint64_t>& failed_seeds) {
+  int status = 0;
+  const auto child = seeds_by_process.extract(wait(&status));
+  FLOE_CHECK(child, "wait: {}", std::strerror(errno));
+  if (status != 0) {
+    fmt::print(stderr, "seed {} FAILED: {}\n", child.mapped(),
+               WIFSIGNALED(status) ? strsignal(WTERMSIG(status)) : "nonzero exit code");
+    failed_seeds.insert(child.mapped());
+  }
+}
+
+int run_seeds(const Options& options) {
+  const std::span<uint64_t> probe_totals = map_probe_totals();
+  const uint64_t seed_count = options.seed_range.back() - options.seed_range.front() + 1;
+  std::map<pid_t, uint64_t> seeds_by_process;
+  std::set<uint64_t> failed_seeds;
+  for (uint64_t index = 0; index < seed_count || !seeds_by_process.empty();) {
+    if (index == seed_count || seeds_by_process.size() == options.job_count) {
+      wait_for_seed(seeds_by_process, failed_seeds);
+      continue;
+    }
+    const uint64_t seed = options.seed_range.front() + index++;
+    const pid_t child = fork();
+    FLOE_CHECK(child >= 0, "fork: {}", std::strerror(errno));
+    if (child == 0) {
+      run_seed(options, seed, probe_totals);
+      return 0;
+    }
+    seeds_by_process.emplace(child, seed);
+  }
+  for (size_t index = 0; const auto& [name, count] : get_probe_counts()) {
+    fmt::print("{:>12} {}\n", probe_totals[index++], name);
+  }
+  fmt::print("{} of {} seeds passed\n", seed_count - failed_seeds.size(), seed_count);
+  if (!failed_seeds.empty()) {
+    fmt::print("failed seeds: {}\n", fmt::join(failed_seeds, " "));
+  }
+  return failed_seeds.empty() ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace floe::sim
+
+int main(int argc, char** argv) {
+  floe::sim::Options options;
+  CLI::App app("Runs real nodes in a seeded simulation and checks their guarantees");
+  app.add_option("--seeds", options.seed_range, "A seed, or an inclusive range A-B")->delimiter('-')->expected(1, 2);
+  app.add_option("--nodes", options.node_count, "The cluster size. Default: 1 to 20, by seed")
+      ->check(CLI::Range(1, 4096));
+  app.add_option("--jobs", options.job_count, "The number of seeds to run at once")->check(CLI::PositiveNumber);
+  app.add_option("--timeout", options.timeout_seconds, "Real seconds after which a seed fails. 0: unlimited");
+  app.add_flag("--verbose", options.is_verbose, "Print the log, in virtual time");
+  app.add_flag("--check-replay", options.checks_replay, "Run each seed twice and compare the trace hashes");
+  CLI11_PARSE(app, argc, argv);
+  if (options.seed_range.front() > options.seed_range.back()) {
+    return app.exit(CLI::ValidationError("--seeds", "the first seed exceeds the last"));
+  }
+  return floe::sim::run_seeds(options);
+}
