@@ -1,9 +1,10 @@
 add_subdirectory(env)
-floe_add_library(floe_sim floe_sim_env floe_node)
-
-if(EXISTS ${PROJECT_SOURCE_DIR}/src/node/node.cc)
-  find_package(CLI11 REQUIRED)
-  add_executable(floe-sim main.cc)
-  target_link_libraries(floe-sim PRIVATE floe_sim CLI11::CLI11)
-  add_test(NAME simulator COMMAND floe-sim --seeds 1-20 --jobs 2 --check-replay)
+if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/node/node.cc)
+  return()
 endif()
+
+find_package(CLI11 REQUIRED)
+floe_add_library(floe_sim floe_sim_env floe_node)
+add_executable(floe-sim main.cc)
+target_link_libraries(floe-sim PRIVATE floe_sim CLI11::CLI11)
+add_test(NAME simulator COMMAND floe-sim --seeds 1-20 --jobs 2 --check-replay)
