@@ -229,7 +229,7 @@ Result<TcpEndpoint> resolve_listening_address(EventLoop& loop, const std::string
   // Preferring IPv4 makes nodes whose names have both kinds of address agree on one.
   const auto ipv4_entry = std::find_if(entries.begin(), entries.end(),
                                        [](const auto& entry) { return entry.endpoint().address().is_v4(); });
-  const TcpEndpoint endpoint = (ipv4_entry != entries.end() ? ipv4_entry : entries.begin())->endpoint();
+  TcpEndpoint endpoint = (ipv4_entry != entries.end() ? ipv4_entry : entries.begin())->endpoint();
   if (const std::string literal = endpoint.address().to_string();
       endpoint.address().is_loopback() && parsed->host != literal && parsed->host != "localhost") {
     spdlog::warn("{} resolves to the loopback address {}, which other machines cannot reach: check /etc/hosts",

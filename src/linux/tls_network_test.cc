@@ -169,6 +169,9 @@ class TlsNetworkTest : public testing::Test {
   const std::string host = fmt::format("127.250.{}.{}", ::getpid() / 250 % 250, ::getpid() % 250 + 1);
   const std::filesystem::path directory = fmt::format("{}floe-network-{}", testing::TempDir(), ::getpid());
   EventLoop loop;
+  /// Raw connections announce this listener, which accepts nothing, so that a redial stays inside the test.
+  TcpSocket silent_listener = *listen_on(loop.get_context(), {asio::ip::make_address(host), 0});
+  const std::string silent_address = fmt::format("{}:{}", host, get_local_endpoint(silent_listener).port());
   std::map<size_t, Node> nodes;
 };
 
@@ -247,7 +250,7 @@ TEST_F(TlsNetworkTest, RefusesForeignCertificateAndWrongNode) {
 TEST_F(TlsNetworkTest, ClosesOnlyTheConnectionThatViolatesTheProtocol) {
   start_node(0);
   Hello hello{.version = 99, .incarnation = 1, .destination = to_node_id(0)};
-  (host + ":1").copy(hello.address.data(), hello.address.size());
+  silent_address.copy(hello.address.data(), hello.address.size());
   EXPECT_TRUE(wait_until_closed(*send_raw({view_bytes(hello)})));
 
   hello.version = kLinkProtocolVersion;
@@ -268,7 +271,7 @@ TEST_F(TlsNetworkTest, ClosesOnlyTheConnectionThatViolatesTheProtocol) {
 TEST_F(TlsNetworkTest, AbandonsASilentConnection) {
   start_node(0);
   Hello hello{.incarnation = 1, .destination = to_node_id(0)};
-  (host + ":1").copy(hello.address.data(), hello.address.size());
+  silent_address.copy(hello.address.data(), hello.address.size());
   send(0, 1, Lane::kControl, 1);
   EXPECT_TRUE(wait_until_closed(*send_raw({view_bytes(hello)})));
 }
