@@ -1,0 +1,80 @@
+#include <CLI/CLI.hpp>
+#include <charconv>
+#include <iostream>
+
+#include "ocean/io/output.h"
+#include "ocean/ocean_task.h"
+
+namespace floe::ocean {
+namespace {
+
+constexpr int kFailureExitCode = 1;
+constexpr int kUsageExitCode = 2;
+
+/// CLI11's own conversion reads 010 as octal and wraps -1 around.
+uint64_t parse_step_count(const std::string& text) {
+  int64_t value = 0;
+  const char* end = text.data() + text.size();
+  if (const auto result = std::from_chars(text.data(), end, value);
+      result.ec != std::errc() || result.ptr != end || value < 0) {
+    throw CLI::ValidationError("--steps", fmt::format("'{}' is not a non-negative 63-bit integer", text));
+  }
+  return value;
+}
+
+void add_options(CLI::App& app, RunOptions& options) {
+  app.add_option("--relief", options.relief.path, "NetCDF relief, such as ETOPO; it sets the grid")->required();
+  app.add_option("--winds", options.winds.path, "NetCDF surface winds or wind stress, such as COADS")->required();
+  app.add_option_function<std::string>(
+         "--steps", [&](const std::string& text) { options.step_count = parse_step_count(text); },
+         "Number of time steps")
+      ->type_name("UINT")
+      ->required();
+  app.add_option("--output", options.output_path, "NetCDF file to write; a .png is written beside it")->required();
+  app.add_option("--relief-variable", options.relief.variable_name, "Name of the relief variable");
+  app.add_option("--relief-positive", options.relief.positive, "Direction in which the relief is positive")
+      ->check(CLI::IsMember({"up", "down"}));
+  app.add_option("--eastward-wind-variable", options.winds.eastward_variable_name, "Name of the eastward component");
+  app.add_option("--northward-wind-variable", options.winds.northward_variable_name, "Name of the northward component");
+  app.add_option("--max-latitude", options.relief.max_latitude, "Latitude of the polar walls, in degrees")
+      ->check(CLI::Range(1.0, 89.0))
+      ->capture_default_str();
+}
+
+void validate_output_path(const RunOptions& options) {
+  const std::filesystem::path& output_path = options.output_path;
+  if (!output_path.has_filename() || output_path == get_picture_path(output_path)) {
+    throw CLI::ValidationError("--output", fmt::format("'{}' is not a NetCDF file name", output_path.string()));
+  }
+  for (const std::filesystem::path& input_path : {options.relief.path, options.winds.path}) {
+    if (std::error_code error; std::filesystem::equivalent(output_path, input_path, error)) {
+      throw CLI::ValidationError("--output", fmt::format("'{}' is an input file", output_path.string()));
+    }
+  }
+}
+
+int run_program(int argument_count, char** arguments) {
+  CLI::App app("A wind-driven shallow-water ocean model. Start it with `floe run`, or pass --reference.", "floe-ocean");
+  RunOptions options;
+  bool is_reference = false;
+  add_options(app, options);
+  app.add_flag("--reference", is_reference, "Run as one process with no cluster");
+  try {
+    app.parse(argument_count, arguments);
+    validate_output_path(options);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kUsageExitCode;
+  }
+  const Console console{std::cout, std::cerr};
+  if (const Result<> result = is_reference ? run_reference(options, console) : run_job_task(options, console);
+      !result) {
+    std::cerr << fmt::format("floe-ocean: {}\n", result.error().message);
+    return kFailureExitCode;
+  }
+  return 0;
+}
+
+}  // namespace
+}  // namespace floe::ocean
+
+int main(int argc, char** argv) { return floe::ocean::run_program(argc, argv); }

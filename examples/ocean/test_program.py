@@ -1,0 +1,204 @@
+"""Tests of the floe-ocean program's files, messages and exit codes, with --reference."""
+
+import os
+import re
+import subprocess
+from dataclasses import dataclass, field, replace
+from pathlib import Path
+from typing import Any
+
+import netCDF4
+import numpy as np
+import pytest
+
+PROGRAM = Path(os.environ.get("FLOE_BUILD_DIRECTORY", Path(__file__).parents[2] / "build")).resolve() / "bin/floe-ocean"
+DATA_DIRECTORY = Path("/usr/share/ferret-vis/data")
+LONGITUDES = np.arange(2.5, 360, 5)
+LATITUDES = np.arange(-87.5, 90, 5)
+
+
+@dataclass(frozen=True)
+class InputFile:
+    """The contents of a NetCDF file. Each variable is indexed by latitude and longitude."""
+
+    variables: dict[str, Any]
+    attributes: dict[str, Any]
+    longitudes: Any = field(default_factory=lambda: LONGITUDES)
+    latitudes: Any = field(default_factory=lambda: LATITUDES)
+    longitude_units: str = "degrees_east"
+    data_type: str = "f4"
+    is_transposed: bool = False
+    extra_dimensions: tuple[tuple[str, int], ...] = ()
+
+    def map_values(self, function: Any, **changes: Any) -> "InputFile":
+        return replace(self, variables={name: function(values) for name, values in self.variables.items()}, **changes)
+
+    def select_columns(self, indices: Any, longitudes: Any) -> "InputFile":
+        return self.map_values(lambda values: values[:, indices], longitudes=longitudes)
+
+    def write_file(self, path: Path) -> None:
+        with netCDF4.Dataset(path, "w") as dataset:
+            for name, values, units in [("x", self.longitudes, self.longitude_units),
+                                        ("y", self.latitudes, "degrees_north")]:
+                dataset.createDimension(name, len(values))
+                dataset.createVariable(name, "f8", [name])[:] = values
+                dataset[name].units = units
+            for name, length in self.extra_dimensions:
+                dataset.createDimension(name, length)
+            dimensions = [name for name, _ in self.extra_dimensions] + list("xy" if self.is_transposed else "yx")
+            for name, values in self.variables.items():
+                variable = dataset.createVariable(name, self.data_type, dimensions)
+                variable.set_auto_maskandscale(False)
+                variable[:] = np.broadcast_to(values.T if self.is_transposed else values, variable.shape)
+                variable.setncatts(self.attributes)
+
+
+RANDOM = np.random.default_rng(1)
+SHAPE = (len(LATITUDES), len(LONGITUDES))
+HEIGHTS = 125.0 * RANDOM.integers(-40, 10, SHAPE)
+RELIEF = InputFile({"elevation": HEIGHTS}, {"units": "m"})
+WINDS = InputFile({"u10": RANDOM.integers(-9, 9, SHAPE), "v10": RANDOM.integers(-9, 9, SHAPE)}, {"units": "m s**-1"})
+
+
+def run_program(directory: Path, *arguments: str, **options: Any) -> "subprocess.CompletedProcess[str]":
+    options = {"relief": "relief.nc", "winds": "winds.nc", "steps": 30, "output": "out.nc"} | options
+    command = [str(PROGRAM), *arguments]
+    for name, value in options.items():
+        command += [] if value is None else [f"--{name.replace('_', '-')}", str(value)]
+    return subprocess.run(command, cwd=directory, capture_output=True, text=True, check=False)
+
+
+def run_model(directory: Path, relief: InputFile = RELIEF, winds: InputFile = WINDS,
+              **options: Any) -> "subprocess.CompletedProcess[str]":
+    relief.write_file(directory / "relief.nc")
+    winds.write_file(directory / "winds.nc")
+    return run_program(directory, "--reference", **options)
+
+
+def get_digest(result: "subprocess.CompletedProcess[str]") -> str:
+    match = re.fullmatch(r"sha256=([0-9a-f]{64}) steps_per_second=[0-9.]+\n", result.stdout)
+    assert result.returncode == 0 and match, result
+    return match[1]
+
+
+@pytest.fixture(scope="module")
+def expected_digest(tmp_path_factory: pytest.TempPathFactory) -> str:
+    return get_digest(run_model(tmp_path_factory.mktemp("expected")))
+
+
+COLUMNS = np.arange(len(LONGITUDES))
+ENCODINGS = {
+    "longitudes from -180": lambda file: file.select_columns(np.roll(COLUMNS, 36), LONGITUDES - 180),
+    "longitudes that jump": lambda file: file.select_columns(np.roll(COLUMNS, 9), np.roll(LONGITUDES, 9)),
+    "descending longitudes": lambda file: file.select_columns(COLUMNS[::-1], LONGITUDES[::-1]),
+    "duplicate wrap column": lambda file: file.select_columns([*COLUMNS, 0], [*LONGITUDES, 362.5]),
+    "descending latitudes": lambda file: file.map_values(np.flipud, latitudes=LATITUDES[::-1]),
+    "transposed": lambda file: replace(file, is_transposed=True),
+    "single time and level": lambda file: replace(file, extra_dimensions=(("time", 1), ("level", 1))),
+    "packed": lambda file: file.map_values(lambda values: (values - 100) * 2, data_type="i2",
+                                           attributes=file.attributes | {"scale_factor": 0.5, "add_offset": 100.0}),
+}
+
+
+@pytest.mark.parametrize("encoding", ENCODINGS)
+def test_encoding_does_not_change_the_result(tmp_path: Path, expected_digest: str, encoding: str) -> None:
+    encode = ENCODINGS[encoding]
+    assert get_digest(run_model(tmp_path, relief=encode(RELIEF))) == expected_digest
+    assert get_digest(run_model(tmp_path, winds=encode(WINDS))) == expected_digest
+
+
+@pytest.mark.parametrize("options", [
+    {"relief": RELIEF.map_values(np.negative, attributes={"positive": "down"})},
+    {"relief": RELIEF.map_values(np.negative), "relief_positive": "down"},
+    {"relief": InputFile({"depth": -HEIGHTS}, {})},
+    {"relief": InputFile({"Band1": HEIGHTS}, {}), "relief_variable": "Band1"},
+    {"relief": RELIEF.map_values(lambda values: values / 1000, attributes={"units": "km"})},
+    {"relief": InputFile({"z": np.where(HEIGHTS > 0, -1e34, HEIGHTS)}, {"missing_value": -1e34})},
+    {"relief": InputFile({"z": np.where(HEIGHTS > 0, np.nan, HEIGHTS)}, {})},
+    {"relief": InputFile({"z": np.where(HEIGHTS > 0, -32767, HEIGHTS)}, {}, data_type="i2")},
+    {"winds": WINDS.map_values(lambda values: values * 100, attributes={"units": "cm/s"})},
+    {"winds": replace(WINDS, extra_dimensions=(("time", 2),))},
+    {"winds": replace(WINDS, variables=dict(zip("ab", WINDS.variables.values()))),
+     "eastward_wind_variable": "a", "northward_wind_variable": "b"},
+])
+def test_convention_does_not_change_the_result(tmp_path: Path, expected_digest: str, options: dict[str, Any]) -> None:
+    assert get_digest(run_model(tmp_path, **options)) == expected_digest
+
+
+def test_stress_gives_the_result_of_the_equivalent_wind(tmp_path: Path, expected_digest: str) -> None:
+    speed = np.hypot(*WINDS.variables.values())
+    stress = WINDS.map_values(lambda values: 1.22 * 1.3e-3 * speed * values, attributes={"units": "Pa"}, data_type="f8")
+    assert get_digest(run_model(tmp_path, winds=stress)) == expected_digest
+
+
+def test_regional_relief_across_the_prime_meridian_is_closed(tmp_path: Path) -> None:
+    relief = RELIEF.select_columns(np.arange(-6, 6), np.arange(-27.5, 30, 5))
+    get_digest(run_model(tmp_path, relief=relief))
+    with netCDF4.Dataset(tmp_path / "out.nc") as dataset:
+        np.testing.assert_array_equal(dataset["lon"][:], relief.longitudes)
+        np.testing.assert_array_equal(dataset["depth"][:].filled(0), -relief.variables["elevation"][3:-3].clip(max=0))
+        assert dataset["u"][0, :, 0].any() and not dataset["u"][0, :, -1].any()
+
+
+@pytest.mark.parametrize("options, exit_code, message", [
+    ({"relief": InputFile({"Band1": HEIGHTS}, {})}, 1, "set --relief-variable to one of [Band1]"),
+    ({"relief_variable": "absent"}, 1, "--relief-variable absent: no such variable"),
+    ({"relief_variable": "x"}, 1, "no latitude dimension"),
+    ({"relief": RELIEF.map_values(np.abs)}, 1, "--relief-positive down"),
+    ({"relief": RELIEF.map_values(lambda values: values * 100)}, 1, "check its units and _FillValue"),
+    ({"relief": replace(RELIEF, attributes={"units": "K"})}, 1, "has units 'k'"),
+    ({"relief": replace(RELIEF, longitude_units="m")}, 1, "dimension x of variable elevation"),
+    ({"relief": replace(RELIEF, latitudes=90 * np.sin(np.radians(LATITUDES)))}, 1, "not equally spaced"),
+    ({"relief": replace(RELIEF, latitudes=np.abs(LATITUDES))}, 1, "y is not strictly monotonic"),
+    ({"relief": replace(RELIEF, extra_dimensions=(("time", 2),))}, 1, "2 time records"),
+    ({"winds": replace(WINDS, extra_dimensions=(("level", 3),))}, 1, "dimension level of variable u10 has length 3"),
+    ({"winds": WINDS.map_values(lambda values: values * np.nan)}, 1, "no data over the relief's ocean"),
+    ({"winds": WINDS.map_values(lambda values: values - 9999)}, 1, "check their units and _FillValue"),
+    ({"output": "absent/out.nc"}, 1, "output directory absent/: No such file"),
+    ({"output": "out.png"}, 2, "--output"),
+    ({"output": "relief.nc"}, 2, "is an input file"),
+    ({"steps": None}, 2, "--steps is required"),
+    ({"steps": -1}, 2, "--steps"),
+    ({"steps": "1e3"}, 2, "--steps"),
+    ({"max_latitude": 91}, 2, "--max-latitude"),
+])
+def test_bad_input_is_named(tmp_path: Path, options: dict[str, Any], exit_code: int, message: str) -> None:
+    result = run_model(tmp_path, **options)
+    assert (result.returncode, result.stdout) == (exit_code, "")
+    assert message in result.stderr
+
+
+@pytest.mark.parametrize("size, message", [(None, "No such file"), (3, "NetCDF"), (30000, "truncated")])
+def test_damaged_file_is_named(tmp_path: Path, size: int | None, message: str) -> None:
+    if size:
+        (tmp_path / "relief.nc").write_bytes((DATA_DIRECTORY / "etopo120.cdf").read_bytes()[:size])
+    result = run_program(tmp_path, "--reference")
+    assert result.returncode == 1 and "relief.nc: " in result.stderr and message in result.stderr
+
+
+def test_job_outside_floe_run_is_refused(tmp_path: Path) -> None:
+    result = run_program(tmp_path)
+    assert result.returncode == 1 and "floe run" in result.stderr
+
+
+@pytest.mark.parametrize("minutes, column_count", [(120, 180), (60, 360), (40, 540), (20, 1080)])
+def test_every_etopo_grid_is_periodic(tmp_path: Path, minutes: int, column_count: int) -> None:
+    get_digest(run_program(tmp_path, "--reference", relief=DATA_DIRECTORY / f"etopo{minutes}.cdf",
+                           winds=DATA_DIRECTORY / "coads_climatology.cdf", steps=2))
+    with netCDF4.Dataset(tmp_path / "out.nc") as dataset:
+        assert len(dataset["lon"]) == column_count and dataset["u"][0, :, -1].any()
+
+
+def test_real_data_gives_the_subtropical_gyres(tmp_path: Path) -> None:
+    get_digest(run_program(tmp_path, "--reference", relief=DATA_DIRECTORY / "etopo120.cdf",
+                           winds=DATA_DIRECTORY / "coads_climatology.cdf", steps=10000))
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["out.nc", "out.png"]
+    assert (tmp_path / "out.png").read_bytes().startswith(b"\x89PNG")
+    with netCDF4.Dataset(tmp_path / "out.nc") as dataset:
+        assert dataset.Conventions == "CF-1.8"
+        longitudes = dataset["lon_u"][:]
+        sverdrups = dataset["psi"][0, np.flatnonzero(dataset["lat_v"][:] == 26)[0]] / 1e6
+        for west, east in [(122, 246), (280, 344)]:  # The North Pacific and the North Atlantic.
+            section = sverdrups[(longitudes >= west) & (longitudes <= east)].compressed()
+            assert 5 < section.max() - section[-1] < 60
+            assert section.argmax() < len(section) / 2
