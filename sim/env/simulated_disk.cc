@@ -264,7 +264,7 @@ void SimulatedDisk::add_change(File& file, Change change) {
 }
 
 void SimulatedDisk::settle_changes(File& file, uint64_t sequence, bool is_lossy) {
-  Image& durable = file.durable ? *file.durable : file.durable.emplace();
+  Image& durable = file.durable ? *file.durable : file.durable.emplace(Image{});
   for (; !file.unsynced.empty() && file.unsynced.front().sequence <= sequence; file.unsynced.pop_front()) {
     if (!is_lossy || draw_chance(random_, 0.25)) {
       apply_change(file.unsynced.front(), durable);

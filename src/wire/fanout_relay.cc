@@ -85,7 +85,7 @@ Result<std::shared_ptr<FanoutRelay::Dispatch>> FanoutRelay::dispatch_once(const 
     return make_error(ErrorCode::kDisconnected, "the outcome of broadcast {} of node {} was lost", delivery.sequence,
                       delivery.origin);
   }
-  const auto dispatch = std::make_shared<Dispatch>();
+  auto dispatch = std::make_shared<Dispatch>();
   session.dispatches.emplace(delivery.sequence, dispatch);
   const auto store_reply = [dispatch](Packet reply) {
     dispatch->reply = std::move(reply);
