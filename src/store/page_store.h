@@ -23,6 +23,7 @@ class PageStore {
   virtual uint32_t get_stripe_capacity() const = 0;
 
   /// Completes when one more stripe in flight would raise the throughput. This paces a flush and bounds its memory.
+  /// It reserves nothing: call `write_stripe` before the next suspension.
   virtual Future<> wait_for_write_capacity() = 0;
 
   /// Stores whole pages as one stripe and returns the location of the first once every fragment is synced.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/result.h"
 #include "wire/store_format.fbs.h"
 
 namespace floe {
@@ -16,9 +17,13 @@ struct PlacementGoal {
   std::vector<NodeId> lost_nodes;
 };
 
+/// Checks a map that was received or read from a disk. The other functions require a valid map.
+Result<> validate_placement(const wire::PlacementMapT& map);
+
 /// Returns the successor of `current` (empty for a new cluster), or `current` itself if it already meets `goal`.
 /// In the result, new stripes go only to `goal.holders`, and every group that must move, be rebuilt or be re-coded
-/// has a pending migration. `current` may itself have pending migrations.
+/// has a pending migration. `current` may itself have pending migrations. Remove a node from `goal.lost_nodes` once
+/// its migration has finished, or it is rebuilt again.
 wire::PlacementMapT plan_placement(const wire::PlacementMapT& current, const PlacementGoal& goal);
 
 bool has_pending_migration(const wire::PlacementMapT& map);

@@ -1,34 +1,15 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <vector>
 
-#include "env/disk.h"
+#include "store/fragment_storage.h"
 #include "store/page_store.h"
 #include "wire/router.h"
 
 namespace floe {
-
-/// This node's disk as a holder of fragments. It lives as long as the node process, across generations.
-class FragmentStorage : public AsyncScope {
- public:
-  /// `size_limit` is the quota for the store's files; 0 leaves only the file system's limit.
-  FragmentStorage(Clock& clock, Disk& disk, uint64_t size_limit);
-
-  /// Loads the index of the stored fragments and measures the disk's rate. Call once, before anything else.
-  Future<> open();
-  /// Deletes every fragment.
-  Future<> erase_all();
-
-  /// The highest epoch of any stored stripe, so that a restore can avoid reusing a stripe id.
-  Epoch get_highest_epoch() const;
-  uint64_t get_used_bytes() const;
-  /// The bytes that fragments may occupy in all: the quota, or less if the file system is nearly full.
-  uint64_t get_capacity_bytes() const;
-  /// Bytes per second of synced writes. It falls at once when the disk slows.
-  double get_write_rate() const;
-};
 
 struct StripeHealth {
   /// How many more fragments the stripe can lose. Negative if it is unreadable.
@@ -42,12 +23,16 @@ struct StripeHealth {
 class Store : public PageStore, public AsyncScope {
  public:
   Store(wire::Router& router, Random& random, FragmentStorage& storage, Generation generation);
+  ~Store() override;
 
   /// Adopts `map` if it is newer, opens the links that a flush needs, and refuses writes under older layouts from
   /// now on. The caller has already made `map` durable on this disk. Operations wait for the first map.
   void set_placement(const wire::PlacementMapT& map);
   /// Stripes begun from now on carry `epoch`. It is set before the first write, and only increases.
   void set_epoch(Epoch epoch);
+  /// Limits the page bytes that `wait_for_write_capacity` admits in flight, and a stripe to an eighth of that. The
+  /// default, 64 MiB, fills a 10 GbE link; 4 MiB fills a link of 25 MB/s.
+  void set_buffer_limit(uint64_t byte_count);
 
   uint32_t get_stripe_capacity() const override;
   Future<> wait_for_write_capacity() override;
@@ -68,18 +53,31 @@ class Store : public PageStore, public AsyncScope {
   Future<> probe_drain_rate();
 
   // Reclamation. At the stop point that begins `epoch`, each node lists its roots and calls mark_stripes. Once that has
-  // succeeded on every node, each calls sweep_stripes.
+  // succeeded on every node, each calls sweep_stripes. A node calls set_epoch before it lists its roots.
 
   /// The stripes that this node is writing, or whose completion it has not yet delivered.
   std::vector<wire::Location> get_open_stripes() const;
   Future<> mark_stripes(Epoch epoch, std::vector<wire::Location> stripes);
   /// Deletes this node's fragments of the stripes that were begun before `epoch` and not marked for `epoch`.
+  /// It does nothing for the first epoch that this Store was given, whose marks an earlier process may have received.
   Future<> sweep_stripes(Epoch epoch);
 
   /// Copies, rebuilds or re-codes this node's share of the pending migrations of the current map, which every node has
   /// adopted. It is idempotent, and yields the disks and links to flushes. It fails with kConflict if the map changes.
   /// Fragments that a later map no longer assigns to this node are deleted by the next sweep.
+  /// It fails with kNoSpace if this disk is full, and with kDataLoss, after all other work, for an unreadable stripe.
   Future<> migrate_fragments();
+
+ private:
+  struct Components;
+
+  Future<> wait_for_placement();
+  /// Posts the closing of `stripes`, so that it follows the delivery of a result that was just set.
+  void close_stripes_later(std::vector<wire::Location> stripes);
+  Future<wire::BlobT> write_blob_stripes(Buffer bytes);
+
+  std::unique_ptr<Components> components_;
+  Condition placement_changed_;
 };
 
 }  // namespace floe

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "env/clock.h"
+#include "env/disk.h"
+
+namespace floe::store {
+
+/// Estimates the rate at which a disk writes and syncs full batches, from a probe and from every batch since.
+/// The estimate falls at once and rises gradually. Batches too small to show the disk's bandwidth do not affect it.
+class DiskRateMeter : public AsyncScope {
+ public:
+  explicit DiskRateMeter(Clock& clock) : clock_(clock) {}
+
+  /// Times a few writes of at most `size_limit` bytes in all to a temporary file. A full disk keeps a low default.
+  Future<> probe_disk(Disk& disk, uint64_t size_limit);
+
+  /// One batch runs at a time.
+  void begin_batch(uint64_t byte_count);
+  void end_batch(bool has_succeeded);
+
+  /// Bytes per second, lowered while the current batch is overdue.
+  double get_rate() const;
+  /// Large enough to amortize a sync, and small enough not to delay other users of the disk for long.
+  uint64_t get_batch_size_limit() const;
+
+ private:
+  Future<double> time_write(Disk& disk, uint64_t offset, uint64_t size);
+  Future<> time_growing_writes(Disk& disk, uint64_t size_limit);
+  void add_sample(double byte_count, double seconds);
+
+  Clock& clock_;
+  double rate_ = 1e6;
+  double probed_rate_ = 1e6;
+  /// The time to write and sync one page.
+  double latency_seconds_ = 0;
+
+  std::optional<TimePoint> batch_start_;
+  uint64_t batch_bytes_ = 0;
+  TimePoint previous_batch_end_;
+
+  double sampled_bytes_ = 0;
+  double sampled_seconds_ = 0;
+};
+
+}  // namespace floe::store

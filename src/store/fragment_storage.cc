@@ -1,0 +1,342 @@
+#include "store/fragment_storage.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace floe {
+
+using store::BlockRange;
+using store::Blocks;
+using store::SegmentNumber;
+
+namespace {
+
+constexpr uint64_t kSegmentsPerDisk = 32;
+constexpr uint64_t kMaxSegmentSize = uint64_t{64} << 20;
+constexpr uint64_t kReservedSegmentCount = 2;
+/// The backlog may reach the larger of these.
+constexpr double kMaxBacklogBytes = 32 << 20;
+constexpr double kMaxBacklogSeconds = 2;
+
+uint64_t get_size(const FragmentStorage::Entry& entry) { return entry.stored.checksums.size() * kPageSize; }
+uint64_t subtract_saturating(uint64_t minuend, uint64_t subtrahend) { return minuend - std::min(minuend, subtrahend); }
+
+}  // namespace
+
+FragmentStorage::FragmentStorage(Clock& clock, Disk& disk, uint64_t size_limit)
+    : disk_(disk), size_limit_(size_limit == 0 ? UINT64_MAX : size_limit), rate_meter_(clock) {}
+
+Future<> FragmentStorage::open() {
+  const std::vector<FileInfo> files = co_await disk_.list_files();
+  absl::btree_map<SegmentNumber, std::pair<uint64_t, uint64_t>> sizes;
+  for (const FileInfo& file : files) {
+    if (const auto segment = store::parse_segment_number(file.name)) {
+      auto& [data_size, index_size] = sizes[*segment];
+      (file.name == store::get_segment_name(*segment) ? data_size : index_size) = file.size;
+      open_segment_ = std::max(open_segment_, *segment + 1);
+    }
+  }
+  // In ascending order, so that the newest copy of a fragment wins.
+  for (const auto& segment : sizes) {
+    co_await recover_segment(segment.first, segment.second.first, segment.second.second);
+  }
+  segment_size_limit_ = std::min(get_total_bytes() / kSegmentsPerDisk, kMaxSegmentSize);
+  co_return co_await rate_meter_.probe_disk(disk_, subtract_saturating(get_total_bytes(), used_bytes_));
+}
+
+Future<> FragmentStorage::recover_segment(SegmentNumber segment, uint64_t size, uint64_t index_size) {
+  store::SegmentContents contents = co_await store::load_segment(*this, disk_, segment, size);
+  add_file_bytes(segment, size);
+  if (contents.has_index) {
+    add_file_bytes(segment, index_size);
+  } else if (!contents.fragments.empty()) {
+    // If only the process died, the last batch is readable but may not be durable.
+    const Result<> synced = co_await disk_.sync(store::get_segment_name(segment)).as_result();
+    if (synced) {
+      co_await write_index(segment, contents.fragments);
+    }
+  }
+  for (wire::StoredFragmentT& fragment : contents.fragments) {
+    add_entry({std::move(fragment), segment});
+  }
+  co_return Ok{};
+}
+
+Future<> FragmentStorage::erase_all() {
+  while (is_writing_ || is_reclaiming_) {
+    co_await progress_.wait();
+  }
+  Future<> deletion = delete_fragments([](const store::FragmentKey& /*key*/) { return true; });
+  co_return co_await std::move(deletion);
+}
+
+uint64_t FragmentStorage::get_total_bytes() const {
+  return std::min(size_limit_, used_bytes_ + std::min(disk_.get_free_bytes(), UINT64_MAX - used_bytes_));
+}
+
+uint64_t FragmentStorage::get_capacity_bytes() const {
+  return subtract_saturating(get_total_bytes(), kReservedSegmentCount * segment_size_limit_);
+}
+
+uint64_t FragmentStorage::get_free_bytes() const {
+  // Each queued fragment may get a batch header of its own.
+  return subtract_saturating(get_capacity_bytes(), used_bytes_ + backlog_bytes_ + (queue_.size() + 1) * kPageSize);
+}
+
+void FragmentStorage::add_file_bytes(SegmentNumber segment, uint64_t byte_count) {
+  segments_[segment].file_bytes += byte_count;
+  used_bytes_ += byte_count;
+}
+
+void FragmentStorage::add_entry(Entry entry) {
+  const store::FragmentKey key = store::get_key(entry.stored.id);
+  if (const auto previous = index_.find(key); previous != index_.end()) {
+    segments_.at(previous->second.segment).live_bytes -= get_size(previous->second);
+  }
+  Segment& segment = segments_.at(entry.segment);
+  segment.fragment_bytes += get_size(entry);
+  segment.live_bytes += get_size(entry);
+  highest_epoch_ = std::max(highest_epoch_, store::get_epoch(key.stripe_id));
+  index_.insert_or_assign(key, std::move(entry));
+}
+
+Future<> FragmentStorage::append_fragment(const wire::FragmentId& id, Blocks blocks, uint64_t layout_version) {
+  if (blocks.bytes.size() > get_free_bytes()) {
+    count_probe<"store.disk_full">();
+    return make_error(ErrorCode::kNoSpace, "no space for {} bytes: {} of {} bytes are used", blocks.bytes.size(),
+                      used_bytes_ + backlog_bytes_, get_capacity_bytes());
+  }
+  if (static_cast<double>(backlog_bytes_) > std::max(kMaxBacklogBytes, get_write_rate() * kMaxBacklogSeconds)) {
+    return make_error(ErrorCode::kUnavailable, "the disk has a backlog of {} bytes", backlog_bytes_);
+  }
+  return enqueue_append(id, std::move(blocks), layout_version);
+}
+
+Future<> FragmentStorage::enqueue_append(const wire::FragmentId& id, Blocks blocks, uint64_t layout_version) {
+  backlog_bytes_ += blocks.bytes.size();
+  queue_.push_back({id, std::move(blocks), layout_version});
+  Future<> completion = queue_.back().completion.get_future();
+  write_queued_batches().detach();
+  return completion;
+}
+
+Future<> FragmentStorage::write_queued_batches() {
+  if (std::exchange(is_writing_, true)) {
+    co_return Ok{};
+  }
+  while (is_close_requested_ || !queue_.empty()) {
+    if (is_close_requested_) {
+      co_await close_segment();
+      continue;
+    }
+    const uint64_t size_limit = std::min(rate_meter_.get_batch_size_limit(), segment_size_limit_);
+    std::vector<Append> batch;
+    for (uint64_t size = 0; !queue_.empty() && size <= size_limit; queue_.pop_front()) {
+      size += queue_.front().blocks.bytes.size();
+      batch.push_back(std::move(queue_.front()));
+    }
+    co_await write_batch(std::move(batch));
+  }
+  is_writing_ = false;
+  progress_.notify_all();
+  co_return Ok{};
+}
+
+Future<> FragmentStorage::write_batch(std::vector<Append> batch) {
+  store::StoredFragments fragments(batch.size());
+  std::vector<Buffer> parts(1);
+  uint64_t data_size = 0;
+  for (size_t index = 0; index < batch.size(); ++index) {
+    fragments[index].id = batch[index].id;
+    fragments[index].offset = data_size;
+    fragments[index].checksums = std::move(batch[index].blocks.checksums);
+    data_size += parts.emplace_back(std::move(batch[index].blocks.bytes)).size();
+  }
+  const uint64_t offset = segments_[open_segment_].file_bytes;
+  parts.front() = store::encode_batch_header(open_segment_, offset, fragments);
+  const uint64_t header_size = parts.front().size();
+
+  rate_meter_.begin_batch(data_size);
+  const std::string name = store::get_segment_name(open_segment_);
+  Result<> result = co_await disk_.write(name, offset, std::move(parts)).as_result();
+  if (result) {
+    result = co_await disk_.sync(name).as_result();
+  }
+  rate_meter_.end_batch(static_cast<bool>(result));
+  backlog_bytes_ -= data_size;
+  add_file_bytes(open_segment_, header_size + data_size);
+
+  for (size_t index = 0; index < batch.size(); ++index) {
+    if (result) {
+      fragments[index].offset += offset + header_size;
+      add_entry({std::move(fragments[index]), open_segment_, batch[index].layout_version});
+    }
+    batch[index].completion.set(result);
+  }
+  if (!result) {
+    count_probe<"store.failed_batch">();
+    spdlog::warn("cannot append {} bytes to {}: {}", data_size, name, result.error().message);
+  }
+  // After an error the state of the file's tail is unknown, so nothing more is appended to it.
+  is_close_requested_ |= !result || offset + header_size + data_size >= segment_size_limit_;
+  co_return Ok{};
+}
+
+Future<> FragmentStorage::close_segment() {
+  store::StoredFragments fragments;
+  for (const auto& [key, entry] : index_) {
+    if (entry.segment == open_segment_) {
+      fragments.push_back(entry.stored);
+    }
+  }
+  if (fragments.empty()) {
+    static_cast<void>(co_await remove_segment(open_segment_).as_result());
+  } else {
+    co_await write_index(open_segment_, std::move(fragments));
+  }
+  ++open_segment_;
+  is_close_requested_ = false;
+  progress_.notify_all();
+  co_return Ok{};
+}
+
+// An error is ignored: without its index file a segment only loads more slowly.
+Future<> FragmentStorage::write_index(SegmentNumber segment, store::StoredFragments fragments) {
+  const Buffer record = store::encode_index(segment, fragments);
+  const Result<> result = co_await disk_.replace_file(store::get_index_name(segment), record).as_result();
+  add_file_bytes(segment, result ? record.size() : 0);
+  co_return Ok{};
+}
+
+Future<Blocks> FragmentStorage::read_blocks(wire::FragmentId id, BlockRange range) {
+  while (true) {
+    auto found = index_.find(store::get_key(id));
+    if (found == index_.end()) {
+      co_return make_error(ErrorCode::kNotFound, "{} is missing", store::describe_fragment(id));
+    }
+    const std::span<const uint32_t> checksums = found->second.stored.checksums;
+    if (range.first >= checksums.size() || range.count > checksums.size() - range.first) {
+      co_return make_error(ErrorCode::kInvalidArgument, "{} blocks from block {} exceed the {} of {}", range.count,
+                           range.first, checksums.size(), store::describe_fragment(id));
+    }
+    Blocks blocks{.checksums = {checksums.begin() + range.first, checksums.begin() + range.first + range.count}};
+    const SegmentNumber segment = found->second.segment;
+    const uint64_t offset = found->second.stored.offset + range.first * kPageSize;
+    const Result<Buffer> bytes =
+        co_await disk_.read(store::get_segment_name(segment), offset, range.count * kPageSize).as_result();
+    if (bytes && bytes->size() == range.count * kPageSize) {
+      blocks.bytes = *bytes;
+      co_return std::move(blocks);
+    }
+    // Retry if the fragment was relocated or deleted during the read.
+    found = index_.find(store::get_key(id));
+    if (found != index_.end() && found->second.segment == segment) {
+      co_return make_error(ErrorCode::kDataLoss, "{} is unreadable in {}: {}", store::describe_fragment(id),
+                           store::get_segment_name(segment), bytes ? "the file is truncated" : bytes.error().message);
+    }
+  }
+}
+
+Future<> FragmentStorage::verify_fragment(wire::FragmentId id) {
+  co_await store::validate_fragment_id(id);
+  const BlockRange range = store::get_all_blocks(id);
+  const Blocks blocks = co_await read_blocks(id, range);
+  co_return store::verify_blocks(id, range, blocks);
+}
+
+Future<> FragmentStorage::delete_fragments(Function<bool(const store::FragmentKey&)> is_garbage) {
+  for (auto entry = index_.begin(); entry != index_.end();) {
+    if (is_garbage(entry->first)) {
+      segments_.at(entry->second.segment).live_bytes -= get_size(entry->second);
+      entry = index_.erase(entry);
+    } else {
+      ++entry;
+    }
+  }
+  while (is_reclaiming_) {
+    co_await progress_.wait();
+  }
+  is_reclaiming_ = true;
+  const Result<> result = co_await reclaim_segments().as_result();
+  is_reclaiming_ = false;
+  progress_.notify_all();
+  co_return result;
+}
+
+// Compaction costs a read and a write of the live bytes, so it tolerates more garbage while space is plentiful.
+bool FragmentStorage::is_reclaimable(const Segment& segment) const {
+  const uint64_t garbage_bytes = segment.fragment_bytes - segment.live_bytes;
+  return garbage_bytes * (2 * used_bytes_ > get_capacity_bytes() ? 8 : 2) >= segment.fragment_bytes;
+}
+
+Future<> FragmentStorage::reclaim_segments() {
+  if (const auto open = segments_.find(open_segment_); open != segments_.end() && is_reclaimable(open->second)) {
+    const SegmentNumber segment = open_segment_;
+    is_close_requested_ = true;
+    write_queued_batches().detach();
+    while (open_segment_ == segment) {
+      co_await progress_.wait();
+    }
+  }
+  std::vector<std::pair<uint64_t, SegmentNumber>> candidates;
+  for (const auto& [number, segment] : segments_) {
+    if (number != open_segment_ && is_reclaimable(segment)) {
+      candidates.emplace_back(segment.live_bytes, number);
+    }
+  }
+  // The emptiest segments go first: they free the space that the relocation of the others needs.
+  std::ranges::sort(candidates);
+  for (const auto& candidate : candidates) {
+    if (candidate.first != 0) {
+      co_await relocate_fragments(candidate.second);
+    }
+    if (segments_.at(candidate.second).live_bytes == 0) {
+      co_await remove_segment(candidate.second);
+    }
+  }
+  co_return Ok{};
+}
+
+// A fragment that cannot be read or appended stays where it is, and so does its segment.
+Future<> FragmentStorage::relocate_fragments(SegmentNumber segment) {
+  count_probe<"store.compaction">();
+  absl::btree_map<uint64_t, wire::FragmentId> ids_by_offset;
+  for (const auto& [key, entry] : index_) {
+    if (entry.segment == segment) {
+      ids_by_offset.emplace(entry.stored.offset, entry.stored.id);
+    }
+  }
+  std::vector<Future<>> appends;
+  for (const auto& item : ids_by_offset) {
+    const wire::FragmentId& id = item.second;
+    Result<Blocks> blocks = co_await read_blocks(id, store::get_all_blocks(id)).as_result();
+    const auto found = index_.find(store::get_key(id));
+    if (blocks && found != index_.end() && found->second.segment == segment &&
+        used_bytes_ + backlog_bytes_ + blocks->bytes.size() + 2 * kPageSize <= get_total_bytes()) {
+      appends.push_back(enqueue_append(id, *std::move(blocks), found->second.layout_version));
+    }
+    if (backlog_bytes_ >= rate_meter_.get_batch_size_limit()) {
+      static_cast<void>(co_await wait_for_all(std::exchange(appends, std::vector<Future<>>())).as_result());
+    }
+  }
+  static_cast<void>(co_await wait_for_all(std::move(appends)).as_result());
+  co_return Ok{};
+}
+
+Future<> FragmentStorage::remove_segment(SegmentNumber segment) {
+  const std::array names{store::get_segment_name(segment), store::get_index_name(segment)};
+  for (const std::string& name : names) {
+    const Result<> result = co_await disk_.remove_file(name).as_result();
+    if (!result && !result.has_error(ErrorCode::kNotFound)) {
+      co_return result;
+    }
+  }
+  used_bytes_ -= segments_[segment].file_bytes;
+  segments_.erase(segment);
+  co_return Ok{};
+}
+
+}  // namespace floe

@@ -1,0 +1,119 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "env/disk.h"
+#include "store/disk_rate_meter.h"
+#include "store/segment_file.h"
+
+namespace floe {
+
+/// This node's disk as a holder of fragments. It lives as long as the node process, across generations.
+///
+/// It is a log: fragments are appended to segment files in batches, with one sync for each batch and one batch at the
+/// disk at a time. A fragment is in the index only once it is synced. Space returns when a segment file is deleted,
+/// after its remaining fragments have been appended again. Deletion is not recorded, so a deleted fragment may
+/// reappear after a restart; it is still correct, and the next sweep deletes it.
+class FragmentStorage : public AsyncScope {
+ public:
+  struct Entry {
+    wire::StoredFragmentT stored;
+    store::SegmentNumber segment = 0;
+    /// The version of the layout under which the fragment was written. 0 after a restart.
+    uint64_t layout_version = 0;
+  };
+  using Index = absl::btree_map<store::FragmentKey, Entry>;
+
+  /// `size_limit` is the quota for the store's files; 0 leaves only the file system's limit.
+  FragmentStorage(Clock& clock, Disk& disk, uint64_t size_limit);
+
+  /// Loads the index of the stored fragments and measures the disk's rate. Call once, before anything else.
+  Future<> open();
+  /// Deletes every fragment.
+  Future<> erase_all();
+
+  /// The highest epoch of any stored stripe, so that a restore can avoid reusing a stripe id.
+  Epoch get_highest_epoch() const { return highest_epoch_; }
+  uint64_t get_used_bytes() const { return used_bytes_; }
+  /// The bytes that fragments may occupy in all: the quota, or less if the file system is nearly full. It excludes a
+  /// reserve for compaction of 1/16, at most 128 MiB.
+  uint64_t get_capacity_bytes() const;
+  /// Bytes per second of synced writes. It falls at once when the disk slows.
+  double get_write_rate() const { return rate_meter_.get_rate(); }
+
+  // The rest is for the Store.
+
+  /// The bytes that are accepted but not yet synced.
+  uint64_t get_backlog_bytes() const { return backlog_bytes_; }
+  uint64_t get_free_bytes() const;
+  /// Any suspension invalidates its iterators.
+  const Index& get_index() const { return index_; }
+
+  /// Completes once the whole fragment `id` is synced; it replaces an earlier copy. Fails with kNoSpace if the disk is
+  /// full, and with kUnavailable if the backlog is.
+  Future<> append_fragment(const wire::FragmentId& id, store::Blocks blocks, uint64_t layout_version);
+  /// Does not verify the blocks. Fails with kNotFound if the index lacks `id`, and kDataLoss if the disk fails.
+  Future<store::Blocks> read_blocks(wire::FragmentId id, store::BlockRange range);
+  /// Reads the fragment and checks it against its checksums.
+  Future<> verify_fragment(wire::FragmentId id);
+  /// Removes the fragments that `is_garbage` selects from the index at once, and completes when the space is reclaimed.
+  Future<> delete_fragments(Function<bool(const store::FragmentKey&)> is_garbage);
+
+ private:
+  struct Segment {
+    /// Of the segment file and its index file.
+    uint64_t file_bytes = 0;
+    /// Of all the fragments that were written to it, and of those that the index still names.
+    uint64_t fragment_bytes = 0;
+    uint64_t live_bytes = 0;
+  };
+  struct Append {
+    wire::FragmentId id;
+    store::Blocks blocks;
+    uint64_t layout_version = 0;
+    Promise<> completion;
+  };
+
+  uint64_t get_total_bytes() const;
+  void add_file_bytes(store::SegmentNumber segment, uint64_t byte_count);
+  void add_entry(Entry entry);
+  Future<> recover_segment(store::SegmentNumber segment, uint64_t size, uint64_t index_size);
+
+  Future<> enqueue_append(const wire::FragmentId& id, store::Blocks blocks, uint64_t layout_version);
+  Future<> write_queued_batches();
+  Future<> write_batch(std::vector<Append> batch);
+  Future<> close_segment();
+  Future<> write_index(store::SegmentNumber segment, store::StoredFragments fragments);
+
+  bool is_reclaimable(const Segment& segment) const;
+  Future<> reclaim_segments();
+  Future<> relocate_fragments(store::SegmentNumber segment);
+  Future<> remove_segment(store::SegmentNumber segment);
+
+  Disk& disk_;
+  uint64_t size_limit_;
+  store::DiskRateMeter rate_meter_;
+
+  Index index_;
+  absl::btree_map<store::SegmentNumber, Segment> segments_;
+  uint64_t segment_size_limit_ = 0;
+  uint64_t used_bytes_ = 0;
+  Epoch highest_epoch_ = 0;
+
+  /// The segment that takes the next batch. Its file exists once it is in `segments_`.
+  store::SegmentNumber open_segment_ = 1;
+  std::deque<Append> queue_;
+  uint64_t backlog_bytes_ = 0;
+  bool is_writing_ = false;
+  bool is_close_requested_ = false;
+  bool is_reclaiming_ = false;
+  /// Notified when a segment is closed and when a reclamation ends.
+  Condition progress_;
+};
+
+}  // namespace floe

@@ -1,0 +1,96 @@
+#include "store/garbage_collector.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace floe::store {
+namespace {
+
+constexpr size_t kMarksPerRequest = 8192;
+constexpr Duration kMarkTimeout = 60s;
+
+}  // namespace
+
+GarbageCollector::GarbageCollector(wire::Messenger& messenger, HolderClient& client, const Placement& placement,
+                                   FragmentStorage& storage)
+    : client_(client), placement_(placement), storage_(storage), generation_(messenger.get_generation()) {
+  messenger.serve<wire::MarkFragmentsRequestT>([this](NodeId /*sender*/, const wire::MarkFragmentsRequestT& request) {
+    for (const wire::FragmentId& id : request.fragments) {
+      add_mark(get_key(id), request.epoch);
+    }
+    return Future<>(Ok{});
+  });
+}
+
+void GarbageCollector::set_epoch(Epoch epoch) {
+  first_epoch_ = first_epoch_.value_or(epoch);
+  epoch_ = epoch;
+}
+
+void GarbageCollector::add_mark(const FragmentKey& key, Epoch epoch) { marks_[key] = std::max(marks_[key], epoch); }
+
+// Other nodes may already be marking for the next epoch.
+void GarbageCollector::protect_fragment(const FragmentKey& key) { add_mark(key, epoch_ + 1); }
+
+Future<> GarbageCollector::mark_stripes(Epoch epoch, std::vector<wire::Location> stripes) {
+  struct Marks {
+    std::vector<wire::FragmentId> fragments;
+    /// False for a node that only has lost slots. It may be absent, and then does not sweep.
+    bool is_required = false;
+  };
+  std::ranges::sort(stripes, {}, &wire::Location::stripe);
+  stripes.erase(std::ranges::unique(stripes, {}, &wire::Location::stripe).begin(), stripes.end());
+  absl::btree_map<NodeId, Marks> marks_by_holder;
+  for (const wire::Location& stripe : stripes) {
+    co_await placement_.validate_stripe(stripe);
+    for (const StripePlacement& placement : placement_.locate_stripe(stripe)) {
+      for (uint32_t index = 0; index < placement.holders.size(); ++index) {
+        Marks& marks = marks_by_holder[placement.holders[index]];
+        marks.fragments.push_back(make_fragment_id(stripe, placement.shape.data_count, index));
+        marks.is_required |= !placement.is_lost(index);
+      }
+    }
+  }
+  std::vector<std::pair<Future<>, bool>> deliveries;
+  for (auto& [holder, marks] : marks_by_holder) {
+    if (marks.is_required || !client_.is_suspected(holder)) {
+      deliveries.emplace_back(send_marks(holder, epoch, std::move(marks.fragments)), marks.is_required);
+    }
+  }
+  for (auto& delivery : deliveries) {
+    const Result<> result = co_await delivery.first.as_result();
+    if (!result && delivery.second) {
+      co_return result;
+    }
+  }
+  co_return Ok{};
+}
+
+Future<> GarbageCollector::send_marks(NodeId holder, Epoch epoch, std::vector<wire::FragmentId> fragments) {
+  for (std::span<const wire::FragmentId> remaining = fragments; !remaining.empty();) {
+    const auto part = remaining.first(std::min(remaining.size(), kMarksPerRequest));
+    remaining = remaining.subspan(part.size());
+    const wire::MarkFragmentsRequestT request{.epoch = epoch, .fragments = {part.begin(), part.end()}};
+    const Result<> result = co_await client_.call(holder, request, generation_, kMarkTimeout).as_result();
+    if (!result) {
+      co_return make_error(result.error().code, "cannot mark the fragments on node {}: {}", holder,
+                           result.error().message);
+    }
+  }
+  co_return Ok{};
+}
+
+Future<> GarbageCollector::sweep_stripes(Epoch epoch) {
+  // The marks of an epoch that began before this object existed may have gone to an earlier process of this node.
+  if (epoch <= first_epoch_.value_or(epoch) || epoch <= swept_epoch_) {
+    count_probe<"store.skipped_sweep">();
+    return Ok{};
+  }
+  swept_epoch_ = epoch;
+  absl::erase_if(marks_, [epoch](const auto& mark) { return mark.second < epoch; });
+  return storage_.delete_fragments(
+      [this, epoch](const FragmentKey& key) { return get_epoch(key.stripe_id) < epoch && !marks_.contains(key); });
+}
+
+}  // namespace floe::store

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <optional>
+#include <vector>
+
+#include "store/fragment_storage.h"
+#include "store/holder_client.h"
+#include "store/layout.h"
+
+namespace floe::store {
+
+/// Mark and sweep. A mark names one fragment on one holder, in each layout of the marker's map, so a sweep also deletes
+/// the copies and codings that a finished migration has made obsolete.
+class GarbageCollector : public AsyncScope {
+ public:
+  GarbageCollector(wire::Messenger& messenger, HolderClient& client, const Placement& placement,
+                   FragmentStorage& storage);
+
+  void set_epoch(Epoch epoch);
+  Future<> mark_stripes(Epoch epoch, std::vector<wire::Location> stripes);
+  Future<> sweep_stripes(Epoch epoch);
+  /// Exempts a fragment that a migration assigns to this node from the sweeps whose marks may predate the assignment.
+  void protect_fragment(const FragmentKey& key);
+
+ private:
+  Future<> send_marks(NodeId holder, Epoch epoch, std::vector<wire::FragmentId> fragments);
+  void add_mark(const FragmentKey& key, Epoch epoch);
+
+  HolderClient& client_;
+  const Placement& placement_;
+  FragmentStorage& storage_;
+  Generation generation_;
+  std::optional<Epoch> first_epoch_;
+  Epoch epoch_ = 0;
+  /// The last epoch whose sweep each fragment survives. The fragment need not have arrived.
+  absl::btree_map<FragmentKey, Epoch> marks_;
+  Epoch swept_epoch_ = 0;
+};
+
+}  // namespace floe::store

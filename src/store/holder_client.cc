@@ -1,0 +1,101 @@
+#include "store/holder_client.h"
+
+#include <cmath>
+
+#include "base/probe.h"
+
+namespace floe::store {
+namespace {
+
+/// How long a holder with open calls may send nothing before it is pinged.
+constexpr Duration kPingDelay = 500ms;
+constexpr Duration kPingTimeout = 2s;
+constexpr Duration kMinPingInterval = 200ms;
+
+}  // namespace
+
+Future<Packet> HolderClient::call_holder(NodeId holder, Packet request, Generation generation, Duration timeout) {
+  Peer& peer = peers_[holder];
+  const uint64_t call_id = ++call_count_;
+  Future<Packet> reply = peer.calls[call_id].get_future();
+  router_.call(holder, Lane::kBulk, std::move(request), generation, timeout)
+      .then(guard([this, &peer, call_id](Result<Packet> result) {
+        if (result) {
+          peer.last_reply_time = clock_.now();
+        }
+        if (auto call = peer.calls.extract(call_id)) {
+          call.mapped().set(std::move(result));
+        }
+      }));
+  if (holder != get_self() && !peer.is_watched) {
+    watch_holder(holder).detach();
+  }
+  return reply;
+}
+
+Future<> HolderClient::watch_holder(NodeId holder) {
+  Peer& peer = peers_[holder];
+  peer.is_watched = true;
+  while (!peer.calls.empty()) {
+    const TimePoint start = clock_.now();
+    co_await sleep_for(clock_, kPingDelay);
+    if (!peer.calls.empty() && peer.last_reply_time < start) {
+      ping_holder(holder).detach();
+    }
+  }
+  peer.is_watched = false;
+  co_return Ok{};
+}
+
+Future<> HolderClient::ping_holder(NodeId holder) {
+  Peer& peer = peers_[holder];
+  const TimePoint start = clock_.now();
+  if (start < peer.next_ping_time) {
+    co_return Ok{};
+  }
+  peer.next_ping_time = start + kForever;
+  Future<Packet> call =
+      router_.call(holder, Lane::kControl, wire::encode(wire::PingHolderRequestT{}), kAnyGeneration, kPingTimeout);
+  const Result<wire::HolderReplyT> reply = co_await decode_reply<wire::HolderReplyT>(std::move(call)).as_result();
+  peer.next_ping_time = start + kMinPingInterval;
+  if (reply) {
+    record_status(holder, reply->status);
+  } else if (peer.last_reply_time < start) {
+    count_probe<"store.silent_holder">();
+    peer.is_suspected = true;
+    for (auto& [call_id, promise] : std::exchange(peer.calls, {})) {
+      promise.set(Error{ErrorCode::kTimeout, reply.error().message});
+    }
+  }
+  co_return Ok{};
+}
+
+bool HolderClient::is_suspected(NodeId holder) {
+  const auto found = peers_.find(holder);
+  if (found == peers_.end() || !found->second.is_suspected) {
+    return false;
+  }
+  ping_holder(holder).detach();
+  return true;
+}
+
+void HolderClient::suspect_holder(NodeId holder) {
+  peers_[holder].is_suspected = true;
+  ping_holder(holder).detach();
+}
+
+std::optional<HolderClient::Report> HolderClient::find_report(NodeId holder) const {
+  const auto found = peers_.find(holder);
+  return found == peers_.end() ? std::nullopt : found->second.report;
+}
+
+void HolderClient::record_status(NodeId holder, const wire::HolderStatus& status) {
+  Peer& peer = peers_[holder];
+  peer.is_suspected = false;
+  peer.last_reply_time = clock_.now();
+  if (std::isnormal(status.write_rate()) && status.write_rate() > 0) {
+    peer.report = Report{status, clock_.now()};
+  }
+}
+
+}  // namespace floe::store

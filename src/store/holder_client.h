@@ -1,0 +1,72 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "wire/router.h"
+#include "wire/store.fbs.h"
+
+namespace floe::store {
+
+/// Calls holders, and records what this node knows of each.
+///
+/// A timeout cannot tell a silent holder from one with a long disk queue. So a holder that leaves a call unanswered for
+/// a while is pinged on the control lane, and its calls fail early only if the ping is not answered either. It is then
+/// suspected until it answers again.
+class HolderClient : public AsyncScope {
+ public:
+  struct Report {
+    wire::HolderStatus status;
+    TimePoint time;
+  };
+
+  explicit HolderClient(wire::Router& router) : router_(router), clock_(router.get_clock()) {}
+
+  NodeId get_self() const { return router_.get_self(); }
+  Clock& get_clock() const { return clock_; }
+
+  /// Calls `holder` on the bulk lane. Fails with kTimeout if it is silent, or after `timeout`.
+  template <typename Reply = Ok, typename Request>
+  Future<Reply> call(NodeId holder, const Request& request, Generation generation, Duration timeout) {
+    return decode_reply<Reply>(call_holder(holder, wire::encode(request), generation, timeout));
+  }
+
+  /// Asking about a suspected holder also pings it, so that its recovery is noticed.
+  bool is_suspected(NodeId holder);
+  void suspect_holder(NodeId holder);
+
+  std::optional<Report> find_report(NodeId holder) const;
+  void record_status(NodeId holder, const wire::HolderStatus& status);
+  /// Asks for the holder's status, unless that was done a moment ago. It does not fail.
+  Future<> ping_holder(NodeId holder);
+
+ private:
+  struct Peer {
+    absl::btree_map<uint64_t, Promise<Packet>> calls;
+    std::optional<Report> report;
+    TimePoint last_reply_time;
+    TimePoint next_ping_time;
+    bool is_suspected = false;
+    bool is_watched = false;
+  };
+
+  template <typename Reply>
+  static Future<Reply> decode_reply(Future<Packet> reply) {
+    const Packet packet = co_await std::move(reply);
+    co_return wire::decode<Reply>(packet);
+  }
+
+  Future<Packet> call_holder(NodeId holder, Packet request, Generation generation, Duration timeout);
+  Future<> watch_holder(NodeId holder);
+
+  wire::Router& router_;
+  Clock& clock_;
+  /// Entries are never erased, so references to them stay valid.
+  std::map<NodeId, Peer> peers_;
+  uint64_t call_count_ = 0;
+};
+
+}  // namespace floe::store

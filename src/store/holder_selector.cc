@@ -1,0 +1,239 @@
+#include "store/holder_selector.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <numeric>
+
+#include "base/probe.h"
+
+namespace floe::store {
+namespace {
+
+/// Several hot nodes may share a set, so even a writer that one set could serve compares this many.
+constexpr size_t kMinCompetingSetCount = 4;
+/// The advantage that another set needs over the own set.
+constexpr double kOtherSetPenaltySeconds = 0.1;
+/// A full disk costs as much as this many queued fragments more than an empty one.
+constexpr double kFullDiskPenalty = 4;
+/// How long a holder is not used after it has refused a fragment.
+constexpr Duration kExclusionDuration = 1s;
+constexpr Duration kWritingStatusLifetime = 2s;
+
+StripeShape get_full_shape(size_t holder_count) {
+  return StripeShape::fit(kMaxStripePageCount, static_cast<uint32_t>(holder_count));
+}
+
+/// Returns the page bytes per second of a set with these disk rates. A disk takes at most one fragment of a stripe, so
+/// the fastest disks may not be saturated.
+double compute_set_rate(std::vector<double> rates) {
+  const StripeShape shape = get_full_shape(rates.size());
+  std::ranges::sort(rates, std::greater());
+  double remaining_rate = std::accumulate(rates.begin(), rates.end(), 0.0);
+  double fragment_rate = remaining_rate;
+  for (uint32_t index = 0; index < shape.get_width(); ++index) {
+    fragment_rate = std::min(fragment_rate, remaining_rate / (shape.get_width() - index));
+    remaining_rate -= rates[index];
+  }
+  return fragment_rate * shape.data_count;
+}
+
+}  // namespace
+
+void HolderSelector::update_set_order() {
+  set_order_.clear();
+  std::optional<size_t> own_position;
+  size_t own_slot = to_index(client_.get_self());
+  for (uint32_t set_index = 0; set_index < placement_.sets.size(); ++set_index) {
+    const Layout& layout = get_layout(set_index);
+    if (const auto slot = layout.find_slot(client_.get_self()); slot && layout.is_writable(*slot)) {
+      own_position = set_order_.size();
+      own_slot = *slot;
+    }
+    if (layout.writable_slots != 0) {
+      set_order_.push_back(set_index);
+    }
+  }
+  if (set_order_.size() > 1) {
+    // The nodes of a set overflow into different sets, and each set receives the overflow of equally many nodes.
+    const auto count = std::ssize(set_order_);
+    std::ranges::rotate(set_order_,
+                        set_order_.begin() + static_cast<ptrdiff_t>(own_position.value_or(own_slot)) % count);
+    const auto offset = static_cast<ptrdiff_t>(own_slot * (kMinCompetingSetCount - 1)) % (count - 1);
+    std::rotate(set_order_.begin() + 1, set_order_.begin() + 1 + offset, set_order_.end());
+  }
+}
+
+std::vector<NodeId> HolderSelector::list_own_holders() const {
+  if (set_order_.empty()) {
+    return {};
+  }
+  std::vector<NodeId> holders = get_layout(set_order_.front()).get_writable_nodes();
+  if (const auto self = std::ranges::find(holders, client_.get_self()); self != holders.end()) {
+    std::ranges::rotate(holders, self + 1);
+  }
+  return holders;
+}
+
+size_t HolderSelector::count_competing_sets(double drain_rate) const {
+  const double set_rate = get_mean_disk_rate() * kMaxDataCount;
+  const double count = std::max<double>(kMinCompetingSetCount, std::ceil(drain_rate / set_rate));
+  return static_cast<size_t>(std::min(count, static_cast<double>(set_order_.size())));
+}
+
+std::optional<uint32_t> HolderSelector::choose_group(uint32_t page_count, double drain_rate) {
+  const double default_rate = get_mean_disk_rate();
+  const uint32_t full_width = StripeShape::fit(page_count, std::max<size_t>(1, list_own_holders().size())).get_width();
+  size_t remaining_set_count = count_competing_sets(drain_rate);
+  std::optional<Choice> best;
+  for (size_t rank = 0; rank < set_order_.size() && remaining_set_count > 0; ++rank) {
+    std::optional<Choice> choice = choose_in_set(set_order_[rank], page_count, default_rate);
+    if (!choice) {
+      continue;
+    }
+    choice->cost_seconds += rank == 0 ? 0 : kOtherSetPenaltySeconds;
+    remaining_set_count -= choice->width >= full_width ? 1 : 0;
+    if (!best || choice->width > best->width ||
+        (choice->width == best->width && choice->cost_seconds < best->cost_seconds)) {
+      best = choice;
+    }
+  }
+  if (best && best->width < full_width) {
+    count_probe<"store.narrowed_stripe">();
+  }
+  return best ? std::optional(best->group) : std::nullopt;
+}
+
+std::optional<HolderSelector::Choice> HolderSelector::choose_in_set(uint32_t set_index, uint32_t page_count,
+                                                                    double default_rate) {
+  const Layout& layout = get_layout(set_index);
+  const uint32_t min_width = std::min(kMaxParityCount + 1, layout.get_node_count());
+  // A narrower stripe has larger fragments, for which fewer holders may have space.
+  for (uint32_t width = std::popcount(layout.writable_slots); width >= min_width;) {
+    const StripeShape shape = StripeShape::fit(page_count, width);
+    std::vector<std::pair<double, uint32_t>> candidates;
+    for (SlotMask slots = layout.writable_slots; slots != 0; slots &= slots - 1) {
+      const uint32_t slot = std::countr_zero(slots);
+      if (const auto cost =
+              estimate_cost_seconds(layout.members[slot], shape.get_full_block_count() * kPageSize, default_rate)) {
+        candidates.emplace_back(*cost, slot);
+      }
+    }
+    width = static_cast<uint32_t>(candidates.size());
+    if (width >= shape.get_width()) {
+      std::ranges::sort(candidates);
+      SlotMask chosen_slots = 0;
+      for (uint32_t index = 0; index < shape.get_width(); ++index) {
+        chosen_slots |= to_mask(candidates[index].second);
+      }
+      return Choice{make_group(set_index, chosen_slots), shape.get_width(), candidates[shape.get_width() - 1].first};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<double> HolderSelector::estimate_cost_seconds(NodeId holder, uint64_t size, double default_rate) {
+  const TimePoint now = client_.get_clock().now();
+  const Load load = loads_[holder];
+  if (client_.is_suspected(holder) || now < load.excluded_until) {
+    return std::nullopt;
+  }
+  // The random part breaks ties, so that writers with equal knowledge do not choose the same holders.
+  const double fragment_count = 1 + static_cast<double>(random_() % 1024) / 2048;
+  const double bytes = static_cast<double>(load.in_flight_bytes) + fragment_count * static_cast<double>(size);
+  const std::optional<HolderClient::Report> report = client_.find_report(holder);
+  if (!report) {
+    return bytes / default_rate;
+  }
+  const wire::HolderStatus& status = report->status;
+  const double age_seconds = to_seconds(now - report->time);
+  const bool is_full = status.free_bytes() < size;
+  // A holder that is not chosen sends no replies, so its recovery must be polled.
+  if (is_full || (status.write_rate() < default_rate / 2 && age_seconds > 1)) {
+    client_.ping_holder(holder).detach();
+  }
+  if (is_full) {
+    return std::nullopt;
+  }
+  const double used_fraction =
+      1 - static_cast<double>(status.free_bytes()) / std::max(1.0, static_cast<double>(status.capacity_bytes()));
+  // The other writers probably refill their backlog, so it is assumed to drain at half the disk's rate.
+  const double backlog_seconds = static_cast<double>(status.backlog_bytes()) / status.write_rate() - age_seconds / 2;
+  return std::max(0.0, backlog_seconds) +
+         (bytes + kFullDiskPenalty * used_fraction * static_cast<double>(size)) / status.write_rate();
+}
+
+std::optional<NodeId> HolderSelector::choose_relay(const std::vector<NodeId>& holders) {
+  const size_t first = random_() % holders.size();
+  for (size_t offset = 0; offset < holders.size(); ++offset) {
+    const NodeId holder = holders[(first + offset) % holders.size()];
+    const auto report = client_.find_report(holder);
+    const bool is_writing =
+        report && report->status.is_writing() && client_.get_clock().now() - report->time < kWritingStatusLifetime;
+    if (holder != client_.get_self() && !is_writing) {
+      return holder;
+    }
+  }
+  return std::nullopt;
+}
+
+void HolderSelector::add_load(const StripePlacement& stripe) {
+  for (const NodeId holder : stripe.holders) {
+    loads_[holder].in_flight_bytes += stripe.shape.get_full_block_count() * kPageSize;
+  }
+}
+
+void HolderSelector::remove_load(const StripePlacement& stripe) {
+  for (const NodeId holder : stripe.holders) {
+    loads_[holder].in_flight_bytes -= stripe.shape.get_full_block_count() * kPageSize;
+  }
+}
+
+void HolderSelector::record_outcome(const wire::FragmentOutcome& outcome) {
+  const auto code = static_cast<ErrorCode>(outcome.error_code());
+  if (outcome.error_code() == 0) {
+    client_.record_status(outcome.holder(), outcome.status());
+  } else if (code == ErrorCode::kTimeout || code == ErrorCode::kNoSpace) {
+    client_.suspect_holder(outcome.holder());
+  }
+  // A conflict is this node's old map, and no fault of the holder.
+  if (outcome.error_code() != 0 && code != ErrorCode::kConflict && code != ErrorCode::kTimeout) {
+    loads_[outcome.holder()].excluded_until = client_.get_clock().now() + kExclusionDuration;
+  }
+}
+
+double HolderSelector::get_mean_disk_rate() const {
+  double total_rate = 0;
+  size_t count = 0;
+  for (const NodeId holder : list_own_holders()) {
+    if (const auto report = client_.find_report(holder)) {
+      total_rate += report->status.write_rate();
+      ++count;
+    }
+  }
+  return count == 0 ? storage_.get_write_rate() : total_rate / static_cast<double>(count);
+}
+
+double HolderSelector::get_total_disk_rate(double drain_rate) const {
+  const double default_rate = get_mean_disk_rate();
+  double total_rate = 0;
+  for (const uint32_t set_index : std::span(set_order_).first(count_competing_sets(drain_rate))) {
+    std::vector<double> rates;
+    for (const NodeId holder : get_layout(set_index).get_writable_nodes()) {
+      const auto report = client_.find_report(holder);
+      if (holder == client_.get_self()) {
+        rates.push_back(storage_.get_write_rate());
+      } else if (!client_.is_suspected(holder)) {
+        rates.push_back(report ? report->status.write_rate() : default_rate);
+      }
+    }
+    total_rate += rates.empty() ? 0 : compute_set_rate(std::move(rates));
+  }
+  return total_rate > 0 ? total_rate : default_rate;
+}
+
+uint32_t HolderSelector::get_data_count() const {
+  return get_full_shape(std::max<size_t>(1, list_own_holders().size())).data_count;
+}
+
+}  // namespace floe::store

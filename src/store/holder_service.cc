@@ -1,0 +1,96 @@
+#include "store/holder_service.h"
+
+#include "base/probe.h"
+
+namespace floe::store {
+namespace {
+
+constexpr uint64_t kMaxRelayedBytes = uint64_t{64} << 20;
+
+}  // namespace
+
+HolderService::HolderService(wire::Messenger& messenger, HolderClient& client, const Placement& placement,
+                             FragmentStorage& storage, const WriteWindow& window)
+    : client_(client),
+      placement_(placement),
+      storage_(storage),
+      window_(window),
+      generation_(messenger.get_generation()) {
+  messenger.serve<wire::PingHolderRequestT>(
+      [this](NodeId sender, auto /*request*/) { return Future<wire::HolderReplyT>(make_reply(sender, 0s)); });
+  messenger.serve<wire::WithPayload<wire::WriteFragmentRequestT>>(
+      [this](NodeId /*sender*/, auto request) { return write_fragment(std::move(request)); });
+  messenger.serve<ScatterRequest>([this](NodeId /*sender*/, auto request) { return relay_stripe(std::move(request)); });
+  messenger.serve<wire::ReadFragmentRequestT>(
+      [this](NodeId /*sender*/, auto request) { return read_fragment(request); });
+  messenger.serve<wire::VerifyFragmentRequestT>(
+      [this](NodeId /*sender*/, auto request) { return storage_.verify_fragment(request.id); });
+}
+
+wire::HolderReplyT HolderService::make_reply(NodeId writer, Duration disk_latency) const {
+  const auto own = backlog_by_writer_.find(writer);
+  const uint64_t backlog_bytes = storage_.get_backlog_bytes();
+  const uint64_t own_bytes = own == backlog_by_writer_.end() ? 0 : std::min(own->second, backlog_bytes);
+  return {.status = {storage_.get_write_rate(), backlog_bytes - own_bytes, storage_.get_free_bytes(),
+                     storage_.get_capacity_bytes(), window_.get_in_flight_bytes() != 0},
+          .disk_seconds = to_seconds(disk_latency)};
+}
+
+Result<> HolderService::check_layout(const wire::Location& stripe, uint64_t layout_version) const {
+  if (placement_.version == 0) {
+    return make_error(ErrorCode::kUnavailable, "node {} has no placement map yet", client_.get_self());
+  }
+  const uint32_t set_index = get_set_index(stripe);
+  if (set_index < placement_.sets.size() && layout_version < placement_.sets[set_index].back().version) {
+    count_probe<"store.old_layout_refused">();
+    return make_error(ErrorCode::kConflict, "stripe {:#x} is for layout {}, but node {} has map {}", stripe.stripe(),
+                      layout_version, client_.get_self(), placement_.version);
+  }
+  return Ok{};
+}
+
+Future<wire::HolderReplyT> HolderService::write_fragment(wire::WithPayload<wire::WriteFragmentRequestT> request) {
+  const wire::FragmentId id = request.message.id;
+  const uint64_t layout_version = request.message.layout_version;
+  Blocks blocks{std::move(request.payload), std::move(request.message.checksums)};
+  co_await validate_fragment_id(id);
+  co_await verify_blocks(id, get_all_blocks(id), blocks);
+  co_await check_layout(id.stripe(), layout_version);
+
+  const NodeId writer = get_writer(id.stripe().stripe());
+  const uint64_t size = blocks.bytes.size();
+  const TimePoint start = client_.get_clock().now();
+  backlog_by_writer_[writer] += size;
+  const Result<> result = co_await storage_.append_fragment(id, std::move(blocks), layout_version).as_result();
+  backlog_by_writer_[writer] -= size;
+  if (backlog_by_writer_[writer] == 0) {
+    backlog_by_writer_.erase(writer);
+  }
+  co_await result;
+  co_await check_layout(id.stripe(), layout_version);
+  co_return make_reply(writer, client_.get_clock().now() - start);
+}
+
+Future<wire::ScatterReportT> HolderService::relay_stripe(ScatterRequest request) {
+  co_await validate_scatter_request(request);
+  if (relayed_bytes_ >= kMaxRelayedBytes) {
+    co_return make_error(ErrorCode::kUnavailable, "node {} is relaying {} bytes", client_.get_self(), relayed_bytes_);
+  }
+  const uint64_t size = request.payload.size();
+  Future<wire::ScatterReportT> scatter = scatter_stripe(client_, generation_, request);
+  request.payload = Buffer();
+  relayed_bytes_ += size;
+  Result<wire::ScatterReportT> report = co_await scatter.as_result();
+  relayed_bytes_ -= size;
+  co_return std::move(report);
+}
+
+Future<wire::WithPayload<wire::ReadFragmentReplyT>> HolderService::read_fragment(wire::ReadFragmentRequestT request) {
+  const BlockRange range{request.first_block, request.block_count};
+  Blocks blocks = co_await storage_.read_blocks(request.id, range);
+  wire::WithPayload<wire::ReadFragmentReplyT> reply{.payload = std::move(blocks.bytes)};
+  reply.message.checksums = std::move(blocks.checksums);
+  co_return std::move(reply);
+}
+
+}  // namespace floe::store

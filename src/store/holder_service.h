@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "store/fragment_storage.h"
+#include "store/layout.h"
+#include "store/stripe_scatter.h"
+#include "store/write_window.h"
+
+namespace floe::store {
+
+/// Serves this node's FragmentStorage to writers and readers, and relays stripes.
+///
+/// A write is acknowledged only if its layout is not older than this node's once the fragment is in the index. So the
+/// index at the adoption of a map contains every acknowledged fragment of older layouts, and a migration misses none.
+class HolderService : public AsyncScope {
+ public:
+  /// `window` belongs to this node's writer.
+  HolderService(wire::Messenger& messenger, HolderClient& client, const Placement& placement, FragmentStorage& storage,
+                const WriteWindow& window);
+
+  /// Whether fragments of a flush are queued at this node's link or disk.
+  bool is_flush_active() const { return !backlog_by_writer_.empty() || window_.get_in_flight_bytes() != 0; }
+
+ private:
+  wire::HolderReplyT make_reply(NodeId writer, Duration disk_latency) const;
+  Result<> check_layout(const wire::Location& stripe, uint64_t layout_version) const;
+  Future<wire::HolderReplyT> write_fragment(wire::WithPayload<wire::WriteFragmentRequestT> request);
+  Future<wire::ScatterReportT> relay_stripe(ScatterRequest request);
+  Future<wire::WithPayload<wire::ReadFragmentReplyT>> read_fragment(wire::ReadFragmentRequestT request);
+
+  HolderClient& client_;
+  const Placement& placement_;
+  FragmentStorage& storage_;
+  const WriteWindow& window_;
+  Generation generation_;
+  absl::btree_map<NodeId, uint64_t> backlog_by_writer_;
+  uint64_t relayed_bytes_ = 0;
+};
+
+}  // namespace floe::store

@@ -1,0 +1,197 @@
+#include "store/placement.h"
+
+#include <absl/container/btree_set.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "store/layout.h"
+
+namespace floe {
+namespace store {
+namespace {
+
+using NodeSet = absl::btree_set<NodeId>;
+using NodeList = std::vector<NodeId>;
+
+/// A full stripe still fits when two nodes are silent.
+constexpr size_t kMinSetSize = kMaxStripeWidth + kMaxParityCount;
+constexpr size_t kPreferredSetSize = 16;
+constexpr size_t kMaxMeanSetSize = 20;
+
+size_t choose_writable_set_count(const Placement& placement, size_t node_count) {
+  const size_t count =
+      std::ranges::count_if(placement.sets, [](const HolderSet& set) { return set.back().writable_slots != 0; });
+  if (node_count >= count * kMinSetSize && node_count <= count * kMaxMeanSetSize) {
+    return count;
+  }
+  return std::max<size_t>(1, (node_count + kPreferredSetSize / 2) / kPreferredSetSize);
+}
+
+/// Partitions `holders` into the writable nodes of the first sets, changing the set of as few nodes as possible.
+/// Consecutive nodes get different sets, since they tend to be hot, or to leave, together.
+std::vector<NodeList> partition_holders(const Placement& placement, const NodeSet& holders) {
+  std::vector<NodeList> parts(choose_writable_set_count(placement, holders.size()));
+  NodeSet unassigned = holders;
+  for (size_t index = 0; index < std::min(parts.size(), placement.sets.size()); ++index) {
+    for (const NodeId node : placement.sets[index].back().get_writable_nodes()) {
+      if (unassigned.erase(node) != 0) {
+        parts[index].push_back(node);
+      }
+    }
+  }
+  const auto get_size = [](const NodeList& part) { return part.size(); };
+  for (const NodeId node : unassigned) {
+    std::ranges::min_element(parts, {}, get_size)->push_back(node);
+  }
+  while (parts.size() > 1 && std::ranges::min_element(parts, {}, get_size)->size() < kMinSetSize) {
+    NodeList& largest = *std::ranges::max_element(parts, {}, get_size);
+    std::ranges::min_element(parts, {}, get_size)->push_back(largest.back());
+    largest.pop_back();
+  }
+  return parts;
+}
+
+/// Gives `node` a slot. It prefers the slot of a node that this plan removes, whose fragments must move anyway; then
+/// an unused slot, which attracts almost no existing fragment; then any vacant slot; then a read-only one.
+uint32_t assign_slot(Layout& layout, NodeId node, SlotMask vacated_slots) {
+  const auto slot_count = static_cast<uint32_t>(layout.members.size());
+  for (uint32_t slot = 0; slot < slot_count; ++slot) {
+    if ((vacated_slots & to_mask(slot)) != 0 && layout.members[slot] == NodeId::kNone) {
+      layout.members[slot] = node;
+      return slot;
+    }
+  }
+  if (slot_count < kMaxSlotCount) {
+    layout.members.push_back(node);
+    return slot_count;
+  }
+  const uint32_t slot = layout.find_slot(NodeId::kNone).value_or(std::countr_one(layout.writable_slots));
+  FLOE_CHECK(slot < kMaxSlotCount);
+  layout.members[slot] = node;
+  return slot;
+}
+
+/// Returns the successor of `layout` in which `writable_nodes` take the new stripes. Other members that are still in
+/// `holders` keep their fragments. Nodes from `substitutes` are added until a full stripe fits.
+Layout plan_layout(Layout layout, const NodeSet& holders, const NodeList& writable_nodes, const NodeList& substitutes) {
+  SlotMask vacated_slots = 0;
+  layout.writable_slots = 0;
+  for (size_t slot = 0; slot < layout.members.size(); ++slot) {
+    NodeId& member = layout.members[slot];
+    if (std::ranges::count(writable_nodes, member) != 0) {
+      layout.writable_slots |= to_mask(slot);
+    } else if (member != NodeId::kNone && !holders.contains(member)) {
+      member = NodeId::kNone;
+      vacated_slots |= to_mask(slot);
+    }
+  }
+  for (const NodeId node : writable_nodes) {
+    if (!layout.find_slot(node)) {
+      layout.writable_slots |= to_mask(assign_slot(layout, node, vacated_slots));
+    }
+  }
+  for (const NodeId node : substitutes) {
+    if (layout.get_node_count() < kMaxStripeWidth && !layout.find_slot(node)) {
+      assign_slot(layout, node, vacated_slots);
+    }
+  }
+  return layout;
+}
+
+/// Returns the layouts of `set` from which `target` must be filled: one for each distinct list of members.
+HolderSet list_source_layouts(const HolderSet& set, const Layout& target, const NodeList& lost_nodes) {
+  HolderSet sources;
+  for (Layout layout : set) {
+    layout.writable_slots = 0;
+    for (const NodeId node : lost_nodes) {
+      if (const auto slot = layout.find_slot(node)) {
+        layout.lost_slots |= to_mask(*slot);
+      }
+    }
+    if (const auto equal = std::ranges::find(sources, layout.members, &Layout::members); equal != sources.end()) {
+      equal->lost_slots |= layout.lost_slots;
+    } else if (layout.members != target.members || layout.lost_slots != 0) {
+      sources.push_back(std::move(layout));
+    }
+  }
+  return sources;
+}
+
+HolderSet plan_set(const HolderSet& set, Layout target, const NodeList& lost_nodes, uint64_t version) {
+  HolderSet successor = list_source_layouts(set, target, lost_nodes);
+  successor.push_back(std::move(target));
+  if (successor != set) {
+    successor.back().version = version;
+  }
+  return successor;
+}
+
+}  // namespace
+}  // namespace store
+
+using store::HolderSet;
+using store::Layout;
+using store::Placement;
+
+Result<> validate_placement(const wire::PlacementMapT& map) {
+  FLOE_RETURN_IF_ERROR(Placement::decode(map));
+  return Ok{};
+}
+
+wire::PlacementMapT plan_placement(const wire::PlacementMapT& current, const PlacementGoal& goal) {
+  FLOE_CHECK(!goal.holders.empty());
+  const Placement previous = *Placement::decode(current);
+  const store::NodeSet holders(goal.holders.begin(), goal.holders.end());
+  const std::vector<store::NodeList> parts = store::partition_holders(previous, holders);
+
+  Placement next{.version = previous.version + 1, .sets = previous.sets};
+  next.sets.resize(std::max(parts.size(), previous.sets.size()));
+  for (size_t index = 0; index < next.sets.size(); ++index) {
+    HolderSet& set = next.sets[index];
+    const store::NodeList& part = parts[index % parts.size()];
+    Layout target = store::plan_layout(set.empty() ? Layout{} : set.back(), holders,
+                                       index < parts.size() ? part : store::NodeList{}, part);
+    set = store::plan_set(set, std::move(target), goal.lost_nodes, next.version);
+  }
+  return next.sets == previous.sets ? current : next.encode();
+}
+
+bool has_pending_migration(const wire::PlacementMapT& map) {
+  return std::ranges::adjacent_find(map.layouts, {}, &wire::LayoutRecord::set_index) != map.layouts.end();
+}
+
+wire::PlacementMapT finish_migration(const wire::PlacementMapT& map) {
+  Placement placement = *Placement::decode(map);
+  ++placement.version;
+  for (HolderSet& set : placement.sets) {
+    set.erase(set.begin(), set.end() - 1);
+  }
+  return placement.encode();
+}
+
+bool depends_on_node(const wire::PlacementMapT& map, NodeId node) { return std::ranges::count(map.members, node) != 0; }
+
+uint32_t get_redundancy(const wire::PlacementMapT& map) {
+  const Placement placement = *Placement::decode(map);
+  uint32_t redundancy = placement.sets.empty() ? 0 : store::kMaxParityCount;
+  for (const HolderSet& set : placement.sets) {
+    for (const Layout& layout : set) {
+      const uint32_t parity_count = std::min(store::kMaxParityCount, layout.get_node_count() - 1);
+      const uint32_t lost_count = std::popcount(layout.lost_slots);
+      redundancy = std::min(redundancy, parity_count - std::min(parity_count, lost_count));
+    }
+  }
+  return redundancy;
+}
+
+double get_write_amplification(const wire::PlacementMapT& map) {
+  uint32_t width = 1;
+  for (const wire::LayoutRecord& layout : map.layouts) {
+    width = std::max<uint32_t>(width, std::popcount(layout.writable_slots()));
+  }
+  const auto shape = store::StripeShape::fit(store::kMaxStripePageCount, width);
+  return static_cast<double>(shape.get_width()) / shape.data_count;
+}
+
+}  // namespace floe

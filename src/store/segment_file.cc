@@ -1,0 +1,213 @@
+#include "store/segment_file.h"
+
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/hash.h"
+#include "base/probe.h"
+#include "wire/codec.h"
+
+namespace floe::store {
+namespace {
+
+constexpr std::string_view kNamePrefix = "fragments-";
+constexpr size_t kNumberDigitCount = 12;
+constexpr uint64_t kMagic = 0x4741'5246'454f'4c46;  // "FLOEFRAG"
+/// Takes the role of the offset in the checksum of an index file.
+constexpr uint64_t kIndexOffset = ~uint64_t{0};
+/// How much is read at a time in search of the next batch header after a damaged one.
+constexpr size_t kSearchSize = size_t{256} << 10;
+
+/// Precedes a FragmentList. Its layout is the same in every format version.
+struct RecordPrefix {
+  uint64_t magic = kMagic;
+  /// Covers the rest of the record, and is seeded with the record's segment and offset.
+  uint32_t checksum = 0;
+  uint32_t format_version = 0;
+  uint64_t body_size = 0;
+};
+static_assert(sizeof(RecordPrefix) == 24);
+
+uint32_t compute_record_checksum(std::span<const std::byte> record, SegmentNumber segment, uint64_t offset) {
+  return compute_crc32c(record.subspan(offsetof(RecordPrefix, format_version)),
+                        static_cast<uint32_t>(mix_bits(mix_bits(segment) ^ offset)));
+}
+
+Buffer encode_record(SegmentNumber segment, uint64_t offset, const StoredFragments& fragments, uint32_t format_version,
+                     size_t alignment) {
+  wire::FragmentListT list;
+  for (const wire::StoredFragmentT& fragment : fragments) {
+    list.fragments.push_back(std::make_unique<wire::StoredFragmentT>(fragment));
+  }
+  const Buffer body = wire::serialize(list);
+  RecordPrefix prefix{.format_version = format_version, .body_size = body.size()};
+  const size_t size = sizeof(prefix) + body.size();
+  Buffer record = Buffer::allocate(divide_rounding_up(size, alignment) * alignment);
+  std::ranges::fill(record.span().subspan(size), std::byte{0});
+  std::memcpy(record.data() + sizeof(prefix), body.data(), body.size());
+  std::memcpy(record.data(), &prefix, sizeof(prefix));
+  prefix.checksum = compute_record_checksum(record.span().first(size), segment, offset);
+  std::memcpy(record.data(), &prefix, sizeof(prefix));
+  return record;
+}
+
+std::optional<RecordPrefix> read_prefix(std::span<const std::byte> bytes) {
+  RecordPrefix prefix;
+  if (bytes.size() < sizeof(prefix)) {
+    return std::nullopt;
+  }
+  std::memcpy(&prefix, bytes.data(), sizeof(prefix));
+  return prefix.magic == kMagic ? std::optional(prefix) : std::nullopt;
+}
+
+/// Fails with kDataLoss for a damaged record, and with kInvalidArgument for an intact one of another version.
+Result<StoredFragments> decode_record(const Buffer& record, SegmentNumber segment, uint64_t offset) {
+  const std::string name = offset == kIndexOffset ? get_index_name(segment) : get_segment_name(segment);
+  const Error damage = make_error(ErrorCode::kDataLoss, "file {} has a damaged record", name);
+  const std::optional<RecordPrefix> prefix = read_prefix(record.span());
+  if (!prefix || prefix->body_size > record.size() - sizeof(RecordPrefix)) {
+    return damage;
+  }
+  const auto bytes = record.span().first(sizeof(RecordPrefix) + prefix->body_size);
+  if (prefix->checksum != compute_record_checksum(bytes, segment, offset)) {
+    return damage;
+  }
+  if (prefix->format_version != kFormatVersion) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "file {} has store format version {}, but this program reads only {}", name,
+                      prefix->format_version, kFormatVersion);
+  }
+  Result<wire::FragmentListT> list = wire::deserialize<wire::FragmentListT>(bytes.subspan(sizeof(RecordPrefix)));
+  if (!list) {
+    return damage;
+  }
+  StoredFragments fragments;
+  for (const auto& fragment : list->fragments) {
+    if (!validate_fragment_id(fragment->id) || fragment->checksums.size() != get_all_blocks(fragment->id).count ||
+        fragment->offset % kPageSize != 0) {
+      return damage;
+    }
+    fragments.push_back(std::move(*fragment));
+  }
+  return fragments;
+}
+
+uint64_t get_size(const wire::StoredFragmentT& fragment) { return fragment.checksums.size() * kPageSize; }
+
+struct Batch {
+  /// Their offsets are from the start of the segment.
+  StoredFragments fragments;
+  uint64_t end_offset = 0;
+};
+
+Future<Batch> read_batch_header(const AsyncScope& /*scope*/, Disk& disk, SegmentNumber segment, uint64_t offset,
+                                uint64_t file_size) {
+  Buffer header = co_await disk.read(get_segment_name(segment), offset, kPageSize);
+  const std::optional<RecordPrefix> prefix = read_prefix(header.span());
+  if (prefix && prefix->body_size < file_size - offset && sizeof(RecordPrefix) + prefix->body_size > kPageSize) {
+    const size_t header_size = count_pages(sizeof(RecordPrefix) + prefix->body_size) * kPageSize;
+    header = co_await disk.read(get_segment_name(segment), offset, header_size);
+  }
+  Batch batch;
+  batch.fragments = co_await decode_record(header, segment, offset);
+  batch.end_offset = offset + header.size();
+  for (wire::StoredFragmentT& fragment : batch.fragments) {
+    fragment.offset += offset + header.size();
+    batch.end_offset += get_size(fragment);
+  }
+  co_return std::move(batch);
+}
+
+/// Returns the offset of the first page from `offset` on that may begin a batch, or at least `file_size`.
+Future<uint64_t> find_batch_header(const AsyncScope& /*scope*/, Disk& disk, SegmentNumber segment, uint64_t offset,
+                                   uint64_t file_size) {
+  for (; offset < file_size; offset += kSearchSize) {
+    const Result<Buffer> bytes = co_await disk.read(get_segment_name(segment), offset, kSearchSize).as_result();
+    for (size_t position = 0; bytes && position < bytes->size(); position += kPageSize) {
+      if (read_prefix(bytes->span().subspan(position))) {
+        co_return offset + position;
+      }
+    }
+  }
+  co_return offset;
+}
+
+Future<StoredFragments> scan_segment(const AsyncScope& scope, Disk& disk, SegmentNumber segment, uint64_t size) {
+  StoredFragments fragments;
+  StoredFragments last_batch;
+  for (uint64_t offset = 0; offset < size;) {
+    Result<Batch> batch = co_await read_batch_header(scope, disk, segment, offset, size).as_result();
+    if (batch.has_error(ErrorCode::kInvalidArgument)) {
+      co_return batch.error();
+    }
+    if (!batch) {
+      count_probe<"store.damaged_batch_header">();
+      offset = co_await find_batch_header(scope, disk, segment, offset + kPageSize, size);
+      continue;
+    }
+    std::ranges::move(last_batch, std::back_inserter(fragments));
+    last_batch = std::move(batch->fragments);
+    offset = batch->end_offset;
+  }
+  // A batch is written only after the previous one is synced, so only the last can be torn.
+  for (wire::StoredFragmentT& fragment : last_batch) {
+    const Result<Buffer> bytes =
+        co_await disk.read(get_segment_name(segment), fragment.offset, get_size(fragment)).as_result();
+    if (bytes && verify_blocks(fragment.id, get_all_blocks(fragment.id), {*bytes, fragment.checksums})) {
+      fragments.push_back(std::move(fragment));
+    } else {
+      count_probe<"store.torn_fragment">();
+    }
+  }
+  co_return std::move(fragments);
+}
+
+Future<StoredFragments> read_index(const AsyncScope& /*scope*/, Disk& disk, SegmentNumber segment) {
+  const Buffer record = co_await disk.read_file(get_index_name(segment));
+  co_return decode_record(record, segment, kIndexOffset);
+}
+
+}  // namespace
+
+std::string get_segment_name(SegmentNumber segment) {
+  return fmt::format("{}{:0{}}.data", kNamePrefix, segment, kNumberDigitCount);
+}
+
+std::string get_index_name(SegmentNumber segment) {
+  return fmt::format("{}{:0{}}.index", kNamePrefix, segment, kNumberDigitCount);
+}
+
+std::optional<SegmentNumber> parse_segment_number(const std::string& file_name) {
+  SegmentNumber segment = 0;
+  if (file_name.starts_with(kNamePrefix) &&
+      absl::SimpleAtoi(file_name.substr(kNamePrefix.size(), kNumberDigitCount), &segment) &&
+      (file_name == get_segment_name(segment) || file_name == get_index_name(segment))) {
+    return segment;
+  }
+  return std::nullopt;
+}
+
+Buffer encode_batch_header(SegmentNumber segment, uint64_t offset, const StoredFragments& fragments) {
+  return encode_record(segment, offset, fragments, kFormatVersion, kPageSize);
+}
+
+Buffer encode_index(SegmentNumber segment, const StoredFragments& fragments, uint32_t format_version) {
+  return encode_record(segment, kIndexOffset, fragments, format_version, 1);
+}
+
+Future<SegmentContents> load_segment(const AsyncScope& scope, Disk& disk, SegmentNumber segment, uint64_t size) {
+  Result<StoredFragments> fragments = co_await read_index(scope, disk, segment).as_result();
+  SegmentContents contents{.has_index = static_cast<bool>(fragments)};
+  if (!fragments && !fragments.has_error(ErrorCode::kInvalidArgument)) {
+    fragments = co_await scan_segment(scope, disk, segment, size).as_result();
+  }
+  contents.fragments = co_await std::move(fragments);
+  std::erase_if(contents.fragments, [size](const wire::StoredFragmentT& fragment) {
+    return fragment.offset > size || get_size(fragment) > size - fragment.offset;
+  });
+  co_return std::move(contents);
+}
+
+}  // namespace floe::store

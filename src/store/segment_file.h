@@ -1,0 +1,41 @@
+// The files of a holder. docs/store.md specifies the format.
+//
+// A segment is an append-only sequence of batches: a header that lists fragments, then their blocks. A closed segment
+// also has an index file, which repeats all its headers.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "env/disk.h"
+#include "store/fragment.h"
+
+namespace floe::store {
+
+using SegmentNumber = uint64_t;
+using StoredFragments = std::vector<wire::StoredFragmentT>;
+
+inline constexpr uint32_t kFormatVersion = 1;
+
+std::string get_segment_name(SegmentNumber segment);
+std::string get_index_name(SegmentNumber segment);
+/// Returns the segment of a segment file or an index file, and nothing for any other file.
+std::optional<SegmentNumber> parse_segment_number(const std::string& file_name);
+
+/// Returns whole pages. The offsets of `fragments` are relative to the end of the header.
+Buffer encode_batch_header(SegmentNumber segment, uint64_t offset, const StoredFragments& fragments);
+Buffer encode_index(SegmentNumber segment, const StoredFragments& fragments, uint32_t format_version = kFormatVersion);
+
+struct SegmentContents {
+  StoredFragments fragments;
+  /// False if the index file is missing or corrupt, so that `fragments` comes from the batch headers.
+  bool has_index = false;
+};
+
+/// Lists the fragments of a segment file of `size` bytes, omitting those that are cut off or that a power cut has torn.
+/// Damage is not an error; an unknown format version is kInvalidArgument. `disk` outlives `scope`.
+Future<SegmentContents> load_segment(const AsyncScope& scope, Disk& disk, SegmentNumber segment, uint64_t size);
+
+}  // namespace floe::store

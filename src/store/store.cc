@@ -1,0 +1,209 @@
+#include "store/store.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "store/migrator.h"
+#include "store/stripe_writer.h"
+
+namespace floe {
+namespace {
+
+constexpr size_t kMaxInlineBlobSize = 2048;
+constexpr size_t kBlobReadAheadStripeCount = 4;
+
+/// Returns `bytes` extended with zeros to whole pages.
+Buffer pad_to_pages(const Buffer& bytes) {
+  return store::extend_with_zeros(bytes, count_pages(bytes.size()) * kPageSize);
+}
+
+StripeHealth summarize_inspection(const store::StripeReader::Inspection& inspection) {
+  StripeHealth health{.redundancy = static_cast<int>(inspection.placement.shape.parity_count)};
+  for (size_t index = 0; index < inspection.results.size(); ++index) {
+    if (const Result<>& result = inspection.results[index]; !result) {
+      --health.redundancy;
+      ++health.damaged_fragment_count;
+      health.problem += fmt::format("{}node {}: {}", health.problem.empty() ? "" : "; ",
+                                    inspection.placement.holders[index], result.error().message);
+    }
+  }
+  return health;
+}
+
+}  // namespace
+
+struct Store::Components {
+  Components(wire::Router& router, Random& random, FragmentStorage& storage, Generation generation)
+      : network(router.get_network()),
+        messenger(router, generation),
+        client(router),
+        writer(client, random, placement, storage, generation),
+        reader(router, client, placement),
+        service(messenger, client, placement, storage, writer.get_window()),
+        collector(messenger, client, placement, storage),
+        migrator(messenger, client, placement, storage, reader, collector, service) {}
+
+  Network& network;
+  store::Placement placement;
+  wire::Messenger messenger;
+  store::HolderClient client;
+  store::StripeWriter writer;
+  store::StripeReader reader;
+  store::HolderService service;
+  store::GarbageCollector collector;
+  store::Migrator migrator;
+};
+
+Store::Store(wire::Router& router, Random& random, FragmentStorage& storage, Generation generation)
+    : components_(std::make_unique<Components>(router, random, storage, generation)) {}
+
+Store::~Store() = default;
+
+void Store::set_placement(const wire::PlacementMapT& map) {
+  if (map.version <= components_->placement.version) {
+    return;
+  }
+  Result<store::Placement> placement = store::Placement::decode(map);
+  if (!placement || placement->sets.size() < components_->placement.sets.size()) {
+    spdlog::error("ignored placement map {}: {}", map.version, placement ? "it lacks sets" : placement.error().message);
+    return;
+  }
+  components_->placement = *std::move(placement);
+  for (const NodeId holder : components_->writer.update_placement()) {
+    if (holder != components_->client.get_self()) {
+      components_->network.connect(holder, Lane::kBulk);
+    }
+  }
+  placement_changed_.notify_all();
+}
+
+Future<> Store::wait_for_placement() {
+  while (components_->placement.version == 0) {
+    co_await placement_changed_.wait();
+  }
+  co_return Ok{};
+}
+
+void Store::set_epoch(Epoch epoch) {
+  components_->writer.set_epoch(epoch);
+  components_->collector.set_epoch(epoch);
+}
+
+void Store::set_buffer_limit(uint64_t byte_count) { components_->writer.get_window().set_size_limit(byte_count); }
+
+uint32_t Store::get_stripe_capacity() const { return components_->writer.get_stripe_capacity(); }
+
+Future<> Store::wait_for_write_capacity() { return components_->writer.get_window().wait_for_capacity(); }
+
+void Store::close_stripes_later(std::vector<wire::Location> stripes) {
+  post(guard([this, stripes = std::move(stripes)] {
+    for (const wire::Location& stripe : stripes) {
+      components_->writer.close_stripe(stripe);
+    }
+  }));
+}
+
+Future<wire::Location> Store::write_stripe(Buffer pages) {
+  Promise<wire::Location> promise;
+  Future<wire::Location> future = promise.get_future();
+  components_->writer.write_stripe(std::move(pages))
+      .then(guard([this, promise = std::move(promise)](Result<wire::Location> stripe) mutable {
+        promise.set(stripe);
+        close_stripes_later(stripe ? std::vector{*stripe} : std::vector<wire::Location>());
+      }));
+  return future;
+}
+
+Future<Buffer> Store::read_pages(wire::Location first, uint32_t page_count) {
+  co_await wait_for_placement();
+  co_return co_await components_->reader.read_pages(first, page_count);
+}
+
+Future<wire::BlobT> Store::write_blob(Buffer bytes) {
+  Promise<wire::BlobT> promise;
+  Future<wire::BlobT> future = promise.get_future();
+  write_blob_stripes(std::move(bytes))
+      .then(guard([this, promise = std::move(promise)](Result<wire::BlobT> blob) mutable {
+        promise.set(blob);
+        close_stripes_later(blob ? blob->stripes : std::vector<wire::Location>());
+      }));
+  return future;
+}
+
+Future<wire::BlobT> Store::write_blob_stripes(Buffer bytes) {
+  wire::BlobT blob;
+  blob.size = bytes.size();
+  if (bytes.size() <= kMaxInlineBlobSize) {
+    blob.inline_bytes.assign(bytes.as_text().begin(), bytes.as_text().end());
+    co_return std::move(blob);
+  }
+  co_await wait_for_placement();
+  std::vector<Future<wire::Location>> writes;
+  for (size_t offset = 0; offset < bytes.size();) {
+    co_await wait_for_write_capacity();
+    const Buffer part = bytes.slice(offset, std::min(bytes.size() - offset, get_stripe_capacity() * kPageSize));
+    writes.push_back(components_->writer.write_stripe(pad_to_pages(part)));
+    offset += part.size();
+  }
+  blob.stripes = co_await wait_for_all(std::move(writes));
+  co_return std::move(blob);
+}
+
+Future<Buffer> Store::read_blob(wire::BlobT blob) {
+  uint64_t page_count = 0;
+  for (const wire::Location& stripe : blob.stripes) {
+    page_count += stripe.stripe_page_count();
+  }
+  if (blob.stripes.empty() ? blob.size != blob.inline_bytes.size() : count_pages(blob.size) != page_count) {
+    co_return make_error(ErrorCode::kInvalidArgument, "a blob of {} bytes has {} inline bytes and {} stored pages",
+                         blob.size, blob.inline_bytes.size(), page_count);
+  }
+  if (blob.stripes.empty()) {
+    co_return Buffer::copy_from(std::as_bytes(std::span(blob.inline_bytes)));
+  }
+  std::vector<Buffer> parts;
+  std::deque<Future<Buffer>> reads;
+  for (auto stripe = blob.stripes.begin(); parts.size() < blob.stripes.size(); reads.pop_front()) {
+    for (; stripe != blob.stripes.end() && reads.size() < kBlobReadAheadStripeCount; ++stripe) {
+      reads.push_back(read_pages(*stripe, stripe->stripe_page_count()));
+    }
+    Buffer part = co_await std::move(reads.front());
+    parts.push_back(std::move(part));
+  }
+  // A single part is a slice of a packet, with any alignment; a second one forces an aligned copy.
+  parts.emplace_back();
+  co_return store::concatenate_buffers(parts).slice(0, blob.size);
+}
+
+Future<StripeHealth> Store::verify_stripe(wire::Location stripe) {
+  co_await wait_for_placement();
+  const auto inspections = co_await components_->reader.inspect_stripe(stripe);
+  std::vector<StripeHealth> healths(inspections.size());
+  std::ranges::transform(inspections, healths.begin(), summarize_inspection);
+  co_return *std::ranges::max_element(healths, {}, &StripeHealth::redundancy);
+}
+
+double Store::get_drain_rate() const { return components_->writer.get_drain_rate(); }
+
+Future<> Store::probe_drain_rate() {
+  co_await wait_for_placement();
+  co_return co_await components_->writer.probe_drain_rate();
+}
+
+std::vector<wire::Location> Store::get_open_stripes() const { return components_->writer.get_open_stripes(); }
+
+Future<> Store::mark_stripes(Epoch epoch, std::vector<wire::Location> stripes) {
+  co_await wait_for_placement();
+  co_return co_await components_->collector.mark_stripes(epoch, std::move(stripes));
+}
+
+Future<> Store::sweep_stripes(Epoch epoch) { return components_->collector.sweep_stripes(epoch); }
+
+Future<> Store::migrate_fragments() {
+  co_await wait_for_placement();
+  co_return co_await components_->migrator.migrate_fragments();
+}
+
+}  // namespace floe

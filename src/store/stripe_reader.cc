@@ -1,0 +1,217 @@
+#include "store/stripe_reader.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "base/probe.h"
+
+namespace floe::store {
+namespace {
+
+/// For a holder that answers pings while its disk does not answer. A silent holder is detected sooner.
+constexpr Duration kReadTimeout = 15s;
+constexpr Duration kVerifyTimeout = 120s;
+constexpr Duration kRetryDuration = 8s;
+constexpr Duration kRetryDelay = 250ms;
+
+bool is_permanent(ErrorCode code) { return code == ErrorCode::kNotFound || code == ErrorCode::kDataLoss; }
+
+/// The causes are in the Attempt.
+Error make_unreadable_error() { return {ErrorCode::kDataLoss, "too few fragments are readable"}; }
+
+}  // namespace
+
+Future<Buffer> StripeReader::read_pages(wire::Location first, uint32_t page_count) {
+  if (page_count == 0 || uint64_t{first.page_offset()} + page_count > first.stripe_page_count()) {
+    return make_error(ErrorCode::kInvalidArgument, "{} pages from page {} are outside stripe {:#x} of {} pages",
+                      page_count, first.page_offset(), first.stripe(), first.stripe_page_count());
+  }
+  return run_attempts(first, [this, first, page_count](AttemptPointer attempt) {
+    return read_from_any_coding(std::move(attempt), first.page_offset(), page_count);
+  });
+}
+
+Future<Buffer> StripeReader::obtain_fragment(wire::FragmentId id) {
+  return run_attempts(id.stripe(),
+                      [this, id](AttemptPointer attempt) { return copy_or_compute_fragment(std::move(attempt), id); });
+}
+
+StripeReader::AttemptPointer StripeReader::begin_attempt(const wire::Location& stripe, bool is_exhaustive) const {
+  auto attempt = std::make_shared<Attempt>(Attempt{.stripe = stripe, .is_exhaustive = is_exhaustive});
+  for (const StripePlacement& placement : placement_.locate_stripe(stripe)) {
+    auto coding = std::ranges::find(attempt->codings, placement.shape.data_count,
+                                    [](const Coding& other) { return other.shape.data_count; });
+    if (coding == attempt->codings.end()) {
+      coding = attempt->codings.insert(coding, {placement.shape, {}});
+      coding->sources.resize(placement.shape.data_count + kMaxParityCount);
+    }
+    for (uint32_t index = 0; index < placement.holders.size(); ++index) {
+      std::vector<Source>& sources = coding->sources[index];
+      if (std::ranges::count(sources, placement.holders[index], &Source::node) == 0) {
+        sources.push_back({placement.holders[index], placement.is_lost(index)});
+      }
+    }
+  }
+  return attempt;
+}
+
+Future<Buffer> StripeReader::run_attempts(wire::Location stripe, Operation operation) {
+  const TimePoint deadline = client_.get_clock().now() + kRetryDuration;
+  for (bool is_exhaustive = false;; is_exhaustive = true) {
+    co_await placement_.validate_stripe(stripe);
+    const uint64_t map_version = placement_.version;
+    const AttemptPointer attempt = begin_attempt(stripe, is_exhaustive);
+    Result<Buffer> result = co_await operation(attempt).as_result();
+    if (result) {
+      co_return std::move(result);
+    }
+    if (!is_exhaustive || map_version != placement_.version) {
+      continue;
+    }
+    if (!attempt->has_transient_error || client_.get_clock().now() >= deadline) {
+      Error error = make_error(attempt->has_transient_error ? ErrorCode::kUnavailable : ErrorCode::kDataLoss,
+                               "stripe {:#x} has too few readable fragments", stripe.stripe());
+      for (const auto& [node, message] : attempt->errors) {
+        error.message += fmt::format("; node {}: {}", node, message);
+      }
+      co_return error;
+    }
+    co_await sleep_for(client_.get_clock(), kRetryDelay);
+  }
+}
+
+Future<Buffer> StripeReader::read_from_any_coding(AttemptPointer attempt, uint32_t first_page, uint32_t page_count) {
+  for (const Coding& coding : attempt->codings) {
+    const uint32_t block_count = coding.shape.get_full_block_count();
+    std::vector<Future<Buffer>> reads;
+    for (uint32_t page = first_page; page < first_page + page_count;) {
+      const uint32_t block = page % block_count;
+      const BlockRange range{block, std::min(block_count - block, first_page + page_count - page)};
+      reads.push_back(read_or_reconstruct(attempt, coding, page / block_count, range));
+      page += range.count;
+    }
+    const Result<std::vector<Buffer>> parts = co_await wait_for_all(std::move(reads)).as_result();
+    if (parts) {
+      co_return concatenate_buffers(*parts);
+    }
+  }
+  co_return make_unreadable_error();
+}
+
+Future<Buffer> StripeReader::copy_or_compute_fragment(AttemptPointer attempt, wire::FragmentId id) {
+  const BlockRange range = get_all_blocks(id);
+  for (const Coding& coding : attempt->codings) {
+    if (coding.shape.data_count == id.data_count()) {
+      Result<Buffer> bytes = co_await read_or_reconstruct(attempt, coding, id.index(), range).as_result();
+      if (bytes) {
+        co_return std::move(bytes);
+      }
+    }
+  }
+  std::erase_if(attempt->codings, [&id](const Coding& coding) { return coding.shape.data_count == id.data_count(); });
+  const StripeShape shape{id.stripe().stripe_page_count(), id.data_count()};
+  count_probe<"store.recoded_fragment">();
+  if (id.index() < shape.data_count) {
+    co_return co_await read_from_any_coding(attempt, id.index() * shape.get_full_block_count(), range.count);
+  }
+  const Buffer pages = co_await read_from_any_coding(attempt, 0, shape.page_count);
+  const uint32_t index = id.index();
+  co_return compute_fragments(split_stripe(shape, pages), std::span(&index, 1), range.count * kPageSize).front();
+}
+
+Future<Buffer> StripeReader::read_or_reconstruct(AttemptPointer attempt, const Coding& coding, uint32_t index,
+                                                 BlockRange range) {
+  Result<Buffer> bytes = co_await read_blocks(attempt, coding, index, range).as_result();
+  if (!bytes) {
+    bytes = co_await reconstruct_blocks(attempt, coding, index, range).as_result();
+  }
+  co_return std::move(bytes);
+}
+
+Future<Buffer> StripeReader::reconstruct_blocks(AttemptPointer attempt, const Coding& coding, uint32_t index,
+                                                BlockRange range) {
+  std::vector<CodedBytes> inputs;
+  std::deque<std::pair<uint32_t, Future<Buffer>>> reads;
+  for (uint32_t next_index = 0; inputs.size() < coding.shape.data_count; reads.pop_front()) {
+    // Only as many reads run as are needed, and each failure starts one more.
+    for (; next_index < coding.sources.size() && inputs.size() + reads.size() < coding.shape.data_count; ++next_index) {
+      if (next_index != index) {
+        reads.emplace_back(next_index, read_blocks(attempt, coding, next_index, range));
+      }
+    }
+    if (reads.empty()) {
+      co_return make_unreadable_error();
+    }
+    const Result<Buffer> bytes = co_await reads.front().second.as_result();
+    if (bytes) {
+      inputs.push_back({reads.front().first, *bytes});
+    }
+  }
+  count_probe<"store.degraded_read">();
+  co_return compute_fragments(inputs, std::span(&index, 1), range.count * kPageSize).front();
+}
+
+// The result is short, or empty, where `range` passes the end of the last data fragment.
+Future<Buffer> StripeReader::read_blocks(AttemptPointer attempt, const Coding& coding, uint32_t index,
+                                         BlockRange range) {
+  const wire::FragmentId id = make_fragment_id(attempt->stripe, coding.shape.data_count, index);
+  const uint32_t block_count = coding.shape.get_block_count(index);
+  if (range.first >= block_count) {
+    co_return Buffer();
+  }
+  range.count = std::min(range.count, block_count - range.first);
+  // A copy, since the operation may drop the coding while this read still runs.
+  const std::vector<Source> sources = coding.sources[index];
+  for (const Source& source : sources) {
+    if (!attempt->is_exhaustive && (source.is_lost || client_.is_suspected(source.node))) {
+      continue;
+    }
+    Result<Buffer> bytes = co_await fetch_blocks(source.node, id, range).as_result();
+    if (bytes) {
+      co_return std::move(bytes);
+    }
+    attempt->errors.emplace(source.node, bytes.error().message);
+    attempt->has_transient_error |= !is_permanent(bytes.error().code) && !source.is_lost;
+  }
+  co_return make_unreadable_error();
+}
+
+Future<Buffer> StripeReader::fetch_blocks(NodeId holder, wire::FragmentId id, BlockRange range) {
+  using Reply = wire::WithPayload<wire::ReadFragmentReplyT>;
+  const wire::ReadFragmentRequestT request{.id = id, .first_block = range.first, .block_count = range.count};
+  Result<Reply> reply = co_await client_.call<Reply>(holder, request, kAnyGeneration, kReadTimeout).as_result();
+  const Result<> result =
+      reply ? verify_blocks(id, range, {reply->payload, std::move(reply->message.checksums)}) : Result<>(reply.error());
+  if (result) {
+    co_return reply->payload;
+  }
+  // While a migration is pending, missing fragments are expected.
+  const bool is_migrating = placement_.sets[get_set_index(id.stripe())].size() > 1;
+  if (result.has_error(ErrorCode::kDataLoss) || (result.has_error(ErrorCode::kNotFound) && !is_migrating)) {
+    router_.send(holder, Lane::kControl, wire::encode(wire::RepairHintT{.stripe = id.stripe()}), kAnyGeneration);
+  }
+  co_return result.error();
+}
+
+Future<std::vector<StripeReader::Inspection>> StripeReader::inspect_stripe(wire::Location stripe) {
+  co_await placement_.validate_stripe(stripe);
+  const std::vector<StripePlacement> placements = placement_.locate_stripe(stripe);
+  std::vector<Inspection> inspections;
+  for (const StripePlacement& placement : placements) {
+    std::vector<Future<>> replies;
+    for (uint32_t index = 0; index < placement.holders.size(); ++index) {
+      const NodeId holder = placement.holders[index];
+      const wire::VerifyFragmentRequestT request{.id = make_fragment_id(stripe, placement.shape.data_count, index)};
+      replies.push_back(client_.is_suspected(holder) ? Future<>(Error{ErrorCode::kTimeout, "the node is silent"})
+                                                     : client_.call(holder, request, kAnyGeneration, kVerifyTimeout));
+    }
+    inspections.push_back({placement, {}});
+    for (Future<>& reply : replies) {
+      Result<> result = co_await reply.as_result();
+      inspections.back().results.push_back(std::move(result));
+    }
+  }
+  co_return std::move(inspections);
+}
+
+}  // namespace floe::store

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "store/erasure_code.h"
+#include "store/holder_client.h"
+#include "store/layout.h"
+
+namespace floe::store {
+
+/// Reads verified blocks from whichever layouts of the map have them, and reconstructs those that no holder supplies.
+/// Fragments are immutable, so reads are valid in every generation.
+///
+/// A read first avoids suspected and lost holders, and then asks every holder. It fails with kDataLoss if all the
+/// holders that are not lost have answered, and otherwise with kUnavailable after retrying for a few seconds.
+class StripeReader : public AsyncScope {
+ public:
+  /// The state of one stripe in one layout.
+  struct Inspection {
+    StripePlacement placement;
+    /// By fragment index.
+    std::vector<Result<>> results;
+  };
+
+  StripeReader(wire::Router& router, HolderClient& client, const Placement& placement)
+      : router_(router), client_(client), placement_(placement) {}
+
+  Future<Buffer> read_pages(wire::Location first, uint32_t page_count);
+  /// Returns the valid fragment `id`: a copy if one exists, and otherwise rebuilt or re-coded from others.
+  Future<Buffer> obtain_fragment(wire::FragmentId id);
+  /// Has every holder in every layout, the target first, verify its fragment of `stripe`.
+  Future<std::vector<Inspection>> inspect_stripe(wire::Location stripe);
+
+ private:
+  struct Source {
+    NodeId node;
+    bool is_lost = false;
+  };
+  /// The holders of each fragment of one shape, over all layouts.
+  struct Coding {
+    StripeShape shape;
+    std::vector<std::vector<Source>> sources;
+  };
+  /// One pass over the holders of a stripe.
+  struct Attempt {
+    wire::Location stripe;
+    std::vector<Coding> codings;
+    bool is_exhaustive = false;
+    bool has_transient_error = false;
+    /// The first error of each holder.
+    absl::btree_map<NodeId, std::string> errors;
+  };
+  using AttemptPointer = std::shared_ptr<Attempt>;
+  using Operation = Function<Future<Buffer>(AttemptPointer)>;
+
+  AttemptPointer begin_attempt(const wire::Location& stripe, bool is_exhaustive) const;
+  Future<Buffer> run_attempts(wire::Location stripe, Operation operation);
+
+  Future<Buffer> read_from_any_coding(AttemptPointer attempt, uint32_t first_page, uint32_t page_count);
+  Future<Buffer> copy_or_compute_fragment(AttemptPointer attempt, wire::FragmentId id);
+  // `coding` belongs to `attempt`, which keeps it alive.
+  Future<Buffer> read_or_reconstruct(AttemptPointer attempt, const Coding& coding, uint32_t index, BlockRange range);
+  Future<Buffer> reconstruct_blocks(AttemptPointer attempt, const Coding& coding, uint32_t index, BlockRange range);
+  Future<Buffer> read_blocks(AttemptPointer attempt, const Coding& coding, uint32_t index, BlockRange range);
+  Future<Buffer> fetch_blocks(NodeId holder, wire::FragmentId id, BlockRange range);
+
+  wire::Router& router_;
+  HolderClient& client_;
+  const Placement& placement_;
+};
+
+}  // namespace floe::store

@@ -1,0 +1,145 @@
+#include "store/stripe_scatter.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/probe.h"
+#include "store/erasure_code.h"
+
+namespace floe::store {
+namespace {
+
+/// A straggler takes this many times as long as the holders that have answered, in addition.
+constexpr int kStragglerFactor = 2;
+
+StripeShape get_shape(const wire::ScatterStripeRequestT& request) {
+  return {request.stripe.stripe_page_count(), request.data_count,
+          static_cast<uint32_t>(request.holders.size()) - request.data_count};
+}
+
+std::vector<Blocks> list_data_fragments(const ScatterRequest& request) {
+  std::vector<Blocks> fragments;
+  auto checksums = request.message.checksums.begin();
+  for (const CodedBytes& data : split_stripe(get_shape(request.message), request.payload)) {
+    const auto block_count = static_cast<ptrdiff_t>(data.bytes.size() / kPageSize);
+    fragments.push_back({data.bytes, {checksums, checksums + block_count}});
+    checksums += block_count;
+  }
+  return fragments;
+}
+
+std::vector<Blocks> encode_stripe(const ScatterRequest& request) {
+  const StripeShape shape = get_shape(request.message);
+  std::vector<Blocks> fragments = list_data_fragments(request);
+  std::vector<uint32_t> parity_indexes(shape.parity_count);
+  std::iota(parity_indexes.begin(), parity_indexes.end(), shape.data_count);
+  for (Buffer& parity : compute_fragments(split_stripe(shape, request.payload), parity_indexes,
+                                          shape.get_full_block_count() * kPageSize)) {
+    const auto index = static_cast<uint32_t>(fragments.size());
+    fragments.push_back(add_checksums(make_fragment_id(request.message.stripe, shape.data_count, index), parity));
+  }
+  return fragments;
+}
+
+/// Collects the holders' replies. The continuations of the calls own it.
+class ReplyCollector : public std::enable_shared_from_this<ReplyCollector> {
+ public:
+  ReplyCollector(Clock& clock, const wire::ScatterStripeRequestT& request)
+      : clock_(clock),
+        start_(clock.now()),
+        min_straggler_delay_(from_seconds(request.straggler_seconds)),
+        pending_holders_(request.holders) {}
+
+  Future<wire::ScatterReportT> get_report() { return promise_.get_future(); }
+
+  void add_reply(NodeId holder, const Result<wire::HolderReplyT>& reply) {
+    if (!promise_.is_pending()) {
+      return;
+    }
+    std::erase(pending_holders_, holder);
+    if (reply) {
+      report_.outcomes.emplace_back(reply->status, holder, 0);
+      report_.disk_seconds = std::max(report_.disk_seconds, reply->disk_seconds);
+    } else {
+      add_failure(holder, reply.error().code);
+    }
+    if (!reply || pending_holders_.empty()) {
+      promise_.set(std::move(report_));
+    } else if (pending_holders_.size() <= kMaxParityCount && min_straggler_delay_ > 0s && !has_straggler_timer_) {
+      has_straggler_timer_ = true;
+      clock_.schedule(std::max(min_straggler_delay_, kStragglerFactor * (clock_.now() - start_)),
+                      [self = shared_from_this()] { self->report_stragglers(); });
+    }
+  }
+
+ private:
+  void add_failure(NodeId holder, ErrorCode code) {
+    report_.outcomes.emplace_back(wire::HolderStatus(), holder, static_cast<uint8_t>(code));
+  }
+
+  void report_stragglers() {
+    if (promise_.is_pending()) {
+      count_probe<"store.straggler">();
+      for (const NodeId holder : pending_holders_) {
+        add_failure(holder, ErrorCode::kTimeout);
+      }
+      promise_.set(std::move(report_));
+    }
+  }
+
+  Clock& clock_;
+  TimePoint start_;
+  Duration min_straggler_delay_;
+  std::vector<NodeId> pending_holders_;
+  bool has_straggler_timer_ = false;
+  wire::ScatterReportT report_;
+  Promise<wire::ScatterReportT> promise_;
+};
+
+}  // namespace
+
+void add_page_checksums(ScatterRequest& request) {
+  wire::ScatterStripeRequestT& message = request.message;
+  for (const CodedBytes& data : split_stripe(get_shape(message), request.payload)) {
+    const Blocks blocks =
+        add_checksums(make_fragment_id(message.stripe, message.data_count, data.fragment_index), data.bytes);
+    message.checksums.insert(message.checksums.end(), blocks.checksums.begin(), blocks.checksums.end());
+  }
+}
+
+Result<> validate_scatter_request(const ScatterRequest& request) {
+  const wire::ScatterStripeRequestT& message = request.message;
+  FLOE_RETURN_IF_ERROR(validate_fragment_id(make_fragment_id(message.stripe, message.data_count, 0)));
+  const StripeShape shape = get_shape(message);
+  if (shape.parity_count > kMaxParityCount || message.checksums.size() != shape.page_count ||
+      request.payload.size() != shape.page_count * kPageSize || !(message.straggler_seconds >= 0) ||
+      std::ranges::max(message.holders) > NodeId::kLast) {
+    return make_error(ErrorCode::kInvalidArgument, "malformed request for stripe {:#x}: {} pages, {} bytes, {} holders",
+                      message.stripe.stripe(), shape.page_count, request.payload.size(), message.holders.size());
+  }
+  const std::vector<Blocks> fragments = list_data_fragments(request);
+  for (uint32_t index = 0; index < fragments.size(); ++index) {
+    const wire::FragmentId id = make_fragment_id(message.stripe, shape.data_count, index);
+    FLOE_RETURN_IF_ERROR(verify_blocks(id, get_all_blocks(id), fragments[index]));
+  }
+  return Ok{};
+}
+
+Future<wire::ScatterReportT> scatter_stripe(HolderClient& client, Generation generation,
+                                            const ScatterRequest& request) {
+  const wire::ScatterStripeRequestT& message = request.message;
+  const auto collector = std::make_shared<ReplyCollector>(client.get_clock(), message);
+  std::vector<Blocks> fragments = encode_stripe(request);
+  for (uint32_t index = 0; index < fragments.size(); ++index) {
+    wire::WithPayload<wire::WriteFragmentRequestT> write{.payload = fragments[index].bytes};
+    write.message.id = make_fragment_id(message.stripe, message.data_count, index);
+    write.message.layout_version = message.layout_version;
+    write.message.checksums = std::move(fragments[index].checksums);
+    const NodeId holder = message.holders[index];
+    client.call<wire::HolderReplyT>(holder, write, generation, kWriteTimeout)
+        .then([collector, holder](Result<wire::HolderReplyT> reply) { collector->add_reply(holder, reply); });
+  }
+  return collector->get_report();
+}
+
+}  // namespace floe::store

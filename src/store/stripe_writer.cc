@@ -1,0 +1,212 @@
+#include "store/stripe_writer.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/probe.h"
+
+namespace floe::store {
+namespace {
+
+/// A full stripe takes at most this long on one disk, and on the writer's link.
+constexpr double kFragmentSeconds = 0.022;
+constexpr double kStripeSeconds = 0.04;
+constexpr uint64_t kMinStripesPerWindow = 8;
+constexpr uint32_t kMinFragmentBlockCount = 4;
+
+constexpr Duration kMinStragglerDelay = 300ms;
+constexpr Duration kRetryDelay = 20ms;
+constexpr uint32_t kMaxBackoffExponent = 5;
+/// The margin of the drain rate for headers, for the start and the tail of a flush, and for measurement noise.
+constexpr double kDrainRateMargin = 0.9;
+
+constexpr size_t kProbePeerCount = 4;
+constexpr uint64_t kMinProbeSize = uint64_t{64} << 10;
+constexpr uint64_t kMaxProbeSize = uint64_t{4} << 20;
+constexpr double kProbeSeconds = 0.06;
+constexpr Duration kProbeTimeout = 10s;
+
+}  // namespace
+
+StripeWriter::StripeWriter(HolderClient& client, Random& random, const Placement& placement,
+                           const FragmentStorage& storage, Generation generation)
+    : client_(client),
+      clock_(client.get_clock()),
+      random_(random),
+      placement_(placement),
+      generation_(generation),
+      selector_(client, random, placement, storage),
+      window_(clock_) {}
+
+std::vector<NodeId> StripeWriter::update_placement() {
+  selector_.update_set_order();
+  return selector_.list_own_holders();
+}
+
+void StripeWriter::set_epoch(Epoch epoch) {
+  FLOE_CHECK(epoch <= kMaxEpoch && epoch >= epoch_.value_or(0), "epoch {} follows {}", epoch, epoch_.value_or(0));
+  if (epoch != epoch_) {
+    epoch_ = epoch;
+    // A random start makes it unlikely that a node that restarts within an epoch repeats an id.
+    sequence_ = random_() % (kMaxSequence / 2);
+  }
+}
+
+uint32_t StripeWriter::get_stripe_capacity() const {
+  const uint32_t data_count = selector_.get_data_count();
+  const double disk_size = selector_.get_mean_disk_rate() * kFragmentSeconds * data_count;
+  const double size = std::min({disk_size, window_.get_path_rate().value_or(get_disk_rate()) * kStripeSeconds,
+                                static_cast<double>(window_.get_size_limit()) / kMinStripesPerWindow});
+  const double block_count = std::clamp<double>(size / kPageSize / data_count, kMinFragmentBlockCount,
+                                                static_cast<double>(kMaxStripePageCount) / kMaxDataCount);
+  return static_cast<uint32_t>(block_count) * data_count;
+}
+
+Future<wire::Location> StripeWriter::write_stripe(Buffer pages) {
+  const auto page_count = static_cast<uint32_t>(pages.size() / kPageSize);
+  FLOE_CHECK(pages.size() % kPageSize == 0 && page_count > 0 && page_count <= kMaxStripePageCount, "{} bytes",
+             pages.size());
+  window_.add_stripe(pages.size(), get_stripe_capacity() * kPageSize);
+  for (uint32_t attempt_index = 0;;) {
+    const std::optional<wire::Location> stripe = open_stripe(page_count);
+    if (!stripe) {
+      co_await sleep_for(clock_, kRetryDelay);
+      continue;
+    }
+    const auto completion = co_await attempt_write(*stripe, pages, attempt_index).as_result();
+    if (completion) {
+      window_.complete_stripe(*completion);
+      co_return *stripe;
+    }
+    count_probe<"store.rewritten_stripe">();
+    close_stripe(*stripe);
+    co_await sleep_for(clock_, kRetryDelay * (1 << attempt_index));
+    attempt_index = std::min(attempt_index + 1, kMaxBackoffExponent);
+  }
+}
+
+std::optional<wire::Location> StripeWriter::open_stripe(uint32_t page_count) {
+  if (!epoch_ || sequence_ == kMaxSequence) {
+    return std::nullopt;
+  }
+  const std::optional<uint32_t> group = selector_.choose_group(page_count, window_.get_path_rate().value_or(0));
+  if (!group) {
+    return std::nullopt;
+  }
+  const StripeId id = make_stripe_id(*epoch_, client_.get_self(), ++sequence_);
+  return open_stripes_[id] = wire::Location(id, *group, static_cast<uint16_t>(page_count), 0);
+}
+
+Future<WriteWindow::Completion> StripeWriter::attempt_write(wire::Location stripe, Buffer pages,
+                                                            uint32_t attempt_index) {
+  const Layout& layout = placement_.sets[get_set_index(stripe)].back();
+  const StripePlacement target = layout.locate_stripe(stripe);
+  ScatterRequest request{.payload = pages};
+  request.message.stripe = stripe;
+  request.message.layout_version = layout.version;
+  request.message.data_count = static_cast<uint8_t>(target.shape.data_count);
+  request.message.holders = target.holders;
+  // Abandoning a straggler helps only if a stripe can do without it. The delay grows so that some attempt completes.
+  if (std::popcount(layout.writable_slots) > static_cast<int>(kMaxParityCount + 1)) {
+    request.message.straggler_seconds = to_seconds(kMinStragglerDelay * (1 << attempt_index));
+  }
+  add_page_checksums(request);
+
+  const TimePoint start = clock_.now();
+  selector_.add_load(target);
+  const auto report = co_await send_stripe(std::move(request), attempt_index == 0).as_result();
+  selector_.remove_load(target);
+  if (!report) {
+    co_return report.error();
+  }
+  WriteWindow::Completion completion{pages.size(), clock_.now() - start};
+  completion.disk_latency = from_seconds(std::min(to_seconds(completion.latency), std::max(0.0, report->disk_seconds)));
+  std::vector<NodeId> unsynced_holders = target.holders;
+  for (const wire::FragmentOutcome& outcome : report->outcomes) {
+    if (target.find_fragment_index(outcome.holder())) {
+      selector_.record_outcome(outcome);
+    }
+    if (outcome.error_code() == 0) {
+      std::erase(unsynced_holders, outcome.holder());
+      completion.is_contended |= outcome.status().backlog_bytes() != 0;
+    }
+  }
+  if (!unsynced_holders.empty()) {
+    co_return make_error(ErrorCode::kUnavailable, "node {} did not sync its fragment", unsynced_holders.front());
+  }
+  co_return completion;
+}
+
+Future<wire::ScatterReportT> StripeWriter::send_stripe(ScatterRequest request, bool may_relay) {
+  // A relay adds a hop and nearly doubles the cluster's traffic, so it is for a queue of stripes on a limiting link.
+  const bool is_link_limited = window_.get_in_flight_bytes() > request.payload.size() &&
+                               window_.get_path_rate().value_or(0) < kDrainRateMargin * get_disk_rate();
+  if (may_relay && is_link_limited && request.message.holders.size() > kMaxParityCount) {
+    if (const std::optional<NodeId> relay = selector_.choose_relay(request.message.holders)) {
+      count_probe<"store.relayed_stripe">();
+      return client_.call<wire::ScatterReportT>(*relay, request, generation_, 2 * kWriteTimeout);
+    }
+  }
+  return scatter_stripe(client_, generation_, request);
+}
+
+std::vector<wire::Location> StripeWriter::get_open_stripes() const {
+  std::vector<wire::Location> stripes;
+  for (const auto& [id, stripe] : open_stripes_) {
+    stripes.push_back(stripe);
+  }
+  return stripes;
+}
+
+double StripeWriter::get_disk_rate() const {
+  return selector_.get_total_disk_rate(window_.get_path_rate().value_or(0));
+}
+
+double StripeWriter::get_drain_rate() const {
+  // Until the link is measured, it is assumed to be no faster than one disk.
+  return kDrainRateMargin * std::min(get_disk_rate(), window_.get_path_rate().value_or(selector_.get_mean_disk_rate()));
+}
+
+Future<> StripeWriter::probe_drain_rate() {
+  std::vector<NodeId> peers = selector_.list_own_holders();
+  std::vector<Future<>> pings;
+  pings.reserve(peers.size());
+  for (const NodeId peer : peers) {
+    pings.push_back(client_.ping_holder(peer));
+  }
+  co_await wait_for_all(std::move(pings));
+  std::erase_if(peers, [this](NodeId peer) { return peer == client_.get_self() || client_.is_suspected(peer); });
+  // Each node sends to its successors in the set, so simultaneous probes load every link equally.
+  peers.resize(std::min(peers.size(), kProbePeerCount));
+  // The earlier transfers open the links and absorb any burst allowance, so only the last one is a sample.
+  std::optional<double> rate;
+  for (uint64_t size = kMinProbeSize; !peers.empty() && size <= kMaxProbeSize; size *= 2) {
+    const Result<double> seconds = co_await time_transfer(peers, size).as_result();
+    if (!seconds) {
+      break;
+    }
+    rate = static_cast<double>(size) / *seconds;
+    if (*seconds >= kProbeSeconds && size > kMinProbeSize) {
+      break;
+    }
+  }
+  if (rate) {
+    window_.set_path_rate(*rate);
+  }
+  co_return Ok{};
+}
+
+Future<double> StripeWriter::time_transfer(std::vector<NodeId> peers, uint64_t size) {
+  wire::WithPayload<wire::PingHolderRequestT> request{.payload = Buffer::allocate(size / peers.size())};
+  std::ranges::fill(request.payload.span(), std::byte{0});
+  const TimePoint start = clock_.now();
+  std::vector<Future<wire::HolderReplyT>> replies;
+  replies.reserve(peers.size());
+  for (const NodeId peer : peers) {
+    replies.push_back(client_.call<wire::HolderReplyT>(peer, request, kAnyGeneration, kProbeTimeout));
+  }
+  co_await wait_for_all(std::move(replies));
+  co_return to_seconds(std::max<Duration>(clock_.now() - start, 100us));
+}
+
+}  // namespace floe::store

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <vector>
+
+#include "store/holder_selector.h"
+#include "store/stripe_scatter.h"
+#include "store/write_window.h"
+
+namespace floe::store {
+
+/// Makes stripes durable. Each attempt has its own stripe id and placement group; the fragments of a failed attempt are
+/// garbage for the next sweep.
+class StripeWriter : public AsyncScope {
+ public:
+  StripeWriter(HolderClient& client, Random& random, const Placement& placement, const FragmentStorage& storage,
+               Generation generation);
+
+  /// Call after each change of the placement. Returns the nodes that a flush writes to first.
+  std::vector<NodeId> update_placement();
+  void set_epoch(Epoch epoch);
+  WriteWindow& get_window() { return window_; }
+
+  uint32_t get_stripe_capacity() const;
+  /// The stripe stays open until `close_stripe`.
+  Future<wire::Location> write_stripe(Buffer pages);
+  void close_stripe(const wire::Location& stripe) { open_stripes_.erase(stripe.stripe()); }
+  std::vector<wire::Location> get_open_stripes() const;
+
+  double get_drain_rate() const;
+  Future<> probe_drain_rate();
+
+ private:
+  double get_disk_rate() const;
+  std::optional<wire::Location> open_stripe(uint32_t page_count);
+  Future<WriteWindow::Completion> attempt_write(wire::Location stripe, Buffer pages, uint32_t attempt_index);
+  Future<wire::ScatterReportT> send_stripe(ScatterRequest request, bool may_relay);
+  Future<double> time_transfer(std::vector<NodeId> peers, uint64_t size);
+
+  HolderClient& client_;
+  Clock& clock_;
+  Random& random_;
+  const Placement& placement_;
+  Generation generation_;
+  HolderSelector selector_;
+  WriteWindow window_;
+  std::optional<Epoch> epoch_;
+  uint32_t sequence_ = 0;
+  absl::btree_map<StripeId, wire::Location> open_stripes_;
+};
+
+}  // namespace floe::store

@@ -1,0 +1,90 @@
+#include "store/write_window.h"
+
+#include <algorithm>
+
+namespace floe::store {
+namespace {
+
+constexpr Duration kTargetLatency = 200ms;
+/// One stripe for each stage: the writer's link, the relay's link and the disks.
+constexpr double kMinStripeCount = 3;
+constexpr double kInitialStripeCount = 4;
+constexpr Duration kIdleResetDelay = 1s;
+constexpr Duration kMinSampleDuration = 400ms;
+constexpr uint32_t kMinSampleStripeCount = 8;
+
+}  // namespace
+
+void WriteWindow::set_size_limit(uint64_t byte_count) {
+  size_limit_ = std::max<uint64_t>(byte_count, 1);
+  capacity_.notify_all();
+}
+
+uint64_t WriteWindow::get_size() const {
+  return std::min(size_limit_, static_cast<uint64_t>(stripe_count_) * stripe_size_);
+}
+
+Future<> WriteWindow::wait_for_capacity() {
+  while (in_flight_bytes_ != 0 && in_flight_bytes_ >= get_size()) {
+    co_await capacity_.wait();
+  }
+  co_return Ok{};
+}
+
+void WriteWindow::add_stripe(uint64_t byte_count, uint64_t stripe_size) {
+  if (in_flight_bytes_ == 0 && (stripe_count_ == 0 || clock_.now() - last_completion_time_ > kIdleResetDelay)) {
+    stripe_count_ = kInitialStripeCount;
+  }
+  if (in_flight_bytes_ == 0 && clock_.now() - last_completion_time_ > 1ms) {
+    sample_.reset();
+  }
+  stripe_size_ = stripe_size;
+  in_flight_bytes_ += byte_count;
+}
+
+void WriteWindow::complete_stripe(const Completion& completion) {
+  const bool is_window_full = capacity_.has_waiters() || in_flight_bytes_ >= get_size();
+  const double step = std::min(1.0, static_cast<double>(completion.byte_count) / static_cast<double>(stripe_size_));
+  if (completion.latency > kTargetLatency) {
+    stripe_count_ = std::max(kMinStripeCount, stripe_count_ - step / 2);
+  } else if (is_window_full && get_size() < size_limit_) {
+    stripe_count_ += completion.latency < kTargetLatency * 3 / 4 ? step : step / stripe_count_;
+  }
+  in_flight_bytes_ -= completion.byte_count;
+  last_completion_time_ = clock_.now();
+  // Stripes that complete together find the window full only once, before the writer has refilled it.
+  measure_path(completion, is_window_full || 2 * (in_flight_bytes_ + completion.byte_count) > get_size());
+  capacity_.notify_all();
+}
+
+void WriteWindow::measure_path(const Completion& completion, bool is_window_full) {
+  if (!is_window_full) {
+    sample_.reset();
+    return;
+  }
+  if (!sample_ || sample_->warm_up_bytes > 0) {
+    const uint64_t remaining_bytes =
+        sample_ ? sample_->warm_up_bytes - std::min(sample_->warm_up_bytes, completion.byte_count) : in_flight_bytes_;
+    sample_ = Sample{.start = clock_.now(), .warm_up_bytes = remaining_bytes};
+    return;
+  }
+  Completion& total = sample_->total;
+  total.byte_count += completion.byte_count;
+  total.latency += completion.latency;
+  total.disk_latency += completion.disk_latency;
+  total.is_contended |= completion.is_contended;
+  const Duration elapsed = clock_.now() - sample_->start;
+  if (++sample_->stripe_count < kMinSampleStripeCount || elapsed < kMinSampleDuration) {
+    return;
+  }
+  const double rate = static_cast<double>(total.byte_count) / to_seconds(elapsed);
+  const bool is_limited_by_others = total.is_contended && 2 * total.disk_latency > total.latency;
+  if (!path_rate_ || rate > *path_rate_) {
+    path_rate_ = (path_rate_.value_or(rate) + rate) / 2;
+  } else if (!is_limited_by_others) {
+    path_rate_ = rate;
+  }
+  sample_ = Sample{.start = clock_.now()};
+}
+
+}  // namespace floe::store

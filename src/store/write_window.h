@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "env/clock.h"
+
+namespace floe::store {
+
+/// Congestion control for one writer, and the measurement of its path to the holders.
+///
+/// The window of bytes in flight grows while stripes complete within a target latency, and shrinks otherwise. That
+/// keeps the bottleneck busy and every queue short, whether one node writes or all do.
+class WriteWindow : public AsyncScope {
+ public:
+  struct Completion {
+    uint64_t byte_count = 0;
+    Duration latency{};
+    /// The part of `latency` that the stripe waited for a disk.
+    Duration disk_latency{};
+    /// Whether its holders had fragments of other writers queued.
+    bool is_contended = false;
+  };
+
+  explicit WriteWindow(Clock& clock) : clock_(clock) {}
+
+  uint64_t get_size_limit() const { return size_limit_; }
+  void set_size_limit(uint64_t byte_count);
+  uint64_t get_in_flight_bytes() const { return in_flight_bytes_; }
+
+  Future<> wait_for_capacity();
+  /// `stripe_size` is the size of a full stripe at present.
+  void add_stripe(uint64_t byte_count, uint64_t stripe_size);
+  void complete_stripe(const Completion& completion);
+
+  /// The page bytes per second that the link, the processors and the window allow. Competition for the disks does not
+  /// lower it, and neither does light traffic.
+  std::optional<double> get_path_rate() const { return path_rate_; }
+  void set_path_rate(double bytes_per_second) { path_rate_ = bytes_per_second; }
+
+ private:
+  /// The completions of a period in which the window stayed full.
+  struct Sample {
+    TimePoint start;
+    /// Stripes that were in flight at the start. They are not a sample of a full pipeline.
+    uint64_t warm_up_bytes = 0;
+    uint32_t stripe_count = 0;
+    Completion total;
+  };
+
+  uint64_t get_size() const;
+  void measure_path(const Completion& completion, bool is_window_full);
+
+  Clock& clock_;
+  uint64_t size_limit_ = uint64_t{64} << 20;
+  uint64_t stripe_size_ = 1;
+  double stripe_count_ = 0;
+  uint64_t in_flight_bytes_ = 0;
+  TimePoint last_completion_time_;
+  Condition capacity_;
+  std::optional<Sample> sample_;
+  std::optional<double> path_rate_;
+};
+
+}  // namespace floe::store
