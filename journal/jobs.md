@@ -1,0 +1,64 @@
+# Jobs: the barrier, and stopping a job
+
+## The problem
+
+The barrier after each step is the model's hot path, and it is also where a cut, a pause and a move stop a job. The
+project's measurements of MPI show what it costs even there: with 8 ranks, a barrier each step takes a 4096 x 4096
+Jacobi from 217-270 to 196-254 steps a second, and a 1024 x 1024 one from about 11,700 to 7,700. A cut must also know,
+synchronously and on one node, exactly which step each task is in and what it has printed.
+
+The prior work is the combining-tree barrier, the pairwise order of reproducible reductions, and application-level
+checkpoints at a step boundary as in SCR. Nothing below was timed against an alternative: the options were rejected by
+argument, and the only figures are message counts from the simulator.
+
+## The root of the tree is the job's home
+
+| Option | Why not |
+|---|---|
+| The root is one of the hosts, and the home is told afterwards | The same two hops for every other host. A mid-step capture at the home would not know the current step, so a restartable job could repeat the wrong one. |
+| Dissemination or all-to-all among the hosts | One hop on small clusters, but no single place decides that a step is the last before a cut, and all-to-all is not constant for each node. It is the option to measure if the barrier limits small grids. |
+| **The home is the root** | Chosen. Stopping is withholding a release. It costs a round trip a step when all tasks share one node that is not the home, and a hand-over must move the root mid-step. |
+
+Up to 32 hosts report to the home; beyond that there are about sqrt(n) relays. In the simulator, 1,000 hosts exchange
+1,998 messages a step, of which the home sends 62 (`JobScaleTest`). A task makes one client request a step.
+
+A hand-over drops the arrivals that the old home had collected. Each child keeps its last arrival and repeats it to the
+new home. The *old* home sends the redirect, because it then follows that node's last release on the same link: sent by
+the new home, it could complete the hand-over, and allow a power-off, with a release still in flight.
+
+Assignments, yield requests and output go directly between the home and each host. They are off the hot path, but
+they do make the home open a link to every host.
+
+## Reductions
+
+A left-to-right sum needs every value at the root, or a serial chain. One fixed binary tree over task indexes lets any
+node combine two sibling blocks, whatever the placement: 70 contiguous tasks leave their host as 3 blocks.
+
+## Yields
+
+A yielded task can block another that spins on it. Withdrawing the request once, for good, would fail every cut of a
+job with hour-long steps whose tasks check the flag more rarely than the grace period. Requests therefore alternate
+with withdrawals, in doubling windows.
+
+A mistake in the first draft: yield requests travel directly and releases through relays, so either can overtake the
+other. The draft handled a request that came early, but one that came after a later release would have stayed in force
+with nothing to withdraw it. A request now names its round, and a host drops it in that case.
+
+A second one: refusing to start a process on a locked host. A freeze that locks before it holds could then catch a job
+with half its processes started, which can reach no boundary. The home makes that decision alone.
+
+## Between FLOE_STEP_DONE and the exit
+
+| Option | Why not |
+|---|---|
+| Restore the task as done | Its final print or file is lost, and the job reports success. |
+| Start it again and return from `floe_run_task` at once | A program tells done from moved by what its step function did, so it would skip its final work. |
+| Repeat its last step | Wrong unless the job is restartable. |
+| **A cut waits for the exit** | Chosen. The other tasks run on meanwhile, since the process may be waiting for them. A process that lingers for hours does block checkpoints, which then report a timeout. |
+
+## Output
+
+A host sends its arrival only after the home has acknowledged its earlier output. That orders output by step and makes
+it complete at every stop, for one more round trip on the steps that print. Carrying output inside arrivals would save
+that trip, but put bulk bytes through the relays. Lines are assembled at the home, not the host, so that an unterminated
+line is in the cut and a task can finish it on another node.
