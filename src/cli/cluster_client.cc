@@ -65,11 +65,13 @@ Result<> ClusterClient::connect(TimePoint deadline) {
         connect_error = connection.error().message;
         continue;
       }
-      const Result<> reply = (*connection)->call(wire::PingRequestT{}, ping_timeout);
+      const Duration timeout = std::clamp(deadline - get_time(), kFirstPingTimeout, ping_timeout);
+      const Result<> reply = (*connection)->call(wire::PingRequestT{}, timeout);
       if (reply || !is_outcome_unknown(reply.error())) {
         connection_ = *std::move(connection);
         return Ok{};
       }
+      has_node_failed_ = true;
       silent_nodes.push_back(node);
       const std::string message = fmt::format("node {} does not respond", format_node_list(silent_nodes));
       if (get_time() >= deadline) {

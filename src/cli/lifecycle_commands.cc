@@ -109,7 +109,7 @@ Result<> record_membership(const ClusterDirectory& cluster) {
     return Ok{};
   }
   FLOE_RETURN_IF_ERROR(cluster.set_absent(select_nodes(*status, wire::NodeState::kDetached), true));
-  return cluster.set_absent(select_nodes(*status, wire::NodeState::kActive), false);
+  return cluster.set_absent(find_running_nodes(cluster, select_nodes(*status, wire::NodeState::kActive)), false);
 }
 
 }  // namespace

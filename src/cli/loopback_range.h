@@ -1,7 +1,7 @@
 // The loopback addresses of a local cluster: a block of 127.0.0.0/8, with one address a node and one port for all.
 //
 // Addresses are permanent, and nothing reserves them while the cluster is off. A cluster that is created meanwhile
-// collides only if it draws the same block and the same port: a chance of 1 in about 2 million.
+// collides only if it draws the same block and the same port: a chance of 1 in 2.6 million.
 #pragma once
 
 #include <string>

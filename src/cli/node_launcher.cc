@@ -98,7 +98,6 @@ Result<> NodeLauncher::start_node(NodeId node, const std::vector<NodeId>& absent
 Result<> NodeLauncher::check_nodes_running() const {
   for (const auto& [node, process] : processes_) {
     if (const std::optional<int> status = poll_child(process.id)) {
-      ::killpg(process.id, SIGKILL);  // Its etcd members carry no marker that kill_nodes could find.
       const Path log_path = cluster_.get_log_path(node);
       return make_error(ErrorCode::kSystem, "node {} {}; the end of {}:{}", node, describe_wait_status(*status),
                         log_path.native(), quote_log(log_path, process.log_offset));

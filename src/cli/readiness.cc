@@ -43,7 +43,7 @@ Result<wire::StatusReplyT> wait_until_serving(const NodeLauncher& launcher, Read
   ClusterClient client(launcher.get_cluster(), options.is_joining ? nodes : std::vector<NodeId>());
   while (true) {
     Result<wire::StatusReplyT> status =
-        client.call<wire::StatusReplyT>(wire::StatusRequestT{}, {.retry_timeout = 0s, .reply_timeout = 10s});
+        client.call<wire::StatusReplyT>(wire::StatusRequestT{}, {.retry_timeout = 1s, .reply_timeout = 10s});
     FLOE_RETURN_IF_ERROR(check_interrupt());
     FLOE_RETURN_IF_ERROR(check_nodes());
     std::string obstacle =

@@ -1,0 +1,1 @@
+from harness.fixtures import cluster, make_cluster  # noqa: F401
