@@ -9,22 +9,13 @@
 #include <cstring>
 
 #include "base/file_descriptor.h"
+#include "base/pointer_array.h"
 #include "base/system_error.h"
 
 namespace floe::cli {
 namespace {
 
 constexpr int kExecFailureExitCode = 127;
-
-std::vector<char*> make_pointer_array(const std::vector<std::string>& strings) {
-  std::vector<char*> pointers;
-  pointers.reserve(strings.size() + 1);
-  for (const std::string& text : strings) {
-    pointers.push_back(const_cast<char*>(text.c_str()));
-  }
-  pointers.push_back(nullptr);
-  return pointers;
-}
 
 /// Runs between fork and exec, so it calls only async-signal-safe functions.
 [[noreturn]] void execute_program(const ChildOptions& options, pid_t parent, char** arguments, char** environment) {

@@ -9,6 +9,7 @@
 #include <cstdlib>
 #include <thread>
 
+#include "base/pointer_array.h"
 #include "base/system_error.h"
 #include "linux/process_tree.h"
 #include "linux/signal_blocker.h"
@@ -30,16 +31,6 @@ struct ExecutionPlan {
   volatile Step step = Step::kPrepare;
   volatile int error_number = 0;
 };
-
-std::vector<char*> make_pointer_array(const std::vector<std::string>& strings) {
-  std::vector<char*> pointers;
-  pointers.reserve(strings.size() + 1);
-  for (const std::string& text : strings) {
-    pointers.push_back(const_cast<char*>(text.c_str()));
-  }
-  pointers.push_back(nullptr);
-  return pointers;
-}
 
 std::vector<std::string> list_program_paths(const std::string& program) {
   if (program.find('/') != std::string::npos) {
