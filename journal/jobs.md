@@ -62,3 +62,11 @@ A host sends its arrival only after the home has acknowledged its earlier output
 it complete at every stop, for one more round trip on the steps that print. Carrying output inside arrivals would save
 that trip, but put bulk bytes through the relays. Lines are assembled at the home, not the host, so that an unterminated
 line is in the cut and a task can finish it on another node.
+
+## What the tests catch
+
+Random interleavings (630 runs in the suite, and 12,600 once) found no fault, so seven rules were removed one at a time.
+The suite caught four: the output flush before an arrival, the repeated arrival, the wait for exits, and the saved
+finished-step flag. Two needed a link blocked at one moment, and now have scripted tests: the overtaken yield request and
+the report that both homes receive. No test fails without the seventh, which keeps a host from acting on a yield
+request before its round's release arrives.

@@ -44,6 +44,12 @@ Future<StepResult> yield_or_wait(SimulatedProcess& /*process*/, SimulatedTask& t
   co_return StepResult::kNext;
 }
 
+Future<StepResult> sleep_then_check_flag(SimulatedProcess& /*process*/, SimulatedTask& task, Clock& clock,
+                                         bool can_yield) {
+  co_await sleep_for(clock, 100ms);
+  co_return (can_yield && task.should_yield()) ? StepResult::kYield : StepResult::kNext;
+}
+
 class JobServiceTest : public testing::Test {
  protected:
   /// Each step takes `duration`, and the job has `step_count` of them.
@@ -272,6 +278,41 @@ TEST_F(JobServiceTest, UnreadableSnapshotIsRefused) {
   wire::JobSnapshotT snapshot;
   snapshot.format_version = kJobSnapshotVersion + 1;
   EXPECT_THAT(cluster_.restore_jobs(wire::serialize(snapshot)).error().message, HasSubstr("format version 2"));
+}
+
+TEST_F(JobServiceTest, ReportThatBothHomesReceiveIsAppendedOnce) {
+  cluster_.set_step_function([this](SimulatedProcess& process, SimulatedTask&) {
+    cluster_.world.fabric.block(to_node_id(0), to_node_id(1));  // Holds back the acknowledgement.
+    process.print("line\n");
+    return return_after(process, sleep_for(clock_, 1h), StepResult::kNext);
+  });
+  wire::RunJobRequestT request = TestCluster::make_run_request(1);
+  request.nodes = {to_node_id(1)};
+  ASSERT_TRUE(cluster_.run_job(request));
+  clock_.run_for(1s);
+  cluster_.home = to_node_id(2);
+  cluster_.nodes[0].service->hand_over_jobs().detach();
+  clock_.run_for(1s);
+  ASSERT_TRUE(control_job(JobAction::kCancel));
+  EXPECT_EQ(cluster_.read_output(), "line\n");
+}
+
+TEST(JobScaleTest, YieldRequestThatARelayedReleaseOvertookIsIgnored) {
+  constexpr uint32_t kLeaf = 8;
+  TestCluster cluster(40);
+  sim::Scheduler& clock = cluster.world.scheduler;
+  cluster.set_step_function([&](SimulatedProcess& process, SimulatedTask& task) {
+    return sleep_then_check_flag(process, task, clock, task.get_index() == kLeaf);
+  });
+  ASSERT_TRUE(cluster.run_job(40));
+  clock.run_for(50ms);
+  cluster.world.fabric.block(cluster.home, to_node_id(kLeaf));
+  ASSERT_TRUE(cluster.hold_jobs(1s));
+  cluster.release_jobs();
+  clock.run_for(50ms);
+  cluster.world.fabric.heal();
+  clock.run_for(1s);
+  EXPECT_GT(cluster.get_summary().step_index, 5);
 }
 
 TEST(JobScaleTest, EachHostSendsAboutTwoMessagesAStep) {
