@@ -1,2 +1,4 @@
 add_executable(link_benchmark link_benchmark.cc)
 target_link_libraries(link_benchmark PRIVATE floe_linux)
+add_executable(store_benchmark store_benchmark.cc)
+target_link_libraries(store_benchmark PRIVATE floe_store floe_sim_env)

@@ -18,7 +18,8 @@ Future<Packet> HolderClient::call_holder(NodeId holder, Packet request, Generati
   Peer& peer = peers_[holder];
   const uint64_t call_id = ++call_count_;
   Future<Packet> reply = peer.calls[call_id].get_future();
-  router_.call(holder, Lane::kBulk, std::move(request), generation, timeout)
+  const auto kind = request.payload.empty() ? wire::MessageKind::kRequest : wire::MessageKind::kUpload;
+  router_.call(holder, Lane::kBulk, std::move(request), generation, timeout, kind)
       .then(guard([this, &peer, call_id](Result<Packet> result) {
         if (result) {
           peer.last_reply_time = clock_.now();

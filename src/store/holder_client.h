@@ -28,7 +28,8 @@ class HolderClient : public AsyncScope {
   NodeId get_self() const { return router_.get_self(); }
   Clock& get_clock() const { return clock_; }
 
-  /// Calls `holder` on the bulk lane. Fails with kTimeout if it is silent, or after `timeout`.
+  /// Calls `holder` on the bulk lane; a request with a payload is answered on the control lane.
+  /// Fails with kTimeout if it is silent, or after `timeout`.
   template <typename Reply = Ok, typename Request>
   Future<Reply> call(NodeId holder, const Request& request, Generation generation, Duration timeout) {
     return decode_reply<Reply>(call_holder(holder, wire::encode(request), generation, timeout));

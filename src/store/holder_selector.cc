@@ -13,12 +13,15 @@ namespace {
 /// Several hot nodes may share a set, so even a writer that one set could serve compares this many.
 constexpr size_t kMinCompetingSetCount = 4;
 /// The advantage that another set needs over the own set.
-constexpr double kOtherSetPenaltySeconds = 0.1;
+constexpr double kOtherSetPenaltySeconds = 0.06;
 /// A full disk costs as much as this many queued fragments more than an empty one.
 constexpr double kFullDiskPenalty = 4;
+/// A disk below this fraction of the mean rate is used only if a stripe would otherwise lose a parity.
+constexpr double kSlowDiskFraction = 0.125;
+constexpr double kSlowDiskPenaltySeconds = 60;
 /// How long a holder is not used after it has refused a fragment.
 constexpr Duration kExclusionDuration = 1s;
-constexpr Duration kWritingStatusLifetime = 2s;
+constexpr Duration kWritingStatusLifetime = 1s;
 
 StripeShape get_full_shape(size_t holder_count) {
   return StripeShape::fit(kMaxStripePageCount, static_cast<uint32_t>(holder_count));
@@ -112,14 +115,18 @@ std::optional<HolderSelector::Choice> HolderSelector::choose_in_set(uint32_t set
   for (uint32_t width = std::popcount(layout.writable_slots); width >= min_width;) {
     const StripeShape shape = StripeShape::fit(page_count, width);
     std::vector<std::pair<double, uint32_t>> candidates;
+    uint32_t fast_count = 0;
     for (SlotMask slots = layout.writable_slots; slots != 0; slots &= slots - 1) {
       const uint32_t slot = std::countr_zero(slots);
       if (const auto cost =
               estimate_cost_seconds(layout.members[slot], shape.get_full_block_count() * kPageSize, default_rate)) {
-        candidates.emplace_back(*cost, slot);
+        const auto report = client_.find_report(layout.members[slot]);
+        const bool is_slow = report && report->status.write_rate() < kSlowDiskFraction * default_rate;
+        candidates.emplace_back(*cost + (is_slow ? kSlowDiskPenaltySeconds : 0), slot);
+        fast_count += is_slow ? 0 : 1;
       }
     }
-    width = static_cast<uint32_t>(candidates.size());
+    width = std::max(fast_count, std::min(min_width, static_cast<uint32_t>(candidates.size())));
     if (width >= shape.get_width()) {
       std::ranges::sort(candidates);
       SlotMask chosen_slots = 0;
@@ -168,9 +175,9 @@ std::optional<NodeId> HolderSelector::choose_relay(const std::vector<NodeId>& ho
   for (size_t offset = 0; offset < holders.size(); ++offset) {
     const NodeId holder = holders[(first + offset) % holders.size()];
     const auto report = client_.find_report(holder);
-    const bool is_writing =
-        report && report->status.is_writing() && client_.get_clock().now() - report->time < kWritingStatusLifetime;
-    if (holder != client_.get_self() && !is_writing) {
+    const bool is_idle =
+        report && !report->status.is_writing() && client_.get_clock().now() - report->time < kWritingStatusLifetime;
+    if (holder != client_.get_self() && is_idle) {
       return holder;
     }
   }

@@ -72,19 +72,36 @@ uint32_t assign_slot(Layout& layout, NodeId node, SlotMask vacated_slots) {
   return slot;
 }
 
-/// Returns the successor of `layout` in which `writable_nodes` take the new stripes. Other members that are still in
+/// Returns each node of `holders` to a vacant slot that it has in a layout of `set`, so that cancelling an evacuation
+/// moves nothing.
+void restore_slots(Layout& target, const HolderSet& set, const NodeSet& holders) {
+  for (const Layout& source : set) {
+    for (size_t slot = 0; slot < std::min(source.members.size(), target.members.size()); ++slot) {
+      const NodeId node = source.members[slot];
+      if (target.members[slot] == NodeId::kNone && holders.contains(node) && !target.find_slot(node)) {
+        target.members[slot] = node;
+      }
+    }
+  }
+}
+
+/// Returns the next target of `set`, in which `writable_nodes` take the new stripes. Other members that are still in
 /// `holders` keep their fragments. Nodes from `substitutes` are added until a full stripe fits.
-Layout plan_layout(Layout layout, const NodeSet& holders, const NodeList& writable_nodes, const NodeList& substitutes) {
+Layout plan_layout(const HolderSet& set, const NodeSet& holders, const NodeList& writable_nodes,
+                   const NodeList& substitutes) {
+  Layout layout = set.empty() ? Layout{} : set.back();
   SlotMask vacated_slots = 0;
-  layout.writable_slots = 0;
   for (size_t slot = 0; slot < layout.members.size(); ++slot) {
-    NodeId& member = layout.members[slot];
-    if (std::ranges::count(writable_nodes, member) != 0) {
-      layout.writable_slots |= to_mask(slot);
-    } else if (member != NodeId::kNone && !holders.contains(member)) {
-      member = NodeId::kNone;
+    if (layout.members[slot] != NodeId::kNone && !holders.contains(layout.members[slot])) {
+      layout.members[slot] = NodeId::kNone;
       vacated_slots |= to_mask(slot);
     }
+  }
+  restore_slots(layout, set, holders);
+  layout.writable_slots = 0;
+  for (const NodeId node : writable_nodes) {
+    const std::optional<uint32_t> slot = layout.find_slot(node);
+    layout.writable_slots |= slot ? to_mask(*slot) : 0;
   }
   for (const NodeId node : writable_nodes) {
     if (!layout.find_slot(node)) {
@@ -150,8 +167,7 @@ wire::PlacementMapT plan_placement(const wire::PlacementMapT& current, const Pla
   for (size_t index = 0; index < next.sets.size(); ++index) {
     HolderSet& set = next.sets[index];
     const store::NodeList& part = parts[index % parts.size()];
-    Layout target = store::plan_layout(set.empty() ? Layout{} : set.back(), holders,
-                                       index < parts.size() ? part : store::NodeList{}, part);
+    Layout target = store::plan_layout(set, holders, index < parts.size() ? part : store::NodeList{}, part);
     set = store::plan_set(set, std::move(target), goal.lost_nodes, next.version);
   }
   return next.sets == previous.sets ? current : next.encode();

@@ -74,6 +74,7 @@ void Store::set_placement(const wire::PlacementMapT& map) {
   for (const NodeId holder : components_->writer.update_placement()) {
     if (holder != components_->client.get_self()) {
       components_->network.connect(holder, Lane::kBulk);
+      components_->network.connect(holder, Lane::kControl);
     }
   }
   placement_changed_.notify_all();

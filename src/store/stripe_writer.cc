@@ -10,9 +10,10 @@ namespace {
 
 /// A full stripe takes at most this long on one disk, and on the writer's link.
 constexpr double kFragmentSeconds = 0.022;
-constexpr double kStripeSeconds = 0.04;
+constexpr double kStripeSeconds = 0.022;
 constexpr uint64_t kMinStripesPerWindow = 8;
 constexpr uint32_t kMinFragmentBlockCount = 4;
+constexpr uint32_t kMaxFragmentBlockCount = 128;
 
 constexpr Duration kMinStragglerDelay = 300ms;
 constexpr Duration kRetryDelay = 20ms;
@@ -57,8 +58,8 @@ uint32_t StripeWriter::get_stripe_capacity() const {
   const double disk_size = selector_.get_mean_disk_rate() * kFragmentSeconds * data_count;
   const double size = std::min({disk_size, window_.get_path_rate().value_or(get_disk_rate()) * kStripeSeconds,
                                 static_cast<double>(window_.get_size_limit()) / kMinStripesPerWindow});
-  const double block_count = std::clamp<double>(size / kPageSize / data_count, kMinFragmentBlockCount,
-                                                static_cast<double>(kMaxStripePageCount) / kMaxDataCount);
+  const double block_count =
+      std::clamp<double>(size / kPageSize / data_count, kMinFragmentBlockCount, kMaxFragmentBlockCount);
   return static_cast<uint32_t>(block_count) * data_count;
 }
 
@@ -178,15 +179,18 @@ Future<> StripeWriter::probe_drain_rate() {
   std::erase_if(peers, [this](NodeId peer) { return peer == client_.get_self() || client_.is_suspected(peer); });
   // Each node sends to its successors in the set, so simultaneous probes load every link equally.
   peers.resize(std::min(peers.size(), kProbePeerCount));
-  // The earlier transfers open the links and absorb any burst allowance, so only the last one is a sample.
+  // The first transfer opens the links and absorbs any burst allowance. Of the others the fastest counts, since the
+  // probes of other nodes delay some.
   std::optional<double> rate;
   for (uint64_t size = kMinProbeSize; !peers.empty() && size <= kMaxProbeSize; size *= 2) {
     const Result<double> seconds = co_await time_transfer(peers, size).as_result();
     if (!seconds) {
       break;
     }
-    rate = static_cast<double>(size) / *seconds;
-    if (*seconds >= kProbeSeconds && size > kMinProbeSize) {
+    if (size > kMinProbeSize) {
+      rate = std::max(rate.value_or(0), static_cast<double>(size) / *seconds);
+    }
+    if (rate && static_cast<double>(size) / *rate >= kProbeSeconds) {
       break;
     }
   }

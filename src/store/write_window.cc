@@ -5,7 +5,7 @@
 namespace floe::store {
 namespace {
 
-constexpr Duration kTargetLatency = 200ms;
+constexpr Duration kTargetLatency = 300ms;
 /// One stripe for each stage: the writer's link, the relay's link and the disks.
 constexpr double kMinStripeCount = 3;
 constexpr double kInitialStripeCount = 4;

@@ -21,7 +21,7 @@ Result<Envelope> read_envelope(const Packet& packet) {
                       packet.header.size(), sizeof(envelope));
   }
   std::memcpy(&envelope, packet.header.data(), sizeof(envelope));
-  if (envelope.kind > MessageKind::kReply) {
+  if (envelope.kind > MessageKind::kUpload) {
     return make_error(ErrorCode::kInvalidArgument, "malformed message: unknown kind {}",
                       static_cast<uint32_t>(envelope.kind));
   }

@@ -61,7 +61,8 @@ consteval TypeId get_type_id() {
   return hash;
 }
 
-enum class MessageKind : uint32_t { kOneWay, kRequest, kReply };
+/// The reply to a kRequest returns on the lane of the request, and that to a kUpload on the control lane.
+enum class MessageKind : uint32_t { kOneWay, kRequest, kReply, kUpload };
 
 /// The start of every packet header, on peer links and client sockets. The FlatBuffer follows it.
 struct Envelope {

@@ -18,7 +18,8 @@ void Router::send(NodeId peer, Lane lane, Packet packet, Generation generation) 
   transmit(peer, lane, std::move(packet), kForever);
 }
 
-Future<Packet> Router::call(NodeId peer, Lane lane, Packet request, Generation generation, Duration timeout) {
+Future<Packet> Router::call(NodeId peer, Lane lane, Packet request, Generation generation, Duration timeout,
+                            MessageKind kind) {
   const uint64_t request_id = next_request_id_++;
   PendingCall& call = pending_calls_[request_id];
   call.peer = peer;
@@ -30,7 +31,7 @@ Future<Packet> Router::call(NodeId peer, Lane lane, Packet request, Generation g
               make_error(ErrorCode::kTimeout, "node {} did not answer within {:.3g} s", peer, to_seconds(timeout)));
         }));
   }
-  set_envelope(request, MessageKind::kRequest, request_id, generation);
+  set_envelope(request, kind, request_id, generation);
   transmit(peer, lane, std::move(request), timeout);
   return call.reply.get_future();
 }
@@ -54,10 +55,10 @@ void Router::receive_packet(NodeId sender, Lane lane, Packet packet) {
     return;
   }
   Dispatcher<NodeId>::ReplySink sink;
-  if (envelope->kind == MessageKind::kRequest) {
+  if (envelope->kind != MessageKind::kOneWay) {
     sink = guard([this, sender, lane, request = *envelope](Packet reply) {
       set_envelope(reply, MessageKind::kReply, request.request_id, request.generation);
-      transmit(sender, lane, std::move(reply), kForever);
+      transmit(sender, request.kind == MessageKind::kUpload ? Lane::kControl : lane, std::move(reply), kForever);
     });
   }
   if (const Result<> result = dispatcher_.dispatch(sender, packet, std::move(sink)); !result) {

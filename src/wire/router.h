@@ -23,8 +23,10 @@ class Router : public AsyncScope {
 
   /// `packet` comes from `encode` and is not shared.
   void send(NodeId peer, Lane lane, Packet packet, Generation generation);
-  /// Fails with kTimeout after `timeout`, and the request may still run. The reply returns on the same lane.
-  Future<Packet> call(NodeId peer, Lane lane, Packet request, Generation generation, Duration timeout);
+  /// Fails with kTimeout after `timeout`, and the request may still run. The reply returns on the same lane or,
+  /// if `kind` is kUpload, on the control lane, where it does not wait behind the peer's own bulk transfers.
+  Future<Packet> call(NodeId peer, Lane lane, Packet request, Generation generation, Duration timeout,
+                      MessageKind kind = MessageKind::kRequest);
 
  private:
   struct PendingCall {

@@ -1,0 +1,88 @@
+#include "store/placement.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "store/layout.h"
+#include "store/simulated_cluster.h"
+
+namespace floe::store {
+namespace {
+
+wire::PlacementMapT make_map(size_t node_count) { return plan_placement({}, {make_node_range(0, node_count)}); }
+
+void expect_map_meets_goal(const wire::PlacementMapT& map, const std::vector<NodeId>& holders) {
+  const Placement placement = *Placement::decode(map);
+  std::vector<NodeId> writable_nodes;
+  for (const HolderSet& set : placement.sets) {
+    const std::vector<NodeId> nodes = set.back().get_writable_nodes();
+    EXPECT_TRUE(nodes.empty() || nodes.size() >= std::min<size_t>(12, holders.size()));
+    EXPECT_GE(set.back().get_node_count(), std::min<size_t>(kMaxStripeWidth, holders.size()));
+    writable_nodes.insert(writable_nodes.end(), nodes.begin(), nodes.end());
+  }
+  std::ranges::sort(writable_nodes);
+  EXPECT_EQ(writable_nodes, holders);
+  EXPECT_EQ(plan_placement(map, {holders}).version, map.version);
+}
+
+TEST(PlacementTest, SmallClustersGetNarrowerCodes) {
+  EXPECT_EQ(get_redundancy(make_map(1)), 0);
+  EXPECT_EQ(get_redundancy(make_map(2)), 1);
+  EXPECT_EQ(get_redundancy(make_map(3)), 2);
+  EXPECT_EQ(get_write_amplification(make_map(1)), 1);
+  EXPECT_EQ(get_write_amplification(make_map(3)), 3);
+  EXPECT_EQ(get_write_amplification(make_map(6)), 1.5);
+  EXPECT_EQ(get_write_amplification(make_map(16)), 1.25);
+}
+
+TEST(PlacementTest, MapIsCompact) {
+  EXPECT_LT(wire::serialize(make_map(1000)).size(), 4096);
+  expect_map_meets_goal(make_map(4096), make_node_range(0, 4096));
+}
+
+TEST(PlacementTest, RandomMembershipChangesKeepTheMapValidAndBounded) {
+  Random random(1);
+  wire::PlacementMapT map;
+  for (int round = 0; round < 500; ++round) {
+    const size_t first = random() % 100;
+    const std::vector<NodeId> holders = make_node_range(first, first + 1 + random() % (round % 2 == 0 ? 30 : 150));
+    map = plan_placement(map, {holders});
+    expect_map_meets_goal(map, holders);
+    if (round % 3 == 0) {
+      map = finish_migration(map);
+      EXPECT_FALSE(has_pending_migration(map));
+      EXPECT_LE(map.layouts.size(), 12);
+      for (const NodeId node : make_node_range(0, 250)) {
+        EXPECT_EQ(depends_on_node(map, node), std::ranges::binary_search(holders, node));
+      }
+    }
+    const wire::Location stripe(random(), make_group(0, 1 + random() % 0xffffff), 1 + random() % 2048, 0);
+    for (const StripePlacement& placement : Placement::decode(map)->locate_stripe(stripe)) {
+      const std::set<NodeId> nodes(placement.holders.begin(), placement.holders.end());
+      EXPECT_EQ(nodes.size(), placement.shape.get_width());
+      EXPECT_FALSE(nodes.contains(NodeId::kNone));
+      EXPECT_TRUE(validate_fragment_id(make_fragment_id(stripe, placement.shape.data_count, 0)));
+    }
+  }
+}
+
+TEST(PlacementTest, LostNodesLowerTheRedundancyUntilTheMigrationFinishes) {
+  const PlacementGoal goal{make_node_range(0, 16), make_node_range(3, 5)};
+  const wire::PlacementMapT map = plan_placement(make_map(16), goal);
+  EXPECT_TRUE(has_pending_migration(map));
+  EXPECT_EQ(get_redundancy(map), 0);
+  EXPECT_EQ(plan_placement(map, goal), map);
+  EXPECT_EQ(get_redundancy(finish_migration(map)), 2);
+}
+
+TEST(PlacementTest, MalformedMapsAreRefused) {
+  wire::PlacementMapT map = make_map(16);
+  map.members[1] = map.members[0];
+  EXPECT_TRUE(validate_placement(map).has_error(ErrorCode::kInvalidArgument));
+  map.members.pop_back();
+  EXPECT_TRUE(validate_placement(map).has_error(ErrorCode::kInvalidArgument));
+}
+
+}  // namespace
+}  // namespace floe::store

@@ -1,0 +1,225 @@
+#include "store/store.h"
+
+#include "store/cluster_expectations.h"
+#include "store/layout.h"
+#include "store/stripe_scatter.h"
+
+namespace floe::store {
+namespace {
+
+using testing::HasSubstr;
+
+std::vector<NodeId> get_holders(const SimulatedCluster& cluster, const wire::Location& stripe) {
+  return Placement::decode(cluster.map)->locate_stripe(stripe).front().holders;
+}
+
+WrittenStripe write_full_stripe(SimulatedCluster& cluster, size_t writer) {
+  const Buffer pages = make_random_bytes(64 * kPageSize, 1);
+  return {*cluster.run(cluster.get_store(writer).write_stripe(pages)), pages};
+}
+
+TEST(StoreTest, StripesAndBlobsSurviveAPowerCutOnEveryClusterSize) {
+  for (const size_t node_count : {1, 2, 3, 5, 10, 16, 40}) {
+    SimulatedCluster cluster(node_count, make_slow_options());
+    std::vector<WrittenStripe> stripes;
+    write_stripes(cluster, 0, 20, stripes);
+    std::vector<std::pair<Buffer, wire::BlobT>> blobs;
+    for (const size_t size : {0, 2048, 2049, 1'000'001}) {
+      const Buffer bytes = make_random_bytes(size, size);
+      blobs.emplace_back(bytes, *cluster.run(cluster.get_store(0).write_blob(bytes)));
+      EXPECT_EQ(blobs.back().second.stripes.empty(), size <= 2048);
+    }
+    cluster.restart_cluster(cluster.world.get_node_ids());
+    expect_intact(cluster, node_count - 1, stripes, std::min(2, static_cast<int>(node_count) - 1));
+    for (const auto& [bytes, blob] : blobs) {
+      EXPECT_TRUE(cluster.run(cluster.get_store(0).read_blob(blob))->as_text() == bytes.as_text());
+    }
+  }
+}
+
+TEST(StoreTest, OnePageIsStoredThriceAndReadFromOneBlock) {
+  SimulatedCluster cluster(16);
+  const uint64_t initial_bytes = cluster.get_written_bytes();
+  ASSERT_TRUE(cluster.run(cluster.get_store(0).write_stripe(make_random_bytes(kPageSize, 1))));
+  EXPECT_EQ(cluster.get_written_bytes() - initial_bytes, 3 * 2 * kPageSize);  // Each copy has a batch header.
+
+  const WrittenStripe stripe = write_full_stripe(cluster, 0);
+  ASSERT_TRUE(cluster.run(cluster.get_store(1).read_pages(advance_location(stripe.location, 13), 1)));
+  uint64_t read_bytes = 0;
+  for (size_t index = 0; index < 16; ++index) {
+    read_bytes += cluster.get_disk(index).get_counters().read_bytes;
+  }
+  EXPECT_EQ(read_bytes, kPageSize);
+}
+
+TEST(StoreTest, HotWriterSendsEachByteOnceAndMeetsItsDrainRate) {
+  SimulatedCluster cluster(17, make_slow_options(), 0, 16);
+  ASSERT_TRUE(cluster.run(cluster.get_store(16).probe_drain_rate()));
+  cluster.get_store(16).set_buffer_limit(4 << 20);
+  const Buffer pages = make_random_bytes(48 << 20, 1);
+  const double predicted_seconds = static_cast<double>(pages.size()) / cluster.get_store(16).get_drain_rate();
+  const sim::TrafficCounters& sent = cluster.world.get_machine(16).network.get_sent();
+  const uint64_t initial_bytes = sent.byte_count;
+  const auto stripes = cluster.run(cluster.flush_pages(16, pages), from_seconds(predicted_seconds));
+  ASSERT_TRUE(stripes);
+  EXPECT_LT(predicted_seconds, 1.2 * static_cast<double>(pages.size()) / 25e6);
+  EXPECT_LT(sent.byte_count - initial_bytes, pages.size() * 102 / 100);
+  expect_intact(cluster, 0, *stripes);
+
+  cluster.world.get_machine(16).network.set_rate(10'000'000);
+  ASSERT_TRUE(cluster.run(cluster.flush_pages(16, pages.slice(0, 20 << 20))));
+  EXPECT_THAT(cluster.get_store(16).get_drain_rate(), testing::AllOf(testing::Gt(8e6), testing::Lt(10e6)));
+}
+
+TEST(StoreTest, BusyClusterRewritesNothing) {
+  SimulatedCluster cluster(16, make_slow_options());
+  ASSERT_TRUE(cluster.probe_drain_rates());
+  const uint64_t initial_count = get_probe_counts()["store.rewritten_stripe"];
+  std::vector<Future<std::vector<WrittenStripe>>> flushes;
+  flushes.reserve(16);
+  for (size_t index = 0; index < 16; ++index) {
+    flushes.push_back(cluster.flush_pages(index, make_random_bytes(8 << 20, index)));
+  }
+  ASSERT_TRUE(cluster.run(wait_for_all(std::move(flushes))));
+  EXPECT_EQ(get_probe_counts()["store.rewritten_stripe"], initial_count);
+  EXPECT_GT(cluster.get_store(0).get_drain_rate(), 15e6);
+}
+
+TEST(StoreTest, WritesAndReadsAvoidSilentAndStuckHolders) {
+  for (const size_t node_count : {5, 10, 16}) {
+    SimulatedCluster cluster(node_count, make_slow_options());
+    std::vector<WrittenStripe> old_stripes;
+    write_stripes(cluster, 0, 20, old_stripes);
+    cluster.cut_power(1);
+    cluster.get_disk(2).get_options().sync_latency = 1h;
+    const auto stripes = cluster.run(cluster.flush_pages(0, make_random_bytes(4 << 20, 1)), 15s);
+    ASSERT_TRUE(stripes) << node_count;
+    expect_intact(cluster, 0, *stripes);
+
+    cluster.cut_power(2);
+    const TimePoint start = cluster.world.scheduler.now();
+    expect_readable(cluster, 3, old_stripes);
+    EXPECT_LT(cluster.world.scheduler.now() - start, 12s);
+  }
+}
+
+TEST(StoreTest, WriteWaitsUntilAThirdHolderReturns) {
+  SimulatedCluster cluster(3);
+  cluster.cut_power(2);
+  Future<wire::Location> write = cluster.get_store(0).write_stripe(make_random_bytes(kPageSize, 1));
+  cluster.world.scheduler.run_for(30s);
+  EXPECT_FALSE(write.is_ready());
+  cluster.start_nodes({NodeId{2}});
+  EXPECT_TRUE(cluster.run(std::move(write), 5s));
+}
+
+TEST(StoreTest, UnreadableStripeNamesItsHolders) {
+  SimulatedCluster cluster(17, {}, 0, 16);
+  const WrittenStripe stripe = write_full_stripe(cluster, 16);
+  std::vector<NodeId> holders = get_holders(cluster, stripe.location);
+  holders.resize(3);
+  for (const NodeId holder : holders) {
+    cluster.destroy_node(to_index(holder));
+  }
+  for (const ErrorCode code : {ErrorCode::kUnavailable, ErrorCode::kDataLoss}) {
+    const Result<Buffer> result = cluster.run(cluster.get_store(16).read_pages(stripe.location, 64), 20s);
+    ASSERT_TRUE(result.has_error(code));
+    for (const NodeId holder : holders) {
+      EXPECT_THAT(result.error().message, HasSubstr(fmt::format("node {}:", holder)));
+    }
+    EXPECT_EQ(cluster.run(cluster.get_store(16).verify_stripe(stripe.location))->redundancy, -1);
+    cluster.restart_cluster(cluster.world.get_node_ids());
+  }
+}
+
+TEST(StoreTest, ReadRepairsACorruptFragment) {
+  SimulatedCluster cluster(16);
+  const WrittenStripe stripe = write_full_stripe(cluster, 0);
+  cluster.get_disk(to_index(get_holders(cluster, stripe.location)[4])).corrupt(get_segment_name(1), 3 * kPageSize);
+  const StripeHealth health = *cluster.run(cluster.get_store(0).verify_stripe(stripe.location));
+  EXPECT_EQ(health.redundancy, 1);
+  EXPECT_THAT(health.problem, HasSubstr("is corrupt: block 2"));
+  expect_readable(cluster, 0, {stripe});
+  cluster.world.scheduler.run_for(1s);
+  expect_intact(cluster, 0, {stripe});
+}
+
+TEST(StoreTest, DiskUseStaysFlatOverManySweeps) {
+  SimulatedCluster cluster(4, {}, 16 << 20);
+  std::vector<WrittenStripe> stripes;
+  for (int round = 0; round < 200; ++round) {
+    write_stripes(cluster, round % 4, 5, stripes);
+    std::ranges::shuffle(stripes, cluster.world.random);
+    stripes.resize(std::min<size_t>(stripes.size(), 30));
+    ASSERT_TRUE(cluster.collect_garbage(stripes));
+    ASSERT_LT(cluster.get_disk(0).get_used_bytes(), 6 << 20);
+  }
+  expect_intact(cluster, 0, stripes);
+  ASSERT_TRUE(cluster.collect_garbage({}));
+  EXPECT_TRUE(cluster.get_disk(0).get_files().empty());
+}
+
+TEST(StoreTest, FullDisksStallWritesUntilASweep) {
+  SimulatedCluster cluster(4, {}, 4 << 20);
+  ASSERT_TRUE(cluster.run(cluster.flush_pages(0, make_random_bytes(5 << 20, 1))));
+  auto flush = cluster.flush_pages(0, make_random_bytes(3 << 20, 2));
+  cluster.world.scheduler.run_for(10s);
+  ASSERT_FALSE(flush.is_ready());
+  ASSERT_TRUE(cluster.collect_garbage({}));
+  EXPECT_TRUE(cluster.run(std::move(flush), 5s));
+}
+
+TEST(StoreTest, SweepKeepsAStripeInFlightAndDeletesAnAbandonedOne) {
+  SimulatedCluster cluster(4);
+  cluster.get_disk(3).get_options().sync_latency = 200ms;
+  const Buffer pages = make_random_bytes(8 * kPageSize, 1);
+  Future<wire::Location> write = cluster.get_store(0).write_stripe(pages);
+  cluster.world.scheduler.run_for(50ms);
+  ASSERT_FALSE(write.is_ready());
+  ASSERT_TRUE(cluster.collect_garbage({}));
+  const std::vector<WrittenStripe> stripes{{*cluster.run(std::move(write)), pages}};
+  expect_intact(cluster, 1, stripes);
+  EXPECT_TRUE(cluster.get_store(0).get_open_stripes().empty());
+
+  cluster.get_disk(3).get_options().sync_latency = 5s;
+  ASSERT_TRUE(cluster.run(cluster.get_store(0).write_stripe(pages), 4s));
+  ASSERT_TRUE(cluster.collect_garbage(stripes));
+  cluster.world.scheduler.run_for(10s);
+  ASSERT_TRUE(cluster.collect_garbage(stripes));
+  for (size_t index = 0; index < 4; ++index) {
+    EXPECT_EQ(cluster.get_storage(index).get_index().size(), 1);
+  }
+}
+
+TEST(StoreTest, HolderThatRestartsAfterTheMarkDoesNotSweep) {
+  SimulatedCluster cluster(3);
+  const WrittenStripe stripe = write_full_stripe(cluster, 0);
+  cluster.advance_epoch();
+  ASSERT_TRUE(cluster.run(cluster.get_store(0).mark_stripes(cluster.epoch, {stripe.location})));
+  cluster.cut_power(1);
+  cluster.start_nodes({NodeId{1}});
+  ASSERT_TRUE(cluster.run(cluster.get_store(1).sweep_stripes(cluster.epoch)));
+  expect_intact(cluster, 0, {stripe});
+}
+
+TEST(StoreTest, MalformedRequestsAreRefused) {
+  SimulatedCluster cluster(3);
+  const WrittenStripe stripe = write_full_stripe(cluster, 0);
+  Store& store = cluster.get_store(0);
+  wire::Messenger messenger(cluster.world.get_machine(0).get_router(), kAnyGeneration);
+  const auto is_refused = [&](auto future) {
+    return cluster.run(std::move(future)).has_error(ErrorCode::kInvalidArgument);
+  };
+  EXPECT_TRUE(is_refused(store.read_pages(stripe.location, 65)));
+  EXPECT_TRUE(is_refused(store.read_pages({1, make_group(9, 7), 1, 0}, 1)));
+  EXPECT_TRUE(is_refused(store.read_blob({.size = 5})));
+  EXPECT_TRUE(is_refused(store.verify_stripe({})));
+  EXPECT_TRUE(is_refused(messenger.call(NodeId{1}, wire::WriteFragmentRequestT{}, 1s)));
+  EXPECT_TRUE(is_refused(messenger.call(NodeId{1}, wire::VerifyFragmentRequestT{}, 1s)));
+  EXPECT_TRUE(is_refused(messenger.call(NodeId{1}, wire::ScatterStripeRequestT{.stripe = stripe.location}, 1s)));
+  EXPECT_TRUE(is_refused(
+      messenger.call(NodeId{1}, wire::ScatterStripeRequestT{.stripe = stripe.location, .data_count = 8}, 1s)));
+}
+
+}  // namespace
+}  // namespace floe::store
