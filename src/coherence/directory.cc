@@ -1,0 +1,135 @@
+#include "coherence/directory.h"
+
+#include "base/probe.h"
+
+namespace floe {
+
+Directory::Directory(wire::Router& router, Generation generation, LocalPages& pages)
+    : messenger_(router, generation), pages_(pages) {
+  receive_run_message<wire::FindOwnerT>(messenger_,
+                                        [this](NodeId /*sender*/, const auto& request) { find_owner(request); });
+  receive_run_message<wire::OwnershipRequestT>(
+      messenger_, [this](NodeId sender, const auto& request) { start_transfer(sender, request); });
+  messenger_.serve<wire::CommitTransferT>(
+      [this](NodeId sender, const auto& commit) -> Future<> { return commit_transfer(sender, commit); });
+}
+
+bool Directory::claim_untouched(PageRun run) {
+  const auto [settled_run, owner] = find_settled_prefix(run);
+  if (owner != NodeId::kNone) {
+    return false;
+  }
+  const PageRun claimed_run =
+      pages_.table.take_while(settled_run, [](PageIndex /*page*/, const PageEntry& entry) { return entry.is_idle(); });
+  for (const PageIndex page : claimed_run.get_pages()) {
+    pages_.table.take_ownership(page, Storage::kZero, {});
+  }
+  set_owner(claimed_run, messenger_.get_self());
+  return claimed_run.count > 0;
+}
+
+std::vector<wire::DirectoryExtent> Directory::list_extents() const {
+  std::vector<wire::DirectoryExtent> extents;
+  for (const auto& [chunk_index, chunk] : chunks_) {
+    const auto& owners = chunk->owners;
+    for (auto first = owners.begin(); first != owners.end();) {
+      const auto last = std::find_if(first, owners.end(), [first](NodeId owner) { return owner != *first; });
+      if (*first != NodeId::kNone) {
+        extents.emplace_back(chunk_index * kChunkPageCount + (first - owners.begin()), last - first, *first);
+      }
+      first = last;
+    }
+  }
+  return extents;
+}
+
+void Directory::set_owner(PageRun run, NodeId owner) {
+  std::fill_n(get_page_chunk(run.first).owners.begin() + run.first % kChunkPageCount, run.count, owner);
+}
+
+void Directory::erase(PageRun range) {
+  chunks_.erase(chunks_.lower_bound(get_chunk(range.first)), chunks_.lower_bound(get_chunk(range.end())));
+}
+
+Directory::Chunk& Directory::get_page_chunk(PageIndex page) {
+  std::unique_ptr<Chunk>& chunk = chunks_[get_chunk(page)];
+  if (!chunk) {
+    chunk = std::make_unique<Chunk>();
+  }
+  return *chunk;
+}
+
+Directory::OwnedRun Directory::find_settled_prefix(PageRun run) {
+  const Chunk& chunk = get_page_chunk(run.first);
+  const size_t offset = run.first % kChunkPageCount;
+  const NodeId owner = chunk.owners[offset];
+  size_t count = 0;
+  while (count < run.count && chunk.owners[offset + count] == owner && !chunk.is_transferring[offset + count]) {
+    ++count;
+  }
+  return {{run.first, count}, owner};
+}
+
+void Directory::set_transferring(PageRun run, bool is_transferring) {
+  Chunk& chunk = get_page_chunk(run.first);
+  for (const PageIndex page : run.get_pages()) {
+    chunk.is_transferring[page % kChunkPageCount] = is_transferring;
+  }
+}
+
+void Directory::find_owner(const wire::FindOwnerT& request) {
+  claim_untouched(get_message_run(request));
+  const auto [run, owner] = find_settled_prefix(get_message_run(request));
+  const auto retry = [this, request] { find_owner(request); };
+  if (run.count == 0) {
+    count_probe<"coherence.read_waits_for_transfer">();
+    transfer_waiters_.wait(run.first, retry);
+  } else if (owner == NodeId::kNone) {
+    // This node has a request of its own open for the untouched page.
+    count_probe<"coherence.read_waits_for_home_request">();
+    pages_.waiters.wait(run.first, retry);
+  } else {
+    messenger_.send(owner, wire::ReadRequestT{.first_page = run.first,
+                                              .page_count = static_cast<uint32_t>(run.count),
+                                              .requester = request.requester});
+  }
+}
+
+void Directory::start_transfer(NodeId requester, const wire::OwnershipRequestT& request) {
+  const auto [run, owner] = find_settled_prefix(get_message_run(request));
+  if (run.count == 0) {
+    count_probe<"coherence.transfer_waits_for_transfer">();
+    transfer_waiters_.wait(run.first, [this, requester, request] { start_transfer(requester, request); });
+    return;
+  }
+  FLOE_CHECK(owner != requester, "node {} requests its own page {}", requester, run.first);
+  if (owner == NodeId::kNone) {
+    set_owner(run, requester);
+    const wire::GrantedExtent extent({run.first, run.count, {}}, false, false);
+    messenger_.send(requester, wire::OwnershipGrantT{.first_page = run.first, .extents = {extent}});
+    return;
+  }
+  set_transferring(run, true);
+  transfers_.emplace(run.first, Transfer{run.count, requester});
+  messenger_.send(owner, wire::TransferRequestT{.first_page = run.first,
+                                                .page_count = static_cast<uint32_t>(run.count),
+                                                .requester = requester,
+                                                .has_copies = request.has_copies});
+}
+
+Result<> Directory::commit_transfer(NodeId requester, const wire::CommitTransferT& commit) {
+  const auto transfer = transfers_.find(commit.first_page);
+  if (transfer == transfers_.end() || transfer->second.requester != requester ||
+      transfer->second.page_count < commit.page_count) {
+    return make_error(ErrorCode::kInvalidArgument, "node {} has no open transfer of {} pages from page {}", requester,
+                      commit.page_count, commit.first_page);
+  }
+  const PageRun run{commit.first_page, transfer->second.page_count};
+  transfers_.erase(transfer);
+  set_owner(get_message_run(commit), requester);
+  set_transferring(run, false);
+  transfer_waiters_.wake(run);
+  return Ok{};
+}
+
+}  // namespace floe

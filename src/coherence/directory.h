@@ -1,0 +1,65 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+#include <bitset>
+#include <memory>
+#include <vector>
+
+#include "coherence/local_pages.h"
+#include "coherence/run_messages.h"
+
+namespace floe {
+
+/// The home's role: it knows the owner of each page of its shards, and lets one transfer of a page run at a time.
+///
+/// A page that was never touched has no owner. Its first writer gets it from the home. If it is read first, the home
+/// itself becomes the owner, in one local step, so that reads never move ownership and may go on during a cut.
+class Directory {
+ public:
+  Directory(wire::Router& router, Generation generation, LocalPages& pages);
+
+  /// Makes this node the owner of the untouched, idle prefix of `run`. Returns false if there is none.
+  bool claim_untouched(PageRun run);
+
+  bool has_open_transfers() const { return !transfers_.empty(); }
+  std::vector<wire::DirectoryExtent> list_extents() const;
+
+  // Only while every node is stopped.
+  void set_owner(PageRun run, NodeId owner);
+  /// `range` is aligned to chunks.
+  void erase(PageRun range);
+
+ private:
+  struct Chunk {
+    Chunk() { owners.fill(NodeId::kNone); }
+    std::array<NodeId, kChunkPageCount> owners;
+    std::bitset<kChunkPageCount> is_transferring;
+  };
+  struct Transfer {
+    uint64_t page_count;
+    NodeId requester;
+  };
+  struct OwnedRun {
+    PageRun run;
+    NodeId owner;
+  };
+
+  Chunk& get_page_chunk(PageIndex page);
+  /// Returns the prefix of `run` that has one owner, or none, and is in no transfer.
+  OwnedRun find_settled_prefix(PageRun run);
+  void set_transferring(PageRun run, bool is_transferring);
+
+  void find_owner(const wire::FindOwnerT& request);
+  void start_transfer(NodeId requester, const wire::OwnershipRequestT& request);
+  Result<> commit_transfer(NodeId requester, const wire::CommitTransferT& commit);
+
+  wire::Messenger messenger_;
+  LocalPages& pages_;
+  absl::btree_map<uint64_t, std::unique_ptr<Chunk>> chunks_;
+  absl::btree_map<PageIndex, Transfer> transfers_;  ///< By first page.
+  PageWaiters transfer_waiters_;
+};
+
+}  // namespace floe

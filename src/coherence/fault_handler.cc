@@ -1,0 +1,97 @@
+#include "coherence/fault_handler.h"
+
+#include <bit>
+
+namespace floe {
+namespace {
+
+/// About the time to wake a thread on an idle core.
+constexpr Duration kMinHoldTime = 50us;
+constexpr int kMaxHoldDoublingCount = 7;
+/// Bounds the delay that a thread causes while it waits for a page that is slow to come.
+constexpr Duration kMaxWaitingHoldTime = 20ms;
+/// Threads exit without notice, so idle ones are forgotten beyond this number.
+constexpr size_t kMaxThreadCount = 4096;
+
+// A thread that spins on a contended page looks like one that never got to run. The ruler sequence 1, 2, 1, 4, ...
+// keeps the mean hold short for the first, and eventually reaches a hold long enough for the second.
+Duration get_hold_time(uint32_t refault_count) {
+  return kMinHoldTime * (1 << std::min(std::countr_zero(refault_count + 1), kMaxHoldDoublingCount));
+}
+
+}  // namespace
+
+FaultHandler::FaultHandler(LocalPages& pages, FrameCache& cache, PageAccess& access)
+    : pages_(pages), cache_(cache), access_(access) {
+  pages_.mapping.set_fault_handler([this](PageFault fault) { handle_fault(fault); });
+}
+
+void FaultHandler::forget_client(ClientId client) {
+  for (auto thread = threads_.lower_bound({client, 0}); thread != threads_.end() && thread->first.first == client;) {
+    thread->second->request->on_ready = nullptr;
+    thread = threads_.erase(thread);
+  }
+}
+
+void FaultHandler::handle_fault(const PageFault& fault) {
+  if (threads_.size() >= kMaxThreadCount) {
+    absl::erase_if(threads_, [](const auto& thread) { return !thread.second->request->on_ready; });
+  }
+  std::shared_ptr<Thread>& slot = threads_[{fault.client, fault.thread_id}];
+  if (!slot) {
+    slot = std::make_shared<Thread>();
+  }
+  Thread& thread = *slot;
+  if (const auto& open = thread.request;
+      open && open->on_ready && open->window.first == fault.page && open->access == fault.access) {
+    return;  // A signal interrupted the thread, and it faulted again.
+  }
+
+  keep_lower_holds(thread, fault.page);
+  const bool is_refault = std::ranges::find(thread.recent_pages, fault.page) != thread.recent_pages.end();
+  thread.refault_count = is_refault ? thread.refault_count + 1 : 0;
+  std::shift_right(thread.recent_pages.begin(), thread.recent_pages.end(), 1);
+  thread.recent_pages.front() = fault.page;
+
+  thread.request = std::make_shared<AccessRequest>(
+      AccessRequest{.window = {fault.page, thread.predictor.predict_page_count(pages_.table, fault.page, fault.access)},
+                    .access = fault.access,
+                    .on_ready = [this, fault, weak_thread = std::weak_ptr(slot)](const Result<PageRun>& run) {
+                      if (!run) {
+                        spdlog::warn("client {} gets SIGBUS: {}", fault.client, run.error().message);
+                        pages_.mapping.fail(fault);
+                      } else if (const std::shared_ptr<Thread> faulting_thread = weak_thread.lock()) {
+                        resolve_fault(*faulting_thread, fault, *run);
+                      } else {
+                        pages_.mapping.map(fault.client, *run, fault.access);
+                      }
+                    }});
+  access_.acquire(thread.request);
+}
+
+void FaultHandler::keep_lower_holds(Thread& thread, PageIndex page) {
+  std::vector<PageIndex>& held_pages = thread.held_pages;
+  if (held_pages.size() == thread.recent_pages.size()) {
+    pages_.holds.release(held_pages.front());
+  }
+  std::erase_if(held_pages, [&](PageIndex held_page) {
+    if (held_page < page && pages_.holds.is_held(held_page)) {
+      pages_.holds.hold(held_page, kMaxWaitingHoldTime);
+      return false;
+    }
+    pages_.holds.release(held_page);
+    return true;
+  });
+}
+
+void FaultHandler::resolve_fault(Thread& thread, const PageFault& fault, PageRun run) {
+  pages_.mapping.map(fault.client, run, fault.access);
+  cache_.record_use(fault.page);
+  thread.predictor.record_mapped_run(run);
+  thread.held_pages.push_back(fault.page);
+  for (const PageIndex page : thread.held_pages) {
+    pages_.holds.hold(page, get_hold_time(thread.refault_count));
+  }
+}
+
+}  // namespace floe

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "coherence/page_access.h"
+#include "coherence/run_predictor.h"
+
+namespace floe {
+
+/// Resolves the page faults of this node's clients, and holds each page until its instruction can have retired.
+///
+/// An instruction may need up to four pages at once. While a thread waits for a page it keeps only its holds on lower
+/// pages, so threads cannot wait for each other in a cycle, and the one that is furthest gets all of its pages.
+class FaultHandler : public AsyncScope {
+ public:
+  FaultHandler(LocalPages& pages, FrameCache& cache, PageAccess& access);
+  ~FaultHandler() {
+    pages_.mapping.set_fault_handler([](PageFault /*fault*/) {});
+  }
+
+  void forget_client(ClientId client);
+
+ private:
+  struct Thread {
+    RunPredictor predictor;
+    std::vector<PageIndex> held_pages;  ///< In ascending order.
+    std::array<PageIndex, 4> recent_pages{};
+    /// The consecutive faults on recent pages, which suggest that the instruction did not retire.
+    uint32_t refault_count = 0;
+    std::shared_ptr<AccessRequest> request;
+  };
+
+  void handle_fault(const PageFault& fault);
+  void keep_lower_holds(Thread& thread, PageIndex page);
+  void resolve_fault(Thread& thread, const PageFault& fault, PageRun run);
+
+  LocalPages& pages_;
+  FrameCache& cache_;
+  PageAccess& access_;
+  absl::btree_map<std::pair<ClientId, uint32_t>, std::shared_ptr<Thread>> threads_;
+};
+
+}  // namespace floe

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <span>
+
+#include "base/lru_list.h"
+#include "coherence/local_pages.h"
+
+namespace floe {
+
+/// Makes pages resident and frees them, and evicts when the frames near their limit.
+///
+/// The node sees faults but not accesses, so it evicts by the time of a block's last fault.
+class FrameCache : public AsyncScope {
+ public:
+  /// `on_shortage` is called while evicting, to have dirty pages written back.
+  FrameCache(Clock& clock, LocalPages& pages, Callback on_shortage);
+
+  /// Gives frames to `run`, which has none, holding `data`, or zeros if `data` is empty.
+  void install(PageRun run, std::span<const std::byte> data);
+  /// Frees the frames of the resident pages of `range`. A reader stops being one; an owner stays one.
+  void drop(PageRun range);
+
+  void record_use(PageIndex page) { blocks_.touch(PageTable::get_block(page)); }
+  void record_clean(PageIndex page);
+  uint64_t get_resident_count() const { return resident_count_; }
+
+ private:
+  bool is_above(uint64_t sixteenths_of_limit) const;
+  void schedule_eviction(Duration delay);
+  void evict();
+  void evict_block(uint64_t block);
+
+  LocalPages& pages_;
+  Callback on_shortage_;
+  LruList<uint64_t> blocks_;  ///< Includes every block with a resident page that is neither dirty nor flushing.
+  uint64_t resident_count_ = 0;
+  Timer eviction_timer_;
+};
+
+}  // namespace floe

@@ -1,0 +1,38 @@
+#include "coherence/local_pages.h"
+
+namespace floe {
+
+void LocalPages::wait(Blocker blocker, PageIndex page, Callback retry) {
+  switch (blocker) {
+    case Blocker::kPage:
+      return waiters.wait(page, std::move(retry));
+    case Blocker::kHold:
+      return holds.wait_for_release(page, std::move(retry));
+    case Blocker::kFrames:
+      return frames.wait(std::move(retry));
+    case Blocker::kDirtyCredit:
+      return dirty.wait(std::move(retry));
+    case Blocker::kNone:
+      break;
+  }
+  FLOE_CHECK(false, "nothing blocks page {}", page);
+}
+
+void LocalPages::write_protect(PageRun range) {
+  const auto clear_writable = [](PageIndex /*page*/, PageEntry& entry) {
+    const bool was_writable = entry.is_writable;
+    entry.is_writable = false;
+    return was_writable;
+  };
+  for (const PageRun run : table.find_runs(range, clear_writable)) {
+    mapping.write_protect(run);
+  }
+}
+
+Buffer LocalPages::copy_frames(PageRun run) {
+  Buffer copy = Buffer::allocate(run.get_byte_count());
+  mapping.read_frames(run.first * kPageSize, copy.span());
+  return copy;
+}
+
+}  // namespace floe

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "base/buffer.h"
+#include "coherence/hold_table.h"
+#include "coherence/page_budget.h"
+#include "coherence/page_table.h"
+#include "coherence/page_waiters.h"
+#include "env/page_mapping.h"
+
+namespace floe {
+
+/// The longest run that one fault or one message moves. It bounds the delay of the messages behind it.
+inline constexpr uint64_t kMaxRunPageCount = 128;
+
+/// Why an operation on a page cannot go on.
+enum class Blocker : uint8_t { kNone, kPage, kHold, kFrames, kDirtyCredit };
+
+/// The per-page state that the protocol's roles on one node share.
+struct LocalPages {
+  LocalPages(Clock& clock, PageMapping& mapping, uint64_t frame_limit)
+      : mapping(mapping), holds(clock, waiters), frames(clock, frame_limit), dirty(clock, 0) {}
+
+  /// Runs `retry` once `blocker`, which is not kNone, may have gone.
+  void wait(Blocker blocker, PageIndex page, Callback retry);
+
+  /// Withdraws write access to the pages of `range`.
+  void write_protect(PageRun range);
+  /// Returns a copy of the frames of `run`, which is write-protected.
+  Buffer copy_frames(PageRun run);
+
+  PageMapping& mapping;
+  PageTable table;
+  PageWaiters waiters;
+  HoldTable holds;
+  /// Counts resident pages, pages that were requested, and copy-on-write images.
+  PageBudget frames;
+  /// Counts dirty pages, pages whose ownership was requested, and writeback slots that are not yet durable.
+  PageBudget dirty;
+};
+
+}  // namespace floe

@@ -1,0 +1,202 @@
+#include "coherence/owner.h"
+
+#include <absl/container/btree_set.h>
+
+#include "base/probe.h"
+
+namespace floe {
+
+Owner::Owner(wire::Router& router, Generation generation, const HomeMap& homes, LocalPages& pages, FrameCache& cache,
+             PageLoader& loader, Writeback& writeback)
+    : messenger_(router, generation),
+      homes_(homes),
+      pages_(pages),
+      cache_(cache),
+      loader_(loader),
+      writeback_(writeback) {
+  receive_run_message<wire::ReadRequestT>(messenger_,
+                                          [this](NodeId /*sender*/, const auto& request) { serve_read(request); });
+  receive_run_message<wire::TransferRequestT>(
+      messenger_, [this](NodeId /*sender*/, const auto& request) { serve_transfer(request); });
+}
+
+Blocker Owner::make_writable(PageRun window) {
+  uint64_t credit_count = 0;
+  uint64_t copy_count = 0;
+  bool has_readers = false;
+  Blocker shortage = Blocker::kNone;
+  const PageRun run = pages_.table.take_while(window, [&](PageIndex /*page*/, const PageEntry& entry) {
+    if (!entry.is_owned() || !entry.is_idle() || !entry.is_resident) {
+      return false;
+    }
+    if (Writeback::needs_credit(entry) && credit_count == pages_.dirty.get_available()) {
+      shortage = Blocker::kDirtyCredit;
+      return false;
+    }
+    if (entry.is_captured && copy_count == pages_.frames.get_available()) {
+      shortage = Blocker::kFrames;
+      return false;
+    }
+    credit_count += Writeback::needs_credit(entry) ? 1 : 0;
+    copy_count += entry.is_captured ? 1 : 0;
+    has_readers = has_readers || entry.has_readers();
+    return true;
+  });
+  if (run.count == 0) {
+    return shortage;
+  }
+  if (has_readers) {
+    // The credit is kept for the waiter, which would otherwise find it gone and the readers back.
+    pages_.dirty.charge(credit_count);
+    invalidate_readers(run, NodeId::kNone, [this, credit_count](const auto&) { pages_.dirty.release(credit_count); });
+    return Blocker::kPage;
+  }
+  for (const PageIndex page : run.get_pages()) {
+    writeback_.mark_dirty(page);
+    pages_.table[page].is_writable = true;
+  }
+  return Blocker::kNone;
+}
+
+Future<> Owner::wait_for_invalidations() {
+  while (open_invalidation_count_ > 0) {
+    co_await invalidation_completed_.wait();
+  }
+  co_return Ok{};
+}
+
+void Owner::serve_read(const wire::ReadRequestT& request) {
+  const PageRun window = get_message_run(request);
+  const PageEntry& first = pages_.table[window.first];
+  if (!first.is_owned()) {
+    count_probe<"coherence.stale_owner_hint">();
+    messenger_.send(homes_.get_page_home(window.first), wire::FindOwnerT{.first_page = request.first_page,
+                                                                         .page_count = request.page_count,
+                                                                         .requester = request.requester});
+    return;
+  }
+  if (first.is_unreadable) {
+    messenger_.send(request.requester, wire::ReadGrantT{.first_page = window.first});
+    return;
+  }
+
+  const bool is_zero = first.storage == Storage::kZero;
+  const PageRun run = pages_.table.take_while(window, [&](PageIndex page, const PageEntry& entry) {
+    return entry.is_owned() && entry.is_idle() && (is_zero ? entry.storage == Storage::kZero : entry.is_resident) &&
+           !(entry.is_writable && pages_.holds.is_held(page));
+  });
+  if (run.count == 0) {
+    Blocker blocker = Blocker::kPage;
+    if (first.is_idle()) {
+      blocker = first.is_resident ? Blocker::kHold : loader_.load(window);
+    }
+    pages_.wait(blocker, window.first, [this, request] { serve_read(request); });
+    return;
+  }
+
+  pages_.write_protect(run);
+  for (const PageIndex page : run.get_pages()) {
+    pages_.table.add_reader(page, request.requester);
+  }
+  messenger_.send(request.requester, wire::WithPayload<wire::ReadGrantT>{
+                                         {.first_page = run.first, .page_count = static_cast<uint32_t>(run.count)},
+                                         is_zero ? Buffer() : pages_.copy_frames(run)});
+  loader_.read_ahead(window);
+}
+
+void Owner::serve_transfer(const wire::TransferRequestT& request) {
+  // A load does not delay a transfer, and with it a stop: the new owner loads the page itself.
+  const auto is_busy = [](const PageEntry& entry) { return !entry.is_idle() && entry.awaiting != Awaiting::kLoad; };
+  const PageRun run = pages_.table.take_while(get_message_run(request), [&](PageIndex page, const PageEntry& entry) {
+    FLOE_CHECK(entry.is_owned(), "the home names node {} as the owner of page {}", messenger_.get_self(), page);
+    return !is_busy(entry) && !pages_.holds.is_held(page);
+  });
+  if (run.count == 0) {
+    pages_.wait(is_busy(pages_.table[run.first]) ? Blocker::kPage : Blocker::kHold, run.first,
+                [this, request] { serve_transfer(request); });
+    return;
+  }
+  pages_.write_protect(run);
+  invalidate_readers(run, request.requester, [this, run, request](std::vector<bool> has_copy) {
+    if (!request.has_copies) {
+      has_copy.assign(run.count, false);  // The requester evicted its copies without telling the owner.
+    }
+    grant_ownership(run, request.requester, has_copy);
+  });
+}
+
+void Owner::grant_ownership(PageRun run, NodeId requester, const std::vector<bool>& has_copy) {
+  wire::WithPayload<wire::OwnershipGrantT> grant{{.first_page = run.first, .needs_commit = true}};
+  std::vector<wire::GrantedExtent>& extents = grant.message.extents;
+  size_t payload_size = 0;
+  for (const PageIndex page : run.get_pages()) {
+    const PageEntry& entry = pages_.table[page];
+    const bool is_dirty = entry.storage == Storage::kDirty || entry.storage == Storage::kFlushing;
+    const bool has_data = entry.is_resident && entry.storage != Storage::kZero && !has_copy[page - run.first];
+    const wire::Location location = is_dirty ? wire::Location() : entry.location;
+    if (!extents.empty() && extents.back().is_dirty() == is_dirty && extents.back().has_data() == has_data &&
+        continues_extent(extents.back().pages(), page, location)) {
+      extents.back() = {extend_by_one_page(extents.back().pages()), is_dirty, has_data};
+    } else {
+      extents.emplace_back(wire::OwnedExtent(page, 1, location), is_dirty, has_data);
+    }
+    payload_size += has_data ? kPageSize : 0;
+  }
+
+  grant.payload = Buffer::allocate(payload_size);
+  std::span<std::byte> unfilled = grant.payload.span();
+  for (const wire::GrantedExtent& extent : extents) {
+    if (const PageRun data_run = get_run(extent.pages()); extent.has_data()) {
+      pages_.mapping.read_frames(data_run.first * kPageSize, unfilled.first(data_run.get_byte_count()));
+      unfilled = unfilled.subspan(data_run.get_byte_count());
+    }
+  }
+
+  for (const PageIndex page : run.get_pages()) {
+    writeback_.forget(page);
+    pages_.table.release_ownership(page, requester);
+  }
+  cache_.drop(run);
+  messenger_.send(requester, grant);
+}
+
+void Owner::invalidate_readers(PageRun run, NodeId exempt, Function<void(std::vector<bool>)> on_invalidated) {
+  std::vector<bool> exempt_has_copy(run.count);
+  absl::btree_set<NodeId> readers;
+  for (const PageIndex page : run.get_pages()) {
+    for (const NodeId reader : pages_.table.take_readers(page)) {
+      if (reader == exempt) {
+        exempt_has_copy[page - run.first] = true;
+      } else {
+        readers.insert(reader);
+      }
+    }
+  }
+  auto finish = [this, run, on_invalidated = std::move(on_invalidated),
+                 exempt_has_copy = std::move(exempt_has_copy)]() mutable {
+    pages_.table.set_awaiting(run, Awaiting::kNothing);
+    on_invalidated(std::move(exempt_has_copy));
+    pages_.waiters.wake(run);
+  };
+  if (readers.empty()) {
+    return finish();
+  }
+
+  pages_.table.set_awaiting(run, Awaiting::kInvalidationAcks);
+  ++open_invalidation_count_;
+  const wire::InvalidateT invalidation{.first_page = run.first, .page_count = static_cast<uint32_t>(run.count)};
+  std::vector<Future<>> acknowledgements;
+  for (const NodeId reader : readers) {
+    acknowledgements.push_back(messenger_.call(reader, invalidation, kForever));
+  }
+  wait_for_all(std::move(acknowledgements)).then(guard([this, finish = std::move(finish)](auto result) mutable {
+    // A reader refuses only if it has restarted or left this generation. The pages then wait for the restore.
+    if (result) {
+      --open_invalidation_count_;
+      finish();
+      invalidation_completed_.notify_all();
+    }
+  }));
+}
+
+}  // namespace floe

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <vector>
+
+#include "coherence/home_map.h"
+#include "coherence/page_loader.h"
+#include "coherence/run_messages.h"
+#include "coherence/writeback.h"
+
+namespace floe {
+
+/// The owner's role: it grants read copies, invalidates them before a write, and hands pages to a new owner.
+///
+/// The node that granted a read copy is always the one that invalidates it, so on their ordered link an invalidation
+/// never overtakes its data. A page therefore changes owner with an empty copy set.
+class Owner : public AsyncScope {
+ public:
+  Owner(wire::Router& router, Generation generation, const HomeMap& homes, LocalPages& pages, FrameCache& cache,
+        PageLoader& loader, Writeback& writeback);
+
+  /// Makes a prefix of `window` writable, or starts to invalidate its readers. Its first page is owned, idle and
+  /// resident. If this returns kNone, that page is writable.
+  Blocker make_writable(PageRun window);
+
+  /// Completes when no invalidation is unacknowledged.
+  Future<> wait_for_invalidations();
+
+ private:
+  void serve_read(const wire::ReadRequestT& request);
+  void serve_transfer(const wire::TransferRequestT& request);
+  /// `has_copy` tells, for each page of `run`, whether `requester` has its current contents.
+  void grant_ownership(PageRun run, NodeId requester, const std::vector<bool>& has_copy);
+
+  /// Empties the copy sets of `run`, then calls `on_invalidated` with the pages of which `exempt` keeps a copy.
+  /// If there are other readers, that happens once they have acknowledged, before the pages' waiters run.
+  void invalidate_readers(PageRun run, NodeId exempt, Function<void(std::vector<bool>)> on_invalidated);
+
+  wire::Messenger messenger_;
+  const HomeMap& homes_;
+  LocalPages& pages_;
+  FrameCache& cache_;
+  PageLoader& loader_;
+  Writeback& writeback_;
+  uint32_t open_invalidation_count_ = 0;
+  Condition invalidation_completed_;
+};
+
+}  // namespace floe

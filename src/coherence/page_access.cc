@@ -1,0 +1,115 @@
+#include "coherence/page_access.h"
+
+#include <bit>
+
+#include "base/probe.h"
+
+namespace floe {
+
+PageAccess::PageAccess(LocalPages& pages, PageLoader& loader, Owner& owner, Requester& requester,
+                       const RegionMap& regions, Function<Future<>()> refresh_regions)
+    : pages_(pages),
+      loader_(loader),
+      owner_(owner),
+      requester_(requester),
+      regions_(regions),
+      refresh_regions_(std::move(refresh_regions)) {}
+
+void PageAccess::acquire(std::shared_ptr<AccessRequest> request) {
+  if (!request->on_ready) {
+    return;
+  }
+  const auto complete = [](AccessRequest& request, Result<PageRun> result) {
+    if (auto on_ready = std::exchange(request.on_ready, nullptr)) {
+      on_ready(std::move(result));
+    }
+  };
+  const PageIndex page = request->window.first;
+  const Access access = request->access;
+  const uint64_t region_page_count = count_pages(get_bytes_to_region_end(regions_, page * kPageSize));
+  if (region_page_count == 0) {
+    validate_range(page * kPageSize, 1).then(guard([this, request, complete](const Result<>& result) {
+      result ? acquire(request) : complete(*request, result.error());
+    }));
+    return;
+  }
+  const PageRun window{page, std::min({request->window.count, region_page_count, get_chunk_end(page) - page,
+                                       kMaxRunPageCount, divide_rounding_up(pages_.frames.get_limit(), 16)})};
+
+  const PageEntry& entry = pages_.table[page];
+  while (!entry.allows(access)) {
+    if (entry.is_unreadable) {
+      return complete(*request, make_error(ErrorCode::kDataLoss, "the page at address {:#x} is unreadable",
+                                           kSpaceAddress + page * kPageSize));
+    }
+    if (is_stopped_for(entry, access)) {
+      count_probe<"coherence.access_waits_for_stop">();
+      if (std::has_single_bit(stopped_requests_.size())) {
+        std::erase_if(stopped_requests_, [](const auto& stopped) { return !stopped->on_ready; });
+      }
+      stopped_requests_.push_back(std::move(request));
+      return;
+    }
+    if (const Blocker blocker = advance(window, access); blocker != Blocker::kNone) {
+      return pages_.wait(blocker, page, [this, request = std::move(request)] { acquire(request); });
+    }
+  }
+  complete(*request, pages_.table.take_while(window, [access](PageIndex /*page*/, const PageEntry& candidate) {
+    return candidate.allows(access);
+  }));
+  loader_.read_ahead(window);
+}
+
+Future<> PageAccess::validate_range(uint64_t offset, uint64_t size) {
+  if (get_bytes_to_region_end(regions_, offset) < size) {
+    co_await refresh_regions_();
+  }
+  if (get_bytes_to_region_end(regions_, offset) < size) {
+    co_return make_error(ErrorCode::kInvalidArgument, "the {} bytes at address {:#x} are not inside one region", size,
+                         kSpaceAddress + offset);
+  }
+  co_return Ok{};
+}
+
+void PageAccess::set_stop_level(StopLevel level) {
+  const StopLevel previous_level = std::exchange(level_, level);
+  if (level >= StopLevel::kWritesStopped && previous_level < StopLevel::kWritesStopped) {
+    pages_.write_protect(kWholeSpace);
+  }
+  if (level > previous_level) {
+    pages_.holds.release_all();
+  } else if (level < previous_level) {
+    for (std::shared_ptr<AccessRequest>& request : std::exchange(stopped_requests_, {})) {
+      acquire(std::move(request));
+    }
+  }
+}
+
+Future<> PageAccess::wait_until_stopped() {
+  co_await requester_.wait_for_requests(Access::kWrite);
+  if (level_ == StopLevel::kAllStopped) {
+    co_await requester_.wait_for_requests(Access::kRead);
+    co_await owner_.wait_for_invalidations();
+  }
+  co_return Ok{};
+}
+
+bool PageAccess::is_stopped_for(const PageEntry& entry, Access access) const {
+  if (access == Access::kRead) {
+    return level_ >= StopLevel::kAllStopped;
+  }
+  return level_ >= (entry.is_owned() ? StopLevel::kWritesStopped : StopLevel::kTransfersStopped);
+}
+
+Blocker PageAccess::advance(PageRun window, Access access) {
+  const PageEntry& entry = pages_.table[window.first];
+  if (!entry.is_idle()) {
+    return Blocker::kPage;
+  }
+  if (!entry.is_owned()) {
+    return requester_.request(window, access);
+  }
+  return entry.is_resident ? owner_.make_writable(window) : loader_.load(window);
+}
+
+}  // namespace floe

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "coherence/owner.h"
+#include "coherence/region_map.h"
+#include "coherence/requester.h"
+
+namespace floe {
+
+/// What a node may not start. Each level includes those before it. A stopped node keeps serving other nodes.
+enum class StopLevel : uint8_t {
+  kRunning,
+  kTransfersStopped,  ///< It requests no ownership, so the owner tables are stable.
+  kWritesStopped,     ///< No page is writable.
+  kAllStopped,        ///< It requests no read copy either.
+};
+
+struct AccessRequest {
+  /// The first page is needed, and the rest are expected to be.
+  PageRun window;
+  Access access = Access::kRead;
+  /// Called once, with a prefix of `window` that allows `access` during the call. Reset it to cancel the request.
+  Function<void(Result<PageRun>)> on_ready;
+};
+
+/// Drives a local access through the protocol until its page allows it.
+class PageAccess : public AsyncScope {
+ public:
+  /// `refresh_regions` brings `regions` up to date. It is called before an address is declared invalid.
+  PageAccess(LocalPages& pages, PageLoader& loader, Owner& owner, Requester& requester, const RegionMap& regions,
+             Function<Future<>()> refresh_regions);
+
+  /// May complete `request` before it returns.
+  void acquire(std::shared_ptr<AccessRequest> request);
+  /// Fails with kInvalidArgument unless the `size` bytes at `offset` of the space lie inside one region.
+  Future<> validate_range(uint64_t offset, uint64_t size);
+
+  void set_stop_level(StopLevel level);
+  /// Completes when everything that this node started, and that the current level forbids, is fully acknowledged.
+  Future<> wait_until_stopped();
+
+ private:
+  bool is_stopped_for(const PageEntry& entry, Access access) const;
+  Blocker advance(PageRun window, Access access);
+
+  LocalPages& pages_;
+  PageLoader& loader_;
+  Owner& owner_;
+  Requester& requester_;
+  const RegionMap& regions_;
+  Function<Future<>()> refresh_regions_;
+  StopLevel level_ = StopLevel::kAllStopped;
+  std::vector<std::shared_ptr<AccessRequest>> stopped_requests_;
+};
+
+}  // namespace floe

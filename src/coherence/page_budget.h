@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "env/clock.h"
+
+namespace floe {
+
+/// A limit on a number of pages: the dirty credit, or the frames.
+class PageBudget : public AsyncScope {
+ public:
+  PageBudget(Clock& clock, uint64_t limit) : clock_(clock), limit_(limit) {}
+
+  uint64_t get_limit() const { return limit_; }
+  uint64_t get_used() const { return used_; }
+  uint64_t get_peak() const { return peak_; }
+  uint64_t get_available() const { return limit_ - std::min(limit_, used_); }
+  bool has_waiters() const { return !waiters_.empty(); }
+  /// The total time during which some operation waited.
+  Duration get_stall_time() const;
+
+  /// The limit may fall below the use.
+  void set_limit(uint64_t limit);
+  /// `handler` is called whenever the use grows, the limit changes or an operation starts to wait.
+  void set_pressure_handler(Callback handler) { pressure_handler_ = std::move(handler); }
+
+  /// Does not check the limit: callers size their runs by `get_available`.
+  void charge(uint64_t page_count);
+  /// Waiters are posted, so the caller may charge the pages again before any of them runs.
+  void release(uint64_t page_count);
+  /// Posts `retry` once a page is available.
+  void wait(Callback retry);
+
+ private:
+  void wake_waiters_if_available();
+
+  Clock& clock_;
+  uint64_t limit_;
+  uint64_t used_ = 0;
+  uint64_t peak_ = 0;
+  std::vector<Callback> waiters_;
+  Callback pressure_handler_ = [] {};
+  TimePoint stall_start_time_;
+  Duration stall_time_{};
+};
+
+}  // namespace floe

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "coherence/extents.h"
+#include "coherence/frame_cache.h"
+#include "store/page_store.h"
+
+namespace floe {
+
+/// Gives frames to owned pages that have none: zeros, or their contents from the store.
+class PageLoader : public AsyncScope {
+ public:
+  PageLoader(Clock& clock, LocalPages& pages, FrameCache& cache, PageStore& store)
+      : clock_(clock), pages_(pages), cache_(cache), store_(store) {}
+
+  /// Starts to load the first page of `window`, which is owned, idle and not resident, and as much of the rest as fits.
+  Blocker load(PageRun window);
+  /// Starts to load the stored pages beyond a long `window`, which signals a sequential scan.
+  void read_ahead(PageRun window);
+
+ private:
+  void load_stored_pages(PageRun range, uint64_t max_page_count);
+  Future<> read_extent(wire::OwnedExtent extent);
+  /// Returns the pages of `extent` that still await it. Others have left this node or were deleted.
+  std::vector<PageRun> find_awaiting_runs(const wire::OwnedExtent& extent);
+
+  Clock& clock_;
+  LocalPages& pages_;
+  FrameCache& cache_;
+  PageStore& store_;
+};
+
+}  // namespace floe

@@ -1,0 +1,87 @@
+#include "coherence/page_table.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace floe {
+
+PageEntry& PageTable::operator[](PageIndex page) {
+  if (cached_block_ == nullptr || cached_index_ != get_block(page)) {
+    cached_index_ = get_block(page);
+    std::unique_ptr<Block>& block = blocks_[cached_index_];
+    if (!block) {
+      block = std::make_unique<Block>();
+    }
+    cached_block_ = block.get();
+  }
+  return (*cached_block_)[page % kBlockPageCount];
+}
+
+void PageTable::set_awaiting(PageRun run, Awaiting awaiting) {
+  for (const PageIndex page : run.get_pages()) {
+    (*this)[page].awaiting = awaiting;
+  }
+}
+
+void PageTable::take_ownership(PageIndex page, Storage storage, const wire::Location& location) {
+  PageEntry& entry = (*this)[page];
+  FLOE_CHECK(!entry.is_owned(), "page {}", page);
+  entry.role = Role::kOwner;
+  entry.peer = NodeId::kNone;
+  entry.storage = storage;
+  entry.location = location;
+  ++owned_count_;
+}
+
+void PageTable::release_ownership(PageIndex page, NodeId new_owner) {
+  PageEntry& entry = (*this)[page];
+  FLOE_CHECK(entry.is_owned() && !entry.is_writable && !entry.is_captured, "page {}", page);
+  take_readers(page);
+  entry.role = Role::kNone;
+  entry.peer = new_owner;
+  entry.storage = Storage::kZero;
+  --owned_count_;
+}
+
+void PageTable::add_reader(PageIndex page, NodeId reader) {
+  PageEntry& entry = (*this)[page];
+  if (entry.peer == NodeId::kNone || entry.peer == reader) {
+    entry.peer = reader;
+    return;
+  }
+  entry.has_more_readers = true;
+  std::vector<NodeId>& readers = more_readers_[page];
+  if (std::ranges::find(readers, reader) == readers.end()) {
+    readers.push_back(reader);
+  }
+}
+
+std::vector<NodeId> PageTable::take_readers(PageIndex page) {
+  PageEntry& entry = (*this)[page];
+  std::vector<NodeId> readers;
+  if (entry.has_more_readers) {
+    readers = std::move(more_readers_.extract(page).mapped());
+    entry.has_more_readers = false;
+  }
+  if (entry.has_readers()) {
+    readers.push_back(std::exchange(entry.peer, NodeId::kNone));
+  }
+  return readers;
+}
+
+void PageTable::erase_block_if_unused(uint64_t block) {
+  const auto is_used = [](PageIndex /*page*/, const PageEntry& entry) {
+    return entry.role != Role::kNone || !entry.is_idle();
+  };
+  if (find_runs(get_block_run(block), is_used).empty()) {
+    erase(get_block_run(block));
+  }
+}
+
+void PageTable::erase(PageRun range) {
+  blocks_.erase(blocks_.lower_bound(get_block(range.first)), blocks_.lower_bound(get_block(range.end())));
+  cached_block_ = nullptr;
+}
+
+}  // namespace floe

@@ -1,0 +1,152 @@
+#include "coherence/reassignment.h"
+
+#include <algorithm>
+
+#include "coherence/region_map.h"
+
+namespace floe {
+namespace {
+
+constexpr Duration kHandoverTimeout = 60s;
+
+template <typename Extent>
+Result<> validate_extents(const std::vector<Extent>& extents) {
+  for (const Extent& extent : extents) {
+    if (!is_inside_chunk(get_run(extent))) {
+      return make_error(ErrorCode::kInvalidArgument, "malformed extent of {} pages from page {}", extent.page_count(),
+                        extent.first_page());
+    }
+  }
+  return Ok{};
+}
+
+}  // namespace
+
+Reassignment::Reassignment(wire::Router& router, Generation generation, const HomeMap& homes, LocalPages& pages,
+                           FrameCache& cache, Directory& directory)
+    : messenger_(router, generation), homes_(homes), pages_(pages), cache_(cache), directory_(directory) {
+  messenger_.serve<wire::HandoverT>(
+      [this](NodeId /*sender*/, const auto& handover) -> Future<> { return receive_handover(handover); });
+}
+
+std::vector<wire::OwnedExtent> Reassignment::list_owned_extents() {
+  std::vector<wire::OwnedExtent> extents;
+  pages_.table.for_each(kWholeSpace, [&](PageIndex page, const PageEntry& entry) {
+    if (entry.is_owned()) {
+      append_page(extents, page, entry.storage == Storage::kClean ? entry.location : wire::Location());
+    }
+  });
+  return extents;
+}
+
+Future<> Reassignment::restore(NodeId saved_by, std::vector<wire::OwnedExtent> owned,
+                               std::vector<wire::DirectoryExtent> directory, std::vector<NodeId> present_nodes) {
+  FLOE_RETURN_IF_ERROR(validate_extents(owned));
+  FLOE_RETURN_IF_ERROR(validate_extents(directory));
+  std::erase_if(directory,
+                [&](const auto& extent) { return !std::ranges::binary_search(present_nodes, extent.owner()); });
+  if (saved_by == messenger_.get_self()) {
+    for (const wire::OwnedExtent& extent : std::exchange(owned, {})) {
+      take_ownership(extent);
+    }
+  }
+  return send_to_homes(directory, owned);
+}
+
+Future<> Reassignment::reassign(std::vector<NodeId> departing_nodes) {
+  const auto is_departing = [&](NodeId node) { return std::ranges::binary_search(departing_nodes, node); };
+  const NodeId self = messenger_.get_self();
+  forget_nodes(departing_nodes);
+
+  std::vector<wire::DirectoryExtent> moved_entries;
+  for (const wire::DirectoryExtent& extent : directory_.list_extents()) {
+    if (is_departing(extent.owner())) {
+      directory_.set_owner(get_run(extent), NodeId::kNone);
+    } else if (homes_.get_page_home(extent.first_page()) != self) {
+      moved_entries.push_back(extent);
+    }
+  }
+  std::vector<wire::OwnedExtent> moved_pages;
+  if (is_departing(self)) {
+    FLOE_CHECK(pages_.dirty.get_used() == 0, "a departing node has {} dirty pages", pages_.dirty.get_used());
+    moved_pages = list_owned_extents();
+  }
+
+  // Nothing is forgotten before its new holder has it, so a repetition sends it again.
+  co_await send_to_homes(moved_entries, moved_pages);
+  for (const wire::DirectoryExtent& extent : moved_entries) {
+    directory_.erase(get_region_chunks(get_chunk(extent.first_page()) * kChunkPageCount, 1));
+  }
+  if (is_departing(self)) {
+    pages_.table.for_each(kWholeSpace, [this](PageIndex page, PageEntry& entry) {
+      entry.awaiting = Awaiting::kNothing;
+      if (entry.is_owned()) {
+        pages_.table.release_ownership(page, NodeId::kNone);
+      }
+    });
+    cache_.drop(kWholeSpace);
+    pages_.waiters.wake(kWholeSpace);
+  }
+  co_return Ok{};
+}
+
+Future<> Reassignment::send_to_homes(std::span<const wire::DirectoryExtent> directory,
+                                     std::span<const wire::OwnedExtent> adopted) {
+  absl::btree_map<NodeId, wire::HandoverT> handovers;
+  for (const wire::DirectoryExtent& extent : directory) {
+    handovers[homes_.get_page_home(extent.first_page())].directory.push_back(extent);
+  }
+  for (const wire::OwnedExtent& extent : adopted) {
+    handovers[homes_.get_page_home(extent.first_page())].adopted.push_back(extent);
+  }
+  std::vector<Future<>> acknowledgements;
+  for (const auto& [home, handover] : handovers) {
+    acknowledgements.push_back(messenger_.call(home, handover, kHandoverTimeout));
+  }
+  co_await wait_for_all(std::move(acknowledgements));
+  co_return Ok{};
+}
+
+Result<> Reassignment::receive_handover(const wire::HandoverT& handover) {
+  FLOE_RETURN_IF_ERROR(validate_extents(handover.directory));
+  FLOE_RETURN_IF_ERROR(validate_extents(handover.adopted));
+  for (const wire::DirectoryExtent& extent : handover.directory) {
+    directory_.set_owner(get_run(extent), extent.owner());
+  }
+  for (const wire::OwnedExtent& extent : handover.adopted) {
+    directory_.set_owner(get_run(extent), messenger_.get_self());
+    take_ownership(extent);
+  }
+  return Ok{};
+}
+
+void Reassignment::take_ownership(const wire::OwnedExtent& extent) {
+  const Storage storage = extent.location().stripe() == 0 ? Storage::kZero : Storage::kClean;
+  for (const PageIndex page : get_run(extent).get_pages()) {
+    if (!pages_.table[page].is_owned()) {
+      pages_.table.take_ownership(page, storage, get_page_location(extent.location(), page - extent.first_page()));
+    }
+  }
+}
+
+// The new owner of a departing node's page starts with an empty copy set, so its readers drop their copies.
+void Reassignment::forget_nodes(std::span<const NodeId> nodes) {
+  const auto forget = [&](PageIndex page, PageEntry& entry) {
+    if (entry.is_owned()) {
+      for (const NodeId reader : pages_.table.take_readers(page)) {
+        if (!std::ranges::binary_search(nodes, reader)) {
+          pages_.table.add_reader(page, reader);
+        }
+      }
+      return false;
+    }
+    const bool is_forgotten = std::ranges::binary_search(nodes, entry.peer);
+    entry.peer = is_forgotten ? NodeId::kNone : entry.peer;
+    return is_forgotten;
+  };
+  for (const PageRun run : pages_.table.find_runs(kWholeSpace, forget)) {
+    cache_.drop(run);
+  }
+}
+
+}  // namespace floe

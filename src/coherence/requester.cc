@@ -1,0 +1,199 @@
+#include "coherence/requester.h"
+
+#include "base/probe.h"
+
+namespace floe {
+
+Requester::Requester(wire::Router& router, Generation generation, const HomeMap& homes, LocalPages& pages,
+                     FrameCache& cache, Writeback& writeback, Directory& directory)
+    : messenger_(router, generation),
+      homes_(homes),
+      pages_(pages),
+      cache_(cache),
+      writeback_(writeback),
+      directory_(directory) {
+  const auto is_expected = [this](NodeId sender, PageIndex first_page) {
+    if (!open_requests_.contains(first_page)) {
+      spdlog::warn("dropped a grant of page {} from node {}: no request is open", first_page, sender);
+      return false;
+    }
+    return true;
+  };
+  messenger_.receive<wire::WithPayload<wire::ReadGrantT>>([this, is_expected](NodeId sender, const auto& grant) {
+    if (is_expected(sender, grant.message.first_page)) {
+      install_copies(sender, grant);
+    }
+  });
+  messenger_.receive<wire::WithPayload<wire::OwnershipGrantT>>([this, is_expected](NodeId sender, const auto& grant) {
+    if (is_expected(sender, grant.message.first_page)) {
+      install_ownership(grant);
+    }
+  });
+  messenger_.serve<wire::InvalidateT>([this](NodeId sender, const auto& invalidation) -> Future<> {
+    FLOE_RETURN_IF_ERROR(validate_run(sender, invalidation));
+    Promise<> acknowledgement;
+    Future<> future = acknowledgement.get_future();
+    invalidate(get_message_run(invalidation), std::move(acknowledgement));
+    return future;
+  });
+}
+
+Blocker Requester::request(PageRun window, Access access) {
+  return access == Access::kWrite ? request_ownership(window) : request_copies(window);
+}
+
+Future<> Requester::wait_for_requests(Access access) {
+  while (incomplete_count_by_access_[static_cast<size_t>(access)] > 0) {
+    co_await request_completed_.wait();
+  }
+  co_return Ok{};
+}
+
+Blocker Requester::request_copies(PageRun window) {
+  const NodeId home = homes_.get_page_home(window.first);
+  if (home == messenger_.get_self() && directory_.claim_untouched(window)) {
+    return Blocker::kNone;
+  }
+  window.count = std::min(window.count, pages_.frames.get_available());
+  if (window.count == 0) {
+    return Blocker::kFrames;
+  }
+  const PageRun run = pages_.table.take_while(
+      window, [](PageIndex /*page*/, const PageEntry& entry) { return entry.role == Role::kNone && entry.is_idle(); });
+  open_request({.run = run, .frame_count = run.count}, Awaiting::kReadGrant);
+
+  // Any node passes on a request for a page that it does not own, so the home needs no other kind of message.
+  const NodeId hint = pages_.table[run.first].peer;
+  messenger_.send(
+      hint == NodeId::kNone ? home : hint,
+      wire::ReadRequestT{
+          .first_page = run.first, .page_count = static_cast<uint32_t>(run.count), .requester = messenger_.get_self()});
+  return Blocker::kPage;
+}
+
+Blocker Requester::request_ownership(PageRun window) {
+  const Role role = pages_.table[window.first].role;
+  const bool has_copies = role == Role::kReader;
+  if (pages_.dirty.get_available() == 0) {
+    return Blocker::kDirtyCredit;
+  }
+  window.count = std::min(window.count, pages_.dirty.get_available());
+  if (!has_copies) {
+    window.count = std::min(window.count, pages_.frames.get_available());
+  }
+  if (window.count == 0) {
+    return Blocker::kFrames;
+  }
+  const PageRun run = pages_.table.take_while(
+      window, [role](PageIndex /*page*/, const PageEntry& entry) { return entry.role == role && entry.is_idle(); });
+  open_request({.run = run, .frame_count = has_copies ? 0 : run.count, .credit_count = run.count},
+               Awaiting::kOwnershipGrant);
+  messenger_.send(
+      homes_.get_page_home(run.first),
+      wire::OwnershipRequestT{
+          .first_page = run.first, .page_count = static_cast<uint32_t>(run.count), .has_copies = has_copies});
+  return Blocker::kPage;
+}
+
+void Requester::open_request(const OpenRequest& request, Awaiting awaiting) {
+  pages_.frames.charge(request.frame_count);
+  pages_.dirty.charge(request.credit_count);
+  pages_.table.set_awaiting(request.run, awaiting);
+  open_requests_.emplace(request.run.first, request);
+  const Access access = awaiting == Awaiting::kReadGrant ? Access::kRead : Access::kWrite;
+  ++incomplete_count_by_access_[static_cast<size_t>(access)];
+}
+
+PageRun Requester::close_request(PageIndex first, Awaiting awaiting) {
+  FLOE_CHECK(pages_.table[first].awaiting == awaiting, "page {} got the wrong kind of grant", first);
+  const OpenRequest request = open_requests_.extract(first).mapped();
+  pages_.frames.release(request.frame_count);
+  pages_.dirty.release(request.credit_count);
+  pages_.table.set_awaiting(request.run, Awaiting::kNothing);
+  return request.run;
+}
+
+void Requester::count_completion(Access access) {
+  --incomplete_count_by_access_[static_cast<size_t>(access)];
+  request_completed_.notify_all();
+}
+
+void Requester::install_copies(NodeId owner, const wire::WithPayload<wire::ReadGrantT>& grant) {
+  const PageRun run = get_message_run(grant.message);
+  const PageRun requested_run = close_request(run.first, Awaiting::kReadGrant);
+  FLOE_CHECK(run.count <= requested_run.count, "page {}", run.first);
+  if (run.count > 0) {
+    cache_.install(run, grant.payload.span());
+  }
+  for (const PageIndex page : requested_run.get_pages()) {
+    PageEntry& entry = pages_.table[page];
+    entry.role = run.contains(page) ? Role::kReader : Role::kNone;
+    entry.peer = run.contains(page) ? owner : entry.peer;
+  }
+  // A scan usually continues at the same owner.
+  if (PageEntry& next = pages_.table[run.end()]; next.role == Role::kNone && next.peer == NodeId::kNone) {
+    next.peer = owner;
+  }
+
+  count_completion(Access::kRead);
+  pages_.table[run.first].is_unreadable = run.count == 0;
+  pages_.waiters.wake(requested_run);
+  pages_.table[run.first].is_unreadable = false;
+}
+
+void Requester::install_ownership(const wire::WithPayload<wire::OwnershipGrantT>& grant) {
+  const PageRun requested_run = close_request(grant.message.first_page, Awaiting::kOwnershipGrant);
+  PageRun run{requested_run.first, 0};
+  size_t payload_offset = 0;
+  for (const wire::GrantedExtent& extent : grant.message.extents) {
+    const PageRun part = get_run(extent.pages());
+    FLOE_CHECK(part.first == run.end() && part.count <= requested_run.count - run.count, "page {}", part.first);
+    run.count += part.count;
+    if (extent.has_data()) {
+      cache_.install(part, grant.payload.slice(payload_offset, part.get_byte_count()).span());
+      payload_offset += part.get_byte_count();
+    }
+    const wire::Location& location = extent.pages().location();
+    for (const PageIndex page : part.get_pages()) {
+      pages_.table.take_ownership(page, location.stripe() == 0 ? Storage::kZero : Storage::kClean,
+                                  get_page_location(location, page - part.first));
+      if (extent.is_dirty()) {
+        FLOE_CHECK(pages_.table[page].is_resident, "dirty page {} arrived without data", page);
+        writeback_.mark_dirty(page);
+      }
+    }
+  }
+
+  if (grant.message.needs_commit) {
+    const wire::CommitTransferT commit{.first_page = run.first, .page_count = static_cast<uint32_t>(run.count)};
+    messenger_.call(homes_.get_page_home(run.first), commit, kForever).then(guard([this](const Result<>& result) {
+      if (result) {  // Otherwise the home has restarted, and no stop can complete before a restore.
+        count_completion(Access::kWrite);
+      }
+    }));
+  } else {
+    count_completion(Access::kWrite);
+  }
+  pages_.waiters.wake(requested_run);
+}
+
+// This never waits for a request of this node, which may itself be queued behind the sender's.
+void Requester::invalidate(PageRun run, Promise<> acknowledgement) {
+  for (const PageIndex page : run.get_pages()) {
+    const PageEntry& entry = pages_.table[page];
+    FLOE_CHECK(!entry.is_owned(), "owned page {} is invalidated", page);
+    if (entry.is_resident && pages_.holds.is_held(page)) {
+      pages_.wait(Blocker::kHold, page, [this, run, acknowledgement = std::move(acknowledgement)]() mutable {
+        invalidate(run, std::move(acknowledgement));
+      });
+      return;
+    }
+    if (entry.is_resident && entry.awaiting == Awaiting::kOwnershipGrant) {
+      count_probe<"coherence.upgrade_loses_its_copy">();
+    }
+  }
+  cache_.drop(run);
+  acknowledgement.set(Ok{});
+}
+
+}  // namespace floe

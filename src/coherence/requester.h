@@ -1,0 +1,55 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "coherence/directory.h"
+#include "coherence/frame_cache.h"
+#include "coherence/home_map.h"
+#include "coherence/writeback.h"
+
+namespace floe {
+
+/// The role of a node that lacks a page: it requests read copies and ownership, installs the grants, and gives up
+/// copies when they are invalidated. A page has at most one open request, and frames and credit are charged first.
+class Requester : public AsyncScope {
+ public:
+  Requester(wire::Router& router, Generation generation, const HomeMap& homes, LocalPages& pages, FrameCache& cache,
+            Writeback& writeback, Directory& directory);
+
+  /// Requests a prefix of `window`, whose first page is idle, not owned, and does not allow `access`.
+  /// Returns kNone if that page has instead become owned.
+  Blocker request(PageRun window, Access access);
+
+  /// Completes when every request for `access` has been granted, and for ownership also committed at the home.
+  Future<> wait_for_requests(Access access);
+
+ private:
+  struct OpenRequest {
+    PageRun run;
+    uint64_t frame_count = 0;
+    uint64_t credit_count = 0;
+  };
+
+  Blocker request_copies(PageRun window);
+  Blocker request_ownership(PageRun window);
+  void open_request(const OpenRequest& request, Awaiting awaiting);
+  /// Releases what the request of the page `first` had charged, and returns its run.
+  PageRun close_request(PageIndex first, Awaiting awaiting);
+  void count_completion(Access access);
+
+  void install_copies(NodeId owner, const wire::WithPayload<wire::ReadGrantT>& grant);
+  void install_ownership(const wire::WithPayload<wire::OwnershipGrantT>& grant);
+  void invalidate(PageRun run, Promise<> acknowledgement);
+
+  wire::Messenger messenger_;
+  const HomeMap& homes_;
+  LocalPages& pages_;
+  FrameCache& cache_;
+  Writeback& writeback_;
+  Directory& directory_;
+  absl::flat_hash_map<PageIndex, OpenRequest> open_requests_;  ///< By first page.
+  std::array<uint32_t, 2> incomplete_count_by_access_{};
+  Condition request_completed_;
+};
+
+}  // namespace floe

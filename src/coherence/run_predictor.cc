@@ -1,0 +1,48 @@
+#include "coherence/run_predictor.h"
+
+#include <algorithm>
+
+#include "coherence/local_pages.h"
+
+namespace floe {
+namespace {
+
+bool is_linked(const PageEntry& entry, Access access) {
+  return access == Access::kWrite ? entry.continues_write : entry.continues_read;
+}
+
+void set_linked(PageEntry& entry, Access access, bool is_linked) {
+  if (access == Access::kWrite) {
+    entry.continues_write = is_linked;
+  } else {
+    entry.continues_read = is_linked;
+  }
+}
+
+}  // namespace
+
+uint64_t RunPredictor::predict_page_count(PageTable& table, PageIndex page, Access access) {
+  auto found = std::ranges::find_if(streams_, [&](const Stream& stream) {
+    return stream.run.count > 0 && stream.run.end() == page && stream.access == access;
+  });
+  const bool is_sequential = found != streams_.end();
+  found = is_sequential ? found : streams_.end() - 1;
+  std::rotate(streams_.begin(), found, found + 1);
+  Stream& stream = streams_.front();
+
+  if (is_sequential) {
+    table.for_each({stream.run.first + 1, stream.run.count},
+                   [access](PageIndex /*page*/, PageEntry& entry) { set_linked(entry, access, true); });
+    stream.window_page_count = std::clamp<uint64_t>(2 * stream.window_page_count, 1, kMaxRunPageCount);
+  } else {
+    stream = {.access = access};
+  }
+  set_linked(table[page], access, is_sequential);
+
+  const PageRun linked_run =
+      table.take_while({page + 1, kMaxRunPageCount - 1},
+                       [access](PageIndex /*page*/, const PageEntry& entry) { return is_linked(entry, access); });
+  return std::max(1 + linked_run.count, stream.window_page_count);
+}
+
+}  // namespace floe

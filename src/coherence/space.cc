@@ -1,0 +1,100 @@
+#include "coherence/space.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/probe.h"
+
+namespace floe {
+
+Space::Space(wire::Router& router, wire::ClientDispatcher& clients, PageMapping& mapping, PageStore& store,
+             Generation generation, uint64_t memory_limit, Function<Future<>()> refresh_regions)
+    : pages_(router.get_clock(), mapping, memory_limit == 0 ? kSpacePageCount : count_pages(memory_limit)),
+      cache_(router.get_clock(), pages_, [this] { writeback_.reduce_to(pages_.frames.get_limit() / 2); }),
+      writeback_(router.get_clock(), pages_, store, [this](PageIndex page) { cache_.record_clean(page); }),
+      loader_(router.get_clock(), pages_, cache_, store),
+      directory_(router, generation, pages_),
+      owner_(router, generation, homes_, pages_, cache_, loader_, writeback_),
+      requester_(router, generation, homes_, pages_, cache_, writeback_, directory_),
+      access_(pages_, loader_, owner_, requester_, regions_, std::move(refresh_regions)),
+      faults_(pages_, cache_, access_),
+      memory_(router.get_clock(), clients, generation, mapping, access_),
+      reassignment_(router, generation, homes_, pages_, cache_, directory_) {}
+
+void Space::set_regions(RegionMap regions) {
+  for (const auto& [first_page, size] : std::exchange(regions_, std::move(regions))) {
+    if (!regions_.contains(first_page)) {
+      delete_pages(get_region_chunks(first_page, size));
+    }
+  }
+}
+
+void Space::set_dirty_limit(uint64_t limit) {
+  // Dirty pages cannot be evicted, so some frames are always left for reads.
+  pages_.dirty.set_limit(std::min(limit, pages_.frames.get_limit() - pages_.frames.get_limit() / 8));
+}
+
+void Space::delete_pages(PageRun range) {
+  pages_.write_protect(range);
+  pages_.table.for_each(range, [this](PageIndex page, const PageEntry& entry) {
+    if (entry.is_owned()) {
+      writeback_.forget(page);
+      pages_.table.release_ownership(page, NodeId::kNone);
+    }
+  });
+  cache_.drop(range);
+  pages_.table.erase(range);
+  directory_.erase(range);
+  pages_.waiters.wake(range);
+}
+
+Future<> Space::compact_stripes(double min_live_fraction) {
+  const std::vector<wire::OwnedExtent> extents = reassignment_.list_owned_extents();
+  absl::flat_hash_map<uint64_t, double> live_count_by_stripe;
+  double live_count = 0;
+  double stored_count = 0;
+  for (const wire::OwnedExtent& extent : extents) {
+    if (extent.location().stripe() != 0) {
+      double& stripe_live_count = live_count_by_stripe[extent.location().stripe()];
+      stored_count += stripe_live_count == 0 ? extent.location().stripe_page_count() : 0;
+      stripe_live_count += static_cast<double>(extent.page_count());
+      live_count += static_cast<double>(extent.page_count());
+    }
+  }
+  if (live_count >= min_live_fraction * stored_count) {
+    co_return Ok{};
+  }
+
+  count_probe<"coherence.compaction">();
+  for (const wire::OwnedExtent& extent : extents) {
+    const wire::Location& location = extent.location();
+    if (live_count_by_stripe[location.stripe()] >= min_live_fraction * location.stripe_page_count()) {
+      continue;
+    }
+    for (uint64_t offset = 0; offset < extent.page_count();) {
+      const PageRun rest{extent.first_page() + offset, extent.page_count() - offset};
+      const uint64_t page_count = co_await rewrite_prefix(rest, advance_location(location, offset));
+      offset += page_count;
+    }
+  }
+  co_return Ok{};
+}
+
+Future<uint64_t> Space::rewrite_prefix(PageRun run, wire::Location location) {
+  const auto is_unchanged = [&](PageIndex page, const PageEntry& entry) {
+    return entry.storage == Storage::kClean && entry.location == advance_location(location, page - run.first);
+  };
+  auto request =
+      std::make_shared<AccessRequest>(AccessRequest{pages_.table.take_while(run, is_unchanged), Access::kWrite});
+  if (request->window.count == 0) {
+    return uint64_t{1};
+  }
+  Promise<uint64_t> promise;
+  Future<uint64_t> future = promise.get_future();
+  request->on_ready = [promise = std::move(promise)](const Result<PageRun>& dirtied) mutable {
+    promise.set(dirtied ? dirtied->count : 1);
+  };
+  access_.acquire(std::move(request));
+  return future;
+}
+
+}  // namespace floe

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "coherence/fault_handler.h"
+#include "coherence/memory_service.h"
+#include "coherence/reassignment.h"
+
+namespace floe {
+
+/// This node's part of the shared space in one generation. It starts at kAllStopped, with no dirty credit.
+class Space : public AsyncScope {
+ public:
+  /// `memory_limit` is in bytes, and 0 is unlimited. See PageAccess for `refresh_regions`.
+  Space(wire::Router& router, wire::ClientDispatcher& clients, PageMapping& mapping, PageStore& store,
+        Generation generation, uint64_t memory_limit, Function<Future<>()> refresh_regions);
+
+  /// The homes change, and a region is removed, only while every node is at kAllStopped.
+  void set_homes(std::vector<NodeId> homes) { homes_.set_homes(std::move(homes)); }
+  void set_regions(RegionMap regions);
+
+  /// Sets the dirty limit, in pages, to `limit` or to what the memory limit leaves room for.
+  void set_dirty_limit(uint64_t limit);
+
+  /// Rewrites this node's pages in the stripes of which it owns less than `min_live_fraction`, if its stripes are that
+  /// sparse overall, so that a sweep can free them.
+  Future<> compact_stripes(double min_live_fraction);
+
+  void handle_client_closed(ClientId client) { faults_.forget_client(client); }
+
+  const HomeMap& get_homes() const { return homes_; }
+  const PageBudget& get_dirty_budget() const { return pages_.dirty; }
+  uint64_t get_owned_count() const { return pages_.table.get_owned_count(); }
+  uint64_t get_resident_count() const { return cache_.get_resident_count(); }
+  const Directory& get_directory() const { return directory_; }
+  PageAccess& get_access() { return access_; }
+  Writeback& get_writeback() { return writeback_; }
+  Reassignment& get_reassignment() { return reassignment_; }
+
+ private:
+  void delete_pages(PageRun range);
+  /// Dirties a non-empty prefix of `run` if it is still stored at `location`, and returns its length.
+  Future<uint64_t> rewrite_prefix(PageRun run, wire::Location location);
+
+  HomeMap homes_;
+  RegionMap regions_;
+  LocalPages pages_;
+  FrameCache cache_;
+  Writeback writeback_;
+  PageLoader loader_;
+  Directory directory_;
+  Owner owner_;
+  Requester requester_;
+  PageAccess access_;
+  FaultHandler faults_;
+  MemoryService memory_;
+  Reassignment reassignment_;
+};
+
+}  // namespace floe
