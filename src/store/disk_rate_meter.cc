@@ -14,12 +14,16 @@ constexpr const char* kProbeFileName = "fragments-probe";
 constexpr uint64_t kMinProbeWriteSize = uint64_t{64} << 10;
 constexpr uint64_t kMaxProbeWriteSize = uint64_t{4} << 20;
 constexpr Duration kProbeDuration = 200ms;
+/// Separates the writes, so that a throttled disk does not make up for a stall of one during the next.
+constexpr Duration kProbeGap = 3ms;
 
 constexpr double kBatchSeconds = 0.1;
 constexpr double kMinBatchSize = 128 << 10;
 constexpr double kMaxBatchSize = 8 << 20;
 /// A batch with less than this much transfer time measures only the latency.
 constexpr double kMinSampleSeconds = 0.005;
+/// The weight of the earlier samples in the mean, which limits how fast the estimate rises.
+constexpr double kHistoryWeight = 0.7;
 /// Keeps the rates finite on a disk that takes no time.
 constexpr double kMinSeconds = 1e-4;
 
@@ -46,6 +50,7 @@ Future<> DiskRateMeter::probe_disk(Disk& disk, uint64_t size_limit) {
 
 Future<double> DiskRateMeter::time_write(Disk& disk, uint64_t offset, uint64_t size) {
   std::vector<Buffer> pages(size / kPageSize, make_incompressible_page());
+  co_await sleep_for(clock_, kProbeGap);
   const TimePoint start = clock_.now();
   co_await disk.write(kProbeFileName, offset, std::move(pages));
   co_await disk.sync(kProbeFileName);
@@ -102,8 +107,10 @@ void DiskRateMeter::add_sample(double byte_count, double seconds) {
   sampled_bytes_ += byte_count;
   sampled_seconds_ += seconds;
   if (sampled_seconds_ >= kBatchSeconds) {
+    history_bytes_ = kHistoryWeight * history_bytes_ + sampled_bytes_;
+    history_seconds_ = kHistoryWeight * history_seconds_ + sampled_seconds_;
     const double sample = std::exchange(sampled_bytes_, 0) / std::exchange(sampled_seconds_, 0);
-    rate_ = std::min(sample, (rate_ + sample) / 2);
+    rate_ = std::min(sample, history_bytes_ / history_seconds_);
   }
 }
 

@@ -16,16 +16,27 @@ GarbageCollector::GarbageCollector(wire::Messenger& messenger, HolderClient& cli
                                    FragmentStorage& storage)
     : client_(client), placement_(placement), storage_(storage), generation_(messenger.get_generation()) {
   messenger.serve<wire::MarkFragmentsRequestT>([this](NodeId /*sender*/, const wire::MarkFragmentsRequestT& request) {
-    for (const wire::FragmentId& id : request.fragments) {
-      add_mark(get_key(id), request.epoch);
-    }
-    return Future<>(Ok{});
+    return Future<>(receive_marks(request));
   });
 }
 
 void GarbageCollector::set_epoch(Epoch epoch) {
   first_epoch_ = first_epoch_.value_or(epoch);
   epoch_ = epoch;
+}
+
+Result<> GarbageCollector::receive_marks(const wire::MarkFragmentsRequestT& request) {
+  const FragmentStorage::Index& index = storage_.get_index();
+  for (const wire::FragmentId& id : request.fragments) {
+    const auto entry = index.lower_bound({id.stripe().stripe()});
+    if (entry != index.end() && entry->first.stripe_id == id.stripe().stripe() &&
+        entry->second.layout_version > request.map_version) {
+      return make_error(ErrorCode::kConflict, "stripe {:#x} is stored under placement map {}, but is marked under {}",
+                        id.stripe().stripe(), entry->second.layout_version, request.map_version);
+    }
+    add_mark(get_key(id), request.epoch);
+  }
+  return Ok{};
 }
 
 void GarbageCollector::add_mark(const FragmentKey& key, Epoch epoch) { marks_[key] = std::max(marks_[key], epoch); }
@@ -68,10 +79,12 @@ Future<> GarbageCollector::mark_stripes(Epoch epoch, std::vector<wire::Location>
 }
 
 Future<> GarbageCollector::send_marks(NodeId holder, Epoch epoch, std::vector<wire::FragmentId> fragments) {
+  const uint64_t map_version = placement_.version;
   for (std::span<const wire::FragmentId> remaining = fragments; !remaining.empty();) {
     const auto part = remaining.first(std::min(remaining.size(), kMarksPerRequest));
     remaining = remaining.subspan(part.size());
-    const wire::MarkFragmentsRequestT request{.epoch = epoch, .fragments = {part.begin(), part.end()}};
+    const wire::MarkFragmentsRequestT request{
+        .epoch = epoch, .fragments = {part.begin(), part.end()}, .map_version = map_version};
     const Result<> result = co_await client_.call(holder, request, generation_, kMarkTimeout).as_result();
     if (!result) {
       co_return make_error(result.error().code, "cannot mark the fragments on node {}: {}", holder,

@@ -27,6 +27,8 @@ class GarbageCollector : public AsyncScope {
 
  private:
   Future<> send_marks(NodeId holder, Epoch epoch, std::vector<wire::FragmentId> fragments);
+  /// Refuses marks that a map older than the stripe may have sent to the wrong holders.
+  Result<> receive_marks(const wire::MarkFragmentsRequestT& request);
   void add_mark(const FragmentKey& key, Epoch epoch);
 
   HolderClient& client_;

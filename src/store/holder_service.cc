@@ -86,6 +86,10 @@ Future<wire::ScatterReportT> HolderService::relay_stripe(ScatterRequest request)
 }
 
 Future<wire::WithPayload<wire::ReadFragmentReplyT>> HolderService::read_fragment(wire::ReadFragmentRequestT request) {
+  if (request.map_version < placement_.version && !storage_.get_index().contains(get_key(request.id))) {
+    co_return make_error(ErrorCode::kConflict, "{} is missing, and placement map {} supersedes the reader's map {}",
+                         describe_fragment(request.id), placement_.version, request.map_version);
+  }
   const BlockRange range{request.first_block, request.block_count};
   Blocks blocks = co_await storage_.read_blocks(request.id, range);
   wire::WithPayload<wire::ReadFragmentReplyT> reply{.payload = std::move(blocks.bytes)};

@@ -102,6 +102,21 @@ TEST(MigrationTest, WriterOnAnOldMapIsRefusedUntilItHasTheNewOne) {
   expect_intact(cluster, 1, {{*cluster.run(std::move(write)), pages}});
 }
 
+TEST(MigrationTest, NodeWithAMapOlderThanAStripeWaitsToReadAndCannotMark) {
+  SimulatedCluster cluster(17, {}, 0, 10);
+  const wire::PlacementMapT map = plan_placement(cluster.map, {make_node_range(6, 16)});
+  for (size_t index = 0; index < 16; ++index) {
+    cluster.get_store(index).set_placement(map);
+  }
+  const Buffer pages = make_random_bytes(64 * kPageSize, 1);
+  const wire::Location stripe = *cluster.run(cluster.get_store(0).write_stripe(pages));
+  EXPECT_TRUE(cluster.run(cluster.get_store(16).mark_stripes(2, {stripe})).has_error(ErrorCode::kConflict));
+  Future<Buffer> read = cluster.get_store(16).read_pages(stripe, 64);
+  cluster.world.scheduler.run_for(2s);
+  cluster.publish_map(map);
+  EXPECT_TRUE(cluster.run(std::move(read))->as_text() == pages.as_text());
+}
+
 TEST(MigrationTest, SweepWithOlderMarksKeepsMigratedFragments) {
   SimulatedCluster cluster(12);
   std::vector<WrittenStripe> stripes;

@@ -53,7 +53,8 @@ class Store : public PageStore, public AsyncScope {
   Future<> probe_drain_rate();
 
   // Reclamation. At the stop point that begins `epoch`, each node lists its roots and calls mark_stripes. Once that has
-  // succeeded on every node, each calls sweep_stripes. A node calls set_epoch before it lists its roots.
+  // succeeded on every node, each calls sweep_stripes. A node calls set_epoch before it lists its roots, and has by
+  // then adopted every map that any node had at the stop point.
 
   /// The stripes that this node is writing, or whose completion it has not yet delivered.
   std::vector<wire::Location> get_open_stripes() const;

@@ -71,6 +71,16 @@ TEST(StoreTest, HotWriterSendsEachByteOnceAndMeetsItsDrainRate) {
   EXPECT_THAT(cluster.get_store(16).get_drain_rate(), testing::AllOf(testing::Gt(8e6), testing::Lt(10e6)));
 }
 
+TEST(StoreTest, RatesStayFiniteWithoutLimiters) {
+  for (const size_t node_count : {1, 16}) {
+    SimulatedCluster cluster(node_count,
+                             {.network = {.bytes_per_second = 0}, .disk = {.bytes_per_second = 0, .sync_latency = 0s}});
+    ASSERT_TRUE(cluster.probe_drain_rates());
+    expect_readable(cluster, 0, *cluster.run(cluster.flush_pages(0, make_random_bytes(16 << 20, 1))));
+    EXPECT_THAT(cluster.get_store(0).get_drain_rate(), testing::AllOf(testing::Gt(1e8), testing::Lt(1e12)));
+  }
+}
+
 TEST(StoreTest, BusyClusterRewritesNothing) {
   SimulatedCluster cluster(16, make_slow_options());
   ASSERT_TRUE(cluster.probe_drain_rates());

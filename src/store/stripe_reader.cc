@@ -57,6 +57,10 @@ StripeReader::AttemptPointer StripeReader::begin_attempt(const wire::Location& s
 
 Future<Buffer> StripeReader::run_attempts(wire::Location stripe, Operation operation) {
   const TimePoint deadline = client_.get_clock().now() + kRetryDuration;
+  // The writer may have had a newer map, with a set that this node does not know yet.
+  while (get_set_index(stripe) >= placement_.sets.size() && client_.get_clock().now() < deadline) {
+    co_await sleep_for(client_.get_clock(), kRetryDelay);
+  }
   for (bool is_exhaustive = false;; is_exhaustive = true) {
     co_await placement_.validate_stripe(stripe);
     const uint64_t map_version = placement_.version;
@@ -178,7 +182,8 @@ Future<Buffer> StripeReader::read_blocks(AttemptPointer attempt, const Coding& c
 
 Future<Buffer> StripeReader::fetch_blocks(NodeId holder, wire::FragmentId id, BlockRange range) {
   using Reply = wire::WithPayload<wire::ReadFragmentReplyT>;
-  const wire::ReadFragmentRequestT request{.id = id, .first_block = range.first, .block_count = range.count};
+  const wire::ReadFragmentRequestT request{
+      .id = id, .first_block = range.first, .block_count = range.count, .map_version = placement_.version};
   Result<Reply> reply = co_await client_.call<Reply>(holder, request, kAnyGeneration, kReadTimeout).as_result();
   const Result<> result =
       reply ? verify_blocks(id, range, {reply->payload, std::move(reply->message.checksums)}) : Result<>(reply.error());

@@ -26,6 +26,9 @@ constexpr uint64_t kMinProbeSize = uint64_t{64} << 10;
 constexpr uint64_t kMaxProbeSize = uint64_t{4} << 20;
 constexpr double kProbeSeconds = 0.06;
 constexpr Duration kProbeTimeout = 10s;
+/// After this gap a throttled link does not make up for an earlier stall, and sends at most `kLinkBurst` ahead.
+constexpr Duration kProbeGap = 25ms;
+constexpr Duration kLinkBurst = 2ms;
 
 }  // namespace
 
@@ -179,7 +182,7 @@ Future<> StripeWriter::probe_drain_rate() {
   std::erase_if(peers, [this](NodeId peer) { return peer == client_.get_self() || client_.is_suspected(peer); });
   // Each node sends to its successors in the set, so simultaneous probes load every link equally.
   peers.resize(std::min(peers.size(), kProbePeerCount));
-  // The first transfer opens the links and absorbs any burst allowance. Of the others the fastest counts, since the
+  // The first transfer opens the links. Of the others the fastest counts, since the
   // probes of other nodes delay some.
   std::optional<double> rate;
   for (uint64_t size = kMinProbeSize; !peers.empty() && size <= kMaxProbeSize; size *= 2) {
@@ -203,6 +206,7 @@ Future<> StripeWriter::probe_drain_rate() {
 Future<double> StripeWriter::time_transfer(std::vector<NodeId> peers, uint64_t size) {
   wire::WithPayload<wire::PingHolderRequestT> request{.payload = Buffer::allocate(size / peers.size())};
   std::ranges::fill(request.payload.span(), std::byte{0});
+  co_await sleep_for(clock_, kProbeGap);
   const TimePoint start = clock_.now();
   std::vector<Future<wire::HolderReplyT>> replies;
   replies.reserve(peers.size());
@@ -210,7 +214,7 @@ Future<double> StripeWriter::time_transfer(std::vector<NodeId> peers, uint64_t s
     replies.push_back(client_.call<wire::HolderReplyT>(peer, request, kAnyGeneration, kProbeTimeout));
   }
   co_await wait_for_all(std::move(replies));
-  co_return to_seconds(std::max<Duration>(clock_.now() - start, 100us));
+  co_return to_seconds(clock_.now() - start + kLinkBurst);
 }
 
 }  // namespace floe::store

@@ -10,7 +10,7 @@ constexpr Duration kTargetLatency = 300ms;
 constexpr double kMinStripeCount = 3;
 constexpr double kInitialStripeCount = 4;
 constexpr Duration kIdleResetDelay = 1s;
-constexpr Duration kMinSampleDuration = 400ms;
+constexpr Duration kMinSampleDuration = 800ms;
 constexpr uint32_t kMinSampleStripeCount = 8;
 
 }  // namespace
