@@ -28,11 +28,6 @@ void Space::set_regions(RegionMap regions) {
   }
 }
 
-void Space::set_dirty_limit(uint64_t limit) {
-  // Dirty pages cannot be evicted, so some frames are always left for reads.
-  pages_.dirty.set_limit(std::min(limit, pages_.frames.get_limit() - pages_.frames.get_limit() / 8));
-}
-
 void Space::delete_pages(PageRun range) {
   pages_.write_protect(range);
   pages_.table.for_each(range, [this](PageIndex page, const PageEntry& entry) {

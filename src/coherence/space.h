@@ -17,8 +17,8 @@ class Space : public AsyncScope {
   void set_homes(std::vector<NodeId> homes) { homes_.set_homes(std::move(homes)); }
   void set_regions(RegionMap regions);
 
-  /// Sets the dirty limit, in pages, to `limit` or to what the memory limit leaves room for.
-  void set_dirty_limit(uint64_t limit);
+  /// Dirty pages cannot be evicted, so they must leave some frames for reads.
+  uint64_t get_max_dirty_count() const { return pages_.frames.get_limit() - pages_.frames.get_limit() / 8; }
 
   /// Rewrites this node's pages in the stripes of which it owns less than `min_live_fraction`, if its stripes are that
   /// sparse overall, so that a sweep can free them.

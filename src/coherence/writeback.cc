@@ -43,6 +43,12 @@ void Writeback::forget(PageIndex page) {
   }
 }
 
+void Writeback::set_limits(uint64_t credit_count, uint64_t max_written_count) {
+  credit_count_ = credit_count;
+  max_written_count_ = max_written_count;
+  pages_.dirty.set_limit(std::min(credit_count, max_written_count - std::min(max_written_count, written_count_)));
+}
+
 void Writeback::reduce_to(uint64_t page_count) {
   requested_count_ = std::max(requested_count_, unbatched_count_ - std::min(unbatched_count_, page_count));
   handle_pressure();
@@ -254,6 +260,7 @@ void Writeback::complete_batch(uint64_t first_slot, const wire::Location& locati
     }
   }
   written_count_ += batch.slots.size();
+  set_limits(credit_count_, max_written_count_);
   pages_.frames.release(batch.copy_on_write_count);
   pages_.dirty.release(batch.slots.size());
   complete_capture_if_durable();

@@ -41,6 +41,10 @@ class Writeback : public AsyncScope {
   /// The pages made durable so far.
   uint64_t get_written_count() const { return written_count_; }
 
+  /// Limits the dirty pages to `credit_count`, and their sum with the written count to `max_written_count`, which the
+  /// disks have room for.
+  void set_limits(uint64_t credit_count, uint64_t max_written_count);
+
   /// Starts to write back the least recently dirtied pages until `page_count` of the current ones are left.
   void reduce_to(uint64_t page_count);
   /// While eager, every dirty page is written back.
@@ -90,6 +94,8 @@ class Writeback : public AsyncScope {
   LruList<uint64_t> dirty_blocks_;  ///< May include blocks whose dirty pages have gone.
   uint64_t unbatched_count_ = 0;
   uint64_t written_count_ = 0;
+  uint64_t credit_count_ = 0;
+  uint64_t max_written_count_ = 0;
   uint64_t requested_count_ = 0;
   bool is_eager_ = false;
   TimePoint last_stall_time_;

@@ -1,1 +1,1 @@
-floe_add_library(floe_node floe_control)
+floe_add_library(floe_node floe_leader)

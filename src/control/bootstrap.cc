@@ -1,0 +1,259 @@
+#include "control/bootstrap.h"
+
+#include <absl/container/btree_set.h>
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+#include "control/timing.h"
+
+namespace floe {
+namespace {
+
+constexpr Duration kFirstProbeTimeout = 250ms;
+constexpr Duration kPromiseTimeout = 10s;
+constexpr Duration kJoinTimeout = 30s;
+constexpr size_t kMaxSilentCount = 2;
+
+// A term is (formation round, forming node, election count), so two formations never share one.
+uint64_t make_formation_term(uint64_t highest_term, NodeId node) {
+  return (((highest_term >> 36) + 1) << 36) | (uint64_t{to_index(node)} << 24);
+}
+
+}  // namespace
+
+Bootstrap::Bootstrap(wire::Router& router, const NodeOptions& options, Replica& replica, EnsembleHost& ensembles,
+                     const FragmentStorage& storage, Function<void(StoredRecord)> on_formed)
+    : messenger_(router, kAnyGeneration),
+      clock_(router.get_clock()),
+      network_(router.get_network()),
+      options_(options),
+      replica_(replica),
+      ensembles_(ensembles),
+      storage_(storage),
+      on_formed_(std::move(on_formed)),
+      absent_nodes_(options.absent_nodes) {
+  for (const NodeAddress& seed : options.seeds) {
+    if (seed.id != options.id) {
+      network_.set_address(seed.id, seed.address);
+    }
+  }
+}
+
+Future<> Bootstrap::run() {
+  messenger_.serve<wire::ProbeRequestT>([this](NodeId /*sender*/, auto request) { return answer_probe(request); });
+  search_start_time_ = clock_.now();
+  while (true) {
+    if (replica_.has_detached() || replica_.get_leader_silence() < 2 * kAnswerTimeout) {
+      if (replica_.find_own_member() != nullptr && replica_.get_record().mode != wire::Mode::kRestoring &&
+          replica_.get_leader_silence() < kAnswerTimeout) {
+        absent_nodes_.clear();
+        must_coordinate_ = false;
+      }
+      co_await sleep_for(clock_, 1s);
+      search_start_time_ = clock_.now();
+      continue;
+    }
+    const Result<> result = co_await find_leader().as_result();
+    if (!result && std::exchange(progress_, result.error().message) != result.error().message) {
+      spdlog::info("{}", progress_);
+    }
+    co_await sleep_for(clock_, get_heartbeat_period(options_.seeds.size()) / 2);
+  }
+}
+
+void Bootstrap::declare_absent(const std::vector<NodeId>& nodes) {
+  absent_nodes_ = nodes;
+  must_coordinate_ = true;
+}
+
+bool Bootstrap::is_leaderless() const { return replica_.get_leader_silence() >= kLeaderlessTimeout; }
+
+Future<wire::ProbeReplyT> Bootstrap::answer_probe(wire::ProbeRequestT request) {
+  const bool has_promised = request.term > replica_.get_promised_term() && is_leaderless();
+  if (has_promised) {
+    ensembles_.stop_members();
+    co_await replica_.promise_term(request.term);
+  } else if (request.term != 0) {
+    co_return make_error(ErrorCode::kConflict, "node {} has a leader, or has promised a higher term", options_.id);
+  }
+
+  const ClusterRecord& record = replica_.get_record();
+  wire::ProbeReplyT reply{.is_leaderless = is_leaderless(),
+                          .is_candidate = is_candidate_ && !replica_.has_detached(),
+                          .promised_term = replica_.get_promised_term(),
+                          .record_term = record.term,
+                          .record_version = record.version};
+  const wire::MemberT* leader = find_member(record, replica_.get_leader());
+  if (leader != nullptr && replica_.get_leader_silence() < get_election_timeout(record.members.size())) {
+    reply.leader = leader->id;
+    reply.leader_address = leader->address;
+  }
+  co_return std::move(reply);
+}
+
+std::vector<NodeId> Bootstrap::list_known_nodes() const {
+  const std::vector<NodeId> attached_nodes = list_attached_nodes(replica_.get_record());
+  absl::btree_set<NodeId> nodes(attached_nodes.begin(), attached_nodes.end());
+  for (const NodeAddress& seed : options_.seeds) {
+    // A detached seed is asked only by a node that is itself no member, and whose record may be long out of date.
+    if (find_member(replica_.get_record(), seed.id) == nullptr || !contains_node(attached_nodes, options_.id)) {
+      nodes.insert(seed.id);
+    }
+  }
+  nodes.insert(options_.id);
+  for (const NodeId node : absent_nodes_) {
+    nodes.erase(node);
+  }
+  return {nodes.begin(), nodes.end()};
+}
+
+Future<Bootstrap::Replies> Bootstrap::probe(std::vector<NodeId> nodes, uint64_t term, Duration timeout) {
+  const wire::ProbeRequestT request{.term = term};
+  std::vector<Future<wire::ProbeReplyT>> calls;
+  calls.reserve(nodes.size());
+  for (const NodeId node : nodes) {
+    calls.push_back(messenger_.call<wire::ProbeReplyT>(node, request, timeout));
+  }
+  Replies replies;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    Result<wire::ProbeReplyT> reply = co_await calls[index].as_result();
+    if (reply) {
+      replies.emplace(nodes[index], *std::move(reply));
+    }
+  }
+  co_return std::move(replies);
+}
+
+// Nodes are probed in growing batches, so that all but the one that coordinates talk to only a few others.
+Future<> Bootstrap::find_leader() {
+  const std::vector<NodeId> nodes = list_known_nodes();
+  const Duration timeout = std::clamp<Duration>(clock_.now() - search_start_time_, kFirstProbeTimeout, kAnswerTimeout);
+  // The lowest node is usually the one that coordinates, and it may still be starting.
+  const bool is_early = clock_.now() - search_start_time_ < kAnswerTimeout + 10ms * nodes.size();
+  Replies replies;
+  for (size_t begin = 0, size = 1; begin < nodes.size(); begin += size, size *= 4) {
+    const auto batch = std::span(nodes).subspan(begin, std::min(size, nodes.size() - begin));
+    std::vector<NodeId> batch_nodes(batch.begin(), batch.end());
+    Replies batch_replies = co_await probe(std::move(batch_nodes), 0, timeout);
+    for (const auto& [node, reply] : batch_replies) {
+      if (reply.leader != NodeId::kNone && node != options_.id) {
+        co_await join(reply);
+        co_return Ok{};
+      }
+      if (node < options_.id && reply.is_candidate && !must_coordinate_) {
+        co_return make_error(ErrorCode::kUnavailable, "waiting for node {} to start the cluster", node);
+      }
+    }
+    replies.merge(batch_replies);
+    if (is_early && begin > 0 && replies.empty() && batch.back() < options_.id) {
+      co_return make_error(ErrorCode::kUnavailable, "waiting for node {}", nodes.front());
+    }
+  }
+  co_await form_leader(std::move(replies));
+  co_return Ok{};
+}
+
+Future<> Bootstrap::join(wire::ProbeReplyT referral) {
+  if (referral.leader == options_.id) {
+    co_return make_error(ErrorCode::kUnavailable, "waiting for the election of a leader");
+  }
+  network_.set_address(referral.leader, referral.leader_address);
+  const wire::JoinRequestT request{.address = options_.address,
+                                   .is_battery = options_.is_battery,
+                                   .process_id = replica_.get_process_id(),
+                                   .disk_id = replica_.get_disk_id(),
+                                   .highest_epoch = storage_.get_highest_epoch()};
+  Result<ClusterRecord> record =
+      co_await messenger_.call<ClusterRecord>(referral.leader, request, kJoinTimeout).as_result();
+  if (!record) {
+    co_return make_error(ErrorCode::kUnavailable, "waiting to join the cluster: {}", record.error().message);
+  }
+  is_candidate_ = true;
+  replica_.adopt(*std::move(record));
+  co_return Ok{};
+}
+
+Future<> Bootstrap::form_leader(Replies replies) {
+  co_await adopt_newest_record(replies);
+  co_await check_quorum(replies);
+  uint64_t highest_term = 0;
+  std::vector<NodeId> voters;
+  for (const auto& [node, reply] : replies) {
+    highest_term = std::max(highest_term, reply.promised_term);
+    voters.push_back(node);
+  }
+  const uint64_t term = make_formation_term(highest_term, options_.id);
+  progress_ = "starting etcd";
+  replies = co_await probe(std::move(voters), term, kPromiseTimeout);
+  co_await adopt_newest_record(replies);
+  co_await check_quorum(replies);
+
+  ClusterRecord record = replica_.get_record();
+  if (record.version == 0) {
+    for (const NodeAddress& seed : options_.seeds) {
+      find_or_add_member(record, seed.id).address = seed.address;
+    }
+  }
+  record.term = term;
+  record.leader = options_.id;
+  ++record.version;
+  std::vector<NodeId> candidates = list_attached_nodes(record);
+  std::erase_if(candidates, [&](NodeId node) { return !replies.contains(node); });
+  std::ranges::stable_sort(candidates, {}, [&](NodeId node) {
+    return std::pair(node != options_.id, find_member(record, node)->is_battery);
+  });
+  record = co_await ensembles_.form_ensemble(std::move(record), choose_controllers(std::move(candidates)));
+  const uint64_t revision = co_await ensembles_.write_record(record.ensemble_id, 0, record);
+  count_probe<"control.formation">();
+  on_formed_({std::move(record), revision});
+  co_return Ok{};
+}
+
+Future<> Bootstrap::adopt_newest_record(Replies replies) {
+  const auto get_order = [](const auto& entry) {
+    return std::pair(entry.second.record_term, entry.second.record_version);
+  };
+  if (const auto newest = std::ranges::max_element(replies, {}, get_order); newest != replies.end()) {
+    co_await replica_.wait_for_version(newest->first, newest->second.record_term, newest->second.record_version);
+  }
+  const ClusterRecord& record = replica_.get_record();
+  is_candidate_ = record.version == 0 ? std::ranges::count(options_.seeds, options_.id, &NodeAddress::id) > 0
+                                      : contains_node(list_attached_nodes(record), options_.id);
+  if (!is_candidate_) {
+    co_return make_error(ErrorCode::kUnavailable, "waiting for the cluster to start, in order to join it");
+  }
+  co_return Ok{};
+}
+
+Result<> Bootstrap::check_quorum(const Replies& replies) const {
+  const ClusterRecord& record = replica_.get_record();
+  std::vector<NodeId> expected_nodes = record.version == 0 ? list_known_nodes() : list_attached_nodes(record);
+  std::erase_if(expected_nodes, [this](NodeId node) { return contains_node(absent_nodes_, node); });
+  std::vector<NodeId> silent_nodes;
+  for (const NodeId node : expected_nodes) {
+    const auto reply = replies.find(node);
+    if (reply == replies.end()) {
+      silent_nodes.push_back(node);
+    } else if (!reply->second.is_leaderless) {
+      return make_error(ErrorCode::kUnavailable, "waiting for the election of a leader");
+    }
+  }
+  if (silent_nodes.empty()) {
+    return Ok{};
+  }
+
+  const size_t silent_controller_count =
+      std::ranges::count_if(record.controllers, [&](NodeId node) { return contains_node(silent_nodes, node); });
+  const bool can_proceed_without =
+      record.version > 0 && silent_nodes.size() <= kMaxSilentCount && 2 * silent_nodes.size() < expected_nodes.size() &&
+      2 * silent_controller_count <= record.controllers.size() && replies.contains(options_.id);
+  if (can_proceed_without && clock_.now() - search_start_time_ >= options_.node_timeout) {
+    return Ok{};
+  }
+  const std::string cause = network_.get_last_error(silent_nodes.front());
+  return make_error(ErrorCode::kUnavailable, "waiting for {}{}{}", describe_nodes(silent_nodes),
+                    cause.empty() ? "" : fmt::format(" ({})", cause),
+                    can_proceed_without ? "" : "; name nodes that will not come back in --without");
+}
+
+}  // namespace floe

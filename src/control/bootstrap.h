@@ -1,0 +1,64 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <string>
+
+#include "control/ensemble_host.h"
+#include "store/store.h"
+
+namespace floe {
+
+/// Finds a leader for a node that has none: it joins a running cluster, or forms the first leader after a power-on or
+/// the loss of the ensemble.
+///
+/// The reachable member with the lowest id forms it, by the first phase of Paxos. It collects durable promises for a
+/// new term from every member but those declared absent (after the node timeout, from all but two and a majority),
+/// takes the newest record that any of them has, and writes it to a new ensemble. A node that promises stops its etcd
+/// members, so the old ensemble can never commit again.
+class Bootstrap : public AsyncScope {
+ public:
+  Bootstrap(wire::Router& router, const NodeOptions& options, Replica& replica, EnsembleHost& ensembles,
+            const FragmentStorage& storage, Function<void(StoredRecord)> on_formed);
+
+  /// Never completes.
+  Future<> run();
+
+  /// Adds nodes that formation does not wait for, and makes this node attempt it whatever its id.
+  void declare_absent(const std::vector<NodeId>& nodes);
+  const std::vector<NodeId>& get_absent_nodes() const { return absent_nodes_; }
+
+  /// What this node is waiting for.
+  const std::string& get_progress() const { return progress_; }
+
+ private:
+  using Replies = absl::btree_map<NodeId, wire::ProbeReplyT>;
+
+  bool is_leaderless() const;
+  Future<wire::ProbeReplyT> answer_probe(wire::ProbeRequestT request);
+  std::vector<NodeId> list_known_nodes() const;
+  /// Returns the replies of the nodes that answer.
+  Future<Replies> probe(std::vector<NodeId> nodes, uint64_t term, Duration timeout);
+
+  Future<> find_leader();
+  Future<> join(wire::ProbeReplyT referral);
+  Future<> form_leader(Replies replies);
+  Future<> adopt_newest_record(Replies replies);
+  Result<> check_quorum(const Replies& replies) const;
+
+  wire::Messenger messenger_;
+  Clock& clock_;
+  Network& network_;
+  const NodeOptions& options_;
+  Replica& replica_;
+  EnsembleHost& ensembles_;
+  const FragmentStorage& storage_;
+  Function<void(StoredRecord)> on_formed_;
+  std::vector<NodeId> absent_nodes_;
+  bool must_coordinate_ = false;
+  bool is_candidate_ = true;
+  TimePoint search_start_time_;
+  std::string progress_ = "starting";
+};
+
+}  // namespace floe

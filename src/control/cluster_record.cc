@@ -1,0 +1,104 @@
+#include "control/cluster_record.h"
+
+#include <span>
+
+namespace floe {
+namespace {
+
+/// The fewest nodes on which a stripe has two parities.
+constexpr size_t kMinInfrastructureCount = 3;
+
+auto find_member_position(const ClusterRecord& record, NodeId node) {
+  return std::ranges::lower_bound(record.members, node, {}, [](const auto& member) { return member->id; });
+}
+
+bool is_active(const wire::MemberT& member) {
+  return member.state == wire::MemberState::kActive && member.process_id != 0;
+}
+
+}  // namespace
+
+wire::MemberT* find_member(const ClusterRecord& record, NodeId node) {
+  const auto member = find_member_position(record, node);
+  return member != record.members.end() && (*member)->id == node ? member->get() : nullptr;
+}
+
+wire::StoredCutT* find_cut(const ClusterRecord& record, CutId cut) {
+  const auto found = std::ranges::find(record.cuts, cut, [](const auto& stored) { return stored->id; });
+  return found == record.cuts.end() ? nullptr : found->get();
+}
+
+const wire::RegionT* find_region(const std::vector<std::unique_ptr<wire::RegionT>>& regions, std::string_view name) {
+  const auto found = std::ranges::find_if(regions, [name](const auto& region) { return region->name == name; });
+  return found == regions.end() ? nullptr : found->get();
+}
+
+wire::MemberT& find_or_add_member(ClusterRecord& record, NodeId node) {
+  if (wire::MemberT* member = find_member(record, node)) {
+    return *member;
+  }
+  return **record.members.insert(find_member_position(record, node),
+                                 std::make_unique<wire::MemberT>(wire::MemberT{.id = node}));
+}
+
+CutId get_last_cut(const ClusterRecord& record) { return record.cuts.empty() ? kNoCut : record.cuts.back()->id; }
+
+Result<wire::StoredCutT> select_cut(const ClusterRecord& record, CutId cut) {
+  if (const wire::StoredCutT* stored = find_cut(record, cut == kNoCut ? get_last_cut(record) : cut)) {
+    return *stored;
+  }
+  if (record.cuts.empty()) {
+    return make_error(ErrorCode::kNotFound, "the cluster has no completed cut");
+  }
+  std::vector<CutId> retained_ids;
+  for (const auto& stored : record.cuts) {
+    retained_ids.push_back(stored->id);
+  }
+  return make_error(ErrorCode::kNotFound, "cut {} is not a retained, completed cut; those are {}", cut,
+                    fmt::join(retained_ids, ", "));
+}
+
+std::vector<NodeId> list_attached_nodes(const ClusterRecord& record) {
+  return list_members(record, [](const auto& member) { return member.state != wire::MemberState::kDetached; });
+}
+
+std::vector<NodeId> list_participants(const ClusterRecord& record) {
+  return list_members(record, [](const auto& member) {
+    return member.state != wire::MemberState::kDetached && member.process_id != 0;
+  });
+}
+
+std::vector<NodeId> list_active_nodes(const ClusterRecord& record) { return list_members(record, is_active); }
+
+std::vector<NodeId> list_leaving_nodes(const ClusterRecord& record) {
+  return list_members(record, [](const auto& member) { return member.state == wire::MemberState::kLeaving; });
+}
+
+std::vector<NodeId> list_infrastructure_nodes(const ClusterRecord& record) {
+  const size_t mains_count = std::ranges::count_if(
+      record.members, [](const auto& member) { return is_active(*member) && !member->is_battery; });
+  size_t missing_count = kMinInfrastructureCount - std::min(kMinInfrastructureCount, mains_count);
+  return list_members(record, [&missing_count](const auto& member) {
+    if (!is_active(member) || (member.is_battery && missing_count == 0)) {
+      return false;
+    }
+    missing_count -= member.is_battery ? 1 : 0;
+    return true;
+  });
+}
+
+std::vector<NodeId> choose_controllers(std::vector<NodeId> candidates) {
+  const size_t count = std::min<size_t>(candidates.size(), 5);
+  candidates.resize(count % 2 == 0 && count > 0 ? count - 1 : count);
+  std::ranges::sort(candidates);
+  return candidates;
+}
+
+std::string describe_nodes(const std::vector<NodeId>& nodes) {
+  constexpr size_t kMaxListedCount = 8;
+  const auto listed = std::span(nodes).first(std::min(nodes.size(), kMaxListedCount));
+  return fmt::format("node{} {}{}", nodes.size() == 1 ? "" : "s", fmt::join(listed, ", "),
+                     nodes.size() > listed.size() ? fmt::format(" and {} more", nodes.size() - listed.size()) : "");
+}
+
+}  // namespace floe

@@ -1,0 +1,59 @@
+// Queries on the cluster record.
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "wire/cluster_record.fbs.h"
+
+namespace floe {
+
+using ClusterRecord = wire::ClusterRecordT;
+
+/// Each `find` function returns null if there is no such element.
+wire::MemberT* find_member(const ClusterRecord& record, NodeId node);
+wire::StoredCutT* find_cut(const ClusterRecord& record, CutId cut);
+const wire::RegionT* find_region(const std::vector<std::unique_ptr<wire::RegionT>>& regions, std::string_view name);
+wire::MemberT& find_or_add_member(ClusterRecord& record, NodeId node);
+
+CutId get_last_cut(const ClusterRecord& record);
+/// Returns the retained cut `cut`, or the last completed one for kNoCut, or an error that lists the retained cuts.
+Result<wire::StoredCutT> select_cut(const ClusterRecord& record, CutId cut);
+
+/// Returns the ids, in ascending order, of the members that satisfy `predicate`.
+template <typename Predicate>
+std::vector<NodeId> list_members(const ClusterRecord& record, Predicate predicate) {
+  std::vector<NodeId> nodes;
+  for (const auto& member : record.members) {
+    if (predicate(*member)) {
+      nodes.push_back(member->id);
+    }
+  }
+  return nodes;
+}
+
+/// The members that are not detached.
+std::vector<NodeId> list_attached_nodes(const ClusterRecord& record);
+/// The attached members that take part in the generation: all of them, except during a restore.
+std::vector<NodeId> list_participants(const ClusterRecord& record);
+/// The participants that are not leaving.
+std::vector<NodeId> list_active_nodes(const ClusterRecord& record);
+std::vector<NodeId> list_leaving_nodes(const ClusterRecord& record);
+/// The active nodes that are to be homes, holders and controllers: battery nodes only if there are too few others.
+std::vector<NodeId> list_infrastructure_nodes(const ClusterRecord& record);
+
+/// Returns 5, 3 or 1 of `candidates`, in ascending order, preferring those that come first.
+std::vector<NodeId> choose_controllers(std::vector<NodeId> candidates);
+
+inline bool contains_node(const std::vector<NodeId>& nodes, NodeId node) {
+  return std::ranges::find(nodes, node) != nodes.end();
+}
+
+/// Returns "node 3" or "nodes 3, 7", abbreviating a long list.
+std::string describe_nodes(const std::vector<NodeId>& nodes);
+
+}  // namespace floe

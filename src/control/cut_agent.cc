@@ -1,0 +1,149 @@
+#include "control/cut_agent.h"
+
+#include <deque>
+#include <limits>
+
+#include "control/cut_format.h"
+
+namespace floe {
+namespace {
+
+constexpr size_t kMaxConcurrentVerifyCount = 8;
+constexpr size_t kMaxProblemCount = 8;
+
+wire::OwnershipSummaryT make_summary(const OwnershipChecksum& owned, const OwnershipChecksum& directory) {
+  return {.owned_sum = owned.sum,
+          .owned_count = owned.page_count,
+          .directory_sum = directory.sum,
+          .directory_count = directory.page_count};
+}
+
+void add_health(wire::VerifyManifestsReplyT& reply, const Result<StripeHealth>& result) {
+  const StripeHealth health = result ? *result : StripeHealth{.redundancy = -1, .problem = result.error().message};
+  if (!health.problem.empty()) {
+    // The worst problem is first, so that it is never the one left out.
+    reply.problems.insert(health.redundancy < reply.redundancy ? reply.problems.begin() : reply.problems.end(),
+                          health.problem);
+    reply.problems.resize(std::min(reply.problems.size(), kMaxProblemCount));
+  }
+  reply.redundancy = std::min(reply.redundancy, health.redundancy);
+  reply.damaged_fragment_count += health.damaged_fragment_count;
+}
+
+}  // namespace
+
+CutAgent::CutAgent(wire::Router& router, const Replica& replica, Participant& participant)
+    : messenger_(router, participant.get_generation()), replica_(replica), participant_(participant) {
+  messenger_.serve<wire::CheckOwnershipRequestT>(
+      [this](NodeId /*leader*/, auto /*request*/) -> Future<wire::OwnershipSummaryT> { return summarize_ownership(); });
+  messenger_.serve<wire::CaptureRequestT>(
+      [this](NodeId /*leader*/, auto request) -> Future<wire::OwnershipSummaryT> { return capture(request); });
+  messenger_.serve<wire::FlushRequestT>([this](NodeId /*leader*/, auto request) -> Future<wire::FlushReplyT> {
+    if (!flush_ || flush_->epoch != request.epoch) {
+      return make_error(ErrorCode::kConflict, "node {} has no capture of epoch {}", messenger_.get_self(),
+                        request.epoch);
+    }
+    return std::move(std::exchange(flush_, std::nullopt)->reply);
+  });
+  messenger_.serve<wire::LoadManifestsRequestT>(
+      [this](NodeId /*leader*/, auto request) { return load_manifests(std::move(request)); });
+  messenger_.serve<wire::VerifyManifestsRequestT>(
+      [this](NodeId /*leader*/, auto request) { return verify_manifests(std::move(request)); });
+}
+
+wire::OwnershipSummaryT CutAgent::summarize_ownership() {
+  Space& space = participant_.get_space();
+  OwnershipChecksum owned;
+  owned.add(space.get_reassignment().list_owned_extents(), messenger_.get_self());
+  OwnershipChecksum directory;
+  directory.add(space.get_directory().list_extents());
+  return make_summary(owned, directory);
+}
+
+Result<wire::OwnershipSummaryT> CutAgent::capture(const wire::CaptureRequestT& request) {
+  FLOE_RETURN_IF_ERROR(participant_.check_stopped(request.epoch, StopLevel::kWritesStopped));
+  Space& space = participant_.get_space();
+  if (space.get_directory().has_open_transfers()) {
+    return make_error(ErrorCode::kUnavailable, "node {} has an open transfer with a node that did not stop",
+                      messenger_.get_self());
+  }
+  const PageRun range{request.first_page, request.page_count};
+  const bool is_whole_space = range == kWholeSpace;
+  flush_.emplace(request.epoch,
+                 flush(space.get_writeback().capture(range),
+                       is_whole_space ? space.get_directory().list_extents() : std::vector<wire::DirectoryExtent>(),
+                       is_whole_space ? participant_.get_jobs().capture_jobs() : JobCapture()));
+  return summarize_ownership();
+}
+
+Future<wire::FlushReplyT> CutAgent::flush(Future<FlushedPages> pages, std::vector<wire::DirectoryExtent> directory,
+                                          JobCapture jobs) {
+  FlushedPages flushed = co_await std::move(pages);
+  wire::FlushReplyT reply;
+  reply.flushed_bytes = flushed.flushed_page_count * kPageSize;
+  for (const wire::OwnedExtent& extent : flushed.extents) {
+    reply.stored_bytes += extent.location().stripe() == 0 ? 0 : get_run(extent).get_byte_count();
+  }
+  for (wire::JobSummaryT& job : jobs.jobs) {
+    reply.jobs.push_back(std::make_unique<wire::JobSummaryT>(std::move(job)));
+  }
+
+  const std::string_view snapshot = jobs.snapshot.as_text();
+  const wire::ManifestT manifest{.owned = std::move(flushed.extents),
+                                 .directory = std::move(directory),
+                                 .jobs = {snapshot.begin(), snapshot.end()}};
+  if (manifest != wire::ManifestT()) {
+    wire::BlobT blob = co_await participant_.get_store().write_blob(wire::serialize(manifest));
+    reply.manifest = std::make_unique<wire::BlobT>(std::move(blob));
+  }
+  co_return std::move(reply);
+}
+
+Future<> CutAgent::load_manifests(wire::LoadManifestsRequestT request) {
+  for (const auto& reference : request.manifests) {
+    wire::ManifestT manifest = co_await read_manifest(participant_.get_store(), *reference);
+    co_await participant_.get_space().get_reassignment().restore(reference->node, std::move(manifest.owned),
+                                                                 std::move(manifest.directory),
+                                                                 list_participants(replica_.get_record()));
+    if (!manifest.jobs.empty()) {
+      const Buffer snapshot = Buffer::copy_from(std::as_bytes(std::span(manifest.jobs)));
+      co_await participant_.get_jobs().restore_jobs(snapshot, request.is_paused);
+    }
+  }
+  co_return Ok{};
+}
+
+Future<wire::VerifyManifestsReplyT> CutAgent::verify_manifests(wire::VerifyManifestsRequestT request) {
+  wire::VerifyManifestsReplyT reply;
+  reply.redundancy = std::numeric_limits<int>::max();
+  OwnershipChecksum owned;
+  OwnershipChecksum directory;
+  std::vector<wire::Location> stripes;
+  for (const auto& reference : request.manifests) {
+    const Result<wire::ManifestT> manifest = co_await read_manifest(participant_.get_store(), *reference).as_result();
+    if (!manifest) {
+      add_health(reply, manifest.error());
+      continue;
+    }
+    owned.add(manifest->owned, reference->node);
+    directory.add(manifest->directory);
+    std::ranges::copy(reference->blob->stripes, std::back_inserter(stripes));
+    std::ranges::copy(list_stripes(manifest->owned), std::back_inserter(stripes));
+  }
+
+  std::deque<Future<StripeHealth>> checks;
+  for (size_t next = 0; next < stripes.size() || !checks.empty();) {
+    if (next < stripes.size() && checks.size() < kMaxConcurrentVerifyCount) {
+      checks.push_back(participant_.get_store().verify_stripe(stripes[next++]));
+      continue;
+    }
+    const Result<StripeHealth> health = co_await checks.front().as_result();
+    checks.pop_front();
+    add_health(reply, health);
+  }
+  reply.stripe_count = stripes.size();
+  reply.ownership = std::make_unique<wire::OwnershipSummaryT>(make_summary(owned, directory));
+  co_return std::move(reply);
+}
+
+}  // namespace floe

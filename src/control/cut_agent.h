@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+
+#include "control/participant.h"
+
+namespace floe {
+
+/// This node's share of saving, restoring and verifying a cut, at the leader's request.
+class CutAgent : public AsyncScope {
+ public:
+  CutAgent(wire::Router& router, const Replica& replica, Participant& participant);
+
+ private:
+  struct Flush {
+    Epoch epoch;
+    Future<wire::FlushReplyT> reply;
+  };
+
+  wire::OwnershipSummaryT summarize_ownership();
+  Result<wire::OwnershipSummaryT> capture(const wire::CaptureRequestT& request);
+  Future<wire::FlushReplyT> flush(Future<FlushedPages> pages, std::vector<wire::DirectoryExtent> directory,
+                                  JobCapture jobs);
+  Future<> load_manifests(wire::LoadManifestsRequestT request);
+  Future<wire::VerifyManifestsReplyT> verify_manifests(wire::VerifyManifestsRequestT request);
+
+  wire::Messenger messenger_;
+  const Replica& replica_;
+  Participant& participant_;
+  std::optional<Flush> flush_;
+};
+
+}  // namespace floe

@@ -1,0 +1,78 @@
+#include "control/cut_format.h"
+
+#include <isa-l/crc.h>
+
+#include <array>
+#include <cstring>
+
+#include "wire/codec.h"
+
+namespace floe {
+namespace {
+
+constexpr std::array<char, 8> kSealMagic = {'F', 'L', 'O', 'E', 'S', 'E', 'A', 'L'};
+
+struct SealHeader {
+  std::array<char, 8> magic = kSealMagic;
+  uint32_t format_version = kCutFormatVersion;
+  uint32_t checksum = 0;  ///< The CRC32C of the rest of the file, starting from the format version as its seed.
+};
+
+uint32_t compute_checksum(uint32_t format_version, std::span<std::byte> body) {
+  return crc32_iscsi(reinterpret_cast<unsigned char*>(body.data()), static_cast<int>(body.size()), format_version);
+}
+
+Error make_version_error(std::string_view what, uint32_t format_version) {
+  return make_error(ErrorCode::kInvalidArgument, "the {} has format version {}, but this release reads version {}",
+                    what, format_version, kCutFormatVersion);
+}
+
+}  // namespace
+
+Buffer encode_seal(const wire::SealT& seal) {
+  const Buffer body = wire::serialize(seal);
+  const SealHeader header{.checksum = compute_checksum(kCutFormatVersion, body.span())};
+  Buffer bytes = Buffer::allocate(sizeof(header) + body.size());
+  std::memcpy(bytes.data(), &header, sizeof(header));
+  std::ranges::copy(body.span(), bytes.data() + sizeof(header));
+  return bytes;
+}
+
+Result<wire::SealT> decode_seal(const Buffer& bytes) {
+  SealHeader header;
+  if (bytes.size() < sizeof(header)) {
+    return make_error(ErrorCode::kDataLoss, "the seal is truncated to {} bytes", bytes.size());
+  }
+  std::memcpy(&header, bytes.data(), sizeof(header));
+  const std::span<std::byte> body = bytes.span().subspan(sizeof(header));
+  if (header.magic != kSealMagic || header.checksum != compute_checksum(header.format_version, body)) {
+    return make_error(ErrorCode::kDataLoss, "the seal does not match its checksum");
+  }
+  if (header.format_version != kCutFormatVersion) {
+    return make_version_error("seal", header.format_version);
+  }
+  return wire::deserialize<wire::SealT>(body);
+}
+
+Future<wire::CutRootT> read_cut_root(Store& store, wire::BlobT blob) {
+  const Result<Buffer> bytes = co_await store.read_blob(std::move(blob)).as_result();
+  if (!bytes) {
+    co_return make_error(bytes.error().code, "its root is unreadable: {}", bytes.error().message);
+  }
+  wire::CutRootT root = co_await wire::deserialize<wire::CutRootT>(bytes->span());
+  if (root.format_version != kCutFormatVersion) {
+    co_return make_version_error("cut", root.format_version);
+  }
+  co_return std::move(root);
+}
+
+Future<wire::ManifestT> read_manifest(Store& store, wire::ManifestReferenceT reference) {
+  const Result<Buffer> bytes = co_await store.read_blob(*reference.blob).as_result();
+  if (!bytes) {
+    co_return make_error(bytes.error().code, "the manifest of node {} is unreadable: {}", reference.node,
+                         bytes.error().message);
+  }
+  co_return wire::deserialize<wire::ManifestT>(bytes->span());
+}
+
+}  // namespace floe

@@ -1,0 +1,22 @@
+// Reading and writing the stored records of the control plane. docs/formats.md describes them.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "store/store.h"
+#include "wire/cluster_record.fbs.h"
+
+namespace floe {
+
+/// The version of seals, cut roots and manifests.
+inline constexpr uint32_t kCutFormatVersion = 1;
+
+Buffer encode_seal(const wire::SealT& seal);
+/// Fails with kDataLoss if `bytes` are damaged, and with kInvalidArgument if they have another format version.
+Result<wire::SealT> decode_seal(const Buffer& bytes);
+
+Future<wire::CutRootT> read_cut_root(Store& store, wire::BlobT blob);
+Future<wire::ManifestT> read_manifest(Store& store, wire::ManifestReferenceT reference);
+
+}  // namespace floe

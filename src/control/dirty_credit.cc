@@ -1,0 +1,77 @@
+#include "control/dirty_credit.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/pages.h"
+#include "wire/extents.fbs.h"
+
+namespace floe {
+namespace {
+
+constexpr double kFlushFractionOfDeadline = 0.4;
+
+// Raises `shares` toward `ceilings` by equal amounts, and returns what is left of `pool`.
+uint64_t distribute(uint64_t pool, std::vector<uint64_t>& shares, const std::vector<uint64_t>& ceilings) {
+  const auto get_room = [&](size_t index) { return ceilings[index] - std::min(ceilings[index], shares[index]); };
+  std::vector<size_t> order(shares.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, get_room);
+  for (size_t position = 0; position < order.size(); ++position) {
+    const uint64_t amount = std::min(get_room(order[position]), pool / (order.size() - position));
+    shares[order[position]] += amount;
+    pool -= amount;
+  }
+  return pool;
+}
+
+template <typename Projection>
+std::vector<uint64_t> project(std::span<const CreditDemand> demands, Projection projection) {
+  std::vector<uint64_t> values;
+  values.reserve(demands.size());
+  std::ranges::transform(demands, std::back_inserter(values), projection);
+  return values;
+}
+
+}  // namespace
+
+Duration get_flush_time_budget(Duration deadline, Duration boundary_delay) {
+  const Duration budget = from_seconds(to_seconds(deadline) * kFlushFractionOfDeadline);
+  return std::clamp<Duration>(deadline / 2 - boundary_delay, budget / 2, budget);
+}
+
+uint64_t get_max_credit(double drain_rate, Duration flush_time, uint64_t owned_count) {
+  const auto byte_count = static_cast<uint64_t>(std::min(drain_rate * to_seconds(flush_time), double{kSpaceSize}));
+  const uint64_t manifest_size = owned_count * (sizeof(wire::OwnedExtent) + sizeof(wire::DirectoryExtent));
+  // Only a fully scattered table has a manifest that large, so it never takes more than half.
+  return std::max(kMinCreditPageCount, (byte_count - std::min(manifest_size, byte_count / 2)) / kPageSize);
+}
+
+std::vector<uint64_t> allocate_credit(std::span<const CreditDemand> demands, uint64_t total_count) {
+  std::vector<uint64_t> targets(demands.size());
+  uint64_t pool = total_count;
+  const auto distribute_up_to = [&](auto get_ceiling) {
+    pool = distribute(pool, targets, project(demands, [&](const CreditDemand& demand) {
+                        return std::min<uint64_t>(get_ceiling(demand), demand.max_credit);
+                      }));
+  };
+  // An idle node keeps a small reserve, so that its first writes need not wait for a grant.
+  const uint64_t reserve_count =
+      std::max(kMinCreditPageCount, total_count / (16 * std::max<size_t>(demands.size(), 1)));
+  distribute_up_to([&](const CreditDemand& /*demand*/) { return reserve_count; });
+  distribute_up_to([](const CreditDemand& demand) {
+    const bool is_hot = demand.is_short || 4 * demand.dirty_count > demand.previous_grant;
+    return is_hot ? demand.max_credit : 4 * demand.dirty_count;
+  });
+  distribute_up_to([](const CreditDemand& demand) { return demand.previous_grant; });
+  distribute_up_to([](const CreditDemand& demand) { return demand.max_credit; });
+
+  std::vector<uint64_t> grants =
+      project(demands, [](const CreditDemand& demand) { return std::max(demand.held_count, demand.dirty_count); });
+  const uint64_t held_count = std::reduce(grants.begin(), grants.end());
+  distribute(total_count - std::min(total_count, held_count), grants, targets);
+  std::ranges::transform(grants, targets, grants.begin(), std::ranges::min);
+  return grants;
+}
+
+}  // namespace floe

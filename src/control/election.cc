@@ -1,0 +1,82 @@
+#include "control/election.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+#include "control/timing.h"
+
+namespace floe {
+namespace {
+
+constexpr Duration kPreVoteTimeout = 400ms;
+/// Controllers try in the order of their ids, this far apart.
+constexpr Duration kCampaignSpacing = 150ms;
+
+}  // namespace
+
+Election::Election(wire::Router& router, Replica& replica, EnsembleHost& ensembles,
+                   Function<void(StoredRecord)> on_elected)
+    : messenger_(router, kAnyGeneration),
+      clock_(router.get_clock()),
+      replica_(replica),
+      ensembles_(ensembles),
+      on_elected_(std::move(on_elected)) {
+  messenger_.serve<wire::CampaignRequestT>([this](NodeId /*sender*/, auto /*request*/) { return campaign(); });
+}
+
+Future<> Election::run() {
+  while (true) {
+    if (!ensembles_.is_member_running()) {
+      co_await with_timeout(clock_, replica_.wait_for_change(), kLeaderlessTimeout).as_result();
+      continue;
+    }
+    const ClusterRecord& record = replica_.get_record();
+    const auto rank = std::ranges::find(record.controllers, messenger_.get_self()) - record.controllers.begin();
+    const Duration timeout = get_election_timeout(record.members.size()) + rank * kCampaignSpacing;
+    if (replica_.get_leader_silence() < timeout) {
+      co_await sleep_for(clock_, timeout - replica_.get_leader_silence());
+      continue;
+    }
+    // A controller that was itself paused or cut off must not depose a leader that the others hear.
+    const bool is_heard = co_await is_leader_heard_elsewhere();
+    if (!is_heard && replica_.get_leader_silence() >= timeout) {
+      const Result<> result = co_await campaign().as_result();
+      if (!result) {
+        spdlog::info("campaign failed: {}", result.error().message);
+      }
+    }
+    co_await sleep_for(clock_, timeout / 2);
+  }
+}
+
+Future<bool> Election::is_leader_heard_elsewhere() {
+  std::vector<Future<wire::ProbeReplyT>> calls;
+  for (const NodeId node : replica_.get_record().controllers) {
+    calls.push_back(messenger_.call<wire::ProbeReplyT>(node, wire::ProbeRequestT{}, kPreVoteTimeout));
+  }
+  size_t witness_count = 0;
+  for (Future<wire::ProbeReplyT>& call : calls) {
+    const Result<wire::ProbeReplyT> reply = co_await call.as_result();
+    witness_count += reply && reply->leader != NodeId::kNone ? 1 : 0;
+  }
+  co_return witness_count > 0;
+}
+
+Future<> Election::campaign() {
+  const uint64_t known_term = replica_.get_record().term;
+  const uint64_t ensemble_id = replica_.get_record().ensemble_id;
+  StoredRecord stored = co_await ensembles_.read_record(ensemble_id);
+  replica_.adopt(stored.record);
+  if (stored.record.term != known_term || stored.record.ensemble_id != ensemble_id) {
+    co_return make_error(ErrorCode::kConflict, "node {} has taken over", stored.record.leader);
+  }
+  stored.record.term = std::max(stored.record.term, replica_.get_promised_term()) + 1;
+  stored.record.leader = messenger_.get_self();
+  ++stored.record.version;
+  stored.revision = co_await ensembles_.write_record(ensemble_id, stored.revision, stored.record);
+  count_probe<"control.election">();
+  on_elected_(std::move(stored));
+  co_return Ok{};
+}
+
+}  // namespace floe

@@ -1,0 +1,120 @@
+#include "control/ensemble_host.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+#include "control/timing.h"
+
+namespace floe {
+namespace {
+
+constexpr const char* kRecordKey = "floe/record";
+constexpr Duration kFormationTimeout = 20s;
+
+}  // namespace
+
+EnsembleHost::EnsembleHost(wire::Router& router, Random& random, MetadataStore& metadata, Replica& replica)
+    : messenger_(router, kAnyGeneration),
+      clock_(router.get_clock()),
+      random_(random),
+      metadata_(metadata),
+      replica_(replica) {
+  messenger_.serve<wire::StartMemberRequestT>([this](NodeId sender, const auto& request) -> Future<> {
+    FLOE_RETURN_IF_ERROR(replica_.record_leader_contact(sender, request.term));
+    return start_member(request);
+  });
+}
+
+void EnsembleHost::handle_record_change() {
+  const uint64_t previous = std::exchange(current_ensemble_, replica_.get_record().ensemble_id);
+  for (uint8_t slot = 0; slot < 2; ++slot) {
+    if (previous != current_ensemble_ && ensemble_by_slot_[slot] == previous) {
+      stop_member(slot);
+    }
+  }
+}
+
+void EnsembleHost::stop_members() {
+  stop_member(0);
+  stop_member(1);
+}
+
+void EnsembleHost::stop_member(uint8_t slot) {
+  if (std::exchange(ensemble_by_slot_[slot], 0) != 0) {
+    metadata_.stop_member(slot);
+  }
+}
+
+Future<> EnsembleHost::start_member(const wire::StartMemberRequestT& request) {
+  if (request.slot > 1 || request.nodes.size() != request.addresses.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "malformed ensemble in slot {}", request.slot);
+  }
+  Ensemble ensemble{.id = request.ensemble_id, .slot = request.slot};
+  for (size_t index = 0; index < request.nodes.size(); ++index) {
+    ensemble.members.push_back({request.nodes[index], request.addresses[index]});
+  }
+  ensemble_by_slot_[request.slot] = request.ensemble_id;
+  return metadata_.start_member(std::move(ensemble));
+}
+
+Future<ClusterRecord> EnsembleHost::form_ensemble(ClusterRecord record, std::vector<NodeId> controllers) {
+  spdlog::info("forming an etcd ensemble on {}", describe_nodes(controllers));
+  record.controllers = std::move(controllers);
+  record.ensemble_id = random_() | 1;
+  record.ensemble_slot = record.ensemble_slot == 0 ? 1 : 0;
+
+  wire::StartMemberRequestT request{.term = record.term,
+                                    .ensemble_id = record.ensemble_id,
+                                    .slot = record.ensemble_slot,
+                                    .nodes = record.controllers};
+  for (const NodeId node : record.controllers) {
+    request.addresses.push_back(find_member(record, node)->address);
+  }
+  std::vector<Future<>> starts;
+  for (const NodeId node : record.controllers) {
+    starts.push_back(messenger_.call(node, request, 2 * kAnswerTimeout));
+  }
+  co_await wait_for_all(std::move(starts));
+  co_await metadata_.get(record.ensemble_id, kRecordKey, kFormationTimeout);
+  co_return std::move(record);
+}
+
+Future<StoredRecord> EnsembleHost::read_record(uint64_t ensemble_id) {
+  const VersionedValue stored = co_await metadata_.get(ensemble_id, kRecordKey, kMetadataTimeout);
+  if (stored.revision == 0) {
+    co_return StoredRecord{};
+  }
+  const Buffer aligned = Buffer::copy_from(stored.value.span());
+  ClusterRecord record = co_await wire::deserialize<ClusterRecord>(aligned.span());
+  co_return StoredRecord{std::move(record), stored.revision};
+}
+
+Future<uint64_t> EnsembleHost::write_record(uint64_t ensemble_id, uint64_t revision, ClusterRecord record) {
+  const Buffer value = wire::serialize(record);
+  Result<uint64_t> written =
+      co_await metadata_.compare_and_swap(ensemble_id, kRecordKey, revision, value, kMetadataTimeout).as_result();
+  if (written || written.has_error(ErrorCode::kConflict)) {
+    co_return written;
+  }
+
+  // Any attempt may take effect at any time, but only one can, and the stored record shows whether it has.
+  count_probe<"control.ambiguous_write">();
+  while (!written && metadata_.is_member_running(ensemble_id)) {
+    spdlog::warn("retrying a write to etcd: {}", written.error().message);
+    co_await sleep_for(clock_, kRetryDelay);
+    const Result<StoredRecord> stored = co_await read_record(ensemble_id).as_result();
+    if (!stored) {
+      written = stored.error();
+    } else if (stored->revision == revision) {
+      written =
+          co_await metadata_.compare_and_swap(ensemble_id, kRecordKey, revision, value, kMetadataTimeout).as_result();
+    } else if (stored->record == record) {
+      written = stored->revision;
+    } else {
+      co_return make_error(ErrorCode::kDisconnected, "node {} has become the leader", stored->record.leader);
+    }
+  }
+  co_return written;
+}
+
+}  // namespace floe

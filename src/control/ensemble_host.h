@@ -1,0 +1,51 @@
+#pragma once
+
+#include <array>
+
+#include "control/replica.h"
+#include "env/metadata_store.h"
+
+namespace floe {
+
+/// A cluster record with the etcd revision that holds it.
+struct StoredRecord {
+  ClusterRecord record;
+  uint64_t revision = 0;
+};
+
+/// Runs this node's etcd members, and reads and writes the cluster record through them.
+///
+/// Members are never added, removed or restarted. Any change of controllers forms a new, empty ensemble and copies the
+/// one record into it, so no member ever votes with an old or an empty disk.
+class EnsembleHost : public AsyncScope {
+ public:
+  EnsembleHost(wire::Router& router, Random& random, MetadataStore& metadata, Replica& replica);
+
+  /// Whether this node runs a member of the ensemble that its record names.
+  bool is_member_running() const { return metadata_.is_member_running(replica_.get_record().ensemble_id); }
+  /// Stops the member of an ensemble that the record has stopped naming.
+  void handle_record_change();
+  void stop_members();
+
+  /// Names a new ensemble of `controllers`, which include this node, in `record`, and completes once it serves.
+  Future<ClusterRecord> form_ensemble(ClusterRecord record, std::vector<NodeId> controllers);
+
+  Future<StoredRecord> read_record(uint64_t ensemble_id);
+  /// Writes `record` if the stored one has `revision`, and returns the new revision. It retries until it knows the
+  /// outcome, and fails, with the outcome unknown, only if the local member stops. kConflict means not written.
+  Future<uint64_t> write_record(uint64_t ensemble_id, uint64_t revision, ClusterRecord record);
+
+ private:
+  Future<> start_member(const wire::StartMemberRequestT& request);
+  void stop_member(uint8_t slot);
+
+  wire::Messenger messenger_;
+  Clock& clock_;
+  Random& random_;
+  MetadataStore& metadata_;
+  Replica& replica_;
+  std::array<uint64_t, 2> ensemble_by_slot_{};
+  uint64_t current_ensemble_ = 0;
+};
+
+}  // namespace floe

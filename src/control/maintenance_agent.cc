@@ -1,0 +1,79 @@
+#include "control/maintenance_agent.h"
+
+#include "control/cut_format.h"
+
+namespace floe {
+
+MaintenanceAgent::MaintenanceAgent(wire::Router& router, Replica& replica, Participant& participant)
+    : messenger_(router, participant.get_generation()), replica_(replica), participant_(participant) {
+  messenger_.serve<wire::MeasureRatesRequestT>(
+      [this](NodeId /*leader*/, auto /*request*/) { return participant_.get_store().probe_drain_rate(); });
+  messenger_.serve<wire::ListRootsRequestT>(
+      [this](NodeId /*leader*/, auto request) -> Future<> { return list_roots(request.epoch); });
+  messenger_.serve<wire::MarkRequestT>([this](NodeId /*leader*/, auto request) { return mark(std::move(request)); });
+  messenger_.serve<wire::SweepRequestT>([this](NodeId /*leader*/, auto request) { return sweep(request); });
+  messenger_.serve<wire::DrainRequestT>(
+      [this](NodeId leader, auto request) { return drain(leader, *request.directive); });
+  messenger_.serve<wire::MigrateRequestT>(
+      [this](NodeId /*leader*/, auto /*request*/) { return participant_.get_store().migrate_fragments(); });
+  messenger_.serve<wire::RebalanceTasksRequestT>(
+      [this](NodeId /*leader*/, auto /*request*/) { return participant_.get_jobs().rebalance_tasks(); });
+  messenger_.serve<wire::ReassignRequestT>([this](NodeId /*leader*/, auto /*request*/) { return reassign(); });
+}
+
+Result<> MaintenanceAgent::list_roots(Epoch epoch) {
+  FLOE_RETURN_IF_ERROR(participant_.check_stopped(epoch, StopLevel::kTransfersStopped));
+  root_epoch_ = epoch;
+  root_stripes_ = list_stripes(participant_.get_space().get_reassignment().list_owned_extents());
+  std::ranges::copy(participant_.get_inherited_stripes(), std::back_inserter(root_stripes_));
+  return Ok{};
+}
+
+Future<> MaintenanceAgent::mark(wire::MarkRequestT request) {
+  if (std::exchange(root_epoch_, 0) != request.epoch) {
+    co_return make_error(ErrorCode::kConflict, "node {} has no roots of epoch {}", messenger_.get_self(),
+                         request.epoch);
+  }
+  std::vector<wire::Location> stripes = std::exchange(root_stripes_, {});
+  std::ranges::copy(request.stripes, std::back_inserter(stripes));
+  for (const auto& reference : request.manifests) {
+    const wire::ManifestT manifest = co_await read_manifest(participant_.get_store(), *reference);
+    std::ranges::copy(reference->blob->stripes, std::back_inserter(stripes));
+    std::ranges::copy(list_stripes(manifest.owned), std::back_inserter(stripes));
+  }
+  co_await participant_.get_store().mark_stripes(request.epoch, std::move(stripes));
+  co_return Ok{};
+}
+
+Future<> MaintenanceAgent::sweep(wire::SweepRequestT request) {
+  co_await participant_.get_store().sweep_stripes(request.epoch);
+  if (!std::exchange(is_compacting_, true)) {
+    participant_.get_space().compact_stripes(request.min_live_fraction).then(guard([this](const Result<>& /*result*/) {
+      is_compacting_ = false;
+    }));
+  }
+  co_return Ok{};
+}
+
+Future<> MaintenanceAgent::drain(NodeId leader, wire::DirectiveT directive) {
+  co_await participant_.obey(leader, std::move(directive));
+  co_await participant_.get_space().get_access().wait_until_stopped();
+  co_await participant_.get_space().get_writeback().flush_all();
+  co_return Ok{};
+}
+
+Future<> MaintenanceAgent::reassign() {
+  co_await participant_.check_stopped(participant_.get_directive().epoch, StopLevel::kAllStopped);
+  if (!replica_.get_record().is_reassigning) {
+    co_return make_error(ErrorCode::kConflict, "the reassignment has ended");
+  }
+  const std::vector<NodeId> departing_nodes = replica_.get_record().departing_nodes;
+  if (contains_node(departing_nodes, messenger_.get_self())) {
+    co_await participant_.get_space().get_writeback().flush_all();
+  }
+  co_await participant_.get_space().get_reassignment().reassign(departing_nodes);
+  co_await participant_.get_jobs().hand_over_jobs();
+  co_return Ok{};
+}
+
+}  // namespace floe

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "control/participant.h"
+
+namespace floe {
+
+/// This node's share of reclaiming disk space and of changing the membership, at the leader's request.
+class MaintenanceAgent : public AsyncScope {
+ public:
+  MaintenanceAgent(wire::Router& router, Replica& replica, Participant& participant);
+
+ private:
+  Result<> list_roots(Epoch epoch);
+  Future<> mark(wire::MarkRequestT request);
+  Future<> sweep(wire::SweepRequestT request);
+  Future<> drain(NodeId leader, wire::DirectiveT directive);
+  Future<> reassign();
+
+  wire::Messenger messenger_;
+  Replica& replica_;
+  Participant& participant_;
+  Epoch root_epoch_ = 0;
+  std::vector<wire::Location> root_stripes_;
+  bool is_compacting_ = false;
+};
+
+}  // namespace floe

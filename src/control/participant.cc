@@ -1,0 +1,187 @@
+#include "control/participant.h"
+
+#include "base/hash.h"
+#include "control/dirty_credit.h"
+
+namespace floe {
+namespace {
+
+StopLevel get_stop_level(const wire::DirectiveT& directive) {
+  return std::min(static_cast<StopLevel>(directive.stop_level), StopLevel::kAllStopped);
+}
+
+}  // namespace
+
+Participant::Participant(const Environment& environment, const NodeOptions& options, wire::Router& router,
+                         wire::ClientDispatcher& clients, FragmentStorage& storage, Replica& replica,
+                         Function<Future<>()> request_checkpoint)
+    : options_(options),
+      mapping_(environment.mapping),
+      replica_(replica),
+      request_checkpoint_(std::move(request_checkpoint)),
+      generation_(replica.get_record().generation),
+      store_(router, environment.random, storage, generation_),
+      space_(router, clients, mapping_, store_, generation_, options.memory_limit,
+             [this] { return replica_.refresh(); }),
+      jobs_(router, clients, environment.random, environment.launcher, *this, generation_),
+      messenger_(router, generation_),
+      directive_{.epoch = replica.get_record().epoch, .stop_level = static_cast<uint8_t>(StopLevel::kAllStopped)} {
+  mapping_.reset(generation_);
+  store_.set_epoch(directive_.epoch);
+  messenger_.serve<wire::DirectiveRequestT>(
+      [this](NodeId leader, auto request) { return obey(leader, *request.directive); });
+  messenger_.serve<wire::StopRequestT>(
+      [this](NodeId leader, auto request) { return stop(leader, *request.directive); });
+  messenger_.serve<wire::HoldJobsRequestT>(
+      [this](NodeId leader, auto request) { return hold_jobs(leader, std::move(request)); });
+}
+
+Participant::~Participant() { mapping_.reset(kAnyGeneration); }
+
+void Participant::handle_record_change() {
+  const ClusterRecord& record = replica_.get_record();
+  store_.set_placement(*record.placement);
+  if (homes_ != record.homes) {
+    homes_ = record.homes;
+    space_.set_homes(homes_);
+  }
+  RegionMap regions;
+  for (const auto& region : record.regions) {
+    regions.emplace(region->first_page, region->size);
+  }
+  space_.set_regions(std::move(regions));
+
+  // One pass now leaves little to flush when the node is closed.
+  const bool is_leaving = replica_.find_own_member()->state == wire::MemberState::kLeaving;
+  if (!std::exchange(is_leaving_, is_leaving) && is_leaving && jobs_.get_task_count() == 0) {
+    space_.get_writeback().reduce_to(0);
+  }
+}
+
+void Participant::handle_client_closed(ClientId client) {
+  space_.handle_client_closed(client);
+  jobs_.handle_client_closed(client);
+}
+
+void Participant::handle_heartbeat(const wire::HeartbeatT& heartbeat, wire::NodeReportT& report) {
+  const PageBudget& dirty = space_.get_dirty_budget();
+  const Duration boundary_delay = jobs_.get_boundary_delay();
+  const uint64_t max_credit =
+      std::min(space_.get_max_dirty_count(),
+               get_max_credit(store_.get_drain_rate(), get_flush_time_budget(options_.deadline, boundary_delay),
+                              space_.get_owned_count()));
+  const size_t index = to_index(options_.id);
+  if (const std::pair order(heartbeat.term, heartbeat.round);
+      order > grant_order_ && index < heartbeat.credit_grants.size()) {
+    grant_order_ = order;
+    granted_count_ = heartbeat.credit_grants[index];
+    // The leader computed the free space from the previous reports.
+    const auto space_count =
+        static_cast<uint64_t>(static_cast<double>(granted_count_) * std::clamp(heartbeat.space_factor, 1.0, 1e6));
+    space_.get_writeback().set_limits(std::min(granted_count_, max_credit), reported_written_count_ + space_count);
+    reported_written_count_ = space_.get_writeback().get_written_count();
+  }
+
+  report.drain_rate = store_.get_drain_rate();
+  report.dirty_count = dirty.get_used();
+  report.dirty_peak_count = dirty.get_peak();
+  // Credit that is being moved away stays this node's until it has written the pages back.
+  report.dirty_limit_count = std::min(max_credit, std::max(granted_count_, dirty.get_used()));
+  report.granted_count = granted_count_;
+  report.max_credit_count = max_credit;
+  report.is_short_of_credit = std::exchange(reported_stall_time_, dirty.get_stall_time()) != dirty.get_stall_time();
+  report.stall_seconds = to_seconds(reported_stall_time_);
+  report.boundary_delay_seconds = to_seconds(boundary_delay);
+  report.owned_count = space_.get_owned_count();
+  report.resident_count = space_.get_resident_count();
+  report.task_count = jobs_.get_task_count();
+  if (heartbeat.include_jobs) {
+    for (wire::JobSummaryT& job : jobs_.list_jobs()) {
+      report.jobs.push_back(std::make_unique<wire::JobSummaryT>(std::move(job)));
+    }
+  }
+}
+
+Future<> Participant::obey(NodeId leader, wire::DirectiveT directive) {
+  co_await replica_.record_leader_contact(leader, directive.term);
+  co_await replica_.wait_for_version(leader, directive.term, directive.record_version);
+  if (std::pair(directive.term, directive.sequence) > std::pair(directive_.term, directive_.sequence)) {
+    apply_directive(std::move(directive));
+  }
+  co_return Ok{};
+}
+
+void Participant::apply_directive(wire::DirectiveT directive) {
+  const wire::DirectiveT previous = std::exchange(directive_, std::move(directive));
+  if (directive_.epoch > previous.epoch) {
+    store_.set_epoch(directive_.epoch);
+    inherited_stripes_ = store_.get_open_stripes();
+  }
+  if (directive_.capture_epoch != previous.capture_epoch) {
+    space_.get_writeback().abandon_capture();
+  }
+  space_.get_writeback().set_eager(directive_.must_flush_eagerly);
+
+  const StopLevel level = get_stop_level(directive_);
+  const bool is_closed = contains_node(directive_.closed_nodes, options_.id);
+  space_.get_access().set_stop_level(is_closed ? std::max(level, StopLevel::kWritesStopped) : level);
+
+  if (directive_.must_hold_jobs && !previous.must_hold_jobs) {
+    jobs_.hold_jobs(0s).detach();
+  } else if (!directive_.must_hold_jobs && previous.must_hold_jobs) {
+    jobs_.release_jobs();
+  }
+  const bool is_locked = level >= StopLevel::kWritesStopped;
+  if (is_locked != (get_stop_level(previous) >= StopLevel::kWritesStopped)) {
+    is_locked ? jobs_.lock_jobs() : jobs_.unlock_jobs();
+  }
+}
+
+Result<> Participant::check_stopped(Epoch epoch, StopLevel level) const {
+  if (directive_.epoch != epoch || get_stop_level(directive_) < level) {
+    return make_error(ErrorCode::kConflict, "node {} is no longer at the stop point of epoch {}", options_.id, epoch);
+  }
+  return Ok{};
+}
+
+Future<> Participant::stop(NodeId leader, wire::DirectiveT directive) {
+  co_await obey(leader, directive);
+  co_await check_stopped(directive.epoch, get_stop_level(directive));
+  co_await space_.get_access().wait_until_stopped();
+  co_return check_stopped(directive.epoch, get_stop_level(directive));
+}
+
+Future<wire::HoldJobsReplyT> Participant::hold_jobs(NodeId leader, wire::HoldJobsRequestT request) {
+  co_await obey(leader, *request.directive);
+  if (!directive_.must_hold_jobs) {
+    co_return make_error(ErrorCode::kConflict, "node {} has already released its jobs", options_.id);
+  }
+  wire::HoldJobsReplyT reply;
+  reply.unheld_jobs = co_await jobs_.hold_jobs(from_seconds(std::max(request.timeout_seconds, 0.0)));
+  co_return std::move(reply);
+}
+
+NodeId Participant::get_job_home(const std::string& name) const {
+  uint64_t key = 0;
+  for (const char character : name) {
+    key = mix_bits(key ^ static_cast<uint8_t>(character));
+  }
+  return space_.get_homes().get_home(key);
+}
+
+std::vector<NodeId> Participant::get_task_hosts() const { return list_active_nodes(replica_.get_record()); }
+
+std::vector<NodeId> Participant::get_default_task_hosts() const {
+  std::vector<NodeId> hosts = get_task_hosts();
+  std::erase_if(hosts, [this](NodeId node) { return find_member(replica_.get_record(), node)->is_battery; });
+  return hosts.empty() ? get_task_hosts() : hosts;
+}
+
+Future<> Participant::checkpoint_new_job() {
+  if (options_.checkpoint_interval == 0s) {
+    return Ok{};
+  }
+  return request_checkpoint_();
+}
+
+}  // namespace floe

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <optional>
+
+#include "coherence/space.h"
+#include "control/replica.h"
+#include "env/environment.h"
+#include "jobs/job_service.h"
+#include "store/store.h"
+
+namespace floe {
+
+/// Everything that this node is in one generation: its store, space and jobs, following the cluster record and the
+/// leader's directives. Destroying it ends the generation on this node, with all its clients and tasks.
+class Participant : public AsyncScope, private JobCluster {
+ public:
+  /// `request_checkpoint` asks the leader for one.
+  Participant(const Environment& environment, const NodeOptions& options, wire::Router& router,
+              wire::ClientDispatcher& clients, FragmentStorage& storage, Replica& replica,
+              Function<Future<>()> request_checkpoint);
+  ~Participant() override;
+
+  Generation get_generation() const { return generation_; }
+  /// False until the generation has been restored.
+  bool is_serving() const { return directive_.sequence != 0; }
+  const wire::DirectiveT& get_directive() const { return directive_; }
+  Store& get_store() { return store_; }
+  Space& get_space() { return space_; }
+  JobService& get_jobs() { return jobs_; }
+
+  void handle_record_change();
+  void handle_client_closed(ClientId client);
+  /// Takes the credit of `heartbeat`, and fills this generation's part of `report`.
+  void handle_heartbeat(const wire::HeartbeatT& heartbeat, wire::NodeReportT& report);
+
+  /// Obeys `directive` unless a newer one has arrived.
+  Future<> obey(NodeId leader, wire::DirectiveT directive);
+  /// Fails unless the node is still stopped in `epoch`, at `level` or above.
+  Result<> check_stopped(Epoch epoch, StopLevel level) const;
+  /// The stripes that were being written when the current epoch began.
+  const std::vector<wire::Location>& get_inherited_stripes() const { return inherited_stripes_; }
+
+ private:
+  NodeId get_job_home(const std::string& name) const override;
+  std::vector<NodeId> get_task_hosts() const override;
+  std::vector<NodeId> get_default_task_hosts() const override;
+  Future<> checkpoint_new_job() override;
+
+  void apply_directive(wire::DirectiveT directive);
+  Future<> stop(NodeId leader, wire::DirectiveT directive);
+  Future<wire::HoldJobsReplyT> hold_jobs(NodeId leader, wire::HoldJobsRequestT request);
+
+  const NodeOptions& options_;
+  PageMapping& mapping_;
+  Replica& replica_;
+  Function<Future<>()> request_checkpoint_;
+  Generation generation_;
+  Store store_;
+  Space space_;
+  JobService jobs_;
+  wire::Messenger messenger_;
+
+  wire::DirectiveT directive_;
+  std::vector<NodeId> homes_;
+  std::vector<wire::Location> inherited_stripes_;
+  bool is_leaving_ = false;
+
+  std::pair<uint64_t, uint64_t> grant_order_;  ///< (term, round).
+  uint64_t granted_count_ = 0;
+  uint64_t reported_written_count_ = 0;
+  Duration reported_stall_time_{};
+};
+
+}  // namespace floe

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/async_mutex.h"
+#include "control/cluster_record.h"
+#include "control/node_options.h"
+#include "env/disk.h"
+#include "wire/control.fbs.h"
+#include "wire/router.h"
+
+namespace floe {
+
+/// This node's copy of the cluster record, the seal that keeps it on disk, and its knowledge of the leader.
+///
+/// Only a record that etcd has committed is ever adopted. Seals are therefore enough to power a cluster on: the newest
+/// one holds every cut that was reported as completed, and none that was reported as failed.
+class Replica : public AsyncScope {
+ public:
+  /// `on_change` is called, synchronously, after each newer record is adopted.
+  Replica(wire::Router& router, Random& random, Disk& disk, const NodeOptions& options, Callback on_change);
+
+  /// Loads the seal. Fails if the disk belongs to another node or cluster, or to another format version.
+  Future<> open();
+
+  /// Empty, with version 0, on a node that has never had one. The reference is valid until the next `adopt`.
+  const ClusterRecord& get_record() const { return *seal_.record; }
+  uint64_t get_disk_id() const { return seal_.disk_id; }
+  /// Identifies this run of the node, and so the memory that it holds.
+  uint64_t get_process_id() const { return process_id_; }
+  /// This process's entry in the record, or null if the record names none or another process.
+  const wire::MemberT* find_own_member() const;
+  bool has_detached() const;
+
+  /// Adopts `record` if it is newer, and starts to seal it.
+  void adopt(ClusterRecord record);
+  /// Completes once the current record and promise are durable.
+  Future<> write_seal();
+  /// Completes once the record has at least `version`, fetching it from `leader` if necessary.
+  Future<> wait_for_version(NodeId leader, uint64_t term, uint64_t version);
+  /// Adopts the leader's current record, waiting for a leader as long as it takes.
+  Future<> refresh();
+  Future<> wait_for_change() { return changed_.wait(); }
+
+  uint64_t get_promised_term() const { return seal_.promised_term; }
+  Future<> promise_term(uint64_t term);
+
+  /// Notes a message from the leader of `term`. Fails with kConflict if this node obeys a higher term.
+  Result<> record_leader_contact(NodeId leader, uint64_t term);
+  /// The time since the last such message, or kForever if there has been none.
+  Duration get_leader_silence() const;
+  /// The sender of that message, or kNone.
+  NodeId get_leader() const { return leader_; }
+
+ private:
+  Future<> fetch_record(NodeId leader);
+
+  wire::Messenger messenger_;
+  Clock& clock_;
+  Network& network_;
+  Disk& disk_;
+  Callback on_change_;
+  uint64_t process_id_;
+  wire::SealT seal_;
+
+  AsyncMutex seal_mutex_;
+  uint64_t change_count_ = 0;
+  uint64_t sealed_change_count_ = 0;
+  AsyncMutex fetch_mutex_;
+  Condition changed_;
+
+  NodeId leader_ = NodeId::kNone;
+  TimePoint leader_contact_time_;
+};
+
+}  // namespace floe

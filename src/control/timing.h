@@ -1,0 +1,31 @@
+// The control plane's periods and timeouts.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+
+#include "base/duration.h"
+
+namespace floe {
+
+/// Grows with the cluster, so that an idle cluster of any size handles at most 1,000 heartbeats a second.
+constexpr Duration get_heartbeat_period(size_t node_count) { return std::max<Duration>(200ms, 1ms * node_count); }
+
+/// A node that does not answer a heartbeat or a probe in this time is unreachable until it answers one.
+inline constexpr Duration kAnswerTimeout = 2s;
+
+/// A node that has had no heartbeat for this long no longer vouches for the leader.
+constexpr Duration get_election_timeout(size_t node_count) { return 600ms + 2 * get_heartbeat_period(node_count); }
+
+/// After this long with no leader, a node stops expecting an election and helps to form a new ensemble.
+inline constexpr Duration kLeaderlessTimeout = 10s;
+
+inline constexpr Duration kMetadataTimeout = 3s;
+inline constexpr Duration kRetryDelay = 100ms;
+
+/// The part of `timeout` that is kept to report the outcome.
+constexpr Duration get_report_margin(Duration timeout) {
+  return std::min(std::clamp<Duration>(timeout / 20, 40ms, 1s), timeout / 4);
+}
+
+}  // namespace floe

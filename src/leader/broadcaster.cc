@@ -1,0 +1,89 @@
+#include "leader/broadcaster.h"
+
+#include <spdlog/spdlog.h>
+
+#include "control/timing.h"
+
+namespace floe {
+namespace {
+
+constexpr size_t kMinSealCount = 3;
+
+}  // namespace
+
+Future<> Broadcaster::publish() {
+  if (published_version_ >= writer_.get_record().version) {
+    co_return Ok{};
+  }
+  wire::PublishRequestT request;
+  request.record = std::make_unique<ClusterRecord>(writer_.get_record());
+  std::vector<NodeId> unsealed_nodes = list_attached_nodes(*request.record);
+  const size_t participant_count = list_participants(*request.record).size();
+  const size_t required_count = std::min(kMinSealCount, std::max<size_t>(participant_count, 1));
+  size_t sealed_count = 0;
+
+  while (published_version_ < request.record->version) {
+    std::vector<NodeId> nodes = unsealed_nodes;
+    std::erase_if(nodes, [this](NodeId node) { return !monitor_.is_reachable(node); });
+    const auto replies = co_await tree_.gather(std::move(nodes), request, kAnyGeneration, kAnswerTimeout);
+    bool is_any_slow = false;
+    for (const auto& [node, result] : replies) {
+      if (result) {
+        std::erase(unsealed_nodes, node);
+        ++sealed_count;
+      } else if (result.has_error(ErrorCode::kTimeout)) {
+        is_any_slow = is_any_slow || monitor_.is_reachable(node);
+      } else {
+        spdlog::warn("node {} did not seal the cluster record: {}", node, result.error().message);
+      }
+    }
+    if (sealed_count >= required_count && !is_any_slow) {
+      published_version_ = std::max(published_version_, request.record->version);
+    } else {
+      co_await sleep_for(router_.get_clock(), kRetryDelay);
+    }
+  }
+  co_return Ok{};
+}
+
+Future<> Broadcaster::commit_and_publish(RecordWriter::Mutation mutation) {
+  co_await writer_.update(std::move(mutation));
+  co_await publish();
+  co_return Ok{};
+}
+
+// A healthy node may time out only because it waits for a dead one, so the dead ones are blamed first.
+Error Broadcaster::describe_failures(const Failures& failures) const {
+  std::vector<NodeId> late_nodes;
+  for (const auto& [node, error] : failures) {
+    if (error.code != ErrorCode::kTimeout) {
+      // The caller's own generation and connection are not in doubt.
+      const bool is_remote_state = error.code == ErrorCode::kRolledBack || error.code == ErrorCode::kDisconnected;
+      return make_error(is_remote_state ? ErrorCode::kUnavailable : error.code, "node {}: {}", node, error.message);
+    }
+    late_nodes.push_back(node);
+  }
+  const std::vector<NodeId> silent_nodes = monitor_.select_unreachable(list_participants(writer_.get_record()));
+  if (!silent_nodes.empty()) {
+    return make_error(ErrorCode::kTimeout, "{} did not answer", describe_nodes(silent_nodes));
+  }
+  return make_error(ErrorCode::kTimeout, "{} did not finish in time", describe_nodes(late_nodes));
+}
+
+Future<> Broadcaster::wait_for_node_failure(std::vector<NodeId> nodes, Duration silence_limit,
+                                            Function<bool()> is_finished) {
+  while (!is_finished()) {
+    for (const NodeId node : nodes) {
+      if (monitor_.has_restarted(node)) {
+        co_return make_error(ErrorCode::kUnavailable, "node {} has restarted", node);
+      }
+      if (monitor_.get_silence(node) > silence_limit) {
+        co_return make_error(ErrorCode::kUnavailable, "node {} did not answer", node);
+      }
+    }
+    co_await monitor_.wait_for_reports();
+  }
+  co_return Ok{};
+}
+
+}  // namespace floe

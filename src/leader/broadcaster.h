@@ -1,0 +1,97 @@
+#pragma once
+
+#include "leader/monitor.h"
+
+namespace floe {
+
+/// Sends the cluster record and the leader's requests to the nodes, and names the nodes at fault when that fails.
+class Broadcaster : public AsyncScope {
+ public:
+  Broadcaster(wire::Router& router, wire::FanoutTree& tree, RecordWriter& writer, Monitor& monitor)
+      : router_(router), tree_(tree), writer_(writer), monitor_(monitor) {}
+
+  /// Completes once the current record is sealed on every attached node that answers, and on at least three.
+  Future<> publish();
+  /// Commits `mutation`, then publishes.
+  Future<> commit_and_publish(RecordWriter::Mutation mutation);
+  /// The newest version that `publish` has completed.
+  uint64_t get_published_version() const { return published_version_; }
+
+  /// Returns the reply of each of `nodes`, in the current generation, or fails if any of them does.
+  template <typename Reply = Ok, typename Request>
+  Future<std::vector<Reply>> gather(std::vector<NodeId> nodes, const Request& request, Duration timeout) {
+    return collect(tree_.gather<Reply>(std::move(nodes), request, writer_.get_record().generation, timeout));
+  }
+
+  /// The same for every participant.
+  template <typename Reply = Ok, typename Request>
+  Future<std::vector<Reply>> gather(const Request& request, Duration timeout) {
+    return gather<Reply>(list_participants(writer_.get_record()), request, timeout);
+  }
+
+  /// Sends each node its own request, directly.
+  template <typename Reply = Ok, typename Request>
+  Future<std::vector<Reply>> call_each(const std::map<NodeId, Request>& requests, Duration timeout) {
+    wire::Messenger messenger(router_, writer_.get_record().generation);
+    std::vector<Future<wire::NodeReply<Reply>>> calls;
+    calls.reserve(requests.size());
+    for (const auto& [node, request] : requests) {
+      calls.push_back(name_reply(node, messenger.call<Reply>(node, request, timeout)));
+    }
+    return collect(wait_for_all(std::move(calls)));
+  }
+
+  /// Completes as `future` does, or fails once one of `nodes` has restarted or has been silent for `silence_limit`.
+  /// For work whose duration depends on the amount of data.
+  template <typename T>
+  Future<T> supervise(std::vector<NodeId> nodes, Duration silence_limit, Future<T> future) {
+    auto promise = std::make_shared<Promise<T>>();
+    future.then([promise](Result<T> result) { promise->set(std::move(result)); });
+    wait_for_node_failure(std::move(nodes), silence_limit, [promise] {
+      return !promise->is_pending();
+    }).then([promise](const Result<>& failure) {
+      if (!failure) {
+        promise->set(failure.error());
+      }
+    });
+    return promise->get_future();
+  }
+
+ private:
+  using Failures = std::vector<std::pair<NodeId, Error>>;
+
+  template <typename Reply>
+  static Future<wire::NodeReply<Reply>> name_reply(NodeId node, Future<Reply> call) {
+    Result<Reply> result = co_await call.as_result();
+    co_return wire::NodeReply<Reply>{node, std::move(result)};
+  }
+
+  template <typename Reply>
+  Future<std::vector<Reply>> collect(Future<std::vector<wire::NodeReply<Reply>>> pending) {
+    std::vector<wire::NodeReply<Reply>> replies = co_await std::move(pending);
+    std::vector<Reply> values;
+    Failures failures;
+    for (auto& [node, result] : replies) {
+      if (result) {
+        values.push_back(*std::move(result));
+      } else {
+        failures.emplace_back(node, result.error());
+      }
+    }
+    if (!failures.empty()) {
+      co_return describe_failures(failures);
+    }
+    co_return std::move(values);
+  }
+
+  Error describe_failures(const Failures& failures) const;
+  Future<> wait_for_node_failure(std::vector<NodeId> nodes, Duration silence_limit, Function<bool()> is_finished);
+
+  wire::Router& router_;
+  wire::FanoutTree& tree_;
+  RecordWriter& writer_;
+  Monitor& monitor_;
+  uint64_t published_version_ = 0;
+};
+
+}  // namespace floe

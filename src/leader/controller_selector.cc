@@ -1,0 +1,72 @@
+#include "leader/controller_selector.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+#include "control/timing.h"
+
+namespace floe {
+
+Future<> ControllerSelector::run() {
+  while (true) {
+    const Result<> result = co_await adjust_controllers().as_result();
+    if (!result) {
+      spdlog::warn("could not change the controllers: {}", result.error().message);
+      co_await sleep_for(context_.clock, 1s);
+    }
+    const Duration period = get_heartbeat_period(context_.get_record().members.size());
+    co_await with_timeout(context_.clock, context_.writer.wait_for_change(), period).as_result();
+  }
+}
+
+bool ControllerSelector::has_working_member(NodeId node) const {
+  const NodeHealth& health = context_.monitor.get_health(node);
+  return contains_node(context_.get_record().controllers, node) &&
+         (health.last_round < first_valid_round_ || !health.report || health.report->is_member_running);
+}
+
+Future<> ControllerSelector::adjust_controllers() {
+  const ClusterRecord& record = context_.get_record();
+  const NodeId self = context_.options.id;
+  std::vector<NodeId> candidates = list_infrastructure_nodes(record);
+  std::erase_if(candidates, [&](NodeId node) {
+    // A controller that is silent for a short time keeps its role.
+    const bool is_tolerated =
+        has_working_member(node) && context_.monitor.get_silence(node) < context_.options.node_timeout;
+    return context_.monitor.has_restarted(node) || (!context_.monitor.is_reachable(node) && !is_tolerated);
+  });
+  std::ranges::stable_sort(candidates, {},
+                           [&](NodeId node) { return std::pair(node != self, !has_working_member(node)); });
+  std::vector<NodeId> controllers = choose_controllers(candidates);
+  if (controllers.empty() ||
+      (controllers == record.controllers &&
+       std::ranges::all_of(controllers, [this](NodeId node) { return has_working_member(node); }))) {
+    co_return Ok{};
+  }
+
+  if (!contains_node(controllers, self)) {
+    const NodeId successor = candidates.front();
+    if (has_working_member(successor)) {
+      const StopController::Permit permit = co_await stops_.acquire();
+      if (!cuts_.is_busy()) {
+        count_probe<"control.leadership_transfer">();
+        const wire::CampaignRequestT request;
+        co_await messenger_.call(successor, request, 2 * kMetadataTimeout);
+        co_await sleep_for(context_.clock, kAnswerTimeout);  // Its first heartbeat ends this leadership.
+      }
+      co_return Ok{};
+    }
+    // The leader writes through its own member, so it stays for one more ensemble.
+    controllers.insert(std::ranges::lower_bound(controllers, self), self);
+  }
+  if (!context_.monitor.select_unreachable(controllers).empty()) {
+    co_return Ok{};
+  }
+  co_await context_.writer.replace_ensemble(std::move(controllers));
+  first_valid_round_ = std::numeric_limits<uint64_t>::max();
+  co_await context_.broadcaster.publish();
+  first_valid_round_ = context_.monitor.get_round() + 1;
+  co_return Ok{};
+}
+
+}  // namespace floe

@@ -1,0 +1,209 @@
+#include "leader/cut_attempt.h"
+
+#include "base/probe.h"
+#include "coherence/region_map.h"
+#include "control/cut_format.h"
+#include "control/timing.h"
+#include "leader/capacity.h"
+#include "leader/cut_reader.h"
+#include "leader/retention.h"
+#include "store/placement.h"
+
+namespace floe {
+namespace {
+
+/// How often the leader reconsiders whether it can still wait for a step boundary.
+constexpr Duration kHoldPollPeriod = 250ms;
+
+}  // namespace
+
+wire::CutReplyT describe_last_cut(const ClusterRecord& record) {
+  const wire::StoredCutT& cut = *record.cuts.back();
+  wire::CutReplyT reply{
+      .outcome = wire::CutOutcome::kCompleted, .cut = cut.id, .redundancy = get_redundancy(*record.placement)};
+  for (const auto& job : cut.jobs) {
+    if (job->state == wire::JobState::kInterrupted) {
+      reply.interrupted_jobs.push_back(job->name);
+    }
+  }
+  return reply;
+}
+
+CutAttempt::CutAttempt(const LeaderContext& context, StopController& stops, Store& store, TimePoint deadline)
+    : context_(context), stops_(stops), store_(store), deadline_(deadline), total_time_(get_remaining_time()) {}
+
+CutAttempt::~CutAttempt() {
+  stops_.set_holding_jobs(false);
+  stops_.set_flushing_eagerly(false);
+}
+
+Future<wire::CutReplyT> CutAttempt::save_cut(wire::CutKind kind, bool is_alarm) {
+  const std::vector<NodeId> restarted_nodes = context_.monitor.select_restarted(list_needed_nodes());
+  if (!restarted_nodes.empty()) {
+    phase_ = "preparing";
+    co_return make_error(ErrorCode::kUnavailable, "{} restarted and lost its memory", describe_nodes(restarted_nodes));
+  }
+  Future<> prepared = prepare(is_alarm);
+  co_await hold_jobs(kind);
+  phase_ = "recording the cut in etcd";
+  co_await std::move(prepared);
+
+  wire::CutRootT root = co_await stop_and_capture(kWholeSpace);
+  if (kind == wire::CutKind::kCheckpoint) {
+    stops_.set_holding_jobs(false);
+    stops_.resume();
+  }
+  wire::StoredCutT cut = co_await flush(std::move(root));
+  cut.id = *cut_;
+  cut.is_freeze = kind == wire::CutKind::kFreeze;
+  co_await commit(std::move(cut));
+  wire::CutReplyT reply = describe_last_cut(context_.get_record());
+  reply.flushed_bytes = flushed_bytes_;
+  co_return std::move(reply);
+}
+
+Future<wire::BlobT> CutAttempt::save_image(wire::RegionT region, wire::ExportLeaseT lease) {
+  wire::CutRootT root = co_await stop_and_capture(get_region_chunks(region.first_page, region.size));
+  stops_.resume();
+  const wire::StoredCutT image = co_await flush(std::move(root));
+  lease.root = std::make_unique<wire::BlobT>(*image.root);
+  RecordWriter::Mutation add_lease = [lease = std::move(lease)](ClusterRecord& record) -> Result<> {
+    record.exports.push_back(std::make_unique<wire::ExportLeaseT>(lease));
+    return Ok{};
+  };
+  co_await context_.writer.update(std::move(add_lease));
+  co_return *image.root;
+}
+
+// A dead node that is no home is left out. The ownership checksum then fails the cut if it owned any page.
+std::vector<NodeId> CutAttempt::list_needed_nodes() const {
+  const ClusterRecord& record = context_.get_record();
+  std::vector<NodeId> nodes = list_participants(record);
+  std::erase_if(nodes, [&](NodeId node) {
+    const bool is_dead = !context_.monitor.is_reachable(node) || context_.monitor.has_restarted(node);
+    return is_dead && !contains_node(record.homes, node) && context_.monitor.get_report(node).owned_count == 0;
+  });
+  return nodes;
+}
+
+Future<> CutAttempt::prepare(bool is_alarm) {
+  return context_.writer.update([cut = cut_, is_alarm](ClusterRecord& record) -> Result<> {
+    *cut = record.preparing_cut = ++record.last_cut_id;
+    record.is_alarmed = is_alarm;
+    ++record.epoch;
+    return Ok{};
+  });
+}
+
+// A freeze waits until the last safe moment, but always for a tenth of its time. A checkpoint waits for half.
+Duration CutAttempt::get_remaining_hold_time(wire::CutKind kind) const {
+  if (stops_.is_frozen()) {
+    return 0s;  // Writes are already stopped, so no job can get any further.
+  }
+  const Duration reserved_time = kind == wire::CutKind::kFreeze
+                                     ? std::min(predict_flush_time(context_) + total_time_ / 5, total_time_ / 10 * 9)
+                                     : total_time_ / 2;
+  return std::max<Duration>(get_remaining_time() - reserved_time, 0s);
+}
+
+Future<> CutAttempt::hold_jobs(wire::CutKind kind) {
+  phase_ = "waiting for a step boundary";
+  stops_.set_holding_jobs(true);
+  while (true) {
+    const Duration wait_time = std::min(get_remaining_hold_time(kind), kHoldPollPeriod);
+    wire::HoldJobsRequestT request;
+    request.directive = stops_.get_directive();
+    request.timeout_seconds = to_seconds(wait_time);
+    const Duration timeout = std::min(wait_time + kAnswerTimeout, get_remaining_time());
+    const auto replies =
+        co_await context_.broadcaster.gather<wire::HoldJobsReplyT>(list_needed_nodes(), request, timeout).as_result();
+    if (!replies) {
+      if (!replies.has_error(ErrorCode::kTimeout) || get_remaining_time() < kRetryDelay) {
+        co_return replies.error();
+      }
+      continue;  // A silent node would fail the stop as well, unless it wakes or can be left out.
+    }
+
+    std::vector<std::string> unheld_jobs;
+    for (const wire::HoldJobsReplyT& reply : *replies) {
+      std::ranges::copy(reply.unheld_jobs, std::back_inserter(unheld_jobs));
+    }
+    if (unheld_jobs.empty()) {
+      co_return Ok{};
+    }
+    if (wait_time < kHoldPollPeriod) {
+      if (kind == wire::CutKind::kCheckpoint) {
+        co_return make_error(ErrorCode::kTimeout, "job {} reached none in time", fmt::join(unheld_jobs, ", "));
+      }
+      count_probe<"control.mid_step_cut">();
+      co_return Ok{};
+    }
+    stops_.set_flushing_eagerly(kind == wire::CutKind::kFreeze);
+  }
+}
+
+Future<wire::CutRootT> CutAttempt::stop_and_capture(PageRun range) {
+  phase_ = "waiting for another stop point";
+  permit_ = co_await stops_.acquire();
+  phase_ = "stopping the nodes";
+  nodes_ = list_needed_nodes();
+  epoch_ = co_await stops_.stop(nodes_, StopLevel::kWritesStopped, get_remaining_time());
+
+  phase_ = "capturing the nodes";
+  const wire::CaptureRequestT request{.epoch = epoch_, .first_page = range.first, .page_count = range.count};
+  const auto summaries =
+      co_await context_.broadcaster.gather<wire::OwnershipSummaryT>(nodes_, request, get_remaining_time());
+  wire::CutRootT root;
+  root.format_version = kCutFormatVersion;
+  root.page_count = co_await check_single_ownership(summaries);
+  root.regions = ClusterRecord(context_.get_record()).regions;
+  co_return std::move(root);
+}
+
+Future<wire::StoredCutT> CutAttempt::flush(wire::CutRootT root) {
+  phase_ = "flushing";
+  const wire::FlushRequestT request{.epoch = epoch_};
+  auto replies = co_await context_.broadcaster.gather<wire::FlushReplyT>(nodes_, request, get_remaining_time());
+  wire::StoredCutT cut;
+  cut.generation = context_.get_record().generation;
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    wire::FlushReplyT& reply = replies[index];
+    flushed_bytes_ += reply.flushed_bytes;
+    cut.stored_bytes += reply.stored_bytes;
+    std::ranges::move(reply.jobs, std::back_inserter(cut.jobs));
+    if (reply.manifest) {
+      wire::ManifestReferenceT& reference = *root.manifests.emplace_back(std::make_unique<wire::ManifestReferenceT>());
+      reference.node = nodes_[index];
+      reference.blob = std::move(reply.manifest);
+    }
+  }
+  phase_ = "writing the root";
+  wire::BlobT root_blob = co_await store_.write_blob(wire::serialize(root));
+  cut.root = std::make_unique<wire::BlobT>(std::move(root_blob));
+  co_return std::move(cut);
+}
+
+Future<> CutAttempt::commit(wire::StoredCutT cut) {
+  if (get_remaining_time() <= 0s) {
+    co_return make_error(ErrorCode::kTimeout, "the deadline has passed");
+  }
+  phase_ = "committing";
+  has_begun_commit_ = true;
+  RecordWriter::Mutation complete_cut = [cut = std::move(cut)](ClusterRecord& record) -> Result<> {
+    if (record.preparing_cut != cut.id) {
+      return make_error(ErrorCode::kConflict, "cut {} is no longer being prepared", cut.id);
+    }
+    record.preparing_cut = kNoCut;
+    record.base_cut = cut.id;
+    record.cuts.push_back(std::make_unique<wire::StoredCutT>(cut));
+    expire_cuts(record, kRecentCutCount);
+    if (cut.is_freeze) {
+      record.mode = wire::Mode::kFrozen;
+    }
+    return Ok{};
+  };
+  co_await context_.broadcaster.commit_and_publish(std::move(complete_cut));
+  co_return Ok{};
+}
+
+}  // namespace floe

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <optional>
+
+#include "leader/stop_controller.h"
+#include "store/store.h"
+#include "wire/admin.fbs.h"
+
+namespace floe {
+
+/// Returns the report of the last completed cut of `record`, which has one.
+wire::CutReplyT describe_last_cut(const ClusterRecord& record);
+
+/// One attempt to save the space by stop-and-drain. Destroying it abandons the attempt and resumes the cluster.
+///
+/// Prepare: the cut is recorded, and jobs are held at a step boundary. Stop: no node starts a transfer or admits a
+/// write; once all have reported that nothing they started is in flight, that instant is the cut. Capture: each node
+/// snapshots its tables, after which a checkpoint resumes. Flush: dirty pages, then manifests, then the root become
+/// durable. Commit: one compare-and-swap, then a seal on every node.
+class CutAttempt : public AsyncScope {
+ public:
+  /// Every phase gives up at `deadline`.
+  CutAttempt(const LeaderContext& context, StopController& stops, Store& store, TimePoint deadline);
+  ~CutAttempt();
+
+  Future<wire::CutReplyT> save_cut(wire::CutKind kind, bool is_alarm);
+  /// Saves the pages of `region` as of one instant without making a cut, and records `lease` on that image.
+  Future<wire::BlobT> save_image(wire::RegionT region, wire::ExportLeaseT lease);
+
+  /// Completes as `future` does, or with an error as soon as the attempt is abandoned or destroyed.
+  template <typename T>
+  Future<T> make_abandonable(Future<T> future) {
+    auto promise = std::make_shared<Promise<T>>();
+    future.then([promise](Result<T> result) { promise->set(std::move(result)); });
+    abandoned_.wait().then([promise](const Result<>& /*result*/) {
+      promise->set(make_error(ErrorCode::kConflict, "the cut was abandoned"));
+    });
+    return promise->get_future();
+  }
+  void abandon() { abandoned_.notify_all(); }
+
+  CutId get_cut() const { return *cut_; }
+  /// Until this is true, the cut can never be committed once the attempt is destroyed.
+  bool has_begun_commit() const { return has_begun_commit_; }
+  /// Names what the attempt is waiting for.
+  std::string_view get_phase() const { return phase_; }
+
+ private:
+  Duration get_remaining_time() const { return deadline_ - context_.clock.now(); }
+  Duration get_remaining_hold_time(wire::CutKind kind) const;
+  std::vector<NodeId> list_needed_nodes() const;
+
+  Future<> prepare(bool is_alarm);
+  Future<> hold_jobs(wire::CutKind kind);
+  /// Returns the root, without its manifests.
+  Future<wire::CutRootT> stop_and_capture(PageRun range);
+  /// Returns the cut, without its id and kind, once all of it is durable.
+  Future<wire::StoredCutT> flush(wire::CutRootT root);
+  Future<> commit(wire::StoredCutT cut);
+
+  const LeaderContext& context_;
+  StopController& stops_;
+  Store& store_;
+  TimePoint deadline_;
+  Duration total_time_;
+  StopController::Permit permit_;
+  std::shared_ptr<CutId> cut_ = std::make_shared<CutId>(kNoCut);  ///< Shared with the mutation that assigns it.
+  std::vector<NodeId> nodes_;
+  Epoch epoch_ = 0;
+  uint64_t flushed_bytes_ = 0;
+  std::string_view phase_;
+  bool has_begun_commit_ = false;
+  Condition abandoned_;
+};
+
+}  // namespace floe

@@ -1,0 +1,81 @@
+#include "leader/cut_reader.h"
+
+#include "control/cut_format.h"
+#include "store/placement.h"
+
+namespace floe {
+namespace {
+
+constexpr size_t kMaxProblemCount = 20;
+
+}  // namespace
+
+Result<uint64_t> check_single_ownership(const std::vector<wire::OwnershipSummaryT>& summaries) {
+  wire::OwnershipSummaryT total;
+  for (const wire::OwnershipSummaryT& summary : summaries) {
+    total.owned_sum += summary.owned_sum;
+    total.owned_count += summary.owned_count;
+    total.directory_sum += summary.directory_sum;
+    total.directory_count += summary.directory_count;
+  }
+  if (total.owned_sum != total.directory_sum || total.owned_count != total.directory_count) {
+    return make_error(ErrorCode::kDataLoss, "the owner tables ({} pages) do not match the directory ({} pages)",
+                      total.owned_count, total.directory_count);
+  }
+  return total.owned_count;
+}
+
+Future<wire::VerifyReplyT> verify_cut(AsyncScope& /*scope*/, const LeaderContext& context, Store& store,
+                                      wire::StoredCutT cut) {
+  wire::VerifyReplyT verdict{.cut = cut.id};
+  const Result<wire::CutRootT> root = co_await read_cut_root(store, *cut.root).as_result();
+  if (!root) {
+    verdict.problems.push_back(root.error().message);
+    co_return std::move(verdict);
+  }
+
+  std::vector<NodeId> nodes = list_participants(context.get_record());
+  std::erase_if(
+      nodes, [&](NodeId node) { return !context.monitor.is_reachable(node) || context.monitor.has_restarted(node); });
+  if (nodes.empty()) {
+    co_return make_error(ErrorCode::kUnavailable, "no node answers");
+  }
+  std::map<NodeId, wire::VerifyManifestsRequestT> requests;
+  assign_manifests(*root, nodes, requests);
+  auto replies = co_await context.broadcaster.supervise(
+      nodes, context.options.node_timeout,
+      context.broadcaster.call_each<wire::VerifyManifestsReplyT>(requests, kForever));
+
+  for (const wire::Location& stripe : cut.root->stripes) {
+    const StripeHealth health = co_await store.verify_stripe(stripe);
+    wire::VerifyManifestsReplyT& reply = replies.emplace_back();
+    reply.ownership = std::make_unique<wire::OwnershipSummaryT>();
+    reply.redundancy = health.redundancy;
+    reply.stripe_count = 1;
+    reply.damaged_fragment_count = health.damaged_fragment_count;
+    reply.problems.assign(health.problem.empty() ? 0 : 1, health.problem);
+  }
+
+  std::ranges::stable_sort(replies, {}, &wire::VerifyManifestsReplyT::redundancy);
+  std::vector<wire::OwnershipSummaryT> summaries;
+  for (const wire::VerifyManifestsReplyT& reply : replies) {
+    summaries.push_back(*reply.ownership);
+    verdict.stripe_count += reply.stripe_count;
+    verdict.damaged_fragment_count += reply.damaged_fragment_count;
+    std::ranges::copy(reply.problems, std::back_inserter(verdict.problems));
+  }
+  verdict.problems.resize(std::min(verdict.problems.size(), kMaxProblemCount));
+  const int redundancy = verdict.stripe_count == 0 && verdict.problems.empty()
+                             ? static_cast<int>(get_redundancy(*context.get_record().placement))
+                             : replies.front().redundancy;
+  verdict.page_count = root->page_count;
+  verdict.redundancy = std::max(redundancy, 0);
+  verdict.is_restorable = redundancy >= 0;
+  if (const Result<uint64_t> page_count = check_single_ownership(summaries); verdict.is_restorable && !page_count) {
+    verdict.is_restorable = false;
+    verdict.problems.push_back(page_count.error().message);
+  }
+  co_return std::move(verdict);
+}
+
+}  // namespace floe

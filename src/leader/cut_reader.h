@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+
+#include "leader/leader_context.h"
+#include "store/store.h"
+#include "wire/admin.fbs.h"
+
+namespace floe {
+
+/// Returns the number of owned pages, or an error unless each has exactly the one owner that its home names.
+Result<uint64_t> check_single_ownership(const std::vector<wire::OwnershipSummaryT>& summaries);
+
+/// Adds each manifest of `root` to the request of the node that wrote it, or of another of `nodes` if it is gone.
+template <typename Request>
+void assign_manifests(const wire::CutRootT& root, const std::vector<NodeId>& nodes,
+                      std::map<NodeId, Request>& requests) {
+  for (const auto& manifest : root.manifests) {
+    const bool is_present = std::ranges::binary_search(nodes, manifest->node);
+    requests[is_present ? manifest->node : nodes[to_index(manifest->node) % nodes.size()]].manifests.push_back(
+        std::make_unique<wire::ManifestReferenceT>(*manifest));
+  }
+}
+
+/// Reads every fragment of `cut` on all reachable nodes. `scope` must not outlive `context` or `store`.
+Future<wire::VerifyReplyT> verify_cut(AsyncScope& scope, const LeaderContext& context, Store& store,
+                                      wire::StoredCutT cut);
+
+}  // namespace floe

@@ -1,0 +1,226 @@
+#include "leader/cut_scheduler.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+#include "control/timing.h"
+
+namespace floe {
+namespace {
+
+/// An export waits for every dirty page of its region, however many.
+constexpr Duration kImageTimeout = 24h;
+
+bool is_frozen(const ClusterRecord& record) { return record.mode == wire::Mode::kFrozen; }
+
+}  // namespace
+
+CutScheduler::CutScheduler(const LeaderContext& context, StopController& stops, Store& store, Callback on_completed)
+    : context_(context),
+      stops_(stops),
+      store_(store),
+      on_completed_(std::move(on_completed)),
+      is_alarmed_(context.get_record().is_alarmed) {}
+
+Future<> CutScheduler::run() {
+  const NodeOptions& options = context_.options;
+  if (is_alarmed_) {
+    freeze(context_.clock.now() + options.deadline, true).detach();
+  }
+  TimePoint last_attempt_time = context_.clock.now();
+  while (options.checkpoint_interval > 0s) {
+    const TimePoint due_time = std::max(last_attempt_time, last_completed_start_time_) + options.checkpoint_interval;
+    if (context_.clock.now() < due_time) {
+      co_await sleep_for(context_.clock, due_time - context_.clock.now());
+      continue;
+    }
+    co_await checkpoint(context_.clock.now() + options.deadline);
+    last_attempt_time = context_.clock.now();
+  }
+  co_return Ok{};
+}
+
+Future<wire::CutReplyT> CutScheduler::save_cut(wire::CutRequestT request) {
+  const Duration timeout =
+      request.deadline_seconds > 0 ? from_seconds(request.deadline_seconds) : context_.options.deadline;
+  const TimePoint deadline = context_.clock.now() + timeout;
+  Future<wire::CutReplyT> pending =
+      request.kind == wire::CutKind::kFreeze ? freeze(deadline, request.is_alarm) : checkpoint(deadline);
+  const Result<wire::CutReplyT> reply = co_await with_timeout(context_.clock, std::move(pending), timeout).as_result();
+  if (reply.has_error(ErrorCode::kTimeout)) {
+    co_return wire::CutReplyT{.outcome = wire::CutOutcome::kUnknown,
+                              .cut = context_.get_record().preparing_cut,
+                              .reason = "an earlier cut, with a later deadline, is still running"};
+  }
+  co_return reply;
+}
+
+Future<wire::CutReplyT> CutScheduler::checkpoint(TimePoint deadline) {
+  const TimePoint request_time = context_.clock.now();
+  const AsyncMutex::Lock lock = co_await checkpoint_mutex_.lock();
+  while (true) {
+    co_await wait_for_freeze_to_end();
+    if (is_frozen(context_.get_record()) && stops_.is_frozen()) {
+      co_return describe_last_cut(context_.get_record());
+    }
+    if (last_completed_start_time_ > request_time) {
+      co_return last_completed_;
+    }
+    const Result<wire::CutReplyT> reply = co_await run_attempt(wire::CutKind::kCheckpoint, deadline).as_result();
+    if (reply) {
+      co_return reply;
+    }
+    count_probe<"control.freeze_overtakes_checkpoint">();
+  }
+}
+
+Future<wire::CutReplyT> CutScheduler::freeze(TimePoint deadline, bool is_alarm) {
+  AsyncMutex::Lock lock = co_await thaw_mutex_.lock();
+  is_alarmed_ = is_alarmed_ || is_alarm;
+  Future<wire::CutReplyT> pending = freeze_waiters_.emplace_back().get_future();
+  if (!is_freezing_) {
+    run_freeze(deadline).detach();
+  }
+  lock.reset();
+  wire::CutReplyT reply = co_await std::move(pending);
+  co_return std::move(reply);
+}
+
+Future<> CutScheduler::run_freeze(TimePoint deadline) {
+  is_freezing_ = true;
+  attempt_.reset();
+  while (true) {
+    wire::CutReplyT reply;
+    if (is_frozen(context_.get_record())) {
+      co_await context_.broadcaster.publish();  // An earlier leader may have died before the seal.
+      reply = describe_last_cut(context_.get_record());
+    } else {
+      reply = co_await run_attempt(wire::CutKind::kFreeze, deadline);
+    }
+    for (Promise<wire::CutReplyT>& waiter : std::exchange(freeze_waiters_, {})) {
+      waiter.set(reply);
+    }
+    if (reply.outcome == wire::CutOutcome::kCompleted || !is_alarmed_) {
+      break;
+    }
+    count_probe<"control.alarm_retry">();
+    co_await sleep_for(context_.clock, kRetryDelay);
+    if (!is_alarmed_ && freeze_waiters_.empty()) {
+      break;
+    }
+    deadline = context_.clock.now() + context_.options.deadline;
+  }
+  is_freezing_ = false;
+  freeze_ended_.notify_all();
+  co_return Ok{};
+}
+
+Future<wire::CutReplyT> CutScheduler::run_attempt(wire::CutKind kind, TimePoint deadline) {
+  const TimePoint start_time = context_.clock.now();
+  const Duration margin = get_report_margin(std::max<Duration>(deadline - start_time, 0s));
+  const bool is_freeze = kind == wire::CutKind::kFreeze;
+  attempt_ = std::make_shared<CutAttempt>(context_, stops_, store_, deadline - margin);
+  const std::weak_ptr<CutAttempt> attempt = attempt_;
+  Future<wire::CutReplyT> pending = attempt_->make_abandonable(attempt_->save_cut(kind, is_freeze && is_alarmed_));
+  const Result<wire::CutReplyT> result =
+      co_await with_timeout(context_.clock, std::move(pending), deadline - margin / 2 - start_time).as_result();
+  if (attempt.expired()) {
+    co_return make_error(ErrorCode::kConflict, "a freeze has taken over");
+  }
+
+  wire::CutReplyT reply{.cut = attempt_->get_cut()};
+  if (result) {
+    reply = *result;
+    last_completed_ = reply;
+    last_completed_start_time_ = start_time;
+    spdlog::info("cut {} completed in {:.3f} s", reply.cut, to_seconds(context_.clock.now() - start_time));
+  } else {
+    reply.outcome = attempt_->has_begun_commit() ? wire::CutOutcome::kUnknown : wire::CutOutcome::kFailed;
+    reply.reason = fmt::format("while {}: {}", attempt_->get_phase(), result.error().message);
+    spdlog::warn("cut {} did not complete {}", reply.cut, reply.reason);
+  }
+  // A commit that has begun will take effect unless this node is deposed, so writes stay stopped.
+  if (is_freeze) {
+    stops_.set_frozen(reply.outcome != wire::CutOutcome::kFailed || is_alarmed_);
+  }
+  attempt_.reset();
+  if (reply.outcome == wire::CutOutcome::kFailed) {
+    RecordWriter::Mutation fail_cut = [is_alarmed = is_freeze && is_alarmed_](ClusterRecord& record) -> Result<> {
+      record.preparing_cut = kNoCut;
+      record.is_alarmed = is_alarmed;
+      return Ok{};
+    };
+    context_.broadcaster.commit_and_publish(std::move(fail_cut)).detach();
+  } else {
+    context_.broadcaster.publish().detach();
+    on_completed_();
+  }
+  co_return std::move(reply);
+}
+
+Future<> CutScheduler::thaw() {
+  if (std::exchange(is_alarmed_, false) && is_freezing_ && attempt_ && !attempt_->has_begun_commit()) {
+    attempt_->abandon();
+  }
+  const AsyncMutex::Lock lock = co_await thaw_mutex_.lock();
+  co_await wait_for_freeze_to_end();
+  RecordWriter::Mutation end_freeze = [](ClusterRecord& record) -> Result<> {
+    record.mode = wire::Mode::kRunning;
+    record.is_alarmed = false;
+    return Ok{};
+  };
+  co_await context_.writer.update(std::move(end_freeze));
+  is_alarmed_ = false;
+  stops_.set_frozen(false);
+  context_.broadcaster.publish().detach();
+  co_await stops_.send_directive();
+  co_return Ok{};
+}
+
+Future<wire::LeaseExportReplyT> CutScheduler::lease_export(NodeId node, wire::LeaseExportRequestT request) {
+  wire::ExportLeaseT lease;
+  lease.id = request.lease_id;
+  lease.node = node;
+  wire::LeaseExportReplyT reply;
+  while (request.cut == kNoCut) {
+    const AsyncMutex::Lock lock = co_await checkpoint_mutex_.lock();
+    co_await wait_for_freeze_to_end();
+    if (is_frozen(context_.get_record())) {
+      break;
+    }
+    const wire::RegionT* region = find_region(context_.get_record().regions, request.region);
+    if (region == nullptr) {
+      co_return make_error(ErrorCode::kNotFound, "there is no region named \"{}\"", request.region);
+    }
+    attempt_ = std::make_shared<CutAttempt>(context_, stops_, store_, context_.clock.now() + kImageTimeout);
+    const std::weak_ptr<CutAttempt> attempt = attempt_;
+    const Result<wire::BlobT> root =
+        co_await context_.supervise(attempt_->make_abandonable(attempt_->save_image(*region, lease))).as_result();
+    if (!attempt.expired()) {
+      attempt_.reset();
+      wire::BlobT blob = co_await root;
+      reply.root = std::make_unique<wire::BlobT>(std::move(blob));
+      co_return std::move(reply);
+    }
+  }
+
+  const wire::StoredCutT cut = co_await select_cut(context_.get_record(), request.cut);
+  lease.root = std::make_unique<wire::BlobT>(*cut.root);
+  RecordWriter::Mutation add_lease = [cut_id = cut.id, lease](ClusterRecord& record) -> Result<> {
+    FLOE_RETURN_IF_ERROR(select_cut(record, cut_id));
+    record.exports.push_back(std::make_unique<wire::ExportLeaseT>(lease));
+    return Ok{};
+  };
+  co_await context_.writer.update(std::move(add_lease));
+  reply.root = std::move(lease.root);
+  co_return std::move(reply);
+}
+
+Future<> CutScheduler::wait_for_freeze_to_end() {
+  while (is_freezing_) {
+    co_await freeze_ended_.wait();
+  }
+  co_return Ok{};
+}
+
+}  // namespace floe

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "leader/cut_attempt.h"
+
+namespace floe {
+
+/// Decides which cut runs, and reports each by its deadline.
+///
+/// Checkpoints and export images run one at a time. A freeze abandons whichever is running, and a second freeze joins
+/// the first. A checkpoint is satisfied by any cut that began after it was requested.
+class CutScheduler : public AsyncScope {
+ public:
+  /// `on_completed` is called after each completed cut.
+  CutScheduler(const LeaderContext& context, StopController& stops, Store& store, Callback on_completed);
+
+  /// Takes periodic checkpoints, and resumes the retries of an alarm. Never completes.
+  Future<> run();
+
+  Future<wire::CutReplyT> save_cut(wire::CutRequestT request);
+  Future<> thaw();
+  Future<wire::LeaseExportReplyT> lease_export(NodeId node, wire::LeaseExportRequestT request);
+
+  bool is_freezing() const { return is_freezing_; }
+  bool is_busy() const { return attempt_ != nullptr || is_freezing_; }
+
+ private:
+  Future<wire::CutReplyT> checkpoint(TimePoint deadline);
+  Future<wire::CutReplyT> freeze(TimePoint deadline, bool is_alarm);
+  Future<> run_freeze(TimePoint deadline);
+  /// Fails only if a freeze abandons the attempt.
+  Future<wire::CutReplyT> run_attempt(wire::CutKind kind, TimePoint deadline);
+  Future<> wait_for_freeze_to_end();
+
+  const LeaderContext& context_;
+  StopController& stops_;
+  Store& store_;
+  Callback on_completed_;
+
+  std::shared_ptr<CutAttempt> attempt_;
+  AsyncMutex checkpoint_mutex_;
+  AsyncMutex thaw_mutex_;
+  bool is_freezing_ = false;
+  bool is_alarmed_;
+  std::vector<Promise<wire::CutReplyT>> freeze_waiters_;
+  Condition freeze_ended_;
+
+  wire::CutReplyT last_completed_;
+  TimePoint last_completed_start_time_;
+};
+
+}  // namespace floe

@@ -1,0 +1,97 @@
+#include "leader/generation_leader.h"
+
+#include "control/timing.h"
+#include "leader/cut_reader.h"
+#include "leader/retention.h"
+
+namespace floe {
+
+GenerationLeader::GenerationLeader(const LeaderContext& context, Store& store)
+    : context_(context),
+      store_(store),
+      credit_(context),
+      stops_(context),
+      reclaimer_(context, stops_, store),
+      cuts_(context, stops_, store, [this] { reclaimer_.request_sweep(); }),
+      regions_(context, stops_),
+      rebalancer_(context, stops_, reclaimer_),
+      membership_(context, stops_, reclaimer_, rebalancer_),
+      controllers_(context, stops_, cuts_),
+      messenger_(context.router, context.get_record().generation) {}
+
+Future<> GenerationLeader::start() {
+  RecordWriter::Mutation fail_open_cut = [](ClusterRecord& record) -> Result<> {
+    record.preparing_cut = kNoCut;
+    return Ok{};
+  };
+  co_await context_.broadcaster.commit_and_publish(std::move(fail_open_cut));
+  co_await context_.monitor.poll(kAnswerTimeout);
+  has_reports_ = true;
+  co_await context_.monitor.poll(kAnswerTimeout);
+  co_await rebalancer_.recover();
+  co_await stops_.activate();
+
+  serve_requests();
+  is_serving_ = true;
+  cuts_.run().detach();
+  reclaimer_.run().detach();
+  rebalancer_.start();
+  membership_.run().detach();
+  controllers_.run().detach();
+  co_return Ok{};
+}
+
+void GenerationLeader::prepare_heartbeat(wire::HeartbeatT& heartbeat) {
+  if (stops_.is_active()) {
+    heartbeat.directive = stops_.get_directive();
+  }
+  if (has_reports_) {
+    credit_.add_grants(heartbeat);
+  }
+}
+
+void GenerationLeader::serve_requests() {
+  messenger_.serve<wire::CutRequestT>([this](NodeId /*sender*/, auto request) { return cuts_.save_cut(request); });
+  messenger_.serve<wire::OpenRegionRequestT>(
+      [this](NodeId /*sender*/, auto request) { return regions_.open_region(std::move(request)); });
+  messenger_.serve<wire::DeleteRegionRequestT>([this](NodeId /*sender*/, auto request) {
+    reclaimer_.request_sweep();
+    return regions_.delete_region(std::move(request.name));
+  });
+  messenger_.serve<wire::PinCutRequestT>([this](NodeId /*sender*/, auto request) { return pin_cut(request); });
+  messenger_.serve<wire::VerifyRequestT>([this](NodeId /*sender*/, auto request) -> Future<wire::VerifyReplyT> {
+    Result<wire::StoredCutT> cut = select_cut(context_.get_record(), request.cut);
+    FLOE_RETURN_IF_ERROR(cut);
+    return verify_cut(*this, context_, store_, *std::move(cut));
+  });
+  messenger_.serve<wire::LeaseExportRequestT>(
+      [this](NodeId sender, auto request) { return cuts_.lease_export(sender, std::move(request)); });
+  messenger_.serve<wire::ReleaseExportRequestT>(
+      [this](NodeId /*sender*/, auto request) { return release_export(request.lease_id); });
+  messenger_.serve<wire::JoinRequestT>(
+      [this](NodeId sender, auto request) { return membership_.join(sender, std::move(request)); });
+  messenger_.serve<wire::DetachRequestT>(
+      [this](NodeId /*sender*/, auto request) { return membership_.detach(std::move(request)); });
+}
+
+Future<> GenerationLeader::pin_cut(wire::PinCutRequestT request) {
+  reclaimer_.request_sweep();
+  return context_.broadcaster.commit_and_publish([request](ClusterRecord& record) -> Result<> {
+    const Result<wire::StoredCutT> cut = select_cut(record, request.cut);
+    FLOE_RETURN_IF_ERROR(cut);
+    find_cut(record, cut->id)->is_pinned = request.is_pinned;
+    if (!request.is_pinned) {
+      expire_cuts(record, kRecentCutCount);
+    }
+    return Ok{};
+  });
+}
+
+Future<> GenerationLeader::release_export(uint64_t lease_id) {
+  return context_.writer.update([lease_id](ClusterRecord& record) -> Result<> {
+    std::erase_if(record.exports, [lease_id](const auto& lease) { return lease->id == lease_id; });
+    return Ok{};
+  });
+}
+
+}  // namespace floe

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "leader/capacity.h"
+#include "leader/controller_selector.h"
+#include "leader/membership.h"
+#include "leader/region_registry.h"
+
+namespace floe {
+
+/// The leader's work on a restored generation. Destroying it abandons all of that work.
+class GenerationLeader : public AsyncScope {
+ public:
+  GenerationLeader(const LeaderContext& context, Store& store);
+
+  /// Finishes or fails what an earlier leader left open, lets the nodes run, and starts to serve requests.
+  Future<> start();
+  bool is_serving() const { return is_serving_; }
+  bool is_freezing() const { return cuts_.is_freezing(); }
+
+  /// Adds the directive and the dirty credit.
+  void prepare_heartbeat(wire::HeartbeatT& heartbeat);
+  Future<> thaw() { return cuts_.thaw(); }
+
+ private:
+  void serve_requests();
+  Future<> pin_cut(wire::PinCutRequestT request);
+  Future<> release_export(uint64_t lease_id);
+
+  const LeaderContext& context_;
+  Store& store_;
+  CreditGranter credit_;
+  StopController stops_;
+  Reclaimer reclaimer_;
+  CutScheduler cuts_;
+  RegionRegistry regions_;
+  Rebalancer rebalancer_;
+  Membership membership_;
+  ControllerSelector controllers_;
+  wire::Messenger messenger_;
+  bool has_reports_ = false;
+  bool is_serving_ = false;
+};
+
+}  // namespace floe

@@ -1,0 +1,198 @@
+#include "leader/leader.h"
+
+#include <spdlog/spdlog.h>
+
+#include "control/timing.h"
+#include "leader/status.h"
+
+namespace floe {
+namespace {
+
+constexpr Duration kStatusTimeout = 1s;
+
+}  // namespace
+
+Leader::Leader(const NodeOptions& options, wire::Router& router, wire::FanoutTree& tree, Replica& replica,
+               EnsembleHost& ensembles, uint64_t revision, Hooks hooks)
+    : hooks_(std::move(hooks)),
+      replica_(replica),
+      ensembles_(ensembles),
+      writer_(replica, ensembles, revision, [this] { hooks_.on_deposed(); }),
+      monitor_(router, tree, writer_, [this](wire::HeartbeatT& heartbeat) { prepare_heartbeat(heartbeat); }),
+      broadcaster_(router, tree, writer_, monitor_),
+      context_{options, router.get_clock(), router, writer_, monitor_, broadcaster_},
+      messenger_(router, kAnyGeneration) {
+  messenger_.serve<wire::StatusRequestT>([this](NodeId /*sender*/, auto /*request*/) { return get_status(); });
+  messenger_.serve<wire::ListCutsRequestT>([this](NodeId /*sender*/, auto /*request*/) -> Future<wire::ListCutsReplyT> {
+    return list_cuts(context_.get_record());
+  });
+  messenger_.serve<wire::RestoreRequestT>(
+      [this](NodeId /*sender*/, auto request) { return handle_restore(std::move(request)); });
+  messenger_.serve<wire::ThawRequestT>([this](NodeId /*sender*/, auto /*request*/) { return thaw(); });
+}
+
+Future<> Leader::run(std::vector<NodeId> absent_nodes, Duration known_silence) {
+  spdlog::info("leading in term {:#x}", context_.get_record().term);
+  monitor_.mark_unreachable(absent_nodes);
+  monitor_.run().detach();
+  maintain_term().detach();
+  co_await monitor_.poll(kAnswerTimeout);
+  if (restore_ || generation_) {
+    co_return Ok{};  // An operator's restore came first.
+  }
+
+  wire::RestoreRequestT request{.absent_nodes = std::move(absent_nodes)};
+  if (is_powering_on()) {
+    co_await restore(std::move(request), known_silence);
+  } else if (context_.get_record().mode == wire::Mode::kRestoring) {
+    request.cut = context_.get_record().base_cut;
+    co_await restore(std::move(request), known_silence);
+  } else if (replica_.find_own_member() != nullptr) {
+    co_await lead_generation();
+  }
+  co_return Ok{};
+}
+
+void Leader::prepare_heartbeat(wire::HeartbeatT& heartbeat) {
+  heartbeat.record_version = broadcaster_.get_published_version();
+  if (generation_) {
+    generation_->prepare_heartbeat(heartbeat);
+  }
+}
+
+Future<> Leader::maintain_term() {
+  while (ensembles_.is_member_running()) {
+    co_await monitor_.wait_for_reports();
+    uint64_t promised_term = 0;
+    for (const NodeId node : list_attached_nodes(context_.get_record())) {
+      promised_term = std::max(promised_term, monitor_.get_report(node).promised_term);
+    }
+    if (promised_term > context_.get_record().term) {
+      RecordWriter::Mutation raise_term = [promised_term](ClusterRecord& record) -> Result<> {
+        record.term = promised_term + 1;
+        return Ok{};
+      };
+      co_await broadcaster_.commit_and_publish(std::move(raise_term));
+    }
+  }
+  spdlog::warn("no longer the leader: the local etcd member has stopped");
+  hooks_.on_deposed();
+  co_return Ok{};
+}
+
+// No node that answers has any of the generation's memory, so a restore discards nothing.
+bool Leader::is_powering_on() const {
+  return std::ranges::all_of(
+             list_attached_nodes(context_.get_record()),
+             [this](NodeId node) { return !monitor_.get_health(node).report || monitor_.has_restarted(node); }) &&
+         replica_.find_own_member() == nullptr;
+}
+
+Future<wire::RestoreReplyT> Leader::handle_restore(wire::RestoreRequestT request) {
+  const ClusterRecord& record = context_.get_record();
+  FLOE_RETURN_IF_ERROR(select_cut(record, request.cut));
+  for (const NodeId node : request.absent_nodes) {
+    if (find_member(record, node) == nullptr) {
+      return make_error(ErrorCode::kNotFound, "the cluster has no node {}", node);
+    }
+    if (node == context_.options.id) {
+      return make_error(ErrorCode::kInvalidArgument, "node {} is running, as the leader; stop it or detach it first",
+                        node);
+    }
+  }
+  return restore(std::move(request), 0s);
+}
+
+Future<wire::RestoreReplyT> Leader::restore(wire::RestoreRequestT request, Duration known_silence) {
+  generation_.reset();
+  restore_error_.reset();
+  while (true) {
+    restore_ = std::make_shared<Restore>(
+        context_, [this]() -> Store& { return hooks_.get_store(); }, request);
+    const std::weak_ptr<Restore> attempt = restore_;
+    const Result<wire::RestoreReplyT> reply = co_await restore_->run(known_silence).as_result();
+    if (attempt.expired()) {
+      co_return make_error(ErrorCode::kConflict, "a later restore has taken over");
+    }
+    if (reply) {
+      restore_.reset();
+      has_restored_ = true;
+      co_await lead_generation();
+      co_return reply;
+    }
+    spdlog::error("{}", reply.error().message);
+    if (!reply.has_error(ErrorCode::kUnavailable) && !reply.has_error(ErrorCode::kTimeout)) {
+      restore_.reset();
+      restore_error_ = reply.error();
+      co_return reply;
+    }
+    co_await sleep_for(context_.clock, kRetryDelay);
+    if (attempt.expired()) {
+      co_return make_error(ErrorCode::kConflict, "a later restore has taken over");
+    }
+  }
+}
+
+Future<> Leader::lead_generation() { return generation_.emplace(context_, hooks_.get_store()).start(); }
+
+Future<> Leader::thaw() {
+  const ClusterRecord& record = context_.get_record();
+  // Nothing has been written since the freeze, so restoring it is the thaw of nodes that were powered off.
+  if (record.mode == wire::Mode::kFrozen && !monitor_.select_restarted(list_participants(record)).empty()) {
+    const wire::RestoreRequestT request{.cut = record.base_cut};
+    co_await restore(request, 0s);
+    co_return Ok{};
+  }
+  if (!generation_ || !generation_->is_serving()) {
+    co_return make_error(ErrorCode::kUnavailable, "the cluster is starting");
+  }
+  co_await generation_->thaw();
+  co_return Ok{};
+}
+
+Future<wire::StatusReplyT> Leader::get_status() {
+  Monitor::Jobs jobs;
+  if (generation_) {
+    jobs = co_await monitor_.poll(kStatusTimeout, true);
+  }
+  wire::StatusReplyT status = describe_record(context_.get_record(), context_.options);
+  std::ranges::sort(jobs, {}, [](const auto& job) -> const std::string& { return job->name; });
+  status.jobs = std::move(jobs);
+  add_reports(context_, status);
+
+  const std::string degradation = describe_degradation();
+  if (restore_error_) {
+    status.state = wire::ClusterState::kRestoring;
+    status.has_restore_failed = true;
+    status.reason = restore_error_->message;
+  } else if (restore_) {
+    status.state = wire::ClusterState::kRestoring;
+    status.reason = restore_->get_progress();
+  } else if (generation_ && generation_->is_freezing()) {
+    status.state = wire::ClusterState::kFreezing;
+  } else if (status.state != wire::ClusterState::kFrozen && !degradation.empty() && !is_powering_on()) {
+    status.state = wire::ClusterState::kDegraded;
+    status.reason = degradation;
+  } else if (has_restored_ ? !generation_->is_serving() : replica_.find_own_member() == nullptr) {
+    status.state = wire::ClusterState::kRestoring;
+    status.reason = "starting the generation";
+  }
+  co_return std::move(status);
+}
+
+std::string Leader::describe_degradation() const {
+  std::vector<NodeId> nodes = list_participants(context_.get_record());
+  if (const std::vector<NodeId> restarted_nodes = monitor_.select_restarted(nodes); !restarted_nodes.empty()) {
+    return fmt::format("the memory of {} was lost in a restart; `floe restore` rolls back to the last cut",
+                       describe_nodes(restarted_nodes));
+  }
+  std::erase_if(nodes, [this](NodeId node) { return monitor_.get_silence(node) < context_.options.node_timeout; });
+  if (nodes.empty()) {
+    return "";
+  }
+  return fmt::format(
+      "the pages that need {} are unavailable until it answers; `floe restore` rolls back to the last cut without it",
+      describe_nodes(nodes));
+}
+
+}  // namespace floe

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <optional>
+
+#include "leader/generation_leader.h"
+#include "leader/restore.h"
+
+namespace floe {
+
+/// The leader's role for one term: it restores a generation or takes a running one over, and then leads it.
+/// It is on no page path, so its loss delays only cuts, changes of membership and the creation of regions.
+class Leader : public AsyncScope {
+ public:
+  struct Hooks {
+    /// Returns this node's store. Called only while the record names this process as a participant.
+    Function<Store&()> get_store;
+    /// Asks the owner to destroy this object, later.
+    Callback on_deposed;
+  };
+
+  /// This node has adopted the record, at etcd's `revision`, that names it as the leader.
+  Leader(const NodeOptions& options, wire::Router& router, wire::FanoutTree& tree, Replica& replica,
+         EnsembleHost& ensembles, uint64_t revision, Hooks hooks);
+
+  /// `absent_nodes` are left out of a power-on. `known_silence` is how long formation has waited for other nodes.
+  Future<> run(std::vector<NodeId> absent_nodes, Duration known_silence);
+
+ private:
+  void prepare_heartbeat(wire::HeartbeatT& heartbeat);
+  /// Raises the term above any that a node has promised to a formation that did not finish.
+  Future<> maintain_term();
+  bool is_powering_on() const;
+
+  Future<wire::RestoreReplyT> handle_restore(wire::RestoreRequestT request);
+  Future<wire::RestoreReplyT> restore(wire::RestoreRequestT request, Duration known_silence);
+  Future<> lead_generation();
+  Future<> thaw();
+  Future<wire::StatusReplyT> get_status();
+  /// Returns why the live space cannot be used or saved, or an empty string.
+  std::string describe_degradation() const;
+
+  Hooks hooks_;
+  const Replica& replica_;
+  const EnsembleHost& ensembles_;
+  RecordWriter writer_;
+  Monitor monitor_;
+  Broadcaster broadcaster_;
+  LeaderContext context_;
+  wire::Messenger messenger_;
+
+  std::shared_ptr<Restore> restore_;
+  std::optional<Error> restore_error_;
+  bool has_restored_ = false;
+  std::optional<GenerationLeader> generation_;
+};
+
+}  // namespace floe

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "leader/broadcaster.h"
+
+namespace floe {
+
+/// The tools that each of the leader's operations works with.
+struct LeaderContext {
+  const NodeOptions& options;
+  Clock& clock;
+  wire::Router& router;
+  RecordWriter& writer;
+  Monitor& monitor;
+  Broadcaster& broadcaster;
+
+  /// The reference is valid until the next suspension.
+  const ClusterRecord& get_record() const { return writer.get_record(); }
+
+  /// Gathers from every participant for as long as they all stay alive.
+  template <typename Reply = Ok, typename Request>
+  Future<std::vector<Reply>> gather_supervised(const Request& request) const {
+    return supervise(broadcaster.gather<Reply>(request, kForever));
+  }
+  template <typename T>
+  Future<T> supervise(Future<T> future) const {
+    return broadcaster.supervise(list_participants(get_record()), options.node_timeout, std::move(future));
+  }
+};
+
+}  // namespace floe

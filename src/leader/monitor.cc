@@ -1,0 +1,116 @@
+#include "leader/monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "control/timing.h"
+
+namespace floe {
+
+Monitor::Monitor(wire::Router& router, wire::FanoutTree& tree, RecordWriter& writer,
+                 Function<void(wire::HeartbeatT&)> prepare_heartbeat)
+    : messenger_(router, kAnyGeneration),
+      clock_(router.get_clock()),
+      tree_(tree),
+      writer_(writer),
+      prepare_heartbeat_(std::move(prepare_heartbeat)) {}
+
+// Rounds overlap, so that a silent node does not delay the heartbeats of the others.
+Future<> Monitor::run() {
+  while (true) {
+    send_heartbeat(kAnswerTimeout, false, true).detach();
+    co_await sleep_for(clock_, get_heartbeat_period(writer_.get_record().members.size()));
+  }
+}
+
+Future<Monitor::Jobs> Monitor::poll(Duration timeout, bool include_jobs) {
+  return send_heartbeat(timeout, include_jobs, false);
+}
+
+void Monitor::mark_unreachable(const std::vector<NodeId>& nodes) {
+  for (const NodeId node : nodes) {
+    if (is_reachable(node) && node != messenger_.get_self()) {
+      health_[node].silence_start_time = clock_.now();
+    }
+  }
+}
+
+const wire::NodeReportT& Monitor::get_report(NodeId node) const {
+  static const wire::NodeReportT empty_report;
+  const NodeHealth& health = get_health(node);
+  return health.report ? *health.report : empty_report;
+}
+
+Duration Monitor::get_silence(NodeId node) const {
+  return clock_.now() - get_health(node).silence_start_time.value_or(clock_.now());
+}
+
+bool Monitor::has_restarted(NodeId node) const {
+  const NodeHealth& health = get_health(node);
+  return health.report && health.report->process_id != find_member(writer_.get_record(), node)->process_id;
+}
+
+std::vector<NodeId> Monitor::select_unreachable(std::vector<NodeId> nodes) const {
+  std::erase_if(nodes, [this](NodeId node) { return is_reachable(node); });
+  return nodes;
+}
+
+std::vector<NodeId> Monitor::select_restarted(std::vector<NodeId> nodes) const {
+  std::erase_if(nodes, [this](NodeId node) { return !has_restarted(node); });
+  return nodes;
+}
+
+Future<Monitor::Jobs> Monitor::send_heartbeat(Duration timeout, bool include_jobs, bool is_periodic) {
+  const ClusterRecord& record = writer_.get_record();
+  std::vector<NodeId> nodes = list_attached_nodes(record);
+  std::erase_if(health_, [&](const auto& entry) { return !std::ranges::binary_search(nodes, entry.first); });
+  wire::HeartbeatT heartbeat;
+  heartbeat.term = record.term;
+  heartbeat.generation = record.generation;
+  heartbeat.round = ++round_;
+  heartbeat.include_jobs = include_jobs;
+  prepare_heartbeat_(heartbeat);
+
+  const TimePoint send_time = clock_.now();
+  if (is_periodic) {
+    for (const NodeId node : select_unreachable(nodes)) {
+      messenger_.call<wire::NodeReportT>(node, heartbeat, timeout)
+          .then(guard([this, node, round = round_, send_time](Result<wire::NodeReportT> reply) {
+            record_reply(node, round, send_time, std::move(reply), true);
+          }));
+    }
+  }
+  std::erase_if(nodes, [this](NodeId node) { return !is_reachable(node); });
+  auto replies = co_await tree_.gather<wire::NodeReportT>(std::move(nodes), heartbeat, kAnyGeneration, timeout);
+  Jobs jobs;
+  for (auto& [node, reply] : replies) {
+    if (reply) {
+      std::ranges::move(std::exchange(reply->jobs, {}), std::back_inserter(jobs));
+    }
+    record_reply(node, heartbeat.round, send_time, std::move(reply), is_periodic);
+  }
+  reported_.notify_all();
+  co_return std::move(jobs);
+}
+
+void Monitor::record_reply(NodeId node, uint64_t round, TimePoint send_time, Result<wire::NodeReportT> reply,
+                           bool is_periodic) {
+  const wire::MemberT* member = find_member(writer_.get_record(), node);
+  if (member == nullptr || member->state == wire::MemberState::kDetached) {
+    return;
+  }
+  NodeHealth& health = health_[node];
+  if (round < health.last_round) {
+    return;
+  }
+  if (reply) {
+    if (health.silence_start_time) {
+      spdlog::info("node {} answers", node);
+    }
+    health = {.report = *std::move(reply), .last_round = round};
+  } else if (is_periodic && !health.silence_start_time) {
+    spdlog::warn("node {} is unreachable: {}", node, reply.error().message);
+    health.silence_start_time = send_time;
+  }
+}
+
+}  // namespace floe

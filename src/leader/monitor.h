@@ -1,0 +1,68 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "leader/record_writer.h"
+#include "wire/fanout_tree.h"
+
+namespace floe {
+
+struct NodeHealth {
+  /// The newest report, or none if the node has not answered this leader.
+  std::optional<wire::NodeReportT> report;
+  /// Since when the node has not answered, if it has missed a heartbeat.
+  std::optional<TimePoint> silence_start_time;
+  uint64_t last_round = 0;
+};
+
+/// The leader's heartbeats. They tell nodes that it lives, repeat what a node may have missed, and collect reports.
+class Monitor : public AsyncScope {
+ public:
+  using Jobs = std::vector<std::unique_ptr<wire::JobSummaryT>>;
+
+  /// `prepare_heartbeat` adds the directive and the credit.
+  Monitor(wire::Router& router, wire::FanoutTree& tree, RecordWriter& writer,
+          Function<void(wire::HeartbeatT&)> prepare_heartbeat);
+
+  /// Never completes.
+  Future<> run();
+  /// Sends a heartbeat now, and completes when the nodes that were reachable have answered, or after `timeout`.
+  Future<Jobs> poll(Duration timeout, bool include_jobs = false);
+  /// Completes after the next heartbeat's reports.
+  Future<> wait_for_reports() { return reported_.wait(); }
+
+  /// The number of the last heartbeat.
+  uint64_t get_round() const { return round_; }
+  /// Spares every later heartbeat and broadcast the wait for `nodes`, until they answer.
+  void mark_unreachable(const std::vector<NodeId>& nodes);
+
+  const NodeHealth& get_health(NodeId node) const { return health_[node]; }
+  /// The node's newest report, or an empty one.
+  const wire::NodeReportT& get_report(NodeId node) const;
+  /// True until a heartbeat has gone unanswered.
+  bool is_reachable(NodeId node) const { return !get_health(node).silence_start_time; }
+  Duration get_silence(NodeId node) const;
+  /// Whether the node's process has been replaced, so that the memory of this generation is gone.
+  bool has_restarted(NodeId node) const;
+
+  /// Returns those of `nodes` that are not reachable, or that have restarted.
+  std::vector<NodeId> select_unreachable(std::vector<NodeId> nodes) const;
+  std::vector<NodeId> select_restarted(std::vector<NodeId> nodes) const;
+
+ private:
+  Future<Jobs> send_heartbeat(Duration timeout, bool include_jobs, bool is_periodic);
+  void record_reply(NodeId node, uint64_t round, TimePoint send_time, Result<wire::NodeReportT> reply,
+                    bool is_periodic);
+
+  wire::Messenger messenger_;
+  Clock& clock_;
+  wire::FanoutTree& tree_;
+  RecordWriter& writer_;
+  Function<void(wire::HeartbeatT&)> prepare_heartbeat_;
+  mutable std::map<NodeId, NodeHealth> health_;
+  uint64_t round_ = 0;
+  Condition reported_;
+};
+
+}  // namespace floe

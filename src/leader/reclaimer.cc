@@ -1,0 +1,101 @@
+#include "leader/reclaimer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+#include "control/cut_format.h"
+#include "leader/capacity.h"
+#include "leader/cut_reader.h"
+#include "leader/retention.h"
+
+namespace floe {
+namespace {
+
+// Owners rewrite the pages of stripes that are sparser than this.
+constexpr double kMinLiveFraction = 0.5;
+constexpr double kMinLiveFractionWhenShort = 0.8;
+constexpr Duration kRetryAfterFailure = 5s;
+
+}  // namespace
+
+Future<> Reclaimer::run() {
+  while (true) {
+    co_await context_.monitor.wait_for_reports();
+    if (!is_sweep_due()) {
+      continue;
+    }
+    const Result<> result = co_await sweep().as_result();
+    if (!result) {
+      spdlog::warn("could not reclaim disk space: {}", result.error().message);
+      is_requested_ = true;
+      co_await sleep_for(context_.clock, kRetryAfterFailure);
+    }
+  }
+}
+
+bool Reclaimer::is_short_of_space() const {
+  const DiskSpace space = measure_disk_space(context_);
+  return space.writable_bytes < space.capacity_bytes / 8;
+}
+
+bool Reclaimer::is_sweep_due() const {
+  const std::vector<NodeId> nodes = list_participants(context_.get_record());
+  // After a freeze the machines are expected to vanish.
+  if (stops_.is_frozen() || !context_.monitor.select_unreachable(nodes).empty() ||
+      !context_.monitor.select_restarted(nodes).empty()) {
+    return false;
+  }
+  const DiskSpace space = measure_disk_space(context_);
+  const uint64_t new_bytes = space.used_bytes - std::min(space.used_bytes, used_bytes_after_sweep_);
+  return is_requested_ || new_bytes > space.writable_bytes / 2;
+}
+
+Future<> Reclaimer::sweep() {
+  const AsyncMutex::Lock placement_lock = co_await placement_mutex_.lock();
+  StopController::Permit permit = co_await stops_.acquire();
+  is_requested_ = false;
+  const std::vector<NodeId> nodes = list_participants(context_.get_record());
+  const Epoch epoch = co_await stops_.stop(nodes, StopLevel::kTransfersStopped, kMaxStopTime);
+  const wire::ListRootsRequestT list_roots{.epoch = epoch};
+  co_await context_.broadcaster.gather(nodes, list_roots, kMaxStopTime);
+  std::vector<wire::BlobT> roots;
+  for (const auto& cut : context_.get_record().cuts) {
+    roots.push_back(*cut->root);
+  }
+  for (const auto& lease : context_.get_record().exports) {
+    roots.push_back(*lease->root);
+  }
+  permit.reset();
+
+  // No seal that a power-on could pick may still name a cut whose stripes are about to go.
+  co_await context_.broadcaster.publish();
+  std::map<NodeId, wire::MarkRequestT> marks;
+  for (const NodeId node : nodes) {
+    marks[node].epoch = epoch;
+  }
+  for (const wire::BlobT& blob : roots) {
+    const wire::CutRootT root = co_await read_cut_root(store_, blob);
+    assign_manifests(root, nodes, marks);
+    std::ranges::copy(blob.stripes, std::back_inserter(marks[context_.options.id].stripes));
+  }
+  co_await context_.supervise(context_.broadcaster.call_each(marks, kForever));
+  const wire::SweepRequestT request{
+      .epoch = epoch, .min_live_fraction = is_short_of_space() ? kMinLiveFractionWhenShort : kMinLiveFraction};
+  co_await context_.supervise(context_.broadcaster.gather(nodes, request, kForever));
+  count_probe<"control.sweep">();
+
+  co_await context_.monitor.poll(kMaxStopTime);
+  used_bytes_after_sweep_ = measure_disk_space(context_).used_bytes;
+  if (is_short_of_space()) {
+    const size_t cut_count = context_.get_record().cuts.size();
+    RecordWriter::Mutation keep_last_cut = [](ClusterRecord& record) -> Result<> {
+      expire_cuts(record, 1);
+      return Ok{};
+    };
+    co_await context_.writer.update(std::move(keep_last_cut));
+    is_requested_ = is_requested_ || context_.get_record().cuts.size() < cut_count;
+  }
+  co_return Ok{};
+}
+
+}  // namespace floe

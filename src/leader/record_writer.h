@@ -1,0 +1,39 @@
+#pragma once
+
+#include "control/ensemble_host.h"
+
+namespace floe {
+
+/// The leader's only way to change the cluster record: one compare-and-swap at a time, on the revision that it last
+/// wrote. Any other leader's write therefore fences it.
+class RecordWriter : public AsyncScope {
+ public:
+  /// Edits the record as it is when its turn comes, or returns an error to leave it unchanged. It may run after its
+  /// caller has been destroyed, so it captures by value.
+  using Mutation = Function<Result<>(ClusterRecord& record)>;
+
+  /// `on_deposed` is called if a write shows that this node no longer leads.
+  RecordWriter(Replica& replica, EnsembleHost& ensembles, uint64_t revision, Callback on_deposed)
+      : replica_(replica), ensembles_(ensembles), revision_(revision), on_deposed_(std::move(on_deposed)) {}
+
+  /// The last committed record. The reference is valid until the next suspension.
+  const ClusterRecord& get_record() const { return replica_.get_record(); }
+  Future<> wait_for_change() { return replica_.wait_for_change(); }
+
+  /// Completes once etcd has the change and this node has adopted it. Other nodes get it from the Publisher.
+  Future<> update(Mutation mutation);
+
+  /// Moves the record to a new ensemble on `controllers`, which include this node.
+  Future<> replace_ensemble(std::vector<NodeId> controllers);
+
+ private:
+  Future<> write(ClusterRecord record);
+
+  Replica& replica_;
+  EnsembleHost& ensembles_;
+  uint64_t revision_;
+  Callback on_deposed_;
+  AsyncMutex mutex_;
+};
+
+}  // namespace floe

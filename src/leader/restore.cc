@@ -1,0 +1,198 @@
+#include "leader/restore.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+#include "base/probe.h"
+#include "control/cut_format.h"
+#include "control/timing.h"
+#include "leader/cut_reader.h"
+#include "store/placement.h"
+
+namespace floe {
+namespace {
+
+/// Leaves room for epochs that only absent nodes have seen.
+constexpr Epoch kEpochGap = 16;
+constexpr size_t kMaxSilentCount = 2;
+
+}  // namespace
+
+Restore::Restore(const LeaderContext& context, Function<Store&()> get_store, wire::RestoreRequestT request)
+    : context_(context), get_store_(std::move(get_store)), request_(std::move(request)) {}
+
+Future<wire::RestoreReplyT> Restore::run(Duration known_silence) {
+  co_await find_present_nodes(known_silence);
+  co_await begin_generation();
+  const wire::RestoreReplyT reply{.cut = context_.get_record().base_cut,
+                                  .generation = context_.get_record().generation};
+
+  wire::CutRootT root;
+  if (const wire::StoredCutT* cut = find_cut(context_.get_record(), reply.cut)) {
+    Result<wire::CutRootT> loaded = co_await load_cut(*cut).as_result();
+    if (!loaded) {
+      co_await fail_for_unreadable_cut(reply.cut, loaded.error());
+    }
+    root = *std::move(loaded);
+  }
+  co_await commit(std::move(root));
+
+  progress_ = "measuring the disks and links";
+  const wire::MeasureRatesRequestT measure;
+  co_await context_.gather_supervised(measure);
+  spdlog::info("generation {} starts from cut {}", reply.generation, reply.cut);
+  count_probe<"control.restore">();
+  co_return reply;
+}
+
+Future<> Restore::find_present_nodes(Duration known_silence) {
+  progress_ = "contacting the nodes";
+  const TimePoint start_time = context_.clock.now() - known_silence;
+  std::vector<NodeId> nodes = list_attached_nodes(context_.get_record());
+  std::erase_if(
+      nodes, [this](NodeId node) { return node != context_.options.id && contains_node(request_.absent_nodes, node); });
+  context_.monitor.mark_unreachable(request_.absent_nodes);
+  while (true) {
+    const uint64_t first_round = context_.monitor.get_round() + 1;
+    co_await context_.monitor.poll(kAnswerTimeout);
+    reports_.clear();
+    std::vector<NodeId> silent_nodes;
+    bool have_timed_out = true;
+    for (const NodeId node : nodes) {
+      if (context_.monitor.get_health(node).last_round >= first_round) {
+        reports_.emplace(node, context_.monitor.get_report(node));
+      } else {
+        silent_nodes.push_back(node);
+        const Duration silence = std::max(context_.monitor.get_silence(node), context_.clock.now() - start_time);
+        have_timed_out = have_timed_out && silence >= context_.options.node_timeout;
+      }
+    }
+    const bool needs_operator = silent_nodes.size() > kMaxSilentCount;
+    if (have_timed_out && !needs_operator && reports_.contains(context_.options.id)) {
+      context_.monitor.mark_unreachable(silent_nodes);
+      co_return Ok{};
+    }
+    progress_ = fmt::format("waiting for {}{}", describe_nodes(silent_nodes),
+                            needs_operator ? "; name nodes that will not come back in --without" : "");
+    co_await sleep_for(context_.clock, kRetryDelay);
+  }
+}
+
+Future<> Restore::begin_generation() {
+  progress_ = "starting a generation";
+  return context_.broadcaster.commit_and_publish([reports = reports_,
+                                                  cut = request_.cut](ClusterRecord& record) -> Result<> {
+    if (cut != kNoCut) {
+      FLOE_RETURN_IF_ERROR(select_cut(record, cut));
+    }
+    for (const auto& member : record.members) {
+      if (member->state == wire::MemberState::kDetached) {
+        continue;
+      }
+      const auto report = reports.find(member->id);
+      member->state = wire::MemberState::kActive;
+      member->process_id = report == reports.end() ? 0 : report->second.process_id;
+      if (report != reports.end()) {
+        member->is_battery = report->second.is_battery;
+        record.epoch = std::max(record.epoch, report->second.highest_epoch);
+      }
+    }
+    ++record.generation;
+    record.epoch += kEpochGap;
+    record.mode = wire::Mode::kRestoring;
+    record.base_cut = cut == kNoCut ? get_last_cut(record) : cut;
+    record.preparing_cut = kNoCut;
+    record.is_alarmed = record.is_reassigning = false;
+    record.departing_nodes.clear();
+    record.regions.clear();
+    record.exports.clear();
+    record.homes = list_infrastructure_nodes(record);
+    if (record.cuts.empty()) {
+      wire::PlacementMapT empty_map;
+      empty_map.version = record.placement ? record.placement->version : 0;
+      record.placement = std::make_unique<wire::PlacementMapT>(plan_placement(empty_map, {.holders = record.homes}));
+    }
+    return Ok{};
+  });
+}
+
+std::vector<NodeId> Restore::list_lost_disks() const {
+  const ClusterRecord& record = context_.get_record();
+  return list_members(record, [&](const wire::MemberT& member) {
+    const auto report = reports_.find(member.id);
+    return !record.cuts.empty() && depends_on_node(*record.placement, member.id) &&
+           (report == reports_.end() || report->second.disk_id != member.disk_id);
+  });
+}
+
+Future<wire::CutRootT> Restore::load_cut(wire::StoredCutT cut) {
+  // Pages load on demand, so their absence must be ruled out now.
+  if (const std::vector<NodeId> lost_disks = list_lost_disks();
+      lost_disks.size() > get_redundancy(*context_.get_record().placement)) {
+    progress_ = fmt::format("checking cut {} without the disks of {}", cut.id, describe_nodes(lost_disks));
+    const wire::VerifyReplyT verdict = co_await verify_cut(*this, context_, get_store_(), cut);
+    if (!verdict.is_restorable) {
+      co_return make_error(ErrorCode::kDataLoss, "the disks of {} are missing or empty; {}", describe_nodes(lost_disks),
+                           verdict.problems.empty() ? "" : verdict.problems.front());
+    }
+  }
+
+  progress_ = fmt::format("loading cut {}", cut.id);
+  wire::CutRootT root = co_await read_cut_root(get_store_(), *cut.root);
+  std::map<NodeId, wire::LoadManifestsRequestT> requests;
+  assign_manifests(root, list_participants(context_.get_record()), requests);
+  for (auto& [node, request] : requests) {
+    request.is_paused = request_.is_paused;
+  }
+  co_await context_.supervise(context_.broadcaster.call_each(requests, kForever));
+
+  const wire::CheckOwnershipRequestT check;
+  const auto summaries = co_await context_.gather_supervised<wire::OwnershipSummaryT>(check);
+  const uint64_t page_count = co_await check_single_ownership(summaries);
+  if (page_count != root.page_count) {
+    co_return make_error(ErrorCode::kDataLoss, "{} pages have an owner, but the cut has {}", page_count,
+                         root.page_count);
+  }
+  co_return std::move(root);
+}
+
+Future<> Restore::fail_for_unreadable_cut(CutId cut, Error cause) {
+  const std::vector<NodeId> nodes = list_participants(context_.get_record());
+  const bool has_node_failed =
+      !context_.monitor.select_unreachable(nodes).empty() || !context_.monitor.select_restarted(nodes).empty();
+  if (has_node_failed) {
+    co_return make_error(ErrorCode::kUnavailable, "{}", cause.message);
+  }
+  std::string advice = "no older cut is whole";
+  const ClusterRecord record = context_.get_record();
+  for (const auto& older : std::views::reverse(record.cuts)) {
+    if (older->id < cut) {
+      const Result<wire::VerifyReplyT> verdict = co_await verify_cut(*this, context_, get_store_(), *older).as_result();
+      if (verdict && verdict->is_restorable) {
+        advice = fmt::format("the older cut {} is whole", older->id);
+        break;
+      }
+    }
+  }
+  co_return make_error(ErrorCode::kDataLoss, "cut {} cannot be restored: {}; {}", cut, cause.message, advice);
+}
+
+Future<> Restore::commit(wire::CutRootT root) {
+  return context_.broadcaster.commit_and_publish([reports = reports_, lost_disks = list_lost_disks(),
+                                                  root = std::move(root)](ClusterRecord& record) mutable -> Result<> {
+    for (const auto& member : record.members) {
+      if (const auto report = reports.find(member->id); report != reports.end()) {
+        member->disk_id = report->second.disk_id;
+      } else {
+        member->state = wire::MemberState::kDetached;
+      }
+    }
+    *record.placement = plan_placement(*record.placement, {.holders = record.homes, .lost_nodes = lost_disks});
+    record.regions = std::move(root.regions);
+    record.mode = wire::Mode::kRunning;
+    return Ok{};
+  });
+}
+
+}  // namespace floe

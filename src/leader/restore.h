@@ -1,0 +1,43 @@
+#pragma once
+
+#include <string>
+
+#include "leader/leader_context.h"
+#include "store/store.h"
+#include "wire/admin.fbs.h"
+
+namespace floe {
+
+/// One attempt to start a new generation from a cut, or from nothing if there is none.
+///
+/// Nodes that are absent stay members, and the placement map stays as it is, until the cut has been found readable.
+/// A failed attempt therefore changes nothing that a later one needs.
+class Restore : public AsyncScope {
+ public:
+  /// `get_store` returns this node's store in the current generation.
+  Restore(const LeaderContext& context, Function<Store&()> get_store, wire::RestoreRequestT request);
+
+  /// Fails with kDataLoss, saying what is missing, if the cut cannot be read. Nodes that are silent for the node
+  /// timeout are left out; `known_silence` is how long the caller has already waited for them.
+  Future<wire::RestoreReplyT> run(Duration known_silence);
+
+  const std::string& get_progress() const { return progress_; }
+
+ private:
+  /// Fills `reports_`.
+  Future<> find_present_nodes(Duration known_silence);
+  Future<> begin_generation();
+  std::vector<NodeId> list_lost_disks() const;
+  Future<wire::CutRootT> load_cut(wire::StoredCutT cut);
+  /// Always fails: with kUnavailable if a node has just died, and otherwise with kDataLoss.
+  Future<> fail_for_unreadable_cut(CutId cut, Error cause);
+  Future<> commit(wire::CutRootT root);
+
+  const LeaderContext& context_;
+  Function<Store&()> get_store_;
+  wire::RestoreRequestT request_;
+  std::map<NodeId, wire::NodeReportT> reports_;  ///< Of the nodes that take part.
+  std::string progress_;
+};
+
+}  // namespace floe

@@ -1,0 +1,101 @@
+#include "leader/stop_controller.h"
+
+#include "control/timing.h"
+
+namespace floe {
+
+StopController::StopController(const LeaderContext& context)
+    : context_(context),
+      epoch_(context.get_record().epoch),
+      is_frozen_(context.get_record().mode == wire::Mode::kFrozen || context.get_record().is_alarmed) {}
+
+Future<> StopController::activate() {
+  is_active_ = true;
+  return send_directive();
+}
+
+std::unique_ptr<wire::DirectiveT> StopController::get_directive() const {
+  return std::make_unique<wire::DirectiveT>(
+      wire::DirectiveT{.term = context_.get_record().term,
+                       .sequence = sequence_,
+                       .record_version = context_.broadcaster.get_published_version(),
+                       .epoch = epoch_,
+                       .stop_level = static_cast<uint8_t>(get_level()),
+                       .must_hold_jobs = is_holding_jobs_ || is_frozen_,
+                       .must_flush_eagerly = is_flushing_eagerly_,
+                       .capture_epoch = capture_epoch_,
+                       .closed_nodes = closed_nodes_});
+}
+
+Future<StopController::Permit> StopController::acquire() {
+  const AsyncMutex::Lock lock = co_await mutex_.lock();
+  if (context_.get_record().epoch <= epoch_) {
+    RecordWriter::Mutation begin_epoch = [](ClusterRecord& record) -> Result<> {
+      ++record.epoch;
+      return Ok{};
+    };
+    co_await context_.writer.update(std::move(begin_epoch));
+  }
+  auto release = guard([this] {
+    change(capture_epoch_, Epoch{0});
+    resume();
+  });
+  co_return Permit(this, [lock, release](void* /*controller*/) mutable { release(); });
+}
+
+Future<Epoch> StopController::stop(std::vector<NodeId> nodes, StopLevel level, Duration timeout) {
+  FLOE_CHECK(context_.get_record().epoch > epoch_, "epoch {} has had its stop point", epoch_);
+  epoch_ = context_.get_record().epoch;
+  capture_epoch_ = epoch_;
+  level_ = level;
+  sent_sequence_ = ++sequence_;
+  is_active_ = true;
+  changed_.notify_all();
+
+  const Epoch epoch = epoch_;
+  wire::StopRequestT request;
+  request.directive = get_directive();
+  co_await context_.broadcaster.gather(std::move(nodes), request, timeout);
+  co_return epoch;
+}
+
+void StopController::resume() { change(level_, StopLevel::kRunning); }
+void StopController::set_frozen(bool is_frozen) { change(is_frozen_, is_frozen); }
+void StopController::set_holding_jobs(bool is_holding_jobs) { change(is_holding_jobs_, is_holding_jobs); }
+void StopController::set_flushing_eagerly(bool is_flushing_eagerly) {
+  change(is_flushing_eagerly_, is_flushing_eagerly);
+}
+void StopController::set_closed_nodes(std::vector<NodeId> nodes) { change(closed_nodes_, std::move(nodes)); }
+
+Future<> StopController::send_directive() {
+  sent_sequence_ = sequence_;
+  wire::DirectiveRequestT request;
+  request.directive = get_directive();
+  std::vector<NodeId> nodes = list_participants(context_.get_record());
+  std::erase_if(nodes, [this](NodeId node) { return !context_.monitor.is_reachable(node); });
+  // A node that misses it gets it with a heartbeat.
+  co_await context_.broadcaster.gather(std::move(nodes), request, kAnswerTimeout).as_result();
+  co_return Ok{};
+}
+
+StopLevel StopController::get_level() const {
+  return is_frozen_ ? std::max(level_, StopLevel::kWritesStopped) : level_;
+}
+
+// Changes that are made together are sent together.
+template <typename Value>
+void StopController::change(Value& field, Value value) {
+  if (field == value) {
+    return;
+  }
+  field = std::move(value);
+  ++sequence_;
+  changed_.notify_all();
+  post(guard([this] {
+    if (is_active_ && sent_sequence_ < sequence_) {
+      send_directive().detach();
+    }
+  }));
+}
+
+}  // namespace floe

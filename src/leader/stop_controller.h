@@ -1,0 +1,67 @@
+#pragma once
+
+#include "coherence/page_access.h"
+#include "leader/leader_context.h"
+
+namespace floe {
+
+/// A stop point that is not a cut gives up after this long, since it stalls every writer.
+inline constexpr Duration kMaxStopTime = 5s;
+
+/// Owns the directive that every node obeys, and runs one stop point at a time.
+class StopController : public AsyncScope {
+ public:
+  /// The right to stop the cluster. Destroying it resumes the cluster, unless it is frozen.
+  using Permit = std::shared_ptr<void>;
+
+  /// Nodes keep their previous directive until `activate`.
+  explicit StopController(const LeaderContext& context);
+  Future<> activate();
+  bool is_active() const { return is_active_; }
+
+  /// Returns what every node must be doing now.
+  std::unique_ptr<wire::DirectiveT> get_directive() const;
+
+  /// Waits for any other stop point to end, and commits an unused epoch.
+  Future<Permit> acquire();
+  /// Begins that epoch, and completes once all of `nodes` are stopped at `level`. Call it once for each Permit.
+  /// Nodes keep a capture of this epoch until the Permit is destroyed.
+  Future<Epoch> stop(std::vector<NodeId> nodes, StopLevel level, Duration timeout);
+  /// Ends the stop while keeping the Permit.
+  void resume();
+
+  /// Whether writes are stopped now, by a stop point or a freeze.
+  bool are_writes_stopped() const { return get_level() >= StopLevel::kWritesStopped; }
+  bool is_frozen() const { return is_frozen_; }
+  Future<> wait_for_change() { return changed_.wait(); }
+
+  // Each of these changes the directive and sends it.
+  void set_frozen(bool is_frozen);
+  void set_holding_jobs(bool is_holding_jobs);
+  void set_flushing_eagerly(bool is_flushing_eagerly);
+  void set_closed_nodes(std::vector<NodeId> nodes);
+
+  /// Completes once every reachable node has the current directive.
+  Future<> send_directive();
+
+ private:
+  StopLevel get_level() const;
+  template <typename Value>
+  void change(Value& field, Value value);
+
+  const LeaderContext& context_;
+  AsyncMutex mutex_;
+  Condition changed_;
+  bool is_active_ = false;
+  uint64_t sequence_ = 1;
+  uint64_t sent_sequence_ = 0;
+  Epoch epoch_;
+  Epoch capture_epoch_ = 0;
+  StopLevel level_ = StopLevel::kRunning;
+  bool is_frozen_;
+  bool is_holding_jobs_ = false;
+  bool is_flushing_eagerly_ = false;
+  std::vector<NodeId> closed_nodes_;
+};
+
+}  // namespace floe

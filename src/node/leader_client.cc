@@ -1,0 +1,64 @@
+#include "node/leader_client.h"
+
+#include "control/timing.h"
+
+namespace floe {
+namespace {
+
+/// A request that waits this long for a ready leader is refused, whatever its timeout, unless it may have had effect.
+constexpr Duration kMaxRefusalTime = 60s;
+
+}  // namespace
+
+Future<Packet> LeaderClient::call_packet(Function<Packet(Duration)> encode_request, Generation generation,
+                                         Duration timeout) {
+  Clock& clock = router_.get_clock();
+  const TimePoint start_time = clock.now();
+  const TimePoint deadline = start_time + timeout;
+  bool may_have_effect = false;
+  std::string obstacle = "the cluster has no leader";
+  while (clock.now() < deadline && (may_have_effect || clock.now() - start_time < kMaxRefusalTime)) {
+    if (generation != kAnyGeneration && generation < replica_.get_record().generation) {
+      co_return make_error(ErrorCode::kRolledBack, "generation {} has ended with a restore", generation);
+    }
+    if (replica_.has_detached()) {
+      obstacle = "this node is detached";
+      break;
+    }
+    if (replica_.get_leader_silence() < kAnswerTimeout) {
+      const Duration remaining_time = deadline - clock.now();
+      Result<Packet> reply =
+          co_await call_current_leader(encode_request(remaining_time), generation, remaining_time).as_result();
+      const bool is_failure = reply && wire::read_envelope(*reply)->type == wire::get_type_id<wire::FailureT>();
+      const Error error = !reply ? reply.error() : wire::decode_error(*reply, "");
+      if (reply && (!is_failure || (error.code != ErrorCode::kUnavailable && error.code != ErrorCode::kDisconnected))) {
+        co_return reply;
+      }
+      may_have_effect = may_have_effect || error.code != ErrorCode::kUnavailable;
+      obstacle = error.message;
+    }
+    co_await sleep_for(clock, std::min(kRetryDelay / 4, deadline - clock.now()));
+  }
+  co_return Error{may_have_effect ? ErrorCode::kTimeout : ErrorCode::kUnavailable, obstacle};
+}
+
+Future<Packet> LeaderClient::call_current_leader(Packet request, Generation generation, Duration timeout) {
+  const NodeId leader = replica_.get_leader();
+  const uint64_t term = replica_.get_promised_term();
+  auto reply = std::make_shared<Promise<Packet>>();
+  router_.call(leader, Lane::kControl, std::move(request), generation, timeout).then([reply](Result<Packet> result) {
+    reply->set(std::move(result));
+  });
+  watch_term(reply, leader, term).detach();
+  return reply->get_future();
+}
+
+Future<> LeaderClient::watch_term(std::shared_ptr<Promise<Packet>> reply, NodeId leader, uint64_t term) {
+  while (reply->is_pending() && replica_.get_promised_term() == term) {
+    co_await sleep_for(router_.get_clock(), kRetryDelay);
+  }
+  reply->set(make_error(ErrorCode::kDisconnected, "node {} stopped leading before it answered", leader));
+  co_return Ok{};
+}
+
+}  // namespace floe

@@ -1,0 +1,187 @@
+#include "node/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include "control/cut_agent.h"
+#include "control/election.h"
+#include "control/maintenance_agent.h"
+#include "leader/leader.h"
+#include "node/admin_service.h"
+#include "node/region_service.h"
+
+namespace floe {
+
+class Node::Components : public AsyncScope {
+ public:
+  Components(const Environment& environment, NodeOptions options)
+      : environment_(environment),
+        options_(std::move(options)),
+        router_(options_.id, environment.clock, environment.network, environment.random),
+        tree_(router_, environment.random),
+        storage_(environment.clock, environment.disk, options_.disk_size),
+        replica_(router_, environment.random, environment.disk, options_, [this] { handle_record_change(); }),
+        ensembles_(router_, environment.random, environment.metadata, replica_),
+        bootstrap_(router_, options_, replica_, ensembles_, storage_,
+                   [this](StoredRecord stored) { lead(std::move(stored), true); }),
+        election_(router_, replica_, ensembles_, [this](StoredRecord stored) { lead(std::move(stored), false); }),
+        leader_client_(router_, replica_),
+        admin_(options_, environment.clock, clients_, replica_, bootstrap_, leader_client_),
+        messenger_(router_, kAnyGeneration),
+        handlers_(clients_, kAnyGeneration) {
+    handlers_.serve<wire::PingRequestT>([this](ClientId /*client*/, auto /*request*/) -> Future<> {
+      if (replica_.has_detached()) {
+        return make_detached_error();
+      }
+      return Ok{};
+    });
+  }
+
+  Future<> run() {
+    co_await replica_.open();
+    co_await storage_.open();
+    messenger_.serve<wire::HeartbeatT>([this](NodeId leader, const auto& heartbeat) -> Future<wire::NodeReportT> {
+      return handle_heartbeat(leader, heartbeat);
+    });
+    election_.run().detach();
+    co_await bootstrap_.run();
+    co_return Ok{};
+  }
+
+  void handle_client_request(ClientId client, const Packet& request, wire::ClientDispatcher::ReplySink reply_sink) {
+    const Result<wire::Envelope> envelope = wire::read_envelope(request);
+    const Generation generation = envelope ? envelope->generation : kAnyGeneration;
+    if (generation != kAnyGeneration && (!generation_ || generation != generation_->participant.get_generation())) {
+      reply_sink(wire::encode_error(
+          replica_.has_detached()
+              ? make_detached_error()
+              : make_error(ErrorCode::kRolledBack, "generation {} has ended with a restore", generation)));
+      return;
+    }
+    if (const Result<> result = clients_.dispatch(client, request, std::move(reply_sink)); !result) {
+      spdlog::debug("refused a request of client {}: {}", client, result.error().message);
+    }
+  }
+
+  void handle_client_closed(ClientId client) {
+    if (generation_) {
+      generation_->participant.handle_client_closed(client);
+      generation_->regions.handle_client_closed(client);
+    }
+  }
+
+ private:
+  struct GenerationComponents {
+    explicit GenerationComponents(Components& node)
+        : participant(node.environment_, node.options_, node.router_, node.clients_, node.storage_, node.replica_,
+                      [&node] { return node.request_checkpoint(); }),
+          cuts(node.router_, node.replica_, participant),
+          maintenance(node.router_, node.replica_, participant),
+          regions(node.clients_, node.environment_.random, node.replica_, participant, node.leader_client_) {}
+
+    Participant participant;
+    CutAgent cuts;
+    MaintenanceAgent maintenance;
+    RegionService regions;
+  };
+
+  Error make_detached_error() const { return make_error(ErrorCode::kDisconnected, "node {} is detached", options_.id); }
+
+  // The record alone decides which roles this node has.
+  void handle_record_change() {
+    const ClusterRecord& record = replica_.get_record();
+    ensembles_.handle_record_change();
+    if (record.leader != options_.id) {
+      leader_.reset();
+    }
+    const bool is_participant = replica_.find_own_member() != nullptr && !replica_.has_detached();
+    if (generation_ && (!is_participant || generation_->participant.get_generation() != record.generation)) {
+      spdlog::info("leaving generation {}", generation_->participant.get_generation());
+      generation_.reset();
+    }
+    if (is_participant) {
+      if (!generation_) {
+        generation_ = std::make_unique<GenerationComponents>(*this);
+      }
+      generation_->participant.handle_record_change();
+    }
+  }
+
+  void lead(StoredRecord stored, bool has_formed) {
+    leader_.reset();
+    const uint64_t term = stored.record.term;
+    replica_.adopt(std::move(stored.record));
+    if (!replica_.record_leader_contact(options_.id, term)) {
+      return;
+    }
+    Leader::Hooks hooks{.get_store = [this]() -> Store& { return generation_->participant.get_store(); },
+                        .on_deposed = [this] { post(leader_->guard([this] { leader_.reset(); })); }};
+    leader_ =
+        std::make_unique<Leader>(options_, router_, tree_, replica_, ensembles_, stored.revision, std::move(hooks));
+    // Formation has already waited for every node that it left out.
+    leader_->run(bootstrap_.get_absent_nodes(), has_formed ? options_.node_timeout : 0s).detach();
+  }
+
+  wire::NodeReportT handle_heartbeat(NodeId leader, const wire::HeartbeatT& heartbeat) {
+    wire::NodeReportT report;
+    if (replica_.record_leader_contact(leader, heartbeat.term)) {
+      if (heartbeat.record_version > 0) {
+        replica_.wait_for_version(leader, heartbeat.term, heartbeat.record_version).detach();
+      }
+      if (generation_ && generation_->participant.get_generation() == heartbeat.generation) {
+        if (heartbeat.directive) {
+          generation_->participant.obey(leader, *heartbeat.directive).detach();
+        }
+        generation_->participant.handle_heartbeat(heartbeat, report);
+      }
+    }
+    report.process_id = replica_.get_process_id();
+    report.disk_id = replica_.get_disk_id();
+    report.is_battery = options_.is_battery;
+    report.promised_term = replica_.get_promised_term();
+    report.is_member_running = ensembles_.is_member_running();
+    report.highest_epoch = storage_.get_highest_epoch();
+    report.disk_used_bytes = storage_.get_used_bytes();
+    report.disk_capacity_bytes = storage_.get_capacity_bytes();
+    report.disk_size_bytes = options_.disk_size != 0 ? options_.disk_size : report.disk_capacity_bytes;
+    report.disk_rate = storage_.get_write_rate();
+    return report;
+  }
+
+  Future<> request_checkpoint() {
+    const wire::CutRequestT request{.kind = wire::CutKind::kCheckpoint};
+    co_await admin_.save_cut(request);
+    co_return Ok{};
+  }
+
+  Environment environment_;
+  NodeOptions options_;
+  wire::Router router_;
+  wire::FanoutTree tree_;
+  wire::ClientDispatcher clients_;
+  FragmentStorage storage_;
+  Replica replica_;
+  EnsembleHost ensembles_;
+  Bootstrap bootstrap_;
+  Election election_;
+  LeaderClient leader_client_;
+  AdminService admin_;
+  wire::Messenger messenger_;
+  wire::ClientHandlers handlers_;
+  std::unique_ptr<GenerationComponents> generation_;
+  std::unique_ptr<Leader> leader_;
+};
+
+Node::Node(const Environment& environment, NodeOptions options)
+    : components_(std::make_unique<Components>(environment, std::move(options))) {}
+
+Node::~Node() = default;
+
+Future<> Node::run() { return components_->run(); }
+
+void Node::handle_client_request(ClientId client, const Packet& request, wire::ClientDispatcher::ReplySink reply_sink) {
+  components_->handle_client_request(client, request, std::move(reply_sink));
+}
+
+void Node::handle_client_closed(ClientId client) { components_->handle_client_closed(client); }
+
+}  // namespace floe

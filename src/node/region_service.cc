@@ -1,0 +1,114 @@
+#include "node/region_service.h"
+
+#include "control/cut_format.h"
+#include "leader/region_registry.h"
+#include "wire/transfer_limit.h"
+
+namespace floe {
+
+RegionService::RegionService(wire::ClientDispatcher& clients, Random& random, Replica& replica,
+                             Participant& participant, LeaderClient& leader)
+    : handlers_(clients, participant.get_generation()),
+      random_(random),
+      replica_(replica),
+      participant_(participant),
+      leader_(leader) {
+  handlers_.serve<wire::AttachRequestT>([this](ClientId /*client*/, auto /*request*/) -> Future<wire::AttachReplyT> {
+    if (!participant_.is_serving()) {
+      return make_error(ErrorCode::kUnavailable, "the cluster is restoring");
+    }
+    return wire::AttachReplyT{.generation = participant_.get_generation()};
+  });
+  handlers_.serve<wire::OpenRegionRequestT>([this](ClientId /*client*/, auto request) { return open_region(request); });
+  handlers_.serve<wire::DeleteRegionRequestT>([this](ClientId /*client*/, auto request) {
+    return leader_.call(request, participant_.get_generation(), kForever);
+  });
+  handlers_.serve<wire::OpenExportRequestT>(
+      [this](ClientId client, auto request) { return open_export(client, std::move(request)); });
+  handlers_.serve<wire::ReadExportRequestT>(
+      [this](ClientId client, auto request) { return read_export(client, request); });
+}
+
+void RegionService::handle_client_closed(ClientId client) {
+  if (const auto closed = exports_.extract(client)) {
+    const wire::ReleaseExportRequestT request{.lease_id = closed.mapped()->lease_id};
+    leader_.call(request, participant_.get_generation(), kForever).detach();
+  }
+}
+
+// A deletion reaches every node before it is reported, so a region that this node knows still exists.
+Future<wire::RegionT> RegionService::open_region(const wire::OpenRegionRequestT& request) {
+  if (Result<wire::RegionT> region = open_existing_region(replica_.get_record(), request);
+      !region.has_error(ErrorCode::kNotFound)) {
+    return region;
+  }
+  return leader_.call<wire::RegionT>(request, participant_.get_generation(), kForever);
+}
+
+Future<wire::OpenExportReplyT> RegionService::open_export(ClientId client, wire::OpenExportRequestT request) {
+  handle_client_closed(client);
+  const auto opened = std::make_shared<Export>(Export{.lease_id = random_()});
+  exports_[client] = opened;
+  const wire::LeaseExportRequestT lease_request{
+      .region = request.region, .cut = request.cut, .lease_id = opened->lease_id};
+  const auto lease =
+      co_await leader_.call<wire::LeaseExportReplyT>(lease_request, participant_.get_generation(), kForever);
+  if (opened.use_count() == 1) {  // The client closed before the lease existed.
+    const wire::ReleaseExportRequestT release{.lease_id = opened->lease_id};
+    co_await leader_.call(release, participant_.get_generation(), kForever);
+    co_return make_error(ErrorCode::kDisconnected, "the export was closed");
+  }
+
+  const wire::CutRootT root = co_await read_cut_root(participant_.get_store(), *lease.root);
+  const wire::RegionT* region = find_region(root.regions, request.region);
+  if (region == nullptr) {
+    co_return make_error(ErrorCode::kNotFound, "{} no region named \"{}\"",
+                         request.cut == kNoCut ? "there is" : fmt::format("cut {} has", request.cut), request.region);
+  }
+  const PageRun pages{region->first_page, count_pages(region->size)};
+  std::vector<Future<wire::ManifestT>> manifests;
+  for (const auto& reference : root.manifests) {
+    manifests.push_back(read_manifest(participant_.get_store(), *reference));
+  }
+  for (Future<wire::ManifestT>& pending : manifests) {
+    const wire::ManifestT manifest = co_await std::move(pending);
+    std::ranges::copy_if(manifest.owned, std::back_inserter(opened->extents), [&](const wire::OwnedExtent& extent) {
+      return pages.contains(extent.first_page()) && extent.location().stripe() != 0;
+    });
+  }
+  std::ranges::sort(opened->extents, {}, &wire::OwnedExtent::first_page);
+  opened->region = *region;
+  co_return wire::OpenExportReplyT{.size = region->size};
+}
+
+Future<wire::WithPayload<wire::AcknowledgementT>> RegionService::read_export(ClientId client,
+                                                                             wire::ReadExportRequestT request) {
+  const auto found = exports_.find(client);
+  const uint64_t region_size = found == exports_.end() ? 0 : found->second->region.size;
+  if (request.offset % kPageSize != 0 || request.size > wire::kMaxTransferSize || request.offset >= region_size ||
+      request.size > region_size - request.offset) {
+    co_return make_error(ErrorCode::kInvalidArgument, "cannot read {} bytes at offset {} of an export of {} bytes",
+                         request.size, request.offset, region_size);
+  }
+  const Export& opened = *found->second;
+  const PageRun range{opened.region.first_page + request.offset / kPageSize, count_pages(request.size)};
+  std::vector<std::pair<PageIndex, Future<Buffer>>> reads;
+  const auto get_end = [](const wire::OwnedExtent& extent) { return get_run(extent).end(); };
+  for (auto extent = std::ranges::upper_bound(opened.extents, range.first, {}, get_end);
+       extent != opened.extents.end() && extent->first_page() < range.end(); ++extent) {
+    const PageIndex first = std::max(range.first, extent->first_page());
+    const auto page_count = static_cast<uint32_t>(std::min(range.end(), get_end(*extent)) - first);
+    reads.emplace_back(first, participant_.get_store().read_pages(
+                                  advance_location(extent->location(), first - extent->first_page()), page_count));
+  }
+
+  const Buffer data = Buffer::allocate(range.get_byte_count());
+  std::ranges::fill(data.span(), std::byte{0});
+  for (auto& read : reads) {
+    const Buffer pages = co_await std::move(read.second);
+    std::ranges::copy(pages.span(), data.data() + (read.first - range.first) * kPageSize);
+  }
+  co_return wire::WithPayload<wire::AcknowledgementT>{{}, data.slice(0, request.size)};
+}
+
+}  // namespace floe
