@@ -1,7 +1,4 @@
 add_subdirectory(env)
-if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/node/node.cc)
-  return()
-endif()
 
 find_package(CLI11 REQUIRED)
 floe_add_library(floe_sim floe_sim_env floe_node)

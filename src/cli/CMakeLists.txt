@@ -5,12 +5,6 @@ floe_add_library(floe_cli floe_client floe_linux floe_node CLI11::CLI11 nlohmann
                  tomlplusplus::tomlplusplus)
 target_compile_definitions(floe_cli PRIVATE FLOE_VERSION="${PROJECT_VERSION}")
 
-# The program links only once Node has an implementation.
-file(GLOB node_sources CONFIGURE_DEPENDS ../node/*.cc)
-if(NOT node_sources)
-  return()
-endif()
-
 # The target `floe` is the client library.
 add_executable(floe_program main.cc)
 set_target_properties(floe_program PROPERTIES OUTPUT_NAME floe)
