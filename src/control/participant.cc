@@ -6,6 +6,8 @@
 namespace floe {
 namespace {
 
+constexpr uint64_t kMaxStoreBufferSize = uint64_t{64} << 20;
+
 StopLevel get_stop_level(const wire::DirectiveT& directive) {
   return std::min(static_cast<StopLevel>(directive.stop_level), StopLevel::kAllStopped);
 }
@@ -28,6 +30,9 @@ Participant::Participant(const Environment& environment, const NodeOptions& opti
       directive_{.epoch = replica.get_record().epoch, .stop_level = static_cast<uint8_t>(StopLevel::kAllStopped)} {
   mapping_.reset(generation_);
   store_.set_epoch(directive_.epoch);
+  if (options.memory_limit != 0) {
+    store_.set_buffer_limit(std::min(kMaxStoreBufferSize, options.memory_limit / 4));
+  }
   messenger_.serve<wire::DirectiveRequestT>(
       [this](NodeId leader, auto request) { return obey(leader, *request.directive); });
   messenger_.serve<wire::StopRequestT>(
