@@ -4,7 +4,8 @@ project(floe VERSION 0.1.0 DESCRIPTION "Shared virtual memory that freezes to di
 if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
 endif()
-option(FLOE_BUILD_TESTS "Build the unit tests, the simulator, the test clients and the benchmarks" ON)
+option(FLOE_BUILD_TESTS "Build the unit tests, the simulator, the test clients and the benchmarks" OFF)
+set(FLOE_SANITIZERS "" CACHE STRING "The value of -fsanitize, such as address,undefined or thread")
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -16,6 +17,10 @@ set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
 # GCC 12 reports false positives for std::variant and std::string in optimized builds (GCC bugs 80635 and 105651).
 add_compile_options("$<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-maybe-uninitialized;-Wno-restrict>")
+if(FLOE_SANITIZERS)
+  add_compile_options(-fsanitize=${FLOE_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${FLOE_SANITIZERS})
+endif()
 
 set(CMAKE_INSTALL_LIBDIR lib)
 include(GNUInstallDirs)
