@@ -1,2 +1,3 @@
 add_subdirectory(client)
 add_subdirectory(task_api)
+add_subdirectory(programs)

@@ -1,0 +1,5 @@
+find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+
+add_executable(floe-workload workload.cc)
+target_link_libraries(floe-workload PRIVATE floe floe_base CLI11::CLI11 nlohmann_json::nlohmann_json)
