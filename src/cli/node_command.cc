@@ -10,6 +10,7 @@
 #include "base/system_error.h"
 #include "cli/node_configuration.h"
 #include "cli/node_launcher.h"
+#include "cli/rate_reloader.h"
 #include "linux/client_server.h"
 #include "linux/direct_disk.h"
 #include "linux/etcd_metadata_store.h"
@@ -55,7 +56,7 @@ Result<> prepare_process() {
   return Ok{};
 }
 
-Result<> run_on_linux(const NodeConfiguration& configuration) {
+Result<> run_on_linux(const NodeConfiguration& configuration, const Path& configuration_path) {
   const NodeOptions& options = configuration.node;
   const CredentialPaths credentials = get_credential_paths(configuration.credentials_directory);
   EventLoop loop;
@@ -72,6 +73,7 @@ Result<> run_on_linux(const NodeConfiguration& configuration) {
                                                .credentials = credentials,
                                                .bytes_per_second = configuration.network_rate});
   FLOE_RETURN_IF_ERROR(network);
+  RateReloader rate_reloader(loop, configuration_path, **disk, **network);
   EtcdMetadataStore metadata(loop, options.id, configuration.disk_directory / "etcd", credentials);
   ProcessLauncher launcher(loop, configuration.socket);
   const Environment environment{loop, random, **network, **disk, **mapping, metadata, launcher};
@@ -98,7 +100,7 @@ Result<Report> run_node(const NodeCommandOptions& options) {
   FLOE_RETURN_IF_ERROR(prepare_process());
   const Result<NodeConfiguration> configuration = load_configuration(options);
   FLOE_RETURN_IF_ERROR(configuration);
-  FLOE_RETURN_IF_ERROR(run_on_linux(*configuration));
+  FLOE_RETURN_IF_ERROR(run_on_linux(*configuration, options.configuration_path));
   return Report();
 }
 

@@ -28,17 +28,23 @@ Duration get_transfer_time(size_t byte_count, uint64_t bytes_per_second) {
 
 }  // namespace
 
-LinkThrottle::LinkThrottle(uint64_t bytes_per_second)
-    : limiter_(bytes_per_second, kIdleBurst),
-      quantum_(choose_quantum(bytes_per_second)),
-      control_allowance_(get_transfer_time(quantum_, bytes_per_second) + 1ms) {}
+LinkThrottle::LinkThrottle(uint64_t bytes_per_second) : limiter_(0, kIdleBurst) { set_rate(bytes_per_second); }
+
+void LinkThrottle::set_rate(uint64_t bytes_per_second) {
+  const std::lock_guard lock(mutex_);
+  limiter_.set_rate(bytes_per_second);
+  is_limited_ = bytes_per_second != 0;
+  quantum_ = choose_quantum(bytes_per_second);
+  control_allowance_ = get_transfer_time(quantum_, bytes_per_second) + 1ms;
+}
 
 TimePoint LinkThrottle::reserve(TimePoint now, size_t byte_count) {
   return limiter_.reserve(backlogged_count_ > 0 ? now - kMaxCatchUp : now, byte_count);
 }
 
 TimePoint LinkThrottle::acquire(Client& client, TimePoint now, size_t byte_count) {
-  if (!is_limited()) {
+  // A client that was queued when the limit was removed must still wake the next one.
+  if (!is_limited() && !client.is_queued) {
     return now;
   }
   const std::lock_guard lock(mutex_);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <deque>
 #include <mutex>
 
@@ -32,7 +33,9 @@ class LinkThrottle {
   /// A `bytes_per_second` of 0 is unlimited.
   explicit LinkThrottle(uint64_t bytes_per_second);
 
-  bool is_limited() const { return limiter_.get_rate() != 0; }
+  void set_rate(uint64_t bytes_per_second);
+
+  bool is_limited() const { return is_limited_; }
   size_t get_quantum() const { return quantum_; }
 
   /// Returns `now` if `client` may transfer `byte_count` bytes, which are then charged. Otherwise returns the time at
@@ -49,8 +52,9 @@ class LinkThrottle {
 
   std::mutex mutex_;
   RateLimiter limiter_;
-  const size_t quantum_;
-  const Duration control_allowance_;
+  std::atomic<bool> is_limited_ = false;
+  std::atomic<size_t> quantum_ = 0;
+  Duration control_allowance_{};
   size_t backlogged_count_ = 0;
   std::array<std::deque<Client*>, 2> queue_by_lane_;
 };

@@ -133,6 +133,11 @@ class TlsNetworkImpl final : public TlsNetwork {
     }
   }
 
+  void set_rate(uint64_t bytes_per_second) override {
+    context_.send_throttle.set_rate(bytes_per_second);
+    context_.receive_throttle.set_rate(bytes_per_second);
+  }
+
   const std::string& get_address() const override { return context_.listening_address; }
 
   void set_receiver(Receiver receiver) override {

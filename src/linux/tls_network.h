@@ -30,6 +30,8 @@ class TlsNetwork : public Network {
 
   /// Returns the listening HOST:PORT, with the port that the kernel chose if the configured one was 0.
   virtual const std::string& get_address() const = 0;
+  /// Changes the limit on each direction. The number of worker threads stays as it was chosen for the initial limit.
+  virtual void set_rate(uint64_t bytes_per_second) = 0;
 };
 
 }  // namespace floe

@@ -158,6 +158,13 @@ class LocalCluster:
         for node in nodes:
             (self.get_node_directory(node) / "pid").unlink()  # The id may be reused, so it must get no later signal.
 
+    def set_rates(self, node: int, **rates: str) -> None:
+        """Changes `rates`, such as disk_rate="3MB/s", of a running node, through its configuration and SIGHUP."""
+        path = self.get_node_directory(node) / "node.toml"
+        lines = [line for line in path.read_text().splitlines() if line.partition("=")[0].strip() not in rates]
+        path.write_text("".join(f'{key} = "{rate}"\n' for key, rate in rates.items()) + "\n".join(lines) + "\n")
+        os.kill(self.get_process_group(node), signal.SIGHUP)  # The node is the leader of its group.
+
     def cut_power(self) -> None:
         self.kill_nodes(*self.list_started_nodes())
 
