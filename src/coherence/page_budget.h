@@ -10,12 +10,13 @@ namespace floe {
 /// A limit on a number of pages: the dirty credit, or the frames.
 class PageBudget : public AsyncScope {
  public:
-  PageBudget(Clock& clock, uint64_t limit) : clock_(clock), limit_(limit) {}
+  PageBudget(Clock& clock, uint64_t limit) : clock_(clock), pacing_timer_(clock), limit_(limit) {}
 
   uint64_t get_limit() const { return limit_; }
   uint64_t get_used() const { return used_; }
   uint64_t get_peak() const { return peak_; }
-  uint64_t get_available() const { return limit_ - std::min(limit_, used_); }
+  void reset_peak() { peak_ = used_; }
+  uint64_t get_available() const { return limit_ - std::min(limit_, used_ + withheld_); }
   bool has_waiters() const { return !waiters_.empty(); }
   /// The total time during which some operation waited.
   Duration get_stall_time() const;
@@ -29,16 +30,21 @@ class PageBudget : public AsyncScope {
   void charge(uint64_t page_count);
   /// Waiters are posted, so the caller may charge the pages again before any of them runs.
   void release(uint64_t page_count);
+  /// Like `release`, but the pages become available a few at a time, which turns bursts of releases into a steady rate.
+  void release_gradually(uint64_t page_count);
   /// Posts `retry` once a page is available.
   void wait(Callback retry);
 
  private:
   void wake_waiters_if_available();
+  void release_withheld_pages();
 
   Clock& clock_;
+  Timer pacing_timer_;
   uint64_t limit_;
   uint64_t used_ = 0;
   uint64_t peak_ = 0;
+  uint64_t withheld_ = 0;  ///< Released, but not yet available. At most a quarter of the limit.
   std::vector<Callback> waiters_;
   Callback pressure_handler_ = [] {};
   TimePoint stall_start_time_;

@@ -8,7 +8,7 @@ namespace floe {
 namespace {
 
 /// For this long after a writer has stalled, writeback runs well ahead of the limit, which keeps the store busy.
-constexpr Duration kStallMemory = 1s;
+constexpr Duration kStallMemory = 250ms;
 
 }  // namespace
 
@@ -43,10 +43,23 @@ void Writeback::forget(PageIndex page) {
   }
 }
 
-void Writeback::set_limits(uint64_t credit_count, uint64_t max_written_count) {
-  credit_count_ = credit_count;
-  max_written_count_ = max_written_count;
-  pages_.dirty.set_limit(std::min(credit_count, max_written_count - std::min(max_written_count, written_count_)));
+void Writeback::set_limits(const DirtyLimits& limits) {
+  limits_ = limits;
+  if (limits.target_count > credit_count_ + credit_count_ / 2) {
+    last_stall_time_.reset();
+    may_request_credit_ = true;
+  }
+  const uint64_t occupied_count =
+      std::max(pages_.dirty.get_used(), pages_.dirty.get_limit() - pages_.dirty.get_available());
+  set_credit_count(std::min(std::max(std::min(credit_count_, occupied_count), limits.target_count), limits.max_count));
+}
+
+void Writeback::set_credit_count(uint64_t credit_count) {
+  if (credit_count < std::exchange(credit_count_, credit_count) && credit_count < pages_.dirty.get_peak()) {
+    pages_.dirty.reset_peak();
+  }
+  const uint64_t space_count = limits_.max_written_count - std::min(limits_.max_written_count, written_count_);
+  pages_.dirty.set_limit(std::min(credit_count_, space_count));
 }
 
 void Writeback::reduce_to(uint64_t page_count) {
@@ -119,19 +132,37 @@ void Writeback::handle_pressure() {
   if (pages_.dirty.has_waiters()) {
     last_stall_time_ = clock_.now();
   }
+  request_credit_if_needed();
   if (has_work_.has_waiters() && has_work()) {
     has_work_.notify_all();
   }
 }
 
+void Writeback::request_credit_if_needed() {
+  const uint64_t dirty_count = pages_.dirty.get_used();
+  if (4 * dirty_count <= credit_count_) {
+    may_request_credit_ = true;
+  } else if (2 * dirty_count >= credit_count_ && !is_requesting_credit_ && std::exchange(may_request_credit_, false)) {
+    is_requesting_credit_ = true;
+    credit_requester_().then(guard([this](const Result<>& /*result*/) {
+      is_requesting_credit_ = false;
+      handle_pressure();
+    }));
+  }
+}
+
+bool Writeback::has_stalled_recently() const {
+  return last_stall_time_ && clock_.now() - *last_stall_time_ < kStallMemory;
+}
+
 // Well below the limit nothing is written back, since a hot page would only be dirtied again.
 uint64_t Writeback::get_excess_count() const {
-  const uint64_t limit = pages_.dirty.get_limit();
-  uint64_t target = limit - limit / 16;
+  const uint64_t limit = std::min(pages_.dirty.get_limit(), limits_.target_count);
+  uint64_t target = has_stalled_recently() ? limit / 4 : limit - limit / 16;
   if (is_eager_) {
     target = 0;
-  } else if (unbatched_count_ > limit / 2 && clock_.now() - last_stall_time_ < kStallMemory) {
-    target = limit / 2;
+  } else if (is_requesting_credit_) {
+    target = unbatched_count_;
   }
   return std::max(std::min(requested_count_, unbatched_count_), unbatched_count_ - std::min(unbatched_count_, target));
 }
@@ -260,9 +291,14 @@ void Writeback::complete_batch(uint64_t first_slot, const wire::Location& locati
     }
   }
   written_count_ += batch.slots.size();
-  set_limits(credit_count_, max_written_count_);
   pages_.frames.release(batch.copy_on_write_count);
-  pages_.dirty.release(batch.slots.size());
+  if (has_stalled_recently()) {
+    pages_.dirty.release_gradually(batch.slots.size());
+  } else {
+    pages_.dirty.release(batch.slots.size());
+  }
+  const uint64_t surplus_count = credit_count_ - std::min(credit_count_, limits_.target_count);
+  set_credit_count(credit_count_ - std::min(surplus_count, divide_rounding_up(batch.slots.size(), 2)));
   complete_capture_if_durable();
   batch_completed_.notify_all();
 }

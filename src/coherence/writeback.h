@@ -19,6 +19,15 @@ struct FlushedPages {
   uint64_t flushed_page_count = 0;
 };
 
+struct DirtyLimits {
+  /// The credit rises to this at once. It falls to it as pages are written back, with writers slowed to half speed.
+  uint64_t target_count = 0;
+  /// The credit falls to this at once, and writers stall until the excess is written back.
+  uint64_t max_count = 0;
+  /// The limit on the sum of the dirty pages and the written count, which the disks have room for.
+  uint64_t max_written_count = 0;
+};
+
 /// Tracks dirty pages, writes them to the store, and captures the owner table for a cut.
 ///
 /// A page is copied into a numbered slot of a batch, and a batch becomes one stripe. A slot takes over the page's dirty
@@ -41,9 +50,14 @@ class Writeback : public AsyncScope {
   /// The pages made durable so far.
   uint64_t get_written_count() const { return written_count_; }
 
-  /// Limits the dirty pages to `credit_count`, and their sum with the written count to `max_written_count`, which the
-  /// disks have room for.
-  void set_limits(uint64_t credit_count, uint64_t max_written_count);
+  void set_limits(const DirtyLimits& limits);
+  /// The most pages that may be dirty.
+  uint64_t get_credit_count() const { return credit_count_; }
+  /// The most pages that have been dirty at once, since the credit last fell below that number.
+  uint64_t get_peak_count() const { return pages_.dirty.get_peak(); }
+  /// `requester` is called when the dirty pages reach half the credit. Until its result is ready, they are not written
+  /// back for lack of credit.
+  void set_credit_requester(Function<Future<>()> requester) { credit_requester_ = std::move(requester); }
 
   /// Starts to write back the least recently dirtied pages until `page_count` of the current ones are left.
   void reduce_to(uint64_t page_count);
@@ -73,7 +87,10 @@ class Writeback : public AsyncScope {
     Promise<FlushedPages> promise;
   };
 
+  void set_credit_count(uint64_t credit_count);
   void handle_pressure();
+  void request_credit_if_needed();
+  bool has_stalled_recently() const;
   uint64_t get_excess_count() const;
   bool has_work() const;
   Future<> submit_batches();
@@ -95,10 +112,13 @@ class Writeback : public AsyncScope {
   uint64_t unbatched_count_ = 0;
   uint64_t written_count_ = 0;
   uint64_t credit_count_ = 0;
-  uint64_t max_written_count_ = 0;
+  DirtyLimits limits_;
   uint64_t requested_count_ = 0;
   bool is_eager_ = false;
-  TimePoint last_stall_time_;
+  std::optional<TimePoint> last_stall_time_;
+  Function<Future<>()> credit_requester_ = []() -> Future<> { return Ok{}; };
+  bool may_request_credit_ = true;
+  bool is_requesting_credit_ = false;
 
   std::map<uint64_t, Batch> batches_;  ///< By the number of the first slot.
   uint64_t next_slot_ = 1;

@@ -47,6 +47,12 @@ uint64_t get_max_credit(double drain_rate, Duration flush_time, uint64_t owned_c
   return std::max(kMinCreditPageCount, (byte_count - std::min(manifest_size, byte_count / 2)) / kPageSize);
 }
 
+void StableLimit::update(uint64_t estimate) {
+  if (value_ > estimate + estimate / 5 || estimate > value_ + value_ / 5) {
+    value_ = estimate;
+  }
+}
+
 std::vector<uint64_t> allocate_credit(std::span<const CreditDemand> demands, uint64_t total_count) {
   std::vector<uint64_t> targets(demands.size());
   uint64_t pool = total_count;
@@ -60,8 +66,8 @@ std::vector<uint64_t> allocate_credit(std::span<const CreditDemand> demands, uin
       std::max(kMinCreditPageCount, total_count / (16 * std::max<size_t>(demands.size(), 1)));
   distribute_up_to([&](const CreditDemand& /*demand*/) { return reserve_count; });
   distribute_up_to([](const CreditDemand& demand) {
-    const bool is_hot = demand.is_short || 4 * demand.dirty_count > demand.previous_grant;
-    return is_hot ? demand.max_credit : 4 * demand.dirty_count;
+    const bool is_hot = demand.is_short || 2 * demand.dirty_count >= demand.previous_grant;
+    return is_hot ? demand.max_credit : 3 * demand.dirty_count;
   });
   distribute_up_to([](const CreditDemand& demand) { return demand.previous_grant; });
   distribute_up_to([](const CreditDemand& demand) { return demand.max_credit; });
@@ -72,6 +78,24 @@ std::vector<uint64_t> allocate_credit(std::span<const CreditDemand> demands, uin
   distribute(total_count - std::min(total_count, held_count), grants, targets);
   std::ranges::transform(grants, targets, grants.begin(), std::ranges::min);
   return grants;
+}
+
+double predict_drain_seconds(std::vector<FlushLoad> loads, double cluster_rate) {
+  std::ranges::sort(loads, {}, &FlushLoad::byte_count);
+  double longest_seconds = 0;
+  for (size_t index = 0; index < loads.size(); ++index) {
+    // In each phase the node with the next fewest bytes finishes.
+    double seconds = 0;
+    for (size_t phase = 0; phase <= index; ++phase) {
+      const size_t writer_count = loads.size() - phase;
+      const bool has_relays = 3 * writer_count <= loads.size();
+      const double rate = std::min(has_relays ? loads[index].drain_rate : loads[index].shared_drain_rate,
+                                   cluster_rate / static_cast<double>(writer_count));
+      seconds += (loads[phase].byte_count - (phase == 0 ? 0 : loads[phase - 1].byte_count)) / rate;
+    }
+    longest_seconds = std::max(longest_seconds, seconds);
+  }
+  return longest_seconds;
 }
 
 }  // namespace floe

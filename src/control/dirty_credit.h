@@ -19,6 +19,17 @@ Duration get_flush_time_budget(Duration deadline, Duration boundary_delay);
 /// The most pages that a node can flush in `flush_time`, beside the manifest of the `owned_count` pages that it owns.
 uint64_t get_max_credit(double drain_rate, Duration flush_time, uint64_t owned_count);
 
+/// Follows a noisy estimate of a limit in steps, so that the limit is constant while the estimate only jitters.
+/// The value never exceeds 1.2 times the estimate.
+class StableLimit {
+ public:
+  uint64_t get_value() const { return value_; }
+  void update(uint64_t estimate);
+
+ private:
+  uint64_t value_ = 0;
+};
+
 struct CreditDemand {
   uint64_t dirty_count = 0;
   /// The credit that the node may still be using: its last grant, or an earlier one that it has not confirmed.
@@ -32,5 +43,17 @@ struct CreditDemand {
 /// `total_count`; the others keep what is left. Credit is raised only out of what no node holds, so the dirty pages
 /// of all nodes never exceed `total_count` while it does not fall.
 std::vector<uint64_t> allocate_credit(std::span<const CreditDemand> demands, uint64_t total_count);
+
+/// One node's part in a flush. Rates are in page bytes per second, and positive.
+struct FlushLoad {
+  double byte_count = 0;
+  /// While few nodes write, and while so many do that each link also carries parity.
+  double drain_rate = 1;
+  double shared_drain_rate = 1;
+};
+
+/// The seconds until all of `loads`, one for each node, are durable, if the nodes that still have dirty pages share
+/// `cluster_rate` equally.
+double predict_drain_seconds(std::vector<FlushLoad> loads, double cluster_rate);
 
 }  // namespace floe

@@ -1,7 +1,7 @@
 #include "control/participant.h"
 
 #include "base/hash.h"
-#include "control/dirty_credit.h"
+#include "control/timing.h"
 
 namespace floe {
 namespace {
@@ -27,6 +27,10 @@ Participant::Participant(const Environment& environment, const NodeOptions& opti
              [this] { return replica_.refresh(); }),
       jobs_(router, clients, environment.random, environment.launcher, *this, generation_),
       messenger_(router, generation_),
+      credit_(options.id, space_, store_,
+              [this] {
+                return messenger_.call(replica_.get_record().leader, wire::CreditRequestT{}, kCreditRequestTimeout);
+              }),
       directive_{.epoch = replica.get_record().epoch, .stop_level = static_cast<uint8_t>(StopLevel::kAllStopped)} {
   mapping_.reset(generation_);
   store_.set_epoch(directive_.epoch);
@@ -69,33 +73,9 @@ void Participant::handle_client_closed(ClientId client) {
 }
 
 void Participant::handle_heartbeat(const wire::HeartbeatT& heartbeat, wire::NodeReportT& report) {
-  const PageBudget& dirty = space_.get_dirty_budget();
   const Duration boundary_delay = jobs_.get_boundary_delay();
-  const uint64_t max_credit =
-      std::min(space_.get_max_dirty_count(),
-               get_max_credit(store_.get_drain_rate(), get_flush_time_budget(options_.deadline, boundary_delay),
-                              space_.get_owned_count()));
-  const size_t index = to_index(options_.id);
-  if (const std::pair order(heartbeat.term, heartbeat.round);
-      order > grant_order_ && index < heartbeat.credit_grants.size()) {
-    grant_order_ = order;
-    granted_count_ = heartbeat.credit_grants[index];
-    // The leader computed the free space from the previous reports.
-    const auto space_count =
-        static_cast<uint64_t>(static_cast<double>(granted_count_) * std::clamp(heartbeat.space_factor, 1.0, 1e6));
-    space_.get_writeback().set_limits(std::min(granted_count_, max_credit), reported_written_count_ + space_count);
-    reported_written_count_ = space_.get_writeback().get_written_count();
-  }
-
-  report.drain_rate = store_.get_drain_rate();
-  report.dirty_count = dirty.get_used();
-  report.dirty_peak_count = dirty.get_peak();
-  // Credit that is being moved away stays this node's until it has written the pages back.
-  report.dirty_limit_count = std::min(max_credit, std::max(granted_count_, dirty.get_used()));
-  report.granted_count = granted_count_;
-  report.max_credit_count = max_credit;
-  report.is_short_of_credit = std::exchange(reported_stall_time_, dirty.get_stall_time()) != dirty.get_stall_time();
-  report.stall_seconds = to_seconds(reported_stall_time_);
+  credit_.apply_grant(heartbeat, get_flush_time_budget(options_.deadline, boundary_delay));
+  credit_.fill_report(report);
   report.boundary_delay_seconds = to_seconds(boundary_delay);
   report.owned_count = space_.get_owned_count();
   report.resident_count = space_.get_resident_count();

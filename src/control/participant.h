@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "coherence/space.h"
+#include "control/credit_account.h"
 #include "control/replica.h"
 #include "env/environment.h"
 #include "jobs/job_service.h"
@@ -59,16 +60,12 @@ class Participant : public AsyncScope, private JobCluster {
   Space space_;
   JobService jobs_;
   wire::Messenger messenger_;
+  CreditAccount credit_;
 
   wire::DirectiveT directive_;
   std::vector<NodeId> homes_;
   std::vector<wire::Location> inherited_stripes_;
   bool is_leaving_ = false;
-
-  std::pair<uint64_t, uint64_t> grant_order_;  ///< (term, round).
-  uint64_t granted_count_ = 0;
-  uint64_t reported_written_count_ = 0;
-  Duration reported_stall_time_{};
 };
 
 }  // namespace floe

@@ -20,6 +20,9 @@ constexpr Duration get_election_timeout(size_t node_count) { return 600ms + 2 * 
 /// After this long with no leader, a node stops expecting an election and helps to form a new ensemble.
 inline constexpr Duration kLeaderlessTimeout = 10s;
 
+/// A node postpones writeback for at most this long while it asks for more dirty credit.
+inline constexpr Duration kCreditRequestTimeout = 500ms;
+
 inline constexpr Duration kMetadataTimeout = 3s;
 inline constexpr Duration kRetryDelay = 100ms;
 

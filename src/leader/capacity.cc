@@ -11,13 +11,16 @@ namespace {
 
 /// Up to this many holders, most stripes need the slowest of them.
 constexpr size_t kMaxLockstepHolderCount = 12;
-constexpr double kPredictionMargin = 1.2;
+/// The fraction of the disks' rate that a flush attains: batches are not all full, nor queues all equal.
+constexpr double kDiskEfficiency = 0.9;
+constexpr double kPredictionMargin = 1.05;
+
+}  // namespace
 
 double get_amplification(const LeaderContext& context) {
   return get_write_amplification(*context.get_record().placement);
 }
 
-// Page bytes per second.
 double get_cluster_drain_rate(const LeaderContext& context) {
   const std::vector<NodeId> holders = list_infrastructure_nodes(context.get_record());
   double total_rate = 0;
@@ -30,10 +33,12 @@ double get_cluster_drain_rate(const LeaderContext& context) {
   if (holders.size() <= kMaxLockstepHolderCount) {
     total_rate = std::min(total_rate, lowest_rate * static_cast<double>(holders.size()));
   }
-  return std::max(total_rate / get_amplification(context), 1.0);
+  double link_rate = 0;
+  for (const NodeId node : list_participants(context.get_record())) {
+    link_rate += context.monitor.get_report(node).shared_drain_rate;
+  }
+  return std::max(std::min(kDiskEfficiency * total_rate / get_amplification(context), link_rate), 1.0);
 }
-
-}  // namespace
 
 DiskSpace measure_disk_space(const LeaderContext& context, const std::vector<NodeId>& holders) {
   DiskSpace space;
@@ -70,15 +75,14 @@ DiskSpace measure_disk_space(const LeaderContext& context) {
 
 Duration predict_flush_time(const LeaderContext& context) {
   const std::vector<NodeId> nodes = list_participants(context.get_record());
-  double total_bytes = 0;
-  double seconds = 0;
+  std::vector<FlushLoad> loads;
   for (const NodeId node : nodes) {
     const wire::NodeReportT& report = context.monitor.get_report(node);
-    const auto dirty_bytes = static_cast<double>(report.dirty_count * kPageSize);
-    total_bytes += dirty_bytes;
-    seconds = std::max(seconds, dirty_bytes / std::max(report.drain_rate, 1.0));
+    loads.push_back({.byte_count = static_cast<double>(report.dirty_count * kPageSize),
+                     .drain_rate = std::max(1.0, report.drain_rate),
+                     .shared_drain_rate = std::max(1.0, report.shared_drain_rate)});
   }
-  seconds = std::max(seconds, total_bytes / get_cluster_drain_rate(context));
+  const double seconds = predict_drain_seconds(std::move(loads), get_cluster_drain_rate(context));
   const Duration protocol_time = 250ms + 1ms * nodes.size();
   return from_seconds(seconds * kPredictionMargin) + protocol_time;
 }
@@ -89,36 +93,6 @@ Duration get_boundary_delay(const LeaderContext& context) {
     seconds = std::max(seconds, context.monitor.get_report(node).boundary_delay_seconds);
   }
   return from_seconds(seconds);
-}
-
-void CreditGranter::add_grants(wire::HeartbeatT& heartbeat) {
-  const std::vector<NodeId> nodes = list_participants(context_.get_record());
-  std::vector<CreditDemand> demands;
-  for (const NodeId node : nodes) {
-    const wire::NodeReportT& report = context_.monitor.get_report(node);
-    demands.push_back({.dirty_count = report.dirty_count,
-                       .held_count = std::max(report.granted_count, previous_grants_[node]),
-                       .previous_grant = previous_grants_[node],
-                       .max_credit = std::min<uint64_t>(report.max_credit_count, std::numeric_limits<uint32_t>::max()),
-                       .is_short = report.is_short_of_credit});
-  }
-
-  const Duration flush_time = get_flush_time_budget(context_.options.deadline, get_boundary_delay(context_));
-  const double time_limit = std::max(get_cluster_drain_rate(context_) * to_seconds(flush_time) / kPageSize,
-                                     static_cast<double>(kMinCreditPageCount * nodes.size()));
-  const double space_limit =
-      static_cast<double>(measure_disk_space(context_).writable_bytes) / get_amplification(context_) / kPageSize;
-  const std::vector<uint64_t> grants =
-      allocate_credit(demands, static_cast<uint64_t>(std::min(time_limit, space_limit)));
-
-  double granted_count = 1;
-  heartbeat.credit_grants.resize(nodes.empty() ? 0 : to_index(nodes.back()) + 1);
-  for (size_t index = 0; index < nodes.size(); ++index) {
-    previous_grants_[nodes[index]] = grants[index];
-    heartbeat.credit_grants[to_index(nodes[index])] = static_cast<uint32_t>(grants[index]);
-    granted_count += static_cast<double>(grants[index]);
-  }
-  heartbeat.space_factor = space_limit / granted_count;
 }
 
 }  // namespace floe

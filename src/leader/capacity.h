@@ -1,8 +1,6 @@
 // The cluster's disk space and flush speed, from the nodes' reports.
 #pragma once
 
-#include <map>
-
 #include "leader/leader_context.h"
 
 namespace floe {
@@ -21,21 +19,14 @@ DiskSpace measure_disk_space(const LeaderContext& context, const std::vector<Nod
 /// The same for the nodes that get new stripes.
 DiskSpace measure_disk_space(const LeaderContext& context);
 
+/// The disk bytes that one byte of a page takes.
+double get_amplification(const LeaderContext& context);
+/// The page bytes per second that the disks and links can make durable while every node writes. It is positive.
+double get_cluster_drain_rate(const LeaderContext& context);
+
 /// An upper estimate of the time from a stop until the dirty pages and the manifests are durable and the cut is sealed.
 Duration predict_flush_time(const LeaderContext& context);
 /// The longest time that a task has recently taken to reach a step boundary.
 Duration get_boundary_delay(const LeaderContext& context);
-
-/// Moves dirty credit to the nodes that need it, within what all disks can flush in time and have room for.
-class CreditGranter {
- public:
-  explicit CreditGranter(const LeaderContext& context) : context_(context) {}
-
-  void add_grants(wire::HeartbeatT& heartbeat);
-
- private:
-  const LeaderContext& context_;
-  std::map<NodeId, uint64_t> previous_grants_;
-};
 
 }  // namespace floe

@@ -52,6 +52,8 @@ void GenerationLeader::prepare_heartbeat(wire::HeartbeatT& heartbeat) {
 
 void GenerationLeader::serve_requests() {
   messenger_.serve<wire::CutRequestT>([this](NodeId /*sender*/, auto request) { return cuts_.save_cut(request); });
+  messenger_.serve<wire::CreditRequestT>(
+      [this](NodeId /*sender*/, auto /*request*/) { return credit_.revise_grants(); });
   messenger_.serve<wire::OpenRegionRequestT>(
       [this](NodeId /*sender*/, auto request) { return regions_.open_region(std::move(request)); });
   messenger_.serve<wire::DeleteRegionRequestT>([this](NodeId /*sender*/, auto request) {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "leader/capacity.h"
 #include "leader/controller_selector.h"
+#include "leader/credit_granter.h"
 #include "leader/membership.h"
 #include "leader/region_registry.h"
 

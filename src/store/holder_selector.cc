@@ -171,17 +171,24 @@ std::optional<double> HolderSelector::estimate_cost_seconds(NodeId holder, uint6
 }
 
 std::optional<NodeId> HolderSelector::choose_relay(const std::vector<NodeId>& holders) {
-  const size_t first = random_() % holders.size();
-  for (size_t offset = 0; offset < holders.size(); ++offset) {
-    const NodeId holder = holders[(first + offset) % holders.size()];
+  std::vector<NodeId> idle_holders;
+  size_t writing_count = 0;
+  for (const NodeId holder : holders) {
     const auto report = client_.find_report(holder);
-    const bool is_idle =
-        report && !report->status.is_writing() && client_.get_clock().now() - report->time < kWritingStatusLifetime;
-    if (holder != client_.get_self() && is_idle) {
-      return holder;
+    if (holder == client_.get_self() || !report || client_.get_clock().now() - report->time >= kWritingStatusLifetime) {
+      continue;
+    }
+    if (report->status.is_writing()) {
+      ++writing_count;
+    } else {
+      idle_holders.push_back(holder);
     }
   }
-  return std::nullopt;
+  // With fewer than two idle nodes for each writer, the relays' links would be a narrower limit than the writers'.
+  if (idle_holders.empty() || idle_holders.size() < 2 * writing_count) {
+    return std::nullopt;
+  }
+  return idle_holders[random_() % idle_holders.size()];
 }
 
 void HolderSelector::add_load(const StripePlacement& stripe) {

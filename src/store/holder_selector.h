@@ -26,7 +26,7 @@ class HolderSelector {
 
   /// Returns nothing if no set has enough holders that answer and have space. `drain_rate` sets how many sets compete.
   std::optional<uint32_t> choose_group(uint32_t page_count, double drain_rate);
-  /// Returns one of `holders` that has just reported that its link is not busy with its own stripes.
+  /// Returns one of `holders` that has just reported that its link is not busy with its own stripes, if most have.
   std::optional<NodeId> choose_relay(const std::vector<NodeId>& holders);
 
   /// Accounts for a stripe in flight.

@@ -188,6 +188,8 @@ Future<StripeHealth> Store::verify_stripe(wire::Location stripe) {
 
 double Store::get_drain_rate() const { return components_->writer.get_drain_rate(); }
 
+double Store::get_shared_drain_rate() const { return components_->writer.get_shared_drain_rate(); }
+
 Future<> Store::probe_drain_rate() {
   co_await wait_for_placement();
   co_return co_await components_->writer.probe_drain_rate();

@@ -49,6 +49,8 @@ class Store : public PageStore, public AsyncScope {
   /// Page bytes per second that this node can make durable while no other node writes: the limit of its link and of
   /// the disks that it writes to, parity included. From a probe and every write since; it falls at once.
   double get_drain_rate() const;
+  /// The same while so many nodes write that none relays, and this node's link carries the parity too.
+  double get_shared_drain_rate() const;
   /// Measures the drain rate with transfers that store nothing. Every node may call this at the same time.
   Future<> probe_drain_rate();
 

@@ -171,6 +171,19 @@ double StripeWriter::get_drain_rate() const {
   return kDrainRateMargin * std::min(get_disk_rate(), window_.get_path_rate().value_or(selector_.get_mean_disk_rate()));
 }
 
+double StripeWriter::get_shared_drain_rate() const {
+  const size_t holder_count = selector_.list_own_holders().size();
+  if (!probed_link_rate_ || holder_count < 2) {
+    return get_drain_rate();
+  }
+  // The fragments on this node's own disk do not cross the link.
+  const StripeShape shape = StripeShape::fit(kMaxStripePageCount, static_cast<uint32_t>(holder_count));
+  const double sent_bytes_per_byte =
+      static_cast<double>(shape.get_width()) / shape.data_count * (1 - 1 / static_cast<double>(holder_count));
+  const double link_rate = std::max(*probed_link_rate_, window_.get_path_rate().value_or(0));
+  return std::min(get_drain_rate(), kDrainRateMargin * link_rate / sent_bytes_per_byte);
+}
+
 Future<> StripeWriter::probe_drain_rate() {
   std::vector<NodeId> peers = selector_.list_own_holders();
   std::vector<Future<>> pings;
@@ -199,6 +212,7 @@ Future<> StripeWriter::probe_drain_rate() {
   }
   if (rate) {
     window_.set_path_rate(*rate);
+    probed_link_rate_ = rate;
   }
   co_return Ok{};
 }

@@ -29,6 +29,7 @@ class StripeWriter : public AsyncScope {
   std::vector<wire::Location> get_open_stripes() const;
 
   double get_drain_rate() const;
+  double get_shared_drain_rate() const;
   Future<> probe_drain_rate();
 
  private:
@@ -45,6 +46,7 @@ class StripeWriter : public AsyncScope {
   Generation generation_;
   HolderSelector selector_;
   WriteWindow window_;
+  std::optional<double> probed_link_rate_;
   std::optional<Epoch> epoch_;
   uint32_t sequence_ = 0;
   absl::btree_map<StripeId, wire::Location> open_stripes_;

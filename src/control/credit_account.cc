@@ -1,0 +1,49 @@
+#include "control/credit_account.h"
+
+namespace floe {
+
+CreditAccount::CreditAccount(NodeId self, Space& space, const Store& store, Function<Future<>()> request_credit)
+    : self_(self), space_(space), store_(store) {
+  space_.get_writeback().set_credit_requester([this, request_credit = std::move(request_credit)]() mutable -> Future<> {
+    const uint64_t max_count = std::min(max_credit_.get_value(), space_.get_max_dirty_count());
+    if (space_.get_writeback().get_credit_count() >= max_count) {
+      return Ok{};
+    }
+    return request_credit();
+  });
+}
+
+void CreditAccount::apply_grant(const wire::HeartbeatT& heartbeat, Duration flush_time) {
+  max_credit_.update(get_max_credit(store_.get_drain_rate(), flush_time, space_.get_owned_count()));
+  const std::pair order(heartbeat.term, heartbeat.round);
+  if (order <= grant_order_ || to_index(self_) >= heartbeat.credit_grants.size()) {
+    return;
+  }
+  grant_order_ = order;
+  const uint64_t granted_count = heartbeat.credit_grants[to_index(self_)];
+  // The leader computed the free space from the previous reports.
+  const auto space_count =
+      static_cast<uint64_t>(static_cast<double>(granted_count) * std::clamp(heartbeat.space_factor, 1.0, 1e6));
+  const uint64_t max_count = std::min(max_credit_.get_value(), space_.get_max_dirty_count());
+  const uint64_t target_count = std::min(granted_count, max_count);
+  Writeback& writeback = space_.get_writeback();
+  writeback.set_limits({.target_count = target_count,
+                        .max_count = heartbeat.is_overcommitted ? target_count : max_count,
+                        .max_written_count = reported_written_count_ + space_count});
+  reported_written_count_ = writeback.get_written_count();
+}
+
+void CreditAccount::fill_report(wire::NodeReportT& report) {
+  const PageBudget& dirty = space_.get_dirty_budget();
+  report.drain_rate = store_.get_drain_rate();
+  report.shared_drain_rate = store_.get_shared_drain_rate();
+  report.dirty_count = dirty.get_used();
+  report.dirty_peak_count = space_.get_writeback().get_peak_count();
+  report.dirty_limit_count = space_.get_writeback().get_credit_count();
+  report.max_credit_count = std::min(max_credit_.get_value(), space_.get_max_dirty_count());
+  const Duration stall_time = dirty.get_stall_time();
+  report.is_short_of_credit = std::exchange(reported_stall_time_, stall_time) != stall_time;
+  report.stall_seconds = to_seconds(stall_time);
+}
+
+}  // namespace floe

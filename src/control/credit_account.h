@@ -1,0 +1,32 @@
+#pragma once
+
+#include "coherence/space.h"
+#include "control/dirty_credit.h"
+#include "store/store.h"
+#include "wire/control.fbs.h"
+
+namespace floe {
+
+/// A node's side of the dirty bound: it limits the dirty pages to the leader's grant and to what the node itself can
+/// flush in time, and reports both. It keeps the last limit while no heartbeat arrives.
+class CreditAccount {
+ public:
+  /// `request_credit` asks the leader to revise the grants, and completes once it has.
+  CreditAccount(NodeId self, Space& space, const Store& store, Function<Future<>()> request_credit);
+
+  /// Takes the grant of `heartbeat` unless a newer one has arrived. The dirty pages must flush in `flush_time`.
+  void apply_grant(const wire::HeartbeatT& heartbeat, Duration flush_time);
+  void fill_report(wire::NodeReportT& report);
+
+ private:
+  NodeId self_;
+  Space& space_;
+  const Store& store_;
+
+  std::pair<uint64_t, uint64_t> grant_order_;  ///< (term, round).
+  StableLimit max_credit_;
+  uint64_t reported_written_count_ = 0;
+  Duration reported_stall_time_{};
+};
+
+}  // namespace floe

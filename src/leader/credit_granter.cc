@@ -1,0 +1,87 @@
+#include "leader/credit_granter.h"
+
+#include <limits>
+
+#include "base/pages.h"
+#include "control/timing.h"
+#include "leader/capacity.h"
+
+namespace floe {
+namespace {
+
+/// One heartbeat collects the demand, the next revokes unused credit, and the last grants it.
+constexpr int kRevisionRoundCount = 3;
+
+}  // namespace
+
+CreditDemand CreditGranter::get_demand(NodeId node) {
+  const wire::NodeReportT& report = context_.monitor.get_report(node);
+  NodeGrants& grants = grants_[node];
+  if (context_.monitor.get_health(node).last_round >= grants.highest_unconfirmed.round) {
+    grants.highest_unconfirmed = grants.last;
+  }
+  return {.dirty_count = report.dirty_count,
+          .held_count = std::max(report.dirty_limit_count, grants.highest_unconfirmed.count),
+          .previous_grant = grants.last.count,
+          .max_credit = std::min<uint64_t>(report.max_credit_count, std::numeric_limits<uint32_t>::max()),
+          .is_short = report.is_short_of_credit};
+}
+
+void CreditGranter::add_grants(wire::HeartbeatT& heartbeat) {
+  const std::vector<NodeId> nodes = list_participants(context_.get_record());
+  std::vector<CreditDemand> demands;
+  uint64_t held_count = 0;
+  for (const NodeId node : nodes) {
+    held_count += demands.emplace_back(get_demand(node)).held_count;
+  }
+
+  const Duration flush_time = get_flush_time_budget(context_.options.deadline, get_boundary_delay(context_));
+  time_limit_.update(
+      std::max(get_max_credit(get_cluster_drain_rate(context_), flush_time, 0), kMinCreditPageCount * nodes.size()));
+  const double space_limit =
+      static_cast<double>(measure_disk_space(context_).writable_bytes) / get_amplification(context_) / kPageSize;
+  const std::vector<uint64_t> counts =
+      allocate_credit(demands, std::min(time_limit_.get_value(), static_cast<uint64_t>(space_limit)));
+
+  double granted_count = 1;
+  heartbeat.credit_grants.resize(nodes.empty() ? 0 : to_index(nodes.back()) + 1);
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    NodeGrants& grants = grants_[nodes[index]];
+    grants.last = {counts[index], heartbeat.round};
+    if (counts[index] > grants.highest_unconfirmed.count) {
+      grants.highest_unconfirmed = grants.last;
+    }
+    heartbeat.credit_grants[to_index(nodes[index])] = static_cast<uint32_t>(counts[index]);
+    granted_count += static_cast<double>(counts[index]);
+  }
+  heartbeat.space_factor = space_limit / granted_count;
+  heartbeat.is_overcommitted = held_count > time_limit_.get_value();
+}
+
+Future<> CreditGranter::revise_grants() {
+  Future<> revised = revision_waiters_.emplace_back().get_future();
+  if (!is_revising_) {
+    run_revisions().detach();
+  }
+  return revised;
+}
+
+// Requests that arrive together share a revision, and the delay between revisions bounds the extra heartbeats.
+Future<> CreditGranter::run_revisions() {
+  is_revising_ = true;
+  while (!revision_waiters_.empty()) {
+    std::vector<Promise<>> waiters = std::exchange(revision_waiters_, {});
+    const size_t node_count = context_.get_record().members.size();
+    for (int round = 0; round < kRevisionRoundCount; ++round) {
+      co_await context_.monitor.poll(get_heartbeat_period(node_count));
+    }
+    for (Promise<>& waiter : waiters) {
+      waiter.set(Ok{});
+    }
+    co_await sleep_for(context_.clock, 1ms * node_count);
+  }
+  is_revising_ = false;
+  co_return Ok{};
+}
+
+}  // namespace floe
