@@ -96,6 +96,7 @@ class Workload {
     }
     report["count"] = operation_count_;
     report["max_latency_seconds"] = max_latency_seconds_;
+    report["stall_histogram"] = stall_count_by_milliseconds_;
     return !report.contains("error") && report.value("bad_page_count", 0) == 0;
   }
 
@@ -205,7 +206,14 @@ class Workload {
         write_page(sequence.get_page_index(last_version + i), last_version + i);
       }
       std::atomic_ref(*progress_).store(++operation_count_);
-      max_latency_seconds_ = std::max(max_latency_seconds_, get_seconds_since(start) - start_seconds);
+      record_latency(get_seconds_since(start) - start_seconds);
+    }
+  }
+
+  void record_latency(double seconds) {
+    max_latency_seconds_ = std::max(max_latency_seconds_, seconds);
+    if (const auto milliseconds = static_cast<uint64_t>(seconds * 1000); milliseconds > 0) {
+      ++stall_count_by_milliseconds_[milliseconds];
     }
   }
 
@@ -271,6 +279,7 @@ class Workload {
   floe_region region_{};
   uint64_t operation_count_ = 0;
   double max_latency_seconds_ = 0;
+  std::map<uint64_t, uint64_t> stall_count_by_milliseconds_;
   uint64_t* progress_ = options_.progress_file.empty() ? &operation_count_ : map_progress_file(options_.progress_file);
 };
 
