@@ -96,6 +96,7 @@ Future<wire::FlushReplyT> CutAgent::flush(Future<FlushedPages> pages, std::vecto
     wire::BlobT blob = co_await participant_.get_store().write_blob(wire::serialize(manifest));
     reply.manifest = std::make_unique<wire::BlobT>(std::move(blob));
   }
+  reply.has_damaged_fragments = participant_.get_store().has_damaged_fragments();
   co_return std::move(reply);
 }
 
@@ -131,10 +132,14 @@ Future<wire::VerifyManifestsReplyT> CutAgent::verify_manifests(wire::VerifyManif
     std::ranges::copy(list_stripes(manifest->owned), std::back_inserter(stripes));
   }
 
+  Store& store = participant_.get_store();
+  const std::vector<NodeId> present_nodes = list_participants(replica_.get_record());
   std::deque<Future<StripeHealth>> checks;
   for (size_t next = 0; next < stripes.size() || !checks.empty();) {
     if (next < stripes.size() && checks.size() < kMaxConcurrentVerifyCount) {
-      checks.push_back(participant_.get_store().verify_stripe(stripes[next++]));
+      const wire::Location& stripe = stripes[next++];
+      checks.push_back(request.is_index_only ? store.check_stripe_presence(stripe, present_nodes)
+                                             : store.verify_stripe(stripe));
       continue;
     }
     const Result<StripeHealth> health = co_await checks.front().as_result();

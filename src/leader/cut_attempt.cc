@@ -19,8 +19,10 @@ constexpr Duration kHoldPollPeriod = 250ms;
 
 wire::CutReplyT describe_last_cut(const ClusterRecord& record) {
   const wire::StoredCutT& cut = *record.cuts.back();
-  wire::CutReplyT reply{
-      .outcome = wire::CutOutcome::kCompleted, .cut = cut.id, .redundancy = get_redundancy(*record.placement)};
+  const uint32_t redundancy = get_redundancy(*record.placement);
+  wire::CutReplyT reply{.outcome = wire::CutOutcome::kCompleted,
+                        .cut = cut.id,
+                        .redundancy = redundancy - std::min(redundancy, cut.damaged_disk_count)};
   for (const auto& job : cut.jobs) {
     if (job->state == wire::JobState::kInterrupted) {
       reply.interrupted_jobs.push_back(job->name);
@@ -170,6 +172,7 @@ Future<wire::StoredCutT> CutAttempt::flush(wire::CutRootT root) {
     wire::FlushReplyT& reply = replies[index];
     flushed_bytes_ += reply.flushed_bytes;
     cut.stored_bytes += reply.stored_bytes;
+    cut.damaged_disk_count += reply.has_damaged_fragments ? 1 : 0;
     std::ranges::move(reply.jobs, std::back_inserter(cut.jobs));
     if (reply.manifest) {
       wire::ManifestReferenceT& reference = *root.manifests.emplace_back(std::make_unique<wire::ManifestReferenceT>());

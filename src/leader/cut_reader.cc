@@ -26,7 +26,7 @@ Result<uint64_t> check_single_ownership(const std::vector<wire::OwnershipSummary
 }
 
 Future<wire::VerifyReplyT> verify_cut(AsyncScope& /*scope*/, const LeaderContext& context, Store& store,
-                                      wire::StoredCutT cut) {
+                                      wire::StoredCutT cut, VerifyDepth depth) {
   wire::VerifyReplyT verdict{.cut = cut.id};
   const Result<wire::CutRootT> root = co_await read_cut_root(store, *cut.root).as_result();
   if (!root) {
@@ -42,12 +42,18 @@ Future<wire::VerifyReplyT> verify_cut(AsyncScope& /*scope*/, const LeaderContext
   }
   std::map<NodeId, wire::VerifyManifestsRequestT> requests;
   assign_manifests(*root, nodes, requests);
+  for (auto& [node, request] : requests) {
+    request.is_index_only = depth == VerifyDepth::kIndexes;
+  }
   auto replies = co_await context.broadcaster.supervise(
       nodes, context.options.node_timeout,
       context.broadcaster.call_each<wire::VerifyManifestsReplyT>(requests, kForever));
 
   for (const wire::Location& stripe : cut.root->stripes) {
-    const StripeHealth health = co_await store.verify_stripe(stripe);
+    Future<StripeHealth> check = depth == VerifyDepth::kIndexes
+                                     ? store.check_stripe_presence(stripe, list_participants(context.get_record()))
+                                     : store.verify_stripe(stripe);
+    const StripeHealth health = co_await std::move(check);
     wire::VerifyManifestsReplyT& reply = replies.emplace_back();
     reply.ownership = std::make_unique<wire::OwnershipSummaryT>();
     reply.redundancy = health.redundancy;

@@ -22,8 +22,13 @@ void assign_manifests(const wire::CutRootT& root, const std::vector<NodeId>& nod
   }
 }
 
-/// Reads every fragment of `cut` on all reachable nodes. `scope` must not outlive `context` or `store`.
+enum class VerifyDepth : uint8_t {
+  kIndexes,    ///< Reads the manifests, and looks every fragment up in its holder's index.
+  kChecksums,  ///< Reads every fragment.
+};
+
+/// Checks `cut` on all reachable nodes. `scope` must not outlive `context` or `store`.
 Future<wire::VerifyReplyT> verify_cut(AsyncScope& scope, const LeaderContext& context, Store& store,
-                                      wire::StoredCutT cut);
+                                      wire::StoredCutT cut, VerifyDepth depth = VerifyDepth::kChecksums);
 
 }  // namespace floe

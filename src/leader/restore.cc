@@ -128,14 +128,17 @@ std::vector<NodeId> Restore::list_lost_disks() const {
 
 Future<wire::CutRootT> Restore::load_cut(wire::StoredCutT cut) {
   // Pages load on demand, so their absence must be ruled out now.
-  if (const std::vector<NodeId> lost_disks = list_lost_disks();
-      lost_disks.size() > get_redundancy(*context_.get_record().placement)) {
-    progress_ = fmt::format("checking cut {} without the disks of {}", cut.id, describe_nodes(lost_disks));
-    const wire::VerifyReplyT verdict = co_await verify_cut(*this, context_, get_store_(), cut);
-    if (!verdict.is_restorable) {
-      co_return make_error(ErrorCode::kDataLoss, "the disks of {} are missing or empty; {}", describe_nodes(lost_disks),
-                           verdict.problems.empty() ? "" : verdict.problems.front());
-    }
+  progress_ = fmt::format("checking cut {}", cut.id);
+  const std::vector<NodeId> lost_disks = list_lost_disks();
+  const VerifyDepth depth = lost_disks.size() > get_redundancy(*context_.get_record().placement)
+                                ? VerifyDepth::kChecksums
+                                : VerifyDepth::kIndexes;
+  const wire::VerifyReplyT verdict = co_await verify_cut(*this, context_, get_store_(), cut, depth);
+  if (!verdict.is_restorable) {
+    co_return make_error(
+        ErrorCode::kDataLoss, "{}{}",
+        lost_disks.empty() ? "" : fmt::format("the disks of {} are missing or empty; ", describe_nodes(lost_disks)),
+        verdict.problems.empty() ? "" : verdict.problems.front());
   }
 
   progress_ = fmt::format("loading cut {}", cut.id);

@@ -111,10 +111,9 @@ Result<std::vector<FileInfo>> DiskDirectory::list_files() const {
   for (std::filesystem::directory_iterator entry(path_, error), end; !error && entry != end; entry.increment(error)) {
     std::string name = entry->path().filename();
     struct stat status {};
-    if (::fstatat(descriptor_.get(), name.c_str(), &status, 0) != 0 && errno != ENOENT) {
-      return make_system_error("reading the size of {}", get_path(name));
-    }
-    if (S_ISREG(status.st_mode) && !name.starts_with('.')) {
+    // A file with an unreadable inode is listed as empty, so that the other files stay usable and its name stays taken.
+    const bool is_unreadable = ::fstatat(descriptor_.get(), name.c_str(), &status, 0) != 0 && errno != ENOENT;
+    if ((is_unreadable || S_ISREG(status.st_mode)) && !name.starts_with('.')) {
       files.push_back({std::move(name), static_cast<uint64_t>(status.st_size)});
     }
   }

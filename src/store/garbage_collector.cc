@@ -35,6 +35,10 @@ Result<> GarbageCollector::receive_marks(const wire::MarkFragmentsRequestT& requ
                         id.stripe().stripe(), entry->second.layout_version, request.map_version);
     }
     add_mark(get_key(id), request.epoch);
+    // A newer stripe may still be open, and this process has lost none of the fragments that it acknowledged.
+    if (get_epoch(id.stripe().stripe()) < first_epoch_ && !index.contains(get_key(id)) && on_missing_fragment_) {
+      on_missing_fragment_(id);
+    }
   }
   return Ok{};
 }
@@ -102,8 +106,11 @@ Future<> GarbageCollector::sweep_stripes(Epoch epoch) {
   }
   swept_epoch_ = epoch;
   absl::erase_if(marks_, [epoch](const auto& mark) { return mark.second < epoch; });
-  return storage_.delete_fragments(
-      [this, epoch](const FragmentKey& key) { return get_epoch(key.stripe_id) < epoch && !marks_.contains(key); });
+  return storage_.delete_fragments([this](const FragmentKey& key) { return is_garbage(key); });
+}
+
+bool GarbageCollector::is_garbage(const FragmentKey& key) const {
+  return get_epoch(key.stripe_id) < swept_epoch_ && !marks_.contains(key);
 }
 
 }  // namespace floe::store

@@ -24,6 +24,12 @@ class GarbageCollector : public AsyncScope {
   Future<> sweep_stripes(Epoch epoch);
   /// Exempts a fragment that a migration assigns to this node from the sweeps whose marks may predate the assignment.
   void protect_fragment(const FragmentKey& key);
+  /// Whether the last sweep has deleted `key`, or would have if it were stored.
+  bool is_garbage(const FragmentKey& key) const;
+  /// `handler` is called for each marked fragment that an earlier process should have stored, and that the index lacks.
+  void set_missing_fragment_handler(Function<void(const wire::FragmentId&)> handler) {
+    on_missing_fragment_ = std::move(handler);
+  }
 
  private:
   Future<> send_marks(NodeId holder, Epoch epoch, std::vector<wire::FragmentId> fragments);
@@ -40,6 +46,7 @@ class GarbageCollector : public AsyncScope {
   /// The last epoch whose sweep each fragment survives. The fragment need not have arrived.
   absl::btree_map<FragmentKey, Epoch> marks_;
   Epoch swept_epoch_ = 0;
+  Function<void(const wire::FragmentId&)> on_missing_fragment_;
 };
 
 }  // namespace floe::store

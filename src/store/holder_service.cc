@@ -23,8 +23,6 @@ HolderService::HolderService(wire::Messenger& messenger, HolderClient& client, c
   messenger.serve<ScatterRequest>([this](NodeId /*sender*/, auto request) { return relay_stripe(std::move(request)); });
   messenger.serve<wire::ReadFragmentRequestT>(
       [this](NodeId /*sender*/, auto request) { return read_fragment(request); });
-  messenger.serve<wire::VerifyFragmentRequestT>(
-      [this](NodeId /*sender*/, auto request) { return storage_.verify_fragment(request.id); });
 }
 
 wire::HolderReplyT HolderService::make_reply(NodeId writer, Duration disk_latency) const {
@@ -90,6 +88,7 @@ Future<wire::WithPayload<wire::ReadFragmentReplyT>> HolderService::read_fragment
     co_return make_error(ErrorCode::kConflict, "{} is missing, and placement map {} supersedes the reader's map {}",
                          describe_fragment(request.id), placement_.version, request.map_version);
   }
+  last_read_time_ = client_.get_clock().now();
   const BlockRange range{request.first_block, request.block_count};
   Blocks blocks = co_await storage_.read_blocks(request.id, range);
   wire::WithPayload<wire::ReadFragmentReplyT> reply{.payload = std::move(blocks.bytes)};

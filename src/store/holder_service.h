@@ -21,6 +21,7 @@ class HolderService : public AsyncScope {
 
   /// Whether fragments of a flush are queued at this node's link or disk.
   bool is_flush_active() const { return !backlog_by_writer_.empty() || window_.get_in_flight_bytes() != 0; }
+  bool has_recent_reads() const { return client_.get_clock().now() - last_read_time_ < 500ms; }
 
  private:
   wire::HolderReplyT make_reply(NodeId writer, Duration disk_latency) const;
@@ -36,6 +37,7 @@ class HolderService : public AsyncScope {
   Generation generation_;
   absl::btree_map<NodeId, uint64_t> backlog_by_writer_;
   uint64_t relayed_bytes_ = 0;
+  TimePoint last_read_time_;
 };
 
 }  // namespace floe::store

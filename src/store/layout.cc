@@ -149,4 +149,11 @@ std::vector<StripePlacement> Placement::locate_stripe(const wire::Location& stri
   return placements;
 }
 
+bool Placement::is_settled_holder(NodeId node, const wire::FragmentId& id) const {
+  return validate_stripe(id.stripe()) && std::ranges::all_of(locate_stripe(id.stripe()), [&](const auto& placement) {
+           return placement.shape.data_count == id.data_count() && placement.find_fragment_index(node) == id.index() &&
+                  !placement.is_lost(id.index());
+         });
+}
+
 }  // namespace floe::store

@@ -69,6 +69,8 @@ struct Placement {
   Result<> validate_stripe(const wire::Location& stripe) const;
   /// Returns the placement of a valid `stripe` in each layout of its set, the target first.
   std::vector<StripePlacement> locate_stripe(const wire::Location& stripe) const;
+  /// Whether `id` is valid and every layout of its set has it on `node`, in a slot that is not lost.
+  bool is_settled_holder(NodeId node, const wire::FragmentId& id) const;
 };
 
 }  // namespace floe::store

@@ -15,9 +15,6 @@ constexpr int kFlushIdleFactor = 8;
 constexpr Duration kMaxIdleTime = 2s;
 constexpr size_t kIndexEntriesPerRequest = 4096;
 constexpr Duration kListTimeout = 60s;
-constexpr size_t kMaxRepairCount = 8;
-/// Stops the repairs of an unreadable stripe from triggering each other without end.
-constexpr Duration kFailedRepairDelay = 30s;
 
 }  // namespace
 
@@ -34,8 +31,6 @@ Migrator::Migrator(wire::Messenger& messenger, HolderClient& client, const Place
   messenger.serve<wire::ListStripesRequestT>([this](NodeId sender, const wire::ListStripesRequestT& request) {
     return Future<wire::ListStripesReplyT>(list_stripes(sender, request));
   });
-  messenger.receive<wire::RepairHintT>(
-      [this](NodeId /*sender*/, const wire::RepairHintT& hint) { repair_fragment(hint.stripe).detach(); });
 }
 
 Result<> Migrator::check_map_version(uint64_t map_version) const {
@@ -145,11 +140,16 @@ Future<> Migrator::run_worker(MigrationPointer migration) {
       migration->stripes.clear();
       co_return result;
     }
-    if (service_.is_flush_active() && clock.now() - start > 1ms) {
-      co_await sleep_for(clock, std::min(kMaxIdleTime, kFlushIdleFactor * (clock.now() - start)));
-    }
+    co_await yield_to_flush(clock.now() - start);
   }
   co_return Ok{};
+}
+
+Future<> Migrator::yield_to_flush(Duration busy_time) {
+  if (!service_.is_flush_active() || busy_time <= 1ms) {
+    return Ok{};
+  }
+  return sleep_for(client_.get_clock(), std::min(kMaxIdleTime, kFlushIdleFactor * busy_time));
 }
 
 // An unreadable stripe fails the migration only at its end, so that all the other stripes regain their redundancy.
@@ -191,10 +191,7 @@ Future<> Migrator::ensure_fragment(wire::Location stripe, bool is_damage_suspect
     co_return Ok{};
   }
   const wire::FragmentId id = make_fragment_id(stripe, placements.front().shape.data_count, *index);
-  const bool is_unchanged = std::ranges::all_of(placements, [&](const StripePlacement& placement) {
-    return placement.shape.data_count == id.data_count() &&
-           placement.find_fragment_index(client_.get_self()) == index && !placement.is_lost(*index);
-  });
+  const bool is_unchanged = placement_.is_settled_holder(client_.get_self(), id);
   if (!is_unchanged) {
     collector_.protect_fragment(get_key(id));
   } else if (!is_damage_suspected && storage_.get_index().contains(get_key(id))) {
@@ -215,20 +212,6 @@ Future<> Migrator::ensure_fragment(wire::Location stripe, bool is_damage_suspect
   if (!is_unchanged) {
     collector_.protect_fragment(get_key(id));
   }
-  co_return Ok{};
-}
-
-Future<> Migrator::repair_fragment(wire::Location stripe) {
-  if (repairs_.size() >= kMaxRepairCount || !repairs_.insert(stripe.stripe()).second) {
-    co_return Ok{};
-  }
-  count_probe<"store.read_repair">();
-  const Result<> result = co_await ensure_fragment(stripe, true).as_result();
-  if (!result) {
-    spdlog::debug("cannot repair stripe {:#x}: {}", stripe.stripe(), result.error().message);
-    co_await sleep_for(client_.get_clock(), kFailedRepairDelay);
-  }
-  repairs_.erase(stripe.stripe());
   co_return Ok{};
 }
 

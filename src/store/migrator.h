@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 
 #include <memory>
 #include <vector>
@@ -12,7 +11,7 @@
 
 namespace floe::store {
 
-/// Obtains the fragments that the target layouts assign to this node: for a migration, and after a reader's hint.
+/// Obtains the fragments that the target layouts assign to this node: for a migration, and for the Scrubber.
 ///
 /// The destination pulls. It learns of a stripe from any holder of any layout, so no single missing fragment hides one.
 /// It only adds fragments, so the source layouts stay whole until the map drops them.
@@ -22,6 +21,10 @@ class Migrator : public AsyncScope {
            StripeReader& reader, GarbageCollector& collector, const HolderService& service);
 
   Future<> migrate_fragments();
+  /// Does nothing if the target layout gives this node no fragment of `stripe`, or if it has a good one.
+  Future<> ensure_fragment(wire::Location stripe, bool is_damage_suspected);
+  /// Pauses a worker that has just worked for `busy_time`, if a flush needs this node's disk or link.
+  Future<> yield_to_flush(Duration busy_time);
 
  private:
   struct Migration {
@@ -41,9 +44,6 @@ class Migrator : public AsyncScope {
   Future<> run_worker(MigrationPointer migration);
   Future<> migrate_stripe(MigrationPointer migration, wire::Location stripe);
   Future<bool> is_incomplete(wire::Location stripe);
-  /// Does nothing if the target layout gives this node no fragment of `stripe`, or if it has a good one.
-  Future<> ensure_fragment(wire::Location stripe, bool is_damage_suspected);
-  Future<> repair_fragment(wire::Location stripe);
 
   HolderClient& client_;
   const Placement& placement_;
@@ -52,8 +52,6 @@ class Migrator : public AsyncScope {
   GarbageCollector& collector_;
   const HolderService& service_;
   Generation generation_;
-  /// The stripes that are being repaired, or were a moment ago.
-  absl::btree_set<StripeId> repairs_;
 };
 
 }  // namespace floe::store

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <deque>
 
-#include "store/migrator.h"
+#include "store/scrubber.h"
 #include "store/stripe_writer.h"
 
 namespace floe {
@@ -32,6 +32,12 @@ StripeHealth summarize_inspection(const store::StripeReader::Inspection& inspect
   return health;
 }
 
+StripeHealth summarize_best_inspection(const std::vector<store::StripeReader::Inspection>& inspections) {
+  std::vector<StripeHealth> healths(inspections.size());
+  std::ranges::transform(inspections, healths.begin(), summarize_inspection);
+  return *std::ranges::max_element(healths, {}, &StripeHealth::redundancy);
+}
+
 }  // namespace
 
 struct Store::Components {
@@ -43,7 +49,8 @@ struct Store::Components {
         reader(router, client, placement),
         service(messenger, client, placement, storage, writer.get_window()),
         collector(messenger, client, placement, storage),
-        migrator(messenger, client, placement, storage, reader, collector, service) {}
+        migrator(messenger, client, placement, storage, reader, collector, service),
+        scrubber(messenger, client, placement, storage, collector, migrator, service) {}
 
   Network& network;
   store::Placement placement;
@@ -54,6 +61,7 @@ struct Store::Components {
   store::HolderService service;
   store::GarbageCollector collector;
   store::Migrator migrator;
+  store::Scrubber scrubber;
 };
 
 Store::Store(wire::Router& router, Random& random, FragmentStorage& storage, Generation generation)
@@ -71,6 +79,7 @@ void Store::set_placement(const wire::PlacementMapT& map) {
     return;
   }
   components_->placement = *std::move(placement);
+  components_->scrubber.forget_obsolete_fragments();
   for (const NodeId holder : components_->writer.update_placement()) {
     if (holder != components_->client.get_self()) {
       components_->network.connect(holder, Lane::kBulk);
@@ -181,10 +190,16 @@ Future<Buffer> Store::read_blob(wire::BlobT blob) {
 Future<StripeHealth> Store::verify_stripe(wire::Location stripe) {
   co_await wait_for_placement();
   const auto inspections = co_await components_->reader.inspect_stripe(stripe);
-  std::vector<StripeHealth> healths(inspections.size());
-  std::ranges::transform(inspections, healths.begin(), summarize_inspection);
-  co_return *std::ranges::max_element(healths, {}, &StripeHealth::redundancy);
+  co_return summarize_best_inspection(inspections);
 }
+
+Future<StripeHealth> Store::check_stripe_presence(wire::Location stripe, std::vector<NodeId> present_nodes) {
+  co_await wait_for_placement();
+  const auto inspections = co_await components_->reader.inspect_indexes(stripe, std::move(present_nodes));
+  co_return summarize_best_inspection(inspections);
+}
+
+bool Store::has_damaged_fragments() const { return components_->scrubber.has_damaged_fragments(); }
 
 double Store::get_drain_rate() const { return components_->writer.get_drain_rate(); }
 
@@ -202,7 +217,11 @@ Future<> Store::mark_stripes(Epoch epoch, std::vector<wire::Location> stripes) {
   co_return co_await components_->collector.mark_stripes(epoch, std::move(stripes));
 }
 
-Future<> Store::sweep_stripes(Epoch epoch) { return components_->collector.sweep_stripes(epoch); }
+Future<> Store::sweep_stripes(Epoch epoch) {
+  Future<> sweep = components_->collector.sweep_stripes(epoch);
+  components_->scrubber.forget_obsolete_fragments();
+  return sweep;
+}
 
 Future<> Store::migrate_fragments() {
   co_await wait_for_placement();

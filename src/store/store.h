@@ -45,6 +45,11 @@ class Store : public PageStore, public AsyncScope {
 
   /// Checks every fragment of the stripe against its checksums, reading from the disks.
   Future<StripeHealth> verify_stripe(wire::Location stripe);
+  /// Checks that the holders' indexes have the fragments of the stripe, reading no disk. A holder that is not among
+  /// `present_nodes`, which is sorted, lacks its fragment; any other that does not answer is assumed to have it.
+  Future<StripeHealth> check_stripe_presence(wire::Location stripe, std::vector<NodeId> present_nodes);
+  /// Whether a live fragment of this node is known to be missing or damaged. The store repairs it in the background.
+  bool has_damaged_fragments() const;
 
   /// Page bytes per second that this node can make durable while no other node writes: the limit of its link and of
   /// the disks that it writes to, parity included. From a probe and every write since; it falls at once.

@@ -154,6 +154,43 @@ TEST(StoreTest, ReadRepairsACorruptFragment) {
   expect_intact(cluster, 0, {stripe});
 }
 
+TEST(StoreTest, ScrubRepairsACorruptFragmentThatNoOneReads) {
+  SimulatedCluster cluster(16);
+  const WrittenStripe stripe = write_full_stripe(cluster, 0);
+  cluster.get_disk(to_index(get_holders(cluster, stripe.location)[9])).corrupt(get_segment_name(1), 3 * kPageSize);
+  cluster.world.scheduler.run_for(2min);
+  expect_intact(cluster, 0, {stripe});
+}
+
+TEST(StoreTest, MarksRestoreTheFragmentsThatAnOldDiskLacks) {
+  SimulatedCluster cluster(4);
+  std::vector<WrittenStripe> stripes{write_full_stripe(cluster, 0)};
+  const sim::SimulatedDisk::Snapshot old_disk = cluster.get_disk(2).take_snapshot();
+  stripes.push_back(write_full_stripe(cluster, 0));
+  cluster.cut_power(2);
+  cluster.get_disk(2).restore_snapshot(old_disk);
+  cluster.restart_cluster(cluster.world.get_node_ids());
+  ASSERT_TRUE(cluster.collect_garbage(stripes));
+  EXPECT_TRUE(cluster.get_store(2).has_damaged_fragments());
+  cluster.world.scheduler.run_for(1s);
+  EXPECT_FALSE(cluster.get_store(2).has_damaged_fragments());
+  expect_intact(cluster, 0, stripes);
+}
+
+TEST(StoreTest, DamageBeyondRepairIsReportedUntilItsStripeIsSwept) {
+  SimulatedCluster cluster(4);
+  const WrittenStripe stripe = write_full_stripe(cluster, 0);
+  for (size_t index = 0; index < 3; ++index) {
+    cluster.get_disk(index).corrupt(get_segment_name(1), 3 * kPageSize);
+  }
+  cluster.world.scheduler.run_for(5min);
+  ASSERT_TRUE(cluster.collect_garbage({stripe}));
+  EXPECT_TRUE(cluster.get_store(0).has_damaged_fragments());
+  EXPECT_FALSE(cluster.get_store(3).has_damaged_fragments());
+  ASSERT_TRUE(cluster.collect_garbage({}));
+  EXPECT_FALSE(cluster.get_store(0).has_damaged_fragments());
+}
+
 TEST(StoreTest, DiskUseStaysFlatOverManySweeps) {
   SimulatedCluster cluster(4, {}, 16 << 20);
   std::vector<WrittenStripe> stripes;

@@ -199,16 +199,40 @@ Future<Buffer> StripeReader::fetch_blocks(NodeId holder, wire::FragmentId id, Bl
 }
 
 Future<std::vector<StripeReader::Inspection>> StripeReader::inspect_stripe(wire::Location stripe) {
+  return check_fragments(stripe, [this](NodeId holder, const wire::FragmentId& id) -> Future<> {
+    if (client_.is_suspected(holder)) {
+      return Error{ErrorCode::kTimeout, "the node is silent"};
+    }
+    return client_.call(holder, wire::VerifyFragmentRequestT{.id = id}, kAnyGeneration, kVerifyTimeout);
+  });
+}
+
+Future<std::vector<StripeReader::Inspection>> StripeReader::inspect_indexes(wire::Location stripe,
+                                                                            std::vector<NodeId> present_nodes) {
+  return check_fragments(
+      stripe, [this, present_nodes = std::move(present_nodes)](NodeId holder, const wire::FragmentId& id) -> Future<> {
+        if (!std::ranges::binary_search(present_nodes, holder)) {
+          return make_error(ErrorCode::kNotFound, "the node is absent, with {}", describe_fragment(id));
+        }
+        return check_index(holder, id);
+      });
+}
+
+Future<> StripeReader::check_index(NodeId holder, wire::FragmentId id) {
+  const wire::VerifyFragmentRequestT request{.id = id, .is_index_only = true};
+  const Result<> result = co_await client_.call(holder, request, kAnyGeneration, kReadTimeout).as_result();
+  co_return result.has_error(ErrorCode::kNotFound) ? result : Result<>(Ok{});
+}
+
+Future<std::vector<StripeReader::Inspection>> StripeReader::check_fragments(wire::Location stripe,
+                                                                            FragmentCheck check) {
   co_await placement_.validate_stripe(stripe);
   const std::vector<StripePlacement> placements = placement_.locate_stripe(stripe);
   std::vector<Inspection> inspections;
   for (const StripePlacement& placement : placements) {
     std::vector<Future<>> replies;
     for (uint32_t index = 0; index < placement.holders.size(); ++index) {
-      const NodeId holder = placement.holders[index];
-      const wire::VerifyFragmentRequestT request{.id = make_fragment_id(stripe, placement.shape.data_count, index)};
-      replies.push_back(client_.is_suspected(holder) ? Future<>(Error{ErrorCode::kTimeout, "the node is silent"})
-                                                     : client_.call(holder, request, kAnyGeneration, kVerifyTimeout));
+      replies.push_back(check(placement.holders[index], make_fragment_id(stripe, placement.shape.data_count, index)));
     }
     inspections.push_back({placement, {}});
     for (Future<>& reply : replies) {

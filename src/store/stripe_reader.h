@@ -32,6 +32,8 @@ class StripeReader : public AsyncScope {
   Future<Buffer> obtain_fragment(wire::FragmentId id);
   /// Has every holder in every layout, the target first, verify its fragment of `stripe`.
   Future<std::vector<Inspection>> inspect_stripe(wire::Location stripe);
+  /// See Store::check_stripe_presence.
+  Future<std::vector<Inspection>> inspect_indexes(wire::Location stripe, std::vector<NodeId> present_nodes);
 
  private:
   struct Source {
@@ -54,6 +56,10 @@ class StripeReader : public AsyncScope {
   };
   using AttemptPointer = std::shared_ptr<Attempt>;
   using Operation = Function<Future<Buffer>(AttemptPointer)>;
+  using FragmentCheck = Function<Future<>(NodeId holder, const wire::FragmentId& id)>;
+
+  Future<std::vector<Inspection>> check_fragments(wire::Location stripe, FragmentCheck check);
+  Future<> check_index(NodeId holder, wire::FragmentId id);
 
   AttemptPointer begin_attempt(const wire::Location& stripe, bool is_exhaustive) const;
   Future<Buffer> run_attempts(wire::Location stripe, Operation operation);

@@ -1,0 +1,221 @@
+"""Damaged, old and foreign disks: exact restores, repair, and truthful reports."""
+
+import random
+import shutil
+
+import pytest
+
+from harness import wait_until
+
+NODE_COUNT = 6
+REGION_SIZE = (6 << 20) + 123
+
+
+def truncate_file(path):
+    with open(path, "r+b") as file:
+        file.truncate(path.stat().st_size // 2)
+
+
+def corrupt_file(path):
+    """Inverts one byte in every page."""
+    with open(path, "r+b") as file:
+        for offset in range(17, path.stat().st_size, 4096):
+            file.seek(offset)
+            byte = file.read(1)[0]
+            file.seek(offset)
+            file.write(bytes([byte ^ 0xFF]))
+
+
+def corrupt_pages(path):
+    """Corrupts the stored pages and leaves the headers, so that only a read of the pages finds the damage."""
+    contents = path.read_bytes() if path.match("fragments-*.data") else b""
+    with open(path, "r+b") as file:
+        for offset in range(0, len(contents), 4096):
+            if not contents.startswith(b"FLOEFRAG", offset):
+                file.seek(offset + 17)
+                file.write(bytes([contents[offset + 17] ^ 0xFF]))
+
+
+def make_file_unreadable(path):
+    """Makes `stat` and `open` fail, for root too."""
+    path.unlink()
+    path.symlink_to(path.name)
+
+
+def delete_file(path):
+    path.unlink()
+
+
+def delete_fragment_file(path):
+    if path.match("fragments-*"):
+        path.unlink()
+
+
+def damage_disks(cluster, nodes, damage_file):
+    for node in nodes:
+        for path in sorted(cluster.get_disk_directory(node).rglob("*")):
+            if path.is_file():
+                damage_file(path)
+
+
+def copy_disk(source, destination):
+    shutil.rmtree(destination, ignore_errors=True)
+    shutil.copytree(source, destination)
+
+
+def import_region(cluster, name, size=REGION_SIZE):
+    path = cluster.directory / "input"
+    path.write_bytes(random.Random(name).randbytes(size))
+    cluster.run("import", name, path)
+
+
+def check_region(cluster, name, size=REGION_SIZE):
+    path = cluster.directory / "output"
+    cluster.run("export", name, path)
+    is_equal = path.read_bytes() == random.Random(name).randbytes(size)
+    assert is_equal, f"region {name} differs from its import"
+
+
+def freeze_and_cut_power(cluster):
+    report = cluster.run_json("freeze")
+    assert (report["result"], report["redundancy"]) == ("completed", 2)
+    cluster.cut_power()
+    return report["cut"]
+
+
+def create_saved_cluster(cluster):
+    """Leaves the cluster powered off, with the region "data" in its last cut."""
+    cluster.create(NODE_COUNT, checkpoint_interval="off")
+    import_region(cluster, "data")
+    return freeze_and_cut_power(cluster)
+
+
+def wait_until_repaired(cluster):
+    def is_repaired():
+        report = cluster.run_json("verify")
+        return (report["redundancy"], report["damaged_fragment_count"]) == (2, 0)
+
+    wait_until(is_repaired, "the last cut has two parities again")
+
+
+def check_loss_of_other_disks(cluster, nodes, *names):
+    """Shows that a repair is real: the regions need the repaired disks once `nodes` are wiped."""
+    cluster.cut_power()
+    cluster.wipe_disks(*nodes)
+    cluster.power_on()
+    for name in names:
+        check_region(cluster, name)
+
+
+@pytest.mark.parametrize(
+    "damage_file",
+    [truncate_file, corrupt_file, corrupt_pages, make_file_unreadable, delete_file, delete_fragment_file],
+)
+def test_two_damaged_disks_are_read_around_and_repaired(cluster, damage_file):
+    cut = create_saved_cluster(cluster)
+    damage_disks(cluster, [0, 3], damage_file)
+    assert cluster.power_on()["last_cut"] == cut
+    check_region(cluster, "data")
+    wait_until_repaired(cluster)
+    check_loss_of_other_disks(cluster, [1, 4], "data")
+
+
+def test_scrub_repairs_pages_that_no_one_reads(cluster):
+    create_saved_cluster(cluster)
+    cluster.power_on()
+    damage_disks(cluster, [2], corrupt_pages)
+    log_path = cluster.get_node_directory(2) / "log"
+    wait_until(lambda: "the scrub found damage" in log_path.read_text(), "the scrub reads the corrupt fragments")
+    wait_until_repaired(cluster)
+
+
+def test_verify_names_the_damaged_disk(cluster):
+    cluster.create(NODE_COUNT, checkpoint_interval="off")
+    import_region(cluster, "data")
+    cluster.run("checkpoint")
+    report = cluster.run_json("verify")
+    assert (report["restorable"], report["redundancy"], report["problems"]) == (True, 2, [])
+    cluster.pause_nodes(4)  # Its scrub must not repair a part of the damage first.
+    damage_disks(cluster, [4], corrupt_pages)
+    cluster.resume_nodes(4)
+    report = cluster.run_json("verify")
+    assert (report["restorable"], report["redundancy"]) == (True, 1)
+    assert report["damaged_fragment_count"] > 0
+    assert all(problem.startswith("node 4: ") and "corrupt" in problem for problem in report["problems"])
+
+
+def test_old_copies_of_two_disks_catch_up(cluster, tmp_path):
+    create_saved_cluster(cluster)
+    for node in (0, 3):
+        copy_disk(cluster.get_disk_directory(node), tmp_path / str(node))
+    cluster.power_on()
+    import_region(cluster, "newer")
+    cut = freeze_and_cut_power(cluster)
+    for node in (0, 3):
+        copy_disk(tmp_path / str(node), cluster.get_disk_directory(node))
+    assert cluster.power_on()["last_cut"] == cut
+    wait_until(lambda: cluster.run_json("checkpoint")["redundancy"] == 2, "a cut reports two parities")
+    check_loss_of_other_disks(cluster, [1, 4], "data", "newer")
+
+
+def test_disk_of_another_node_or_cluster_is_refused_by_name(make_cluster, tmp_path):
+    cluster, other_cluster = make_cluster(), make_cluster()
+    create_saved_cluster(cluster)
+    other_cluster.create(3)
+    other_cluster.run("down")
+    disk = cluster.get_disk_directory(2)
+    copy_disk(disk, tmp_path / "disk")
+    for foreign_disk, owner in [(cluster.get_disk_directory(1), 1), (other_cluster.get_disk_directory(2), 2)]:
+        copy_disk(foreign_disk, disk)
+        error = cluster.run_json("up", exit_code=1)["error"]
+        assert "node 2 exited" in error and f"the disk belongs to node {owner} of cluster" in error
+    copy_disk(tmp_path / "disk", disk)
+    cluster.power_on()
+    check_region(cluster, "data")
+
+
+@pytest.mark.parametrize("damage_file", [None, delete_file, delete_fragment_file, truncate_file, corrupt_file])
+def test_failed_power_on_names_three_lost_disks_and_loses_nothing(cluster, tmp_path, damage_file):
+    """A `damage_file` of None leaves the three nodes absent."""
+    nodes = [1, 2, 4]
+    cluster.create(NODE_COUNT, checkpoint_interval="off")
+    empty_cut = cluster.run_json("checkpoint")["cut"]
+    import_region(cluster, "data")
+    cut = freeze_and_cut_power(cluster)
+    for node in nodes:
+        copy_disk(cluster.get_disk_directory(node), tmp_path / str(node))
+    if damage_file:
+        damage_disks(cluster, nodes, damage_file)
+    error = cluster.run_json("up", *([] if damage_file else ["--without", "1,2,4"]), exit_code=1)["error"]
+    assert f"cut {cut} cannot be restored" in error and f"the older cut {empty_cut} is whole" in error
+    assert all(f"node {node}: " in error for node in nodes), error
+
+    cluster.run("down", "--force")
+    for node in nodes:
+        copy_disk(tmp_path / str(node), cluster.get_disk_directory(node))
+    assert cluster.power_on()["last_cut"] == cut
+    check_region(cluster, "data")
+    wait_until_repaired(cluster)
+
+
+def test_pages_that_are_corrupt_on_three_disks_are_never_served(cluster, tmp_path):
+    nodes = [1, 2, 4]
+    create_saved_cluster(cluster)
+    cluster.power_on()
+    for node in nodes:
+        copy_disk(cluster.get_disk_directory(node), tmp_path / str(node))
+    cluster.pause_nodes(*nodes)
+    damage_disks(cluster, nodes, corrupt_pages)
+    cluster.resume_nodes(*nodes)
+
+    assert "too few readable fragments" in cluster.run("export", "data", tmp_path / "output", exit_code=1).stderr
+    assert not (tmp_path / "output").exists()
+    report = cluster.run_json("verify", exit_code=1)
+    assert (report["restorable"], report["redundancy"]) == (False, 0)
+    assert cluster.run_json("checkpoint")["redundancy"] == 0
+
+    cluster.cut_power()
+    for node in nodes:
+        copy_disk(tmp_path / str(node), cluster.get_disk_directory(node))
+    cluster.power_on()
+    check_region(cluster, "data")
