@@ -82,7 +82,7 @@ Future<> Writeback::flush_all() {
 
 Future<FlushedPages> Writeback::capture(PageRun range) {
   abandon_capture();
-  Capture& capture = capture_.emplace();
+  Capture& capture = capture_.emplace(Capture());
   const auto capture_page = [&](PageIndex page, PageEntry& entry) {
     if (!entry.is_owned()) {
       return false;

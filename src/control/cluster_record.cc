@@ -51,6 +51,7 @@ Result<wire::StoredCutT> select_cut(const ClusterRecord& record, CutId cut) {
     return make_error(ErrorCode::kNotFound, "the cluster has no completed cut");
   }
   std::vector<CutId> retained_ids;
+  retained_ids.reserve(record.cuts.size());
   for (const auto& stored : record.cuts) {
     retained_ids.push_back(stored->id);
   }

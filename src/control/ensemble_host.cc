@@ -71,6 +71,7 @@ Future<ClusterRecord> EnsembleHost::form_ensemble(ClusterRecord record, std::vec
     request.addresses.push_back(find_member(record, node)->address);
   }
   std::vector<Future<>> starts;
+  starts.reserve(record.controllers.size());
   for (const NodeId node : record.controllers) {
     starts.push_back(messenger_.call(node, request, 2 * kAnswerTimeout));
   }

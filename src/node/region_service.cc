@@ -67,6 +67,7 @@ Future<wire::OpenExportReplyT> RegionService::open_export(ClientId client, wire:
   }
   const PageRun pages{region->first_page, count_pages(region->size)};
   std::vector<Future<wire::ManifestT>> manifests;
+  manifests.reserve(root.manifests.size());
   for (const auto& reference : root.manifests) {
     manifests.push_back(read_manifest(participant_.get_store(), *reference));
   }
