@@ -44,6 +44,17 @@ floe_status floe_write(floe_client* client, void* shared_destination, const void
 /* Returns FLOE_OK once a cut that holds every earlier acknowledged write is durable. For plain clients. */
 floe_status floe_checkpoint(floe_client* client, uint64_t* cut_id);
 
+/* A read-only image of one region as of one instant. It needs no client, outlasts its cut, and ends with a restore.
+   cut_id is a retained cut, FLOE_LAST_CUT, or FLOE_NOW for an instant during the call, which may be inside a step. */
+typedef struct floe_snapshot floe_snapshot;
+#define FLOE_NOW UINT64_C(0)
+#define FLOE_LAST_CUT UINT64_MAX
+floe_status floe_open_snapshot(const char* socket_path, const char* name, uint64_t cut_id, floe_snapshot** snapshot);
+void floe_close_snapshot(floe_snapshot* snapshot);
+size_t floe_get_snapshot_size(const floe_snapshot* snapshot);
+uint64_t floe_get_snapshot_cut(const floe_snapshot* snapshot); /* FLOE_NOW or the id of a cut. */
+floe_status floe_read_snapshot(floe_snapshot* snapshot, size_t offset, void* destination, size_t size);
+
 typedef struct floe_task {
   floe_client* client;
   uint32_t task_index, task_count;

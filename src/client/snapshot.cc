@@ -1,0 +1,98 @@
+// A region as of a cut. The node keeps the image for as long as the snapshot's own connection is open.
+#include <algorithm>
+#include <cstdlib>
+
+#include "base/pages.h"
+#include "client/client.h"
+#include "client/retry.h"
+#include "wire/admin.fbs.h"
+#include "wire/transfer_limit.h"
+
+struct floe_snapshot {  // NOLINT(readability-identifier-naming): the C API fixes the name.
+  std::unique_ptr<floe::NodeConnection> connection;
+  uint64_t cut_id = FLOE_NOW;
+  size_t size = 0;
+};
+
+namespace floe {
+namespace {
+
+Result<uint64_t> resolve_cut(NodeConnection& connection, uint64_t cut_id) {
+  if (cut_id != FLOE_LAST_CUT) {
+    return cut_id;
+  }
+  const auto reply = connection.call<wire::ListCutsReplyT>(wire::ListCutsRequestT{});
+  FLOE_RETURN_IF_ERROR(reply);
+  if (reply->cuts.empty()) {
+    return Error{ErrorCode::kNotFound, "there is no completed cut"};
+  }
+  return reply->cuts.back()->id;
+}
+
+Result<> open_image(floe_snapshot& snapshot, const char* name, uint64_t cut_id) {
+  const Result<uint64_t> cut = resolve_cut(*snapshot.connection, cut_id);
+  FLOE_RETURN_IF_ERROR(cut);
+  const auto reply =
+      snapshot.connection->call<wire::OpenExportReplyT>(wire::OpenExportRequestT{.region = name, .cut = *cut});
+  FLOE_RETURN_IF_ERROR(reply);
+  snapshot.cut_id = *cut;
+  snapshot.size = reply->size;
+  return Ok{};
+}
+
+Result<> open_snapshot(const char* socket_path, const char* name, uint64_t cut_id, floe_snapshot** result) {
+  FLOE_RETURN_IF_ERROR(check_not_null(static_cast<const void*>(result), "snapshot"));
+  *result = nullptr;
+  FLOE_RETURN_IF_ERROR(check_not_null(name, "name"));
+  socket_path = socket_path != nullptr ? socket_path : std::getenv("FLOE_SOCKET");
+  FLOE_RETURN_IF_ERROR(check_not_null(socket_path, "$FLOE_SOCKET is not set, and socket_path"));
+  auto connection = NodeConnection::open(socket_path);
+  FLOE_RETURN_IF_ERROR(connection);
+  auto snapshot = std::make_unique<floe_snapshot>(*std::move(connection));
+  FLOE_RETURN_IF_ERROR(retry_while_unavailable([&] { return open_image(*snapshot, name, cut_id); }));
+  *result = snapshot.release();
+  return Ok{};
+}
+
+Result<> read_snapshot(floe_snapshot* snapshot, size_t offset, std::byte* destination, size_t size) {
+  FLOE_RETURN_IF_ERROR(check_not_null(snapshot, "snapshot"));
+  FLOE_RETURN_IF_ERROR(check_not_null(destination, "destination"));
+  if (offset > snapshot->size || size > snapshot->size - offset) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot read {} bytes at offset {} of a snapshot of {} bytes", size,
+                      offset, snapshot->size);
+  }
+  for (const size_t end = offset + size; offset < end;) {
+    const size_t skipped_size = offset % kPageSize;
+    const wire::ReadExportRequestT request{.offset = offset - skipped_size,
+                                           .size = std::min(end - offset + skipped_size, wire::kMaxTransferSize)};
+    const auto reply = snapshot->connection->call<wire::WithPayload<wire::AcknowledgementT>>(request);
+    FLOE_RETURN_IF_ERROR(reply);
+    if (reply->payload.size() != request.size) {
+      return make_error(ErrorCode::kSystem, "the node returned {} bytes, expected {}", reply->payload.size(),
+                        request.size);
+    }
+    destination = std::ranges::copy(reply->payload.span().subspan(skipped_size), destination).out;
+    offset = request.offset + request.size;
+  }
+  return Ok{};
+}
+
+}  // namespace
+}  // namespace floe
+
+floe_status floe_open_snapshot(const char* socket_path, const char* name, uint64_t cut_id, floe_snapshot** snapshot) {
+  return floe::run_api_call([&] { return floe::open_snapshot(socket_path, name, cut_id, snapshot); });
+}
+
+void floe_close_snapshot(floe_snapshot* snapshot) { delete snapshot; }
+
+size_t floe_get_snapshot_size(const floe_snapshot* snapshot) { return snapshot != nullptr ? snapshot->size : 0; }
+
+uint64_t floe_get_snapshot_cut(const floe_snapshot* snapshot) {
+  return snapshot != nullptr ? snapshot->cut_id : FLOE_NOW;
+}
+
+floe_status floe_read_snapshot(floe_snapshot* snapshot, size_t offset, void* destination, size_t size) {
+  return floe::run_api_call(
+      [&] { return floe::read_snapshot(snapshot, offset, static_cast<std::byte*>(destination), size); });
+}
