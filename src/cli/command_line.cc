@@ -213,13 +213,22 @@ class CommandLine {
         ->required();
     add_node_list(run, "--on", run_.request.nodes, "The initial placement (default: all nodes)");
     run->add_flag("--restartable", run_.request.is_restartable, "Tasks may repeat an interrupted step from its start");
+    run->add_option("--program-file", run_.request.program_files,
+                    "Another file that must not change while the job exists, such as a library; may be repeated")
+        ->type_name("FILE")
+        ->check(CLI::ExistingFile.description(""))
+        ->allow_extra_args(false);
     run->add_flag("--background", run_.is_background, "Return once the job has started");
 
     const auto make_control_handler = [this](wire::JobAction action) {
       return [this, action](const ClusterDirectory& cluster) {
-        return control_job(cluster, {.name = name_, .action = action});
+        return control_job(
+            cluster, {.name = name_, .action = accepts_program_ ? wire::JobAction::kResumeAcceptingProgram : action});
       };
     };
+    CLI::App* resume =
+        add_cluster_command("resume", "Start a paused job again", make_control_handler(wire::JobAction::kResume));
+    resume->add_flag("--accept-program", accepts_program_, "Continue although the job's program files have changed");
     for (CLI::App* command : {
              add_cluster_command("wait", "Wait for a job; exit 0 if it is done",
                                  [this](const auto& cluster) { return wait_for_job(cluster, name_); }),
@@ -228,7 +237,7 @@ class CommandLine {
              add_cluster_command("cancel", "Stop a job", make_control_handler(wire::JobAction::kCancel)),
              add_cluster_command("pause", "Stop a job at a step boundary",
                                  make_control_handler(wire::JobAction::kPause)),
-             add_cluster_command("resume", "Start a paused job again", make_control_handler(wire::JobAction::kResume)),
+             resume,
          }) {
       command->add_option("job", name_, "The job's name")->required();
     }
@@ -281,6 +290,7 @@ class CommandLine {
 
   std::optional<std::string> cluster_path_;
   bool is_json_ = false;
+  bool accepts_program_ = false;
   bool is_forced_ = false;
   std::string name_;  ///< Of a job or a region.
   std::string file_;

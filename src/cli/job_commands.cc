@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 
 #include <iostream>
+#include <ranges>
 
 #include "cli/child_process.h"
 #include "cli/status_command.h"
@@ -38,6 +39,20 @@ Result<Path> find_program(const std::string& program) {
   return make_error(ErrorCode::kNotFound, "program '{}' is not found in PATH", program);
 }
 
+/// Makes the paths of `request.program_files` absolute, and adds the script of a program such as `python3 model.py`.
+void resolve_program_files(wire::RunJobRequestT& request) {
+  const auto script = std::ranges::find_if(request.arguments, [](const std::string& argument) {
+    std::error_code ignored;
+    return argument.ends_with(".py") && std::filesystem::is_regular_file(argument, ignored);
+  });
+  if (script != request.arguments.end() && script != request.arguments.begin()) {
+    request.program_files.push_back(*script);
+  }
+  for (std::string& path : request.program_files) {
+    path = std::filesystem::absolute(path);
+  }
+}
+
 void print_chunk(const wire::OutputChunkT& chunk, std::ostream& standard_output) {
   clear_progress();
   (chunk.is_stderr ? std::cerr : standard_output) << chunk.text << std::flush;
@@ -51,11 +66,43 @@ Report report_job(const wire::JobSummaryT& job) {
   return {.text = describe_job(job) + "\n", .json = convert_to_json(job)};
 }
 
+struct RestartPoint {
+  CutId cut = kNoCut;
+  uint64_t step_index = 0;
+};
+
+/// Returns the newest retained cut from which `job` can continue, if there is one and the cluster answers.
+std::optional<RestartPoint> find_restart_point(const ClusterDirectory& cluster, const wire::JobSummaryT& job) {
+  const auto reply =
+      ClusterClient(cluster).call<wire::ListCutsReplyT>(wire::ListCutsRequestT{}, {.is_idempotent = true});
+  if (!reply) {
+    return std::nullopt;
+  }
+  for (const auto& cut : std::views::reverse(reply->cuts)) {
+    for (const auto& saved : cut->jobs) {
+      if (saved->id == job.id && !has_ended(*saved)) {
+        return RestartPoint{cut->id, saved->step_index};
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 /// Has no text, so that stdout holds only the output of the job.
-Report report_job_end(const wire::JobSummaryT& job) {
+Report report_job_end(const ClusterDirectory& cluster, const wire::JobSummaryT& job) {
   Report report =
       job.state == wire::JobState::kDone ? Report() : make_error_report(ExitCode::kFailure, describe_job(job));
   report.json = convert_to_json(job);
+  if (job.state == wire::JobState::kDone || job.reason == "cancelled") {
+    return report;
+  }
+  if (const std::optional<RestartPoint> point = find_restart_point(cluster, job)) {
+    report.json["last_good_cut"] = point->cut;
+    report.error += fmt::format(
+        "\nCut {0} holds the job at step {1}. To roll the whole space and every job back to it, fix the program and "
+        "run:\n  floe restore --cut {0} --paused\n  floe resume --accept-program {2}",
+        point->cut, point->step_index, job.name);
+  }
   return report;
 }
 
@@ -91,7 +138,7 @@ Result<wire::JobSummaryT> watch_job(const ClusterDirectory& cluster, const std::
     // The node replies at once for a paused job, and may for unfetched output.
     const bool is_paused = job.state == wire::JobState::kPaused;
     if (is_paused) {
-      show_progress(fmt::format("{}; waiting for `floe resume`", describe_job(job)));
+      show_progress(describe_job(job) + (job.reason.empty() ? "; waiting for `floe resume`" : ""));
     }
     FLOE_RETURN_IF_ERROR(sleep_for(is_paused ? kWatchInterval : request.include_output ? 0ms : kPollInterval));
   }
@@ -103,6 +150,7 @@ Result<Report> run_job(const ClusterDirectory& cluster, RunOptions options) {
   const Result<Path> program = find_program(request.arguments.front());
   FLOE_RETURN_IF_ERROR(program);
   request.program = *program;
+  resolve_program_files(request);
   request.environment = get_environment();
   request.working_directory = std::filesystem::current_path();
   const Result<wire::JobSummaryT> started = ClusterClient(cluster).call<wire::JobSummaryT>(
@@ -117,7 +165,7 @@ Result<Report> run_job(const ClusterDirectory& cluster, RunOptions options) {
   const Result<wire::JobSummaryT> job = watch_job(
       cluster, request.name, {.consume_output = [&](const auto& chunk) { print_chunk(chunk, standard_output); }});
   FLOE_RETURN_IF_ERROR(job);
-  return report_job_end(*job);
+  return report_job_end(cluster, *job);
 }
 
 Result<Report> wait_for_job(const ClusterDirectory& cluster, const std::string& name) {
@@ -127,7 +175,7 @@ Result<Report> wait_for_job(const ClusterDirectory& cluster, const std::string& 
   };
   const Result<wire::JobSummaryT> job = watch_job(cluster, name, {.should_stop = show_step});
   FLOE_RETURN_IF_ERROR(job);
-  return job->state == wire::JobState::kDone ? report_job(*job) : report_job_end(*job);
+  return job->state == wire::JobState::kDone ? report_job(*job) : report_job_end(cluster, *job);
 }
 
 Result<Report> print_job_output(const ClusterDirectory& cluster, const std::string& name, bool is_json) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/executor.h"
+#include "base/future.h"
 #include "base/result.h"
 
 namespace floe {
@@ -56,6 +57,10 @@ class TaskLauncher {
 
   /// Fails, naming the path, if the program cannot be executed or the working directory cannot be entered.
   virtual Result<std::unique_ptr<TaskProcess>> launch(const TaskCommand& command, TaskCallbacks callbacks) = 0;
+  /// Returns the SHA-256 of each file in hexadecimal. Fails, naming the path, if a file cannot be read or
+  /// `working_directory` cannot be entered. May never complete, as on a network file system whose server is down.
+  virtual Future<std::vector<std::string>> digest_files(std::string working_directory,
+                                                        std::vector<std::string> paths) = 0;
 };
 
 }  // namespace floe

@@ -37,6 +37,9 @@ Job::Job(wire::Messenger& messenger, Clock& clock, JobCluster& cluster, HomeStat
 }
 
 void Job::advance_job() {
+  if (is_awaiting_program() && !is_polling_program_) {
+    wait_for_program().detach();
+  }
   if (record_.state != JobState::kRunning || is_assigning_) {
     return;
   }
@@ -91,6 +94,7 @@ void Job::enter_next_state() {
     output_.flush_all_tasks();
   }
   home_.changed.notify_all();
+  advance_job();
 }
 
 void Job::fail_job(std::string reason) {
@@ -108,11 +112,18 @@ void Job::fail_job(std::string reason) {
 }
 
 void Job::request_pause() {
-  runtime_.is_pause_requested = true;
+  if (std::exchange(record_.blocking_node, NodeId::kNone) != NodeId::kNone &&
+      runtime_.next_state != JobState::kFailed) {
+    record_.reason.clear();
+  }
+  runtime_.is_pause_requested = record_.state == JobState::kRunning;
   advance_job();
 }
 
-void Job::resume_job() {
+void Job::resume_job(bool must_accept_program) {
+  record_.must_accept_program = must_accept_program;
+  record_.blocking_node = NodeId::kNone;
+  record_.reason.clear();
   record_.state = JobState::kRunning;
   home_.changed.notify_all();
   advance_job();

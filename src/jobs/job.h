@@ -49,8 +49,12 @@ class Job : public AsyncScope {
   /// Kills the processes, then leaves the job failed. Does nothing if it has failed or is done.
   void fail_job(std::string reason);
   void request_pause();
-  /// Requires a paused job.
-  void resume_job();
+  /// Requires a paused job. With `must_accept_program`, it runs whichever program files its hosts have.
+  void resume_job(bool must_accept_program = false);
+  /// Whether the job is paused until a node has its program. It then resumes by itself.
+  bool is_awaiting_program() const {
+    return record_.state == wire::JobState::kPaused && record_.blocking_node != NodeId::kNone;
+  }
   void request_rebalance();
 
   void handle_arrival(NodeId host, wire::BarrierArrivalT arrival);
@@ -91,6 +95,14 @@ class Job : public AsyncScope {
   /// Sends the placement in the record to the old and the new hosts. An ending job has no new hosts.
   Future<> assign_hosts();
 
+  // job_program.cc: the check that a new process runs the program that the job has run so far.
+  /// Returns "SHA256 PATH" for each program file that `node` sees.
+  Future<std::vector<std::string>> read_program_files(NodeId node);
+  Result<> check_files_accepted(NodeId node, const std::vector<std::string>& files) const;
+  /// Starts to pause the job if a node of `hosts` cannot reach the program or has another. Never fails.
+  Future<> check_program(std::vector<NodeId> hosts);
+  Future<> wait_for_program();
+
   wire::Messenger& messenger_;
   Clock& clock_;
   JobCluster& cluster_;
@@ -104,6 +116,7 @@ class Job : public AsyncScope {
   absl::btree_map<NodeId, uint64_t> hosts_;
   bool is_assigning_ = false;
   bool is_checkpoint_started_ = false;
+  bool is_polling_program_ = false;
   /// A task that was done in the current step, which no collective of this step may wait for.
   std::optional<uint32_t> task_done_in_step_;
 

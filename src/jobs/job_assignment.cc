@@ -111,6 +111,9 @@ Future<> Job::assign_hosts() {
     assignment.must_kill = runtime_.next_state == wire::JobState::kFailed;
     replies.push_back(call_until_served(*this, messenger_, clock_, host, std::move(assignment)));
   }
+  if (runtime_.needs_launch && !new_hosts.empty()) {
+    replies.push_back(check_program(new_hosts));
+  }
   const Result<std::vector<Ok>> result = co_await wait_for_all(std::move(replies)).as_result();
   is_assigning_ = false;
   set_hosts(new_hosts);

@@ -136,8 +136,9 @@ Future<> JobHome::restore_jobs(Buffer snapshot, bool is_paused) {
   std::vector<wire::JobRecordT> records = co_await deserialize_snapshot(snapshot);
   std::vector<Future<>> adoptions;
   for (wire::JobRecordT& record : records) {
-    if (is_paused && record.state == wire::JobState::kRunning) {
+    if (is_paused && (record.state == wire::JobState::kRunning || record.state == wire::JobState::kPaused)) {
       record.state = wire::JobState::kPaused;
+      record.blocking_node = NodeId::kNone;
     }
     const NodeId home = cluster_.get_job_home(record.request->name);
     wire::AdoptJobRequestT request;

@@ -29,28 +29,33 @@ Error make_ended_error(const wire::JobRecordT& record) {
                     record.reason);
 }
 
-/// Starts `action`, which may be repeated, and returns whether it has taken effect.
-Result<bool> apply_action(Job& job, wire::JobAction action) {
+/// Starts `action`, unless `is_started`, and returns whether it has taken effect.
+Result<bool> apply_action(Job& job, wire::JobAction action, bool is_started) {
   const wire::JobRecordT& record = job.get_record();
   if (action == wire::JobAction::kCancel) {
     job.fail_job("cancelled");
     return is_finished(job);
   }
-  if (action > wire::JobAction::kResume) {
+  if (action > wire::JobAction::MAX) {
     return make_error(ErrorCode::kInvalidArgument, "unknown job action {}", static_cast<int>(action));
+  }
+  const bool is_resume = action != wire::JobAction::kPause;
+  if (is_resume && is_started) {
+    if (job.is_awaiting_program()) {
+      return make_error(ErrorCode::kConflict, "job '{}' stays paused: {}", record.request->name, record.reason);
+    }
+    return !job.is_assigning();
   }
   if (record.state != JobState::kRunning && record.state != JobState::kPaused) {
     return make_ended_error(record);
   }
-  if (action == wire::JobAction::kResume) {
+  if (is_resume) {
     if (record.state == JobState::kPaused) {
-      job.resume_job();
+      job.resume_job(action == wire::JobAction::kResumeAcceptingProgram);
     }
-    return true;
+    return !job.is_assigning();
   }
-  if (record.state == JobState::kRunning) {
-    job.request_pause();
-  }
+  job.request_pause();
   return record.state == JobState::kPaused;
 }
 
@@ -111,8 +116,8 @@ Future<wire::JobSummaryT> JobHome::control_job(wire::ControlJobRequestT request)
     if (job == nullptr || job_id.value_or(job->get_record().id) != job->get_record().id) {
       co_return make_not_found_error(request.name);
     }
-    job_id = job->get_record().id;
-    const bool has_taken_effect = co_await apply_action(*job, request.action);
+    const bool is_started = std::exchange(job_id, job->get_record().id).has_value();
+    const bool has_taken_effect = co_await apply_action(*job, request.action, is_started);
     if (has_taken_effect) {
       co_return summarize_record(job->get_record());
     }

@@ -32,6 +32,7 @@ Result<> validate_command(const wire::RunJobRequestT& request) {
   std::vector<std::string_view> strings{request.program, request.working_directory};
   strings.insert(strings.end(), request.arguments.begin(), request.arguments.end());
   strings.insert(strings.end(), request.environment.begin(), request.environment.end());
+  strings.insert(strings.end(), request.program_files.begin(), request.program_files.end());
   size_t size = 0;
   for (const std::string_view text : strings) {
     if (text.find('\0') != std::string_view::npos) {

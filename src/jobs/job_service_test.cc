@@ -91,6 +91,54 @@ TEST_F(JobServiceTest, ProgramWithoutStepsIsDoneAndKeepsItsLinesApart) {
 
 TEST_F(JobServiceTest, MissingProgramIsNamed) { EXPECT_THAT(run_failing_job(8), HasSubstr("/bin/model")); }
 
+TEST_F(JobServiceTest, ChangedProgramWaitsAfterARestoreUntilItIsAccepted) {
+  set_sleeping_steps(1s, 10);
+  ASSERT_TRUE(cluster_.run_job(4));
+  cluster_.get_summary(2.5);
+  ASSERT_TRUE(cluster_.hold_jobs(5s));
+  const Buffer snapshot = cluster_.get_home_service().capture_jobs().snapshot;
+  cluster_.nodes[2].launcher.set_file_digest(std::string("1"));
+  ASSERT_TRUE(cluster_.restore_jobs(snapshot));
+  EXPECT_THAT(cluster_.wait_for_job().reason,
+              AllOf(HasSubstr("/bin/model"), HasSubstr("changed"), HasSubstr("node 2")));
+  ASSERT_TRUE(cluster_.wait_for(sleep_for(clock_, 1min)));
+  EXPECT_TRUE(control_job(JobAction::kResume).has_error(ErrorCode::kConflict));
+  EXPECT_EQ(cluster_.get_summary().state, JobState::kPaused);
+  EXPECT_EQ(cluster_.get_process_count(), 0);
+
+  ASSERT_TRUE(control_job(JobAction::kResumeAcceptingProgram));
+  ASSERT_TRUE(control_job(JobAction::kPause));
+  ASSERT_TRUE(control_job(JobAction::kResume));
+  EXPECT_EQ(cluster_.wait_for_job().state, JobState::kDone);
+  EXPECT_EQ(started_steps_.size(), 4 * 10);
+}
+
+TEST_F(JobServiceTest, UnreachableProgramWaitsAcrossARestoreAndAHandOverThenRunsByItself) {
+  set_sleeping_steps(1s, 3);
+  cluster_.nodes[1].launcher.set_file_digest(Error{ErrorCode::kNotFound, "not mounted"});
+  ASSERT_TRUE(cluster_.run_job(4));
+  EXPECT_THAT(cluster_.wait_for_job().reason, AllOf(HasSubstr("node 1"), HasSubstr("not mounted")));
+  ASSERT_TRUE(cluster_.restore_jobs(cluster_.get_home_service().capture_jobs().snapshot));
+  ASSERT_TRUE(cluster_.move_home(to_node_id(3)));
+  EXPECT_EQ(cluster_.get_summary().state, JobState::kPaused);
+  EXPECT_TRUE(started_steps_.empty());
+
+  cluster_.nodes[1].launcher.set_file_digest(std::string("0"));
+  ASSERT_TRUE(cluster_.wait_for(sleep_for(clock_, 1min)));
+  EXPECT_EQ(cluster_.get_summary().state, JobState::kDone);
+}
+
+TEST_F(JobServiceTest, PauseEndsTheWaitForAProgram) {
+  set_sleeping_steps(1s, 3);
+  cluster_.nodes[1].launcher.set_file_digest(Error{ErrorCode::kNotFound, "not mounted"});
+  ASSERT_TRUE(cluster_.run_job(4));
+  cluster_.wait_for_job();
+  ASSERT_TRUE(control_job(JobAction::kPause));
+  cluster_.nodes[1].launcher.set_file_digest(std::string("0"));
+  ASSERT_TRUE(cluster_.wait_for(sleep_for(clock_, 1min)));
+  EXPECT_EQ(cluster_.get_summary().state, JobState::kPaused);
+}
+
 TEST_F(JobServiceTest, NonzeroExitFailsTheJobAndKillsTheOtherTasks) {
   cluster_.set_program([](SimulatedProcess& process) -> Future<int> {
     if (process.get_number(kTaskIndexVariable) == 5) {

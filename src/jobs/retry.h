@@ -9,11 +9,11 @@ inline constexpr Duration kJobRetryDelay = 20ms;
 
 /// Calls `peer` with no timeout, again whenever it replies kUnavailable, until `scope` is destroyed. A peer refuses
 /// requests until its JobService of this generation exists. A peer that never answers ends the generation.
-template <typename Request>
-Future<> call_until_served(const AsyncScope& /*scope*/, wire::Messenger& messenger, Clock& clock, NodeId peer,
-                           Request request, Lane lane = Lane::kControl) {
+template <typename Reply = Ok, typename Request>
+Future<Reply> call_until_served(const AsyncScope& /*scope*/, wire::Messenger& messenger, Clock& clock, NodeId peer,
+                                Request request, Lane lane = Lane::kControl) {
   while (true) {
-    Result<> result = co_await messenger.call(peer, request, kForever, lane).as_result();
+    Result<Reply> result = co_await messenger.call<Reply>(peer, request, kForever, lane).as_result();
     if (!result.has_error(ErrorCode::kUnavailable)) {
       co_return result;
     }

@@ -5,6 +5,12 @@
 #include "wire/task_protocol.h"
 
 namespace floe {
+namespace {
+
+/// A file system that takes longer counts as unreachable.
+constexpr Duration kDigestTimeout = 20s;
+
+}  // namespace
 
 void TaskHost::visit_group(uint64_t job_id, auto visit) {
   if (const auto found = groups_.find(job_id); found != groups_.end()) {
@@ -37,6 +43,8 @@ TaskHost::TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random
       launcher_(launcher) {
   messenger_.serve<wire::AssignTasksRequestT>(
       [this](NodeId home, auto assignment) { return assign_tasks(home, std::move(assignment)); });
+  messenger_.serve<wire::DigestFilesRequestT>(
+      [this](NodeId /*home*/, auto request) { return digest_files(std::move(request)); });
   messenger_.serve<wire::RedirectJobRequestT>([this](NodeId /*sender*/, const auto& request) -> Future<> {
     visit_group(request.job_id, [&](TaskGroup& group) { group.redirect_to_home(request.home); });
     return Ok{};
@@ -68,6 +76,14 @@ Future<> TaskHost::assign_tasks(NodeId home, wire::AssignTasksRequestT assignmen
     groups_.erase(job_id);
   }
   co_return Ok{};
+}
+
+Future<wire::DigestFilesReplyT> TaskHost::digest_files(wire::DigestFilesRequestT request) {
+  Future<std::vector<std::string>> reading =
+      with_timeout(clock_, launcher_.digest_files(request.working_directory, request.paths), kDigestTimeout);
+  wire::DigestFilesReplyT reply;
+  reply.digests = co_await std::move(reading);
+  co_return std::move(reply);
 }
 
 void TaskHost::allow_launches() {

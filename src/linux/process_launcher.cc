@@ -9,6 +9,7 @@
 #include "base/file_descriptor.h"
 #include "base/system_error.h"
 #include "linux/child_process.h"
+#include "linux/file_digest.h"
 
 namespace floe {
 namespace {
@@ -104,7 +105,35 @@ class LaunchedProcess final : public TaskProcess, public AsyncScope {
   std::unique_ptr<ChildProcess> process_;  // Destroyed first: SIGPIPE must not end it before its descendants.
 };
 
+Result<std::vector<std::string>> read_digests(const std::string& working_directory,
+                                              const std::vector<std::string>& paths) {
+  if (!working_directory.empty() && ::access(working_directory.c_str(), X_OK) != 0) {
+    return make_system_error("entering the working directory {}", working_directory);
+  }
+  std::vector<std::string> digests;
+  for (const std::string& path : paths) {
+    Result<std::string> digest = digest_file(path);
+    FLOE_RETURN_IF_ERROR(digest);
+    digests.push_back(*std::move(digest));
+  }
+  return digests;
+}
+
 }  // namespace
+
+Future<std::vector<std::string>> ProcessLauncher::digest_files(std::string working_directory,
+                                                               std::vector<std::string> paths) {
+  if (pending_digest_count_ >= kMaxPendingDigestCount) {
+    co_return make_error(ErrorCode::kTimeout, "{} earlier reads of program files have not ended",
+                         pending_digest_count_);
+  }
+  ++pending_digest_count_;
+  Future<std::vector<std::string>> reading = workers_.run<std::vector<std::string>>(
+      [working_directory, paths] { return read_digests(working_directory, paths); });
+  Result<std::vector<std::string>> digests = co_await reading.as_result();
+  --pending_digest_count_;
+  co_return digests;
+}
 
 Result<std::unique_ptr<TaskProcess>> ProcessLauncher::launch(const TaskCommand& command, TaskCallbacks callbacks) {
   auto output = create_pipe();

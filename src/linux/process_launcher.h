@@ -4,22 +4,29 @@
 
 #include "env/task_launcher.h"
 #include "linux/event_loop.h"
+#include "linux/worker_pool.h"
 
 namespace floe {
 
 /// The TaskLauncher of a real node. A task is a ChildProcess whose stdout and stderr are pipes to the node.
 /// Killing a task also kills the processes that it started; those that outlive its own exit are left running.
-class ProcessLauncher final : public TaskLauncher {
+class ProcessLauncher final : public TaskLauncher, public AsyncScope {
  public:
   /// Tasks find `socket_path` in FLOE_SOCKET, as an absolute path.
   ProcessLauncher(EventLoop& loop, std::filesystem::path socket_path)
-      : loop_(loop), socket_path_(std::filesystem::absolute(socket_path)) {}
+      : loop_(loop), socket_path_(std::filesystem::absolute(socket_path)), workers_(loop, kDigestThreadCount) {}
 
   Result<std::unique_ptr<TaskProcess>> launch(const TaskCommand& command, TaskCallbacks callbacks) override;
+  Future<std::vector<std::string>> digest_files(std::string working_directory, std::vector<std::string> paths) override;
 
  private:
+  static constexpr size_t kDigestThreadCount = 8;
+  static constexpr size_t kMaxPendingDigestCount = 256;
+
   EventLoop& loop_;
   const std::filesystem::path socket_path_;
+  WorkerPool workers_;
+  size_t pending_digest_count_ = 0;
 };
 
 }  // namespace floe

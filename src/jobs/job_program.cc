@@ -1,0 +1,109 @@
+// How a job's home checks, before any process starts, that every host has the program that the job has run so far.
+#include <algorithm>
+
+#include "base/probe.h"
+#include "jobs/job.h"
+#include "jobs/retry.h"
+
+namespace floe {
+namespace {
+
+constexpr Duration kProgramPollInterval = 2s;
+/// Ends a poll of a node that has left since.
+constexpr Duration kProgramPollTimeout = 30s;
+
+}  // namespace
+
+Future<std::vector<std::string>> Job::read_program_files(NodeId node) {
+  wire::DigestFilesRequestT request;
+  request.working_directory = record_.request->working_directory;
+  request.paths = record_.request->program_files;
+  request.paths.insert(request.paths.begin(), record_.request->program);
+  const Result<wire::DigestFilesReplyT> reply =
+      co_await call_until_served<wire::DigestFilesReplyT>(*this, messenger_, clock_, node, request).as_result();
+  if (!reply || reply->digests.size() != request.paths.size()) {
+    co_return make_error(ErrorCode::kNotFound, "waiting until node {} can reach program {} ({})", node,
+                         record_.request->program, reply ? "the reply is malformed" : reply.error().message);
+  }
+  std::vector<std::string> files;
+  files.reserve(request.paths.size());
+  for (size_t index = 0; index < request.paths.size(); ++index) {
+    files.push_back(fmt::format("{} {}", reply->digests[index], request.paths[index]));
+  }
+  co_return files;
+}
+
+Result<> Job::check_files_accepted(NodeId node, const std::vector<std::string>& files) const {
+  for (const std::string& file : files) {
+    if (!record_.accepted_files.empty() && std::ranges::count(record_.accepted_files, file) == 0) {
+      return make_error(ErrorCode::kConflict,
+                        "program file {} has changed on node {}: put the original back, or run "
+                        "`floe resume --accept-program {}`",
+                        file.substr(file.find(' ') + 1), node, record_.request->name);
+    }
+  }
+  return Ok{};
+}
+
+Future<> Job::check_program(std::vector<NodeId> hosts) {
+  std::vector<Future<std::vector<std::string>>> replies;
+  replies.reserve(hosts.size());
+  for (const NodeId host : hosts) {
+    replies.push_back(read_program_files(host));
+  }
+  absl::btree_set<std::string> present_files;
+  for (size_t index = 0; index < hosts.size(); ++index) {
+    const Result<std::vector<std::string>> files = co_await replies[index].as_result();
+    if (is_ending()) {
+      co_return Ok{};
+    }
+    Result<> check = Ok{};
+    if (!files) {
+      check = files.error();
+    } else if (!record_.must_accept_program) {
+      check = check_files_accepted(hosts[index], *files);
+    }
+    if (!check) {
+      count_probe<"jobs.awaited_program">();
+      record_.reason = check.error().message;
+      record_.blocking_node = hosts[index];
+      runtime_.next_state = wire::JobState::kPaused;
+      co_return Ok{};
+    }
+    present_files.insert(files->begin(), files->end());
+    if (record_.accepted_files.empty()) {
+      record_.accepted_files = *files;
+    }
+  }
+  if (std::exchange(record_.must_accept_program, false)) {
+    record_.accepted_files.assign(present_files.begin(), present_files.end());
+  }
+  co_return Ok{};
+}
+
+// Polls only the node that failed the check, so that the job's state changes only when there is progress.
+Future<> Job::wait_for_program() {
+  is_polling_program_ = true;
+  while (is_awaiting_program()) {
+    co_await sleep_for(clock_, kProgramPollInterval);
+    const NodeId node = record_.blocking_node;
+    Result<> check = Ok{};
+    if (std::ranges::binary_search(cluster_.get_task_hosts(), node)) {
+      const Result<std::vector<std::string>> files =
+          co_await with_timeout(clock_, read_program_files(node), kProgramPollTimeout).as_result();
+      check = files ? check_files_accepted(node, *files) : Result<>(files.error());
+    }
+    if (!is_awaiting_program() || record_.blocking_node != node || check.has_error(ErrorCode::kTimeout)) {
+      continue;
+    }
+    if (check) {
+      resume_job();
+    } else {
+      record_.reason = check.error().message;
+    }
+  }
+  is_polling_program_ = false;
+  co_return Ok{};
+}
+
+}  // namespace floe
