@@ -12,6 +12,6 @@ write_basic_package_version_file(floe-config-version.cmake COMPATIBILITY SameMaj
 configure_file(floe.pc.in floe.pc @ONLY)
 install(TARGETS floe EXPORT floe_targets)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/floe DESTINATION include)
-install(EXPORT floe_targets FILE floe-config.cmake NAMESPACE floe:: DESTINATION lib/cmake/floe)
-install(FILES ${CMAKE_CURRENT_BINARY_DIR}/floe-config-version.cmake DESTINATION lib/cmake/floe)
+install(EXPORT floe_targets FILE floe-targets.cmake NAMESPACE floe:: DESTINATION lib/cmake/floe)
+install(FILES floe-config.cmake ${CMAKE_CURRENT_BINARY_DIR}/floe-config-version.cmake DESTINATION lib/cmake/floe)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/floe.pc DESTINATION lib/pkgconfig)

@@ -1,0 +1,333 @@
+! The Floe API for Fortran 2018, over <floe/floe.h>, whose comments apply. Compile this file with the program, and link
+! with -lfloe.
+!
+! A procedure that can fail has an optional last argument `status`. If that is absent, a failure stops the program with
+! the error's message, as a statement without STAT= does.
+module floe
+  use, intrinsic :: iso_c_binding
+  use, intrinsic :: iso_fortran_env, only: error_unit, int8, int32, int64, output_unit, real32, real64
+  implicit none
+  private
+
+  public :: floe_connect, floe_disconnect, floe_get_generation, floe_get_last_error
+  public :: floe_open_array, floe_open_region, floe_delete_region, floe_read, floe_write, floe_checkpoint
+  public :: floe_step_function, floe_run_task, floe_should_yield, floe_barrier, floe_allreduce
+
+  integer, parameter, public :: FLOE_OK = 0, FLOE_INVALID_ARGUMENT = 1, FLOE_NOT_FOUND = 2, FLOE_NO_SPACE = 3, &
+                                FLOE_UNAVAILABLE = 4, FLOE_ROLLED_BACK = 5, FLOE_DISCONNECTED = 6
+  integer, parameter, public :: FLOE_STEP_NEXT = 0, FLOE_STEP_DONE = 1, FLOE_STEP_YIELD = 2, FLOE_STEP_FAILED = 3
+  integer, parameter, public :: FLOE_SUM = 0, FLOE_MIN = 1, FLOE_MAX = 2
+
+  type, public :: floe_client
+    type(c_ptr) :: handle = c_null_ptr
+  end type
+
+  type, bind(c), public :: floe_region
+    type(c_ptr) :: address = c_null_ptr
+    integer(c_size_t) :: size = 0
+  end type
+
+  ! task_index and step_index count from 0.
+  type, bind(c), public :: floe_task
+    type(c_ptr) :: client
+    integer(c_int32_t) :: task_index, task_count
+    integer(c_int64_t) :: step_index
+  end type
+
+  abstract interface
+    ! Returns one of the FLOE_STEP_ constants.
+    integer function floe_step_function(task)
+      import :: floe_task
+      type(floe_task), intent(in) :: task
+    end function
+  end interface
+
+  ! Points `array`, of any rank, at region `name`, which is created with zeros if it is absent. `extents` and
+  ! `lower_bounds` (by default 1) have one element for each dimension. After a failure `array` is unchanged.
+  interface floe_open_array
+    module procedure open_int8_array, open_int32_array, open_int64_array, open_real32_array, open_real64_array, &
+      open_complex32_array, open_complex64_array
+  end interface
+
+  type :: step_call
+    procedure(floe_step_function), pointer, nopass :: step => null()
+    integer :: result = FLOE_STEP_NEXT
+  end type
+
+  interface
+    integer(c_int) function c_connect(socket_path, client) bind(c, name='floe_connect')
+      import
+      character(kind=c_char), intent(in), optional :: socket_path(*)
+      type(c_ptr), intent(inout) :: client
+    end function
+    subroutine c_disconnect(client) bind(c, name='floe_disconnect')
+      import
+      type(c_ptr), value :: client
+    end subroutine
+    integer(c_int64_t) function c_get_generation(client) bind(c, name='floe_get_generation')
+      import
+      type(c_ptr), value :: client
+    end function
+    type(c_ptr) function c_get_last_error() bind(c, name='floe_get_last_error')
+      import
+    end function
+    integer(c_int) function c_open_region(client, name, size, region) bind(c, name='floe_open_region')
+      import
+      type(c_ptr), value :: client
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_size_t), value :: size
+      type(floe_region), intent(inout) :: region
+    end function
+    integer(c_int) function c_delete_region(client, name) bind(c, name='floe_delete_region')
+      import
+      type(c_ptr), value :: client
+      character(kind=c_char), intent(in) :: name(*)
+    end function
+    integer(c_int) function c_read(client, source, destination, size, timeout_ms) bind(c, name='floe_read')
+      import
+      type(c_ptr), value :: client, source, destination
+      integer(c_size_t), value :: size
+      integer(c_int), value :: timeout_ms
+    end function
+    integer(c_int) function c_write(client, destination, source, size, timeout_ms) bind(c, name='floe_write')
+      import
+      type(c_ptr), value :: client, destination, source
+      integer(c_size_t), value :: size
+      integer(c_int), value :: timeout_ms
+    end function
+    integer(c_int) function c_checkpoint(client, cut_id) bind(c, name='floe_checkpoint')
+      import
+      type(c_ptr), value :: client
+      integer(c_int64_t), intent(out) :: cut_id
+    end function
+    integer(c_int) function c_run_task(client, step, user_data) bind(c, name='floe_run_task')
+      import
+      type(c_ptr), value :: client, user_data
+      type(c_funptr), value :: step
+    end function
+    integer(c_int) function c_should_yield(task) bind(c, name='floe_should_yield')
+      import
+      type(floe_task), intent(in) :: task
+    end function
+    integer(c_int) function c_barrier(task) bind(c, name='floe_barrier')
+      import
+      type(floe_task), intent(in) :: task
+    end function
+    integer(c_int) function c_allreduce(task, values, count, reduction) bind(c, name='floe_allreduce')
+      import
+      type(floe_task), intent(in) :: task
+      type(c_ptr), value :: values
+      integer(c_size_t), value :: count
+      integer(c_int), value :: reduction
+    end function
+    integer(c_size_t) function c_strlen(text) bind(c, name='strlen')
+      import
+      type(c_ptr), value :: text
+    end function
+  end interface
+
+contains
+
+  ! `socket_path` is by default $FLOE_SOCKET.
+  subroutine floe_connect(client, socket_path, status)
+    type(floe_client), intent(inout) :: client
+    character(*), intent(in), optional :: socket_path
+    integer, intent(out), optional :: status
+    if (present(socket_path)) then
+      call report_status(c_connect(trim(socket_path) // c_null_char, client%handle), status)
+    else
+      call report_status(c_connect(client=client%handle), status)
+    end if
+  end subroutine
+
+  subroutine floe_disconnect(client)
+    type(floe_client), intent(inout) :: client
+    call c_disconnect(client%handle)
+    client%handle = c_null_ptr
+  end subroutine
+
+  integer(int64) function floe_get_generation(client)
+    type(floe_client), intent(in) :: client
+    floe_get_generation = c_get_generation(client%handle)
+  end function
+
+  function floe_get_last_error() result(message)
+    character(:), allocatable :: message
+    character(kind=c_char), pointer :: characters(:)
+    call c_f_pointer(c_get_last_error(), characters, [c_strlen(c_get_last_error())])
+    allocate (character(size(characters)) :: message)
+    message = transfer(characters, message)
+  end function
+
+  ! For a derived type, or a region of unknown size: pass region%address to c_f_pointer. `size` is in bytes.
+  subroutine floe_open_region(client, name, size, region, status)
+    type(floe_client), intent(in) :: client
+    character(*), intent(in) :: name
+    integer(c_size_t), intent(in) :: size
+    type(floe_region), intent(out) :: region
+    integer, intent(out), optional :: status
+    call report_status(c_open_region(client%handle, trim(name) // c_null_char, size, region), status)
+  end subroutine
+
+  subroutine floe_delete_region(client, name, status)
+    type(floe_client), intent(in) :: client
+    character(*), intent(in) :: name
+    integer, intent(out), optional :: status
+    call report_status(c_delete_region(client%handle, trim(name) // c_null_char), status)
+  end subroutine
+
+  ! The addresses come from c_loc, and `size` is in bytes.
+  subroutine floe_read(client, shared_source, destination, size, timeout_ms, status)
+    type(floe_client), intent(in) :: client
+    type(c_ptr), value :: shared_source, destination
+    integer(c_size_t), intent(in) :: size
+    integer, intent(in) :: timeout_ms
+    integer, intent(out), optional :: status
+    call report_status(c_read(client%handle, shared_source, destination, size, int(timeout_ms, c_int)), status)
+  end subroutine
+
+  subroutine floe_write(client, shared_destination, source, size, timeout_ms, status)
+    type(floe_client), intent(in) :: client
+    type(c_ptr), value :: shared_destination, source
+    integer(c_size_t), intent(in) :: size
+    integer, intent(in) :: timeout_ms
+    integer, intent(out), optional :: status
+    call report_status(c_write(client%handle, shared_destination, source, size, int(timeout_ms, c_int)), status)
+  end subroutine
+
+  subroutine floe_checkpoint(client, cut_id, status)
+    type(floe_client), intent(in) :: client
+    integer(int64), intent(out) :: cut_id
+    integer, intent(out), optional :: status
+    call report_status(c_checkpoint(client%handle, cut_id), status)
+  end subroutine
+
+  ! `is_done` is false if the task has moved or is paused.
+  subroutine floe_run_task(client, step, is_done, status)
+    type(floe_client), intent(in) :: client
+    procedure(floe_step_function) :: step
+    logical, intent(out), optional :: is_done
+    integer, intent(out), optional :: status
+    type(step_call), target :: state
+    state%step => step
+    call report_status(c_run_task(client%handle, c_funloc(run_step), c_loc(state)), status)
+    if (present(is_done)) is_done = state%result == FLOE_STEP_DONE
+  end subroutine
+
+  logical function floe_should_yield(task)
+    type(floe_task), intent(in) :: task
+    floe_should_yield = c_should_yield(task) /= 0
+  end function
+
+  subroutine floe_barrier(task, status)
+    type(floe_task), intent(in) :: task
+    integer, intent(out), optional :: status
+    call flush_units()
+    call report_status(c_barrier(task), status)
+  end subroutine
+
+  ! Replaces `values`, a scalar or an array of any rank, with its reduction over all tasks.
+  subroutine floe_allreduce(task, values, reduction, status)
+    type(floe_task), intent(in) :: task
+    real(real64), intent(inout), contiguous, target :: values(..)
+    integer, intent(in) :: reduction
+    integer, intent(out), optional :: status
+    call flush_units()
+    call report_status(c_allreduce(task, c_loc(values), size(values, kind=c_size_t), int(reduction, c_int)), status)
+  end subroutine
+
+  subroutine open_int8_array(client, name, array, extents, lower_bounds, status)
+    integer(int8), pointer, intent(inout) :: array(..)
+    integer(int8), pointer, contiguous :: elements(:)
+    include 'floe_open_array.inc'
+  end subroutine
+
+  subroutine open_int32_array(client, name, array, extents, lower_bounds, status)
+    integer(int32), pointer, intent(inout) :: array(..)
+    integer(int32), pointer, contiguous :: elements(:)
+    include 'floe_open_array.inc'
+  end subroutine
+
+  subroutine open_int64_array(client, name, array, extents, lower_bounds, status)
+    integer(int64), pointer, intent(inout) :: array(..)
+    integer(int64), pointer, contiguous :: elements(:)
+    include 'floe_open_array.inc'
+  end subroutine
+
+  subroutine open_real32_array(client, name, array, extents, lower_bounds, status)
+    real(real32), pointer, intent(inout) :: array(..)
+    real(real32), pointer, contiguous :: elements(:)
+    include 'floe_open_array.inc'
+  end subroutine
+
+  subroutine open_real64_array(client, name, array, extents, lower_bounds, status)
+    real(real64), pointer, intent(inout) :: array(..)
+    real(real64), pointer, contiguous :: elements(:)
+    include 'floe_open_array.inc'
+  end subroutine
+
+  subroutine open_complex32_array(client, name, array, extents, lower_bounds, status)
+    complex(real32), pointer, intent(inout) :: array(..)
+    complex(real32), pointer, contiguous :: elements(:)
+    include 'floe_open_array.inc'
+  end subroutine
+
+  subroutine open_complex64_array(client, name, array, extents, lower_bounds, status)
+    complex(real64), pointer, intent(inout) :: array(..)
+    complex(real64), pointer, contiguous :: elements(:)
+    include 'floe_open_array.inc'
+  end subroutine
+
+  ! Leaves region%address null after a failure. Arguments that contradict each other are a bug, and always stop.
+  subroutine open_elements(client, name, array_rank, extents, lower_bounds, element_size, region, status)
+    type(floe_client), intent(in) :: client
+    character(*), intent(in) :: name
+    integer, intent(in) :: array_rank, extents(:), element_size
+    integer, intent(in), optional :: lower_bounds(:)
+    type(floe_region), intent(out) :: region
+    integer, intent(out), optional :: status
+    character(:), allocatable :: context
+    context = "floe_open_array '" // trim(name) // "': "
+    if (size(extents) /= array_rank) call stop_program(context // 'size(extents) is not the rank of array')
+    if (present(lower_bounds)) then
+      if (size(lower_bounds) /= array_rank) call stop_program(context // 'size(lower_bounds) is not the rank of array')
+    end if
+    if (any(extents < 1)) call stop_program(context // 'an extent is below 1')
+    if (element_size * product(real(extents, real64)) > 2.0_real64**62) call stop_program(context // 'the size overflows')
+    call floe_open_region(client, name, element_size * product(int(extents, c_size_t)), region, status)
+  end subroutine
+
+  integer(c_int) function run_step(task, user_data) bind(c, name='')
+    type(floe_task), intent(in) :: task
+    type(c_ptr), value :: user_data
+    type(step_call), pointer :: state
+    call c_f_pointer(user_data, state)
+    state%result = state%step(task)
+    call flush_units()
+    run_step = int(state%result, c_int)
+  end function
+
+  ! The node collects a task's output when it reaches a barrier, and libfloe flushes only the buffers of C.
+  subroutine flush_units()
+    integer :: ignored_status
+    flush (output_unit, iostat=ignored_status)
+    flush (error_unit, iostat=ignored_status)
+  end subroutine
+
+  subroutine report_status(result, status)
+    integer(c_int), intent(in) :: result
+    integer, intent(out), optional :: status
+    if (present(status)) then
+      status = result
+    else if (result /= FLOE_OK) then
+      call stop_program('floe: ' // floe_get_last_error())
+    end if
+  end subroutine
+
+  subroutine stop_program(message)
+    character(*), intent(in) :: message
+    write (error_unit, '(a)') message
+    stop 1, quiet = .true.
+  end subroutine
+
+end module floe

@@ -1,0 +1,39 @@
+"""Regions of a Floe cluster's shared memory as NumPy arrays, and jobs written in Python.
+
+with floe.connect() as client:
+    field = client.open_array("field", (1000, 1000))
+    field[0] = 1.0
+"""
+
+from floe._client import Client, connect
+from floe._errors import (
+    DisconnectedError,
+    Error,
+    InvalidArgumentError,
+    NoSpaceError,
+    NotFoundError,
+    RolledBackError,
+    UnavailableError,
+)
+from floe._snapshot import LAST_CUT, NOW, Snapshot, open_snapshot, read_array
+from floe._task import Reduction, Step, Task
+
+__all__ = [
+    "LAST_CUT",
+    "NOW",
+    "Client",
+    "DisconnectedError",
+    "Error",
+    "InvalidArgumentError",
+    "NoSpaceError",
+    "NotFoundError",
+    "Reduction",
+    "RolledBackError",
+    "Snapshot",
+    "Step",
+    "Task",
+    "UnavailableError",
+    "connect",
+    "open_snapshot",
+    "read_array",
+]

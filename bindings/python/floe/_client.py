@@ -1,0 +1,144 @@
+"""The client: regions as arrays, copies with a timeout, checkpoints and the steps of a job."""
+
+import ctypes
+import gc
+import math
+from collections.abc import Callable
+from typing import Literal, Optional
+
+import numpy as np
+from numpy.typing import ArrayLike, DTypeLike
+
+from floe._arrays import Array, Shape, check_dtype, count_bytes, get_address, resolve_shape
+from floe._errors import InvalidArgumentError
+from floe._library import (
+    RegionStruct,
+    SocketPath,
+    StepCallback,
+    check_unsigned,
+    encode_socket_path,
+    encode_text,
+    library,
+)
+from floe._mapping import Mapping, RegionMemory, acquire_mapping
+from floe._task import Step, StepRunner, Task
+
+_MAX_TIMEOUT_SECONDS = (2**31 - 1) // 1000
+
+
+def _convert_timeout(timeout: Optional[float]) -> int:
+    return -1 if timeout is None or timeout > _MAX_TIMEOUT_SECONDS else max(math.ceil(timeout * 1000), 0)
+
+
+def _get_order(shared: Array) -> Literal["C", "F"]:
+    if not shared.flags.forc:
+        raise InvalidArgumentError(f"the shared array, of shape {shared.shape}, is not contiguous")
+    return "C" if shared.flags.c_contiguous else "F"
+
+
+class Client:
+    """The process's one client, usable from any thread. `connect` creates it; `close` or `with` ends it."""
+
+    _mapping: Optional[Mapping] = None
+
+    def __init__(self, socket_path: SocketPath = None) -> None:
+        self._mapping = acquire_mapping(encode_socket_path(socket_path))
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def __del__(self) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Disconnects once no array of a region is left. Until then those arrays stay valid."""
+        mapping, self._mapping = self._mapping, None
+        if mapping is not None:
+            mapping.has_client = False
+
+    def _get_mapping(self) -> Mapping:
+        if self._mapping is None:
+            raise InvalidArgumentError("the client is closed")
+        return self._mapping
+
+    @property
+    def generation(self) -> int:
+        return int(library.floe_get_generation(self._get_mapping().handle))
+
+    def open_array(
+        self, name: str, shape: Optional[Shape] = None, dtype: DTypeLike = np.float64, order: Literal["C", "F"] = "C"
+    ) -> Array:
+        """Returns region `name` as an array, with no copy.
+
+        With a `shape`, creates the region, filled with zeros, if it is absent. With none, only opens it, as one
+        dimension. Use `order="F"` for an array of a Fortran program.
+        """
+        mapping = self._get_mapping()
+        element_type = check_dtype(dtype)
+        size = 0 if shape is None else check_unsigned(count_bytes(shape, element_type), "size")
+        region = RegionStruct()
+        mapping.check_status(library.floe_open_region(mapping.handle, encode_text(name), size, ctypes.byref(region)))
+        extents = resolve_shape(shape, element_type, region.size)
+        return np.asarray(RegionMemory(mapping, name, region)).view(element_type).reshape(extents, order=order)
+
+    def delete_region(self, name: str) -> None:
+        """Refuses while this process has an array of the region, since an access to it would raise SIGBUS."""
+        mapping = self._get_mapping()
+        if mapping.has_arrays(name):
+            gc.collect()
+            if mapping.has_arrays(name):
+                raise InvalidArgumentError(f"this process still has an array of region {name!r}: delete it first")
+        mapping.check_status(library.floe_delete_region(mapping.handle, encode_text(name)))
+
+    def read(self, shared: Array, timeout: Optional[float] = None) -> Array:
+        """Returns a copy of a contiguous part of a region. Raises where indexing would stall or get SIGBUS."""
+        mapping = self._get_mapping()
+        copy = np.empty(shared.shape, shared.dtype, _get_order(shared))
+        mapping.check_status(
+            library.floe_read(
+                mapping.handle, get_address(shared), get_address(copy), copy.nbytes, _convert_timeout(timeout)
+            )
+        )
+        return copy
+
+    def write(self, shared: Array, values: ArrayLike, timeout: Optional[float] = None) -> None:
+        """Does `shared[...] = values` for a contiguous part of a region, atomically per page. Raises as `read` does."""
+        mapping = self._get_mapping()
+        order = _get_order(shared)
+        source = np.asarray(values, shared.dtype, order)
+        if source.shape != shared.shape:
+            source = np.array(np.broadcast_to(source, shared.shape), order=order)
+        mapping.check_status(
+            library.floe_write(
+                mapping.handle, get_address(shared), get_address(source), source.nbytes, _convert_timeout(timeout)
+            )
+        )
+
+    def checkpoint(self) -> int:
+        """Returns the id of a durable cut that holds every earlier write. Not for the tasks of a job."""
+        mapping = self._get_mapping()
+        cut_id = ctypes.c_uint64()
+        mapping.check_status(library.floe_checkpoint(mapping.handle, ctypes.byref(cut_id)))
+        return cut_id.value
+
+    def run_task(self, step: Callable[[Task], Step]) -> bool:
+        """In a program started by `floe run`, calls `step` for each step of this task.
+
+        Returns True if the task is done, and False if it has moved or is paused. An exception from `step` fails the
+        job and is raised again here.
+        """
+        mapping = self._get_mapping()
+        runner = StepRunner(step)
+        status = library.floe_run_task(mapping.handle, StepCallback(runner.run_step), None)
+        if runner.exception is not None:
+            raise runner.exception
+        mapping.check_status(status)
+        return runner.result is Step.DONE
+
+
+def connect(socket_path: SocketPath = None) -> Client:
+    """Connects to the node at `socket_path`, by default $FLOE_SOCKET, and maps the space."""
+    return Client(socket_path)

@@ -1,0 +1,108 @@
+"""Loads libfloe and declares its functions. ctypes releases the GIL during every call."""
+
+import ctypes
+import os
+import shutil
+import sys
+from collections.abc import Iterator
+from ctypes import c_char_p, c_int, c_size_t, c_uint32, c_uint64, c_void_p
+from pathlib import Path
+from typing import Any, Optional, Union
+
+from floe._errors import ERROR_BY_STATUS, Error, InvalidArgumentError
+
+LIBRARY_NAME = "libfloe.so.0"
+
+SocketPath = Union[str, "os.PathLike[str]", None]
+
+
+class RegionStruct(ctypes.Structure):
+    _fields_ = [("address", c_void_p), ("size", c_size_t)]
+
+
+class TaskStruct(ctypes.Structure):
+    _fields_ = [("client", c_void_p), ("task_index", c_uint32), ("task_count", c_uint32), ("step_index", c_uint64)]
+
+
+StepCallback = ctypes.CFUNCTYPE(c_int, c_void_p, c_void_p)
+
+# The result type, then the parameter types.
+_SIGNATURES: dict[str, list[Any]] = {
+    "floe_connect": [c_int, c_char_p, c_void_p],
+    "floe_disconnect": [None, c_void_p],
+    "floe_get_generation": [c_uint64, c_void_p],
+    "floe_get_last_error": [c_char_p],
+    "floe_open_region": [c_int, c_void_p, c_char_p, c_size_t, c_void_p],
+    "floe_delete_region": [c_int, c_void_p, c_char_p],
+    "floe_read": [c_int, c_void_p, c_void_p, c_void_p, c_size_t, c_int],
+    "floe_write": [c_int, c_void_p, c_void_p, c_void_p, c_size_t, c_int],
+    "floe_checkpoint": [c_int, c_void_p, c_void_p],
+    "floe_open_snapshot": [c_int, c_char_p, c_char_p, c_uint64, c_void_p],
+    "floe_close_snapshot": [None, c_void_p],
+    "floe_get_snapshot_size": [c_size_t, c_void_p],
+    "floe_get_snapshot_cut": [c_uint64, c_void_p],
+    "floe_read_snapshot": [c_int, c_void_p, c_size_t, c_void_p, c_size_t],
+    "floe_run_task": [c_int, c_void_p, StepCallback, c_void_p],
+    "floe_should_yield": [c_int, c_void_p],
+    "floe_barrier": [c_int, c_void_p],
+    "floe_allreduce": [c_int, c_void_p, c_void_p, c_size_t, c_int],
+}
+
+
+def _list_candidates() -> Iterator[str]:
+    if path := os.environ.get("FLOE_LIBRARY"):
+        yield path
+        return
+    yield LIBRARY_NAME
+    if program := shutil.which("floe"):
+        yield str(Path(program).resolve().parents[1] / "lib" / LIBRARY_NAME)
+    yield str(Path(sys.prefix, "lib", LIBRARY_NAME))
+
+
+def _load_library() -> ctypes.CDLL:
+    failures = []
+    for candidate in _list_candidates():
+        try:
+            loaded = ctypes.CDLL(candidate)
+            for name, (result_type, *parameter_types) in _SIGNATURES.items():
+                function = getattr(loaded, name)
+                function.restype, function.argtypes = result_type, parameter_types
+            return loaded
+        except (OSError, AttributeError) as error:
+            failures.append(f"\n  {error}")
+    raise ImportError(
+        f"cannot load {LIBRARY_NAME}: put the `floe` program on PATH, or set FLOE_LIBRARY to the library's path"
+        + "".join(failures)
+    )
+
+
+library = _load_library()
+
+
+def make_error(status: int) -> Error:
+    """Returns the exception for a failed call of this thread."""
+    return ERROR_BY_STATUS.get(status, Error)(library.floe_get_last_error().decode(errors="replace"))
+
+
+def check_status(status: int) -> None:
+    if status:
+        raise make_error(status)
+
+
+def encode_text(text: str) -> bytes:
+    if "\0" in text:
+        raise InvalidArgumentError(f"{text!r} contains a NUL character")
+    return os.fsencode(text)
+
+
+def encode_socket_path(socket_path: SocketPath) -> Optional[bytes]:
+    """Returns the absolute path, by default that of $FLOE_SOCKET, or None if that is not set."""
+    path = os.environ.get("FLOE_SOCKET") if socket_path is None else socket_path
+    return None if path is None else encode_text(os.path.abspath(path))
+
+
+def check_unsigned(value: int, parameter_name: str) -> int:
+    """ctypes would truncate a value that does not fit."""
+    if not 0 <= value < 2**64:
+        raise InvalidArgumentError(f"{parameter_name} {value} is not between 0 and 2**64 - 1")
+    return value

@@ -1,0 +1,76 @@
+"""Reading a region as of a cut, while its writers run on."""
+
+import ctypes
+from typing import Literal, Optional
+
+import numpy as np
+from numpy.typing import DTypeLike
+
+from floe._arrays import Array, Shape, check_dtype, count_bytes, get_address, resolve_shape
+from floe._errors import InvalidArgumentError
+from floe._library import SocketPath, check_status, check_unsigned, encode_socket_path, encode_text, library
+from floe._mapping import Handle
+
+# Values of `cut`: an instant during the call, which may be inside a step, and the last completed cut.
+NOW = 0
+LAST_CUT = 2**64 - 1
+
+
+class Snapshot:
+    """A read-only image of one region: `size` bytes as of cut `cut`. `close` or `with` releases its disk space."""
+
+    def __init__(self, name: str, cut: int = LAST_CUT, socket_path: SocketPath = None) -> None:
+        pointer = ctypes.c_void_p()
+        check_status(
+            library.floe_open_snapshot(
+                encode_socket_path(socket_path), encode_text(name), check_unsigned(cut, "cut"), ctypes.byref(pointer)
+            )
+        )
+        self._handle: Optional[Handle] = Handle(pointer, "floe_close_snapshot")
+        self.cut: int = library.floe_get_snapshot_cut(pointer)
+        self.size: int = library.floe_get_snapshot_size(pointer)
+
+    def __enter__(self) -> "Snapshot":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._handle = None
+
+    def read(
+        self,
+        shape: Optional[Shape] = None,
+        dtype: DTypeLike = np.float64,
+        order: Literal["C", "F"] = "C",
+        offset: int = 0,
+    ) -> Array:
+        """Returns a new array of the bytes from `offset`: as many as `shape` needs, or else all, as one dimension."""
+        if self._handle is None:
+            raise InvalidArgumentError("the snapshot is closed")
+        element_type = check_dtype(dtype)
+        remaining_size = max(self.size - check_unsigned(offset, "offset"), 0)
+        array = np.empty(resolve_shape(shape, element_type, remaining_size), element_type, order)
+        check_status(library.floe_read_snapshot(self._handle, offset, get_address(array), array.nbytes))
+        return array
+
+
+def open_snapshot(name: str, cut: int = LAST_CUT, socket_path: SocketPath = None) -> Snapshot:
+    """Opens region `name` as of `cut`: the id of a retained cut, LAST_CUT or NOW. Needs no client."""
+    return Snapshot(name, cut, socket_path)
+
+
+def read_array(
+    name: str,
+    shape: Optional[Shape] = None,
+    dtype: DTypeLike = np.float64,
+    order: Literal["C", "F"] = "C",
+    cut: int = LAST_CUT,
+    socket_path: SocketPath = None,
+) -> Array:
+    """Returns a copy of the whole of region `name` as of `cut`."""
+    with Snapshot(name, cut, socket_path) as snapshot:
+        if shape is not None and count_bytes(shape, check_dtype(dtype)) != snapshot.size:
+            raise InvalidArgumentError(f"shape {shape} of {np.dtype(dtype)} does not fit {snapshot.size} bytes")
+        return snapshot.read(shape, dtype, order)

@@ -1,0 +1,107 @@
+"""Steps and collectives."""
+
+import ctypes
+import enum
+import sys
+from collections.abc import Callable
+from typing import Optional, Union, overload
+
+import numpy as np
+from numpy.typing import NDArray
+
+from floe._arrays import Array, get_address
+from floe._errors import InvalidArgumentError
+from floe._library import TaskStruct, check_status, library
+
+
+class Step(enum.IntEnum):
+    """What a step function returns. To fail the job, it raises an exception."""
+
+    NEXT = 0
+    DONE = 1
+    YIELD = 2
+
+
+_STEP_FAILED = 3
+
+
+class Reduction(enum.IntEnum):
+    SUM = 0
+    MIN = 1
+    MAX = 2
+
+
+def _flush_streams() -> None:
+    """The node collects a task's output when it reaches a barrier, and libfloe flushes only the buffers of C."""
+    sys.stdout.flush()
+    sys.stderr.flush()
+
+
+class Task:
+    """One step of one task. Its methods raise InvalidArgumentError once the step function has returned."""
+
+    __slots__ = ("index", "count", "step_index", "_address")
+
+    def __init__(self, address: int) -> None:
+        task = TaskStruct.from_address(address)
+        self.index: int = task.task_index
+        self.count: int = task.task_count
+        self.step_index: int = task.step_index
+        self._address: Optional[int] = address
+
+    def _get_address(self) -> int:
+        if self._address is None:
+            raise InvalidArgumentError(f"step {self.step_index} of task {self.index} has ended")
+        return self._address
+
+    def should_yield(self) -> bool:
+        """Returns whether a cut or a detach waits for this task."""
+        return bool(library.floe_should_yield(self._get_address()))
+
+    def barrier(self) -> None:
+        _flush_streams()
+        check_status(library.floe_barrier(self._get_address()))
+
+    @overload
+    def allreduce(self, values: float, reduction: Reduction = Reduction.SUM) -> float:
+        ...
+
+    @overload
+    def allreduce(self, values: Array, reduction: Reduction = Reduction.SUM) -> NDArray[np.float64]:
+        ...
+
+    def allreduce(
+        self, values: Union[float, Array], reduction: Reduction = Reduction.SUM
+    ) -> Union[float, NDArray[np.float64]]:
+        """Returns the elementwise reduction of `values` over all tasks, in float64. `values` is not changed."""
+        _flush_streams()
+        if isinstance(values, (float, int, np.integer, np.floating)):
+            scalar = ctypes.c_double(values)
+            check_status(library.floe_allreduce(self._get_address(), ctypes.byref(scalar), 1, reduction))
+            return scalar.value
+        result = np.asarray(values).astype(np.float64, order="C", casting="same_kind")
+        check_status(library.floe_allreduce(self._get_address(), get_address(result), result.size, reduction))
+        return result
+
+
+class StepRunner:
+    """Adapts a step function to floe_step_function, across which no exception can pass."""
+
+    def __init__(self, step: Callable[[Task], Step]) -> None:
+        self._step = step
+        self.result: Optional[Step] = None
+        self.exception: Optional[BaseException] = None
+
+    def run_step(self, task_address: int, _user_data: None) -> int:
+        task = Task(task_address)
+        try:
+            self.result = self._step(task)
+            if not isinstance(self.result, Step):
+                raise TypeError(f"the step function returned {self.result!r}, not a floe.Step")
+            _flush_streams()
+            return self.result
+        except BaseException as exception:
+            self.exception = exception
+            return _STEP_FAILED
+        finally:
+            task._address = None

@@ -1,0 +1,201 @@
+// A header-only C++20 wrapper of <floe/floe.h>, whose comments apply. Link with -lfloe. Failures throw floe::Exception.
+#pragma once
+
+#include <floe/floe.h>
+
+#include <chrono>
+#include <climits>
+#include <cstdint>
+#include <exception>
+#include <memory>
+#include <optional>
+#include <span>
+#include <stdexcept>
+#include <string>
+#include <type_traits>
+#include <vector>
+
+namespace floe {
+
+class Exception : public std::runtime_error {
+ public:
+  Exception(floe_status status, const std::string& message) : std::runtime_error(message), status_(status) {}
+  floe_status get_status() const { return status_; }
+
+ private:
+  floe_status status_;
+};
+
+/// A type whose objects can begin as zero bytes and outlive the process. It must hold no pointer out of the space.
+template <typename T>
+concept Shareable = std::is_standard_layout_v<T> && std::is_trivially_destructible_v<T>;
+
+/// Empty: wait forever.
+using Timeout = std::optional<std::chrono::milliseconds>;
+
+namespace detail {
+
+inline void check_status(floe_status status) {
+  if (status != FLOE_OK) {
+    throw Exception(status, floe_get_last_error());
+  }
+}
+
+inline int to_milliseconds(Timeout timeout) {
+  if (!timeout || timeout->count() > INT_MAX) {
+    return -1;
+  }
+  return timeout->count() < 0 ? 0 : static_cast<int>(timeout->count());
+}
+
+inline size_t count_elements(size_t size, size_t element_size) {
+  if (size % element_size != 0) {
+    throw Exception(FLOE_INVALID_ARGUMENT, "the region's " + std::to_string(size) +
+                                               " bytes are not a multiple of the element size " +
+                                               std::to_string(element_size));
+  }
+  return size / element_size;
+}
+
+inline void check_equal_sizes(size_t source_size, size_t destination_size) {
+  if (source_size != destination_size) {
+    throw Exception(FLOE_INVALID_ARGUMENT, "the source has " + std::to_string(source_size) +
+                                               " elements, but the destination has " +
+                                               std::to_string(destination_size));
+  }
+}
+
+}  // namespace detail
+
+/// One step of one task. Valid until the step function returns.
+class Task {
+ public:
+  explicit Task(const floe_task& task) : task_(task) {}
+
+  uint32_t get_index() const { return task_.task_index; }
+  uint32_t get_count() const { return task_.task_count; }
+  uint64_t get_step_index() const { return task_.step_index; }
+  bool should_yield() const { return floe_should_yield(&task_) != 0; }
+
+  void barrier() const { detail::check_status(floe_barrier(&task_)); }
+  void allreduce(std::span<double> values, floe_reduction reduction = FLOE_SUM) const {
+    detail::check_status(floe_allreduce(&task_, values.data(), values.size(), reduction));
+  }
+  [[nodiscard]] double allreduce(double value, floe_reduction reduction = FLOE_SUM) const {
+    allreduce(std::span(&value, 1), reduction);
+    return value;
+  }
+
+ private:
+  floe_task task_;
+};
+
+/// The process's one client. Movable. Its destructor unmaps the space, and so invalidates every span of a region.
+class Client {
+ public:
+  /// A null `socket_path` means $FLOE_SOCKET.
+  explicit Client(const char* socket_path = nullptr) {
+    floe_client* client = nullptr;
+    detail::check_status(floe_connect(socket_path, &client));
+    client_.reset(client);
+  }
+
+  floe_client* get_handle() const { return client_.get(); }
+  uint64_t get_generation() const { return floe_get_generation(client_.get()); }
+
+  /// Creates the region with `count` zero-filled elements if it is absent. A `count` of 0 only opens.
+  template <Shareable T>
+  std::span<T> open_region(const std::string& name, size_t count = 0) const {
+    if (count > SIZE_MAX / sizeof(T)) {
+      throw Exception(FLOE_INVALID_ARGUMENT, "the size of " + std::to_string(count) + " elements overflows size_t");
+    }
+    floe_region region{};
+    detail::check_status(floe_open_region(client_.get(), name.c_str(), count * sizeof(T), &region));
+    return {static_cast<T*>(region.address), detail::count_elements(region.size, sizeof(T))};
+  }
+  void delete_region(const std::string& name) const {
+    detail::check_status(floe_delete_region(client_.get(), name.c_str()));
+  }
+
+  template <Shareable T>
+  void read(std::span<T> shared_source, std::span<std::remove_const_t<T>> destination, Timeout timeout = {}) const {
+    detail::check_equal_sizes(shared_source.size(), destination.size());
+    detail::check_status(floe_read(client_.get(), shared_source.data(), destination.data(), destination.size_bytes(),
+                                   detail::to_milliseconds(timeout)));
+  }
+  template <Shareable T>
+  void write(std::span<T> shared_destination, std::span<const std::type_identity_t<T>> source,
+             Timeout timeout = {}) const {
+    detail::check_equal_sizes(source.size(), shared_destination.size());
+    detail::check_status(floe_write(client_.get(), shared_destination.data(), source.data(), source.size_bytes(),
+                                    detail::to_milliseconds(timeout)));
+  }
+
+  /// Returns the id of the cut.
+  uint64_t checkpoint() const {  // NOLINT(modernize-use-nodiscard)
+    uint64_t cut_id = 0;
+    detail::check_status(floe_checkpoint(client_.get(), &cut_id));
+    return cut_id;
+  }
+
+  /// Calls `floe_step_result step(const Task&)` for each step. Returns true if the task is done, and false if it has
+  /// moved or is paused. An exception from `step` fails the job and is rethrown.
+  template <typename StepFunction>
+  bool run_task(StepFunction step) const {
+    struct Call {
+      StepFunction& step;
+      floe_step_result result = FLOE_STEP_NEXT;
+      std::exception_ptr exception = nullptr;
+    } call{step};
+    const auto run_step = [](const floe_task* task, void* user_data) noexcept {
+      Call& state = *static_cast<Call*>(user_data);
+      try {
+        state.result = state.step(Task(*task));
+      } catch (...) {
+        state.exception = std::current_exception();
+        state.result = FLOE_STEP_FAILED;
+      }
+      return state.result;
+    };
+    const floe_status status = floe_run_task(client_.get(), run_step, &call);
+    if (call.exception) {
+      std::rethrow_exception(call.exception);
+    }
+    detail::check_status(status);
+    return call.result == FLOE_STEP_DONE;
+  }
+
+ private:
+  std::unique_ptr<floe_client, void (*)(floe_client*)> client_{nullptr, floe_disconnect};
+};
+
+/// A read-only image of one region as of a cut. Movable. It needs no Client.
+class Snapshot {
+ public:
+  explicit Snapshot(const std::string& name, uint64_t cut_id = FLOE_LAST_CUT, const char* socket_path = nullptr) {
+    floe_snapshot* snapshot = nullptr;
+    detail::check_status(floe_open_snapshot(socket_path, name.c_str(), cut_id, &snapshot));
+    snapshot_.reset(snapshot);
+  }
+
+  uint64_t get_cut() const { return floe_get_snapshot_cut(snapshot_.get()); }
+  /// In bytes.
+  size_t get_size() const { return floe_get_snapshot_size(snapshot_.get()); }
+
+  /// `offset` is in bytes.
+  template <Shareable T>
+  void read(size_t offset, std::span<T> destination) const {
+    detail::check_status(floe_read_snapshot(snapshot_.get(), offset, destination.data(), destination.size_bytes()));
+  }
+  template <Shareable T>
+  std::vector<T> read_all() const {
+    std::vector<T> values(detail::count_elements(get_size(), sizeof(T)));
+    read(0, std::span(values));
+    return values;
+  }
+
+ private:
+  std::unique_ptr<floe_snapshot, void (*)(floe_snapshot*)> snapshot_{nullptr, floe_close_snapshot};
+};
+
+}  // namespace floe

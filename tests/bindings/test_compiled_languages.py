@@ -1,0 +1,78 @@
+"""C, C++ and Fortran programs, built outside the checkout against an installed copy."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+DIRECTORY = Path(__file__).parent
+VALUES = np.arange(100000.0)
+
+
+@pytest.fixture(scope="module")
+def project(installation):
+    return installation.build_project(DIRECTORY / "project")
+
+
+def test_cpp_client(installation, project, shared_cluster):
+    installation.run(project / "cpp_program", "client", socket=shared_cluster.get_socket(1))
+
+
+def test_cpp_job(installation, project, shared_cluster):
+    result = installation.run_job(shared_cluster.directory, "--name=cpp", "--tasks=3", "--", project / "cpp_program")
+    assert result.stdout == "0 6 2 -3\n1 6 2 -3\n"
+
+
+def test_cpp_exception_fails_the_job_and_reaches_the_caller(installation, project, shared_cluster):
+    arguments = ("--name=throw", "--tasks=3", "--", project / "cpp_program", "throw")
+    errors = installation.run_job(shared_cluster.directory, *arguments, exit_code=1).stderr
+    assert "thrown in a step" in errors and "task 1" in errors
+
+
+def test_fortran_array_is_read_by_python(installation, project, shared_cluster):
+    socket = shared_cluster.get_socket(1)
+    installation.run(project / "fortran_program", "client", socket=socket)
+    script = "import floe; print(floe.connect().open_array('fortran_cube', (2, 3, 4), 'i4', 'F')[1, 0].tolist())"
+    assert installation.run(installation.python, "-c", script, socket=socket).stdout == "[2, 8, 14, 20]\n"
+
+
+def test_fortran_job_built_with_pkg_config(installation, shared_cluster):
+    program = installation.compile_program(DIRECTORY / "project" / "fortran_program.f90")
+    result = installation.run_job(shared_cluster.directory, "--name=fortran", "--tasks=3", "--", program)
+    assert result.stdout == "0 6\n2 -3\n1 6\n2 -3\n"
+
+
+def test_fortran_stops_with_the_message_when_status_is_absent(installation, project):
+    assert "FLOE_SOCKET is not set" in installation.run(project / "fortran_program", exit_code=1).stderr
+
+
+def test_system_calls_and_netcdf_accept_region_pointers(installation, shared_cluster, tmp_path):
+    if not are_kernel_faults_permitted():
+        pytest.skip("this account may not handle kernel-mode faults")
+    VALUES.tofile(tmp_path / "source")
+    for kind in ("system_call", "netcdf"):
+        shared_cluster.run("import", f"{kind}_source", tmp_path / "source")
+    program = installation.compile_program(DIRECTORY / "ordinary_program.c", "-lnetcdf")
+    installation.run(program, "io", socket=shared_cluster.get_socket(2))
+    for kind in ("system_call", "netcdf"):
+        shared_cluster.run("export", f"{kind}_copy", tmp_path / kind)
+        assert np.array_equal(np.fromfile(tmp_path / kind), VALUES)
+
+
+def are_kernel_faults_permitted():
+    capabilities = int(Path("/proc/self/status").read_text().split("CapEff:")[1].split()[0], 16)
+    has_ptrace_capability = capabilities >> 19 & 1
+    return has_ptrace_capability or Path("/proc/sys/vm/unprivileged_userfaultfd").read_text() == "1\n"
+
+
+def test_child_processes_run_and_cannot_write_to_the_space(installation, shared_cluster):
+    program = installation.compile_program(DIRECTORY / "ordinary_program.c", "-lnetcdf")
+    installation.run(program, "processes", socket=shared_cluster.get_socket(0))
+
+
+def test_sanitizer_build_runs_and_still_finds_bugs(installation, shared_cluster):
+    flags = ("-fsanitize=address,undefined", "-fno-sanitize-recover=all", "-lnetcdf")
+    program = installation.compile_program(DIRECTORY / "ordinary_program.c", *flags)
+    socket = shared_cluster.get_socket(0)
+    installation.run(program, "processes", socket=socket)
+    assert "heap-buffer-overflow" in installation.run(program, "overflow", socket=socket, exit_code=1).stderr
