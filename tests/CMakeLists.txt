@@ -1,3 +1,4 @@
 add_subdirectory(client)
 add_subdirectory(task_api)
 add_subdirectory(programs)
+add_subdirectory(campaign)
