@@ -15,6 +15,7 @@ class MemoryOracleTest : public testing::Test {
     oracle.track_pages(kPage);
     for (SimulatedMapping* mapping : {&writer, &reader}) {
       mapping->reset(1);
+      mapping->extend_lease(kForever);
       mapping->allocate_frames(kPage);
       EXPECT_TRUE(mapping->attach_client(kThread.client));
     }

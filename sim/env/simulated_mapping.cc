@@ -24,6 +24,13 @@ void SimulatedMapping::reset(Generation generation) {
   frames_.clear();
   generation_ = generation;
   ++reset_count_;
+  lease_expiry_ = {};
+  lease_changed_.notify_all();
+}
+
+void SimulatedMapping::extend_lease(Duration expiry) {
+  lease_expiry_ = std::max(lease_expiry_, expiry);
+  lease_changed_.notify_all();
 }
 
 std::span<std::byte> SimulatedMapping::get_frame_suffix(uint64_t offset, size_t max_size) {
@@ -131,6 +138,7 @@ void SimulatedMapping::detach_client(ClientId client) {
     for (auto& [thread_id, thread] : removed.mapped().blocked_threads) {
       thread.wakeup.set(make_detached_error(client));
     }
+    lease_changed_.notify_all();
   }
 }
 
@@ -180,6 +188,10 @@ std::vector<PageFault> SimulatedMapping::get_pending_faults() const {
 
 Future<uint64_t> SimulatedMapping::execute(ClientThread thread, Instruction instruction) {
   while (clients_.contains(thread.client)) {
+    if (!has_lease()) {
+      co_await lease_changed_.wait();
+      continue;
+    }
     const std::optional<PageFault> fault = find_fault(thread, instruction);
     if (!fault) {
       co_return retire(thread.client, instruction);

@@ -55,6 +55,9 @@ class SimulatedMapping : public PageMapping, public AsyncScope {
 
   void set_fault_handler(FaultHandler handler) override { fault_handler_ = std::move(handler); }
   void reset(Generation generation) override;
+  Duration read_lease_clock() const override { return clock_.now().time_since_epoch(); }
+  void extend_lease(Duration expiry) override;
+  bool has_lease() const override { return read_lease_clock() < lease_expiry_; }
   void write_frames(uint64_t offset, std::span<const std::byte> source) override;
   void read_frames(uint64_t offset, std::span<std::byte> destination) override;
   void allocate_frames(PageRun run) override;
@@ -117,6 +120,8 @@ class SimulatedMapping : public PageMapping, public AsyncScope {
   FaultHandler fault_handler_;
   Generation generation_ = kAnyGeneration;
   uint64_t reset_count_ = 0;
+  Duration lease_expiry_{};
+  Condition lease_changed_;
   uint64_t fault_count_ = 0;
   absl::btree_map<PageIndex, Buffer> frames_;
   std::map<ClientId, Client> clients_;

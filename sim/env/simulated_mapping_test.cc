@@ -13,6 +13,7 @@ class SimulatedMappingTest : public testing::Test {
  protected:
   SimulatedMappingTest() {
     mapping.reset(1);
+    mapping.extend_lease(kForever);
     mapping.set_fault_handler([this](PageFault fault) { faults.push_back(fault); });
     mapping.allocate_frames({0, 2});
     EXPECT_EQ(*mapping.attach_client(kThread.client), 1);

@@ -1,4 +1,5 @@
 // The lifetime of the process's one client.
+#include <absl/strings/numbers.h>
 #include <pthread.h>
 
 #include <atomic>
@@ -8,6 +9,7 @@
 #include "client/retry.h"
 #include "client/space_mapping.h"
 #include "wire/client.fbs.h"
+#include "wire/task_protocol.h"
 
 namespace floe {
 namespace {
@@ -22,22 +24,29 @@ void close_client_in_child() {
   }
 }
 
+/// Returns 0 unless this process is a task, or was started by one.
+uint64_t get_job_id() {
+  const char* text = std::getenv(wire::kJobIdVariable);
+  uint64_t job_id = 0;
+  return text != nullptr && absl::SimpleAtoi(text, &job_id) ? job_id : 0;
+}
+
 Result<std::unique_ptr<floe_client>> attach_client(const std::string& socket_path) {
   auto connection = NodeConnection::open(socket_path);
   FLOE_RETURN_IF_ERROR(connection);
   auto client = std::make_unique<floe_client>();
   client->connection = *std::move(connection);
 
-  const auto reply = client->connection->call<wire::AttachReplyT>(wire::AttachRequestT{});
+  const auto reply = client->connection->call<wire::AttachReplyT>(wire::AttachRequestT{.job_id = get_job_id()});
   FLOE_RETURN_IF_ERROR(reply);
   ipc::Descriptors descriptors = client->connection->take_descriptors();
-  if (descriptors.size() != 1) {
+  if (descriptors.size() != 2) {
     return make_error(ErrorCode::kSystem, "did not receive the memfd of the node at {}: check `ulimit -n`",
                       socket_path);
   }
   client->connection->set_generation(reply->generation);
 
-  auto mapping = SpaceMapping::open(*client->connection, std::move(descriptors[0]));
+  auto mapping = SpaceMapping::open(*client->connection, std::move(descriptors[0]), std::move(descriptors[1]));
   if (mapping.has_error(ErrorCode::kRolledBack)) {
     return make_error(ErrorCode::kUnavailable, "generation {} ended during floe_connect", reply->generation);
   }

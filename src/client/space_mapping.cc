@@ -50,9 +50,13 @@ class SignalBlocker {
 
 }  // namespace
 
-Result<std::unique_ptr<SpaceMapping>> SpaceMapping::open(NodeConnection& connection, FileDescriptor frames) {
+Result<std::unique_ptr<SpaceMapping>> SpaceMapping::open(NodeConnection& connection, FileDescriptor frames,
+                                                         FileDescriptor lease) {
   auto mapping = std::make_unique<SpaceMapping>(connection);
   FLOE_RETURN_IF_ERROR(mapping->map_space(frames));
+  Result<std::unique_ptr<LeaseFence>> fence = LeaseFence::open(lease);
+  FLOE_RETURN_IF_ERROR(fence);
+  mapping->fence_ = *std::move(fence);
   FLOE_RETURN_IF_ERROR(mapping->register_with_node());
   connection.set_disconnect_handler([self = mapping.get()] { self->revoke_access(); });
   mapping->start_watchdog();
@@ -65,6 +69,7 @@ SpaceMapping::~SpaceMapping() {
   if (watchdog_.joinable()) {
     watchdog_.join();
   }
+  fence_.reset();
   if (is_mapped_) {
     ::munmap(get_page_address(0), kSpaceSize);
   }
@@ -136,13 +141,16 @@ void SpaceMapping::run_watchdog() {
   std::array<pollfd, 2> entries{
       {{.fd = connection_.get_socket(), .events = POLLRDHUP}, {.fd = notice_socket_.get(), .events = POLLIN}}};
   while (true) {
-    ::poll(entries.data(), entries.size(), -1);
+    if (::poll(entries.data(), entries.size(), static_cast<int>(fence_->update() / 1ms)) == 0) {
+      continue;
+    }
     if (::poll(entries.data(), 1, kDiscardDelayMs) == 1) {
       break;
     }
     apply_discard_notices();
   }
   revoke_access();
+  fence_.reset();
 }
 
 void SpaceMapping::revoke_access() {

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <thread>
 
+#include "client/lease_fence.h"
 #include "client/node_connection.h"
 
 namespace floe {
@@ -15,7 +16,8 @@ namespace floe {
 class SpaceMapping {
  public:
   /// Maps `frames` and registers the mapping with the node. `connection` is attached, and outlives the mapping.
-  static Result<std::unique_ptr<SpaceMapping>> open(NodeConnection& connection, FileDescriptor frames);
+  static Result<std::unique_ptr<SpaceMapping>> open(NodeConnection& connection, FileDescriptor frames,
+                                                    FileDescriptor lease);
 
   explicit SpaceMapping(NodeConnection& connection) : connection_(connection) {}
   SpaceMapping(const SpaceMapping&) = delete;
@@ -42,6 +44,7 @@ class SpaceMapping {
   FileDescriptor empty_file_;  ///< Created in advance, so that revocation needs no free descriptor.
   FileDescriptor notice_socket_;
   bool is_mapped_ = false;
+  std::unique_ptr<LeaseFence> fence_;
   std::mutex notice_mutex_;
   std::once_flag revocation_;
   std::thread watchdog_;

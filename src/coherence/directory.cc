@@ -43,6 +43,26 @@ std::vector<wire::DirectoryExtent> Directory::list_extents() const {
   return extents;
 }
 
+void Directory::set_suspected_nodes(std::vector<NodeId> nodes) {
+  suspected_nodes_ = std::move(nodes);
+  for (const auto& [requester, request] : std::exchange(deferred_requests_, {})) {
+    start_transfer(requester, request);
+  }
+}
+
+std::vector<NodeId> Directory::find_suspected_owners() const {
+  absl::btree_set<NodeId> owners;
+  for (const wire::DirectoryExtent& extent : list_extents()) {
+    owners.insert(extent.owner());
+  }
+  for (const auto& [first_page, transfer] : transfers_) {
+    owners.insert(transfer.requester);
+  }
+  std::vector<NodeId> suspected_owners = suspected_nodes_;
+  std::erase_if(suspected_owners, [&](NodeId node) { return !owners.contains(node); });
+  return suspected_owners;
+}
+
 void Directory::set_owner(PageRun run, NodeId owner) {
   std::fill_n(get_page_chunk(run.first).owners.begin() + run.first % kChunkPageCount, run.count, owner);
 }
@@ -96,6 +116,13 @@ void Directory::find_owner(const wire::FindOwnerT& request) {
 }
 
 void Directory::start_transfer(NodeId requester, const wire::OwnershipRequestT& request) {
+  if (pages_.departed_nodes.contains(requester)) {
+    return;
+  }
+  if (std::ranges::find(suspected_nodes_, requester) != suspected_nodes_.end()) {
+    deferred_requests_.emplace_back(requester, request);
+    return;
+  }
   const auto [run, owner] = find_settled_prefix(get_message_run(request));
   if (run.count == 0) {
     count_probe<"coherence.transfer_waits_for_transfer">();

@@ -26,6 +26,11 @@ class Directory {
   bool has_open_transfers() const { return !transfers_.empty(); }
   std::vector<wire::DirectoryExtent> list_extents() const;
 
+  /// Defers the requests of `nodes` for ownership until the next call. Those of departed nodes are then discarded.
+  void set_suspected_nodes(std::vector<NodeId> nodes);
+  /// Returns the suspected nodes that own a page of these shards, or are being given one.
+  std::vector<NodeId> find_suspected_owners() const;
+
   // Only while every node is stopped.
   void set_owner(PageRun run, NodeId owner);
   /// `range` is aligned to chunks.
@@ -60,6 +65,8 @@ class Directory {
   absl::btree_map<uint64_t, std::unique_ptr<Chunk>> chunks_;
   absl::btree_map<PageIndex, Transfer> transfers_;  ///< By first page.
   PageWaiters transfer_waiters_;
+  std::vector<NodeId> suspected_nodes_;
+  std::vector<std::pair<NodeId, wire::OwnershipRequestT>> deferred_requests_;
 };
 
 }  // namespace floe

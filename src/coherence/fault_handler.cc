@@ -66,6 +66,7 @@ void FaultHandler::handle_fault(const PageFault& fault) {
                         pages_.mapping.map(fault.client, *run, fault.access);
                       }
                     }});
+  thread.request->client = fault.client;
   access_.acquire(thread.request);
 }
 

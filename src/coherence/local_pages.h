@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include "base/buffer.h"
 #include "coherence/hold_table.h"
 #include "coherence/page_budget.h"
@@ -36,6 +38,8 @@ struct LocalPages {
   PageBudget frames;
   /// Counts dirty pages, pages whose ownership was requested, and writeback slots that are not yet durable.
   PageBudget dirty;
+  /// Nodes that have left the generation, and whose leases have ended. Their copies and requests no longer count.
+  absl::btree_set<NodeId> departed_nodes;
 };
 
 }  // namespace floe

@@ -14,23 +14,24 @@ Error make_timeout_error(uint64_t offset) {
 MemoryService::MemoryService(Clock& clock, wire::ClientDispatcher& clients, Generation generation, PageMapping& mapping,
                              PageAccess& access)
     : clock_(clock), handlers_(clients, generation), mapping_(mapping), access_(access) {
-  handlers_.serve<wire::ReadMemoryRequestT>([this](ClientId /*client*/, auto request) { return read(request); });
-  handlers_.serve<wire::WithPayload<wire::WriteMemoryRequestT>>([this](ClientId /*client*/, auto request) {
-    return copy(request.message.offset, request.payload, Access::kWrite, request.message.timeout_seconds);
+  handlers_.serve<wire::ReadMemoryRequestT>([this](ClientId client, auto request) { return read(client, request); });
+  handlers_.serve<wire::WithPayload<wire::WriteMemoryRequestT>>([this](ClientId client, auto request) {
+    return copy(client, request.message.offset, request.payload, Access::kWrite, request.message.timeout_seconds);
   });
 }
 
-Future<wire::WithPayload<wire::AcknowledgementT>> MemoryService::read(wire::ReadMemoryRequestT request) {
+Future<wire::WithPayload<wire::AcknowledgementT>> MemoryService::read(ClientId client,
+                                                                      wire::ReadMemoryRequestT request) {
   if (request.size > wire::kMaxTransferSize) {
     co_return make_error(ErrorCode::kInvalidArgument, "a read of {} bytes exceeds the limit of {} for one request",
                          request.size, wire::kMaxTransferSize);
   }
   wire::WithPayload<wire::AcknowledgementT> reply{{}, Buffer::allocate(request.size)};
-  co_await copy(request.offset, reply.payload, Access::kRead, request.timeout_seconds);
+  co_await copy(client, request.offset, reply.payload, Access::kRead, request.timeout_seconds);
   co_return std::move(reply);
 }
 
-Future<> MemoryService::copy(uint64_t offset, Buffer data, Access access, double timeout_seconds) {
+Future<> MemoryService::copy(ClientId client, uint64_t offset, Buffer data, Access access, double timeout_seconds) {
   const Duration timeout = timeout_seconds < 0 ? kForever : from_seconds(timeout_seconds);
   const TimePoint deadline = clock_.now() + timeout;
   const Result<> validity =
@@ -40,17 +41,19 @@ Future<> MemoryService::copy(uint64_t offset, Buffer data, Access access, double
   }
   for (size_t done_size = 0; done_size < data.size();) {
     const Buffer rest = data.slice(done_size, data.size() - done_size);
-    const size_t prefix_size = co_await copy_prefix(offset + done_size, rest, access, deadline);
+    const size_t prefix_size = co_await copy_prefix(client, offset + done_size, rest, access, deadline);
     done_size += prefix_size;
   }
   co_return Ok{};
 }
 
-Future<size_t> MemoryService::copy_prefix(uint64_t offset, Buffer data, Access access, TimePoint deadline) {
+Future<size_t> MemoryService::copy_prefix(ClientId client, uint64_t offset, Buffer data, Access access,
+                                          TimePoint deadline) {
   auto promise = std::make_shared<Promise<size_t>>();
   auto request = std::make_shared<AccessRequest>();
   request->window = {offset / kPageSize, count_pages(offset % kPageSize + data.size())};
   request->access = access;
+  request->client = client;
   request->on_ready = [this, promise, offset, data, access](const Result<PageRun>& run) {
     if (!run) {
       return promise->set(run.error());

@@ -13,11 +13,11 @@ class MemoryService : public AsyncScope {
                 PageAccess& access);
 
  private:
-  Future<wire::WithPayload<wire::AcknowledgementT>> read(wire::ReadMemoryRequestT request);
+  Future<wire::WithPayload<wire::AcknowledgementT>> read(ClientId client, wire::ReadMemoryRequestT request);
   /// Copies between `data` and the space at `offset`, in the direction that `access` names.
-  Future<> copy(uint64_t offset, Buffer data, Access access, double timeout_seconds);
+  Future<> copy(ClientId client, uint64_t offset, Buffer data, Access access, double timeout_seconds);
   /// Copies a non-empty prefix of `data`, and returns its size.
-  Future<size_t> copy_prefix(uint64_t offset, Buffer data, Access access, TimePoint deadline);
+  Future<size_t> copy_prefix(ClientId client, uint64_t offset, Buffer data, Access access, TimePoint deadline);
 
   Clock& clock_;
   wire::ClientHandlers handlers_;

@@ -59,7 +59,7 @@ Blocker Owner::make_writable(PageRun window) {
 }
 
 Future<> Owner::wait_for_invalidations() {
-  while (open_invalidation_count_ > 0) {
+  while (!invalidations_.empty()) {
     co_await invalidation_completed_.wait();
   }
   co_return Ok{};
@@ -167,7 +167,7 @@ void Owner::invalidate_readers(PageRun run, NodeId exempt, Function<void(std::ve
     for (const NodeId reader : pages_.table.take_readers(page)) {
       if (reader == exempt) {
         exempt_has_copy[page - run.first] = true;
-      } else {
+      } else if (!pages_.departed_nodes.contains(reader)) {
         readers.insert(reader);
       }
     }
@@ -183,20 +183,37 @@ void Owner::invalidate_readers(PageRun run, NodeId exempt, Function<void(std::ve
   }
 
   pages_.table.set_awaiting(run, Awaiting::kInvalidationAcks);
-  ++open_invalidation_count_;
+  const uint64_t number = ++invalidation_count_;
   const wire::InvalidateT invalidation{.first_page = run.first, .page_count = static_cast<uint32_t>(run.count)};
-  std::vector<Future<>> acknowledgements;
   for (const NodeId reader : readers) {
-    acknowledgements.push_back(messenger_.call(reader, invalidation, kForever));
+    messenger_.call(reader, invalidation, kForever).then(guard([this, number, reader](const Result<>& result) {
+      // A reader refuses only if it has restarted or left this generation. Its old clients may outlive its process,
+      // so the pages wait until it is dropped or the generation ends.
+      if (result) {
+        acknowledge_invalidation(number, reader);
+      }
+    }));
   }
-  wait_for_all(std::move(acknowledgements)).then(guard([this, finish = std::move(finish)](auto result) mutable {
-    // A reader refuses only if it has restarted or left this generation. The pages then wait for the restore.
-    if (result) {
-      --open_invalidation_count_;
-      finish();
-      invalidation_completed_.notify_all();
+  invalidations_.emplace(number, Invalidation{std::move(readers), std::move(finish)});
+}
+
+void Owner::forget_departed_readers() {
+  for (const auto& [number, invalidation] : invalidations_) {
+    for (const NodeId reader : invalidation.readers) {
+      if (pages_.departed_nodes.contains(reader)) {
+        count_probe<"coherence.invalidation_of_dropped_reader">();
+        post(guard([this, number = number, reader] { acknowledge_invalidation(number, reader); }));
+      }
     }
-  }));
+  }
+}
+
+void Owner::acknowledge_invalidation(uint64_t number, NodeId reader) {
+  const auto found = invalidations_.find(number);
+  if (found != invalidations_.end() && found->second.readers.erase(reader) > 0 && found->second.readers.empty()) {
+    invalidations_.extract(found).mapped().finish();
+    invalidation_completed_.notify_all();
+  }
 }
 
 }  // namespace floe

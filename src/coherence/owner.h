@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "coherence/home_map.h"
@@ -22,10 +23,18 @@ class Owner : public AsyncScope {
   /// resident. If this returns kNone, that page is writable.
   Blocker make_writable(PageRun window);
 
+  /// Stops waiting for the acknowledgements of `departed_nodes`.
+  void forget_departed_readers();
+
   /// Completes when no invalidation is unacknowledged.
   Future<> wait_for_invalidations();
 
  private:
+  struct Invalidation {
+    absl::btree_set<NodeId> readers;  ///< Those that have not acknowledged.
+    Callback finish;
+  };
+
   void serve_read(const wire::ReadRequestT& request);
   void serve_transfer(const wire::TransferRequestT& request);
   /// `has_copy` tells, for each page of `run`, whether `requester` has its current contents.
@@ -34,6 +43,7 @@ class Owner : public AsyncScope {
   /// Empties the copy sets of `run`, then calls `on_invalidated` with the pages of which `exempt` keeps a copy.
   /// If there are other readers, that happens once they have acknowledged, before the pages' waiters run.
   void invalidate_readers(PageRun run, NodeId exempt, Function<void(std::vector<bool>)> on_invalidated);
+  void acknowledge_invalidation(uint64_t number, NodeId reader);
 
   wire::Messenger messenger_;
   const HomeMap& homes_;
@@ -41,7 +51,8 @@ class Owner : public AsyncScope {
   FrameCache& cache_;
   PageLoader& loader_;
   Writeback& writeback_;
-  uint32_t open_invalidation_count_ = 0;
+  std::map<uint64_t, Invalidation> invalidations_;
+  uint64_t invalidation_count_ = 0;
   Condition invalidation_completed_;
 };
 

@@ -36,6 +36,11 @@ void PageAccess::acquire(std::shared_ptr<AccessRequest> request) {
   const PageRun window{page, std::min({request->window.count, region_page_count, get_chunk_end(page) - page,
                                        kMaxRunPageCount, divide_rounding_up(pages_.frames.get_limit(), 16)})};
 
+  const bool is_client_write = request->client && access == Access::kWrite && level_ < StopLevel::kWritesStopped;
+  if (!pages_.mapping.has_lease() || (is_client_write && !may_write_(*request->client))) {
+    return add_stopped_request(std::move(request));
+  }
+
   const PageEntry& entry = pages_.table[page];
   while (!entry.allows(access)) {
     if (entry.is_unreadable) {
@@ -44,11 +49,7 @@ void PageAccess::acquire(std::shared_ptr<AccessRequest> request) {
     }
     if (is_stopped_for(entry, access)) {
       count_probe<"coherence.access_waits_for_stop">();
-      if (std::has_single_bit(stopped_requests_.size())) {
-        std::erase_if(stopped_requests_, [](const auto& stopped) { return !stopped->on_ready; });
-      }
-      stopped_requests_.push_back(std::move(request));
-      return;
+      return add_stopped_request(std::move(request));
     }
     if (const Blocker blocker = advance(window, access); blocker != Blocker::kNone) {
       return pages_.wait(blocker, page, [this, request = std::move(request)] { acquire(request); });
@@ -79,10 +80,21 @@ void PageAccess::set_stop_level(StopLevel level) {
   if (level > previous_level) {
     pages_.holds.release_all();
   } else if (level < previous_level) {
-    for (std::shared_ptr<AccessRequest>& request : std::exchange(stopped_requests_, {})) {
-      acquire(std::move(request));
-    }
+    retry_stopped_requests();
   }
+}
+
+void PageAccess::retry_stopped_requests() {
+  for (std::shared_ptr<AccessRequest>& request : std::exchange(stopped_requests_, {})) {
+    acquire(std::move(request));
+  }
+}
+
+void PageAccess::add_stopped_request(std::shared_ptr<AccessRequest> request) {
+  if (std::has_single_bit(stopped_requests_.size())) {
+    std::erase_if(stopped_requests_, [](const auto& stopped) { return !stopped->on_ready; });
+  }
+  stopped_requests_.push_back(std::move(request));
 }
 
 Future<> PageAccess::wait_until_stopped() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "coherence/owner.h"
@@ -23,6 +24,8 @@ struct AccessRequest {
   Access access = Access::kRead;
   /// Called once, with a prefix of `window` that allows `access` during the call. Reset it to cancel the request.
   Function<void(Result<PageRun>)> on_ready;
+  /// None if the node itself needs the page, and will not change it.
+  std::optional<ClientId> client;
 };
 
 /// Drives a local access through the protocol until its page allows it.
@@ -37,12 +40,18 @@ class PageAccess : public AsyncScope {
   /// Fails with kInvalidArgument unless the `size` bytes at `offset` of the space lie inside one region.
   Future<> validate_range(uint64_t offset, uint64_t size);
 
+  /// A write by a client waits until `may_write` allows it.
+  void set_write_gate(Function<bool(ClientId)> may_write) { may_write_ = std::move(may_write); }
+  /// Retries the requests that wait for a stop to end, for the lease or for the write gate.
+  void retry_stopped_requests();
+
   void set_stop_level(StopLevel level);
   /// Completes when everything that this node started, and that the current level forbids, is fully acknowledged.
   Future<> wait_until_stopped();
 
  private:
   bool is_stopped_for(const PageEntry& entry, Access access) const;
+  void add_stopped_request(std::shared_ptr<AccessRequest> request);
   Blocker advance(PageRun window, Access access);
 
   LocalPages& pages_;
@@ -51,6 +60,7 @@ class PageAccess : public AsyncScope {
   Requester& requester_;
   const RegionMap& regions_;
   Function<Future<>()> refresh_regions_;
+  Function<bool(ClientId)> may_write_ = [](ClientId /*client*/) { return true; };
   StopLevel level_ = StopLevel::kAllStopped;
   std::vector<std::shared_ptr<AccessRequest>> stopped_requests_;
 };

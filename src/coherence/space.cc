@@ -28,6 +28,11 @@ void Space::set_regions(RegionMap regions) {
   }
 }
 
+void Space::set_departed_nodes(const std::vector<NodeId>& nodes) {
+  pages_.departed_nodes = {nodes.begin(), nodes.end()};
+  owner_.forget_departed_readers();
+}
+
 void Space::delete_pages(PageRun range) {
   pages_.write_protect(range);
   pages_.table.for_each(range, [this](PageIndex page, const PageEntry& entry) {

@@ -16,6 +16,7 @@ class Space : public AsyncScope {
   /// The homes change, and a region is removed, only while every node is at kAllStopped.
   void set_homes(std::vector<NodeId> homes) { homes_.set_homes(std::move(homes)); }
   void set_regions(RegionMap regions);
+  void set_departed_nodes(const std::vector<NodeId>& nodes);
 
   /// Dirty pages cannot be evicted, so they must leave some frames for reads.
   uint64_t get_max_dirty_count() const { return pages_.frames.get_limit() - pages_.frames.get_limit() / 8; }
@@ -30,7 +31,7 @@ class Space : public AsyncScope {
   const PageBudget& get_dirty_budget() const { return pages_.dirty; }
   uint64_t get_owned_count() const { return pages_.table.get_owned_count(); }
   uint64_t get_resident_count() const { return cache_.get_resident_count(); }
-  const Directory& get_directory() const { return directory_; }
+  Directory& get_directory() { return directory_; }
   PageAccess& get_access() { return access_; }
   Writeback& get_writeback() { return writeback_; }
   Reassignment& get_reassignment() { return reassignment_; }

@@ -12,7 +12,6 @@ namespace {
 constexpr Duration kFirstProbeTimeout = 250ms;
 constexpr Duration kPromiseTimeout = 10s;
 constexpr Duration kJoinTimeout = 30s;
-constexpr size_t kMaxSilentCount = 2;
 
 // A term is (formation round, forming node, election count), so two formations never share one.
 uint64_t make_formation_term(uint64_t highest_term, NodeId node) {
@@ -196,6 +195,7 @@ Future<> Bootstrap::form_leader(Replies replies) {
   }
   record.term = term;
   record.leader = options_.id;
+  record.plain_write_epoch = record.epoch;  // The old ensemble may have recorded a write that no seal shows.
   ++record.version;
   std::vector<NodeId> candidates = list_attached_nodes(record);
   std::erase_if(candidates, [&](NodeId node) { return !replies.contains(node); });

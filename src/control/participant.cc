@@ -19,6 +19,7 @@ Participant::Participant(const Environment& environment, const NodeOptions& opti
                          Function<Future<>()> request_checkpoint)
     : options_(options),
       mapping_(environment.mapping),
+      network_(environment.network),
       replica_(replica),
       request_checkpoint_(std::move(request_checkpoint)),
       generation_(replica.get_record().generation),
@@ -26,6 +27,8 @@ Participant::Participant(const Environment& environment, const NodeOptions& opti
       space_(router, clients, mapping_, store_, generation_, options.memory_limit,
              [this] { return replica_.refresh(); }),
       jobs_(router, clients, environment.random, environment.launcher, *this, generation_),
+      lease_(options, router, generation_, mapping_, replica, [this] { space_.get_access().retry_stopped_requests(); }),
+      write_recorder_(router, generation_, replica, [this] { space_.get_access().retry_stopped_requests(); }),
       messenger_(router, generation_),
       credit_(options.id, space_, store_,
               [this] {
@@ -33,6 +36,7 @@ Participant::Participant(const Environment& environment, const NodeOptions& opti
               }),
       directive_{.epoch = replica.get_record().epoch, .stop_level = static_cast<uint8_t>(StopLevel::kAllStopped)} {
   mapping_.reset(generation_);
+  space_.get_access().set_write_gate([this](ClientId client) { return write_recorder_.may_write(client); });
   store_.set_epoch(directive_.epoch);
   if (options.memory_limit != 0) {
     store_.set_buffer_limit(std::min(kMaxStoreBufferSize, options.memory_limit / 4));
@@ -41,6 +45,8 @@ Participant::Participant(const Environment& environment, const NodeOptions& opti
       [this](NodeId leader, auto request) { return obey(leader, *request.directive); });
   messenger_.serve<wire::StopRequestT>(
       [this](NodeId leader, auto request) { return stop(leader, *request.directive); });
+  messenger_.serve<wire::FindOwnersRequestT>(
+      [this](NodeId leader, auto request) { return find_owners(leader, *request.directive); });
   messenger_.serve<wire::HoldJobsRequestT>(
       [this](NodeId leader, auto request) { return hold_jobs(leader, std::move(request)); });
 }
@@ -59,6 +65,7 @@ void Participant::handle_record_change() {
     regions.emplace(region->first_page, region->size);
   }
   space_.set_regions(std::move(regions));
+  forget_departed_nodes();
 
   // One pass now leaves little to flush when the node is closed.
   const bool is_leaving = replica_.find_own_member()->state == wire::MemberState::kLeaving;
@@ -67,9 +74,28 @@ void Participant::handle_record_change() {
   }
 }
 
+void Participant::forget_departed_nodes() {
+  const std::vector<NodeId> nodes = list_members(replica_.get_record(), [](const wire::MemberT& member) {
+    return member.process_id == 0 || member.state == wire::MemberState::kDetached;
+  });
+  if (nodes == departed_nodes_) {
+    return;
+  }
+  for (const NodeId node : nodes) {
+    // What is queued for a dropped node must not reach it after it has joined again.
+    if (!std::ranges::binary_search(departed_nodes_, node) &&
+        find_member(replica_.get_record(), node)->process_id == 0) {
+      network_.disconnect(node);
+    }
+  }
+  departed_nodes_ = nodes;
+  space_.set_departed_nodes(nodes);
+}
+
 void Participant::handle_client_closed(ClientId client) {
   space_.handle_client_closed(client);
   jobs_.handle_client_closed(client);
+  write_recorder_.remove_client(client);
 }
 
 void Participant::handle_heartbeat(const wire::HeartbeatT& heartbeat, wire::NodeReportT& report) {
@@ -98,6 +124,11 @@ Future<> Participant::obey(NodeId leader, wire::DirectiveT directive) {
 
 void Participant::apply_directive(wire::DirectiveT directive) {
   const wire::DirectiveT previous = std::exchange(directive_, std::move(directive));
+  if (previous.sequence == 0) {
+    lease_.run().detach();
+  }
+  write_recorder_.set_cut_epoch(directive_.cut_epoch);
+  space_.get_directory().set_suspected_nodes(directive_.suspected_nodes);
   if (directive_.epoch > previous.epoch) {
     store_.set_epoch(directive_.epoch);
     inherited_stripes_ = store_.get_open_stripes();
@@ -144,6 +175,14 @@ Future<wire::HoldJobsReplyT> Participant::hold_jobs(NodeId leader, wire::HoldJob
   wire::HoldJobsReplyT reply;
   reply.unheld_jobs = co_await jobs_.hold_jobs(from_seconds(std::max(request.timeout_seconds, 0.0)));
   co_return std::move(reply);
+}
+
+Future<wire::FindOwnersReplyT> Participant::find_owners(NodeId leader, wire::DirectiveT directive) {
+  co_await obey(leader, directive);
+  if (directive_.suspected_nodes != directive.suspected_nodes) {
+    co_return make_error(ErrorCode::kConflict, "node {} has a newer list of suspected nodes", options_.id);
+  }
+  co_return wire::FindOwnersReplyT{.owners = space_.get_directory().find_suspected_owners()};
 }
 
 NodeId Participant::get_job_home(const std::string& name) const {

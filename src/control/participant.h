@@ -4,7 +4,9 @@
 
 #include "coherence/space.h"
 #include "control/credit_account.h"
+#include "control/lease_holder.h"
 #include "control/replica.h"
+#include "control/write_recorder.h"
 #include "env/environment.h"
 #include "jobs/job_service.h"
 #include "store/store.h"
@@ -28,6 +30,7 @@ class Participant : public AsyncScope, private JobCluster {
   Store& get_store() { return store_; }
   Space& get_space() { return space_; }
   JobService& get_jobs() { return jobs_; }
+  WriteRecorder& get_write_recorder() { return write_recorder_; }
 
   void handle_record_change();
   void handle_client_closed(ClientId client);
@@ -50,20 +53,26 @@ class Participant : public AsyncScope, private JobCluster {
   void apply_directive(wire::DirectiveT directive);
   Future<> stop(NodeId leader, wire::DirectiveT directive);
   Future<wire::HoldJobsReplyT> hold_jobs(NodeId leader, wire::HoldJobsRequestT request);
+  Future<wire::FindOwnersReplyT> find_owners(NodeId leader, wire::DirectiveT directive);
+  void forget_departed_nodes();
 
   const NodeOptions& options_;
   PageMapping& mapping_;
+  Network& network_;
   Replica& replica_;
   Function<Future<>()> request_checkpoint_;
   Generation generation_;
   Store store_;
   Space space_;
   JobService jobs_;
+  LeaseHolder lease_;
+  WriteRecorder write_recorder_;
   wire::Messenger messenger_;
   CreditAccount credit_;
 
   wire::DirectiveT directive_;
   std::vector<NodeId> homes_;
+  std::vector<NodeId> departed_nodes_;
   std::vector<wire::Location> inherited_stripes_;
   bool is_leaving_ = false;
 };

@@ -22,6 +22,13 @@ inline constexpr Duration kLeaderlessTimeout = 10s;
 
 /// A node postpones writeback for at most this long while it asks for more dirty credit.
 inline constexpr Duration kCreditRequestTimeout = 500ms;
+/// Shorter than the node timeout, so that it never delays a recovery, but long enough to outlast an election.
+constexpr Duration get_lease_time(Duration node_timeout, size_t node_count) {
+  return std::min(node_timeout / 5 * 4, std::max<Duration>(6s, 20ms * node_count));
+}
+
+/// A power-on or a restore goes on without at most this many nodes that the operator has not declared absent.
+inline constexpr size_t kMaxSilentCount = 2;
 
 inline constexpr Duration kMetadataTimeout = 3s;
 inline constexpr Duration kRetryDelay = 100ms;

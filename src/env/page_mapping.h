@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <span>
 
+#include "base/duration.h"
 #include "base/executor.h"
 #include "base/ids.h"
 #include "base/pages.h"
@@ -33,6 +34,13 @@ class PageMapping {
   /// Ends the current generation: frees every frame, and makes every access by an existing client raise SIGBUS.
   /// New clients belong to `generation`; with kAnyGeneration, none can attach.
   virtual void reset(Generation generation) = 0;
+
+  /// A clock that also runs while the machine is suspended.
+  virtual Duration read_lease_clock() const = 0;
+  /// Lets clients access their pages until `expiry` on that clock, if that is later than before. Without a lease every
+  /// access blocks, whatever `map` has allowed, and goes on once there is one. `reset` ends the lease.
+  virtual void extend_lease(Duration expiry) = 0;
+  virtual bool has_lease() const = 0;
 
   /// Copies into the frames at byte `offset` of the space, allocating them, zero-filled, as needed.
   virtual void write_frames(uint64_t offset, std::span<const std::byte> source) = 0;

@@ -168,6 +168,7 @@ Future<wire::StoredCutT> CutAttempt::flush(wire::CutRootT root) {
   auto replies = co_await context_.broadcaster.gather<wire::FlushReplyT>(nodes_, request, get_remaining_time());
   wire::StoredCutT cut;
   cut.generation = context_.get_record().generation;
+  cut.epoch = epoch_;
   for (size_t index = 0; index < nodes_.size(); ++index) {
     wire::FlushReplyT& reply = replies[index];
     flushed_bytes_ += reply.flushed_bytes;

@@ -6,7 +6,7 @@
 
 namespace floe {
 
-GenerationLeader::GenerationLeader(const LeaderContext& context, Store& store)
+GenerationLeader::GenerationLeader(const LeaderContext& context, Store& store, LeaseGranter& leases, Callback roll_back)
     : context_(context),
       store_(store),
       credit_(context),
@@ -17,9 +17,11 @@ GenerationLeader::GenerationLeader(const LeaderContext& context, Store& store)
       rebalancer_(context, stops_, reclaimer_),
       membership_(context, stops_, reclaimer_, rebalancer_),
       controllers_(context, stops_, cuts_),
+      failures_(context, stops_, leases, std::move(roll_back)),
       messenger_(context.router, context.get_record().generation) {}
 
 Future<> GenerationLeader::start() {
+  failures_.run().detach();
   RecordWriter::Mutation fail_open_cut = [](ClusterRecord& record) -> Result<> {
     record.preparing_cut = kNoCut;
     return Ok{};

@@ -2,6 +2,7 @@
 
 #include "leader/controller_selector.h"
 #include "leader/credit_granter.h"
+#include "leader/failure_policy.h"
 #include "leader/membership.h"
 #include "leader/region_registry.h"
 
@@ -10,7 +11,8 @@ namespace floe {
 /// The leader's work on a restored generation. Destroying it abandons all of that work.
 class GenerationLeader : public AsyncScope {
  public:
-  GenerationLeader(const LeaderContext& context, Store& store);
+  /// See FailurePolicy for `roll_back`.
+  GenerationLeader(const LeaderContext& context, Store& store, LeaseGranter& leases, Callback roll_back);
 
   /// Finishes or fails what an earlier leader left open, lets the nodes run, and starts to serve requests.
   Future<> start();
@@ -36,6 +38,7 @@ class GenerationLeader : public AsyncScope {
   Rebalancer rebalancer_;
   Membership membership_;
   ControllerSelector controllers_;
+  FailurePolicy failures_;
   wire::Messenger messenger_;
   bool has_reports_ = false;
   bool is_serving_ = false;

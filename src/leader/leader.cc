@@ -21,6 +21,7 @@ Leader::Leader(const NodeOptions& options, wire::Router& router, wire::FanoutTre
       monitor_(router, tree, writer_, [this](wire::HeartbeatT& heartbeat) { prepare_heartbeat(heartbeat); }),
       broadcaster_(router, tree, writer_, monitor_),
       context_{options, router.get_clock(), router, writer_, monitor_, broadcaster_},
+      leases_(context_, ensembles),
       messenger_(router, kAnyGeneration) {
   messenger_.serve<wire::StatusRequestT>([this](NodeId /*sender*/, auto /*request*/) { return get_status(); });
   messenger_.serve<wire::ListCutsRequestT>([this](NodeId /*sender*/, auto /*request*/) -> Future<wire::ListCutsReplyT> {
@@ -100,23 +101,28 @@ Future<wire::RestoreReplyT> Leader::handle_restore(wire::RestoreRequestT request
                         node);
     }
   }
+  rollback_notice_.clear();
   return restore(std::move(request), 0s);
 }
 
 Future<wire::RestoreReplyT> Leader::restore(wire::RestoreRequestT request, Duration known_silence) {
+  const bool is_power_on = is_powering_on();
   generation_.reset();
+  leases_.set_suspended(true);
+  leases_.set_refused_nodes({});
   restore_error_.reset();
   while (true) {
     restore_ = std::make_shared<Restore>(
-        context_, [this]() -> Store& { return hooks_.get_store(); }, request);
+        context_, leases_, [this]() -> Store& { return hooks_.get_store(); }, request);
     const std::weak_ptr<Restore> attempt = restore_;
-    const Result<wire::RestoreReplyT> reply = co_await restore_->run(known_silence).as_result();
+    const Result<wire::RestoreReplyT> reply = co_await restore_->run(known_silence, is_power_on).as_result();
     if (attempt.expired()) {
       co_return make_error(ErrorCode::kConflict, "a later restore has taken over");
     }
     if (reply) {
       restore_.reset();
       has_restored_ = true;
+      leases_.set_suspended(false);
       co_await lead_generation();
       co_return reply;
     }
@@ -133,7 +139,17 @@ Future<wire::RestoreReplyT> Leader::restore(wire::RestoreRequestT request, Durat
   }
 }
 
-Future<> Leader::lead_generation() { return generation_.emplace(context_, hooks_.get_store()).start(); }
+Future<> Leader::lead_generation() {
+  return generation_.emplace(context_, hooks_.get_store(), leases_, [this] { roll_back(); }).start();
+}
+
+void Leader::roll_back() {
+  const CutId cut = context_.get_record().base_cut;
+  rollback_notice_ = fmt::format("rolled back automatically to {} after the failure of {}",
+                                 cut == kNoCut ? "an empty space" : fmt::format("cut {}", cut),
+                                 describe_nodes(list_lost_nodes(context_)));
+  restore({.cut = cut}, 0s).detach();
+}
 
 Future<> Leader::thaw() {
   const ClusterRecord& record = context_.get_record();
@@ -160,6 +176,7 @@ Future<wire::StatusReplyT> Leader::get_status() {
   status.jobs = std::move(jobs);
   add_reports(context_, status);
 
+  status.reason = rollback_notice_;
   const std::string degradation = describe_degradation();
   if (restore_error_) {
     status.state = wire::ClusterState::kRestoring;
@@ -181,18 +198,19 @@ Future<wire::StatusReplyT> Leader::get_status() {
 }
 
 std::string Leader::describe_degradation() const {
-  std::vector<NodeId> nodes = list_participants(context_.get_record());
-  if (const std::vector<NodeId> restarted_nodes = monitor_.select_restarted(nodes); !restarted_nodes.empty()) {
-    return fmt::format("the memory of {} was lost in a restart; `floe restore` rolls back to the last cut",
-                       describe_nodes(restarted_nodes));
-  }
-  std::erase_if(nodes, [this](NodeId node) { return monitor_.get_silence(node) < context_.options.node_timeout; });
-  if (nodes.empty()) {
+  const std::vector<NodeId> nodes = list_lost_nodes(context_);
+  const std::string obstacle = nodes.empty() ? "" : find_rollback_obstacle(context_, nodes);
+  if (obstacle.empty()) {
     return "";
   }
+  const bool can_return = monitor_.select_restarted(nodes).empty();
+  const CutId cut = get_last_cut(context_.get_record());
   return fmt::format(
-      "the pages that need {} are unavailable until it answers; `floe restore` rolls back to the last cut without it",
-      describe_nodes(nodes));
+      "the pages that need {} are unavailable, and there is no automatic rollback because {}; {}{}",
+      describe_nodes(nodes), obstacle,
+      can_return ? "bring the nodes back with their memory, or " : "their memory was lost in a restart, so ",
+      cut == kNoCut ? "start again with `floe down --force` and `floe up`, since there is no cut"
+                    : fmt::format("run `floe restore`, which discards every write since cut {}", cut));
 }
 
 }  // namespace floe

@@ -22,6 +22,9 @@ class Leader : public AsyncScope {
   Leader(const NodeOptions& options, wire::Router& router, wire::FanoutTree& tree, Replica& replica,
          EnsembleHost& ensembles, uint64_t revision, Hooks hooks);
 
+  /// Counts `node` as unreachable, since `silence` ago, until it answers.
+  void assume_silent(NodeId node, Duration silence) { monitor_.mark_unreachable({node}, silence); }
+
   /// `absent_nodes` are left out of a power-on. `known_silence` is how long formation has waited for other nodes.
   Future<> run(std::vector<NodeId> absent_nodes, Duration known_silence);
 
@@ -34,6 +37,7 @@ class Leader : public AsyncScope {
   Future<wire::RestoreReplyT> handle_restore(wire::RestoreRequestT request);
   Future<wire::RestoreReplyT> restore(wire::RestoreRequestT request, Duration known_silence);
   Future<> lead_generation();
+  void roll_back();
   Future<> thaw();
   Future<wire::StatusReplyT> get_status();
   /// Returns why the live space cannot be used or saved, or an empty string.
@@ -46,11 +50,13 @@ class Leader : public AsyncScope {
   Monitor monitor_;
   Broadcaster broadcaster_;
   LeaderContext context_;
+  LeaseGranter leases_;
   wire::Messenger messenger_;
 
   std::shared_ptr<Restore> restore_;
   std::optional<Error> restore_error_;
   bool has_restored_ = false;
+  std::string rollback_notice_;
   std::optional<GenerationLeader> generation_;
 };
 

@@ -26,10 +26,10 @@ Future<Monitor::Jobs> Monitor::poll(Duration timeout, bool include_jobs) {
   return send_heartbeat(timeout, include_jobs, false);
 }
 
-void Monitor::mark_unreachable(const std::vector<NodeId>& nodes) {
+void Monitor::mark_unreachable(const std::vector<NodeId>& nodes, Duration silence) {
   for (const NodeId node : nodes) {
     if (is_reachable(node) && node != messenger_.get_self()) {
-      health_[node].silence_start_time = clock_.now();
+      health_[node].silence_start_time = clock_.now() - std::min(silence, kLeaderlessTimeout);
     }
   }
 }
@@ -106,7 +106,8 @@ void Monitor::record_reply(NodeId node, uint64_t round, TimePoint send_time, Res
     if (health.silence_start_time) {
       spdlog::info("node {} answers", node);
     }
-    health = {.report = *std::move(reply), .last_round = round};
+    const uint32_t task_count = reply->process_id == member->process_id ? reply->task_count : health.last_task_count;
+    health = {.report = *std::move(reply), .last_round = round, .last_task_count = task_count};
   } else if (is_periodic && !health.silence_start_time) {
     spdlog::warn("node {} is unreachable: {}", node, reply.error().message);
     health.silence_start_time = send_time;

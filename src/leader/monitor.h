@@ -14,6 +14,8 @@ struct NodeHealth {
   /// Since when the node has not answered, if it has missed a heartbeat.
   std::optional<TimePoint> silence_start_time;
   uint64_t last_round = 0;
+  /// From the last report of the process that takes part in the generation.
+  uint32_t last_task_count = 0;
 };
 
 /// The leader's heartbeats. They tell nodes that it lives, repeat what a node may have missed, and collect reports.
@@ -35,7 +37,7 @@ class Monitor : public AsyncScope {
   /// The number of the last heartbeat.
   uint64_t get_round() const { return round_; }
   /// Spares every later heartbeat and broadcast the wait for `nodes`, until they answer.
-  void mark_unreachable(const std::vector<NodeId>& nodes);
+  void mark_unreachable(const std::vector<NodeId>& nodes, Duration silence = 0s);
 
   const NodeHealth& get_health(NodeId node) const { return health_[node]; }
   /// The node's newest report, or an empty one.

@@ -22,6 +22,9 @@ class RecordWriter : public AsyncScope {
 
   /// Completes once etcd has the change and this node has adopted it. Other nodes get it from the Publisher.
   Future<> update(Mutation mutation);
+  Future<> wait_for_queued_updates() {
+    return update([](ClusterRecord& /*record*/) -> Result<> { return Ok{}; });
+  }
 
   /// Moves the record to a new ensemble on `controllers`, which include this node.
   Future<> replace_ensemble(std::vector<NodeId> controllers);

@@ -15,15 +15,20 @@ namespace {
 
 /// Leaves room for epochs that only absent nodes have seen.
 constexpr Epoch kEpochGap = 16;
-constexpr size_t kMaxSilentCount = 2;
 
 }  // namespace
 
-Restore::Restore(const LeaderContext& context, Function<Store&()> get_store, wire::RestoreRequestT request)
-    : context_(context), get_store_(std::move(get_store)), request_(std::move(request)) {}
+Restore::Restore(const LeaderContext& context, LeaseGranter& leases, Function<Store&()> get_store,
+                 wire::RestoreRequestT request)
+    : context_(context), leases_(leases), get_store_(std::move(get_store)), request_(std::move(request)) {}
 
-Future<wire::RestoreReplyT> Restore::run(Duration known_silence) {
+Future<wire::RestoreReplyT> Restore::run(Duration known_silence, bool is_power_on) {
   co_await find_present_nodes(known_silence);
+  // At a power-on, a node is either declared gone for good or has been waited for longer than any lease.
+  if (!is_power_on) {
+    progress_ = "waiting for the leases of lost nodes to end";
+    co_await sleep_for(context_.clock, get_remaining_lease_time());
+  }
   co_await begin_generation();
   const wire::RestoreReplyT reply{.cut = context_.get_record().base_cut,
                                   .generation = context_.get_record().generation};
@@ -79,6 +84,16 @@ Future<> Restore::find_present_nodes(Duration known_silence) {
   }
 }
 
+Duration Restore::get_remaining_lease_time() const {
+  Duration remaining_time{};
+  for (const NodeId node : list_participants(context_.get_record())) {
+    if (!reports_.contains(node) || context_.monitor.has_restarted(node)) {
+      remaining_time = std::max(remaining_time, leases_.get_remaining_time(node));
+    }
+  }
+  return remaining_time;
+}
+
 Future<> Restore::begin_generation() {
   progress_ = "starting a generation";
   return context_.broadcaster.commit_and_publish([reports = reports_,
@@ -103,6 +118,7 @@ Future<> Restore::begin_generation() {
     record.mode = wire::Mode::kRestoring;
     record.base_cut = cut == kNoCut ? get_last_cut(record) : cut;
     record.preparing_cut = kNoCut;
+    record.plain_write_epoch = 0;
     record.is_alarmed = record.is_reassigning = false;
     record.departing_nodes.clear();
     record.regions.clear();

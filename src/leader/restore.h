@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "leader/leader_context.h"
+#include "leader/lease_granter.h"
 #include "store/store.h"
 #include "wire/admin.fbs.h"
 
@@ -15,11 +15,12 @@ namespace floe {
 class Restore : public AsyncScope {
  public:
   /// `get_store` returns this node's store in the current generation.
-  Restore(const LeaderContext& context, Function<Store&()> get_store, wire::RestoreRequestT request);
+  Restore(const LeaderContext& context, LeaseGranter& leases, Function<Store&()> get_store,
+          wire::RestoreRequestT request);
 
   /// Fails with kDataLoss, saying what is missing, if the cut cannot be read. Nodes that are silent for the node
   /// timeout are left out; `known_silence` is how long the caller has already waited for them.
-  Future<wire::RestoreReplyT> run(Duration known_silence);
+  Future<wire::RestoreReplyT> run(Duration known_silence, bool is_power_on);
 
   const std::string& get_progress() const { return progress_; }
 
@@ -27,6 +28,8 @@ class Restore : public AsyncScope {
   /// Fills `reports_`.
   Future<> find_present_nodes(Duration known_silence);
   Future<> begin_generation();
+  /// The time until no client of a lost node can access the previous generation.
+  Duration get_remaining_lease_time() const;
   std::vector<NodeId> list_lost_disks() const;
   Future<wire::CutRootT> load_cut(wire::StoredCutT cut);
   /// Always fails: with kUnavailable if a node has just died, and otherwise with kDataLoss.
@@ -34,6 +37,7 @@ class Restore : public AsyncScope {
   Future<> commit(wire::CutRootT root);
 
   const LeaderContext& context_;
+  LeaseGranter& leases_;
   Function<Store&()> get_store_;
   wire::RestoreRequestT request_;
   std::map<NodeId, wire::NodeReportT> reports_;  ///< Of the nodes that take part.

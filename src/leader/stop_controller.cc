@@ -24,7 +24,9 @@ std::unique_ptr<wire::DirectiveT> StopController::get_directive() const {
                        .must_hold_jobs = is_holding_jobs_ || is_frozen_,
                        .must_flush_eagerly = is_flushing_eagerly_,
                        .capture_epoch = capture_epoch_,
-                       .closed_nodes = closed_nodes_});
+                       .closed_nodes = closed_nodes_,
+                       .cut_epoch = cut_epoch_,
+                       .suspected_nodes = suspected_nodes_});
 }
 
 Future<StopController::Permit> StopController::acquire() {
@@ -47,6 +49,7 @@ Future<Epoch> StopController::stop(std::vector<NodeId> nodes, StopLevel level, D
   FLOE_CHECK(context_.get_record().epoch > epoch_, "epoch {} has had its stop point", epoch_);
   epoch_ = context_.get_record().epoch;
   capture_epoch_ = epoch_;
+  cut_epoch_ = level >= StopLevel::kWritesStopped ? epoch_ : cut_epoch_;
   level_ = level;
   sent_sequence_ = ++sequence_;
   is_active_ = true;
@@ -65,6 +68,7 @@ void StopController::set_holding_jobs(bool is_holding_jobs) { change(is_holding_
 void StopController::set_flushing_eagerly(bool is_flushing_eagerly) {
   change(is_flushing_eagerly_, is_flushing_eagerly);
 }
+void StopController::set_suspected_nodes(std::vector<NodeId> nodes) { change(suspected_nodes_, std::move(nodes)); }
 void StopController::set_closed_nodes(std::vector<NodeId> nodes) { change(closed_nodes_, std::move(nodes)); }
 
 Future<> StopController::send_directive() {

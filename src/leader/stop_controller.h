@@ -40,6 +40,7 @@ class StopController : public AsyncScope {
   void set_holding_jobs(bool is_holding_jobs);
   void set_flushing_eagerly(bool is_flushing_eagerly);
   void set_closed_nodes(std::vector<NodeId> nodes);
+  void set_suspected_nodes(std::vector<NodeId> nodes);
 
   /// Completes once every reachable node has the current directive.
   Future<> send_directive();
@@ -56,12 +57,14 @@ class StopController : public AsyncScope {
   uint64_t sequence_ = 1;
   uint64_t sent_sequence_ = 0;
   Epoch epoch_;
+  Epoch cut_epoch_ = epoch_;
   Epoch capture_epoch_ = 0;
   StopLevel level_ = StopLevel::kRunning;
   bool is_frozen_;
   bool is_holding_jobs_ = false;
   bool is_flushing_eagerly_ = false;
   std::vector<NodeId> closed_nodes_;
+  std::vector<NodeId> suspected_nodes_;
 };
 
 }  // namespace floe

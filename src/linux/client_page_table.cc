@@ -28,9 +28,12 @@ constexpr PageRun get_chunk_pages(uint64_t chunk) { return {chunk * kChunkPageCo
 
 }  // namespace
 
-ClientPageTable::ClientPageTable(asio::io_context& context, ClientId client, FileDescriptor userfault,
-                                 FileDescriptor notice_socket)
-    : client_(client), userfault_(context, userfault.release()), notice_socket_(std::move(notice_socket)) {
+ClientPageTable::ClientPageTable(asio::io_context& context, const MappingLease& lease, ClientId client,
+                                 FileDescriptor userfault, FileDescriptor notice_socket)
+    : lease_(lease),
+      client_(client),
+      userfault_(context, userfault.release()),
+      notice_socket_(std::move(notice_socket)) {
   userfault_.native_non_blocking(true);
 }
 
@@ -76,7 +79,12 @@ void ClientPageTable::write_protect(PageRun run) {
 }
 
 void ClientPageTable::restore(PageIndex page) {
-  install_entries({page, 1}, writable_.contains(page) ? Access::kWrite : Access::kRead);
+  const PageRun rest_of_chunk{page, get_chunk_end(page) - page};
+  if (writable_.contains(page)) {
+    install_entries(writable_.find_runs(rest_of_chunk).front(), Access::kWrite);
+  } else {
+    install_entries(writable_.find_gaps(mapped_.find_runs(rest_of_chunk).front()).front(), Access::kRead);
+  }
 }
 
 void ClientPageTable::record_unmap(PageRun run) {
@@ -120,8 +128,8 @@ void ClientPageTable::install_entries(PageRun run, Access access) {
   while (run.count > 0) {
     uffdio_continue arguments{.range = ipc::get_address_range(run),
                               .mode = access == Access::kRead ? kContinueModeWriteProtect : 0};
-    if (::ioctl(userfault_.native_handle(), UFFDIO_CONTINUE, &arguments) == 0) {
-      return;
+    if (lease_.install_entries(userfault_.native_handle(), arguments) == 0 || !lease_.is_valid()) {
+      return;  // The renewal of a lease wakes every thread.
     }
     if (arguments.mapped <= 0) {
       // The entry exists, the client is exiting or has split its mapping, or the kernel is short of memory. A thread

@@ -7,6 +7,7 @@
 
 #include "base/file_descriptor.h"
 #include "env/page_mapping.h"
+#include "linux/mapping_lease.h"
 #include "linux/page_set.h"
 
 namespace floe {
@@ -17,7 +18,8 @@ namespace floe {
 /// kernel and the client can drop an entry at any time. Every call also works while the client is stopped or exiting.
 class ClientPageTable {
  public:
-  ClientPageTable(asio::io_context& context, ClientId client, FileDescriptor userfault, FileDescriptor notice_socket);
+  ClientPageTable(asio::io_context& context, const MappingLease& lease, ClientId client, FileDescriptor userfault,
+                  FileDescriptor notice_socket);
 
   bool is_retired() const { return is_retired_; }
   asio::posix::stream_descriptor& get_userfault() { return userfault_; }
@@ -28,7 +30,8 @@ class ClientPageTable {
 
   void map(PageRun run, Access access);
   void write_protect(PageRun run);
-  /// Installs the entry of an allowed `page` again, if it was dropped, and wakes the threads blocked on it.
+  /// Installs the entry of an allowed `page`, and of those after it, again if they were dropped, and wakes the threads
+  /// blocked on it.
   void restore(PageIndex page);
   /// Records that a hole punch has removed the entries of `run`.
   void record_unmap(PageRun run);
@@ -48,6 +51,7 @@ class ClientPageTable {
   bool can_send_notice() const;
   void send_notice(PageRun run);
 
+  const MappingLease& lease_;
   ClientId client_;
   bool is_retired_ = false;
   asio::posix::stream_descriptor userfault_;

@@ -167,8 +167,8 @@ void ClientSession::complete_call(uint64_t call_id, Packet reply) {
   if (const Result<> size_check = ipc::check_frame_size(ipc::get_frame_size(reply)); !size_check) {
     reply = wire::encode_error(size_check.error());
   } else if (call.type == wire::get_type_id<wire::AttachRequestT>()) {
-    if (Result<FileDescriptor> frames = accept_attach(reply)) {
-      descriptors.push_back(*std::move(frames));
+    if (Result<ipc::Descriptors> frames = accept_attach(reply)) {
+      descriptors = *std::move(frames);
     } else {
       reply = wire::encode_error(frames.error());
     }
@@ -183,13 +183,13 @@ void ClientSession::complete_call(uint64_t call_id, Packet reply) {
   resume_receiving_if_possible();
 }
 
-Result<FileDescriptor> ClientSession::accept_attach(const Packet& reply) {
+Result<ipc::Descriptors> ClientSession::accept_attach(const Packet& reply) {
   const Result<wire::AttachReplyT> attach = wire::decode<wire::AttachReplyT>(reply);
   FLOE_RETURN_IF_ERROR(attach);
   if (generation_ != kAnyGeneration) {
     return make_error(ErrorCode::kInvalidArgument, "client {} is already attached", client_);
   }
-  Result<FileDescriptor> frames = mapping_.share_frames(attach->generation);
+  Result<ipc::Descriptors> frames = mapping_.share_frames(attach->generation);
   if (frames) {
     generation_ = attach->generation;
   }

@@ -39,7 +39,7 @@ class ClientSession : public AsyncScope {
   Result<> register_mapping();
   /// Does nothing if the call has already ended.
   void complete_call(uint64_t call_id, Packet reply);
-  Result<FileDescriptor> accept_attach(const Packet& reply);
+  Result<ipc::Descriptors> accept_attach(const Packet& reply);
   Error make_rollback_error() const;
   void send_replies();
   void close();

@@ -47,10 +47,13 @@ Result<std::unique_ptr<UserfaultMapping>> UserfaultMapping::open(EventLoop& loop
   FLOE_RETURN_IF_ERROR(ipc::open_userfault());
   Result<FileDescriptor> frames = create_frame_file();
   FLOE_RETURN_IF_ERROR(frames);
-  return std::make_unique<UserfaultMapping>(loop, *std::move(frames));
+  Result<std::unique_ptr<MappingLease>> lease = MappingLease::open();
+  FLOE_RETURN_IF_ERROR(lease);
+  return std::make_unique<UserfaultMapping>(loop, *std::move(frames), *std::move(lease));
 }
 
-UserfaultMapping::UserfaultMapping(EventLoop& loop, FileDescriptor frames) : loop_(loop), frames_(std::move(frames)) {}
+UserfaultMapping::UserfaultMapping(EventLoop& loop, FileDescriptor frames, std::unique_ptr<MappingLease> lease)
+    : loop_(loop), frames_(std::move(frames)), lease_(std::move(lease)) {}
 
 UserfaultMapping::~UserfaultMapping() = default;
 
@@ -61,11 +64,25 @@ void UserfaultMapping::reset(Generation generation) {
   frames_.reset();
   frames_ = *create_frame_file();
   generation_ = generation;
+  lease_->set_expiry({});
   for (const auto& [client, page_table] : page_tables_) {
     page_table->retire();
   }
   if (reset_handler_) {
     reset_handler_();
+  }
+}
+
+void UserfaultMapping::extend_lease(Duration expiry) {
+  const Duration previous_expiry = lease_->get_expiry();
+  if (expiry <= previous_expiry) {
+    return;
+  }
+  lease_->set_expiry(expiry);
+  if (read_lease_clock() >= previous_expiry) {
+    for (const auto& [client, page_table] : page_tables_) {
+      page_table->wake(ipc::kAllPages);
+    }
   }
 }
 
@@ -110,15 +127,17 @@ void UserfaultMapping::fail(const PageFault& fault) {
   page_table->poison(fault.page);
 }
 
-Result<FileDescriptor> UserfaultMapping::share_frames(Generation generation) const {
+Result<ipc::Descriptors> UserfaultMapping::share_frames(Generation generation) const {
   if (generation == kAnyGeneration || generation != generation_) {
     return make_error(ErrorCode::kUnavailable, "the node does not map generation {} now", generation);
   }
-  FileDescriptor copy(::fcntl(frames_.get(), F_DUPFD_CLOEXEC, 0));
-  if (!copy) {
-    return make_system_error("the node cannot duplicate its memfd");
+  ipc::Descriptors copies;
+  for (const int file : {frames_.get(), lease_->get_file().get()}) {
+    if (!copies.emplace_back(::fcntl(file, F_DUPFD_CLOEXEC, 0))) {
+      return make_system_error("the node cannot duplicate its memfd");
+    }
   }
-  return copy;
+  return copies;
 }
 
 Result<> UserfaultMapping::add_client(ClientId client, FileDescriptor userfault, FileDescriptor notice_socket) {
@@ -128,8 +147,8 @@ Result<> UserfaultMapping::add_client(ClientId client, FileDescriptor userfault,
   if (!ipc::wake_threads(userfault.get(), ipc::kAllPages)) {
     return make_error(ErrorCode::kInvalidArgument, "the descriptor from client {} is not a userfaultfd", client);
   }
-  page_tables_[client] =
-      std::make_unique<ClientPageTable>(loop_.get_context(), client, std::move(userfault), std::move(notice_socket));
+  page_tables_[client] = std::make_unique<ClientPageTable>(loop_.get_context(), *lease_, client, std::move(userfault),
+                                                           std::move(notice_socket));
   wait_for_faults(client);
   return Ok{};
 }

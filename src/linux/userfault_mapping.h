@@ -6,7 +6,9 @@
 
 #include "base/file_descriptor.h"
 #include "env/page_mapping.h"
+#include "ipc/frame.h"
 #include "linux/event_loop.h"
+#include "linux/mapping_lease.h"
 
 namespace floe {
 
@@ -20,11 +22,14 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   /// Fails, naming the cause, if the kernel lacks a feature. No client can attach before the first `reset`.
   static Result<std::unique_ptr<UserfaultMapping>> open(EventLoop& loop);
 
-  UserfaultMapping(EventLoop& loop, FileDescriptor frames);
+  UserfaultMapping(EventLoop& loop, FileDescriptor frames, std::unique_ptr<MappingLease> lease);
   ~UserfaultMapping() override;
 
   void set_fault_handler(FaultHandler handler) override { fault_handler_ = std::move(handler); }
   void reset(Generation generation) override;
+  Duration read_lease_clock() const override { return ipc::read_lease_clock(); }
+  void extend_lease(Duration expiry) override;
+  bool has_lease() const override { return lease_->is_valid(); }
   void write_frames(uint64_t offset, std::span<const std::byte> source) override;
   void read_frames(uint64_t offset, std::span<std::byte> destination) override;
   void allocate_frames(PageRun run) override;
@@ -38,8 +43,8 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
 
   /// `handler` runs at the end of every `reset`.
   void set_reset_handler(Callback handler) { reset_handler_ = std::move(handler); }
-  /// Returns a descriptor of the memfd. Fails with kUnavailable unless `generation` is the current one.
-  Result<FileDescriptor> share_frames(Generation generation) const;
+  /// Returns descriptors of the memfd and of the lease. Fails with kUnavailable unless `generation` is the current one.
+  Result<ipc::Descriptors> share_frames(Generation generation) const;
   /// Serves the faults of `client`, which has mapped the memfd of the current generation.
   Result<> add_client(ClientId client, FileDescriptor userfault, FileDescriptor notice_socket);
   /// Withdraws the write access of `client`, whose process may still run, and forgets it.
@@ -56,6 +61,7 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
 
   EventLoop& loop_;
   FileDescriptor frames_;
+  std::unique_ptr<MappingLease> lease_;
   Generation generation_ = kAnyGeneration;
   FaultHandler fault_handler_;
   Callback reset_handler_;

@@ -5,6 +5,7 @@
 #include "control/cut_agent.h"
 #include "control/election.h"
 #include "control/maintenance_agent.h"
+#include "control/timing.h"
 #include "leader/leader.h"
 #include "node/admin_service.h"
 #include "node/region_service.h"
@@ -109,6 +110,8 @@ class Node::Components : public AsyncScope {
   void lead(StoredRecord stored, bool has_formed) {
     leader_.reset();
     const uint64_t term = stored.record.term;
+    const NodeId predecessor = replica_.get_leader();
+    const Duration predecessor_silence = replica_.get_leader_silence();
     replica_.adopt(std::move(stored.record));
     if (!replica_.record_leader_contact(options_.id, term)) {
       return;
@@ -117,6 +120,9 @@ class Node::Components : public AsyncScope {
                         .on_deposed = [this] { post(leader_->guard([this] { leader_.reset(); })); }};
     leader_ =
         std::make_unique<Leader>(options_, router_, tree_, replica_, ensembles_, stored.revision, std::move(hooks));
+    if (!has_formed && predecessor_silence >= get_election_timeout(replica_.get_record().members.size())) {
+      leader_->assume_silent(predecessor, predecessor_silence);
+    }
     // Formation has already waited for every node that it left out.
     leader_->run(bootstrap_.get_absent_nodes(), has_formed ? options_.node_timeout : 0s).detach();
   }

@@ -13,16 +13,17 @@ RegionService::RegionService(wire::ClientDispatcher& clients, Random& random, Re
       replica_(replica),
       participant_(participant),
       leader_(leader) {
-  handlers_.serve<wire::AttachRequestT>([this](ClientId /*client*/, auto /*request*/) -> Future<wire::AttachReplyT> {
+  handlers_.serve<wire::AttachRequestT>([this](ClientId client, auto request) -> Future<wire::AttachReplyT> {
     if (!participant_.is_serving()) {
       return make_error(ErrorCode::kUnavailable, "the cluster is restoring");
     }
+    participant_.get_write_recorder().add_client(client, request.job_id);
     return wire::AttachReplyT{.generation = participant_.get_generation()};
   });
-  handlers_.serve<wire::OpenRegionRequestT>([this](ClientId /*client*/, auto request) { return open_region(request); });
-  handlers_.serve<wire::DeleteRegionRequestT>([this](ClientId /*client*/, auto request) {
-    return leader_.call(request, participant_.get_generation(), kForever);
-  });
+  handlers_.serve<wire::OpenRegionRequestT>(
+      [this](ClientId client, auto request) { return open_region(client, std::move(request)); });
+  handlers_.serve<wire::DeleteRegionRequestT>(
+      [this](ClientId client, auto request) { return delete_region(client, std::move(request)); });
   handlers_.serve<wire::OpenExportRequestT>(
       [this](ClientId client, auto request) { return open_export(client, std::move(request)); });
   handlers_.serve<wire::ReadExportRequestT>(
@@ -37,12 +38,20 @@ void RegionService::handle_client_closed(ClientId client) {
 }
 
 // A deletion reaches every node before it is reported, so a region that this node knows still exists.
-Future<wire::RegionT> RegionService::open_region(const wire::OpenRegionRequestT& request) {
+Future<wire::RegionT> RegionService::open_region(ClientId client, wire::OpenRegionRequestT request) {
   if (Result<wire::RegionT> region = open_existing_region(replica_.get_record(), request);
       !region.has_error(ErrorCode::kNotFound)) {
-    return region;
+    co_return region;
   }
-  return leader_.call<wire::RegionT>(request, participant_.get_generation(), kForever);
+  if (request.size > 0) {
+    co_await participant_.get_write_recorder().wait_until_writable(client);
+  }
+  co_return co_await leader_.call<wire::RegionT>(request, participant_.get_generation(), kForever);
+}
+
+Future<> RegionService::delete_region(ClientId client, wire::DeleteRegionRequestT request) {
+  co_await participant_.get_write_recorder().wait_until_writable(client);
+  co_return co_await leader_.call(request, participant_.get_generation(), kForever);
 }
 
 Future<wire::OpenExportReplyT> RegionService::open_export(ClientId client, wire::OpenExportRequestT request) {

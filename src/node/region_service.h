@@ -23,7 +23,8 @@ class RegionService : public AsyncScope {
     std::vector<wire::OwnedExtent> extents;  ///< The stored pages of the region, in ascending order.
   };
 
-  Future<wire::RegionT> open_region(const wire::OpenRegionRequestT& request);
+  Future<wire::RegionT> open_region(ClientId client, wire::OpenRegionRequestT request);
+  Future<> delete_region(ClientId client, wire::DeleteRegionRequestT request);
   Future<wire::OpenExportReplyT> open_export(ClientId client, wire::OpenExportRequestT request);
   Future<wire::WithPayload<wire::AcknowledgementT>> read_export(ClientId client, wire::ReadExportRequestT request);
 

@@ -127,6 +127,7 @@ TEST_F(ClientTest, ResetRollsClientBack) {
     node->run([](State& state) {
       state.unanswered_calls.clear();
       state.mapping->reset(state.generation = 2);
+      state.mapping->extend_lease(kForever);
       state.refusal_count = 2;
     });
   });

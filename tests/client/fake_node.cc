@@ -30,6 +30,7 @@ FakeNode::FakeNode(const std::string& socket_path) {
     EventLoop loop;
     state_.mapping = *UserfaultMapping::open(loop);
     state_.mapping->reset(state_.generation);
+    state_.mapping->extend_lease(kForever);
     state_.mapping->set_fault_handler([this](PageFault fault) { handle_fault(fault); });
     auto server = *ClientServer::open(
         loop, socket_path, *state_.mapping,

@@ -1,0 +1,49 @@
+// What the node and its clients share about the node's lease.
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+#include <ctime>
+#include <memory>
+
+#include "base/duration.h"
+#include "base/result.h"
+
+namespace floe::ipc {
+
+/// CLOCK_BOOTTIME, which unlike the monotonic clock runs while the machine is suspended. Async-signal-safe.
+Duration read_lease_clock();
+
+/// The contents of a memfd that the node writes and every client maps.
+struct SharedLease {
+  std::atomic<Duration::rep> expiry;
+
+  Duration get_expiry() const { return Duration(expiry.load()); }
+  /// Async-signal-safe.
+  bool is_valid() const { return read_lease_clock() < get_expiry(); }
+};
+static_assert(std::atomic<Duration::rep>::is_always_lock_free);
+
+/// A timer on the lease clock that signals one thread of this process.
+///
+/// If it expires while the process is stopped or the machine is suspended, the kernel runs the handler before that
+/// thread's next instruction. A watchdog thread has no such guarantee: other threads can outrun it.
+class ThreadTimer {
+ public:
+  /// Also makes `handler` the process's handler of `signal`. Fails if the thread has exited.
+  static Result<std::unique_ptr<ThreadTimer>> create(pid_t thread_id, int signal, void (*handler)(int));
+
+  explicit ThreadTimer(timer_t timer) : timer_(timer) {}
+  ThreadTimer(const ThreadTimer&) = delete;
+  ThreadTimer& operator=(const ThreadTimer&) = delete;
+  ~ThreadTimer() { ::timer_delete(timer_); }
+
+  /// Signals at `expiry` and then every `period`, unless that is 0.
+  void set(Duration expiry, Duration period);
+
+ private:
+  timer_t timer_;
+};
+
+}  // namespace floe::ipc

@@ -1,0 +1,77 @@
+#include "leader/lease_granter.h"
+
+#include "control/timing.h"
+
+namespace floe {
+namespace {
+
+Duration get_lease_time(const LeaderContext& context) {
+  return floe::get_lease_time(context.options.node_timeout, context.get_record().members.size());
+}
+
+/// The holder's clock may be this much slower than the leader's.
+Duration add_skew_margin(Duration lease_time) { return lease_time + lease_time / 10; }
+
+}  // namespace
+
+LeaseGranter::LeaseGranter(const LeaderContext& context, EnsembleHost& ensembles)
+    : context_(context),
+      ensembles_(ensembles),
+      messenger_(context.router, kAnyGeneration),
+      inherited_end_time_(context.clock.now() + add_skew_margin(get_lease_time(context))) {
+  messenger_.serve<wire::RenewLeaseRequestT>([this](NodeId node, auto request) { return grant(node, request); });
+}
+
+Duration LeaseGranter::get_remaining_time(NodeId node) const {
+  const auto found = end_time_by_node_.find(node);
+  const TimePoint end_time = found == end_time_by_node_.end() ? inherited_end_time_ : found->second;
+  return std::max<Duration>(end_time - context_.clock.now(), 0s);
+}
+
+Result<> LeaseGranter::check_holder(NodeId node, const wire::RenewLeaseRequestT& request) const {
+  const ClusterRecord& record = context_.get_record();
+  const wire::MemberT* member = find_member(record, node);
+  if (request.generation != record.generation || member == nullptr || member->process_id != request.process_id ||
+      member->state == wire::MemberState::kDetached) {
+    return make_error(ErrorCode::kRolledBack, "node {} takes no part in generation {}", node, record.generation);
+  }
+  if (is_suspended_ || record.mode == wire::Mode::kRestoring || contains_node(refused_nodes_, node)) {
+    return make_error(ErrorCode::kUnavailable, "the leader grants node {} no lease now", node);
+  }
+  return Ok{};
+}
+
+Future<wire::RenewLeaseReplyT> LeaseGranter::grant(NodeId node, wire::RenewLeaseRequestT request) {
+  const TimePoint request_time = context_.clock.now();
+  co_await check_holder(node, request);
+  co_await confirm_leadership();
+  co_await check_holder(node, request);
+  const Duration lease_time = get_lease_time(context_);
+  TimePoint& end_time = end_time_by_node_.try_emplace(node, inherited_end_time_).first->second;
+  end_time = std::max(end_time, request_time + add_skew_margin(lease_time));
+  co_return wire::RenewLeaseReplyT{.seconds = to_seconds(lease_time)};
+}
+
+// One read serves every request that arrived before it began.
+Future<> LeaseGranter::confirm_leadership() {
+  const uint64_t required_number = started_read_count_ + 1;
+  const AsyncMutex::Lock lock = co_await read_mutex_.lock();
+  if (finished_read_number_ < required_number) {
+    // A large cluster has a large record and many requests, so its reads are further apart.
+    co_await sleep_for(context_.clock, next_read_time_ - context_.clock.now());
+    next_read_time_ = context_.clock.now() + 200us * context_.get_record().members.size();
+    const uint64_t number = ++started_read_count_;
+    const uint64_t ensemble_id = context_.get_record().ensemble_id;
+    const Result<StoredRecord> stored = co_await ensembles_.read_record(ensemble_id).as_result();
+    finished_read_number_ = number;
+    if (stored && stored->record.leader == context_.options.id && stored->record.ensemble_id == ensemble_id) {
+      confirming_read_number_ = number;
+    }
+  }
+  if (confirming_read_number_ < required_number) {
+    co_return make_error(ErrorCode::kUnavailable, "node {} cannot confirm that it leads", context_.options.id);
+  }
+  co_return Ok{};
+}
+
+}  // namespace floe

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+
+#include "leader/leader_context.h"
+
+namespace floe {
+
+/// Grants the nodes' leases, and knows when each has certainly ended.
+///
+/// A request is granted only after a read of etcd that began later has shown that this node still leads. Every lease of
+/// an earlier leader was therefore requested before this one took over.
+class LeaseGranter : public AsyncScope {
+ public:
+  LeaseGranter(const LeaderContext& context, EnsembleHost& ensembles);
+
+  /// While suspended, as during a restore, no lease is granted.
+  void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
+  /// The time until no client of `node` can access the space without a new grant.
+  Duration get_remaining_time(NodeId node) const;
+  /// Grants `nodes` nothing from now on, until the next call.
+  void set_refused_nodes(std::vector<NodeId> nodes) { refused_nodes_ = std::move(nodes); }
+
+ private:
+  Result<> check_holder(NodeId node, const wire::RenewLeaseRequestT& request) const;
+  Future<wire::RenewLeaseReplyT> grant(NodeId node, wire::RenewLeaseRequestT request);
+  Future<> confirm_leadership();
+
+  const LeaderContext& context_;
+  EnsembleHost& ensembles_;
+  wire::Messenger messenger_;
+  bool is_suspended_ = false;
+  std::vector<NodeId> refused_nodes_;
+  /// For nodes that have no entry in `end_time_by_node_`.
+  TimePoint inherited_end_time_;
+  std::map<NodeId, TimePoint> end_time_by_node_;
+
+  AsyncMutex read_mutex_;
+  uint64_t started_read_count_ = 0;
+  uint64_t confirming_read_number_ = 0;
+  uint64_t finished_read_number_ = 0;
+  TimePoint next_read_time_;
+};
+
+}  // namespace floe

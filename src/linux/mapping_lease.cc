@@ -1,0 +1,59 @@
+#include "linux/mapping_lease.h"
+
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+
+#include <csignal>
+
+#include "base/pages.h"
+#include "base/system_error.h"
+
+namespace floe {
+namespace {
+
+std::atomic<uffdio_continue*> pending_arguments = nullptr;
+
+// The kernel refuses an empty range.
+void cancel_pending_call(int /*signal*/) {
+  if (uffdio_continue* arguments = pending_arguments.load()) {
+    arguments->range.len = 0;
+  }
+}
+
+}  // namespace
+
+Result<std::unique_ptr<MappingLease>> MappingLease::open() {
+  auto timer = ipc::ThreadTimer::create(::gettid(), SIGRTMAX - 4, cancel_pending_call);
+  FLOE_RETURN_IF_ERROR(timer);
+  FileDescriptor file(::memfd_create("floe-lease", MFD_CLOEXEC));
+  if (!file || ::ftruncate(file.get(), kPageSize) != 0) {
+    return make_system_error("cannot create a memfd for the lease");
+  }
+  void* const shared = ::mmap(nullptr, kPageSize, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  if (shared == MAP_FAILED) {
+    return make_system_error("cannot map the lease");
+  }
+  return std::make_unique<MappingLease>(std::move(file), static_cast<ipc::SharedLease*>(shared), *std::move(timer));
+}
+
+MappingLease::~MappingLease() {
+  shared_->expiry = 0;
+  ::munmap(shared_, kPageSize);
+}
+
+void MappingLease::set_expiry(Duration expiry) {
+  timer_->set(expiry, 0s);
+  shared_->expiry = expiry.count();
+}
+
+int MappingLease::install_entries(int userfault, uffdio_continue& arguments) const {
+  pending_arguments = &arguments;
+  if (!is_valid()) {
+    cancel_pending_call(0);
+  }
+  const int status = ::ioctl(userfault, UFFDIO_CONTINUE, &arguments);
+  pending_arguments = nullptr;
+  return status;
+}
+
+}  // namespace floe
