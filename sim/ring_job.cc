@@ -27,7 +27,7 @@ Future<wire::StepResult> run_step(SimulatedProcess& process, SimulatedTask& task
 }
 
 Future<int> run_program(SimulatedProcess& process, SimulatedMachine& machine) {
-  const wire::AttachRequestT attach_request{.job_id = process.get_number(wire::kJobIdVariable)};
+  const wire::AttachRequestT attach_request{.job_id = process.get_number(kJobIdVariable)};
   co_await process.call<wire::AttachReplyT>(attach_request);
   co_await machine.mapping.attach_client(process.get_client());
   const wire::OpenRegionRequestT open_request{.name = "ring",

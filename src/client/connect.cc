@@ -26,7 +26,7 @@ void close_client_in_child() {
 
 /// Returns 0 unless this process is a task, or was started by one.
 uint64_t get_job_id() {
-  const char* text = std::getenv(wire::kJobIdVariable);
+  const char* text = std::getenv(kJobIdVariable);
   uint64_t job_id = 0;
   return text != nullptr && absl::SimpleAtoi(text, &job_id) ? job_id : 0;
 }

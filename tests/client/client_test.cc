@@ -6,6 +6,7 @@
 #include <csetjmp>
 #include <csignal>
 #include <filesystem>
+#include <latch>
 #include <numeric>
 
 #include "fake_node.h"
@@ -173,6 +174,59 @@ TEST_F(ClientTest, WriteProtectStopsRunningStoppedAndExitingChild) {
   }
   ::waitpid(child, nullptr, 0);
   EXPECT_EQ(load_word(0), value);
+}
+
+// The frame changes while the lease is lapsed, as the page would on another node. No thread may see it before a
+// renewal.
+TEST_F(ClientTest, NoThreadOutrunsTheFenceAfterAStop) {
+  constexpr uint64_t kThreadCount = 8;
+  const auto set_word = [&](uint64_t value) {
+    node->run([&](State& state) { state.mapping->write_frames(0, std::as_bytes(std::span(&value, 1))); });
+  };
+  floe_disconnect(client);
+  node->run([](State& state) { state.mapping->reset(state.generation = 2); });
+  const auto extend_lease = [&] {
+    node->run([](State& state) { state.mapping->extend_lease(state.mapping->read_lease_clock() + 300ms); });
+  };
+  void* shared = ::mmap(nullptr, kPageSize, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  auto& reader_count_by_value = *new (shared) std::array<std::atomic<uint64_t>, 3>();
+  const pid_t child = ::fork();
+  if (child == 0) {
+    std::latch connected(1);
+    std::vector<std::jthread> threads;
+    for (uint64_t index = 0; index < kThreadCount; ++index) {
+      threads.emplace_back([&] {
+        connected.wait();
+        for (uint64_t seen_value = 3;;) {
+          if (const uint64_t value = load_word(0); value != std::exchange(seen_value, value)) {
+            ++reader_count_by_value.at(value);
+          }
+        }
+      });
+    }
+    FLOE_CHECK(floe_connect(socket_path.c_str(), &client) == FLOE_OK);
+    connected.count_down();
+    threads.clear();
+  }
+  const auto renew_until_all_read = [&](uint64_t value) {
+    while (reader_count_by_value[value] < kThreadCount) {
+      extend_lease();
+      std::this_thread::sleep_for(1ms);
+    }
+  };
+  renew_until_all_read(0);
+  ::kill(child, SIGSTOP);
+  ::waitpid(child, nullptr, WUNTRACED);
+  std::this_thread::sleep_for(400ms);
+  set_word(1);
+  ::kill(child, SIGCONT);
+  std::this_thread::sleep_for(200ms);
+  set_word(2);
+  renew_until_all_read(2);
+  ::kill(child, SIGKILL);
+  ::waitpid(child, nullptr, 0);
+  EXPECT_EQ(reader_count_by_value[1], 0);
+  ::munmap(shared, kPageSize);
 }
 
 TEST_F(ClientTest, ThreadsTransferConcurrently) {

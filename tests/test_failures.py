@@ -1,0 +1,163 @@
+"""Unannounced failures: pauses, kills and restarts of single nodes, and what each of them may cost."""
+
+import os
+import signal
+import time
+
+import pytest
+
+from harness.cluster import LocalCluster
+from harness.processes import wait_until
+from harness.workload import run_workload, start_workload, start_workload_job
+
+NODE_TIMEOUT_SECONDS = 5
+STEP_COUNT = 300
+WRITES_PER_STEP = 4
+
+
+def create_cluster(cluster: LocalCluster, node_count: int = 6) -> None:
+    cluster.create(node_count, node_timeout=f"{NODE_TIMEOUT_SECONDS}s")
+
+
+def start_job(cluster: LocalCluster, task_count: int = 6) -> None:
+    start_workload_job(
+        cluster, "job", task_count, "dirty", size="3MiB", steps=STEP_COUNT, count=WRITES_PER_STEP, step_seconds=0.01
+    )
+    cluster.wait_for_step("job", 20)
+
+
+def check_job_result(cluster: LocalCluster, node: int, task_count: int = 6) -> None:
+    cluster.run("wait", "job")
+    versions = run_workload(cluster, node, "verify", slices=task_count)["versions"]
+    assert versions == [STEP_COUNT * WRITES_PER_STEP] * task_count
+
+
+def wait_for_state(cluster: LocalCluster, state: str, generation: int) -> None:
+    def has_state() -> bool:
+        status = cluster.get_status()
+        return (status["state"], status["generation"]) == (state, generation)
+
+    wait_until(has_state, f"the cluster is {state} in generation {generation}")
+
+
+def get_node_state(cluster: LocalCluster, node: int) -> str:
+    return next(entry["state"] for entry in cluster.get_status()["nodes"] if entry["id"] == node)
+
+
+@pytest.mark.parametrize("node", [0, 5], ids=["leader", "other"])
+def test_pause_shorter_than_node_timeout_costs_only_time(cluster, node):
+    cluster.create(6, node_timeout="60s")
+    start_job(cluster)
+    cluster.pause_nodes(node)
+    time.sleep(8)  # Longer than a lease.
+    cluster.resume_nodes(node)
+    check_job_result(cluster, node)
+    assert cluster.get_status()["generation"] == 1
+
+
+@pytest.mark.parametrize("nodes", [(5,), (0,), (0, 1)], ids=["other", "leader", "two controllers"])
+def test_killed_nodes_roll_a_job_back(cluster, nodes):
+    create_cluster(cluster, 7)
+    start_job(cluster)
+    cluster.kill_nodes(*nodes)
+    check_job_result(cluster, 3)
+    status = cluster.get_status()
+    assert status["generation"] == 2
+    assert [node["id"] for node in status["nodes"] if node["state"] == "detached"] == list(nodes)
+
+    def has_five_controllers() -> bool:
+        return sum(node["controller"] and node["state"] == "active" for node in cluster.get_status()["nodes"]) == 5
+
+    wait_until(has_five_controllers, "the controllers are replaced")
+
+
+def test_node_that_wakes_after_the_rollback_joins_again(cluster):
+    create_cluster(cluster)
+    start_job(cluster)
+    cluster.pause_nodes(5)
+    wait_for_state(cluster, "running", 2)
+    cluster.resume_nodes(5)
+    wait_until(lambda: get_node_state(cluster, 5) == "active", "node 5 joins")
+    check_job_result(cluster, 5)
+
+
+def test_restarted_majority_of_controllers_forms_a_new_ensemble(cluster):
+    create_cluster(cluster)
+    start_job(cluster)
+    cluster.kill_nodes(0, 1, 2)
+    cluster.run("up", "--node", "0-2")
+    check_job_result(cluster, 0)
+
+
+def test_plain_write_is_never_rolled_back_without_the_operator(cluster):
+    create_cluster(cluster)
+    run_workload(cluster, 5, "increment", size="4KiB", count=10)
+    cluster.run("checkpoint")
+    run_workload(cluster, 5, "increment", count=5)
+    cluster.pause_nodes(5)
+    wait_for_state(cluster, "degraded", 1)
+    assert "node 5" in cluster.get_status()["reason"]
+    assert "floe restore" in cluster.get_status()["reason"]
+    assert start_workload(cluster, 1, "read-counter", calls=True, timeout_ms=300).wait(exit_code=1)
+
+    cluster.resume_nodes(5)
+    wait_for_state(cluster, "running", 1)
+    assert run_workload(cluster, 1, "read-counter")["value"] == 15
+
+    cluster.kill_nodes(5)
+    wait_for_state(cluster, "degraded", 1)
+    cluster.run("restore")
+    assert run_workload(cluster, 1, "read-counter")["value"] == 10
+
+
+def test_checkpoint_makes_earlier_plain_writes_safe_to_roll_back_to(cluster):
+    create_cluster(cluster)
+    run_workload(cluster, 5, "increment", size="4KiB", count=10)
+    cluster.run("checkpoint")
+    cluster.kill_nodes(5)
+    wait_for_state(cluster, "running", 2)
+    assert run_workload(cluster, 1, "read-counter")["value"] == 10
+
+
+def test_dead_reader_is_dropped_without_a_rollback(cluster):
+    create_cluster(cluster, 3)
+    cluster.run("up", "--node", 3, "--battery")
+    run_workload(cluster, 0, "increment", size="4KiB", count=10)
+    assert run_workload(cluster, 3, "read-counter")["value"] == 10
+    cluster.pause_nodes(3)
+    run_workload(cluster, 1, "increment", count=5)
+    status = cluster.get_status()
+    assert (status["state"], status["generation"], status["nodes"][3]["state"]) == ("running", 1, "detached")
+
+    cluster.resume_nodes(3)
+    wait_until(lambda: get_node_state(cluster, 3) == "active", "node 3 joins")
+    assert run_workload(cluster, 3, "read-counter")["value"] == 15
+
+
+def test_clients_stall_while_only_their_node_process_is_stopped(cluster):
+    create_cluster(cluster, 3)
+    writer = start_workload(cluster, 2, "increment", size="4KiB")
+    writer.wait_for_count(1000)
+    os.kill(cluster.get_process_group(2), signal.SIGSTOP)
+    wait_for_state(cluster, "degraded", 1)
+    stalled_count = writer.get_count()
+    time.sleep(0.5)
+    assert writer.get_count() == stalled_count
+
+    os.kill(cluster.get_process_group(2), signal.SIGCONT)
+    writer.wait_for_count(stalled_count + 1000)
+    count = writer.stop()["count"]
+    assert run_workload(cluster, 0, "read-counter")["value"] == count
+
+
+def test_frozen_cluster_waits_for_its_machines(cluster):
+    create_cluster(cluster)
+    start_job(cluster)
+    cluster.run("freeze")
+    cluster.kill_nodes(4, 5)
+    time.sleep(NODE_TIMEOUT_SECONDS + 3)
+    status = cluster.get_status()
+    assert (status["state"], status["generation"]) == ("frozen", 1)
+    cluster.run("up", "--node", "4-5")
+    cluster.run("thaw")
+    check_job_result(cluster, 4)
