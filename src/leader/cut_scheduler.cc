@@ -150,7 +150,12 @@ Future<wire::CutReplyT> CutScheduler::run_attempt(wire::CutKind kind, TimePoint 
       record.is_alarmed = is_alarmed;
       return Ok{};
     };
-    context_.broadcaster.commit_and_publish(std::move(fail_cut)).detach();
+    // A power cut could make the id of an unsealed cut available again, so such an id is not reported.
+    const Duration seal_time = std::min<Duration>(deadline - margin / 4 - context_.clock.now(), kAnswerTimeout);
+    const Result<> sealed =
+        co_await with_timeout(context_.clock, context_.broadcaster.commit_and_publish(std::move(fail_cut)), seal_time)
+            .as_result();
+    reply.cut = sealed ? reply.cut : kNoCut;
   } else {
     context_.broadcaster.publish().detach();
     on_completed_();
