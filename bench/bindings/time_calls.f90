@@ -9,6 +9,12 @@ module benchmark
   integer(c_int64_t) :: start_time
   real(c_double), pointer, contiguous :: shared(:), local(:)
 contains
+  ! gfortran does not vectorize a loop over a pointer, even a contiguous one.
+  subroutine add_one(values)
+    real(c_double), intent(inout), contiguous :: values(:)
+    values = values + 1
+  end subroutine
+
   integer function run_step(task)
     type(floe_task), intent(in) :: task
     integer(c_int64_t) :: end_time, rate
@@ -35,7 +41,7 @@ contains
       end do
     case default
       do i = 1, repeat_count
-        shared = shared + 1
+        call add_one(shared)
       end do
       if (nint(shared(1)) /= repeat_count) error stop 'wrong sum'
     end select

@@ -30,7 +30,7 @@ def run_step(task: floe.Task) -> floe.Step:
             task.allreduce(local) if value_count > 1 else task.allreduce(0.0)
     elif operation == "read":
         for _ in range(repeat_count):
-            client.read(shared)
+            client.read(shared, out=local)
     else:
         for _ in range(repeat_count):
             np.add(shared, 1, out=shared)

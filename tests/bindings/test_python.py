@@ -37,6 +37,8 @@ def test_arrays_share_memory_with_the_region(run_script):
             client.write(grid[2], 9, timeout=60)
             client.write(grid.T, grid.T + 1)
             assert client.read(grid[1:]).tolist() == [[2, 3, 4, 5], [10, 10, 10, 10]]
+            row = np.zeros(4, "i2")
+            assert client.read(grid[2], out=row) is row and row[3] == 10
             assert client.open_array("record", (), [("time", "f8"), ("count", "i4")])["count"] == 0
     """)
 
@@ -61,6 +63,7 @@ def test_each_failure_has_its_exception(run_script):
                 lambda: client.open_array("overflow", 2**61 + 1),
                 lambda: client.read(grid[:, 0]),
                 lambda: client.read(np.zeros(1)),
+                lambda: client.read(grid, out=np.zeros((3, 2), "u1")),
                 lambda: client.run_task(lambda task: floe.Step.DONE),
                 lambda: client.delete_region("errors"),
             ):

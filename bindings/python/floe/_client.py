@@ -93,10 +93,16 @@ class Client:
                 raise InvalidArgumentError(f"this process still has an array of region {name!r}: delete it first")
         mapping.check_status(library.floe_delete_region(mapping.handle, encode_text(name)))
 
-    def read(self, shared: Array, timeout: Optional[float] = None) -> Array:
-        """Returns a copy of a contiguous part of a region. Raises where indexing would stall or get SIGBUS."""
+    def read(self, shared: Array, timeout: Optional[float] = None, out: Optional[Array] = None) -> Array:
+        """Returns a copy of a contiguous part of a region. Raises where indexing would stall or get SIGBUS.
+
+        The copy goes to `out` if that is given, which saves the page faults of a new array.
+        """
         mapping = self._get_mapping()
-        copy = np.empty(shared.shape, shared.dtype, _get_order(shared))
+        order = _get_order(shared)
+        copy = np.empty(shared.shape, shared.dtype, order) if out is None else out
+        if copy.shape != shared.shape or copy.dtype != shared.dtype or not (copy.flags[order] and copy.flags.writeable):
+            raise InvalidArgumentError(f"out must be writable, of shape {shared.shape}, {shared.dtype}, order {order}")
         mapping.check_status(
             library.floe_read(
                 mapping.handle, get_address(shared), get_address(copy), copy.nbytes, _convert_timeout(timeout)

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from floe._arrays import Array, get_address
 from floe._errors import InvalidArgumentError
-from floe._library import TaskStruct, check_status, library
+from floe._library import TaskStruct, check_status, library, poll_yield_flag
 
 
 class Step(enum.IntEnum):
@@ -47,16 +47,16 @@ class Task:
         self.index: int = task.task_index
         self.count: int = task.task_count
         self.step_index: int = task.step_index
-        self._address: Optional[int] = address
+        self._address: Optional[ctypes.c_void_p] = ctypes.c_void_p(address)
 
-    def _get_address(self) -> int:
+    def _get_address(self) -> ctypes.c_void_p:
         if self._address is None:
             raise InvalidArgumentError(f"step {self.step_index} of task {self.index} has ended")
         return self._address
 
     def should_yield(self) -> bool:
         """Returns whether a cut or a detach waits for this task."""
-        return bool(library.floe_should_yield(self._get_address()))
+        return bool(poll_yield_flag(self._address or self._get_address()))
 
     def barrier(self) -> None:
         _flush_streams()
