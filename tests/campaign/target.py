@@ -1,0 +1,156 @@
+"""The cluster under test: the faults that can be injected into it, and what counts as its recovery."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from campaign.history import SECOND
+from campaign.network import Network
+from campaign.recording import Recording
+from harness import LocalCluster, wait_until
+from harness.cluster import Json
+
+RECOVERY_TIMEOUT_SECONDS = 60.0
+CHECKPOINT_RATE_PER_CLUSTER = 0.1
+
+
+class Target:
+    """`nodes` are those that must be active after a recovery. Unmet expectations raise AssertionError or a timeout."""
+
+    def __init__(
+        self, cluster: LocalCluster, recording: Recording, network: Network, node_count: int, node_timeout: float
+    ) -> None:
+        self.cluster, self.recording, self._network = cluster, recording, network
+        self.nodes = list(range(node_count))
+        self.node_timeout = node_timeout
+        self._next_node = node_count
+
+    def log_message(self, message: str) -> None:
+        """Prints `message` with the history's time, and with the time of day that the nodes' logs use."""
+        seconds = (time.monotonic_ns() - self.recording.begin_time) / SECOND
+        print(f"{time.strftime('%H:%M:%S')} {seconds:8.3f} {message}", flush=True)
+
+    def allocate_node(self) -> int:
+        self._next_node += 1
+        return self._next_node - 1
+
+    def start_recorders(self, nodes: Sequence[int]) -> None:
+        self.recording.start_recorders(nodes, ["plain"])
+        self.recording.start_recorders(nodes, ["api"], checkpoint_rate=CHECKPOINT_RATE_PER_CLUSTER / len(self.nodes))
+
+    def get_status(self) -> Json:
+        """Returns the status, or an object with the state `unavailable` if the command fails."""
+        status = self.cluster.run_json("status", exit_code=None, timeout=RECOVERY_TIMEOUT_SECONDS)
+        return {"state": "unavailable", "nodes": [], **status}
+
+    # Faults
+
+    @contextlib.contextmanager
+    def pause_nodes(self, nodes: Sequence[int], includes_clients: bool) -> Iterator[None]:
+        self.log_message(f"pause {nodes}, includes_clients={includes_clients}")
+        start, client_nodes = time.monotonic_ns(), nodes if includes_clients else []
+        self.recording.signal_recorders(client_nodes, signal.SIGSTOP)
+        self.cluster.pause_nodes(*nodes)
+        try:
+            yield
+        finally:
+            self.recording.signal_recorders(client_nodes, signal.SIGCONT)
+            time.sleep(0.1)  # The clients run first, on mappings that their node has had no chance to revoke.
+            self.cluster.resume_nodes(*nodes)
+            self.recording.add_event("pause", start, nodes=list(nodes))
+            self.log_message(f"resumed {nodes}")
+
+    @contextlib.contextmanager
+    def partition_nodes(self, nodes: Sequence[int], direction: str) -> Iterator[None]:
+        """Drops packets between `nodes` and the rest. `direction` is inbound, outbound or both."""
+        hosts = {node["id"]: node["address"].partition(":")[0] for node in self.cluster.get_status()["nodes"]}
+        inside = [hosts[node] for node in nodes]
+        outside = [host for host in hosts.values() if host not in inside]
+        directions = {"inbound": (outside, inside), "outbound": (inside, outside)}
+        self.log_message(f"partition {nodes}, direction={direction}")
+        self._network.drop_packets([pair for name, pair in directions.items() if direction in (name, "both")])
+        try:
+            yield
+        finally:
+            self._network.drop_packets([])
+            self.log_message("healed the partition")
+
+    def kill_machines(self, nodes: Sequence[int]) -> None:
+        """Kills the process groups of `nodes` and their clients."""
+        self.log_message(f"kill the machines {nodes}")
+        self.recording.signal_recorders(nodes, signal.SIGKILL)
+        self.cluster.kill_nodes(*nodes)
+        self.recording.kill_recorders(nodes)
+
+    def kill_node_process(self, node: int) -> None:
+        """Kills only the leader of the node's process group. Its clients, tasks and etcd member get no signal."""
+        self.log_message(f"kill the node process of {node}")
+        process_id = self.cluster.get_process_group(node)
+        assert b"\0node\0" in Path(f"/proc/{process_id}/cmdline").read_bytes(), f"{process_id} is not `floe node`"
+        os.kill(process_id, signal.SIGKILL)
+
+    def _get_disk_copy(self, node: int) -> Path:
+        return self.cluster.directory / f"old-disk-{node}"
+
+    def copy_disk(self, node: int) -> None:
+        """Saves a crash-consistent copy of the node's disk for `replace_disk`."""
+        shutil.rmtree(self._get_disk_copy(node), ignore_errors=True)
+        with self.pause_nodes([node], includes_clients=False):
+            paths = [self.cluster.get_disk_directory(node), self._get_disk_copy(node)]
+            subprocess.run(["cp", "--archive", "--sparse=always", *paths], check=True)
+
+    def replace_disk(self, node: int, disk: str) -> None:
+        """`disk` is same, empty or old."""
+        self.log_message(f"node {node} gets disk={disk}")
+        if disk != "same":
+            self.cluster.wipe_disks(node)
+        if disk == "old":
+            self._get_disk_copy(node).rename(self.cluster.get_disk_directory(node))
+
+    # Recovery
+
+    def require_success(self, action: str, report: Json) -> Json:
+        self.log_message(f"{action}: { {key: value for key, value in report.items() if not isinstance(value, list)} }")
+        assert "error" not in report and report.get("result") not in ("failed", "unknown"), f"{action}: {report}"
+        return report
+
+    def save_checkpoint(self) -> Json:
+        return self.require_success("checkpoint", self.recording.save_cut("checkpoint"))
+
+    def wait_for_state(self, may_restore: bool) -> None:
+        """Waits until the cluster runs with all its nodes. With `may_restore`, restores once if it is degraded."""
+        deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+        while True:
+            status = self.get_status()
+            states = {node["id"]: node["state"] for node in status["nodes"]}
+            if status["state"] == "running" and all(states.get(node) == "active" for node in self.nodes):
+                return
+            summary = f"{status['state']} ({status.get('reason', status.get('error'))}), nodes {states}"
+            assert time.monotonic() < deadline, f"no recovery: the cluster is {summary}"
+            if may_restore and status["state"] == "degraded":
+                self.log_message(summary)
+                self.require_success("restore", self.recording.restore_cut())
+                may_restore = False
+            time.sleep(0.2)
+
+    def require_progress(self) -> None:
+        """Every client must work, and every page must be readable."""
+        self.recording.wait_for_progress(self.nodes, RECOVERY_TIMEOUT_SECONDS)
+        wait_until(
+            lambda: self.recording.scan_registers(self.nodes[0]), "every page is readable", RECOVERY_TIMEOUT_SECONDS
+        )
+
+    def wait_for_redundancy(self) -> None:
+        """Waits until the last cut can lose two disks, which the next faults may take."""
+
+        def has_redundancy() -> bool:
+            report = self.cluster.run_json("verify", exit_code=None)
+            assert report.get("restorable", True), f"the last cut is not restorable: {report}"
+            return report.get("redundancy") == 2
+
+        wait_until(has_redundancy, "`floe verify` reports redundancy 2", RECOVERY_TIMEOUT_SECONDS)
