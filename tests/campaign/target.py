@@ -69,16 +69,14 @@ class Target:
     def partition_nodes(self, nodes: Sequence[int], direction: str) -> Iterator[None]:
         """Drops packets between `nodes` and the rest. `direction` is inbound, outbound or both."""
         hosts = {node["id"]: node["address"].partition(":")[0] for node in self.cluster.get_status()["nodes"]}
-        inside = [hosts[node] for node in nodes]
-        outside = [host for host in hosts.values() if host not in inside]
-        directions = {"inbound": (outside, inside), "outbound": (inside, outside)}
+        outbound = {(hosts[inside], hosts[outside]) for inside in nodes for outside in hosts if outside not in nodes}
+        inbound = {(destination, source) for source, destination in outbound}
+        links = {"inbound": inbound, "outbound": outbound, "both": inbound | outbound}[direction]
         self.log_message(f"partition {nodes}, direction={direction}")
-        self._network.drop_packets([pair for name, pair in directions.items() if direction in (name, "both")])
-        try:
+        host_by_group = {self.cluster.get_process_group(node): hosts[node] for node in self.nodes}
+        with self._network.drop_packets(links, host_by_group):
             yield
-        finally:
-            self._network.drop_packets([])
-            self.log_message("healed the partition")
+        self.log_message("healed the partition")
 
     def kill_machines(self, nodes: Sequence[int]) -> None:
         """Kills the process groups of `nodes` and their clients."""
