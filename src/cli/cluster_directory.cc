@@ -1,5 +1,6 @@
 #include "cli/cluster_directory.h"
 
+#include <absl/strings/ascii.h>
 #include <fcntl.h>
 #include <sys/file.h>
 
@@ -11,11 +12,14 @@
 #include "cli/loopback_range.h"
 #include "cli/progress.h"
 #include "cli/waiting.h"
-#include "linux/credentials.h"
+#include "linux/revocation_list.h"
 
 namespace floe::cli {
 
 namespace fs = std::filesystem;
+
+/// The nodes of a local cluster share one seeds file. Each real machine has a copy.
+constexpr const char* kSharedSeedsFile = "../seeds.toml";
 
 ClusterDirectory::ClusterDirectory(const Path& path) : path_(fs::weakly_canonical(fs::absolute(path))) {
   if (!path_.has_filename()) {
@@ -25,6 +29,11 @@ ClusterDirectory::ClusterDirectory(const Path& path) : path_(fs::weakly_canonica
 
 Result<ClusterDirectory> ClusterDirectory::open(const Path& path) {
   ClusterDirectory cluster(path);
+  if (const Path file = cluster.path_ / "node.toml"; !cluster.has_cluster() && fs::exists(file)) {
+    Result<NodeConfiguration> configuration = load_node_configuration(file);
+    FLOE_RETURN_IF_ERROR(configuration);
+    cluster.machine_ = *std::move(configuration);
+  }
   if (!cluster.has_cluster()) {
     return make_error(ErrorCode::kNotFound, "there is no cluster in {}; `floe up --nodes N` creates one",
                       path.native());
@@ -47,22 +56,33 @@ Result<FileDescriptor> ClusterDirectory::lock() const {
   return directory;
 }
 
+bool ClusterDirectory::is_local() const {
+  const Result<NodeConfiguration> defaults = read_defaults();
+  return !machine_ && defaults && defaults->seeds_file == kSharedSeedsFile;
+}
+
 bool ClusterDirectory::has_cluster() const {
   return fs::exists(get_defaults_path()) && !fs::exists(get_creation_marker_path());
 }
 
-Result<> ClusterDirectory::create(NodeConfiguration defaults, size_t node_count) const {
+Result<> ClusterDirectory::begin_creation(NodeConfiguration& defaults) const {
   FLOE_RETURN_IF_ERROR(remove_uncommitted_cluster());
   FLOE_RETURN_IF_ERROR(write_text_file(get_creation_marker_path(), ""));
-  const Result<std::string> first_address = choose_loopback_range();
-  FLOE_RETURN_IF_ERROR(first_address);
   std::random_device random;
   defaults.node.id = NodeId::kFirst;
-  defaults.node.address = *first_address;
   defaults.node.cluster_id = fmt::format("{:08x}{:08x}", random(), random());
-  defaults.seeds_file = "../seeds.toml";
   FLOE_RETURN_IF_ERROR(write_node_configuration(get_defaults_path(), defaults));
-  FLOE_RETURN_IF_ERROR(create_certificate_authority(get_authority_directory()));
+  return create_certificate_authority(get_authority_directory());
+}
+
+Result<> ClusterDirectory::create(NodeConfiguration defaults, size_t node_count) const {
+  const Result<std::string> first_address = choose_loopback_range();
+  FLOE_RETURN_IF_ERROR(first_address);
+  defaults.node.address = *first_address;
+  defaults.seeds_file = kSharedSeedsFile;
+  defaults.power_supply_directory = "power_supply";
+  defaults.uses_logind = false;
+  FLOE_RETURN_IF_ERROR(begin_creation(defaults));
   for (size_t index = 0; index < node_count; ++index) {
     FLOE_RETURN_IF_ERROR(check_interrupt());
     show_progress(fmt::format("issuing credentials: {} of {} nodes", index, node_count));
@@ -72,7 +92,7 @@ Result<> ClusterDirectory::create(NodeConfiguration defaults, size_t node_count)
 }
 
 Result<> ClusterDirectory::remove_uncommitted_cluster() const {
-  std::vector<Path> entries = {get_authority_directory(), get_defaults_path(), get_seeds_path()};
+  std::vector<Path> entries = {get_authority_directory(), get_defaults_path(), get_seeds_path(), get_names_directory()};
   for (const NodeId node : list_nodes()) {
     entries.push_back(get_node_directory(node));
   }
@@ -102,8 +122,13 @@ Result<> ClusterDirectory::add_node(NodeConfiguration configuration, NodeId node
   FLOE_RETURN_IF_ERROR(address);
   configuration.node.id = node;
   configuration.node.address = *address;
+  return write_node(configuration);
+}
+
+Result<> ClusterDirectory::write_node(const NodeConfiguration& configuration) const {
+  const NodeId node = configuration.node.id;
   FLOE_RETURN_IF_ERROR(create_private_directory(get_node_directory(node)));
-  FLOE_RETURN_IF_ERROR(issue_node_credentials(get_authority_directory(), node, get_host(*address),
+  FLOE_RETURN_IF_ERROR(issue_node_credentials(get_authority_directory(), node, get_host(configuration.node.address),
                                               get_node_directory(node) / configuration.credentials_directory));
   return write_node_configuration(get_configuration_path(node), configuration);
 }
@@ -122,6 +147,9 @@ Result<> ClusterDirectory::update_seeds() const {
 }
 
 std::vector<NodeId> ClusterDirectory::list_nodes() const {
+  if (machine_) {
+    return {machine_->node.id};
+  }
   constexpr std::string_view kPrefix = "node";
   std::vector<NodeId> nodes;
   for (const fs::directory_entry& entry : fs::directory_iterator(path_)) {
@@ -146,7 +174,7 @@ Result<> ClusterDirectory::check_nodes_exist(const std::vector<NodeId>& nodes) c
   const std::vector<NodeId> existing = list_nodes();
   std::vector<NodeId> unknown = nodes;
   std::erase_if(unknown, [&](NodeId node) { return std::ranges::binary_search(existing, node); });
-  if (!unknown.empty()) {
+  if (!unknown.empty() && !machine_) {
     return make_error(ErrorCode::kNotFound, "the cluster has no node {}; its nodes are {}", format_node_list(unknown),
                       format_node_list(existing));
   }
@@ -157,7 +185,7 @@ bool ClusterDirectory::is_absent(NodeId node) const { return fs::exists(get_abse
 
 Result<> ClusterDirectory::set_absent(const std::vector<NodeId>& nodes, bool is_absent) const {
   for (const NodeId node : nodes) {
-    if (!is_absent) {
+    if (!is_absent || machine_) {
       fs::remove(get_absence_marker_path(node));
     } else {
       FLOE_RETURN_IF_ERROR(create_private_directory(get_node_directory(node)));
@@ -165,6 +193,55 @@ Result<> ClusterDirectory::set_absent(const std::vector<NodeId>& nodes, bool is_
     }
   }
   return Ok{};
+}
+
+Result<> ClusterDirectory::set_machine_name(NodeId node, const std::string& name) const {
+  FLOE_RETURN_IF_ERROR(create_private_directory(get_names_directory()));
+  fs::remove(get_names_directory() / name);
+  fs::create_directory_symlink(".." / get_node_directory(node).filename(), get_names_directory() / name);
+  return Ok{};
+}
+
+Result<NodeId> ClusterDirectory::find_machine(const std::string& name) const {
+  const Path link = get_names_directory() / absl::AsciiStrToLower(name);
+  const std::string directory_name = fs::is_symlink(link) ? fs::read_symlink(link).filename().native() : name;
+  for (const NodeId node : list_nodes()) {
+    // On real machines, node1 is more likely a misspelled host than a directory.
+    const bool is_directory_name =
+        get_node_directory(node).filename() == directory_name && (fs::is_symlink(link) || is_local());
+    if (is_directory_name || fmt::to_string(node) == name) {
+      return node;
+    }
+  }
+  return make_error(ErrorCode::kNotFound, "the cluster has no machine named {}; {} lists the names", name,
+                    get_names_directory().native());
+}
+
+Result<> ClusterDirectory::check_has_authority() const {
+  if (!fs::exists(get_authority_directory())) {
+    return make_error(ErrorCode::kNotFound,
+                      "{} has no certificate authority; give the directory that `floe init` wrote as --cluster",
+                      path_.native());
+  }
+  return Ok{};
+}
+
+Result<std::string> ClusterDirectory::revoke(NodeId node) const {
+  Result<std::string> list = revoke_node_credentials(get_authority_directory(), node);
+  FLOE_RETURN_IF_ERROR(list);
+  for (const NodeId other : list_nodes()) {
+    if (const Path path = get_credential_paths(get_credentials_directory(other)).revocation_list; fs::exists(path)) {
+      FLOE_RETURN_IF_ERROR(write_text_file(path, *list));
+    }
+  }
+  FLOE_RETURN_IF_ERROR(set_absent({node}, true));
+  FLOE_RETURN_IF_ERROR(sync_file_system());
+  return list;
+}
+
+bool ClusterDirectory::is_revoked(NodeId node) const {
+  const Result<RevocationList> list = RevocationList::load(get_credential_paths(get_authority_directory()));
+  return list && list->contains(node);
 }
 
 Result<> ClusterDirectory::sync_file_system() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/file_descriptor.h"
@@ -7,7 +8,13 @@
 
 namespace floe::cli {
 
-/// The files of a local cluster. docs/cli.md shows the layout. Copies refer to the same directory.
+/// Where the service unit expects a machine's node.toml.
+inline constexpr const char* kMachineDirectory = "/var/lib/floe";
+
+/// The files of a cluster, as `floe up` or `floe init` wrote them. docs/cli.md shows the layout. Copies refer to the
+/// same directory.
+///
+/// The directory of one node, as installed on its machine, stands for a cluster of which only that node is known.
 class ClusterDirectory {
  public:
   /// Does not require a cluster there. Symbolic links are resolved, so that a cluster has one path.
@@ -15,13 +22,19 @@ class ClusterDirectory {
   /// Fails with kNotFound unless `path` holds a cluster.
   static Result<ClusterDirectory> open(const Path& path);
 
+  bool is_machine() const { return machine_.has_value(); }
+  /// True if `floe up` created the cluster.
+  bool is_local() const;
+
   const Path& get_path() const { return path_; }
-  Path get_node_directory(NodeId node) const { return path_ / fmt::format("node{}", node); }
-  Path get_socket_path(NodeId node) const { return get_node_directory(node) / "socket"; }
+  Path get_node_directory(NodeId node) const { return machine_ ? path_ : path_ / fmt::format("node{}", node); }
+  Path get_socket_path(NodeId node) const { return machine_ ? machine_->socket : get_node_directory(node) / "socket"; }
   Path get_configuration_path(NodeId node) const { return get_node_directory(node) / "node.toml"; }
   Path get_log_path(NodeId node) const { return get_node_directory(node) / "log"; }
   Path get_pid_path(NodeId node) const { return get_node_directory(node) / "pid"; }
   Path get_disk_directory(NodeId node) const { return get_node_directory(node) / "disk"; }
+  Path get_credentials_directory(NodeId node) const { return get_node_directory(node) / "credentials"; }
+  Path get_seeds_path() const { return path_ / "seeds.toml"; }
 
   /// Excludes other commands that start or stop nodes, while the descriptor is open. The directory exists.
   Result<FileDescriptor> lock() const;
@@ -30,12 +43,16 @@ class ClusterDirectory {
   bool has_cluster() const;
   /// Writes the credentials and the configuration of `node_count` nodes with the limits and times of `defaults`.
   Result<> create(NodeConfiguration defaults, size_t node_count) const;
+  /// The first part of `create`: gives `defaults` a cluster id, and writes them and the certificate authority.
+  Result<> begin_creation(NodeConfiguration& defaults) const;
   Result<> commit_creation() const;
 
   /// Returns the configuration that was given at creation.
   Result<NodeConfiguration> read_defaults() const;
   /// Writes the credentials and the configuration of a new node, which `update_seeds` makes known to the others.
   Result<> add_node(NodeConfiguration configuration, NodeId node) const;
+  /// The same, with the id and the address that `configuration` has.
+  Result<> write_node(const NodeConfiguration& configuration) const;
   /// Lists all nodes in the seeds file, and makes the configuration of the cluster durable.
   Result<> update_seeds() const;
 
@@ -48,9 +65,19 @@ class ClusterDirectory {
   bool is_absent(NodeId node) const;
   Result<> set_absent(const std::vector<NodeId>& nodes, bool is_absent) const;
 
+  /// Makes hosts/NAME a symbolic link to the node's directory.
+  Result<> set_machine_name(NodeId node, const std::string& name) const;
+  /// Accepts a machine's name, a node's id, or the name of a node's directory.
+  Result<NodeId> find_machine(const std::string& name) const;
+
+  Result<> check_has_authority() const;
+  /// Adds `node` to the revocation list of the authority and of every node's directory. Returns the list.
+  Result<std::string> revoke(NodeId node) const;
+  bool is_revoked(NodeId node) const;
+
  private:
-  Path get_defaults_path() const { return path_ / "cluster.toml"; }
-  Path get_seeds_path() const { return path_ / "seeds.toml"; }
+  Path get_defaults_path() const { return path_ / (machine_ ? "node.toml" : "cluster.toml"); }
+  Path get_names_directory() const { return path_ / "hosts"; }
   Path get_creation_marker_path() const { return path_ / "creating"; }
   Path get_authority_directory() const { return path_ / "authority"; }
   Path get_absence_marker_path(NodeId node) const { return get_node_directory(node) / "absent"; }
@@ -59,6 +86,7 @@ class ClusterDirectory {
   Result<> sync_file_system() const;
 
   Path path_;
+  std::optional<NodeConfiguration> machine_;
 };
 
 }  // namespace floe::cli

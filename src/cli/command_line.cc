@@ -9,16 +9,19 @@
 #include "cli/cut_commands.h"
 #include "cli/demo_command.h"
 #include "cli/detach_command.h"
+#include "cli/installation_commands.h"
 #include "cli/job_commands.h"
 #include "cli/lifecycle_commands.h"
 #include "cli/node_command.h"
 #include "cli/status_command.h"
 #include "cli/transfer_commands.h"
+#include "linux/ups_client.h"
 
 namespace floe::cli {
 namespace {
 
 constexpr uint64_t kMaxTaskCount = 1 << 20;
+constexpr std::array kCommandsWithoutCluster = {"node", "demo", "init"};
 
 /// Adds an option or a positional argument whose text `parse` converts to a Result for `destination`.
 template <typename T, typename Parser>
@@ -53,6 +56,31 @@ CLI::Option* add_node_list(CLI::App* command, const std::string& name, std::vect
   return add_parsed(command, name, "LIST", nodes, parse_node_list, description);
 }
 
+/// Adds the options that `floe up --nodes` and `floe init` share.
+std::vector<CLI::Option*> add_creation_options(CLI::App* command, NodeConfiguration& configuration) {
+  NodeOptions& node = configuration.node;
+  const auto check_url = [](const std::string& url) {
+    const Result<UpsAddress> address = parse_ups_url(url);
+    return address ? "" : address.error().message;
+  };
+  return {
+      add_parsed(command, "--memory", "SIZE", node.memory_limit, parse_size, "Memory limit of each node"),
+      add_parsed(command, "--network-rate", "RATE", configuration.network_rate, parse_rate,
+                 "Limit on each direction of each node"),
+      add_parsed(command, "--deadline", "TIME", node.deadline, parse_duration,
+                 "The time that the UPS gives (default: 4m)"),
+      add_parsed(command, "--checkpoint-interval", "TIME|off", node.checkpoint_interval, parse_interval,
+                 "Time between checkpoints (default: 5m)"),
+      add_parsed(command, "--node-timeout", "TIME", node.node_timeout, parse_duration,
+                 "Silence after which a node counts as lost (default: 30s)"),
+
+      command->add_option("--ups", node.ups_urls, "nut://HOST:PORT/NAME or apcupsd://HOST:PORT; may be repeated")
+          ->type_name("URL")
+          ->allow_extra_args(false)
+          ->check(check_url),
+  };
+}
+
 /// The grammar of `floe`, and the values that it parses.
 class CommandLine {
  public:
@@ -68,6 +96,7 @@ class CommandLine {
     add_job_commands();
     add_cut_commands();
     add_transfer_commands();
+    add_installation_commands();
   }
 
   bool is_json() const { return is_json_; }
@@ -109,7 +138,11 @@ class CommandLine {
     if (const char* directory = std::getenv("FLOE_CLUSTER"); !cluster_path_ && directory != nullptr) {
       cluster_path_ = directory;
     }
-    if (cluster_path_.value_or("").empty() && !app_.got_subcommand("node") && !app_.got_subcommand("demo")) {
+    if (!cluster_path_ && ::access(kMachineDirectory, F_OK) == 0) {
+      cluster_path_ = kMachineDirectory;
+    }
+    const auto is_command = [this](const char* name) { return app_.got_subcommand(name); };
+    if (cluster_path_.value_or("").empty() && std::ranges::none_of(kCommandsWithoutCluster, is_command)) {
       throw CLI::RequiredError("--cluster DIR or $FLOE_CLUSTER");
     }
   }
@@ -146,18 +179,8 @@ class CommandLine {
                                     "Create a cluster of N nodes");
     CLI::Option* named =
         add_node_list(up, "--node", up_.named_nodes, "Start, restart or add these nodes")->excludes(nodes);
-    for (CLI::Option* creation_option : {
-             add_parsed(up, "--memory", "SIZE", node.memory_limit, parse_size, "Memory limit of each node"),
-             add_parsed(up, "--network-rate", "RATE", configuration.network_rate, parse_rate,
-                        "Limit on each direction of each node"),
-             add_parsed(up, "--deadline", "TIME", node.deadline, parse_duration,
-                        "The time that the UPS gives (default: 4m)"),
-             add_parsed(up, "--checkpoint-interval", "TIME|off", node.checkpoint_interval, parse_interval,
-                        "Time between checkpoints (default: 5m)"),
-             add_parsed(up, "--node-timeout", "TIME", node.node_timeout, parse_duration,
-                        "Silence after which a node counts as lost (default: 30s)"),
-         }) {
-      creation_option->needs(nodes);
+    for (CLI::Option* option : add_creation_options(up, configuration)) {
+      option->needs(nodes);
     }
     const std::vector<CLI::Option*> disk_options = {
         add_parsed(up, "--disk-size", "SIZE", node.disk_size, parse_size, "Disk space limit of each node"),
@@ -285,6 +308,37 @@ class CommandLine {
     add_cut_id(export_command, "--cut", cut_, "The cut to read (default: the live region)");
   }
 
+  void add_installation_commands() {
+    CLI::App* init = add_command("init", "Write the configuration, certificate and service unit of each machine",
+                                 [this] { return initialize_cluster(init_); });
+    init->add_option("--hosts", init_.hosts_path, "One HOST[:PORT] [rack=NAME] [battery] a line")
+        ->type_name("FILE")
+        ->required();
+    init->add_option("--out", init_.output_directory, "The new cluster's directory")->type_name("DIR")->required();
+    add_parsed(init, "--port", "PORT", init_.port, make_count_parser(kMaxNodePort),
+               "The first of each node's 6 ports (default: 7400)");
+    init->add_option("--user", init_.user, "The account that runs the nodes and the jobs (default: floe)")
+        ->type_name("NAME");
+    add_creation_options(init, init_.configuration);
+    add_parsed(init, "--disk-size", "SIZE", init_.configuration.node.disk_size, parse_size,
+               "Disk space limit of each node");
+    add_parsed(init, "--disk-rate", "RATE", init_.configuration.disk_rate, parse_rate, "Disk rate limit of each node");
+
+    CLI::App* invite = add_cluster_command("invite", "Issue the credentials of one more machine",
+                                           [this](const auto& cluster) { return invite_machine(cluster, invite_); });
+    invite->add_option("name", invite_.name, "The machine's name")->required();
+    invite->add_option("--out", invite_.output_path, "The machine's node.toml")->type_name("FILE")->required();
+    invite->add_option("--address", invite_.address, "Where the nodes reach it (default: its name)")
+        ->type_name("HOST[:PORT]");
+    invite->add_option("--rack", invite_.rack, "The machine's rack")->type_name("NAME");
+    invite->add_flag("--battery", invite_.is_battery, "The machine runs on its own battery");
+
+    add_cluster_command("revoke", "Detach a machine and withdraw its credentials",
+                        [this](const auto& cluster) { return revoke_machine(cluster, name_); })
+        ->add_option("name", name_, "The machine's name, or its node id")
+        ->required();
+  }
+
   CLI::App app_{"Floe: shared virtual memory that freezes to disk before a UPS dies", "floe"};
   std::map<const CLI::App*, Handler> handlers_;
 
@@ -297,6 +351,8 @@ class CommandLine {
   CutId cut_ = kNoCut;
   UpOptions up_;
   NodeCommandOptions node_;
+  InitOptions init_;
+  InviteOptions invite_;
   DemoOptions demo_;
   RunOptions run_;
   wire::CutRequestT freeze_{.kind = wire::CutKind::kFreeze};

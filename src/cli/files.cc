@@ -25,9 +25,9 @@ Result<std::string> read_text_file(const Path& path) {
   return text;
 }
 
-Result<> write_text_file(const Path& path, std::string_view text) {
+Result<> write_text_file(const Path& path, std::string_view text, mode_t mode) {
   const Path temporary = fmt::format("{}.{}", path.native(), ::getpid());
-  const FileDescriptor file(::open(temporary.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644));
+  const FileDescriptor file(::open(temporary.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, mode));
   if (!file) {
     return make_system_error("create {}", path.native());
   }

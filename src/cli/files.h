@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <filesystem>
 #include <string>
 #include <string_view>
@@ -13,7 +15,7 @@ using Path = std::filesystem::path;
 Result<std::string> read_text_file(const Path& path);
 
 /// Replaces the file atomically. It is not synced.
-Result<> write_text_file(const Path& path, std::string_view text);
+Result<> write_text_file(const Path& path, std::string_view text, mode_t mode = 0644);
 
 /// Writes all of `bytes` to `descriptor`. `path` names the file in errors.
 Result<> write_all(int descriptor, std::string_view bytes, const Path& path);

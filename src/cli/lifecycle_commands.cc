@@ -112,6 +112,16 @@ Result<> record_membership(const ClusterDirectory& cluster) {
   return cluster.set_absent(find_running_nodes(cluster, select_nodes(*status, wire::NodeState::kActive)), false);
 }
 
+Result<> check_is_local(const ClusterDirectory& cluster) {
+  if (cluster.read_defaults() && !cluster.is_local()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} belongs to a cluster of real machines, whose services start and stop its nodes; run "
+                      "`floe freeze` before stopping them all",
+                      cluster.get_path().native());
+  }
+  return Ok{};
+}
+
 }  // namespace
 
 Result<wire::StatusReplyT> create_cluster(NodeLauncher& launcher, const UpOptions& options) {
@@ -163,7 +173,9 @@ Result<Report> bring_cluster_up(const Path& directory, const UpOptions& options)
   if (is_creation) {
     FLOE_RETURN_IF_ERROR(create_private_directory(directory));
   } else {
-    FLOE_RETURN_IF_ERROR(ClusterDirectory::open(directory));
+    const Result<ClusterDirectory> existing = ClusterDirectory::open(directory);
+    FLOE_RETURN_IF_ERROR(existing);
+    FLOE_RETURN_IF_ERROR(check_is_local(*existing));
   }
   const ClusterDirectory cluster(directory);
   const Result<FileDescriptor> lock = cluster.lock();
@@ -178,6 +190,7 @@ Result<Report> bring_cluster_up(const Path& directory, const UpOptions& options)
 }
 
 Result<Report> bring_cluster_down(const ClusterDirectory& cluster, bool is_forced) {
+  FLOE_RETURN_IF_ERROR(check_is_local(cluster));
   const Result<FileDescriptor> lock = cluster.lock();
   FLOE_RETURN_IF_ERROR(lock);
   const std::vector<NodeId> running = find_running_nodes(cluster, cluster.list_nodes());

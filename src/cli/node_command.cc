@@ -15,6 +15,7 @@
 #include "linux/direct_disk.h"
 #include "linux/etcd_metadata_store.h"
 #include "linux/process_launcher.h"
+#include "linux/revocation_list.h"
 #include "linux/tls_network.h"
 #include "linux/userfault_mapping.h"
 #include "node/node.h"
@@ -22,19 +23,30 @@
 namespace floe::cli {
 namespace {
 
+/// Writes the credentials that an invitation carries. An existing revocation list may be newer, and stays.
+Result<> unpack_credentials(const NodeConfiguration& configuration) {
+  const CredentialPaths paths = get_credential_paths(configuration.credentials_directory);
+  for (const auto& [name, contents] : configuration.credential_files) {
+    const Path path = configuration.credentials_directory / name;
+    FLOE_RETURN_IF_ERROR(create_private_directory(configuration.credentials_directory));
+    if (path != paths.revocation_list || !RevocationList::load(paths)) {
+      FLOE_RETURN_IF_ERROR(write_text_file(path, contents, 0600));
+    }
+  }
+  return Ok{};
+}
+
 /// Returns the configuration with absolute paths and complete NodeOptions.
 Result<NodeConfiguration> load_configuration(const NodeCommandOptions& options) {
-  Result<NodeConfiguration> configuration = read_node_configuration(options.configuration_path);
+  Result<NodeConfiguration> configuration = load_node_configuration(options.configuration_path);
   FLOE_RETURN_IF_ERROR(configuration);
-  const Path directory = std::filesystem::absolute(options.configuration_path).parent_path();
-  for (Path* path : {&configuration->seeds_file, &configuration->socket, &configuration->disk_directory,
-                     &configuration->credentials_directory}) {
-    *path = directory / *path;
-  }
-  Result<std::vector<NodeAddress>> seeds = read_seeds(configuration->seeds_file);
-  FLOE_RETURN_IF_ERROR(seeds);
+  FLOE_RETURN_IF_ERROR(unpack_credentials(*configuration));
   NodeOptions& node = configuration->node;
-  node.seeds = *std::move(seeds);
+  if (node.seeds.empty()) {
+    Result<std::vector<NodeAddress>> seeds = read_seeds(configuration->seeds_file);
+    FLOE_RETURN_IF_ERROR(seeds);
+    node.seeds = *std::move(seeds);
+  }
   if (!configuration->is_founder) {
     std::erase_if(node.seeds, [&](const NodeAddress& seed) { return seed.id == node.id; });
   }

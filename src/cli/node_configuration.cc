@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "base/units.h"
+#include "linux/ups_client.h"
 
 namespace floe::cli {
 namespace {
@@ -32,10 +33,10 @@ Result<> read_entries(const Path& path,
   return Ok{};
 }
 
-Result<> write_table(const Path& path, const toml::table& table) {
+Result<> write_table(const Path& path, const toml::table& table, mode_t mode = 0644) {
   std::ostringstream text;
   text << table << '\n';
-  return write_text_file(path, text.str());
+  return write_text_file(path, text.str(), mode);
 }
 
 /// Returns a reader that requires a value of type `Toml` and stores `parse(value)` in `destination`.
@@ -73,13 +74,69 @@ Result<std::string> parse_nonempty_text(const std::string& text) {
 }
 
 Result<std::string> parse_address(const std::string& text) {
-  constexpr uint64_t kMaxPort = 65536 - kNodePortCount;
   const size_t colon = text.rfind(':');
-  if (colon == 0 || colon == std::string::npos || !parse_integer(text.substr(colon + 1), 1, kMaxPort)) {
+  if (colon == 0 || colon == std::string::npos || !parse_integer(text.substr(colon + 1), 1, kMaxNodePort)) {
     return make_error(ErrorCode::kInvalidArgument, "invalid address '{}': expected HOST:PORT with PORT from 1 to {}",
-                      text, kMaxPort);
+                      text, kMaxNodePort);
   }
   return text;
+}
+
+Result<std::string> parse_metrics_address(const std::string& text) {
+  return text == "off" ? std::string() : parse_address(text);
+}
+
+/// Accepts one URL or an array of them.
+Result<> read_ups_urls(const toml::node& value, std::vector<std::string>& urls) {
+  if (const toml::array* array = value.as_array()) {
+    for (const toml::node& element : *array) {
+      FLOE_RETURN_IF_ERROR(read_ups_urls(element, urls));
+    }
+    return Ok{};
+  }
+  FLOE_RETURN_IF_ERROR(make_reader(urls.emplace_back(), parse_nonempty_text)(value));
+  FLOE_RETURN_IF_ERROR(parse_ups_url(urls.back()));
+  return Ok{};
+}
+
+Result<> read_seed(std::string_view key, const toml::node& value, std::vector<NodeAddress>& seeds) {
+  const Result<NodeId> id = parse_node_id(key);
+  FLOE_RETURN_IF_ERROR(id);
+  const auto position = std::ranges::lower_bound(seeds, *id, {}, &NodeAddress::id);
+  if (position != seeds.end() && position->id == *id) {
+    return make_error(ErrorCode::kInvalidArgument, "node {} is listed twice", *id);
+  }
+  return make_reader(seeds.insert(position, {.id = *id})->address, parse_address)(value);
+}
+
+Result<> read_credential_file(std::string_view name, const toml::node& value,
+                              std::map<std::string, std::string>& files) {
+  if (name != "ca.crt" && name != "ca.crl" && name != "node.crt" && name != "node.key") {
+    return make_error(ErrorCode::kInvalidArgument, "unknown file name '{}'", name);
+  }
+  return make_reader(files[std::string(name)], parse_nonempty_text)(value);
+}
+
+/// Returns a reader that requires a table, and calls `read_entry(key, value, destination)` for each of its entries.
+template <typename T, typename EntryReader>
+ValueReader make_table_reader(T& destination, EntryReader read_entry) {
+  return [&destination, read_entry](const toml::node& table) -> Result<> {
+    if (!table.is_table()) {
+      return make_error(ErrorCode::kInvalidArgument, "expected a table");
+    }
+    for (const auto& [key, value] : *table.as_table()) {
+      FLOE_RETURN_IF_ERROR(read_entry(key.str(), value, destination));
+    }
+    return Ok{};
+  };
+}
+
+toml::table convert_seeds_to_table(const std::vector<NodeAddress>& seeds) {
+  toml::table table;
+  for (const NodeAddress& seed : seeds) {
+    table.insert(fmt::to_string(seed.id), seed.address);
+  }
+  return table;
 }
 
 std::map<std::string_view, ValueReader> make_readers(NodeConfiguration& configuration) {
@@ -93,6 +150,13 @@ std::map<std::string_view, ValueReader> make_readers(NodeConfiguration& configur
       {"socket", make_reader(configuration.socket, parse_nonempty_text)},
       {"disk_directory", make_reader(configuration.disk_directory, parse_nonempty_text)},
       {"credentials_directory", make_reader(configuration.credentials_directory, parse_nonempty_text)},
+      {"seeds", make_table_reader(node.seeds, read_seed)},
+      {"credentials", make_table_reader(configuration.credential_files, read_credential_file)},
+      {"rack", make_reader(node.rack, parse_nonempty_text)},
+      {"ups", [&node](const toml::node& value) { return read_ups_urls(value, node.ups_urls); }},
+      {"metrics_address", make_reader(configuration.metrics_address, parse_metrics_address)},
+      {"power_supply_directory", make_reader(configuration.power_supply_directory, parse_nonempty_text)},
+      {"logind", make_boolean_reader(configuration.uses_logind)},
       {"battery", make_boolean_reader(node.is_battery)},
       {"memory", make_reader(node.memory_limit, parse_size)},
       {"disk_size", make_reader(node.disk_size, parse_size)},
@@ -133,6 +197,10 @@ Result<> write_node_configuration(const Path& path, const NodeConfiguration& con
       {"disk_directory", configuration.disk_directory.native()},
       {"credentials_directory", configuration.credentials_directory.native()},
       {"battery", node.is_battery},
+      {"power_supply_directory", configuration.power_supply_directory.native()},
+      {"logind", configuration.uses_logind},
+      {"metrics_address", configuration.metrics_address.empty() ? "off" : configuration.metrics_address},
+      {"ups", toml::array()},
       {"deadline", format_exact_duration(node.deadline)},
       {"checkpoint_interval", node.checkpoint_interval == 0s ? "off" : format_exact_duration(node.checkpoint_interval)},
       {"node_timeout", format_exact_duration(node.node_timeout)},
@@ -146,30 +214,40 @@ Result<> write_node_configuration(const Path& path, const NodeConfiguration& con
   insert_limit("disk_size", node.disk_size, "");
   insert_limit("disk_rate", configuration.disk_rate, "/s");
   insert_limit("network_rate", configuration.network_rate, "/s");
-  return write_table(path, table);
+  table["ups"].as_array()->insert(table["ups"].as_array()->cend(), node.ups_urls.begin(), node.ups_urls.end());
+  if (!node.rack.empty()) {
+    table.insert("rack", node.rack);
+  }
+  if (!node.seeds.empty()) {
+    table.erase("seeds_file");
+    table.insert("seeds", convert_seeds_to_table(node.seeds));
+  }
+  for (const auto& [name, contents] : configuration.credential_files) {
+    table.emplace<toml::table>("credentials").first->second.as_table()->insert(name, contents);
+  }
+  return write_table(path, table, configuration.credential_files.empty() ? 0644 : 0600);
 }
 
 Result<std::vector<NodeAddress>> read_seeds(const Path& path) {
   std::vector<NodeAddress> seeds;
-  FLOE_RETURN_IF_ERROR(read_entries(path, [&](std::string_view key, const toml::node& value) -> Result<> {
-    const Result<NodeId> id = parse_node_id(key);
-    FLOE_RETURN_IF_ERROR(id);
-    seeds.push_back({.id = *id});
-    return make_reader(seeds.back().address, parse_address)(value);
-  }));
-  std::ranges::sort(seeds, {}, &NodeAddress::id);
-  if (const auto repeated = std::ranges::adjacent_find(seeds, {}, &NodeAddress::id); repeated != seeds.end()) {
-    return make_error(ErrorCode::kInvalidArgument, "{}: node {} is listed twice", path.native(), repeated->id);
-  }
+  FLOE_RETURN_IF_ERROR(
+      read_entries(path, [&](std::string_view key, const toml::node& value) { return read_seed(key, value, seeds); }));
   return seeds;
 }
 
 Result<> write_seeds(const Path& path, const std::vector<NodeAddress>& seeds) {
-  toml::table table;
-  for (const NodeAddress& seed : seeds) {
-    table.insert(fmt::to_string(seed.id), seed.address);
+  return write_table(path, convert_seeds_to_table(seeds));
+}
+
+Result<NodeConfiguration> load_node_configuration(const Path& path) {
+  Result<NodeConfiguration> configuration = read_node_configuration(path);
+  FLOE_RETURN_IF_ERROR(configuration);
+  const Path directory = std::filesystem::absolute(path).parent_path();
+  for (Path* member : {&configuration->seeds_file, &configuration->socket, &configuration->disk_directory,
+                       &configuration->credentials_directory, &configuration->power_supply_directory}) {
+    *member = directory / *member;
   }
-  return write_table(path, table);
+  return configuration;
 }
 
 }  // namespace floe::cli

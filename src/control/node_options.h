@@ -24,6 +24,10 @@ struct NodeOptions {
   /// Nodes that a power-on does not wait for, because they never come back.
   std::vector<NodeId> absent_nodes;
 
+  /// The nodes that are likely to fail together share a rack. Empty: unknown.
+  std::string rack;
+  /// An outage on any of these UPSes freezes the cluster.
+  std::vector<std::string> ups_urls;
   bool is_battery = false;
   uint64_t memory_limit = 0;  ///< Bytes of page frames. 0: unlimited.
   uint64_t disk_size = 0;     ///< Bytes of the store's files. 0: limited by the file system only.

@@ -82,6 +82,11 @@ void Replica::adopt(ClusterRecord record) {
       network_.set_address(member->id, member->address);
     }
   }
+  if (!record.revocation_list.empty() && record.revocation_list != get_record().revocation_list) {
+    if (const Result<> result = network_.set_revocation_list(record.revocation_list); !result) {
+      spdlog::error("{}", result.error().message);
+    }
+  }
   seal_.promised_term = std::max(seal_.promised_term, record.term);
   *seal_.record = std::move(record);
   ++change_count_;

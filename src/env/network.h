@@ -7,6 +7,7 @@
 #include "base/duration.h"
 #include "base/executor.h"
 #include "base/ids.h"
+#include "base/result.h"
 
 namespace floe {
 
@@ -47,6 +48,9 @@ class Network {
 
   /// Discards the packets queued for `peer` and stops reconnecting to it, until the next `send` or `connect`.
   virtual void disconnect(NodeId peer) = 0;
+
+  /// Closes and refuses the links of the nodes in `text`, a revocation list that the cluster's authority has signed.
+  virtual Result<> set_revocation_list(const std::string& /*text*/) { return Ok{}; }
 
   /// Returns why the last connection to `peer` failed, or an empty string if none has failed since one succeeded.
   virtual std::string get_last_error(NodeId /*peer*/) { return {}; }

@@ -27,6 +27,13 @@ Leader::Leader(const NodeOptions& options, wire::Router& router, wire::FanoutTre
   messenger_.serve<wire::ListCutsRequestT>([this](NodeId /*sender*/, auto /*request*/) -> Future<wire::ListCutsReplyT> {
     return list_cuts(context_.get_record());
   });
+  messenger_.serve<wire::RevokeRequestT>([this](NodeId /*sender*/, wire::RevokeRequestT request) -> Future<> {
+    FLOE_RETURN_IF_ERROR(context_.router.get_network().set_revocation_list(request.revocation_list));
+    return broadcaster_.commit_and_publish([request = std::move(request)](ClusterRecord& record) -> Result<> {
+      record.revocation_list = request.revocation_list;
+      return Ok{};
+    });
+  });
   messenger_.serve<wire::RestoreRequestT>(
       [this](NodeId /*sender*/, auto request) { return handle_restore(std::move(request)); });
   messenger_.serve<wire::ThawRequestT>([this](NodeId /*sender*/, auto /*request*/) { return thaw(); });

@@ -13,6 +13,7 @@
 #include <limits>
 #include <vector>
 
+#include "base/system_error.h"
 #include "linux/openssl_support.h"
 
 namespace floe {
@@ -20,6 +21,8 @@ namespace {
 
 using Bio = OpenSslPointer<BIO, BIO_free>;
 using Certificate = OpenSslPointer<X509, X509_free>;
+using CertificateList = OpenSslPointer<X509_CRL, X509_CRL_free>;
+using Time = OpenSslPointer<ASN1_TIME, ASN1_TIME_free>;
 using Key = OpenSslPointer<EVP_PKEY, EVP_PKEY_free>;
 
 constexpr std::string_view kNodeNamePrefix = "floe-node-";
@@ -42,12 +45,12 @@ struct Extension {
 uint64_t generate_serial_number() {
   uint64_t number = 0;
   FLOE_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(&number), sizeof(number)) == 1);
-  return number | 1;
+  return number | (uint64_t{1} << 62);  // Above those of nodes.
 }
 
 /// Generates a key and its certificate, which is self-signed if `issuer` is null.
-Result<Identity> create_identity(const std::string& common_name, const std::vector<Extension>& extensions,
-                                 const Identity* issuer) {
+Result<Identity> create_identity(const std::string& common_name, uint64_t serial_number,
+                                 const std::vector<Extension>& extensions, const Identity* issuer) {
   Identity identity{Certificate(X509_new()), Key(EVP_EC_gen("P-256"))};
   const Identity& signer = issuer != nullptr ? *issuer : identity;
   X509* certificate = identity.certificate.get();
@@ -60,7 +63,7 @@ Result<Identity> create_identity(const std::string& common_name, const std::vect
   };
   const bool is_created =
       identity.certificate && identity.key && X509_set_version(certificate, X509_VERSION_3) == 1 &&
-      ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), generate_serial_number()) == 1 &&
+      ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial_number) == 1 &&
       ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate), kValidityStart) == 1 &&
       ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate), kValidityEnd) == 1 &&
       X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_commonName, MBSTRING_ASC,
@@ -110,9 +113,45 @@ Result<Identity> read_authority(const std::filesystem::path& directory) {
   return authority;
 }
 
+Time make_time(const char* text) {
+  Time time(ASN1_TIME_new());
+  FLOE_CHECK(time && ASN1_TIME_set_string_X509(time.get(), text) == 1);
+  return time;
+}
+
+/// Signs `list`, and replaces the file at `path` with it.
+Result<> write_revocation_list(const std::filesystem::path& path, X509_CRL* list, const Identity& authority) {
+  if (X509_CRL_set_version(list, X509_CRL_VERSION_2) != 1 ||
+      X509_CRL_set_issuer_name(list, X509_get_subject_name(authority.certificate.get())) != 1 ||
+      X509_CRL_set1_lastUpdate(list, make_time(kValidityStart).get()) != 1 ||
+      X509_CRL_set1_nextUpdate(list, make_time(kValidityEnd).get()) != 1 ||
+      X509_CRL_sign(list, authority.key.get(), EVP_sha256()) <= 0) {
+    return make_error(ErrorCode::kSystem, "cannot sign the revocation list: {}", take_openssl_error());
+  }
+  const std::string temporary_path = path.native() + ".new";
+  ::unlink(temporary_path.c_str());
+  FLOE_RETURN_IF_ERROR(
+      write_pem_file(temporary_path, 0644, [&](BIO* file) { return PEM_write_bio_X509_CRL(file, list); }));
+  if (::rename(temporary_path.c_str(), path.c_str()) != 0) {
+    return make_system_error("replace {}", path.native());
+  }
+  return Ok{};
+}
+
+Result<CertificateList> read_revocation_list(const std::filesystem::path& directory) {
+  const std::filesystem::path path = get_credential_paths(directory).revocation_list;
+  const Bio file(BIO_new_file(path.c_str(), "re"));
+  CertificateList list(file ? PEM_read_bio_X509_CRL(file.get(), nullptr, nullptr, nullptr) : nullptr);
+  if (!list) {
+    return make_error(ErrorCode::kNotFound, "cannot read {}: {}", path.native(), take_openssl_error());
+  }
+  return list;
+}
+
 Result<std::string> format_alternative_name(const std::string& host) {
-  if (OpenSslPointer<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free>(a2i_IPADDRESS(host.c_str()))) {
-    return "IP:" + host;
+  const std::string literal = host.starts_with('[') ? host.substr(1, host.size() - 2) : host;
+  if (OpenSslPointer<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free>(a2i_IPADDRESS(literal.c_str()))) {
+    return "IP:" + literal;
   }
   const auto is_name_character = [](unsigned char character) {
     return std::isalnum(character) != 0 || character == '-' || character == '.' || character == '_';
@@ -127,18 +166,21 @@ Result<std::string> format_alternative_name(const std::string& host) {
 
 Result<> create_certificate_authority(const std::filesystem::path& authority_directory) {
   // With a unique name, a certificate of another cluster is reported as having an unknown issuer.
-  const auto authority = create_identity(fmt::format("floe-cluster-{:016x}", generate_serial_number()),
-                                         {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
-                                          {NID_key_usage, "critical,keyCertSign,cRLSign"},
-                                          {NID_subject_key_identifier, "hash"}},
-                                         nullptr);
+  const auto authority =
+      create_identity(fmt::format("floe-cluster-{:016x}", generate_serial_number()), generate_serial_number(),
+                      {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                       {NID_key_usage, "critical,keyCertSign,cRLSign"},
+                       {NID_subject_key_identifier, "hash"}},
+                      nullptr);
   FLOE_RETURN_IF_ERROR(authority);
   FLOE_RETURN_IF_ERROR(write_key(authority_directory / kAuthorityKeyName, *authority));
-  return write_certificate(get_credential_paths(authority_directory).authority_certificate, *authority);
+  const CredentialPaths paths = get_credential_paths(authority_directory);
+  FLOE_RETURN_IF_ERROR(write_revocation_list(paths.revocation_list, CertificateList(X509_CRL_new()).get(), *authority));
+  return write_certificate(paths.authority_certificate, *authority);
 }
 
 CredentialPaths get_credential_paths(const std::filesystem::path& directory) {
-  return {directory / "ca.crt", directory / "node.crt", directory / "node.key"};
+  return {directory / "ca.crt", directory / "node.crt", directory / "node.key", directory / "ca.crl"};
 }
 
 Result<CredentialPaths> issue_node_credentials(const std::filesystem::path& authority_directory, NodeId node,
@@ -147,7 +189,7 @@ Result<CredentialPaths> issue_node_credentials(const std::filesystem::path& auth
   FLOE_RETURN_IF_ERROR(alternative_name);
   const auto authority = read_authority(authority_directory);
   FLOE_RETURN_IF_ERROR(authority);
-  const auto identity = create_identity(fmt::format("{}{}", kNodeNamePrefix, node),
+  const auto identity = create_identity(fmt::format("{}{}", kNodeNamePrefix, node), get_serial_number(node),
                                         {{NID_basic_constraints, "critical,CA:FALSE"},
                                          {NID_key_usage, "critical,digitalSignature"},
                                          {NID_ext_key_usage, "serverAuth,clientAuth"},
@@ -163,7 +205,32 @@ Result<CredentialPaths> issue_node_credentials(const std::filesystem::path& auth
   FLOE_RETURN_IF_ERROR(write_certificate(paths.authority_certificate, *authority));
   FLOE_RETURN_IF_ERROR(write_certificate(paths.certificate, *identity));
   FLOE_RETURN_IF_ERROR(write_key(paths.private_key, *identity));
+  const Result<CertificateList> list = read_revocation_list(authority_directory);
+  FLOE_RETURN_IF_ERROR(list);
+  FLOE_RETURN_IF_ERROR(write_revocation_list(paths.revocation_list, list->get(), *authority));
   return paths;
+}
+
+Result<std::string> revoke_node_credentials(const std::filesystem::path& authority_directory, NodeId node) {
+  const auto authority = read_authority(authority_directory);
+  FLOE_RETURN_IF_ERROR(authority);
+  const Result<CertificateList> list = read_revocation_list(authority_directory);
+  FLOE_RETURN_IF_ERROR(list);
+  const OpenSslPointer<ASN1_INTEGER, ASN1_INTEGER_free> serial_number(ASN1_INTEGER_new());
+  FLOE_CHECK(serial_number && ASN1_INTEGER_set_uint64(serial_number.get(), get_serial_number(node)) == 1);
+  if (X509_REVOKED* entry = nullptr; X509_CRL_get0_by_serial(list->get(), &entry, serial_number.get()) == 0) {
+    entry = X509_REVOKED_new();
+    FLOE_CHECK(entry != nullptr && X509_REVOKED_set_serialNumber(entry, serial_number.get()) == 1 &&
+               X509_REVOKED_set_revocationDate(entry, make_time(kValidityStart).get()) == 1 &&
+               X509_CRL_add0_revoked(list->get(), entry) == 1);
+  }
+  FLOE_RETURN_IF_ERROR(
+      write_revocation_list(get_credential_paths(authority_directory).revocation_list, list->get(), *authority));
+  const Bio output(BIO_new(BIO_s_mem()));
+  FLOE_CHECK(output && PEM_write_bio_X509_CRL(output.get(), list->get()) == 1);
+  char* text = nullptr;
+  const auto size = BIO_get_mem_data(output.get(), &text);
+  return std::string(text, size);
 }
 
 std::optional<NodeId> parse_node_common_name(std::string_view common_name) {

@@ -15,21 +15,28 @@ struct CredentialPaths {
   std::filesystem::path authority_certificate;
   std::filesystem::path certificate;
   std::filesystem::path private_key;
+  std::filesystem::path revocation_list;
 };
 
-/// Creates a cluster's certificate authority (ECDSA P-256) as ca.crt and ca.key in `authority_directory`, creating
-/// the directory if needed. Fails if ca.key exists, since replacing it would orphan every issued certificate.
+/// Creates a cluster's certificate authority (ECDSA P-256) as ca.crt, ca.key and ca.crl in `authority_directory`,
+/// creating the directory if needed. Fails if ca.key exists, since replacing it would orphan every issued certificate.
 Result<> create_certificate_authority(const std::filesystem::path& authority_directory);
 
-/// Returns the paths of ca.crt, node.crt and node.key in `directory`.
+/// Returns the paths of ca.crt, node.crt, node.key and ca.crl in `directory`.
 CredentialPaths get_credential_paths(const std::filesystem::path& directory);
 
-/// Writes a new key for `node`, its certificate and a copy of the authority's certificate to
+/// Writes a new key for `node`, its certificate and copies of the authority's certificate and revocation list to
 /// `get_credential_paths(output_directory)`, creating the directory if needed and replacing existing files. `host` is
 /// an IP address or a DNS name, without a port. The certificate is valid for TLS servers and clients, and never
 /// expires. Keys have mode 0600 from their creation. The files are not synced. Thread-safe.
 Result<CredentialPaths> issue_node_credentials(const std::filesystem::path& authority_directory, NodeId node,
                                                const std::string& host, const std::filesystem::path& output_directory);
+
+/// Every certificate of a node has the same serial number, so that revoking the node revokes them all.
+constexpr uint64_t get_serial_number(NodeId node) { return to_index(node) + 1; }
+
+/// Adds `node` to the revocation list in `authority_directory`, and returns the list as PEM text.
+Result<std::string> revoke_node_credentials(const std::filesystem::path& authority_directory, NodeId node);
 
 /// Returns the node that the common name of a certificate identifies, if any.
 std::optional<NodeId> parse_node_common_name(std::string_view common_name);

@@ -104,6 +104,8 @@ Result<EtcdCommand> make_etcd_command(const Ensemble& ensemble, NodeId self,
     add_flag(prefix + "cert-file", credentials.certificate);
     add_flag(prefix + "key-file", credentials.private_key);
   }
+  add_flag("client-crl-file", credentials.revocation_list);
+  add_flag("peer-crl-file", credentials.revocation_list);
   return EtcdCommand{std::move(arguments), client, peers.front(), static_cast<size_t>(rank)};
 }
 

@@ -66,6 +66,21 @@ Result<TlsContext> create_tls_context(const CredentialPaths& credentials, NodeId
   return owner;
 }
 
+void refuse_revoked_nodes(SSL_CTX& context, RevocationList& revoked_nodes) {
+  const auto verify = [](X509_STORE_CTX* store, void* list) {
+    const Result<NodeId> node = get_certificate_node(X509_STORE_CTX_get0_cert(store));
+    if (X509_verify_cert(store) != 1) {
+      return 0;
+    }
+    if (node && static_cast<const RevocationList*>(list)->contains(*node)) {
+      X509_STORE_CTX_set_error(store, X509_V_ERR_CERT_REVOKED);
+      return 0;
+    }
+    return 1;
+  };
+  SSL_CTX_set_cert_verify_callback(&context, verify, &revoked_nodes);
+}
+
 size_t TlsConnection::get_wire_size(size_t plaintext_size) {
   return plaintext_size + (plaintext_size + kRecordSize - 1) / kRecordSize * kRecordOverhead;
 }
@@ -132,7 +147,7 @@ Result<> TlsConnection::check_ssl_result(int result) {
     return make_error(ErrorCode::kInvalidArgument, "the peer's certificate is not valid in this cluster: {}",
                       X509_verify_cert_error_string(verdict));
   }
-  if (reason.find("unknown ca") != std::string::npos) {
+  if (reason.find("unknown ca") != std::string::npos || reason.find("revoked") != std::string::npos) {
     return make_error(ErrorCode::kInvalidArgument, "this node's certificate is not valid in the peer's cluster: {}",
                       reason);
   }

@@ -7,6 +7,7 @@
 
 #include "linux/credentials.h"
 #include "linux/openssl_support.h"
+#include "linux/revocation_list.h"
 #include "linux/tcp_socket.h"
 
 namespace floe {
@@ -15,6 +16,9 @@ using TlsContext = OpenSslPointer<SSL_CTX, SSL_CTX_free>;
 
 /// Configures mutual TLS 1.3 that trusts only the cluster's authority. Fails unless the certificate names `self`.
 Result<TlsContext> create_tls_context(const CredentialPaths& credentials, NodeId self);
+
+/// Makes later handshakes refuse the nodes that `revoked_nodes` then contains. It outlives them.
+void refuse_revoked_nodes(SSL_CTX& context, RevocationList& revoked_nodes);
 
 /// A TLS connection that never blocks. For one thread at a time.
 ///

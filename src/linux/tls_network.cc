@@ -108,10 +108,12 @@ size_t choose_worker_count(uint64_t bytes_per_second) {
   return std::min({needed_count, kMaxWorkerCount, std::max<size_t>(std::thread::hardware_concurrency(), 1)});
 }
 
-class TlsNetworkImpl final : public TlsNetwork {
+class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
  public:
-  TlsNetworkImpl(EventLoop& loop, const TlsNetworkOptions& options, TlsContext tls, TcpSocket socket)
-      : context_{loop,
+  TlsNetworkImpl(EventLoop& loop, const TlsNetworkOptions& options, TlsContext tls, RevocationList revoked_nodes,
+                 TcpSocket socket)
+      : revoked_nodes_(std::move(revoked_nodes)),
+        context_{loop,
                  options.self,
                  generate_incarnation(),
                  fmt::format("{}:{}", options.address.substr(0, options.address.rfind(':')),
@@ -124,6 +126,7 @@ class TlsNetworkImpl final : public TlsNetwork {
         listener_(std::make_shared<Listener>(context_, std::move(socket), [this](EstablishedConnection established) {
           handle_accepted(std::move(established));
         })) {
+    refuse_revoked_nodes(*context_.tls, revoked_nodes_);
     listener_->wait_for_connection();
   }
 
@@ -161,6 +164,16 @@ class TlsNetworkImpl final : public TlsNetwork {
   void disconnect(NodeId peer) override { get_peer(peer).apply_to_links(&Link::disconnect); }
   std::string get_last_error(NodeId peer) override { return get_peer(peer).shared.last_error; }
 
+  Result<> set_revocation_list(const std::string& text) override {
+    const Result<std::vector<NodeId>> added_nodes = revoked_nodes_.update(text);
+    FLOE_RETURN_IF_ERROR(added_nodes);
+    for (const NodeId node : *added_nodes) {
+      spdlog::info("the certificate of node {} is revoked", node);
+      context_.loop.post(guard([this, node] { disconnect(node); }));  // Not inside the link's receiver.
+    }
+    return Ok{};
+  }
+
  private:
   struct Peer {
     void apply_to_links(void (Link::*action)()) {
@@ -188,7 +201,8 @@ class TlsNetworkImpl final : public TlsNetwork {
     if (!link) {
       asio::io_context& thread = lane == Lane::kControl ? context_.loop.get_context() : assign_worker();
       link = std::make_unique<Link>(context_, peer.shared, lane, thread, [this, peer_id, lane](Packet packet) {
-        if (const auto receiver = receiver_) {  // The copy lets a receiver replace itself.
+        if (const auto receiver = receiver_;
+            receiver && !revoked_nodes_.contains(peer_id)) {  // The copy lets a receiver replace itself.
           (*receiver)(peer_id, lane, std::move(packet));
         }
       });
@@ -212,6 +226,7 @@ class TlsNetworkImpl final : public TlsNetwork {
     }
   }
 
+  RevocationList revoked_nodes_;
   LinkContext context_;
   std::shared_ptr<Receiver> receiver_;
   const size_t worker_count_;
@@ -248,13 +263,16 @@ Result<TcpEndpoint> resolve_listening_address(EventLoop& loop, const std::string
 Result<std::unique_ptr<TlsNetwork>> TlsNetwork::open(EventLoop& loop, const TlsNetworkOptions& options) {
   auto tls = create_tls_context(options.credentials, options.self);
   FLOE_RETURN_IF_ERROR(tls);
+  auto revoked_nodes = RevocationList::load(options.credentials);
+  FLOE_RETURN_IF_ERROR(revoked_nodes);
   const auto endpoint = resolve_listening_address(loop, options.address);
   FLOE_RETURN_IF_ERROR(endpoint);
   auto socket = listen_on(loop.get_context(), *endpoint);
   if (!socket) {
     return make_error(socket.error().code, "address {}: {}", options.address, socket.error().message);
   }
-  return std::make_unique<TlsNetworkImpl>(loop, options, std::move(*tls), std::move(*socket));
+  return std::make_unique<TlsNetworkImpl>(loop, options, std::move(*tls), std::move(*revoked_nodes),
+                                          std::move(*socket));
 }
 
 }  // namespace floe

@@ -35,6 +35,7 @@ AdminService::AdminService(const NodeOptions& options, Clock& clock, wire::Clien
       [this](ClientId /*client*/, auto request) { return detach(std::move(request)); });
   forward<wire::ThawRequestT>(kForever);
   forward<wire::ListCutsRequestT, wire::ListCutsReplyT>(kQuickRequestTimeout);
+  forward<wire::RevokeRequestT>(kQuickRequestTimeout);
   forward<wire::PinCutRequestT>(kQuickRequestTimeout);
   forward<wire::VerifyRequestT, wire::VerifyReplyT>(kForever);
 }

@@ -1,0 +1,38 @@
+#include "cli/host_file.h"
+
+#include <gmock/gmock.h>
+
+namespace floe::cli {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+std::string get_error(std::string_view text) { return parse_host_file(text, "hosts").error().message; }
+
+TEST(HostFileTest, AcceptsCommentsBlankLinesAndEveryLineEnding) {
+  EXPECT_THAT(*parse_host_file("\xEF\xBB\xBF# lab\r\n\r\n  Alpha\t# first\rbeta:7500\n[fd00::1]:9 slots=4", "hosts"),
+              ElementsAre(Host{"alpha"}, Host{"beta", 7500}, Host{"[fd00::1]", 9}));
+}
+
+TEST(HostFileTest, ExpandsRangesAndKeepsTheirWidth) {
+  EXPECT_THAT(*parse_host_file("node[099-100,007] rack=A\nr[1-2]n[9] b battery", "hosts"),
+              ElementsAre(Host{"node099", 0, "a"}, Host{"node100", 0, "a"}, Host{"node007", 0, "a"},
+                          Host{"r1n9", 0, "b", true}, Host{"r2n9", 0, "b", true}));
+  EXPECT_EQ(parse_host_file("node[001-256]", "hosts")->size(), 256);
+}
+
+TEST(HostFileTest, NamesTheLineAndTheValueOfAnError) {
+  EXPECT_EQ(get_error("a\r\nb\r\nA"), "hosts:3: a is already listed on line 1");
+  EXPECT_THAT(get_error("\nnode[5-1]"), HasSubstr("hosts:2: invalid range \"5-1\""));
+  EXPECT_THAT(get_error("node[1-"), HasSubstr("invalid host \"node[1-\""));
+  EXPECT_THAT(get_error("a,b"), HasSubstr("invalid host \"a,b\""));
+  EXPECT_THAT(get_error("10.0.0.[008-010]"), HasSubstr("invalid host \"10.0.0.008\""));
+  EXPECT_THAT(get_error("a:70000"), HasSubstr("invalid port"));
+  EXPECT_THAT(get_error("a b c"), HasSubstr("unexpected \"c\""));
+  EXPECT_THAT(get_error("n[0-4000000000]m[0-4000000000]"), HasSubstr("more than 4096 hosts"));
+  EXPECT_EQ(get_error("# none\n"), "hosts lists no host");
+}
+
+}  // namespace
+}  // namespace floe::cli

@@ -1,0 +1,227 @@
+#include "cli/installation_commands.h"
+
+#include <absl/strings/str_replace.h>
+
+#include "base/units.h"
+#include "cli/cluster_client.h"
+#include "cli/detach_command.h"
+#include "cli/host_file.h"
+#include "cli/loopback_range.h"
+#include "cli/service_unit.h"
+#include "cli/status_command.h"
+#include "linux/credentials.h"
+#include "linux/revocation_list.h"
+
+namespace floe::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+uint16_t get_port(const std::string& address) { return std::stoi(address.substr(address.rfind(':') + 1)); }
+
+std::string get_machine_name(const Host& host) {
+  return host.port == 0 ? host.name : fmt::format("{}:{}", host.name, host.port);
+}
+
+NodeConfiguration configure_machine(NodeConfiguration configuration, NodeId node, const Host& host) {
+  const uint16_t port = host.port != 0 ? host.port : get_port(configuration.node.address);
+  configuration.node.id = node;
+  configuration.node.address = fmt::format("{}:{}", host.name, port);
+  configuration.node.rack = host.rack;
+  configuration.node.is_battery = host.is_battery;
+  configuration.metrics_address =
+      fmt::format("{}:{}", host.name.starts_with("127.") ? host.name : "127.0.0.1", port + kNodePortCount);
+  if (host.is_battery) {
+    configuration.node.ups_urls.clear();  // It may be far from the UPS server.
+  }
+  return configuration;
+}
+
+/// Two nodes on one host need disjoint ports.
+Result<> check_ports_disjoint(const std::vector<NodeAddress>& nodes) {
+  std::vector<std::pair<std::string, uint16_t>> endpoints;
+  endpoints.reserve(nodes.size());
+  for (const NodeAddress& node : nodes) {
+    endpoints.emplace_back(get_host(node.address), get_port(node.address));
+  }
+  std::ranges::sort(endpoints);
+  const auto overlap = std::ranges::adjacent_find(endpoints, [](const auto& first, const auto& second) {
+    return first.first == second.first && second.second - first.second <= kNodePortCount;
+  });
+  if (overlap != endpoints.end()) {
+    return make_error(ErrorCode::kInvalidArgument, "ports {} and {} of {} are too close: a node uses {} ports",
+                      overlap->second, std::next(overlap)->second, overlap->first, kNodePortCount + 1);
+  }
+  return Ok{};
+}
+
+Result<Host> choose_invited_host(const ClusterDirectory& cluster, const NodeConfiguration& defaults, NodeId node,
+                                 const InviteOptions& options) {
+  std::string address = options.address.empty() ? options.name : options.address;
+  if (options.address.empty() && cluster.is_local()) {
+    const Result<std::string> loopback_address = get_loopback_address(defaults.node.address, node);
+    FLOE_RETURN_IF_ERROR(loopback_address);
+    address = *loopback_address;
+  }
+  Result<Host> host = parse_host(address);
+  FLOE_RETURN_IF_ERROR(host);
+  host->rack = options.rack;
+  host->is_battery = options.is_battery;
+  return host;
+}
+
+/// Returns the directory through which a running node can be reached: `cluster`, or else this machine's own.
+Result<ClusterDirectory> find_running_cluster(const ClusterDirectory& cluster, const std::string& cluster_id) {
+  for (const Path& path : {cluster.get_path(), Path(kMachineDirectory)}) {
+    Result<ClusterDirectory> candidate = ClusterDirectory::open(path);
+    const Result<NodeConfiguration> defaults = candidate ? candidate->read_defaults() : candidate.error();
+    if (defaults && defaults->node.cluster_id == cluster_id &&
+        std::ranges::any_of(candidate->list_nodes(), [&](NodeId node) {
+          return !candidate->is_absent(node) && NodeConnection::open(candidate->get_socket_path(node));
+        })) {
+      return candidate;
+    }
+  }
+  return make_error(ErrorCode::kNotFound, "no node of the cluster runs on this machine");
+}
+
+Result<> detach_if_active(const ClusterDirectory& cluster, NodeId node) {
+  const Result<wire::StatusReplyT> status = ClusterClient(cluster, {node}).get_status();
+  FLOE_RETURN_IF_ERROR(status);
+  const auto is_in_state = [&](auto state) { return std::ranges::count(select_nodes(*status, state), node) > 0; };
+  if (!is_in_state(wire::NodeState::kActive) && !is_in_state(wire::NodeState::kLeaving)) {
+    return Ok{};
+  }
+  const Result<Report> report = detach_nodes(cluster, {.nodes = {node}});
+  FLOE_RETURN_IF_ERROR(report);
+  if (report->exit_code != ExitCode::kSuccess) {
+    return make_error(ErrorCode::kConflict,
+                      "node {} cannot be revoked while it is active, and its detach failed:\n{}{}", node, report->text,
+                      report->error);
+  }
+  return Ok{};
+}
+
+}  // namespace
+
+Result<Report> initialize_cluster(const InitOptions& options) {
+  const Result<std::string> text = read_text_file(options.hosts_path);
+  FLOE_RETURN_IF_ERROR(text);
+  const Result<std::vector<Host>> hosts = parse_host_file(*text, options.hosts_path);
+  FLOE_RETURN_IF_ERROR(hosts);
+  NodeConfiguration defaults = options.configuration;
+  defaults.node.address = fmt::format("{}:{}", hosts->front().name, options.port);
+  std::vector<NodeAddress> seeds;
+  for (const Host& host : *hosts) {
+    const NodeId node = to_node_id(seeds.size());
+    seeds.push_back({node, configure_machine(defaults, node, host).node.address});
+  }
+  FLOE_RETURN_IF_ERROR(check_ports_disjoint(seeds));
+
+  FLOE_RETURN_IF_ERROR(create_private_directory(options.output_directory));
+  const ClusterDirectory cluster(options.output_directory);
+  FLOE_RETURN_IF_ERROR(cluster.begin_creation(defaults));
+  FLOE_RETURN_IF_ERROR(write_seeds(cluster.get_seeds_path(), seeds));
+  const std::string unit = absl::StrReplaceAll(
+      kServiceUnit, {{"User=floe", "User=" + options.user}, {"/usr/bin/floe", get_executable_path().native()}});
+  Report report{.json = {{"cluster", cluster.get_path()}, {"nodes", Json::array()}}};
+  for (const auto& [node, address] : seeds) {
+    show_progress(fmt::format("issuing credentials: {} of {} nodes", node, seeds.size()));
+    const Host& host = (*hosts)[to_index(node)];
+    const Path directory = cluster.get_node_directory(node);
+    FLOE_RETURN_IF_ERROR(cluster.write_node(configure_machine(defaults, node, host)));
+    FLOE_RETURN_IF_ERROR(cluster.set_machine_name(node, get_machine_name(host)));
+    FLOE_RETURN_IF_ERROR(write_text_file(directory / "floe.service", unit));
+    fs::copy_file(cluster.get_seeds_path(), directory / defaults.seeds_file);
+    report.json["nodes"].push_back({{"id", to_index(node)},
+                                    {"name", get_machine_name(host)},
+                                    {"address", address},
+                                    {"rack", host.rack},
+                                    {"battery", host.is_battery},
+                                    {"config", cluster.get_configuration_path(node)}});
+  }
+  FLOE_RETURN_IF_ERROR(cluster.commit_creation());
+  report.text = fmt::format(
+      "wrote the configuration of {0} to {1}{2}\n"
+      "keep this directory private: its authority/ signs the credentials of new machines\n\n"
+      "  cd {1}/hosts && for host in *; do\n"
+      "    rsync -a --chown={3}: \"$host/\" \"root@$host:{4}/\" &&\n"
+      "    ssh \"root@$host\" 'cp {4}/floe.service /etc/systemd/system/ && systemctl enable --now floe'\n"
+      "  done\n",
+      format_count(hosts->size(), "machine"), cluster.get_path().native(),
+      defaults.node.ups_urls.empty() ? "\nwithout --ups, nothing freezes the cluster in an outage" : "", options.user,
+      kMachineDirectory);
+  return report;
+}
+
+Result<Report> invite_machine(const ClusterDirectory& cluster, const InviteOptions& options) {
+  FLOE_RETURN_IF_ERROR(cluster.check_has_authority());
+  const Result<FileDescriptor> lock = cluster.lock();
+  FLOE_RETURN_IF_ERROR(lock);
+  const Result<Host> name = parse_host(options.name);
+  FLOE_RETURN_IF_ERROR(name);
+  if (const Result<NodeId> known = cluster.find_machine(options.name); known && !cluster.is_revoked(*known)) {
+    return make_error(ErrorCode::kConflict, "{0} is already node {1}; `floe revoke {0}` withdraws its credentials",
+                      options.name, *known);
+  }
+  if (cluster.list_nodes().back() == NodeId::kLast) {
+    return make_error(ErrorCode::kNoSpace, "all node ids up to {} have been issued", NodeId::kLast);
+  }
+  const NodeId node = to_node_id(to_index(cluster.list_nodes().back()) + 1);
+  const Result<NodeConfiguration> defaults = cluster.read_defaults();
+  FLOE_RETURN_IF_ERROR(defaults);
+  const Result<Host> host = choose_invited_host(cluster, *defaults, node, options);
+  FLOE_RETURN_IF_ERROR(host);
+  Result<std::vector<NodeAddress>> seeds = read_seeds(cluster.get_seeds_path());
+  FLOE_RETURN_IF_ERROR(seeds);
+
+  NodeConfiguration configuration = configure_machine(*defaults, node, *host);
+  configuration.is_founder = false;
+  configuration.node.seeds = *std::move(seeds);
+  FLOE_RETURN_IF_ERROR(cluster.set_absent({node}, true));
+  FLOE_RETURN_IF_ERROR(cluster.write_node(configuration));
+  for (const auto& entry : fs::directory_iterator(cluster.get_credentials_directory(node))) {
+    const Result<std::string> contents = read_text_file(entry.path());
+    FLOE_RETURN_IF_ERROR(contents);
+    configuration.credential_files.emplace(entry.path().filename(), *contents);
+  }
+  FLOE_RETURN_IF_ERROR(write_node_configuration(options.output_path, configuration));
+  FLOE_RETURN_IF_ERROR(cluster.set_machine_name(node, get_machine_name(*name)));
+  return Report{
+      .text = fmt::format("{} is node {}, at {}\n{} holds its private key: move it to {}/node.toml on that "
+                          "machine, and run `systemctl enable --now floe`\n",
+                          options.name, node, configuration.node.address, options.output_path, kMachineDirectory),
+      .json = {{"name", options.name},
+               {"id", to_index(node)},
+               {"address", configuration.node.address},
+               {"config", options.output_path}}};
+}
+
+Result<Report> revoke_machine(const ClusterDirectory& cluster, const std::string& name) {
+  FLOE_RETURN_IF_ERROR(cluster.check_has_authority());
+  const Result<FileDescriptor> lock = cluster.lock();
+  FLOE_RETURN_IF_ERROR(lock);
+  const Result<NodeId> node = cluster.find_machine(name);
+  FLOE_RETURN_IF_ERROR(node);
+  const Result<NodeConfiguration> defaults = cluster.read_defaults();
+  FLOE_RETURN_IF_ERROR(defaults);
+  const Result<ClusterDirectory> running_cluster = find_running_cluster(cluster, defaults->node.cluster_id);
+  if (running_cluster) {
+    FLOE_RETURN_IF_ERROR(detach_if_active(*running_cluster, *node));
+  }
+  const Result<std::string> list = cluster.revoke(*node);
+  FLOE_RETURN_IF_ERROR(list);
+  if (running_cluster) {
+    FLOE_RETURN_IF_ERROR(ClusterClient(*running_cluster, {*node})
+                             .call(wire::RevokeRequestT{.revocation_list = *list},
+                                   {.activity = "distributing the revocation list", .is_idempotent = true}));
+  }
+  return Report{.text = running_cluster
+                            ? fmt::format("revoked {} (node {}): the nodes refuse its certificate\n", name, *node)
+                            : fmt::format("revoked {} (node {}) in {} only, since {}\nmachines that are already "
+                                          "installed accept it until this command runs again beside a running node\n",
+                                          name, *node, cluster.get_path().native(), running_cluster.error().message),
+                .json = {{"name", name}, {"id", to_index(*node)}, {"distributed", static_cast<bool>(running_cluster)}}};
+}
+
+}  // namespace floe::cli

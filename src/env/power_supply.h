@@ -1,0 +1,48 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/duration.h"
+#include "base/future.h"
+
+namespace floe {
+
+struct UpsReading {
+  enum class Source : uint8_t { kUnknown, kMains, kBattery };
+
+  /// kBattery also stands for a forced shutdown, which removes the power whatever the state of the mains.
+  Source source = Source::kUnknown;
+  bool is_battery_low = false;
+  std::string status;  ///< As the server gave it.
+  std::string defect;  ///< Why the UPS might not carry the load in an outage, or empty.
+  std::optional<Duration> runtime;
+  std::optional<double> charge;  ///< From 0 to 1.
+};
+
+/// All of a machine's own batteries together.
+struct BatteryReading {
+  bool is_discharging = false;
+  std::optional<double> charge;     ///< From 0 to 1.
+  std::optional<Duration> runtime;  ///< Only while it discharges.
+};
+
+/// The signals that announce the end of a machine's power.
+class PowerSupply {
+ public:
+  /// Called with true before a suspend or a shutdown, which waits for the future, and with false after a resume.
+  using SuspendHandler = Function<Future<>(bool is_suspending)>;
+
+  virtual ~PowerSupply() = default;
+
+  /// Fails if the server does not answer in time, or has no current data.
+  virtual Future<UpsReading> read_ups(const std::string& url) = 0;
+  /// Fails with kNotFound if the machine has no battery.
+  virtual Future<BatteryReading> read_battery() = 0;
+
+  virtual void set_suspend_handler(SuspendHandler handler) = 0;
+  /// How long a suspend waits for the handler. kForever if no suspend is announced.
+  virtual Duration get_suspend_delay() const = 0;
+};
+
+}  // namespace floe

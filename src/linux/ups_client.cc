@@ -1,0 +1,173 @@
+#include "linux/ups_client.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <set>
+
+#include "linux/tcp_socket.h"
+
+namespace floe {
+namespace {
+
+using Source = UpsReading::Source;
+using Stream = asio::ip::tcp::iostream;
+
+constexpr uint16_t kNutPort = 3493;
+constexpr uint16_t kApcupsdPort = 3551;
+constexpr size_t kMaxLineSize = 1024;
+constexpr size_t kMaxRecordCount = 256;
+
+std::string get_variable(const UpsVariables& variables, std::string_view name) {
+  const auto found = variables.find(name);
+  return found == variables.end() ? "" : found->second;
+}
+
+/// Returns the number that begins the variable, unless it is missing or negative.
+std::optional<double> get_number(const UpsVariables& variables, std::string_view name) {
+  const std::string text = get_variable(variables, name);
+  double number = 0;
+  const bool is_valid = absl::SimpleAtod(text.substr(0, text.find(' ')), &number) && std::isfinite(number);
+  return is_valid && number >= 0 ? std::optional(number) : std::nullopt;
+}
+
+UpsReading make_reading(std::string status, std::optional<double> runtime, Duration runtime_unit,
+                        std::optional<double> charge_percent) {
+  UpsReading reading{.status = std::move(status)};
+  if (runtime) {
+    reading.runtime = from_seconds(*runtime * to_seconds(runtime_unit));
+  }
+  if (charge_percent) {
+    reading.charge = std::min(*charge_percent / 100, 1.0);
+  }
+  return reading;
+}
+
+Error make_stream_error(const Stream& stream) {
+  if (stream.error() == asio::error::timed_out || stream.error() == asio::error::operation_aborted) {
+    return {ErrorCode::kTimeout, "the server did not answer in time"};
+  }
+  return {ErrorCode::kUnavailable, stream.error() ? stream.error().message() : "the reply is malformed"};
+}
+
+Result<UpsReading> query_nut(Stream& stream, const std::string& ups_name) {
+  constexpr std::array<std::string_view, 3> kNames = {"ups.status", "battery.runtime", "battery.charge"};
+  for (const std::string_view name : kNames) {
+    stream << fmt::format("GET VAR {} {}\n", ups_name, name);
+  }
+  stream.flush();
+  UpsVariables variables;
+  for (const std::string_view name : kNames) {
+    std::array<char, kMaxLineSize> buffer{};
+    stream.getline(buffer.data(), buffer.size());
+    // VAR UPS NAME "VALUE", or ERR CODE.
+    const std::vector<std::string> parts = absl::StrSplit(buffer.data(), '"');
+    if (stream && parts.size() == 3 && parts.front().starts_with("VAR ")) {
+      variables.emplace(name, parts[1]);
+    } else if (name == kNames.front()) {  // The others are optional.
+      return stream ? make_error(ErrorCode::kUnavailable, "the server answered {:?}", buffer.data())
+                    : make_stream_error(stream);
+    }
+  }
+  return interpret_nut_variables(variables);
+}
+
+// Each record has a 2-byte big-endian length. An empty record ends the reply.
+Result<UpsReading> query_apcupsd(Stream& stream) {
+  stream << std::string_view("\0\6status", 8) << std::flush;
+  UpsVariables variables;
+  for (size_t index = 0; index < kMaxRecordCount; ++index) {
+    const int high_byte = stream.get();
+    const int low_byte = stream.get();
+    std::string record(stream ? high_byte << 8 | low_byte : 0, '\0');
+    if (!stream.read(record.data(), std::ssize(record))) {
+      break;
+    }
+    if (record.empty()) {
+      return interpret_apcupsd_variables(variables);
+    }
+    const std::pair<std::string, std::string> entry = absl::StrSplit(record, absl::MaxSplits(':', 1));
+    variables.emplace(absl::StripAsciiWhitespace(entry.first), absl::StripAsciiWhitespace(entry.second));
+  }
+  return make_stream_error(stream);
+}
+
+}  // namespace
+
+Result<UpsAddress> parse_ups_url(const std::string& url) {
+  const std::pair<std::string, std::string> scheme_and_rest = absl::StrSplit(url, absl::MaxSplits("://", 1));
+  const std::pair<std::string, std::string> server_and_name =
+      absl::StrSplit(scheme_and_rest.second, absl::MaxSplits('/', 1));
+  const auto& [server, name] = server_and_name;
+  const bool is_nut = scheme_and_rest.first == "nut";
+  const bool has_port = server.find(':') != std::string::npos && !server.ends_with(']');
+  const Result<HostAndPort> address =
+      parse_host_and_port(has_port ? server : fmt::format("{}:{}", server, is_nut ? kNutPort : kApcupsdPort));
+  const bool has_valid_name = !name.empty() && std::ranges::all_of(name, [](char character) {
+    return absl::ascii_isalnum(character) || character == '-' || character == '_' || character == '.';
+  });
+  if (!address || address->port == 0 || server.find_first_of("@ ") != std::string::npos ||
+      !(is_nut ? has_valid_name : scheme_and_rest.first == "apcupsd" && name.empty())) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid UPS '{}': expected nut://HOST[:PORT]/NAME or apcupsd://HOST[:PORT]", url);
+  }
+  return UpsAddress{is_nut ? UpsAddress::Protocol::kNut : UpsAddress::Protocol::kApcupsd, address->host, address->port,
+                    name};
+}
+
+Result<UpsReading> query_ups(const std::string& url, Duration timeout) {
+  const Result<UpsAddress> address = parse_ups_url(url);
+  FLOE_RETURN_IF_ERROR(address);
+  Stream stream;
+  stream.unsetf(std::ios::unitbuf);
+  stream.expires_after(timeout);
+  stream.connect(address->host, std::to_string(address->port));
+  if (!stream) {
+    return make_stream_error(stream);
+  }
+  return address->protocol == UpsAddress::Protocol::kNut ? query_nut(stream, address->name) : query_apcupsd(stream);
+}
+
+Result<UpsReading> interpret_nut_variables(const UpsVariables& variables) {
+  UpsReading reading = make_reading(get_variable(variables, "ups.status"), get_number(variables, "battery.runtime"), 1s,
+                                    get_number(variables, "battery.charge"));
+  const std::set<std::string> tokens = absl::StrSplit(reading.status, ' ', absl::SkipEmpty());
+  if (tokens.contains("OB") || tokens.contains("FSD")) {
+    reading.source = Source::kBattery;
+  } else if (tokens.contains("OL")) {
+    reading.source = Source::kMains;
+  } else if (tokens.empty() || tokens.contains("WAIT")) {
+    return make_error(ErrorCode::kUnavailable, "the server has no data from its driver yet");
+  }
+  reading.is_battery_low = tokens.contains("LB");
+  reading.defect = tokens.contains("BYPASS") ? "the UPS is on bypass"
+                   : tokens.contains("OFF")  ? "the UPS reports that its output is off"
+                   : tokens.contains("RB")   ? "the battery needs replacing"
+                                             : "";
+  return reading;
+}
+
+Result<UpsReading> interpret_apcupsd_variables(const UpsVariables& variables) {
+  UpsReading reading = make_reading(get_variable(variables, "STATUS"), get_number(variables, "TIMELEFT"), 1min,
+                                    get_number(variables, "BCHARGE"));
+  const std::set<std::string> tokens = absl::StrSplit(reading.status, ' ', absl::SkipEmpty());
+  if (tokens.contains("ONBATT") || tokens.contains("SHUTTING")) {
+    reading.source = Source::kBattery;
+  } else if (tokens.empty() || tokens.contains("COMMLOST") || tokens.contains("SLAVEDOWN")) {
+    return make_error(ErrorCode::kUnavailable, "the server has no contact with its UPS (status {:?})", reading.status);
+  } else if (tokens.contains("ONLINE")) {
+    reading.source = Source::kMains;
+  }
+  reading.is_battery_low = tokens.contains("LOWBATT");
+  reading.defect = tokens.contains("NOBATT")        ? "the UPS has no battery"
+                   : tokens.contains("OVERLOAD")    ? "the UPS is overloaded"
+                   : tokens.contains("REPLACEBATT") ? "the battery needs replacing"
+                                                    : "";
+  return reading;
+}
+
+}  // namespace floe
