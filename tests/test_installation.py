@@ -21,6 +21,11 @@ def machines() -> Iterator[Machines]:
         yield new_machines
 
 
+def is_listening(address: tuple[str, int]) -> bool:
+    with socket.socket() as probe:
+        return probe.connect_ex(address) == 0
+
+
 def is_accepted(address: tuple[str, int], credentials: Optional[Path]) -> bool:
     """Returns whether the port answers, or waits for more input, after a TLS handshake with `credentials`."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
@@ -80,7 +85,9 @@ def test_an_invited_machine_joins_and_every_port_refuses_it_once_revoked(machine
     (tmp_path / "hosts").write_text("other\n")
     run_floe("init", "--hosts", tmp_path / "hosts", "--out", tmp_path / "other")
     laptop_credentials = machines.get_directory(3) / "credentials"
-    ports = [(machines.get_host(0), machines.port + offset) for offset in range(3)]  # The node's and etcd's two.
+    ports = [(machines.get_host(0), machines.port + offset) for offset in range(5)]
+    ports = list(filter(is_listening, ports))
+    assert len(ports) == 3  # The node's, and two of etcd.
     for port in ports:
         assert is_accepted(port, laptop_credentials), port
         assert not is_accepted(port, None), port
