@@ -5,6 +5,8 @@ if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
 endif()
 option(FLOE_BUILD_TESTS "Build the unit tests, the simulator, the test clients and the benchmarks" OFF)
+string(COMPARE EQUAL "${FLOE_BUILD_TESTS}" OFF is_product_build)
+option(FLOE_MERGE_SOURCES "Compile each library as one file: quicker from scratch, slower after an edit" ${is_product_build})
 set(FLOE_SANITIZERS "" CACHE STRING "The value of -fsanitize, such as address,undefined or thread")
 
 set(CMAKE_CXX_STANDARD 20)
