@@ -1,20 +1,40 @@
 #include "control/credit_account.h"
 
+#include <spdlog/spdlog.h>
+
 namespace floe {
 
 CreditAccount::CreditAccount(NodeId self, Space& space, const Store& store, Function<Future<>()> request_credit)
     : self_(self), space_(space), store_(store) {
   space_.get_writeback().set_credit_requester([this, request_credit = std::move(request_credit)]() mutable -> Future<> {
-    const uint64_t max_count = std::min(max_credit_.get_value(), space_.get_max_dirty_count());
-    if (space_.get_writeback().get_credit_count() >= max_count) {
+    if (space_.get_writeback().get_credit_count() >= get_max_count()) {
       return Ok{};
     }
     return request_credit();
   });
 }
 
+// It takes a pass over the page table, so it waits until a fixed fraction of the pages may have changed.
+void CreditAccount::update_manifest_size() {
+  const uint64_t written_count = space_.get_writeback().get_written_count();
+  const uint64_t owned_count = space_.get_owned_count();
+  const auto [low_count, high_count] = std::minmax(owned_count, measured_owned_count_);
+  if (written_count - measured_written_count_ + high_count - low_count > owned_count / 16) {
+    // The directory has, on average over the nodes, no more extents than the owner table.
+    manifest_size_ = space_.get_reassignment().list_owned_extents().size() *
+                     (sizeof(wire::OwnedExtent) + sizeof(wire::DirectoryExtent));
+    measured_written_count_ = written_count;
+    measured_owned_count_ = owned_count;
+  }
+}
+
 void CreditAccount::apply_grant(const wire::HeartbeatT& heartbeat, Duration flush_time) {
-  max_credit_.update(get_max_credit(store_.get_drain_rate(), flush_time, space_.get_owned_count()));
+  update_manifest_size();
+  const double drain_rate = store_.get_drain_rate();
+  if (max_credit_.update(get_max_credit(drain_rate, flush_time, manifest_size_))) {
+    spdlog::info("this node can flush {} dirty pages in time, at {:.2f} MB/s", max_credit_.get_value(),
+                 drain_rate / 1e6);
+  }
   const std::pair order(heartbeat.term, heartbeat.round);
   if (order <= grant_order_ || to_index(self_) >= heartbeat.credit_grants.size()) {
     return;
@@ -24,7 +44,7 @@ void CreditAccount::apply_grant(const wire::HeartbeatT& heartbeat, Duration flus
   // The leader computed the free space from the previous reports.
   const auto space_count =
       static_cast<uint64_t>(static_cast<double>(granted_count) * std::clamp(heartbeat.space_factor, 1.0, 1e6));
-  const uint64_t max_count = std::min(max_credit_.get_value(), space_.get_max_dirty_count());
+  const uint64_t max_count = get_max_count();
   const uint64_t target_count = std::min(granted_count, max_count);
   Writeback& writeback = space_.get_writeback();
   writeback.set_limits({.target_count = target_count,
@@ -37,10 +57,11 @@ void CreditAccount::fill_report(wire::NodeReportT& report) {
   const PageBudget& dirty = space_.get_dirty_budget();
   report.drain_rate = store_.get_drain_rate();
   report.shared_drain_rate = store_.get_shared_drain_rate();
+  report.manifest_bytes = manifest_size_;
   report.dirty_count = dirty.get_used();
   report.dirty_peak_count = space_.get_writeback().get_peak_count();
   report.dirty_limit_count = space_.get_writeback().get_credit_count();
-  report.max_credit_count = std::min(max_credit_.get_value(), space_.get_max_dirty_count());
+  report.max_credit_count = get_max_count();
   const Duration stall_time = dirty.get_stall_time();
   report.is_short_of_credit = std::exchange(reported_stall_time_, stall_time) != stall_time;
   report.stall_seconds = to_seconds(stall_time);

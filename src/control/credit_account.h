@@ -19,12 +19,19 @@ class CreditAccount {
   void fill_report(wire::NodeReportT& report);
 
  private:
+  uint64_t get_max_count() const { return std::min(max_credit_.get_value(), space_.get_max_dirty_count()); }
+  void update_manifest_size();
+
   NodeId self_;
   Space& space_;
   const Store& store_;
 
   std::pair<uint64_t, uint64_t> grant_order_;  ///< (term, round).
   StableLimit max_credit_;
+  uint64_t manifest_size_ = 0;
+  /// The written and the owned pages when `manifest_size_` was computed.
+  uint64_t measured_written_count_ = 0;
+  uint64_t measured_owned_count_ = 0;
   uint64_t reported_written_count_ = 0;
   Duration reported_stall_time_{};
 };

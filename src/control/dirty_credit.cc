@@ -4,7 +4,6 @@
 #include <numeric>
 
 #include "base/pages.h"
-#include "wire/extents.fbs.h"
 
 namespace floe {
 namespace {
@@ -40,17 +39,16 @@ Duration get_flush_time_budget(Duration deadline, Duration boundary_delay) {
   return std::clamp<Duration>(deadline / 2 - boundary_delay, budget / 2, budget);
 }
 
-uint64_t get_max_credit(double drain_rate, Duration flush_time, uint64_t owned_count) {
+uint64_t get_max_credit(double drain_rate, Duration flush_time, uint64_t manifest_size) {
   const auto byte_count = static_cast<uint64_t>(std::min(drain_rate * to_seconds(flush_time), double{kSpaceSize}));
-  const uint64_t manifest_size = owned_count * (sizeof(wire::OwnedExtent) + sizeof(wire::DirectoryExtent));
-  // Only a fully scattered table has a manifest that large, so it never takes more than half.
+  // A manifest does not shrink by writeback, so it must leave the writers some credit.
   return std::max(kMinCreditPageCount, (byte_count - std::min(manifest_size, byte_count / 2)) / kPageSize);
 }
 
-void StableLimit::update(uint64_t estimate) {
-  if (value_ > estimate + estimate / 5 || estimate > value_ + value_ / 5) {
-    value_ = estimate;
-  }
+bool StableLimit::update(uint64_t estimate) {
+  const bool has_changed = value_ > estimate + estimate / 5 || estimate > value_ + value_ / 5;
+  value_ = has_changed ? estimate : value_;
+  return has_changed;
 }
 
 std::vector<uint64_t> allocate_credit(std::span<const CreditDemand> demands, uint64_t total_count) {

@@ -16,15 +16,16 @@ inline constexpr uint64_t kMinCreditPageCount = 64;
 /// freeze is still in time if those rates halve, and leaves `boundary_delay` for the tasks to end their step.
 Duration get_flush_time_budget(Duration deadline, Duration boundary_delay);
 
-/// The most pages that a node can flush in `flush_time`, beside the manifest of the `owned_count` pages that it owns.
-uint64_t get_max_credit(double drain_rate, Duration flush_time, uint64_t owned_count);
+/// The most pages that a node can flush in `flush_time`, beside a manifest of `manifest_size` bytes.
+uint64_t get_max_credit(double drain_rate, Duration flush_time, uint64_t manifest_size);
 
 /// Follows a noisy estimate of a limit in steps, so that the limit is constant while the estimate only jitters.
 /// The value never exceeds 1.2 times the estimate.
 class StableLimit {
  public:
   uint64_t get_value() const { return value_; }
-  void update(uint64_t estimate);
+  /// Returns whether the value changed.
+  bool update(uint64_t estimate);
 
  private:
   uint64_t value_ = 0;

@@ -47,8 +47,11 @@ Future<> Broadcaster::publish() {
 }
 
 Future<> Broadcaster::commit_and_publish(RecordWriter::Mutation mutation) {
+  const TimePoint start_time = router_.get_clock().now();
   co_await writer_.update(std::move(mutation));
   co_await publish();
+  const Duration sample = router_.get_clock().now() - start_time;
+  commit_time_ = std::min(sample, std::exchange(previous_commit_time_, sample));
   co_return Ok{};
 }
 

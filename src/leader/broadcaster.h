@@ -14,6 +14,8 @@ class Broadcaster : public AsyncScope {
   Future<> publish();
   /// Commits `mutation`, then publishes.
   Future<> commit_and_publish(RecordWriter::Mutation mutation);
+  /// The duration of the faster of the last two such calls, so that one that waited for a dead node does not count.
+  Duration get_commit_time() const { return commit_time_; }
   /// The newest version that `publish` has completed.
   uint64_t get_published_version() const { return published_version_; }
 
@@ -92,6 +94,8 @@ class Broadcaster : public AsyncScope {
   RecordWriter& writer_;
   Monitor& monitor_;
   uint64_t published_version_ = 0;
+  Duration commit_time_{};
+  Duration previous_commit_time_ = kForever;
 };
 
 }  // namespace floe

@@ -12,8 +12,10 @@ namespace {
 /// Up to this many holders, most stripes need the slowest of them.
 constexpr size_t kMaxLockstepHolderCount = 12;
 /// The fraction of the disks' rate that a flush attains: batches are not all full, nor queues all equal.
-constexpr double kDiskEfficiency = 0.9;
+constexpr double kDiskEfficiency = 0.88;
 constexpr double kPredictionMargin = 1.05;
+/// The time that the first stripe takes to reach the disks, and the last to be acknowledged.
+constexpr Duration kPipelineLatency = 70ms;
 
 }  // namespace
 
@@ -78,12 +80,13 @@ Duration predict_flush_time(const LeaderContext& context) {
   std::vector<FlushLoad> loads;
   for (const NodeId node : nodes) {
     const wire::NodeReportT& report = context.monitor.get_report(node);
-    loads.push_back({.byte_count = static_cast<double>(report.dirty_count * kPageSize),
+    loads.push_back({.byte_count = static_cast<double>(report.dirty_count * kPageSize + report.manifest_bytes),
                      .drain_rate = std::max(1.0, report.drain_rate),
                      .shared_drain_rate = std::max(1.0, report.shared_drain_rate)});
   }
   const double seconds = predict_drain_seconds(std::move(loads), get_cluster_drain_rate(context));
-  const Duration protocol_time = 250ms + 1ms * nodes.size();
+  // A cut commits twice, and its broadcasts, manifests and root take about as long as a third commit.
+  const Duration protocol_time = kPipelineLatency + 1ms * nodes.size() + 3 * context.broadcaster.get_commit_time();
   return from_seconds(seconds * kPredictionMargin) + protocol_time;
 }
 

@@ -1,5 +1,7 @@
 #include "leader/credit_granter.h"
 
+#include <spdlog/spdlog.h>
+
 #include <limits>
 
 #include "base/pages.h"
@@ -36,8 +38,11 @@ void CreditGranter::add_grants(wire::HeartbeatT& heartbeat) {
   }
 
   const Duration flush_time = get_flush_time_budget(context_.options.deadline, get_boundary_delay(context_));
-  time_limit_.update(
-      std::max(get_max_credit(get_cluster_drain_rate(context_), flush_time, 0), kMinCreditPageCount * nodes.size()));
+  const double drain_rate = get_cluster_drain_rate(context_);
+  if (time_limit_.update(std::max(get_max_credit(drain_rate, flush_time, 0), kMinCreditPageCount * nodes.size()))) {
+    spdlog::info("the cluster can flush {} dirty pages in time, at {:.2f} MB/s", time_limit_.get_value(),
+                 drain_rate / 1e6);
+  }
   const double space_limit =
       static_cast<double>(measure_disk_space(context_).writable_bytes) / get_amplification(context_) / kPageSize;
   const std::vector<uint64_t> counts =

@@ -23,7 +23,7 @@ constexpr double kMaxBatchSize = 8 << 20;
 /// A batch with less than this much transfer time measures only the latency.
 constexpr double kMinSampleSeconds = 0.005;
 /// The weight of the earlier samples in the mean, which limits how fast the estimate rises.
-constexpr double kHistoryWeight = 0.7;
+constexpr double kHistoryWeight = 0.75;
 /// Keeps the rates finite on a disk that takes no time.
 constexpr double kMinSeconds = 1e-4;
 
@@ -43,7 +43,9 @@ Future<> DiskRateMeter::probe_disk(Disk& disk, uint64_t size_limit) {
   if (!result) {
     spdlog::warn("the disk probe failed, so the write rate starts at {:.0f} B/s: {}", rate_, result.error().message);
   }
-  probed_rate_ = rate_;
+  probed_rate_ = previous_sample_ = rate_;
+  history_seconds_ = kProbeDuration / 1.0s;
+  history_bytes_ = rate_ * history_seconds_;
   static_cast<void>(co_await disk.remove_file(kProbeFileName).as_result());
   co_return Ok{};
 }
@@ -110,7 +112,8 @@ void DiskRateMeter::add_sample(double byte_count, double seconds) {
     history_bytes_ = kHistoryWeight * history_bytes_ + sampled_bytes_;
     history_seconds_ = kHistoryWeight * history_seconds_ + sampled_seconds_;
     const double sample = std::exchange(sampled_bytes_, 0) / std::exchange(sampled_seconds_, 0);
-    rate_ = std::min(sample, history_bytes_ / history_seconds_);
+    // One slow sample is more often a descheduled process than a slower disk.
+    rate_ = std::min(std::max(sample, std::exchange(previous_sample_, sample)), history_bytes_ / history_seconds_);
   }
 }
 

@@ -43,6 +43,7 @@ class DiskRateMeter : public AsyncScope {
 
   double sampled_bytes_ = 0;
   double sampled_seconds_ = 0;
+  double previous_sample_ = 0;
   double history_bytes_ = 0;
   double history_seconds_ = 0;
 };

@@ -24,7 +24,7 @@ constexpr double kDrainRateMargin = 0.9;
 constexpr size_t kProbePeerCount = 4;
 constexpr uint64_t kMinProbeSize = uint64_t{64} << 10;
 constexpr uint64_t kMaxProbeSize = uint64_t{4} << 20;
-constexpr double kProbeSeconds = 0.06;
+constexpr double kProbeSeconds = 0.1;
 constexpr Duration kProbeTimeout = 10s;
 /// After this gap a throttled link does not make up for an earlier stall, and sends at most `kLinkBurst` ahead.
 constexpr Duration kProbeGap = 25ms;
@@ -195,18 +195,20 @@ Future<> StripeWriter::probe_drain_rate() {
   std::erase_if(peers, [this](NodeId peer) { return peer == client_.get_self() || client_.is_suspected(peer); });
   // Each node sends to its successors in the set, so simultaneous probes load every link equally.
   peers.resize(std::min(peers.size(), kProbePeerCount));
-  // The first transfer opens the links. Of the others the fastest counts, since the
-  // probes of other nodes delay some.
+  // The first transfer opens the links, and short ones measure only a burst. Of the last two the faster counts, since
+  // the probes of other nodes delay some.
   std::optional<double> rate;
+  double previous_rate = 0;
   for (uint64_t size = kMinProbeSize; !peers.empty() && size <= kMaxProbeSize; size *= 2) {
     const Result<double> seconds = co_await time_transfer(peers, size).as_result();
     if (!seconds) {
       break;
     }
     if (size > kMinProbeSize) {
-      rate = std::max(rate.value_or(0), static_cast<double>(size) / *seconds);
+      const double sample = static_cast<double>(size) / *seconds;
+      rate = std::max(sample, std::exchange(previous_rate, sample));
     }
-    if (rate && static_cast<double>(size) / *rate >= kProbeSeconds) {
+    if (size > 2 * kMinProbeSize && static_cast<double>(size) / *rate >= kProbeSeconds) {
       break;
     }
   }

@@ -12,6 +12,8 @@ constexpr double kInitialStripeCount = 4;
 constexpr Duration kIdleResetDelay = 1s;
 constexpr Duration kMinSampleDuration = 800ms;
 constexpr uint32_t kMinSampleStripeCount = 8;
+/// A sample below this fraction of the path rate replaces it. Any other is averaged with it, as noise.
+constexpr double kSlowdownFraction = 0.75;
 
 }  // namespace
 
@@ -79,10 +81,9 @@ void WriteWindow::measure_path(const Completion& completion, bool is_window_full
   }
   const double rate = static_cast<double>(total.byte_count) / to_seconds(elapsed);
   const bool is_limited_by_others = total.is_contended && 2 * total.disk_latency > total.latency;
-  if (!path_rate_ || rate > *path_rate_) {
-    path_rate_ = (path_rate_.value_or(rate) + rate) / 2;
-  } else if (!is_limited_by_others) {
-    path_rate_ = rate;
+  if (!path_rate_ || rate > *path_rate_ || !is_limited_by_others) {
+    const bool has_slowed = rate < kSlowdownFraction * path_rate_.value_or(rate);
+    path_rate_ = has_slowed ? rate : (path_rate_.value_or(rate) + rate) / 2;
   }
   sample_ = Sample{.start = clock_.now()};
 }

@@ -54,7 +54,7 @@ class Writers:
         readers = {node: start_workload(self.cluster, node, "verify", **self.ranges[node]) for node in counts}
         for node, reader in readers.items():
             version = reader.wait()["versions"][0]
-            assert version - counts[node] in (0, 1), f"node {node} made {counts[node]} writes, but {version} are present"
+            assert version - counts[node] in (0, 1), f"node {node} made {counts[node]} writes, not {version}"
 
 
 def get_segment_sizes(cluster: LocalCluster) -> dict[Path, int]:
@@ -107,6 +107,6 @@ def sample_dirty_bytes(writers: Writers) -> list[DirtySample]:
         stored_blocks = [blocks[path][: size // PAGE_SIZE] for path, size in sizes.items()]
         for node, count in counts.items():
             stored_count = count_stored_pages(stored_blocks, writers.first_pages[node], count)
-            limit = max(status["nodes"][node]["dirty_limit_bytes"] for status in statuses[index : index + 2])
+            limit = max(statuses[index + offset]["nodes"][node]["dirty_limit_bytes"] for offset in (0, 1))
             samples.append(DirtySample(node, (count - stored_count) * PAGE_SIZE, limit))
     return samples
