@@ -89,7 +89,7 @@ def measure_freezes(arguments: argparse.Namespace) -> bool:
         f"predicted / real: lowest {ratios[0]:.2f}, median {statistics.median(ratios):.2f}, highest {ratios[-1]:.2f}; "
         f"{sum(ratio < 1 for ratio in ratios)} below 1"
     )
-    return timely_count == len(results)
+    return bool(timely_count == len(results))
 
 
 def measure_fitting_speed(arguments: argparse.Namespace) -> bool:

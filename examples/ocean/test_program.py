@@ -1,6 +1,5 @@
 """Tests of the floe-ocean program's files, messages and exit codes, with --reference."""
 
-import os
 import re
 import subprocess
 from dataclasses import dataclass, field, replace
@@ -11,7 +10,8 @@ import netCDF4
 import numpy as np
 import pytest
 
-PROGRAM = Path(os.environ.get("FLOE_BUILD_DIRECTORY", Path(__file__).parents[2] / "build")).resolve() / "bin/floe-ocean"
+from harness import get_program
+
 DATA_DIRECTORY = Path("/usr/share/ferret-vis/data")
 LONGITUDES = np.arange(2.5, 360, 5)
 LATITUDES = np.arange(-87.5, 90, 5)
@@ -62,7 +62,7 @@ WINDS = InputFile({"u10": RANDOM.integers(-9, 9, SHAPE), "v10": RANDOM.integers(
 
 def run_program(directory: Path, *arguments: str, **options: Any) -> "subprocess.CompletedProcess[str]":
     options = {"relief": "relief.nc", "winds": "winds.nc", "steps": 30, "output": "out.nc"} | options
-    command = [str(PROGRAM), *arguments]
+    command = [str(get_program("floe-ocean")), *arguments]
     for name, value in options.items():
         command += [] if value is None else [f"--{name.replace('_', '-')}", str(value)]
     return subprocess.run(command, cwd=directory, capture_output=True, text=True, check=False)

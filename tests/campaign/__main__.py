@@ -52,7 +52,8 @@ def run_rounds(target: Target, arguments: argparse.Namespace) -> None:
     target.require_progress()
     target.save_checkpoint()
     end_time = time.monotonic() + arguments.seconds
-    for index, name in enumerate(itertools.islice(draw_scenarios(arguments.scenarios, arguments.seed), arguments.rounds)):
+    names = itertools.islice(draw_scenarios(arguments.scenarios, arguments.seed), arguments.rounds)
+    for index, name in enumerate(names):
         if time.monotonic() > end_time:
             break
         target.log_message(f"== round {index}: {name}")
