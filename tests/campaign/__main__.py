@@ -76,7 +76,7 @@ def run_campaign(arguments: argparse.Namespace, network: Network, output_directo
                 return []
             except (AssertionError, OSError, subprocess.SubprocessError) as error:
                 traceback.print_exc(file=sys.stdout)
-                target.log_message(f"status: {target.get_status()}")
+                target.log_message(f"status: {target.format_status()}")
                 return [Violation("no-progress", str(error))]
             finally:
                 for path in cluster.directory.glob("node*/log"):

@@ -8,7 +8,6 @@ from collections.abc import Callable, Iterator, Sequence
 
 from campaign.job import check_job_result, start_job
 from campaign.target import Target
-from harness import wait_until
 
 DEADLINE_SECONDS = 30.0
 JOB_STEP_COUNT = 200
@@ -57,12 +56,6 @@ class Round:
             yield
             future.result()
 
-    def _thaw_if_frozen(self) -> None:
-        """A racing freeze may have completed, also if its result was unknown."""
-        wait_until(lambda: self._target.get_status()["state"] not in ("freezing", "unavailable"), "the freeze ends")
-        if self._target.get_status()["state"] == "frozen":
-            self._target.require_success("thaw", self._recording.thaw_space())
-
     def _copy_old_disks(self, nodes: Sequence[int], disks: Sequence[str]) -> None:
         for node, disk in zip(nodes, disks):
             if disk == "old":
@@ -88,7 +81,7 @@ class Round:
                 with self._race_freeze(0.5):
                     self._run_load()
                 self._target.require_success("restore", self._recording.restore_cut())
-                self._thaw_if_frozen()
+                self._target.wait_for_state(may_restore=False)
 
     def run_detach(self) -> None:
         nodes, is_frozen = self._draw_nodes(), self._random.random() < 0.2
@@ -103,7 +96,7 @@ class Round:
             self._target.kill_machines(nodes)
             self._target.cluster.wipe_disks(*nodes)
             self._target.nodes = [node for node in self._target.nodes if node not in nodes]
-            self._thaw_if_frozen()
+            self._target.wait_for_state(may_restore=False)
             self._target.require_progress()
             verification = self._target.cluster.run_json("verify")
             assert verification["damaged_fragment_count"] == 0, f"a cut needs a detached node: {verification}"
@@ -135,7 +128,6 @@ class Round:
             generation = self._target.get_status()["generation"]
             with self._race_freeze(0.4), outage:
                 time.sleep(duration)
-            self._thaw_if_frozen()
             self._target.wait_for_state(may_restore=False)
             assert is_long or self._target.get_status()["generation"] == generation, "a short outage caused a rollback"
 
@@ -147,11 +139,14 @@ class Round:
         )
         with outage:
             time.sleep(self._draw_duration(self._random.random() < 0.5))
-            self._target.require_success("restore", self._recording.restore_cut(without=nodes))
-            self._recording.wait_for_progress(set(self._target.nodes) - set(nodes))
+            self._restore_without(nodes)
         self._run_load()
         self._target.kill_machines(nodes)
         self._restart_nodes(nodes)
+
+    def _restore_without(self, nodes: Sequence[int]) -> None:
+        self._target.require_success(f"restore without {nodes}", self._recording.restore_cut(without=nodes))
+        self._recording.wait_for_progress(set(self._target.nodes) - set(nodes))
 
     def _restart_nodes(self, nodes: Sequence[int]) -> None:
         self._target.require_success(f"restart {nodes}", self._recording.join_nodes(nodes))
@@ -173,11 +168,11 @@ class Round:
             for node, disk in zip(nodes, disks):
                 self._target.replace_disk(node, disk)
             if restores_first:
-                self._target.require_success("restore", self._recording.restore_cut(without=nodes))
-                self._recording.wait_for_progress(set(self._target.nodes) - set(nodes))
-            self._restart_nodes(nodes)
-            self._thaw_if_frozen()
-            self._target.wait_for_state(may_restore=not restores_first)
+                self._restore_without(nodes)
+            with concurrent.futures.ThreadPoolExecutor() as executor:
+                restart = executor.submit(self._restart_nodes, nodes)  # It may wait for the restore.
+                self._target.wait_for_state(may_restore=not restores_first)
+                restart.result()
 
     def run_rollback(self) -> None:
         """Only a job writes, so it must finish without the killed nodes and without the operator."""

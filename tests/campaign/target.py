@@ -48,6 +48,11 @@ class Target:
         status = self.cluster.run_json("status", exit_code=None, timeout=RECOVERY_TIMEOUT_SECONDS)
         return {"state": "unavailable", "nodes": [], **status}
 
+    def format_status(self) -> str:
+        status = self.get_status()
+        states = {node["id"]: node["state"] for node in status["nodes"]}
+        return f"{status['state']} ({status.get('reason', status.get('error'))}), nodes {states}, {status.get('jobs')}"
+
     # Faults
 
     @contextlib.contextmanager
@@ -121,17 +126,21 @@ class Target:
         return self.require_success("checkpoint", self.recording.save_cut("checkpoint"))
 
     def wait_for_state(self, may_restore: bool) -> None:
-        """Waits until the cluster runs with all its nodes. With `may_restore`, restores once if it is degraded."""
+        """Waits until the cluster runs with all its nodes, and thaws it if a racing freeze has completed.
+
+        With `may_restore`, restores once if it is degraded.
+        """
         deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
         while True:
             status = self.get_status()
             states = {node["id"]: node["state"] for node in status["nodes"]}
             if status["state"] == "running" and all(states.get(node) == "active" for node in self.nodes):
                 return
-            summary = f"{status['state']} ({status.get('reason', status.get('error'))}), nodes {states}"
-            assert time.monotonic() < deadline, f"no recovery: the cluster is {summary}"
-            if may_restore and status["state"] == "degraded":
-                self.log_message(summary)
+            assert time.monotonic() < deadline, f"no recovery: the cluster is {self.format_status()}"
+            if status["state"] == "frozen":
+                self.log_message(f"thaw: {self.recording.thaw_space()}")
+            elif may_restore and status["state"] == "degraded":
+                self.log_message(self.format_status())
                 self.require_success("restore", self.recording.restore_cut())
                 may_restore = False
             time.sleep(0.2)
