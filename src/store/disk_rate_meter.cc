@@ -23,7 +23,7 @@ constexpr double kMaxBatchSize = 8 << 20;
 /// A batch with less than this much transfer time measures only the latency.
 constexpr double kMinSampleSeconds = 0.005;
 /// The weight of the earlier samples in the mean, which limits how fast the estimate rises.
-constexpr double kHistoryWeight = 0.75;
+constexpr double kHistoryWeight = 0.7;
 /// Keeps the rates finite on a disk that takes no time.
 constexpr double kMinSeconds = 1e-4;
 
