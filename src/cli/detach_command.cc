@@ -73,26 +73,71 @@ std::vector<NodeId> select_detached_nodes(const wire::DetachReplyT& reply) {
   return nodes;
 }
 
+/// Returns a line for each reason.
+std::string describe_failures(const wire::DetachReplyT& reply) {
+  std::map<std::string, std::vector<NodeId>> nodes_by_reason;
+  for (const auto& result : reply.nodes) {
+    if (!result->is_detached) {
+      nodes_by_reason[result->reason].push_back(result->id);
+    }
+  }
+  std::string text;
+  for (const auto& [reason, nodes] : nodes_by_reason) {
+    text += fmt::format("node {} must stay on: {}\n", format_node_list(nodes), reason);
+  }
+  return text;
+}
+
+double get_longest_seconds(const wire::DetachReplyT& reply) {
+  double seconds = 0;
+  for (const auto& result : reply.nodes) {
+    seconds = std::max(seconds, result->is_detached ? result->seconds : 0);
+  }
+  return seconds;
+}
+
+void print_admission(const wire::DetachReplyT& admission) {
+  print_message(fmt::format("{}detaching node {}, in about {:.1f} s", describe_failures(admission),
+                            format_node_list(select_detached_nodes(admission)), get_longest_seconds(admission)));
+}
+
+/// Replaces the predictions in `admission`, which answers `request` of time `start`, with the results.
+Result<> wait_for_admitted_nodes(ClusterClient& client, wire::DetachRequestT request, TimePoint start,
+                                 wire::DetachReplyT& admission) {
+  const double elapsed_seconds = to_seconds(get_time() - start);
+  request.nodes = select_detached_nodes(admission);
+  if (request.deadline_seconds > 0) {
+    request.deadline_seconds = std::max(request.deadline_seconds - elapsed_seconds, 1e-3);
+  }
+  DetachProgress progress(client, request.nodes);
+  const auto update_progress = [&] {
+    progress.update();
+    return Ok{};
+  };
+  const Result<wire::DetachReplyT> reply =
+      client.call_with_deadline<wire::DetachReplyT>(request, {.is_idempotent = true, .poll = update_progress});
+  FLOE_RETURN_IF_ERROR(reply);
+  for (const auto& result : reply->nodes) {
+    const auto entry = std::ranges::find(admission.nodes, result->id, [](const auto& node) { return node->id; });
+    if (entry != admission.nodes.end()) {
+      **entry = *result;
+      (*entry)->seconds += elapsed_seconds;
+    }
+  }
+  return Ok{};
+}
+
 Report report_detach(const wire::DetachRequestT& request, const wire::DetachReplyT& reply) {
   const std::vector<NodeId> detached = select_detached_nodes(reply);
   Report report{
       .exit_code = detached.size() == request.nodes.size() ? ExitCode::kSuccess : ExitCode::kFailure,
       .json = {{"nodes", convert_to_json_array(reply.nodes, convert_result_to_json)}, {"dry_run", request.is_dry_run}}};
-  std::map<std::string, std::vector<NodeId>> failed_nodes_by_reason;
-  double seconds = 0;
-  for (const auto& result : reply.nodes) {
-    if (result->is_detached) {
-      seconds = std::max(seconds, result->seconds);
-    } else {
-      failed_nodes_by_reason[result->reason].push_back(result->id);
-    }
-  }
   report.text = fmt::format("{} of {} {}", detached.size(), format_count(request.nodes.size(), "node"),
                             request.is_dry_run ? "can detach" : "detached");
-  report.text += detached.empty() ? "\n" : fmt::format(" in {:.2f} s: node {}\n", seconds, format_node_list(detached));
-  for (const auto& [reason, nodes] : failed_nodes_by_reason) {
-    report.text += fmt::format("node {} must stay on: {}\n", format_node_list(nodes), reason);
+  if (!detached.empty()) {
+    report.text += fmt::format(" in {:.2f} s: node {}", get_longest_seconds(reply), format_node_list(detached));
   }
+  report.text += "\n" + describe_failures(reply);
   return report;
 }
 
@@ -115,20 +160,22 @@ Result<Report> detach_nodes(const ClusterDirectory& cluster, const wire::DetachR
     return report_detach_error(request, exist.error(), 0s);
   }
   ClusterClient client(cluster, request.nodes);
-  DetachProgress progress(client, request.nodes);
-  const auto update_progress = [&] {
-    progress.update();
-    return Ok{};
-  };
+  wire::DetachRequestT admission = request;
+  admission.is_admission_only = !request.is_dry_run;
   // A request for a node that is leaving joins the earlier one, so it can be repeated if the relaying node leaves too.
-  const Result<wire::DetachReplyT> reply =
-      client.call_with_deadline<wire::DetachReplyT>(request, {.is_idempotent = true, .poll = update_progress});
+  Result<wire::DetachReplyT> reply =
+      client.call_with_deadline<wire::DetachReplyT>(admission, {.activity = "checking", .is_idempotent = true});
   if (!reply) {
     return report_detach_error(request, reply.error(), get_time() - start);
   }
-  if (!request.is_dry_run) {
-    FLOE_RETURN_IF_ERROR(cluster.set_absent(select_detached_nodes(*reply), true));
+  if (request.is_dry_run || select_detached_nodes(*reply).empty()) {
+    return report_detach(request, *reply);
   }
+  print_admission(*reply);
+  if (const Result<> result = wait_for_admitted_nodes(client, request, start, *reply); !result) {
+    return report_detach_error(request, result.error(), get_time() - start);
+  }
+  FLOE_RETURN_IF_ERROR(cluster.set_absent(select_detached_nodes(*reply), true));
   return report_detach(request, *reply);
 }
 

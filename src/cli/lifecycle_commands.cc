@@ -6,9 +6,12 @@
 #include "cli/cluster_client.h"
 #include "cli/cut_commands.h"
 #include "cli/detach_command.h"
+#include "cli/files.h"
 #include "cli/process_groups.h"
 #include "cli/readiness.h"
 #include "cli/status_command.h"
+#include "control/cluster_record.h"
+#include "control/cut_format.h"
 
 namespace floe::cli {
 namespace {
@@ -122,6 +125,23 @@ Result<> check_is_local(const ClusterDirectory& cluster) {
   return Ok{};
 }
 
+/// Returns the nodes that left cleanly according to the newest seal on the cluster's disks. A node may have left on
+/// SIGTERM or on a low battery, with no command to record that.
+std::vector<NodeId> list_sealed_detached_nodes(const ClusterDirectory& cluster) {
+  ClusterRecord newest;
+  for (const NodeId node : cluster.list_nodes()) {
+    const Result<std::string> bytes = read_text_file(cluster.get_disk_directory(node) / kSealFileName);
+    Result<wire::SealT> seal = bytes ? decode_seal(Buffer::copy_from(std::as_bytes(std::span(*bytes)))) : bytes.error();
+    if (seal && seal->record &&
+        std::pair(seal->record->term, seal->record->version) > std::pair(newest.term, newest.version)) {
+      newest = std::move(*seal->record);
+    }
+  }
+  return list_members(newest, [](const auto& member) {
+    return member.state == wire::MemberState::kDetached && member.process_id != 0;
+  });
+}
+
 }  // namespace
 
 Result<wire::StatusReplyT> create_cluster(NodeLauncher& launcher, const UpOptions& options) {
@@ -142,17 +162,22 @@ Result<wire::StatusReplyT> create_cluster(NodeLauncher& launcher, const UpOption
 Result<wire::StatusReplyT> power_on_cluster(NodeLauncher& launcher, const UpOptions& options) {
   const ClusterDirectory& cluster = launcher.get_cluster();
   FLOE_RETURN_IF_ERROR(cluster.check_nodes_exist(options.absent_nodes));
+  const std::vector<NodeId> detached_nodes = list_sealed_detached_nodes(cluster);
   std::vector<NodeId> present_nodes;
   std::vector<NodeId> absent_nodes;
   for (const NodeId node : cluster.list_nodes()) {
-    const bool is_absent = cluster.is_absent(node) || contains(options.absent_nodes, node);
+    const bool is_absent =
+        cluster.is_absent(node) || contains(detached_nodes, node) || contains(options.absent_nodes, node);
     (is_absent ? absent_nodes : present_nodes).push_back(node);
   }
   if (present_nodes.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "no node is left to start without node {}",
                       format_node_list(absent_nodes));
   }
-  if (const std::vector<NodeId> running = find_running_nodes(cluster, cluster.list_nodes()); !running.empty()) {
+  // The idle process of a detached node may have outlived the cluster.
+  std::vector<NodeId> members = cluster.list_nodes();
+  std::erase_if(members, [&](NodeId node) { return contains(detached_nodes, node); });
+  if (const std::vector<NodeId> running = find_running_nodes(cluster, members); !running.empty()) {
     return make_error(ErrorCode::kConflict,
                       "the cluster in {} is already running (node {}); `floe up --node LIST` starts single nodes, and "
                       "`floe down` stops all",

@@ -4,8 +4,11 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
+#include <asio/signal_set.hpp>
 #include <csignal>
+#include <fstream>
 
 #include "base/system_error.h"
 #include "cli/node_configuration.h"
@@ -19,6 +22,7 @@
 #include "linux/tls_network.h"
 #include "linux/userfault_mapping.h"
 #include "node/node.h"
+#include "wire/task_protocol.h"
 
 namespace floe::cli {
 namespace {
@@ -100,7 +104,21 @@ Result<> run_on_linux(const NodeConfiguration& configuration, const Path& config
   FLOE_RETURN_IF_ERROR(server);
   spdlog::info("floe {}: node {} of cluster {} listens on {}", FLOE_VERSION, options.id, options.cluster_id,
                options.address);
-  return loop.run_until_ready(node.run());
+
+  const Path exit_marker = configuration.socket.native() + kExitMarkerSuffix;
+  ::unlink(exit_marker.c_str());
+  Promise<> exit;
+  const auto complete_exit = [&exit](Result<> result) { exit.set(std::move(result)); };
+  // The set stays registered after the first signal, so that a second one changes nothing.
+  asio::signal_set signals(loop.get_context(), SIGTERM);
+  signals.async_wait([&](std::error_code error, int /*signal_number*/) {
+    if (!error) {
+      std::ofstream{exit_marker};  // NOLINT(bugprone-unused-raii): only creates the file.
+      node.prepare_exit().then(complete_exit);
+    }
+  });
+  node.run().then(complete_exit);
+  return loop.run_until_ready(exit.get_future());
 }
 
 }  // namespace

@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "client/client.h"
+#include "client/termination_filter.h"
 #include "wire/task_protocol.h"
 
 namespace floe {
@@ -140,6 +141,7 @@ Result<> run_task(floe_client* client, floe_step_function step, void* user_data)
   if (state.token.exchange(*token) != 0) {
     return make_error(ErrorCode::kInvalidArgument, "floe_run_task is already running in this process");
   }
+  install_termination_filter();
   state.yield_watcher.set_token(*token);
   const absl::Cleanup end_task = [&state] {
     state.yield_watcher.stop_watching();

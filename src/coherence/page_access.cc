@@ -72,9 +72,11 @@ Future<> PageAccess::validate_range(uint64_t offset, uint64_t size) {
   co_return Ok{};
 }
 
-void PageAccess::set_stop_level(StopLevel level) {
+void PageAccess::set_stop_level(StopLevel level, bool keeps_write_access) {
   const StopLevel previous_level = std::exchange(level_, level);
-  if (level >= StopLevel::kWritesStopped && previous_level < StopLevel::kWritesStopped) {
+  if (level < StopLevel::kWritesStopped) {
+    is_write_protected_ = false;
+  } else if (!keeps_write_access && !std::exchange(is_write_protected_, true)) {
     pages_.write_protect(kWholeSpace);
   }
   if (level > previous_level) {

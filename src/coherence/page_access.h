@@ -45,7 +45,8 @@ class PageAccess : public AsyncScope {
   /// Retries the requests that wait for a stop to end, for the lease or for the write gate.
   void retry_stopped_requests();
 
-  void set_stop_level(StopLevel level);
+  /// With `keeps_write_access`, pages that are already writable stay so at any level.
+  void set_stop_level(StopLevel level, bool keeps_write_access = false);
   /// Completes when everything that this node started, and that the current level forbids, is fully acknowledged.
   Future<> wait_until_stopped();
 
@@ -62,6 +63,7 @@ class PageAccess : public AsyncScope {
   Function<Future<>()> refresh_regions_;
   Function<bool(ClientId)> may_write_ = [](ClientId /*client*/) { return true; };
   StopLevel level_ = StopLevel::kAllStopped;
+  bool is_write_protected_ = true;
   std::vector<std::shared_ptr<AccessRequest>> stopped_requests_;
 };
 

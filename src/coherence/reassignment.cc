@@ -1,5 +1,7 @@
 #include "coherence/reassignment.h"
 
+#include <absl/container/btree_set.h>
+
 #include <algorithm>
 
 #include "coherence/region_map.h"
@@ -24,7 +26,12 @@ Result<> validate_extents(const std::vector<Extent>& extents) {
 
 Reassignment::Reassignment(wire::Router& router, Generation generation, const HomeMap& homes, LocalPages& pages,
                            FrameCache& cache, Directory& directory)
-    : messenger_(router, generation), homes_(homes), pages_(pages), cache_(cache), directory_(directory) {
+    : messenger_(router, generation),
+      clock_(router.get_clock()),
+      homes_(homes),
+      pages_(pages),
+      cache_(cache),
+      directory_(directory) {
   messenger_.serve<wire::HandoverT>(
       [this](NodeId /*sender*/, const auto& handover) -> Future<> { return receive_handover(handover); });
 }
@@ -51,6 +58,53 @@ Future<> Reassignment::restore(NodeId saved_by, std::vector<wire::OwnedExtent> o
     }
   }
   return send_to_homes(directory, owned);
+}
+
+Future<> Reassignment::prepare(std::vector<NodeId> homes, bool is_departing) {
+  HomeMap next_homes;
+  next_homes.set_homes(std::move(homes));
+  absl::btree_set<NodeId> destinations;
+  for (const wire::DirectoryExtent& extent : directory_.list_extents()) {
+    destinations.insert(next_homes.get_page_home(extent.first_page()));
+  }
+  if (is_departing) {
+    for (const wire::OwnedExtent& extent : list_owned_extents()) {
+      destinations.insert(next_homes.get_page_home(extent.first_page()));
+    }
+  }
+  std::vector<Future<>> steps;
+  for (const NodeId destination : destinations) {
+    steps.push_back(messenger_.call(destination, wire::HandoverT(), kHandoverTimeout));
+  }
+  if (is_departing) {
+    steps.push_back(free_clean_frames());
+  }
+  co_await wait_for_all(std::move(steps));
+  co_return Ok{};
+}
+
+Future<> Reassignment::free_clean_frames() {
+  constexpr uint64_t kPagesPerTurn = 2048;
+  const auto is_evictable = [](PageIndex /*page*/, const PageEntry& entry) {
+    return entry.is_resident && entry.is_idle() &&
+           (entry.storage == Storage::kClean || entry.storage == Storage::kZero);
+  };
+  const std::vector<PageRun> candidates = pages_.table.find_runs(kWholeSpace, is_evictable);
+  uint64_t freed_count = 0;
+  for (const PageRun candidate : candidates) {
+    for (PageIndex first = candidate.first; first < candidate.end(); first += kPagesPerTurn) {
+      const PageRun part{first, std::min(kPagesPerTurn, candidate.end() - first)};
+      for (const PageRun run : pages_.table.find_runs(part, is_evictable)) {
+        cache_.drop(run);
+      }
+      // The node still serves the others.
+      if (freed_count += part.count; freed_count >= kPagesPerTurn) {
+        freed_count = 0;
+        co_await sleep_for(clock_, 1us);
+      }
+    }
+  }
+  co_return Ok{};
 }
 
 Future<> Reassignment::reassign(std::vector<NodeId> departing_nodes) {

@@ -23,17 +23,23 @@ class Reassignment : public AsyncScope {
   Future<> restore(NodeId saved_by, std::vector<wire::OwnedExtent> owned, std::vector<wire::DirectoryExtent> directory,
                    std::vector<NodeId> present_nodes);
 
+  /// Shortens a later `reassign` to `homes`, while the cluster runs: opens the links to the new homes, and on a
+  /// departing node, which starts no more accesses, frees the frames of clean pages.
+  Future<> prepare(std::vector<NodeId> homes, bool is_departing);
+
   /// Applies a new set of homes, and removes every reference to `departing_nodes`, which is sorted. If this node is one
   /// of them it has no dirty page, and afterwards no page at all.
   Future<> reassign(std::vector<NodeId> departing_nodes);
 
  private:
+  Future<> free_clean_frames();
   Future<> send_to_homes(std::span<const wire::DirectoryExtent> directory, std::span<const wire::OwnedExtent> adopted);
   Result<> receive_handover(const wire::HandoverT& handover);
   void take_ownership(const wire::OwnedExtent& extent);
   void forget_nodes(std::span<const NodeId> nodes);
 
   wire::Messenger messenger_;
+  Clock& clock_;
   const HomeMap& homes_;
   LocalPages& pages_;
   FrameCache& cache_;

@@ -12,6 +12,8 @@ namespace floe {
 /// The version of seals, cut roots and manifests.
 inline constexpr uint32_t kCutFormatVersion = 1;
 
+inline constexpr const char* kSealFileName = "seal";
+
 Buffer encode_seal(const wire::SealT& seal);
 /// Fails with kDataLoss if `bytes` are damaged, and with kInvalidArgument if they have another format version.
 Result<wire::SealT> decode_seal(const Buffer& bytes);

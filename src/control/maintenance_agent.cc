@@ -3,9 +3,22 @@
 #include "control/cut_format.h"
 
 namespace floe {
+namespace {
+
+Result<> validate_homes(const std::vector<NodeId>& homes) {
+  if (homes.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "a reassignment needs at least one home");
+  }
+  return Ok{};
+}
+
+}  // namespace
 
 MaintenanceAgent::MaintenanceAgent(wire::Router& router, Replica& replica, Participant& participant)
-    : messenger_(router, participant.get_generation()), replica_(replica), participant_(participant) {
+    : messenger_(router, participant.get_generation()),
+      clock_(router.get_clock()),
+      replica_(replica),
+      participant_(participant) {
   messenger_.serve<wire::MeasureRatesRequestT>(
       [this](NodeId /*leader*/, auto /*request*/) { return participant_.get_store().probe_drain_rate(); });
   messenger_.serve<wire::ListRootsRequestT>(
@@ -13,12 +26,15 @@ MaintenanceAgent::MaintenanceAgent(wire::Router& router, Replica& replica, Parti
   messenger_.serve<wire::MarkRequestT>([this](NodeId /*leader*/, auto request) { return mark(std::move(request)); });
   messenger_.serve<wire::SweepRequestT>([this](NodeId /*leader*/, auto request) { return sweep(request); });
   messenger_.serve<wire::DrainRequestT>(
-      [this](NodeId leader, auto request) { return drain(leader, *request.directive); });
+      [this](NodeId leader, auto request) { return drain(leader, std::move(request)); });
   messenger_.serve<wire::MigrateRequestT>(
       [this](NodeId /*leader*/, auto /*request*/) { return participant_.get_store().migrate_fragments(); });
   messenger_.serve<wire::RebalanceTasksRequestT>(
-      [this](NodeId /*leader*/, auto /*request*/) { return participant_.get_jobs().rebalance_tasks(); });
-  messenger_.serve<wire::ReassignRequestT>([this](NodeId /*leader*/, auto /*request*/) { return reassign(); });
+      [this](NodeId /*leader*/, auto /*request*/) { return rebalance_tasks(); });
+  messenger_.serve<wire::PrepareReassignmentRequestT>(
+      [this](NodeId leader, auto request) { return prepare_reassignment(leader, std::move(request)); });
+  messenger_.serve<wire::ReassignRequestT>(
+      [this](NodeId /*leader*/, auto request) { return reassign(std::move(request)); });
 }
 
 Result<> MaintenanceAgent::list_roots(Epoch epoch) {
@@ -55,23 +71,48 @@ Future<> MaintenanceAgent::sweep(wire::SweepRequestT request) {
   co_return Ok{};
 }
 
-Future<> MaintenanceAgent::drain(NodeId leader, wire::DirectiveT directive) {
-  co_await participant_.obey(leader, std::move(directive));
+Future<> MaintenanceAgent::drain(NodeId leader, wire::DrainRequestT request) {
+  // The record's placement map keeps the pages off the disks of leaving nodes.
+  co_await replica_.record_leader_contact(leader, request.record->term);
+  const std::weak_ptr<void> lifetime = get_lifetime();
+  replica_.adopt(std::move(*request.record));
+  if (lifetime.expired()) {
+    co_return make_error(ErrorCode::kConflict, "the node has left the generation");
+  }
+  co_await participant_.obey(leader, *request.directive);
   co_await participant_.get_space().get_access().wait_until_stopped();
   co_await participant_.get_space().get_writeback().flush_all();
   co_return Ok{};
 }
 
-Future<> MaintenanceAgent::reassign() {
-  co_await participant_.check_stopped(participant_.get_directive().epoch, StopLevel::kAllStopped);
-  if (!replica_.get_record().is_reassigning) {
-    co_return make_error(ErrorCode::kConflict, "the reassignment has ended");
+Future<wire::RebalanceTasksReplyT> MaintenanceAgent::rebalance_tasks() {
+  constexpr Duration kMaxWaitTime = 100ms;
+  JobService& jobs = participant_.get_jobs();
+  jobs.request_rebalance();
+  const TimePoint deadline = clock_.now() + kMaxWaitTime;
+  while (!jobs.list_former_hosts().empty() && clock_.now() < deadline) {
+    co_await sleep_for(clock_, kMaxWaitTime / 20);
   }
-  const std::vector<NodeId> departing_nodes = replica_.get_record().departing_nodes;
-  if (contains_node(departing_nodes, messenger_.get_self())) {
+  co_return wire::RebalanceTasksReplyT{.former_hosts = jobs.list_former_hosts()};
+}
+
+Future<> MaintenanceAgent::prepare_reassignment(NodeId leader, wire::PrepareReassignmentRequestT request) {
+  co_await validate_homes(request.homes);
+  co_await participant_.obey(leader, *request.directive);
+  const bool is_departing = contains_node(participant_.get_directive().departing_nodes, messenger_.get_self());
+  co_await participant_.get_space().get_reassignment().prepare(std::move(request.homes), is_departing);
+  co_return Ok{};
+}
+
+Future<> MaintenanceAgent::reassign(wire::ReassignRequestT request) {
+  co_await validate_homes(request.homes);
+  co_await participant_.check_stopped(request.epoch, StopLevel::kAllStopped);
+  if (contains_node(request.departing_nodes, messenger_.get_self())) {
     co_await participant_.get_space().get_writeback().flush_all();
+    co_await participant_.check_stopped(request.epoch, StopLevel::kAllStopped);
   }
-  co_await participant_.get_space().get_reassignment().reassign(departing_nodes);
+  participant_.get_space().set_homes(std::move(request.homes));
+  co_await participant_.get_space().get_reassignment().reassign(std::move(request.departing_nodes));
   co_await participant_.get_jobs().hand_over_jobs();
   co_return Ok{};
 }

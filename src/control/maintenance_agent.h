@@ -13,10 +13,13 @@ class MaintenanceAgent : public AsyncScope {
   Result<> list_roots(Epoch epoch);
   Future<> mark(wire::MarkRequestT request);
   Future<> sweep(wire::SweepRequestT request);
-  Future<> drain(NodeId leader, wire::DirectiveT directive);
-  Future<> reassign();
+  Future<> drain(NodeId leader, wire::DrainRequestT request);
+  Future<wire::RebalanceTasksReplyT> rebalance_tasks();
+  Future<> prepare_reassignment(NodeId leader, wire::PrepareReassignmentRequestT request);
+  Future<> reassign(wire::ReassignRequestT request);
 
   wire::Messenger messenger_;
+  Clock& clock_;
   Replica& replica_;
   Participant& participant_;
   Epoch root_epoch_ = 0;

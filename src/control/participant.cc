@@ -66,12 +66,6 @@ void Participant::handle_record_change() {
   }
   space_.set_regions(std::move(regions));
   forget_departed_nodes();
-
-  // One pass now leaves little to flush when the node is closed.
-  const bool is_leaving = replica_.find_own_member()->state == wire::MemberState::kLeaving;
-  if (!std::exchange(is_leaving_, is_leaving) && is_leaving && jobs_.get_task_count() == 0) {
-    space_.get_writeback().reduce_to(0);
-  }
 }
 
 void Participant::forget_departed_nodes() {
@@ -139,8 +133,13 @@ void Participant::apply_directive(wire::DirectiveT directive) {
   space_.get_writeback().set_eager(directive_.must_flush_eagerly);
 
   const StopLevel level = get_stop_level(directive_);
-  const bool is_closed = contains_node(directive_.closed_nodes, options_.id);
-  space_.get_access().set_stop_level(is_closed ? std::max(level, StopLevel::kWritesStopped) : level);
+  if (contains_node(directive_.departing_nodes, options_.id)) {
+    space_.get_access().set_stop_level(StopLevel::kAllStopped);
+  } else if (contains_node(directive_.closed_nodes, options_.id)) {
+    space_.get_access().set_stop_level(std::max(level, StopLevel::kWritesStopped));
+  } else {
+    space_.get_access().set_stop_level(level, directive_.keeps_write_access);
+  }
 
   if (directive_.must_hold_jobs && !previous.must_hold_jobs) {
     jobs_.hold_jobs(0s).detach();

@@ -74,7 +74,6 @@ class Participant : public AsyncScope, private JobCluster {
   std::vector<NodeId> homes_;
   std::vector<NodeId> departed_nodes_;
   std::vector<wire::Location> inherited_stripes_;
-  bool is_leaving_ = false;
 };
 
 }  // namespace floe

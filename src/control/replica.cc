@@ -7,7 +7,6 @@
 namespace floe {
 namespace {
 
-constexpr const char* kSealFileName = "seal";
 constexpr Duration kFetchTimeout = 2s;
 constexpr Duration kFetchRetryDelay = 100ms;
 

@@ -7,6 +7,7 @@
 #include "base/executor.h"
 #include "base/ids.h"
 #include "base/pages.h"
+#include "base/result.h"
 
 namespace floe {
 
@@ -34,6 +35,9 @@ class PageMapping {
   /// Ends the current generation: frees every frame, and makes every access by an existing client raise SIGBUS.
   /// New clients belong to `generation`; with kAnyGeneration, none can attach.
   virtual void reset(Generation generation) = 0;
+  /// Makes the open and all later calls of the attached clients fail with `error`, and not as rolled back. A `reset`
+  /// follows.
+  virtual void disconnect_clients(const Error& /*error*/) {}
 
   /// A clock that also runs while the machine is suspended.
   virtual Duration read_lease_clock() const = 0;

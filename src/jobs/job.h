@@ -40,6 +40,8 @@ class Job : public AsyncScope {
   bool is_stopped() const { return runtime_.is_stopped; }
   bool is_assigning() const { return is_assigning_; }
   bool is_rebalancing() const { return runtime_.is_rebalance_requested || is_assigning_; }
+  /// The nodes that may have a process of the job, in ascending order.
+  std::vector<NodeId> get_hosts() const;
   /// Whether the job has a host that is not among the ascending `nodes`.
   bool has_host_outside(const std::vector<NodeId>& nodes) const;
 
@@ -88,7 +90,6 @@ class Job : public AsyncScope {
 
   // job_assignment.cc: placement.
   void set_hosts(const std::vector<NodeId>& hosts);
-  std::vector<NodeId> get_hosts() const;
   /// Returns the tasks with their new nodes.
   Result<std::vector<wire::TaskRecord>> plan_placement() const;
   void place_job();

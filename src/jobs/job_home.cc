@@ -196,6 +196,21 @@ Future<> JobHome::hand_over_job(std::string name) {
   co_return Ok{};
 }
 
+void JobHome::request_rebalance() {
+  for (const auto& [name, job] : jobs_) {
+    job->request_rebalance();
+  }
+}
+
+std::vector<NodeId> JobHome::list_former_hosts() const {
+  const std::vector<NodeId> task_hosts = cluster_.get_task_hosts();
+  std::vector<NodeId> former_hosts;
+  for (const auto& [name, job] : jobs_) {
+    std::ranges::set_difference(job->get_hosts(), task_hosts, std::back_inserter(former_hosts));
+  }
+  return former_hosts;
+}
+
 Future<> JobHome::rebalance_tasks() {
   const TimePoint optional_move_deadline = clock_.now() + kOptionalMoveTimeout;
   std::optional<std::vector<NodeId>> planned_hosts;

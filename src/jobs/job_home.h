@@ -30,6 +30,8 @@ class JobHome : public AsyncScope {
   Future<> restore_jobs(Buffer snapshot, bool is_paused);
   Future<> hand_over_jobs();
   Future<> rebalance_tasks();
+  void request_rebalance();
+  std::vector<NodeId> list_former_hosts() const;
   std::vector<wire::JobSummaryT> list_jobs() const;
 
   void handle_arrival(NodeId host, wire::BarrierArrivalT arrival);

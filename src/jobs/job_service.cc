@@ -45,6 +45,10 @@ Future<> JobService::hand_over_jobs() { return home_->hand_over_jobs(); }
 
 Future<> JobService::rebalance_tasks() { return home_->rebalance_tasks(); }
 
+void JobService::request_rebalance() { home_->request_rebalance(); }
+
+std::vector<NodeId> JobService::list_former_hosts() const { return home_->list_former_hosts(); }
+
 void JobService::handle_client_closed(ClientId client) { forwarder_->handle_client_closed(client); }
 
 std::vector<wire::JobSummaryT> JobService::list_jobs() const { return home_->list_jobs(); }

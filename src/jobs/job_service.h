@@ -51,6 +51,10 @@ class JobService : public AsyncScope {
   /// exited and their output is at the home. No job then sends to, or waits for, a node that is no task host.
   /// It waits only a few seconds for a move that merely evens the load, which then happens later.
   Future<> rebalance_tasks();
+  /// Starts the same moves, and does not wait. May be repeated at any time.
+  void request_rebalance();
+  /// The nodes that are no task hosts, but that a job whose home is this node still uses. A node may occur twice.
+  std::vector<NodeId> list_former_hosts() const;
 
   void handle_client_closed(ClientId client);
 

@@ -15,6 +15,13 @@ Future<> Broadcaster::publish() {
   if (published_version_ >= writer_.get_record().version) {
     co_return Ok{};
   }
+  // Callers that need the same version share one broadcast.
+  if (const uint64_t version = writer_.get_record().version; std::exchange(started_version_, version) == version) {
+    while (published_version_ < version) {
+      co_await published_.wait();
+    }
+    co_return Ok{};
+  }
   wire::PublishRequestT request;
   request.record = std::make_unique<ClusterRecord>(writer_.get_record());
   std::vector<NodeId> unsealed_nodes = list_attached_nodes(*request.record);
@@ -39,6 +46,7 @@ Future<> Broadcaster::publish() {
     }
     if (sealed_count >= required_count && !is_any_slow) {
       published_version_ = std::max(published_version_, request.record->version);
+      published_.notify_all();
     } else {
       co_await sleep_for(router_.get_clock(), kRetryDelay);
     }

@@ -96,6 +96,8 @@ class Broadcaster : public AsyncScope {
   uint64_t published_version_ = 0;
   Duration commit_time_{};
   Duration previous_commit_time_ = kForever;
+  uint64_t started_version_ = 0;
+  Condition published_;
 };
 
 }  // namespace floe

@@ -23,8 +23,15 @@ double get_amplification(const LeaderContext& context) {
   return get_write_amplification(*context.get_record().placement);
 }
 
+double get_amplification(const std::vector<NodeId>& holders) {
+  return get_write_amplification(plan_placement({}, {.holders = holders}));
+}
+
 double get_cluster_drain_rate(const LeaderContext& context) {
-  const std::vector<NodeId> holders = list_infrastructure_nodes(context.get_record());
+  return get_cluster_drain_rate(context, list_infrastructure_nodes(context.get_record()));
+}
+
+double get_cluster_drain_rate(const LeaderContext& context, const std::vector<NodeId>& holders) {
   double total_rate = 0;
   double lowest_rate = std::numeric_limits<double>::max();
   for (const NodeId node : holders) {
@@ -36,10 +43,10 @@ double get_cluster_drain_rate(const LeaderContext& context) {
     total_rate = std::min(total_rate, lowest_rate * static_cast<double>(holders.size()));
   }
   double link_rate = 0;
-  for (const NodeId node : list_participants(context.get_record())) {
+  for (const NodeId node : holders) {
     link_rate += context.monitor.get_report(node).shared_drain_rate;
   }
-  return std::max(std::min(kDiskEfficiency * total_rate / get_amplification(context), link_rate), 1.0);
+  return std::max(std::min(kDiskEfficiency * total_rate / get_amplification(holders), link_rate), 1.0);
 }
 
 DiskSpace measure_disk_space(const LeaderContext& context, const std::vector<NodeId>& holders) {

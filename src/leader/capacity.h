@@ -24,6 +24,10 @@ double get_amplification(const LeaderContext& context);
 /// The page bytes per second that the disks and links can make durable while every node writes. It is positive.
 double get_cluster_drain_rate(const LeaderContext& context);
 
+// The same if `holders`, which is not empty, got the new stripes.
+double get_amplification(const std::vector<NodeId>& holders);
+double get_cluster_drain_rate(const LeaderContext& context, const std::vector<NodeId>& holders);
+
 /// An upper estimate of the time from a stop until the dirty pages and the manifests are durable and the cut is sealed.
 Duration predict_flush_time(const LeaderContext& context);
 /// The longest time that a task has recently taken to reach a step boundary.

@@ -15,6 +15,8 @@ class CreditGranter : public AsyncScope {
   void add_grants(wire::HeartbeatT& heartbeat);
   /// Sends heartbeats ahead of their period, and completes when the grants reflect the demand at the time of the call.
   Future<> revise_grants();
+  /// Grants credit for only `fraction` of the cluster's drain rate, because some holders are about to leave.
+  void set_rate_fraction(double fraction) { rate_fraction_ = fraction; }
 
  private:
   struct Grant {
@@ -34,6 +36,7 @@ class CreditGranter : public AsyncScope {
   std::map<NodeId, NodeGrants> grants_;
   /// The pages that the cluster can flush in time.
   StableLimit time_limit_;
+  double rate_fraction_ = 1;
   std::vector<Promise<>> revision_waiters_;
   bool is_revising_ = false;
 };

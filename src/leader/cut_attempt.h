@@ -42,6 +42,7 @@ class CutAttempt : public AsyncScope {
   CutId get_cut() const { return *cut_; }
   /// Until this is true, the cut can never be committed once the attempt is destroyed.
   bool has_begun_commit() const { return has_begun_commit_; }
+  bool has_permit() const { return permit_ != nullptr; }
   /// Names what the attempt is waiting for.
   std::string_view get_phase() const { return phase_; }
 

@@ -163,6 +163,13 @@ Future<wire::CutReplyT> CutScheduler::run_attempt(wire::CutKind kind, TimePoint 
   co_return std::move(reply);
 }
 
+void CutScheduler::restart_checkpoint() {
+  if (attempt_ && !is_freezing_ && attempt_->has_permit() && !attempt_->has_begun_commit()) {
+    count_probe<"control.checkpoint_restarted">();
+    attempt_.reset();
+  }
+}
+
 Future<> CutScheduler::thaw() {
   if (std::exchange(is_alarmed_, false) && is_freezing_ && attempt_ && !attempt_->has_begun_commit()) {
     attempt_->abandon();

@@ -20,6 +20,9 @@ class CutScheduler : public AsyncScope {
   Future<> thaw();
   Future<wire::LeaseExportReplyT> lease_export(NodeId node, wire::LeaseExportRequestT request);
 
+  /// Makes a checkpoint or an export image that keeps other stop points waiting start again, after them.
+  void restart_checkpoint();
+
   bool is_freezing() const { return is_freezing_; }
   bool is_busy() const { return attempt_ != nullptr || is_freezing_; }
 

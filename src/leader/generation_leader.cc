@@ -15,7 +15,8 @@ GenerationLeader::GenerationLeader(const LeaderContext& context, Store& store, L
       cuts_(context, stops_, store, [this] { reclaimer_.request_sweep(); }),
       regions_(context, stops_),
       rebalancer_(context, stops_, reclaimer_),
-      membership_(context, stops_, reclaimer_, rebalancer_),
+      membership_(context, stops_, credit_, cuts_, reclaimer_, rebalancer_),
+      shutdowns_(context, stops_, cuts_, membership_),
       controllers_(context, stops_, cuts_),
       failures_(context, stops_, leases, std::move(roll_back)),
       messenger_(context.router, context.get_record().generation) {}
@@ -74,6 +75,8 @@ void GenerationLeader::serve_requests() {
       [this](NodeId /*sender*/, auto request) { return release_export(request.lease_id); });
   messenger_.serve<wire::JoinRequestT>(
       [this](NodeId sender, auto request) { return membership_.join(sender, std::move(request)); });
+  messenger_.serve<wire::PrepareExitRequestT>(
+      [this](NodeId sender, auto /*request*/) { return shutdowns_.prepare_exit(sender); });
   messenger_.serve<wire::DetachRequestT>(
       [this](NodeId /*sender*/, auto request) { return membership_.detach(std::move(request)); });
 }

@@ -5,6 +5,7 @@
 #include "leader/failure_policy.h"
 #include "leader/membership.h"
 #include "leader/region_registry.h"
+#include "leader/shutdown_coordinator.h"
 
 namespace floe {
 
@@ -37,6 +38,7 @@ class GenerationLeader : public AsyncScope {
   RegionRegistry regions_;
   Rebalancer rebalancer_;
   Membership membership_;
+  ShutdownCoordinator shutdowns_;
   ControllerSelector controllers_;
   FailurePolicy failures_;
   wire::Messenger messenger_;

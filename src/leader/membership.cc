@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
-#include "base/units.h"
 #include "control/timing.h"
 #include "leader/capacity.h"
 #include "store/placement.h"
@@ -11,21 +10,22 @@
 namespace floe {
 namespace {
 
-/// The disks that stay may be this full afterwards, which leaves them a flush reserve.
-constexpr double kMaxFillFraction = 0.8;
+/// How long a request waits for a sweep that is not essential, or for a checkpoint that it may interrupt.
+constexpr Duration kShortWaitTime = 250ms;
 
 wire::MemberState get_state(const ClusterRecord& record, NodeId node) { return find_member(record, node)->state; }
 
 }  // namespace
 
 Future<> Membership::run() {
+  // A detach that an earlier leader admitted has this deadline, unless its request comes again.
+  const TimePoint inherited_deadline = context_.clock.now() + context_.options.deadline;
   while (true) {
     co_await context_.monitor.wait_for_reports();
     const std::vector<NodeId> leaving_nodes = list_leaving_nodes(context_.get_record());
     for (const NodeId node : leaving_nodes) {
-      // A detach that an earlier leader admitted has the default deadline, unless its request comes again.
-      const TimePoint default_deadline = context_.clock.now() + context_.options.deadline;
-      if (deadline_by_node_.try_emplace(node, default_deadline).first->second < context_.clock.now()) {
+      const auto requested = deadline_by_node_.find(node);
+      if ((requested == deadline_by_node_.end() ? inherited_deadline : requested->second) < context_.clock.now()) {
         co_await withdraw(node);
       }
     }
@@ -73,15 +73,23 @@ Future<wire::DetachReplyT> Membership::detach(wire::DetachRequestT request) {
       co_return make_error(ErrorCode::kNotFound, "the cluster has no node {}", node);
     }
   }
-  const std::map<NodeId, std::string> refusals = co_await admit(request, deadline);
+  DetachPlan plan;
+  if (request.is_dry_run) {
+    co_await context_.monitor.poll(std::min<Duration>(kAnswerTimeout, timeout / 4));
+    plan = plan_detach(context_, request.nodes);
+  } else {
+    plan = co_await admit(request.nodes, deadline);
+  }
 
   std::vector<Future<wire::DetachResultT>> results;
   for (const NodeId node : request.nodes) {
-    if (const auto refusal = refusals.find(node); refusal != refusals.end()) {
-      results.emplace_back(wire::DetachResultT{.id = node, .reason = refusal->second});
-    } else if (request.is_dry_run) {
-      results.emplace_back(
-          wire::DetachResultT{.id = node, .is_detached = true, .seconds = to_seconds(predict_detach_time(node))});
+    if (const auto refusal = plan.refusals.find(node); refusal != plan.refusals.end()) {
+      count_probe<"control.detach_refused">();
+      const double seconds = request.is_dry_run ? 0 : to_seconds(context_.clock.now() - start_time);
+      results.emplace_back(wire::DetachResultT{.id = node, .seconds = seconds, .reason = refusal->second});
+    } else if (request.is_dry_run || request.is_admission_only) {
+      const Duration time = predict_detach_time(context_, plan, request.nodes, node);
+      results.emplace_back(wire::DetachResultT{.id = node, .is_detached = true, .seconds = to_seconds(time)});
     } else {
       results.push_back(wait_for_detach(node, start_time, deadline));
     }
@@ -94,102 +102,113 @@ Future<wire::DetachReplyT> Membership::detach(wire::DetachRequestT request) {
   co_return std::move(reply);
 }
 
-Future<std::map<NodeId, std::string>> Membership::admit(wire::DetachRequestT request, TimePoint deadline) {
-  const AsyncMutex::Lock lock = co_await admission_mutex_.lock();
-  co_await context_.monitor.poll(std::min<Duration>(kAnswerTimeout, (deadline - context_.clock.now()) / 4));
-  std::map<NodeId, std::string> refusals = find_refusals(request.nodes);
-  if (request.is_dry_run) {
-    co_return std::move(refusals);
-  }
-  if (!refusals.empty()) {
-    // Some of the used space may be garbage.
-    const Duration sweep_time = std::min<Duration>(kAnswerTimeout, (deadline - context_.clock.now()) / 4);
-    co_await with_timeout(context_.clock, reclaimer_.sweep(), sweep_time).as_result();
-    refusals = find_refusals(request.nodes);
-  }
-
-  std::erase_if(request.nodes, [&](NodeId node) { return refusals.contains(node); });
-  for (const NodeId node : request.nodes) {
-    const bool is_leaving = get_state(context_.get_record(), node) == wire::MemberState::kLeaving;
-    const auto [entry, is_new] = deadline_by_node_.try_emplace(node, deadline);
-    entry->second = is_leaving && !is_new ? std::max(entry->second, deadline) : deadline;
-  }
-  RecordWriter::Mutation mark_leaving = [nodes = request.nodes](ClusterRecord& record) -> Result<> {
+Future<DetachPlan> Membership::admit(std::vector<NodeId> nodes, TimePoint deadline) {
+  DetachPlan plan = plan_detach(context_, nodes);
+  AsyncMutex::Lock lock;
+  // A node that holds no fragments, such as a battery node, waits for no other request.
+  if (!plan.refusals.empty() || plan.holders != list_infrastructure_nodes(context_.get_record())) {
+    lock = co_await admission_mutex_.lock();
+    plan = co_await plan_after_sweep(nodes, deadline);
+    const Result<> reduction = co_await reduce_dirty_pages(plan.holders, deadline).as_result();
     for (const NodeId node : nodes) {
-      wire::MemberT& member = *find_member(record, node);
-      member.state = std::max(member.state, wire::MemberState::kLeaving);
+      if (!reduction && get_state(context_.get_record(), node) == wire::MemberState::kActive) {
+        plan.refusals.emplace(node, reduction.error().message);
+      }
+    }
+  }
+  std::erase_if(nodes, [&](NodeId node) { return plan.refusals.contains(node); });
+  const Result<> result = co_await mark_leaving(std::move(nodes), deadline).as_result();
+  if (lock) {
+    credit_.set_rate_fraction(1);
+  }
+  co_await result;
+  co_return std::move(plan);
+}
+
+Future<DetachPlan> Membership::plan_after_sweep(std::vector<NodeId> nodes, TimePoint deadline) {
+  const Duration timeout = std::min<Duration>(kAnswerTimeout, (deadline - context_.clock.now()) / 4);
+  co_await context_.monitor.poll(timeout);
+  DetachPlan plan = plan_detach(context_, nodes);
+  const bool is_last_node_refused = plan.holders.size() == 1 && plan.refusals.size() == 1;
+  if ((!plan.refusals.empty() && !is_last_node_refused) || reclaimer_.may_have_much_garbage()) {
+    co_await with_timeout(context_.clock, reclaimer_.sweep(), timeout).as_result();
+    plan = plan_detach(context_, nodes);
+  }
+  co_return std::move(plan);
+}
+
+// The nodes are still active meanwhile, so all disks take the pages, and a freeze can finish in time at any moment.
+Future<> Membership::reduce_dirty_pages(std::vector<NodeId> holders, TimePoint deadline) {
+  while (true) {
+    const std::vector<NodeId> old_holders = list_infrastructure_nodes(context_.get_record());
+    const double rate = get_cluster_drain_rate(context_, holders);
+    const double dirty_bytes = sum_dirty_bytes(context_, list_participants(context_.get_record()));
+    if (holders == old_holders || dirty_bytes <= rate * to_seconds(context_.options.deadline) / 2) {
+      co_return Ok{};
+    }
+    if (context_.clock.now() >= deadline) {
+      co_return make_error(
+          ErrorCode::kTimeout,
+          "the deadline passed: the disks that would stay could not yet freeze the dirty pages in time");
+    }
+    count_probe<"control.detach_reduces_dirty_pages">();
+    credit_.set_rate_fraction(std::min(rate / get_cluster_drain_rate(context_, old_holders), 1.0));
+    co_await with_timeout(context_.clock, context_.monitor.wait_for_reports(), deadline - context_.clock.now())
+        .as_result();
+  }
+}
+
+Future<> Membership::mark_leaving(std::vector<NodeId> nodes, TimePoint deadline) {
+  bool has_active_holder = false;
+  for (const NodeId node : nodes) {
+    const wire::MemberState state = get_state(context_.get_record(), node);
+    TimePoint& latest_deadline = deadline_by_node_[node];
+    latest_deadline = state == wire::MemberState::kLeaving ? std::max(latest_deadline, deadline) : deadline;
+    has_active_holder = has_active_holder || (state == wire::MemberState::kActive &&
+                                              depends_on_node(*context_.get_record().placement, node));
+  }
+  // One version both marks the nodes and takes them out of the placement map, unless a long sweep is using the map.
+  AsyncMutex::Lock placement_lock;
+  if (has_active_holder) {
+    const Duration timeout = std::min<Duration>(kAnswerTimeout, (deadline - context_.clock.now()) / 4);
+    const Result<AsyncMutex::Lock> lock =
+        co_await with_timeout(context_.clock, reclaimer_.get_placement_mutex().lock(), timeout).as_result();
+    placement_lock = lock ? *lock : nullptr;
+  }
+  RecordWriter::Mutation mark = [nodes, may_plan = placement_lock != nullptr](ClusterRecord& record) -> Result<> {
+    for (const NodeId node : nodes) {
+      if (wire::MemberT& member = *find_member(record, node); member.state == wire::MemberState::kActive) {
+        spdlog::info("node {} is leaving", node);
+        member.state = wire::MemberState::kLeaving;
+        member.leave_version = record.version + 1;
+      }
+    }
+    const std::vector<NodeId> holders = list_infrastructure_nodes(record);
+    if (holders.empty()) {
+      return make_last_node_error();
+    }
+    if (may_plan) {
+      *record.placement = plan_placement(*record.placement, {.holders = holders});
     }
     return Ok{};
   };
-  co_await context_.writer.update(std::move(mark_leaving));
-  context_.broadcaster.publish().detach();
-  co_return std::move(refusals);
-}
-
-std::map<NodeId, std::string> Membership::find_refusals(std::vector<NodeId> nodes) const {
-  ClusterRecord record = context_.get_record();
-  // Battery nodes have the least time, and small disks are the cheapest to lose.
-  std::ranges::stable_sort(nodes, {}, [&](NodeId node) {
-    return std::pair(!find_member(record, node)->is_battery, context_.monitor.get_report(node).disk_capacity_bytes);
-  });
-  std::map<NodeId, std::string> refusals;
-  for (const NodeId node : nodes) {
-    wire::MemberT& member = *find_member(record, node);
-    if (member.state != wire::MemberState::kActive) {
-      continue;
-    }
-    member.state = wire::MemberState::kLeaving;
-    const Result<> fit =
-        context_.monitor.has_restarted(node)
-            ? make_error(ErrorCode::kUnavailable, "it has restarted and lost its memory; run `floe restore`")
-            : check_fit(record);
-    if (!fit) {
-      count_probe<"control.detach_refused">();
-      member.state = wire::MemberState::kActive;
-      refusals.emplace(node, fit.error().message);
-    }
-  }
-  return refusals;
-}
-
-Result<> Membership::check_fit(const ClusterRecord& record) const {
-  const std::vector<NodeId> holders = list_infrastructure_nodes(record);
-  if (holders.empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "the last node cannot detach; run `floe freeze` to power it off");
-  }
-  const DiskSpace space = measure_disk_space(context_, holders);
-  double page_bytes = static_cast<double>(space.used_bytes) / get_write_amplification(*record.placement);
-  for (const NodeId node : list_participants(record)) {
-    page_bytes += static_cast<double>(context_.monitor.get_report(node).dirty_count * kPageSize);
-  }
-  const double needed_bytes =
-      page_bytes * get_write_amplification(plan_placement({}, {.holders = holders})) / kMaxFillFraction;
-  if (needed_bytes > static_cast<double>(space.capacity_bytes)) {
-    return make_error(ErrorCode::kNoSpace, "the disks that would stay are {} short: they have {}, and need {}",
-                      format_size(static_cast<uint64_t>(needed_bytes) - space.capacity_bytes),
-                      format_size(space.capacity_bytes), format_size(static_cast<uint64_t>(needed_bytes)));
-  }
-  return Ok{};
-}
-
-Duration Membership::predict_detach_time(NodeId node) const {
-  constexpr Duration kStopPointTime = 300ms;
-  constexpr Duration kControllerHandoverTime = 2s;
-  const wire::NodeReportT& report = context_.monitor.get_report(node);
-  const double drain_rate = std::max(report.drain_rate, 1.0);
-  const Duration copy_time =
-      from_seconds(static_cast<double>(report.dirty_count * kPageSize) / drain_rate +
-                   static_cast<double>(report.disk_used_bytes) / std::clamp(report.disk_rate, 1.0, drain_rate));
-  const bool is_controller = contains_node(context_.get_record().controllers, node);
-  return std::max(copy_time + from_seconds(report.boundary_delay_seconds),
-                  is_controller ? kControllerHandoverTime : 0s) +
-         kStopPointTime;
+  co_await context_.writer.update(std::move(mark));
+  context_.broadcaster.publish().then([placement_lock](const Result<>& /*result*/) {});
+  co_return Ok{};
 }
 
 Future<wire::DetachResultT> Membership::wait_for_detach(NodeId node, TimePoint start_time, TimePoint deadline) {
   while (get_state(context_.get_record(), node) == wire::MemberState::kLeaving && context_.clock.now() < deadline) {
-    co_await with_timeout(context_.clock, context_.writer.wait_for_change(), deadline - context_.clock.now())
-        .as_result();
+    const Duration remaining_time = deadline - context_.clock.now();
+    const bool was_waiting = rebalancer_.is_awaiting_stop_point(node);
+    const Result<> change = co_await with_timeout(context_.clock, context_.writer.wait_for_change(),
+                                                  std::min(remaining_time, kShortWaitTime))
+                                .as_result();
+    if (!change && was_waiting && rebalancer_.is_awaiting_stop_point(node) &&
+        (find_member(context_.get_record(), node)->is_battery ||
+         remaining_time < 2 * predict_flush_time(context_) + 1s)) {
+      cuts_.restart_checkpoint();
+    }
   }
   wire::DetachResultT result{.id = node};
   if (get_state(context_.get_record(), node) != wire::MemberState::kDetached) {
@@ -199,16 +218,26 @@ Future<wire::DetachResultT> Membership::wait_for_detach(NodeId node, TimePoint s
     }
   }
   if (get_state(context_.get_record(), node) == wire::MemberState::kDetached) {
-    co_await context_.broadcaster.publish();
+    co_await announce_detach(node);
     result = {.id = node, .is_detached = true};
   }
   result.seconds = to_seconds(context_.clock.now() - start_time);
   co_return std::move(result);
 }
 
+Future<> Membership::announce_detach(NodeId node) {
+  wire::SyncRecordRequestT request;
+  request.record = std::make_unique<ClusterRecord>(context_.get_record());
+  Future<std::vector<Ok>> adopted = context_.broadcaster.gather({node}, request, kShortWaitTime);
+  co_await context_.broadcaster.publish();
+  co_await adopted.as_result();
+  co_return Ok{};
+}
+
 Future<> Membership::withdraw(NodeId node) {
   RecordWriter::Mutation reactivate = [node](ClusterRecord& record) -> Result<> {
     if (wire::MemberT& member = *find_member(record, node); member.state == wire::MemberState::kLeaving) {
+      spdlog::warn("node {} is active again: its detach has missed the deadline", node);
       count_probe<"control.detach_withdrawn">();
       member.state = wire::MemberState::kActive;
     }

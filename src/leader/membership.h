@@ -2,6 +2,9 @@
 
 #include <map>
 
+#include "leader/credit_granter.h"
+#include "leader/cut_scheduler.h"
+#include "leader/detach_planner.h"
 #include "leader/rebalancer.h"
 #include "wire/admin.fbs.h"
 
@@ -10,8 +13,14 @@ namespace floe {
 /// Admits joins and detaches, and reports on them. The Rebalancer does the work that they cause.
 class Membership : public AsyncScope {
  public:
-  Membership(const LeaderContext& context, StopController& stops, Reclaimer& reclaimer, Rebalancer& rebalancer)
-      : context_(context), stops_(stops), reclaimer_(reclaimer), rebalancer_(rebalancer) {}
+  Membership(const LeaderContext& context, StopController& stops, CreditGranter& credit, CutScheduler& cuts,
+             Reclaimer& reclaimer, Rebalancer& rebalancer)
+      : context_(context),
+        stops_(stops),
+        credit_(credit),
+        cuts_(cuts),
+        reclaimer_(reclaimer),
+        rebalancer_(rebalancer) {}
 
   /// Makes a leaving node active again once the last deadline for its detach has passed. Never completes.
   Future<> run();
@@ -20,19 +29,27 @@ class Membership : public AsyncScope {
   Future<wire::DetachReplyT> detach(wire::DetachRequestT request);
 
  private:
-  /// Returns why each of `nodes` that cannot leave cannot. The others fit on the nodes that stay.
-  std::map<NodeId, std::string> find_refusals(std::vector<NodeId> nodes) const;
-  Result<> check_fit(const ClusterRecord& record) const;
-  Duration predict_detach_time(NodeId node) const;
-  Future<std::map<NodeId, std::string>> admit(wire::DetachRequestT request, TimePoint deadline);
+  /// Marks as leaving those of `nodes` that can leave.
+  Future<DetachPlan> admit(std::vector<NodeId> nodes, TimePoint deadline);
+  /// Plans on fresh reports, after a sweep if there is garbage to spare from the migration or a refusal to avoid.
+  Future<DetachPlan> plan_after_sweep(std::vector<NodeId> nodes, TimePoint deadline);
+  /// Lowers the dirty credit until `holders` could flush all dirty pages in time, or fails at `deadline`.
+  Future<> reduce_dirty_pages(std::vector<NodeId> holders, TimePoint deadline);
+  Future<> mark_leaving(std::vector<NodeId> nodes, TimePoint deadline);
   Future<wire::DetachResultT> wait_for_detach(NodeId node, TimePoint start_time, TimePoint deadline);
+  /// Completes once the detach of `node` is sealed, and the node has disconnected its clients if it answers.
+  Future<> announce_detach(NodeId node);
   Future<> withdraw(NodeId node);
 
   const LeaderContext& context_;
   StopController& stops_;
+  CreditGranter& credit_;
+  CutScheduler& cuts_;
   Reclaimer& reclaimer_;
   Rebalancer& rebalancer_;
+  /// Held while a change of the holders is planned.
   AsyncMutex admission_mutex_;
+  /// The latest deadline that this leader was given for each node.
   std::map<NodeId, TimePoint> deadline_by_node_;
 };
 

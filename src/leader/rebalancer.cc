@@ -10,6 +10,8 @@
 namespace floe {
 namespace {
 
+using Stage = Departures::Stage;
+
 constexpr Duration kRetryAfterFailure = 500ms;
 
 Result<> replace_placement(ClusterRecord& record, uint64_t expected_version, wire::PlacementMapT map) {
@@ -20,23 +22,47 @@ Result<> replace_placement(ClusterRecord& record, uint64_t expected_version, wir
   return Ok{};
 }
 
+bool is_needed_by_record(const ClusterRecord& record, NodeId node) {
+  return depends_on_node(*record.placement, node) || contains_node(record.controllers, node);
+}
+
+Result<> clear_reassignment(ClusterRecord& record) {
+  record.is_reassigning = false;
+  record.departing_nodes.clear();
+  record.next_homes.clear();
+  return Ok{};
+}
+
+Result<> commit_reassignment(ClusterRecord& record) {
+  for (const NodeId node : record.departing_nodes) {
+    wire::MemberT& member = *find_member(record, node);
+    // A node that was withdrawn, and began to leave again, during the reassignment may have been given tasks.
+    if (member.state == wire::MemberState::kLeaving && member.leave_version <= record.reassignment_version &&
+        !is_needed_by_record(record, node)) {
+      member.state = wire::MemberState::kDetached;
+      std::erase_if(record.exports, [node](const auto& lease) { return lease->node == node; });
+    }
+  }
+  record.homes = record.next_homes;
+  return clear_reassignment(record);
+}
+
 }  // namespace
 
 Future<> Rebalancer::recover() {
   if (context_.get_record().is_reassigning) {
     count_probe<"control.reassignment_recovered">();
     const StopController::Permit permit = co_await stops_.acquire();
-    // Every node was stopped before the record said so, and has been ever since.
+    stops_.set_departing_nodes(context_.get_record().departing_nodes);
     stops_.stop(list_participants(context_.get_record()), StopLevel::kAllStopped, kMaxStopTime).detach();
-    co_await finish_reassignment();
+    co_await finish_reassignment(false);
+    stops_.set_departing_nodes({});
   }
   co_return Ok{};
 }
 
 void Rebalancer::start() {
-  if (list_leaving_nodes(context_.get_record()).empty()) {
-    balanced_hosts_ = list_active_nodes(context_.get_record());
-  }
+  watch_record().detach();
   run_loop(&Rebalancer::plan_stripes).detach();
   run_loop(&Rebalancer::migrate_stripes).detach();
   run_loop(&Rebalancer::move_pages_and_tasks).detach();
@@ -51,37 +77,56 @@ std::string Rebalancer::describe_obstacle(NodeId node) const {
   if (!last_error_.empty()) {
     return last_error_;
   }
-  if (contains_node(balanced_hosts_, node)) {
+  if (contains_node(departures_.list_nodes(Stage::kAwaitingTaskMoves), node)) {
     return "its tasks have not reached a step boundary";
+  }
+  if (contains_node(departures_.list_nodes(Stage::kAwaitingFlush), node)) {
+    return "its dirty pages are still being written";
   }
   if (depends_on_node(*record.placement, node)) {
     return "its fragments are still being copied";
   }
-  return contains_node(record.controllers, node) ? "it is still a controller"
-                                                 : "its dirty pages are still being written";
+  return contains_node(record.controllers, node) ? "it is still a controller" : "its pages are still being reassigned";
+}
+
+Future<> Rebalancer::watch_record() {
+  while (true) {
+    departures_.handle_record_change();
+    wake_loops();
+    co_await context_.writer.wait_for_change();
+  }
+}
+
+void Rebalancer::wake_loops() {
+  ++wakeup_count_;
+  wakeup_.notify_all();
 }
 
 Future<> Rebalancer::run_loop(Future<bool> (Rebalancer::*step)()) {
   while (true) {
-    const uint64_t version = context_.get_record().version;
-    const std::vector<NodeId> nodes = list_participants(context_.get_record());
-    if (!context_.monitor.select_unreachable(nodes).empty() || !context_.monitor.select_restarted(nodes).empty()) {
-      co_await context_.monitor.wait_for_reports();
-      continue;
-    }
-    const Result<bool> has_acted = co_await (this->*step)().as_result();
-    if (has_acted && *has_acted) {
+    const uint64_t wakeup_count = wakeup_count_;
+    const Result<bool> must_repeat = co_await (this->*step)().as_result();
+    if (must_repeat && *must_repeat) {
       last_error_.clear();
-    } else if (has_acted && context_.get_record().version == version) {
-      co_await context_.writer.wait_for_change();
-    } else if (!has_acted && !has_acted.has_error(ErrorCode::kConflict)) {
-      last_error_ = has_acted.error().message;
+    } else if (must_repeat && wakeup_count_ == wakeup_count) {
+      co_await wakeup_.wait();
+    } else if (!must_repeat && !must_repeat.has_error(ErrorCode::kConflict)) {
+      last_error_ = must_repeat.error().message;
       spdlog::warn("rebalancing failed: {}", last_error_);
       co_await sleep_for(context_.clock, kRetryAfterFailure);
-    } else if (!has_acted) {
-      co_await sleep_for(context_.clock, kRetryDelay);
+    } else if (!must_repeat) {
+      co_await sleep_for(context_.clock, kRetryDelay / 10);
     }
   }
+}
+
+bool Rebalancer::are_healthy(const std::vector<NodeId>& nodes) const {
+  return context_.monitor.select_unreachable(nodes).empty() && context_.monitor.select_restarted(nodes).empty();
+}
+
+Future<bool> Rebalancer::retry_after_reports() {
+  co_await context_.monitor.wait_for_reports();
+  co_return true;
 }
 
 Future<bool> Rebalancer::plan_stripes() {
@@ -104,15 +149,20 @@ Future<bool> Rebalancer::migrate_stripes() {
   if (!has_pending_migration(map)) {
     co_return false;
   }
+  if (!are_healthy(list_participants(context_.get_record()))) {
+    co_return co_await retry_after_reports();
+  }
   // Every node must refuse writes under the old layouts before any node copies them.
   co_await context_.broadcaster.publish();
   co_await sync_record();
+  const TimePoint start_time = context_.clock.now();
   const wire::MigrateRequestT migrate;
   const auto result = co_await context_.gather_supervised(migrate).as_result();
   if (result.has_error(ErrorCode::kNoSpace)) {
     reclaimer_.request_sweep();
   }
   co_await result;
+  spdlog::info("migrated to placement map {} in {:.3f} s", map.version, to_seconds(context_.clock.now() - start_time));
 
   const AsyncMutex::Lock lock = co_await reclaimer_.get_placement_mutex().lock();
   RecordWriter::Mutation finish = [map](ClusterRecord& record) {
@@ -124,77 +174,101 @@ Future<bool> Rebalancer::migrate_stripes() {
   co_return true;
 }
 
+// One loop does both, because a reassignment moves jobs between the homes that `move_tasks` asks.
 Future<bool> Rebalancer::move_pages_and_tasks() {
-  const ClusterRecord& record = context_.get_record();
-  if (std::vector<NodeId> hosts = list_active_nodes(record); hosts != balanced_hosts_) {
-    const wire::RebalanceTasksRequestT rebalance;
-    // A node that is active again may be given tasks at any moment.
-    std::vector<NodeId> possible_hosts;
-    std::ranges::set_union(hosts, balanced_hosts_, std::back_inserter(possible_hosts));
-    balanced_hosts_ = std::move(possible_hosts);
-    co_await sync_record();
-    co_await context_.gather_supervised(rebalance);
+  std::vector<NodeId> hosts = list_active_nodes(context_.get_record());
+  const bool must_move_tasks = hosts != balanced_hosts_ || !departures_.list_nodes(Stage::kAwaitingTaskMoves).empty();
+  if (must_move_tasks) {
+    if (!are_healthy(context_.get_record().homes)) {
+      co_return co_await retry_after_reports();
+    }
+    balanced_hosts_.clear();
+    co_await departures_.move_tasks();
     balanced_hosts_ = std::move(hosts);
-    co_return true;
   }
 
+  const ClusterRecord& record = context_.get_record();
   std::vector<NodeId> departing_nodes = list_leaving_nodes(record);
   std::erase_if(departing_nodes, [this](NodeId node) { return !is_ready_to_depart(node); });
   if (departing_nodes.empty() && std::ranges::includes(record.homes, list_infrastructure_nodes(record))) {
-    co_return false;
+    co_return must_move_tasks;
   }
-  stops_.set_closed_nodes(departing_nodes);
+  if (!are_healthy(list_participants(record))) {
+    co_return co_await retry_after_reports();
+  }
   const Result<> result = co_await reassign(std::move(departing_nodes)).as_result();
-  stops_.set_closed_nodes({});
+  nodes_awaiting_stop_point_.clear();
+  stops_.set_departing_nodes({});
   co_await result;
   co_return true;
 }
 
 bool Rebalancer::is_ready_to_depart(NodeId node) const {
-  const ClusterRecord& record = context_.get_record();
-  return !depends_on_node(*record.placement, node) && !contains_node(record.controllers, node);
+  return contains_node(departures_.list_nodes(Stage::kDrained), node) &&
+         !is_needed_by_record(context_.get_record(), node);
 }
 
+// Both writes to etcd lie outside the stop. Repeating a reassignment is harmless, also after the cluster has resumed,
+// so a new leader needs to know only that one may have begun.
 Future<> Rebalancer::reassign(std::vector<NodeId> departing_nodes) {
-  wire::DrainRequestT drain;
-  drain.directive = stops_.get_directive();
-  Future<std::vector<Ok>> drained = context_.supervise(context_.broadcaster.gather(departing_nodes, drain, kForever));
-  // A node whose detach is withdrawn must be opened again at once.
-  while (!drained.is_ready()) {
-    co_await sleep_for(context_.clock, 2ms);
-    if (!std::ranges::includes(list_leaving_nodes(context_.get_record()), departing_nodes)) {
-      co_return make_error(ErrorCode::kConflict, "a detach was withdrawn");
-    }
-  }
-  co_await std::move(drained);
-
+  const uint64_t ready_version = context_.get_record().version;
+  co_await sync_record();
+  nodes_awaiting_stop_point_ = departing_nodes;
   const StopController::Permit permit = co_await stops_.acquire();
-  co_await stops_.stop(list_participants(context_.get_record()), StopLevel::kAllStopped, kMaxStopTime);
-  RecordWriter::Mutation begin = [departing_nodes](ClusterRecord& record) -> Result<> {
+  nodes_awaiting_stop_point_.clear();
+  co_await prepare_reassignment(departing_nodes);
+
+  RecordWriter::Mutation begin = [departing_nodes, ready_version](ClusterRecord& record) -> Result<> {
     if (!std::ranges::includes(list_leaving_nodes(record), departing_nodes)) {
       return make_error(ErrorCode::kConflict, "a detach was withdrawn");
     }
     record.is_reassigning = true;
+    record.reassignment_version = ready_version;
     record.departing_nodes = departing_nodes;
-    record.homes = list_infrastructure_nodes(record);
+    record.next_homes = list_infrastructure_nodes(record);
     return Ok{};
   };
   co_await context_.writer.update(std::move(begin));
-  co_await finish_reassignment();
+
+  const Result<Epoch> epoch =
+      co_await stops_.stop(list_participants(context_.get_record()), StopLevel::kAllStopped, kMaxStopTime, true)
+          .as_result();
+  if (!epoch) {
+    count_probe<"control.reassignment_abandoned">();
+    stops_.resume();
+    co_await context_.writer.update(clear_reassignment);
+    co_return epoch.error();
+  }
+  co_await finish_reassignment(true);
   co_return Ok{};
 }
 
-Future<> Rebalancer::move_to_new_homes() {
-  co_await sync_record();
-  const wire::ReassignRequestT request;
+Future<> Rebalancer::prepare_reassignment(std::vector<NodeId> departing_nodes) {
+  stops_.set_departing_nodes(std::move(departing_nodes));
+  wire::PrepareReassignmentRequestT request;
+  request.directive = stops_.get_directive();
+  request.homes = list_infrastructure_nodes(context_.get_record());
+  co_await context_.broadcaster.gather(request, kMaxStopTime);
+  co_return Ok{};
+}
+
+Future<> Rebalancer::move_to_new_homes(bool is_stopped) {
+  if (!is_stopped) {
+    co_await sync_record();
+    wire::StopRequestT stop;
+    stop.directive = stops_.get_directive();
+    co_await context_.gather_supervised(stop);
+  }
+  const wire::ReassignRequestT request{.epoch = stops_.get_directive()->epoch,
+                                       .homes = context_.get_record().next_homes,
+                                       .departing_nodes = context_.get_record().departing_nodes};
   co_await context_.gather_supervised(request);
   const wire::CheckOwnershipRequestT check;
   const auto summaries = co_await context_.gather_supervised<wire::OwnershipSummaryT>(check);
   co_await check_single_ownership(summaries);
   const std::vector<NodeId> nodes = list_participants(context_.get_record());
   for (size_t index = 0; index < nodes.size(); ++index) {
-    if (contains_node(context_.get_record().departing_nodes, nodes[index]) &&
-        summaries[index] != wire::OwnershipSummaryT()) {
+    if (contains_node(request.departing_nodes, nodes[index]) && summaries[index] != wire::OwnershipSummaryT()) {
       co_return make_error(ErrorCode::kUnavailable, "node {} still has pages or directory entries", nodes[index]);
     }
   }
@@ -208,10 +282,10 @@ Future<> Rebalancer::sync_record() {
   co_return Ok{};
 }
 
-// Once the homes have changed, the cluster cannot resume until this has succeeded or a restore replaces it.
-Future<> Rebalancer::finish_reassignment() {
+// Once a node may have changed its homes, the cluster cannot resume until this has succeeded or a restore replaces it.
+Future<> Rebalancer::finish_reassignment(bool is_stopped) {
   while (true) {
-    const Result<> result = co_await move_to_new_homes().as_result();
+    const Result<> result = co_await move_to_new_homes(std::exchange(is_stopped, false)).as_result();
     if (result) {
       break;
     }
@@ -219,23 +293,13 @@ Future<> Rebalancer::finish_reassignment() {
     spdlog::warn("reassigning pages failed: {}", last_error_);
     co_await sleep_for(context_.clock, kRetryAfterFailure);
   }
-
   const std::vector<NodeId> departing_nodes = context_.get_record().departing_nodes;
-  RecordWriter::Mutation finish = [](ClusterRecord& record) -> Result<> {
-    for (const NodeId node : std::exchange(record.departing_nodes, {})) {
-      wire::MemberT& member = *find_member(record, node);
-      if (member.state == wire::MemberState::kLeaving && !depends_on_node(*record.placement, node) &&
-          !contains_node(record.controllers, node)) {
-        member.state = wire::MemberState::kDetached;
-        std::erase_if(record.exports, [node](const auto& lease) { return lease->node == node; });
-      }
-    }
-    record.is_reassigning = false;
-    return Ok{};
-  };
-  co_await context_.writer.update(std::move(finish));
+  spdlog::info("reassigned the pages and directory entries of {} leaving nodes in a stop of {:.3f} s",
+               departing_nodes.size(), to_seconds(context_.clock.now() - stops_.get_stop_time()));
+  stops_.resume();
+  co_await context_.writer.update(commit_reassignment);
   count_probe<"control.reassignment">();
-  // The departed nodes stay closed until they learn that they are detached, since they get no further directive.
+  // A detached node gets no further directive, so it stays stopped until it learns of its state.
   wire::PublishRequestT farewell;
   farewell.record = std::make_unique<ClusterRecord>(context_.get_record());
   context_.broadcaster.gather(departing_nodes, farewell, kAnswerTimeout).detach();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "leader/departures.h"
 #include "leader/reclaimer.h"
 
 namespace floe {
@@ -12,7 +13,10 @@ namespace floe {
 class Rebalancer : public AsyncScope {
  public:
   Rebalancer(const LeaderContext& context, StopController& stops, Reclaimer& reclaimer)
-      : context_(context), stops_(stops), reclaimer_(reclaimer) {}
+      : context_(context),
+        stops_(stops),
+        reclaimer_(reclaimer),
+        departures_(context, stops, [this] { wake_loops(); }) {}
 
   /// Completes a reassignment that an earlier leader began.
   Future<> recover();
@@ -21,27 +25,41 @@ class Rebalancer : public AsyncScope {
 
   /// Why the last step failed, or what a leaving `node` still waits for.
   std::string describe_obstacle(NodeId node) const;
+  /// Whether nothing but another stop point delays the detach of `node`.
+  bool is_awaiting_stop_point(NodeId node) const { return contains_node(nodes_awaiting_stop_point_, node); }
 
  private:
-  /// A step returns whether it did anything.
+  Future<> watch_record();
+  void wake_loops();
+  /// A step returns whether it should be repeated at once.
   Future<> run_loop(Future<bool> (Rebalancer::*step)());
   Future<bool> plan_stripes();
   Future<bool> migrate_stripes();
   Future<bool> move_pages_and_tasks();
 
+  bool are_healthy(const std::vector<NodeId>& nodes) const;
+  /// Waits for the next reports, and returns true.
+  Future<bool> retry_after_reports();
+
   bool is_ready_to_depart(NodeId node) const;
   Future<> reassign(std::vector<NodeId> departing_nodes);
-  Future<> finish_reassignment();
-  Future<> move_to_new_homes();
+  /// Does all that needs no stop, so that the stop is short.
+  Future<> prepare_reassignment(std::vector<NodeId> departing_nodes);
+  Future<> finish_reassignment(bool is_stopped);
+  Future<> move_to_new_homes(bool is_stopped);
   /// Completes once every participant has adopted the current record, without waiting for their seals.
   Future<> sync_record();
 
   const LeaderContext& context_;
   StopController& stops_;
   Reclaimer& reclaimer_;
+  Departures departures_;
   /// The task hosts for which the tasks were last rebalanced.
   std::vector<NodeId> balanced_hosts_;
+  std::vector<NodeId> nodes_awaiting_stop_point_;
   std::string last_error_;
+  uint64_t wakeup_count_ = 0;
+  Condition wakeup_;
 };
 
 }  // namespace floe

@@ -38,11 +38,16 @@ bool Reclaimer::is_short_of_space() const {
   return space.writable_bytes < space.capacity_bytes / 8;
 }
 
+bool Reclaimer::may_have_much_garbage() const {
+  const uint64_t used_bytes = measure_disk_space(context_).used_bytes;
+  return used_bytes > 0 && (is_requested_ || used_bytes - used_bytes / 10 > used_bytes_after_sweep_);
+}
+
 bool Reclaimer::is_sweep_due() const {
   const std::vector<NodeId> nodes = list_participants(context_.get_record());
-  // After a freeze the machines are expected to vanish.
-  if (stops_.is_frozen() || !context_.monitor.select_unreachable(nodes).empty() ||
-      !context_.monitor.select_restarted(nodes).empty()) {
+  // After a freeze the machines are expected to vanish, unless the operator is detaching some.
+  if ((stops_.is_frozen() && list_leaving_nodes(context_.get_record()).empty()) ||
+      !context_.monitor.select_unreachable(nodes).empty() || !context_.monitor.select_restarted(nodes).empty()) {
     return false;
   }
   const DiskSpace space = measure_disk_space(context_);

@@ -18,6 +18,8 @@ class Reclaimer : public AsyncScope {
   Future<> run();
   void request_sweep() { is_requested_ = true; }
   Future<> sweep();
+  /// Whether a sweep is requested, or more than a tenth of the used space was written since the last one.
+  bool may_have_much_garbage() const;
 
   /// Held while the placement map changes, so that marks and sweeps see one map.
   AsyncMutex& get_placement_mutex() { return placement_mutex_; }

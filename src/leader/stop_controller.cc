@@ -26,7 +26,9 @@ std::unique_ptr<wire::DirectiveT> StopController::get_directive() const {
                        .capture_epoch = capture_epoch_,
                        .closed_nodes = closed_nodes_,
                        .cut_epoch = cut_epoch_,
-                       .suspected_nodes = suspected_nodes_});
+                       .suspected_nodes = suspected_nodes_,
+                       .departing_nodes = departing_nodes_,
+                       .keeps_write_access = keeps_write_access_ && !is_frozen_});
 }
 
 Future<StopController::Permit> StopController::acquire() {
@@ -45,12 +47,15 @@ Future<StopController::Permit> StopController::acquire() {
   co_return Permit(this, [lock, release](void* /*controller*/) mutable { release(); });
 }
 
-Future<Epoch> StopController::stop(std::vector<NodeId> nodes, StopLevel level, Duration timeout) {
+Future<Epoch> StopController::stop(std::vector<NodeId> nodes, StopLevel level, Duration timeout,
+                                   bool keeps_write_access) {
   FLOE_CHECK(context_.get_record().epoch > epoch_, "epoch {} has had its stop point", epoch_);
   epoch_ = context_.get_record().epoch;
   capture_epoch_ = epoch_;
-  cut_epoch_ = level >= StopLevel::kWritesStopped ? epoch_ : cut_epoch_;
+  cut_epoch_ = level >= StopLevel::kWritesStopped && !keeps_write_access ? epoch_ : cut_epoch_;
   level_ = level;
+  keeps_write_access_ = keeps_write_access;
+  stop_time_ = context_.clock.now();
   sent_sequence_ = ++sequence_;
   is_active_ = true;
   changed_.notify_all();
@@ -70,6 +75,8 @@ void StopController::set_flushing_eagerly(bool is_flushing_eagerly) {
 }
 void StopController::set_suspected_nodes(std::vector<NodeId> nodes) { change(suspected_nodes_, std::move(nodes)); }
 void StopController::set_closed_nodes(std::vector<NodeId> nodes) { change(closed_nodes_, std::move(nodes)); }
+
+void StopController::set_departing_nodes(std::vector<NodeId> nodes) { change(departing_nodes_, std::move(nodes)); }
 
 Future<> StopController::send_directive() {
   sent_sequence_ = sequence_;

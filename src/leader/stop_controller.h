@@ -26,7 +26,10 @@ class StopController : public AsyncScope {
   Future<Permit> acquire();
   /// Begins that epoch, and completes once all of `nodes` are stopped at `level`. Call it once for each Permit.
   /// Nodes keep a capture of this epoch until the Permit is destroyed.
-  Future<Epoch> stop(std::vector<NodeId> nodes, StopLevel level, Duration timeout);
+  /// With `keeps_write_access`, pages that are already writable stay so, and only faults wait.
+  Future<Epoch> stop(std::vector<NodeId> nodes, StopLevel level, Duration timeout, bool keeps_write_access = false);
+  /// When the last stop began.
+  TimePoint get_stop_time() const { return stop_time_; }
   /// Ends the stop while keeping the Permit.
   void resume();
 
@@ -41,6 +44,7 @@ class StopController : public AsyncScope {
   void set_flushing_eagerly(bool is_flushing_eagerly);
   void set_closed_nodes(std::vector<NodeId> nodes);
   void set_suspected_nodes(std::vector<NodeId> nodes);
+  void set_departing_nodes(std::vector<NodeId> nodes);
 
   /// Completes once every reachable node has the current directive.
   Future<> send_directive();
@@ -63,8 +67,11 @@ class StopController : public AsyncScope {
   bool is_frozen_;
   bool is_holding_jobs_ = false;
   bool is_flushing_eagerly_ = false;
+  bool keeps_write_access_ = false;
+  TimePoint stop_time_;
   std::vector<NodeId> closed_nodes_;
   std::vector<NodeId> suspected_nodes_;
+  std::vector<NodeId> departing_nodes_;
 };
 
 }  // namespace floe

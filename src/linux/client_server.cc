@@ -37,9 +37,9 @@ ClientServer::ClientServer(EventLoop& loop, FileDescriptor listener, UserfaultMa
       mapping_(mapping),
       request_handler_(std::move(request_handler)),
       close_handler_(std::move(close_handler)) {
-  mapping_.set_reset_handler(guard([this] {
+  mapping_.set_reset_handler(guard([this](const std::optional<Error>& error) {
     for (const auto& [client, session] : sessions_) {
-      session->end_generation();
+      session->end_generation(error);
     }
   }));
   wait_for_connection();

@@ -72,13 +72,13 @@ ClientSession::ClientSession(EventLoop& loop, ClientId client, FileDescriptor so
   post(guard([this] { receive_requests(); }));
 }
 
-void ClientSession::end_generation() {
-  if (generation_ == kAnyGeneration) {
+void ClientSession::end_generation(const std::optional<Error>& error) {
+  if (generation_ == kAnyGeneration || end_error_) {
     return;
   }
-  is_rolled_back_ = true;
+  end_error_ = error.value_or(make_rollback_error());
   while (!calls_.empty()) {
-    complete_call(calls_.begin()->first, wire::encode_error(make_rollback_error()));
+    complete_call(calls_.begin()->first, wire::encode_error(*end_error_));
   }
 }
 
@@ -137,8 +137,8 @@ Result<> ClientSession::handle_request(const Packet& request) {
   calls_[call_id] = {envelope->request_id, envelope->type, size};
   reserved_size_ += size;
 
-  if (is_rolled_back_) {
-    complete_call(call_id, wire::encode_error(make_rollback_error()));
+  if (end_error_) {
+    complete_call(call_id, wire::encode_error(*end_error_));
   } else if (envelope->type == wire::get_type_id<wire::RegisterMappingRequestT>()) {
     complete_call(call_id, wire::encode_result(register_mapping()));
   } else {

@@ -21,7 +21,7 @@ class ClientSession : public AsyncScope {
                 ClientServer::RequestHandler& request_handler, Callback close_handler);
 
   /// If the client is attached, ends its calls with kRolledBack, now and later.
-  void end_generation();
+  void end_generation(const std::optional<Error>& error);
 
  private:
   class PendingReply;
@@ -55,7 +55,8 @@ class ClientSession : public AsyncScope {
   uint64_t call_count_ = 0;
   size_t reserved_size_ = 0;                ///< The bytes of `calls_` and `replies_`.
   Generation generation_ = kAnyGeneration;  ///< Set by an attach.
-  bool is_rolled_back_ = false;
+  /// The reply to every call once the generation has ended.
+  std::optional<Error> end_error_;
   bool is_paused_ = false;
   bool is_watching_hangup_ = false;
   bool is_closed_ = false;

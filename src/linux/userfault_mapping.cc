@@ -69,7 +69,13 @@ void UserfaultMapping::reset(Generation generation) {
     page_table->retire();
   }
   if (reset_handler_) {
-    reset_handler_();
+    reset_handler_(std::nullopt);
+  }
+}
+
+void UserfaultMapping::disconnect_clients(const Error& error) {
+  if (reset_handler_) {
+    reset_handler_(error);
   }
 }
 

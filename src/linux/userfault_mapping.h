@@ -30,6 +30,7 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   Duration read_lease_clock() const override { return ipc::read_lease_clock(); }
   void extend_lease(Duration expiry) override;
   bool has_lease() const override { return lease_->is_valid(); }
+  void disconnect_clients(const Error& error) override;
   void write_frames(uint64_t offset, std::span<const std::byte> source) override;
   void read_frames(uint64_t offset, std::span<std::byte> destination) override;
   void allocate_frames(PageRun run) override;
@@ -41,10 +42,10 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
 
   // For ClientServer.
 
-  /// `handler` runs at the end of every `reset`.
-  void set_reset_handler(Callback handler) { reset_handler_ = std::move(handler); }
   /// Returns descriptors of the memfd and of the lease. Fails with kUnavailable unless `generation` is the current one.
   Result<ipc::Descriptors> share_frames(Generation generation) const;
+  /// `handler` runs at the end of every `reset`, and with the error of every `disconnect_clients`.
+  void set_reset_handler(Function<void(std::optional<Error>)> handler) { reset_handler_ = std::move(handler); }
   /// Serves the faults of `client`, which has mapped the memfd of the current generation.
   Result<> add_client(ClientId client, FileDescriptor userfault, FileDescriptor notice_socket);
   /// Withdraws the write access of `client`, whose process may still run, and forgets it.
@@ -64,7 +65,7 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   std::unique_ptr<MappingLease> lease_;
   Generation generation_ = kAnyGeneration;
   FaultHandler fault_handler_;
-  Callback reset_handler_;
+  Function<void(std::optional<Error>)> reset_handler_;
   absl::btree_map<ClientId, std::unique_ptr<ClientPageTable>> page_tables_;
 };
 

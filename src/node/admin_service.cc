@@ -119,7 +119,7 @@ Future<wire::DetachReplyT> AdminService::detach(wire::DetachRequestT request) {
     leader_seconds = std::max(leader_seconds, node->seconds);
   }
   for (const auto& node : reply.nodes) {
-    if (!request.is_dry_run && node->seconds > 0) {
+    if (!request.is_dry_run && !request.is_admission_only && node->seconds > 0) {
       node->seconds += std::max(to_seconds(clock_.now() - start_time) - leader_seconds, 0.0);
     }
   }

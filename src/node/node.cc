@@ -8,6 +8,7 @@
 #include "control/timing.h"
 #include "leader/leader.h"
 #include "node/admin_service.h"
+#include "node/orderly_exit.h"
 #include "node/region_service.h"
 
 namespace floe {
@@ -47,6 +48,8 @@ class Node::Components : public AsyncScope {
     co_await bootstrap_.run();
     co_return Ok{};
   }
+
+  Future<> prepare_exit() { return floe::prepare_exit(*this, options_, environment_.clock, replica_, leader_client_); }
 
   void handle_client_request(ClientId client, const Packet& request, wire::ClientDispatcher::ReplySink reply_sink) {
     const Result<wire::Envelope> envelope = wire::read_envelope(request);
@@ -97,6 +100,10 @@ class Node::Components : public AsyncScope {
     const bool is_participant = replica_.find_own_member() != nullptr && !replica_.has_detached();
     if (generation_ && (!is_participant || generation_->participant.get_generation() != record.generation)) {
       spdlog::info("leaving generation {}", generation_->participant.get_generation());
+      if (replica_.has_detached()) {
+        spdlog::info("this node is detached, and may be powered off");
+        environment_.mapping.disconnect_clients(make_detached_error());
+      }
       generation_.reset();
     }
     if (is_participant) {
@@ -183,6 +190,8 @@ Node::Node(const Environment& environment, NodeOptions options)
 Node::~Node() = default;
 
 Future<> Node::run() { return components_->run(); }
+
+Future<> Node::prepare_exit() { return components_->prepare_exit(); }
 
 void Node::handle_client_request(ClientId client, const Packet& request, wire::ClientDispatcher::ReplySink reply_sink) {
   components_->handle_client_request(client, request, std::move(reply_sink));

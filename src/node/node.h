@@ -18,6 +18,10 @@ class Node {
   /// should exit: with an error that names why this node cannot run.
   Future<> run();
 
+  /// Detaches this node, or joins a freeze if the whole cluster is going down, and completes once the process can exit
+  /// with no loss. Fails if neither was possible. `run` continues meanwhile.
+  Future<> prepare_exit();
+
   /// Handles one request of client.fbs, admin.fbs or jobs.fbs. `reply_sink` receives the encoded reply or error,
   /// possibly before this returns; the transport sets its envelope.
   void handle_client_request(ClientId client, const Packet& request, wire::ClientDispatcher::ReplySink reply_sink);

@@ -67,6 +67,9 @@ Result<wire::ListStripesReplyT> Migrator::list_stripes(NodeId destination,
 Future<> Migrator::migrate_fragments() {
   const auto migration = std::make_shared<Migration>();
   migration->map_version = placement_.version;
+  // A new leader repeats the request while the first still runs.
+  const AsyncMutex::Lock lock = co_await migration_mutex_.lock();
+  co_await check_map_version(migration->map_version);
   for (uint32_t set_index = 0; set_index < placement_.sets.size(); ++set_index) {
     const HolderSet& set = placement_.sets[set_index];
     if (set.size() > 1 && set.back().find_slot(client_.get_self())) {
@@ -194,7 +197,12 @@ Future<> Migrator::ensure_fragment(wire::Location stripe, bool is_damage_suspect
   const bool is_unchanged = placement_.is_settled_holder(client_.get_self(), id);
   if (!is_unchanged) {
     collector_.protect_fragment(get_key(id));
-  } else if (!is_damage_suspected && storage_.get_index().contains(get_key(id))) {
+  }
+  // A fragment is trusted without a read if it has not moved, or if an interrupted migration has just copied it.
+  if (const auto entry = storage_.get_index().find(get_key(id));
+      !is_damage_suspected && entry != storage_.get_index().end() &&
+      (is_unchanged || (entry->second.layout_version > placement_.sets[get_set_index(stripe)].front().version &&
+                        entry->second.layout_version >= first_copied_version_))) {
     co_return Ok{};
   }
   const Result<> existing = co_await storage_.verify_fragment(id).as_result();
@@ -202,6 +210,7 @@ Future<> Migrator::ensure_fragment(wire::Location stripe, bool is_damage_suspect
     co_return Ok{};
   }
   const uint64_t layout_version = placement_.sets[get_set_index(stripe)].back().version;
+  first_copied_version_ = std::min(first_copied_version_, layout_version);
   Buffer bytes = co_await reader_.obtain_fragment(id);
   const Result<> result =
       co_await storage_.append_fragment(id, add_checksums(id, std::move(bytes)), layout_version).as_result();

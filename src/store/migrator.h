@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/async_mutex.h"
 #include "store/garbage_collector.h"
 #include "store/holder_service.h"
 #include "store/stripe_reader.h"
@@ -52,6 +53,9 @@ class Migrator : public AsyncScope {
   GarbageCollector& collector_;
   const HolderService& service_;
   Generation generation_;
+  AsyncMutex migration_mutex_;
+  /// The oldest layout version under which this object has copied a fragment.
+  uint64_t first_copied_version_ = std::numeric_limits<uint64_t>::max();
 };
 
 }  // namespace floe::store

@@ -17,4 +17,7 @@ inline constexpr const char* kTaskTokenVariable = "FLOE_TASK_TOKEN";
 /// A longer reduction takes several requests, so that it does not delay other control messages.
 inline constexpr size_t kMaxCollectiveValueCount = 8192;
 
+/// The file with this suffix after the path of the client socket exists once the node has got SIGTERM.
+inline constexpr const char* kExitMarkerSuffix = ".exiting";
+
 }  // namespace floe

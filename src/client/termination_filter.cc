@@ -1,0 +1,51 @@
+#include "client/termination_filter.h"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <climits>
+#include <csignal>
+#include <cstdlib>
+
+#include "wire/task_protocol.h"
+
+namespace floe {
+namespace {
+
+/// The node has this long to handle its own copy of the signal.
+constexpr int kPollCount = 100;
+constexpr int kPollPeriodMs = 10;
+
+std::array<char, PATH_MAX> exit_marker_path{};
+
+void handle_termination(int signal_number, siginfo_t* information, void* /*context*/) {
+  const int saved_errno = errno;
+  for (int count = 0; information->si_pid != ::getpid() && count < kPollCount; ++count) {
+    if (::access(exit_marker_path.data(), F_OK) == 0) {
+      errno = saved_errno;
+      return;
+    }
+    ::poll(nullptr, 0, kPollPeriodMs);
+  }
+  std::signal(signal_number, SIG_DFL);
+  std::raise(signal_number);
+}
+
+}  // namespace
+
+void install_termination_filter() {
+  const char* socket_path = std::getenv("FLOE_SOCKET");
+  struct sigaction action {};
+  if (socket_path == nullptr || ::sigaction(SIGTERM, nullptr, &action) != 0 || action.sa_handler != SIG_DFL) {
+    return;
+  }
+  fmt::format_to_n(exit_marker_path.data(), exit_marker_path.size() - 1, "{}{}", socket_path, kExitMarkerSuffix);
+  action.sa_sigaction = handle_termination;
+  action.sa_flags = SA_SIGINFO | SA_RESTART;
+  ::sigaction(SIGTERM, &action, nullptr);
+}
+
+}  // namespace floe

@@ -1,0 +1,141 @@
+#include "leader/detach_planner.h"
+
+#include "base/pages.h"
+#include "base/units.h"
+#include "leader/capacity.h"
+#include "store/placement.h"
+
+namespace floe {
+namespace {
+
+/// The rest of a disk is slack for manifests, stragglers and uneven filling.
+constexpr double kMaxFillFraction = 0.88;
+/// The last cut and the live space may share no page. With less room, a job that rewrites its pages would stall.
+constexpr double kReservedCopyCount = 2;
+
+double sum_reports(const LeaderContext& context, const std::vector<NodeId>& nodes, uint64_t wire::NodeReportT::*field) {
+  double sum = 0;
+  for (const NodeId node : nodes) {
+    sum += static_cast<double>(context.monitor.get_report(node).*field);
+  }
+  return sum;
+}
+
+/// The disk bytes that `holders` receive in the migration to them.
+double estimate_migrated_bytes(const LeaderContext& context, const std::vector<NodeId>& holders) {
+  const ClusterRecord& record = context.get_record();
+  const double used_bytes = sum_reports(context, list_participants(record), &wire::NodeReportT::disk_used_bytes);
+  const double old_amplification = get_write_amplification(*record.placement);
+  const double amplification = get_amplification(holders);
+  // A narrower code replaces every fragment, and the old ones stay until the migration has ended.
+  if (amplification != old_amplification) {
+    return used_bytes / old_amplification * amplification;
+  }
+  return used_bytes - sum_reports(context, holders, &wire::NodeReportT::disk_used_bytes);
+}
+
+Result<> check_disk_space(const LeaderContext& context, const std::vector<NodeId>& holders) {
+  const std::vector<NodeId> nodes = list_participants(context.get_record());
+  const double amplification = get_amplification(holders);
+  const auto holder_count = static_cast<double>(holders.size());
+  const double dirty_bytes = sum_dirty_bytes(context, nodes);
+  const double migrated_bytes = estimate_migrated_bytes(context, holders);
+  const double capacity_bytes = sum_reports(context, holders, &wire::NodeReportT::disk_capacity_bytes);
+  const double used_bytes = sum_reports(context, holders, &wire::NodeReportT::disk_used_bytes);
+  // Pages that were only read are owned too, but are never stored.
+  const double written_bytes = std::min(sum_reports(context, nodes, &wire::NodeReportT::owned_count) * kPageSize,
+                                        dirty_bytes + sum_reports(context, nodes, &wire::NodeReportT::disk_used_bytes) /
+                                                          get_write_amplification(*context.get_record().placement));
+
+  const double needed_bytes = std::max(used_bytes + migrated_bytes + dirty_bytes * amplification,
+                                       kReservedCopyCount * written_bytes * amplification) /
+                              kMaxFillFraction;
+  if (needed_bytes > capacity_bytes) {
+    return make_error(ErrorCode::kNoSpace, "not enough disk space: the nodes that would stay are {} short ({} of {})",
+                      format_size(static_cast<uint64_t>(needed_bytes - capacity_bytes) + 1),
+                      format_size(static_cast<uint64_t>(capacity_bytes)),
+                      format_size(static_cast<uint64_t>(needed_bytes)));
+  }
+  // A migration gives every holder about the same share, however full it is.
+  for (const NodeId holder : holders) {
+    const wire::NodeReportT& report = context.monitor.get_report(holder);
+    const uint64_t needed_size = report.disk_used_bytes + static_cast<uint64_t>(migrated_bytes / holder_count);
+    if (needed_size > report.disk_capacity_bytes) {
+      return make_error(ErrorCode::kNoSpace, "not enough disk space: node {} would be {} short ({} of {})", holder,
+                        format_size(needed_size - report.disk_capacity_bytes), format_size(report.disk_capacity_bytes),
+                        format_size(needed_size));
+    }
+  }
+  return Ok{};
+}
+
+/// `holders` are the infrastructure nodes with `node`, and `next_holders` those without it.
+Result<> check_can_leave(const LeaderContext& context, NodeId node, const std::vector<NodeId>& holders,
+                         const std::vector<NodeId>& next_holders) {
+  if (context.monitor.has_restarted(node)) {
+    return make_error(ErrorCode::kUnavailable, "it has restarted and lost its memory; run `floe restore`");
+  }
+  if (next_holders.empty()) {
+    return make_last_node_error();
+  }
+  // The dirty pages of a node that holds no fragments already have disk space reserved.
+  return next_holders == holders ? Result<>(Ok{}) : check_disk_space(context, next_holders);
+}
+
+}  // namespace
+
+Error make_last_node_error() {
+  return make_error(ErrorCode::kInvalidArgument, "the last node cannot detach; run `floe freeze` to power it off");
+}
+
+DetachPlan plan_detach(const LeaderContext& context, std::vector<NodeId> nodes) {
+  ClusterRecord record = context.get_record();
+  // Battery nodes have the least time, small disks are the cheapest to lose, and the leader is the slowest to replace.
+  std::ranges::stable_sort(nodes, {}, [&](NodeId node) {
+    return std::tuple(!find_member(record, node)->is_battery, context.monitor.get_report(node).disk_capacity_bytes,
+                      node == record.leader);
+  });
+  DetachPlan plan{.holders = list_infrastructure_nodes(record)};
+  for (const NodeId node : nodes) {
+    wire::MemberT& member = *find_member(record, node);
+    if (member.state != wire::MemberState::kActive) {
+      continue;
+    }
+    member.state = wire::MemberState::kLeaving;
+    std::vector<NodeId> next_holders = list_infrastructure_nodes(record);
+    if (const Result<> result = check_can_leave(context, node, plan.holders, next_holders)) {
+      plan.holders = std::move(next_holders);
+    } else {
+      member.state = wire::MemberState::kActive;
+      plan.refusals.emplace(node, result.error().message);
+    }
+  }
+  return plan;
+}
+
+double sum_dirty_bytes(const LeaderContext& context, const std::vector<NodeId>& nodes) {
+  return sum_reports(context, nodes, &wire::NodeReportT::dirty_count) * kPageSize;
+}
+
+Duration predict_detach_time(const LeaderContext& context, const DetachPlan& plan, const std::vector<NodeId>& nodes,
+                             NodeId node) {
+  constexpr Duration kProtocolTime = 200ms;
+  constexpr Duration kControllerHandoverTime = 1s;
+  const ClusterRecord& record = context.get_record();
+  if (find_member(record, node)->state == wire::MemberState::kDetached) {
+    return 0s;
+  }
+  const wire::NodeReportT& report = context.monitor.get_report(node);
+  const double link_rate = std::max(report.drain_rate, 1.0);
+  const double disk_rate = get_cluster_drain_rate(context, plan.holders);
+  double link_seconds = static_cast<double>(report.dirty_count * kPageSize) / link_rate;
+  double disk_seconds = sum_dirty_bytes(context, nodes) / disk_rate;
+  if (depends_on_node(*record.placement, node)) {
+    link_seconds += static_cast<double>(report.disk_used_bytes) / std::clamp(report.disk_rate, 1.0, link_rate);
+    disk_seconds += estimate_migrated_bytes(context, plan.holders) / get_amplification(plan.holders) / disk_rate;
+  }
+  const Duration copy_time = from_seconds(std::max(link_seconds, disk_seconds) + report.boundary_delay_seconds);
+  return std::max(copy_time, contains_node(record.controllers, node) ? kControllerHandoverTime : 0s) + kProtocolTime;
+}
+
+}  // namespace floe

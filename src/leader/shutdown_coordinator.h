@@ -1,0 +1,34 @@
+#pragma once
+
+#include "leader/membership.h"
+
+namespace floe {
+
+/// Makes it safe for nodes that got SIGTERM to exit.
+///
+/// Such a node is detached. The cluster is frozen instead if most of its nodes are exiting, if a freeze has begun, or
+/// if the detach fails, since the node would otherwise take acknowledged writes with it.
+class ShutdownCoordinator : public AsyncScope {
+ public:
+  ShutdownCoordinator(const LeaderContext& context, const StopController& stops, CutScheduler& cuts,
+                      Membership& membership)
+      : context_(context), stops_(stops), cuts_(cuts), membership_(membership) {}
+
+  /// Completes once `node` may exit, and fails if neither a detach nor a freeze completed.
+  Future<> prepare_exit(NodeId node);
+
+ private:
+  bool must_freeze() const;
+  /// Returns false as soon as a freeze is needed.
+  Future<bool> try_detach(NodeId node);
+
+  const LeaderContext& context_;
+  const StopController& stops_;
+  CutScheduler& cuts_;
+  Membership& membership_;
+  /// The exiting process of each node.
+  std::map<NodeId, uint64_t> process_id_by_node_;
+  TimePoint last_request_time_;
+};
+
+}  // namespace floe
