@@ -17,11 +17,12 @@ namespace {
 
 struct Options {
   std::vector<uint64_t> seed_range{1};
-  std::optional<size_t> node_count;
+  ScenarioLimits limits;
   size_t job_count = 1;
   unsigned timeout_seconds = 600;
   bool is_verbose = false;
   bool checks_replay = false;
+  bool requires_probes = false;
 };
 
 /// The sum of each probe over the child processes, in the order of get_probe_counts.
@@ -35,12 +36,12 @@ std::span<uint64_t> map_probe_totals() {
 void run_seed(const Options& options, uint64_t seed, std::span<uint64_t> probe_totals) {
   alarm(options.timeout_seconds);
   spdlog::default_logger()->set_level(options.is_verbose ? spdlog::level::debug : spdlog::level::off);
-  const uint64_t trace_hash = Simulation(draw_scenario(seed, options.node_count)).run();
+  const uint64_t trace_hash = Simulation(draw_scenario(seed, options.limits)).run();
   for (size_t index = 0; const auto& [name, count] : get_probe_counts()) {
     std::atomic_ref(probe_totals[index++]) += count;
   }
   if (options.checks_replay) {
-    const uint64_t replay_hash = Simulation(draw_scenario(seed, options.node_count)).run();
+    const uint64_t replay_hash = Simulation(draw_scenario(seed, options.limits)).run();
     FLOE_CHECK(replay_hash == trace_hash, "the replay has trace hash {:016x}, not {:016x}", replay_hash, trace_hash);
   }
   if (options.is_verbose || options.seed_range.size() == 1) {
@@ -58,6 +59,21 @@ void wait_for_seed(std::map<pid_t, uint64_t>& seeds_by_process, std::set<uint64_
                WIFSIGNALED(status) ? strsignal(WTERMSIG(status)) : "nonzero exit code");
     failed_seeds.insert(child.mapped());
   }
+}
+
+/// Prints the totals, and returns whether every probe ran.
+bool report_probes(std::span<const uint64_t> probe_totals) {
+  std::vector<std::string_view> unreached_probes;
+  for (size_t index = 0; const auto& [name, count] : get_probe_counts()) {
+    fmt::print("{:>12} {}\n", probe_totals[index], name);
+    if (probe_totals[index++] == 0) {
+      unreached_probes.push_back(name);
+    }
+  }
+  if (!unreached_probes.empty()) {
+    fmt::print("probes that never ran: {}\n", fmt::join(unreached_probes, " "));
+  }
+  return unreached_probes.empty();
 }
 
 int run_seeds(const Options& options) {
@@ -79,14 +95,12 @@ int run_seeds(const Options& options) {
     }
     seeds_by_process.emplace(child, seed);
   }
-  for (size_t index = 0; const auto& [name, count] : get_probe_counts()) {
-    fmt::print("{:>12} {}\n", probe_totals[index++], name);
-  }
+  const bool has_coverage = report_probes(probe_totals) || !options.requires_probes;
   fmt::print("{} of {} seeds passed\n", seed_count - failed_seeds.size(), seed_count);
   if (!failed_seeds.empty()) {
     fmt::print("failed seeds: {}\n", fmt::join(failed_seeds, " "));
   }
-  return failed_seeds.empty() ? 0 : 1;
+  return failed_seeds.empty() && has_coverage ? 0 : 1;
 }
 
 }  // namespace
@@ -96,8 +110,12 @@ int main(int argc, char** argv) {
   floe::sim::Options options;
   CLI::App app("Runs real nodes in a seeded simulation and checks their guarantees");
   app.add_option("--seeds", options.seed_range, "A seed, or an inclusive range A-B")->delimiter('-')->expected(1, 2);
-  app.add_option("--nodes", options.node_count, "The cluster size. Default: 1 to 20, by seed")
+  app.add_option("--nodes", options.limits.node_count, "The cluster size. Default: 1 to 20, by seed")
       ->check(CLI::Range(1, 4096));
+  app.add_option("--events", options.limits.event_kinds, "The kinds of events to draw from. Default: all")
+      ->delimiter(',')
+      ->transform(CLI::CheckedTransformer(floe::sim::get_event_kinds()));
+  app.add_flag("--require-probes", options.requires_probes, "Fail if a probe never ran");
   app.add_option("--jobs", options.job_count, "The number of seeds to run at once")->check(CLI::PositiveNumber);
   app.add_option("--timeout", options.timeout_seconds, "Real seconds after which a seed fails. 0: unlimited");
   app.add_flag("--verbose", options.is_verbose, "Print the log, in virtual time");

@@ -7,15 +7,6 @@
 
 namespace floe::sim {
 
-Words split_into_words(uint64_t offset, std::span<const std::byte> bytes) {
-  FLOE_CHECK(bytes.size() % sizeof(uint64_t) == 0, "{} bytes", bytes.size());
-  Words words;
-  for (size_t position = 0; position < bytes.size(); position += sizeof(uint64_t)) {
-    std::memcpy(&words.emplace_hint(words.end(), offset + position, 0)->second, &bytes[position], sizeof(uint64_t));
-  }
-  return words;
-}
-
 uint64_t MemoryModel::get_value(uint64_t offset, Version version) const {
   const auto indexes = store_indexes_by_offset_.find(offset);
   if (indexes == store_indexes_by_offset_.end()) {
@@ -30,37 +21,37 @@ void MemoryModel::store(uint64_t offset, uint64_t value) {
   stores_.push_back({offset, value});
 }
 
-void MemoryModel::roll_back(Version version) {
-  for (; stores_.size() > version; stores_.pop_back()) {
-    store_indexes_by_offset_.at(stores_.back().offset).pop_back();
+MemoryModel MemoryModel::fork(Version version) const {
+  MemoryModel model;
+  for (const auto& [offset, indexes] : store_indexes_by_offset_) {
+    model.store(offset, get_value(offset, version));
   }
+  return model;
 }
 
-std::optional<Version> MemoryModel::find_version(const Words& words, VersionRange range) const {
-  std::set<uint64_t> mismatches;
-  for (const auto& [offset, value] : words) {
-    if (get_value(offset, range.first) != value) {
-      mismatches.insert(offset);
+std::optional<Version> MemoryModel::find_version(uint64_t offset, std::span<const std::byte> bytes,
+                                                 VersionRange range) const {
+  FLOE_CHECK(bytes.size() % sizeof(uint64_t) == 0, "{} bytes", bytes.size());
+  std::vector<uint64_t> actual(bytes.size() / sizeof(uint64_t));
+  std::memcpy(actual.data(), bytes.data(), bytes.size());
+  std::vector<uint64_t> expected(actual.size());
+  size_t mismatch_count = actual.size() - std::ranges::count(actual, 0);
+  const auto apply_store = [&](const Store& store) {
+    if (const size_t index = (store.offset - offset) / sizeof(uint64_t); index < actual.size()) {
+      mismatch_count -= expected[index] != actual[index] ? 1 : 0;
+      expected[index] = store.value;
+      mismatch_count += expected[index] != actual[index] ? 1 : 0;
     }
+  };
+  const auto end = store_indexes_by_offset_.lower_bound(offset + bytes.size());
+  for (auto word = store_indexes_by_offset_.lower_bound(offset); word != end; ++word) {
+    apply_store({word->first, get_value(word->first, range.first)});
   }
   Version version = range.first;
-  for (; !mismatches.empty() && version < range.last; ++version) {
-    const auto [offset, value] = stores_[version];
-    if (const auto word = words.find(offset); word != words.end() && word->second != value) {
-      mismatches.insert(offset);
-    } else {
-      mismatches.erase(offset);
-    }
+  for (; mismatch_count > 0 && version < range.last; ++version) {
+    apply_store(stores_[version]);
   }
-  return mismatches.empty() ? std::optional(version) : std::nullopt;
-}
-
-std::set<PageIndex> MemoryModel::get_changed_pages(VersionRange range) const {
-  std::set<PageIndex> pages;
-  for (Version version = range.first; version < range.last; ++version) {
-    pages.insert(stores_[version].offset / kPageSize);
-  }
-  return pages;
+  return mismatch_count == 0 ? std::optional(version) : std::nullopt;
 }
 
 }  // namespace floe::sim

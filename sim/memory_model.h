@@ -1,11 +1,9 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/btree_map.h>
 
-#include <cstdint>
 #include <map>
 #include <optional>
-#include <set>
 #include <span>
 #include <vector>
 
@@ -25,22 +23,17 @@ struct VersionRange {
 /// Values of 64-bit words by byte offset.
 using Words = std::map<uint64_t, uint64_t>;
 
-/// Splits `bytes`, a whole number of words that begin at `offset`.
-Words split_into_words(uint64_t offset, std::span<const std::byte> bytes);
-
 /// A sequential, zero-initialized memory and its whole history.
 class MemoryModel {
  public:
   Version get_version() const { return stores_.size(); }
   uint64_t get_value(uint64_t offset, Version version) const;
   void store(uint64_t offset, uint64_t value);
-  /// Discards the stores after `version`.
-  void roll_back(Version version);
+  /// Returns a model that begins with the contents of this one at `version`.
+  MemoryModel fork(Version version) const;
 
-  /// Returns the first version in `range` at which every one of `words` had its value.
-  std::optional<Version> find_version(const Words& words, VersionRange range) const;
-  /// The pages that may differ between two versions of `range`.
-  std::set<PageIndex> get_changed_pages(VersionRange range) const;
+  /// Returns the first version in `range` at which the memory at `offset` held `bytes`, a whole number of words.
+  std::optional<Version> find_version(uint64_t offset, std::span<const std::byte> bytes, VersionRange range) const;
 
  private:
   struct Store {
@@ -49,7 +42,7 @@ class MemoryModel {
   };
 
   std::vector<Store> stores_;
-  absl::flat_hash_map<uint64_t, std::vector<size_t>> store_indexes_by_offset_;
+  absl::btree_map<uint64_t, std::vector<size_t>> store_indexes_by_offset_;
 };
 
 }  // namespace floe::sim

@@ -3,21 +3,32 @@
 #include <cstring>
 
 #include "base/hash.h"
+#include "sim/env/simulated_launcher.h"
 
 namespace floe::sim {
 
 MemoryOracle::MemoryOracle(SimulatedWorld& world) : world_(world) {
   for (const NodeId node : world.get_node_ids()) {
-    world.get_machine(node).mapping.set_observers({
-        .on_access = [this, node](const WordAccess& access) { handle_access(node, access); },
-        .on_map = [this, node](PageRun run, Access access) { check_exclusive(node, run, access); },
-        .on_write_frames = [this, node](uint64_t offset, auto bytes) { handle_frame_write(node, offset, bytes); },
-    });
+    observe_machine(node);
   }
   world.fabric.set_observer([this](NodeId sender, NodeId receiver, Lane /*lane*/, const Packet& packet) {
     add_to_trace({to_index(sender), to_index(receiver), std::hash<std::string_view>()(packet.header.as_text()),
                   packet.payload.size()});
   });
+}
+
+void MemoryOracle::observe_machine(NodeId node) {
+  world_.get_machine(node).mapping.set_observers({
+      .on_access = [this, node](const WordAccess& access) { handle_access(node, access); },
+      .on_map = [this, node](PageRun run, Access access) { check_exclusive(node, run, access); },
+      .on_write_frames = [this, node](uint64_t offset, auto bytes) { handle_frame_write(node, offset, bytes); },
+  });
+}
+
+void MemoryOracle::begin_generation(Generation generation, const Instant& base) {
+  FLOE_CHECK(generation > last_written_generation_, "generation {} follows generation {}", generation,
+             last_written_generation_);
+  histories_[generation] = {histories_[base.generation].model.fork(base.version), base.last_plain_store};
 }
 
 void MemoryOracle::begin_write(const Words& words) { pending_writes_.insert(words.begin(), words.end()); }
@@ -30,32 +41,41 @@ size_t MemoryOracle::end_write(const Words& words) {
   return applied_count;
 }
 
-void MemoryOracle::check_read(uint64_t offset, std::span<const std::byte> bytes, Version first_version) const {
+std::optional<Instant> MemoryOracle::begin_read(Generation generation) {
+  return generation < last_written_generation_ ? std::nullopt : std::optional(get_instant(generation));
+}
+
+void MemoryOracle::check_read(uint64_t offset, std::span<const std::byte> bytes,
+                              const std::optional<Instant>& start) const {
+  FLOE_CHECK(start, "a read of page {} succeeded in an ended generation", offset / kPageSize);
+  const Version last = histories_.at(start->generation).model.get_version();
   while (!bytes.empty()) {
     const size_t size = std::min(bytes.size(), kPageSize - offset % kPageSize);
-    const VersionRange versions{first_version, model_.get_version()};
-    FLOE_CHECK(model_.find_version(split_into_words(offset, bytes.first(size)), versions),
+    FLOE_CHECK(matches_one_instant(offset, bytes.first(size), *start, last),
                "a read of {} bytes at byte {} of page {} matches no version from {} to {}", size, offset % kPageSize,
-               offset / kPageSize, versions.first, versions.last);
+               offset / kPageSize, start->version, last);
     offset += size;
     bytes = bytes.subspan(size);
   }
 }
 
-void MemoryOracle::roll_back(Version version) {
-  model_.roll_back(version);
-  pending_writes_.clear();
+bool MemoryOracle::matches_one_instant(uint64_t offset, std::span<const std::byte> bytes, const Instant& first,
+                                       Version last) const {
+  return histories_.at(first.generation).model.find_version(offset, bytes, {first.version, last}).has_value();
 }
 
 void MemoryOracle::handle_access(NodeId node, const WordAccess& access) {
   add_to_trace({to_index(node), access.offset, access.value});
   if (access.access == Access::kWrite) {
-    apply_store(node, access.offset, access.value);
-  } else if (tracked_pages_.contains(access.offset / kPageSize)) {
-    const uint64_t expected = model_.get_value(access.offset, model_.get_version());
-    FLOE_CHECK(access.value == expected, "node {} loaded {:#x} from byte {} of page {}, but the latest store is {:#x}",
-               node, access.value, access.offset % kPageSize, access.offset / kPageSize, expected);
+    apply_store(node, access.offset, access.value,
+                static_cast<uint64_t>(access.client) < SimulatedLauncher::kFirstClientId);
+    return;
   }
+  check_current(node);
+  const MemoryModel& model = histories_[get_generation(node)].model;
+  const uint64_t expected = model.get_value(access.offset, model.get_version());
+  FLOE_CHECK(access.value == expected, "node {} loaded {:#x} from byte {} of page {}, but the latest store is {:#x}",
+             node, access.value, access.offset % kPageSize, access.offset / kPageSize, expected);
 }
 
 void MemoryOracle::handle_frame_write(NodeId node, uint64_t offset, std::span<const std::byte> bytes) {
@@ -64,7 +84,7 @@ void MemoryOracle::handle_frame_write(NodeId node, uint64_t offset, std::span<co
     const auto [word_offset, value] = *write;
     if (std::memcmp(&bytes[word_offset - offset], &value, sizeof(value)) == 0) {
       check_exclusive(node, {word_offset / kPageSize, 1}, Access::kWrite);
-      apply_store(node, word_offset, value);
+      apply_store(node, word_offset, value, true);
       write = pending_writes_.erase(write);
     } else {
       ++write;
@@ -72,22 +92,31 @@ void MemoryOracle::handle_frame_write(NodeId node, uint64_t offset, std::span<co
   }
 }
 
-void MemoryOracle::apply_store(NodeId node, uint64_t offset, uint64_t value) {
-  FLOE_CHECK(!is_frozen_, "node {} stored to page {} while the space is frozen", node, offset / kPageSize);
-  if (tracked_pages_.contains(offset / kPageSize)) {
-    model_.store(offset, value);
+void MemoryOracle::apply_store(NodeId node, uint64_t offset, uint64_t value, bool is_plain) {
+  check_current(node);
+  last_written_generation_ = get_generation(node);
+  if (store_observer_) {
+    store_observer_(node, last_written_generation_, is_plain);
   }
+  History& history = histories_[last_written_generation_];
+  history.model.store(offset, value);
+  history.last_plain_store = is_plain ? ++plain_store_count_ : history.last_plain_store;
+}
+
+void MemoryOracle::check_current(NodeId node) const {
+  FLOE_CHECK(get_generation(node) >= last_written_generation_,
+             "node {} accessed generation {} after generation {} was written", node, get_generation(node),
+             last_written_generation_);
 }
 
 void MemoryOracle::check_exclusive(NodeId node, PageRun run, Access access) {
-  const Generation generation = world_.get_machine(node).mapping.get_generation();
-  for (const NodeId other : world_.get_node_ids()) {
-    const SimulatedMapping& mapping = world_.get_machine(other).mapping;
-    if (other == node || mapping.get_generation() != generation) {
+  for (size_t index = 0; index < world_.get_machine_count(); ++index) {
+    const NodeId other = to_node_id(index);
+    if (other == node || get_generation(other) != get_generation(node)) {
       continue;
     }
     for (const PageIndex page : run.get_pages()) {
-      const std::optional<Access> other_access = mapping.get_access(page);
+      const std::optional<Access> other_access = world_.get_machine(other).mapping.get_access(page);
       FLOE_CHECK(!other_access || std::max(access, *other_access) == Access::kRead,
                  "node {} can {} page {} while node {} can {} it", node, access == Access::kWrite ? "write" : "read",
                  page, other, other_access == Access::kWrite ? "write" : "read");

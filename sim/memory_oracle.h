@@ -1,53 +1,80 @@
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "sim/env/simulated_world.h"
 #include "sim/memory_model.h"
 
 namespace floe::sim {
 
-/// Observes every machine of a world, and aborts at the instant of a violation:
-///  - a load of a tracked page does not return the latest store;
-///  - a page is writable on one node while another node of its generation can access it;
-///  - a store takes effect while the space is frozen.
+/// One instant of the memory of one generation.
+struct Instant {
+  Generation generation = kAnyGeneration;
+  Version version = 0;
+  /// Identifies the last store by a plain client that this memory contains, in any generation. 0 if there is none.
+  uint64_t last_plain_store = 0;
+};
+
+/// Observes the mappings of a world, keeps a model of each generation, and aborts at the instant of a violation:
+///  - a load does not return the latest store;
+///  - a client accesses its generation after a later one has been written;
+///  - a page is writable on one node while another node of its generation can access it.
 /// It also hashes every access and packet, so that two runs can be compared.
 class MemoryOracle {
  public:
+  /// Called before each store takes effect.
+  using StoreObserver = Function<void(NodeId node, Generation generation, bool is_plain)>;
+
   explicit MemoryOracle(SimulatedWorld& world);
   MemoryOracle(const MemoryOracle&) = delete;
   MemoryOracle& operator=(const MemoryOracle&) = delete;
 
-  /// `pages` are zero-filled, and from now on only simulated instructions and announced writes change them.
-  void track_pages(PageRun pages) { tracked_pages_ = pages; }
-  PageRun get_tracked_pages() const { return tracked_pages_; }
-  void set_frozen(bool is_frozen) { is_frozen_ = is_frozen; }
-  bool is_frozen() const { return is_frozen_; }
-  const MemoryModel& get_model() const { return model_; }
+  /// Call it for each machine that is added to the world later.
+  void observe_machine(NodeId node);
+  void set_store_observer(StoreObserver observer) { store_observer_ = std::move(observer); }
+
+  /// `generation` begins with the memory of `base`, which is all zeros by default.
+  void begin_generation(Generation generation, const Instant& base = {});
+  /// Returns the present instant of `generation`, which is its first if it has not begun.
+  Instant get_instant(Generation generation) { return histories_[generation].get_instant(generation); }
   uint64_t get_trace_hash() const { return trace_hash_; }
 
   /// Returns a value that no word has held.
   uint64_t make_unique_value() { return ++unique_value_count_ << 24; }
-
   /// Announces a WriteMemoryRequest of unique values. Each word takes effect when it first appears in a frame.
   void begin_write(const Words& words);
   /// Returns how many of `words` have taken effect. The others must never do so.
   size_t end_write(const Words& words);
-  /// Checks that each page of a ReadMemoryRequest's result is as of one instant since `first_version`.
-  void check_read(uint64_t offset, std::span<const std::byte> bytes, Version first_version) const;
-
-  void roll_back(Version version);
+  /// Returns the instant at which a ReadMemoryRequest begins, with no version if `generation` is already stale.
+  std::optional<Instant> begin_read(Generation generation);
+  /// Checks that each page of the request's result is as of one instant since `start`.
+  void check_read(uint64_t offset, std::span<const std::byte> bytes, const std::optional<Instant>& start) const;
+  /// Whether all of `bytes` are as of one instant from `first` to the version `last` of its generation.
+  bool matches_one_instant(uint64_t offset, std::span<const std::byte> bytes, const Instant& first, Version last) const;
 
  private:
+  struct History {
+    Instant get_instant(Generation generation) const { return {generation, model.get_version(), last_plain_store}; }
+
+    MemoryModel model;
+    uint64_t last_plain_store = 0;
+  };
+
+  Generation get_generation(NodeId node) const { return world_.get_machine(node).mapping.get_generation(); }
   void handle_access(NodeId node, const WordAccess& access);
   void handle_frame_write(NodeId node, uint64_t offset, std::span<const std::byte> bytes);
-  void apply_store(NodeId node, uint64_t offset, uint64_t value);
+  void apply_store(NodeId node, uint64_t offset, uint64_t value, bool is_plain);
+  void check_current(NodeId node) const;
   void check_exclusive(NodeId node, PageRun run, Access access);
   void add_to_trace(std::initializer_list<uint64_t> values);
 
   SimulatedWorld& world_;
-  MemoryModel model_;
-  PageRun tracked_pages_;
+  StoreObserver store_observer_;
+  std::map<Generation, History> histories_;
+  Generation last_written_generation_ = kAnyGeneration;
   std::set<std::pair<uint64_t, uint64_t>> pending_writes_;  ///< Offsets and values.
-  bool is_frozen_ = false;
+  uint64_t plain_store_count_ = 0;
   uint64_t unique_value_count_ = 0;
   uint64_t trace_hash_ = 0;
 };

@@ -12,7 +12,7 @@ constexpr PageRun kPage{0, 1};
 class MemoryOracleTest : public testing::Test {
  protected:
   MemoryOracleTest() {
-    oracle.track_pages(kPage);
+    oracle.begin_generation(1);
     for (SimulatedMapping* mapping : {&writer, &reader}) {
       mapping->reset(1);
       mapping->extend_lease(kForever);
@@ -39,9 +39,14 @@ TEST_F(MemoryOracleTest, DetectsAStaleLoad) {
   EXPECT_DEATH(reader.load(kThread, 0).detach(), "the latest store is 0x7");
 }
 
-TEST_F(MemoryOracleTest, DetectsAStoreWhileFrozen) {
-  oracle.set_frozen(true);
-  EXPECT_DEATH(writer.store(kThread, 0, 8).detach(), "while the space is frozen");
+TEST_F(MemoryOracleTest, DetectsAnAccessToAnEndedGeneration) {
+  oracle.begin_generation(2, oracle.get_instant(1));
+  reader.reset(2);
+  reader.allocate_frames(kPage);
+  ASSERT_TRUE(reader.attach_client(kThread.client));
+  reader.map(kThread.client, kPage, Access::kWrite);
+  reader.store(kThread, 0, 8).detach();
+  EXPECT_DEATH(writer.load(kThread, 0).detach(), "accessed generation 1 after generation 2 was written");
 }
 
 TEST_F(MemoryOracleTest, OrdersWritesAndReadsThatTheNodePerforms) {
@@ -50,22 +55,25 @@ TEST_F(MemoryOracleTest, OrdersWritesAndReadsThatTheNodePerforms) {
   oracle.begin_write({{0, 9}, {8, 10}});
   writer.write_frames(0, std::as_bytes(std::span(new_value)));
   EXPECT_EQ(oracle.end_write({{0, 9}, {8, 10}}), 1);
-  oracle.check_read(0, std::as_bytes(std::span(old_value)), 1);
-  EXPECT_DEATH(oracle.check_read(0, std::as_bytes(std::span(old_value)), 2), "matches no version from 2 to 2");
+  oracle.check_read(0, std::as_bytes(std::span(old_value)), Instant{1, 1});
+  EXPECT_DEATH(oracle.check_read(0, std::as_bytes(std::span(old_value)), Instant{1, 2}),
+               "matches no version from 2 to 2");
+}
+
+std::optional<Version> find_version(const MemoryModel& model, std::array<uint64_t, 2> words, VersionRange range) {
+  return model.find_version(0, std::as_bytes(std::span(words)), range);
 }
 
 TEST(MemoryModelTest, FindsOnlyStatesThatExistedAtOneInstant) {
   MemoryModel model;
   model.store(0, 1);
-  model.store(kPageSize, 2);
+  model.store(8, 2);
   model.store(0, 3);
-  EXPECT_EQ(model.find_version({{0, 1}, {kPageSize, 2}}, {0, 3}), 2);
-  EXPECT_EQ(model.find_version({{0, 3}, {kPageSize, 0}}, {0, 3}), std::nullopt);
-  EXPECT_EQ(model.find_version({{0, 3}}, {0, 2}), std::nullopt);
-  EXPECT_EQ(model.get_changed_pages({1, 2}), std::set<PageIndex>{1});
-  model.roll_back(1);
-  model.store(8, 4);
-  EXPECT_EQ(model.find_version({{0, 1}, {kPageSize, 0}}, {2, 2}), 2);
+  EXPECT_EQ(find_version(model, {1, 2}, {0, 3}), 2);
+  EXPECT_EQ(find_version(model, {3, 0}, {0, 3}), std::nullopt);
+  EXPECT_EQ(find_version(model, {3, 2}, {0, 2}), std::nullopt);
+  const MemoryModel fork = model.fork(1);
+  EXPECT_TRUE(find_version(fork, {1, 0}, {fork.get_version(), fork.get_version()}));
 }
 
 }  // namespace

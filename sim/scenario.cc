@@ -1,5 +1,7 @@
 #include "sim/scenario.h"
 
+#include <ranges>
+
 #include "base/hash.h"
 #include "sim/env/sampling.h"
 
@@ -19,32 +21,94 @@ void draw_devices(Random& random, WorldOptions& world) {
   world.metadata.latency = draw_one_of<Duration>(random, {1ms, 10ms, 50ms});
 }
 
-}  // namespace
+void draw_nodes(Random& random, Scenario& scenario) {
+  const size_t node_count = scenario.cluster.node_count;
+  const double battery_probability = draw_one_of(random, {0.0, 0.0, 0.3});
+  for (size_t index = 0; index < node_count; ++index) {
+    if (draw_chance(random, battery_probability)) {
+      scenario.battery_nodes.push_back(to_node_id(index));
+    }
+  }
+  for (size_t count = std::min<size_t>(2, node_count - 1); count > 0; --count) {
+    NodeId node = to_node_id(draw_chance(random, 0.3) ? 0 : draw_below(random, node_count));
+    if (!scenario.battery_nodes.empty() && draw_chance(random, 0.5)) {
+      node = draw_element(random, scenario.battery_nodes);
+    }
+    scenario.expendable_nodes.push_back(node);
+  }
+}
 
-Scenario draw_scenario(uint64_t seed, std::optional<size_t> node_count) {
-  Random random(mix_bits(seed));
-  Scenario scenario;
-  ClusterOptions& cluster = scenario.cluster;
-  cluster.node_count = node_count.value_or(1 + draw_below(random, draw_one_of<uint64_t>(random, {6, 20})));
-  cluster.world.seed = seed;
-  draw_devices(random, cluster.world);
-  cluster.node.memory_limit = draw_one_of<uint64_t>(random, {0, 0, 128, 1024}) * kPageSize;
-  cluster.node.deadline = draw_one_of<Duration>(random, {5s, 30s, 4min});
-  cluster.node.checkpoint_interval = 0s;  // CutHistory must hear of every cut.
-
-  scenario.region_page_count = draw_one_of<uint64_t>(random, {8, 300, 1500});
+void draw_clients(Random& random, Scenario& scenario) {
+  scenario.region_page_count = draw_one_of<uint64_t>(random, {8, 8, 300, 300, 1500});
   scenario.hot_page_count = 1 + draw_below(random, 8);
-  scenario.workloads.resize(2 + draw_below(random, 11));
+  scenario.workloads.resize(2 + draw_below(random, 7));
   for (WorkloadKind& kind : scenario.workloads) {
     using enum WorkloadKind;
     kind = draw_one_of(random, {kContention, kContention, kContention, kSweep, kSweep, kSweep, kTwoPages, kTwoPages,
                                 kTransfer, kTransfer, kRegionChurn});
   }
-  scenario.task_count = draw_one_of<uint32_t>(random, {0, 0, 0, 1, 3, 8});
-  scenario.event_count = 4 + draw_below(random, 12);
-  for (size_t count = std::min<size_t>(draw_below(random, 3), cluster.node_count - 1); count > 0; --count) {
-    scenario.wipeable_nodes.push_back(to_node_id(draw_below(random, cluster.node_count)));
+  scenario.workload.think_time = draw_one_of<Duration>(random, {20ms, 100ms, 100ms, 300ms});
+  scenario.workload.do_batteries_write = draw_chance(random, 0.3);
+  scenario.job = {.task_count = draw_one_of<uint32_t>(random, {0, 0, 0, 1, 3, 8}),
+                  .max_step_duration = draw_one_of<Duration>(random, {20ms, 100ms, 1s}),
+                  .can_yield = draw_chance(random, 0.5)};
+}
+
+void draw_events(Random& random, const ScenarioLimits& limits, Scenario& scenario) {
+  std::vector<EventKind> kinds = limits.event_kinds;
+  if (kinds.empty()) {
+    std::ranges::copy(std::views::values(get_event_kinds()), std::back_inserter(kinds));
+    std::erase_if(kinds, [](EventKind kind) { return kind >= EventKind::kLongPause; });
   }
+  scenario.event_kinds = {EventKind::kCheckpoint};
+  for (size_t count = 2 + draw_below(random, 8); count > 0; --count) {
+    scenario.event_kinds.push_back(draw_element(random, kinds));
+  }
+  scenario.event_count = 4 + draw_below(random, 16);
+}
+
+}  // namespace
+
+const std::map<std::string, EventKind>& get_event_kinds() {
+  using enum EventKind;
+  static const std::map<std::string, EventKind> kinds = {{"checkpoint", kCheckpoint},
+                                                         {"freeze", kFreeze},
+                                                         {"alarm", kAlarm},
+                                                         {"restore", kRestore},
+                                                         {"export", kExport},
+                                                         {"detach", kDetach},
+                                                         {"join", kJoin},
+                                                         {"read-only", kReadOnly},
+                                                         {"power-cut", kPowerCut},
+                                                         {"pause", kPause},
+                                                         {"partition", kPartition},
+                                                         {"reconnect", kReconnect},
+                                                         {"clock-skew", kClockSkew},
+                                                         {"slow-disk", kSlowDisk},
+                                                         {"full-disk", kFullDisk},
+                                                         {"disk-damage", kDiskDamage},
+                                                         {"etcd-delay", kEtcdDelay},
+                                                         {"restart", kRestart},
+                                                         {"crash", kCrash},
+                                                         {"long-pause", kLongPause},
+                                                         {"long-partition", kLongPartition}};
+  return kinds;
+}
+
+Scenario draw_scenario(uint64_t seed, const ScenarioLimits& limits) {
+  Random random(mix_bits(seed));
+  Scenario scenario;
+  ClusterOptions& cluster = scenario.cluster;
+  cluster.node_count = limits.node_count.value_or(1 + draw_below(random, draw_one_of<uint64_t>(random, {6, 8, 20})));
+  cluster.world.seed = seed;
+  draw_devices(random, cluster.world);
+  cluster.node.memory_limit = draw_one_of<uint64_t>(random, {0, 0, 128, 1024}) * kPageSize;
+  cluster.node.deadline = draw_one_of<Duration>(random, {5s, 30s, 4min});
+  cluster.node.checkpoint_interval = draw_one_of<Duration>(random, {0s, 0s, 2s, 5min});
+  cluster.node.node_timeout = draw_one_of<Duration>(random, {5s, 10s});
+  draw_nodes(random, scenario);
+  draw_clients(random, scenario);
+  draw_events(random, limits, scenario);
   return scenario;
 }
 

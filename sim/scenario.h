@@ -1,26 +1,66 @@
 #pragma once
 
+#include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
-#include "sim/simulated_cluster.h"
+#include "sim/ring_job.h"
 #include "sim/workload.h"
 
 namespace floe::sim {
 
+/// What can happen in a schedule. A long fault may outlast the node timeout.
+enum class EventKind : uint8_t {
+  kCheckpoint,
+  kFreeze,
+  kAlarm,
+  kRestore,
+  kExport,
+  kDetach,
+  kJoin,
+  kReadOnly,
+  kPowerCut,
+  kPause,
+  kPartition,
+  kReconnect,
+  kClockSkew,
+  kSlowDisk,
+  kFullDisk,
+  kDiskDamage,
+  kEtcdDelay,
+  kRestart,
+  kCrash,
+  kLongPause,
+  kLongPartition,
+};
+
+/// Every kind, by its name on the command line.
+const std::map<std::string, EventKind>& get_event_kinds();
+
 /// The parameters of one simulation.
 struct Scenario {
   ClusterOptions cluster;
+  std::vector<NodeId> battery_nodes;
+  /// The only nodes whose disks are lost or damaged: no more than the cluster's stripes have parities.
+  std::vector<NodeId> expendable_nodes;
   uint64_t region_page_count = 0;
   size_t hot_page_count = 0;
   std::vector<WorkloadKind> workloads;
-  uint32_t task_count = 0;  ///< 0: no job.
+  WorkloadOptions workload;  ///< Without its pages.
+  RingJobOptions job;        ///< No job runs if it has no tasks.
+  /// Events are drawn from these. A seed uses few kinds, so that it tries many combinations of each.
+  std::vector<EventKind> event_kinds;
   size_t event_count = 0;
-  /// The only disks that power cuts wipe: no more than the cluster's stripes have parities.
-  std::vector<NodeId> wipeable_nodes;
 };
 
-/// `node_count` overrides the drawn size of the cluster.
-Scenario draw_scenario(uint64_t seed, std::optional<size_t> node_count);
+struct ScenarioLimits {
+  /// Overrides the drawn size of the cluster.
+  std::optional<size_t> node_count;
+  /// Empty: all kinds.
+  std::vector<EventKind> event_kinds;
+};
+
+Scenario draw_scenario(uint64_t seed, const ScenarioLimits& limits);
 
 }  // namespace floe::sim

@@ -32,6 +32,7 @@ class SimulatedCluster::NodeProcess : public AsyncScope {
   }
 
   Future<> run() { return node_.run(); }
+  Participant* find_participant() { return node_.find_participant(); }
 
   Future<Packet> call(const Connection& connection, Packet request) {
     const uint64_t request_id = ++last_request_id_;
@@ -86,12 +87,28 @@ NodeId SimulatedCluster::add_node() {
 void SimulatedCluster::start(NodeId node) {
   get_machine(node).start();
   exit_errors_.erase(node);
+  ++start_counts_[node];
   NodeProcess& process =
       *(processes_[node] = std::make_unique<NodeProcess>(get_machine(node), node_options_.at(node), programs_));
   process.run().then(process.guard([this, node](const Result<>& result) {
     exit_errors_.emplace(node, result ? Error{ErrorCode::kSystem, "exited with no error"} : result.error());
     crash(node);
   }));
+}
+
+Participant* SimulatedCluster::find_participant(NodeId node) {
+  const auto process = processes_.find(node);
+  return process == processes_.end() ? nullptr : process->second->find_participant();
+}
+
+void SimulatedCluster::set_seeds(const std::vector<NodeId>& nodes) {
+  node_template_.seeds.clear();
+  for (const NodeId node : nodes) {
+    node_template_.seeds.push_back({node, make_address(node)});
+  }
+  for (auto& [node, options] : node_options_) {
+    options.seeds = node_template_.seeds;
+  }
 }
 
 void SimulatedCluster::start_all() {

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "control/node_options.h"
+#include "control/participant.h"
 #include "sim/env/simulated_launcher.h"
 #include "sim/env/simulated_world.h"
 #include "wire/admin.fbs.h"
@@ -61,6 +62,12 @@ class SimulatedCluster : public AsyncScope {
   /// `node` is not running.
   void wipe_disk(NodeId node);
   bool is_running(NodeId node) const { return processes_.contains(node); }
+  /// Null if the node has no process or takes part in no generation.
+  Participant* find_participant(NodeId node);
+  /// The number of processes that the node has had.
+  uint64_t get_start_count(NodeId node) { return start_counts_[node]; }
+  /// Makes `nodes` the seeds of every node's next start.
+  void set_seeds(const std::vector<NodeId>& nodes);
   /// The error with which the node's last process exited by itself, if it did.
   std::optional<Error> get_exit_error(NodeId node) const;
 
@@ -89,6 +96,9 @@ class SimulatedCluster : public AsyncScope {
     return call<Reply>(Connection{node, kOperatorClient}, request);
   }
   Future<Buffer> read_memory(const Connection& connection, uint64_t offset, uint64_t size, double timeout_seconds = -1);
+  Future<Buffer> read_export(const Connection& connection, const wire::ReadExportRequestT& request) {
+    return decode_payload(call_packet(connection, wire::encode(request)));
+  }
   Future<> write_memory(const Connection& connection, uint64_t offset, Buffer bytes, double timeout_seconds = -1);
 
  private:
@@ -109,6 +119,7 @@ class SimulatedCluster : public AsyncScope {
   std::map<NodeId, NodeOptions> node_options_;
   std::map<std::string, Program> programs_;
   std::map<NodeId, Error> exit_errors_;
+  std::map<NodeId, uint64_t> start_counts_;
   std::map<NodeId, std::unique_ptr<NodeProcess>> processes_;
   uint64_t last_client_id_ = static_cast<uint64_t>(kOperatorClient);
 };

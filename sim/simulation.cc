@@ -2,18 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/probe.h"
 #include "sim/env/sampling.h"
-#include "sim/ring_job.h"
+#include "sim/recovery.h"
 #include "sim/virtual_time_log.h"
+#include "wire/transfer_limit.h"
 
 namespace floe::sim {
 namespace {
 
 constexpr Duration kProgressTimeout = 2min;
-constexpr Duration kRetryInterval = 100ms;
-/// The time allowed for a reply to reach the operator after the cut's deadline.
-constexpr Duration kDeadlineMargin = 1s;
+constexpr double kMaxClockSkew = 0.01;
 
 template <typename T>
 T require_success(Result<T> result, std::string_view operation) {
@@ -26,277 +24,232 @@ T require_success(Result<T> result, std::string_view operation) {
 Simulation::Simulation(Scenario scenario)
     : scenario_(std::move(scenario)),
       cluster_(scenario_.cluster),
-      scheduler_(cluster_.get_world().scheduler),
+      scheduler_(cluster_.get_scheduler()),
       random_(cluster_.get_world().random),
-      oracle_(cluster_.get_world()) {}
+      operator_(cluster_),
+      faults_(cluster_, operator_, scenario_.expendable_nodes),
+      job_(cluster_, scenario_.job) {}
 
 uint64_t Simulation::run() {
   const VirtualTimeLog log(scheduler_);
   set_up();
   for (size_t index = 0; index < scenario_.event_count; ++index) {
-    run_for_random_duration();
-    check_workloads();
-    run_random_event();
-  }
-  check_progress();
-  return oracle_.get_trace_hash();
-}
-
-template <typename Reply, typename Request>
-Result<Reply> Simulation::call_with_retry(const Request& request) {
-  const TimePoint deadline = scheduler_.now() + kProgressTimeout;
-  while (true) {
-    Result<Reply> reply = cluster_.run(cluster_.call<Reply>(draw_node(), request));
-    if (!reply.has_error(ErrorCode::kUnavailable) || scheduler_.now() >= deadline) {
-      return reply;
+    scheduler_.run_for(draw_delay());
+    run_event(draw_element(random_, scenario_.event_kinds));
+    if (draw_chance(random_, 0.1)) {
+      faults_.copy_disks();
     }
-    scheduler_.run_for(kRetryInterval);
+    if (draw_chance(random_, 0.15) || index + 1 == scenario_.event_count) {
+      scheduler_.run_until([this] { return !faults_.has_faults(); }, draw_chance(random_, 0.7) ? 1min : draw_delay());
+      recover();
+    }
+    cluster_.check_single_ownership();
   }
+  check_final_state();
+  return cluster_.get_memory_oracle().get_trace_hash();
 }
 
 void Simulation::set_up() {
-  spdlog::info("sim: {} nodes, memory limit {}, {} pages, {} workloads, {} tasks", scenario_.cluster.node_count,
-               scenario_.cluster.node.memory_limit, scenario_.region_page_count, scenario_.workloads.size(),
-               scenario_.task_count);
-  register_ring_program(cluster_);
-  power_on();
-  generation_ = require_success(cluster_.wait_until_running(), "the first start").generation;
-  const wire::OpenRegionRequestT request{.name = "tracked", .size = scenario_.region_page_count * kPageSize};
-  const wire::RegionT region = require_success(call_with_retry<wire::RegionT>(request), "creating a region");
-  oracle_.track_pages({region.first_page, scenario_.region_page_count});
-  if (scenario_.task_count > 0) {
-    require_success(call_with_retry<wire::JobSummaryT>(make_ring_job_request(scenario_.task_count)), "running a job");
+  const NodeOptions& options = scenario_.cluster.node;
+  spdlog::info("sim: {} nodes, batteries [{}], memory limit {}, deadline {} s, node timeout {} s, {} pages, {} tasks",
+               scenario_.cluster.node_count, fmt::join(scenario_.battery_nodes, ","), options.memory_limit,
+               to_seconds(options.deadline), to_seconds(options.node_timeout), scenario_.region_page_count,
+               scenario_.job.task_count);
+  for (const NodeId node : scenario_.battery_nodes) {
+    cluster_.get_node_options(node).is_battery = true;
   }
-  take_checkpoint();  // Every restore then finds the region and the job.
-  start_workloads();
+  faults_.power_on();
+  require_success(cluster_.wait_until_running(), "the first start");
+  const wire::OpenRegionRequestT request{.name = "shared", .size = scenario_.region_page_count * kPageSize};
+  region_ = require_success(cluster_.run(operator_.call<wire::RegionT>(request)), "creating a region");
+  if (scenario_.job.task_count > 0) {
+    require_success(cluster_.run(operator_.call<wire::JobSummaryT>(job_.make_request())), "running a job");
+  }
+  save_cut(wire::CutKind::kCheckpoint);  // Every restore then finds the region and the job.
+  first_cut_ = get_last_cut(cluster_.get_record());
+  start_clients();
 }
 
-void Simulation::run_random_event() {
-  const uint64_t choice = draw_below(random_, 10);
-  if (choice < 6) {
-    const double deadline_seconds = draw_chance(random_, 0.15) ? 0.001 + 0.2 * draw_fraction(random_) : 0;
-    request_cut(choice < 3 ? wire::CutKind::kFreeze : wire::CutKind::kCheckpoint, deadline_seconds).detach();
-    if (draw_chance(random_, 0.5)) {
-      wait_for_cuts();
-    }
-    if (draw_chance(random_, 0.3)) {
-      run_for_random_duration();
-      cycle_power();
-    } else if (may_be_frozen_ && draw_chance(random_, 0.5)) {
-      run_for_random_duration();
-      thaw();
-    }
-  } else if (choice < 8) {
-    thaw();
-  } else if (choice < 9) {
-    restore();
-  } else {
-    cycle_power();
-  }
-}
-
-void Simulation::check_progress() {
-  thaw();
-  spdlog::info("sim: waiting for progress");
-  for (const Workload& workload : workloads_) {
-    const uint64_t expected_count = workload.get_round_count() + 2;
-    const bool has_progressed = scheduler_.run_until(
-        [&] { return workload.get_round_count() >= expected_count || workload.get_error(); }, kProgressTimeout);
-    FLOE_CHECK(has_progressed, "no progress by {}", workload.describe_state());
-  }
-  take_checkpoint();
-  check_workloads();
-  stop_workloads();
-
-  const PageRun region = oracle_.get_tracked_pages();
-  const Connection reader = require_success(cluster_.run(cluster_.attach(draw_node())), "attaching");
-  const Version version = oracle_.get_model().get_version();
-  const Buffer bytes = require_success(
-      cluster_.run(cluster_.read_memory(reader, region.first * kPageSize, region.get_byte_count())), "the final read");
-  oracle_.check_read(region.first * kPageSize, bytes.span(), version);
-
-  const TimePoint deadline = scheduler_.now() + kProgressTimeout;
-  while (scenario_.task_count > 0) {
-    const wire::WatchJobRequestT request{.name = make_ring_job_request(1).name, .wait_seconds = 1};
-    const auto reply = require_success(call_with_retry<wire::WatchJobReplyT>(request), "watching the job");
-    if (reply.job->state == wire::JobState::kDone) {
-      break;
-    }
-    FLOE_CHECK(reply.job->state == wire::JobState::kRunning && scheduler_.now() < deadline,
-               "the job is {} in step {}: {}", EnumNameJobState(reply.job->state), reply.job->step_index,
-               reply.job->reason);
-    scheduler_.run_for(kRetryInterval);
-  }
-}
-
-void Simulation::start_workloads() {
-  const PageRun region = oracle_.get_tracked_pages();
-  WorkloadOptions options;
+void Simulation::start_clients() {
+  WorkloadOptions options = scenario_.workload;
+  options.region = {region_.first_page, scenario_.region_page_count};
   const uint64_t stride = draw_one_of<uint64_t>(random_, {1, 1, 3, kChunkPageCount});
-  const uint64_t first_index = draw_below(random_, region.count);
+  const uint64_t first_index = draw_below(random_, options.region.count);
   for (size_t index = 0; index < scenario_.hot_page_count; ++index) {
-    options.hot_pages.push_back(region.first + (first_index + index * stride) % region.count);
+    options.hot_pages.push_back(options.region.first + (first_index + index * stride) % options.region.count);
   }
-  for (const WorkloadKind kind : scenario_.workloads) {
-    if (connections_.empty() || draw_chance(random_, 0.75)) {
-      connections_.push_back(require_success(cluster_.run(cluster_.attach(draw_node())), "attaching"));
+  clients_.emplace(cluster_, std::move(options), scenario_.workloads);
+}
+
+void Simulation::run_event(EventKind kind) {
+  switch (kind) {
+    case EventKind::kCheckpoint:
+      return operator_.save_cut({.deadline_seconds = draw_deadline_seconds()}).detach();
+    case EventKind::kFreeze:
+    case EventKind::kAlarm:
+      return freeze(kind == EventKind::kAlarm).detach();
+    case EventKind::kRestore:
+      return restore();
+    case EventKind::kExport:
+      return operator_.export_region(region_, draw_cut()).detach();
+    case EventKind::kDetach:
+      return detach_nodes();
+    case EventKind::kJoin:
+      operator_.join(draw_chance(random_, 0.3), draw_chance(random_, 0.5));
+      return;
+    case EventKind::kReadOnly:
+      // Once a cut holds the plain clients' stores, the loss of a node can be rolled back automatically.
+      spdlog::info("sim: the clients stop writing");
+      clients_->set_writing(false);
+      scheduler_.run_until_ready(operator_.save_cut({}), 2s).has_error(ErrorCode::kTimeout);
+      return;
+    case EventKind::kPowerCut:
+      return faults_.cycle_power();
+    case EventKind::kPause:
+    case EventKind::kLongPause:
+      return faults_.pause_node(kind == EventKind::kLongPause);
+    case EventKind::kPartition:
+    case EventKind::kLongPartition:
+      return faults_.partition_network(kind == EventKind::kLongPartition);
+    case EventKind::kReconnect:
+      return faults_.reconnect_link();
+    case EventKind::kClockSkew:
+      return skew_clocks();
+    case EventKind::kSlowDisk:
+      return faults_.slow_down_disk();
+    case EventKind::kFullDisk:
+      return faults_.fill_disk();
+    case EventKind::kDiskDamage:
+      return faults_.damage_disk();
+    case EventKind::kEtcdDelay:
+      return faults_.delay_metadata();
+    case EventKind::kRestart:
+    case EventKind::kCrash:
+      return faults_.crash_node(kind == EventKind::kCrash);
+  }
+}
+
+Future<> Simulation::freeze(bool is_alarm) {
+  const wire::CutRequestT request{
+      .kind = wire::CutKind::kFreeze, .deadline_seconds = draw_deadline_seconds(), .is_alarm = is_alarm};
+  const Duration frozen_time = 2 * draw_delay();
+  const bool will_thaw = draw_chance(random_, 0.7);
+  co_await operator_.save_cut(request);
+  co_await sleep_for(scheduler_, frozen_time);
+  if (will_thaw) {
+    co_await operator_.thaw();
+  }
+  co_return Ok{};
+}
+
+void Simulation::restore() {
+  wire::RestoreRequestT request{.cut = draw_chance(random_, 0.3) ? draw_cut() : kNoCut};
+  for (const NodeId node : scenario_.expendable_nodes) {
+    if (!cluster_.is_running(node) && draw_chance(random_, 0.5)) {
+      request.absent_nodes.push_back(node);
     }
-    options.kind = kind;
-    options.connection = connections_.back();
-    ++options.thread_id;
-    workloads_.emplace_back(cluster_, oracle_, random_(), options);
+  }
+  operator_.restore(std::move(request)).detach();
+}
+
+void Simulation::detach_nodes() {
+  std::vector<NodeId> candidates = list_attached_nodes(cluster_.get_record());
+  wire::DetachRequestT request{.deadline_seconds = 5 * draw_deadline_seconds(),
+                               .is_dry_run = draw_chance(random_, 0.05)};
+  for (size_t count = 1 + draw_below(random_, 3); count > 0; --count) {
+    const NodeId node = draw_chance(random_, 0.25) ? cluster_.get_record().leader : draw_element(random_, candidates);
+    // Some node that is not expendable must keep the data.
+    const bool has_survivor = std::ranges::any_of(candidates, [&](NodeId other) {
+      return other != node && !detaching_nodes_.contains(other) && !contains_node(scenario_.expendable_nodes, other);
+    });
+    if (has_survivor && !contains_node(request.nodes, node)) {
+      request.nodes.push_back(node);
+      detaching_nodes_.insert(node);
+    }
+  }
+  if (!request.nodes.empty()) {
+    operator_.detach(std::move(request)).detach();
   }
 }
 
-void Simulation::stop_workloads() {
-  workloads_.clear();
-  for (const Connection& connection : std::exchange(connections_, {})) {
-    cluster_.close(connection);
+void Simulation::skew_clocks() {
+  spdlog::info("sim: changing the clock rates");
+  for (const NodeId node : cluster_.get_world().get_node_ids()) {
+    cluster_.get_machine(node).clock.set_rate(1 + kMaxClockSkew * draw_one_of(random_, {-1.0, 0.0, 1.0}));
   }
 }
 
-void Simulation::check_workloads() const {
-  for (const Workload& workload : workloads_) {
-    FLOE_CHECK(!workload.get_error(), "{} failed: {}", workload.describe_state(), workload.get_error()->message);
+void Simulation::recover() {
+  faults_.heal();
+  clients_->reset_progress();
+  const uint64_t expected_step_count = job_.get_finished_step_count() + 2 * uint64_t{scenario_.job.task_count};
+  recover_cluster(cluster_, operator_, [&] {
+    return job_.get_finished_step_count() < expected_step_count ? describe_job() : clients_->describe_stall();
+  });
+  if (list_leaving_nodes(cluster_.get_record()).empty()) {
+    detaching_nodes_.clear();
   }
+  clients_->set_writing(true);
 }
 
-Words Simulation::read_pages(const std::set<PageIndex>& pages) {
-  const Connection reader = require_success(cluster_.run(cluster_.attach(draw_node())), "attaching");
-  Words words;
-  for (const PageIndex page : pages) {
-    const Buffer bytes =
-        require_success(cluster_.run(cluster_.read_memory(reader, page * kPageSize, kPageSize)), "reading a page");
-    words.merge(split_into_words(page * kPageSize, bytes.span()));
-  }
-  cluster_.close(reader);
-  return words;
-}
-
-Future<bool> Simulation::request_cut(wire::CutKind kind, double deadline_seconds) {
-  const NodeId node = draw_node();
-  spdlog::info("sim: requesting {} on node {} with deadline {:.3f}", EnumNameCutKind(kind), node, deadline_seconds);
-  const CutHistory::Ticket ticket = cuts_.record_request(oracle_.get_model().get_version());
-  const wire::CutRequestT request{.kind = kind, .deadline_seconds = deadline_seconds};
-  const Duration deadline = deadline_seconds > 0 ? from_seconds(deadline_seconds) : scenario_.cluster.node.deadline;
-  may_be_frozen_ |= kind == wire::CutKind::kFreeze;
-  ++pending_cut_count_;
-  const TimePoint start_time = scheduler_.now();
-  const Result<wire::CutReplyT> reply = co_await cluster_.call<wire::CutReplyT>(node, request).as_result();
-  --pending_cut_count_;
-  FLOE_CHECK(scheduler_.now() - start_time <= deadline + kDeadlineMargin, "a cut with a deadline of {} s took {} s",
-             to_seconds(deadline), to_seconds(scheduler_.now() - start_time));
+std::string Simulation::describe_job() {
+  const wire::WatchJobRequestT request{.name = RingJob::kName};
+  const Result<wire::WatchJobReplyT> reply = cluster_.run(operator_.call<wire::WatchJobReplyT>(request));
   if (!reply) {
-    spdlog::info("sim: the cut has no outcome: {}", reply.error().message);
-    co_return false;
+    return fmt::format("the job does not answer: {}", reply.error().message);
   }
-  spdlog::info("sim: cut {} is {} {}", reply->cut, EnumNameCutOutcome(reply->outcome), reply->reason);
-  require_success(cuts_.record_reply(ticket, *reply, oracle_.get_model().get_version()), "checking a cut");
-  const bool is_completed = reply->outcome == wire::CutOutcome::kCompleted;
-  if (!is_completed) {
-    count_probe<"sim.cut_not_completed">();
-  } else if (kind == wire::CutKind::kFreeze) {
-    count_probe<"sim.freeze_completed">();
-    oracle_.set_frozen(true);
-  }
-  co_return is_completed;
+  const wire::JobSummaryT& job = *reply->job;
+  FLOE_CHECK(job.state == wire::JobState::kRunning || job.state == wire::JobState::kDone, "the job is {}: {}",
+             EnumNameJobState(job.state), job.reason);
+  return job.state == wire::JobState::kDone ? "" : fmt::format("the job is in step {}", job.step_index);
 }
 
-void Simulation::wait_for_cuts() {
-  const bool is_answered = scheduler_.run_until([this] { return pending_cut_count_ == 0; },
-                                                scenario_.cluster.node.deadline + kDeadlineMargin);
-  FLOE_CHECK(is_answered, "{} cuts have no reply by their deadline", pending_cut_count_);
-}
-
-void Simulation::take_checkpoint() {
+void Simulation::save_cut(wire::CutKind kind) {
   const TimePoint deadline = scheduler_.now() + kProgressTimeout;
-  while (!require_success(cluster_.run(request_cut(wire::CutKind::kCheckpoint, 0)), "a checkpoint")) {
-    FLOE_CHECK(scheduler_.now() < deadline, "no checkpoint completes");
+  while (true) {
+    const Result<wire::CutReplyT> reply = cluster_.run(operator_.save_cut({.kind = kind}));
+    if (reply && reply->outcome == wire::CutOutcome::kCompleted) {
+      return;
+    }
+    FLOE_CHECK(scheduler_.now() < deadline, "no cut completes: {}", reply ? reply->reason : reply.error().message);
     scheduler_.run_for(1s);
   }
 }
 
-void Simulation::thaw() {
-  wait_for_cuts();
-  if (!std::exchange(may_be_frozen_, false)) {
-    return;
-  }
-  spdlog::info("sim: thawing");
-  const bool was_frozen = oracle_.is_frozen();
-  oracle_.set_frozen(false);
-  const Result<> result = call_with_retry(wire::ThawRequestT{});
-  FLOE_CHECK(result || !was_frozen, "a thaw failed: {}", result.error().message);
-}
-
-void Simulation::restore() {
-  wait_for_cuts();
-  spdlog::info("sim: restoring");
-  oracle_.set_frozen(false);  // A restored job resumes before the reply.
-  require_success(call_with_retry<wire::RestoreReplyT>(wire::RestoreRequestT{}), "a restore");
-  stop_workloads();
-  verify_restore();
-}
-
-void Simulation::cycle_power() {
-  check_workloads();
-  if (pending_cut_count_ > 0) {
-    count_probe<"sim.power_cut_during_cut">();
-  }
-  while (true) {
-    spdlog::info("sim: cutting the power");
-    cluster_.cut_all_power();
-    stop_workloads();
-    wait_for_cuts();
-    oracle_.set_frozen(false);
-    for (const NodeId node : scenario_.wipeable_nodes) {
-      if (draw_chance(random_, 0.5)) {
-        spdlog::info("sim: wiping the disk of node {}", node);
-        count_probe<"sim.disk_wiped">();
-        cluster_.wipe_disk(node);
-      }
-    }
-    power_on();
-    if (draw_chance(random_, 0.8)) {
-      break;
-    }
-    count_probe<"sim.power_cut_during_power_on">();
-    run_for_random_duration();
-  }
-  verify_restore();
-}
-
-void Simulation::power_on() {
-  const Duration max_stagger = draw_one_of<Duration>(random_, {0s, 10ms, 2s}) / scenario_.cluster.node_count;
-  const size_t first_index = to_index(draw_node());
-  for (size_t index = 0; index < scenario_.cluster.node_count; ++index) {
-    cluster_.start(to_node_id((first_index + index) % scenario_.cluster.node_count));
-    scheduler_.run_for(draw_duration(random_, max_stagger));
+// The last cut must survive a power cut that loses disks, and then hold exactly the memory of its instant.
+void Simulation::check_final_state() {
+  save_cut(draw_one_of(random_, {wire::CutKind::kFreeze, wire::CutKind::kCheckpoint}));
+  faults_.cycle_power();
+  recover();
+  clients_.reset();
+  job_.finish();
+  MemoryOracle& memory = cluster_.get_memory_oracle();
+  recover_cluster(cluster_, operator_, [&] { return scenario_.job.task_count > 0 ? describe_job() : ""; });
+  const NodeId node = draw_element(random_, list_active_nodes(cluster_.get_record()));
+  const Connection reader = require_success(cluster_.run(cluster_.attach(node)), "attaching");
+  const std::optional<Instant> start = memory.begin_read(reader.generation);
+  for (uint64_t offset = 0; offset < region_.size; offset += wire::kMaxTransferSize) {
+    const uint64_t address = region_.first_page * kPageSize + offset;
+    const uint64_t size = std::min<uint64_t>(wire::kMaxTransferSize, region_.size - offset);
+    const Buffer bytes = require_success(cluster_.run(cluster_.read_memory(reader, address, size)), "the final read");
+    memory.check_read(address, bytes.span(), start);
   }
 }
 
-void Simulation::verify_restore() {
-  const wire::StatusReplyT status = require_success(cluster_.wait_until_running(), "waiting for a restore");
-  spdlog::info("sim: cut {} is restored in generation {}", status.last_cut, status.generation);
-  FLOE_CHECK(status.generation > generation_, "generation {} follows generation {}", status.generation, generation_);
-  generation_ = status.generation;
-  may_be_frozen_ = false;
-
-  // Reading only the pages that identify the cut's instant leaves the others for the workloads to load and check.
-  const MemoryModel& model = oracle_.get_model();
-  const VersionRange versions =
-      require_success(cuts_.get_restorable_versions(status.last_cut, model.get_version()), "checking a restore");
-  const std::optional<Version> version = model.find_version(read_pages(model.get_changed_pages(versions)), versions);
-  FLOE_CHECK(version, "cut {} matches no version from {} to {}", status.last_cut, versions.first, versions.last);
-  cuts_.record_restore(status.last_cut, *version);
-  oracle_.roll_back(*version);
-  count_probe<"sim.restore_verified">();
-  start_workloads();
+CutId Simulation::draw_cut() {
+  std::vector<CutId> cuts = {kNoCut};
+  for (const auto& cut : cluster_.get_record().cuts) {
+    cuts.push_back(cut->id >= first_cut_ ? cut->id : kNoCut);
+  }
+  return draw_element(random_, cuts);
 }
 
-NodeId Simulation::draw_node() { return to_node_id(draw_below(random_, scenario_.cluster.node_count)); }
+double Simulation::draw_deadline_seconds() {
+  return draw_chance(random_, 0.2) ? 0.001 + 0.3 * draw_fraction(random_) : 0;
+}
 
-void Simulation::run_for_random_duration() {
-  scheduler_.run_for(draw_duration(random_, draw_one_of<Duration>(random_, {2ms, 30ms, 300ms, 1s})));
+Duration Simulation::draw_delay() {
+  return draw_duration(random_, draw_one_of<Duration>(random_, {2ms, 30ms, 300ms, 300ms, 2s}));
 }
 
 }  // namespace floe::sim

@@ -1,14 +1,12 @@
 #pragma once
 
-#include <deque>
-
-#include "sim/cut_history.h"
-#include "sim/memory_oracle.h"
+#include "sim/client_pool.h"
+#include "sim/fault_injector.h"
 #include "sim/scenario.h"
 
 namespace floe::sim {
 
-/// Runs a scenario's workloads under a random schedule of cuts, thaws, restores and power cuts, and then requires
+/// Runs a scenario's clients and job under a random schedule of overlapping commands and faults, and then requires
 /// progress. Every violation aborts the process, as the nodes' own checks do.
 class Simulation : public AsyncScope {
  public:
@@ -19,42 +17,38 @@ class Simulation : public AsyncScope {
 
  private:
   void set_up();
-  void run_random_event();
-  void check_progress();
-
-  void start_workloads();
-  void stop_workloads();
-  void check_workloads() const;
-  Words read_pages(const std::set<PageIndex>& pages);
-
-  /// Completes with whether the cut was reported completed.
-  Future<bool> request_cut(wire::CutKind kind, double deadline_seconds);
-  void wait_for_cuts();
-  void take_checkpoint();
-  void thaw();
+  void start_clients();
+  void run_event(EventKind kind);
+  Future<> freeze(bool is_alarm);
   void restore();
-  void cycle_power();
-  void power_on();
-  /// Checks the cut that the cluster has restored, and rolls the model back to it.
-  void verify_restore();
+  void detach_nodes();
+  void skew_clocks();
+  /// Heals every fault, and requires progress by every client and the job.
+  void recover();
+  /// Requires that a cut with the configured deadline completes.
+  void save_cut(wire::CutKind kind);
+  void check_final_state();
+  /// Returns the state of the job, or an empty string if it is done. Aborts if it has failed.
+  std::string describe_job();
 
-  /// Repeats `request` on random nodes while it is refused with kUnavailable.
-  template <typename Reply = Ok, typename Request>
-  Result<Reply> call_with_retry(const Request& request);
-  NodeId draw_node();
-  void run_for_random_duration();
+  /// Returns a retained cut that holds the region and the job, or kNoCut.
+  CutId draw_cut();
+  /// Returns 0, for the configured deadline, or a short one.
+  double draw_deadline_seconds();
+  Duration draw_delay();
 
   Scenario scenario_;
-  SimulatedCluster cluster_;
+  CheckedCluster cluster_;
   Scheduler& scheduler_;
   Random& random_;
-  MemoryOracle oracle_;
-  CutHistory cuts_;
-  size_t pending_cut_count_ = 0;
-  bool may_be_frozen_ = false;
-  Generation generation_ = kAnyGeneration;
-  std::vector<Connection> connections_;
-  std::deque<Workload> workloads_;
+  Operator operator_;
+  FaultInjector faults_;
+  RingJob job_;
+  wire::RegionT region_;
+  CutId first_cut_ = kNoCut;
+  /// Nodes that some request has asked to detach since the last recovery.
+  std::set<NodeId> detaching_nodes_;
+  std::optional<ClientPool> clients_;
 };
 
 }  // namespace floe::sim

@@ -9,19 +9,22 @@ constexpr uint64_t kWordSize = sizeof(uint64_t);
 
 }  // namespace
 
-Workload::Workload(SimulatedCluster& cluster, MemoryOracle& oracle, uint64_t seed, WorkloadOptions options)
+Workload::Workload(CheckedCluster& cluster, const WorkloadOptions& options, WorkloadKind kind, Connection connection,
+                   uint32_t thread_id)
     : cluster_(cluster),
-      oracle_(oracle),
-      random_(seed),
-      options_(std::move(options)),
-      machine_(cluster.get_machine(options_.connection.node)),
-      thread_{options_.connection.client, options_.thread_id} {
+      oracle_(cluster.get_memory_oracle()),
+      random_(cluster.get_world().random()),
+      options_(options),
+      kind_(kind),
+      connection_(connection),
+      machine_(cluster.get_machine(connection.node)),
+      thread_{connection.client, thread_id} {
   run_rounds().then(guard([this](const Result<>& result) { error_ = result.error(); }));
 }
 
 std::string Workload::describe_state() const {
-  std::string text = fmt::format("thread {} (workload kind {}) on node {}", options_.thread_id,
-                                 static_cast<int>(options_.kind), machine_.id);
+  std::string text =
+      fmt::format("thread {} (workload kind {}) on node {}", thread_.thread_id, static_cast<int>(kind_), machine_.id);
   for (const PageFault& fault : machine_.mapping.get_pending_faults()) {
     text += fmt::format("; thread {} waits to {} page {}", fault.thread_id,
                         fault.access == Access::kWrite ? "write" : "read", fault.page);
@@ -29,23 +32,27 @@ std::string Workload::describe_state() const {
   return text;
 }
 
+bool Workload::may_write() const {
+  return options_.is_writing && (options_.do_batteries_write || !cluster_.get_node_options(machine_.id).is_battery);
+}
+
 Future<> Workload::run_rounds() {
-  const bool is_heavy = options_.kind == WorkloadKind::kSweep || options_.kind == WorkloadKind::kRegionChurn;
+  const bool is_heavy = kind_ == WorkloadKind::kSweep || kind_ == WorkloadKind::kRegionChurn;
   while (true) {
-    co_await sleep_for(machine_.clock, draw_duration(random_, is_heavy ? 200ms : 20ms));
+    co_await sleep_for(machine_.clock, draw_duration(random_, options_.think_time * (is_heavy ? 10 : 1)));
     co_await run_round();
     ++round_count_;
   }
 }
 
 Future<> Workload::run_round() {
-  switch (options_.kind) {
+  switch (kind_) {
     case WorkloadKind::kSweep:
       return sweep_pages();
     case WorkloadKind::kTransfer:
       return transfer_words();
     case WorkloadKind::kRegionChurn:
-      return churn_region();
+      return may_write() ? churn_region() : access_hot_pages();
     default:
       return access_hot_pages();
   }
@@ -54,9 +61,9 @@ Future<> Workload::run_round() {
 Future<> Workload::access_hot_pages() {
   for (uint64_t remaining = 1 + draw_below(random_, 16); remaining > 0; --remaining) {
     const uint64_t offset = draw_hot_offset();
-    if (options_.kind == WorkloadKind::kTwoPages) {
+    if (may_write() && kind_ == WorkloadKind::kTwoPages) {
       co_await machine_.mapping.copy_word(thread_, offset, draw_hot_offset());
-    } else if (draw_chance(random_, 0.5)) {
+    } else if (!may_write() || draw_chance(random_, 0.5)) {
       co_await machine_.mapping.load(thread_, offset);
     } else if (draw_chance(random_, 0.5)) {
       co_await machine_.mapping.store(thread_, offset, oracle_.make_unique_value());
@@ -69,13 +76,13 @@ Future<> Workload::access_hot_pages() {
 }
 
 Future<> Workload::sweep_pages() {
-  const PageRun region = oracle_.get_tracked_pages();
+  const PageRun region = options_.region;
   const PageIndex first = region.first + draw_below(random_, region.count);
   const PageIndex end = std::min(region.end(), first + 1 + draw_below(random_, 200));
   const double store_probability = draw_one_of(random_, {0.0, 0.5, 1.0});
   for (PageIndex page = first; page < end; ++page) {
     const uint64_t offset = draw_offset(page);
-    if (draw_chance(random_, store_probability)) {
+    if (may_write() && draw_chance(random_, store_probability)) {
       co_await machine_.mapping.store(thread_, offset, oracle_.make_unique_value());
     } else {
       co_await machine_.mapping.load(thread_, offset);
@@ -87,33 +94,35 @@ Future<> Workload::sweep_pages() {
 
 Future<> Workload::transfer_words() {
   const uint64_t offset = draw_hot_offset();
-  const uint64_t max_word_count = std::min((oracle_.get_tracked_pages().end() * kPageSize - offset) / kWordSize,
+  const uint64_t max_word_count = std::min((options_.region.end() * kPageSize - offset) / kWordSize,
                                            draw_chance(random_, 0.05) ? 3 * kPageSize / kWordSize : 4);
   const size_t word_count = 1 + draw_below(random_, max_word_count);
   const double timeout_seconds = draw_chance(random_, 0.2) ? to_seconds(draw_duration(random_, 1ms)) : -1;
-  if (draw_chance(random_, 0.5)) {
+  if (may_write() && draw_chance(random_, 0.5)) {
     co_return co_await write_words(offset, word_count, timeout_seconds);
   }
-  const Version first_version = oracle_.get_model().get_version();
+  const std::optional<Instant> start = oracle_.begin_read(connection_.generation);
   const Result<Buffer> bytes =
-      co_await cluster_.read_memory(options_.connection, offset, word_count * kWordSize, timeout_seconds).as_result();
+      co_await cluster_.read_memory(connection_, offset, word_count * kWordSize, timeout_seconds).as_result();
   if (!bytes) {
     co_return bytes.has_error(ErrorCode::kUnavailable) ? Result<>(Ok{}) : bytes.error();
   }
   FLOE_CHECK(bytes->size() == word_count * kWordSize, "a read of {} words returned {} bytes", word_count,
              bytes->size());
-  oracle_.check_read(offset, bytes->span(), first_version);
+  oracle_.check_read(offset, bytes->span(), start);
   co_return Ok{};
 }
 
 Future<> Workload::write_words(uint64_t offset, size_t word_count, double timeout_seconds) {
   std::vector<uint64_t> values(word_count);
-  std::ranges::generate(values, [this] { return oracle_.make_unique_value(); });
+  Words words;
+  for (size_t index = 0; index < word_count; ++index) {
+    values[index] = words[offset + index * kWordSize] = oracle_.make_unique_value();
+  }
   const Buffer bytes = Buffer::copy_from(std::as_bytes(std::span(values)));
-  const Words words = split_into_words(offset, bytes.span());
+
   oracle_.begin_write(words);
-  const Result<> result =
-      co_await cluster_.write_memory(options_.connection, offset, bytes, timeout_seconds).as_result();
+  const Result<> result = co_await cluster_.write_memory(connection_, offset, bytes, timeout_seconds).as_result();
   const size_t applied_count = oracle_.end_write(words);
   if (result.has_error(ErrorCode::kUnavailable)) {
     const bool is_one_page = offset % kPageSize + bytes.size() <= kPageSize;
@@ -128,8 +137,9 @@ Future<> Workload::write_words(uint64_t offset, size_t word_count, double timeou
 template <typename Reply, typename Request>
 Future<Reply> Workload::call_with_retry(Request request) {
   while (true) {
-    Result<Reply> reply = co_await cluster_.call<Reply>(options_.connection, request).as_result();
-    if (!reply.has_error(ErrorCode::kUnavailable)) {
+    Result<Reply> reply = co_await cluster_.call<Reply>(connection_, request).as_result();
+    if (!reply.has_error(ErrorCode::kUnavailable) && !reply.has_error(ErrorCode::kTimeout) &&
+        !reply.has_error(ErrorCode::kNoSpace)) {
       co_return std::move(reply);
     }
     co_await sleep_for(machine_.clock, 100ms);
@@ -137,8 +147,8 @@ Future<Reply> Workload::call_with_retry(Request request) {
 }
 
 Future<> Workload::churn_region() {
-  // The region exists after the previous round, and possibly after a restore.
-  const wire::DeleteRegionRequestT deletion{.name = fmt::format("churn{}", options_.thread_id)};
+  // The region exists after the previous round.
+  const wire::DeleteRegionRequestT deletion{.name = fmt::format("churn{}", thread_.thread_id)};
   const Result<> deleted = co_await call_with_retry<Ok>(deletion).as_result();
   if (!deleted && !deleted.has_error(ErrorCode::kNotFound)) {
     co_return deleted;

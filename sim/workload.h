@@ -1,7 +1,10 @@
 #pragma once
 
-#include "sim/memory_oracle.h"
-#include "sim/simulated_cluster.h"
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sim/checked_cluster.h"
 
 namespace floe::sim {
 
@@ -13,24 +16,31 @@ enum class WorkloadKind : uint8_t {
   kRegionChurn,  ///< Creates, fills and deletes a region of its own.
 };
 
+/// What all threads share.
 struct WorkloadOptions {
-  WorkloadKind kind = WorkloadKind::kContention;
-  Connection connection;             ///< Attached. Several workloads may share it as its threads.
-  uint32_t thread_id = 0;            ///< Unique among the workloads of a generation.
-  std::vector<PageIndex> hot_pages;  ///< Among the oracle's tracked pages.
+  PageRun region;
+  std::vector<PageIndex> hot_pages;  ///< Inside `region`.
+  Duration think_time = 20ms;        ///< A thread sleeps for up to this long before each round.
+  /// While false, the rounds that begin only read. So do all rounds on battery nodes, unless `do_batteries_write`.
+  bool is_writing = true;
+  bool do_batteries_write = true;
 };
 
 /// One client thread. It runs rounds of operations until it is destroyed or one fails.
 class Workload : public AsyncScope {
  public:
-  Workload(SimulatedCluster& cluster, MemoryOracle& oracle, uint64_t seed, WorkloadOptions options);
+  /// `connection` is attached, `thread_id` is unique in the simulation, and `options` outlives this object.
+  Workload(CheckedCluster& cluster, const WorkloadOptions& options, WorkloadKind kind, Connection connection,
+           uint32_t thread_id);
 
   uint64_t get_round_count() const { return round_count_; }
+  void reset_round_count() { round_count_ = 0; }
   const std::optional<Error>& get_error() const { return error_; }
   /// Names the workload, and the faults on which its node's threads are blocked.
   std::string describe_state() const;
 
  private:
+  bool may_write() const;
   Future<> run_rounds();
   Future<> run_round();
   Future<> access_hot_pages();
@@ -38,17 +48,19 @@ class Workload : public AsyncScope {
   Future<> transfer_words();
   Future<> write_words(uint64_t offset, size_t word_count, double timeout_seconds);
   Future<> churn_region();
-  /// Repeats `request` while it is refused with kUnavailable.
+  /// Repeats `request` while it is refused, times out or finds the disks full.
   template <typename Reply, typename Request>
   Future<Reply> call_with_retry(Request request);
 
   uint64_t draw_offset(PageIndex page);
   uint64_t draw_hot_offset();
 
-  SimulatedCluster& cluster_;
+  CheckedCluster& cluster_;
   MemoryOracle& oracle_;
   Random random_;
-  WorkloadOptions options_;
+  const WorkloadOptions& options_;
+  WorkloadKind kind_;
+  Connection connection_;
   SimulatedMachine& machine_;
   ClientThread thread_;
   uint64_t round_count_ = 0;

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <initializer_list>
+#include <vector>
 
 #include "base/duration.h"
 #include "env/random.h"
@@ -20,6 +21,12 @@ inline bool draw_chance(Random& random, double probability) { return draw_fracti
 /// Returns a value in [0, `limit`].
 inline Duration draw_duration(Random& random, Duration limit) {
   return Duration(draw_below(random, static_cast<uint64_t>(limit.count()) + 1));
+}
+
+/// `choices` is not empty.
+template <typename T>
+T draw_element(Random& random, const std::vector<T>& choices) {
+  return choices[draw_below(random, choices.size())];
 }
 
 template <typename T>

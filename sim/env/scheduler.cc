@@ -4,15 +4,40 @@
 
 namespace floe::sim {
 
-TimePoint MachineClock::now() const { return scheduler_.now(); }
+TimePoint MachineClock::now() const {
+  return suspension_time_ ? *suspension_time_ : get_boot_time() - suspended_duration_;
+}
+
+TimePoint MachineClock::get_boot_time() const {
+  const Duration elapsed = scheduler_.now() - rate_change_time_;
+  return rate_change_boot_time_ + elapsed + std::chrono::duration_cast<Duration>(elapsed * (rate_ - 1));
+}
+
+Duration MachineClock::to_virtual_delay(Duration delay) const {
+  return delay + std::chrono::ceil<Duration>(delay * (1 / rate_ - 1));
+}
 
 Clock::TimerId MachineClock::schedule(Duration delay, Callback callback) {
-  return scheduler_.add_timer(delay, {std::move(callback), this});
+  return scheduler_.add_timer(to_virtual_delay(delay), {std::move(callback), this, now() + delay});
 }
 
 void MachineClock::cancel(TimerId timer) { scheduler_.cancel(timer); }
 
+void MachineClock::set_rate(double rate) {
+  rate_change_boot_time_ = get_boot_time();
+  rate_change_time_ = scheduler_.now();
+  rate_ = rate;
+}
+
+void MachineClock::suspend() {
+  pause();
+  suspension_time_ = now();
+}
+
 void MachineClock::resume() {
+  if (suspension_time_) {
+    suspended_duration_ = get_boot_time() - *std::exchange(suspension_time_, std::nullopt);
+  }
   is_paused_ = false;
   scheduler_.timers_.merge(scheduler_.suspended_timers_);  // Those of other paused clocks are suspended again.
 }
@@ -63,6 +88,12 @@ void Scheduler::run_for(Duration duration) {
   run_until([] { return false; }, duration);
 }
 
+void Scheduler::finish_event() {
+  if (MachineClock* clock = std::exchange(event_clock_, nullptr); clock != nullptr && clock->event_observer_) {
+    clock->event_observer_();
+  }
+}
+
 bool Scheduler::run_next(TimePoint limit) {
   if (!ready_.empty()) {
     Callback callback = std::move(ready_.front());
@@ -70,15 +101,24 @@ bool Scheduler::run_next(TimePoint limit) {
     callback();
     return true;
   }
+  finish_event();
   if (timers_.empty() || timers_.begin()->first.first > limit) {
     return false;
   }
   auto timer = timers_.extract(timers_.begin());
   now_ = std::max(now_, timer.key().first);
-  if (const MachineClock* clock = timer.mapped().clock; clock != nullptr && clock->is_paused()) {
+  MachineClock* clock = timer.mapped().clock;
+  if (clock != nullptr && clock->is_paused()) {
     suspended_timers_.insert(std::move(timer));
     return true;
   }
+  if (clock != nullptr && clock->now() < timer.mapped().clock_expiry) {  // The clock was suspended or has slowed.
+    timer.key().first = now_ + clock->to_virtual_delay(timer.mapped().clock_expiry - clock->now());
+    expiry_by_timer_[timer.key().second] = timer.key().first;
+    timers_.insert(std::move(timer));
+    return true;
+  }
+  event_clock_ = clock;
   expiry_by_timer_.erase(timer.key().second);
   timer.mapped().callback();
   return true;

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <utility>
 
 #include "env/clock.h"
@@ -25,11 +26,30 @@ class MachineClock : public Clock {
   bool is_paused() const { return is_paused_; }
   /// Time still advances, but no timer runs until `resume`, which runs the expired ones in order.
   void pause() { is_paused_ = true; }
+  /// Like `pause`, but `now` stands still, as CLOCK_MONOTONIC does in a suspended machine.
+  void suspend();
   void resume();
+  /// From now on this clock advances `rate` seconds in each second of virtual time.
+  void set_rate(double rate);
+  /// Like `now`, but includes the time spent suspended, as CLOCK_BOOTTIME does.
+  TimePoint get_boot_time() const;
+  /// `observer` is called after each timer of this clock, once the callbacks that it posted have run.
+  void set_event_observer(Callback observer) { event_observer_ = std::move(observer); }
 
  private:
+  friend class Scheduler;
+
+  /// Returns the virtual time after which this clock has advanced by at least `delay`.
+  Duration to_virtual_delay(Duration delay) const;
+
   Scheduler& scheduler_;
+  Callback event_observer_;
   bool is_paused_ = false;
+  double rate_ = 1;
+  TimePoint rate_change_time_;       ///< In virtual time.
+  TimePoint rate_change_boot_time_;  ///< The same instant, on this clock.
+  std::optional<TimePoint> suspension_time_;
+  Duration suspended_duration_{};
 };
 
 /// Virtual time and the deterministic run queue of a simulation. It is the Executor of the constructing thread.
@@ -64,11 +84,13 @@ class Scheduler : public Executor, public Clock {
 
   struct PendingTimer {
     Callback callback;
-    const MachineClock* clock;  ///< Null for a timer of the scheduler itself.
+    MachineClock* clock;  ///< Null for a timer of the scheduler itself.
+    TimePoint clock_expiry;
   };
   using TimerQueue = std::map<std::pair<TimePoint, TimerId>, PendingTimer>;
 
   TimerId add_timer(Duration delay, PendingTimer pending);
+  void finish_event();
   /// Runs one callback that is due by `limit`, if there is one.
   bool run_next(TimePoint limit);
 
@@ -79,6 +101,7 @@ class Scheduler : public Executor, public Clock {
   absl::flat_hash_map<TimerId, TimePoint> expiry_by_timer_;
   std::deque<MachineClock> machine_clocks_;
   uint64_t timer_count_ = 0;
+  MachineClock* event_clock_ = nullptr;  ///< The clock whose timer began the current event.
 };
 
 }  // namespace floe::sim

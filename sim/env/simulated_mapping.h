@@ -81,6 +81,7 @@ class SimulatedMapping : public PageMapping, public AsyncScope {
 
   void set_observers(MappingObservers observers) { observers_ = std::move(observers); }
   Generation get_generation() const { return generation_; }
+  bool is_attached(ClientId client) const { return clients_.contains(client); }
   /// The strongest access that any client has to `page`.
   std::optional<Access> get_access(PageIndex page) const;
   std::optional<Access> get_access(ClientId client, PageIndex page) const;

@@ -51,6 +51,9 @@ Result<uint64_t> MetadataService::apply_write(uint64_t ensemble_id, const std::s
     return make_error(ErrorCode::kConflict, "key {} has revision {}, not {}", key, stored.revision, expected_revision);
   }
   stored = {std::move(value), ++ensemble.revision};
+  if (observer_) {
+    observer_(stored.value);
+  }
   return stored.revision;
 }
 

@@ -24,6 +24,8 @@ class MetadataService {
   MetadataService(const NetworkFabric& fabric, uint64_t seed, MetadataOptions options = {});
 
   MetadataOptions& get_options() { return options_; }
+  /// `observer` is called at the instant at which any ensemble commits a value.
+  void set_observer(Function<void(const Buffer& value)> observer) { observer_ = std::move(observer); }
   /// Reads the committed value, whether or not the ensemble serves.
   VersionedValue get_value(uint64_t ensemble_id, const std::string& key) const;
 
@@ -45,6 +47,7 @@ class MetadataService {
   const NetworkFabric& fabric_;
   Random random_;
   MetadataOptions options_;
+  Function<void(const Buffer& value)> observer_;
   std::map<uint64_t, EnsembleState> ensembles_;
 };
 

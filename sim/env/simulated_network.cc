@@ -56,7 +56,7 @@ void SimulatedNetwork::send(NodeId peer, Lane lane, Packet packet, Duration time
   count_packet(fabric_.total_sent_, packet);
   linked_peers_.insert(peer);
   NetworkFabric::Link& link = fabric_.get_link(self_, peer, lane);
-  link.queued.push_back({std::move(packet), clock_.now() + std::min(time_to_live, kForever)});
+  link.queued.push_back({std::move(packet), fabric_.scheduler_.now() + std::min(time_to_live, kForever)});
   fabric_.transmit(link);
 }
 
@@ -152,7 +152,7 @@ void NetworkFabric::visit_links(NodeId sender, NodeId receiver, Function<void(Li
 
 template <typename Callable>
 void NetworkFabric::schedule_on_link(Clock& clock, Link& link, TimePoint time, Callable callback) {
-  clock.schedule(time - clock.now(), [&link, connection = link.connection, callback] {
+  clock.schedule(time - scheduler_.now(), [&link, connection = link.connection, callback] {
     if (link.connection == connection) {
       callback();
     }

@@ -142,7 +142,7 @@ class NetworkFabric {
 
   /// Runs `callback` at `time` unless the connection of `link` has ended by then.
   template <typename Callable>
-  static void schedule_on_link(Clock& clock, Link& link, TimePoint time, Callable callback);
+  void schedule_on_link(Clock& clock, Link& link, TimePoint time, Callable callback);
   void transmit(Link& link);
   void transmit_segment(Link& link);
   void propagate_packet(Link& link);

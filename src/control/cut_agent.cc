@@ -3,6 +3,7 @@
 #include <deque>
 #include <limits>
 
+#include "base/probe.h"
 #include "control/cut_format.h"
 
 namespace floe {
@@ -67,6 +68,7 @@ Result<wire::OwnershipSummaryT> CutAgent::capture(const wire::CaptureRequestT& r
     return make_error(ErrorCode::kUnavailable, "node {} has an open transfer with a node that did not stop",
                       messenger_.get_self());
   }
+  count_probe<"control.capture">();
   const PageRun range{request.first_page, request.page_count};
   const bool is_whole_space = range == kWholeSpace;
   flush_.emplace(request.epoch,

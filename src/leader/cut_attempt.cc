@@ -193,6 +193,7 @@ Future<> CutAttempt::commit(wire::StoredCutT cut) {
   }
   phase_ = "committing";
   has_begun_commit_ = true;
+  count_probe<"control.commit_begun">();
   RecordWriter::Mutation complete_cut = [cut = std::move(cut)](ClusterRecord& record) -> Result<> {
     if (record.preparing_cut != cut.id) {
       return make_error(ErrorCode::kConflict, "cut {} is no longer being prepared", cut.id);

@@ -73,6 +73,8 @@ class Node::Components : public AsyncScope {
     }
   }
 
+  Participant* find_participant() { return generation_ ? &generation_->participant : nullptr; }
+
  private:
   struct GenerationComponents {
     explicit GenerationComponents(Components& node)
@@ -198,5 +200,7 @@ void Node::handle_client_request(ClientId client, const Packet& request, wire::C
 }
 
 void Node::handle_client_closed(ClientId client) { components_->handle_client_closed(client); }
+
+Participant* Node::find_participant() { return components_->find_participant(); }
 
 }  // namespace floe

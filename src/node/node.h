@@ -8,6 +8,8 @@
 
 namespace floe {
 
+class Participant;
+
 /// One machine's Floe, on a real or a simulated environment. Destroying it at any instant is a crash.
 class Node {
  public:
@@ -26,6 +28,9 @@ class Node {
   /// possibly before this returns; the transport sets its envelope.
   void handle_client_request(ClientId client, const Packet& request, wire::ClientDispatcher::ReplySink reply_sink);
   void handle_client_closed(ClientId client);
+
+  /// For checks of invariants. Null while the node takes part in no generation. Valid until the event loop runs.
+  Participant* find_participant();
 
  private:
   class Components;

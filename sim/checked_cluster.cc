@@ -1,0 +1,81 @@
+#include "sim/checked_cluster.h"
+
+#include "base/probe.h"
+#include "coherence/extents.h"
+#include "control/participant.h"
+
+namespace floe::sim {
+
+CheckedCluster::CheckedCluster(const ClusterOptions& options)
+    : SimulatedCluster(options),
+      memory_(get_world()),
+      cuts_(get_world(), memory_),
+      capture_count_(get_probe_counts().at("control.capture")),
+      seen_capture_count_(capture_count_) {
+  memory_.set_store_observer([this](NodeId node, Generation generation, bool is_plain) {
+    detect_capture(node);  // A cluster of one node captures, resumes and stores in one event.
+    cuts_.check_store(node, generation, is_plain);
+  });
+  for (const NodeId node : get_world().get_node_ids()) {
+    observe_events(node);
+  }
+}
+
+NodeId CheckedCluster::add_checked_node() {
+  const NodeId node = add_node();
+  memory_.observe_machine(node);
+  observe_events(node);
+  return node;
+}
+
+bool CheckedCluster::is_serving(NodeId node) {
+  const Participant* participant = find_participant(node);
+  return participant != nullptr && participant->is_serving() &&
+         participant->get_generation() == get_record().generation;
+}
+
+void CheckedCluster::check_single_ownership() {
+  std::vector<std::tuple<PageIndex, PageIndex, NodeId>> extents;
+  for (const NodeId node : list_participants(get_record())) {
+    // A reassignment copies ownership before it erases it, while every node is stopped.
+    if (is_serving(node) &&
+        find_participant(node)->get_directive().stop_level < static_cast<uint8_t>(StopLevel::kAllStopped)) {
+      for (const auto& extent : find_participant(node)->get_space().get_reassignment().list_owned_extents()) {
+        extents.emplace_back(extent.first_page(), get_run(extent).end(), node);
+      }
+    }
+  }
+  std::ranges::sort(extents);
+  for (size_t index = 1; index < extents.size(); ++index) {
+    const auto [first, end, node] = extents[index];
+    const auto [previous_first, previous_end, previous_node] = extents[index - 1];
+    FLOE_CHECK(first >= previous_end, "nodes {} and {} both own page {}", previous_node, node, first);
+  }
+}
+
+void CheckedCluster::observe_events(NodeId node) {
+  get_machine(node).clock.set_event_observer([this, node, allowed_count = uint64_t{0}]() mutable {
+    detect_capture(node);
+    check_dirty_bound(node, allowed_count);
+  });
+}
+
+void CheckedCluster::detect_capture(NodeId node) {
+  if (std::exchange(seen_capture_count_, capture_count_) == capture_count_) {
+    return;
+  }
+  if (const Participant* participant = find_participant(node)) {
+    cuts_.record_capture(participant->get_generation(), participant->get_directive().epoch);
+  }
+}
+
+void CheckedCluster::check_dirty_bound(NodeId node, uint64_t& allowed_count) {
+  if (Participant* participant = find_participant(node)) {
+    const PageBudget& dirty = participant->get_space().get_dirty_budget();
+    FLOE_CHECK(dirty.get_used() <= std::max(allowed_count, dirty.get_limit()),
+               "node {} has {} dirty pages, with a limit of {}", node, dirty.get_used(), dirty.get_limit());
+    allowed_count = std::max(dirty.get_used(), dirty.get_limit());
+  }
+}
+
+}  // namespace floe::sim

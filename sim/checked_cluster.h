@@ -1,0 +1,39 @@
+#pragma once
+
+#include "sim/cut_oracle.h"
+#include "sim/memory_oracle.h"
+#include "sim/simulated_cluster.h"
+
+namespace floe::sim {
+
+/// A SimulatedCluster under both oracles. After every event on a machine it also checks the dirty bound: a node has
+/// no more dirty pages than its limit or, where the limit has fallen, than it had before.
+class CheckedCluster : public SimulatedCluster {
+ public:
+  explicit CheckedCluster(const ClusterOptions& options);
+
+  Scheduler& get_scheduler() { return get_world().scheduler; }
+  MemoryOracle& get_memory_oracle() { return memory_; }
+  CutOracle& get_cut_oracle() { return cuts_; }
+  const ClusterRecord& get_record() const { return cuts_.get_record(); }
+
+  /// Adds a machine, without starting it.
+  NodeId add_checked_node();
+  /// Whether the node can be attached to, in the newest generation.
+  bool is_serving(NodeId node);
+  /// Aborts if the owner tables of two running nodes of the newest generation share a page.
+  void check_single_ownership();
+
+ private:
+  void observe_events(NodeId node);
+  void detect_capture(NodeId node);
+  /// `allowed_count` is the bound that the previous event left.
+  void check_dirty_bound(NodeId node, uint64_t& allowed_count);
+
+  MemoryOracle memory_;
+  CutOracle cuts_;
+  const uint64_t& capture_count_;
+  uint64_t seen_capture_count_;
+};
+
+}  // namespace floe::sim

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <deque>
+
+#include "sim/workload.h"
+
+namespace floe::sim {
+
+/// The plain clients of a simulation. Each runs some threads on a random node, and moves to another one when its
+/// generation ends there. Any other error of a thread aborts the simulation.
+class ClientPool : public AsyncScope {
+ public:
+  ClientPool(CheckedCluster& cluster, WorkloadOptions options, const std::vector<WorkloadKind>& kinds);
+
+  void set_writing(bool is_writing) { options_.is_writing = is_writing; }
+  /// Starts to count the rounds that `describe_stall` requires.
+  void reset_progress();
+  /// Names a thread that has not run a whole round since `reset_progress`, or returns an empty string.
+  std::string describe_stall() const;
+
+ private:
+  struct Client {
+    std::vector<WorkloadKind> kinds;
+    std::deque<Workload> threads;
+  };
+
+  Future<> run_client(Client& client);
+  Future<> run_threads(Client& client, Connection connection);
+
+  CheckedCluster& cluster_;
+  WorkloadOptions options_;
+  Random random_;
+  std::deque<Client> clients_;
+  uint32_t thread_count_ = 0;
+};
+
+}  // namespace floe::sim

@@ -1,0 +1,120 @@
+#include "sim/cut_oracle.h"
+
+#include "base/probe.h"
+#include "wire/codec.h"
+
+namespace floe::sim {
+
+CutOracle::CutOracle(SimulatedWorld& world, MemoryOracle& memory) : world_(world), memory_(memory) {
+  cuts_[kNoCut] = {};
+  world.metadata_service.set_observer([this](const Buffer& value) {
+    handle_commit(*wire::deserialize<ClusterRecord>(Buffer::copy_from(value.span()).span()));
+  });
+}
+
+void CutOracle::record_capture(Generation generation, Epoch epoch) {
+  if (std::pair(generation, epoch) > std::pair(capture_instant_.generation, capture_epoch_)) {
+    capture_epoch_ = epoch;
+    capture_instant_ = memory_.get_instant(generation);
+  }
+}
+
+// A commit that no node has sealed is lost with its ensemble, so a record may be older than the previous one.
+void CutOracle::handle_commit(ClusterRecord record) {
+  if (record.preparing_cut != record_.preparing_cut && record.last_cut_id > record_.last_cut_id) {
+    failed_cuts_.erase(record.preparing_cut);
+  }
+  if (!record.cuts.empty()) {
+    add_cut(*record.cuts.back());
+  }
+  if (record.generation > record_.generation) {
+    check_restore(record);
+  }
+  if (record.mode != wire::Mode::kRestoring && record.generation > live_generation_) {
+    live_generation_ = record.generation;
+    is_loss_allowed_ = false;
+    memory_.begin_generation(live_generation_, get_cut_instant(record.base_cut));
+  }
+  if (record.generation == live_generation_ && live_generation_ != kAnyGeneration) {
+    rolled_back_generation_ = kAnyGeneration;
+    if (record.mode == wire::Mode::kFrozen) {
+      frozen_generation_ = live_generation_;
+    } else if (std::exchange(frozen_generation_, kAnyGeneration) == live_generation_) {
+      FLOE_CHECK(open_thaw_count_ > 0 || record_.base_cut > last_reported_cut_, "cut {} was thawed with no request",
+                 record_.base_cut);
+    }
+  }
+  record_ = std::move(record);
+}
+
+void CutOracle::add_cut(const wire::StoredCutT& stored) {
+  Cut& cut = cuts_[stored.id];
+  if (cut.root == *stored.root) {
+    return;
+  }
+  FLOE_CHECK(stored.id > last_reported_cut_, "cut {} follows cut {}", stored.id, last_reported_cut_);
+  FLOE_CHECK(!failed_cuts_.contains(stored.id), "cut {} was committed after it was reported as failed", stored.id);
+  FLOE_CHECK(stored.generation == capture_instant_.generation && stored.generation >= record_.generation,
+             "cut {} of generation {} was committed in generation {}", stored.id, stored.generation,
+             record_.generation);
+  FLOE_CHECK(!stored.is_freeze || memory_.get_instant(stored.generation).version == capture_instant_.version,
+             "a store followed the capture of freeze {}", stored.id);
+  cut = {*stored.root, capture_instant_, stored.is_freeze};
+}
+
+void CutOracle::check_restore(const ClusterRecord& record) {
+  const CutId cut = record.base_cut;
+  // A restore of the cut that the live space descends from discards no cut that the operator has not discarded.
+  FLOE_CHECK(cut >= last_reported_cut_ || open_restores_.contains(cut) || cut == record_.base_cut,
+             "cut {} is restored, but cut {} had completed", cut, last_reported_cut_);
+  FLOE_CHECK(cut == kNoCut || !failed_cuts_.contains(cut), "cut {} is restored, but it was reported as failed", cut);
+  cuts_.erase(cuts_.upper_bound(get_last_cut(record)), cuts_.end());
+  is_loss_allowed_ =
+      is_loss_allowed_ || !open_restores_.empty() || live_generation_ == kAnyGeneration || !is_mapped(live_generation_);
+  if (is_loss_allowed_) {
+    return;
+  }
+  count_probe<"sim.automatic_rollback">();
+  FLOE_CHECK(has_lost_node_, "generation {} is rolled back, but no node was lost", live_generation_);
+  FLOE_CHECK(get_cut_instant(cut).last_plain_store == memory_.get_instant(live_generation_).last_plain_store,
+             "the automatic rollback to cut {} discards a store by a plain client", cut);
+  rolled_back_generation_ = live_generation_;
+}
+
+void CutOracle::check_cut_reply(wire::CutKind kind, const Instant& start, const wire::CutReplyT& reply) {
+  if (reply.outcome == wire::CutOutcome::kFailed && reply.cut != kNoCut) {
+    FLOE_CHECK(find_cut(record_, reply.cut) == nullptr, "cut {} is committed, but is reported as failed", reply.cut);
+    failed_cuts_.insert(reply.cut);
+  }
+  if (reply.outcome != wire::CutOutcome::kCompleted) {
+    return;
+  }
+  const auto cut = cuts_.find(reply.cut);
+  FLOE_CHECK(cut != cuts_.end(), "cut {} is reported as completed, but a restore would not find it", reply.cut);
+  const Instant& instant = cut->second.instant;
+  FLOE_CHECK(std::pair(instant.generation, instant.version) >= std::pair(start.generation, start.version),
+             "cut {} lacks a store that preceded its request", reply.cut);
+  FLOE_CHECK(kind != wire::CutKind::kFreeze || cut->second.is_freeze, "checkpoint {} answered a freeze", reply.cut);
+  last_reported_cut_ = std::max(last_reported_cut_, reply.cut);
+}
+
+void CutOracle::record_recovery() {
+  open_restores_.clear();
+  open_thaw_count_ = 0;
+  has_lost_node_ = false;
+}
+
+void CutOracle::check_store(NodeId node, Generation generation, bool is_plain) const {
+  FLOE_CHECK(generation != frozen_generation_, "node {} stored while the space is frozen", node);
+  FLOE_CHECK(!is_plain || generation != rolled_back_generation_ || is_loss_allowed_,
+             "a plain client of node {} stored while generation {} is being rolled back automatically", node,
+             generation);
+}
+
+bool CutOracle::is_mapped(Generation generation) const {
+  return std::ranges::any_of(world_.get_node_ids(), [&](NodeId node) {
+    return world_.get_machine(node).mapping.get_generation() == generation;
+  });
+}
+
+}  // namespace floe::sim

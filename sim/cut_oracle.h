@@ -1,0 +1,82 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "control/cluster_record.h"
+#include "sim/memory_oracle.h"
+#include "wire/admin.fbs.h"
+
+namespace floe::sim {
+
+/// Holds each cluster record that etcd commits against what the operator did and was told. It aborts if:
+///  - a cut lacks a store that preceded its request, or is both committed and reported as failed;
+///  - a store takes effect between a freeze's cut and its thaw, or a reported freeze ends with no thaw;
+///  - a restore chooses a cut older than the last one reported completed, unless the operator named it;
+///  - a rollback that neither the operator nor a total loss of memory caused discards a plain client's store;
+///  - such a rollback happens although no node was lost.
+/// It starts each generation of the MemoryOracle from the instant of its cut, so loads check the restored contents.
+class CutOracle {
+ public:
+  CutOracle(SimulatedWorld& world, MemoryOracle& memory);
+  CutOracle(const CutOracle&) = delete;
+  CutOracle& operator=(const CutOracle&) = delete;
+
+  /// The last record that was committed.
+  const ClusterRecord& get_record() const { return record_; }
+  /// The last generation whose restore was committed.
+  Generation get_live_generation() const { return live_generation_; }
+  /// `cut` has been committed.
+  const Instant& get_cut_instant(CutId cut) const { return cuts_.at(cut).instant; }
+
+  /// A node has just captured its pages. The first capture of an epoch is the instant that its cut must restore.
+  void record_capture(Generation generation, Epoch epoch);
+  void handle_commit(ClusterRecord record);
+  void check_store(NodeId node, Generation generation, bool is_plain) const;
+  /// `start` is the instant of the request.
+  void check_cut_reply(wire::CutKind kind, const Instant& start, const wire::CutReplyT& reply);
+
+  /// A request may take effect from its `begin` until its `end`, which is not called if its outcome is unknown.
+  void begin_restore(CutId cut) { open_restores_.insert(cut); }
+  void end_restore(CutId cut) { open_restores_.extract(cut); }
+  void begin_thaw() { ++open_thaw_count_; }
+  void end_thaw() { open_thaw_count_ -= std::min<size_t>(open_thaw_count_, 1); }
+  /// A node has lost its memory, or may be silent for the node timeout.
+  void record_node_loss() { has_lost_node_ = true; }
+  bool has_lost_node() const { return has_lost_node_; }
+  /// Every fault has ended, every request has been answered or lost, and all nodes serve.
+  void record_recovery();
+
+ private:
+  struct Cut {
+    wire::BlobT root;
+    Instant instant;
+    bool is_freeze = false;
+  };
+
+  void add_cut(const wire::StoredCutT& stored);
+  void check_restore(const ClusterRecord& record);
+
+  bool is_mapped(Generation generation) const;
+
+  SimulatedWorld& world_;
+  MemoryOracle& memory_;
+  ClusterRecord record_;
+  Generation live_generation_ = kAnyGeneration;
+  Epoch capture_epoch_ = 0;
+  Instant capture_instant_;
+  std::map<CutId, Cut> cuts_;
+  std::set<CutId> failed_cuts_;
+  CutId last_reported_cut_ = kNoCut;
+  std::multiset<CutId> open_restores_;
+  size_t open_thaw_count_ = 0;
+  bool has_lost_node_ = false;
+  /// The live generation may lose the stores of plain clients.
+  bool is_loss_allowed_ = false;
+  /// The generation in which no plain client may store, because it is being rolled back automatically.
+  Generation rolled_back_generation_ = kAnyGeneration;
+  /// The generation in which nobody may store.
+  Generation frozen_generation_ = kAnyGeneration;
+};
+
+}  // namespace floe::sim

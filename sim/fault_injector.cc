@@ -1,0 +1,241 @@
+#include "sim/fault_injector.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+#include "sim/env/sampling.h"
+
+namespace floe::sim {
+
+FaultInjector::FaultInjector(CheckedCluster& cluster, Operator& cluster_operator, std::vector<NodeId> expendable_nodes)
+    : cluster_(cluster),
+      operator_(cluster_operator),
+      world_(cluster.get_world()),
+      random_(world_.random()),
+      expendable_nodes_(std::move(expendable_nodes)) {}
+
+void FaultInjector::pause_node(bool is_long) {
+  const std::optional<NodeId> node = draw_node(is_long);
+  if (!node) {
+    return;
+  }
+  const Duration duration = draw_silence(is_long);
+  const bool is_suspension = draw_chance(random_, 0.3);
+  spdlog::info("sim: {} node {} for {:.3f} s", is_suspension ? "suspending" : "pausing", *node, to_seconds(duration));
+  MachineClock& clock = cluster_.get_machine(*node).clock;
+  is_suspension ? clock.suspend() : clock.pause();
+  schedule_repair(duration, [&clock] { clock.resume(); });
+}
+
+void FaultInjector::partition_network(bool is_long) {
+  const std::optional<NodeId> node = draw_node(is_long);
+  if (!node) {
+    return;
+  }
+  const Duration duration = draw_silence(is_long);
+  const double peer_probability = draw_one_of(random_, {0.3, 1.0, 1.0});
+  const uint64_t direction = draw_below(random_, 3);
+  std::vector<std::pair<NodeId, NodeId>> links;
+  for (const NodeId peer : world_.get_node_ids()) {
+    // If the leader's own links failed for long, the cluster could drop the peer in its place.
+    const bool is_cut = peer != *node && (is_long || draw_chance(random_, peer_probability));
+    if (is_cut && direction != 0) {
+      links.emplace_back(*node, peer);
+    }
+    if (is_cut && direction != 1) {
+      links.emplace_back(peer, *node);
+    }
+  }
+  spdlog::info("sim: blocking {} links {} node {} for {:.3f} s", links.size(),
+               std::array{"to", "from", "to and from"}[direction], *node, to_seconds(duration));
+  for (const auto& [sender, receiver] : links) {
+    world_.fabric.block(sender, receiver);
+  }
+  schedule_repair(duration, [this, links] {
+    for (const auto& [sender, receiver] : links) {
+      world_.fabric.unblock(sender, receiver);
+    }
+  });
+}
+
+void FaultInjector::reconnect_link() {
+  const std::optional<NodeId> node = draw_node(false);
+  const NodeId peer = draw_element(random_, world_.get_node_ids());
+  if (!node || peer == *node) {
+    return;
+  }
+  spdlog::info("sim: reconnecting nodes {} and {}", *node, peer);
+  world_.fabric.block(*node, peer);
+  world_.fabric.block(peer, *node);
+  schedule_repair(draw_duration(random_, 200ms), [this, node = *node, peer] {
+    world_.fabric.unblock(node, peer);
+    world_.fabric.unblock(peer, node);
+  });
+}
+
+void FaultInjector::crash_node(bool is_long) {
+  const std::optional<NodeId> node = draw_node(is_long);
+  if (!node) {
+    return;
+  }
+  const Duration duration = draw_silence(is_long && draw_chance(random_, 0.5));
+  spdlog::info("sim: crashing node {} for {:.3f} s", *node, to_seconds(duration));
+  cluster_.get_cut_oracle().record_node_loss();
+  draw_chance(random_, 0.5) ? cluster_.crash(*node) : cluster_.cut_power(*node);
+  if (is_long) {
+    replace_disk(*node);
+  }
+  schedule_repair(duration, [this, node = *node] {
+    if (!cluster_.is_running(node) && contains_node(operator_.list_installed_nodes(), node)) {
+      spdlog::info("sim: restarting node {}", node);
+      operator_.start(node);
+    }
+  });
+}
+
+void FaultInjector::slow_down_disk() {
+  if (const std::optional<NodeId> node = draw_node(false)) {
+    spdlog::info("sim: slowing down the disk of node {}", *node);
+    change_disk(*node, [](DiskOptions& options) {
+      options.bytes_per_second = std::max<uint64_t>(options.bytes_per_second / 20, 500'000);
+      options.sync_latency = 200ms;
+    });
+  }
+}
+
+void FaultInjector::fill_disk() {
+  if (const std::optional<NodeId> node = draw_node(false)) {
+    spdlog::info("sim: filling the disk of node {}", *node);
+    const uint64_t capacity = cluster_.get_machine(*node).disk.get_used_bytes() + draw_below(random_, 64) * kPageSize;
+    change_disk(*node, [capacity](DiskOptions& options) { options.capacity = capacity; });
+  }
+}
+
+void FaultInjector::damage_disk() {
+  const std::optional<NodeId> node = draw_node(true);
+  if (!node) {
+    return;
+  }
+  SimulatedDisk& disk = cluster_.get_machine(*node).disk;
+  if (draw_chance(random_, 0.5)) {
+    spdlog::info("sim: failing operations on the disk of node {}", *node);
+    change_disk(*node, [this](DiskOptions& options) {
+      for (double* probability :
+           {&options.write_failure_probability, &options.sync_failure_probability, &options.read_failure_probability}) {
+        *probability = draw_one_of(random_, {0.0, 0.2, 1.0});
+      }
+    });
+    return;
+  }
+  for (const FileInfo& file : disk.get_files()) {
+    spdlog::info("sim: damaging file {} of node {}", file.name, *node);
+    for (uint64_t count = draw_below(random_, 20); count > 0 && file.size > 0; --count) {
+      disk.corrupt(file.name, draw_below(random_, file.size));
+    }
+    if (draw_chance(random_, 0.2)) {
+      disk.truncate(file.name, draw_below(random_, file.size + 1));
+    }
+  }
+}
+
+void FaultInjector::delay_metadata() {
+  spdlog::info("sim: delaying requests to etcd");
+  world_.metadata_service.get_options().timeout_probability = 0.4;
+  schedule_repair(draw_silence(false), [this] { world_.metadata_service.get_options().timeout_probability = 0; });
+}
+
+void FaultInjector::cycle_power() {
+  spdlog::info("sim: cutting the power");
+  if (cluster_.get_record().preparing_cut != kNoCut) {
+    count_probe<"sim.power_cut_during_cut">();
+  } else if (cluster_.get_record().mode == wire::Mode::kRestoring) {
+    count_probe<"sim.power_cut_during_restore">();
+  }
+  heal();
+  cluster_.get_cut_oracle().record_node_loss();
+  cluster_.cut_all_power();
+  for (const NodeId node : expendable_nodes_) {
+    replace_disk(node);
+  }
+  power_on();
+}
+
+void FaultInjector::power_on() {
+  std::vector<NodeId> nodes = operator_.list_installed_nodes();
+  std::erase_if(nodes, [this](NodeId node) { return cluster_.is_running(node); });
+  const Duration max_stagger = draw_one_of<Duration>(random_, {0s, 10ms, 2s}) / std::max<size_t>(nodes.size(), 1);
+  while (!nodes.empty()) {
+    std::swap(nodes[draw_below(random_, nodes.size())], nodes.back());
+    if (!cluster_.is_running(nodes.back())) {
+      operator_.start(nodes.back());
+    }
+    nodes.pop_back();
+    world_.scheduler.run_for(draw_duration(random_, max_stagger));
+  }
+}
+
+void FaultInjector::heal() {
+  while (!repairs_.empty()) {
+    repairs_.extract(repairs_.begin()).mapped()();
+  }
+}
+
+void FaultInjector::copy_disks() {
+  for (const NodeId node : expendable_nodes_) {
+    old_disks_[node] = cluster_.get_machine(node).disk.take_snapshot();
+  }
+}
+
+std::optional<NodeId> FaultInjector::draw_node(bool must_be_expendable) {
+  std::vector<NodeId> nodes = must_be_expendable ? expendable_nodes_ : world_.get_node_ids();
+  std::erase_if(nodes, [this](NodeId node) {
+    return !cluster_.is_running(node) || cluster_.get_machine(node).clock.is_paused();
+  });
+  if (const NodeId leader = cluster_.get_record().leader; contains_node(nodes, leader) && draw_chance(random_, 0.3)) {
+    return leader;
+  }
+  return nodes.empty() ? std::nullopt : std::optional(draw_element(random_, nodes));
+}
+
+Duration FaultInjector::draw_silence(bool is_long) {
+  const Duration node_timeout = cluster_.get_node_options(NodeId{0}).node_timeout;
+  if (is_long) {
+    cluster_.get_cut_oracle().record_node_loss();
+    return node_timeout / 2 + draw_duration(random_, 2 * node_timeout);
+  }
+  const TimePoint now = world_.scheduler.now();
+  if (now > silence_end_time_ + 1s) {
+    silence_end_time_ = now + node_timeout / 2;
+  }
+  const Duration duration = draw_duration(random_, draw_one_of<Duration>(random_, {100ms, 1s, node_timeout}));
+  return std::clamp<Duration>(silence_end_time_ - now, 0s, duration);
+}
+
+void FaultInjector::schedule_repair(Duration duration, Callback repair) {
+  repairs_.emplace(++fault_count_, std::move(repair));
+  world_.scheduler.schedule(duration, guard([this, fault = fault_count_] {
+                              if (auto pending = repairs_.extract(fault)) {
+                                pending.mapped()();
+                              }
+                            }));
+}
+
+void FaultInjector::change_disk(NodeId node, Function<void(DiskOptions&)> change) {
+  DiskOptions& options = cluster_.get_machine(node).disk.get_options();
+  change(options);
+  schedule_repair(draw_duration(random_, 10s), [this, &options] { options = world_.options.disk; });
+}
+
+void FaultInjector::replace_disk(NodeId node) {
+  if (const uint64_t choice = draw_below(random_, 3); choice == 0) {
+    spdlog::info("sim: wiping the disk of node {}", node);
+    count_probe<"sim.disk_wiped">();
+    cluster_.wipe_disk(node);
+  } else if (choice == 1 && old_disks_.contains(node)) {
+    spdlog::info("sim: giving node {} an old copy of its disk", node);
+    count_probe<"sim.old_disk">();
+    cluster_.get_machine(node).disk.restore_snapshot(old_disks_.at(node));
+  }
+}
+
+}  // namespace floe::sim

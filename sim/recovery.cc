@@ -1,0 +1,110 @@
+#include "sim/recovery.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+
+namespace floe::sim {
+namespace {
+
+constexpr Duration kRecoveryTimeout = 6min;
+constexpr Duration kPollInterval = 250ms;
+
+class Recovery {
+ public:
+  Recovery(CheckedCluster& cluster, Operator& cluster_operator)
+      : cluster_(cluster), operator_(cluster_operator), scheduler_(cluster.get_scheduler()) {}
+
+  /// Acts on the status, and returns why the cluster has not recovered, or an empty string.
+  std::string advance() {
+    start_stopped_nodes();
+    const Result<wire::StatusReplyT> status = cluster_.run(operator_.call<wire::StatusReplyT>(wire::StatusRequestT{}));
+    if (!status) {
+      return status.error().message;
+    }
+    handle_status(*status);
+    if (status->state != wire::ClusterState::kRunning) {
+      return fmt::format("the cluster is {}: {}", EnumNameClusterState(status->state), status->reason);
+    }
+    for (const NodeId node : operator_.list_installed_nodes()) {
+      const wire::MemberT* member = find_member(cluster_.get_record(), node);
+      if (member == nullptr || member->state == wire::MemberState::kDetached || !cluster_.is_serving(node)) {
+        return fmt::format("node {} is not serving", node);
+      }
+    }
+    return operator_.get_open_command_count() == 0 ? "" : "a command has no reply";
+  }
+
+ private:
+  void start_stopped_nodes() {
+    for (const NodeId node : operator_.list_installed_nodes()) {
+      // A node that detached, although the operator was not told so, stays idle until it is restarted.
+      if (operator_.get_open_command_count() == 0 && has_detached(node)) {
+        spdlog::info("sim: restarting the detached node {}", node);
+        cluster_.crash(node);
+      }
+      if (!cluster_.is_running(node)) {
+        operator_.start(node);
+      }
+    }
+  }
+
+  bool has_detached(NodeId node) {
+    return cluster_.is_running(node) && cluster_.find_participant(node) == nullptr &&
+           cluster_.run(cluster_.call(node, wire::PingRequestT{})).has_error(ErrorCode::kDisconnected);
+  }
+
+  void handle_status(const wire::StatusReplyT& status) {
+    const bool needs_restore = status.state == wire::ClusterState::kDegraded || status.has_restore_failed;
+    if (!needs_restore) {
+      healthy_time_ = scheduler_.now();
+    }
+    if (!command_.is_ready()) {
+      return;
+    }
+    if (status.state == wire::ClusterState::kFrozen || status.state == wire::ClusterState::kFreezing) {
+      command_ = operator_.thaw();
+    } else if (scheduler_.now() - healthy_time_ > cluster_.get_node_options(NodeId{0}).node_timeout) {
+      // A node that has no leader reports kDegraded too, and a restore would not help it.
+      if (status.leader != NodeId::kNone) {
+        FLOE_CHECK(cluster_.get_cut_oracle().has_lost_node(), "no node was lost, but: {}", status.reason);
+        count_probe<"sim.degraded_cluster_restored">();
+        command_ = restore(operator_);
+        healthy_time_ = scheduler_.now();
+      }
+    }
+  }
+
+  static Future<> restore(Operator& cluster_operator) {
+    co_await cluster_operator.restore();
+    co_return Ok{};
+  }
+
+  CheckedCluster& cluster_;
+  Operator& operator_;
+  Scheduler& scheduler_;
+  TimePoint healthy_time_ = scheduler_.now();
+  Future<> command_ = Ok{};
+};
+
+}  // namespace
+
+void recover_cluster(CheckedCluster& cluster, Operator& cluster_operator, Function<std::string()> describe_stall) {
+  spdlog::info("sim: waiting for recovery");
+  Scheduler& scheduler = cluster.get_scheduler();
+  const TimePoint deadline = scheduler.now() + kRecoveryTimeout;
+  Recovery recovery(cluster, cluster_operator);
+  while (true) {
+    std::string obstacle = recovery.advance();
+    obstacle = obstacle.empty() ? describe_stall() : obstacle;
+    if (obstacle.empty()) {
+      break;
+    }
+    FLOE_CHECK(scheduler.now() < deadline, "no recovery: {}", obstacle);
+    scheduler.run_for(kPollInterval);
+  }
+  spdlog::info("sim: recovered");
+  cluster.get_cut_oracle().record_recovery();
+}
+
+}  // namespace floe::sim
