@@ -110,6 +110,9 @@ Future<Batch> read_batch_header(const AsyncScope& /*scope*/, Disk& disk, Segment
     const size_t header_size = count_pages(sizeof(RecordPrefix) + prefix->body_size) * kPageSize;
     header = co_await disk.read(get_segment_name(segment), offset, header_size);
   }
+  if (header.size() % kPageSize != 0) {
+    co_return make_error(ErrorCode::kDataLoss, "segment {} ends inside the batch header at offset {}", segment, offset);
+  }
   Batch batch;
   batch.fragments = co_await decode_record(header, segment, offset);
   batch.end_offset = offset + header.size();
