@@ -111,6 +111,8 @@ Future<> RegionRegistry::delete_region(std::string name) {
     co_await wait_until_writable();
     permit = co_await stops_.acquire();
   }
+  // A home that saw neither the creation nor the deletion would keep its directory entries of the region.
+  co_await context_.broadcaster.publish();
   co_await stops_.stop(list_participants(context_.get_record()), StopLevel::kAllStopped, kMaxStopTime);
   RecordWriter::Mutation remove = [lookup](ClusterRecord& record) -> Result<> {
     FLOE_RETURN_IF_ERROR(open_existing_region(record, lookup));
