@@ -110,9 +110,13 @@ void MemoryOracle::check_current(NodeId node) const {
 }
 
 void MemoryOracle::check_exclusive(NodeId node, PageRun run, Access access) {
+  if (!world_.get_machine(node).mapping.has_lease()) {
+    return;
+  }
   for (size_t index = 0; index < world_.get_machine_count(); ++index) {
     const NodeId other = to_node_id(index);
-    if (other == node || get_generation(other) != get_generation(node)) {
+    if (other == node || get_generation(other) != get_generation(node) ||
+        !world_.get_machine(other).mapping.has_lease()) {
       continue;
     }
     for (const PageIndex page : run.get_pages()) {

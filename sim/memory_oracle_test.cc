@@ -42,6 +42,7 @@ TEST_F(MemoryOracleTest, DetectsAStaleLoad) {
 TEST_F(MemoryOracleTest, DetectsAnAccessToAnEndedGeneration) {
   oracle.begin_generation(2, oracle.get_instant(1));
   reader.reset(2);
+  reader.extend_lease(kForever);
   reader.allocate_frames(kPage);
   ASSERT_TRUE(reader.attach_client(kThread.client));
   reader.map(kThread.client, kPage, Access::kWrite);

@@ -1,6 +1,7 @@
 #include "sim/ring_job.h"
 
 #include "sim/env/sampling.h"
+#include "wire/task_protocol.h"
 
 namespace floe::sim {
 namespace {
@@ -25,7 +26,7 @@ wire::RunJobRequestT RingJob::make_request() const {
 }
 
 Future<int> RingJob::run_program(SimulatedProcess& process, RingJob& job, SimulatedMachine& machine) {
-  const wire::AttachRequestT attach_request;
+  const wire::AttachRequestT attach_request{.job_id = process.get_number(kJobIdVariable)};
   co_await process.call<wire::AttachReplyT>(attach_request);
   co_await machine.mapping.attach_client(process.get_client());
   const wire::OpenRegionRequestT open_request{.name = kName, .size = job.options_.task_count * kPageSize};

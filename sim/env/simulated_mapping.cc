@@ -14,7 +14,7 @@ Error make_detached_error(ClientId client) {
 
 }  // namespace
 
-SimulatedMapping::SimulatedMapping(Clock& clock, uint64_t seed, MappingOptions options)
+SimulatedMapping::SimulatedMapping(MachineClock& clock, uint64_t seed, MappingOptions options)
     : clock_(clock), random_(seed), options_(options) {}
 
 void SimulatedMapping::reset(Generation generation) {

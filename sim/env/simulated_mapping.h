@@ -9,6 +9,7 @@
 #include "env/clock.h"
 #include "env/page_mapping.h"
 #include "env/random.h"
+#include "sim/env/scheduler.h"
 
 namespace floe::sim {
 
@@ -51,11 +52,11 @@ struct MappingObservers {
 /// after `reset`, and kUnavailable after `fail`.
 class SimulatedMapping : public PageMapping, public AsyncScope {
  public:
-  SimulatedMapping(Clock& clock, uint64_t seed, MappingOptions options = {});
+  SimulatedMapping(MachineClock& clock, uint64_t seed, MappingOptions options = {});
 
   void set_fault_handler(FaultHandler handler) override { fault_handler_ = std::move(handler); }
   void reset(Generation generation) override;
-  Duration read_lease_clock() const override { return clock_.now().time_since_epoch(); }
+  Duration read_lease_clock() const override { return clock_.get_boot_time().time_since_epoch(); }
   void extend_lease(Duration expiry) override;
   bool has_lease() const override { return read_lease_clock() < lease_expiry_; }
   void write_frames(uint64_t offset, std::span<const std::byte> source) override;
@@ -114,7 +115,7 @@ class SimulatedMapping : public PageMapping, public AsyncScope {
   void access_word(WordAccess& access);
   std::span<std::byte> get_frame_suffix(uint64_t offset, size_t max_size);
 
-  Clock& clock_;
+  MachineClock& clock_;
   Random random_;
   MappingOptions options_;
   MappingObservers observers_;

@@ -25,7 +25,7 @@ class SimulatedMappingTest : public testing::Test {
   }
 
   Scheduler scheduler;
-  SimulatedMapping mapping{scheduler, 1};
+  SimulatedMapping mapping{scheduler.create_machine_clock(), 1};
   std::vector<PageFault> faults;
 };
 
