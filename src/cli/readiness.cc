@@ -19,6 +19,20 @@ std::string describe_obstacle(const wire::StatusReplyT& status, std::vector<Node
   return nodes.empty() ? "" : fmt::format("waiting for node {} to become active", format_node_list(nodes));
 }
 
+/// Whether `nodes` all answer, and some have lost memory that only a thaw or a restore can make up for.
+bool needs_operator(const wire::StatusReplyT& status, const std::vector<NodeId>& nodes) {
+  size_t active_count = 0;
+  size_t restarted_count = 0;
+  for (const auto& node : status.nodes) {
+    if (std::ranges::count(nodes, node->id) > 0) {
+      active_count += node->state == wire::NodeState::kActive ? 1 : 0;
+      restarted_count += node->has_restarted ? 1 : 0;
+    }
+  }
+  return (status.state == wire::ClusterState::kFrozen || status.state == wire::ClusterState::kDegraded) &&
+         restarted_count > 0 && active_count + restarted_count == nodes.size();
+}
+
 /// Removes from `nodes` those that accept a client, up to the first that does not. The status alone is not enough: it
 /// may describe the earlier process of a restarted node.
 void remove_serving_nodes(const ClusterDirectory& cluster, std::vector<NodeId>& nodes) {
@@ -62,6 +76,9 @@ Result<wire::StatusReplyT> wait_until_serving(const NodeLauncher& launcher, Read
     if (has_restore_failed) {
       return make_error(ErrorCode::kDataLoss, "the restore failed: {}\n`floe up --cut ID` restores an older cut",
                         status->reason);
+    }
+    if (status && options.is_joining && needs_operator(*status, nodes)) {
+      return status;
     }
     if (obstacle.empty()) {
       remove_serving_nodes(launcher.get_cluster(), unconfirmed_nodes);

@@ -65,6 +65,8 @@ void Bootstrap::declare_absent(const std::vector<NodeId>& nodes) {
   must_coordinate_ = true;
 }
 
+bool Bootstrap::has_memory() const { return replica_.find_own_member() != nullptr && !replica_.has_detached(); }
+
 bool Bootstrap::is_leaderless() const { return replica_.get_leader_silence() >= kLeaderlessTimeout; }
 
 Future<wire::ProbeReplyT> Bootstrap::answer_probe(wire::ProbeRequestT request) {
@@ -79,6 +81,7 @@ Future<wire::ProbeReplyT> Bootstrap::answer_probe(wire::ProbeRequestT request) {
   const ClusterRecord& record = replica_.get_record();
   wire::ProbeReplyT reply{.is_leaderless = is_leaderless(),
                           .is_candidate = is_candidate_ && !replica_.has_detached(),
+                          .has_memory = has_memory(),
                           .promised_term = replica_.get_promised_term(),
                           .record_term = record.term,
                           .record_version = record.version};
@@ -123,6 +126,17 @@ Future<Bootstrap::Replies> Bootstrap::probe(std::vector<NodeId> nodes, uint64_t 
   co_return std::move(replies);
 }
 
+Future<std::vector<NodeId>> Bootstrap::list_live_nodes(Duration timeout) {
+  const Replies replies = co_await probe(list_attached_nodes(replica_.get_record()), 0, timeout);
+  std::vector<NodeId> nodes;
+  for (const auto& [node, reply] : replies) {
+    if (reply.has_memory) {
+      nodes.push_back(node);
+    }
+  }
+  co_return std::move(nodes);
+}
+
 // Nodes are probed in growing batches, so that all but the one that coordinates talk to only a few others.
 Future<> Bootstrap::find_leader() {
   const std::vector<NodeId> nodes = list_known_nodes();
@@ -139,7 +153,9 @@ Future<> Bootstrap::find_leader() {
         co_await join(reply);
         co_return Ok{};
       }
-      if (node < options_.id && reply.is_candidate && !must_coordinate_) {
+      // Only a node with memory can lead the generation that is running.
+      const bool has_precedence = std::pair(!reply.has_memory, node) < std::pair(!has_memory(), options_.id);
+      if (has_precedence && reply.is_candidate && !must_coordinate_) {
         co_return make_error(ErrorCode::kUnavailable, "waiting for node {} to start the cluster", node);
       }
     }
@@ -195,7 +211,8 @@ Future<> Bootstrap::form_leader(Replies replies) {
   }
   record.term = term;
   record.leader = options_.id;
-  record.plain_write_epoch = record.epoch;  // The old ensemble may have recorded a write that no seal shows.
+  // Only the first plain write of a generation is sealed before it is granted, so a later one may be missing here.
+  record.plain_write_epoch = record.plain_write_epoch == 0 ? 0 : std::max(record.plain_write_epoch, record.epoch);
   ++record.version;
   std::vector<NodeId> candidates = list_attached_nodes(record);
   std::erase_if(candidates, [&](NodeId node) { return !replies.contains(node); });

@@ -12,10 +12,10 @@ namespace floe {
 /// Finds a leader for a node that has none: it joins a running cluster, or forms the first leader after a power-on or
 /// the loss of the ensemble.
 ///
-/// The reachable member with the lowest id forms it, by the first phase of Paxos. It collects durable promises for a
-/// new term from every member but those declared absent (after the node timeout, from all but two and a majority),
-/// takes the newest record that any of them has, and writes it to a new ensemble. A node that promises stops its etcd
-/// members, so the old ensemble can never commit again.
+/// The reachable member with the lowest id, among those with memory if there are any, forms it by the first phase of
+/// Paxos. It collects durable promises for a new term from every member but those declared absent (after the node
+/// timeout, from all but two and a majority), takes the newest record that any of them has, and writes it to a new
+/// ensemble. A node that promises stops its etcd members, so the old ensemble can never commit again.
 class Bootstrap : public AsyncScope {
  public:
   Bootstrap(wire::Router& router, const NodeOptions& options, Replica& replica, EnsembleHost& ensembles,
@@ -28,6 +28,9 @@ class Bootstrap : public AsyncScope {
   void declare_absent(const std::vector<NodeId>& nodes);
   const std::vector<NodeId>& get_absent_nodes() const { return absent_nodes_; }
 
+  /// Returns the attached members that answer now with their memory.
+  Future<std::vector<NodeId>> list_live_nodes(Duration timeout);
+
   /// What this node is waiting for.
   const std::string& get_progress() const { return progress_; }
 
@@ -35,6 +38,7 @@ class Bootstrap : public AsyncScope {
   using Replies = absl::btree_map<NodeId, wire::ProbeReplyT>;
 
   bool is_leaderless() const;
+  bool has_memory() const;
   Future<wire::ProbeReplyT> answer_probe(wire::ProbeRequestT request);
   std::vector<NodeId> list_known_nodes() const;
   /// Returns the replies of the nodes that answer.

@@ -18,7 +18,7 @@ inline constexpr Duration kAnswerTimeout = 2s;
 constexpr Duration get_election_timeout(size_t node_count) { return 600ms + 2 * get_heartbeat_period(node_count); }
 
 /// After this long with no leader, a node stops expecting an election and helps to form a new ensemble.
-inline constexpr Duration kLeaderlessTimeout = 10s;
+inline constexpr Duration kLeaderlessTimeout = 5s;
 
 /// A node postpones writeback for at most this long while it asks for more dirty credit.
 inline constexpr Duration kCreditRequestTimeout = 500ms;

@@ -13,7 +13,7 @@ WriteRecorder::WriteRecorder(wire::Router& router, Generation generation, const 
       cut_epoch_(replica.get_record().epoch) {}
 
 bool WriteRecorder::may_write(ClientId client) {
-  if (std::max(recorded_epoch_, replica_.get_record().plain_write_epoch) >= cut_epoch_ || is_recomputable(client)) {
+  if (recorded_epoch_ >= cut_epoch_ || is_recomputable(client)) {
     return true;
   }
   if (!is_recording_) {

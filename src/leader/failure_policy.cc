@@ -35,7 +35,7 @@ std::vector<NodeId> list_lost_nodes(const LeaderContext& context) {
 std::string find_rollback_obstacle(const LeaderContext& context, const std::vector<NodeId>& lost_nodes) {
   const ClusterRecord& record = context.get_record();
   if (has_plain_writes(record)) {
-    return "the space holds writes that no job can recompute";
+    return "a plain client, or a job that the last cut does not hold, has written since that cut";
   }
   const std::vector<NodeId> silent_nodes = context.monitor.select_unreachable(list_participants(record));
   size_t lost_disk_count = 0;
@@ -87,12 +87,19 @@ Future<> FailurePolicy::run() {
 
 Future<> FailurePolicy::record_write(Epoch epoch) {
   if (is_rolling_back_) {
-    return make_error(ErrorCode::kUnavailable, "the space is being rolled back");
+    co_return make_error(ErrorCode::kUnavailable, "the space is being rolled back");
   }
-  return context_.writer.update([epoch](ClusterRecord& record) -> Result<> {
+  RecordWriter::Mutation raise_epoch = [epoch](ClusterRecord& record) -> Result<> {
     record.plain_write_epoch = std::max(record.plain_write_epoch, epoch);
     return Ok{};
-  });
+  };
+  co_await context_.writer.update(std::move(raise_epoch));
+  // Should the ensemble be lost, the seals must at least show that the generation has plain writers.
+  if (!is_plain_write_sealed_) {
+    co_await context_.broadcaster.publish();
+    is_plain_write_sealed_ = true;
+  }
+  co_return Ok{};
 }
 
 // The homes defer the suspects' requests for ownership, so what they report stays true.

@@ -32,6 +32,7 @@ class FailurePolicy : public AsyncScope {
   Callback roll_back_;
   wire::Messenger messenger_;
   bool is_rolling_back_ = false;
+  bool is_plain_write_sealed_ = false;
 };
 
 /// The participants that have restarted, or have been silent for the node timeout.

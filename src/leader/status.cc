@@ -47,6 +47,7 @@ void add_reports(const LeaderContext& context, wire::StatusReplyT& status) {
     if (!context.monitor.is_reachable(node->id) || context.monitor.has_restarted(node->id)) {
       node->state = wire::NodeState::kUnreachable;
     }
+    node->has_restarted = context.monitor.is_reachable(node->id) && context.monitor.has_restarted(node->id);
     const wire::NodeReportT& report = context.monitor.get_report(node->id);
     node->dirty_bytes = report.dirty_count * kPageSize;
     node->dirty_peak_bytes = report.dirty_peak_count * kPageSize;

@@ -93,10 +93,20 @@ Future<wire::StatusReplyT> AdminService::get_status() {
   if (replica_.find_own_member() == nullptr) {
     status.state = wire::ClusterState::kRestoring;
     status.reason = bootstrap_.get_progress();
-  } else if (status.state != wire::ClusterState::kFrozen) {
+    co_return std::move(status);
+  }
+  const std::vector<NodeId> live_nodes = co_await bootstrap_.list_live_nodes(kAnswerTimeout / 4);
+  for (const auto& node : status.nodes) {
+    if (node->state != wire::NodeState::kDetached && !contains_node(live_nodes, node->id)) {
+      node->state = wire::NodeState::kUnreachable;
+    }
+  }
+  if (status.state != wire::ClusterState::kFrozen) {
     status.state = wire::ClusterState::kDegraded;
-    status.reason = fmt::format("the cluster has no leader, since too few of the controllers ({}) answer",
-                                describe_nodes(replica_.get_record().controllers));
+    status.reason = fmt::format(
+        "the cluster has no leader, since too few of the controllers ({}) answer; bring them back, or run `floe "
+        "restore --without LIST`",
+        describe_nodes(replica_.get_record().controllers));
   }
   co_return std::move(status);
 }
