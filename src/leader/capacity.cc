@@ -87,7 +87,9 @@ Duration predict_flush_time(const LeaderContext& context) {
   std::vector<FlushLoad> loads;
   for (const NodeId node : nodes) {
     const wire::NodeReportT& report = context.monitor.get_report(node);
-    loads.push_back({.byte_count = static_cast<double>(report.dirty_count * kPageSize + report.manifest_bytes),
+    // Stalled writers take every page of credit that becomes available before the stop.
+    const uint64_t dirty_count = std::max(report.dirty_count, report.is_short_of_credit ? report.dirty_limit_count : 0);
+    loads.push_back({.byte_count = static_cast<double>(dirty_count * kPageSize + report.manifest_bytes),
                      .drain_rate = std::max(1.0, report.drain_rate),
                      .shared_drain_rate = std::max(1.0, report.shared_drain_rate)});
   }
