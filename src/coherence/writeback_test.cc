@@ -71,7 +71,7 @@ class WritebackTest : public testing::Test {
   }
 
   sim::Scheduler scheduler_;
-  sim::SimulatedMapping mapping_{scheduler_, 1};
+  sim::SimulatedMapping mapping_{scheduler_.create_machine_clock(), 1};
   LocalPages pages_{scheduler_, mapping_, kSpacePageCount};
   SlowStore store_{scheduler_};
   Writeback writeback_{scheduler_, pages_, store_, [](PageIndex /*page*/) {}};
