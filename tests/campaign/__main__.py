@@ -30,6 +30,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--rounds", type=int, help="the limit on the number of rounds")
     parser.add_argument("--node-timeout", type=float, default=4, metavar="SECONDS", help="default: 4")
     parser.add_argument("--pages", type=int, default=1024, help="the size of the region (default: 1024)")
+    parser.add_argument("--memory", metavar="SIZE", help="for `floe up`: less than the region forces paging")
+    parser.add_argument("--disk-rate", metavar="RATE", help="for `floe up`: slow disks make faults hit running cuts")
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS), metavar="NAME",
                         help=f"default: {' '.join(SCENARIOS)}")
     parser.add_argument("--directory", type=Path, help="the parent of the cluster's and the history's directories")
@@ -68,7 +70,8 @@ def run_campaign(arguments: argparse.Namespace, network: Network, output_directo
     """Writes the history and the nodes' logs to `output_directory`. Returns the failure that ended the run, if any."""
     with LocalCluster(arguments.directory) as cluster:
         timeout = f"{round(arguments.node_timeout * 1000)}ms"
-        cluster.create(arguments.nodes, node_timeout=timeout, checkpoint_interval="off")
+        limits = {name: value for name in ("memory", "disk_rate") if (value := getattr(arguments, name))}
+        cluster.create(arguments.nodes, node_timeout=timeout, checkpoint_interval="off", **limits)
         with Recording(cluster, output_directory, arguments.pages, arguments.seed) as recording:
             target = Target(cluster, recording, network, arguments.nodes, arguments.node_timeout)
             try:

@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator, Sequence
 
 from campaign.job import check_job_result, start_job
 from campaign.target import Target
+from harness.cluster import Json
 
 DEADLINE_SECONDS = 30.0
 JOB_STEP_COUNT = 200
@@ -169,10 +170,37 @@ class Round:
                 self._target.replace_disk(node, disk)
             if restores_first:
                 self._restore_without(nodes)
-            with concurrent.futures.ThreadPoolExecutor() as executor:
-                restart = executor.submit(self._restart_nodes, nodes)  # It may wait for the restore.
-                self._target.wait_for_state(may_restore=not restores_first)
-                restart.result()
+            self._recover_nodes(nodes, may_restore=not restores_first)
+
+    def _recover_nodes(self, nodes: Sequence[int], may_restore: bool) -> None:
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            restart = executor.submit(self._restart_nodes, nodes)  # It may wait for the restore.
+            self._target.wait_for_state(may_restore)
+            restart.result()
+
+    def _interrupt_command(self, run_command: Callable[[], Json], nodes: Sequence[int]) -> Json:
+        """Kills `nodes` shortly after the command starts, then recovers them. The command may have any result."""
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            command = executor.submit(run_command)
+            time.sleep(self._random.uniform(0.02, 0.3))
+            self._target.kill_machines(nodes)
+        self._target.log_message(f"interrupted command: {command.result()}")
+        self._recover_nodes(nodes, may_restore=True)
+        return command.result()
+
+    def run_interrupted_restore(self) -> None:
+        self._interrupt_command(self._recording.restore_cut, self._draw_nodes())
+
+    def run_interrupted_detach(self) -> None:
+        leaving, victim = self._random.sample(self._target.nodes, 2)
+        self._target.nodes.remove(leaving)
+        report = self._interrupt_command(lambda: self._recording.detach_nodes([leaving], 3), [victim])
+        if any(node["result"] == "detached" for node in report.get("nodes", [])):
+            self._target.kill_machines([leaving])
+            self._target.cluster.wipe_disks(leaving)
+            self._target.require_progress()
+        self._target.nodes = sorted([*self._target.nodes, leaving])
+        self._restart_nodes([leaving])
 
     def run_rollback(self) -> None:
         """Only a job writes, so it must finish without the killed nodes and without the operator."""
@@ -217,6 +245,8 @@ SCENARIOS: dict[str, Callable[[Round], None]] = {
     "kill": lambda current: current.run_kill(["same"]),
     "kill-process": lambda current: current.run_kill(["same"], is_process_only=True),
     "kill-disk-loss": lambda current: current.run_kill(["empty", "old"]),
+    "interrupted-restore": Round.run_interrupted_restore,
+    "interrupted-detach": Round.run_interrupted_detach,
     "rollback": Round.run_rollback,
     "reader-loss": Round.run_reader_loss,
 }
