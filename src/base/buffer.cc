@@ -13,11 +13,10 @@ Buffer Buffer::allocate(size_t size) {
   return {owner, {static_cast<std::byte*>(owner.get()), size}};
 }
 
+// Before version 2.38, glibc cannot reuse a freed aligned block for an equal one, and the heap grows severalfold.
 Buffer Buffer::allocate_aligned(size_t size) {
-  static constexpr std::align_val_t kAlignment{kPageSize};
-  const std::shared_ptr<void> owner(operator new(size, kAlignment),
-                                    [](void* data) { operator delete(data, kAlignment); });
-  return {owner, {static_cast<std::byte*>(owner.get()), size}};
+  const Buffer padded = allocate(size + kPageSize - 1);
+  return padded.slice(-reinterpret_cast<uintptr_t>(padded.data()) % kPageSize, size);
 }
 
 Buffer Buffer::copy_from(std::span<const std::byte> bytes) {
