@@ -17,6 +17,7 @@
 #include "linux/client_server.h"
 #include "linux/direct_disk.h"
 #include "linux/etcd_metadata_store.h"
+#include "linux/memory_limit.h"
 #include "linux/process_launcher.h"
 #include "linux/revocation_list.h"
 #include "linux/tls_network.h"
@@ -53,6 +54,10 @@ Result<NodeConfiguration> load_configuration(const NodeCommandOptions& options) 
   }
   if (!configuration->is_founder) {
     std::erase_if(node.seeds, [&](const NodeAddress& seed) { return seed.id == node.id; });
+  }
+  if (node.memory_limit == 0) {
+    const auto is_local = [](const NodeAddress& seed) { return seed.address.starts_with("127."); };
+    node.memory_limit = get_default_memory_limit(get_usable_memory(), std::ranges::count_if(node.seeds, is_local));
   }
   node.absent_nodes = options.absent_nodes;
   return configuration;
