@@ -6,6 +6,12 @@
 #include "control/timing.h"
 
 namespace floe {
+namespace {
+
+/// etcd keeps its last 5,000 writes in memory, whatever their size, so an ensemble is replaced after this many bytes.
+constexpr uint64_t kMaxEnsembleWrittenBytes = uint64_t{32} << 20;
+
+}  // namespace
 
 Future<> ControllerSelector::run() {
   while (true) {
@@ -38,8 +44,10 @@ Future<> ControllerSelector::adjust_controllers() {
   std::ranges::stable_sort(candidates, {},
                            [&](NodeId node) { return std::pair(node != self, !has_working_member(node)); });
   std::vector<NodeId> controllers = choose_controllers(candidates);
+  const bool needs_renewal =
+      context_.writer.get_written_bytes() > kMaxEnsembleWrittenBytes && !cuts_.is_freezing() && !stops_.is_frozen();
   if (controllers.empty() ||
-      (controllers == record.controllers &&
+      (controllers == record.controllers && !needs_renewal &&
        std::ranges::all_of(controllers, [this](NodeId node) { return has_working_member(node); }))) {
     co_return Ok{};
   }

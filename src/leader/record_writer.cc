@@ -30,6 +30,7 @@ Future<> RecordWriter::replace_ensemble(std::vector<NodeId> controllers) {
   const uint64_t new_revision = co_await ensembles_.write_record(record.ensemble_id, 0, record);
   co_await write(std::move(record));
   revision_ = new_revision;
+  written_bytes_ = 0;
   count_probe<"control.ensemble_replaced">();
   co_return Ok{};
 }
@@ -43,6 +44,7 @@ Future<> RecordWriter::write(ClusterRecord record) {
     co_return make_error(ErrorCode::kDisconnected, "the leader has changed");
   }
   revision_ = *revision;
+  written_bytes_ += wire::serialize(record).size();
   replica_.adopt(std::move(record));
   co_return Ok{};
 }

@@ -26,6 +26,9 @@ class RecordWriter : public AsyncScope {
     return update([](ClusterRecord& /*record*/) -> Result<> { return Ok{}; });
   }
 
+  /// The bytes that this leader has written to the current ensemble.
+  uint64_t get_written_bytes() const { return written_bytes_; }
+
   /// Moves the record to a new ensemble on `controllers`, which include this node.
   Future<> replace_ensemble(std::vector<NodeId> controllers);
 
@@ -35,6 +38,7 @@ class RecordWriter : public AsyncScope {
   Replica& replica_;
   EnsembleHost& ensembles_;
   uint64_t revision_;
+  uint64_t written_bytes_ = 0;
   Callback on_deposed_;
   AsyncMutex mutex_;
 };

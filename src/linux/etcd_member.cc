@@ -17,6 +17,7 @@ constexpr Duration kStartIntervalPerRank = 50ms;
 constexpr Duration kPollInterval = 10ms;
 constexpr Duration kTrimInterval = 250ms;
 constexpr uintmax_t kMaxLogSize = 1 << 20;
+constexpr uintmax_t kReserveSize = 2 << 20;
 constexpr size_t kMaxQuotedLength = 500;
 
 /// Bounds the member's disk usage. etcd preallocates two write-ahead log segments of 64 MB, but reads them only when
@@ -34,6 +35,21 @@ Result<> trim_files(const std::filesystem::path& directory) {
     std::filesystem::resize_file(directory / "log", 0, ignored);
   }
   return Ok{};
+}
+
+/// Gives up a preallocated file once the file system is full. etcd exits at its first ENOSPC, and without it no sweep
+/// could free the disk.
+void maintain_reserve(const std::filesystem::path& directory) {
+  std::error_code ignored;
+  const std::filesystem::path path = directory / "reserve";
+  const uintmax_t free_size = std::filesystem::space(directory, ignored).available;
+  if (free_size < kReserveSize) {
+    std::filesystem::remove(path, ignored);
+  } else if (free_size > 4 * kReserveSize) {
+    if (const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)); file) {
+      ::fallocate(file.get(), 0, 0, kReserveSize);
+    }
+  }
 }
 
 std::string read_last_line(const std::filesystem::path& path) {
@@ -125,7 +141,10 @@ Future<> EtcdMember::watch_exit() {
 Future<> EtcdMember::trim_files_periodically() {
   while (!failure_) {
     co_await sleep_for(loop_, kTrimInterval);
-    Future<> trimmed = workers_.run<Ok>([directory = directory_] { return trim_files(directory); });
+    Future<> trimmed = workers_.run<Ok>([directory = directory_] {
+      maintain_reserve(directory);
+      return trim_files(directory);
+    });
     co_await std::move(trimmed);
   }
   co_return Ok{};
