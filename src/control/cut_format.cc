@@ -5,6 +5,7 @@
 #include <array>
 #include <cstring>
 
+#include "store/placement.h"
 #include "wire/codec.h"
 
 namespace floe {
@@ -28,6 +29,16 @@ Error make_version_error(std::string_view what, uint32_t format_version) {
 }
 
 }  // namespace
+
+Result<> validate_record(const wire::ClusterRecordT& record) {
+  if (record.placement) {
+    return validate_placement(*record.placement);
+  }
+  if (record.generation != 0) {
+    return make_error(ErrorCode::kDataLoss, "generation {} has no placement map", record.generation);
+  }
+  return Ok{};
+}
 
 Buffer encode_seal(const wire::SealT& seal) {
   const Buffer body = wire::serialize(seal);

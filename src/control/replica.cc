@@ -75,6 +75,10 @@ void Replica::adopt(ClusterRecord record) {
   if (std::pair(record.term, record.version) <= std::pair(get_record().term, get_record().version)) {
     return;
   }
+  if (const Result<> validity = validate_record(record); !validity) {
+    spdlog::error("ignoring version {} of the cluster record: {}", record.version, validity.error().message);
+    return;
+  }
   for (const auto& member : record.members) {
     const wire::MemberT* known = find_member(get_record(), member->id);
     if (member->id != seal_.node && (known == nullptr || known->address != member->address)) {
