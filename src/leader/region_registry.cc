@@ -58,8 +58,8 @@ Result<> add_region(ClusterRecord& record, const wire::OpenRegionRequestT& reque
   }
   const Result<PageIndex> first_page = find_free_pages(record, request.size);
   FLOE_RETURN_IF_ERROR(first_page);
-  record.regions.push_back(std::make_unique<wire::RegionT>(
-      wire::RegionT{.name = request.name, .first_page = *first_page, .size = request.size}));
+  record.regions.push_back(std::make_unique<wire::RegionT>(wire::RegionT{
+      .name = request.name, .first_page = *first_page, .size = request.size, .creation_id = request.request_id}));
   record.next_region_page = get_region_chunks(*first_page, request.size).end();
   return Ok{};
 }
@@ -75,7 +75,7 @@ Result<wire::RegionT> open_existing_region(const ClusterRecord& record, const wi
   if (region == nullptr) {
     return make_error(ErrorCode::kNotFound, "there is no region named \"{}\"", request.name);
   }
-  if (request.must_create) {
+  if (request.must_create && request.request_id != region->creation_id) {
     return make_error(ErrorCode::kConflict, "region \"{}\" already exists", request.name);
   }
   if (request.size != 0 && request.size != region->size) {
@@ -90,6 +90,9 @@ Future<wire::RegionT> RegionRegistry::open_region(wire::OpenRegionRequestT reque
       !existing.has_error(ErrorCode::kNotFound) || request.size == 0) {
     co_return existing;
   }
+  if (request.must_create && stops_.is_frozen()) {
+    co_return make_error(ErrorCode::kConflict, "the cluster is frozen; `floe thaw` admits writes again");
+  }
   co_await wait_until_writable();
   const uint64_t disk_bytes = measure_disk_space(context_).configured_bytes;
   RecordWriter::Mutation create = [request, disk_bytes](ClusterRecord& record) {
@@ -98,7 +101,6 @@ Future<wire::RegionT> RegionRegistry::open_region(wire::OpenRegionRequestT reque
   co_await context_.writer.update(std::move(create));
   // A node that has not yet heard of the region asks the leader before it refuses an address.
   context_.broadcaster.publish().detach();
-  request.must_create = false;
   co_return open_existing_region(context_.get_record(), request);
 }
 

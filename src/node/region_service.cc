@@ -37,10 +37,12 @@ void RegionService::handle_client_closed(ClientId client) {
   }
 }
 
-// A deletion reaches every node before it is reported, so a region that this node knows still exists.
+// A node leaves the stop point of a deletion only with the new record, so at any other time its regions still exist.
 Future<wire::RegionT> RegionService::open_region(ClientId client, wire::OpenRegionRequestT request) {
+  request.request_id = random_() | 1;
+  const bool is_stopped = participant_.get_directive().stop_level >= static_cast<uint8_t>(StopLevel::kAllStopped);
   if (Result<wire::RegionT> region = open_existing_region(replica_.get_record(), request);
-      !region.has_error(ErrorCode::kNotFound)) {
+      !is_stopped && !region.has_error(ErrorCode::kNotFound)) {
     co_return region;
   }
   if (request.size > 0) {
