@@ -267,8 +267,10 @@ class CommandLine {
   }
 
   void add_cut_commands() {
-    add_cluster_command("checkpoint", "Save a cut and carry on",
-                        [](const auto& cluster) { return save_cut(cluster, {.kind = wire::CutKind::kCheckpoint}); });
+    CLI::App* checkpoint = add_cluster_command("checkpoint", "Save a cut and carry on",
+                                               [this](const auto& cluster) { return save_cut(cluster, checkpoint_); });
+    add_parsed(checkpoint, "--deadline", "TIME", checkpoint_.deadline_seconds, parse_seconds,
+               "Report by then (default: the cluster's deadline)");
     CLI::App* freeze = add_cluster_command("freeze", "Save a cut and admit no write until a thaw",
                                            [this](const auto& cluster) { return save_cut(cluster, freeze_); });
     add_parsed(freeze, "--deadline", "TIME", freeze_.deadline_seconds, parse_seconds,
@@ -355,6 +357,7 @@ class CommandLine {
   InviteOptions invite_;
   DemoOptions demo_;
   RunOptions run_;
+  wire::CutRequestT checkpoint_{.kind = wire::CutKind::kCheckpoint};
   wire::CutRequestT freeze_{.kind = wire::CutKind::kFreeze};
   wire::RestoreRequestT restore_;
   wire::DetachRequestT detach_;

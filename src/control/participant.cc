@@ -146,6 +146,9 @@ void Participant::apply_directive(wire::DirectiveT directive) {
   } else if (!directive_.must_hold_jobs && previous.must_hold_jobs) {
     jobs_.release_jobs();
   }
+  if (directive_.hold_scope != previous.hold_scope) {
+    jobs_.set_hold_scope(directive_.hold_scope);
+  }
   const bool is_locked = level >= StopLevel::kWritesStopped;
   if (is_locked != (get_stop_level(previous) >= StopLevel::kWritesStopped)) {
     is_locked ? jobs_.lock_jobs() : jobs_.unlock_jobs();

@@ -58,7 +58,7 @@ void Job::advance_job() {
 }
 
 void Job::advance_running_job() {
-  if (home_.is_holding || runtime_.is_rebalance_requested) {
+  if (home_.is_holding_job(record_.request->name) || runtime_.is_rebalance_requested) {
     yield_schedule_.start_schedule();
     stop_if_yielded();
   } else {
@@ -81,7 +81,7 @@ void Job::advance_stopped_job() {
     advance_job();
   } else if (hosts_.empty() ? !home_.is_locked : runtime_.is_rebalance_requested) {
     place_job();
-  } else if (!hosts_.empty() && !home_.is_holding && !runtime_.needs_checkpoint &&
+  } else if (!hosts_.empty() && !home_.is_holding_job(record_.request->name) && !runtime_.needs_checkpoint &&
              !(home_.is_locked && runtime_.needs_launch)) {
     release_stopped_job();
   }

@@ -17,8 +17,14 @@ namespace floe {
 struct HomeState {
   bool is_locked = true;
   bool is_holding = false;
+  /// If not empty, the hold applies only to the jobs of these names.
+  std::vector<std::string> hold_scope;
   /// Notified when the output, the state or the hosts of a job change, or it stops. Not notified at each step.
   Condition changed;
+
+  bool is_holding_job(const std::string& name) const {
+    return is_holding && (hold_scope.empty() || std::ranges::find(hold_scope, name) != hold_scope.end());
+  }
 };
 
 /// One job at its home: its record and output, and the root of its barrier tree.

@@ -64,7 +64,8 @@ void Job::complete_round() {
 void Job::complete_step() {
   ++record_.step_index;
   task_done_in_step_.reset();
-  const bool must_stop = home_.is_holding || runtime_.is_pause_requested || runtime_.is_rebalance_requested;
+  const bool must_stop =
+      home_.is_holding_job(record_.request->name) || runtime_.is_pause_requested || runtime_.is_rebalance_requested;
   // A process that is exiting can be neither saved nor moved, and it may be waiting for the other tasks.
   if (must_stop && !has_task_with(TaskProgress::kExiting)) {
     stop_job(false);

@@ -89,7 +89,7 @@ Future<std::vector<std::string>> JobHome::hold_jobs(Duration timeout) {
   while (true) {
     std::vector<std::string> running_jobs;
     for (const auto& [name, job] : jobs_) {
-      if (!job->is_stopped()) {
+      if (!job->is_stopped() && (!state_.is_holding || state_.is_holding_job(name))) {
         running_jobs.push_back(name);
       }
     }
@@ -102,6 +102,11 @@ Future<std::vector<std::string>> JobHome::hold_jobs(Duration timeout) {
 
 void JobHome::release_jobs() {
   state_.is_holding = false;
+  advance_jobs();
+}
+
+void JobHome::set_hold_scope(std::vector<std::string> names) {
+  state_.hold_scope = std::move(names);
   advance_jobs();
 }
 

@@ -25,6 +25,7 @@ class JobHome : public AsyncScope {
 
   Future<std::vector<std::string>> hold_jobs(Duration timeout);
   void release_jobs();
+  void set_hold_scope(std::vector<std::string> names);
   JobCapture capture_jobs() const;
   void set_locked(bool is_locked);
   Future<> restore_jobs(Buffer snapshot, bool is_paused);

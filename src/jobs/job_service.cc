@@ -28,6 +28,8 @@ Future<std::vector<std::string>> JobService::hold_jobs(Duration timeout) { retur
 
 void JobService::release_jobs() { home_->release_jobs(); }
 
+void JobService::set_hold_scope(std::vector<std::string> names) { home_->set_hold_scope(std::move(names)); }
+
 JobCapture JobService::capture_jobs() { return home_->capture_jobs(); }
 
 void JobService::lock_jobs() { home_->set_locked(true); }

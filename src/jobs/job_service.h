@@ -28,6 +28,8 @@ class JobService : public AsyncScope {
   /// when they reach a boundary. May be called again before `release_jobs`.
   Future<std::vector<std::string>> hold_jobs(Duration timeout);
   void release_jobs();
+  /// Limits `hold_jobs` to the jobs in `names`, and releases the others. An empty list means all jobs.
+  void set_hold_scope(std::vector<std::string> names);
 
   /// Called while no client can write. A running job that is not held is captured mid-step: it repeats the step if it
   /// is restartable, and is otherwise restored as interrupted.

@@ -14,6 +14,8 @@ namespace {
 
 /// How often the leader reconsiders whether it can still wait for a step boundary.
 constexpr Duration kHoldPollPeriod = 250ms;
+/// How long a checkpoint holds all jobs before it releases those that only wait for a slower one.
+constexpr Duration kMaxCommonHoldTime = 500ms;
 
 }  // namespace
 
@@ -32,7 +34,12 @@ wire::CutReplyT describe_last_cut(const ClusterRecord& record) {
 }
 
 CutAttempt::CutAttempt(const LeaderContext& context, StopController& stops, Store& store, TimePoint deadline)
-    : context_(context), stops_(stops), store_(store), deadline_(deadline), total_time_(get_remaining_time()) {}
+    : context_(context),
+      stops_(stops),
+      store_(store),
+      deadline_(deadline),
+      wait_deadline_(deadline),
+      total_wait_time_(get_remaining_time()) {}
 
 CutAttempt::~CutAttempt() {
   stops_.set_holding_jobs(false);
@@ -46,7 +53,12 @@ Future<wire::CutReplyT> CutAttempt::save_cut(wire::CutKind kind, bool is_alarm) 
     co_return make_error(ErrorCode::kUnavailable, "{} restarted and lost its memory", describe_nodes(restarted_nodes));
   }
   Future<> prepared = prepare(is_alarm);
-  co_await hold_jobs(kind);
+  if (kind == wire::CutKind::kFreeze && !is_alarm) {
+    co_await wait_for_rebuild();
+  }
+  phase_ = "waiting for a step boundary";
+  Future<> held = kind == wire::CutKind::kFreeze ? hold_jobs_for_freeze() : hold_jobs_for_checkpoint();
+  co_await std::move(held);
   phase_ = "recording the cut in etcd";
   co_await std::move(prepared);
 
@@ -97,50 +109,101 @@ Future<> CutAttempt::prepare(bool is_alarm) {
   });
 }
 
+void CutAttempt::shorten_waits(TimePoint deadline) {
+  if (deadline < wait_deadline_) {
+    wait_deadline_ = deadline;
+    total_wait_time_ = deadline - context_.clock.now();
+  }
+}
+
 // A freeze waits until the last safe moment, but always for a tenth of its time. A checkpoint waits for half.
-Duration CutAttempt::get_remaining_hold_time(wire::CutKind kind) const {
+Duration CutAttempt::get_remaining_wait_time(wire::CutKind kind) const {
   if (stops_.is_frozen()) {
     return 0s;  // Writes are already stopped, so no job can get any further.
   }
-  const Duration reserved_time = kind == wire::CutKind::kFreeze
-                                     ? std::min(predict_flush_time(context_) + total_time_ / 5, total_time_ / 10 * 9)
-                                     : total_time_ / 2;
-  return std::max<Duration>(get_remaining_time() - reserved_time, 0s);
+  const Duration reserved_time =
+      kind == wire::CutKind::kFreeze
+          ? std::min(predict_flush_time(context_) + total_wait_time_ / 5, total_wait_time_ / 10 * 9)
+          : total_wait_time_ / 2;
+  return std::max<Duration>(wait_deadline_ - context_.clock.now() - reserved_time, 0s);
 }
 
-Future<> CutAttempt::hold_jobs(wire::CutKind kind) {
-  phase_ = "waiting for a step boundary";
-  stops_.set_holding_jobs(true);
+// At least half of the time for waiting is left to the jobs.
+Future<> CutAttempt::wait_for_rebuild() {
+  phase_ = "rebuilding lost fragments";
+  const auto is_rebuilding = [this] {
+    const ClusterRecord& record = context_.get_record();
+    const std::vector<NodeId> nodes = list_participants(record);
+    return has_pending_migration(*record.placement) && context_.monitor.select_unreachable(nodes).empty() &&
+           get_redundancy(*record.placement) < get_redundancy(finish_migration(*record.placement));
+  };
+  while (is_rebuilding() && get_remaining_wait_time(wire::CutKind::kFreeze) > total_wait_time_ / 2) {
+    count_probe<"control.freeze_waits_for_rebuild">();
+    co_await with_timeout(context_.clock, context_.writer.wait_for_change(), kRetryDelay).as_result();
+  }
+  co_return Ok{};
+}
+
+Future<std::vector<std::string>> CutAttempt::poll_unheld_jobs(wire::CutKind kind) {
   while (true) {
-    const Duration wait_time = std::min(get_remaining_hold_time(kind), kHoldPollPeriod);
+    const Duration wait_time = std::min(get_remaining_wait_time(kind), kHoldPollPeriod);
     wire::HoldJobsRequestT request;
     request.directive = stops_.get_directive();
     request.timeout_seconds = to_seconds(wait_time);
     const Duration timeout = std::min(wait_time + kAnswerTimeout, get_remaining_time());
     const auto replies =
         co_await context_.broadcaster.gather<wire::HoldJobsReplyT>(list_needed_nodes(), request, timeout).as_result();
-    if (!replies) {
-      if (!replies.has_error(ErrorCode::kTimeout) || get_remaining_time() < kRetryDelay) {
-        co_return replies.error();
+    if (replies) {
+      std::vector<std::string> unheld_jobs;
+      for (const wire::HoldJobsReplyT& reply : *replies) {
+        std::ranges::copy(reply.unheld_jobs, std::back_inserter(unheld_jobs));
       }
-      continue;  // A silent node would fail the stop as well, unless it wakes or can be left out.
+      co_return std::move(unheld_jobs);
     }
+    // A silent node would fail the stop as well, so it is awaited until it answers or can be left out.
+    if (!replies.has_error(ErrorCode::kTimeout) || get_remaining_time() < kRetryDelay) {
+      phase_ = "contacting the nodes";
+      co_return replies.error();
+    }
+  }
+}
 
-    std::vector<std::string> unheld_jobs;
-    for (const wire::HoldJobsReplyT& reply : *replies) {
-      std::ranges::copy(reply.unheld_jobs, std::back_inserter(unheld_jobs));
-    }
+Future<> CutAttempt::hold_jobs_for_freeze() {
+  stops_.set_holding_jobs(true);
+  while (true) {
+    const std::vector<std::string> unheld_jobs = co_await poll_unheld_jobs(wire::CutKind::kFreeze);
     if (unheld_jobs.empty()) {
       co_return Ok{};
     }
-    if (wait_time < kHoldPollPeriod) {
-      if (kind == wire::CutKind::kCheckpoint) {
-        co_return make_error(ErrorCode::kTimeout, "job {} reached none in time", fmt::join(unheld_jobs, ", "));
-      }
+    if (get_remaining_wait_time(wire::CutKind::kFreeze) == 0s) {
       count_probe<"control.mid_step_cut">();
       co_return Ok{};
     }
-    stops_.set_flushing_eagerly(kind == wire::CutKind::kFreeze);
+    stops_.set_flushing_eagerly(true);
+  }
+}
+
+// Jobs are held slowest first, so that none waits for a step much longer than its own.
+Future<> CutAttempt::hold_jobs_for_checkpoint() {
+  std::vector<std::string> scope;
+  std::vector<std::string> slowest_jobs;  // Held until the capture.
+  TimePoint narrowing_time = context_.clock.now() + kMaxCommonHoldTime;
+  while (true) {
+    stops_.set_holding_jobs(true, scope);
+    std::vector<std::string> unheld_jobs = co_await poll_unheld_jobs(wire::CutKind::kCheckpoint);
+    if (unheld_jobs.empty() && scope.empty()) {
+      co_return Ok{};
+    }
+    if (unheld_jobs.empty()) {
+      slowest_jobs = std::exchange(scope, {});
+      narrowing_time = context_.clock.now() + kMaxCommonHoldTime;
+    } else if (get_remaining_wait_time(wire::CutKind::kCheckpoint) == 0s) {
+      co_return make_error(ErrorCode::kTimeout, "job {} reached none in time", fmt::join(unheld_jobs, ", "));
+    } else if (context_.clock.now() >= narrowing_time) {
+      count_probe<"control.hold_narrowed">();
+      scope = std::move(unheld_jobs);
+      std::ranges::copy(slowest_jobs, std::back_inserter(scope));
+    }
   }
 }
 

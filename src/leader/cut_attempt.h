@@ -38,6 +38,8 @@ class CutAttempt : public AsyncScope {
     return promise->get_future();
   }
   void abandon() { abandoned_.notify_all(); }
+  /// Stops the nodes early enough to complete by `deadline`, mid-step if necessary. The attempt may still take longer.
+  void shorten_waits(TimePoint deadline);
 
   CutId get_cut() const { return *cut_; }
   /// Until this is true, the cut can never be committed once the attempt is destroyed.
@@ -48,11 +50,16 @@ class CutAttempt : public AsyncScope {
 
  private:
   Duration get_remaining_time() const { return deadline_ - context_.clock.now(); }
-  Duration get_remaining_hold_time(wire::CutKind kind) const;
+  /// The time that may still be spent before the stop.
+  Duration get_remaining_wait_time(wire::CutKind kind) const;
   std::vector<NodeId> list_needed_nodes() const;
 
   Future<> prepare(bool is_alarm);
-  Future<> hold_jobs(wire::CutKind kind);
+  /// Gives a rebuild of lost fragments time to finish, so that the cut has the full redundancy.
+  Future<> wait_for_rebuild();
+  Future<std::vector<std::string>> poll_unheld_jobs(wire::CutKind kind);
+  Future<> hold_jobs_for_freeze();
+  Future<> hold_jobs_for_checkpoint();
   /// Returns the root, without its manifests.
   Future<wire::CutRootT> stop_and_capture(PageRun range);
   /// Returns the cut, without its id and kind, once all of it is durable.
@@ -63,7 +70,8 @@ class CutAttempt : public AsyncScope {
   StopController& stops_;
   Store& store_;
   TimePoint deadline_;
-  Duration total_time_;
+  TimePoint wait_deadline_;
+  Duration total_wait_time_;
   StopController::Permit permit_;
   std::shared_ptr<CutId> cut_ = std::make_shared<CutId>(kNoCut);  ///< Shared with the mutation that assigns it.
   std::vector<NodeId> nodes_;

@@ -13,6 +13,15 @@ constexpr Duration kImageTimeout = 24h;
 
 bool is_frozen(const ClusterRecord& record) { return record.mode == wire::Mode::kFrozen; }
 
+std::vector<NodeId> list_full_disks(const LeaderContext& context) {
+  std::vector<NodeId> nodes = list_participants(context.get_record());
+  std::erase_if(nodes, [&](NodeId node) {
+    const wire::NodeReportT& report = context.monitor.get_report(node);
+    return !context.monitor.get_health(node).report || report.disk_used_bytes < report.disk_capacity_bytes;
+  });
+  return nodes;
+}
+
 }  // namespace
 
 CutScheduler::CutScheduler(const LeaderContext& context, StopController& stops, Store& store, Callback on_completed)
@@ -47,6 +56,10 @@ Future<wire::CutReplyT> CutScheduler::save_cut(wire::CutRequestT request) {
   Future<wire::CutReplyT> pending =
       request.kind == wire::CutKind::kFreeze ? freeze(deadline, request.is_alarm) : checkpoint(deadline);
   const Result<wire::CutReplyT> reply = co_await with_timeout(context_.clock, std::move(pending), timeout).as_result();
+  if (reply.has_error(ErrorCode::kTimeout) && request.kind == wire::CutKind::kCheckpoint && !is_committing()) {
+    co_return wire::CutReplyT{.outcome = wire::CutOutcome::kFailed,
+                              .reason = is_freezing_ ? "a freeze is still running" : "an earlier cut is still running"};
+  }
   if (reply.has_error(ErrorCode::kTimeout)) {
     co_return wire::CutReplyT{.outcome = wire::CutOutcome::kUnknown,
                               .cut = context_.get_record().preparing_cut,
@@ -66,6 +79,9 @@ Future<wire::CutReplyT> CutScheduler::checkpoint(TimePoint deadline) {
     if (last_completed_start_time_ > request_time) {
       co_return last_completed_;
     }
+    if (context_.clock.now() >= deadline) {
+      co_return wire::CutReplyT{.outcome = wire::CutOutcome::kFailed, .reason = "an earlier cut took all the time"};
+    }
     const Result<wire::CutReplyT> reply = co_await run_attempt(wire::CutKind::kCheckpoint, deadline).as_result();
     if (reply) {
       co_return reply;
@@ -80,6 +96,8 @@ Future<wire::CutReplyT> CutScheduler::freeze(TimePoint deadline, bool is_alarm) 
   Future<wire::CutReplyT> pending = freeze_waiters_.emplace_back().get_future();
   if (!is_freezing_) {
     run_freeze(deadline).detach();
+  } else if (attempt_) {
+    attempt_->shorten_waits(deadline - get_report_margin(std::max<Duration>(deadline - context_.clock.now(), 0s)));
   }
   lock.reset();
   wire::CutReplyT reply = co_await std::move(pending);
@@ -137,6 +155,9 @@ Future<wire::CutReplyT> CutScheduler::run_attempt(wire::CutKind kind, TimePoint 
   } else {
     reply.outcome = attempt_->has_begun_commit() ? wire::CutOutcome::kUnknown : wire::CutOutcome::kFailed;
     reply.reason = fmt::format("while {}: {}", attempt_->get_phase(), result.error().message);
+    if (const std::vector<NodeId> full_nodes = list_full_disks(context_); !full_nodes.empty()) {
+      reply.reason += fmt::format("; no disk space is left on {}", describe_nodes(full_nodes));
+    }
     spdlog::warn("cut {} did not complete {}", reply.cut, reply.reason);
   }
   // A commit that has begun will take effect unless this node is deposed, so writes stay stopped.

@@ -33,6 +33,7 @@ class CutScheduler : public AsyncScope {
   /// Fails only if a freeze abandons the attempt.
   Future<wire::CutReplyT> run_attempt(wire::CutKind kind, TimePoint deadline);
   Future<> wait_for_freeze_to_end();
+  bool is_committing() const { return attempt_ && attempt_->has_begun_commit(); }
 
   const LeaderContext& context_;
   StopController& stops_;

@@ -25,6 +25,10 @@ Future<> Reclaimer::run() {
       continue;
     }
     const Result<> result = co_await sweep().as_result();
+    // No stripe is freed while a retained cut is unreadable, since its disks may yet be repaired.
+    if ((result || result.has_error(ErrorCode::kDataLoss)) && is_short_of_space()) {
+      co_await expire_previous_cut();
+    }
     if (!result) {
       spdlog::warn("could not reclaim disk space: {}", result.error().message);
       is_requested_ = true;
@@ -91,15 +95,17 @@ Future<> Reclaimer::sweep() {
 
   co_await context_.monitor.poll(kMaxStopTime);
   used_bytes_after_sweep_ = measure_disk_space(context_).used_bytes;
-  if (is_short_of_space()) {
-    const size_t cut_count = context_.get_record().cuts.size();
-    RecordWriter::Mutation keep_last_cut = [](ClusterRecord& record) -> Result<> {
-      expire_cuts(record, 1);
-      return Ok{};
-    };
-    co_await context_.writer.update(std::move(keep_last_cut));
-    is_requested_ = is_requested_ || context_.get_record().cuts.size() < cut_count;
-  }
+  co_return Ok{};
+}
+
+Future<> Reclaimer::expire_previous_cut() {
+  const size_t cut_count = context_.get_record().cuts.size();
+  RecordWriter::Mutation keep_last_cut = [](ClusterRecord& record) -> Result<> {
+    expire_cuts(record, 1);
+    return Ok{};
+  };
+  co_await context_.writer.update(std::move(keep_last_cut));
+  is_requested_ = is_requested_ || context_.get_record().cuts.size() < cut_count;
   co_return Ok{};
 }
 

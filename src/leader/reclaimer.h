@@ -27,6 +27,7 @@ class Reclaimer : public AsyncScope {
  private:
   bool is_short_of_space() const;
   bool is_sweep_due() const;
+  Future<> expire_previous_cut();
 
   const LeaderContext& context_;
   StopController& stops_;

@@ -28,7 +28,8 @@ std::unique_ptr<wire::DirectiveT> StopController::get_directive() const {
                        .cut_epoch = cut_epoch_,
                        .suspected_nodes = suspected_nodes_,
                        .departing_nodes = departing_nodes_,
-                       .keeps_write_access = keeps_write_access_ && !is_frozen_});
+                       .keeps_write_access = keeps_write_access_ && !is_frozen_,
+                       .hold_scope = is_frozen_ ? std::vector<std::string>() : hold_scope_});
 }
 
 Future<StopController::Permit> StopController::acquire() {
@@ -69,7 +70,10 @@ Future<Epoch> StopController::stop(std::vector<NodeId> nodes, StopLevel level, D
 
 void StopController::resume() { change(level_, StopLevel::kRunning); }
 void StopController::set_frozen(bool is_frozen) { change(is_frozen_, is_frozen); }
-void StopController::set_holding_jobs(bool is_holding_jobs) { change(is_holding_jobs_, is_holding_jobs); }
+void StopController::set_holding_jobs(bool is_holding_jobs, std::vector<std::string> scope) {
+  change(is_holding_jobs_, is_holding_jobs);
+  change(hold_scope_, std::move(scope));
+}
 void StopController::set_flushing_eagerly(bool is_flushing_eagerly) {
   change(is_flushing_eagerly_, is_flushing_eagerly);
 }

@@ -40,7 +40,8 @@ class StopController : public AsyncScope {
 
   // Each of these changes the directive and sends it.
   void set_frozen(bool is_frozen);
-  void set_holding_jobs(bool is_holding_jobs);
+  /// A `scope` that is not empty names the only jobs to hold.
+  void set_holding_jobs(bool is_holding_jobs, std::vector<std::string> scope = {});
   void set_flushing_eagerly(bool is_flushing_eagerly);
   void set_closed_nodes(std::vector<NodeId> nodes);
   void set_suspected_nodes(std::vector<NodeId> nodes);
@@ -66,6 +67,7 @@ class StopController : public AsyncScope {
   StopLevel level_ = StopLevel::kRunning;
   bool is_frozen_;
   bool is_holding_jobs_ = false;
+  std::vector<std::string> hold_scope_;
   bool is_flushing_eagerly_ = false;
   bool keeps_write_access_ = false;
   TimePoint stop_time_;

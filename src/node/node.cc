@@ -12,6 +12,12 @@
 #include "node/region_service.h"
 
 namespace floe {
+namespace {
+
+/// After this long a new job starts, and its checkpoint takes it at a later step boundary.
+constexpr Duration kMaxJobStartDelay = 3s;
+
+}  // namespace
 
 class Node::Components : public AsyncScope {
  public:
@@ -164,7 +170,7 @@ class Node::Components : public AsyncScope {
 
   Future<> request_checkpoint() {
     const wire::CutRequestT request{.kind = wire::CutKind::kCheckpoint};
-    co_await admin_.save_cut(request);
+    co_await with_timeout(environment_.clock, admin_.save_cut(request), kMaxJobStartDelay);
     co_return Ok{};
   }
 
