@@ -97,3 +97,14 @@ def find_processes_using(directory: Path) -> list[int]:
     """Returns the processes whose arguments name a path under `directory`, as those of nodes and etcd members do."""
     prefix = os.fsencode(directory) + b"/"
     return [process_id for process_id, arguments in read_process_files("cmdline") if prefix in arguments]
+
+
+def list_group_members(group: int) -> list[int]:
+    stats = ((process_id, stat.rpartition(b")")[2].split()) for process_id, stat in read_process_files("stat"))
+    return [process_id for process_id, fields in stats if fields and fields[0] != b"Z" and int(fields[2]) == group]
+
+
+def read_memory_size(process_id: int, field: str) -> int:
+    """Returns a field of /proc/ID/status, such as VmRSS, in bytes."""
+    fields = dict(line.split(":", 1) for line in Path(f"/proc/{process_id}/status").read_text().splitlines())
+    return int(fields[field].split()[0]) * 1024

@@ -40,6 +40,9 @@ struct Options {
   double seconds = 1e9;
   double rate = 0;
   std::string progress_file;
+  std::string turn_file;
+  uint64_t turn_index = 0;
+  uint64_t turn_count = 1;
   uint64_t step_count = 0;
   double step_seconds = 0;
   bool yields = false;
@@ -67,7 +70,7 @@ void require_ok(floe_status status) {
 double get_seconds_since(Clock::time_point start) { return Seconds(Clock::now() - start).count(); }
 
 /// Maps one 64-bit counter that other processes can read, also after this one was killed.
-uint64_t* map_progress_file(const std::string& path) {
+uint64_t* map_counter_file(const std::string& path) {
   const int descriptor = open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
   FLOE_CHECK(descriptor >= 0 && ftruncate(descriptor, sizeof(uint64_t)) == 0, "cannot create {}", path);
   void* address = mmap(nullptr, sizeof(uint64_t), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
@@ -196,6 +199,9 @@ class Workload {
       if (options_.rate > 0) {
         std::this_thread::sleep_until(start + Seconds(static_cast<double>(i) / options_.rate));
       }
+      if (!wait_for_turn()) {
+        break;
+      }
       const double start_seconds = get_seconds_since(start);
       if (start_seconds >= options_.seconds) {
         break;
@@ -206,6 +212,9 @@ class Workload {
         write_page(sequence.get_page_index(last_version + i), last_version + i);
       }
       std::atomic_ref(*progress_).store(++operation_count_);
+      if (turn_ != nullptr) {
+        std::atomic_ref(*turn_).fetch_add(1);
+      }
       record_latency(get_seconds_since(start) - start_seconds);
     }
   }
@@ -215,6 +224,17 @@ class Workload {
     if (const auto milliseconds = static_cast<uint64_t>(seconds * 1000); milliseconds > 0) {
       ++stall_count_by_milliseconds_[milliseconds];
     }
+  }
+
+  /// Returns false if SIGTERM comes first.
+  bool wait_for_turn() const {
+    while (turn_ != nullptr && std::atomic_ref(*turn_).load() % options_.turn_count != options_.turn_index) {
+      if (is_stop_requested != 0) {
+        return false;
+      }
+      std::this_thread::sleep_for(std::chrono::microseconds(20));
+    }
+    return true;
   }
 
   /// Checks that each slice is the state after a prefix of its write sequence, and reports the prefix lengths.
@@ -280,7 +300,8 @@ class Workload {
   uint64_t operation_count_ = 0;
   double max_latency_seconds_ = 0;
   std::map<uint64_t, uint64_t> stall_count_by_milliseconds_;
-  uint64_t* progress_ = options_.progress_file.empty() ? &operation_count_ : map_progress_file(options_.progress_file);
+  uint64_t* progress_ = options_.progress_file.empty() ? &operation_count_ : map_counter_file(options_.progress_file);
+  uint64_t* turn_ = options_.turn_file.empty() ? nullptr : map_counter_file(options_.turn_file);
 };
 
 void add_options(CLI::App& app, Options& options) {
@@ -305,6 +326,9 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--seconds", options.seconds, "Stop writing or incrementing after this duration");
   app.add_option("--rate", options.rate, "The maximum number of writes or increments per second");
   app.add_option("--progress-file", options.progress_file, "Holds the number of acknowledged operations, as a uint64");
+  app.add_option("--turn-file", options.turn_file, "Orders the writes of several processes outside the space");
+  app.add_option("--turn-index", options.turn_index, "This process's position in that round-robin order");
+  app.add_option("--turn-count", options.turn_count, "The number of processes in it");
   app.add_option("--steps", options.step_count, "Run as a task for this many steps, on its slice of the range");
   app.add_option("--step-seconds", options.step_seconds, "The delay at the start of each step");
   app.add_flag("--yields", options.yields, "Poll floe_should_yield during that delay");
