@@ -52,7 +52,8 @@ def test_retention_pins_and_export_of_an_old_cut(cluster, tmp_path):
             cluster.run("pin", cuts[0])
             cluster.run("export", "workload", tmp_path / "live")
     assert list_cuts(cluster) == [cuts[0], *cuts[-2:]]
-    for command in (["pin"], ["verify", "--cut"], ["restore", "--cut"], ["export", "workload", tmp_path / "x", "--cut"]):
+    export = ["export", "workload", tmp_path / "expired", "--cut"]
+    for command in (["pin"], ["verify", "--cut"], ["restore", "--cut"], export):
         assert f"cut {cuts[1]}" in cluster.run_json(*command, cuts[1], exit_code=1)["error"]
 
     run_workload(cluster, 1, "delete")
@@ -106,7 +107,7 @@ def test_pinned_cuts_that_fill_the_quota_stall_writes_until_an_unpin(cluster):
 
 
 def power_on_with_small_file_systems(cluster, node_count, size):
-    """Gives each node an empty tmpfs, in a private mount namespace. Returns the paths at which this process sees them."""
+    """Gives each node an empty tmpfs, in a private mount namespace. Returns their paths for this process."""
     disks = [cluster.get_disk_directory(node) for node in range(node_count)]
     commands = [["mount", "-t", "tmpfs", "-o", f"size={size}", "none", disk] for disk in disks]
     commands.append([get_program("floe"), "up", "--cluster", cluster.directory])
