@@ -1,0 +1,51 @@
+# Reclaiming disk space, holding jobs, and memory
+
+## Problem
+Stripes are immutable and shared by cuts, and a page's location moves with its ownership. No node knows alone whether
+a stripe is still needed. Space must come back while a job is in a long step with checkpoints off, and running out of
+it must never cost the last cut.
+
+## Prior work
+Log-structured file systems (Rosenblum and Ousterhout) rewrite the live blocks of sparse segments; owners do that for
+sparse stripes. The tracing collector with a stop-the-world root scan is the other half. Both are cited from memory.
+
+## Options
+| Option | Verdict |
+|---|---|
+| Reference counts on stripes | Rejected without a trial. Each overwrite and each expired cut would be a durable update on ten holders, and a power cut would need a recount, which is a mark. |
+| Freeing everything older than the oldest cut | Rejected: an unchanged page stays in its first stripe for ever. |
+| Mark and sweep, with roots listed at a stop point that halts only transfers | Chosen. Local writes continue, and nothing about it needs to be durable. |
+
+With 64 MiB disks and 16 MiB of memory a node, checkpoints off and one cut retained, one writer pushed 512 MiB through
+4 nodes in 11.3 s, and its longest write took 0.35 s (one run, load average about 35).
+
+Skipping an unreadable retained cut during the mark was written and removed. It would free the intact pages of a cut
+whose disks an operator might still bring back. The sweep fails instead, and under pressure the cut before the last
+expires anyway.
+
+Sweeps still wait for a checkpoint's flush. Running beside it would make every capture a further set of roots. The
+flush has its space reserved, so the wait cannot deadlock under the quota.
+
+## A real ENOSPC
+The first test filled each node's tmpfs from outside. The store behaved, but the cluster lost its leader, and so its
+sweeps and its reports: etcd cannot run without free space. Controllers now hold a 2 MiB file and delete it when the
+disk fills. In one run each, a 3-node cluster then kept its leader through the first fill and named the full disks,
+and a 1-node cluster lost it at the first fill. A filler that takes the reserve too always wins. In every case the
+cluster formed a new ensemble once the filler was removed, with its memory and its cuts intact.
+
+## Holding jobs for a checkpoint
+Holding every job until all have stopped stalls them for half the deadline if one has a long step. Releasing all and
+retrying would miss that job's rare boundary. So after 0.5 s the hold narrows to the jobs that are still running; the
+last of them stays held, and the procedure repeats for the rest. The worst wait is the sum of the step lengths
+instead of their maximum. A freeze holds all jobs at once, since only its time matters.
+
+## Memory
+| Node with `--memory 16MiB`, paging 64 MiB, then a checkpoint | Peak resident size, without frames |
+|---|---|
+| Aligned `operator new` (glibc 2.36) | 109 MiB |
+| The same with a fixed mmap threshold of 128 KiB | 32 MiB, but sequential scans took 1.3x to 1.7x as long |
+| Padded `operator new` (chosen) | 36 MiB |
+| Padded, with one malloc arena | 30 MiB |
+
+etcd reached 700 MiB after 10,000 writes of 50 KiB ([etcd.md](etcd.md)), and no flag bounds that. The leader now
+replaces the ensemble after writing 32 MiB to it, with the code that changes controllers.
