@@ -100,7 +100,9 @@ Future<uint64_t> EnsembleHost::write_record(uint64_t ensemble_id, uint64_t revis
 
   // Any attempt may take effect at any time, but only one can, and the stored record shows whether it has.
   count_probe<"control.ambiguous_write">();
-  while (!written && metadata_.is_member_running(ensemble_id)) {
+  // If most members have exited, only a new ensemble helps, and none is formed while this node leads.
+  const TimePoint deadline = clock_.now() + kLeaderlessTimeout;
+  while (!written && metadata_.is_member_running(ensemble_id) && clock_.now() < deadline) {
     spdlog::warn("retrying a write to etcd: {}", written.error().message);
     co_await sleep_for(clock_, kRetryDelay);
     const Result<StoredRecord> stored = co_await read_record(ensemble_id).as_result();
