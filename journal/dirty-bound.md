@@ -47,8 +47,8 @@ An empty freeze takes 10 to 134 ms on 1 to 16 nodes, so the constant dominated. 
   0.7, and a fall needs two slow samples.
 
 With 70 ms in place of 50, at a load average of 100, 28 of 194 predictions were too low. In most, the writers had
-dirtied 20 to 60% more between the status and the stop. A stalled node now counts with its whole limit. That left 3 of 102 too
-low, at a load average of 150, but raised the median from about 1.2 to 1.4: stripes in flight count as wholly unwritten.
+dirtied 20 to 60% more between the status and the stop. A stalled node now counts with its whole limit. That left 4 of 204 too
+low, at load averages of 100 to 160, but raised the median from about 1.2 to 1.5: stripes in flight count as wholly unwritten.
 
 ## Open
 
