@@ -51,7 +51,7 @@ def describe_stalls(reports: list[Json]) -> str:
 def measure_detach(arguments: argparse.Namespace) -> float:
     with LocalCluster(arguments.directory) as cluster:
         create_cluster(cluster, arguments)
-        first_node = arguments.nodes if arguments.battery else 0 if arguments.controllers else arguments.nodes - arguments.leaving
+        first_node = 0 if arguments.controllers else arguments.nodes - (0 if arguments.battery else arguments.leaving)
         leaving = list(range(first_node, first_node + arguments.leaving))
         if arguments.battery:
             cluster.run("up", "--node", format_node_list(leaving), "--battery")
@@ -82,7 +82,8 @@ def measure_detach(arguments: argparse.Namespace) -> float:
         cluster.kill_nodes(*leaving)
         cluster.wipe_disks(*leaving)
 
-        stored_bytes = sum_nodes(cluster.get_status(), staying, "disk_used_bytes") - sum_nodes(before, staying, "disk_used_bytes")
+        stored_bytes = sum_nodes(cluster.get_status(), staying, "disk_used_bytes")
+        stored_bytes -= sum_nodes(before, staying, "disk_used_bytes")
         dirty_bytes, fragment_bytes = [sum_nodes(before, leaving, key) for key in ("dirty_bytes", "disk_used_bytes")]
         width = min(len(staying), 10)
         min_stored_bytes = dirty_bytes * width / max(1, width - 2) + fragment_bytes
@@ -91,14 +92,17 @@ def measure_detach(arguments: argparse.Namespace) -> float:
             f"{seconds:.2f} s for {dirty_bytes / MEBIBYTE:.0f} MiB dirty and {fragment_bytes / MEBIBYTE:.0f} MiB of "
             f"fragments; roofline {roofline:.2f} s, {seconds / roofline:.2f}x; "
             f"predicted {max(node['seconds'] for node in prediction):.2f} s; "
-            f"sent {sent_bytes / (dirty_bytes + fragment_bytes):.2f}x and stored {stored_bytes / min_stored_bytes:.2f}x "
-            f"the minimum; {stalls}; load average {os.getloadavg()[0]:.0f}",
+            f"sent {sent_bytes / (dirty_bytes + fragment_bytes):.2f}x and "
+            f"stored {stored_bytes / min_stored_bytes:.2f}x the minimum; {stalls}; "
+            f"load average {os.getloadavg()[0]:.0f}",
             flush=True,
         )
-        if arguments.logs:
-            print(cluster.format_logs(node_count=arguments.logs))
-        for node, count in page_counts.items():
-            assert run_workload(cluster, staying[0], "verify", **writers.ranges[node])["versions"] == [count]
+        readers = {
+            node: start_workload(cluster, staying[index % len(staying)], "verify", **writers.ranges[node])
+            for index, node in enumerate(leaving)
+        }
+        for node, reader in readers.items():
+            assert reader.wait()["versions"] == [page_counts[node]]
         if arguments.stored:
             assert run_workload(cluster, staying[0], "verify", region="stored")["zero_page_count"] == 0
         return seconds
@@ -113,7 +117,6 @@ def main() -> None:
     parser.add_argument("--dirty", type=float, default=256, help="the dirty pages of the leaving nodes, in MiB")
     parser.add_argument("--stored", type=int, default=64, help="the size of an earlier cut, in MiB")
     parser.add_argument("--runs", type=int, default=3, help="the number of detaches")
-    parser.add_argument("--logs", type=int, default=0, help="print the logs of this many nodes")
     arguments = parser.parse_args()
     times = [measure_detach(arguments) for _ in range(arguments.runs)]
     print(f"every byte verified; worst of {len(times)}: {max(times):.2f} s")

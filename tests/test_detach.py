@@ -2,7 +2,10 @@
 
 import os
 import signal
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -43,10 +46,11 @@ def test_every_controller_leaves_with_pages_fragments_and_tasks(cluster: LocalCl
     start_workload_job(cluster, "job", 12, "dirty", region="job", size="3MiB", steps=600, count=8, step_seconds="0.01")
     cluster.wait_for_step("job", 5)
     controllers = [node["id"] for node in cluster.get_status()["nodes"] if node["controller"]]
+    waiter = cluster.start("wait", "job")  # Its first connection is to node 0.
 
     detach_and_wipe(cluster, controllers)
 
-    cluster.run("wait", "job")
+    assert waiter.wait() == 0
     status = cluster.get_status()
     assert (status["state"], status["generation"]) == ("running", 1)
     assert list_nodes(cluster, "detached") == controllers
@@ -256,3 +260,27 @@ def test_sigterm_to_every_node_freezes(cluster: LocalCluster, node_count: int, i
     verify_region(cluster, 0, write_count, "bulk")
     cluster.run("wait", "job")
     assert run_workload(cluster, 0, "verify", slices=4)["versions"] == [2400] * 4
+
+
+def test_sigterm_freezes_if_the_node_cannot_detach(cluster: LocalCluster) -> None:
+    cluster.create(4, disk_size="64MiB", checkpoint_interval="off")
+    write_count = write_region(cluster, 3, 40)
+    os.kill(cluster.get_process_group(3), signal.SIGTERM)
+    wait_for_exit(cluster, 3)
+    assert cluster.get_status()["state"] == "frozen"
+    cluster.run("up", "--node", 3)
+    cluster.run("thaw")
+    verify_region(cluster, 0, write_count)
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        "waves --nodes=12 --leaving=7 --mebibytes=1",
+        "waves --nodes=12 --leaving=9 --mebibytes=10 --disk-size=64MiB",
+        "replace --nodes=5",
+    ],
+)
+def test_detach_under_load(arguments: str) -> None:
+    script = Path(__file__).parent / "long" / "detach.py"
+    subprocess.run([sys.executable, script, *arguments.split(), "--tasks=4", "--steps=1000"], check=True)

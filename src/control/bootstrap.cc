@@ -137,6 +137,23 @@ Future<std::vector<NodeId>> Bootstrap::list_live_nodes(Duration timeout) {
   co_return std::move(nodes);
 }
 
+// The lowest nodes of a running cluster may have left long ago, and each silent batch costs a timeout.
+Future<wire::ProbeReplyT> Bootstrap::ask_sample_for_leader(const std::vector<NodeId>& nodes, Duration timeout) {
+  constexpr size_t kSampleSize = 4;
+  const auto referral = std::make_shared<Promise<wire::ProbeReplyT>>();
+  const size_t own_index = std::ranges::lower_bound(nodes, options_.id) - nodes.begin();
+  for (size_t count = 0; count < kSampleSize; ++count) {
+    const NodeId node = nodes[(own_index + nodes.size() - 1 + count * nodes.size() / kSampleSize) % nodes.size()];
+    messenger_.call<wire::ProbeReplyT>(node, wire::ProbeRequestT{}, timeout)
+        .then([referral, is_peer = node != options_.id](Result<wire::ProbeReplyT> reply) {
+          if (is_peer && reply && reply->leader != NodeId::kNone) {
+            referral->set(std::move(reply));
+          }
+        });
+  }
+  return referral->get_future();
+}
+
 // Nodes are probed in growing batches, so that all but the one that coordinates talk to only a few others.
 Future<> Bootstrap::find_leader() {
   const std::vector<NodeId> nodes = list_known_nodes();
@@ -160,6 +177,13 @@ Future<> Bootstrap::find_leader() {
       }
     }
     replies.merge(batch_replies);
+    if (begin == 0 && replies.empty()) {
+      const Result<wire::ProbeReplyT> referral = co_await ask_sample_for_leader(nodes, kFirstProbeTimeout).as_result();
+      if (referral) {
+        co_await join(*referral);
+        co_return Ok{};
+      }
+    }
     if (is_early && begin > 0 && replies.empty() && batch.back() < options_.id) {
       co_return make_error(ErrorCode::kUnavailable, "waiting for node {}", nodes.front());
     }

@@ -44,6 +44,8 @@ class Bootstrap : public AsyncScope {
   /// Returns the replies of the nodes that answer.
   Future<Replies> probe(std::vector<NodeId> nodes, uint64_t term, Duration timeout);
 
+  /// Returns the first reply, from a few of `nodes`, that names a leader. Fails if none does.
+  Future<wire::ProbeReplyT> ask_sample_for_leader(const std::vector<NodeId>& nodes, Duration timeout);
   Future<> find_leader();
   Future<> join(wire::ProbeReplyT referral);
   Future<> form_leader(Replies replies);

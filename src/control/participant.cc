@@ -66,6 +66,13 @@ void Participant::handle_record_change() {
   }
   space_.set_regions(std::move(regions));
   forget_departed_nodes();
+  update_migration_priority();
+}
+
+// A detach has a deadline, so its migration yields only to the flush of a cut.
+void Participant::update_migration_priority() {
+  const bool is_saving_cut = directive_.must_flush_eagerly || directive_.capture_epoch != 0;
+  store_.set_migration_urgent(!is_saving_cut && !list_leaving_nodes(replica_.get_record()).empty());
 }
 
 void Participant::forget_departed_nodes() {
@@ -131,6 +138,7 @@ void Participant::apply_directive(wire::DirectiveT directive) {
     space_.get_writeback().abandon_capture();
   }
   space_.get_writeback().set_eager(directive_.must_flush_eagerly);
+  update_migration_priority();
 
   const StopLevel level = get_stop_level(directive_);
   if (contains_node(directive_.departing_nodes, options_.id)) {

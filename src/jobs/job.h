@@ -45,7 +45,6 @@ class Job : public AsyncScope {
   /// Whether a cut can save the job as it is.
   bool is_stopped() const { return runtime_.is_stopped; }
   bool is_assigning() const { return is_assigning_; }
-  bool is_rebalancing() const { return runtime_.is_rebalance_requested || is_assigning_; }
   /// The nodes that may have a process of the job, in ascending order.
   std::vector<NodeId> get_hosts() const;
   /// Whether the job has a host that is not among the ascending `nodes`.

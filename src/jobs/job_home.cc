@@ -9,10 +9,6 @@
 namespace floe {
 namespace {
 
-/// How long `rebalance_tasks` waits for moves that only even the load. They still happen later.
-constexpr Duration kOptionalMoveTimeout = 5s;
-/// The set of task hosts changes with no notification.
-constexpr Duration kTaskHostPollInterval = 100ms;
 /// How long after the start of a lock a hand-over is expected to have delivered its jobs.
 constexpr Duration kAdoptionTimeout = 10s;
 
@@ -214,30 +210,6 @@ std::vector<NodeId> JobHome::list_former_hosts() const {
     std::ranges::set_difference(job->get_hosts(), task_hosts, std::back_inserter(former_hosts));
   }
   return former_hosts;
-}
-
-Future<> JobHome::rebalance_tasks() {
-  const TimePoint optional_move_deadline = clock_.now() + kOptionalMoveTimeout;
-  std::optional<std::vector<NodeId>> planned_hosts;
-  while (true) {
-    const std::vector<NodeId> task_hosts = cluster_.get_task_hosts();
-    const bool have_hosts_changed = std::exchange(planned_hosts, task_hosts) != task_hosts;
-    bool must_wait = false;
-    for (const auto& [name, job] : jobs_) {
-      const bool must_move = job->has_host_outside(task_hosts);
-      if (must_move && task_hosts.empty()) {
-        co_return make_error(ErrorCode::kUnavailable, "no other node can host the tasks of job '{}'", name);
-      }
-      if (have_hosts_changed || (must_move && !job->is_rebalancing())) {
-        job->request_rebalance();
-      }
-      must_wait = must_wait || must_move || (job->is_rebalancing() && clock_.now() < optional_move_deadline);
-    }
-    if (!must_wait) {
-      co_return Ok{};
-    }
-    co_await wait_for_change(clock_.now() + kTaskHostPollInterval);
-  }
 }
 
 }  // namespace floe

@@ -30,7 +30,6 @@ class JobHome : public AsyncScope {
   void set_locked(bool is_locked);
   Future<> restore_jobs(Buffer snapshot, bool is_paused);
   Future<> hand_over_jobs();
-  Future<> rebalance_tasks();
   void request_rebalance();
   std::vector<NodeId> list_former_hosts() const;
   std::vector<wire::JobSummaryT> list_jobs() const;

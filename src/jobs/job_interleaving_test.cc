@@ -171,7 +171,13 @@ class FaultDriver {
 
   void change_hosts() {
     draw_hosts();
-    ASSERT_TRUE(cluster_.wait_for(cluster_.get_home_service().rebalance_tasks()));
+    JobService& home = cluster_.get_home_service();
+    home.request_rebalance();
+    for (int poll_count = 0; !home.list_former_hosts().empty(); ++poll_count) {
+      ASSERT_LT(poll_count, 6000);
+      ASSERT_TRUE(cluster_.wait_for(sleep_for(cluster_.world.scheduler, 100ms)));
+      home.request_rebalance();
+    }
     for (const NodeId node : cluster_.world.get_node_ids()) {
       if (!std::ranges::binary_search(cluster_.task_hosts, node)) {
         EXPECT_EQ(cluster_.nodes[to_index(node)].service->get_task_count(), 0);

@@ -45,8 +45,6 @@ Future<> JobService::restore_jobs(Buffer snapshot, bool is_paused) {
 
 Future<> JobService::hand_over_jobs() { return home_->hand_over_jobs(); }
 
-Future<> JobService::rebalance_tasks() { return home_->rebalance_tasks(); }
-
 void JobService::request_rebalance() { home_->request_rebalance(); }
 
 std::vector<NodeId> JobService::list_former_hosts() const { return home_->list_former_hosts(); }

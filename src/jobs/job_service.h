@@ -48,14 +48,11 @@ class JobService : public AsyncScope {
   /// Until this completes, a job may be in no node's capture.
   Future<> hand_over_jobs();
 
-  /// Moves tasks of the jobs whose home is this node, at a boundary or a yield and also while held: off nodes that are
-  /// no task hosts, and evenly over the default hosts if the job named no nodes. Completes once the old processes have
-  /// exited and their output is at the home. No job then sends to, or waits for, a node that is no task host.
-  /// It waits only a few seconds for a move that merely evens the load, which then happens later.
-  Future<> rebalance_tasks();
-  /// Starts the same moves, and does not wait. May be repeated at any time.
+  /// Starts to move tasks of the jobs whose home is this node, at a boundary or a yield and also while held: off nodes
+  /// that are no task hosts, and evenly over the default hosts if the job named no nodes. May be repeated at any time.
   void request_rebalance();
   /// The nodes that are no task hosts, but that a job whose home is this node still uses. A node may occur twice.
+  /// Once a node is not listed, its processes have exited, their output is at the home, and no job sends to it.
   std::vector<NodeId> list_former_hosts() const;
 
   void handle_client_closed(ClientId client);

@@ -3,8 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include "control/timing.h"
+#include "store/placement.h"
 
 namespace floe {
+
+bool is_placement_planned(const ClusterRecord& record) {
+  return plan_placement(*record.placement, {.holders = list_infrastructure_nodes(record)}).version ==
+         record.placement->version;
+}
 
 void Departures::handle_record_change() {
   std::map<NodeId, Departure> departures;
@@ -64,6 +70,10 @@ void Departures::update_closed_nodes() {
 Future<> Departures::drain_node(NodeId node, uint64_t leave_version) {
   const std::vector<NodeId> nodes = {node};
   while (find_departure(node, leave_version) != nullptr) {
+    if (!is_placement_planned(context_.get_record())) {
+      co_await context_.writer.wait_for_change();  // The pages would go to the disks of leaving nodes.
+      continue;
+    }
     wire::DrainRequestT request;
     request.directive = stops_.get_directive();
     request.record = std::make_unique<ClusterRecord>(context_.get_record());

@@ -6,6 +6,9 @@
 
 namespace floe {
 
+/// Whether new stripes go to exactly the infrastructure nodes of `record`.
+bool is_placement_planned(const ClusterRecord& record);
+
 /// Empties the memory of each leaving node, independently of the others: once its tasks have moved, the node is closed
 /// to writes and flushes its dirty pages. A node whose detach is withdrawn is opened again at once.
 class Departures : public AsyncScope {

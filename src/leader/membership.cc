@@ -10,10 +10,19 @@
 namespace floe {
 namespace {
 
-/// How long a request waits for a sweep that is not essential, or for a checkpoint that it may interrupt.
+/// How long a request waits for a checkpoint that it may restart, or for a detached node that may already be off.
 constexpr Duration kShortWaitTime = 250ms;
 
 wire::MemberState get_state(const ClusterRecord& record, NodeId node) { return find_member(record, node)->state; }
+
+void refuse_active_nodes(const ClusterRecord& record, const std::vector<NodeId>& nodes, const std::string& reason,
+                         DetachPlan& plan) {
+  for (const NodeId node : nodes) {
+    if (get_state(record, node) == wire::MemberState::kActive) {
+      plan.refusals.emplace(node, reason);
+    }
+  }
+}
 
 }  // namespace
 
@@ -107,13 +116,18 @@ Future<DetachPlan> Membership::admit(std::vector<NodeId> nodes, TimePoint deadli
   AsyncMutex::Lock lock;
   // A node that holds no fragments, such as a battery node, waits for no other request.
   if (!plan.refusals.empty() || plan.holders != list_infrastructure_nodes(context_.get_record())) {
-    lock = co_await admission_mutex_.lock();
+    const Result<AsyncMutex::Lock> turn =
+        co_await with_timeout(context_.clock, admission_mutex_.lock(), deadline - context_.clock.now()).as_result();
+    if (!turn) {
+      refuse_active_nodes(context_.get_record(), nodes, "the deadline passed: an earlier detach is being admitted",
+                          plan);
+      co_return std::move(plan);
+    }
+    lock = *turn;
     plan = co_await plan_after_sweep(nodes, deadline);
     const Result<> reduction = co_await reduce_dirty_pages(plan.holders, deadline).as_result();
-    for (const NodeId node : nodes) {
-      if (!reduction && get_state(context_.get_record(), node) == wire::MemberState::kActive) {
-        plan.refusals.emplace(node, reduction.error().message);
-      }
+    if (!reduction) {
+      refuse_active_nodes(context_.get_record(), nodes, reduction.error().message, plan);
     }
   }
   std::erase_if(nodes, [&](NodeId node) { return plan.refusals.contains(node); });
@@ -130,7 +144,10 @@ Future<DetachPlan> Membership::plan_after_sweep(std::vector<NodeId> nodes, TimeP
   co_await context_.monitor.poll(timeout);
   DetachPlan plan = plan_detach(context_, nodes);
   const bool is_last_node_refused = plan.holders.size() == 1 && plan.refusals.size() == 1;
-  if ((!plan.refusals.empty() && !is_last_node_refused) || reclaimer_.may_have_much_garbage()) {
+  // A sweep that waits for a cut or for a silent node would keep the placement map from changing.
+  const bool can_sweep =
+      !cuts_.is_busy() && context_.monitor.select_unreachable(list_participants(context_.get_record())).empty();
+  if (can_sweep && ((!plan.refusals.empty() && !is_last_node_refused) || reclaimer_.may_have_much_garbage())) {
     co_await with_timeout(context_.clock, reclaimer_.sweep(), timeout).as_result();
     plan = plan_detach(context_, nodes);
   }

@@ -130,15 +130,13 @@ Future<bool> Rebalancer::retry_after_reports() {
 }
 
 Future<bool> Rebalancer::plan_stripes() {
-  const auto plan = [](const ClusterRecord& record) {
-    return plan_placement(*record.placement, {.holders = list_infrastructure_nodes(record)});
-  };
-  if (plan(context_.get_record()).version == context_.get_record().placement->version) {
+  if (is_placement_planned(context_.get_record())) {
     co_return false;
   }
   const AsyncMutex::Lock lock = co_await reclaimer_.get_placement_mutex().lock();
-  RecordWriter::Mutation replan = [plan](ClusterRecord& record) {
-    return replace_placement(record, record.placement->version, plan(record));
+  RecordWriter::Mutation replan = [](ClusterRecord& record) -> Result<> {
+    *record.placement = plan_placement(*record.placement, {.holders = list_infrastructure_nodes(record)});
+    return Ok{};
   };
   co_await context_.broadcaster.commit_and_publish(std::move(replan));
   co_return true;

@@ -143,7 +143,9 @@ Future<> Migrator::run_worker(MigrationPointer migration) {
       migration->stripes.clear();
       co_return result;
     }
-    co_await yield_to_flush(clock.now() - start);
+    if (!is_urgent_) {
+      co_await yield_to_flush(clock.now() - start);
+    }
   }
   co_return Ok{};
 }

@@ -22,6 +22,7 @@ class Migrator : public AsyncScope {
            StripeReader& reader, GarbageCollector& collector, const HolderService& service);
 
   Future<> migrate_fragments();
+  void set_urgent(bool is_urgent) { is_urgent_ = is_urgent; }
   /// Does nothing if the target layout gives this node no fragment of `stripe`, or if it has a good one.
   Future<> ensure_fragment(wire::Location stripe, bool is_damage_suspected);
   /// Pauses a worker that has just worked for `busy_time`, if a flush needs this node's disk or link.
@@ -53,6 +54,7 @@ class Migrator : public AsyncScope {
   GarbageCollector& collector_;
   const HolderService& service_;
   Generation generation_;
+  bool is_urgent_ = false;
   AsyncMutex migration_mutex_;
   /// The oldest layout version under which this object has copied a fragment.
   uint64_t first_copied_version_ = std::numeric_limits<uint64_t>::max();

@@ -223,6 +223,8 @@ Future<> Store::sweep_stripes(Epoch epoch) {
   return sweep;
 }
 
+void Store::set_migration_urgent(bool is_urgent) { components_->migrator.set_urgent(is_urgent); }
+
 Future<> Store::migrate_fragments() {
   co_await wait_for_placement();
   co_return co_await components_->migrator.migrate_fragments();

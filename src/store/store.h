@@ -75,6 +75,8 @@ class Store : public PageStore, public AsyncScope {
   /// Fragments that a later map no longer assigns to this node are deleted by the next sweep.
   /// It fails with kNoSpace if this disk is full, and with kDataLoss, after all other work, for an unreadable stripe.
   Future<> migrate_fragments();
+  /// An urgent migration shares the disks and links with flushes instead of yielding them.
+  void set_migration_urgent(bool is_urgent);
 
  private:
   struct Components;

@@ -88,7 +88,7 @@ def run_waves(cluster: LocalCluster, recording: Recording, arguments: argparse.N
 
     run_workload(cluster, staying[0], "open", size=len(leaving) * page_count * 4096)
     write_ranges("fill")
-    hosts = leaving[:: max(1, 2 * len(leaving) // arguments.tasks)] + staying[: arguments.tasks // 2]
+    hosts = leaving[::max(1, 2 * len(leaving) // arguments.tasks)] + staying[: arguments.tasks // 2]
     start_ocean(cluster, arguments, "--on", ",".join(map(str, sorted(hosts))))
     recording.start_recorders(leaving[::3] + staying[:6], operation_rate=200)
     recording.wait_for_progress(leaving + staying)
@@ -102,9 +102,10 @@ def run_waves(cluster: LocalCluster, recording: Recording, arguments: argparse.N
     with ThreadPoolExecutor(arguments.waves) as executor:
         waves = []
         for index in range(arguments.waves):
-            waves.append(executor.submit(detach_and_destroy, cluster, recording, leaving[index :: arguments.waves]))
+            wave = [node for rank, node in enumerate(leaving) if rank % arguments.waves == index]
+            waves.append(executor.submit(detach_and_destroy, cluster, recording, wave))
             time.sleep(0.3)
-        results = [result for wave in waves for result in wave.result()]
+        results = [result for future in waves for result in future.result()]
     refused = [result for result in results if result["result"] == "failed"]
     recording.kill_recorders(set(leaving) - {result["id"] for result in refused})
     if arguments.disk_size:
