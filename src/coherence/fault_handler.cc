@@ -21,8 +21,8 @@ Duration get_hold_time(uint32_t refault_count) {
 
 }  // namespace
 
-FaultHandler::FaultHandler(LocalPages& pages, FrameCache& cache, PageAccess& access)
-    : pages_(pages), cache_(cache), access_(access) {
+FaultHandler::FaultHandler(LocalPages& pages, FrameCache& cache, PageAccess& access, BarrierPredictor& predictor)
+    : pages_(pages), cache_(cache), access_(access), barrier_predictor_(predictor) {
   pages_.mapping.set_fault_handler([this](PageFault fault) { handle_fault(fault); });
 }
 
@@ -89,6 +89,7 @@ void FaultHandler::resolve_fault(Thread& thread, const PageFault& fault, PageRun
   pages_.mapping.map(fault.client, run, fault.access);
   cache_.record_use(fault.page);
   thread.predictor.record_mapped_run(run);
+  barrier_predictor_.record_fault(fault.client, run, fault.access);
   thread.held_pages.push_back(fault.page);
   for (const PageIndex page : thread.held_pages) {
     pages_.holds.hold(page, get_hold_time(thread.refault_count));

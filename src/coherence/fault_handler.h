@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "coherence/barrier_predictor.h"
 #include "coherence/page_access.h"
 #include "coherence/run_predictor.h"
 
@@ -17,7 +18,7 @@ namespace floe {
 /// pages, so threads cannot wait for each other in a cycle, and the one that is furthest gets all of its pages.
 class FaultHandler : public AsyncScope {
  public:
-  FaultHandler(LocalPages& pages, FrameCache& cache, PageAccess& access);
+  FaultHandler(LocalPages& pages, FrameCache& cache, PageAccess& access, BarrierPredictor& predictor);
   ~FaultHandler() {
     pages_.mapping.set_fault_handler([](PageFault /*fault*/) {});
   }
@@ -41,6 +42,7 @@ class FaultHandler : public AsyncScope {
   LocalPages& pages_;
   FrameCache& cache_;
   PageAccess& access_;
+  BarrierPredictor& barrier_predictor_;
   absl::btree_map<std::pair<ClientId, uint32_t>, std::shared_ptr<Thread>> threads_;
 };
 

@@ -117,12 +117,10 @@ void Owner::serve_transfer(const wire::TransferRequestT& request) {
     return;
   }
   pages_.write_protect(run);
-  invalidate_readers(run, request.requester, [this, run, request](std::vector<bool> has_copy) {
-    if (!request.has_copies) {
-      has_copy.assign(run.count, false);  // The requester evicted its copies without telling the owner.
-    }
-    grant_ownership(run, request.requester, has_copy);
-  });
+  // A requester that had no copies may have been pushed some since, or have a release on its way.
+  invalidate_readers(
+      run, request.has_copies ? request.requester : NodeId::kNone,
+      [this, run, request](const std::vector<bool>& has_copy) { grant_ownership(run, request.requester, has_copy); });
 }
 
 void Owner::grant_ownership(PageRun run, NodeId requester, const std::vector<bool>& has_copy) {

@@ -28,6 +28,7 @@ void PageTable::take_ownership(PageIndex page, Storage storage, const wire::Loca
   PageEntry& entry = (*this)[page];
   FLOE_CHECK(!entry.is_owned(), "page {}", page);
   entry.role = Role::kOwner;
+  entry.must_ask_peer = false;
   entry.peer = NodeId::kNone;
   entry.storage = storage;
   entry.location = location;
@@ -57,6 +58,19 @@ void PageTable::add_reader(PageIndex page, NodeId reader) {
   }
 }
 
+void PageTable::remove_reader(PageIndex page, NodeId reader) {
+  for (const NodeId other : take_readers(page)) {
+    if (other != reader) {
+      add_reader(page, other);
+    }
+  }
+}
+
+bool PageTable::has_reader(PageIndex page, NodeId reader) {
+  const PageEntry& entry = (*this)[page];
+  return entry.peer == reader || (entry.has_more_readers && std::ranges::count(more_readers_.at(page), reader) > 0);
+}
+
 std::vector<NodeId> PageTable::take_readers(PageIndex page) {
   PageEntry& entry = (*this)[page];
   std::vector<NodeId> readers;
@@ -72,7 +86,7 @@ std::vector<NodeId> PageTable::take_readers(PageIndex page) {
 
 void PageTable::erase_block_if_unused(uint64_t block) {
   const auto is_used = [](PageIndex /*page*/, const PageEntry& entry) {
-    return entry.role != Role::kNone || !entry.is_idle();
+    return entry.role != Role::kNone || !entry.is_idle() || entry.must_ask_peer;
   };
   if (find_runs(get_block_run(block), is_used).empty()) {
     erase(get_block_run(block));

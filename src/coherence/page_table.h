@@ -47,6 +47,8 @@ struct PageEntry {
   /// The last read, or write, of this page continued a sequential run, so the two pages are fetched together.
   bool continues_read : 1 = false;
   bool continues_write : 1 = false;
+  /// The copy was released to `peer`, so the next read request must follow that release on the same link.
+  bool must_ask_peer : 1 = false;
 
   bool is_owned() const { return role == Role::kOwner; }
   bool is_idle() const { return awaiting == Awaiting::kNothing; }
@@ -114,6 +116,8 @@ class PageTable {
 
   // The copy set of an owned page: a superset of the nodes that have a read copy.
   void add_reader(PageIndex page, NodeId reader);
+  void remove_reader(PageIndex page, NodeId reader);
+  bool has_reader(PageIndex page, NodeId reader);
   std::vector<NodeId> take_readers(PageIndex page);
 
   void erase_block_if_unused(uint64_t block);

@@ -196,6 +196,7 @@ void Reassignment::forget_nodes(std::span<const NodeId> nodes) {
     }
     const bool is_forgotten = std::ranges::binary_search(nodes, entry.peer);
     entry.peer = is_forgotten ? NodeId::kNone : entry.peer;
+    entry.must_ask_peer = entry.must_ask_peer && !is_forgotten;
     return is_forgotten;
   };
   for (const PageRun run : pages_.table.find_runs(kWholeSpace, forget)) {

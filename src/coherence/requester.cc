@@ -58,12 +58,16 @@ Blocker Requester::request_copies(PageRun window) {
   if (window.count == 0) {
     return Blocker::kFrames;
   }
-  const PageRun run = pages_.table.take_while(
-      window, [](PageIndex /*page*/, const PageEntry& entry) { return entry.role == Role::kNone && entry.is_idle(); });
+  const NodeId hint = pages_.table[window.first].peer;
+  const PageRun run = pages_.table.take_while(window, [hint](PageIndex /*page*/, PageEntry& entry) {
+    const bool is_requested =
+        entry.role == Role::kNone && entry.is_idle() && (!entry.must_ask_peer || entry.peer == hint);
+    entry.must_ask_peer = entry.must_ask_peer && !is_requested;
+    return is_requested;
+  });
   open_request({.run = run, .frame_count = run.count}, Awaiting::kReadGrant);
 
   // Any node passes on a request for a page that it does not own, so the home needs no other kind of message.
-  const NodeId hint = pages_.table[run.first].peer;
   messenger_.send(
       hint == NodeId::kNone ? home : hint,
       wire::ReadRequestT{
@@ -192,6 +196,7 @@ void Requester::invalidate(PageRun run, Promise<> acknowledgement) {
       count_probe<"coherence.upgrade_loses_its_copy">();
     }
   }
+  on_invalidation_(run);
   cache_.drop(run);
   acknowledgement.set(Ok{});
 }

@@ -20,6 +20,9 @@ class Requester : public AsyncScope {
   /// Returns kNone if that page has instead become owned.
   Blocker request(PageRun window, Access access);
 
+  /// `observer` is called before the copies of an invalidated run are dropped.
+  void set_invalidation_observer(Function<void(PageRun)> observer) { on_invalidation_ = std::move(observer); }
+
   /// Completes when every request for `access` has been granted, and for ownership also committed at the home.
   Future<> wait_for_requests(Access access);
 
@@ -47,6 +50,7 @@ class Requester : public AsyncScope {
   FrameCache& cache_;
   Writeback& writeback_;
   Directory& directory_;
+  Function<void(PageRun)> on_invalidation_ = [](PageRun /*run*/) {};
   absl::flat_hash_map<PageIndex, OpenRequest> open_requests_;  ///< By first page.
   std::array<uint32_t, 2> incomplete_count_by_access_{};
   Condition request_completed_;

@@ -16,9 +16,17 @@ Space::Space(wire::Router& router, wire::ClientDispatcher& clients, PageMapping&
       owner_(router, generation, homes_, pages_, cache_, loader_, writeback_),
       requester_(router, generation, homes_, pages_, cache_, writeback_, directory_),
       access_(pages_, loader_, owner_, requester_, regions_, std::move(refresh_regions)),
-      faults_(pages_, cache_, access_),
+      predictor_(router, generation, pages_, cache_, access_),
+      faults_(pages_, cache_, access_, predictor_),
       memory_(router.get_clock(), clients, generation, mapping, access_),
-      reassignment_(router, generation, homes_, pages_, cache_, directory_) {}
+      reassignment_(router, generation, homes_, pages_, cache_, directory_) {
+  requester_.set_invalidation_observer([this](PageRun run) { predictor_.record_invalidation(run); });
+}
+
+void Space::handle_client_closed(ClientId client) {
+  faults_.forget_client(client);
+  predictor_.remove_client(client);
+}
 
 void Space::set_regions(RegionMap regions) {
   for (const auto& [first_page, size] : std::exchange(regions_, std::move(regions))) {
@@ -34,6 +42,7 @@ void Space::set_departed_nodes(const std::vector<NodeId>& nodes) {
 }
 
 void Space::delete_pages(PageRun range) {
+  predictor_.discard_moves_in_flight();
   pages_.write_protect(range);
   pages_.table.for_each(range, [this](PageIndex page, const PageEntry& entry) {
     if (entry.is_owned()) {

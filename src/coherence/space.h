@@ -25,7 +25,7 @@ class Space : public AsyncScope {
   /// sparse overall, so that a sweep can free them.
   Future<> compact_stripes(double min_live_fraction);
 
-  void handle_client_closed(ClientId client) { faults_.forget_client(client); }
+  void handle_client_closed(ClientId client);
 
   const HomeMap& get_homes() const { return homes_; }
   const PageBudget& get_dirty_budget() const { return pages_.dirty; }
@@ -33,6 +33,7 @@ class Space : public AsyncScope {
   uint64_t get_resident_count() const { return cache_.get_resident_count(); }
   Directory& get_directory() { return directory_; }
   PageAccess& get_access() { return access_; }
+  BarrierPredictor& get_predictor() { return predictor_; }
   Writeback& get_writeback() { return writeback_; }
   Reassignment& get_reassignment() { return reassignment_; }
 
@@ -51,6 +52,7 @@ class Space : public AsyncScope {
   Owner owner_;
   Requester requester_;
   PageAccess access_;
+  BarrierPredictor predictor_;
   FaultHandler faults_;
   MemoryService memory_;
   Reassignment reassignment_;

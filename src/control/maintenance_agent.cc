@@ -112,6 +112,7 @@ Future<> MaintenanceAgent::reassign(wire::ReassignRequestT request) {
     co_await participant_.check_stopped(request.epoch, StopLevel::kAllStopped);
   }
   participant_.get_space().set_homes(std::move(request.homes));
+  participant_.get_space().get_predictor().discard_moves_in_flight();
   co_await participant_.get_space().get_reassignment().reassign(std::move(request.departing_nodes));
   co_await participant_.get_jobs().hand_over_jobs();
   co_return Ok{};

@@ -93,6 +93,13 @@ void Participant::forget_departed_nodes() {
   space_.set_departed_nodes(nodes);
 }
 
+void Participant::handle_client_attached(ClientId client, uint64_t job_id) {
+  write_recorder_.add_client(client, job_id);
+  if (job_id != 0) {
+    space_.get_predictor().add_task_client(client, job_id);
+  }
+}
+
 void Participant::handle_client_closed(ClientId client) {
   space_.handle_client_closed(client);
   jobs_.handle_client_closed(client);
@@ -141,6 +148,7 @@ void Participant::apply_directive(wire::DirectiveT directive) {
   update_migration_priority();
 
   const StopLevel level = get_stop_level(directive_);
+  space_.get_predictor().set_epoch(directive_.epoch, level < StopLevel::kAllStopped);
   if (contains_node(directive_.departing_nodes, options_.id)) {
     space_.get_access().set_stop_level(StopLevel::kAllStopped);
   } else if (contains_node(directive_.closed_nodes, options_.id)) {
@@ -209,6 +217,14 @@ std::vector<NodeId> Participant::get_default_task_hosts() const {
   std::vector<NodeId> hosts = get_task_hosts();
   std::erase_if(hosts, [this](NodeId node) { return find_member(replica_.get_record(), node)->is_battery; });
   return hosts.empty() ? get_task_hosts() : hosts;
+}
+
+void Participant::handle_round_start(uint64_t job_id, uint64_t round) {
+  space_.get_predictor().handle_round_start(job_id, round);
+}
+
+void Participant::handle_local_arrival(uint64_t job_id, uint64_t round) {
+  space_.get_predictor().handle_local_arrival(job_id, round);
 }
 
 Future<> Participant::checkpoint_new_job() {

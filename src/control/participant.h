@@ -33,6 +33,8 @@ class Participant : public AsyncScope, private JobCluster {
   WriteRecorder& get_write_recorder() { return write_recorder_; }
 
   void handle_record_change();
+  /// `job_id` is 0 for a plain client.
+  void handle_client_attached(ClientId client, uint64_t job_id);
   void handle_client_closed(ClientId client);
   /// Takes the credit of `heartbeat`, and fills this generation's part of `report`.
   void handle_heartbeat(const wire::HeartbeatT& heartbeat, wire::NodeReportT& report);
@@ -49,6 +51,8 @@ class Participant : public AsyncScope, private JobCluster {
   std::vector<NodeId> get_task_hosts() const override;
   std::vector<NodeId> get_default_task_hosts() const override;
   Future<> checkpoint_new_job() override;
+  void handle_round_start(uint64_t job_id, uint64_t round) override;
+  void handle_local_arrival(uint64_t job_id, uint64_t round) override;
 
   void apply_directive(wire::DirectiveT directive);
   Future<> stop(NodeId leader, wire::DirectiveT directive);

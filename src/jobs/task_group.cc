@@ -15,12 +15,13 @@ bool do_all_satisfy(const auto& tasks, Predicate predicate) {
 
 }  // namespace
 
-TaskGroup::TaskGroup(wire::Messenger& messenger, Clock& clock, Random& random, TaskLauncher& launcher, uint64_t job_id,
-                     NodeId home)
+TaskGroup::TaskGroup(wire::Messenger& messenger, Clock& clock, Random& random, TaskLauncher& launcher,
+                     BarrierObserver& observer, uint64_t job_id, NodeId home)
     : messenger_(messenger),
       clock_(clock),
       random_(random),
       launcher_(launcher),
+      observer_(observer),
       job_id_(job_id),
       reports_(messenger, clock, job_id, home) {}
 
@@ -108,6 +109,7 @@ void TaskGroup::handle_release(const wire::BarrierReleaseT& release) {
     messenger_.send(child, release);
   }
   round_number_ = release.round;
+  observer_.handle_round_start(job_id_, round_number_);
   round_.emplace(Round{.awaited_children = {children_.begin(), children_.end()}});
   if (!release.is_collective) {
     step_round_number_ = round_number_;
@@ -149,6 +151,7 @@ void TaskGroup::advance_round() {
 // The one point on a host at which all its tasks have arrived. None runs again until `handle_release`.
 Future<> TaskGroup::handle_local_arrival() {
   round_->have_local_tasks_arrived = true;
+  observer_.handle_local_arrival(job_id_, round_number_);
   for (const auto& [index, task] : tasks_) {
     task->contribute_to(round_->arrivals);
   }

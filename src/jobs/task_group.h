@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "jobs/barrier_observer.h"
 #include "jobs/boundary_estimator.h"
 #include "jobs/local_task.h"
 
@@ -18,8 +19,8 @@ namespace floe {
 /// It tells the home of an arrival or a yield only after the home has all the earlier output and exits of its tasks.
 class TaskGroup : public AsyncScope {
  public:
-  TaskGroup(wire::Messenger& messenger, Clock& clock, Random& random, TaskLauncher& launcher, uint64_t job_id,
-            NodeId home);
+  TaskGroup(wire::Messenger& messenger, Clock& clock, Random& random, TaskLauncher& launcher, BarrierObserver& observer,
+            uint64_t job_id, NodeId home);
 
   /// Completes once the processes of the tasks that `assignment` omits have exited, and the home has their output.
   Future<> assign_tasks(NodeId home, wire::AssignTasksRequestT assignment);
@@ -70,6 +71,7 @@ class TaskGroup : public AsyncScope {
   Clock& clock_;
   Random& random_;
   TaskLauncher& launcher_;
+  BarrierObserver& observer_;
   uint64_t job_id_;
   wire::RunJobRequestT request_;
   ReportQueue reports_;

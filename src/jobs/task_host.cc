@@ -35,12 +35,13 @@ void TaskHost::serve_task_request(auto handle) {
 }
 
 TaskHost::TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random& random, TaskLauncher& launcher,
-                   Generation generation)
+                   BarrierObserver& observer, Generation generation)
     : messenger_(router, generation),
       client_handlers_(clients, generation),
       clock_(router.get_clock()),
       random_(random),
-      launcher_(launcher) {
+      launcher_(launcher),
+      observer_(observer) {
   messenger_.serve<wire::AssignTasksRequestT>(
       [this](NodeId home, auto assignment) { return assign_tasks(home, std::move(assignment)); });
   messenger_.serve<wire::DigestFilesRequestT>(
@@ -68,7 +69,7 @@ Future<> TaskHost::assign_tasks(NodeId home, wire::AssignTasksRequestT assignmen
   const bool is_removal = assignment.tasks.empty();
   std::unique_ptr<TaskGroup>& group = groups_[job_id];
   if (!group) {
-    group = std::make_unique<TaskGroup>(messenger_, clock_, random_, launcher_, job_id, home);
+    group = std::make_unique<TaskGroup>(messenger_, clock_, random_, launcher_, observer_, job_id, home);
     group->set_launch_allowed(is_launch_allowed_);
   }
   co_await group->assign_tasks(home, std::move(assignment));

@@ -13,7 +13,7 @@ namespace floe {
 class TaskHost : public AsyncScope {
  public:
   TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random& random, TaskLauncher& launcher,
-           Generation generation);
+           BarrierObserver& observer, Generation generation);
 
   /// No process is started before this call.
   void allow_launches();
@@ -36,6 +36,7 @@ class TaskHost : public AsyncScope {
   Clock& clock_;
   Random& random_;
   TaskLauncher& launcher_;
+  BarrierObserver& observer_;
   bool is_launch_allowed_ = false;
   /// By job id.
   absl::btree_map<uint64_t, std::unique_ptr<TaskGroup>> groups_;

@@ -17,7 +17,7 @@ RegionService::RegionService(wire::ClientDispatcher& clients, Random& random, Re
     if (!participant_.is_serving()) {
       return make_error(ErrorCode::kUnavailable, "the cluster is restoring");
     }
-    participant_.get_write_recorder().add_client(client, request.job_id);
+    participant_.handle_client_attached(client, request.job_id);
     return wire::AttachReplyT{.generation = participant_.get_generation()};
   });
   handlers_.serve<wire::OpenRegionRequestT>(

@@ -1,0 +1,256 @@
+#include "coherence/barrier_predictor.h"
+
+#include "base/probe.h"
+
+namespace floe {
+namespace {
+
+Result<> validate_moves(const wire::WithPayload<wire::PredictedMovesT>& moves) {
+  const auto is_valid = [](const auto& run) { return is_inside_chunk(get_run(run)); };
+  size_t payload_size = 0;
+  for (const wire::PushedRun& push : moves.message.pushes) {
+    payload_size += get_run(push).get_byte_count();
+  }
+  if (!std::ranges::all_of(moves.message.releases, is_valid) || !std::ranges::all_of(moves.message.pushes, is_valid) ||
+      payload_size != moves.payload.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "malformed predicted moves with {} bytes of pages",
+                      moves.payload.size());
+  }
+  return Ok{};
+}
+
+}  // namespace
+
+BarrierPredictor::BarrierPredictor(wire::Router& router, Generation generation, LocalPages& pages, FrameCache& cache,
+                                   PageAccess& access)
+    : messenger_(router, generation), pages_(pages), cache_(cache), access_(access) {
+  messenger_.receive<Moves>([this](NodeId sender, const Moves& moves) { receive_moves(sender, moves); });
+}
+
+void BarrierPredictor::add_task_client(ClientId client, uint64_t job_id) {
+  if (job_by_client_.emplace(client, job_id).second) {
+    ++jobs_[job_id].client_count;
+  }
+}
+
+void BarrierPredictor::remove_client(ClientId client) {
+  if (const auto removed = job_by_client_.extract(client); removed && --jobs_[removed.mapped()].client_count == 0) {
+    jobs_.erase(removed.mapped());
+  }
+}
+
+void BarrierPredictor::set_epoch(Epoch epoch, bool can_send) {
+  epoch_ = epoch;
+  can_send_ = can_send;
+}
+
+void BarrierPredictor::handle_round_start(uint64_t job_id, uint64_t round) {
+  if (const auto job = jobs_.find(job_id); job != jobs_.end()) {
+    job->second.round = round;
+    job->second.has_arrived = false;
+  }
+}
+
+void BarrierPredictor::record_fault(ClientId client, PageRun run, Access access) {
+  const auto job_id = job_by_client_.find(client);
+  if (job_id == job_by_client_.end()) {
+    return;
+  }
+  Job& job = jobs_.at(job_id->second);
+  for (const PageIndex page : run.get_pages()) {
+    if (access == Access::kWrite) {
+      job.writer_by_block[PageTable::get_block(page)] = client;
+    } else if (pages_.table[page].role == Role::kReader) {
+      job.patterns.record_fetch(page, client, job.round);
+    }
+  }
+}
+
+void BarrierPredictor::record_invalidation(PageRun run) {
+  for (auto& [job_id, job] : jobs_) {
+    // The owner's tasks may have been released before this node's.
+    const uint64_t round = job.round + (job.has_arrived ? 1 : 0);
+    for (const PageIndex page : run.get_pages()) {
+      job.patterns.record_invalidation(page, round);
+    }
+  }
+}
+
+void BarrierPredictor::handle_local_arrival(uint64_t job_id, uint64_t round) {
+  const auto found = jobs_.find(job_id);
+  if (found == jobs_.end()) {
+    return;
+  }
+  Job& job = found->second;
+  job.round = round;
+  job.has_arrived = true;
+  if (!can_send_) {
+    return;
+  }
+  std::map<NodeId, wire::PredictedMovesT> moves_by_node;
+  add_pushes(job, moves_by_node);
+  add_releases(job, moves_by_node);
+  for (auto& [node, moves] : moves_by_node) {
+    moves.epoch = epoch_;
+    moves.job_id = job_id;
+    moves.round = round;
+    send_moves(node, std::move(moves));
+  }
+}
+
+void BarrierPredictor::add_releases(Job& job, std::map<NodeId, wire::PredictedMovesT>& moves_by_node) {
+  for (const auto [page, push_round] : job.patterns.take_releases(job.round)) {
+    PageEntry& entry = pages_.table[page];
+    if (entry.role != Role::kReader || !entry.is_idle()) {
+      continue;
+    }
+    entry.must_ask_peer = true;
+    std::vector<wire::ReleasedRun>& releases = moves_by_node[entry.peer].releases;
+    if (!releases.empty() && get_run(releases.back()).end() == page && page % kChunkPageCount != 0 &&
+        releases.back().push_round() == push_round) {
+      releases.back() = {releases.back().first_page(), releases.back().page_count() + 1, push_round};
+    } else {
+      releases.emplace_back(page, 1, push_round);
+    }
+  }
+  for (const auto& [owner, moves] : moves_by_node) {
+    for (const wire::ReleasedRun& release : moves.releases) {
+      count_probe<"coherence.predicted_release">();
+      cache_.drop(get_run(release));
+    }
+  }
+}
+
+void BarrierPredictor::add_pushes(Job& job, std::map<NodeId, wire::PredictedMovesT>& moves_by_node) {
+  auto& subscriptions = job.subscriptions_by_round;
+  subscriptions.erase(subscriptions.begin(), subscriptions.lower_bound(job.round));
+  const auto due = subscriptions.extract(job.round);
+  if (!due) {
+    return;
+  }
+  for (const Subscription& subscription : due.mapped()) {
+    const auto can_push = [&](PageIndex page, const PageEntry& entry) {
+      return entry.is_owned() && entry.is_idle() && entry.is_resident &&
+             !pages_.table.has_reader(page, subscription.reader);
+    };
+    for (const PageRun run : pages_.table.find_runs(subscription.run, can_push)) {
+      count_probe<"coherence.predicted_push">();
+      pages_.write_protect(run);
+      for (const PageIndex page : run.get_pages()) {
+        pages_.table.add_reader(page, subscription.reader);
+      }
+      moves_by_node[subscription.reader].pushes.emplace_back(run.first, run.count);
+    }
+  }
+}
+
+// A large halo goes in several messages, so that the reader installs one while the next is on its way.
+void BarrierPredictor::send_moves(NodeId node, wire::PredictedMovesT moves) {
+  const std::vector<wire::PushedRun> pushes = std::exchange(moves.pushes, {});
+  auto next = pushes.begin();
+  do {
+    Moves part{moves};
+    uint64_t page_count = 0;
+    for (; next != pushes.end() && page_count < kMaxRunPageCount; ++next) {
+      part.message.pushes.push_back(*next);
+      page_count += next->page_count();
+    }
+    part.payload = Buffer::allocate(page_count * kPageSize);
+    std::span<std::byte> unfilled = part.payload.span();
+    for (const wire::PushedRun& push : part.message.pushes) {
+      pages_.mapping.read_frames(push.first_page() * kPageSize, unfilled.first(get_run(push).get_byte_count()));
+      unfilled = unfilled.subspan(get_run(push).get_byte_count());
+    }
+    messenger_.send(node, part);
+    moves.releases.clear();
+  } while (next != pushes.end());
+}
+
+void BarrierPredictor::receive_moves(NodeId sender, const Moves& moves) {
+  if (const Result<> validity = validate_moves(moves); !validity) {
+    spdlog::warn("dropped a message from node {}: {}", sender, validity.error().message);
+    return;
+  }
+  if (moves.message.epoch < min_epoch_ || pages_.departed_nodes.contains(sender)) {
+    count_probe<"coherence.stale_predicted_moves">();
+    return;
+  }
+  const auto found = jobs_.find(moves.message.job_id);
+  Job* const job = found == jobs_.end() ? nullptr : &found->second;
+  std::span<const std::byte> data = moves.payload.span();
+  for (const wire::PushedRun& push : moves.message.pushes) {
+    install_push(sender, job, moves.message.round + 1, get_run(push), data.first(get_run(push).get_byte_count()));
+    data = data.subspan(get_run(push).get_byte_count());
+  }
+  for (const wire::ReleasedRun& release : moves.message.releases) {
+    apply_release(sender, job, release);
+  }
+}
+
+// A push that is ignored is like a copy that was evicted. One for a page whose ownership is awaited must be kept,
+// since the grant may then come without data.
+void BarrierPredictor::install_push(NodeId owner, Job* job, uint64_t round, PageRun run,
+                                    std::span<const std::byte> data) {
+  const bool is_wanted = job != nullptr && pages_.frames.get_available() >= run.count;
+  const auto must_install = [is_wanted](PageIndex /*page*/, const PageEntry& entry) {
+    return entry.role == Role::kNone && (entry.is_idle() ? is_wanted : entry.awaiting == Awaiting::kOwnershipGrant);
+  };
+  for (const PageRun part : pages_.table.find_runs(run, must_install)) {
+    cache_.install(part, data.subspan((part.first - run.first) * kPageSize, part.get_byte_count()));
+    std::optional<ClientId> reader;
+    for (const PageIndex page : part.get_pages()) {
+      PageEntry& entry = pages_.table[page];
+      entry.role = Role::kReader;
+      entry.peer = owner;
+      entry.must_ask_peer = false;
+      reader = job == nullptr ? std::nullopt : job->patterns.record_push(page, round);
+    }
+    if (reader) {
+      pages_.mapping.map(*reader, part, Access::kRead);
+    }
+  }
+}
+
+void BarrierPredictor::apply_release(NodeId reader, Job* job, const wire::ReleasedRun& release) {
+  const PageRun run = get_run(release);
+  pages_.table.for_each(run, [&](PageIndex page, const PageEntry& entry) {
+    if (entry.is_owned()) {
+      pages_.table.remove_reader(page, reader);
+    }
+  });
+  if (job == nullptr) {
+    return;
+  }
+  if (release.push_round() >= job->round) {
+    job->subscriptions_by_round[release.push_round()].push_back({reader, run});
+  }
+  const auto is_free_to_write = [](PageIndex /*page*/, const PageEntry& entry) {
+    return entry.is_owned() && entry.is_idle() && !entry.has_readers() && !Writeback::needs_credit(entry);
+  };
+  for (const PageRun part : pages_.table.find_runs(run, is_free_to_write)) {
+    restore_write_access(*job, part);
+  }
+}
+
+void BarrierPredictor::restore_write_access(const Job& job, PageRun run) {
+  const auto writer = job.writer_by_block.find(PageTable::get_block(run.first));
+  if (writer == job.writer_by_block.end()) {
+    return;
+  }
+  for (uint64_t mapped_count = 1; run.count > 0 && mapped_count > 0;
+       run = {run.first + mapped_count, run.count - mapped_count}) {
+    mapped_count = 0;
+    const auto request = std::make_shared<AccessRequest>(
+        AccessRequest{.window = run, .access = Access::kWrite, .client = writer->second});
+    request->on_ready = [&](const Result<PageRun>& writable) {
+      if (writable) {
+        pages_.mapping.map(writer->second, *writable, Access::kWrite);
+        mapped_count = writable->count;
+      }
+    };
+    access_.acquire(request);
+    request->on_ready = nullptr;  // If it has to wait, the task's own fault will do as well.
+  }
+}
+
+}  // namespace floe

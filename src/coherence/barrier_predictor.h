@@ -1,0 +1,79 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "coherence/copy_patterns.h"
+#include "coherence/page_access.h"
+
+namespace floe {
+
+/// Replaces a periodic job's page faults with one message to each neighbour at each barrier.
+///
+/// When its tasks have ended a round, a node releases the copies that their owners are about to rewrite, and says when
+/// it will want them back. It also pushes the pages that others asked for in this way. An owner that gets a release
+/// makes the pages writable again. Each of these is a legal move of the protocol, so a wrong guess costs only time.
+///
+/// A release is not acknowledged. It could remove a reader from a copy set after a later grant, if a request overtook
+/// it. So the next request for a released page goes to the same owner, on the same ordered link, and an owner pushes a
+/// page only to a node that is not in its copy set.
+class BarrierPredictor : public AsyncScope {
+ public:
+  BarrierPredictor(wire::Router& router, Generation generation, LocalPages& pages, FrameCache& cache,
+                   PageAccess& access);
+
+  void add_task_client(ClientId client, uint64_t job_id);
+  void remove_client(ClientId client);
+
+  void handle_round_start(uint64_t job_id, uint64_t round);
+  void handle_local_arrival(uint64_t job_id, uint64_t round);
+  /// A fault of `client` was resolved with `run`.
+  void record_fault(ClientId client, PageRun run, Access access);
+  /// The copies of `run` are about to be dropped for their owner.
+  void record_invalidation(PageRun run);
+
+  /// Nothing is sent while `can_send` is false, which it must be at a stop point that deletes or reassigns pages.
+  void set_epoch(Epoch epoch, bool can_send);
+  /// Called at such a stop point, once nothing else is in flight.
+  void discard_moves_in_flight() { min_epoch_ = epoch_; }
+
+ private:
+  using Moves = wire::WithPayload<wire::PredictedMovesT>;
+
+  struct Subscription {
+    NodeId reader;
+    PageRun run;
+  };
+  struct Job {
+    uint32_t client_count = 0;
+    uint64_t round = 0;
+    bool has_arrived = false;
+    CopyPatterns patterns;
+    absl::btree_map<uint64_t, std::vector<Subscription>> subscriptions_by_round;
+    /// The task that last faulted to write in each block.
+    absl::flat_hash_map<uint64_t, ClientId> writer_by_block;
+  };
+
+  void add_releases(Job& job, std::map<NodeId, wire::PredictedMovesT>& moves_by_node);
+  void add_pushes(Job& job, std::map<NodeId, wire::PredictedMovesT>& moves_by_node);
+  void send_moves(NodeId node, wire::PredictedMovesT moves);
+
+  void receive_moves(NodeId sender, const Moves& moves);
+  void install_push(NodeId owner, Job* job, uint64_t round, PageRun run, std::span<const std::byte> data);
+  void apply_release(NodeId reader, Job* job, const wire::ReleasedRun& release);
+  void restore_write_access(const Job& job, PageRun run);
+
+  wire::Messenger messenger_;
+  LocalPages& pages_;
+  FrameCache& cache_;
+  PageAccess& access_;
+  std::map<uint64_t, Job> jobs_;
+  absl::flat_hash_map<ClientId, uint64_t> job_by_client_;
+  Epoch epoch_ = 0;
+  Epoch min_epoch_ = 0;
+  bool can_send_ = false;
+};
+
+}  // namespace floe

@@ -1,0 +1,90 @@
+#include "coherence/copy_patterns.h"
+
+#include <algorithm>
+
+namespace floe {
+namespace {
+
+constexpr uint64_t kMaxPeriod = 64;
+/// 256 MiB of pages.
+constexpr size_t kMaxPatternCount = 65536;
+constexpr uint16_t kFirstPredictionLength = 8;
+constexpr uint16_t kMaxPredictionLength = 1024;
+
+}  // namespace
+
+void CopyPatterns::record_fetch(PageIndex page, ClientId client, uint64_t round) {
+  if (patterns_.size() >= kMaxPatternCount && !patterns_.contains(page)) {
+    return;
+  }
+  Pattern& pattern = patterns_[page];
+  if (pattern.has_copy) {
+    return;
+  }
+  const uint64_t interval = round - pattern.fetch_round;
+  if (interval != pattern.period || pattern.lifetime == 0 || pattern.lifetime >= interval) {
+    pattern = {.period = static_cast<uint16_t>(interval <= kMaxPeriod ? interval : 0)};
+  } else if (pattern.remaining_count == 0) {
+    pattern.granted_count =
+        std::clamp<uint16_t>(2 * pattern.granted_count, kFirstPredictionLength, kMaxPredictionLength);
+    pattern.remaining_count = pattern.granted_count;
+  }
+  pattern.client = client;
+  start_period(page, pattern, round);
+}
+
+std::optional<ClientId> CopyPatterns::record_push(PageIndex page, uint64_t round) {
+  const auto found = patterns_.find(page);
+  if (found == patterns_.end()) {
+    return std::nullopt;
+  }
+  start_period(page, found->second, round);
+  return found->second.client;
+}
+
+void CopyPatterns::start_period(PageIndex page, Pattern& pattern, uint64_t round) {
+  pattern.fetch_round = round;
+  pattern.has_copy = true;
+  if (pattern.remaining_count > 0 && --pattern.remaining_count > 0) {
+    pages_by_release_round_[round + pattern.lifetime - 1].push_back(page);
+  }
+}
+
+void CopyPatterns::record_invalidation(PageIndex page, uint64_t round) {
+  if (const auto found = patterns_.find(page); found != patterns_.end() && found->second.has_copy) {
+    Pattern& pattern = found->second;
+    const uint64_t lifetime = round - pattern.fetch_round;
+    pattern.has_copy = false;
+    pattern.lifetime = static_cast<uint16_t>(lifetime <= kMaxPeriod ? lifetime : 0);
+    if (pattern.remaining_count > 0) {  // The write came earlier than predicted.
+      pattern.remaining_count = pattern.granted_count = 0;
+    }
+  }
+}
+
+std::vector<CopyPatterns::Release> CopyPatterns::take_releases(uint64_t round) {
+  std::vector<Release> releases;
+  while (!pages_by_release_round_.empty() && pages_by_release_round_.begin()->first <= round) {
+    const auto due = pages_by_release_round_.extract(pages_by_release_round_.begin());
+    for (const PageIndex page : due.mapped()) {
+      const auto found = patterns_.find(page);
+      if (found != patterns_.end() && found->second.has_copy && found->second.remaining_count > 0) {
+        found->second.has_copy = false;
+        releases.push_back({page, found->second.fetch_round + found->second.period - 1});
+      }
+    }
+  }
+  std::ranges::sort(releases, {}, &Release::page);
+  forget_stale_patterns(round);
+  return releases;
+}
+
+// This also ends the record of a copy that was evicted, or that became an owned page.
+void CopyPatterns::forget_stale_patterns(uint64_t round) {
+  if (round >= purge_round_) {
+    purge_round_ = round + kMaxPeriod;
+    absl::erase_if(patterns_, [round](const auto& entry) { return entry.second.fetch_round + kMaxPeriod < round; });
+  }
+}
+
+}  // namespace floe

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/pages.h"
+
+namespace floe {
+
+/// Learns, for one job on one node, which remote pages its tasks read periodically and when their owners rewrite them.
+///
+/// A page is predicted once it has been fetched three times at equal intervals, with an invalidation in between. A
+/// correct prediction causes no fault, and so does a useless one, so each lasts only a number of periods. The page is
+/// then learned again, and the number doubles if the pattern is the same. A pattern that has ended therefore wastes at
+/// most about as many periods as it was useful for.
+class CopyPatterns {
+ public:
+  struct Release {
+    PageIndex page;
+    /// The round at whose end the page should come back.
+    uint64_t push_round;
+  };
+
+  /// A task of `client` faulted, and got a copy of `page`.
+  void record_fetch(PageIndex page, ClientId client, uint64_t round);
+  /// A pushed copy of `page` has arrived for `round`. Returns the client that is expected to read it.
+  std::optional<ClientId> record_push(PageIndex page, uint64_t round);
+  /// The owner has invalidated the copy of `page`.
+  void record_invalidation(PageIndex page, uint64_t round);
+
+  /// Returns, in ascending order, the pages whose owners are expected to write them in the round after `round`.
+  std::vector<Release> take_releases(uint64_t round);
+
+ private:
+  struct Pattern {
+    ClientId client{};
+    uint64_t fetch_round = 0;
+    uint16_t period = 0;
+    /// The rounds from a fetch until the owner's write, or 0 if unknown.
+    uint16_t lifetime = 0;
+    uint16_t remaining_count = 0;  ///< The periods that are still predicted.
+    uint16_t granted_count = 0;    ///< The length of the last prediction.
+    bool has_copy = false;
+  };
+
+  void start_period(PageIndex page, Pattern& pattern, uint64_t round);
+  void forget_stale_patterns(uint64_t round);
+
+  absl::flat_hash_map<PageIndex, Pattern> patterns_;
+  absl::btree_map<uint64_t, std::vector<PageIndex>> pages_by_release_round_;
+  uint64_t purge_round_ = 0;
+};
+
+}  // namespace floe
