@@ -95,6 +95,8 @@ class SimulatedCluster : public AsyncScope {
   Future<Reply> call(NodeId node, const Request& request) {
     return call<Reply>(Connection{node, kOperatorClient}, request);
   }
+  /// `request` has an envelope, and may otherwise be malformed.
+  Future<Packet> call_packet(const Connection& connection, Packet request);
   Future<Buffer> read_memory(const Connection& connection, uint64_t offset, uint64_t size, double timeout_seconds = -1);
   Future<Buffer> read_export(const Connection& connection, const wire::ReadExportRequestT& request) {
     return decode_payload(call_packet(connection, wire::encode(request)));
@@ -105,7 +107,6 @@ class SimulatedCluster : public AsyncScope {
   class NodeProcess;
   static constexpr ClientId kOperatorClient{1};
 
-  Future<Packet> call_packet(const Connection& connection, Packet request);
   static Future<Buffer> decode_payload(Future<Packet> reply);
 
   template <typename Reply>

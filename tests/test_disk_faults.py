@@ -2,13 +2,32 @@
 
 import random
 import shutil
+import signal
+import sys
 
 import pytest
 
-from harness import wait_until
+from harness import get_build_directory, wait_until
 
 NODE_COUNT = 6
 REGION_SIZE = (6 << 20) + 123
+FLOE_UNAVAILABLE = 4
+
+# Reads each page of "data" with floe_read, prints the statuses and saves the pages, then loads from an unreadable one.
+READER_PROGRAM = """
+import ctypes, sys
+library = ctypes.CDLL(sys.argv[1])
+client, region, page = ctypes.c_void_p(), (ctypes.c_size_t * 2)(), ctypes.create_string_buffer(4096)
+assert library.floe_connect(None, ctypes.byref(client)) == 0
+assert library.floe_open_region(client, b"data", ctypes.c_size_t(0), region) == 0
+statuses = []
+with open(sys.argv[2], "wb") as output:
+    for offset in range(0, region[1] - 4096, 4096):
+        statuses.append(library.floe_read(client, ctypes.c_void_p(region[0] + offset), page, ctypes.c_size_t(4096), -1))
+        output.write(page)
+print(*statuses, flush=True)
+ctypes.string_at(region[0] + 4096 * statuses.index(max(statuses)), 1)
+"""
 
 
 def truncate_file(path):
@@ -56,6 +75,12 @@ def damage_disks(cluster, nodes, damage_file):
         for path in sorted(cluster.get_disk_directory(node).rglob("*")):
             if path.is_file():
                 damage_file(path)
+
+
+def corrupt_running_disks(cluster, nodes):
+    cluster.pause_nodes(*nodes)  # No scrub may repair a part of the damage first.
+    damage_disks(cluster, nodes, corrupt_pages)
+    cluster.resume_nodes(*nodes)
 
 
 def copy_disk(source, destination):
@@ -123,7 +148,7 @@ def test_two_damaged_disks_are_read_around_and_repaired(cluster, damage_file):
 def test_scrub_repairs_pages_that_no_one_reads(cluster):
     create_saved_cluster(cluster)
     cluster.power_on()
-    damage_disks(cluster, [2], corrupt_pages)
+    corrupt_running_disks(cluster, [2])
     log_path = cluster.get_node_directory(2) / "log"
     wait_until(lambda: "the scrub found damage" in log_path.read_text(), "the scrub reads the corrupt fragments")
     wait_until_repaired(cluster)
@@ -135,13 +160,24 @@ def test_verify_names_the_damaged_disk(cluster):
     cluster.run("checkpoint")
     report = cluster.run_json("verify")
     assert (report["restorable"], report["redundancy"], report["problems"]) == (True, 2, [])
-    cluster.pause_nodes(4)  # Its scrub must not repair a part of the damage first.
-    damage_disks(cluster, [4], corrupt_pages)
-    cluster.resume_nodes(4)
+    corrupt_running_disks(cluster, [4])
     report = cluster.run_json("verify")
     assert (report["restorable"], report["redundancy"]) == (True, 1)
     assert report["damaged_fragment_count"] > 0
     assert all(problem.startswith("node 4: ") and "corrupt" in problem for problem in report["problems"])
+
+
+def test_failed_syncs_count_for_nothing(cluster, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(get_build_directory() / "lib/libfailing_sync.so"))
+        cluster.create(NODE_COUNT, checkpoint_interval="off")
+    for node in (0, 3):
+        (cluster.get_node_directory(node) / "fail-syncs").touch()
+    import_region(cluster, "data")
+    freeze_and_cut_power(cluster)
+    assert "Input/output error" in (cluster.get_node_directory(3) / "log").read_text()
+    damage_disks(cluster, [0, 3], delete_fragment_file)  # Nothing that they were given is durable.
+    check_loss_of_other_disks(cluster, [1, 4], "data")
 
 
 def test_old_copies_of_two_disks_catch_up(cluster, tmp_path):
@@ -198,15 +234,28 @@ def test_failed_power_on_names_three_lost_disks_and_loses_nothing(cluster, tmp_p
     wait_until_repaired(cluster)
 
 
+def test_client_gets_an_error_or_sigbus_for_a_lost_page(cluster, tmp_path):
+    create_saved_cluster(cluster)
+    cluster.power_on()
+    corrupt_running_disks(cluster, [1, 2, 4])
+    library_path = get_build_directory() / "lib/libfloe.so"
+    reader = cluster.start_client(0, sys.executable, "-c", READER_PROGRAM, library_path, tmp_path / "pages")
+    output, errors = reader.communicate()
+    assert reader.returncode == -signal.SIGBUS, errors
+    statuses = [int(word) for word in output.split()]
+    assert set(statuses) - {0} == {FLOE_UNAVAILABLE}
+    pages, expected_pages = (tmp_path / "pages").read_bytes(), random.Random("data").randbytes(REGION_SIZE)
+    for offset, status in zip(range(0, len(pages), 4096), statuses):
+        assert status != 0 or pages[offset:offset + 4096] == expected_pages[offset:offset + 4096]
+
+
 def test_pages_that_are_corrupt_on_three_disks_are_never_served(cluster, tmp_path):
     nodes = [1, 2, 4]
     create_saved_cluster(cluster)
     cluster.power_on()
     for node in nodes:
         copy_disk(cluster.get_disk_directory(node), tmp_path / str(node))
-    cluster.pause_nodes(*nodes)
-    damage_disks(cluster, nodes, corrupt_pages)
-    cluster.resume_nodes(*nodes)
+    corrupt_running_disks(cluster, nodes)
 
     assert "too few readable fragments" in cluster.run("export", "data", tmp_path / "output", exit_code=1).stderr
     assert not (tmp_path / "output").exists()

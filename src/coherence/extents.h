@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/pages.h"
+#include "base/result.h"
 #include "wire/extents.fbs.h"
 
 namespace floe {
@@ -17,6 +18,18 @@ PageRun get_run(const Extent& extent) {
 
 /// Whether `run` is a non-empty part of one chunk of the space, as every coherence message requires.
 bool is_inside_chunk(PageRun run);
+
+/// Fails with kInvalidArgument unless each extent is inside a chunk.
+template <typename Extent>
+Result<> validate_extents(const std::vector<Extent>& extents) {
+  for (const Extent& extent : extents) {
+    if (!is_inside_chunk(get_run(extent))) {
+      return make_error(ErrorCode::kInvalidArgument, "malformed extent of {} pages from page {}", extent.page_count(),
+                        extent.first_page());
+    }
+  }
+  return Ok{};
+}
 
 /// Returns the location of the page at `page_offset` in an extent that starts at `first`. Zero pages have none.
 wire::Location get_page_location(const wire::Location& first, uint64_t page_offset);

@@ -11,17 +11,6 @@ namespace {
 
 constexpr Duration kHandoverTimeout = 60s;
 
-template <typename Extent>
-Result<> validate_extents(const std::vector<Extent>& extents) {
-  for (const Extent& extent : extents) {
-    if (!is_inside_chunk(get_run(extent))) {
-      return make_error(ErrorCode::kInvalidArgument, "malformed extent of {} pages from page {}", extent.page_count(),
-                        extent.first_page());
-    }
-  }
-  return Ok{};
-}
-
 }  // namespace
 
 Reassignment::Reassignment(wire::Router& router, Generation generation, const HomeMap& homes, LocalPages& pages,

@@ -3,6 +3,29 @@
 #include "base/probe.h"
 
 namespace floe {
+namespace {
+
+/// Whether `grant` is for a prefix of `requested_run`, and its payload has the size that it states.
+bool is_valid_grant(const wire::WithPayload<wire::ReadGrantT>& grant, PageRun requested_run) {
+  const PageRun run = get_message_run(grant.message);
+  return run.count <= requested_run.count && (grant.payload.empty() || grant.payload.size() == run.get_byte_count());
+}
+
+bool is_valid_grant(const wire::WithPayload<wire::OwnershipGrantT>& grant, PageRun requested_run) {
+  PageIndex next_page = requested_run.first;
+  size_t payload_size = 0;
+  for (const wire::GrantedExtent& extent : grant.message.extents) {
+    const PageRun part = get_run(extent.pages());
+    if (part.first != next_page || part.count == 0 || part.count > requested_run.end() - next_page) {
+      return false;
+    }
+    next_page = part.end();
+    payload_size += extent.has_data() ? part.get_byte_count() : 0;
+  }
+  return next_page != requested_run.first && payload_size == grant.payload.size();
+}
+
+}  // namespace
 
 Requester::Requester(wire::Router& router, Generation generation, const HomeMap& homes, LocalPages& pages,
                      FrameCache& cache, Writeback& writeback, Directory& directory)
@@ -12,20 +35,23 @@ Requester::Requester(wire::Router& router, Generation generation, const HomeMap&
       cache_(cache),
       writeback_(writeback),
       directory_(directory) {
-  const auto is_expected = [this](NodeId sender, PageIndex first_page) {
-    if (!open_requests_.contains(first_page)) {
-      spdlog::warn("dropped a grant of page {} from node {}: no request is open", first_page, sender);
+  const auto is_expected = [this](NodeId sender, const auto& grant, Awaiting awaiting) {
+    const PageIndex first_page = grant.message.first_page;
+    const auto request = open_requests_.find(first_page);
+    if (request == open_requests_.end() || pages_.table[first_page].awaiting != awaiting ||
+        !is_valid_grant(grant, request->second.run)) {
+      spdlog::warn("dropped a grant of page {} from node {}: it matches no open request", first_page, sender);
       return false;
     }
     return true;
   };
   messenger_.receive<wire::WithPayload<wire::ReadGrantT>>([this, is_expected](NodeId sender, const auto& grant) {
-    if (is_expected(sender, grant.message.first_page)) {
+    if (is_expected(sender, grant, Awaiting::kReadGrant)) {
       install_copies(sender, grant);
     }
   });
   messenger_.receive<wire::WithPayload<wire::OwnershipGrantT>>([this, is_expected](NodeId sender, const auto& grant) {
-    if (is_expected(sender, grant.message.first_page)) {
+    if (is_expected(sender, grant, Awaiting::kOwnershipGrant)) {
       install_ownership(grant);
     }
   });
@@ -125,7 +151,6 @@ void Requester::count_completion(Access access) {
 void Requester::install_copies(NodeId owner, const wire::WithPayload<wire::ReadGrantT>& grant) {
   const PageRun run = get_message_run(grant.message);
   const PageRun requested_run = close_request(run.first, Awaiting::kReadGrant);
-  FLOE_CHECK(run.count <= requested_run.count, "page {}", run.first);
   if (run.count > 0) {
     cache_.install(run, grant.payload.span());
   }
@@ -151,7 +176,6 @@ void Requester::install_ownership(const wire::WithPayload<wire::OwnershipGrantT>
   size_t payload_offset = 0;
   for (const wire::GrantedExtent& extent : grant.message.extents) {
     const PageRun part = get_run(extent.pages());
-    FLOE_CHECK(part.first == run.end() && part.count <= requested_run.count - run.count, "page {}", part.first);
     run.count += part.count;
     if (extent.has_data()) {
       cache_.install(part, grant.payload.slice(payload_offset, part.get_byte_count()).span());

@@ -5,7 +5,8 @@
 #include <array>
 #include <cstring>
 
-#include "store/placement.h"
+#include "coherence/extents.h"
+#include "control/record_validation.h"
 #include "wire/codec.h"
 
 namespace floe {
@@ -30,16 +31,6 @@ Error make_version_error(std::string_view what, uint32_t format_version) {
 
 }  // namespace
 
-Result<> validate_record(const wire::ClusterRecordT& record) {
-  if (record.placement) {
-    return validate_placement(*record.placement);
-  }
-  if (record.generation != 0) {
-    return make_error(ErrorCode::kDataLoss, "generation {} has no placement map", record.generation);
-  }
-  return Ok{};
-}
-
 Buffer encode_seal(const wire::SealT& seal) {
   const Buffer body = wire::serialize(seal);
   const SealHeader header{.checksum = compute_checksum(kCutFormatVersion, body.span())};
@@ -62,7 +53,11 @@ Result<wire::SealT> decode_seal(const Buffer& bytes) {
   if (header.format_version != kCutFormatVersion) {
     return make_version_error("seal", header.format_version);
   }
-  return wire::deserialize<wire::SealT>(body);
+  Result<wire::SealT> seal = wire::deserialize<wire::SealT>(body);
+  if (seal && seal->record) {
+    FLOE_RETURN_IF_ERROR(validate_record(*seal->record));
+  }
+  return seal;
 }
 
 Future<wire::CutRootT> read_cut_root(Store& store, wire::BlobT blob) {
@@ -74,6 +69,7 @@ Future<wire::CutRootT> read_cut_root(Store& store, wire::BlobT blob) {
   if (root.format_version != kCutFormatVersion) {
     co_return make_version_error("cut", root.format_version);
   }
+  co_await validate_regions(root.regions);
   co_return std::move(root);
 }
 
@@ -83,7 +79,10 @@ Future<wire::ManifestT> read_manifest(Store& store, wire::ManifestReferenceT ref
     co_return make_error(bytes.error().code, "the manifest of node {} is unreadable: {}", reference.node,
                          bytes.error().message);
   }
-  co_return wire::deserialize<wire::ManifestT>(bytes->span());
+  wire::ManifestT manifest = co_await wire::deserialize<wire::ManifestT>(bytes->span());
+  co_await validate_extents(manifest.owned);
+  co_await validate_extents(manifest.directory);
+  co_return std::move(manifest);
 }
 
 }  // namespace floe

@@ -14,9 +14,6 @@ inline constexpr uint32_t kCutFormatVersion = 1;
 
 inline constexpr const char* kSealFileName = "seal";
 
-/// Checks a record from a disk or from another node, so that no later use of it can abort.
-Result<> validate_record(const wire::ClusterRecordT& record);
-
 Buffer encode_seal(const wire::SealT& seal);
 /// Fails with kDataLoss if `bytes` are damaged, and with kInvalidArgument if they have another format version.
 Result<wire::SealT> decode_seal(const Buffer& bytes);

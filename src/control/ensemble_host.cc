@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "control/record_validation.h"
 #include "control/timing.h"
 
 namespace floe {
@@ -87,6 +88,7 @@ Future<StoredRecord> EnsembleHost::read_record(uint64_t ensemble_id) {
   }
   const Buffer aligned = Buffer::copy_from(stored.value.span());
   ClusterRecord record = co_await wire::deserialize<ClusterRecord>(aligned.span());
+  co_await validate_record(record);
   co_return StoredRecord{std::move(record), stored.revision};
 }
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "control/cut_format.h"
+#include "control/record_validation.h"
 
 namespace floe {
 namespace {
@@ -49,14 +50,11 @@ Future<> Replica::open() {
   messenger_.serve<wire::FetchRecordRequestT>(
       [this](NodeId /*sender*/, auto /*request*/) -> Future<ClusterRecord> { return get_record(); });
   messenger_.serve<wire::PublishRequestT>([this](NodeId sender, wire::PublishRequestT request) -> Future<> {
-    FLOE_RETURN_IF_ERROR(record_leader_contact(sender, request.record->term));
-    adopt(std::move(*request.record));
+    FLOE_RETURN_IF_ERROR(adopt_from_leader(sender, std::move(*request.record)));
     return write_seal();
   });
   messenger_.serve<wire::SyncRecordRequestT>([this](NodeId sender, wire::SyncRecordRequestT request) -> Future<> {
-    FLOE_RETURN_IF_ERROR(record_leader_contact(sender, request.record->term));
-    adopt(std::move(*request.record));
-    return Ok{};
+    return adopt_from_leader(sender, std::move(*request.record));
   });
   co_return Ok{};
 }
@@ -71,12 +69,22 @@ bool Replica::has_detached() const {
   return member != nullptr && member->state == wire::MemberState::kDetached;
 }
 
+Result<> Replica::adopt_from_leader(NodeId sender, ClusterRecord record) {
+  if (record.leader != sender) {
+    return make_error(ErrorCode::kInvalidArgument, "node {} sent a record whose leader is node {}", sender,
+                      record.leader);
+  }
+  FLOE_RETURN_IF_ERROR(record_leader_contact(sender, record.term));
+  adopt(std::move(record));
+  return Ok{};
+}
+
 void Replica::adopt(ClusterRecord record) {
   if (std::pair(record.term, record.version) <= std::pair(get_record().term, get_record().version)) {
     return;
   }
   if (const Result<> validity = validate_record(record); !validity) {
-    spdlog::error("ignoring version {} of the cluster record: {}", record.version, validity.error().message);
+    spdlog::error("ignored a record: {}", validity.error().message);
     return;
   }
   for (const auto& member : record.members) {

@@ -54,6 +54,7 @@ class Replica : public AsyncScope {
   NodeId get_leader() const { return leader_; }
 
  private:
+  Result<> adopt_from_leader(NodeId sender, ClusterRecord record);
   Future<> fetch_record(NodeId leader);
 
   wire::Messenger messenger_;

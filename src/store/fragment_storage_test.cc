@@ -96,6 +96,13 @@ TEST_F(FragmentStorageTest, DamageLosesOnlyTheAffectedFragments) {
   EXPECT_EQ(count_intact_fragments(40), 40 - 3 - 8);
 }
 
+TEST_F(FragmentStorageTest, TruncationInThePaddingOfAHeaderLosesOnlyItsBatch) {
+  ASSERT_TRUE(append_fragments(0, 2));
+  disk.truncate(get_segment_name(1), kPageSize + kFragmentSize + 3000);
+  ASSERT_TRUE(reopen_storage());
+  EXPECT_EQ(count_intact_fragments(2), 1);
+}
+
 TEST_F(FragmentStorageTest, UnknownFormatVersionIsRefusedByName) {
   ASSERT_TRUE(scheduler.run_until_ready(disk.replace_file(get_index_name(1), encode_index(1, {}, 99))));
   const Result<> result = reopen_storage();
