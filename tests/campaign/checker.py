@@ -34,12 +34,12 @@ def check_statuses(history: History) -> list[Violation]:
 
 def check_provenance(history: History) -> list[Violation]:
     """Every nonzero tag that a read saw is from a write to that register that was not refused."""
-    writes = history.operations[is_write(history.operations)]
-    writes = writes[np.argsort(writes["written"])]
-    reads = history.operations[is_observation(history.operations) & (history.operations["observed"] != 0)]
+    writes = history.operations.compress(is_write(history.operations))
+    writes = writes.take(np.argsort(writes["written"]))
+    reads = history.operations.compress(is_observation(history.operations) & (history.operations["observed"] != 0))
     indexes = find_indexes(np.ascontiguousarray(writes["written"]), reads["observed"])
     violations = report_operations("unwritten-value", reads[indexes < 0])
-    reads, indexes = reads[indexes >= 0], indexes[indexes >= 0]
+    reads, indexes = reads.compress(indexes >= 0), indexes[indexes >= 0]
     is_refused = writes["status"][indexes] == Status.UNAVAILABLE
     return [
         *violations,
@@ -49,7 +49,7 @@ def check_provenance(history: History) -> list[Violation]:
 
 
 def check_freezes(history: History) -> list[Violation]:
-    writes = history.operations[is_write(history.operations) & is_successful(history.operations)]
+    writes = history.operations.compress(is_write(history.operations) & is_successful(history.operations))
     violations = []
     for freeze in history.list_events("freeze"):
         if freeze.result == "completed":
@@ -64,7 +64,7 @@ def check_detaches(history: History) -> list[Violation]:
     violations = []
     for detach in history.list_events("detach"):
         operations = history.operations[np.isin(history.operations["node"], detach.nodes)]
-        operations = operations[is_successful(operations) & (operations["start"] > detach.end)]
+        operations = operations.compress(is_successful(operations) & (operations["start"] > detach.end))
         for node in detach.nodes:
             joins = [join for join in history.list_events("join") if node in join.nodes]
             join_time = History(operations, joins).find_next_start(detach.end, "join")

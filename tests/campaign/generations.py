@@ -46,14 +46,14 @@ def list_generations(history: History) -> list[Generation]:
     generations: list[Generation] = []
     previous_begin = last_write_start = 0
     for number in sorted(reported.union(np.unique(history.operations["generation"]).tolist())):
-        operations = history.operations[history.operations["generation"] == number]
+        operations = history.operations.compress(history.operations["generation"] == number)
         registers = Registers(operations, history.events[0].key_count)
         latest_begin = int(operations["start"].min(initial=INFINITY))
         restore = find_restore(history, number, previous_begin, latest_begin)
         if restore and restore.generation:
             latest_begin = min(latest_begin, restore.end)
         earliest_begin = restore.start if restore else max(previous_begin, last_write_start)
-        operations = operations[is_successful(operations)]
+        operations = operations.compress(is_successful(operations))
         generations.append(Generation(number, operations, registers, restore, earliest_begin, latest_begin))
         previous_begin, last_write_start = latest_begin, int(operations["start"][is_write(operations)].max(initial=0))
     return generations

@@ -18,7 +18,7 @@ SECOND = 10**9
 # The times of a loaded history are nanoseconds between 0 and INFINITY, both exclusive.
 INFINITY = 2**47 - 1
 
-# The layout of Operation in operation_log.h.
+# The layout of Operation in operation_log.h. For large selections, `compress` and `take` are much faster than indexing.
 FIELDS = [
     ("start", "<i8"),
     ("end", "<i8"),

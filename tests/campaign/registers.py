@@ -45,10 +45,10 @@ class Registers:
     """The versions of one generation. Version `key` is that key's initial value, and the writes follow in tag order."""
 
     def __init__(self, operations: Array, key_count: int) -> None:
-        writes = operations[is_write(operations) & (operations["status"] != Status.UNAVAILABLE)]
-        self._writes = writes = writes[np.argsort(writes["written"])]
+        writes = operations.compress(is_write(operations) & (operations["status"] != Status.UNAVAILABLE))
+        self._writes = writes = writes.take(np.argsort(writes["written"]))
         self._tags = np.ascontiguousarray(writes["written"])
-        self._reads = reads = operations[is_observation(operations)]
+        self._reads = reads = operations.compress(is_observation(operations))
         self._key_count = key_count
         self._read_versions = self._find_versions(reads["key"], reads["observed"])
 
@@ -63,7 +63,7 @@ class Registers:
 
         # The tag of each key when the generation began, as far as it was observed.
         self.initial_state = np.full(key_count, UNKNOWN_TAG)
-        initial_reads = reads[self._read_versions < key_count]
+        initial_reads = reads.compress(self._read_versions < key_count)
         self._initial_conflict = merge_states(self.initial_state, initial_reads["key"], initial_reads["observed"])
 
     def _find_versions(self, keys: Array, tags: Array) -> Array:
@@ -74,7 +74,7 @@ class Registers:
         """Computes each version's chain, its depth in it, and the last start among the versions before it there."""
         versions = np.arange(len(self._keys))
         is_exchange = self._reads["kind"] == Kind.EXCHANGE
-        exchanges = self._reads[is_exchange]
+        exchanges = self._reads.compress(is_exchange)
         self._exchanged_versions = self._read_versions[is_exchange]
         ancestors = versions.copy()
         ancestors[self._find_versions(exchanges["key"], exchanges["written"])] = self._exchanged_versions

@@ -1,0 +1,49 @@
+# The fault campaign and its checker
+
+## The problem
+
+The simulator's oracles were written with the system and see its insides. They cannot check the real mapping, leases,
+sockets or etcd, and they share their author's reading of the promises. This recorder and checker were designed from the
+interface and the design documents alone, by a model that had not read `src/`. `docs/fault-campaign.md` lists the
+promises, each with the rule that checks it.
+
+## Decisions
+
+**Unique tags instead of a search.** Checking linearizability in general needs a search over orders. If every write is
+unique, each read names its write, and the check reduces to comparing intervals (the approach of Gibbons and Korach for
+registers, rederived here, with exchanges added as chains). No search-based checker was tried. The interval check takes
+1.1 to 2.7 s for real histories of 0.8 to 1.3 million operations, and 13 s of CPU for a synthetic one of 5 million in
+one generation (load average 80 to 110 on 32 cores). Replacing boolean indexing with `compress` took that from 16 s,
+which is within the noise of that machine.
+
+**The cut check is exact.** A restored state is valid if reading every register at one instant T keeps the history
+linearizable. Each register bounds T from below and above and excludes some intervals, and the intersection must meet
+the command's interval. Checking each register by itself would accept a causally consistent cut, which the third promise
+forbids. Both checks are compared with an exhaustive search on 5,000 random histories, and 35 planted violations show
+that each rule can fail.
+
+**The restored state comes from the clients.** Every recorder reads all registers before it writes, so the first scan
+of a generation sees the whole state. `floe export --cut` is checked as well, but relying on it would not test what a
+restore maps.
+
+**A generation that no recorded restore explains is automatic**, and must equal the final state of its predecessor.
+
+**Blocks and words are separate registers on the same page.** `floe_write` is atomic only against other calls, so a
+plain load of the same bytes may legally see half of it.
+
+**Two `pwrite` calls an operation.** The entry exists before the operation starts, so a write that SIGKILL or SIGBUS
+interrupts is in the history with an unknown outcome. A mapped log would be faster but needs a capacity.
+
+## What went wrong
+
+- The first partitions matched only node addresses and passed. `ss` then showed 54 etcd sockets on 127.0.0.1: etcd's
+  peers had never been cut off. The rules now also drop those connections by their owning process.
+- The first kill scenario waited for `floe up --node` before it restored. In a degraded cluster that command waits for
+  the restore, so both now run concurrently.
+
+## Findings
+
+- Before leases existed, `fencing` reported `unfenced-client`: a client that had been paused with its node had stores
+  acknowledged 1.7 s after `floe restore --without` returned. The same seed passes with leases.
+- `rollback` stayed degraded although only a job had written since a cut that held it. The first guess, that plain reads
+  counted as writes, was wrong: it needs no plain client. Only the first cut that holds a job is affected.
