@@ -71,6 +71,21 @@ def test_killed_nodes_roll_a_job_back(cluster, nodes):
     wait_until(has_five_controllers, "the controllers are replaced")
 
 
+def test_job_can_be_rolled_back_only_to_a_cut_that_holds_it(cluster):
+    cluster.create(6, node_timeout=f"{NODE_TIMEOUT_SECONDS}s", checkpoint_interval="off")
+    cluster.run("checkpoint")
+    start_job(cluster)
+    cluster.pause_nodes(5)
+    wait_for_state(cluster, "degraded", 1)
+    cluster.resume_nodes(5)
+    wait_for_state(cluster, "running", 1)
+
+    cluster.run("checkpoint")
+    cluster.kill_nodes(5)
+    wait_for_state(cluster, "running", 2)
+    check_job_result(cluster, 3)
+
+
 def test_node_that_wakes_after_the_rollback_joins_again(cluster):
     create_cluster(cluster)
     start_job(cluster)

@@ -59,6 +59,14 @@ Result<wire::StoredCutT> select_cut(const ClusterRecord& record, CutId cut) {
                     fmt::join(retained_ids, ", "));
 }
 
+bool can_resume_job(const ClusterRecord& record, uint64_t job_id) {
+  const wire::StoredCutT* cut = find_cut(record, record.base_cut);
+  return cut != nullptr && std::ranges::any_of(cut->jobs, [job_id](const auto& job) {
+           return job->id == job_id &&
+                  (job->state == wire::JobState::kRunning || job->state == wire::JobState::kPaused);
+         });
+}
+
 std::vector<NodeId> list_attached_nodes(const ClusterRecord& record) {
   return list_members(record, [](const auto& member) { return member.state != wire::MemberState::kDetached; });
 }

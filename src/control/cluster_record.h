@@ -24,6 +24,9 @@ CutId get_last_cut(const ClusterRecord& record);
 /// Returns the retained cut `cut`, or the last completed one for kNoCut, or an error that lists the retained cuts.
 Result<wire::StoredCutT> select_cut(const ClusterRecord& record, CutId cut);
 
+/// Whether a restore of the base cut would let the job run again.
+bool can_resume_job(const ClusterRecord& record, uint64_t job_id);
+
 /// Returns the ids, in ascending order, of the members that satisfy `predicate`.
 template <typename Predicate>
 std::vector<NodeId> list_members(const ClusterRecord& record, Predicate predicate) {

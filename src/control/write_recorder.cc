@@ -13,11 +13,13 @@ WriteRecorder::WriteRecorder(wire::Router& router, Generation generation, const 
       cut_epoch_(replica.get_record().epoch) {}
 
 bool WriteRecorder::may_write(ClientId client) {
-  if (recorded_epoch_ >= cut_epoch_ || is_recomputable(client)) {
+  const auto found = job_by_client_.find(client);
+  const uint64_t job_id = found == job_by_client_.end() ? 0 : found->second;
+  if ((job_id != 0 && can_resume_job(replica_.get_record(), job_id)) || recorded_epoch_by_job_[job_id] >= cut_epoch_) {
     return true;
   }
   if (!is_recording_) {
-    record_write().detach();
+    record_write(job_id).detach();
   }
   return false;
 }
@@ -29,22 +31,13 @@ Future<> WriteRecorder::wait_until_writable(ClientId client) {
   co_return Ok{};
 }
 
-bool WriteRecorder::is_recomputable(ClientId client) const {
-  const auto job_id = job_by_client_.find(client);
-  const wire::StoredCutT* cut = find_cut(replica_.get_record(), replica_.get_record().base_cut);
-  return job_id != job_by_client_.end() && cut != nullptr && std::ranges::any_of(cut->jobs, [&](const auto& job) {
-           return job->id == job_id->second &&
-                  (job->state == wire::JobState::kRunning || job->state == wire::JobState::kPaused);
-         });
-}
-
-Future<> WriteRecorder::record_write() {
+Future<> WriteRecorder::record_write(uint64_t job_id) {
   count_probe<"control.plain_write_recorded">();
   is_recording_ = true;
-  const wire::RecordWriteRequestT request{.epoch = cut_epoch_};
+  const wire::RecordWriteRequestT request{.epoch = cut_epoch_, .job_id = job_id};
   const Result<> result = co_await messenger_.call(replica_.get_leader(), request, kAnswerTimeout).as_result();
   if (result) {
-    recorded_epoch_ = request.epoch;
+    recorded_epoch_by_job_[job_id] = request.epoch;
   } else {
     co_await sleep_for(clock_, kRetryDelay);
   }

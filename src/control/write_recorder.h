@@ -27,8 +27,7 @@ class WriteRecorder : public AsyncScope {
   Future<> wait_until_writable(ClientId client);
 
  private:
-  bool is_recomputable(ClientId client) const;
-  Future<> record_write();
+  Future<> record_write(uint64_t job_id);
 
   Clock& clock_;
   wire::Messenger messenger_;
@@ -36,7 +35,7 @@ class WriteRecorder : public AsyncScope {
   Callback on_recorded_;
   absl::flat_hash_map<ClientId, uint64_t> job_by_client_;
   Epoch cut_epoch_;
-  Epoch recorded_epoch_ = 0;
+  absl::flat_hash_map<uint64_t, Epoch> recorded_epoch_by_job_;
   bool is_recording_ = false;
   Condition recorded_;
 };

@@ -10,9 +10,34 @@
 namespace floe {
 namespace {
 
-bool has_plain_writes(const ClusterRecord& record) {
+bool is_after_base_cut(const ClusterRecord& record, Epoch epoch) {
   const wire::StoredCutT* cut = find_cut(record, record.base_cut);
-  return record.plain_write_epoch != 0 && (cut == nullptr || record.plain_write_epoch >= cut->epoch);
+  return epoch != 0 && (cut == nullptr || epoch >= cut->epoch);
+}
+
+// A job writes while the first cut that holds it is being flushed, so that is decided only now.
+bool has_plain_writes(const ClusterRecord& record) {
+  return is_after_base_cut(record, record.plain_write_epoch) ||
+         std::ranges::any_of(record.job_writes, [&](const wire::JobWrite& write) {
+           return is_after_base_cut(record, write.epoch()) && !can_resume_job(record, write.job_id());
+         });
+}
+
+Result<> add_write(ClusterRecord& record, const wire::RecordWriteRequestT& request) {
+  if (request.job_id == 0) {
+    record.plain_write_epoch = std::max(record.plain_write_epoch, request.epoch);
+    return Ok{};
+  }
+  const auto is_covering = [&](const wire::JobWrite& write) {
+    return write.job_id() == request.job_id && write.epoch() >= request.epoch;
+  };
+  if (std::ranges::none_of(record.job_writes, is_covering)) {
+    std::erase_if(record.job_writes, [&](const wire::JobWrite& write) {
+      return write.job_id() == request.job_id || !is_after_base_cut(record, write.epoch());
+    });
+    record.job_writes.emplace_back(request.job_id, request.epoch);
+  }
+  return Ok{};
 }
 
 bool may_be_reader(const LeaderContext& context, NodeId node) {
@@ -60,7 +85,7 @@ FailurePolicy::FailurePolicy(const LeaderContext& context, StopController& stops
       roll_back_(std::move(roll_back)),
       messenger_(context.router, context.get_record().generation) {
   messenger_.serve<wire::RecordWriteRequestT>(
-      [this](NodeId /*sender*/, auto request) { return record_write(request.epoch); });
+      [this](NodeId /*sender*/, auto request) { return record_write(request); });
 }
 
 Future<> FailurePolicy::run() {
@@ -85,19 +110,17 @@ Future<> FailurePolicy::run() {
   }
 }
 
-Future<> FailurePolicy::record_write(Epoch epoch) {
+Future<> FailurePolicy::record_write(wire::RecordWriteRequestT request) {
   if (is_rolling_back_) {
     co_return make_error(ErrorCode::kUnavailable, "the space is being rolled back");
   }
-  RecordWriter::Mutation raise_epoch = [epoch](ClusterRecord& record) -> Result<> {
-    record.plain_write_epoch = std::max(record.plain_write_epoch, epoch);
-    return Ok{};
-  };
-  co_await context_.writer.update(std::move(raise_epoch));
-  // Should the ensemble be lost, the seals must at least show that the generation has plain writers.
-  if (!is_plain_write_sealed_) {
+  RecordWriter::Mutation add = [request](ClusterRecord& record) { return add_write(record, request); };
+  co_await context_.writer.update(std::move(add));
+  // Should the ensemble be lost, the seals must at least show that the generation has plain writers. Sealing their
+  // every write would stall them after each checkpoint.
+  if (request.job_id != 0 || !is_plain_write_sealed_) {
     co_await context_.broadcaster.publish();
-    is_plain_write_sealed_ = true;
+    is_plain_write_sealed_ = is_plain_write_sealed_ || request.job_id == 0;
   }
   co_return Ok{};
 }

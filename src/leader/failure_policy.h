@@ -21,7 +21,7 @@ class FailurePolicy : public AsyncScope {
   Future<> run();
 
  private:
-  Future<> record_write(Epoch epoch);
+  Future<> record_write(wire::RecordWriteRequestT request);
   /// Does nothing unless every one of `nodes` is known to have had no page, directory entry, fragment or task.
   Future<> drop_readers(std::vector<NodeId> nodes);
   Future<> roll_back_if_safe();

@@ -119,6 +119,7 @@ Future<> Restore::begin_generation() {
     record.base_cut = cut == kNoCut ? get_last_cut(record) : cut;
     record.preparing_cut = kNoCut;
     record.plain_write_epoch = 0;
+    record.job_writes.clear();
     record.is_alarmed = record.is_reassigning = false;
     record.departing_nodes.clear();
     record.regions.clear();
