@@ -1,3 +1,4 @@
+#!/usr/bin/python3
 """Measures the time from an unannounced kill of one node under floe-ocean until the model steps again."""
 
 import argparse

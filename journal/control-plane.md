@@ -1,0 +1,55 @@
+# The control plane
+
+**Problem.** A cut that was reported must be found after a power cut in which any two disks, the controllers' included,
+come back empty or old. Thirty nodes, every controller among them, must be able to leave at once.
+
+**Prior work.** Vertical Paxos and stoppable state machines: reconfigure by stopping one replicated machine and starting
+the next from its state. Kubernetes-style controllers: compare the state with the goal, take one step, repeat.
+
+## etcd's data is never reused
+
+The plan was to restart the members, repair wiped ones through etcd's membership calls, and rebuild from seals only as a
+last resort. That is three paths, and the rare one matters most. A member with an old disk can also form a majority that
+has forgotten a cut.
+
+Every reported state is sealed on all nodes anyway. So a power-on always runs the first phase of Paxos over the nodes,
+takes the newest seal and forms a new ensemble. A change of controllers does the same under a compare-and-swap in the old
+one. No member ever votes with old data, and the membership calls are not used. A new ensemble serves in 0.3 s
+(etcd.md).
+
+Promises were volatile in the first sketch. Two formations could then pick the same round, and one that had reached a
+single disk could later outrank weeks of the other. They are now synced in the seal.
+
+## Elections without etcd leases
+
+An etcd lease needs a write or a stream for each renewal, and would have to be simulated. Controllers watch the heartbeats
+and raise the term by compare-and-swap. They first ask each other, so that one that wakes from a pause does not depose a
+healthy leader.
+
+## Leases
+
+| Option | Verdict |
+|---|---|
+| A heartbeat renews the lease | Wrong: it may have waited in a socket during the pause. |
+| A heartbeat confirms an earlier reply | Needs three rounds to exclude a deposed leader, and one silent node delays everyone's. |
+| The node asks, and the leader confirms its term with a read of etcd | Chosen. One read serves all waiting requests. |
+
+For the fence, a watchdog thread loses the race after SIGCONT, and io_uring's workers are stopped with the process. A
+timer signal on each thread runs first. Blocking in its handler would also stall threads that only wait in `floe_read`
+with a timeout, so the handler drops the page table entries and returns. The node can be stopped between testing its lease
+and installing an entry, so its own timer empties the argument of that call.
+
+## What went wrong
+
+- After three controllers restarted, the lowest of them formed the leader. It had no part in the running generation, so
+  nothing led it. Nodes with memory now go first.
+- With checkpoints off, a job wrote while the first cut that held it was being flushed. That was recorded as a write that
+  cannot be recomputed, and the next failure left the cluster degraded. The fault campaign found it. Such writes are now
+  recorded by job, and judged when a node is lost.
+- GCC 12 passes the object of a member coroutine to the promise's constructor as a reference to a reference. Three natural
+  signatures silently did not match, so coroutines outlived their objects. A unit test caught it.
+
+## Not built
+
+A dead home's directory could be rebuilt from the owner tables, which would let any node that only read be dropped. Its
+open transfers and untouched pages make that hard to get right, so only nodes that are no home are dropped.
