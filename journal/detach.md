@@ -52,7 +52,9 @@ need the departing node's capture to outlive the node. Restarting loses little, 
 limited to battery nodes and near deadlines, so that a rolling replacement cannot starve checkpoints.
 
 **A detach's migration yields only to cuts.** It used to idle eight times as long as it worked whenever any flush was
-active, which includes the detach's own drain, so the two ran one after the other.
+active, which includes the detach's own drain, so the two ran one after the other. With 4 of 32 nodes leaving, this took
+the time from 5.66 and 6.09 s to 4.80-4.93 s (roofline 4.13 s); with all controllers of 24 nodes, from 5.40 s to
+4.02-4.04 s (roofline 3.26 s). The old and the new runs were not alternated.
 
 **SIGTERM goes through the leader.** A node cannot tell alone whether the cluster is going down. The leader waits for
 0.3 s of quiet and freezes if more than half of the nodes are exiting. A failed detach also freezes: a checkpoint would
@@ -64,3 +66,14 @@ exec would be inherited by their children, so libfloe installs a handler that lo
 Replacing all 16 nodes took 1 s for each of the first five joins, then 10 s and 12 s. A new node probed its seeds from
 the lowest id in growing batches, and each batch of departed nodes cost a timeout. It now also asks four nodes spread
 over the list when the first is silent, and takes the first referral.
+All 16 joins then took about 1 s each.
+
+## Open
+
+- At 256 processes on 32 loaded cores, 30 nodes left in 2.28x the roofline, and one write stalled for 1.7 s. The stops
+  of another 256-node run took 62 to 92 ms. Neither figure has been profiled.
+- Holders share one migration, and a successor to the leader may itself be in the next wave. Three overlapping waves
+  therefore ended about 1.5 s apart.
+- With 256 nearly full disks, 30 hot writers filled some holder sets completely and left others half empty. A single full
+  holder then refuses a detach that the total space would admit, and the credit, which counts the median disk's free
+  space, becomes very small. Admission by holder set, and writers that spread further, would help.
