@@ -2,12 +2,14 @@
 
 import argparse
 import sys
+import time
+from collections.abc import Callable
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
 from harness.cluster import LocalCluster  # noqa: E402
-from harness.processes import Argument  # noqa: E402
+from harness.processes import Argument, Value  # noqa: E402
 
 MEGABYTE = 10**6
 MEBIBYTE = 1 << 20
@@ -41,3 +43,10 @@ def get_roofline_seconds(arguments: argparse.Namespace, dirty_sizes: list[int]) 
     link_rate = arguments.network_rate * MEGABYTE if arguments.nodes > 1 else 0
     disk_seconds = amplification * sum(dirty_sizes) / disk_rate if disk_rate else 0
     return float(max(disk_seconds, max(dirty_sizes) / link_rate if link_rate else 0))
+
+
+def time_call(call: Callable[[], Value]) -> tuple[Value, float]:
+    """Returns the result of `call` and its duration in seconds."""
+    start_time = time.monotonic()
+    result = call()
+    return result, time.monotonic() - start_time

@@ -49,9 +49,11 @@ class Writers:
             process.wait(exit_code=None)
         return self.get_counts()
 
-    def verify(self, counts: dict[int, int]) -> None:
+    def verify(self, counts: dict[int, int], **options: Argument) -> None:
         """Asserts that every byte is as after `counts` writes. The write that was in progress may be present too."""
-        readers = {node: start_workload(self.cluster, node, "verify", **self.ranges[node]) for node in counts}
+        readers = {
+            node: start_workload(self.cluster, node, "verify", **self.ranges[node], **options) for node in counts
+        }
         for node, reader in readers.items():
             version = reader.wait()["versions"][0]
             assert version - counts[node] in (0, 1), f"node {node} made {counts[node]} writes, not {version}"
