@@ -1,0 +1,132 @@
+// Orderings of detaches and jobs that a simpler protocol gets wrong.
+#include "sim/scripted_cluster.h"
+
+namespace floe::sim {
+namespace {
+
+using DetachExecution = ScriptedCluster;
+using JobExecution = ScriptedCluster;
+
+/// Late in each step, a task reads its neighbour's page and takes another page from it.
+Future<wire::StepResult> exchange_halos(SimulatedProcess& process, SimulatedTask& task, SimulatedMachine& machine,
+                                        PageIndex first_page) {
+  const ClientThread thread{process.get_client()};
+  co_await sleep_for(machine.clock, 2s);
+  co_await machine.mapping.load(thread, (first_page + 1 - task.get_index()) * kPageSize);
+  co_await machine.mapping.store(thread, (first_page + task.get_index()) * kPageSize, task.get_step_index());
+  co_await machine.mapping.fetch_add(thread, (first_page + 2) * kPageSize, 1);
+  co_return task.get_step_index() == 3 ? wire::StepResult::kDone : wire::StepResult::kNext;
+}
+
+TEST_F(DetachExecution, LeavingNodesTaskFaultsBeforeItsStepEnds) {
+  step = [this](auto& process, auto& task, auto& machine) {
+    return exchange_halos(process, task, machine, first_page);
+  };
+  start_cluster();
+  run_job({kNode3, kNode4});
+  run_for(2500ms);
+  expect_detached(cluster_operator->detach({.nodes = {kNode4}}));
+  EXPECT_EQ(wait_for_job(), wire::JobState::kDone);
+  EXPECT_EQ(load(kNode0, first_page + 2), 8);
+}
+
+TEST_F(DetachExecution, StripeOfAnOldMapArrivesAfterTheCopy) {
+  options.node_count = 6;
+  battery_nodes = {NodeId{5}};  // The writer holds no fragments, so the migration does not wait for its link.
+  start_cluster();
+  const NodeId writer = battery_nodes.front();
+  const PageRun pages{first_page, 48};
+  store_pages(writer, pages, 1);
+  cluster->get_machine(writer).network.set_rate(200'000);
+  get_space(writer).get_writeback().reduce_to(0);
+  run_for(10ms);
+  expect_detached(cluster_operator->detach({.nodes = {kNode4}}));
+  cluster->get_machine(writer).network.set_rate(options.world.network.bytes_per_second);
+  expect_completed(start_cut());
+  EXPECT_EQ(call<wire::VerifyReplyT>(wire::VerifyRequestT{}).redundancy, 2);
+  cycle_power();
+  expect_pages(kNode2, pages, 1);
+  EXPECT_GT(get_probe_count("store.old_layout_refused"), 0);
+}
+
+TEST_F(DetachExecution, FreezeIsRequestedDuringAShardHandover) {
+  start_cluster();
+  for (uint64_t chunk = 0; chunk < kChunkCount; ++chunk) {
+    store(to_node_id(chunk % options.node_count), first_page + chunk * kChunkPageCount, chunk + 1);
+  }
+  Future<wire::DetachReplyT> detach = cluster_operator->detach({.nodes = {kNode4}});
+  ASSERT_TRUE(wait_until([this] { return cluster->get_record().is_reassigning; }));
+  for (const NodeId home : {kNode1, kNode2, kNode3}) {
+    get_fabric().block(kNode4, home);
+  }
+  Future<wire::CutReplyT> freeze = start_cut(wire::CutKind::kFreeze);
+  run_for(1s);
+  EXPECT_FALSE(freeze.is_ready());
+  get_fabric().heal();
+  expect_completed(std::move(freeze));
+  expect_detached(std::move(detach));
+  cycle_power();
+  for (uint64_t chunk = 0; chunk < kChunkCount; ++chunk) {
+    EXPECT_EQ(load(kNode1, first_page + chunk * kChunkPageCount), chunk + 1);
+  }
+}
+
+/// Task 0 yields whenever it is asked to during the first second of a step. Task 1 meanwhile waits for it.
+Future<wire::StepResult> yield_before_barrier(SimulatedProcess& process, SimulatedTask& task, SimulatedMachine& machine,
+                                              PageIndex counter_page) {
+  while (task.get_index() == 0) {
+    if (task.should_yield()) {
+      co_return wire::StepResult::kYield;
+    }
+    co_await sleep_for(machine.clock, 10ms);
+    const ClientThread thread{process.get_client()};
+    const uint64_t count = co_await machine.mapping.fetch_add(thread, counter_page * kPageSize, 1);
+    if (count % 100 == 99) {
+      break;
+    }
+  }
+  co_await task.wait_at_barrier();
+  co_return task.get_step_index() == 2 ? wire::StepResult::kDone : wire::StepResult::kNext;
+}
+
+TEST_F(JobExecution, OneTaskYieldsWhileAnotherWaitsInACollective) {
+  step = [this](auto& process, auto& task, auto& machine) {
+    return yield_before_barrier(process, task, machine, first_page);
+  };
+  start_cluster();
+  run_job({kNode1, kNode2});
+  run_for(200ms);
+  expect_completed(start_cut());
+  EXPECT_GT(get_probe_count("jobs.yield_withdrawn"), 0);
+  cycle_power();
+  EXPECT_EQ(wait_for_job(), wire::JobState::kDone);
+  EXPECT_EQ(load(kNode0, first_page), 300);
+}
+
+Future<wire::StepResult> fail_once(SimulatedProcess& /*process*/, SimulatedTask& task, SimulatedMachine& machine,
+                                   bool& has_failed) {
+  co_await sleep_for(machine.clock, 300ms);
+  if (task.get_step_index() == 10 && !std::exchange(has_failed, true)) {
+    co_return make_error(ErrorCode::kSystem, "the task crashed");
+  }
+  co_return task.get_step_index() == 12 ? wire::StepResult::kDone : wire::StepResult::kNext;
+}
+
+TEST_F(JobExecution, PeriodicCheckpointsFollowATasksCrash) {
+  bool has_failed = false;
+  options.node.checkpoint_interval = 1s;
+  step = [&](auto& process, auto& task, auto& machine) { return fail_once(process, task, machine, has_failed); };
+  start_cluster();
+  run_job({kNode1});
+  ASSERT_EQ(wait_for_job(), wire::JobState::kFailed);
+  run_for(10s);
+  const wire::ListCutsReplyT list = call<wire::ListCutsReplyT>(wire::ListCutsRequestT{});
+  const wire::CutSummaryT& oldest = *list.cuts.at(0);
+  ASSERT_EQ(oldest.jobs.at(0)->state, wire::JobState::kRunning);
+  EXPECT_GE(oldest.jobs.at(0)->step_index, 6);
+  wait_for(cluster_operator->restore({.cut = oldest.id}));
+  EXPECT_EQ(wait_for_job(), wire::JobState::kDone);
+}
+
+}  // namespace
+}  // namespace floe::sim

@@ -1,0 +1,125 @@
+// Orderings of transfers, writeback, cuts and sweeps that a simpler protocol gets wrong.
+#include "sim/scripted_cluster.h"
+
+namespace floe::sim {
+namespace {
+
+using MemoryExecution = ScriptedCluster;
+
+TEST_F(MemoryExecution, GrantArrivesAfterTheRequestersStop) {
+  start_cluster();
+  const PageIndex page = find_page(kNode4);
+  store(kNode1, page, 1);
+  load(kNode3, page);
+  get_fabric().block(kNode4, kNode1);  // Holds the home's request to the owner.
+  Future<uint64_t> write = start_store(kNode2, page, 2);
+  run_for(50ms);
+  Future<wire::CutReplyT> freeze = start_cut(wire::CutKind::kFreeze);
+  run_for(1s);
+  EXPECT_FALSE(freeze.is_ready());
+
+  get_fabric().heal();  // The owner has long reported its stop.
+  expect_completed(std::move(freeze));
+  EXPECT_FALSE(write.is_ready());
+  wait_for(cluster_operator->thaw());
+  wait_for(std::move(write));
+  EXPECT_EQ(load(kNode3, page), 2);
+  cycle_power();
+  EXPECT_EQ(load(kNode3, page), 1);
+}
+
+TEST_F(MemoryExecution, WritebackIsAcknowledgedAfterThePageLeftAndCameBack) {
+  start_cluster();
+  store(kNode1, first_page, 1);
+  for (const NodeId node : cluster->get_world().get_node_ids()) {
+    get_disk_options(node).sync_latency = 200ms;
+  }
+  get_space(kNode1).get_writeback().reduce_to(0);
+  run_for(10ms);
+  store(kNode2, first_page, 2);
+  store(kNode1, first_page, 3);
+  run_for(1s);
+  expect_completed(start_cut());
+  cycle_power();
+  EXPECT_EQ(load(kNode0, first_page), 3);
+  EXPECT_GT(get_probe_count("coherence.stale_writeback"), 0);
+}
+
+TEST_F(MemoryExecution, PageChangesOwnerBetweenCaptureAndFlush) {
+  options.world.disk.bytes_per_second = 10'000'000;
+  start_cluster();
+  const PageRun pages{first_page, 4000};
+  store_pages(kNode1, pages, 1);
+  Future<wire::CutReplyT> checkpoint = start_cut();
+  ASSERT_TRUE(wait_for_probe("control.capture", options.node_count));
+  store(kNode2, pages.end() - 1, 2);
+  EXPECT_FALSE(checkpoint.is_ready());
+  expect_completed(std::move(checkpoint));
+  cycle_power();
+  EXPECT_EQ(load(kNode2, pages.end() - 1), 1);
+  EXPECT_GT(get_probe_count("coherence.captured_page_leaves"), 0);
+}
+
+TEST_F(MemoryExecution, StripeIsInFlightWhenTheSweepMarks) {
+  start_cluster();
+  const CutId cut = expect_completed(start_cut());
+  const PageRun pages{first_page, 12};
+  store_pages(kNode1, pages, 1);
+  run_for(1s);
+  // The other holders sync their fragments, but the writer hears of none until the sweep has been there.
+  get_disk_options(kNode4).bytes_per_second = 50'000;
+  get_space(kNode1).get_writeback().reduce_to(0);
+  run_for(30ms);
+  const uint64_t sweep_count = get_probe_count("control.sweep");
+  call(wire::PinCutRequestT{.cut = cut, .is_pinned = true});
+  ASSERT_TRUE(wait_for_probe("control.sweep", sweep_count + 1));
+  get_disk_options(kNode4) = options.world.disk;
+  expect_completed(start_cut());
+  EXPECT_EQ(call<wire::VerifyReplyT>(wire::VerifyRequestT{}).redundancy, 2);
+  cycle_power();
+  expect_pages(kNode2, pages, 1);
+}
+
+Future<wire::StepResult> run_endless_step(SimulatedProcess& /*process*/, SimulatedTask& /*task*/,
+                                          SimulatedMachine& machine) {
+  co_await sleep_for(machine.clock, 24h);
+  co_return wire::StepResult::kDone;
+}
+
+TEST_F(MemoryExecution, GarbageFillsTheDisksDuringALongStep) {
+  options.node.disk_size = 4 << 20;
+  options.node.memory_limit = 128 * kPageSize;
+  step = run_endless_step;
+  const PageRun pages{0, 400};
+  start_cluster(pages.count);
+  run_job({kNode2});
+  for (uint64_t pass = 1; pass <= 30; ++pass) {  // With parity, four times what the disks hold.
+    store_pages(kNode1, {first_page, pages.count}, pass);
+  }
+  expect_pages(kNode3, {first_page, pages.count}, 30);
+  EXPECT_EQ(get_last_cut(cluster->get_record()), kNoCut);
+}
+
+TEST_F(MemoryExecution, TwoNodesEachHoldOnePageOfTheOthersInstruction) {
+  options.world.network = {.link_delay_spread = 0s, .jitter = 0s, .long_delay_probability = 0};
+  options.world.mapping.long_wake_delay_probability = 0;
+  start_cluster();
+  const PageIndex low = find_page(kNode3);
+  const PageIndex high = low + 2;
+  for (int round = 0; round < 50; ++round) {
+    // Each node owns its source, and needs the other's as its destination.
+    store(kNode1, low, 1);
+    store(kNode2, high, 2);
+    run_for(50ms);
+    const TimePoint start_time = cluster->get_scheduler().now();
+    auto first = cluster->get_machine(kNode1).mapping.copy_word(make_thread(kNode1), low * kPageSize, high * kPageSize);
+    auto second =
+        cluster->get_machine(kNode2).mapping.copy_word(make_thread(kNode2), high * kPageSize, low * kPageSize);
+    EXPECT_EQ(wait_for(std::move(first)), wait_for(std::move(second)));
+    // In virtual time. A cycle of holds lasts until one of them expires, after 20 ms.
+    ASSERT_LT(cluster->get_scheduler().now() - start_time, 5ms);
+  }
+}
+
+}  // namespace
+}  // namespace floe::sim
