@@ -10,6 +10,9 @@ namespace {
 /// For this long after a writer has stalled, writeback runs well ahead of the limit, which keeps the store busy.
 constexpr Duration kStallMemory = 250ms;
 
+/// Writing a page back as soon as it is dirty would protect it again before the faulting store has retired.
+constexpr Duration kEagerPeriod = 50ms;
+
 }  // namespace
 
 Writeback::Writeback(Clock& clock, LocalPages& pages, PageStore& store, Function<void(PageIndex)> on_clean)
@@ -68,8 +71,12 @@ void Writeback::reduce_to(uint64_t page_count) {
 }
 
 void Writeback::set_eager(bool is_eager) {
-  is_eager_ = is_eager;
-  handle_pressure();
+  if (!is_eager) {
+    eager_timer_.cancel();
+  } else if (!eager_timer_.is_pending()) {
+    reduce_to(0);
+    eager_timer_.start(kEagerPeriod, [this] { set_eager(true); });
+  }
 }
 
 Future<> Writeback::flush_all() {
@@ -159,9 +166,7 @@ bool Writeback::has_stalled_recently() const {
 uint64_t Writeback::get_excess_count() const {
   const uint64_t limit = std::min(pages_.dirty.get_limit(), limits_.target_count);
   uint64_t target = has_stalled_recently() ? limit / 4 : limit - limit / 16;
-  if (is_eager_) {
-    target = 0;
-  } else if (is_requesting_credit_) {
+  if (is_requesting_credit_) {
     target = unbatched_count_;
   }
   return std::max(std::min(requested_count_, unbatched_count_), unbatched_count_ - std::min(unbatched_count_, target));

@@ -61,7 +61,7 @@ class Writeback : public AsyncScope {
 
   /// Starts to write back the least recently dirtied pages until `page_count` of the current ones are left.
   void reduce_to(uint64_t page_count);
-  /// While eager, every dirty page is written back.
+  /// While eager, every dirty page is written back after a short delay.
   void set_eager(bool is_eager);
   /// Completes when nothing is dirty. The caller keeps new writes out.
   Future<> flush_all();
@@ -114,7 +114,7 @@ class Writeback : public AsyncScope {
   uint64_t credit_count_ = 0;
   DirtyLimits limits_;
   uint64_t requested_count_ = 0;
-  bool is_eager_ = false;
+  Timer eager_timer_{clock_};
   std::optional<TimePoint> last_stall_time_;
   Function<Future<>()> credit_requester_ = []() -> Future<> { return Ok{}; };
   bool may_request_credit_ = true;
