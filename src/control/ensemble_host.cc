@@ -82,7 +82,9 @@ Future<ClusterRecord> EnsembleHost::form_ensemble(ClusterRecord record, std::vec
 }
 
 Future<StoredRecord> EnsembleHost::read_record(uint64_t ensemble_id) {
-  const VersionedValue stored = co_await metadata_.get(ensemble_id, kRecordKey, kMetadataTimeout);
+  const Result<VersionedValue> result = co_await metadata_.get(ensemble_id, kRecordKey, kMetadataTimeout).as_result();
+  outage_start_time_ = result ? std::nullopt : std::optional(outage_start_time_.value_or(clock_.now()));
+  const VersionedValue stored = co_await result;
   if (stored.revision == 0) {
     co_return StoredRecord{};
   }
@@ -97,6 +99,7 @@ Future<uint64_t> EnsembleHost::write_record(uint64_t ensemble_id, uint64_t revis
   Result<uint64_t> written =
       co_await metadata_.compare_and_swap(ensemble_id, kRecordKey, revision, value, kMetadataTimeout).as_result();
   if (written || written.has_error(ErrorCode::kConflict)) {
+    outage_start_time_.reset();
     co_return written;
   }
 

@@ -23,6 +23,8 @@ class EnsembleHost : public AsyncScope {
 
   /// Whether this node runs a member of the ensemble that its record names.
   bool is_member_running() const { return metadata_.is_member_running(replica_.get_record().ensemble_id); }
+  /// The time since a read or write of the record failed, if none has succeeded since.
+  Duration get_outage_time() const { return clock_.now() - outage_start_time_.value_or(clock_.now()); }
   /// Stops the member of an ensemble that the record has stopped naming.
   void handle_record_change();
   void stop_members();
@@ -46,6 +48,7 @@ class EnsembleHost : public AsyncScope {
   Replica& replica_;
   std::array<uint64_t, 2> ensemble_by_slot_{};
   uint64_t current_ensemble_ = 0;
+  std::optional<TimePoint> outage_start_time_;
 };
 
 }  // namespace floe

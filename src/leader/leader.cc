@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/probe.h"
 #include "control/timing.h"
 #include "leader/status.h"
 
@@ -68,8 +69,9 @@ void Leader::prepare_heartbeat(wire::HeartbeatT& heartbeat) {
   }
 }
 
+// Heartbeats keep the nodes from forming a new ensemble, so a leader whose ensemble has no majority must stop them.
 Future<> Leader::maintain_term() {
-  while (ensembles_.is_member_running()) {
+  while (ensembles_.is_member_running() && ensembles_.get_outage_time() < kLeaderlessTimeout) {
     co_await monitor_.wait_for_reports();
     uint64_t promised_term = 0;
     for (const NodeId node : list_attached_nodes(context_.get_record())) {
@@ -77,13 +79,15 @@ Future<> Leader::maintain_term() {
     }
     if (promised_term > context_.get_record().term) {
       RecordWriter::Mutation raise_term = [promised_term](ClusterRecord& record) -> Result<> {
-        record.term = promised_term + 1;
+        record.term = std::max(record.term, promised_term + 1);
         return Ok{};
       };
-      co_await broadcaster_.commit_and_publish(std::move(raise_term));
+      co_await with_timeout(context_.clock, broadcaster_.commit_and_publish(std::move(raise_term)), kMetadataTimeout)
+          .as_result();
     }
   }
-  spdlog::warn("no longer the leader: the local etcd member has stopped");
+  count_probe<"control.leader_resigned">();
+  spdlog::warn("no longer the leader: the local etcd member has stopped, or has no majority");
   hooks_.on_deposed();
   co_return Ok{};
 }
