@@ -208,6 +208,7 @@ Future<> Bootstrap::join(wire::ProbeReplyT referral) {
     co_return make_error(ErrorCode::kUnavailable, "waiting to join the cluster: {}", record.error().message);
   }
   is_candidate_ = true;
+  replica_.record_join();
   replica_.adopt(*std::move(record));
   co_return Ok{};
 }

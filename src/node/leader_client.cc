@@ -50,7 +50,21 @@ Future<Packet> LeaderClient::call_current_leader(Packet request, Generation gene
     reply->set(std::move(result));
   });
   watch_term(reply, leader, term).detach();
+  if (generation == kAnyGeneration && timeout > kForever / 2) {
+    watch_membership(reply).detach();
+  }
   return reply->get_future();
+}
+
+// The leader discards what it has queued for a node that it drops, replies included.
+Future<> LeaderClient::watch_membership(std::shared_ptr<Promise<Packet>> reply) {
+  const uint64_t join_count = replica_.get_join_count();
+  while (reply->is_pending() && replica_.get_join_count() == join_count) {
+    co_await sleep_for(router_.get_clock(), kRetryDelay);
+  }
+  reply->set(wire::encode_error(make_error(
+      ErrorCode::kTimeout, "node {} lost contact with the leader, so the outcome is unknown", router_.get_self())));
+  co_return Ok{};
 }
 
 Future<> LeaderClient::watch_term(std::shared_ptr<Promise<Packet>> reply, NodeId leader, uint64_t term) {

@@ -34,6 +34,7 @@ class LeaderClient : public AsyncScope {
   Future<Packet> call_packet(Function<Packet(Duration)> encode_request, Generation generation, Duration timeout);
   /// Fails with kDisconnected if another node starts to lead first.
   Future<Packet> call_current_leader(Packet request, Generation generation, Duration timeout);
+  Future<> watch_membership(std::shared_ptr<Promise<Packet>> reply);
   Future<> watch_term(std::shared_ptr<Promise<Packet>> reply, NodeId leader, uint64_t term);
 
   wire::Router& router_;
