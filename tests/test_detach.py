@@ -282,5 +282,5 @@ def test_sigterm_freezes_if_the_node_cannot_detach(cluster: LocalCluster) -> Non
     ],
 )
 def test_detach_under_load(arguments: str) -> None:
-    script = Path(__file__).parent / "long" / "detach.py"
+    script = Path(__file__).parent / "long" / "detach_under_load.py"
     subprocess.run([sys.executable, script, *arguments.split(), "--tasks=4", "--steps=1000"], check=True)
