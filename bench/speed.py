@@ -1,0 +1,124 @@
+#!/usr/bin/python3
+"""Measures steps per second beside Open MPI over TCP, and the speed of remote memory. The two versions of a case run
+alternately, Floe's on a new cluster each time, and their results must be equal."""
+
+import argparse
+import filecmp
+import math
+import os
+import re
+import statistics
+import subprocess
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+import cluster_options
+from harness.cluster import LocalCluster
+from harness.processes import Argument, get_build_directory, get_program
+
+DATA_DIRECTORY = Path("/usr/share/ferret-vis/data")
+MPIRUN = (
+    "mpirun --allow-run-as-root --oversubscribe --bind-to none --mca pml ob1 --mca btl tcp,self "
+    "--mca btl_tcp_if_include lo --mca oob_tcp_if_include lo"
+).split()
+TRANSFER_SIZE = 256 * cluster_options.MEBIBYTE
+Figures = dict[str, str]
+
+
+@dataclass(frozen=True)
+class Case:
+    node_count: int
+    method: str
+    problem: str  # The grid's size, or the ocean's relief file.
+    step_count: int
+
+
+CASES = {
+    "ocean": Case(16, "ocean", "etopo5.cdf", 1000),
+    "ocean-small": Case(4, "ocean", "etopo20.cdf", 2000),
+    "jacobi": Case(8, "jacobi", "4096", 1000),
+    "jacobi-unaligned": Case(8, "jacobi", "4100", 1000),
+    "jacobi-small": Case(8, "jacobi", "1024", 5000),
+    "cg": Case(8, "cg", "2048", 1000),
+}
+
+
+def parse_figures(output: str) -> Figures:
+    return dict(re.findall(r"(\w+)=(\S+)", output))
+
+
+def format_range(values: list[float]) -> str:
+    return f"{statistics.median(values):.4g} ({min(values):.4g} to {max(values):.4g})"
+
+
+def run_job(cluster: LocalCluster, task_count: int, program: str, *arguments: Argument) -> Figures:
+    # The build directory may be that of another commit, with these programs copied into it.
+    command = ["/usr/bin/env", f"LD_LIBRARY_PATH={get_build_directory() / 'lib'}", get_program(program), *arguments]
+    return parse_figures(cluster.run("run", "--name", "speed", "--tasks", task_count, "--", *command).stdout)
+
+
+def run_mpi(rank_count: int, program: str, *arguments: Argument) -> Figures:
+    command = [*MPIRUN, "-n", str(rank_count), str(get_program(program)), *map(str, arguments)]
+    return parse_figures(subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout)
+
+
+def run_pair(case: Case, arguments: argparse.Namespace) -> tuple[float, float]:
+    """Returns the steps per second of Floe and of MPI."""
+    node_count = arguments.nodes or case.node_count
+    step_count = max(1, round(case.step_count * arguments.scale))
+    relief, winds = DATA_DIRECTORY / case.problem, DATA_DIRECTORY / "coads_climatology.cdf"
+    with LocalCluster(arguments.directory) as cluster:
+        cluster.create(node_count, checkpoint_interval=arguments.checkpoint_interval)
+        if case.method == "ocean":
+            options = [f"--relief={relief}", f"--winds={winds}", f"--output={cluster.directory / 'ocean.nc'}"]
+            floe = run_job(cluster, node_count, "floe-ocean", *options, "--steps", step_count)
+        else:
+            floe = run_job(cluster, node_count, "floe_solver", case.method, case.problem, step_count)
+    if case.method == "ocean":
+        mpi = run_mpi(node_count, "mpi_ocean", relief, winds, step_count)
+        assert floe["sha256"] == mpi["sha256"], f"Floe computed {floe}, and MPI {mpi}"
+    else:
+        mpi = run_mpi(node_count, "mpi_solver", case.method, case.problem, step_count)
+        tolerance = 1e-6 if case.method == "cg" else 0
+        assert math.isclose(float(floe["result"]), float(mpi["result"]), rel_tol=tolerance), f"Floe {floe}, MPI {mpi}"
+    return float(floe["steps_per_second"]), float(mpi["steps_per_second"])
+
+
+def measure_memory(arguments: argparse.Namespace) -> Figures:
+    with LocalCluster(arguments.directory) as cluster:
+        cluster.create(arguments.nodes or 4, checkpoint_interval=arguments.checkpoint_interval)
+        paths = {"import": cluster.directory / "input", "export": cluster.directory / "output"}
+        paths["import"].write_bytes(os.urandom(TRANSFER_SIZE))
+        figures = {}
+        for command, path in paths.items():
+            start_time = time.monotonic()
+            cluster.run(command, "file", path)
+            figures[f"{command}_gb_per_second"] = f"{TRANSFER_SIZE / (time.monotonic() - start_time) / 1e9:.2f}"
+        assert filecmp.cmp(paths["import"], paths["export"], shallow=False), "the exported file differs"
+        return figures | run_job(cluster, 2, "memory_benchmark")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--cases", nargs="+", choices=[*CASES, "memory"], default=[*CASES, "memory"], help="to run")
+    parser.add_argument("--runs", type=int, default=3, help="of each case")
+    parser.add_argument("--nodes", type=int, help="replaces each case's number of nodes")
+    parser.add_argument("--scale", type=float, default=1, help="multiplies each case's number of steps")
+    parser.add_argument("--checkpoint-interval", default="off", help="as for floe up")
+    parser.add_argument("--directory", type=Path, help="the parent of the cluster's directory")
+    arguments = parser.parse_args()
+    print(f"median (range) of {arguments.runs} runs; load average {os.getloadavg()[0]:.0f}")
+    for name in arguments.cases:
+        if name == "memory":
+            runs = [measure_memory(arguments) for _ in range(arguments.runs)]
+            for key in runs[0]:
+                print(f"{key:30} {format_range([float(figures[key]) for figures in runs])}", flush=True)
+        else:
+            floe, mpi = map(list, zip(*(run_pair(CASES[name], arguments) for _ in range(arguments.runs))))
+            ratio = statistics.median(floe) / statistics.median(mpi)
+            print(f"{name:17} {ratio:.2f}x  steps/s: Floe {format_range(floe)}, MPI {format_range(mpi)}", flush=True)
+
+
+if __name__ == "__main__":
+    main()
