@@ -105,7 +105,7 @@ void Owner::serve_read(const wire::ReadRequestT& request) {
 }
 
 void Owner::serve_transfer(const wire::TransferRequestT& request) {
-  // A load does not delay a transfer, and with it a stop: the new owner loads the page itself.
+  // A load delays a transfer only by its hold, which a stop cancels: the new owner then loads the page itself.
   const auto is_busy = [](const PageEntry& entry) { return !entry.is_idle() && entry.awaiting != Awaiting::kLoad; };
   const PageRun run = pages_.table.take_while(get_message_run(request), [&](PageIndex page, const PageEntry& entry) {
     FLOE_CHECK(entry.is_owned(), "the home names node {} as the owner of page {}", messenger_.get_self(), page);

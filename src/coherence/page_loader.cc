@@ -11,6 +11,8 @@ constexpr uint64_t kMinReadAheadWindow = 16;
 /// Enough windows to keep many disks busy for one reader.
 constexpr uint64_t kReadAheadWindowCount = 16;
 constexpr Duration kLoadRetryDelay = 500ms;
+/// Without a hold, two writers could take a page from each other forever, each before the other has loaded it.
+constexpr Duration kMaxLoadHoldTime = 1s;
 
 bool needs_frame(const PageEntry& entry, Storage storage) {
   return entry.is_owned() && entry.is_idle() && !entry.is_resident && entry.storage == storage;
@@ -30,6 +32,7 @@ Blocker PageLoader::load(PageRun window) {
     return Blocker::kNone;
   }
   load_stored_pages(window, window.count);
+  pages_.holds.hold(window.first, kMaxLoadHoldTime);
   return Blocker::kPage;
 }
 
@@ -75,6 +78,7 @@ Future<> PageLoader::read_extent(wire::OwnedExtent extent) {
   };
   for (const PageRun run : runs) {
     pages_.table.set_awaiting(run, Awaiting::kNothing);
+    pages_.holds.release(run.first);
     if (data) {
       count_probe<"coherence.load">();
       cache_.install(run, data->span().subspan((run.first - extent.first_page()) * kPageSize, run.get_byte_count()));
