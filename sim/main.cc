@@ -15,6 +15,10 @@
 namespace floe::sim {
 namespace {
 
+/// Probes that a schedule does not reach, each of which a scripted test requires.
+const std::set<std::string_view> kScriptedProbes = {"control.shutdown_freeze", "jobs.awaited_program",
+                                                    "jobs.output_dropped_at_host"};
+
 struct Options {
   std::vector<uint64_t> seed_range{1};
   ScenarioLimits limits;
@@ -66,7 +70,7 @@ bool report_probes(std::span<const uint64_t> probe_totals) {
   std::vector<std::string_view> unreached_probes;
   for (size_t index = 0; const auto& [name, count] : get_probe_counts()) {
     fmt::print("{:>12} {}\n", probe_totals[index], name);
-    if (probe_totals[index++] == 0) {
+    if (probe_totals[index++] == 0 && !kScriptedProbes.contains(name)) {
       unreached_probes.push_back(name);
     }
   }
@@ -110,7 +114,7 @@ int main(int argc, char** argv) {
   floe::sim::Options options;
   CLI::App app("Runs real nodes in a seeded simulation and checks their guarantees");
   app.add_option("--seeds", options.seed_range, "A seed, or an inclusive range A-B")->delimiter('-')->expected(1, 2);
-  app.add_option("--nodes", options.limits.node_count, "The cluster size. Default: 1 to 20, by seed")
+  app.add_option("--nodes", options.limits.node_count, "The cluster size. Default: by seed, mostly 1 to 20")
       ->check(CLI::Range(1, 4096));
   app.add_option("--events", options.limits.event_kinds, "The kinds of events to draw from. Default: all")
       ->delimiter(',')

@@ -35,7 +35,9 @@ Future<int> RingJob::run_program(SimulatedProcess& process, RingJob& job, Simula
                                                                              SimulatedTask& task) {
     return run_step(self, job, task, machine, first_page);
   };
-  co_return co_await run_task(process, step);
+  const int exit_code = co_await run_task(process, step);
+  co_await sleep_for(machine.clock, job.options_.exit_delay);
+  co_return exit_code;
 }
 
 // A task has one page, with a word for even steps and one for odd steps, so that repeating a step is harmless.
@@ -54,6 +56,7 @@ Future<wire::StepResult> RingJob::run_step(SimulatedProcess& process, RingJob& j
     co_return wire::StepResult::kYield;
   }
   co_await machine.mapping.store(thread, get_offset(task.get_index(), step_index + 1), step_index + 1);
+  process.print(fmt::format("step {}\n", step_index));
   ++job.finished_step_count_;
   co_return step_index == job.last_step_index_ ? wire::StepResult::kDone : wire::StepResult::kNext;
 }

@@ -10,6 +10,8 @@ struct RingJobOptions {
   Duration max_step_duration = 100ms;
   /// Whether a task that is asked to yield does so between its load and its store.
   bool can_yield = false;
+  /// How long a process takes to exit after its last step on a node.
+  Duration exit_delay = 0s;
 };
 
 /// A restartable job whose tasks form a ring. In each step a task checks what its neighbour stored in the previous

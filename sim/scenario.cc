@@ -51,7 +51,8 @@ void draw_clients(Random& random, Scenario& scenario) {
   scenario.workload.do_batteries_write = draw_chance(random, 0.3);
   scenario.job = {.task_count = draw_one_of<uint32_t>(random, {0, 0, 0, 1, 3, 8}),
                   .max_step_duration = draw_one_of<Duration>(random, {20ms, 100ms, 1s}),
-                  .can_yield = draw_chance(random, 0.5)};
+                  .can_yield = draw_chance(random, 0.5),
+                  .exit_delay = draw_one_of<Duration>(random, {0s, 0s, 300ms, 3s})};
 }
 
 void draw_events(Random& random, const ScenarioLimits& limits, Scenario& scenario) {
@@ -99,6 +100,9 @@ Scenario draw_scenario(uint64_t seed, const ScenarioLimits& limits) {
   Scenario scenario;
   ClusterOptions& cluster = scenario.cluster;
   cluster.node_count = limits.node_count.value_or(1 + draw_below(random, draw_one_of<uint64_t>(random, {6, 8, 20})));
+  if (!limits.node_count && draw_chance(random, 0.01)) {
+    cluster.node_count += 34;  // Broadcasts then pass through a relay.
+  }
   cluster.world.seed = seed;
   draw_devices(random, cluster.world);
   cluster.node.memory_limit = draw_one_of<uint64_t>(random, {0, 0, 128, 1024}) * kPageSize;

@@ -32,6 +32,7 @@ class SimulatedCluster::NodeProcess : public AsyncScope {
   }
 
   Future<> run() { return node_.run(); }
+  Future<> prepare_exit() { return node_.prepare_exit(); }
   Participant* find_participant() { return node_.find_participant(); }
 
   Future<Packet> call(const Connection& connection, Packet request) {
@@ -118,6 +119,8 @@ void SimulatedCluster::start_all() {
     }
   }
 }
+
+Future<> SimulatedCluster::prepare_exit(NodeId node) { return processes_.at(node)->prepare_exit(); }
 
 void SimulatedCluster::crash(NodeId node) {
   get_machine(node).network.stop_process();  // A crash sends nothing from destructors.

@@ -54,6 +54,8 @@ class SimulatedCluster : public AsyncScope {
   void start(NodeId node);
   /// Starts every node that is not running.
   void start_all();
+  /// What SIGTERM begins. `node` is running.
+  Future<> prepare_exit(NodeId node);
   void crash(NodeId node);
   void cut_power(NodeId node);
   void cut_all_power();

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/probe.h"
 #include "jobs/job_record.h"
 #include "jobs/output_log.h"
 #include "jobs/test_cluster.h"
@@ -118,6 +119,7 @@ TEST_F(JobServiceTest, UnreachableProgramWaitsAcrossARestoreAndAHandOverThenRuns
   cluster_.nodes[1].launcher.set_file_digest(Error{ErrorCode::kNotFound, "not mounted"});
   ASSERT_TRUE(cluster_.run_job(4));
   EXPECT_THAT(cluster_.wait_for_job().reason, AllOf(HasSubstr("node 1"), HasSubstr("not mounted")));
+  EXPECT_GT(get_probe_counts().at("jobs.awaited_program"), 0);
   ASSERT_TRUE(cluster_.restore_jobs(cluster_.get_home_service().capture_jobs().snapshot));
   ASSERT_TRUE(cluster_.move_home(to_node_id(3)));
   EXPECT_EQ(cluster_.get_summary().state, JobState::kPaused);

@@ -1,0 +1,111 @@
+// Executions that random schedules found, and rare paths that they do not reach.
+#include "sim/scripted_cluster.h"
+
+namespace floe::sim {
+namespace {
+
+using RareExecution = ScriptedCluster;
+
+TEST_F(RareExecution, HomeMissesBothTheCreationAndTheDeletionOfARegion) {
+  options.node_count = 3;
+  start_cluster();
+  expect_completed(start_cut());
+  store(kNode1, first_page, 1);
+  run_for(1s);
+  get_fabric().block(kNode0, kNode2);
+  const wire::OpenRegionRequestT creation{.name = "brief", .size = kChunkCount * kChunkPageCount * kPageSize};
+  PageIndex page = call<wire::RegionT>(creation).first_page;
+  while (get_space(kNode1).get_homes().get_page_home(page) != kNode2) {
+    page += kChunkPageCount;
+  }
+  store(kNode1, page, 1);
+  run_for(2500ms);
+  Future<> deletion = cluster_operator->call(wire::DeleteRegionRequestT{.name = creation.name});
+  run_for(100ms);
+  get_fabric().heal();
+  wait_for(std::move(deletion));
+  expect_completed(start_cut());
+}
+
+TEST_F(RareExecution, LeaderOutlivesTheMajorityOfItsEnsemble) {
+  options.node_count = 3;
+  start_cluster();
+  store(kNode0, first_page, 1);
+  expect_completed(start_cut());
+  cluster->get_cut_oracle().record_node_loss();
+  cluster->crash(kNode1);
+  cluster->crash(kNode2);
+  recover();
+  EXPECT_EQ(load(kNode1, first_page), 1);
+}
+
+TEST_F(RareExecution, RestoreDropsTheNodeThatRequestedIt) {
+  start_cluster();
+  expect_completed(start_cut());
+  get_fabric().block(kNode0, kNode4);
+  cluster_operator->set_entry_node(kNode4);
+  Future<wire::RestoreReplyT> restore = cluster_operator->restore();
+  run_for(2 * kNodeTimeout);
+  get_fabric().heal();
+  EXPECT_TRUE(wait_until([&] { return restore.is_ready(); }));
+}
+
+TEST_F(RareExecution, TwoWritersContendForAPageThatMustBeLoaded) {
+  options.world.disk.read_latency = 20ms;
+  start_cluster();
+  store(kNode0, first_page, 1);
+  expect_completed(start_cut());
+  cycle_power();
+  Future<uint64_t> first = start_store(kNode1, first_page, 2);
+  Future<uint64_t> second = start_store(kNode2, first_page, 3);
+  run_for(1s);
+  EXPECT_TRUE(first.is_ready() && second.is_ready());
+}
+
+TEST_F(RareExecution, EveryMachineShutsDownAtOnce) {
+  start_cluster();
+  store(kNode1, first_page, 1);
+  std::vector<Future<>> exits;
+  for (const NodeId node : cluster->get_world().get_node_ids()) {
+    exits.push_back(cluster->prepare_exit(node));
+  }
+  wait_for(wait_for_all(std::move(exits)));
+  cycle_power();
+  EXPECT_EQ(load(kNode2, first_page), 1);
+  EXPECT_GT(get_probe_count("control.shutdown_freeze"), 0);
+}
+
+Future<wire::StepResult> store_often(SimulatedProcess& process, SimulatedMachine& machine, PageIndex page) {
+  const ClientThread thread{process.get_client()};
+  for (int count = 0; count < 2000; ++count) {
+    co_await machine.mapping.fetch_add(thread, page * kPageSize, 1);
+    co_await sleep_for(machine.clock, 1ms);
+  }
+  co_return wire::StepResult::kNext;
+}
+
+TEST_F(RareExecution, TaskKeepsStoringWhileAFreezeWaitsForItsBoundary) {
+  step = [this](auto& process, auto& /*task*/, auto& machine) { return store_often(process, machine, first_page); };
+  start_cluster();
+  run_job({kNode1});
+  run_for(100ms);
+  expect_completed(start_cut(wire::CutKind::kFreeze));
+  EXPECT_EQ(get_probe_count("control.mid_step_cut"), 0);
+  EXPECT_EQ(load(kNode2, first_page), 2000);
+}
+
+TEST_F(RareExecution, TaskPrintsMoreThanItsHostCanQueue) {
+  step = [](SimulatedProcess& process, auto& /*task*/, auto& /*machine*/) -> Future<wire::StepResult> {
+    for (int count = 0; count < 200; ++count) {
+      process.print(std::string(100'000, 'x') + "\n");
+    }
+    return wire::StepResult::kDone;
+  };
+  start_cluster();
+  run_job({kNode1, kNode2});
+  EXPECT_EQ(wait_for_job(), wire::JobState::kDone);
+  EXPECT_GT(get_probe_count("jobs.output_dropped_at_host"), 0);
+}
+
+}  // namespace
+}  // namespace floe::sim
