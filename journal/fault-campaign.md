@@ -47,3 +47,11 @@ interrupts is in the history with an unknown outcome. A mapped log would be fast
   acknowledged 1.7 s after `floe restore --without` returned. The same seed passes with leases.
 - `rollback` stayed degraded although only a job had written since a cut that held it. The first guess, that plain reads
   counted as writes, was wrong: it needs no plain client. Only the first cut that holds a job is affected.
+  It had written while that cut was being flushed.
+
+## Errors in the scenarios
+
+- A power cut killed only the nodes with recorders. An earlier power-on had restarted a dropped battery node, so
+  `floe up` rightly refused a running cluster. It now kills every started node.
+- `fencing` killed the fenced node after healing and expected no degradation. The node had already joined again and
+  acknowledged writes. It is now restarted with `floe up --node`, and still no restore is allowed.

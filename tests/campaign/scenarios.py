@@ -112,7 +112,7 @@ class Round:
         self._copy_old_disks(nodes, disks)
         with self._run_job(0.3):
             with self._race_freeze(0.7):
-                self._target.kill_machines(self._target.nodes)
+                self._target.kill_machines(self._target.cluster.list_started_nodes())
             for node, disk in zip(nodes, disks):
                 self._target.replace_disk(node, disk)
             self._target.require_success("power on", self._recording.restore_cut(is_power_on=True))
@@ -142,8 +142,7 @@ class Round:
             time.sleep(self._draw_duration(self._random.random() < 0.5))
             self._restore_without(nodes)
         self._run_load()
-        self._target.kill_machines(nodes)
-        self._restart_nodes(nodes)
+        self._restart_nodes(nodes)  # They may have joined again and own pages, so a kill would rightly degrade.
 
     def _restore_without(self, nodes: Sequence[int]) -> None:
         self._target.require_success(f"restore without {nodes}", self._recording.restore_cut(without=nodes))

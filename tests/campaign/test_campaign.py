@@ -9,9 +9,9 @@ SCRIPT = Path(__file__).parents[2] / "scripts" / "fault-campaign"
 
 # The scenarios of a group share one cluster, so each starts from the state that the previous one left.
 SCENARIO_GROUPS = [
-    "freeze restore detach power-cut power-cut-disk-loss",
+    "freeze restore detach power-cut power-cut-disk-loss rollback",
     "short-pause long-pause short-partition long-partition reader-loss",
-    "fencing kill kill-process kill-disk-loss",
+    "fencing kill kill-process kill-disk-loss interrupted-restore interrupted-detach",
 ]
 
 
