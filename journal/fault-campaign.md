@@ -47,7 +47,7 @@ interrupts is in the history with an unknown outcome. A mapped log would be fast
   acknowledged 1.7 s after `floe restore --without` returned. The same seed passes with leases.
 - `rollback` stayed degraded although only a job had written since a cut that held it. The first guess, that plain reads
   counted as writes, was wrong: it needs no plain client. Only the first cut that holds a job is affected.
-  It had written while that cut was being flushed.
+  It had written while that cut was being flushed. The scenario passes since that was fixed.
 
 ## Errors in the scenarios
 
