@@ -50,6 +50,18 @@ TEST_F(RareExecution, RestoreDropsTheNodeThatRequestedIt) {
   EXPECT_TRUE(wait_until([&] { return restore.is_ready(); }));
 }
 
+TEST_F(RareExecution, CommitExpiresTheCutThatARestoreHasChosen) {
+  start_cluster();
+  const CutId old_cut = expect_completed(start_cut());
+  expect_completed(start_cut());
+  store(kNode1, first_page, 1);
+  start_cut().detach();
+  ASSERT_TRUE(wait_for_probe("control.commit_begun", 3));
+  EXPECT_TRUE(cluster->run(cluster_operator->restore({.cut = old_cut})).has_error(ErrorCode::kNotFound));
+  recover();
+  EXPECT_EQ(load(kNode2, first_page), 1);
+}
+
 TEST_F(RareExecution, TwoWritersContendForAPageThatMustBeLoaded) {
   options.world.disk.read_latency = 20ms;
   start_cluster();

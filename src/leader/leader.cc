@@ -140,6 +140,12 @@ Future<wire::RestoreReplyT> Leader::restore(wire::RestoreRequestT request, Durat
     spdlog::error("{}", reply.error().message);
     if (!reply.has_error(ErrorCode::kUnavailable) && !reply.has_error(ErrorCode::kTimeout)) {
       restore_.reset();
+      // A commit that was in flight may have expired the requested cut. The running generation is then untouched.
+      if (context_.get_record().mode != wire::Mode::kRestoring && replica_.find_own_member() != nullptr) {
+        leases_.set_suspended(false);
+        co_await lead_generation();
+        co_return reply;
+      }
       restore_error_ = reply.error();
       co_return reply;
     }
