@@ -30,15 +30,19 @@ Bootstrap::Bootstrap(wire::Router& router, const NodeOptions& options, Replica& 
       ensembles_(ensembles),
       storage_(storage),
       on_formed_(std::move(on_formed)),
-      absent_nodes_(options.absent_nodes) {
-  for (const NodeAddress& seed : options.seeds) {
-    if (seed.id != options.id) {
+      absent_nodes_(options.absent_nodes) {}
+
+// The configuration is newer than a sealed record if the machines were renumbered while they were off.
+void Bootstrap::use_seed_addresses() {
+  for (const NodeAddress& seed : options_.seeds) {
+    if (seed.id != options_.id) {
       network_.set_address(seed.id, seed.address);
     }
   }
 }
 
 Future<> Bootstrap::run() {
+  use_seed_addresses();
   messenger_.serve<wire::ProbeRequestT>([this](NodeId /*sender*/, auto request) { return answer_probe(request); });
   search_start_time_ = clock_.now();
   while (true) {
@@ -84,7 +88,8 @@ Future<wire::ProbeReplyT> Bootstrap::answer_probe(wire::ProbeRequestT request) {
                           .has_memory = has_memory(),
                           .promised_term = replica_.get_promised_term(),
                           .record_term = record.term,
-                          .record_version = record.version};
+                          .record_version = record.version,
+                          .address = options_.address};
   const wire::MemberT* leader = find_member(record, replica_.get_leader());
   if (leader != nullptr && replica_.get_leader_silence() < get_election_timeout(record.members.size())) {
     reply.leader = leader->id;
@@ -234,6 +239,11 @@ Future<> Bootstrap::form_leader(Replies replies) {
       find_or_add_member(record, seed.id).address = seed.address;
     }
   }
+  for (const auto& [node, reply] : replies) {
+    if (wire::MemberT* member = find_member(record, node)) {
+      member->address = reply.address;
+    }
+  }
   record.term = term;
   record.leader = options_.id;
   // Only the first plain write of a generation is sealed before it is granted, so a later one may be missing here.
@@ -257,6 +267,11 @@ Future<> Bootstrap::adopt_newest_record(Replies replies) {
   };
   if (const auto newest = std::ranges::max_element(replies, {}, get_order); newest != replies.end()) {
     co_await replica_.wait_for_version(newest->first, newest->second.record_term, newest->second.record_version);
+  }
+  for (const auto& [node, reply] : replies) {
+    if (node != options_.id) {
+      network_.set_address(node, reply.address);
+    }
   }
   const ClusterRecord& record = replica_.get_record();
   is_candidate_ = record.version == 0 ? std::ranges::count(options_.seeds, options_.id, &NodeAddress::id) > 0

@@ -39,6 +39,7 @@ class Bootstrap : public AsyncScope {
 
   bool is_leaderless() const;
   bool has_memory() const;
+  void use_seed_addresses();
   Future<wire::ProbeReplyT> answer_probe(wire::ProbeRequestT request);
   std::vector<NodeId> list_known_nodes() const;
   /// Returns the replies of the nodes that answer.
