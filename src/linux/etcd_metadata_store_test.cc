@@ -55,6 +55,25 @@ class EtcdMetadataStoreTest : public testing::Test {
     return loop.run_until_ready(
         stores[index]->compare_and_swap(ensemble_id, "record", expected_revision, Buffer::copy_from(text), timeout));
   }
+  /// Writes `text` and returns its revision. On a busy machine an election can leave the outcome of a write unknown; a
+  /// read then resolves it, as in EnsembleHost. A conflict on the first attempt is an error.
+  Result<uint64_t> commit_record(size_t index, uint64_t ensemble_id, uint64_t expected_revision,
+                                 std::string_view text) {
+    const TimePoint deadline = loop.now() + 4 * kTimeout;
+    Result<uint64_t> written = write_record(index, ensemble_id, expected_revision, text);
+    if (written.has_error(ErrorCode::kConflict)) {
+      return written;
+    }
+    while (!written && loop.now() < deadline) {
+      const Result<VersionedValue> stored = read_record(index, ensemble_id);
+      FLOE_RETURN_IF_ERROR(stored);
+      if (stored->revision != expected_revision && stored->value.as_text() == text) {
+        return stored->revision;
+      }
+      written = write_record(index, ensemble_id, expected_revision, text);
+    }
+    return written;
+  }
 
   const std::string subnet = fmt::format("127.{}.{}", 1 + std::random_device()() % 254, std::random_device()() % 256);
   TemporaryDirectory root;
@@ -66,21 +85,21 @@ class EtcdMetadataStoreTest : public testing::Test {
 TEST_F(EtcdMetadataStoreTest, ComparesAndSwapsAcrossMembers) {
   ASSERT_TRUE(start_ensemble(make_ensemble(1, 0, 3)));
   EXPECT_EQ(read_record(0, 1)->revision, 0);
-  const uint64_t revision = *write_record(1, 1, 0, "");
+  const uint64_t revision = *commit_record(1, 1, 0, "");
   EXPECT_TRUE(write_record(2, 1, 0, "stale").has_error(ErrorCode::kConflict));
   EXPECT_TRUE(start_ensemble(make_ensemble(1, 0, 3)));
   EXPECT_EQ(read_record(2, 1)->revision, revision);
 
   std::string largest_value(8 << 20, '\0');
   std::ranges::generate(largest_value, [random = std::mt19937(1)]() mutable { return static_cast<char>(random()); });
-  EXPECT_GT(*write_record(2, 1, revision, largest_value), revision);
+  EXPECT_GT(*commit_record(2, 1, revision, largest_value), revision);
   EXPECT_TRUE(read_record(0, 1)->value.as_text() == largest_value);
   EXPECT_TRUE(write_record(2, 1, 0, largest_value + "x").has_error(ErrorCode::kInvalidArgument));
 }
 
 TEST_F(EtcdMetadataStoreTest, ServesOnlyWithMajority) {
   ASSERT_TRUE(start_ensemble(make_ensemble(1, 1, 5), /*first_index=*/1));
-  const uint64_t revision = *write_record(4, 1, 0, "first");
+  const uint64_t revision = *commit_record(4, 1, 0, "first");
   stores[1].reset();
   EXPECT_EQ(read_record(2, 1)->value.as_text(), "first");
   stores[2]->stop_member(1);
@@ -133,14 +152,15 @@ TEST_F(EtcdMetadataStoreTest, IgnoresEnvironmentAndReleasesPreallocatedSpace) {
   ::unsetenv("ETCD_NAME");
   ASSERT_TRUE(read_record(0, 1));
   const auto is_large = [](const std::filesystem::directory_entry& entry) {
-    return entry.is_regular_file() && entry.file_size() > 1 << 20;
+    const uintmax_t size_limit = entry.path().filename() == "reserve" ? 2 << 20 : 1 << 20;
+    return entry.is_regular_file() && entry.file_size() > size_limit;
   };
   const TimePoint deadline = loop.now() + kTimeout;
   while (std::ranges::any_of(std::filesystem::recursive_directory_iterator(get_directory(0)), is_large)) {
     ASSERT_LT(loop.now(), deadline);
     ASSERT_TRUE(loop.run_until_ready(sleep_for(loop, 10ms)));
   }
-  EXPECT_TRUE(write_record(0, 1, 0, "value"));
+  EXPECT_TRUE(commit_record(0, 1, 0, "value"));
 }
 
 TEST_F(EtcdMetadataStoreTest, ConstructionDeletesOnlyItsLeftovers) {

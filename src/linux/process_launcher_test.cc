@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 #include <poll.h>
 
+#include <array>
 #include <thread>
 
 #include "linux/child_process.h"
@@ -116,7 +117,17 @@ TEST_F(ProcessLauncherTest, DestructorKillsAndReaps) {
 TEST(ChildProcessTest, DiesWithTheSpawningThread) {
   EventLoop loop;
   std::unique_ptr<ChildProcess> child;
-  std::thread([&] { child = *ChildProcess::spawn(loop, {"sleep", {"sleep", "600"}}); }).join();
+  std::array<int, 2> pipe_ends{};
+  ASSERT_EQ(::pipe2(pipe_ends.data(), O_CLOEXEC), 0);
+  const FileDescriptor reader(pipe_ends[0]);
+  const FileDescriptor writer(pipe_ends[1]);
+  std::thread([&] {
+    child = *ChildProcess::spawn(
+        loop, {.program = "sh", .arguments = {"sh", "-c", "echo; exec sleep 60"}, .output_descriptor = writer.get()});
+    // ThreadSanitizer turns vfork into fork, which returns before the child has set its parent-death signal.
+    char newline = 0;
+    EXPECT_EQ(::read(reader.get(), &newline, 1), 1);
+  }).join();
   EXPECT_EQ(loop.run_until_ready(child->wait_for_exit())->signal, SIGKILL);
 }
 
