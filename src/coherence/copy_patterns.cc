@@ -45,7 +45,10 @@ std::optional<ClientId> CopyPatterns::record_push(PageIndex page, uint64_t round
 void CopyPatterns::start_period(PageIndex page, Pattern& pattern, uint64_t round) {
   pattern.fetch_round = round;
   pattern.has_copy = true;
-  if (pattern.remaining_count > 0 && --pattern.remaining_count > 0) {
+  if (pattern.remaining_count > 0) {
+    --pattern.remaining_count;
+  }
+  if (pattern.remaining_count > 0) {
     pages_by_release_round_[round + pattern.lifetime - 1].push_back(page);
   }
 }

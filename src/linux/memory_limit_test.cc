@@ -11,7 +11,7 @@ namespace {
 
 TEST(MemoryLimitTest, UsesTheLowestLimitOfTheCgroupAndItsAncestors) {
   const TemporaryDirectory directory;
-  const std::filesystem::path root = directory.get_path();
+  const std::filesystem::path& root = directory.get_path();
   std::filesystem::create_directories(root / "parent/child");
   std::ofstream(root / "cgroup") << "1:name=systemd:/other\n0::/parent/child\n";
   std::ofstream(root / "parent/child/memory.max") << "max\n";

@@ -231,6 +231,7 @@ Future<std::vector<StripeReader::Inspection>> StripeReader::check_fragments(wire
   std::vector<Inspection> inspections;
   for (const StripePlacement& placement : placements) {
     std::vector<Future<>> replies;
+    replies.reserve(placement.holders.size());
     for (uint32_t index = 0; index < placement.holders.size(); ++index) {
       replies.push_back(check(placement.holders[index], make_fragment_id(stripe, placement.shape.data_count, index)));
     }

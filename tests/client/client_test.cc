@@ -194,6 +194,7 @@ TEST_F(ClientTest, NoThreadOutrunsTheFenceAfterAStop) {
   if (child == 0) {
     std::latch connected(1);
     std::vector<std::jthread> threads;
+    threads.reserve(kThreadCount);
     for (uint64_t index = 0; index < kThreadCount; ++index) {
       threads.emplace_back([&] {
         connected.wait();
