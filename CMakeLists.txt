@@ -41,11 +41,12 @@ if(FLOE_BUILD_TESTS)
 endif()
 
 # Each directory depends only on directories that precede it.
-foreach(directory base env wire ipc store coherence jobs control leader node linux client cli)
+foreach(directory base env wire ipc store coherence jobs power control leader node linux client cli)
   add_subdirectory(src/${directory})
 endforeach()
 add_subdirectory(bindings)
 add_subdirectory(examples/ocean)
+add_subdirectory(packaging)
 if(FLOE_BUILD_TESTS)
   add_subdirectory(sim)
   add_subdirectory(tests)

@@ -76,7 +76,7 @@ def test_up_and_down(cluster):
     assert [(node["id"], node["state"]) for node in status["nodes"]] == [(0, "active"), (1, "active"), (2, "active")]
     groups = {cluster.get_process_group(node) for node in range(3)}
     assert len(groups) == 3 and all(os.getsid(group) == group for group in groups)
-    assert cluster.run("status").stdout.startswith("running: 3 of 3 nodes active")
+    assert "\nrunning: 3 of 3 nodes active" in cluster.run("status").stdout
     assert "already running" in cluster.run("up", exit_code=1).stderr
     assert "already exists" in cluster.run("up", "--nodes", 2, exit_code=1).stderr
 

@@ -9,19 +9,22 @@
 #include "cli/cut_commands.h"
 #include "cli/demo_command.h"
 #include "cli/detach_command.h"
+#include "cli/doctor_command.h"
 #include "cli/installation_commands.h"
 #include "cli/job_commands.h"
 #include "cli/lifecycle_commands.h"
 #include "cli/node_command.h"
 #include "cli/status_command.h"
+#include "cli/top_command.h"
 #include "cli/transfer_commands.h"
+#include "cli/wait_safe_command.h"
 #include "linux/ups_client.h"
 
 namespace floe::cli {
 namespace {
 
 constexpr uint64_t kMaxTaskCount = 1 << 20;
-constexpr std::array kCommandsWithoutCluster = {"node", "demo", "init"};
+constexpr std::array kCommandsWithoutCluster = {"node", "demo", "init", "doctor", "wait-safe"};
 
 /// Adds an option or a positional argument whose text `parse` converts to a Result for `destination`.
 template <typename T, typename Parser>
@@ -138,7 +141,7 @@ class CommandLine {
     if (const char* directory = std::getenv("FLOE_CLUSTER"); !cluster_path_ && directory != nullptr) {
       cluster_path_ = directory;
     }
-    if (!cluster_path_ && ::access(kMachineDirectory, F_OK) == 0) {
+    if (!cluster_path_ && ::access((Path(kMachineDirectory) / "node.toml").c_str(), F_OK) == 0) {
       cluster_path_ = kMachineDirectory;
     }
     const auto is_command = [this](const char* name) { return app_.got_subcommand(name); };
@@ -205,6 +208,18 @@ class CommandLine {
       return bring_cluster_down(cluster, is_forced_);
     })->add_flag("--force", is_forced_, "Kill the processes with no freeze");
     add_cluster_command("status", "Show the state of the cluster", show_status);
+    CLI::App* top = add_cluster_command(
+        "top", "Show the state live, with the hottest nodes first",
+        [this](const auto& cluster) { return is_json_ ? show_status(cluster) : show_top(cluster, top_); });
+    add_parsed(top, "--interval", "TIME", top_.interval, parse_duration, "The time between frames (default: 1s)");
+    add_parsed(top, "--count", "N", top_.frame_count, make_count_parser(UINT64_MAX),
+               "Exit after N frames (default: never on a terminal, else 1)");
+
+    CLI::App* wait_safe = add_command("wait-safe", "Exit 0 once this machine may be powered off",
+                                      [this] { return wait_until_safe(cluster_path_, wait_safe_); });
+    add_parsed(wait_safe, "--timeout", "TIME", wait_safe_.timeout, parse_duration,
+               "Exit 1 after this (default: never)");
+    wait_safe->add_flag("--halt", wait_safe_.will_halt, "The machine then halts: no automatic thaw until it is back");
 
     CLI::App* detach = add_cluster_command("detach", "Move everything off nodes, so that they can be powered off",
                                            [this](const auto& cluster) { return detach_nodes(cluster, detach_); });
@@ -326,6 +341,11 @@ class CommandLine {
                "Disk space limit of each node");
     add_parsed(init, "--disk-rate", "RATE", init_.configuration.disk_rate, parse_rate, "Disk rate limit of each node");
 
+    add_command("doctor", "Check this machine, and say how to fix what is wrong",
+                [this] { return check_machine(file_, cluster_path_); })
+        ->add_option("--config", file_, "The node's TOML file (default: that of the cluster)")
+        ->type_name("FILE");
+
     CLI::App* invite = add_cluster_command("invite", "Issue the credentials of one more machine",
                                            [this](const auto& cluster) { return invite_machine(cluster, invite_); });
     invite->add_option("name", invite_.name, "The machine's name")->required();
@@ -353,6 +373,8 @@ class CommandLine {
   CutId cut_ = kNoCut;
   UpOptions up_;
   NodeCommandOptions node_;
+  TopOptions top_;
+  WaitSafeOptions wait_safe_;
   InitOptions init_;
   InviteOptions invite_;
   DemoOptions demo_;

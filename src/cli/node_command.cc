@@ -4,6 +4,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <systemd/sd-daemon.h>
 #include <unistd.h>
 
 #include <asio/signal_set.hpp>
@@ -11,6 +12,7 @@
 #include <fstream>
 
 #include "base/system_error.h"
+#include "cli/metrics_server.h"
 #include "cli/node_configuration.h"
 #include "cli/node_launcher.h"
 #include "cli/rate_reloader.h"
@@ -20,6 +22,7 @@
 #include "linux/memory_limit.h"
 #include "linux/process_launcher.h"
 #include "linux/revocation_list.h"
+#include "linux/system_power_supply.h"
 #include "linux/tls_network.h"
 #include "linux/userfault_mapping.h"
 #include "node/node.h"
@@ -77,7 +80,8 @@ Result<> prepare_process() {
   return Ok{};
 }
 
-Result<> run_on_linux(const NodeConfiguration& configuration, const Path& configuration_path) {
+/// Sets `must_rejoin` if a new node is to replace this one.
+Result<> run_on_linux(const NodeConfiguration& configuration, const Path& configuration_path, bool& must_rejoin) {
   const NodeOptions& options = configuration.node;
   const CredentialPaths credentials = get_credential_paths(configuration.credentials_directory);
   EventLoop loop;
@@ -97,7 +101,8 @@ Result<> run_on_linux(const NodeConfiguration& configuration, const Path& config
   RateReloader rate_reloader(loop, configuration_path, **disk, **network);
   EtcdMetadataStore metadata(loop, options.id, configuration.disk_directory / "etcd", credentials);
   ProcessLauncher launcher(loop, configuration.socket);
-  const Environment environment{loop, random, **network, **disk, **mapping, metadata, launcher};
+  SystemPowerSupply power(loop, configuration.power_supply_directory, configuration.uses_logind);
+  const Environment environment{loop, random, **network, **disk, **mapping, metadata, launcher, &power};
 
   Node node(environment, options);
   const auto server = ClientServer::open(
@@ -122,6 +127,12 @@ Result<> run_on_linux(const NodeConfiguration& configuration, const Path& config
       node.prepare_exit().then(complete_exit);
     }
   });
+  node.wait_for_rejoin().then([&](const Result<>& result) {
+    must_rejoin = result && !std::filesystem::exists(exit_marker);
+    complete_exit(result);
+  });
+  // The node is ready before the cluster is, since the other machines may start much later.
+  ::sd_notifyf(0, "READY=1\nSTATUS=Node %zu listens on %s", to_index(options.id), options.address.c_str());
   node.run().then(complete_exit);
   return loop.run_until_ready(exit.get_future());
 }
@@ -135,7 +146,15 @@ Result<Report> run_node(const NodeCommandOptions& options) {
   FLOE_RETURN_IF_ERROR(prepare_process());
   const Result<NodeConfiguration> configuration = load_configuration(options);
   FLOE_RETURN_IF_ERROR(configuration);
-  FLOE_RETURN_IF_ERROR(run_on_linux(*configuration, options.configuration_path));
+  if (!configuration->metrics_address.empty()) {
+    // Protection matters more than its metrics.
+    if (const Result<> result = start_metrics_server(configuration->metrics_address, configuration->socket); !result) {
+      spdlog::error("{}", result.error().message);
+    }
+  }
+  for (bool must_run = true; std::exchange(must_run, false);) {
+    FLOE_RETURN_IF_ERROR(run_on_linux(*configuration, options.configuration_path, must_run));
+  }
   return Report();
 }
 

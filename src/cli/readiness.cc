@@ -11,7 +11,9 @@ namespace {
 
 /// Returns what the cluster waits for according to `status`, or an empty string if `nodes` should serve.
 std::string describe_obstacle(const wire::StatusReplyT& status, std::vector<NodeId> nodes, bool is_joining) {
-  if (is_joining ? status.state == wire::ClusterState::kRestoring : status.state != wire::ClusterState::kRunning) {
+  const bool is_outage = status.state == wire::ClusterState::kFrozen && status.power && status.power->is_power_freeze;
+  if (is_joining || is_outage ? status.state == wire::ClusterState::kRestoring
+                              : status.state != wire::ClusterState::kRunning) {
     return fmt::format("{}{}{}", get_name(status.state), status.reason.empty() ? "" : ": ", status.reason);
   }
   const std::vector<NodeId> active = select_nodes(status, wire::NodeState::kActive);

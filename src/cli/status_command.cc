@@ -7,6 +7,7 @@
 #include "base/pages.h"
 #include "base/units.h"
 #include "cli/cluster_client.h"
+#include "cli/protection.h"
 
 namespace floe::cli {
 namespace {
@@ -29,7 +30,8 @@ Json convert_node_to_json(const wire::NodeStatusT& node) {
           {"owned_pages", node.owned_pages},
           {"resident_bytes", node.resident_bytes},
           {"disk_used_bytes", node.disk_used_bytes},
-          {"task_count", node.task_count}};
+          {"task_count", node.task_count},
+          {"battery_charge", node.battery_charge < 0 ? Json() : Json(node.battery_charge)}};
 }
 
 Json convert_region_to_json(const wire::RegionT& region) {
@@ -44,31 +46,6 @@ std::string format_inactive_nodes(const wire::StatusReplyT& status) {
     if (const std::vector<NodeId> nodes = select_nodes(status, state); !nodes.empty()) {
       text += fmt::format("{}: node {}\n", get_name(state), format_node_list(nodes));
     }
-  }
-  return text;
-}
-
-/// In a large cluster, shows the nodes with the most dirty bytes, which determine the time of a freeze.
-std::string format_node_table(const wire::StatusReplyT& status) {
-  std::vector<const wire::NodeStatusT*> nodes;
-  std::ranges::transform(status.nodes, std::back_inserter(nodes), [](const auto& node) { return node.get(); });
-  if (nodes.size() > kMaxNodeRowCount) {
-    std::ranges::stable_sort(nodes, std::greater(), &wire::NodeStatusT::dirty_bytes);
-    nodes.resize(kMaxNodeRowCount);
-  }
-  constexpr std::string_view kRow = "{:>5}  {:<11}  {:<21}  {:>9}  {:>9}  {:>9}  {:>9}  {:>9}  {:>5}{}\n";
-  std::string text =
-      fmt::format(kRow, "NODE", "STATE", "ADDRESS", "DIRTY", "PEAK", "LIMIT", "OWNED", "DISK", "TASKS", "");
-  for (const wire::NodeStatusT* node : nodes) {
-    const char* role = node->id == status.leader ? "  leader" : node->is_controller ? "  controller" : "";
-    text += fmt::format(kRow, node->id, get_name(node->state), node->address, format_size(node->dirty_bytes),
-                        format_size(node->dirty_peak_bytes), format_size(node->dirty_limit_bytes),
-                        format_size(node->owned_pages * kPageSize), format_size(node->disk_used_bytes),
-                        node->task_count, role);
-  }
-  if (nodes.size() < status.nodes.size()) {
-    text += fmt::format("{} more, with no more dirty bytes than these; --json lists all\n",
-                        status.nodes.size() - nodes.size());
   }
   return text;
 }
@@ -100,6 +77,41 @@ std::string format_verdict(const wire::StatusReplyT& status) {
                      status.reason, status.reason.empty() ? "" : "\n");
 }
 
+std::string format_node_table(const wire::StatusReplyT& status, size_t max_row_count, bool is_always_sorted) {
+  std::vector<const wire::NodeStatusT*> nodes;
+  std::ranges::transform(status.nodes, std::back_inserter(nodes), [](const auto& node) { return node.get(); });
+  if (is_always_sorted || nodes.size() > max_row_count) {
+    std::ranges::stable_sort(nodes, std::greater(), &wire::NodeStatusT::dirty_bytes);
+    nodes.resize(std::min(nodes.size(), max_row_count));
+  }
+  constexpr std::string_view kRow = "{:>5}  {:<11}  {:<21}  {:>9}  {:>9}  {:>9}  {:>9}  {:>9}  {:>5}{}\n";
+  std::string text =
+      fmt::format(kRow, "NODE", "STATE", "ADDRESS", "DIRTY", "PEAK", "LIMIT", "OWNED", "DISK", "TASKS", "");
+  for (const wire::NodeStatusT* node : nodes) {
+    std::string role = node->id == status.leader ? "  leader" : node->is_controller ? "  controller" : "";
+    role += node->battery_charge < 0 ? "" : fmt::format("  battery {:.0f}%", 100 * node->battery_charge);
+    text += fmt::format(kRow, node->id, get_name(node->state), node->address, format_size(node->dirty_bytes),
+                        format_size(node->dirty_peak_bytes), format_size(node->dirty_limit_bytes),
+                        format_size(node->owned_pages * kPageSize), format_size(node->disk_used_bytes),
+                        node->task_count, role);
+  }
+  if (nodes.size() < status.nodes.size()) {
+    text += fmt::format("{} more, with no more dirty bytes than these; --json lists all\n",
+                        status.nodes.size() - nodes.size());
+  }
+  return text;
+}
+
+std::string format_overview(const wire::StatusReplyT& status) {
+  std::string text = format_protection(status) + format_verdict(status) + format_inactive_nodes(status);
+  text += fmt::format("{} dirty; writers have stalled {:.1f} s\n", format_size(status.dirty_bytes),
+                      status.write_stall_seconds);
+  for (const auto& job : status.jobs) {
+    text += describe_job(*job) + "\n";
+  }
+  return text;
+}
+
 std::string describe_job(const wire::JobSummaryT& job) {
   return fmt::format("job {} is {} at step {}{}{}", job.name, get_name(job.state), job.step_index,
                      job.reason.empty() ? "" : ": ", job.reason);
@@ -118,34 +130,31 @@ Json convert_to_json(const std::vector<std::unique_ptr<wire::JobSummaryT>>& jobs
 }
 
 Json convert_to_json(const wire::StatusReplyT& status) {
-  return {{"state", get_name(status.state)},
-          {"reason", status.reason},
-          {"generation", status.generation},
-          {"last_cut", convert_cut_to_json(status.last_cut)},
-          {"leader", status.leader == NodeId::kNone ? Json() : Json(to_index(status.leader))},
-          {"deadline_seconds", status.deadline_seconds},
-          {"dirty_bytes", status.dirty_bytes},
-          {"predicted_freeze_seconds", status.predicted_freeze_seconds},
-          {"write_stall_seconds", status.write_stall_seconds},
-          {"nodes", convert_to_json_array(status.nodes, convert_node_to_json)},
-          {"jobs", convert_to_json(status.jobs)},
-          {"regions", convert_to_json_array(status.regions, convert_region_to_json)}};
+  Json json = {{"state", get_name(status.state)},
+               {"reason", status.reason},
+               {"generation", status.generation},
+               {"last_cut", convert_cut_to_json(status.last_cut)},
+               {"leader", status.leader == NodeId::kNone ? Json() : Json(to_index(status.leader))},
+               {"deadline_seconds", status.deadline_seconds},
+               {"dirty_bytes", status.dirty_bytes},
+               {"predicted_freeze_seconds", status.predicted_freeze_seconds},
+               {"write_stall_seconds", status.write_stall_seconds},
+               {"nodes", convert_to_json_array(status.nodes, convert_node_to_json)},
+               {"jobs", convert_to_json(status.jobs)},
+               {"regions", convert_to_json_array(status.regions, convert_region_to_json)}};
+  add_protection_to_json(status, json);
+  return json;
 }
 
 Result<Report> show_status(const ClusterDirectory& cluster) {
   const Result<wire::StatusReplyT> status = ClusterClient(cluster).get_status();
   FLOE_RETURN_IF_ERROR(status);
-  std::string text = format_verdict(*status) + format_inactive_nodes(*status);
-  text += fmt::format("{} dirty; a freeze would take {:.1f} s of the {:g} s deadline; writers have stalled {:.1f} s\n",
-                      format_size(status->dirty_bytes), status->predicted_freeze_seconds, status->deadline_seconds,
-                      status->write_stall_seconds);
-  for (const auto& job : status->jobs) {
-    text += describe_job(*job) + "\n";
-  }
+  std::string text = format_overview(*status);
   for (const auto& region : status->regions) {
     text += fmt::format("region {} has {}\n", region->name, format_size(region->size));
   }
-  return Report{.text = text + "\n" + format_node_table(*status), .json = convert_to_json(*status)};
+  return Report{.text = text + "\n" + format_node_table(*status, kMaxNodeRowCount, false),
+                .json = convert_to_json(*status)};
 }
 
 }  // namespace floe::cli

@@ -19,8 +19,12 @@ std::string get_name(wire::CutOutcome outcome);
 /// Returns the nodes in `state`, in ascending order.
 std::vector<NodeId> select_nodes(const wire::StatusReplyT& status, wire::NodeState state);
 
-/// Returns the first line of `floe status`, and the line with the reason if there is one.
+/// Returns the line with the cluster's state, and the line with the reason if there is one.
 std::string format_verdict(const wire::StatusReplyT& status);
+/// Returns the lines of `floe status` that precede the regions and the table of nodes.
+std::string format_overview(const wire::StatusReplyT& status);
+/// The nodes with the most dirty bytes, which determine the time of a freeze, come first if not all nodes fit.
+std::string format_node_table(const wire::StatusReplyT& status, size_t max_row_count, bool is_always_sorted);
 /// Returns, for example, "job ocean is running at step 7".
 std::string describe_job(const wire::JobSummaryT& job);
 

@@ -206,7 +206,8 @@ Future<> Bootstrap::join(wire::ProbeReplyT referral) {
                                    .is_battery = options_.is_battery,
                                    .process_id = replica_.get_process_id(),
                                    .disk_id = replica_.get_disk_id(),
-                                   .highest_epoch = storage_.get_highest_epoch()};
+                                   .highest_epoch = storage_.get_highest_epoch(),
+                                   .rack = options_.rack};
   Result<ClusterRecord> record =
       co_await messenger_.call<ClusterRecord>(referral.leader, request, kJoinTimeout).as_result();
   if (!record) {

@@ -96,6 +96,16 @@ std::vector<NodeId> list_infrastructure_nodes(const ClusterRecord& record) {
   });
 }
 
+std::map<NodeId, std::string> get_racks(const ClusterRecord& record) {
+  std::map<NodeId, std::string> racks;
+  for (const auto& member : record.members) {
+    if (!member->rack.empty()) {
+      racks.emplace(member->id, member->rack);
+    }
+  }
+  return racks;
+}
+
 std::vector<NodeId> choose_controllers(std::vector<NodeId> candidates) {
   const size_t count = std::min<size_t>(candidates.size(), 5);
   candidates.resize(count % 2 == 0 && count > 0 ? count - 1 : count);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <memory>
 #include <string_view>
 #include <vector>
@@ -48,6 +49,9 @@ std::vector<NodeId> list_active_nodes(const ClusterRecord& record);
 std::vector<NodeId> list_leaving_nodes(const ClusterRecord& record);
 /// The active nodes that are to be homes, holders and controllers: battery nodes only if there are too few others.
 std::vector<NodeId> list_infrastructure_nodes(const ClusterRecord& record);
+
+/// Returns the rack of each member that has one.
+std::map<NodeId, std::string> get_racks(const ClusterRecord& record);
 
 /// Returns 5, 3 or 1 of `candidates`, in ascending order, preferring those that come first.
 std::vector<NodeId> choose_controllers(std::vector<NodeId> candidates);

@@ -106,9 +106,9 @@ void Participant::handle_client_closed(ClientId client) {
   write_recorder_.remove_client(client);
 }
 
-void Participant::handle_heartbeat(const wire::HeartbeatT& heartbeat, wire::NodeReportT& report) {
+void Participant::handle_heartbeat(const wire::HeartbeatT& heartbeat, Duration deadline, wire::NodeReportT& report) {
   const Duration boundary_delay = jobs_.get_boundary_delay();
-  credit_.apply_grant(heartbeat, get_flush_time_budget(options_.deadline, boundary_delay));
+  credit_.apply_grant(heartbeat, get_flush_time_budget(deadline, boundary_delay));
   credit_.fill_report(report);
   report.boundary_delay_seconds = to_seconds(boundary_delay);
   report.owned_count = space_.get_owned_count();

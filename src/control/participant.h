@@ -36,8 +36,8 @@ class Participant : public AsyncScope, private JobCluster {
   /// `job_id` is 0 for a plain client.
   void handle_client_attached(ClientId client, uint64_t job_id);
   void handle_client_closed(ClientId client);
-  /// Takes the credit of `heartbeat`, and fills this generation's part of `report`.
-  void handle_heartbeat(const wire::HeartbeatT& heartbeat, wire::NodeReportT& report);
+  /// Takes as much of the credit of `heartbeat` as `deadline` permits, and fills this generation's part of `report`.
+  void handle_heartbeat(const wire::HeartbeatT& heartbeat, Duration deadline, wire::NodeReportT& report);
 
   /// Obeys `directive` unless a newer one has arrived.
   Future<> obey(NodeId leader, wire::DirectiveT directive);

@@ -5,6 +5,7 @@
 #include "env/metadata_store.h"
 #include "env/network.h"
 #include "env/page_mapping.h"
+#include "env/power_supply.h"
 #include "env/random.h"
 #include "env/task_launcher.h"
 
@@ -20,6 +21,7 @@ struct Environment {
   PageMapping& mapping;
   MetadataStore& metadata;
   TaskLauncher& launcher;
+  PowerSupply* power = nullptr;  ///< Null on a machine with no power signals.
 };
 
 }  // namespace floe

@@ -37,7 +37,8 @@ void CreditGranter::add_grants(wire::HeartbeatT& heartbeat) {
     held_count += demands.emplace_back(get_demand(node)).held_count;
   }
 
-  const Duration flush_time = get_flush_time_budget(context_.options.deadline, get_boundary_delay(context_));
+  const Duration flush_time =
+      get_flush_time_budget(from_seconds(heartbeat.deadline_seconds), get_boundary_delay(context_));
   const double drain_rate = rate_fraction_ * get_cluster_drain_rate(context_);
   if (time_limit_.update(std::max(get_max_credit(drain_rate, flush_time, 0), kMinCreditPageCount * nodes.size()))) {
     spdlog::info("the cluster can flush {} dirty pages in time, at {:.2f} MB/s", time_limit_.get_value(),

@@ -8,8 +8,8 @@
 namespace floe {
 
 bool is_placement_planned(const ClusterRecord& record) {
-  return plan_placement(*record.placement, {.holders = list_infrastructure_nodes(record)}).version ==
-         record.placement->version;
+  return plan_placement(*record.placement, {.holders = list_infrastructure_nodes(record), .racks = get_racks(record)})
+             .version == record.placement->version;
 }
 
 void Departures::handle_record_change() {

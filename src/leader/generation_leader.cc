@@ -2,6 +2,7 @@
 
 #include "control/timing.h"
 #include "leader/cut_reader.h"
+#include "leader/power_supervisor.h"
 #include "leader/retention.h"
 
 namespace floe {
@@ -54,7 +55,12 @@ void GenerationLeader::prepare_heartbeat(wire::HeartbeatT& heartbeat) {
 }
 
 void GenerationLeader::serve_requests() {
-  messenger_.serve<wire::CutRequestT>([this](NodeId /*sender*/, auto request) { return cuts_.save_cut(request); });
+  messenger_.serve<wire::CutRequestT>([this](NodeId /*sender*/, auto request) {
+    if (request.kind == wire::CutKind::kFreeze && !request.is_alarm && context_.get_record().is_power_freeze) {
+      set_power_freeze(context_.writer, false).detach();  // The freeze is now the operator's to end.
+    }
+    return cuts_.save_cut(request);
+  });
   messenger_.serve<wire::CreditRequestT>(
       [this](NodeId /*sender*/, auto /*request*/) { return credit_.revise_grants(); });
   messenger_.serve<wire::OpenRegionRequestT>(

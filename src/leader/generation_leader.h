@@ -22,6 +22,7 @@ class GenerationLeader : public AsyncScope {
 
   /// Adds the directive and the dirty credit.
   void prepare_heartbeat(wire::HeartbeatT& heartbeat);
+  Future<wire::CutReplyT> save_cut(wire::CutRequestT request) { return cuts_.save_cut(request); }
   Future<> thaw() { return cuts_.thaw(); }
 
  private:

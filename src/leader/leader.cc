@@ -23,6 +23,7 @@ Leader::Leader(const NodeOptions& options, wire::Router& router, wire::FanoutTre
       broadcaster_(router, tree, writer_, monitor_),
       context_{options, router.get_clock(), router, writer_, monitor_, broadcaster_},
       leases_(context_, ensembles),
+      power_(context_, make_power_operations()),
       messenger_(router, kAnyGeneration) {
   messenger_.serve<wire::StatusRequestT>([this](NodeId /*sender*/, auto /*request*/) { return get_status(); });
   messenger_.serve<wire::ListCutsRequestT>([this](NodeId /*sender*/, auto /*request*/) -> Future<wire::ListCutsReplyT> {
@@ -37,7 +38,10 @@ Leader::Leader(const NodeOptions& options, wire::Router& router, wire::FanoutTre
   });
   messenger_.serve<wire::RestoreRequestT>(
       [this](NodeId /*sender*/, auto request) { return handle_restore(std::move(request)); });
-  messenger_.serve<wire::ThawRequestT>([this](NodeId /*sender*/, auto /*request*/) { return thaw(); });
+  messenger_.serve<wire::ThawRequestT>([this](NodeId /*sender*/, auto /*request*/) -> Future<> {
+    FLOE_RETURN_IF_ERROR(power_.permit_operator_thaw());
+    return thaw();
+  });
 }
 
 Future<> Leader::run(std::vector<NodeId> absent_nodes, Duration known_silence) {
@@ -45,6 +49,7 @@ Future<> Leader::run(std::vector<NodeId> absent_nodes, Duration known_silence) {
   monitor_.mark_unreachable(absent_nodes);
   monitor_.run().detach();
   maintain_term().detach();
+  power_.run().detach();
   co_await monitor_.poll(kAnswerTimeout);
   if (restore_ || generation_) {
     co_return Ok{};  // An operator's restore came first.
@@ -62,7 +67,23 @@ Future<> Leader::run(std::vector<NodeId> absent_nodes, Duration known_silence) {
   co_return Ok{};
 }
 
+PowerSupervisor::Operations Leader::make_power_operations() {
+  return {
+      .save_cut = [this](wire::CutRequestT request) -> Future<wire::CutReplyT> {
+        if (!generation_ || !generation_->is_serving()) {
+          return make_error(ErrorCode::kUnavailable, "the cluster is starting");
+        }
+        return generation_->save_cut(request);
+      },
+      .is_freezing = [this] { return generation_ && generation_->is_freezing(); },
+      .is_restoring = [this] { return restore_ != nullptr; },
+      .thaw = [this] { return thaw(); },
+      .restore =
+          [this](wire::RestoreRequestT request) { return restore(std::move(request), context_.options.node_timeout); }};
+}
+
 void Leader::prepare_heartbeat(wire::HeartbeatT& heartbeat) {
+  heartbeat.deadline_seconds = to_seconds(get_cluster_deadline(context_));
   heartbeat.record_version = broadcaster_.get_published_version();
   if (generation_) {
     generation_->prepare_heartbeat(heartbeat);

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "leader/generation_leader.h"
+#include "leader/power_supervisor.h"
 #include "leader/restore.h"
 
 namespace floe {
@@ -29,6 +30,7 @@ class Leader : public AsyncScope {
   Future<> run(std::vector<NodeId> absent_nodes, Duration known_silence);
 
  private:
+  PowerSupervisor::Operations make_power_operations();
   void prepare_heartbeat(wire::HeartbeatT& heartbeat);
   /// Raises the term above any that a node has promised to a formation that did not finish.
   Future<> maintain_term();
@@ -51,6 +53,7 @@ class Leader : public AsyncScope {
   Broadcaster broadcaster_;
   LeaderContext context_;
   LeaseGranter leases_;
+  PowerSupervisor power_;
   wire::Messenger messenger_;
 
   std::shared_ptr<Restore> restore_;

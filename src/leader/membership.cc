@@ -57,7 +57,8 @@ Future<ClusterRecord> Membership::join(NodeId node, wire::JoinRequestT request) 
                                         .address = request.address,
                                         .is_battery = request.is_battery,
                                         .process_id = request.process_id,
-                                        .disk_id = request.disk_id};
+                                        .disk_id = request.disk_id,
+                                        .rack = request.rack};
     record.epoch = std::max(record.epoch, request.highest_epoch) + 1;
     return Ok{};
   };

@@ -135,7 +135,8 @@ Future<bool> Rebalancer::plan_stripes() {
   }
   const AsyncMutex::Lock lock = co_await reclaimer_.get_placement_mutex().lock();
   RecordWriter::Mutation replan = [](ClusterRecord& record) -> Result<> {
-    *record.placement = plan_placement(*record.placement, {.holders = list_infrastructure_nodes(record)});
+    *record.placement =
+        plan_placement(*record.placement, {.holders = list_infrastructure_nodes(record), .racks = get_racks(record)});
     return Ok{};
   };
   co_await context_.broadcaster.commit_and_publish(std::move(replan));

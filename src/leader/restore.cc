@@ -96,42 +96,44 @@ Duration Restore::get_remaining_lease_time() const {
 
 Future<> Restore::begin_generation() {
   progress_ = "starting a generation";
-  return context_.broadcaster.commit_and_publish([reports = reports_,
-                                                  cut = request_.cut](ClusterRecord& record) -> Result<> {
-    if (cut != kNoCut) {
-      FLOE_RETURN_IF_ERROR(select_cut(record, cut));
-    }
-    for (const auto& member : record.members) {
-      if (member->state == wire::MemberState::kDetached) {
-        continue;
-      }
-      const auto report = reports.find(member->id);
-      member->state = wire::MemberState::kActive;
-      member->process_id = report == reports.end() ? 0 : report->second.process_id;
-      if (report != reports.end()) {
-        member->is_battery = report->second.is_battery;
-        record.epoch = std::max(record.epoch, report->second.highest_epoch);
-      }
-    }
-    ++record.generation;
-    record.epoch += kEpochGap;
-    record.mode = wire::Mode::kRestoring;
-    record.base_cut = cut == kNoCut ? get_last_cut(record) : cut;
-    record.preparing_cut = kNoCut;
-    record.plain_write_epoch = 0;
-    record.job_writes.clear();
-    record.is_alarmed = record.is_reassigning = false;
-    record.departing_nodes.clear();
-    record.regions.clear();
-    record.exports.clear();
-    record.homes = list_infrastructure_nodes(record);
-    if (record.cuts.empty()) {
-      wire::PlacementMapT empty_map;
-      empty_map.version = record.placement ? record.placement->version : 0;
-      record.placement = std::make_unique<wire::PlacementMapT>(plan_placement(empty_map, {.holders = record.homes}));
-    }
-    return Ok{};
-  });
+  return context_.broadcaster.commit_and_publish(
+      [reports = reports_, cut = request_.cut](ClusterRecord& record) -> Result<> {
+        if (cut != kNoCut) {
+          FLOE_RETURN_IF_ERROR(select_cut(record, cut));
+        }
+        for (const auto& member : record.members) {
+          if (member->state == wire::MemberState::kDetached) {
+            continue;
+          }
+          const auto report = reports.find(member->id);
+          member->state = wire::MemberState::kActive;
+          member->process_id = report == reports.end() ? 0 : report->second.process_id;
+          if (report != reports.end()) {
+            member->is_battery = report->second.is_battery;
+            member->rack = report->second.rack;
+            record.epoch = std::max(record.epoch, report->second.highest_epoch);
+          }
+        }
+        ++record.generation;
+        record.epoch += kEpochGap;
+        record.mode = wire::Mode::kRestoring;
+        record.base_cut = cut == kNoCut ? get_last_cut(record) : cut;
+        record.preparing_cut = kNoCut;
+        record.plain_write_epoch = 0;
+        record.job_writes.clear();
+        record.is_alarmed = record.is_reassigning = false;
+        record.departing_nodes.clear();
+        record.regions.clear();
+        record.exports.clear();
+        record.homes = list_infrastructure_nodes(record);
+        if (record.cuts.empty()) {
+          wire::PlacementMapT empty_map;
+          empty_map.version = record.placement ? record.placement->version : 0;
+          const PlacementGoal goal{.holders = record.homes, .racks = get_racks(record)};
+          record.placement = std::make_unique<wire::PlacementMapT>(plan_placement(empty_map, goal));
+        }
+        return Ok{};
+      });
 }
 
 std::vector<NodeId> Restore::list_lost_disks() const {
@@ -208,7 +210,8 @@ Future<> Restore::commit(wire::CutRootT root) {
         member->state = wire::MemberState::kDetached;
       }
     }
-    *record.placement = plan_placement(*record.placement, {.holders = record.homes, .lost_nodes = lost_disks});
+    *record.placement = plan_placement(*record.placement,
+                                       {.holders = record.homes, .lost_nodes = lost_disks, .racks = get_racks(record)});
     record.regions = std::move(root.regions);
     record.mode = wire::Mode::kRunning;
     return Ok{};

@@ -2,6 +2,7 @@
 
 #include "base/pages.h"
 #include "leader/capacity.h"
+#include "leader/power_supervisor.h"
 
 namespace floe {
 namespace {
@@ -40,6 +41,8 @@ wire::StatusReplyT describe_record(const ClusterRecord& record, const NodeOption
 
 void add_reports(const LeaderContext& context, wire::StatusReplyT& status) {
   status.leader = context.options.id;
+  status.power = std::make_unique<wire::PowerSummaryT>(summarize_power(context));
+  status.deadline_seconds = to_seconds(get_cluster_deadline(context));
   for (const auto& node : status.nodes) {
     if (node->state == wire::NodeState::kDetached) {
       continue;
@@ -56,6 +59,7 @@ void add_reports(const LeaderContext& context, wire::StatusReplyT& status) {
     node->resident_bytes = report.resident_count * kPageSize;
     node->disk_used_bytes = report.disk_used_bytes;
     node->task_count = report.task_count;
+    node->battery_charge = report.power ? report.power->battery_charge : -1;
     status.dirty_bytes += node->dirty_bytes;
     status.write_stall_seconds += report.stall_seconds;
   }

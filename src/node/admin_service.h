@@ -12,8 +12,9 @@ class AdminService : public AsyncScope {
   AdminService(const NodeOptions& options, Clock& clock, wire::ClientDispatcher& clients, Replica& replica,
                Bootstrap& bootstrap, LeaderClient& leader);
 
-  /// Reports by the request's deadline, whatever has failed.
+  /// These report by the request's deadline, whatever has failed.
   Future<wire::CutReplyT> save_cut(wire::CutRequestT request);
+  Future<wire::DetachReplyT> detach(wire::DetachRequestT request);
 
  private:
   template <typename Request, typename Reply = Ok>
@@ -22,7 +23,6 @@ class AdminService : public AsyncScope {
 
   Future<wire::StatusReplyT> get_status();
   Future<wire::RestoreReplyT> restore(const wire::RestoreRequestT& request);
-  Future<wire::DetachReplyT> detach(wire::DetachRequestT request);
 
   const NodeOptions& options_;
   Clock& clock_;

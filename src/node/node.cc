@@ -8,8 +8,11 @@
 #include "control/timing.h"
 #include "leader/leader.h"
 #include "node/admin_service.h"
+#include "node/battery_agent.h"
 #include "node/orderly_exit.h"
 #include "node/region_service.h"
+#include "node/safety_service.h"
+#include "node/ups_watcher.h"
 
 namespace floe {
 namespace {
@@ -34,6 +37,7 @@ class Node::Components : public AsyncScope {
         election_(router_, replica_, ensembles_, [this](StoredRecord stored) { lead(std::move(stored), false); }),
         leader_client_(router_, replica_),
         admin_(options_, environment.clock, clients_, replica_, bootstrap_, leader_client_),
+        safety_(environment.clock, clients_, options_, replica_),
         messenger_(router_, kAnyGeneration),
         handlers_(clients_, kAnyGeneration) {
     handlers_.serve<wire::PingRequestT>([this](ClientId /*client*/, auto /*request*/) -> Future<> {
@@ -51,11 +55,14 @@ class Node::Components : public AsyncScope {
       return handle_heartbeat(leader, heartbeat);
     });
     election_.run().detach();
+    watch_power();
     co_await bootstrap_.run();
     co_return Ok{};
   }
 
   Future<> prepare_exit() { return floe::prepare_exit(*this, options_, environment_.clock, replica_, leader_client_); }
+
+  Future<> wait_for_rejoin() { return rejoin_.get_future(); }
 
   void handle_client_request(ClientId client, const Packet& request, wire::ClientDispatcher::ReplySink reply_sink) {
     const Result<wire::Envelope> envelope = wire::read_envelope(request);
@@ -98,10 +105,41 @@ class Node::Components : public AsyncScope {
 
   Error make_detached_error() const { return make_error(ErrorCode::kDisconnected, "node {} is detached", options_.id); }
 
+  void watch_power() {
+    if (environment_.power == nullptr) {
+      return;
+    }
+    ups_.emplace(router_, environment_.random, *environment_.power, options_, replica_).start();
+    if (options_.is_battery) {
+      battery_.emplace(environment_.clock, *environment_.power, options_, replica_, admin_)
+          .run()
+          .then(guard([this](Result<> result) { rejoin_.set(std::move(result)); }));
+    }
+  }
+
+  /// The smallest of the configured deadline, that of the UPSes and that of this machine's battery.
+  Duration get_deadline(const wire::HeartbeatT& heartbeat) const {
+    return std::min({options_.deadline,
+                     heartbeat.deadline_seconds > 0 ? from_seconds(heartbeat.deadline_seconds) : kForever,
+                     battery_ ? battery_->get_deadline() : kForever});
+  }
+
+  void add_power_report(wire::NodeReportT& report) {
+    report.power = std::make_unique<wire::PowerReportT>();
+    safety_.add_to_report(*report.power);
+    if (ups_) {
+      ups_->add_reports(*report.power);
+    }
+    if (battery_) {
+      battery_->handle_report(report);
+    }
+  }
+
   // The record alone decides which roles this node has.
   void handle_record_change() {
     const ClusterRecord& record = replica_.get_record();
     ensembles_.handle_record_change();
+    safety_.handle_record_change();
     if (record.leader != options_.id) {
       leader_.reset();
     }
@@ -145,6 +183,7 @@ class Node::Components : public AsyncScope {
   wire::NodeReportT handle_heartbeat(NodeId leader, const wire::HeartbeatT& heartbeat) {
     wire::NodeReportT report;
     if (replica_.record_leader_contact(leader, heartbeat.term)) {
+      safety_.handle_heartbeat(heartbeat);
       if (heartbeat.record_version > 0) {
         replica_.wait_for_version(leader, heartbeat.term, heartbeat.record_version).detach();
       }
@@ -152,7 +191,7 @@ class Node::Components : public AsyncScope {
         if (heartbeat.directive) {
           generation_->participant.obey(leader, *heartbeat.directive).detach();
         }
-        generation_->participant.handle_heartbeat(heartbeat, report);
+        generation_->participant.handle_heartbeat(heartbeat, get_deadline(heartbeat), report);
       }
     }
     report.process_id = replica_.get_process_id();
@@ -165,6 +204,8 @@ class Node::Components : public AsyncScope {
     report.disk_capacity_bytes = storage_.get_capacity_bytes();
     report.disk_size_bytes = options_.disk_size != 0 ? options_.disk_size : report.disk_capacity_bytes;
     report.disk_rate = storage_.get_write_rate();
+    report.rack = options_.rack;
+    add_power_report(report);
     return report;
   }
 
@@ -186,6 +227,10 @@ class Node::Components : public AsyncScope {
   Election election_;
   LeaderClient leader_client_;
   AdminService admin_;
+  SafetyService safety_;
+  std::optional<UpsWatcher> ups_;
+  std::optional<BatteryAgent> battery_;
+  Promise<> rejoin_;
   wire::Messenger messenger_;
   wire::ClientHandlers handlers_;
   std::unique_ptr<GenerationComponents> generation_;
@@ -200,6 +245,8 @@ Node::~Node() = default;
 Future<> Node::run() { return components_->run(); }
 
 Future<> Node::prepare_exit() { return components_->prepare_exit(); }
+
+Future<> Node::wait_for_rejoin() { return components_->wait_for_rejoin(); }
 
 void Node::handle_client_request(ClientId client, const Packet& request, wire::ClientDispatcher::ReplySink reply_sink) {
   components_->handle_client_request(client, request, std::move(reply_sink));

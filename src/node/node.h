@@ -24,6 +24,10 @@ class Node {
   /// with no loss. Fails if neither was possible. `run` continues meanwhile.
   Future<> prepare_exit();
 
+  /// Completes if this battery node has detached for lack of power, and has power again. A detached node never serves
+  /// again, so the caller replaces it with a new one. Call it once.
+  Future<> wait_for_rejoin();
+
   /// Handles one request of client.fbs, admin.fbs or jobs.fbs. `reply_sink` receives the encoded reply or error,
   /// possibly before this returns; the transport sets its envelope.
   void handle_client_request(ClientId client, const Packet& request, wire::ClientDispatcher::ReplySink reply_sink);

@@ -30,7 +30,8 @@ size_t choose_writable_set_count(const Placement& placement, size_t node_count) 
 
 /// Partitions `holders` into the writable nodes of the first sets, changing the set of as few nodes as possible.
 /// Consecutive nodes get different sets, since they tend to be hot, or to leave, together.
-std::vector<NodeList> partition_holders(const Placement& placement, const NodeSet& holders) {
+std::vector<NodeList> partition_holders(const Placement& placement, const NodeSet& holders,
+                                        const std::map<NodeId, std::string>& racks) {
   std::vector<NodeList> parts(choose_writable_set_count(placement, holders.size()));
   NodeSet unassigned = holders;
   for (size_t index = 0; index < std::min(parts.size(), placement.sets.size()); ++index) {
@@ -41,8 +42,14 @@ std::vector<NodeList> partition_holders(const Placement& placement, const NodeSe
     }
   }
   const auto get_size = [](const NodeList& part) { return part.size(); };
-  for (const NodeId node : unassigned) {
-    std::ranges::min_element(parts, {}, get_size)->push_back(node);
+  const auto get_rack = [&](NodeId node) { return racks.contains(node) ? std::string_view(racks.at(node)) : ""; };
+  NodeList new_holders(unassigned.begin(), unassigned.end());
+  std::ranges::stable_sort(new_holders, {}, get_rack);
+  for (const NodeId node : new_holders) {
+    const auto get_load = [&](const NodeList& part) {
+      return std::pair(part.size(), std::ranges::count(part, get_rack(node), get_rack));
+    };
+    std::ranges::min_element(parts, {}, get_load)->push_back(node);
   }
   while (parts.size() > 1 && std::ranges::min_element(parts, {}, get_size)->size() < kMinSetSize) {
     NodeList& largest = *std::ranges::max_element(parts, {}, get_size);
@@ -160,7 +167,7 @@ wire::PlacementMapT plan_placement(const wire::PlacementMapT& current, const Pla
   FLOE_CHECK(!goal.holders.empty());
   const Placement previous = *Placement::decode(current);
   const store::NodeSet holders(goal.holders.begin(), goal.holders.end());
-  const std::vector<store::NodeList> parts = store::partition_holders(previous, holders);
+  const std::vector<store::NodeList> parts = store::partition_holders(previous, holders, goal.racks);
 
   Placement next{.version = previous.version + 1, .sets = previous.sets};
   next.sets.resize(std::max(parts.size(), previous.sets.size()));

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <string>
 #include <vector>
 
 #include "base/ids.h"
@@ -15,6 +17,8 @@ struct PlacementGoal {
   std::vector<NodeId> holders;
   /// Nodes whose fragments cannot be relied on: absent, wiped, or back with an old disk. They may be in `holders`.
   std::vector<NodeId> lost_nodes;
+  /// New holders of one rack are spread over the sets, and so over the stripes. Existing holders keep their set.
+  std::map<NodeId, std::string> racks;
 };
 
 /// Checks a map that was received or read from a disk. The other functions require a valid map.

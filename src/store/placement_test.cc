@@ -36,6 +36,22 @@ TEST(PlacementTest, SmallClustersGetNarrowerCodes) {
   EXPECT_EQ(get_write_amplification(make_map(16)), 1.25);
 }
 
+TEST(PlacementTest, NoSetHasMoreOfARackThanAStripeCanLose) {
+  for (const size_t run_length : {1, 32}) {
+    PlacementGoal goal{.holders = make_node_range(0, 256)};
+    for (const NodeId node : goal.holders) {
+      goal.racks[node] = std::to_string(to_index(node) / run_length % 8);
+    }
+    const Placement placement = *Placement::decode(plan_placement({}, goal));
+    for (const HolderSet& set : placement.sets) {
+      std::map<std::string, uint32_t> count_by_rack;
+      for (const NodeId node : set.back().members) {
+        EXPECT_LE(++count_by_rack[goal.racks[node]], kMaxParityCount);
+      }
+    }
+  }
+}
+
 TEST(PlacementTest, MapIsCompact) {
   EXPECT_LT(wire::serialize(make_map(1000)).size(), 4096);
   expect_map_meets_goal(make_map(4096), make_node_range(0, 4096));

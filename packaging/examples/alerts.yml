@@ -1,0 +1,41 @@
+# Prometheus alert rules. Only the leader exports the cluster's metrics, so the rules aggregate over instances.
+groups:
+  - name: floe
+    rules:
+      - alert: FloeUnprotected
+        expr: min(floe_protected) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "An outage now would lose work. `floe status` gives the cause."}
+      - alert: FloeNoLeader
+        expr: absent(floe_leader == 1)
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "No node leads, so the cluster cannot freeze."}
+      - alert: FloeOnBattery
+        expr: max by (ups) (floe_ups_on_battery) == 1
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.ups }} is on battery."}
+      - alert: FloeNotRunning
+        expr: max(floe_state{state="running"}) == 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "The cluster has been frozen, degraded or restoring for 30 minutes."}
+      - alert: FloeNodeUnreachable
+        expr: max by (node) (floe_node_unreachable) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Node {{ $labels.node }} does not answer."}
+      - alert: FloeCheckpointOverdue
+        expr: max(floe_unsaved_seconds) > 1200
+        labels: {severity: warning}
+        annotations: {summary: "A crash would lose more than 20 minutes of work."}
+      - alert: FloeWritersStalled
+        expr: max(rate(floe_write_stall_seconds_total[10m])) > 0.1
+        for: 10m
+        labels: {severity: info}
+        annotations: {summary: "The dirty limit slows the writers: the disks, the links or the battery are too small."}
+      - alert: FloeJobFailed
+        expr: max by (name) (floe_job_failed) == 1
+        labels: {severity: warning}
+        annotations: {summary: "Job {{ $labels.name }} is failed or interrupted."}

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "cli/cluster_directory.h"
+#include "cli/report.h"
+
+namespace floe::cli {
+
+struct TopOptions {
+  Duration interval = 1s;
+  /// 0: until an interrupt on a terminal, and otherwise one.
+  uint64_t frame_count = 0;
+};
+
+/// `floe top`: shows the status repeatedly, with the hottest nodes first.
+Result<Report> show_top(const ClusterDirectory& cluster, TopOptions options);
+
+}  // namespace floe::cli

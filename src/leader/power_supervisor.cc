@@ -1,0 +1,138 @@
+#include "leader/power_supervisor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+#include "control/timing.h"
+#include "power/power_summary.h"
+
+namespace floe {
+namespace {
+
+/// A freeze is requested again when its deadline has moved forward by more than this.
+constexpr Duration kDeadlineTolerance = 1s;
+
+}  // namespace
+
+wire::PowerSummaryT summarize_power(const LeaderContext& context) {
+  wire::PowerSummaryT summary;
+  summary.is_power_freeze = context.get_record().is_power_freeze;
+  for (const NodeId node : list_attached_nodes(context.get_record())) {
+    if (const auto& report = context.monitor.get_report(node).power; report && context.monitor.is_reachable(node)) {
+      add_power_report(summary, node, *report);
+    }
+  }
+  return summary;
+}
+
+Duration get_cluster_deadline(const LeaderContext& context) {
+  return get_power_deadline(summarize_power(context), context.options.deadline);
+}
+
+Future<> set_power_freeze(RecordWriter& writer, bool is_power_freeze) {
+  return writer.update([is_power_freeze](ClusterRecord& record) -> Result<> {
+    record.is_power_freeze = is_power_freeze;
+    return Ok{};
+  });
+}
+
+PowerSupervisor::PowerSupervisor(const LeaderContext& context, Operations operations)
+    : context_(context), operations_(std::move(operations)), messenger_(context.router, kAnyGeneration) {
+  messenger_.receive<wire::PowerAlarmT>(
+      [this](NodeId /*sender*/, const auto& alarm) { handle_outage(alarm.remaining_seconds); });
+}
+
+Future<> PowerSupervisor::run() {
+  while (true) {
+    co_await context_.monitor.wait_for_reports();
+    const wire::PowerSummaryT summary = summarize_power(context_);
+    ignores_silent_outages_ = ignores_silent_outages_ && find_outage(summary, true) != nullptr;
+    if (const wire::UpsReportT* outage = find_outage(summary, !ignores_silent_outages_)) {
+      handle_outage(outage->remaining_seconds);
+    } else if (summary.is_power_freeze && !is_ending_freeze_ && describe_thaw_obstacle(summary).empty() &&
+               context_.clock.now() - last_outage_time_ > 2 * kAnswerTimeout) {  // The reports postdate every alarm.
+      is_ending_freeze_ = true;
+      end_freeze().then(guard([this](const Result<>& /*result*/) { is_ending_freeze_ = false; }));
+    }
+    watch_protection(summary);
+  }
+}
+
+Result<> PowerSupervisor::permit_operator_thaw() {
+  const wire::PowerSummaryT summary = summarize_power(context_);
+  if (const wire::UpsReportT* outage = find_outage(summary, false)) {
+    return make_error(ErrorCode::kConflict, "{} reports {:?}, so the cluster stays frozen until the mains is back",
+                      outage->url, outage->status);
+  }
+  ignores_silent_outages_ = true;
+  return Ok{};
+}
+
+void PowerSupervisor::handle_outage(double remaining_seconds) {
+  const TimePoint now = context_.clock.now();
+  const Duration timeout = from_seconds(std::max(to_seconds(kMinPowerDeadline), remaining_seconds));
+  last_outage_time_ = now;
+  if (context_.get_record().mode == wire::Mode::kRunning &&
+      (!freeze_deadline_ || now + timeout + kDeadlineTolerance < *freeze_deadline_)) {
+    freeze(timeout).detach();
+  }
+}
+
+Future<> PowerSupervisor::freeze(Duration timeout) {
+  const TimePoint deadline = context_.clock.now() + timeout;
+  freeze_deadline_ = deadline;
+  // The mark is queued ahead of the cut's own changes to the record.
+  if (!operations_.is_freezing() && !context_.get_record().is_power_freeze) {
+    spdlog::warn("a UPS is on battery: freezing within {:.1f} s", to_seconds(timeout));
+    count_probe<"power.freeze">();
+    set_power_freeze(context_.writer, true).detach();
+  }
+  const wire::CutRequestT request{
+      .kind = wire::CutKind::kFreeze, .deadline_seconds = to_seconds(timeout), .is_alarm = true};
+  co_await operations_.save_cut(request).as_result();
+  if (freeze_deadline_ == deadline) {
+    freeze_deadline_.reset();
+  }
+  co_return Ok{};
+}
+
+Future<> PowerSupervisor::end_freeze() {
+  const ClusterRecord& record = context_.get_record();
+  const bool is_frozen = record.mode == wire::Mode::kFrozen;
+  if (operations_.is_restoring()) {
+    co_return Ok{};
+  }
+  if (!is_frozen && !record.is_alarmed && !operations_.is_freezing()) {
+    co_await set_power_freeze(context_.writer, false);
+    co_return Ok{};
+  }
+  // A machine that halted has lost its memory, so its return leads to a restore, and so does its timeout.
+  const std::vector<NodeId> silent_nodes = context_.monitor.select_unreachable(list_participants(record));
+  const auto has_timed_out = [this](NodeId node) {
+    return context_.monitor.get_silence(node) >= context_.options.node_timeout;
+  };
+  if (!is_frozen || silent_nodes.empty()) {
+    spdlog::info("the mains is back: thawing");
+    count_probe<"power.thaw">();
+    co_await operations_.thaw();
+  } else if (std::ranges::all_of(silent_nodes, has_timed_out)) {
+    spdlog::warn("the mains is back, but not {}: restoring the freeze", describe_nodes(silent_nodes));
+    const wire::RestoreRequestT request{.cut = record.base_cut};
+    co_await operations_.restore(request);
+  }
+  co_return Ok{};
+}
+
+// A server may be silent because an outage has reached its switch.
+void PowerSupervisor::watch_protection(const wire::PowerSummaryT& summary) {
+  const bool is_any_silent = std::ranges::any_of(summary.ups, &wire::UpsReportT::is_silent);
+  const bool was_protected = std::exchange(has_heard_every_ups_, !summary.ups.empty() && !is_any_silent);
+  if (was_protected && is_any_silent) {
+    spdlog::warn("the cluster is unprotected: {}", describe_missing_protection(summary));
+    if (context_.options.checkpoint_interval > 0s) {
+      operations_.save_cut({.kind = wire::CutKind::kCheckpoint}).detach();
+    }
+  }
+}
+
+}  // namespace floe

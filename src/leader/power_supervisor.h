@@ -1,0 +1,53 @@
+#pragma once
+
+#include "leader/leader_context.h"
+#include "wire/admin.fbs.h"
+
+namespace floe {
+
+/// Merges the power reports of the nodes that answer.
+wire::PowerSummaryT summarize_power(const LeaderContext& context);
+/// The smaller of the configured deadline and the time that the UPSes report.
+Duration get_cluster_deadline(const LeaderContext& context);
+
+/// Freezes the cluster while any node sees a UPS on battery, and thaws it afterwards. It thaws only a freeze that it
+/// caused. The record marks that, so the next leader continues where this one ended.
+class PowerSupervisor : public AsyncScope {
+ public:
+  struct Operations {
+    Function<Future<wire::CutReplyT>(wire::CutRequestT)> save_cut;
+    Function<bool()> is_freezing;
+    Function<bool()> is_restoring;
+    Function<Future<>()> thaw;
+    Function<Future<wire::RestoreReplyT>(wire::RestoreRequestT)> restore;
+  };
+
+  PowerSupervisor(const LeaderContext& context, Operations operations);
+
+  /// Never completes.
+  Future<> run();
+
+  /// Fails while a UPS reports that it is on battery. Overrides an outage whose server has fallen silent.
+  Result<> permit_operator_thaw();
+
+ private:
+  void handle_outage(double remaining_seconds);
+  Future<> freeze(Duration timeout);
+  Future<> end_freeze();
+  void watch_protection(const wire::PowerSummaryT& summary);
+
+  const LeaderContext& context_;
+  Operations operations_;
+  wire::Messenger messenger_;
+  /// The earliest deadline of the freeze requests that are outstanding.
+  std::optional<TimePoint> freeze_deadline_;
+  TimePoint last_outage_time_;
+  bool is_ending_freeze_ = false;
+  bool ignores_silent_outages_ = false;
+  bool has_heard_every_ups_ = false;
+};
+
+/// Records whether the current freeze thaws by itself when the mains is back.
+Future<> set_power_freeze(RecordWriter& writer, bool is_power_freeze);
+
+}  // namespace floe

@@ -1,0 +1,112 @@
+#include "node/battery_agent.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/pages.h"
+#include "base/probe.h"
+#include "power/battery_policy.h"
+#include "power/power_summary.h"
+
+namespace floe {
+namespace {
+
+constexpr Duration kPollPeriod = 500ms;
+constexpr Duration kDetachRetryDelay = 10s;
+/// A detach is overdue once it has taken this much more than twice the predicted time.
+constexpr Duration kOverdueMargin = 5s;
+
+}  // namespace
+
+BatteryAgent::BatteryAgent(Clock& clock, PowerSupply& power, const NodeOptions& options, const Replica& replica,
+                           AdminService& admin)
+    : clock_(clock), power_(power), options_(options), replica_(replica), admin_(admin) {}
+
+Future<> BatteryAgent::run() {
+  power_.set_suspend_handler([this, lifetime = get_lifetime()](bool is_suspending) -> Future<> {
+    return lifetime.expired() ? Ok{} : handle_suspend(is_suspending);
+  });
+  TimePoint retry_time;
+  while (true) {
+    // A battery that has become unreadable keeps its last state.
+    if (const Result<BatteryReading> reading = co_await power_.read_battery().as_result()) {
+      battery_ = *reading;
+    }
+    const bool is_low = must_leave(battery_, detach_time_);
+    if (replica_.has_detached()) {
+      if (!is_suspending_ && (has_left_for_battery_ ? can_rejoin(battery_) : has_left_for_suspend_ && !is_low)) {
+        spdlog::info("the machine has power again: rejoining");
+        co_return Ok{};
+      }
+    } else if (!is_low) {
+      has_left_for_battery_ = has_left_for_battery_ && !can_rejoin(battery_);
+    } else if (is_attached() && clock_.now() >= retry_time) {
+      spdlog::warn("the battery is low: detaching");
+      has_left_for_battery_ = true;
+      co_await leave(std::clamp(battery_.runtime.value_or(kForever) / 2, kMinPowerDeadline,
+                                std::max(options_.deadline, kMinPowerDeadline)));
+      retry_time = clock_.now() + kDetachRetryDelay;
+    }
+    co_await sleep_for(clock_, kPollPeriod);
+  }
+}
+
+Duration BatteryAgent::get_deadline() const {
+  return std::min(std::max(battery_.runtime.value_or(kForever), kMinPowerDeadline), power_.get_suspend_delay());
+}
+
+void BatteryAgent::handle_report(wire::NodeReportT& report) {
+  if (report.drain_rate > 0) {
+    const auto held_bytes = static_cast<double>(report.dirty_count * kPageSize + report.disk_used_bytes);
+    detach_time_ = from_seconds(held_bytes / report.drain_rate + report.boundary_delay_seconds);
+  }
+  report.power->battery_charge = battery_.charge.value_or(-1);
+}
+
+bool BatteryAgent::is_attached() const {
+  return replica_.find_own_member() != nullptr && !replica_.has_detached() &&
+         replica_.get_record().mode != wire::Mode::kRestoring;
+}
+
+Future<> BatteryAgent::handle_suspend(bool is_suspending) {
+  is_suspending_ = is_suspending;
+  if (!is_suspending) {
+    has_left_for_suspend_ = has_left_for_suspend_ && replica_.has_detached();
+  } else if (is_attached()) {
+    spdlog::info("the machine is about to suspend or shut down: detaching");
+    has_left_for_suspend_ = true;
+    return leave(std::min(options_.deadline, power_.get_suspend_delay()));
+  }
+  return Ok{};
+}
+
+Future<> BatteryAgent::leave(Duration timeout) {
+  const wire::DetachRequestT request{.nodes = {options_.id}, .deadline_seconds = to_seconds(timeout)};
+  sleep_for(clock_, std::min(2 * detach_time_ + kOverdueMargin, timeout / 2)).then(guard([this](auto /*result*/) {
+    if (is_attached() && replica_.find_own_member()->state == wire::MemberState::kLeaving) {
+      spdlog::warn("the detach is overdue, so the node starts a checkpoint");
+      count_probe<"power.detach_overdue">();
+      save_checkpoint().detach();
+    }
+  }));
+  const Result<wire::DetachReplyT> reply = co_await admin_.detach(request).as_result();
+  const bool has_result = reply && reply->nodes.size() == 1;
+  if (replica_.has_detached() || (has_result && reply->nodes.front()->is_detached)) {
+    co_return Ok{};
+  }
+  spdlog::error("the node could not detach, so it starts a checkpoint: {}", has_result ? reply->nodes.front()->reason
+                                                                            : reply    ? "the reply is malformed"
+                                                                                       : reply.error().message);
+  co_await save_checkpoint();
+  co_return Ok{};
+}
+
+Future<> BatteryAgent::save_checkpoint() {
+  if (!std::exchange(is_checkpointing_, true)) {
+    const wire::CutRequestT request{.kind = wire::CutKind::kCheckpoint};
+    co_await admin_.save_cut(request).as_result();
+    is_checkpointing_ = false;
+  }
+  co_return Ok{};
+}
+
+}  // namespace floe

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "env/power_supply.h"
+#include "node/admin_service.h"
+
+namespace floe {
+
+/// Detaches a battery node before its battery ends or its machine suspends, and says when it should rejoin.
+class BatteryAgent : public AsyncScope {
+ public:
+  BatteryAgent(Clock& clock, PowerSupply& power, const NodeOptions& options, const Replica& replica,
+               AdminService& admin);
+
+  /// Completes once the node, having detached for lack of power, has power again. An operator's detach is final.
+  Future<> run();
+
+  /// The most time that the node can count on in order to leave.
+  Duration get_deadline() const;
+  /// Learns from `report` what the node holds, and adds the battery's charge to it. `report.power` is not null.
+  void handle_report(wire::NodeReportT& report);
+
+ private:
+  Future<> handle_suspend(bool is_suspending);
+  /// Starts a checkpoint if the detach is refused or overdue, so that the end of the power costs little work.
+  Future<> leave(Duration timeout);
+  Future<> save_checkpoint();
+  bool is_attached() const;
+
+  Clock& clock_;
+  PowerSupply& power_;
+  const NodeOptions& options_;
+  const Replica& replica_;
+  AdminService& admin_;
+
+  BatteryReading battery_;
+  Duration detach_time_{};
+  bool has_left_for_battery_ = false;
+  bool has_left_for_suspend_ = false;
+  bool is_suspending_ = false;
+  bool is_checkpointing_ = false;
+};
+
+}  // namespace floe

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "control/replica.h"
+#include "power/ups_tracker.h"
+
+namespace floe {
+
+/// Polls the server of each configured UPS, and tells the leader of an outage at once.
+class UpsWatcher : public AsyncScope {
+ public:
+  UpsWatcher(wire::Router& router, Random& random, PowerSupply& power, const NodeOptions& options,
+             const Replica& replica);
+
+  void start();
+  void add_reports(wire::PowerReportT& report) const;
+
+ private:
+  Future<> poll_server(size_t index);
+  Duration choose_poll_delay();
+
+  wire::Messenger messenger_;
+  Clock& clock_;
+  Random& random_;
+  PowerSupply& power_;
+  const NodeOptions& options_;
+  const Replica& replica_;
+  std::vector<UpsTracker> trackers_;  ///< In the order of NodeOptions::ups_urls.
+};
+
+}  // namespace floe

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "env/power_supply.h"
+#include "wire/power.fbs.h"
+
+namespace floe {
+
+/// Derives the state of one UPS from the answers of its server, which may be late, incomplete or missing.
+///
+/// Only a reading that shows the mains ends an outage, so silence leaves the countdown running. The remaining time is
+/// the smaller of the server's runtime and the tracker's own reserve. The reserve starts at the configured deadline,
+/// drains on battery and refills slowly, so that repeated outages add up.
+class UpsTracker {
+ public:
+  /// A failure is reported as silence once the last reading is this old.
+  static constexpr Duration kSilenceTimeout = 2s;
+  /// How long the mains must stay before an outage counts as over.
+  static constexpr Duration kStableMainsTime = 5s;
+  /// Without a reported runtime, a second on battery is assumed to take this many seconds to recharge.
+  static constexpr int kRechargeFactor = 10;
+
+  UpsTracker(std::string url, Duration deadline) : url_(std::move(url)), deadline_(deadline), reserve_(deadline) {}
+
+  void record_reading(TimePoint now, const Result<UpsReading>& reading);
+  wire::UpsReportT get_report(TimePoint now) const;
+
+ private:
+  void change_source(TimePoint now, bool is_on_battery);
+  Duration get_reserve(TimePoint now) const;
+  Duration get_remaining_time(TimePoint now) const;
+  bool has_recovered(TimePoint now) const;
+
+  std::string url_;
+  Duration deadline_;
+  UpsReading reading_;
+  std::optional<TimePoint> reading_time_;
+  TimePoint runtime_change_time_;
+  std::string error_ = "it has not been read yet";
+
+  bool is_on_battery_ = false;
+  bool is_recovering_ = false;
+  TimePoint source_change_time_;
+  Duration reserve_;  ///< At `source_change_time_`.
+  /// The highest runtime outside an outage and its recovery.
+  std::optional<Duration> full_runtime_;
+};
+
+}  // namespace floe

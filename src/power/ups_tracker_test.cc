@@ -1,0 +1,121 @@
+#include "power/ups_tracker.h"
+
+#include <gmock/gmock.h>
+
+#include "power/battery_policy.h"
+#include "power/power_summary.h"
+
+namespace floe {
+namespace {
+
+using Source = UpsReading::Source;
+using testing::HasSubstr;
+
+class UpsTrackerTest : public testing::Test {
+ protected:
+  /// Records `reading` once a second for `duration`, and returns the report after the last.
+  wire::UpsReportT poll(Duration duration, const Result<UpsReading>& reading) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time;) {
+      now_ += 1s;
+      tracker_.record_reading(now_, reading);
+    }
+    return tracker_.get_report(now_);
+  }
+
+  const Error silence_{ErrorCode::kTimeout, "no answer"};
+  TimePoint now_;
+  UpsTracker tracker_{"nut://host/ups", 240s};
+};
+
+TEST_F(UpsTrackerTest, CountsFromTheLastReadingOnMainsWhileTheRuntimeNeverChanges) {
+  EXPECT_EQ(poll(100s, UpsReading{.source = Source::kMains, .runtime = 100s}).remaining_seconds, 100);
+  const wire::UpsReportT report = poll(30s, UpsReading{.source = Source::kBattery, .runtime = 100s});
+  EXPECT_TRUE(report.is_on_battery);
+  EXPECT_EQ(report.remaining_seconds, 70);
+  EXPECT_EQ(poll(1s, UpsReading{.source = Source::kBattery, .runtime = 20s}).remaining_seconds, 20);
+  EXPECT_EQ(poll(1s, UpsReading{.source = Source::kBattery, .runtime = 1h}).remaining_seconds, 208);
+}
+
+TEST_F(UpsTrackerTest, SilenceAndAnUnknownSourceDoNotEndAnOutage) {
+  poll(1s, UpsReading{.source = Source::kMains});
+  poll(10s, UpsReading{.source = Source::kBattery});
+  const wire::UpsReportT report = poll(30s, silence_);
+  EXPECT_TRUE(report.is_silent && report.is_on_battery);
+  EXPECT_EQ(report.remaining_seconds, 200);
+  EXPECT_TRUE(poll(30s, UpsReading{}).is_on_battery);
+}
+
+TEST_F(UpsTrackerTest, OneLostAnswerIsNotSilence) {
+  EXPECT_TRUE(poll(1s, silence_).is_silent);
+  poll(1s, UpsReading{.source = Source::kMains});
+  EXPECT_FALSE(poll(1s, silence_).is_silent);
+  EXPECT_EQ(poll(1s, silence_).problem, "no answer");
+}
+
+TEST_F(UpsTrackerTest, AnOutageAfterALongSilenceKeepsHalfOfTheDeadline) {
+  poll(1s, UpsReading{.source = Source::kMains});
+  poll(1h, silence_);
+  EXPECT_EQ(poll(1s, UpsReading{.source = Source::kBattery}).remaining_seconds, 120);
+}
+
+TEST_F(UpsTrackerTest, RecoveryNeedsStableMainsAndHalfOfTheUsualRuntime) {
+  poll(1s, UpsReading{.source = Source::kMains, .runtime = 100s});
+  poll(60s, UpsReading{.source = Source::kBattery, .runtime = 40s});
+  EXPECT_FALSE(poll(3s, UpsReading{.source = Source::kMains, .runtime = 90s}).is_recovered);
+  EXPECT_FALSE(poll(60s, UpsReading{.source = Source::kMains, .runtime = 49s}).is_recovered);
+  EXPECT_FALSE(poll(9s, UpsReading{.source = Source::kMains, .is_battery_low = true, .runtime = 50s}).is_recovered);
+  EXPECT_TRUE(poll(1s, UpsReading{.source = Source::kMains, .runtime = 50s}).is_recovered);
+}
+
+TEST_F(UpsTrackerTest, RepeatedOutagesAddUpWhenTheServerReportsNothingAboutItsBattery) {
+  wire::UpsReportT report;
+  for (int cycle = 0; cycle < 4; ++cycle) {
+    poll(40s, UpsReading{.source = Source::kBattery});
+    report = poll(10s, UpsReading{.source = Source::kMains});
+    EXPECT_EQ(report.is_recovered, cycle < 2) << cycle;
+  }
+  EXPECT_NEAR(report.remaining_seconds, 80, 2);
+  EXPECT_TRUE(poll(7min, UpsReading{.source = Source::kMains}).is_recovered);
+}
+
+wire::PowerSummaryT summarize(const std::vector<wire::UpsReportT>& reports) {
+  wire::PowerSummaryT summary;
+  for (const wire::UpsReportT& ups : reports) {
+    wire::PowerReportT report;
+    report.ups.push_back(std::make_unique<wire::UpsReportT>(ups));
+    add_power_report(summary, NodeId::kFirst, report);
+  }
+  return summary;
+}
+
+TEST(PowerSummaryTest, OneNodeThatHearsEachServerProtectsTheCluster) {
+  const wire::UpsReportT silent{.url = "a", .is_silent = true, .remaining_seconds = 240, .problem = "refused"};
+  const wire::UpsReportT healthy{.url = "a", .is_recovered = true, .remaining_seconds = 100};
+  EXPECT_EQ(describe_missing_protection(summarize({silent, healthy})), "");
+  EXPECT_EQ(describe_missing_protection(summarize({silent})), "a is silent: refused");
+  EXPECT_EQ(get_power_deadline(summarize({silent, healthy}), 4min), 100s);
+  EXPECT_EQ(describe_thaw_obstacle(summarize({silent, healthy})), "");
+  EXPECT_THAT(describe_thaw_obstacle(summarize({silent})), HasSubstr("no UPS confirms"));
+}
+
+TEST(PowerSummaryTest, OneNodeThatSawAnOutageKeepsTheClusterFrozen) {
+  const wire::PowerSummaryT summary =
+      summarize({{.url = "a", .is_recovered = true}, {.url = "a", .is_silent = true, .is_on_battery = true}});
+  EXPECT_NE(find_outage(summary, true), nullptr);
+  EXPECT_EQ(find_outage(summary, false), nullptr);
+  EXPECT_THAT(describe_thaw_obstacle(summary), HasSubstr("fell silent"));
+}
+
+TEST(BatteryPolicyTest, ANodeThatHoldsMoreLeavesEarlier) {
+  const BatteryReading battery{.is_discharging = true, .charge = 0.3, .runtime = 5min};
+  EXPECT_FALSE(must_leave(battery, 10s));
+  EXPECT_TRUE(must_leave(battery, 90s));
+  EXPECT_FALSE(can_rejoin(battery));
+  EXPECT_TRUE(must_leave({.is_discharging = true, .charge = 0.1}, 0s));
+  EXPECT_FALSE(must_leave({.charge = 0.01}, 0s));
+  EXPECT_FALSE(can_rejoin({.charge = 0.2}));
+  EXPECT_TRUE(can_rejoin({.charge = 0.3}));
+}
+
+}  // namespace
+}  // namespace floe

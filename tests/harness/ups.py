@@ -1,0 +1,111 @@
+"""UPS servers that a test controls: Debian's real NUT server on its dummy-ups driver, and a mock of apcupsd."""
+
+import contextlib
+import getpass
+import os
+import shutil
+import signal
+import socket
+import socketserver
+import subprocess
+import tempfile
+import threading
+from collections.abc import Sequence
+from pathlib import Path
+
+from harness.processes import wait_until
+
+NUT_PROGRAM_DIRECTORY = Path("/lib/nut")
+
+
+def find_free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return int(listener.getsockname()[1])
+
+
+class NutServer:
+    """Starts on mains, with a runtime of 600 s. `command_prefix` runs its programs in another network namespace."""
+
+    def __init__(self, host: str = "127.0.0.1", command_prefix: Sequence[str] = ()) -> None:
+        self.directory = Path(tempfile.mkdtemp(prefix="floe-nut-"))
+        port = find_free_port()
+        self.name = f"ups@{host}:{port}"
+        self.url = f"nut://{host}:{port}/ups"
+        self._command_prefix = command_prefix
+        self._processes: dict[str, subprocess.Popen[bytes]] = {}
+        for name, text in {
+            "ups.conf": "[ups]\ndriver = dummy-ups\nport = ups.dev\nmode = dummy-once\npollinterval = 1\n",
+            "ups.dev": "ups.status: OL\nbattery.runtime: 600\nbattery.charge: 100\n",
+            "upsd.conf": f"LISTEN {host} {port}\n",
+            "upsd.users": "[upsmon]\npassword = secret\nupsmon primary\n[admin]\npassword = secret\nactions = SET\n",
+        }.items():
+            (self.directory / name).write_text(text)
+
+    def __enter__(self) -> "NutServer":
+        self.start("dummy-ups", "-a", "ups")
+        wait_until(lambda: (self.directory / "dummy-ups-ups").exists(), "the driver listens")
+        self.start_server()
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        for program in list(self._processes):
+            self.kill(program)
+        shutil.rmtree(self.directory)
+
+    def start(self, program: str, *arguments: str) -> None:
+        paths = {name: str(self.directory) for name in ("NUT_CONFPATH", "NUT_STATEPATH", "NUT_ALTPIDPATH")}
+        self._processes[program] = subprocess.Popen(
+            [*self._command_prefix, str(NUT_PROGRAM_DIRECTORY / program), "-F", "-u", getpass.getuser(), *arguments],
+            env={**os.environ, **paths},
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
+            start_new_session=True,
+        )
+
+    def start_server(self) -> None:
+        self.start("upsd")
+        wait_until(lambda: self.get_variable("battery.charge"), "upsd has the driver's data")
+
+    def kill(self, program: str) -> None:
+        process = self._processes.pop(program)
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+        process.wait()
+
+    def send_signal(self, program: str, signal_number: int) -> None:
+        self._processes[program].send_signal(signal_number)
+
+    def get_variable(self, name: str) -> str:
+        command = [*self._command_prefix, "upsc", self.name, name]
+        return subprocess.run(command, capture_output=True, text=True).stdout.strip()
+
+    def set_variable(self, name: str, value: str) -> None:
+        """Returns once the server shows `value`."""
+        command = [*self._command_prefix, "upsrw", "-s", f"{name}={value}", "-u", "admin", "-p", "secret", self.name]
+        subprocess.run(command, check=True, capture_output=True)
+        wait_until(lambda: self.get_variable(name) == value, f"upsd shows {name}={value}")
+
+    def set_status(self, status: str) -> None:
+        self.set_variable("ups.status", status)
+
+
+class MockApcupsd(socketserver.ThreadingTCPServer):
+    """Serves `variables` in the format of apcupsd 3.14, whose Debian package cannot be installed beside NUT's."""
+
+    daemon_threads = True
+
+    def __init__(self) -> None:
+        super().__init__(("127.0.0.1", 0), socketserver.BaseRequestHandler)
+        self.url = f"apcupsd://127.0.0.1:{self.server_address[1]}"
+        self.variables = {"STATUS": "ONLINE ", "BCHARGE": "100.0 Percent", "TIMELEFT": "3.0 Minutes"}
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def __exit__(self, *exception: object) -> None:
+        self.shutdown()
+        self.server_close()
+
+    def finish_request(self, request: object, client_address: object) -> None:
+        assert isinstance(request, socket.socket)
+        if request.recv(8, socket.MSG_WAITALL) == b"\0\6status":
+            records = [f"{name:<9}: {value}\n".encode() for name, value in self.variables.items()]
+            request.sendall(b"".join(len(record).to_bytes(2, "big") + record for record in [*records, b""]))
