@@ -176,9 +176,8 @@ def test_upsmon_halts_only_after_the_freeze_and_no_thaw_follows(cluster, ups):
     wait_until(halt_marker.exists, "upsmon halts the machine")
     assert cluster.get_status()["state"] == "frozen"
 
-    ups.kill("upsd")  # Clears its forced shutdown, as when the mains returns and it restarts.
-    ups.start_server()
-    ups.set_status("OL")
+    ups.stop()  # Only a restart clears the forced shutdown.
+    ups.start_on_mains()
     wait_until(lambda: "to halt" in cluster.run("status").stdout, "only the halt prevents the thaw")
     assert_state_lasts(cluster, "frozen", 1)
 

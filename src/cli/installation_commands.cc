@@ -177,6 +177,7 @@ Result<Report> invite_machine(const ClusterDirectory& cluster, const InviteOptio
 
   NodeConfiguration configuration = configure_machine(*defaults, node, *host);
   configuration.is_founder = false;
+  configuration.credentials_directory = cluster.get_credentials_directory(node).filename();
   configuration.node.seeds = *std::move(seeds);
   FLOE_RETURN_IF_ERROR(cluster.set_absent({node}, true));
   FLOE_RETURN_IF_ERROR(cluster.write_node(configuration));

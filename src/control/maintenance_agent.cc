@@ -20,7 +20,7 @@ MaintenanceAgent::MaintenanceAgent(wire::Router& router, Replica& replica, Parti
       replica_(replica),
       participant_(participant) {
   messenger_.serve<wire::MeasureRatesRequestT>(
-      [this](NodeId /*leader*/, auto /*request*/) { return participant_.get_store().probe_drain_rate(); });
+      [this](NodeId /*leader*/, auto /*request*/) { return participant_.measure_link(); });
   messenger_.serve<wire::ListRootsRequestT>(
       [this](NodeId /*leader*/, auto request) -> Future<> { return list_roots(request.epoch); });
   messenger_.serve<wire::MarkRequestT>([this](NodeId /*leader*/, auto request) { return mark(std::move(request)); });

@@ -108,7 +108,10 @@ void Participant::handle_client_closed(ClientId client) {
 
 void Participant::handle_heartbeat(const wire::HeartbeatT& heartbeat, Duration deadline, wire::NodeReportT& report) {
   const Duration boundary_delay = jobs_.get_boundary_delay();
-  credit_.apply_grant(heartbeat, get_flush_time_budget(deadline, boundary_delay));
+  if (is_serving() && !has_measured_link_) {
+    measure_link().detach();  // The leader's request may have been lost.
+  }
+  credit_.apply_grant(heartbeat, has_measured_link_ ? get_flush_time_budget(deadline, boundary_delay) : 0s);
   credit_.fill_report(report);
   report.boundary_delay_seconds = to_seconds(boundary_delay);
   report.owned_count = space_.get_owned_count();
@@ -119,6 +122,16 @@ void Participant::handle_heartbeat(const wire::HeartbeatT& heartbeat, Duration d
       report.jobs.push_back(std::make_unique<wire::JobSummaryT>(std::move(job)));
     }
   }
+}
+
+Future<> Participant::measure_link() {
+  if (std::exchange(is_measuring_link_, true)) {
+    co_return Ok{};
+  }
+  const Result<> result = co_await store_.probe_drain_rate().as_result();
+  is_measuring_link_ = false;
+  has_measured_link_ = true;
+  co_return result;
 }
 
 Future<> Participant::obey(NodeId leader, wire::DirectiveT directive) {

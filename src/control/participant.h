@@ -39,6 +39,9 @@ class Participant : public AsyncScope, private JobCluster {
   /// Takes as much of the credit of `heartbeat` as `deadline` permits, and fills this generation's part of `report`.
   void handle_heartbeat(const wire::HeartbeatT& heartbeat, Duration deadline, wire::NodeReportT& report);
 
+  /// Until this has completed, the node takes only the minimum credit: its link may be far slower than the disks.
+  Future<> measure_link();
+
   /// Obeys `directive` unless a newer one has arrived.
   Future<> obey(NodeId leader, wire::DirectiveT directive);
   /// Fails unless the node is still stopped in `epoch`, at `level` or above.
@@ -75,6 +78,8 @@ class Participant : public AsyncScope, private JobCluster {
   wire::Messenger messenger_;
   CreditAccount credit_;
 
+  bool is_measuring_link_ = false;
+  bool has_measured_link_ = false;
   wire::DirectiveT directive_;
   std::vector<NodeId> homes_;
   std::vector<NodeId> departed_nodes_;

@@ -42,14 +42,11 @@ class NutServer:
             (self.directory / name).write_text(text)
 
     def __enter__(self) -> "NutServer":
-        self.start("dummy-ups", "-a", "ups")
-        wait_until(lambda: (self.directory / "dummy-ups-ups").exists(), "the driver listens")
-        self.start_server()
+        self.start_on_mains()
         return self
 
     def __exit__(self, *exception: object) -> None:
-        for program in list(self._processes):
-            self.kill(program)
+        self.stop()
         shutil.rmtree(self.directory)
 
     def start(self, program: str, *arguments: str) -> None:
@@ -62,9 +59,17 @@ class NutServer:
             start_new_session=True,
         )
 
-    def start_server(self) -> None:
+    def start_on_mains(self) -> None:
+        driver_socket = self.directory / "dummy-ups-ups"
+        driver_socket.unlink(missing_ok=True)
+        self.start("dummy-ups", "-a", "ups")
+        wait_until(driver_socket.exists, "the driver listens")
         self.start("upsd")
         wait_until(lambda: self.get_variable("battery.charge"), "upsd has the driver's data")
+
+    def stop(self) -> None:
+        for program in list(self._processes):
+            self.kill(program)
 
     def kill(self, program: str) -> None:
         process = self._processes.pop(program)
