@@ -95,7 +95,7 @@ DetachPlan plan_detach(const LeaderContext& context, std::vector<NodeId> nodes) 
     return std::tuple(!find_member(record, node)->is_battery, context.monitor.get_report(node).disk_capacity_bytes,
                       node == record.leader);
   });
-  DetachPlan plan{.holders = list_infrastructure_nodes(record), .racks = get_racks(record)};
+  DetachPlan plan{.holders = list_infrastructure_nodes(record)};
   for (const NodeId node : nodes) {
     wire::MemberT& member = *find_member(record, node);
     if (member.state != wire::MemberState::kActive) {
