@@ -1,6 +1,7 @@
 """Battery nodes: sysfs batteries, and suspends that a mock of logind announces on a private bus."""
 
 import contextlib
+import re
 import subprocess
 import sys
 import time
@@ -12,7 +13,7 @@ import pytest
 from harness.battery import wait_for_node_states, write_supply
 from harness.cluster import LocalCluster
 from harness.processes import wait_until
-from harness.workload import run_workload, start_workload, start_workload_job
+from harness.workload import PAGE_SIZE, run_workload, start_workload, start_workload_job
 
 MANAGER = "org.freedesktop.login1.Manager"
 
@@ -40,7 +41,9 @@ def logind(monkeypatch, tmp_path) -> Iterator[dbus.Interface]:
 
 
 def get_dirty_limit(cluster: LocalCluster, node: int) -> int:
-    return cluster.get_status()["nodes"][node]["dirty_limit_bytes"]
+    """Returns the most credit that the node would accept. The status shows only what an idle node was granted."""
+    log = (cluster.get_node_directory(node) / "log").read_text()
+    return PAGE_SIZE * int(["0", *re.findall(r"this node can flush (\d+) dirty pages", log)][-1])
 
 
 def test_battery_nodes_that_run_low_together_leave_and_rejoin_when_charged(cluster):

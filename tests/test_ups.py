@@ -205,14 +205,15 @@ def test_the_ocean_model_survives_an_outage_with_nobody_present(tmp_path):
             for node in range(5):
                 machines.start(node)
             machines.wait_for_active_nodes(5)
-            machines.run("run", "--name=ocean", "--tasks=5", "--background", "--", *model, "--output", tmp_path / "o.nc")
+            output = tmp_path / "ocean.nc"
+            machines.run("run", "--name=ocean", "--tasks=5", "--background", "--", *model, "--output", output)
             wait_until(lambda: machines.get_status()["jobs"][0]["step_index"] >= 100, "the model runs")
 
             ups.set_status("OB")
             for node in range(5):  # Each machine halts as soon as it may.
                 machines.run("wait-safe", "--halt", node=node)
                 machines.cut_power(node)
-            assert not (tmp_path / "o.nc").exists()
+            assert not output.exists()
 
             ups.set_status("OL")
             for node in (3, 1, 4, 2, 0):
@@ -220,4 +221,5 @@ def test_the_ocean_model_survives_an_outage_with_nobody_present(tmp_path):
                 time.sleep(0.3)
             wait_until(lambda: [job["state"] for job in machines.get_status().get("jobs", [])] == ["done"], "it ends")
             assert machines.get_status()["generation"] == 2
-            assert re.findall(r"sha256=\w+", machines.run("logs", "ocean").stdout) == re.findall(r"sha256=\w+", reference)
+            log = machines.run("logs", "ocean").stdout
+    assert re.findall(r"sha256=\w+", log) == re.findall(r"sha256=\w+", reference) != []
