@@ -37,9 +37,8 @@ Future<> Election::run() {
       co_await sleep_for(clock_, timeout - replica_.get_leader_silence());
       continue;
     }
-    // A controller that was itself paused or cut off must not depose a leader that the others hear.
-    const bool is_heard = co_await is_leader_heard_elsewhere();
-    if (!is_heard && replica_.get_leader_silence() >= timeout) {
+    const bool has_support = co_await collect_pre_votes();
+    if (has_support && replica_.get_leader_silence() >= timeout) {
       const Result<> result = co_await campaign().as_result();
       if (!result) {
         spdlog::info("campaign failed: {}", result.error().message);
@@ -49,17 +48,21 @@ Future<> Election::run() {
   }
 }
 
-Future<bool> Election::is_leader_heard_elsewhere() {
+// A controller that was itself paused or cut off must not depose a leader that the others hear, even if its etcd member
+// can still reach theirs.
+Future<bool> Election::collect_pre_votes() {
   std::vector<Future<wire::ProbeReplyT>> calls;
   for (const NodeId node : replica_.get_record().controllers) {
     calls.push_back(messenger_.call<wire::ProbeReplyT>(node, wire::ProbeRequestT{}, kPreVoteTimeout));
   }
+  size_t reply_count = 0;
   size_t witness_count = 0;
   for (Future<wire::ProbeReplyT>& call : calls) {
     const Result<wire::ProbeReplyT> reply = co_await call.as_result();
+    reply_count += reply ? 1 : 0;
     witness_count += reply && reply->leader != NodeId::kNone ? 1 : 0;
   }
-  co_return witness_count > 0;
+  co_return witness_count == 0 && 2 * reply_count > calls.size();
 }
 
 Future<> Election::campaign() {

@@ -15,7 +15,7 @@ class Election : public AsyncScope {
   Future<> run();
 
  private:
-  Future<bool> is_leader_heard_elsewhere();
+  Future<bool> collect_pre_votes();
   Future<> campaign();
 
   wire::Messenger messenger_;

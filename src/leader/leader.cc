@@ -92,7 +92,8 @@ void Leader::prepare_heartbeat(wire::HeartbeatT& heartbeat) {
 
 // Heartbeats keep the nodes from forming a new ensemble, so a leader whose ensemble has no majority must stop them.
 Future<> Leader::maintain_term() {
-  while (ensembles_.is_member_running() && ensembles_.get_outage_time() < kLeaderlessTimeout) {
+  while (ensembles_.is_member_running() && ensembles_.get_outage_time() < kLeaderlessTimeout &&
+         hears_most_controllers()) {
     co_await monitor_.wait_for_reports();
     uint64_t promised_term = 0;
     for (const NodeId node : list_attached_nodes(context_.get_record())) {
@@ -108,9 +109,17 @@ Future<> Leader::maintain_term() {
     }
   }
   count_probe<"control.leader_resigned">();
-  spdlog::warn("no longer the leader: the local etcd member has stopped, or has no majority");
+  spdlog::warn("no longer the leader: the local etcd member has stopped, or most controllers are silent");
   hooks_.on_deposed();
   co_return Ok{};
+}
+
+// The others do not elect a leader while they hear this one, even if it cannot hear them.
+bool Leader::hears_most_controllers() const {
+  const std::vector<NodeId>& controllers = context_.get_record().controllers;
+  const size_t silent_count = std::ranges::count_if(
+      controllers, [this](NodeId node) { return monitor_.get_silence(node) > kLeaderlessTimeout + kAnswerTimeout; });
+  return 2 * silent_count <= controllers.size();
 }
 
 // No node that answers has any of the generation's memory, so a restore discards nothing.

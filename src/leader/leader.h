@@ -34,6 +34,7 @@ class Leader : public AsyncScope {
   void prepare_heartbeat(wire::HeartbeatT& heartbeat);
   /// Raises the term above any that a node has promised to a formation that did not finish.
   Future<> maintain_term();
+  bool hears_most_controllers() const;
   bool is_powering_on() const;
 
   Future<wire::RestoreReplyT> handle_restore(wire::RestoreRequestT request);
