@@ -33,15 +33,21 @@ TEST_F(DetachExecution, LeavingNodesTaskFaultsBeforeItsStepEnds) {
 TEST_F(DetachExecution, StripeOfAnOldMapArrivesAfterTheCopy) {
   options.node_count = 6;
   battery_nodes = {NodeId{5}};  // The writer holds no fragments, so the migration does not wait for its link.
+  step = [this](auto& process, auto& task, auto& machine) {
+    return exchange_halos(process, task, machine, first_page + 100);
+  };
   start_cluster();
+  run_job({kNode4});  // Its step keeps node 4 attached, and accepting fragments, after they have been copied.
   const NodeId writer = battery_nodes.front();
   const PageRun pages{first_page, 48};
   store_pages(writer, pages, 1);
-  cluster->get_machine(writer).network.set_rate(200'000);
+  cluster->get_machine(writer).network.set_rate(500'000);
   get_space(writer).get_writeback().reduce_to(0);
   run_for(10ms);
-  expect_detached(cluster_operator->detach({.nodes = {kNode4}}));
+  Future<wire::DetachReplyT> detach = cluster_operator->detach({.nodes = {kNode4}});
+  ASSERT_TRUE(wait_for_probe("control.migration"));
   cluster->get_machine(writer).network.set_rate(options.world.network.bytes_per_second);
+  expect_detached(std::move(detach));
   expect_completed(start_cut());
   EXPECT_EQ(call<wire::VerifyReplyT>(wire::VerifyRequestT{}).redundancy, 2);
   cycle_power();

@@ -16,8 +16,8 @@ namespace floe::sim {
 namespace {
 
 /// Probes that a schedule does not reach, each of which a scripted test requires.
-const std::set<std::string_view> kScriptedProbes = {"control.shutdown_freeze", "jobs.awaited_program",
-                                                    "jobs.output_dropped_at_host"};
+const std::set<std::string_view> kScriptedProbes = {"control.checkpoint_restarted", "control.shutdown_freeze",
+                                                    "jobs.awaited_program", "jobs.output_dropped_at_host"};
 
 struct Options {
   std::vector<uint64_t> seed_range{1};

@@ -31,9 +31,7 @@ TEST_F(MemoryExecution, GrantArrivesAfterTheRequestersStop) {
 TEST_F(MemoryExecution, WritebackIsAcknowledgedAfterThePageLeftAndCameBack) {
   start_cluster();
   store(kNode1, first_page, 1);
-  for (const NodeId node : cluster->get_world().get_node_ids()) {
-    get_disk_options(node).sync_latency = 200ms;
-  }
+  set_sync_latency(200ms);
   get_space(kNode1).get_writeback().reduce_to(0);
   run_for(10ms);
   store(kNode2, first_page, 2);
@@ -66,14 +64,14 @@ TEST_F(MemoryExecution, StripeIsInFlightWhenTheSweepMarks) {
   const PageRun pages{first_page, 12};
   store_pages(kNode1, pages, 1);
   run_for(1s);
-  // The other holders sync their fragments, but the writer hears of none until the sweep has been there.
-  get_disk_options(kNode4).bytes_per_second = 50'000;
+  // The stripe is synced after the sweep's stop point, but before the sweep, which waits for a seal.
+  set_sync_latency(300ms);
   get_space(kNode1).get_writeback().reduce_to(0);
-  run_for(30ms);
+
   const uint64_t sweep_count = get_probe_count("control.sweep");
   call(wire::PinCutRequestT{.cut = cut, .is_pinned = true});
   ASSERT_TRUE(wait_for_probe("control.sweep", sweep_count + 1));
-  get_disk_options(kNode4) = options.world.disk;
+
   expect_completed(start_cut());
   EXPECT_EQ(call<wire::VerifyReplyT>(wire::VerifyRequestT{}).redundancy, 2);
   cycle_power();

@@ -62,6 +62,23 @@ TEST_F(RareExecution, CommitExpiresTheCutThatARestoreHasChosen) {
   EXPECT_EQ(load(kNode2, first_page), 1);
 }
 
+TEST_F(RareExecution, LaptopDetachesDuringASlowCheckpoint) {
+  options.node_count = 6;
+  options.node.deadline = 4min;
+  options.world.disk.bytes_per_second = 1'000'000;
+  battery_nodes = {NodeId{5}};
+  start_cluster();
+  const PageRun pages{first_page, 4000};
+  store_pages(kNode1, pages, 1);
+  Future<wire::CutReplyT> checkpoint = start_cut();
+  ASSERT_TRUE(wait_for_probe("control.capture"));
+  expect_detached(cluster_operator->detach({.nodes = battery_nodes}));
+  expect_completed(std::move(checkpoint));
+  cycle_power();
+  expect_pages(kNode1, pages, 1);
+  EXPECT_GT(get_probe_count("control.checkpoint_restarted"), 0);
+}
+
 TEST_F(RareExecution, TwoWritersContendForAPageThatMustBeLoaded) {
   options.world.disk.read_latency = 20ms;
   start_cluster();

@@ -65,7 +65,11 @@ class ScriptedCluster : public testing::Test {
 
   NetworkFabric& get_fabric() { return cluster->get_world().fabric; }
   Space& get_space(NodeId node) { return cluster->find_participant(node)->get_space(); }
-  DiskOptions& get_disk_options(NodeId node) { return cluster->get_machine(node).disk.get_options(); }
+  void set_sync_latency(Duration latency) {
+    for (const NodeId node : cluster->get_world().get_node_ids()) {
+      cluster->get_machine(node).disk.get_options().sync_latency = latency;
+    }
+  }
   /// Returns the first page of the region whose home is `home`.
   PageIndex find_page(NodeId home) {
     PageIndex page = first_page;
