@@ -34,7 +34,9 @@ void run_scenario(const Scenario& scenario) {
   FLOE_CHECK(cluster.probe_drain_rates());
   cluster.world.scheduler.run_for(10s);
   if (scenario.has_slow_disk) {
-    cluster.get_disk(to_index(cluster.map.members[15])).get_options().bytes_per_second /= 10;
+    cluster.get_disk(to_index(cluster.map.members[std::min<size_t>(15, scenario.node_count - 1)]))
+        .get_options()
+        .bytes_per_second /= 10;
   }
   const Buffer pages =
       make_random_bytes(count_pages(scenario.dirty_megabytes * kMegabyte / scenario.writer_count) * kPageSize, 1);
@@ -72,8 +74,10 @@ int main(int argc, char** argv) {
       {"64-hot4-slow", 64, 3, 25, 336, 4, 1, true},
       {"256-hot4", 256, 3, 25, 1200, 4},
       {"256-hot1", 256, 3, 25, 1200, 1},
+      {"256-one-full-set", 256, 3, 25, 1200, 16, 16},
       {"256-even", 256, 3, 25, 1200, 256},
       {"256-even-slow", 256, 3, 25, 1200, 256, 1, true},
+      {"12-even-slow", 12, 3, 25, 56, 12, 1, true},
       {"64-even-10x", 64, 3, 25, 3000, 64},
       {"1000-even", 1000, 3, 25, 2400, 1000},
       {"1gbe-hot1", 64, 150, 125, 1000, 1},

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "base/hash.h"
 #include "base/probe.h"
 
 namespace floe::store {
@@ -88,8 +89,15 @@ std::optional<uint32_t> HolderSelector::choose_group(uint32_t page_count, double
   const double default_rate = get_mean_disk_rate();
   const uint32_t full_width = StripeShape::fit(page_count, std::max<size_t>(1, list_own_holders().size())).get_width();
   size_t remaining_set_count = count_competing_sets(drain_rate);
+  const bool is_own_set_writing = is_majority_writing(list_own_holders());
   std::optional<Choice> best;
   for (size_t rank = 0; rank < set_order_.size() && remaining_set_count > 0; ++rank) {
+    // If every set has its own writers, another set gains nothing and costs a TLS handshake with each of its nodes.
+    if (is_own_set_writing && best && best->width >= full_width && !poll_set_idle(set_order_[rank])) {
+      count_probe<"store.busy_set_skipped">();
+      --remaining_set_count;
+      continue;
+    }
     std::optional<Choice> choice = choose_in_set(set_order_[rank], page_count, default_rate);
     if (!choice) {
       continue;
@@ -105,6 +113,26 @@ std::optional<uint32_t> HolderSelector::choose_group(uint32_t page_count, double
     count_probe<"store.narrowed_stripe">();
   }
   return best ? std::optional(best->group) : std::nullopt;
+}
+
+std::optional<bool> HolderSelector::find_writing_state(NodeId holder) const {
+  const auto report = client_.find_report(holder);
+  if (!report || client_.get_clock().now() - report->time >= kWritingStatusLifetime) {
+    return std::nullopt;
+  }
+  return report->status.is_writing();
+}
+
+bool HolderSelector::is_majority_writing(const std::vector<NodeId>& holders) const {
+  const auto is_writing = [this](NodeId holder) { return find_writing_state(holder).value_or(false); };
+  return 2 * std::ranges::count_if(holders, is_writing) > std::ssize(holders);
+}
+
+bool HolderSelector::poll_set_idle(uint32_t set_index) {
+  const std::vector<NodeId> holders = get_layout(set_index).get_writable_nodes();
+  const NodeId sampled_holder = holders[mix_bits(to_index(client_.get_self())) % holders.size()];
+  client_.ping_holder(sampled_holder).detach();
+  return !find_writing_state(sampled_holder).value_or(true);
 }
 
 std::optional<HolderSelector::Choice> HolderSelector::choose_in_set(uint32_t set_index, uint32_t page_count,
@@ -174,11 +202,11 @@ std::optional<NodeId> HolderSelector::choose_relay(const std::vector<NodeId>& ho
   std::vector<NodeId> idle_holders;
   size_t writing_count = 0;
   for (const NodeId holder : holders) {
-    const auto report = client_.find_report(holder);
-    if (holder == client_.get_self() || !report || client_.get_clock().now() - report->time >= kWritingStatusLifetime) {
+    const std::optional<bool> is_writing = find_writing_state(holder);
+    if (holder == client_.get_self() || !is_writing.has_value()) {
       continue;
     }
-    if (report->status.is_writing()) {
+    if (*is_writing) {
       ++writing_count;
     } else {
       idle_holders.push_back(holder);

@@ -54,6 +54,11 @@ class HolderSelector {
 
   const Layout& get_layout(uint32_t set_index) const { return placement_.sets[set_index].back(); }
   size_t count_competing_sets(double drain_rate) const;
+  /// Whether `holder` has stripes of its own in flight, or nothing if it has not reported recently.
+  std::optional<bool> find_writing_state(NodeId holder) const;
+  bool is_majority_writing(const std::vector<NodeId>& holders) const;
+  /// Pings one fixed node of the set, and returns whether it has recently reported that it does not write.
+  bool poll_set_idle(uint32_t set_index);
   std::optional<Choice> choose_in_set(uint32_t set_index, uint32_t page_count, double default_rate);
   /// Returns nothing if `holder` cannot take a fragment of `size` bytes now.
   std::optional<double> estimate_cost_seconds(NodeId holder, uint64_t size, double default_rate);

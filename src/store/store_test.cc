@@ -2,6 +2,7 @@
 
 #include "store/cluster_expectations.h"
 #include "store/layout.h"
+#include "store/stripe_id.h"
 #include "store/stripe_scatter.h"
 
 namespace floe::store {
@@ -93,6 +94,33 @@ TEST(StoreTest, BusyClusterRewritesNothing) {
   ASSERT_TRUE(cluster.run(wait_for_all(std::move(flushes))));
   EXPECT_EQ(get_probe_counts()["store.rewritten_stripe"], initial_count);
   EXPECT_GT(cluster.get_store(0).get_drain_rate(), 15e6);
+}
+
+/// Flushes from every `stride`th node of two sets at once, and returns the fraction of the stripes in other sets.
+double measure_overflow_fraction(size_t stride) {
+  SimulatedCluster cluster(32, make_slow_options());
+  EXPECT_TRUE(cluster.probe_drain_rates());
+  std::vector<Future<std::vector<WrittenStripe>>> flushes;
+  for (size_t index = 0; index < 32; index += stride) {
+    flushes.push_back(cluster.flush_pages(index, make_random_bytes(6 << 20, index)));
+  }
+  const auto stripes_by_writer = *cluster.run(wait_for_all(std::move(flushes)));
+  const Placement placement = *Placement::decode(cluster.map);
+  double stripe_count = 0;
+  double overflow_count = 0;
+  for (const std::vector<WrittenStripe>& stripes : stripes_by_writer) {
+    for (const WrittenStripe& stripe : stripes) {
+      const Layout& layout = placement.sets[get_set_index(stripe.location)].back();
+      ++stripe_count;
+      overflow_count += layout.find_slot(get_writer(stripe.location.stripe())) ? 0 : 1;
+    }
+  }
+  return overflow_count / stripe_count;
+}
+
+TEST(StoreTest, WritersOfABusySetOverflowOnlyIntoAnIdleSet) {
+  EXPECT_LT(measure_overflow_fraction(1), 0.05);
+  EXPECT_GT(measure_overflow_fraction(2), 0.3);
 }
 
 TEST(StoreTest, WritesAndReadsAvoidSilentAndStuckHolders) {
