@@ -80,8 +80,8 @@ Result<std::string> collect_metrics(const Path& socket) {
   FLOE_RETURN_IF_ERROR(connection);
   const auto safety = (*connection)->call<wire::SafetyReplyT>(wire::SafetyRequestT{}, kReplyTimeout);
   FLOE_RETURN_IF_ERROR(safety);
-  const std::string text = format_metric("leader", "1 if this node leads.", safety->is_leader) +
-                           format_metric("safe_to_power_off", "1 if `floe wait-safe` would succeed.", safety->is_safe);
+  std::string text = format_metric("leader", "1 if this node leads.", safety->is_leader) +
+                     format_metric("safe_to_power_off", "1 if `floe wait-safe` would succeed.", safety->is_safe);
   if (!safety->is_leader) {
     return text;
   }

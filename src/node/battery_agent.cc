@@ -28,7 +28,8 @@ Future<> BatteryAgent::run() {
   TimePoint retry_time;
   while (true) {
     // A battery that has become unreadable keeps its last state.
-    if (const Result<BatteryReading> reading = co_await power_.read_battery().as_result()) {
+    const Result<BatteryReading> reading = co_await power_.read_battery().as_result();
+    if (reading) {
       battery_ = *reading;
     }
     const bool is_low = must_leave(battery_, detach_time_);

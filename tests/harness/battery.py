@@ -11,7 +11,7 @@ def write_supply(cluster: LocalCluster, node: int, name: str = "BAT0", **attribu
     """Replaces each attribute atomically, as a read of sysfs is."""
     directory = cluster.get_node_directory(node) / "power_supply" / name
     directory.mkdir(parents=True, exist_ok=True)
-    for attribute, value in {"type": "Battery", **attributes}.items():
+    for attribute, value in [("type", "Battery"), *attributes.items()]:
         temporary = Path(directory, "new")
         temporary.write_text(f"{value}\n")
         temporary.replace(directory / attribute)
