@@ -128,6 +128,19 @@ def test_any_of_several_upses_freezes_after_the_leader_is_lost(cluster, ups):
         wait_for_status(cluster, state="running", generation=2, protected=True)
 
 
+def test_a_machine_that_does_not_return_with_the_mains_is_left_out(cluster, ups):
+    cluster.create(4, ups=ups.url, node_timeout="3s", checkpoint_interval="off")
+    run_workload(cluster, 3, "dirty", size="1MiB", count=256)
+    ups.set_status("OB")
+    cluster.run("wait-safe", "--timeout", "2m")
+    cluster.kill_nodes(3)
+    wait_until(lambda: cluster.get_status()["nodes"][3]["state"] == "unreachable", "the leader misses the node")
+    assert_state_lasts(cluster, "frozen", 4)
+    ups.set_status("OL")
+    wait_for_status(cluster, state="running", generation=2)
+    assert run_workload(cluster, 0, "verify")["versions"] == [256]
+
+
 def test_a_failed_freeze_is_retried_while_the_power_lasts(cluster, ups):
     cluster.create(4, ups=ups.url, deadline="2s", node_timeout="10m", checkpoint_interval="off")
     run_workload(cluster, 3, "dirty", size="1MiB", count=256)

@@ -72,9 +72,10 @@ TEST_F(UpsTrackerTest, RepeatedOutagesAddUpWhenTheServerReportsNothingAboutItsBa
   for (int cycle = 0; cycle < 4; ++cycle) {
     poll(40s, UpsReading{.source = Source::kBattery});
     report = poll(10s, UpsReading{.source = Source::kMains});
-    EXPECT_EQ(report.is_recovered, cycle < 2) << cycle;
+    EXPECT_EQ(report.is_recovered, cycle < 3) << cycle;
   }
-  EXPECT_NEAR(report.remaining_seconds, 80, 2);
+  // An outage counts from the previous reading, which the first lacks. The mains counts from its first reading.
+  EXPECT_NEAR(report.remaining_seconds, 240 - 39 - 3 * 40 + 4 * 0.9, 1e-6);
   EXPECT_TRUE(poll(7min, UpsReading{.source = Source::kMains}).is_recovered);
 }
 
