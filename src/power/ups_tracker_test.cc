@@ -74,8 +74,8 @@ TEST_F(UpsTrackerTest, RepeatedOutagesAddUpWhenTheServerReportsNothingAboutItsBa
     report = poll(10s, UpsReading{.source = Source::kMains});
     EXPECT_EQ(report.is_recovered, cycle < 3) << cycle;
   }
-  // An outage counts from the previous reading, which the first lacks. The mains counts from its first reading.
-  EXPECT_NEAR(report.remaining_seconds, 240 - 39 - 3 * 40 + 4 * 0.9, 1e-6);
+  // An outage counts from the reading before it, which the first lacks, to the reading after it.
+  EXPECT_NEAR(report.remaining_seconds, 240 - 40 - 3 * 41 + 4 * 0.9, 1e-6);
   EXPECT_TRUE(poll(7min, UpsReading{.source = Source::kMains}).is_recovered);
 }
 
