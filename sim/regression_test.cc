@@ -79,6 +79,24 @@ TEST_F(RareExecution, LaptopDetachesDuringASlowCheckpoint) {
   EXPECT_GT(get_probe_count("control.checkpoint_restarted"), 0);
 }
 
+TEST_F(RareExecution, DroppedReaderJoinsBeforeItLearnsOfItsDrop) {
+  constexpr NodeId kLaptop{5};
+  options.node_count = 6;
+  battery_nodes = {kLaptop};
+  for (Duration delay = 0ms; delay < 3s; delay += 150ms) {  // Its join races the renewal of its lease.
+    start_cluster();
+    store(kNode1, first_page, 1);
+    load(kLaptop, first_page);
+    get_fabric().isolate(kLaptop);
+    store(kNode1, first_page, 2);
+    run_for(delay);
+    get_fabric().heal();
+    recover();
+    EXPECT_EQ(load(kLaptop, first_page), 2);
+  }
+  EXPECT_GT(get_probe_counts().at("control.dropped_node_told"), 0);
+}
+
 TEST_F(RareExecution, TwoWritersContendForAPageThatMustBeLoaded) {
   options.world.disk.read_latency = 20ms;
   start_cluster();

@@ -31,6 +31,8 @@ class ScriptedCluster : public testing::Test {
 
   /// Applies `options`, `battery_nodes` and `step`.
   void start_cluster(uint64_t page_count = kChunkCount * kChunkPageCount) {
+    cluster_operator.reset();
+    clients_.clear();
     cluster.emplace(options);
     cluster_operator.emplace(*cluster);
     cluster_operator->set_entry_node(kNode0);

@@ -207,7 +207,8 @@ Future<> Bootstrap::join(wire::ProbeReplyT referral) {
                                    .process_id = replica_.get_process_id(),
                                    .disk_id = replica_.get_disk_id(),
                                    .highest_epoch = storage_.get_highest_epoch(),
-                                   .rack = options_.rack};
+                                   .rack = options_.rack,
+                                   .has_memory = has_memory()};
   Result<ClusterRecord> record =
       co_await messenger_.call<ClusterRecord>(referral.leader, request, kJoinTimeout).as_result();
   if (!record) {

@@ -46,6 +46,11 @@ Future<ClusterRecord> Membership::join(NodeId node, wire::JoinRequestT request) 
   if (known != nullptr && (known->state != wire::MemberState::kDetached || known->process_id == request.process_id)) {
     co_return context_.get_record();
   }
+  // A node must see that it was dropped, and discard its stale copies, before it is admitted again.
+  if (request.has_memory) {
+    count_probe<"control.dropped_node_told">();
+    co_return context_.get_record();
+  }
   if (node > NodeId::kLast) {
     co_return make_error(ErrorCode::kInvalidArgument, "node id {} is above the limit of {}", node, NodeId::kLast);
   }
