@@ -22,7 +22,15 @@ Restore::Restore(const LeaderContext& context, LeaseGranter& leases, Function<St
                  wire::RestoreRequestT request)
     : context_(context), leases_(leases), get_store_(std::move(get_store)), request_(std::move(request)) {}
 
+// A step may wait forever for a node that a later restore has dropped, so the reply is not the coroutine's own.
 Future<wire::RestoreReplyT> Restore::run(Duration known_silence, bool is_power_on) {
+  run_steps(known_silence, is_power_on).then(guard([this](Result<wire::RestoreReplyT> reply) {
+    reply_.set(std::move(reply));
+  }));
+  return reply_.get_future();
+}
+
+Future<wire::RestoreReplyT> Restore::run_steps(Duration known_silence, bool is_power_on) {
   co_await find_present_nodes(known_silence);
   // At a power-on, a node is either declared gone for good or has been waited for longer than any lease.
   if (!is_power_on) {

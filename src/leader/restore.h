@@ -25,6 +25,7 @@ class Restore : public AsyncScope {
   const std::string& get_progress() const { return progress_; }
 
  private:
+  Future<wire::RestoreReplyT> run_steps(Duration known_silence, bool is_power_on);
   /// Fills `reports_`.
   Future<> find_present_nodes(Duration known_silence);
   Future<> begin_generation();
@@ -42,6 +43,7 @@ class Restore : public AsyncScope {
   wire::RestoreRequestT request_;
   std::map<NodeId, wire::NodeReportT> reports_;  ///< Of the nodes that take part.
   std::string progress_;
+  Promise<wire::RestoreReplyT> reply_;
 };
 
 }  // namespace floe
