@@ -16,8 +16,12 @@ namespace floe::sim {
 namespace {
 
 /// Probes that a schedule does not reach, each of which a scripted test requires.
-const std::set<std::string_view> kScriptedProbes = {"control.checkpoint_restarted", "control.shutdown_freeze",
-                                                    "jobs.awaited_program", "jobs.output_dropped_at_host"};
+const std::set<std::string_view> kScriptedProbes = {"coherence.read_of_dropped_hint_repeated",
+                                                    "control.checkpoint_restarted",
+                                                    "control.dropped_node_told",
+                                                    "control.shutdown_freeze",
+                                                    "jobs.awaited_program",
+                                                    "jobs.output_dropped_at_host"};
 
 struct Options {
   std::vector<uint64_t> seed_range{1};

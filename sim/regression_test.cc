@@ -97,6 +97,20 @@ TEST_F(RareExecution, DroppedReaderJoinsBeforeItLearnsOfItsDrop) {
   EXPECT_GT(get_probe_counts().at("control.dropped_node_told"), 0);
 }
 
+TEST_F(RareExecution, ReadFollowsAHintToANodeThatIsThenDropped) {
+  constexpr NodeId kLaptop{5};
+  options.node_count = 6;
+  battery_nodes = {kLaptop};
+  start_cluster();
+  store(kNode1, first_page, 1);
+  store(kLaptop, first_page, 2);
+  store(kNode2, first_page, 3);
+  run_for(1s);
+  cluster->cut_power(kLaptop);
+  EXPECT_EQ(load(kNode1, first_page), 3);
+  EXPECT_EQ(get_probe_count("coherence.read_of_dropped_hint_repeated"), 1);
+}
+
 TEST_F(RareExecution, TwoWritersContendForAPageThatMustBeLoaded) {
   options.world.disk.read_latency = 20ms;
   start_cluster();

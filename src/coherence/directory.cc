@@ -6,8 +6,11 @@ namespace floe {
 
 Directory::Directory(wire::Router& router, Generation generation, LocalPages& pages)
     : messenger_(router, generation), pages_(pages) {
-  receive_run_message<wire::FindOwnerT>(messenger_,
-                                        [this](NodeId /*sender*/, const auto& request) { find_owner(request); });
+  receive_run_message<wire::FindOwnerT>(messenger_, [this](NodeId sender, const auto& request) {
+    if (!pages_.departed_nodes.contains(sender)) {  // Otherwise the requester repeats it.
+      find_owner(request);
+    }
+  });
   receive_run_message<wire::OwnershipRequestT>(
       messenger_, [this](NodeId sender, const auto& request) { start_transfer(sender, request); });
   messenger_.serve<wire::CommitTransferT>(

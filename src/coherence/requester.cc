@@ -91,14 +91,33 @@ Blocker Requester::request_copies(PageRun window) {
     entry.must_ask_peer = entry.must_ask_peer && !is_requested;
     return is_requested;
   });
-  open_request({.run = run, .frame_count = run.count}, Awaiting::kReadGrant);
-
-  // Any node passes on a request for a page that it does not own, so the home needs no other kind of message.
-  messenger_.send(
-      hint == NodeId::kNone ? home : hint,
-      wire::ReadRequestT{
-          .first_page = run.first, .page_count = static_cast<uint32_t>(run.count), .requester = messenger_.get_self()});
+  const NodeId target = hint == NodeId::kNone || pages_.departed_nodes.contains(hint) ? home : hint;
+  open_request({.run = run, .frame_count = run.count, .read_target = target}, Awaiting::kReadGrant);
+  send_read_request(target, run);
   return Blocker::kPage;
+}
+
+// Any node passes on a request for a page that it does not own, so the home needs no other kind of message.
+void Requester::send_read_request(NodeId target, PageRun run) {
+  messenger_.send(target, wire::ReadRequestT{.first_page = run.first,
+                                             .page_count = static_cast<uint32_t>(run.count),
+                                             .requester = messenger_.get_self()});
+}
+
+void Requester::repeat_lost_reads() {
+  std::vector<PageIndex> first_pages;
+  for (const auto& [first_page, request] : open_requests_) {
+    if (pages_.departed_nodes.contains(request.read_target)) {
+      first_pages.push_back(first_page);
+    }
+  }
+  std::ranges::sort(first_pages);
+  for (const PageIndex first_page : first_pages) {
+    count_probe<"coherence.read_of_dropped_hint_repeated">();
+    OpenRequest& request = open_requests_.at(first_page);
+    request.read_target = homes_.get_page_home(first_page);
+    send_read_request(request.read_target, request.run);
+  }
 }
 
 Blocker Requester::request_ownership(PageRun window) {

@@ -25,15 +25,19 @@ class Requester : public AsyncScope {
 
   /// Completes when every request for `access` has been granted, and for ownership also committed at the home.
   Future<> wait_for_requests(Access access);
+  /// Sends the home each open read request that a stale hint had sent to one of the departed nodes.
+  void repeat_lost_reads();
 
  private:
   struct OpenRequest {
     PageRun run;
     uint64_t frame_count = 0;
     uint64_t credit_count = 0;
+    NodeId read_target = NodeId::kNone;
   };
 
   Blocker request_copies(PageRun window);
+  void send_read_request(NodeId target, PageRun run);
   Blocker request_ownership(PageRun window);
   void open_request(const OpenRequest& request, Awaiting awaiting);
   /// Releases what the request of the page `first` had charged, and returns its run.

@@ -39,6 +39,7 @@ void Space::set_regions(RegionMap regions) {
 void Space::set_departed_nodes(const std::vector<NodeId>& nodes) {
   pages_.departed_nodes = {nodes.begin(), nodes.end()};
   owner_.forget_departed_readers();
+  requester_.repeat_lost_reads();
 }
 
 void Space::delete_pages(PageRun range) {
