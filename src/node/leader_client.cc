@@ -49,7 +49,7 @@ Future<Packet> LeaderClient::call_current_leader(Packet request, Generation gene
   router_.call(leader, Lane::kControl, std::move(request), generation, timeout).then([reply](Result<Packet> result) {
     reply->set(std::move(result));
   });
-  watch_term(reply, leader, term).detach();
+  watch_term(reply, leader, term, generation).detach();
   if (generation == kAnyGeneration && timeout > kForever / 2) {
     watch_membership(reply).detach();
   }
@@ -67,8 +67,11 @@ Future<> LeaderClient::watch_membership(std::shared_ptr<Promise<Packet>> reply) 
   co_return Ok{};
 }
 
-Future<> LeaderClient::watch_term(std::shared_ptr<Promise<Packet>> reply, NodeId leader, uint64_t term) {
-  while (reply->is_pending() && replica_.get_promised_term() == term) {
+Future<> LeaderClient::watch_term(std::shared_ptr<Promise<Packet>> reply, NodeId leader, uint64_t term,
+                                  Generation generation) {
+  // The reply to a node that a restore leaves out is discarded.
+  const auto has_ended = [&] { return generation != kAnyGeneration && generation < replica_.get_record().generation; };
+  while (reply->is_pending() && replica_.get_promised_term() == term && !has_ended()) {
     co_await sleep_for(router_.get_clock(), kRetryDelay);
   }
   reply->set(make_error(ErrorCode::kDisconnected, "node {} stopped leading before it answered", leader));

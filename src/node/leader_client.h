@@ -35,7 +35,7 @@ class LeaderClient : public AsyncScope {
   /// Fails with kDisconnected if another node starts to lead first.
   Future<Packet> call_current_leader(Packet request, Generation generation, Duration timeout);
   Future<> watch_membership(std::shared_ptr<Promise<Packet>> reply);
-  Future<> watch_term(std::shared_ptr<Promise<Packet>> reply, NodeId leader, uint64_t term);
+  Future<> watch_term(std::shared_ptr<Promise<Packet>> reply, NodeId leader, uint64_t term, Generation generation);
 
   wire::Router& router_;
   Replica& replica_;
