@@ -73,6 +73,11 @@ Future<> Election::campaign() {
   if (stored.record.term != known_term || stored.record.ensemble_id != ensemble_id) {
     co_return make_error(ErrorCode::kConflict, "node {} has taken over", stored.record.leader);
   }
+  // A leader with no part in the generation could neither lead it nor be admitted to it.
+  if (const wire::MemberT* member = find_member(stored.record, messenger_.get_self());
+      member == nullptr || (member->process_id == 0 && stored.record.generation != kAnyGeneration)) {
+    co_return make_error(ErrorCode::kConflict, "this node was left out of generation {}", stored.record.generation);
+  }
   stored.record.term = std::max(stored.record.term, replica_.get_promised_term()) + 1;
   stored.record.leader = messenger_.get_self();
   ++stored.record.version;
