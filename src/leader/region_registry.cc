@@ -115,7 +115,12 @@ Future<> RegionRegistry::delete_region(std::string name) {
   }
   // A home that saw neither the creation nor the deletion would keep its directory entries of the region.
   co_await context_.broadcaster.publish();
-  co_await stops_.stop(list_participants(context_.get_record()), StopLevel::kAllStopped, kMaxStopTime);
+  const Result<Epoch> stopped =
+      co_await stops_.stop(list_participants(context_.get_record()), StopLevel::kAllStopped, kMaxStopTime).as_result();
+  if (stopped.has_error(ErrorCode::kConflict)) {  // A node obeys a newer leader, to which the caller must turn.
+    co_return Error{ErrorCode::kUnavailable, stopped.error().message};
+  }
+  co_await stopped;
   RecordWriter::Mutation remove = [lookup](ClusterRecord& record) -> Result<> {
     FLOE_RETURN_IF_ERROR(open_existing_region(record, lookup));
     std::erase_if(record.regions, [&](const auto& region) { return region->name == lookup.name; });
