@@ -63,6 +63,9 @@ void Simulation::set_up() {
   const wire::OpenRegionRequestT request{.name = "shared", .size = scenario_.region_page_count * kPageSize};
   region_ = require_success(cluster_.run(operator_.call<wire::RegionT>(request)), "creating a region");
   if (scenario_.job.task_count > 0) {
+    // A task that had to create its region could find the disks full.
+    const wire::OpenRegionRequestT job_region{.name = RingJob::kName, .size = scenario_.job.task_count * kPageSize};
+    require_success(cluster_.run(operator_.call<wire::RegionT>(job_region)), "creating the job's region");
     require_success(cluster_.run(operator_.call<wire::JobSummaryT>(job_.make_request())), "running a job");
   }
   save_cut(wire::CutKind::kCheckpoint);  // Every restore then finds the region and the job.
