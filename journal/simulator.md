@@ -21,8 +21,52 @@ Checking a recorded history for linearizability is a search. The simulated mappi
 sequential model suffices and the run stops at the first wrong load. Two cases have no visible instant:
 - The node performs `floe_write` with the same call that installs a fetched page. The written values are unique, and take effect
   when they first appear in a frame.
-- A cut is some instant between its request and its reply. After a restore the oracle reads only the pages stored in that interval and
-  searches it for a match. Reading everything would load every page and hide bugs in loading on demand.
+- A cut is some instant between its request and its reply. The first oracle read the pages stored in that interval after each restore
+  and searched for a match. That needs a quiet cluster and a request for every cut, so it excluded periodic checkpoints, automatic
+  rollbacks and overlapping restores. Now the first capture of an epoch proposes the instant, the records that etcd commits say which cut a
+  generation starts from, and each generation has its own model. A wrong proposal can raise a false alarm but hide nothing, since
+  loads still check the memory and the reply still bounds the instant.
+
+## Removing each rule
+One scratch build had a switch for each removal, and ran the scripted execution of that rule.
+
+| Execution | Rule removed | What caught it |
+|---|---|---|
+| Grant after a stop | A stop waits for its open transfers | The freeze ended early, and failed |
+| | A stopped node admits no write to a page that it owns | **Not caught**; the cause was not found |
+| Late writeback | A stripe cleans only the version that it holds | Oracle: a load returned version 1, not 3 |
+| Owner changes before the flush | A captured page is copied before it leaves | Oracle: a load returned 0 after the restore |
+| Stripe in flight at a sweep | Open stripes are roots | `verify`: redundancy 0 |
+| Garbage in a long step | Space pressure starts a sweep | A store never completed |
+| Leaving task faults | A node is closed only after its tasks have moved | The detach missed its deadline |
+| Writer on an old map | Holders refuse old layouts | `verify`: redundancy 0 |
+| Handover spans a stop | One stop point at a time | The freeze ended early, and failed |
+| Old controller disk | Formation waits for every node | Oracle: a reported freeze vanished from the record |
+| Late commit | Records are written by compare-and-swap | Oracle: a cut of generation 1 was committed in generation 2 |
+| Plain write on a dead node | The first plain write after each cut is recorded | Oracle: a rollback discards a plain client's store |
+| Suspended reader | A lapsed lease blocks accesses (in the simulated mapping) | Oracle: a stale load |
+| Power-off after a freeze | A silent node that owns nothing is left out | The freeze failed |
+| | No rollback while frozen | The generation changed |
+| Two pages | A waiting thread holds only lower pages | 61 ms of virtual time, against a limit of 5 ms |
+| Yield beside a collective | A request to yield is withdrawn | The checkpoint failed |
+| Checkpoints after a crash | A failed job's last good cut is retained | No retained cut could resume the job |
+
+The first versions of two scripts were too weak. The sweep's passed without its rule, until every sync was slow enough to end between the
+stop point and the sweep. The old map's failed only on its probe, until a task kept the leaving holder alive to accept the late stripe.
+
+## What the seeds found
+| Bug | Effect |
+|---|---|
+| A dropped reader joined again before it saw its drop, and kept its copies. | Stale reads, in 2 of 8,000 seeds |
+| A leader whose ensemble had lost its majority kept sending heartbeats. | No commit ever again |
+| A home missed both the creation and the deletion of a region. | Every later cut failed its checksum |
+| A controller that a restore had left out won an election. | Nobody led the generation |
+| Eager writeback protected a page before the faulting store retired. | No step boundary during a freeze |
+| Two writers took a stored page from each other before either had loaded it. | Livelock |
+| A read followed a stale hint to a node that was then dropped. | The thread waited for good |
+| A commit expired the cut that a restore had chosen. | Leases stayed suspended |
+| Replies to a dropped node were discarded; a superseded restore waited for a dropped node. | Commands with no answer |
+| A segment ended inside a batch header. | An unaligned read |
 
 ## The fan-out tree
 A request may run for minutes, yet a silent relay must be noticed in a few hundred milliseconds. Heartbeats from relays need state at
