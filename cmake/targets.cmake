@@ -31,6 +31,8 @@ endfunction()
 # once. A source whose anonymous namespace repeats a name of an earlier source or of a header is compiled by itself.
 function(floe_merge_sources target)
   set_target_properties(${target} PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 0)
+  # GCC takes the merged sources for headers, in which a member's type must not come from an anonymous namespace.
+  target_compile_options(${target} PRIVATE $<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-subobject-linkage>)
   file(GLOB_RECURSE headers ${PROJECT_SOURCE_DIR}/src/*.h ${CMAKE_CURRENT_SOURCE_DIR}/*.h)
   foreach(header IN LISTS headers)
     file(READ ${header} text)
