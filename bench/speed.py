@@ -54,7 +54,8 @@ def format_range(values: list[float]) -> str:
 
 def run_job(cluster: LocalCluster, task_count: int, program: str, *arguments: Argument) -> Figures:
     # The build directory may be that of another commit, with these programs copied into it.
-    command = ["/usr/bin/env", f"LD_LIBRARY_PATH={get_build_directory() / 'lib'}", get_program(program), *arguments]
+    library_path = get_build_directory() / "lib"
+    command: list[Argument] = ["/usr/bin/env", f"LD_LIBRARY_PATH={library_path}", get_program(program), *arguments]
     return parse_figures(cluster.run("run", "--name", "speed", "--tasks", task_count, "--", *command).stdout)
 
 
@@ -115,7 +116,8 @@ def main() -> None:
             for key in runs[0]:
                 print(f"{key:30} {format_range([float(figures[key]) for figures in runs])}", flush=True)
         else:
-            floe, mpi = map(list, zip(*(run_pair(CASES[name], arguments) for _ in range(arguments.runs))))
+            pairs = [run_pair(CASES[name], arguments) for _ in range(arguments.runs)]
+            floe, mpi = [pair[0] for pair in pairs], [pair[1] for pair in pairs]
             ratio = statistics.median(floe) / statistics.median(mpi)
             print(f"{name:17} {ratio:.2f}x  steps/s: Floe {format_range(floe)}, MPI {format_range(mpi)}", flush=True)
 

@@ -6,6 +6,8 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
+#include <array>
 #include <atomic>
 #include <cstring>
 
@@ -16,12 +18,9 @@ namespace floe::sim {
 namespace {
 
 /// Probes that a schedule does not reach, each of which a scripted test requires.
-const std::set<std::string_view> kScriptedProbes = {"coherence.read_of_dropped_hint_repeated",
-                                                    "control.checkpoint_restarted",
-                                                    "control.dropped_node_told",
-                                                    "control.shutdown_freeze",
-                                                    "jobs.awaited_program",
-                                                    "jobs.output_dropped_at_host"};
+constexpr auto kScriptedProbes = std::to_array<std::string_view>(
+    {"coherence.read_of_dropped_hint_repeated", "control.checkpoint_restarted", "control.dropped_node_told",
+     "control.shutdown_freeze", "jobs.awaited_program", "jobs.output_dropped_at_host"});
 
 struct Options {
   std::vector<uint64_t> seed_range{1};
@@ -74,7 +73,7 @@ bool report_probes(std::span<const uint64_t> probe_totals) {
   std::vector<std::string_view> unreached_probes;
   for (size_t index = 0; const auto& [name, count] : get_probe_counts()) {
     fmt::print("{:>12} {}\n", probe_totals[index], name);
-    if (probe_totals[index++] == 0 && !kScriptedProbes.contains(name)) {
+    if (probe_totals[index++] == 0 && std::ranges::count(kScriptedProbes, name) == 0) {
       unreached_probes.push_back(name);
     }
   }

@@ -1,7 +1,7 @@
 """The disks that each released format version left must restore whole. The fixtures are never regenerated.
 
-format-1.tar.gz holds the disks of 3 nodes. Cut 1 is a pinned checkpoint of a region filled with seed 1. Cut 2 is a freeze
-of the same region filled with seed 2, and of a finished job that printed "hello".
+format-1.tar.gz holds the disks of 3 nodes. Cut 1 is a pinned checkpoint of a region filled with seed 1. Cut 2 is a
+freeze of the same region filled with seed 2, and of a finished job that printed "hello".
 """
 
 import re
