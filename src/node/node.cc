@@ -74,6 +74,10 @@ class Node::Components : public AsyncScope {
               : make_error(ErrorCode::kRolledBack, "generation {} has ended with a restore", generation)));
       return;
     }
+    if (replica_.has_detached() && envelope && envelope->type == wire::get_type_id<wire::AttachRequestT>()) {
+      reply_sink(wire::encode_error(make_detached_error()));
+      return;
+    }
     if (const Result<> result = clients_.dispatch(client, request, std::move(reply_sink)); !result) {
       spdlog::debug("refused a request of client {}: {}", client, result.error().message);
     }
