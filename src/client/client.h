@@ -28,6 +28,9 @@ floe_status run_api_call(Body body) {
 /// Fails with kInvalidArgument if `pointer` is null.
 Result<> check_not_null(const void* pointer, const char* parameter_name);
 
+/// Whether any thread of this process is in floe_run_task.
+bool is_task_running();
+
 }  // namespace floe
 
 struct floe_client {  // NOLINT(readability-identifier-naming): the C API fixes the name.

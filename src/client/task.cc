@@ -174,6 +174,9 @@ Result<> run_collective(const floe_task* task, std::span<double> values, wire::C
 }
 
 }  // namespace
+
+bool is_task_running() { return get_task_state().token != 0; }
+
 }  // namespace floe
 
 floe_status floe_run_task(floe_client* client, floe_step_function step, void* user_data) {

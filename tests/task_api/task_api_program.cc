@@ -23,7 +23,9 @@ floe_step_result reduce_long_array(const floe_task* task, void* /*user_data*/) {
   std::vector<double> values(100'000);
   std::iota(values.begin(), values.end(), task->task_index);
   std::vector<double> maxima = values;
-  if (floe_barrier(task) != FLOE_OK || floe_allreduce(task, nullptr, 0, FLOE_MIN) != FLOE_OK ||
+  uint64_t cut = 0;
+  if (floe_checkpoint(task->client, &cut) != FLOE_INVALID_ARGUMENT || floe_barrier(task) != FLOE_OK ||
+      floe_allreduce(task, nullptr, 0, FLOE_MIN) != FLOE_OK ||
       floe_allreduce(task, nullptr, 1, FLOE_MIN) != FLOE_INVALID_ARGUMENT ||
       floe_run_task(task->client, print_steps, nullptr) != FLOE_INVALID_ARGUMENT ||
       floe_allreduce(task, values.data(), values.size(), FLOE_SUM) != FLOE_OK ||
