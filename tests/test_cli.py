@@ -11,6 +11,7 @@ import pytest
 
 from harness import get_program, run_floe, wait_until
 from harness.processes import find_processes_using, list_live_groups
+from harness.workload import make_workload_command
 
 VALID_CONFIGURATION = 'id = 0\naddress = "127.0.0.1:7400"\ncluster_id = "test"\n'
 
@@ -219,3 +220,36 @@ def test_run_names_a_missing_program(cluster):
     cluster.create(1)
     result = cluster.run("run", "--name", "job", "--tasks", 1, "--", "no-such-program", "--json", exit_code=1)
     assert (result.stdout, "'no-such-program' is not found in PATH" in result.stderr) == ("", True)
+
+
+def test_progress_names_the_condition_that_blocks_a_request(cluster):
+    cluster.create(4)
+    cluster.run("freeze")
+    job = cluster.start("run", "--name", "job", "--tasks", 1, "--", "true")
+    assert any("the cluster is frozen" in line for line in job.stderr)
+    cluster.run("thaw")
+    assert job.wait() == 0
+
+    cluster.kill_nodes(3)
+    checkpoint = cluster.start("checkpoint", "--deadline", "1m")
+    assert any("node 3 is unreachable" in line for line in checkpoint.stderr)
+
+
+def test_client_of_a_detached_node_is_refused_with_the_cause(cluster):
+    cluster.create(2)
+    cluster.run("detach", 1)
+    client = cluster.start_client(1, *make_workload_command("open"))
+    assert "node 1 is detached" in client.communicate()[0]
+
+
+def test_power_on_fails_if_every_disk_is_empty(cluster):
+    cluster.create(2)
+    cluster.run("down")
+    cluster.wipe_disks(0, 1)
+    assert "node 0-1 are all missing or empty" in cluster.run("up", exit_code=1).stderr
+
+
+def test_up_fails_at_once_without_etcd(cluster, tmp_path):
+    environment = {"PATH": str(tmp_path), "FLOE_CLUSTER": str(cluster.directory)}
+    result = run_floe("up", "--nodes", 1, exit_code=1, environment=environment)
+    assert "etcd is not in PATH" in result.stderr

@@ -61,6 +61,9 @@ Result<> ClusterClient::connect(TimePoint deadline) {
     for (const NodeId node : list_candidates()) {
       FLOE_RETURN_IF_ERROR(check_interrupt());
       Result<std::unique_ptr<NodeConnection>> connection = NodeConnection::open(cluster_.get_socket_path(node));
+      if (connection.has_error(ErrorCode::kConflict)) {
+        return connection.error();
+      }
       if (!connection) {
         connect_error = connection.error().message;
         continue;
@@ -80,7 +83,8 @@ Result<> ClusterClient::connect(TimePoint deadline) {
       show_progress(message);
     }
     if (silent_nodes.empty()) {
-      return make_error(ErrorCode::kUnavailable, "no node of the cluster is running ({})", connect_error);
+      return make_error(ErrorCode::kUnavailable, "no node of the cluster is running ({}){}", connect_error,
+                        cluster_.is_local() ? "; `floe up` powers it on" : "");
     }
     FLOE_RETURN_IF_ERROR(sleep_for(kPollInterval));
   }

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "cli/activity_reporter.h"
 #include "cli/cluster_directory.h"
 #include "cli/progress.h"
 #include "cli/report.h"
@@ -74,19 +75,19 @@ class ClusterClient {
     });
   }
 
-  template <typename Reply>
-  static Result<Reply> wait_for_reply(std::future<Result<Reply>> reply, const CallOptions& options) {
-    return wait_for_result(std::move(reply), [&, start = get_time()]() -> Result<> {
-      if (!options.activity.empty()) {
-        show_progress(fmt::format("{} ({:.0f} s)", options.activity, to_seconds(get_time() - start)));
-      }
-      return options.poll ? options.poll() : Ok{};
-    });
-  }
-
  private:
   /// The time for a reply that is sent at its deadline to arrive.
   static constexpr Duration kReplyDeliveryTime = 500ms;
+
+  template <typename Reply>
+  Result<Reply> wait_for_reply(std::future<Result<Reply>> reply, const CallOptions& options) {
+    ActivityReporter reporter(
+        options.activity, [this] { return start_call<wire::StatusReplyT>(wire::StatusRequestT{}, kRequestTimeout); });
+    return wait_for_result(std::move(reply), [&]() -> Result<> {
+      reporter.report_progress();
+      return options.poll ? options.poll() : Ok{};
+    });
+  }
 
   template <typename Reply, typename Starter>
   Result<Reply> call_with_retries(const CallOptions& options, Starter start_attempt) {

@@ -100,7 +100,7 @@ class Demo {
   }
 
   bool show_step(const wire::JobSummaryT& job, uint64_t stop_step) const {
-    show_progress(fmt::format("      step {} of {}", job.step_index, step_count_));
+    show_progress(fmt::format("      step {} of {}", std::min<uint64_t>(job.step_index, step_count_), step_count_));
     return job.step_index >= stop_step;
   }
 

@@ -1,11 +1,10 @@
 #include "cli/job_commands.h"
 
-#include <absl/strings/str_split.h>
-
 #include <iostream>
 #include <ranges>
 
 #include "cli/child_process.h"
+#include "cli/program_search.h"
 #include "cli/status_command.h"
 
 namespace floe::cli {
@@ -14,30 +13,6 @@ namespace {
 constexpr Duration kWatchInterval = 500ms;
 /// A node that is silent for this long is presumed paused or cut off, and another is used.
 constexpr Duration kWatchReplyTimeout = 5s;
-
-bool is_executable_file(const Path& path) {
-  std::error_code ignored;
-  return std::filesystem::is_regular_file(path, ignored) && ::access(path.c_str(), X_OK) == 0;
-}
-
-/// Resolves `program` as a shell does.
-Result<Path> find_program(const std::string& program) {
-  if (program.find('/') != std::string::npos) {
-    if (!is_executable_file(program)) {
-      return make_error(ErrorCode::kNotFound, "program '{}' is not an executable file", program);
-    }
-    return std::filesystem::absolute(program);
-  }
-  const char* search_path = std::getenv("PATH");
-  const std::vector<std::string> directories =
-      absl::StrSplit(search_path != nullptr ? search_path : "/usr/bin:/bin", ':');
-  for (const std::string& directory : directories) {
-    if (const Path candidate = Path(directory) / program; is_executable_file(candidate)) {
-      return std::filesystem::absolute(candidate);
-    }
-  }
-  return make_error(ErrorCode::kNotFound, "program '{}' is not found in PATH", program);
-}
 
 /// Makes the paths of `request.program_files` absolute, and adds the script of a program such as `python3 model.py`.
 void resolve_program_files(wire::RunJobRequestT& request) {

@@ -1,5 +1,8 @@
 #include "cli/lifecycle_commands.h"
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "base/units.h"
@@ -125,6 +128,30 @@ Result<> check_is_local(const ClusterDirectory& cluster) {
   return Ok{};
 }
 
+/// Nodes that root starts in another account's cluster would leave files that the owner cannot open.
+Result<> check_is_owner(const ClusterDirectory& cluster) {
+  struct stat information {};
+  if (::stat((cluster.get_path() / "cluster.toml").c_str(), &information) == 0 && information.st_uid != ::geteuid()) {
+    return make_error(ErrorCode::kConflict, "the cluster in {} belongs to user id {}, and this process has user id {}",
+                      cluster.get_path().native(), information.st_uid, ::geteuid());
+  }
+  return Ok{};
+}
+
+/// Nodes that all have empty disks would form a new, empty cluster instead of restoring this one.
+Result<> check_stored_state_exists(const ClusterDirectory& cluster, const std::vector<NodeId>& nodes) {
+  const auto has_seal = [&](NodeId node) {
+    return std::filesystem::exists(cluster.get_disk_directory(node) / kSealFileName);
+  };
+  if (std::ranges::none_of(nodes, has_seal)) {
+    return make_error(ErrorCode::kDataLoss,
+                      "nothing can be restored: the disks of node {} are all missing or empty; for an empty cluster, "
+                      "delete {} and run `floe up --nodes N`",
+                      format_node_list(nodes), cluster.get_path().native());
+  }
+  return Ok{};
+}
+
 /// Returns the nodes that left cleanly according to the newest seal on the cluster's disks. A node may have left on
 /// SIGTERM or on a low battery, with no command to record that.
 std::vector<NodeId> list_sealed_detached_nodes(const ClusterDirectory& cluster) {
@@ -183,6 +210,7 @@ Result<wire::StatusReplyT> power_on_cluster(NodeLauncher& launcher, const UpOpti
                       "`floe down` stops all",
                       cluster.get_path().native(), format_node_list(running));
   }
+  FLOE_RETURN_IF_ERROR(check_stored_state_exists(cluster, present_nodes));
   FLOE_RETURN_IF_ERROR(kill_nodes(cluster, absent_nodes));
   FLOE_RETURN_IF_ERROR(launcher.start_nodes(present_nodes, absent_nodes));
   Result<wire::StatusReplyT> status =
@@ -201,6 +229,7 @@ Result<Report> bring_cluster_up(const Path& directory, const UpOptions& options)
     const Result<ClusterDirectory> existing = ClusterDirectory::open(directory);
     FLOE_RETURN_IF_ERROR(existing);
     FLOE_RETURN_IF_ERROR(check_is_local(*existing));
+    FLOE_RETURN_IF_ERROR(check_is_owner(*existing));
   }
   const ClusterDirectory cluster(directory);
   const Result<FileDescriptor> lock = cluster.lock();

@@ -2,6 +2,7 @@
 
 #include <poll.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -29,6 +30,13 @@ Result<std::unique_ptr<NodeConnection>> NodeConnection::open(const std::string& 
   Result<FileDescriptor> socket = ipc::connect_unix_socket(socket_path);
   if (!socket) {
     return Error{ErrorCode::kDisconnected, socket.error().message};
+  }
+  // The node would close the connection without a reason. File permissions do not stop root.
+  ucred peer{};
+  socklen_t size = sizeof(peer);
+  if (::getsockopt(socket->get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 && peer.uid != ::geteuid()) {
+    return make_error(ErrorCode::kConflict, "the node at {} serves only user id {}, and this process has user id {}",
+                      socket_path, peer.uid, ::geteuid());
   }
   return std::make_unique<NodeConnection>(*std::move(socket), socket_path);
 }

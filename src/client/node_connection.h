@@ -20,7 +20,7 @@ namespace floe {
 /// one send and one receive.
 class NodeConnection {
  public:
-  /// Fails with kDisconnected, naming the path and the cause.
+  /// Fails with kDisconnected, naming the path and the cause, or with kConflict if the node runs as another user.
   static Result<std::unique_ptr<NodeConnection>> open(const std::string& socket_path);
 
   NodeConnection(FileDescriptor socket, std::string socket_path)
