@@ -74,8 +74,8 @@ class Node::Components : public AsyncScope {
               : make_error(ErrorCode::kRolledBack, "generation {} has ended with a restore", generation)));
       return;
     }
-    if (replica_.has_detached() && envelope && envelope->type == wire::get_type_id<wire::AttachRequestT>()) {
-      reply_sink(wire::encode_error(make_detached_error()));
+    if (!generation_ && envelope && envelope->type == wire::get_type_id<wire::AttachRequestT>()) {
+      reply_sink(wire::encode_error(replica_.has_detached() ? make_detached_error() : make_not_serving_error()));
       return;
     }
     if (const Result<> result = clients_.dispatch(client, request, std::move(reply_sink)); !result) {
@@ -108,6 +108,13 @@ class Node::Components : public AsyncScope {
   };
 
   Error make_detached_error() const { return make_error(ErrorCode::kDisconnected, "node {} is detached", options_.id); }
+
+  Error make_not_serving_error() const {
+    return make_error(ErrorCode::kUnavailable,
+                      "node {} serves no generation: it is starting, or restarted and waits for a restore; see "
+                      "`floe status`",
+                      options_.id);
+  }
 
   void watch_power() {
     if (environment_.power == nullptr) {
