@@ -129,6 +129,9 @@ void BarrierPredictor::add_pushes(Job& job, std::map<NodeId, wire::PredictedMove
     return;
   }
   for (const Subscription& subscription : due.mapped()) {
+    if (pages_.departed_nodes.contains(subscription.reader)) {
+      continue;
+    }
     const auto can_push = [&](PageIndex page, const PageEntry& entry) {
       return entry.is_owned() && entry.is_idle() && entry.is_resident &&
              !pages_.table.has_reader(page, subscription.reader);
@@ -234,7 +237,7 @@ void BarrierPredictor::apply_release(NodeId reader, Job* job, const wire::Releas
 
 void BarrierPredictor::restore_write_access(const Job& job, PageRun run) {
   const auto writer = job.writer_by_block.find(PageTable::get_block(run.first));
-  if (writer == job.writer_by_block.end()) {
+  if (writer == job.writer_by_block.end() || !job_by_client_.contains(writer->second)) {
     return;
   }
   for (uint64_t mapped_count = 1; run.count > 0 && mapped_count > 0;

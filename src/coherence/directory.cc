@@ -120,7 +120,7 @@ void Directory::find_owner(const wire::FindOwnerT& request) {
 
 void Directory::start_transfer(NodeId requester, const wire::OwnershipRequestT& request) {
   if (pages_.departed_nodes.contains(requester)) {
-    return;
+    return pages_.retry_if_rejoined(requester, [this, requester, request] { start_transfer(requester, request); });
   }
   if (std::ranges::find(suspected_nodes_, requester) != suspected_nodes_.end()) {
     deferred_requests_.emplace_back(requester, request);

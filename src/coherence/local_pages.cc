@@ -18,6 +18,14 @@ void LocalPages::wait(Blocker blocker, PageIndex page, Callback retry) {
   FLOE_CHECK(false, "nothing blocks page {}", page);
 }
 
+void LocalPages::retry_if_rejoined(NodeId node, Callback retry) {
+  refresh_record().then(guard([this, node, retry = std::move(retry)](const Result<>& /*result*/) mutable {
+    if (!departed_nodes.contains(node)) {
+      retry();
+    }
+  }));
+}
+
 void LocalPages::write_protect(PageRun range) {
   const auto clear_writable = [](PageIndex /*page*/, PageEntry& entry) {
     const bool was_writable = entry.is_writable;

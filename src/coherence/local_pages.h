@@ -18,12 +18,15 @@ inline constexpr uint64_t kMaxRunPageCount = 128;
 enum class Blocker : uint8_t { kNone, kPage, kHold, kFrames, kDirtyCredit };
 
 /// The per-page state that the protocol's roles on one node share.
-struct LocalPages {
+struct LocalPages : AsyncScope {
   LocalPages(Clock& clock, PageMapping& mapping, uint64_t frame_limit)
       : mapping(mapping), holds(clock, waiters), frames(clock, frame_limit), dirty(clock, 0) {}
 
   /// Runs `retry` once `blocker`, which is not kNone, may have gone.
   void wait(Blocker blocker, PageIndex page, Callback retry);
+
+  /// For a request from one of `departed_nodes`: runs `retry` if that node turns out to have joined again.
+  void retry_if_rejoined(NodeId node, Callback retry);
 
   /// Withdraws write access to the pages of `range`.
   void write_protect(PageRun range);
@@ -40,6 +43,8 @@ struct LocalPages {
   PageBudget dirty;
   /// Nodes that have left the generation, and whose leases have ended. Their copies and requests no longer count.
   absl::btree_set<NodeId> departed_nodes;
+  /// Brings the regions and `departed_nodes` up to date.
+  Function<Future<>()> refresh_record;
 };
 
 }  // namespace floe

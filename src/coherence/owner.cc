@@ -66,6 +66,9 @@ Future<> Owner::wait_for_invalidations() {
 }
 
 void Owner::serve_read(const wire::ReadRequestT& request) {
+  if (pages_.departed_nodes.contains(request.requester)) {
+    return pages_.retry_if_rejoined(request.requester, [this, request] { serve_read(request); });
+  }
   const PageRun window = get_message_run(request);
   const PageEntry& first = pages_.table[window.first];
   if (!first.is_owned()) {

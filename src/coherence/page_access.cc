@@ -7,13 +7,8 @@
 namespace floe {
 
 PageAccess::PageAccess(LocalPages& pages, PageLoader& loader, Owner& owner, Requester& requester,
-                       const RegionMap& regions, Function<Future<>()> refresh_regions)
-    : pages_(pages),
-      loader_(loader),
-      owner_(owner),
-      requester_(requester),
-      regions_(regions),
-      refresh_regions_(std::move(refresh_regions)) {}
+                       const RegionMap& regions)
+    : pages_(pages), loader_(loader), owner_(owner), requester_(requester), regions_(regions) {}
 
 void PageAccess::acquire(std::shared_ptr<AccessRequest> request) {
   if (!request->on_ready) {
@@ -36,7 +31,8 @@ void PageAccess::acquire(std::shared_ptr<AccessRequest> request) {
   const PageRun window{page, std::min({request->window.count, region_page_count, get_chunk_end(page) - page,
                                        kMaxRunPageCount, divide_rounding_up(pages_.frames.get_limit(), 16)})};
 
-  const bool is_client_write = request->client && access == Access::kWrite && level_ < StopLevel::kWritesStopped;
+  const bool is_client_write = request->client && access == Access::kWrite &&
+                               (level_ < StopLevel::kWritesStopped || pages_.table[page].is_writable);
   if (!pages_.mapping.has_lease() || (is_client_write && !may_write_(*request->client))) {
     return add_stopped_request(std::move(request));
   }
@@ -63,7 +59,7 @@ void PageAccess::acquire(std::shared_ptr<AccessRequest> request) {
 
 Future<> PageAccess::validate_range(uint64_t offset, uint64_t size) {
   if (get_bytes_to_region_end(regions_, offset) < size) {
-    co_await refresh_regions_();
+    co_await pages_.refresh_record();
   }
   if (get_bytes_to_region_end(regions_, offset) < size) {
     co_return make_error(ErrorCode::kInvalidArgument, "the {} bytes at address {:#x} are not inside one region", size,

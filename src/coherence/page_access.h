@@ -31,9 +31,7 @@ struct AccessRequest {
 /// Drives a local access through the protocol until its page allows it.
 class PageAccess : public AsyncScope {
  public:
-  /// `refresh_regions` brings `regions` up to date. It is called before an address is declared invalid.
-  PageAccess(LocalPages& pages, PageLoader& loader, Owner& owner, Requester& requester, const RegionMap& regions,
-             Function<Future<>()> refresh_regions);
+  PageAccess(LocalPages& pages, PageLoader& loader, Owner& owner, Requester& requester, const RegionMap& regions);
 
   /// May complete `request` before it returns.
   void acquire(std::shared_ptr<AccessRequest> request);
@@ -60,7 +58,6 @@ class PageAccess : public AsyncScope {
   Owner& owner_;
   Requester& requester_;
   const RegionMap& regions_;
-  Function<Future<>()> refresh_regions_;
   Function<bool(ClientId)> may_write_ = [](ClientId /*client*/) { return true; };
   StopLevel level_ = StopLevel::kAllStopped;
   bool is_write_protected_ = true;

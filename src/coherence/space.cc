@@ -7,7 +7,7 @@
 namespace floe {
 
 Space::Space(wire::Router& router, wire::ClientDispatcher& clients, PageMapping& mapping, PageStore& store,
-             Generation generation, uint64_t memory_limit, Function<Future<>()> refresh_regions)
+             Generation generation, uint64_t memory_limit, Function<Future<>()> refresh_record)
     : pages_(router.get_clock(), mapping, memory_limit == 0 ? kSpacePageCount : count_pages(memory_limit)),
       cache_(router.get_clock(), pages_, [this] { writeback_.reduce_to(pages_.frames.get_limit() / 2); }),
       writeback_(router.get_clock(), pages_, store, [this](PageIndex page) { cache_.record_clean(page); }),
@@ -15,11 +15,12 @@ Space::Space(wire::Router& router, wire::ClientDispatcher& clients, PageMapping&
       directory_(router, generation, pages_),
       owner_(router, generation, homes_, pages_, cache_, loader_, writeback_),
       requester_(router, generation, homes_, pages_, cache_, writeback_, directory_),
-      access_(pages_, loader_, owner_, requester_, regions_, std::move(refresh_regions)),
+      access_(pages_, loader_, owner_, requester_, regions_),
       predictor_(router, generation, pages_, cache_, access_),
       faults_(pages_, cache_, access_, predictor_),
       memory_(router.get_clock(), clients, generation, mapping, access_),
       reassignment_(router, generation, homes_, pages_, cache_, directory_) {
+  pages_.refresh_record = std::move(refresh_record);
   requester_.set_invalidation_observer([this](PageRun run) { predictor_.record_invalidation(run); });
 }
 

@@ -9,9 +9,9 @@ namespace floe {
 /// This node's part of the shared space in one generation. It starts at kAllStopped, with no dirty credit.
 class Space : public AsyncScope {
  public:
-  /// `memory_limit` is in bytes, and 0 is unlimited. See PageAccess for `refresh_regions`.
+  /// `memory_limit` is in bytes, and 0 is unlimited. See LocalPages for `refresh_record`.
   Space(wire::Router& router, wire::ClientDispatcher& clients, PageMapping& mapping, PageStore& store,
-        Generation generation, uint64_t memory_limit, Function<Future<>()> refresh_regions);
+        Generation generation, uint64_t memory_limit, Function<Future<>()> refresh_record);
 
   /// The homes change, and a region is removed, only while every node is at kAllStopped.
   void set_homes(std::vector<NodeId> homes) { homes_.set_homes(std::move(homes)); }

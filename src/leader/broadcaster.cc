@@ -85,6 +85,9 @@ Future<> Broadcaster::wait_for_node_failure(std::vector<NodeId> nodes, Duration 
                                             Function<bool()> is_finished) {
   while (!is_finished()) {
     for (const NodeId node : nodes) {
+      if (find_member(writer_.get_record(), node)->state == wire::MemberState::kDetached) {
+        co_return make_error(ErrorCode::kConflict, "node {} has detached", node);
+      }
       if (monitor_.has_restarted(node)) {
         co_return make_error(ErrorCode::kUnavailable, "node {} has restarted", node);
       }

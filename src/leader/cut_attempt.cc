@@ -160,8 +160,11 @@ Future<std::vector<std::string>> CutAttempt::poll_unheld_jobs(wire::CutKind kind
       }
       co_return std::move(unheld_jobs);
     }
-    // A silent node would fail the stop as well, so it is awaited until it answers or can be left out.
-    if (!replies.has_error(ErrorCode::kTimeout) || get_remaining_time() < kRetryDelay) {
+    // A silent node would fail the stop as well, so it is awaited until it answers, can be left out or is lost.
+    const bool is_any_lost = std::ranges::any_of(list_needed_nodes(), [this](NodeId node) {
+      return context_.monitor.get_silence(node) >= context_.options.node_timeout;
+    });
+    if (!replies.has_error(ErrorCode::kTimeout) || is_any_lost || get_remaining_time() < kRetryDelay) {
       phase_ = "contacting the nodes";
       co_return replies.error();
     }

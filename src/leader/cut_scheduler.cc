@@ -160,9 +160,10 @@ Future<wire::CutReplyT> CutScheduler::run_attempt(wire::CutKind kind, TimePoint 
     }
     spdlog::warn("cut {} did not complete {}", reply.cut, reply.reason);
   }
-  // A commit that has begun will take effect unless this node is deposed, so writes stay stopped.
-  if (is_freeze) {
-    stops_.set_frozen(reply.outcome != wire::CutOutcome::kFailed || is_alarmed_);
+  // A commit that has begun will take effect unless this node is deposed, so writes stay stopped. Only a thaw
+  // admits them again, since an earlier freeze whose outcome was unknown may have been committed meanwhile.
+  if (is_freeze && (reply.outcome != wire::CutOutcome::kFailed || is_alarmed_)) {
+    stops_.set_frozen(true);
   }
   attempt_.reset();
   if (reply.outcome == wire::CutOutcome::kFailed) {

@@ -91,6 +91,7 @@ FailurePolicy::FailurePolicy(const LeaderContext& context, StopController& stops
 Future<> FailurePolicy::run() {
   while (true) {
     co_await context_.monitor.wait_for_reports();
+    stops_.admit_returned_nodes();
     std::vector<NodeId> nodes = list_lost_nodes(context_);
     if (nodes.empty() || stops_.is_frozen() || context_.get_record().is_alarmed) {
       continue;

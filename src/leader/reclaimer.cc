@@ -87,10 +87,12 @@ Future<> Reclaimer::sweep() {
     assign_manifests(root, nodes, marks);
     std::ranges::copy(blob.stripes, std::back_inserter(marks[context_.options.id].stripes));
   }
-  co_await context_.supervise(context_.broadcaster.call_each(marks, kForever));
+  co_await context_.broadcaster.supervise(nodes, context_.options.node_timeout,
+                                          context_.broadcaster.call_each(marks, kForever));
   const wire::SweepRequestT request{
       .epoch = epoch, .min_live_fraction = is_short_of_space() ? kMinLiveFractionWhenShort : kMinLiveFraction};
-  co_await context_.supervise(context_.broadcaster.gather(nodes, request, kForever));
+  co_await context_.broadcaster.supervise(nodes, context_.options.node_timeout,
+                                          context_.broadcaster.gather(nodes, request, kForever));
   count_probe<"control.sweep">();
 
   co_await context_.monitor.poll(kMaxStopTime);

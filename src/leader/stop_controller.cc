@@ -15,6 +15,8 @@ Future<> StopController::activate() {
 }
 
 std::unique_ptr<wire::DirectiveT> StopController::get_directive() const {
+  std::vector<NodeId> deferred_nodes;
+  std::ranges::set_union(suspected_nodes_, omitted_nodes_, std::back_inserter(deferred_nodes));
   return std::make_unique<wire::DirectiveT>(
       wire::DirectiveT{.term = context_.get_record().term,
                        .sequence = sequence_,
@@ -26,7 +28,7 @@ std::unique_ptr<wire::DirectiveT> StopController::get_directive() const {
                        .capture_epoch = capture_epoch_,
                        .closed_nodes = closed_nodes_,
                        .cut_epoch = cut_epoch_,
-                       .suspected_nodes = suspected_nodes_,
+                       .suspected_nodes = std::move(deferred_nodes),
                        .departing_nodes = departing_nodes_,
                        .keeps_write_access = keeps_write_access_ && !is_frozen_,
                        .hold_scope = is_frozen_ ? std::vector<std::string>() : hold_scope_});
@@ -53,6 +55,9 @@ Future<Epoch> StopController::stop(std::vector<NodeId> nodes, StopLevel level, D
   FLOE_CHECK(context_.get_record().epoch > epoch_, "epoch {} has had its stop point", epoch_);
   epoch_ = context_.get_record().epoch;
   capture_epoch_ = epoch_;
+  omitted_nodes_.clear();
+  std::ranges::set_difference(list_participants(context_.get_record()), nodes, std::back_inserter(omitted_nodes_));
+  omission_round_ = context_.monitor.get_round();
   cut_epoch_ = level >= StopLevel::kWritesStopped && !keeps_write_access ? epoch_ : cut_epoch_;
   level_ = level;
   keeps_write_access_ = keeps_write_access;
@@ -77,6 +82,12 @@ void StopController::set_holding_jobs(bool is_holding_jobs, std::vector<std::str
 void StopController::set_flushing_eagerly(bool is_flushing_eagerly) {
   change(is_flushing_eagerly_, is_flushing_eagerly);
 }
+void StopController::admit_returned_nodes() {
+  std::vector<NodeId> nodes = omitted_nodes_;
+  std::erase_if(nodes, [this](NodeId node) { return context_.monitor.get_health(node).last_round > omission_round_; });
+  change(omitted_nodes_, std::move(nodes));
+}
+
 void StopController::set_suspected_nodes(std::vector<NodeId> nodes) { change(suspected_nodes_, std::move(nodes)); }
 void StopController::set_closed_nodes(std::vector<NodeId> nodes) { change(closed_nodes_, std::move(nodes)); }
 

@@ -45,6 +45,8 @@ class StopController : public AsyncScope {
   void set_flushing_eagerly(bool is_flushing_eagerly);
   void set_closed_nodes(std::vector<NodeId> nodes);
   void set_suspected_nodes(std::vector<NodeId> nodes);
+  /// Lets the nodes that a stop point left out have pages again, once they have answered a later heartbeat.
+  void admit_returned_nodes();
   void set_departing_nodes(std::vector<NodeId> nodes);
 
   /// Completes once every reachable node has the current directive.
@@ -59,7 +61,8 @@ class StopController : public AsyncScope {
   AsyncMutex mutex_;
   Condition changed_;
   bool is_active_ = false;
-  uint64_t sequence_ = 1;
+  /// Starts from the clock, and so above that of any earlier controller of the same term.
+  uint64_t sequence_ = context_.clock.now().time_since_epoch().count();
   uint64_t sent_sequence_ = 0;
   Epoch epoch_;
   Epoch cut_epoch_ = epoch_;
@@ -73,6 +76,9 @@ class StopController : public AsyncScope {
   TimePoint stop_time_;
   std::vector<NodeId> closed_nodes_;
   std::vector<NodeId> suspected_nodes_;
+  /// They do not know of the last cut, so the homes defer their requests as they do those of suspected nodes.
+  std::vector<NodeId> omitted_nodes_;
+  uint64_t omission_round_ = 0;
   std::vector<NodeId> departing_nodes_;
 };
 

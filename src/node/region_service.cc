@@ -45,15 +45,18 @@ Future<wire::RegionT> RegionService::open_region(ClientId client, wire::OpenRegi
       !is_stopped && !region.has_error(ErrorCode::kNotFound)) {
     co_return region;
   }
+  wire::RegionT region = co_await leader_.call<wire::RegionT>(request, participant_.get_generation(), kForever);
   if (request.size > 0) {
     co_await participant_.get_write_recorder().wait_until_writable(client);
   }
-  co_return co_await leader_.call<wire::RegionT>(request, participant_.get_generation(), kForever);
+  co_return std::move(region);
 }
 
+// A deletion, like a creation, may wait behind a cut. So it is recorded as a write once it has happened, and before it
+// is acknowledged.
 Future<> RegionService::delete_region(ClientId client, wire::DeleteRegionRequestT request) {
-  co_await participant_.get_write_recorder().wait_until_writable(client);
-  co_return co_await leader_.call(request, participant_.get_generation(), kForever);
+  co_await leader_.call(request, participant_.get_generation(), kForever);
+  co_return co_await participant_.get_write_recorder().wait_until_writable(client);
 }
 
 Future<wire::OpenExportReplyT> RegionService::open_export(ClientId client, wire::OpenExportRequestT request) {
