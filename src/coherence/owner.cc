@@ -9,6 +9,7 @@ namespace floe {
 Owner::Owner(wire::Router& router, Generation generation, const HomeMap& homes, LocalPages& pages, FrameCache& cache,
              PageLoader& loader, Writeback& writeback)
     : messenger_(router, generation),
+      clock_(router.get_clock()),
       homes_(homes),
       pages_(pages),
       cache_(cache),
@@ -187,15 +188,23 @@ void Owner::invalidate_readers(PageRun run, NodeId exempt, Function<void(std::ve
   const uint64_t number = ++invalidation_count_;
   const wire::InvalidateT invalidation{.first_page = run.first, .page_count = static_cast<uint32_t>(run.count)};
   for (const NodeId reader : readers) {
-    messenger_.call(reader, invalidation, kForever).then(guard([this, number, reader](const Result<>& result) {
-      // A reader refuses only if it has restarted or left this generation. Its old clients may outlive its process,
-      // so the pages wait until it is dropped or the generation ends.
-      if (result) {
-        acknowledge_invalidation(number, reader);
-      }
-    }));
+    send_invalidation(number, reader, invalidation).detach();
   }
   invalidations_.emplace(number, Invalidation{std::move(readers), std::move(finish)});
+}
+
+// A reader refuses while it takes no part in this generation. If it has restarted, its old clients may outlive its
+// process, so the pages wait until it is dropped. If it was dropped and is joining again, it soon accepts.
+Future<> Owner::send_invalidation(uint64_t number, NodeId reader, wire::InvalidateT invalidation) {
+  do {
+    const Result<> result = co_await messenger_.call(reader, invalidation, kForever).as_result();
+    if (result) {
+      acknowledge_invalidation(number, reader);
+      break;
+    }
+    co_await sleep_for(clock_, 100ms);
+  } while (invalidations_.contains(number) && invalidations_.at(number).readers.contains(reader));
+  co_return Ok{};
 }
 
 void Owner::forget_departed_readers() {

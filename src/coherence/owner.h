@@ -43,9 +43,11 @@ class Owner : public AsyncScope {
   /// Empties the copy sets of `run`, then calls `on_invalidated` with the pages of which `exempt` keeps a copy.
   /// If there are other readers, that happens once they have acknowledged, before the pages' waiters run.
   void invalidate_readers(PageRun run, NodeId exempt, Function<void(std::vector<bool>)> on_invalidated);
+  Future<> send_invalidation(uint64_t number, NodeId reader, wire::InvalidateT invalidation);
   void acknowledge_invalidation(uint64_t number, NodeId reader);
 
   wire::Messenger messenger_;
+  Clock& clock_;
   const HomeMap& homes_;
   LocalPages& pages_;
   FrameCache& cache_;
