@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "sim/env/sampling.h"
+#include "store/placement.h"
 
 namespace floe::sim {
 
@@ -227,6 +228,9 @@ void FaultInjector::change_disk(NodeId node, Function<void(DiskOptions&)> change
 }
 
 void FaultInjector::replace_disk(NodeId node) {
+  if (get_redundancy(*cluster_.get_record().placement) == 0) {
+    return;  // A leader that was cut off has dropped every other holder.
+  }
   if (const uint64_t choice = draw_below(random_, 3); choice == 0) {
     spdlog::info("sim: wiping the disk of node {}", node);
     count_probe<"sim.disk_wiped">();
