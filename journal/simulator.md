@@ -77,3 +77,18 @@ Two levels are enough: 4,096 ids make 128 groups.
 
 A paused relay can forward a request arbitrarily late, so expiring the record of a dispatch by time would break at-most-once.
 Each delivery instead carries the origin's oldest active sequence number, below which targets discard and refuse.
+
+## Runs, and failures that are still open
+Before the fixes to dropped nodes and restores, seeds 1 to 13,500 had 19 failures. After them, seeds 20,001 to 24,800 had 2. At 1,000 nodes
+seeds 1 and 2 passed, and seed 3 was stopped after 400 s on an overloaded machine. A seed's schedule shifts with the code, so these are
+described by what they do.
+
+| Seed | Failure |
+|---|---|
+| 12805 | Every node with memory but a paused one restarts. After the node timeout this counts as a power-on, and plain writes are rolled back with no operator. |
+| 8623, 13444 | A write waits for good. In 8623 two readers had been dropped and had joined again. Cause not found. |
+| 8555 | An export through a reader that is then dropped is never answered. |
+| 13183 | Restores on several nodes during a power-on start competing formations, after which no leader forms. |
+| 21448, 23020 | The oracle reports a store while frozen, and a thaw with no request. Not diagnosed. |
+
+No seed has reached `coherence.stale_predicted_moves`, `store.busy_set_skipped` or the `power` probes, so `--require-probes` fails.
