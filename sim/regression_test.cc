@@ -111,6 +111,75 @@ TEST_F(RareExecution, ReadFollowsAHintToANodeThatIsThenDropped) {
   EXPECT_EQ(get_probe_count("coherence.read_of_dropped_hint_repeated"), 1);
 }
 
+TEST_F(RareExecution, FreezeFailsWhileTheCommitOfAnEarlierOneIsPending) {
+  start_cluster();
+  store(kNode1, first_page, 1);
+  run_for(1s);
+  const wire::CutRequestT request{.kind = wire::CutKind::kFreeze, .deadline_seconds = 0.5};
+  Future<wire::CutReplyT> first_freeze = cluster_operator->save_cut(request);
+  ASSERT_TRUE(wait_for_probe("control.commit_begun"));
+  for (const NodeId node : {kNode2, kNode3, kNode4}) {
+    cluster->pause(node);
+  }
+  EXPECT_EQ(wait_for(std::move(first_freeze)).outcome, wire::CutOutcome::kUnknown);
+  EXPECT_NE(wait_for(cluster_operator->save_cut(request)).outcome, wire::CutOutcome::kCompleted);
+  for (const NodeId node : {kNode2, kNode3, kNode4}) {
+    cluster->resume(node);
+  }
+  ASSERT_TRUE(wait_until([this] { return cluster->get_record().mode == wire::Mode::kFrozen; }));
+  const Future<uint64_t> late_store = start_store(kNode1, first_page, 2);
+  run_for(5s);
+  EXPECT_FALSE(late_store.is_ready());
+}
+
+TEST_F(RareExecution, LaptopThatMissedAFreezeTriesToWrite) {
+  constexpr NodeId kLaptop{5};
+  options.node_count = 6;
+  battery_nodes = {kLaptop};
+  start_cluster();
+  const PageIndex page = find_page(kNode2);
+  store(kLaptop, page, 1);
+  store(kNode1, page, 2);
+  run_for(1s);
+  get_fabric().block(kNode0, kLaptop);
+  run_for(2500ms);
+  expect_completed(start_cut(wire::CutKind::kFreeze));
+  ASSERT_TRUE(cluster->get_machine(kLaptop).mapping.has_lease());
+  const Future<uint64_t> late_store = start_store(kLaptop, page, 3);
+  run_for(1s);
+  get_fabric().heal();
+  run_for(5s);
+  EXPECT_FALSE(late_store.is_ready());
+  wait_for(cluster_operator->thaw());
+  EXPECT_TRUE(wait_until([&] { return late_store.is_ready(); }));
+}
+
+TEST_F(RareExecution, LaptopRejoinsBeforeAnOwnerHearsOfIt) {
+  constexpr NodeId kLaptop{5};
+  options.node_count = 6;
+  battery_nodes = {kLaptop};
+  start_cluster();
+  const PageIndex page = find_page(kNode2);
+  store(kNode2, page, 1);
+  expect_detached(cluster_operator->detach({.nodes = battery_nodes}));
+  run_for(1s);
+  cluster->crash(kLaptop);
+  get_fabric().block(kNode0, kNode2);
+  run_for(2500ms);
+  cluster->start(kLaptop);
+  ASSERT_TRUE(wait_until([&] { return cluster->get_machine(kLaptop).mapping.has_lease(); }));
+  Future<uint64_t> first_load = start_load(kLaptop, page);
+  Future<uint64_t> first_store = start_store(kLaptop, page + 1, 7);
+  run_for(100ms);
+  Future<uint64_t> owner_store = start_store(kNode2, page, 2);
+  run_for(100ms);
+  get_fabric().heal();
+  wait_for(std::move(first_load));
+  wait_for(std::move(first_store));
+  wait_for(std::move(owner_store));
+  EXPECT_EQ(load(kLaptop, page), 2);
+}
+
 TEST_F(RareExecution, TwoWritersContendForAPageThatMustBeLoaded) {
   options.world.disk.read_latency = 20ms;
   start_cluster();
