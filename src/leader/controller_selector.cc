@@ -34,6 +34,10 @@ bool ControllerSelector::has_working_member(NodeId node) const {
 Future<> ControllerSelector::adjust_controllers() {
   const ClusterRecord& record = context_.get_record();
   const NodeId self = context_.options.id;
+  // A leader that hears few controllers is probably the one that is cut off, and must not keep the role to itself.
+  if (2 * context_.monitor.select_unreachable(record.controllers).size() > record.controllers.size()) {
+    co_return Ok{};
+  }
   std::vector<NodeId> candidates = list_infrastructure_nodes(record);
   std::erase_if(candidates, [&](NodeId node) {
     // A controller that is silent for a short time keeps its role.
