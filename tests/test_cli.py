@@ -253,3 +253,8 @@ def test_up_fails_at_once_without_etcd(cluster, tmp_path):
     environment = {"PATH": str(tmp_path), "FLOE_CLUSTER": str(cluster.directory)}
     result = run_floe("up", "--nodes", 1, exit_code=1, environment=environment)
     assert "etcd is not in PATH" in result.stderr
+
+
+@pytest.mark.parametrize("option", ["--memory=1kB", "--disk-size=1kB", "--node-timeout=1ms"])
+def test_up_refuses_limits_with_which_no_node_can_work(cluster, option):
+    assert "is below" in cluster.run("up", "--nodes", 1, option, exit_code=2).stderr

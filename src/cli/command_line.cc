@@ -67,14 +67,14 @@ std::vector<CLI::Option*> add_creation_options(CLI::App* command, NodeConfigurat
     return address ? "" : address.error().message;
   };
   return {
-      add_parsed(command, "--memory", "SIZE", node.memory_limit, parse_size, "Memory limit of each node"),
+      add_parsed(command, "--memory", "SIZE", node.memory_limit, parse_capacity, "Memory limit of each node"),
       add_parsed(command, "--network-rate", "RATE", configuration.network_rate, parse_rate,
                  "Limit on each direction of each node"),
       add_parsed(command, "--deadline", "TIME", node.deadline, parse_duration,
                  "The time that the UPS gives (default: 4m)"),
       add_parsed(command, "--checkpoint-interval", "TIME|off", node.checkpoint_interval, parse_interval,
                  "Time between checkpoints (default: 5m)"),
-      add_parsed(command, "--node-timeout", "TIME", node.node_timeout, parse_duration,
+      add_parsed(command, "--node-timeout", "TIME", node.node_timeout, parse_node_timeout,
                  "Silence after which a node counts as lost (default: 30s)"),
 
       command->add_option("--ups", node.ups_urls, "nut://HOST:PORT/NAME or apcupsd://HOST:PORT; may be repeated")
@@ -186,7 +186,7 @@ class CommandLine {
       option->needs(nodes);
     }
     const std::vector<CLI::Option*> disk_options = {
-        add_parsed(up, "--disk-size", "SIZE", node.disk_size, parse_size, "Disk space limit of each node"),
+        add_parsed(up, "--disk-size", "SIZE", node.disk_size, parse_capacity, "Disk space limit of each node"),
         add_parsed(up, "--disk-rate", "RATE", configuration.disk_rate, parse_rate, "Disk rate limit of each node")};
     up->add_flag("--battery", node.is_battery, "The nodes run on their own batteries")->needs(named);
     add_node_list(up, "--without", up_.absent_nodes, "Power on without these nodes, which never come back")
@@ -337,7 +337,7 @@ class CommandLine {
     init->add_option("--user", init_.user, "The account that runs the nodes and the jobs (default: floe)")
         ->type_name("NAME");
     add_creation_options(init, init_.configuration);
-    add_parsed(init, "--disk-size", "SIZE", init_.configuration.node.disk_size, parse_size,
+    add_parsed(init, "--disk-size", "SIZE", init_.configuration.node.disk_size, parse_capacity,
                "Disk space limit of each node");
     add_parsed(init, "--disk-rate", "RATE", init_.configuration.disk_rate, parse_rate, "Disk rate limit of each node");
 

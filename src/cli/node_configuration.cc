@@ -158,17 +158,34 @@ std::map<std::string_view, ValueReader> make_readers(NodeConfiguration& configur
       {"power_supply_directory", make_reader(configuration.power_supply_directory, parse_nonempty_text)},
       {"logind", make_boolean_reader(configuration.uses_logind)},
       {"battery", make_boolean_reader(node.is_battery)},
-      {"memory", make_reader(node.memory_limit, parse_size)},
-      {"disk_size", make_reader(node.disk_size, parse_size)},
+      {"memory", make_reader(node.memory_limit, parse_capacity)},
+      {"disk_size", make_reader(node.disk_size, parse_capacity)},
       {"disk_rate", make_reader(configuration.disk_rate, parse_rate)},
       {"network_rate", make_reader(configuration.network_rate, parse_rate)},
       {"deadline", make_reader(node.deadline, parse_duration)},
       {"checkpoint_interval", make_reader(node.checkpoint_interval, parse_interval)},
-      {"node_timeout", make_reader(node.node_timeout, parse_duration)},
+      {"node_timeout", make_reader(node.node_timeout, parse_node_timeout)},
   };
 }
 
 }  // namespace
+
+Result<uint64_t> parse_capacity(std::string_view text) {
+  constexpr uint64_t kMinCapacity = uint64_t{1} << 20;
+  Result<uint64_t> size = parse_size(text);
+  if (size && *size < kMinCapacity) {
+    return make_error(ErrorCode::kInvalidArgument, "\"{}\" is below the minimum of 1MiB", text);
+  }
+  return size;
+}
+
+Result<Duration> parse_node_timeout(std::string_view text) {
+  Result<Duration> timeout = parse_duration(text);
+  if (timeout && *timeout < 200ms) {
+    return make_error(ErrorCode::kInvalidArgument, "\"{}\" is below the heartbeat period of 200ms", text);
+  }
+  return timeout;
+}
 
 Result<NodeConfiguration> read_node_configuration(const Path& path) {
   NodeConfiguration configuration;

@@ -31,6 +31,10 @@ struct NodeConfiguration {
   uint64_t network_rate = 0;  ///< Bytes per second in each direction. 0: unlimited.
 };
 
+/// Each refuses a value with which a node cannot work.
+Result<uint64_t> parse_capacity(std::string_view text);
+Result<Duration> parse_node_timeout(std::string_view text);
+
 /// An error for an unknown key or a bad value begins with FILE:LINE.
 Result<NodeConfiguration> read_node_configuration(const Path& path);
 /// The same, with absolute paths.
