@@ -1,0 +1,52 @@
+# Separate machines
+
+## Problem
+
+A killed process keeps its page cache, so no test on one machine shows that Floe syncs what it reports as durable. Floe
+had also never run with host names, a network delay, or a disk limit that it does not apply itself.
+
+## Procedure
+
+16 one-core virtual machines ran the output of `floe init`, with only `disk_directory` changed. The hardware and the
+figures are in [performance.md](../docs/performance.md#separate-machines). Each round took about 10 s:
+
+1. Start every node, and wait for `running`.
+2. Each machine checks the restored cut. It must be the last that was reported `completed`, unless a later one was in
+   progress. A region created after it must be absent. `floe-workload verify` must find an exact prefix of the machine's
+   writes. After a completed freeze, that prefix is the writer's count of acknowledged writes, which is kept on another
+   file system, plus at most the one write in progress.
+3. Each machine starts a writer on a new region: 8 MiB, or 64 MiB on one machine that changes each round. floe-ocean
+   runs throughout, and is started again when it finishes.
+4. Start a freeze or a checkpoint, and send SIGSTOP to every node's process group. The host then kills the processes and
+   drops the unsynced writes.
+
+The host's power loss takes about 0.5 s, in which a late sync could complete; the SIGSTOP prevents that. To stop at the
+instant of `completed`, every machine joins the freeze and stops its own node when it gets the report. All 16 stopped
+within 54 ms. To stop at a random time, they agree on a wall-clock time, 0.1 to 1.7 s after the request.
+
+## Results
+
+All 42 rounds restored exactly. Five floe-ocean jobs of 1,500 steps finished, four of them across power losses, with the
+digest of `--reference`. No change to Floe was needed.
+
+As a negative control, the nodes ran with `fsync` and `fdatasync` replaced by empty functions. A freeze reported cut 44
+`completed`, the restore used cut 43, and the check failed. So the procedure does detect missing syncs.
+
+## Limits of the evidence
+
+- The host keeps direct writes, never tears a 4 KiB block, and persists all creates and renames at any `fsync`. So the run
+  tests the syncs of file contents and sizes, but not a disk's volatile cache or a missing directory sync.
+- No random power loss fell between a cut's commit and its report.
+- Each partition, the detach and the destroyed machines were run once. The links' throughput was not measured, so the
+  freeze times have no roofline.
+- The run on 256 machines with 60 GB dirty was not done: the machines could not be allocated.
+
+## Open
+
+- A sparsely written region reads back slowly after a restore: 64 MiB took 10 to 12 s after 5,000 to 9,000 random page
+  writes, and 1.2 to 3.5 s when it had been written sequentially. The time matches one round trip for each run of written
+  or unwritten pages, which loopback would hide. This was not profiled.
+- The rebuild after two destroyed machines took 39 s for a cut of 390 MB, during three runs of `floe verify`. A freeze
+  without `--alarm` waits for it, and had not reported after 10 s. Each node also examined 53 to 80 incomplete stripes.
+  They are probably those of the interrupted cuts: no sweep runs while the cluster is frozen, and nearly every completed
+  cut was a freeze followed by a power loss.
