@@ -9,7 +9,7 @@ from harness.machines import Machines
 class NamespacedMachines(Machines):
     """The bridge has its own namespace and the address `bridge_host`, where a UPS server can listen."""
 
-    bridge_host = "10.77.0.254"
+    bridge_host = "192.0.2.254"
 
     def __init__(self, node_count: int) -> None:
         super().__init__()
@@ -29,7 +29,7 @@ class NamespacedMachines(Machines):
             super().__exit__(*exception)
 
     def get_host(self, node: int) -> str:
-        return f"10.77.0.{node + 1}"
+        return f"192.0.2.{node + 1}"
 
     def get_command_prefix(self, node: int) -> list[str]:
         return self._prefixes[node]
