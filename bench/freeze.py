@@ -6,6 +6,7 @@ import argparse
 import dataclasses
 import json
 import os
+import sys
 import time
 from pathlib import Path
 
@@ -88,6 +89,7 @@ def measure_freeze(arguments: argparse.Namespace) -> Measurement:
             cluster.set_rates(arguments.nodes - 1, disk_rate=format_rate(arguments.disk_rate / 10))
         report, seconds = time_call(lambda: cluster.run_json("freeze", "--alarm"))
         cluster.cut_power()
+        print(f"frozen in {seconds:.3f} s; restoring", file=sys.stderr)
 
         dirty_sizes = [node["dirty_bytes"] for node in status["nodes"]]
         measurement = Measurement(

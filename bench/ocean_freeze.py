@@ -7,10 +7,11 @@ import re
 import subprocess
 import time
 from pathlib import Path
+from typing import Optional
 
 from cluster_options import MEBIBYTE, add_cluster_options, create_cluster, get_roofline_seconds, time_call
-from harness.cluster import LocalCluster
-from harness.processes import get_program
+from harness.cluster import Json, LocalCluster
+from harness.processes import get_program, wait_until
 
 DATA_DIRECTORY = Path("/usr/share/ferret-vis/data")
 WARM_UP_STEP_COUNT = 20
@@ -26,11 +27,22 @@ def make_ocean_command(arguments: argparse.Namespace, output: Path) -> list[str]
     ]
 
 
+def wait_for_step(cluster: LocalCluster, step_index: int) -> Json:
+    """Returns the next status that shows `step_index`. On an overloaded machine a status may lack the job."""
+
+    def find_status() -> Optional[Json]:
+        status = cluster.get_status()
+        assert all(job["state"] != "failed" for job in status["jobs"]), status["jobs"]
+        return status if any(job["step_index"] >= step_index for job in status["jobs"]) else None
+
+    return wait_until(find_status, f"the model reaches step {step_index}")
+
+
 def measure_freeze(cluster: LocalCluster, arguments: argparse.Namespace) -> int:
     """Returns the step index of the cut."""
-    status = cluster.get_status()
+    status = wait_for_step(cluster, WARM_UP_STEP_COUNT)
     report, seconds = time_call(lambda: cluster.run_json("freeze", "--alarm"))
-    job = cluster.get_job("ocean")
+    job = wait_for_step(cluster, 0)["jobs"][0]
     assert job["state"] != "done", "the model ended before the freeze: raise --steps"
     dirty_sizes = [node["dirty_bytes"] for node in status["nodes"]]
     print(
@@ -51,14 +63,13 @@ def main() -> None:
         create_cluster(cluster, arguments)
         command = make_ocean_command(arguments, cluster.directory / "ocean.nc")
         cluster.run("run", "--name=ocean", "--tasks", arguments.nodes, "--background", "--", *command)
-        cluster.wait_for_step("ocean", WARM_UP_STEP_COUNT)
         step_index = measure_freeze(cluster, arguments)
         cluster.cut_power()
         cluster.wipe_disks(arguments.nodes - 2, arguments.nodes - 1)
 
         start_time = time.monotonic()
         cluster.power_on()
-        cluster.wait_for_step("ocean", step_index + 1)
+        wait_for_step(cluster, step_index + 1)
         print(f"the first step ended {time.monotonic() - start_time:.1f} s after the start of `floe up`")
         reference_command = [*make_ocean_command(arguments, cluster.directory / "reference.nc"), "--reference"]
         reference = subprocess.run(reference_command, capture_output=True, text=True, check=True)
