@@ -107,9 +107,13 @@ def test_pinned_cuts_that_fill_the_quota_stall_writes_until_an_unpin(cluster):
 
 
 def power_on_with_small_file_systems(cluster, node_count, size):
-    """Gives each node an empty tmpfs, in a private mount namespace. Returns their paths for this process."""
+    """Moves each disk to a tmpfs, in a private mount namespace. Returns their paths for this process."""
     disks = [cluster.get_disk_directory(node) for node in range(node_count)]
-    commands = [["mount", "-t", "tmpfs", "-o", f"size={size}", "none", disk] for disk in disks]
+    commands = []
+    for disk in disks:
+        original = disk.rename(disk.with_name("original-disk"))
+        disk.mkdir()
+        commands += [["mount", "-t", "tmpfs", "-o", f"size={size}", "none", disk], ["cp", "-RT", original, disk]]
     commands.append([get_program("floe"), "up", "--cluster", cluster.directory])
     script = " && ".join(shlex.join(map(str, command)) for command in commands)
     if subprocess.run(["unshare", "--map-root-user", "--mount", "true"]).returncode != 0:

@@ -141,7 +141,8 @@ Result<> check_is_owner(const ClusterDirectory& cluster) {
 /// Nodes that all have empty disks would form a new, empty cluster instead of restoring this one.
 Result<> check_stored_state_exists(const ClusterDirectory& cluster, const std::vector<NodeId>& nodes) {
   const auto has_seal = [&](NodeId node) {
-    return std::filesystem::exists(cluster.get_disk_directory(node) / kSealFileName);
+    std::error_code error;  // An unreadable seal is damage, which the node reports.
+    return std::filesystem::exists(cluster.get_disk_directory(node) / kSealFileName, error) || error;
   };
   if (std::ranges::none_of(nodes, has_seal)) {
     return make_error(ErrorCode::kDataLoss,
