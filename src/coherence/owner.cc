@@ -5,6 +5,20 @@
 #include "base/probe.h"
 
 namespace floe {
+namespace {
+
+void remove_departed_readers(LocalPages& pages, PageIndex page) {
+  if (pages.departed_nodes.empty()) {
+    return;
+  }
+  for (const NodeId reader : pages.table.take_readers(page)) {
+    if (!pages.departed_nodes.contains(reader)) {
+      pages.table.add_reader(page, reader);
+    }
+  }
+}
+
+}  // namespace
 
 Owner::Owner(wire::Router& router, Generation generation, const HomeMap& homes, LocalPages& pages, FrameCache& cache,
              PageLoader& loader, Writeback& writeback)
@@ -26,7 +40,7 @@ Blocker Owner::make_writable(PageRun window) {
   uint64_t copy_count = 0;
   bool has_readers = false;
   Blocker shortage = Blocker::kNone;
-  const PageRun run = pages_.table.take_while(window, [&](PageIndex /*page*/, const PageEntry& entry) {
+  const PageRun run = pages_.table.take_while(window, [&](PageIndex page, const PageEntry& entry) {
     if (!entry.is_owned() || !entry.is_idle() || !entry.is_resident) {
       return false;
     }
@@ -40,6 +54,8 @@ Blocker Owner::make_writable(PageRun window) {
     }
     credit_count += Writeback::needs_credit(entry) ? 1 : 0;
     copy_count += entry.is_captured ? 1 : 0;
+    // An invalidation with no live reader would complete before the caller waits for it.
+    remove_departed_readers(pages_, page);
     has_readers = has_readers || entry.has_readers();
     return true;
   });
