@@ -15,11 +15,16 @@ Future<Packet> LeaderClient::call_packet(Function<Packet(Duration)> encode_reque
   Clock& clock = router_.get_clock();
   const TimePoint start_time = clock.now();
   const TimePoint deadline = start_time + timeout;
+  const uint64_t drop_count = drop_count_;
   bool may_have_effect = false;
   std::string obstacle = "the cluster has no leader";
   while (clock.now() < deadline && (may_have_effect || clock.now() - start_time < kMaxRefusalTime)) {
     if (generation != kAnyGeneration && generation < replica_.get_record().generation) {
       co_return make_error(ErrorCode::kRolledBack, "generation {} has ended with a restore", generation);
+    }
+    if (generation != kAnyGeneration && drop_count != drop_count_) {
+      obstacle = "this node was dropped from the cluster";
+      break;
     }
     if (replica_.has_detached()) {
       obstacle = "this node is detached";
@@ -69,8 +74,11 @@ Future<> LeaderClient::watch_membership(std::shared_ptr<Promise<Packet>> reply) 
 
 Future<> LeaderClient::watch_term(std::shared_ptr<Promise<Packet>> reply, NodeId leader, uint64_t term,
                                   Generation generation) {
-  // The reply to a node that a restore leaves out is discarded.
-  const auto has_ended = [&] { return generation != kAnyGeneration && generation < replica_.get_record().generation; };
+  // The reply to a node that is dropped, or that a restore leaves out, is discarded.
+  const uint64_t drop_count = drop_count_;
+  const auto has_ended = [&] {
+    return generation != kAnyGeneration && (generation < replica_.get_record().generation || drop_count != drop_count_);
+  };
   while (reply->is_pending() && replica_.get_promised_term() == term && !has_ended()) {
     co_await sleep_for(router_.get_clock(), kRetryDelay);
   }

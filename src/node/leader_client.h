@@ -24,6 +24,9 @@ class LeaderClient : public AsyncScope {
     return call_with<Reply>([request](Duration /*remaining_time*/) { return request; }, generation, timeout);
   }
 
+  /// Fails the open calls that name a generation, since the leader discards its replies to a node that it drops.
+  void handle_drop() { ++drop_count_; }
+
  private:
   template <typename Reply>
   static Future<Reply> decode_reply(Future<Packet> pending) {
@@ -39,6 +42,7 @@ class LeaderClient : public AsyncScope {
 
   wire::Router& router_;
   Replica& replica_;
+  uint64_t drop_count_ = 0;
 };
 
 }  // namespace floe

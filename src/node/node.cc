@@ -160,6 +160,8 @@ class Node::Components : public AsyncScope {
       if (replica_.has_detached()) {
         spdlog::info("this node is detached, and may be powered off");
         environment_.mapping.disconnect_clients(make_detached_error());
+      } else if (!is_participant) {
+        leader_client_.handle_drop();
       }
       generation_.reset();
     }
