@@ -111,6 +111,53 @@ TEST_F(RareExecution, ReadFollowsAHintToANodeThatIsThenDropped) {
   EXPECT_EQ(get_probe_count("coherence.read_of_dropped_hint_repeated"), 1);
 }
 
+TEST_F(RareExecution, OwnerWritesAPageWhoseOnlyReaderWasDropped) {
+  constexpr NodeId kLaptop{5};
+  options.node_count = 6;
+  battery_nodes = {kLaptop};
+  start_cluster();
+  store(kNode1, first_page, 1);
+  load(kLaptop, first_page);
+  cluster->cut_power(kLaptop);
+  ASSERT_TRUE(wait_for_probe("control.reader_dropped"));
+  run_for(1s);
+  const Future<uint64_t> owner_store = start_store(kNode1, first_page, 2);
+  run_for(1s);
+  EXPECT_TRUE(owner_store.is_ready());
+}
+
+TEST_F(RareExecution, ExportRunsThroughAReaderThatIsThenDropped) {
+  constexpr NodeId kLaptop{5};
+  options.node_count = 6;
+  battery_nodes = {kLaptop};
+  start_cluster();
+  const CutId cut = expect_completed(start_cut());
+  get_fabric().block(kNode0, kLaptop);
+  cluster_operator->set_entry_node(kLaptop);
+  const Future<> result = cluster_operator->export_region(*cluster->get_record().regions.front(), cut);
+  ASSERT_TRUE(wait_for_probe("control.reader_dropped"));
+  run_for(1s);
+  get_fabric().heal();
+  EXPECT_TRUE(wait_until([&] { return result.is_ready(); }));
+}
+
+TEST_F(RareExecution, RestoresOnSeveralNodesCompeteDuringAPowerOn) {
+  for (Duration delay = 0ms; delay < 100ms; delay += 10ms) {
+    start_cluster();
+    expect_completed(start_cut());
+    cluster->cut_all_power();
+    set_sync_latency(40ms);
+    cluster->start_all();
+    for (const NodeId node : {kNode2, kNode3, kNode4}) {
+      run_for(delay);
+      cluster_operator->set_entry_node(node);
+      cluster_operator->restore().detach();
+    }
+    run_for(20s);
+    EXPECT_GT(cluster->get_record().generation, 1) << "delay " << to_seconds(delay);
+  }
+}
+
 TEST_F(RareExecution, FreezeFailsWhileTheCommitOfAnEarlierOneIsPending) {
   start_cluster();
   store(kNode1, first_page, 1);

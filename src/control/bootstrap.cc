@@ -18,6 +18,8 @@ uint64_t make_formation_term(uint64_t highest_term, NodeId node) {
   return (((highest_term >> 36) + 1) << 36) | (uint64_t{to_index(node)} << 24);
 }
 
+NodeId get_forming_node(uint64_t term) { return static_cast<NodeId>((term >> 24) & 0xfff); }
+
 }  // namespace
 
 Bootstrap::Bootstrap(wire::Router& router, const NodeOptions& options, Replica& replica, EnsembleHost& ensembles,
@@ -76,6 +78,9 @@ bool Bootstrap::is_leaderless() const { return replica_.get_leader_silence() >= 
 Future<wire::ProbeReplyT> Bootstrap::answer_probe(wire::ProbeRequestT request) {
   const bool has_promised = request.term > replica_.get_promised_term() && is_leaderless();
   if (has_promised) {
+    if (get_forming_node(request.term) != options_.id) {
+      backoff_end_time_ = clock_.now() + kLeaderlessTimeout;
+    }
     ensembles_.stop_members();
     co_await replica_.promise_term(request.term);
   } else if (request.term != 0) {
@@ -223,6 +228,10 @@ Future<> Bootstrap::join(wire::ProbeReplyT referral) {
 Future<> Bootstrap::form_leader(Replies replies) {
   co_await adopt_newest_record(replies);
   co_await check_quorum(replies);
+  if (clock_.now() < backoff_end_time_) {
+    co_return make_error(ErrorCode::kUnavailable, "waiting for node {} to start the cluster",
+                         get_forming_node(replica_.get_promised_term()));
+  }
   uint64_t highest_term = 0;
   std::vector<NodeId> voters;
   for (const auto& [node, reply] : replies) {

@@ -65,6 +65,8 @@ class Bootstrap : public AsyncScope {
   bool must_coordinate_ = false;
   bool is_candidate_ = true;
   TimePoint search_start_time_;
+  /// Until then this node starts no formation, which would preempt the one to which it last gave its promise.
+  TimePoint backoff_end_time_;
   std::string progress_ = "starting";
 };
 
