@@ -52,6 +52,15 @@ def format_range(values: list[float]) -> str:
     return f"{statistics.median(values):.4g} ({min(values):.4g} to {max(values):.4g})"
 
 
+def create_cluster(cluster: LocalCluster, node_count: int, arguments: argparse.Namespace) -> None:
+    cluster.create(node_count, checkpoint_interval=arguments.checkpoint_interval)
+    if arguments.disable:
+        cluster.run("down")
+        for path in cluster.directory.glob("node*/node.toml"):
+            path.write_text(re.sub(rf"\b({'|'.join(arguments.disable)}) = true", r"\1 = false", path.read_text()))
+        cluster.power_on()
+
+
 def run_job(cluster: LocalCluster, task_count: int, program: str, *arguments: Argument) -> Figures:
     # The build directory may be that of another commit, with these programs copied into it.
     library_path = get_build_directory() / "lib"
@@ -70,7 +79,7 @@ def run_pair(case: Case, arguments: argparse.Namespace) -> tuple[float, float]:
     step_count = max(1, round(case.step_count * arguments.scale))
     relief, winds = DATA_DIRECTORY / case.problem, DATA_DIRECTORY / "coads_climatology.cdf"
     with LocalCluster(arguments.directory) as cluster:
-        cluster.create(node_count, checkpoint_interval=arguments.checkpoint_interval)
+        create_cluster(cluster, node_count, arguments)
         if case.method == "ocean":
             options = [f"--relief={relief}", f"--winds={winds}", f"--output={cluster.directory / 'ocean.nc'}"]
             floe = run_job(cluster, node_count, "floe-ocean", *options, "--steps", step_count)
@@ -88,7 +97,7 @@ def run_pair(case: Case, arguments: argparse.Namespace) -> tuple[float, float]:
 
 def measure_memory(arguments: argparse.Namespace) -> Figures:
     with LocalCluster(arguments.directory) as cluster:
-        cluster.create(arguments.nodes or 4, checkpoint_interval=arguments.checkpoint_interval)
+        create_cluster(cluster, arguments.nodes or 4, arguments)
         paths = {"import": cluster.directory / "input", "export": cluster.directory / "output"}
         paths["import"].write_bytes(os.urandom(TRANSFER_SIZE))
         figures = {}
@@ -107,6 +116,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, help="replaces each case's number of nodes")
     parser.add_argument("--scale", type=float, default=1, help="multiplies each case's number of steps")
     parser.add_argument("--checkpoint-interval", default="off", help="as for floe up")
+    parser.add_argument("--disable", nargs="+", choices=["polling", "prediction"], help="keys of node.toml")
     parser.add_argument("--directory", type=Path, help="the parent of the cluster's directory")
     arguments = parser.parse_args()
     print(f"median (range) of {arguments.runs} runs; load average {os.getloadavg()[0]:.0f}")

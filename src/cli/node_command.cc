@@ -85,6 +85,7 @@ Result<> run_on_linux(const NodeConfiguration& configuration, const Path& config
   const NodeOptions& options = configuration.node;
   const CredentialPaths credentials = get_credential_paths(configuration.credentials_directory);
   EventLoop loop;
+  loop.set_polling_enabled(configuration.is_polling_enabled);
   std::random_device entropy;
   std::seed_seq seed{entropy(), entropy(), entropy(), entropy()};
   Random random(seed);

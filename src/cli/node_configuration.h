@@ -26,6 +26,7 @@ struct NodeConfiguration {
   std::map<std::string, std::string> credential_files;
   std::string metrics_address;  ///< HOST:PORT. Empty: no metrics are served.
   Path power_supply_directory = "/sys/class/power_supply";
+  bool is_polling_enabled = true;
   bool uses_logind = true;    ///< Applies to a battery node.
   uint64_t disk_rate = 0;     ///< Bytes per second. 0: unlimited.
   uint64_t network_rate = 0;  ///< Bytes per second in each direction. 0: unlimited.

@@ -99,6 +99,16 @@ Result<bool> NodeConnection::send_frame(ipc::OutgoingFrame frame, Deadline deadl
 }
 
 Result<std::optional<Packet>> NodeConnection::receive_packet(Deadline deadline) {
+  Result<std::optional<Packet>> packet = std::optional<Packet>();
+  const auto poll = [&] {
+    packet = reader_.receive(socket_.get(), MSG_DONTWAIT);
+    return !packet || packet->has_value() || is_expired(deadline);
+  };
+  poller_.wait(poll, [&] { packet = block_for_packet(deadline); });
+  return packet;
+}
+
+Result<std::optional<Packet>> NodeConnection::block_for_packet(Deadline deadline) {
   while (true) {
     Result<std::optional<Packet>> packet = reader_.receive(socket_.get(), deadline ? MSG_DONTWAIT : 0);
     if (!packet || packet->has_value() || is_expired(deadline)) {

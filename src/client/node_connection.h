@@ -9,6 +9,7 @@
 
 #include "base/duration.h"
 #include "ipc/frame.h"
+#include "ipc/poller.h"
 #include "wire/codec.h"
 
 namespace floe {
@@ -66,6 +67,7 @@ class NodeConnection {
   Result<bool> send_frame(ipc::OutgoingFrame frame, Deadline deadline);
   /// Returns nothing at `deadline`.
   Result<std::optional<Packet>> receive_packet(Deadline deadline);
+  Result<std::optional<Packet>> block_for_packet(Deadline deadline);
 
   // These require `mutex_`.
   void wait_for_reply(std::unique_lock<std::mutex>& lock, PendingCall& call, Deadline deadline);
@@ -79,6 +81,8 @@ class NodeConnection {
   Callback disconnect_handler_;
   std::timed_mutex send_mutex_;
   ipc::FrameReader reader_;  ///< Belongs to the thread that set `is_receiving_`.
+  /// Belongs to that thread too. It outlasts the wait for a slower task, so that a task keeps its core between steps.
+  ipc::Poller poller_{10ms, 20ms};
 
   std::mutex mutex_;  ///< Guards the members below.
   std::map<uint64_t, PendingCall> pending_calls_;

@@ -94,6 +94,7 @@ void FaultHandler::resolve_fault(Thread& thread, const PageFault& fault, PageRun
   for (const PageIndex page : thread.held_pages) {
     pages_.holds.hold(page, get_hold_time(thread.refault_count));
   }
+  access_.prefetch_copies(thread.predictor.get_read_ahead_run());
 }
 
 }  // namespace floe

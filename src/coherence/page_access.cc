@@ -57,6 +57,21 @@ void PageAccess::acquire(std::shared_ptr<AccessRequest> request) {
   loader_.read_ahead(window);
 }
 
+void PageAccess::prefetch_copies(PageRun range) {
+  if (range.count == 0 || level_ == StopLevel::kAllStopped || pages_.frames.get_available() < 4 * range.count) {
+    return;
+  }
+  const PageIndex previous = range.first - 1;
+  const PageIndex region_end = previous + count_pages(get_bytes_to_region_end(regions_, previous * kPageSize));
+  for (PageIndex page = range.first; page < std::min(range.end(), region_end); ++page) {
+    if (const PageEntry& entry = pages_.table[page]; entry.role == Role::kNone && entry.is_idle()) {
+      count_probe<"coherence.prefetch">();
+      requester_.request({page, std::min({region_end - page, get_chunk_end(page) - page, kMaxRunPageCount})},
+                         Access::kRead);
+    }
+  }
+}
+
 Future<> PageAccess::validate_range(uint64_t offset, uint64_t size) {
   if (get_bytes_to_region_end(regions_, offset) < size) {
     co_await pages_.refresh_record();

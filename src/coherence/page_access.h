@@ -35,6 +35,9 @@ class PageAccess : public AsyncScope {
 
   /// May complete `request` before it returns.
   void acquire(std::shared_ptr<AccessRequest> request);
+  /// Requests copies of the absent pages of `range`, up to the end of the region of the page before it. Requests
+  /// nothing if reads are stopped or frames are scarce.
+  void prefetch_copies(PageRun range);
   /// Fails with kInvalidArgument unless the `size` bytes at `offset` of the space lie inside one region.
   Future<> validate_range(uint64_t offset, uint64_t size);
 

@@ -7,6 +7,10 @@
 namespace floe {
 namespace {
 
+/// Enough to keep the owner, the reader's node and the thread busy at once. More would delay other messages on the
+/// link.
+constexpr uint64_t kMaxReadAheadWindowCount = 3;
+
 bool is_linked(const PageEntry& entry, Access access) {
   return access == Access::kWrite ? entry.continues_write : entry.continues_read;
 }
@@ -43,6 +47,17 @@ uint64_t RunPredictor::predict_page_count(PageTable& table, PageIndex page, Acce
       table.take_while({page + 1, kMaxRunPageCount - 1},
                        [access](PageIndex /*page*/, const PageEntry& entry) { return is_linked(entry, access); });
   return std::max(1 + linked_run.count, stream.window_page_count);
+}
+
+void RunPredictor::record_mapped_run(PageRun run) {
+  streams_.front().run = run;
+  streams_.front().total_page_count += run.count;
+}
+
+PageRun RunPredictor::get_read_ahead_run() const {
+  const Stream& stream = streams_.front();
+  const uint64_t window_count = std::min(stream.total_page_count / 8 / kMaxRunPageCount, kMaxReadAheadWindowCount);
+  return {stream.run.end(), stream.access == Access::kRead ? window_count * kMaxRunPageCount : 0};
 }
 
 }  // namespace floe

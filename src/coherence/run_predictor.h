@@ -15,13 +15,17 @@ class RunPredictor {
  public:
   uint64_t predict_page_count(PageTable& table, PageIndex page, Access access);
   /// Records the run that the last fault got.
-  void record_mapped_run(PageRun run) { streams_.front().run = run; }
+  void record_mapped_run(PageRun run);
+  /// Returns the pages after that run that are worth requesting now. They are at most an eighth of what its stream has
+  /// covered, which bounds the waste when the stream ends.
+  PageRun get_read_ahead_run() const;
 
  private:
   struct Stream {
     PageRun run;
     Access access = Access::kRead;
     uint64_t window_page_count = 0;  ///< 0 until a second fault has confirmed the stream.
+    uint64_t total_page_count = 0;
   };
 
   std::array<Stream, 16> streams_{};  ///< The most recently used is first.

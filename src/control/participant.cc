@@ -95,7 +95,7 @@ void Participant::forget_departed_nodes() {
 
 void Participant::handle_client_attached(ClientId client, uint64_t job_id) {
   write_recorder_.add_client(client, job_id);
-  if (job_id != 0) {
+  if (job_id != 0 && options_.is_prediction_enabled) {
     space_.get_predictor().add_task_client(client, job_id);
   }
 }

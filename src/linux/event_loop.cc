@@ -16,6 +16,9 @@ EventLoop::~EventLoop() {
 void EventLoop::run() {
   const auto work = asio::make_work_guard(context_);
   context_.restart();
+  while (is_polling_enabled_ && !context_.stopped()) {
+    poller_.wait([this] { return context_.poll_one() > 0 || context_.stopped(); }, [this] { context_.run_one(); });
+  }
   context_.run();
 }
 

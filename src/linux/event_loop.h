@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "env/clock.h"
+#include "ipc/poller.h"
 
 namespace floe {
 
@@ -19,6 +20,9 @@ class EventLoop : public Executor, public Clock {
   ~EventLoop() override;
 
   asio::io_context& get_context() { return context_; }
+
+  /// Lets `run` poll instead of sleeping while events are frequent and cores are spare.
+  void set_polling_enabled(bool is_enabled) { is_polling_enabled_ = is_enabled; }
 
   /// Runs callbacks until `stop`.
   void run();
@@ -54,6 +58,8 @@ class EventLoop : public Executor, public Clock {
   absl::btree_map<std::pair<TimePoint, TimerId>, Callback> timers_;
   absl::flat_hash_map<TimerId, TimePoint> expiry_by_timer_;
   uint64_t timer_count_ = 0;
+  bool is_polling_enabled_ = false;
+  ipc::Poller poller_{300us, 4ms};  ///< Heartbeats alone are too rare to start it.
 };
 
 }  // namespace floe
