@@ -68,10 +68,8 @@ void BarrierPredictor::record_fault(ClientId client, PageRun run, Access access)
 
 void BarrierPredictor::record_invalidation(PageRun run) {
   for (auto& [job_id, job] : jobs_) {
-    // The owner's tasks may have been released before this node's.
-    const uint64_t round = job.round + (job.has_arrived ? 1 : 0);
     for (const PageIndex page : run.get_pages()) {
-      job.patterns.record_invalidation(page, round);
+      job.patterns.record_invalidation(page, job.round, job.has_arrived);
     }
   }
 }

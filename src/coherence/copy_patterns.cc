@@ -53,10 +53,12 @@ void CopyPatterns::start_period(PageIndex page, Pattern& pattern, uint64_t round
   }
 }
 
-void CopyPatterns::record_invalidation(PageIndex page, uint64_t round) {
+void CopyPatterns::record_invalidation(PageIndex page, uint64_t round, bool has_arrived) {
   if (const auto found = patterns_.find(page); found != patterns_.end() && found->second.has_copy) {
     Pattern& pattern = found->second;
-    const uint64_t lifetime = round - pattern.fetch_round;
+    // Once this node has arrived, the writer is either slower and still in `round`, or was released first and is in
+    // the next one. The first is far more common, unless the copy was fetched in `round`.
+    const uint64_t lifetime = std::max<uint64_t>(round - pattern.fetch_round, has_arrived ? 1 : 0);
     pattern.has_copy = false;
     pattern.lifetime = static_cast<uint16_t>(lifetime <= kMaxPeriod ? lifetime : 0);
     if (pattern.remaining_count > 0) {  // The write came earlier than predicted.

@@ -30,8 +30,8 @@ class CopyPatterns {
   void record_fetch(PageIndex page, ClientId client, uint64_t round);
   /// A pushed copy of `page` has arrived for `round`. Returns the client that is expected to read it.
   std::optional<ClientId> record_push(PageIndex page, uint64_t round);
-  /// The owner has invalidated the copy of `page`.
-  void record_invalidation(PageIndex page, uint64_t round);
+  /// The owner has invalidated the copy of `page`. `has_arrived` tells whether this node's tasks have ended `round`.
+  void record_invalidation(PageIndex page, uint64_t round, bool has_arrived);
 
   /// Returns, in ascending order, the pages whose owners are expected to write them in the round after `round`.
   std::vector<Release> take_releases(uint64_t round);
