@@ -7,6 +7,8 @@ namespace floe::sim {
 namespace {
 
 constexpr const char* kProgramPath = "/simulated/ring";
+/// Low enough that most pages keep their period.
+constexpr double kUnsynchronizedLoadProbability = 0.3;
 
 }  // namespace
 
@@ -27,35 +29,57 @@ wire::RunJobRequestT RingJob::make_request() const {
 
 Future<int> RingJob::run_program(SimulatedProcess& process, RingJob& job, SimulatedMachine& machine) {
   const wire::AttachRequestT attach_request{.job_id = process.get_number(kJobIdVariable)};
-  co_await process.call<wire::AttachReplyT>(attach_request);
+  const wire::AttachReplyT attachment = co_await process.call<wire::AttachReplyT>(attach_request);
   co_await machine.mapping.attach_client(process.get_client());
-  const wire::OpenRegionRequestT open_request{.name = kName, .size = job.options_.task_count * kPageSize};
+  const wire::OpenRegionRequestT open_request{.name = kName, .size = job.get_region_size()};
   const wire::RegionT region = co_await process.call<wire::RegionT>(open_request);
-  const StepFunction step = [&job, &machine, first_page = region.first_page](SimulatedProcess& self,
-                                                                             SimulatedTask& task) {
-    return run_step(self, job, task, machine, first_page);
+  const TaskMemory memory{machine, attachment.generation, region.first_page * kPageSize};
+  const StepFunction step = [&job, memory](SimulatedProcess& self, SimulatedTask& task) {
+    return run_step(self, job, task, memory);
   };
   const int exit_code = co_await run_task(process, step);
   co_await sleep_for(machine.clock, job.options_.exit_delay);
   co_return exit_code;
 }
 
-// A task has one page, with a word for even steps and one for odd steps, so that repeating a step is harmless.
+// A task has words for even steps and others for odd steps, so that repeating a step is harmless.
+uint64_t RingJob::get_offset(uint64_t task_index, uint64_t step_index, uint64_t word_index) const {
+  const uint64_t buffer_index = step_index % 2;
+  if (options_.buffer_page_count == 0) {
+    return task_index * kPageSize + buffer_index * sizeof(uint64_t);
+  }
+  return ((2 * task_index + buffer_index) * options_.buffer_page_count + word_index) * kPageSize;
+}
+
 Future<wire::StepResult> RingJob::run_step(SimulatedProcess& process, RingJob& job, SimulatedTask& task,
-                                           SimulatedMachine& machine, PageIndex first_page) {
-  const auto get_offset = [&task, first_page](uint64_t task_index, uint64_t step_index) {
-    return (first_page + task_index % task.get_count()) * kPageSize + step_index % 2 * sizeof(uint64_t);
-  };
+                                           TaskMemory memory) {
+  SimulatedMachine& machine = memory.machine;
   const ClientThread thread{process.get_client(), task.get_index()};
   const uint64_t step_index = task.get_step_index();
+  const uint64_t word_count = std::max<uint64_t>(1, job.options_.buffer_page_count);
   job.highest_step_index_ = std::max(job.highest_step_index_, step_index);
-  const uint64_t value = co_await machine.mapping.load(thread, get_offset(task.get_index() + 1, step_index));
-  FLOE_CHECK(value == step_index, "task {} read {} from its neighbour in step {}", task.get_index(), value, step_index);
+  for (uint64_t word_index = 0; word_index < word_count; ++word_index) {
+    const uint64_t offset = job.get_offset((task.get_index() + 1) % task.get_count(), step_index, word_index);
+    const uint64_t value = co_await machine.mapping.load(thread, memory.region_offset + offset);
+    FLOE_CHECK(value == step_index, "task {} read {} from its neighbour in step {}", task.get_index(), value,
+               step_index);
+  }
   co_await sleep_for(machine.clock, draw_duration(machine.random, job.options_.max_step_duration));
   if (job.options_.can_yield && task.should_yield() && draw_chance(machine.random, 0.7)) {
     co_return wire::StepResult::kYield;
   }
-  co_await machine.mapping.store(thread, get_offset(task.get_index(), step_index + 1), step_index + 1);
+  for (uint64_t word_index = 0; word_index < word_count; ++word_index) {
+    const uint64_t offset = job.get_offset(task.get_index(), step_index + 1, word_index);
+    co_await machine.mapping.store(thread, memory.region_offset + offset, step_index + 1);
+    job.stored_values_[{memory.generation, offset}] = step_index + 1;
+  }
+  if (job.options_.buffer_page_count > 0 && draw_chance(machine.random, kUnsynchronizedLoadProbability)) {
+    const uint64_t offset = job.get_offset(draw_below(machine.random, task.get_count()), draw_below(machine.random, 2),
+                                           draw_below(machine.random, word_count));
+    const uint64_t min_value = job.stored_values_[{memory.generation, offset}];
+    const uint64_t value = co_await machine.mapping.load(thread, memory.region_offset + offset);
+    FLOE_CHECK(value >= min_value, "task {} read {} after a store of {}", task.get_index(), value, min_value);
+  }
   process.print(fmt::format("step {}\n", step_index));
   ++job.finished_step_count_;
   co_return step_index == job.last_step_index_ ? wire::StepResult::kDone : wire::StepResult::kNext;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "sim/env/simulated_task.h"
 #include "sim/simulated_cluster.h"
 
@@ -12,6 +14,10 @@ struct RingJobOptions {
   bool can_yield = false;
   /// How long a process takes to exit after its last step on a node.
   Duration exit_delay = 0s;
+  /// If not 0, a task alternates between two buffers of this many pages, as a stencil does, so that barrier prediction
+  /// moves them. It also loads random words with no synchronization, and each must be at least its last completed
+  /// store.
+  uint32_t buffer_page_count = 0;
 };
 
 /// A restartable job whose tasks form a ring. In each step a task checks what its neighbour stored in the previous
@@ -26,17 +32,27 @@ class RingJob {
   RingJob& operator=(const RingJob&) = delete;
 
   wire::RunJobRequestT make_request() const;
+  uint64_t get_region_size() const { return get_offset(options_.task_count, 0, 0); }
   /// The steps that tasks have finished, repeated ones included.
   uint64_t get_finished_step_count() const { return finished_step_count_; }
   /// Makes the job end with the step after the highest one that any task has begun.
   void finish() { last_step_index_ = highest_step_index_ + 1; }
 
  private:
+  struct TaskMemory {
+    SimulatedMachine& machine;
+    Generation generation;
+    uint64_t region_offset;
+  };
+
+  /// Returns the offset in the region of a word that the neighbour of `task_index` loads in `step_index`.
+  uint64_t get_offset(uint64_t task_index, uint64_t step_index, uint64_t word_index) const;
   static Future<int> run_program(SimulatedProcess& process, RingJob& job, SimulatedMachine& machine);
   static Future<wire::StepResult> run_step(SimulatedProcess& process, RingJob& job, SimulatedTask& task,
-                                           SimulatedMachine& machine, PageIndex first_page);
+                                           TaskMemory memory);
 
   RingJobOptions options_;
+  std::map<std::pair<Generation, uint64_t>, uint64_t> stored_values_;  ///< By generation and offset.
   uint64_t finished_step_count_ = 0;
   uint64_t highest_step_index_ = 0;
   uint64_t last_step_index_ = UINT64_MAX;

@@ -112,6 +112,7 @@ Scenario draw_scenario(uint64_t seed, const ScenarioLimits& limits) {
   draw_nodes(random, scenario);
   draw_clients(random, scenario);
   draw_events(random, limits, scenario);
+  scenario.job.buffer_page_count = draw_one_of<uint32_t>(random, {0, 1, 3, 7});
   return scenario;
 }
 

@@ -64,7 +64,7 @@ void Simulation::set_up() {
   region_ = require_success(cluster_.run(operator_.call<wire::RegionT>(request)), "creating a region");
   if (scenario_.job.task_count > 0) {
     // A task that had to create its region could find the disks full.
-    const wire::OpenRegionRequestT job_region{.name = RingJob::kName, .size = scenario_.job.task_count * kPageSize};
+    const wire::OpenRegionRequestT job_region{.name = RingJob::kName, .size = job_.get_region_size()};
     require_success(cluster_.run(operator_.call<wire::RegionT>(job_region)), "creating the job's region");
     require_success(cluster_.run(operator_.call<wire::JobSummaryT>(job_.make_request())), "running a job");
   }

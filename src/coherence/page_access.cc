@@ -65,7 +65,6 @@ void PageAccess::prefetch_copies(PageRun range) {
   const PageIndex region_end = previous + count_pages(get_bytes_to_region_end(regions_, previous * kPageSize));
   for (PageIndex page = range.first; page < std::min(range.end(), region_end); ++page) {
     if (const PageEntry& entry = pages_.table[page]; entry.role == Role::kNone && entry.is_idle()) {
-      count_probe<"coherence.prefetch">();
       requester_.request({page, std::min({region_end - page, get_chunk_end(page) - page, kMaxRunPageCount})},
                          Access::kRead);
     }
