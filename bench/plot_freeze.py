@@ -25,7 +25,7 @@ def print_text(x: float, y: float, text: object, anchor: str = "middle") -> None
 
 
 def main() -> None:
-    runs = sorted((json.loads(line) for line in sys.stdin), key=lambda run: run["seconds"])
+    runs = sorted((json.loads(line) for line in sys.stdin), key=lambda run: float(run["seconds"]))
     worst_runs = dict(sorted({run["writer_count"]: run for run in runs}.items()))
     print('<svg xmlns="http://www.w3.org/2000/svg" width="580" height="350" font-family="sans-serif" font-size="13">')
     print('<rect width="580" height="350" fill="white"/>')

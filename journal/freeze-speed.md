@@ -37,6 +37,10 @@ after three times the others' latency. It changed the times by about 1% either w
 
 ## Open
 
+- Four hot nodes of 1,000 took 12.9 s, 1.75 times the roofline and above the prediction, while the virtual machine waited
+  for its host's processors half as long as it ran. An earlier run did not finish its whole cycle within 80 s. Neither was
+  profiled. The writers had been held to 698 of 1,144 MiB, so the start-up probes probably read the links too low.
+- Not measured: floe-ocean and 30 detaches on 1,000 nodes, `freeze.py --clean`, and the metadata's share of memory.
 - Sixteen writers in one set (`256-one-full-set`) take 1.48 times the roofline.
 - Reading back with two lost disks takes 1.4 to 3 times its roofline. It has not been profiled.
 - Without limiters, 256 nodes predicted 65 s for a freeze of 2.8 s, probably because their link probes all run at once.
