@@ -22,6 +22,9 @@ constexpr double kMaxBacklogBytes = 32 << 20;
 constexpr double kMaxBacklogSeconds = 2;
 
 uint64_t get_size(const FragmentStorage::Entry& entry) { return entry.stored.checksums.size() * kPageSize; }
+uint64_t get_segment_size_limit(uint64_t total_bytes) {
+  return std::min(total_bytes / kSegmentsPerDisk, kMaxSegmentSize);
+}
 uint64_t subtract_saturating(uint64_t minuend, uint64_t subtrahend) { return minuend - std::min(minuend, subtrahend); }
 
 }  // namespace
@@ -43,7 +46,7 @@ Future<> FragmentStorage::open() {
   for (const auto& segment : sizes) {
     co_await recover_segment(segment.first, segment.second.first, segment.second.second);
   }
-  segment_size_limit_ = std::min(get_total_bytes() / kSegmentsPerDisk, kMaxSegmentSize);
+  segment_size_limit_ = get_segment_size_limit(get_total_bytes());
   co_return co_await rate_meter_.probe_disk(disk_, subtract_saturating(get_total_bytes(), used_bytes_));
 }
 
@@ -132,6 +135,8 @@ Future<> FragmentStorage::write_queued_batches() {
       co_await close_segment();
       continue;
     }
+    // The file system may have been nearly full when this storage was opened.
+    segment_size_limit_ = std::max(segment_size_limit_, get_segment_size_limit(get_total_bytes()));
     const uint64_t size_limit = std::min(rate_meter_.get_batch_size_limit(), segment_size_limit_);
     std::vector<Append> batch;
     for (uint64_t size = 0; !queue_.empty() && size <= size_limit; queue_.pop_front()) {
