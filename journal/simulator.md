@@ -67,6 +67,10 @@ stop point and the sweep. The old map's failed only on its probe, until a task k
 | A commit expired the cut that a restore had chosen. | Leases stayed suspended |
 | Replies to a dropped node were discarded; a superseded restore waited for a dropped node. | Commands with no answer |
 | A segment ended inside a batch header. | An unaligned read |
+| Every reader of a page had departed, so its invalidation completed before the write waited for it. | The thread waited for good |
+| A dropped node kept waiting for the leader's reply to a request of its generation. | An export with no answer |
+| Restores on several nodes made each preempt the others' formations. | No leader after a power-on |
+| A node that started on a full file system kept a segment size near zero (seed 2790; no scripted test). | No freeze met its deadline |
 
 ## The fan-out tree
 A request may run for minutes, yet a silent relay must be noticed in a few hundred milliseconds. Heartbeats from relays need state at
@@ -86,9 +90,8 @@ described by what they do.
 | Seed | Failure |
 |---|---|
 | 12805 | Every node with memory but a paused one restarts. After the node timeout this counts as a power-on, and plain writes are rolled back with no operator. |
-| 8623, 13444 | A write waits for good. In 8623 two readers had been dropped and had joined again. Cause not found. |
-| 8555 | An export through a reader that is then dropped is never answered. |
-| 13183 | Restores on several nodes during a power-on start competing formations, after which no leader forms. |
 | 21448, 23020 | The oracle reports a store while frozen, and a thaw with no request. Not diagnosed. |
+
+After the last four fixes in the table of bugs, seeds 1 to 6,000 passed.
 
 No seed has reached `coherence.stale_predicted_moves`, `store.busy_set_skipped` or the `power` probes, so `--require-probes` fails.

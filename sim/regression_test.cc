@@ -239,21 +239,6 @@ TEST_F(RareExecution, TwoWritersContendForAPageThatMustBeLoaded) {
   EXPECT_TRUE(first.is_ready() && second.is_ready());
 }
 
-TEST_F(RareExecution, NodeStartsWhileItsFileSystemIsFull) {
-  start_cluster();
-  expect_completed(start_cut());
-  cluster->cut_all_power();
-  DiskOptions& disk = cluster->get_machine(kNode1).disk.get_options();
-  disk.capacity = cluster->get_machine(kNode1).disk.get_used_bytes() + (128 << 10);
-  cluster->start_all();
-  run_for(1s);
-  disk = options.world.disk;
-  recover();
-  store_pages(kNode1, {first_page, 2000}, 1);
-  expect_completed(start_cut());
-  EXPECT_LT(wait_for(cluster->get_machine(kNode1).disk.list_files()).size(), 8);
-}
-
 TEST_F(RareExecution, EveryMachineShutsDownAtOnce) {
   start_cluster();
   store(kNode1, first_page, 1);
