@@ -216,11 +216,22 @@ Future<> Leader::thaw() {
 Future<wire::StatusReplyT> Leader::get_status() {
   Monitor::Jobs jobs;
   if (generation_) {
+    const Generation polled_generation = context_.get_record().generation;
     jobs = co_await monitor_.poll(kStatusTimeout, true);
+    if (context_.get_record().generation != polled_generation) {
+      jobs.clear();
+    }
   }
   wire::StatusReplyT status = describe_record(context_.get_record(), context_.options);
-  std::ranges::sort(jobs, {}, [](const auto& job) -> const std::string& { return job->name; });
-  status.jobs = std::move(jobs);
+  if (std::exchange(known_jobs_generation_, status.generation) != status.generation) {
+    known_jobs_.clear();
+  }
+  for (const auto& job : jobs) {
+    known_jobs_[job->name] = *job;
+  }
+  for (const auto& [name, job] : known_jobs_) {
+    status.jobs.push_back(std::make_unique<wire::JobSummaryT>(job));
+  }
   add_reports(context_, status);
 
   status.reason = rollback_notice_;

@@ -61,6 +61,9 @@ class Leader : public AsyncScope {
   std::optional<Error> restore_error_;
   bool has_restored_ = false;
   std::string rollback_notice_;
+  /// By name, so that a status also lists the jobs of a home that is slow to answer.
+  std::map<std::string, wire::JobSummaryT> known_jobs_;
+  Generation known_jobs_generation_ = 0;
   std::optional<GenerationLeader> generation_;
 };
 
