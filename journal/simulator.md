@@ -89,8 +89,8 @@ described by what they do.
 
 | Seed | Failure |
 |---|---|
-| 12805 | Every node with memory but a paused one restarts. After the node timeout this counts as a power-on, and plain writes are rolled back with no operator. |
-| 21448, 23020 | The oracle reports a store while frozen, and a thaw with no request. Not diagnosed. |
+| 12805 | Every node with memory but a paused one restarts. After the node timeout this counts as a power-on, and plain writes are rolled back with no operator. docs/guarantees.md states this as a limit. |
+| 21448, 23020 | Diagnosed from their logs, and fixed; the seeds no longer replay. In 21448 a thaw abandoned the retry of an alarm, and that failure admitted writes before the thaw was committed. In 23020 a cut-off leader began to shrink the ensemble to itself. |
 
 After the last four fixes in the table of bugs, seeds 1 to 6,000 passed.
 
