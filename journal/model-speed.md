@@ -25,7 +25,7 @@ built. The gap is the wait for the slowest task, which MPI's neighbour-only sync
 The instrumentation also showed up to 0.4 faults and invalidations a step that were never predicted, which raised a
 small step's compute time from 144 to 333 us. An invalidation that came after the reader's arrival was counted in the
 next round, although it usually comes from a slower neighbour in the same round. That is fixed and has a unit test.
-The gain of the fix, and that of prediction by itself (`--disable prediction`), have not been measured.
+The gain of the fix by itself has not been measured.
 
 ## Polling
 | Variant | Ocean | Jacobi 1024 | Miss p50 |
@@ -50,6 +50,19 @@ second machine, with the task polling for up to 20 ms:
 
 No variant is clearly better than the chosen one. Pinning without polling deserves more runs, but would take the
 placement of threads from the application.
+
+## The final code, on a contended host
+Three alternating runs of `--scale 0.25`, on a virtual machine whose cores waited for the host's for 41 to 77 s in each
+24 s run. The ocean case did not finish in the time that was left to it.
+
+| Steps/s | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Jacobi 1024: Floe, MPI | 1,793, 5,549 | 201, 4,527 | 222, 5,330 |
+| The same with `--disable prediction`: Floe | 797 | 439 | timed out |
+| Jacobi 4096: Floe, MPI | 145, 225 | 98, 169 | 112, 185 |
+
+The slow runs are unexplained. A guest cannot see that its host has no spare cores, and Floe polls with twice as many
+threads as MPI, so polling may make them worse. `--disable polling` on such a host is the next measurement.
 
 ## Read-ahead
 A scan of more than 4 MiB keeps up to three windows in flight. Its gain by itself has not been measured. A scan reaches
