@@ -55,3 +55,9 @@ interrupts is in the history with an unknown outcome. A mapped log would be fast
   `floe up` rightly refused a running cluster. It now kills every started node.
 - `fencing` killed the fenced node after healing and expected no degradation. The node had already joined again and
   acknowledged writes. It is now restarted with `floe up --node`, and still no restore is allowed.
+
+## Two jobs in one region
+
+A job once printed wrong values. A restore had gone back to a cut from round 0, which resumed that round's job with about
+2 s left to run, and round 4 started its own job 1.9 s later. Both used the region `campaign-job`. Each job now names its
+region after itself; the expected values and the schedule are unchanged.

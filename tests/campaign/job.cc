@@ -57,7 +57,9 @@ int main(int argument_count, char** arguments) {
   floe_region region{};
   floe_status status = floe_connect(nullptr, &client);
   if (status == FLOE_OK) {
-    status = floe_open_region(client, "campaign-job", 2 * kMaxTaskCount * kWordsPerPage * sizeof(uint64_t), &region);
+    // A restore can resume an earlier round's job beside this one, so each has its own region.
+    const char* job_name = std::getenv("FLOE_JOB_NAME");
+    status = floe_open_region(client, job_name, 2 * kMaxTaskCount * kWordsPerPage * sizeof(uint64_t), &region);
   }
   if (status == FLOE_OK) {
     Job job{static_cast<uint64_t*>(region.address), std::stoull(arguments[1])};
