@@ -61,3 +61,11 @@ interrupts is in the history with an unknown outcome. A mapped log would be fast
 A job once printed wrong values. A restore had gone back to a cut from round 0, which resumed that round's job with about
 2 s left to run, and round 4 started its own job 1.9 s later. Both used the region `campaign-job`. Each job now names its
 region after itself; the expected values and the schedule are unchanged.
+
+## The last runs
+
+Seed 101 on 8 nodes: a restore through a node that had just restarted reported an unknown outcome, because that node's
+needless request to join counted as a drop. It no longer does.
+
+Open: with seed 103 on 16 nodes, the `rollback` scenario ended `degraded` and not rolled back. Nothing was lost. It is not
+known whether a plain write followed the cut or the record of one was wrong.

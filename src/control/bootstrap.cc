@@ -220,7 +220,10 @@ Future<> Bootstrap::join(wire::ProbeReplyT referral) {
     co_return make_error(ErrorCode::kUnavailable, "waiting to join the cluster: {}", record.error().message);
   }
   is_candidate_ = true;
-  replica_.record_join();
+  // A member that has merely restarted was not dropped, so its open calls will still be answered.
+  if (request.has_memory || !contains_node(list_attached_nodes(replica_.get_record()), options_.id)) {
+    replica_.record_join();
+  }
   replica_.adopt(*std::move(record));
   co_return Ok{};
 }
