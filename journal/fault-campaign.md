@@ -67,5 +67,8 @@ region after itself; the expected values and the schedule are unchanged.
 Seed 101 on 8 nodes: a restore through a node that had just restarted reported an unknown outcome, because that node's
 needless request to join counted as a drop. It no longer does.
 
+Seed 102: a new leader listed a dead node as active until its first heartbeat timed out, so the campaign went on without the
+restore and then waited for a detach in a degraded cluster. A node that the leader has never heard from is now unreachable.
+
 Open: with seed 103 on 16 nodes, the `rollback` scenario ended `degraded` and not rolled back. Nothing was lost. It is not
 known whether a plain write followed the cut or the record of one was wrong.

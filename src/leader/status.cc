@@ -47,7 +47,9 @@ void add_reports(const LeaderContext& context, wire::StatusReplyT& status) {
     if (node->state == wire::NodeState::kDetached) {
       continue;
     }
-    if (!context.monitor.is_reachable(node->id) || context.monitor.has_restarted(node->id)) {
+    // A new leader has not yet timed out a node that died before the election, but has never heard from it either.
+    if (!context.monitor.get_health(node->id).report || !context.monitor.is_reachable(node->id) ||
+        context.monitor.has_restarted(node->id)) {
       node->state = wire::NodeState::kUnreachable;
     }
     node->has_restarted = context.monitor.is_reachable(node->id) && context.monitor.has_restarted(node->id);
