@@ -72,3 +72,7 @@ restore and then waited for a detach in a degraded cluster. A node that the lead
 
 Open: with seed 103 on 16 nodes, the `rollback` scenario ended `degraded` and not rolled back. Nothing was lost. It is not
 known whether a plain write followed the cut or the record of one was wrong.
+
+Open: in one of eight concurrent runs of the `fencing` group, `floe up --node` on a dropped node left the cluster `degraded`.
+The likely cause is that the node joined again by itself just before the command killed its process. Nothing was lost. In the
+other seven the job of round 4 was exact; they were stopped by a time limit in the last round.
