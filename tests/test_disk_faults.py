@@ -70,20 +70,30 @@ def delete_fragment_file(path):
         path.unlink()
 
 
-def damage_disks(cluster, nodes, damage_file):
+def list_fullest_disks(cluster, count):
+    """Returns the `count` nodes that hold the most fragment bytes. A disk that measures slow is given no fragments."""
+
+    def count_fragment_bytes(node):
+        return sum(path.stat().st_size for path in cluster.get_disk_directory(node).glob("fragments-*.data"))
+
+    return sorted(sorted(range(NODE_COUNT), key=count_fragment_bytes)[-count:])
+
+
+def damage_disks(cluster, nodes, damage_file, pattern="*"):
     for node in nodes:
-        for path in sorted(cluster.get_disk_directory(node).rglob("*")):
+        for path in sorted(cluster.get_disk_directory(node).rglob(pattern)):
             if path.is_file():
                 damage_file(path)
 
 
 def corrupt_running_disks(cluster, nodes):
     cluster.pause_nodes(*nodes)  # No scrub may repair a part of the damage first.
-    damage_disks(cluster, nodes, corrupt_pages)
+    damage_disks(cluster, nodes, corrupt_pages, "fragments-*.data")
     cluster.resume_nodes(*nodes)
 
 
 def copy_disk(source, destination):
+    """The node of `source` must be powered off: a running one creates and renames files."""
     shutil.rmtree(destination, ignore_errors=True)
     shutil.copytree(source, destination)
 
@@ -123,6 +133,10 @@ def wait_until_repaired(cluster):
     wait_until(is_repaired, "the last cut has two parities again")
 
 
+def has_scrub_found_damage(cluster, node):
+    return "the scrub found damage" in (cluster.get_node_directory(node) / "log").read_text()
+
+
 def check_loss_of_other_disks(cluster, nodes, *names):
     """Shows that a repair is real: the regions need the repaired disks once `nodes` are wiped."""
     cluster.cut_power()
@@ -147,10 +161,10 @@ def test_two_damaged_disks_are_read_around_and_repaired(cluster, damage_file):
 
 def test_scrub_repairs_pages_that_no_one_reads(cluster):
     create_saved_cluster(cluster)
+    [node] = list_fullest_disks(cluster, 1)
+    damage_disks(cluster, [node], corrupt_pages)
     cluster.power_on()
-    corrupt_running_disks(cluster, [2])
-    log_path = cluster.get_node_directory(2) / "log"
-    wait_until(lambda: "the scrub found damage" in log_path.read_text(), "the scrub reads the corrupt fragments")
+    wait_until(lambda: has_scrub_found_damage(cluster, node), "the scrub reads the corrupt fragments")
     wait_until_repaired(cluster)
 
 
@@ -160,11 +174,16 @@ def test_verify_names_the_damaged_disk(cluster):
     cluster.run("checkpoint")
     report = cluster.run_json("verify")
     assert (report["restorable"], report["redundancy"], report["problems"]) == (True, 2, [])
-    corrupt_running_disks(cluster, [4])
+    [node] = list_fullest_disks(cluster, 1)
+    corrupt_running_disks(cluster, [node])
     report = cluster.run_json("verify")
+    if has_scrub_found_damage(cluster, node):  # Its first pass raced `verify`. The next one is a minute later.
+        wait_until_repaired(cluster)
+        corrupt_running_disks(cluster, [node])
+        report = cluster.run_json("verify")
     assert (report["restorable"], report["redundancy"]) == (True, 1)
     assert report["damaged_fragment_count"] > 0
-    assert all(problem.startswith("node 4: ") and "corrupt" in problem for problem in report["problems"])
+    assert all(problem.startswith(f"node {node}: ") and "corrupt" in problem for problem in report["problems"])
 
 
 def test_failed_syncs_count_for_nothing(cluster, monkeypatch):
@@ -213,16 +232,17 @@ def test_disk_of_another_node_or_cluster_is_refused_by_name(make_cluster, tmp_pa
 @pytest.mark.parametrize("damage_file", [None, delete_file, delete_fragment_file, truncate_file, corrupt_file])
 def test_failed_power_on_names_three_lost_disks_and_loses_nothing(cluster, tmp_path, damage_file):
     """A `damage_file` of None leaves the three nodes absent."""
-    nodes = [1, 2, 4]
     cluster.create(NODE_COUNT, checkpoint_interval="off")
     empty_cut = cluster.run_json("checkpoint")["cut"]
     import_region(cluster, "data")
     cut = freeze_and_cut_power(cluster)
+    nodes = list_fullest_disks(cluster, 3)
     for node in nodes:
         copy_disk(cluster.get_disk_directory(node), tmp_path / str(node))
     if damage_file:
         damage_disks(cluster, nodes, damage_file)
-    error = cluster.run_json("up", *([] if damage_file else ["--without", "1,2,4"]), exit_code=1)["error"]
+    options = [] if damage_file else ["--without", ",".join(map(str, nodes))]
+    error = cluster.run_json("up", *options, exit_code=1)["error"]
     assert f"cut {cut} cannot be restored" in error and f"the older cut {empty_cut} is whole" in error
     assert all(f"node {node}: " in error for node in nodes), error
 
@@ -237,7 +257,7 @@ def test_failed_power_on_names_three_lost_disks_and_loses_nothing(cluster, tmp_p
 def test_client_gets_an_error_or_sigbus_for_a_lost_page(cluster, tmp_path):
     create_saved_cluster(cluster)
     cluster.power_on()
-    corrupt_running_disks(cluster, [1, 2, 4])
+    corrupt_running_disks(cluster, list_fullest_disks(cluster, 3))
     library_path = get_build_directory() / "lib/libfloe.so"
     reader = cluster.start_client(0, sys.executable, "-c", READER_PROGRAM, library_path, tmp_path / "pages")
     output, errors = reader.communicate()
@@ -250,11 +270,11 @@ def test_client_gets_an_error_or_sigbus_for_a_lost_page(cluster, tmp_path):
 
 
 def test_pages_that_are_corrupt_on_three_disks_are_never_served(cluster, tmp_path):
-    nodes = [1, 2, 4]
     create_saved_cluster(cluster)
-    cluster.power_on()
+    nodes = list_fullest_disks(cluster, 3)
     for node in nodes:
         copy_disk(cluster.get_disk_directory(node), tmp_path / str(node))
+    cluster.power_on()
     corrupt_running_disks(cluster, nodes)
 
     assert "too few readable fragments" in cluster.run("export", "data", tmp_path / "output", exit_code=1).stderr
