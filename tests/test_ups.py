@@ -167,25 +167,28 @@ def test_a_falling_runtime_ends_the_wait_for_a_step_boundary(cluster, ups):
 
 
 def test_upsmon_halts_only_after_the_freeze_and_no_thaw_follows(cluster, ups):
-    cluster.create(3, ups=ups.url, disk_rate="2MB/s", checkpoint_interval="off")
-    run_workload(cluster, 0, "dirty", size="4MiB", count=1024)
-    halt_marker = ups.directory / "halted"
+    cluster.create(4, ups=ups.url, node_timeout="10m", checkpoint_interval="off")
+    run_workload(cluster, 3, "dirty", size="1MiB", count=256)
+    command_marker, halt_marker = ups.directory / "waiting", ups.directory / "halted"
     text = UPSMON_EXAMPLE.read_text()
     for old, new in {
         "ups@10.0.0.1": ups.name,
         "secret secondary": "secret primary",
         "/etc/killpower": ups.directory / "killpower",
-        "/sbin/runuser -u floe -- /usr/bin/floe": get_program("floe"),
+        "/sbin/runuser -u floe -- /usr/bin/floe": f"touch {command_marker}; {get_program('floe')}",
         "/var/lib/floe": cluster.directory,
         "/sbin/shutdown -h +0": f"touch {halt_marker}",
     }.items():
         assert old in text
         text = text.replace(old, str(new))
-    # NOTIFYFLAG keeps its broadcasts off this machine's terminals.
-    events = ("ONLINE", "ONBATT", "LOWBATT", "FSD", "COMMOK", "COMMBAD", "SHUTDOWN", "NOCOMM", "NOPARENT")
-    (ups.directory / "upsmon.conf").write_text(text + "".join(f"NOTIFYFLAG {event} IGNORE\n" for event in events))
-    ups.start("upsmon")
+    cluster.pause_nodes(3)  # The freeze needs its pages.
+    ups.start_upsmon(text)
     ups.set_status("OB LB")
+    wait_until(command_marker.exists, "upsmon runs its shutdown command")
+    wait_for_status(cluster, state="freezing")
+    assert_state_lasts(cluster, "freezing", 1)
+    assert not halt_marker.exists()
+    cluster.resume_nodes(3)
     wait_until(halt_marker.exists, "upsmon halts the machine")
     assert cluster.get_status()["state"] == "frozen"
 

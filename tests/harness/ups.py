@@ -3,11 +3,13 @@
 import contextlib
 import getpass
 import os
+import random
 import shutil
 import signal
 import socket
 import socketserver
 import subprocess
+import sys
 import tempfile
 import threading
 from collections.abc import Sequence
@@ -16,19 +18,20 @@ from pathlib import Path
 from harness.processes import wait_until
 
 NUT_PROGRAM_DIRECTORY = Path("/lib/nut")
-
-
-def find_free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return int(listener.getsockname()[1])
+# upsmon exits if /run/nut/upsmon.pid names any live process, and no variable overrides that path. An empty /run also
+# hides the terminals from its broadcasts.
+PRIVATE_RUN_PREFIX = ("unshare", "--map-root-user", "--mount", "sh", "-c", 'mount -t tmpfs run /run && exec "$@"', "-")
 
 
 class NutServer:
     """Starts on mains, with a runtime of 600 s. `command_prefix` runs its programs in another network namespace."""
 
-    def __init__(self, host: str = "127.0.0.1", command_prefix: Sequence[str] = ()) -> None:
+    def __init__(self, host: str = "", command_prefix: Sequence[str] = ()) -> None:
         self.directory = Path(tempfile.mkdtemp(prefix="floe-nut-"))
-        port = find_free_port()
+        # With its own address and no ephemeral port, upsd can always bind again after a restart.
+        generator = random.SystemRandom()
+        host = host or "127." + ".".join(str(generator.randrange(1, 255)) for _ in range(3))
+        port = generator.randrange(12000, 16000)
         self.name = f"ups@{host}:{port}"
         self.url = f"nut://{host}:{port}/ups"
         self._command_prefix = command_prefix
@@ -47,24 +50,28 @@ class NutServer:
 
     def __exit__(self, *exception: object) -> None:
         self.stop()
+        print((self.directory / "log").read_text(errors="replace"), file=sys.stderr)  # pytest shows it on a failure.
         shutil.rmtree(self.directory)
 
-    def start(self, program: str, *arguments: str) -> None:
+    def _start_program(self, program: str, *arguments: str, prefix: Sequence[str] = ()) -> None:
         paths = {name: str(self.directory) for name in ("NUT_CONFPATH", "NUT_STATEPATH", "NUT_ALTPIDPATH")}
-        self._processes[program] = subprocess.Popen(
-            [*self._command_prefix, str(NUT_PROGRAM_DIRECTORY / program), "-F", "-u", getpass.getuser(), *arguments],
-            env={**os.environ, **paths},
-            stdout=subprocess.DEVNULL,
-            stderr=subprocess.DEVNULL,
-            start_new_session=True,
-        )
+        command = [*self._command_prefix, *prefix, str(NUT_PROGRAM_DIRECTORY / program), "-F", *arguments]
+        with open(self.directory / "log", "ab") as log:
+            self._processes[program] = subprocess.Popen(
+                command, env={**os.environ, **paths}, stdout=log, stderr=log, start_new_session=True
+            )
+
+    def start_upsmon(self, configuration: str) -> None:
+        (self.directory / "upsmon.conf").write_text(configuration)
+        self._start_program("upsmon", "-p", prefix=PRIVATE_RUN_PREFIX)
 
     def start_on_mains(self) -> None:
         driver_socket = self.directory / "dummy-ups-ups"
-        driver_socket.unlink(missing_ok=True)
-        self.start("dummy-ups", "-a", "ups")
+        for path in (driver_socket, *self.directory.glob("*.pid")):  # A killed program's id may have been reused.
+            path.unlink(missing_ok=True)
+        self._start_program("dummy-ups", "-u", getpass.getuser(), "-a", "ups")
         wait_until(driver_socket.exists, "the driver listens")
-        self.start("upsd")
+        self._start_program("upsd", "-u", getpass.getuser())
         wait_until(lambda: self.get_variable("battery.charge"), "upsd has the driver's data")
 
     def stop(self) -> None:
@@ -85,10 +92,10 @@ class NutServer:
         return subprocess.run(command, capture_output=True, text=True).stdout.strip()
 
     def set_variable(self, name: str, value: str) -> None:
-        """Returns once the server shows `value`."""
+        """Returns once the server shows `value`, to which upsmon may at once add a forced shutdown."""
         command = [*self._command_prefix, "upsrw", "-s", f"{name}={value}", "-u", "admin", "-p", "secret", self.name]
         subprocess.run(command, check=True, capture_output=True)
-        wait_until(lambda: self.get_variable(name) == value, f"upsd shows {name}={value}")
+        wait_until(lambda: self.get_variable(name).removeprefix("FSD ") == value, f"upsd shows {name}={value}")
 
     def set_status(self, status: str) -> None:
         self.set_variable("ups.status", status)
