@@ -1,19 +1,17 @@
 #!/usr/bin/python3
-"""Measures steps per second beside Open MPI over TCP, and the speed of remote memory. The two versions of a case run
-alternately, Floe's on a new cluster each time, and their results must be equal."""
+"""Measures steps per second beside Open MPI over TCP. The two versions of a case run alternately, Floe's
+on a new cluster each time, and their results must be equal."""
 
 import argparse
-import filecmp
 import math
 import os
 import re
 import statistics
 import subprocess
-import time
 from dataclasses import dataclass
 from pathlib import Path
 
-import cluster_options
+import cluster_options  # noqa: F401
 from harness.cluster import LocalCluster
 from harness.processes import Argument, get_build_directory, get_program
 
@@ -22,7 +20,6 @@ MPIRUN = (
     "mpirun --allow-run-as-root --oversubscribe --bind-to none --mca pml ob1 --mca btl tcp,self "
     "--mca btl_tcp_if_include lo --mca oob_tcp_if_include lo"
 ).split()
-TRANSFER_SIZE = 256 * cluster_options.MEBIBYTE
 Figures = dict[str, str]
 
 
@@ -95,23 +92,9 @@ def run_pair(case: Case, arguments: argparse.Namespace) -> tuple[float, float]:
     return float(floe["steps_per_second"]), float(mpi["steps_per_second"])
 
 
-def measure_memory(arguments: argparse.Namespace) -> Figures:
-    with LocalCluster(arguments.directory) as cluster:
-        create_cluster(cluster, arguments.nodes or 4, arguments)
-        paths = {"import": cluster.directory / "input", "export": cluster.directory / "output"}
-        paths["import"].write_bytes(os.urandom(TRANSFER_SIZE))
-        figures = {}
-        for command, path in paths.items():
-            start_time = time.monotonic()
-            cluster.run(command, "file", path)
-            figures[f"{command}_gb_per_second"] = f"{TRANSFER_SIZE / (time.monotonic() - start_time) / 1e9:.2f}"
-        assert filecmp.cmp(paths["import"], paths["export"], shallow=False), "the exported file differs"
-        return figures | run_job(cluster, 2, "memory_benchmark")
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("--cases", nargs="+", choices=[*CASES, "memory"], default=[*CASES, "memory"], help="to run")
+    parser.add_argument("--cases", nargs="+", choices=list(CASES), default=list(CASES), help="to run")
     parser.add_argument("--runs", type=int, default=3, help="of each case")
     parser.add_argument("--nodes", type=int, help="replaces each case's number of nodes")
     parser.add_argument("--scale", type=float, default=1, help="multiplies each case's number of steps")
@@ -121,15 +104,10 @@ def main() -> None:
     arguments = parser.parse_args()
     print(f"median (range) of {arguments.runs} runs; load average {os.getloadavg()[0]:.0f}")
     for name in arguments.cases:
-        if name == "memory":
-            runs = [measure_memory(arguments) for _ in range(arguments.runs)]
-            for key in runs[0]:
-                print(f"{key:30} {format_range([float(figures[key]) for figures in runs])}", flush=True)
-        else:
-            pairs = [run_pair(CASES[name], arguments) for _ in range(arguments.runs)]
-            floe, mpi = [pair[0] for pair in pairs], [pair[1] for pair in pairs]
-            ratio = statistics.median(floe) / statistics.median(mpi)
-            print(f"{name:17} {ratio:.2f}x  steps/s: Floe {format_range(floe)}, MPI {format_range(mpi)}", flush=True)
+        pairs = [run_pair(CASES[name], arguments) for _ in range(arguments.runs)]
+        floe, mpi = [pair[0] for pair in pairs], [pair[1] for pair in pairs]
+        ratio = statistics.median(floe) / statistics.median(mpi)
+        print(f"{name:17} {ratio:.2f}x  steps/s: Floe {format_range(floe)}, MPI {format_range(mpi)}", flush=True)
 
 
 if __name__ == "__main__":
