@@ -41,7 +41,11 @@ flag gains nothing measurable (table above); it was not measured on a slow one.
 
 ## Footprint
 etcd preallocates two write-ahead log segments of 64 MB and reads them only at a restart. The node truncates them
-every 250 ms, and the text log when it exceeds 1 MiB. Compaction runs every second.
+every 250 ms, and the text log when it exceeds 1 MiB. The writer compacts the history after a write, at most once a second.
+
+That was first left to `--auto-compaction-retention=1s`. On an emulated machine every member then died at each start, with a nil
+dereference in `processInternalRaftRequestOnce`: etcd 3.4 starts its compactor before the server, and a start that outlasts the
+retention lets it send a request too early. A longer retention would only have moved the limit, and kept more garbage.
 
 | State of a member of 3 | Disk blocks | Resident memory | Threads (GOMAXPROCS=2) |
 |---|---|---|---|

@@ -74,6 +74,12 @@ Result<uint64_t> EtcdClient::compare_and_swap(const std::string& key, uint64_t e
   return revision;
 }
 
+Result<> EtcdClient::compact_history(uint64_t revision, Duration timeout) {
+  const Json request = {{"revision", std::to_string(revision)}};
+  FLOE_RETURN_IF_ERROR(send_request("/v3/kv/compaction", request.dump(), timeout));
+  return Ok{};
+}
+
 std::unique_ptr<httplib::SSLClient> EtcdClient::acquire_connection() {
   if (const std::scoped_lock lock(mutex_); !idle_connections_.empty()) {
     auto connection = std::move(idle_connections_.back());

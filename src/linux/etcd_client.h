@@ -28,6 +28,8 @@ class EtcdClient {
   /// As in MetadataStore.
   Result<uint64_t> compare_and_swap(const std::string& key, uint64_t expected_revision, const Buffer& value,
                                     Duration timeout);
+  /// Discards the values that were replaced at or before `revision`.
+  Result<> compact_history(uint64_t revision, Duration timeout);
 
  private:
   /// Sends a POST, or a GET if `body` is empty, and returns the body of a successful response.

@@ -25,8 +25,6 @@ constexpr std::array kFixedArguments = {
     "--election-timeout=500",
     "--pre-vote",
     "--max-request-bytes=9437184",
-    "--auto-compaction-mode=periodic",
-    "--auto-compaction-retention=1s",
     "--snapshot-count=1000",
     "--max-snapshots=1",
     "--max-wals=1",

@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kMaxValueSize = 8 << 20;
 constexpr size_t kMaxRequestCount = 256;
 constexpr Duration kRetryInterval = 20ms;
+constexpr Duration kCompactionInterval = 1s;
 /// A read that was forwarded to a failed leader may get no answer. The timeout doubles, for large values.
 constexpr Duration kFirstAttemptTimeout = 1s;
 
@@ -156,7 +157,21 @@ Future<uint64_t> EtcdMetadataStore::compare_and_swap(uint64_t ensemble_id, std::
                                                                                      Duration remaining_time) {
     return client.compare_and_swap(key, expected_revision, value, remaining_time);
   };
-  co_return co_await with_timeout(loop_, send_request<uint64_t>(ensemble_id, deadline, write), deadline - loop_.now());
+  const uint64_t revision =
+      co_await with_timeout(loop_, send_request<uint64_t>(ensemble_id, deadline, write), deadline - loop_.now());
+  compact_history_if_due(ensemble_id, revision);
+  co_return revision;
+}
+
+// etcd's own periodic compaction crashes a member whose start takes longer than the period. A compaction that fails is
+// made up for by the next one.
+void EtcdMetadataStore::compact_history_if_due(uint64_t ensemble_id, uint64_t revision) {
+  if (loop_.now() >= next_compaction_time_) {
+    next_compaction_time_ = loop_.now() + kCompactionInterval;
+    send_request<Ok>(ensemble_id, next_compaction_time_, [revision](EtcdClient& client, Duration timeout) {
+      return client.compact_history(revision, timeout);
+    }).detach();
+  }
 }
 
 }  // namespace floe

@@ -55,6 +55,7 @@ class EtcdMetadataStore final : public MetadataStore, public AsyncScope {
   Future<> wait_for_retirements(size_t slot);
   Future<VersionedValue> read_with_retries(uint64_t ensemble_id, std::string key, bool includes_value,
                                            TimePoint deadline);
+  void compact_history_if_due(uint64_t ensemble_id, uint64_t revision);
   /// Calls `request` on a worker, with the time that then remains until `deadline`.
   template <typename T>
   Future<T> send_request(uint64_t ensemble_id, TimePoint deadline, Function<Result<T>(EtcdClient&, Duration)> request);
@@ -65,6 +66,7 @@ class EtcdMetadataStore final : public MetadataStore, public AsyncScope {
   const CredentialPaths credentials_;
   std::array<Slot, 2> slots_;
   std::set<uint64_t> started_ensemble_ids_;
+  TimePoint next_compaction_time_;
 };
 
 }  // namespace floe
