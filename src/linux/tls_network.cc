@@ -252,8 +252,9 @@ Result<TcpEndpoint> resolve_listening_address(EventLoop& loop, const std::string
   TcpEndpoint endpoint = (ipv4_entry != entries.end() ? ipv4_entry : entries.begin())->endpoint();
   if (const std::string literal = endpoint.address().to_string();
       endpoint.address().is_loopback() && parsed->host != literal && parsed->host != "localhost") {
-    spdlog::warn("{} resolves to the loopback address {}, which other machines cannot reach: check /etc/hosts",
-                 parsed->host, literal);
+    // Debian's and Ubuntu's installers map a machine's own name to 127.0.1.1, which other machines cannot reach.
+    spdlog::info("{} resolves to the loopback address {}, so the node listens on all addresses", parsed->host, literal);
+    return TcpEndpoint(endpoint.protocol(), endpoint.port());
   }
   return endpoint;
 }
