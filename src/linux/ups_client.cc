@@ -35,15 +35,41 @@ std::optional<double> get_number(const UpsVariables& variables, std::string_view
   return is_valid && number >= 0 ? std::optional(number) : std::nullopt;
 }
 
-UpsReading make_reading(std::string status, std::optional<double> runtime, Duration runtime_unit,
-                        std::optional<double> charge_percent) {
-  UpsReading reading{.status = std::move(status)};
-  if (runtime) {
-    reading.runtime = from_seconds(*runtime * to_seconds(runtime_unit));
+/// The variable names and status tokens of one kind of server.
+struct Dialect {
+  std::string_view status_name;
+  std::string_view runtime_name;
+  Duration runtime_unit;
+  std::string_view charge_name;
+  std::string mains_token;
+  std::string low_battery_token;
+  std::vector<std::string> battery_tokens;
+  /// These say that the server has no current data.
+  std::vector<std::string> stale_tokens;
+  /// Each token with its description, the most severe first.
+  std::vector<std::pair<std::string, std::string>> defects;
+};
+
+Result<UpsReading> interpret_variables(const UpsVariables& variables, const Dialect& dialect) {
+  UpsReading reading{.status = get_variable(variables, dialect.status_name)};
+  if (const std::optional<double> runtime = get_number(variables, dialect.runtime_name)) {
+    reading.runtime = from_seconds(*runtime * to_seconds(dialect.runtime_unit));
   }
-  if (charge_percent) {
-    reading.charge = std::min(*charge_percent / 100, 1.0);
+  if (const std::optional<double> percent = get_number(variables, dialect.charge_name)) {
+    reading.charge = std::min(*percent / 100, 1.0);
   }
+  const std::set<std::string> tokens = absl::StrSplit(reading.status, ' ', absl::SkipEmpty());
+  const auto has_token = [&](const std::string& token) { return tokens.contains(token); };
+  if (std::ranges::any_of(dialect.battery_tokens, has_token)) {
+    reading.source = Source::kBattery;
+  } else if (tokens.empty() || std::ranges::any_of(dialect.stale_tokens, has_token)) {
+    return make_error(ErrorCode::kUnavailable, "the server has no data from its UPS (status {:?})", reading.status);
+  } else if (has_token(dialect.mains_token)) {
+    reading.source = Source::kMains;
+  }
+  reading.is_battery_low = has_token(dialect.low_battery_token);
+  const auto defect = std::ranges::find_if(dialect.defects, [&](const auto& entry) { return has_token(entry.first); });
+  reading.defect = defect == dialect.defects.end() ? "" : defect->second;
   return reading;
 }
 
@@ -133,41 +159,31 @@ Result<UpsReading> query_ups(const std::string& url, Duration timeout) {
 }
 
 Result<UpsReading> interpret_nut_variables(const UpsVariables& variables) {
-  UpsReading reading = make_reading(get_variable(variables, "ups.status"), get_number(variables, "battery.runtime"), 1s,
-                                    get_number(variables, "battery.charge"));
-  const std::set<std::string> tokens = absl::StrSplit(reading.status, ' ', absl::SkipEmpty());
-  if (tokens.contains("OB") || tokens.contains("FSD")) {
-    reading.source = Source::kBattery;
-  } else if (tokens.contains("OL")) {
-    reading.source = Source::kMains;
-  } else if (tokens.empty() || tokens.contains("WAIT")) {
-    return make_error(ErrorCode::kUnavailable, "the server has no data from its driver yet");
-  }
-  reading.is_battery_low = tokens.contains("LB");
-  reading.defect = tokens.contains("BYPASS") ? "the UPS is on bypass"
-                   : tokens.contains("OFF")  ? "the UPS reports that its output is off"
-                   : tokens.contains("RB")   ? "the battery needs replacing"
-                                             : "";
-  return reading;
+  return interpret_variables(variables, {.status_name = "ups.status",
+                                         .runtime_name = "battery.runtime",
+                                         .runtime_unit = 1s,
+                                         .charge_name = "battery.charge",
+                                         .mains_token = "OL",
+                                         .low_battery_token = "LB",
+                                         .battery_tokens = {"OB", "FSD"},
+                                         .stale_tokens = {"WAIT"},
+                                         .defects = {{"BYPASS", "the UPS is on bypass"},
+                                                     {"OFF", "the UPS reports that its output is off"},
+                                                     {"RB", "the battery needs replacing"}}});
 }
 
 Result<UpsReading> interpret_apcupsd_variables(const UpsVariables& variables) {
-  UpsReading reading = make_reading(get_variable(variables, "STATUS"), get_number(variables, "TIMELEFT"), 1min,
-                                    get_number(variables, "BCHARGE"));
-  const std::set<std::string> tokens = absl::StrSplit(reading.status, ' ', absl::SkipEmpty());
-  if (tokens.contains("ONBATT") || tokens.contains("SHUTTING")) {
-    reading.source = Source::kBattery;
-  } else if (tokens.empty() || tokens.contains("COMMLOST") || tokens.contains("SLAVEDOWN")) {
-    return make_error(ErrorCode::kUnavailable, "the server has no contact with its UPS (status {:?})", reading.status);
-  } else if (tokens.contains("ONLINE")) {
-    reading.source = Source::kMains;
-  }
-  reading.is_battery_low = tokens.contains("LOWBATT");
-  reading.defect = tokens.contains("NOBATT")        ? "the UPS has no battery"
-                   : tokens.contains("OVERLOAD")    ? "the UPS is overloaded"
-                   : tokens.contains("REPLACEBATT") ? "the battery needs replacing"
-                                                    : "";
-  return reading;
+  return interpret_variables(variables, {.status_name = "STATUS",
+                                         .runtime_name = "TIMELEFT",
+                                         .runtime_unit = 1min,
+                                         .charge_name = "BCHARGE",
+                                         .mains_token = "ONLINE",
+                                         .low_battery_token = "LOWBATT",
+                                         .battery_tokens = {"ONBATT", "SHUTTING"},
+                                         .stale_tokens = {"COMMLOST", "SLAVEDOWN"},
+                                         .defects = {{"NOBATT", "the UPS has no battery"},
+                                                     {"OVERLOAD", "the UPS is overloaded"},
+                                                     {"REPLACEBATT", "the battery needs replacing"}}});
 }
 
 }  // namespace floe
