@@ -1,9 +1,12 @@
 """`floe init`, `invite` and `revoke`, with nodes started as their service units would start them."""
 
+import http.client
 import json
+import shutil
 import socket
 import ssl
 import stat
+import subprocess
 import tomllib
 from collections.abc import Iterator
 from pathlib import Path
@@ -12,7 +15,7 @@ from typing import Optional
 import pytest
 
 from harness.machines import Machines
-from harness.processes import run_floe, wait_until
+from harness.processes import get_program, run_floe, wait_until
 
 
 @pytest.fixture
@@ -26,13 +29,18 @@ def is_listening(address: tuple[str, int]) -> bool:
         return probe.connect_ex(address) == 0
 
 
-def is_accepted(address: tuple[str, int], credentials: Optional[Path]) -> bool:
-    """Returns whether the port answers, or waits for more input, after a TLS handshake with `credentials`."""
+def create_tls_context(credentials: Optional[Path]) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname = False
     context.verify_mode = ssl.CERT_NONE
     if credentials:
         context.load_cert_chain(credentials / "node.crt", credentials / "node.key")
+    return context
+
+
+def is_accepted(address: tuple[str, int], credentials: Optional[Path]) -> bool:
+    """Returns whether the port answers, or waits for more input, after a TLS handshake with `credentials`."""
+    context = create_tls_context(credentials)
     with socket.create_connection(address, timeout=30) as plain_socket:
         try:
             with context.wrap_socket(plain_socket) as connection:
@@ -68,6 +76,34 @@ def test_init_names_the_line_of_an_error_and_writes_nothing(tmp_path):
     hosts.write_text("a:7400\na:7403\n")
     assert "too close" in run_floe("init", "--hosts", hosts, "--out", tmp_path / "lab", exit_code=1).stderr
     assert not (tmp_path / "lab").exists()
+
+
+def test_init_keeps_names_and_paths_literal_in_the_unit_and_the_commands(tmp_path):
+    (tmp_path / "hosts").write_text("a\nb:7500\n[fd00::7]\n")
+    arguments = ["init", "--hosts", tmp_path / "hosts", "--out", tmp_path / "Bob's $lab"]
+    assert "invalid account name" in run_floe(*arguments, "--user", "a\nExecStop=b", exit_code=2).stderr
+    program = shutil.copy(get_program("floe"), tmp_path / "floe 100%")
+    commands = subprocess.check_output([program, *arguments], text=True).partition("\n\n")[2]
+    unit = (tmp_path / "Bob's $lab/hosts/a/floe.service").read_text()
+    assert f'\nExecStart="{tmp_path}/floe 100%%" node ' in unit
+    output = subprocess.check_output(["bash", "-c", 'ssh() { tar -t | grep -c node.key; echo "$1"; }\n' + commands])
+    assert sorted(output.split()) == [b"1"] * 3 + [b"root@a", b"root@b", b"root@fd00::7"]
+
+
+def test_etcd_discards_replaced_records(machines):
+    def is_early_revision_compacted() -> bool:
+        machines.run("checkpoint")
+        context = create_tls_context(machines.get_directory(0) / "credentials")
+        connection = http.client.HTTPSConnection(host, client_port, context=context)
+        connection.request("POST", "/v3/kv/range", json.dumps({"key": "AA==", "revision": "3"}))
+        return b"has been compacted" in connection.getresponse().read()
+
+    machines.initialize(1)
+    machines.start(0)
+    machines.wait_for_active_nodes(1)
+    host = machines.get_host(0)
+    client_port = next(port for port in (machines.port + 2, machines.port + 4) if is_listening((host, port)))
+    wait_until(is_early_revision_compacted, "etcd has compacted its history")
 
 
 def test_an_invited_machine_joins_and_every_port_refuses_it_once_revoked(machines, tmp_path):

@@ -46,6 +46,20 @@ def test_top_lists_the_hottest_node_first(cluster):
     assert re.findall(r"TASKS\n +(\d+) ", output) == ["2", "2"]
 
 
+def test_control_characters_in_names_and_paths_stay_text(cluster, tmp_path):
+    name, escaped_name = 'é"\x1b[2J\nSAFE', 'é"\\x1b[2J\\nSAFE'
+    (tmp_path / name).write_text("bytes")
+    cluster.create(1)
+    results = [
+        cluster.run("import", name, tmp_path / name),
+        cluster.run("export", name, tmp_path / name),
+        cluster.run("status"),
+    ]
+    assert all(escaped_name in result.stdout and "\x1b" not in result.stdout for result in results)
+    assert "\x1b" not in cluster.run("import", name, tmp_path / name, exit_code=1).stderr
+    assert [region["name"] for region in cluster.get_status()["regions"]] == [name]
+
+
 def test_a_node_notifies_systemd_and_serves_the_metrics_that_the_alert_rules_use(tmp_path):
     with Machines() as machines, MockApcupsd() as ups, socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as systemd:
         systemd.bind(str(tmp_path / "notify"))

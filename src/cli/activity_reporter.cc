@@ -2,6 +2,7 @@
 
 #include "base/units.h"
 #include "cli/progress.h"
+#include "cli/protection.h"
 #include "cli/status_command.h"
 
 namespace floe::cli {
@@ -9,7 +10,11 @@ namespace {
 
 /// Returns a suffix for the progress line, which is empty for a healthy cluster.
 std::string describe_conditions(const wire::StatusReplyT& status) {
-  std::string text = status.state == wire::ClusterState::kFrozen ? "; the cluster is frozen until `floe thaw`" : "";
+  std::string text;
+  if (status.state == wire::ClusterState::kFrozen) {
+    text = get_power_summary(status).is_power_freeze ? "; the cluster is frozen until the outage ends"
+                                                     : "; the cluster is frozen until `floe thaw`";
+  }
   if (const std::vector<NodeId> nodes = select_nodes(status, wire::NodeState::kUnreachable); !nodes.empty()) {
     text += fmt::format("; node {} is unreachable, see `floe status`", format_node_list(nodes));
   }

@@ -23,6 +23,8 @@ class ActivityReporter {
   void report_progress();
 
  private:
+  /// Ends before the first progress line.
+  static constexpr Duration kFirstStatusDelay = 700ms;
   static constexpr Duration kStatusInterval = 2s;
 
   void update_conditions();
@@ -30,7 +32,7 @@ class ActivityReporter {
   std::string activity_;
   std::function<StatusFuture()> request_status_;
   TimePoint start_time_ = get_time();
-  TimePoint next_status_time_ = start_time_ + kStatusInterval;
+  TimePoint next_status_time_ = start_time_ + kFirstStatusDelay;
   StatusFuture pending_status_;
   std::string conditions_;
 };

@@ -1,11 +1,7 @@
 #include "cli/command_line.h"
 
-#include <CLI/CLI.hpp>
-#include <algorithm>
-#include <map>
-#include <span>
-
 #include "base/units.h"
+#include "cli/command_parser.h"
 #include "cli/cut_commands.h"
 #include "cli/demo_command.h"
 #include "cli/detach_command.h"
@@ -13,6 +9,7 @@
 #include "cli/installation_commands.h"
 #include "cli/job_commands.h"
 #include "cli/lifecycle_commands.h"
+#include "cli/machine_deployment.h"
 #include "cli/node_command.h"
 #include "cli/status_command.h"
 #include "cli/top_command.h"
@@ -24,21 +21,6 @@ namespace floe::cli {
 namespace {
 
 constexpr uint64_t kMaxTaskCount = 1 << 20;
-constexpr std::array kCommandsWithoutCluster = {"node", "demo", "init", "doctor", "wait-safe"};
-
-/// Adds an option or a positional argument whose text `parse` converts to a Result for `destination`.
-template <typename T, typename Parser>
-CLI::Option* add_parsed(CLI::App* command, const std::string& name, const std::string& type_name, T& destination,
-                        Parser parse, const std::string& description) {
-  const auto assign = [name, &destination, parse](const std::string& text) {
-    auto value = parse(text);
-    if (!value) {
-      throw CLI::ValidationError(name, value.error().message);
-    }
-    destination = static_cast<T>(*std::move(value));
-  };
-  return command->add_option_function<std::string>(name, assign, description)->type_name(type_name);
-}
 
 auto make_count_parser(uint64_t maximum) {
   return [maximum](std::string_view text) { return parse_integer(text, 1, maximum); };
@@ -85,15 +67,9 @@ std::vector<CLI::Option*> add_creation_options(CLI::App* command, NodeConfigurat
 }
 
 /// The grammar of `floe`, and the values that it parses.
-class CommandLine {
+class CommandLine : public CommandParser {
  public:
   CommandLine() {
-    app_.set_version_flag("--version", "floe " FLOE_VERSION);
-    app_.footer(
-        "Sizes, rates and durations carry units: 64MiB, 150MB/s, 500ms, 4m. A node list is 3, 3,7 or 10-39.\n"
-        "Exit codes: 0 success, 1 failure, 2 usage error, 3 outcome unknown.");
-    app_.require_subcommand(0, 1);
-    add_common_options(&app_);
     add_up_command();
     add_process_commands();
     add_job_commands();
@@ -102,80 +78,10 @@ class CommandLine {
     add_installation_commands();
   }
 
-  bool is_json() const { return is_json_; }
-
-  Report run(int argument_count, char** arguments) {
-    try {
-      parse(argument_count, arguments);
-    } catch (const CLI::CallForVersion& version) {
-      return {.text = fmt::format("{}\n", version.what()), .json = {{"version", FLOE_VERSION}}};
-    } catch (const CLI::Success&) {
-      return {.text = app_.help(), .json = {{"help", app_.help()}}};
-    } catch (const CLI::ParseError& error) {
-      return make_error_report(ExitCode::kUsageError, fmt::format("{}; see --help", error.what()));
-    }
-    Result<Report> report = handlers_.at(app_.get_subcommands().front())();
-    return report ? *std::move(report) : make_error_report(ExitCode::kFailure, report.error().message);
-  }
-
  private:
-  using Handler = std::function<Result<Report>()>;
-
-  void parse(int argument_count, char** arguments) {
-    // What follows `--` in `floe run` is the job's, and must not be parsed as options or lists.
-    const std::span<char*> all(arguments, argument_count);
-    const auto separator = std::ranges::find(all, std::string_view("--"));
-    const auto is_given = [&](std::string_view word) { return std::find(all.begin(), separator, word) != separator; };
-    is_json_ = is_given("--json");  // Also for the report of a usage error.
-    if (is_given("run") && separator != all.end()) {
-      run_.request.arguments.assign(separator + 1, all.end());
-      argument_count = static_cast<int>(separator - all.begin());
-    }
-    app_.parse(argument_count, arguments);
-    if (app_.get_subcommands().empty()) {
-      throw CLI::RequiredError("A command");
-    }
-    if (app_.got_subcommand("run") && run_.request.arguments.empty()) {
-      throw CLI::RequiredError("-- PROGRAM");
-    }
-    if (const char* directory = std::getenv("FLOE_CLUSTER"); !cluster_path_ && directory != nullptr) {
-      cluster_path_ = directory;
-    }
-    if (!cluster_path_ && ::access((Path(kMachineDirectory) / "node.toml").c_str(), F_OK) == 0) {
-      cluster_path_ = kMachineDirectory;
-    }
-    const auto is_command = [this](const char* name) { return app_.got_subcommand(name); };
-    if (cluster_path_.value_or("").empty() && std::ranges::none_of(kCommandsWithoutCluster, is_command)) {
-      throw CLI::RequiredError("--cluster DIR or $FLOE_CLUSTER");
-    }
-  }
-
-  void add_common_options(CLI::App* command) {
-    command->add_option("--cluster", cluster_path_, "The cluster's directory (default: $FLOE_CLUSTER)")
-        ->type_name("DIR");
-    command->add_flag("--json")->description("Print one JSON object on stdout");
-  }
-
-  CLI::App* add_command(const std::string& name, const std::string& description, Handler handler) {
-    CLI::App* command = app_.add_subcommand(name, description);
-    add_common_options(command);
-    handlers_[command] = std::move(handler);
-    return command;
-  }
-
-  /// Adds a command that needs an existing cluster.
-  CLI::App* add_cluster_command(const std::string& name, const std::string& description,
-                                std::function<Result<Report>(const ClusterDirectory&)> handler) {
-    return add_command(name, description, [this, handler = std::move(handler)]() -> Result<Report> {
-      const Result<ClusterDirectory> cluster = ClusterDirectory::open(*cluster_path_);
-      FLOE_RETURN_IF_ERROR(cluster);
-      return handler(*cluster);
-    });
-  }
-
   void add_up_command() {
-    CLI::App* up = add_command("up", "Create a local cluster, power it on again, or start some of its nodes",
-                               [this] { return bring_cluster_up(*cluster_path_, up_); });
+    CLI::App* up = add_path_command("up", "Create a local cluster, power it on again, or start some of its nodes",
+                                    [this] { return bring_cluster_up(*get_cluster_path(), up_); });
     NodeConfiguration& configuration = up_.configuration;
     NodeOptions& node = configuration.node;
     CLI::Option* nodes = add_parsed(up, "--nodes", "N", up_.node_count, make_count_parser(to_index(NodeId::kLast) + 1),
@@ -210,13 +116,13 @@ class CommandLine {
     add_cluster_command("status", "Show the state of the cluster", show_status);
     CLI::App* top = add_cluster_command(
         "top", "Show the state live, with the hottest nodes first",
-        [this](const auto& cluster) { return is_json_ ? show_status(cluster) : show_top(cluster, top_); });
+        [this](const auto& cluster) { return is_json() ? show_status(cluster) : show_top(cluster, top_); });
     add_parsed(top, "--interval", "TIME", top_.interval, parse_duration, "The time between frames (default: 1s)");
     add_parsed(top, "--count", "N", top_.frame_count, make_count_parser(UINT64_MAX),
                "Exit after N frames (default: never on a terminal, else 1)");
 
     CLI::App* wait_safe = add_command("wait-safe", "Exit 0 once this machine may be powered off",
-                                      [this] { return wait_until_safe(cluster_path_, wait_safe_); });
+                                      [this] { return wait_until_safe(get_cluster_path(), wait_safe_); });
     add_parsed(wait_safe, "--timeout", "TIME", wait_safe_.timeout, parse_duration,
                "Exit 1 after this (default: never)");
     wait_safe->add_flag("--halt", wait_safe_.will_halt, "The machine then halts: no automatic thaw until it is back");
@@ -243,7 +149,8 @@ class CommandLine {
   void add_job_commands() {
     CLI::App* run = add_cluster_command("run", "Start `-- PROGRAM ARGS...` as a job and stream its output",
                                         [this](const auto& cluster) {
-                                          run_.is_json = is_json_;
+                                          run_.is_json = is_json();
+                                          run_.request.arguments = get_program_arguments();
                                           return run_job(cluster, run_);
                                         });
     run->add_option("--name", run_.request.name, "The job's name")->type_name("JOB")->required();
@@ -271,7 +178,7 @@ class CommandLine {
              add_cluster_command("wait", "Wait for a job; exit 0 if it is done",
                                  [this](const auto& cluster) { return wait_for_job(cluster, name_); }),
              add_cluster_command("logs", "Print the output of a job",
-                                 [this](const auto& cluster) { return print_job_output(cluster, name_, is_json_); }),
+                                 [this](const auto& cluster) { return print_job_output(cluster, name_, is_json()); }),
              add_cluster_command("cancel", "Stop a job", make_control_handler(wire::JobAction::kCancel)),
              add_cluster_command("pause", "Stop a job at a step boundary",
                                  make_control_handler(wire::JobAction::kPause)),
@@ -334,15 +241,15 @@ class CommandLine {
     init->add_option("--out", init_.output_directory, "The new cluster's directory")->type_name("DIR")->required();
     add_parsed(init, "--port", "PORT", init_.port, make_count_parser(kMaxNodePort),
                "The first of each node's 6 ports (default: 7400)");
-    init->add_option("--user", init_.user, "The account that runs the nodes and the jobs (default: floe)")
-        ->type_name("NAME");
+    add_parsed(init, "--user", "NAME", init_.user, parse_account_name,
+               "The account that runs the nodes and the jobs (default: floe)");
     add_creation_options(init, init_.configuration);
     add_parsed(init, "--disk-size", "SIZE", init_.configuration.node.disk_size, parse_capacity,
                "Disk space limit of each node");
     add_parsed(init, "--disk-rate", "RATE", init_.configuration.disk_rate, parse_rate, "Disk rate limit of each node");
 
     add_command("doctor", "Check this machine, and say how to fix what is wrong",
-                [this] { return check_machine(file_, cluster_path_); })
+                [this] { return check_machine(file_, get_cluster_path()); })
         ->add_option("--config", file_, "The node's TOML file (default: that of the cluster)")
         ->type_name("FILE");
 
@@ -361,11 +268,6 @@ class CommandLine {
         ->required();
   }
 
-  CLI::App app_{"Floe: shared virtual memory that freezes to disk before a UPS dies", "floe"};
-  std::map<const CLI::App*, Handler> handlers_;
-
-  std::optional<std::string> cluster_path_;
-  bool is_json_ = false;
   bool accepts_program_ = false;
   bool is_forced_ = false;
   std::string name_;  ///< Of a job or a region.
@@ -389,12 +291,7 @@ class CommandLine {
 
 ExitCode run_command_line(int argument_count, char** arguments) {
   CommandLine command_line;
-  Report report;
-  try {
-    report = command_line.run(argument_count, arguments);
-  } catch (const std::system_error& error) {  // From std::filesystem or std::thread.
-    report = make_error_report(ExitCode::kFailure, error.what());
-  }
+  Report report = command_line.run_command(argument_count, arguments);
   return print_report(std::move(report), command_line.is_json());
 }
 

@@ -40,7 +40,7 @@ Finding check_kernel() {
   ::uname(&system);
   if (const Result<FileDescriptor> userfault = ipc::open_userfault(); !userfault) {
     return {"kernel", Severity::kError, userfault.error().message,
-            "install a newer kernel (Debian 12: from bookworm-backports); in a container, permit the userfaultfd call"};
+            "install a newer kernel (Debian 12: linux-image-6.12-amd64); in a container, permit the userfaultfd call"};
   }
   return {"kernel", Severity::kOk, fmt::format("Linux {} has every userfaultfd feature needed", &system.release[0])};
 }
@@ -157,7 +157,9 @@ Finding check_logind() {
   EventLoop loop;
   const auto inhibitor = LogindInhibitor::open(loop, [](bool /*is_suspending*/) -> Future<> { return Ok{}; });
   if (!inhibitor) {
-    return {"logind", Severity::kWarning, inhibitor.error().message, "run `floe detach` before each suspend"};
+    return {"logind", Severity::kWarning, inhibitor.error().message,
+            "install polkitd, without which logind refuses every account but root, or run `floe detach` before each "
+            "suspend"};
   }
   const Duration delay = (*inhibitor)->get_delay();
   const std::string detail = fmt::format("a suspend waits {:g} s, which bounds the dirty limit", to_seconds(delay));

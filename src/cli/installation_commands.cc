@@ -1,13 +1,11 @@
 #include "cli/installation_commands.h"
 
-#include <absl/strings/str_replace.h>
-
 #include "base/units.h"
 #include "cli/cluster_client.h"
 #include "cli/detach_command.h"
 #include "cli/host_file.h"
 #include "cli/loopback_range.h"
-#include "cli/service_unit.h"
+#include "cli/machine_deployment.h"
 #include "cli/status_command.h"
 #include "linux/credentials.h"
 #include "linux/revocation_list.h"
@@ -122,8 +120,7 @@ Result<Report> initialize_cluster(const InitOptions& options) {
   const ClusterDirectory cluster(options.output_directory);
   FLOE_RETURN_IF_ERROR(cluster.begin_creation(defaults));
   FLOE_RETURN_IF_ERROR(write_seeds(cluster.get_seeds_path(), seeds));
-  const std::string unit = absl::StrReplaceAll(
-      kServiceUnit, {{"User=floe", "User=" + options.user}, {"/usr/bin/floe", get_executable_path().native()}});
+  const std::string unit = format_service_unit(options.user, get_executable_path());
   Report report{.json = {{"cluster", cluster.get_path()}, {"nodes", Json::array()}}};
   for (const auto& [node, address] : seeds) {
     show_progress(fmt::format("issuing credentials: {} of {} nodes", node, seeds.size()));
@@ -143,14 +140,10 @@ Result<Report> initialize_cluster(const InitOptions& options) {
   FLOE_RETURN_IF_ERROR(cluster.commit_creation());
   report.text = fmt::format(
       "wrote the configuration of {0} to {1}{2}\n"
-      "keep this directory private: its authority/ signs the credentials of new machines\n\n"
-      "  cd {1}/hosts && for host in *; do\n"
-      "    rsync -a --chown={3}: \"$host/\" \"root@$host:{4}/\" &&\n"
-      "    ssh \"root@$host\" 'cp {4}/floe.service /etc/systemd/system/ && systemctl enable --now floe'\n"
-      "  done\n",
+      "keep this directory private: its authority/ signs the credentials of new machines\n\n{3}",
       format_count(hosts->size(), "machine"), cluster.get_path().native(),
-      defaults.node.ups_urls.empty() ? "\nwithout --ups, nothing freezes the cluster in an outage" : "", options.user,
-      kMachineDirectory);
+      defaults.node.ups_urls.empty() ? "\nwithout --ups, nothing freezes the cluster in an outage" : "",
+      format_deployment_commands(cluster.get_path() / "hosts", options.user, unit));
   return report;
 }
 

@@ -1,11 +1,13 @@
 #include "cli/progress.h"
 
+#include <absl/strings/str_split.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <iostream>
 #include <string>
 
+#include "cli/printable_text.h"
 #include "cli/waiting.h"
 
 namespace floe::cli {
@@ -32,7 +34,7 @@ void show_progress(std::string_view text) {
     print_message(text);
     return;
   }
-  std::cerr << fmt::format("\r{}\x1b[K", text.substr(0, terminal.ws_col - 1));
+  std::cerr << fmt::format("\r{}\x1b[K", make_printable(text).substr(0, terminal.ws_col - 1));
   is_line_shown = true;
   last_output_time = get_time();
 }
@@ -45,7 +47,9 @@ void clear_progress() {
 
 void print_message(std::string_view text) {
   clear_progress();
-  std::cerr << fmt::format("{}\n", text);
+  for (const std::string& line : std::vector<std::string>(absl::StrSplit(std::string(text), '\n'))) {
+    std::cerr << make_printable(line) + "\n";
+  }
   last_output_time = get_time();
 }
 

@@ -1,6 +1,7 @@
 #include "cli/protection.h"
 
 #include "base/units.h"
+#include "cli/printable_text.h"
 #include "cli/status_command.h"
 #include "power/power_summary.h"
 
@@ -73,9 +74,10 @@ std::string describe_risk(const wire::StatusReplyT& status) {
 std::string format_protection(const wire::StatusReplyT& status) {
   std::string text = format_summary(status);
   for (const auto& ups : get_power_summary(status).ups) {
-    text += fmt::format("UPS {}: {}, power for {:.0f} s\n", ups->url,
-                        ups->is_silent ? "silent" : fmt::format("{} ({})", get_source_name(*ups), ups->status),
-                        ups->remaining_seconds);
+    text += fmt::format(
+        "UPS {}: {}, power for {:.0f} s\n", ups->url,
+        ups->is_silent ? "silent" : fmt::format("{} ({})", get_source_name(*ups), make_printable(ups->status)),
+        ups->remaining_seconds);
   }
   return text;
 }

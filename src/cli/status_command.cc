@@ -7,6 +7,7 @@
 #include "base/pages.h"
 #include "base/units.h"
 #include "cli/cluster_client.h"
+#include "cli/printable_text.h"
 #include "cli/protection.h"
 
 namespace floe::cli {
@@ -74,7 +75,7 @@ std::string format_verdict(const wire::StatusReplyT& status) {
                      select_nodes(status, wire::NodeState::kActive).size(), format_count(status.nodes.size(), "node"),
                      status.generation,
                      status.last_cut == kNoCut ? "no cut yet" : fmt::format("last cut {}", status.last_cut),
-                     status.reason, status.reason.empty() ? "" : "\n");
+                     make_printable(status.reason), status.reason.empty() ? "" : "\n");
 }
 
 std::string format_node_table(const wire::StatusReplyT& status, size_t max_row_count, bool is_always_sorted) {
@@ -90,10 +91,10 @@ std::string format_node_table(const wire::StatusReplyT& status, size_t max_row_c
   for (const wire::NodeStatusT* node : nodes) {
     std::string role = node->id == status.leader ? "  leader" : node->is_controller ? "  controller" : "";
     role += node->battery_charge < 0 ? "" : fmt::format("  battery {:.0f}%", 100 * node->battery_charge);
-    text += fmt::format(kRow, node->id, get_name(node->state), node->address, format_size(node->dirty_bytes),
-                        format_size(node->dirty_peak_bytes), format_size(node->dirty_limit_bytes),
-                        format_size(node->owned_pages * kPageSize), format_size(node->disk_used_bytes),
-                        node->task_count, role);
+    text += fmt::format(kRow, node->id, get_name(node->state), make_printable(node->address),
+                        format_size(node->dirty_bytes), format_size(node->dirty_peak_bytes),
+                        format_size(node->dirty_limit_bytes), format_size(node->owned_pages * kPageSize),
+                        format_size(node->disk_used_bytes), node->task_count, role);
   }
   if (nodes.size() < status.nodes.size()) {
     text += fmt::format("{} more, with no more dirty bytes than these; --json lists all\n",
@@ -114,7 +115,7 @@ std::string format_overview(const wire::StatusReplyT& status) {
 
 std::string describe_job(const wire::JobSummaryT& job) {
   return fmt::format("job {} is {} at step {}{}{}", job.name, get_name(job.state), job.step_index,
-                     job.reason.empty() ? "" : ": ", job.reason);
+                     job.reason.empty() ? "" : ": ", make_printable(job.reason));
 }
 
 Json convert_to_json(const wire::JobSummaryT& job) {
@@ -151,7 +152,7 @@ Result<Report> show_status(const ClusterDirectory& cluster) {
   FLOE_RETURN_IF_ERROR(status);
   std::string text = format_overview(*status);
   for (const auto& region : status->regions) {
-    text += fmt::format("region {} has {}\n", region->name, format_size(region->size));
+    text += fmt::format("region {} has {}\n", make_printable(region->name), format_size(region->size));
   }
   return Report{.text = text + "\n" + format_node_table(*status, kMaxNodeRowCount, false),
                 .json = convert_to_json(*status)};

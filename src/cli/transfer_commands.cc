@@ -10,6 +10,7 @@
 #include "base/units.h"
 #include "cli/cluster_client.h"
 #include "cli/output_file.h"
+#include "cli/printable_text.h"
 #include "wire/transfer_limit.h"
 
 namespace floe::cli {
@@ -112,8 +113,8 @@ Result<Report> import_region(const ClusterDirectory& cluster, const std::string&
     client.disconnect();
     return delete_partial_region(cluster, name, written.error());
   }
-  return report_transfer(fmt::format("imported {} into region {}\n", format_size(region->size), name), name, path,
-                         region->size);
+  return report_transfer(fmt::format("imported {} into region {}\n", format_size(region->size), make_printable(name)),
+                         name, path, region->size);
 }
 
 Result<Report> export_region(const ClusterDirectory& cluster, const std::string& name, const Path& path, CutId cut) {
@@ -137,8 +138,8 @@ Result<Report> export_region(const ClusterDirectory& cluster, const std::string&
   };
   FLOE_RETURN_IF_ERROR(transfer_blocks<Block>("exporting", image->size, start, finish));
   FLOE_RETURN_IF_ERROR(file->commit());
-  const std::string text =
-      fmt::format("exported {} of region {} to {}\n", format_size(image->size), name, path.native());
+  const std::string text = fmt::format("exported {} of region {} to {}\n", format_size(image->size),
+                                       make_printable(name), make_printable(path.native()));
   return report_transfer(file->is_standard_output() ? "" : text, name, path, image->size);
 }
 

@@ -33,7 +33,7 @@ void SystemPowerSupply::set_suspend_handler(SuspendHandler handler) {
   }
   Result<std::unique_ptr<LogindInhibitor>> inhibitor = LogindInhibitor::open(loop_, std::move(handler));
   if (!inhibitor) {
-    spdlog::warn("the node will not detach before a suspend: {}", inhibitor.error().message);
+    spdlog::warn("the node will not detach before a suspend: {}; see `floe doctor`", inhibitor.error().message);
     return;
   }
   inhibitor_ = *std::move(inhibitor);

@@ -106,9 +106,9 @@ class MockApcupsd(socketserver.ThreadingTCPServer):
 
     daemon_threads = True
 
-    def __init__(self) -> None:
-        super().__init__(("127.0.0.1", 0), socketserver.BaseRequestHandler)
-        self.url = f"apcupsd://127.0.0.1:{self.server_address[1]}"
+    def __init__(self, host: str = "127.0.0.1") -> None:
+        super().__init__((host, 0), socketserver.BaseRequestHandler)
+        self.url = f"apcupsd://{host}:{self.server_address[1]}"
         self.variables = {"STATUS": "ONLINE ", "BCHARGE": "100.0 Percent", "TIMELEFT": "3.0 Minutes"}
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
