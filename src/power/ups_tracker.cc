@@ -26,7 +26,7 @@ void UpsTracker::record_reading(TimePoint now, const Result<UpsReading>& reading
     is_recovering_ = false;
     reserve_ = reading_.runtime || reading_.charge ? deadline_ : reserve_;
   }
-  if (!is_recovering_) {
+  if (!is_recovering_ || !full_runtime_) {
     full_runtime_ = std::max(full_runtime_, reading_.runtime);
   }
 }

@@ -41,7 +41,7 @@ class UpsTracker {
   bool is_recovering_ = false;
   TimePoint source_change_time_;
   Duration reserve_;  ///< At `source_change_time_`.
-  /// The highest runtime outside an outage and its recovery.
+  /// The highest runtime outside an outage and its recovery, or the first one if the tracker began during them.
   std::optional<Duration> full_runtime_;
 };
 

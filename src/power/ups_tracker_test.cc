@@ -36,6 +36,12 @@ TEST_F(UpsTrackerTest, CountsFromTheLastReadingOnMainsWhileTheRuntimeNeverChange
   EXPECT_EQ(poll(1s, UpsReading{.source = Source::kBattery, .runtime = 1h}).remaining_seconds, 208);
 }
 
+TEST_F(UpsTrackerTest, RecoversFromAnOutageThatBeganBeforeItsFirstReading) {
+  poll(1s, UpsReading{.source = Source::kBattery, .runtime = 60s});
+  EXPECT_FALSE(poll(10s, UpsReading{.source = Source::kMains, .runtime = 20s}).is_recovered);
+  EXPECT_TRUE(poll(1s, UpsReading{.source = Source::kMains, .runtime = 70s}).is_recovered);
+}
+
 TEST_F(UpsTrackerTest, SilenceAndAnUnknownSourceDoNotEndAnOutage) {
   poll(1s, UpsReading{.source = Source::kMains});
   poll(10s, UpsReading{.source = Source::kBattery});
