@@ -56,7 +56,9 @@ void GenerationLeader::prepare_heartbeat(wire::HeartbeatT& heartbeat) {
 
 void GenerationLeader::serve_requests() {
   messenger_.serve<wire::CutRequestT>([this](NodeId /*sender*/, auto request) {
-    if (request.kind == wire::CutKind::kFreeze && !request.is_alarm && context_.get_record().is_power_freeze) {
+    // The mark of an outage outlasts its thaw for a moment, so an alarm that starts a new freeze must clear it too.
+    const bool joins_freeze = request.is_alarm && (cuts_.is_freezing() || stops_.is_frozen());
+    if (request.kind == wire::CutKind::kFreeze && !joins_freeze && context_.get_record().is_power_freeze) {
       set_power_freeze(context_.writer, false).detach();  // The freeze is now the operator's to end.
     }
     return cuts_.save_cut(request);

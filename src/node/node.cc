@@ -60,7 +60,10 @@ class Node::Components : public AsyncScope {
     co_return Ok{};
   }
 
-  Future<> prepare_exit() { return floe::prepare_exit(*this, options_, environment_.clock, replica_, leader_client_); }
+  Future<> prepare_exit() {
+    safety_.record_halt();
+    return floe::prepare_exit(*this, options_, environment_.clock, replica_, leader_client_);
+  }
 
   Future<> wait_for_rejoin() { return rejoin_.get_future(); }
 

@@ -13,6 +13,8 @@ class SafetyService : public AsyncScope {
   SafetyService(Clock& clock, wire::ClientDispatcher& clients, const NodeOptions& options, Replica& replica);
 
   void handle_record_change();
+  /// The process is about to exit, so no automatic thaw may follow.
+  void record_halt() { is_halting_ = true; }
   void handle_heartbeat(const wire::HeartbeatT& heartbeat) { published_version_ = heartbeat.record_version; }
   void add_to_report(wire::PowerReportT& report) const;
 
