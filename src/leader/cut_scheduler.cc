@@ -251,9 +251,14 @@ Future<wire::LeaseExportReplyT> CutScheduler::lease_export(NodeId node, wire::Le
 }
 
 Future<> CutScheduler::wait_for_freeze_to_end() {
-  while (is_freezing_) {
-    co_await freeze_ended_.wait();
-  }
+  do {
+    while (is_freezing_) {
+      co_await freeze_ended_.wait();
+    }
+    if (stops_.is_frozen()) {
+      co_await context_.writer.wait_for_queued_updates();  // The commit of a freeze may outlast its deadline.
+    }
+  } while (is_freezing_);
   co_return Ok{};
 }
 
