@@ -1,17 +1,11 @@
 #include "sim/checked_cluster.h"
 
-#include "base/probe.h"
-#include "coherence/extents.h"
 #include "control/participant.h"
 
 namespace floe::sim {
 
 CheckedCluster::CheckedCluster(const ClusterOptions& options)
-    : SimulatedCluster(options),
-      memory_(get_world()),
-      cuts_(get_world(), memory_),
-      capture_count_(get_probe_counts().at("control.capture")),
-      seen_capture_count_(capture_count_) {
+    : SimulatedCluster(options), memory_(get_world()), cuts_(get_world(), memory_), ownership_(*this) {
   memory_.set_store_observer([this](NodeId node, Generation generation, bool is_plain) {
     detect_capture(node);  // A cluster of one node captures, resumes and stores in one event.
     cuts_.check_store(node, generation, is_plain);
@@ -34,34 +28,18 @@ bool CheckedCluster::is_serving(NodeId node) {
          participant->get_generation() == get_record().generation;
 }
 
-void CheckedCluster::check_single_ownership() {
-  std::vector<std::tuple<PageIndex, PageIndex, NodeId>> extents;
-  for (const NodeId node : list_participants(get_record())) {
-    // A reassignment copies ownership before it erases it, while every node is stopped.
-    if (is_serving(node) &&
-        find_participant(node)->get_directive().stop_level < static_cast<uint8_t>(StopLevel::kAllStopped)) {
-      for (const auto& extent : find_participant(node)->get_space().get_reassignment().list_owned_extents()) {
-        extents.emplace_back(extent.first_page(), get_run(extent).end(), node);
-      }
-    }
-  }
-  std::ranges::sort(extents);
-  for (size_t index = 1; index < extents.size(); ++index) {
-    const auto [first, end, node] = extents[index];
-    const auto [previous_first, previous_end, previous_node] = extents[index - 1];
-    FLOE_CHECK(first >= previous_end, "nodes {} and {} both own page {}", previous_node, node, first);
-  }
-}
-
 void CheckedCluster::observe_events(NodeId node) {
   get_machine(node).clock.set_event_observer([this, node, allowed_count = uint64_t{0}]() mutable {
     detect_capture(node);
+    if (ownership_gains_.take_change()) {
+      ownership_.check_node(node);
+    }
     check_dirty_bound(node, allowed_count);
   });
 }
 
 void CheckedCluster::detect_capture(NodeId node) {
-  if (std::exchange(seen_capture_count_, capture_count_) == capture_count_) {
+  if (!captures_.take_change()) {
     return;
   }
   if (const Participant* participant = find_participant(node)) {

@@ -1,13 +1,15 @@
 #pragma once
 
+#include "base/probe.h"
 #include "sim/cut_oracle.h"
 #include "sim/memory_oracle.h"
+#include "sim/ownership_checker.h"
 #include "sim/simulated_cluster.h"
 
 namespace floe::sim {
 
-/// A SimulatedCluster under both oracles. After every event on a machine it also checks the dirty bound: a node has
-/// no more dirty pages than its limit or, where the limit has fallen, than it had before.
+/// A SimulatedCluster under both oracles. After every event on a machine it also checks single ownership and the dirty
+/// bound: a node has no more dirty pages than its limit or, where the limit has fallen, than it had before.
 class CheckedCluster : public SimulatedCluster {
  public:
   explicit CheckedCluster(const ClusterOptions& options);
@@ -21,10 +23,19 @@ class CheckedCluster : public SimulatedCluster {
   NodeId add_checked_node();
   /// Whether the node can be attached to, in the newest generation.
   bool is_serving(NodeId node);
-  /// Aborts if the owner tables of two running nodes of the newest generation share a page.
-  void check_single_ownership();
 
  private:
+  class ProbeWatcher {
+   public:
+    explicit ProbeWatcher(std::string_view name) : count_(get_probe_counts().at(name)), seen_count_(count_) {}
+    /// Whether the probe has run since the last call.
+    bool take_change() { return std::exchange(seen_count_, count_) != count_; }
+
+   private:
+    const uint64_t& count_;
+    uint64_t seen_count_;
+  };
+
   void observe_events(NodeId node);
   void detect_capture(NodeId node);
   /// `allowed_count` is the bound that the previous event left.
@@ -32,8 +43,9 @@ class CheckedCluster : public SimulatedCluster {
 
   MemoryOracle memory_;
   CutOracle cuts_;
-  const uint64_t& capture_count_;
-  uint64_t seen_capture_count_;
+  OwnershipChecker ownership_;
+  ProbeWatcher captures_{"control.capture"};
+  ProbeWatcher ownership_gains_{"coherence.ownership_taken"};
 };
 
 }  // namespace floe::sim

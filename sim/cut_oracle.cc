@@ -40,11 +40,23 @@ void CutOracle::handle_commit(ClusterRecord record) {
     if (record.mode == wire::Mode::kFrozen) {
       frozen_generation_ = live_generation_;
     } else if (std::exchange(frozen_generation_, kAnyGeneration) == live_generation_) {
-      FLOE_CHECK(open_thaw_count_ > 0 || record_.base_cut > last_reported_cut_, "cut {} was thawed with no request",
-                 record_.base_cut);
+      check_thaw();
     }
   }
+  if (record.is_power_freeze && !record_.is_power_freeze) {
+    power_freeze_time_ = world_.scheduler.now();
+  }
   record_ = std::move(record);
+}
+
+void CutOracle::check_thaw() const {
+  // A freeze that was never reported may be lost with its ensemble.
+  if (open_thaw_count_ > 0 || (record_.base_cut > last_reported_cut_ && !record_.is_power_freeze)) {
+    return;
+  }
+  FLOE_CHECK(record_.is_power_freeze, "cut {} was thawed with no request", record_.base_cut);
+  FLOE_CHECK(!world_.ups.has_been_on_battery_since(power_freeze_time_), "cut {} was thawed during its outage",
+             record_.base_cut);
 }
 
 void CutOracle::add_cut(const wire::StoredCutT& stored) {
@@ -69,8 +81,15 @@ void CutOracle::check_restore(const ClusterRecord& record) {
              "cut {} is restored, but cut {} had completed", cut, last_reported_cut_);
   FLOE_CHECK(cut == kNoCut || !failed_cuts_.contains(cut), "cut {} is restored, but it was reported as failed", cut);
   cuts_.erase(cuts_.upper_bound(get_last_cut(record)), cuts_.end());
-  is_loss_allowed_ =
-      is_loss_allowed_ || !open_restores_.empty() || live_generation_ == kAnyGeneration || !is_mapped(live_generation_);
+  if (safely_halted_generation_ == live_generation_ && live_generation_ != kAnyGeneration && open_restores_.empty()) {
+    const Instant& saved = get_cut_instant(cut);
+    const Instant last = memory_.get_instant(live_generation_);
+    FLOE_CHECK(saved.generation == live_generation_ ? saved.version == last.version
+                                                    : saved.last_plain_store == last.last_plain_store,
+               "every machine was safe to halt, but cut {} lacks a store", cut);
+  }
+  is_loss_allowed_ = is_loss_allowed_ || !open_restores_.empty() || live_generation_ == kAnyGeneration ||
+                     !has_surviving_memory(record);
   if (is_loss_allowed_) {
     return;
   }
@@ -98,6 +117,11 @@ void CutOracle::check_cut_reply(wire::CutKind kind, const Instant& start, const 
   last_reported_cut_ = std::max(last_reported_cut_, reply.cut);
 }
 
+void CutOracle::begin_thaw() {
+  ++open_thaw_count_;
+  are_halts_safe_ = false;
+}
+
 void CutOracle::record_recovery() {
   open_restores_.clear();
   open_thaw_count_ = 0;
@@ -111,9 +135,11 @@ void CutOracle::check_store(NodeId node, Generation generation, bool is_plain) c
              generation);
 }
 
-bool CutOracle::is_mapped(Generation generation) const {
-  return std::ranges::any_of(world_.get_node_ids(), [&](NodeId node) {
-    return world_.get_machine(node).mapping.get_generation() == generation;
+// A silent node that has memory looks to the others like one that a power cut has destroyed.
+bool CutOracle::has_surviving_memory(const ClusterRecord& record) const {
+  return std::ranges::any_of(record.members, [&](const auto& member) {
+    return (member->process_id != 0 || !has_lost_node_) &&
+           world_.get_machine(member->id).mapping.get_generation() == live_generation_;
   });
 }
 

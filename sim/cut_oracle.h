@@ -12,6 +12,8 @@ namespace floe::sim {
 /// Holds each cluster record that etcd commits against what the operator did and was told. It aborts if:
 ///  - a cut lacks a store that preceded its request, or is both committed and reported as failed;
 ///  - a store takes effect between a freeze's cut and its thaw, or a reported freeze ends with no thaw;
+///  - the cluster thaws by itself, although the freeze is the operator's or its outage continues;
+///  - a restore discards a store, although every node said that its machine could halt;
 ///  - a restore chooses a cut older than the last one reported completed, unless the operator named it;
 ///  - a rollback that neither the operator nor a total loss of memory caused discards a plain client's store;
 ///  - such a rollback happens although no node was lost.
@@ -39,11 +41,16 @@ class CutOracle {
   /// A request may take effect from its `begin` until its `end`, which is not called if its outcome is unknown.
   void begin_restore(CutId cut) { open_restores_.insert(cut); }
   void end_restore(CutId cut) { open_restores_.extract(cut); }
-  void begin_thaw() { ++open_thaw_count_; }
+  void begin_thaw();
   void end_thaw() { open_thaw_count_ -= std::min<size_t>(open_thaw_count_, 1); }
   /// A node has lost its memory, or may be silent for the node timeout.
   void record_node_loss() { has_lost_node_ = true; }
   bool has_lost_node() const { return has_lost_node_; }
+  /// Machines begin to halt, each when its node permits that. If `end_halts` follows with no thaw between them, and no
+  /// node had been lost, the next restore must have every store.
+  void begin_halts() { are_halts_safe_ = !has_lost_node_ && open_thaw_count_ == 0; }
+  /// Every machine has halted.
+  void end_halts() { safely_halted_generation_ = are_halts_safe_ ? record_.generation : safely_halted_generation_; }
   /// Every fault has ended, every request has been answered or lost, and all nodes serve.
   void record_recovery();
 
@@ -56,8 +63,10 @@ class CutOracle {
 
   void add_cut(const wire::StoredCutT& stored);
   void check_restore(const ClusterRecord& record);
+  void check_thaw() const;
 
-  bool is_mapped(Generation generation) const;
+  /// Whether a node that takes part in the restore that `record` begins still has memory of the live generation.
+  bool has_surviving_memory(const ClusterRecord& record) const;
 
   SimulatedWorld& world_;
   MemoryOracle& memory_;
@@ -71,12 +80,17 @@ class CutOracle {
   std::multiset<CutId> open_restores_;
   size_t open_thaw_count_ = 0;
   bool has_lost_node_ = false;
+  bool are_halts_safe_ = false;
   /// The live generation may lose the stores of plain clients.
   bool is_loss_allowed_ = false;
   /// The generation in which no plain client may store, because it is being rolled back automatically.
   Generation rolled_back_generation_ = kAnyGeneration;
   /// The generation in which nobody may store.
   Generation frozen_generation_ = kAnyGeneration;
+  /// The generation whose every store is in its last cut.
+  Generation safely_halted_generation_ = kAnyGeneration;
+  /// When the record began to say that an outage caused the freeze.
+  TimePoint power_freeze_time_;
 };
 
 }  // namespace floe::sim

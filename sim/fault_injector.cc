@@ -228,8 +228,9 @@ void FaultInjector::change_disk(NodeId node, Function<void(DiskOptions&)> change
 }
 
 void FaultInjector::replace_disk(NodeId node) {
-  if (get_redundancy(*cluster_.get_record().placement) == 0) {
-    return;  // A leader that was cut off has dropped every other holder.
+  const wire::PlacementMapT& placement = *cluster_.get_record().placement;
+  if (placement.members == std::vector{node}) {
+    return;  // The other holders were dropped or detached, so this disk has the only copy.
   }
   if (const uint64_t choice = draw_below(random_, 3); choice == 0) {
     spdlog::info("sim: wiping the disk of node {}", node);

@@ -35,13 +35,14 @@ class FaultInjector : public AsyncScope {
   /// Remembers the disks of the expendable nodes, for a later restart with an old copy.
   void copy_disks();
 
- private:
-  /// Returns a node that has a process and no fault of its process, or none. The leader is likelier than others.
-  std::optional<NodeId> draw_node(bool must_be_expendable);
   /// Returns how long a fault that silences nodes may last.
   Duration draw_silence(bool is_long);
   /// Runs `repair` after `duration`, or at `heal`.
   void schedule_repair(Duration duration, Callback repair);
+
+ private:
+  /// Returns a node that has a process and no fault of its process, or none. The leader is likelier than others.
+  std::optional<NodeId> draw_node(bool must_be_expendable);
   void change_disk(NodeId node, Function<void(DiskOptions&)> change);
   void replace_disk(NodeId node);
 

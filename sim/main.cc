@@ -17,10 +17,29 @@
 namespace floe::sim {
 namespace {
 
-/// Probes that a schedule does not reach, each of which a scripted test requires.
-constexpr auto kScriptedProbes = std::to_array<std::string_view>(
-    {"coherence.read_of_dropped_hint_repeated", "control.checkpoint_restarted", "control.dropped_node_told",
-     "control.shutdown_freeze", "jobs.awaited_program", "jobs.output_dropped_at_host"});
+/// Probes that fewer than about 1% of the seeds reach, so that a change of the schedules could miss them. Each has a
+/// scripted test that requires it by name.
+constexpr auto kScriptedProbes = std::to_array<std::string_view>({
+    "coherence.invalidation_of_dropped_reader",
+    "coherence.read_of_dropped_hint_repeated",
+    "coherence.read_waits_for_home_request",
+    "coherence.stale_predicted_moves",
+    "control.checkpoint_restarted",
+    "control.detach_reduces_dirty_pages",
+    "control.dropped_node_told",
+    "control.reassignment_abandoned",
+    "control.reassignment_recovered",
+    "fanout.relay_bypassed",
+    "jobs.arrival_redirected",
+    "jobs.awaited_program",
+    "jobs.hand_over_awaited_assignment",
+    "jobs.output_dropped_at_host",
+    "jobs.report_redirected",
+    "jobs.retired_process_killed",
+    "power.detach_overdue",
+    "store.busy_set_skipped",
+    "store.damaged_batch_header",
+});
 
 struct Options {
   std::vector<uint64_t> seed_range{1};
@@ -32,7 +51,7 @@ struct Options {
   bool requires_probes = false;
 };
 
-/// The sum of each probe over the child processes, in the order of get_probe_counts.
+/// For each probe, in the order of get_probe_counts, the number of child processes in which it ran.
 std::span<uint64_t> map_probe_totals() {
   const size_t count = get_probe_counts().size();
   void* address = mmap(nullptr, count * sizeof(uint64_t), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
@@ -45,7 +64,7 @@ void run_seed(const Options& options, uint64_t seed, std::span<uint64_t> probe_t
   spdlog::default_logger()->set_level(options.is_verbose ? spdlog::level::debug : spdlog::level::off);
   const uint64_t trace_hash = Simulation(draw_scenario(seed, options.limits)).run();
   for (size_t index = 0; const auto& [name, count] : get_probe_counts()) {
-    std::atomic_ref(probe_totals[index++]) += count;
+    std::atomic_ref(probe_totals[index++]) += count > 0 ? 1 : 0;
   }
   if (options.checks_replay) {
     const uint64_t replay_hash = Simulation(draw_scenario(seed, options.limits)).run();
@@ -71,6 +90,7 @@ void wait_for_seed(std::map<pid_t, uint64_t>& seeds_by_process, std::set<uint64_
 /// Prints the totals, and returns whether every probe ran.
 bool report_probes(std::span<const uint64_t> probe_totals) {
   std::vector<std::string_view> unreached_probes;
+  fmt::print("{:>12} probe\n", "seeds");
   for (size_t index = 0; const auto& [name, count] : get_probe_counts()) {
     fmt::print("{:>12} {}\n", probe_totals[index], name);
     if (probe_totals[index++] == 0 && std::ranges::count(kScriptedProbes, name) == 0) {

@@ -28,6 +28,24 @@ TEST_F(MemoryExecution, GrantArrivesAfterTheRequestersStop) {
   EXPECT_EQ(load(kNode3, page), 1);
 }
 
+TEST_F(MemoryExecution, OwnerTriesToWriteDuringAStop) {
+  start_cluster();
+  store(kNode1, first_page, 1);
+  store(kNode1, first_page + 100, 1);
+  load(kNode2, first_page + 100);
+  set_sync_latency(200ms);
+  Future<wire::CutReplyT> freeze = start_cut(wire::CutKind::kFreeze);
+  ASSERT_TRUE(wait_for_probe("control.capture", options.node_count));
+  Future<uint64_t> early_write = start_store(kNode1, first_page, 2);
+  expect_completed(std::move(freeze));
+  Future<uint64_t> late_write = start_store(kNode1, first_page + 100, 2);
+  run_for(1s);
+  EXPECT_FALSE(early_write.is_ready() || late_write.is_ready());
+  wait_for(cluster_operator->thaw());
+  wait_for(std::move(early_write));
+  wait_for(std::move(late_write));
+}
+
 TEST_F(MemoryExecution, WritebackIsAcknowledgedAfterThePageLeftAndCameBack) {
   start_cluster();
   store(kNode1, first_page, 1);
@@ -78,16 +96,10 @@ TEST_F(MemoryExecution, StripeIsInFlightWhenTheSweepMarks) {
   expect_pages(kNode2, pages, 1);
 }
 
-Future<wire::StepResult> run_endless_step(SimulatedProcess& /*process*/, SimulatedTask& /*task*/,
-                                          SimulatedMachine& machine) {
-  co_await sleep_for(machine.clock, 24h);
-  co_return wire::StepResult::kDone;
-}
-
 TEST_F(MemoryExecution, GarbageFillsTheDisksDuringALongStep) {
   options.node.disk_size = 4 << 20;
   options.node.memory_limit = 128 * kPageSize;
-  step = run_endless_step;
+  step = [](auto& /*process*/, auto& /*task*/, SimulatedMachine& machine) { return sleep_through_step(machine, 24h); };
   const PageRun pages{0, 400};
   start_cluster(pages.count);
   run_job({kNode2});

@@ -63,7 +63,8 @@ class Recovery {
       return;
     }
     if (status.state == wire::ClusterState::kFrozen || status.state == wire::ClusterState::kFreezing) {
-      command_ = operator_.thaw();
+      // The freeze of an outage must end by itself.
+      command_ = cluster_.get_record().is_power_freeze ? Ok{} : operator_.thaw();
     } else if (scheduler_.now() - healthy_time_ > cluster_.get_node_options(NodeId{0}).node_timeout) {
       // A node that has no leader reports kDegraded too, and a restore would not help it.
       if (status.leader != NodeId::kNone) {

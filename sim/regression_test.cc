@@ -60,85 +60,8 @@ TEST_F(RareExecution, CommitExpiresTheCutThatARestoreHasChosen) {
   EXPECT_TRUE(cluster->run(cluster_operator->restore({.cut = old_cut})).has_error(ErrorCode::kNotFound));
   recover();
   EXPECT_EQ(load(kNode2, first_page), 1);
-}
-
-TEST_F(RareExecution, LaptopDetachesDuringASlowCheckpoint) {
-  options.node_count = 6;
-  options.node.deadline = 4min;
-  options.world.disk.bytes_per_second = 1'000'000;
-  battery_nodes = {NodeId{5}};
-  start_cluster();
-  const PageRun pages{first_page, 4000};
-  store_pages(kNode1, pages, 1);
-  Future<wire::CutReplyT> checkpoint = start_cut();
-  ASSERT_TRUE(wait_for_probe("control.capture"));
-  expect_detached(cluster_operator->detach({.nodes = battery_nodes}));
-  expect_completed(std::move(checkpoint));
-  cycle_power();
-  expect_pages(kNode1, pages, 1);
-  EXPECT_GT(get_probe_count("control.checkpoint_restarted"), 0);
-}
-
-TEST_F(RareExecution, DroppedReaderJoinsBeforeItLearnsOfItsDrop) {
-  constexpr NodeId kLaptop{5};
-  options.node_count = 6;
-  battery_nodes = {kLaptop};
-  for (Duration delay = 0ms; delay < 3s; delay += 150ms) {  // Its join races the renewal of its lease.
-    start_cluster();
-    store(kNode1, first_page, 1);
-    load(kLaptop, first_page);
-    get_fabric().isolate(kLaptop);
-    store(kNode1, first_page, 2);
-    run_for(delay);
-    get_fabric().heal();
-    recover();
-    EXPECT_EQ(load(kLaptop, first_page), 2);
-  }
-  EXPECT_GT(get_probe_counts().at("control.dropped_node_told"), 0);
-}
-
-TEST_F(RareExecution, ReadFollowsAHintToANodeThatIsThenDropped) {
-  constexpr NodeId kLaptop{5};
-  options.node_count = 6;
-  battery_nodes = {kLaptop};
-  start_cluster();
-  store(kNode1, first_page, 1);
-  store(kLaptop, first_page, 2);
-  store(kNode2, first_page, 3);
-  run_for(1s);
-  cluster->cut_power(kLaptop);
-  EXPECT_EQ(load(kNode1, first_page), 3);
-  EXPECT_EQ(get_probe_count("coherence.read_of_dropped_hint_repeated"), 1);
-}
-
-TEST_F(RareExecution, OwnerWritesAPageWhoseOnlyReaderWasDropped) {
-  constexpr NodeId kLaptop{5};
-  options.node_count = 6;
-  battery_nodes = {kLaptop};
-  start_cluster();
-  store(kNode1, first_page, 1);
-  load(kLaptop, first_page);
-  cluster->cut_power(kLaptop);
-  ASSERT_TRUE(wait_for_probe("control.reader_dropped"));
-  run_for(1s);
-  const Future<uint64_t> owner_store = start_store(kNode1, first_page, 2);
-  run_for(1s);
-  EXPECT_TRUE(owner_store.is_ready());
-}
-
-TEST_F(RareExecution, ExportRunsThroughAReaderThatIsThenDropped) {
-  constexpr NodeId kLaptop{5};
-  options.node_count = 6;
-  battery_nodes = {kLaptop};
-  start_cluster();
-  const CutId cut = expect_completed(start_cut());
-  get_fabric().block(kNode0, kLaptop);
-  cluster_operator->set_entry_node(kLaptop);
-  const Future<> result = cluster_operator->export_region(*cluster->get_record().regions.front(), cut);
-  ASSERT_TRUE(wait_for_probe("control.reader_dropped"));
-  run_for(1s);
-  get_fabric().heal();
-  EXPECT_TRUE(wait_until([&] { return result.is_ready(); }));
+  // The nodes obey the directives that follow the refusal, although the term and the generation are the same.
+  expect_completed(start_cut(wire::CutKind::kFreeze));
 }
 
 TEST_F(RareExecution, RestoresOnSeveralNodesCompeteDuringAPowerOn) {
@@ -179,52 +102,86 @@ TEST_F(RareExecution, FreezeFailsWhileTheCommitOfAnEarlierOneIsPending) {
   EXPECT_FALSE(late_store.is_ready());
 }
 
-TEST_F(RareExecution, LaptopThatMissedAFreezeTriesToWrite) {
-  constexpr NodeId kLaptop{5};
-  options.node_count = 6;
-  battery_nodes = {kLaptop};
+TEST_F(RareExecution, CheckpointIsRequestedWhileTheCommitOfAFreezeIsPending) {
   start_cluster();
-  const PageIndex page = find_page(kNode2);
-  store(kLaptop, page, 1);
-  store(kNode1, page, 2);
-  run_for(1s);
-  get_fabric().block(kNode0, kLaptop);
-  run_for(2500ms);
-  expect_completed(start_cut(wire::CutKind::kFreeze));
-  ASSERT_TRUE(cluster->get_machine(kLaptop).mapping.has_lease());
-  const Future<uint64_t> late_store = start_store(kLaptop, page, 3);
-  run_for(1s);
-  get_fabric().heal();
-  run_for(5s);
-  EXPECT_FALSE(late_store.is_ready());
-  wait_for(cluster_operator->thaw());
-  EXPECT_TRUE(wait_until([&] { return late_store.is_ready(); }));
+  Future<wire::CutReplyT> freeze =
+      cluster_operator->save_cut({.kind = wire::CutKind::kFreeze, .deadline_seconds = 0.5});
+  ASSERT_TRUE(wait_for_probe("control.commit_begun"));
+  for (const NodeId node : {kNode2, kNode3, kNode4}) {
+    cluster->pause(node);
+  }
+  Future<wire::CutReplyT> checkpoint = start_cut();
+  const wire::CutReplyT reply = wait_for(std::move(freeze));
+  EXPECT_EQ(reply.outcome, wire::CutOutcome::kUnknown);
+  for (const NodeId node : {kNode2, kNode3, kNode4}) {
+    cluster->resume(node);
+  }
+  EXPECT_EQ(expect_completed(std::move(checkpoint)), reply.cut);
 }
 
-TEST_F(RareExecution, LaptopRejoinsBeforeAnOwnerHearsOfIt) {
-  constexpr NodeId kLaptop{5};
-  options.node_count = 6;
-  battery_nodes = {kLaptop};
+// The moves are sent by hand, since a job's own traffic on the blocked link would hold up the deletion's stop.
+TEST_F(RareExecution, PredictedMovesArriveAfterTheDeletionOfARegion) {
+  start_cluster();
+  get_fabric().block(kNode1, kNode2);
+  const wire::PredictedMovesT moves{.epoch = cluster->find_participant(kNode1)->get_directive().epoch,
+                                    .pushes = {wire::PushedRun(first_page, 1)}};
+  const Buffer page = Buffer::copy_from(std::string(kPageSize, 'x'));
+  send_message(kNode1, kNode2, wire::WithPayload<wire::PredictedMovesT>{moves, page});
+  call(wire::DeleteRegionRequestT{.name = "shared"});
+  get_fabric().heal();
+  EXPECT_TRUE(wait_for_probe("coherence.stale_predicted_moves"));
+  EXPECT_EQ(get_space(kNode2).get_resident_count(), 0);
+}
+
+TEST_F(RareExecution, NodeIsSilentWhenAReassignmentStops) {
+  start_cluster();
+  store(kNode4, first_page, 1);
+  Future<wire::DetachReplyT> detach = cluster_operator->detach({.nodes = {kNode4}});
+  ASSERT_TRUE(wait_until([this] { return cluster->get_record().is_reassigning; }));
+  cluster->pause(kNode2);
+  ASSERT_TRUE(wait_for_probe("control.reassignment_abandoned"));
+  cluster->resume(kNode2);
+  expect_detached(std::move(detach));
+  EXPECT_EQ(load(kNode2, first_page), 1);
+}
+
+TEST_F(RareExecution, LeaderFallsSilentDuringAReassignment) {
+  start_cluster();
+  store(kNode4, first_page, 1);
+  cluster_operator->set_entry_node(kNode1);
+  Future<wire::DetachReplyT> detach = cluster_operator->detach({.nodes = {kNode4}});
+  ASSERT_TRUE(wait_until([this] { return get_stop_level(kNode1) == StopLevel::kAllStopped; }));
+  cluster->pause(kNode0);
+  ASSERT_TRUE(wait_for_probe("control.reassignment_recovered"));
+  cluster->resume(kNode0);
+  expect_detached(std::move(detach));
+  EXPECT_EQ(load(kNode2, first_page), 1);
+}
+
+TEST_F(RareExecution, DetachLeavesTooFewDisksForTheDirtyPages) {
+  options.node.deadline = 10s;
+  options.world.disk.bytes_per_second = 1'000'000;
+  start_cluster();
+  const PageRun pages{first_page, 2000};
+  store_pages(kNode1, pages, 1);
+  expect_detached(cluster_operator->detach({.nodes = {kNode2, kNode3, kNode4}, .deadline_seconds = 120}));
+  EXPECT_GT(get_probe_count("control.detach_reduces_dirty_pages"), 0);
+  expect_completed(start_cut(wire::CutKind::kFreeze));
+}
+
+TEST_F(RareExecution, ReadOfAnUntouchedPageMeetsTheHomesOwnRequest) {
   start_cluster();
   const PageIndex page = find_page(kNode2);
-  store(kNode2, page, 1);
-  expect_detached(cluster_operator->detach({.nodes = battery_nodes}));
-  run_for(1s);
-  cluster->crash(kLaptop);
-  get_fabric().block(kNode0, kNode2);
-  run_for(2500ms);
-  cluster->start(kLaptop);
-  ASSERT_TRUE(wait_until([&] { return cluster->get_machine(kLaptop).mapping.has_lease(); }));
-  Future<uint64_t> first_load = start_load(kLaptop, page);
-  Future<uint64_t> first_store = start_store(kLaptop, page + 1, 7);
-  run_for(100ms);
-  Future<uint64_t> owner_store = start_store(kNode2, page, 2);
-  run_for(100ms);
-  get_fabric().heal();
-  wait_for(std::move(first_load));
-  wait_for(std::move(first_store));
-  wait_for(std::move(owner_store));
-  EXPECT_EQ(load(kLaptop, page), 2);
+  store(kNode1, page, 1);
+  const Connection connection = wait_for(cluster->attach(kNode2));
+  cluster->pause(kNode1);
+  Future<Buffer> home_read = cluster->read_memory(connection, page * kPageSize, 8 * kPageSize);
+  run_for(10ms);
+  Future<uint64_t> read = start_load(kNode3, page + 7);
+  EXPECT_TRUE(wait_for_probe("coherence.read_waits_for_home_request"));
+  cluster->resume(kNode1);
+  wait_for(std::move(home_read));
+  EXPECT_EQ(wait_for(std::move(read)), 0);
 }
 
 TEST_F(RareExecution, TwoWritersContendForAPageThatMustBeLoaded) {
@@ -237,19 +194,6 @@ TEST_F(RareExecution, TwoWritersContendForAPageThatMustBeLoaded) {
   Future<uint64_t> second = start_store(kNode2, first_page, 3);
   run_for(1s);
   EXPECT_TRUE(first.is_ready() && second.is_ready());
-}
-
-TEST_F(RareExecution, EveryMachineShutsDownAtOnce) {
-  start_cluster();
-  store(kNode1, first_page, 1);
-  std::vector<Future<>> exits;
-  for (const NodeId node : cluster->get_world().get_node_ids()) {
-    exits.push_back(cluster->prepare_exit(node));
-  }
-  wait_for(wait_for_all(std::move(exits)));
-  cycle_power();
-  EXPECT_EQ(load(kNode2, first_page), 1);
-  EXPECT_GT(get_probe_count("control.shutdown_freeze"), 0);
 }
 
 Future<wire::StepResult> store_often(SimulatedProcess& process, SimulatedMachine& machine, PageIndex page) {

@@ -67,6 +67,21 @@ void draw_events(Random& random, const ScenarioLimits& limits, Scenario& scenari
   scenario.event_count = 4 + draw_below(random, 16);
 }
 
+void draw_ups(Random& random, Scenario& scenario) {
+  const auto needs_ups = [](EventKind kind) {
+    return kind == EventKind::kShortOutage || kind == EventKind::kLongOutage;
+  };
+  if (std::ranges::none_of(scenario.event_kinds, needs_ups) && draw_chance(random, 0.8)) {
+    return;
+  }
+  NodeOptions& node = scenario.cluster.node;
+  node.ups_urls = {"nut://simulated/ups"};
+  UpsOptions& ups = scenario.cluster.world.ups;
+  // Without a reported runtime, the configured deadline must be within it.
+  ups.reports_runtime = node.deadline > 1min || draw_chance(random, 0.7);
+  ups.runtime = ups.reports_runtime ? draw_one_of<Duration>(random, {15s, 30s}) : node.deadline + 10s;
+}
+
 }  // namespace
 
 const std::map<std::string, EventKind>& get_event_kinds() {
@@ -91,7 +106,13 @@ const std::map<std::string, EventKind>& get_event_kinds() {
                                                          {"restart", kRestart},
                                                          {"crash", kCrash},
                                                          {"long-pause", kLongPause},
-                                                         {"long-partition", kLongPartition}};
+                                                         {"long-partition", kLongPartition},
+                                                         {"short-outage", kShortOutage},
+                                                         {"long-outage", kLongOutage},
+                                                         {"ups-silence", kUpsSilence},
+                                                         {"shutdown", kShutdown},
+                                                         {"low-battery", kLowBattery},
+                                                         {"suspend", kSuspend}};
   return kinds;
 }
 
@@ -113,6 +134,7 @@ Scenario draw_scenario(uint64_t seed, const ScenarioLimits& limits) {
   draw_clients(random, scenario);
   draw_events(random, limits, scenario);
   scenario.job.buffer_page_count = draw_one_of<uint32_t>(random, {0, 1, 3, 7});
+  draw_ups(random, scenario);
   return scenario;
 }
 

@@ -33,6 +33,12 @@ enum class EventKind : uint8_t {
   kCrash,
   kLongPause,
   kLongPartition,
+  kShortOutage,
+  kLongOutage,
+  kUpsSilence,
+  kShutdown,
+  kLowBattery,
+  kSuspend,
 };
 
 /// Every kind, by its name on the command line.

@@ -15,6 +15,12 @@ inline constexpr NodeId kNode2{2};
 inline constexpr NodeId kNode3{3};
 inline constexpr NodeId kNode4{4};
 
+/// A step that only takes time.
+inline Future<wire::StepResult> sleep_through_step(SimulatedMachine& machine, Duration duration) {
+  co_await sleep_for(machine.clock, duration);
+  co_return wire::StepResult::kNext;
+}
+
 /// The fixture of scripted executions: a checked cluster, which node 0 leads, with one region and a client on each
 /// node. The oracles abort on a wrong load, so a test needs to state only what must complete or wait.
 class ScriptedCluster : public testing::Test {
@@ -67,6 +73,16 @@ class ScriptedCluster : public testing::Test {
 
   NetworkFabric& get_fabric() { return cluster->get_world().fabric; }
   Space& get_space(NodeId node) { return cluster->find_participant(node)->get_space(); }
+  StopLevel get_stop_level(NodeId node) {
+    return static_cast<StopLevel>(cluster->find_participant(node)->get_directive().stop_level);
+  }
+  /// Sends a one-way message in the name of `sender`'s node.
+  template <typename Message>
+  void send_message(NodeId sender, NodeId receiver, const Message& message) {
+    Packet packet = wire::encode(message);
+    wire::set_envelope(packet, wire::MessageKind::kOneWay, 0, cluster->get_record().generation);
+    cluster->get_machine(sender).network.send(receiver, Lane::kControl, std::move(packet), kForever);
+  }
   void set_sync_latency(Duration latency) {
     for (const NodeId node : cluster->get_world().get_node_ids()) {
       cluster->get_machine(node).disk.get_options().sync_latency = latency;

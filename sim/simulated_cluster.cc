@@ -1,5 +1,6 @@
 #include "sim/simulated_cluster.h"
 
+#include "base/probe.h"
 #include "node/node.h"
 
 namespace floe::sim {
@@ -18,7 +19,7 @@ class SimulatedCluster::NodeProcess : public AsyncScope {
   NodeProcess(SimulatedMachine& machine, const NodeOptions& options, const std::map<std::string, Program>& programs)
       : machine_(machine),
         node_({machine.clock, machine.random, machine.network, machine.disk, machine.mapping, machine.metadata,
-               launcher_},
+               launcher_, &machine.power},
               options) {
     for (const auto& [path, program] : programs) {
       launcher_.register_program(
@@ -33,6 +34,7 @@ class SimulatedCluster::NodeProcess : public AsyncScope {
 
   Future<> run() { return node_.run(); }
   Future<> prepare_exit() { return node_.prepare_exit(); }
+  Future<> wait_for_rejoin() { return node_.wait_for_rejoin(); }
   Participant* find_participant() { return node_.find_participant(); }
 
   Future<Packet> call(const Connection& connection, Packet request) {
@@ -94,6 +96,11 @@ void SimulatedCluster::start(NodeId node) {
   process.run().then(process.guard([this, node](const Result<>& result) {
     exit_errors_.emplace(node, result ? Error{ErrorCode::kSystem, "exited with no error"} : result.error());
     crash(node);
+  }));
+  process.wait_for_rejoin().then(process.guard([this, node](const Result<>& /*result*/) {
+    count_probe<"sim.battery_node_rejoined">();
+    crash(node);
+    start(node);
   }));
 }
 

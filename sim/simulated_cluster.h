@@ -51,6 +51,7 @@ class SimulatedCluster : public AsyncScope {
 
   /// Adds a machine whose seeds are the initial nodes, without starting it.
   NodeId add_node();
+  /// A battery node that asks to rejoin is restarted at once, as `floe node` does.
   void start(NodeId node);
   /// Starts every node that is not running.
   void start_all();

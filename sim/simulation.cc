@@ -28,6 +28,7 @@ Simulation::Simulation(Scenario scenario)
       random_(cluster_.get_world().random),
       operator_(cluster_),
       faults_(cluster_, operator_, scenario_.expendable_nodes),
+      power_(cluster_, operator_, faults_),
       job_(cluster_, scenario_.job) {}
 
 uint64_t Simulation::run() {
@@ -43,7 +44,6 @@ uint64_t Simulation::run() {
       scheduler_.run_until([this] { return !faults_.has_faults(); }, draw_chance(random_, 0.7) ? 1min : draw_delay());
       recover();
     }
-    cluster_.check_single_ownership();
   }
   check_final_state();
   return cluster_.get_memory_oracle().get_trace_hash();
@@ -129,6 +129,20 @@ void Simulation::run_event(EventKind kind) {
     case EventKind::kRestart:
     case EventKind::kCrash:
       return faults_.crash_node(kind == EventKind::kCrash);
+    case EventKind::kShortOutage:
+      return power_.start_short_outage();
+    case EventKind::kLongOutage:
+      return run_long_outage();
+    case EventKind::kUpsSilence:
+      return power_.silence_ups();
+    case EventKind::kShutdown:
+      return power_.shut_down_machines();
+    case EventKind::kLowBattery:
+    case EventKind::kSuspend:
+      if (const std::optional<NodeId> node = draw_battery_node()) {
+        kind == EventKind::kSuspend ? power_.suspend_machine(*node) : power_.drain_battery(*node);
+      }
+      return;
   }
 }
 
@@ -161,18 +175,45 @@ void Simulation::detach_nodes() {
                                .is_dry_run = draw_chance(random_, 0.05)};
   for (size_t count = 1 + draw_below(random_, 3); count > 0; --count) {
     const NodeId node = draw_chance(random_, 0.25) ? cluster_.get_record().leader : draw_element(random_, candidates);
-    // Some node that is not expendable must keep the data.
-    const bool has_survivor = std::ranges::any_of(candidates, [&](NodeId other) {
-      return other != node && !detaching_nodes_.contains(other) && !contains_node(scenario_.expendable_nodes, other);
-    });
-    if (has_survivor && !contains_node(request.nodes, node)) {
+    if (!contains_node(request.nodes, node) && permit_detach(node)) {
       request.nodes.push_back(node);
-      detaching_nodes_.insert(node);
     }
   }
   if (!request.nodes.empty()) {
     operator_.detach(std::move(request)).detach();
   }
+}
+
+bool Simulation::permit_detach(NodeId node) {
+  const bool has_survivor = std::ranges::any_of(list_attached_nodes(cluster_.get_record()), [&](NodeId other) {
+    return other != node && !detaching_nodes_.contains(other) && !contains_node(scenario_.expendable_nodes, other);
+  });
+  if (has_survivor) {
+    detaching_nodes_.insert(node);
+  }
+  return has_survivor;
+}
+
+std::optional<NodeId> Simulation::draw_battery_node() {
+  std::vector<NodeId> nodes = operator_.list_installed_nodes();
+  std::erase_if(nodes, [this](NodeId node) {
+    return !cluster_.get_node_options(node).is_battery || !cluster_.is_running(node) ||
+           cluster_.get_machine(node).clock.is_paused();
+  });
+  if (nodes.empty()) {
+    return std::nullopt;
+  }
+  const NodeId node = draw_element(random_, nodes);
+  return permit_detach(node) ? std::optional(node) : std::nullopt;
+}
+
+// The deadline is promised only to a cluster without faults.
+void Simulation::run_long_outage() {
+  const bool is_healthy = draw_chance(random_, 0.4);
+  if (is_healthy) {
+    recover();
+  }
+  power_.run_long_outage(is_healthy);
 }
 
 void Simulation::skew_clocks() {

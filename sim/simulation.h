@@ -2,6 +2,7 @@
 
 #include "sim/client_pool.h"
 #include "sim/fault_injector.h"
+#include "sim/power_events.h"
 #include "sim/scenario.h"
 
 namespace floe::sim {
@@ -22,6 +23,11 @@ class Simulation : public AsyncScope {
   Future<> freeze(bool is_alarm);
   void restore();
   void detach_nodes();
+  /// Returns false if `node` must stay, since some node that is not expendable must keep the data.
+  bool permit_detach(NodeId node);
+  /// Returns a battery node that is running and may detach, or none.
+  std::optional<NodeId> draw_battery_node();
+  void run_long_outage();
   void skew_clocks();
   /// Heals every fault, and requires progress by every client and the job.
   void recover();
@@ -43,6 +49,7 @@ class Simulation : public AsyncScope {
   Random& random_;
   Operator operator_;
   FaultInjector faults_;
+  PowerEvents power_;
   RingJob job_;
   wire::RegionT region_;
   CutId first_cut_ = kNoCut;

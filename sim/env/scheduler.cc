@@ -88,9 +88,9 @@ void Scheduler::run_for(Duration duration) {
   run_until([] { return false; }, duration);
 }
 
-void Scheduler::finish_event() {
-  if (MachineClock* clock = std::exchange(event_clock_, nullptr); clock != nullptr && clock->event_observer_) {
-    clock->event_observer_();
+void Scheduler::notify_observer() {
+  if (event_clock_ != nullptr && event_clock_->event_observer_) {
+    event_clock_->event_observer_();
   }
 }
 
@@ -99,9 +99,10 @@ bool Scheduler::run_next(TimePoint limit) {
     Callback callback = std::move(ready_.front());
     ready_.pop_front();
     callback();
+    notify_observer();
     return true;
   }
-  finish_event();
+  event_clock_ = nullptr;
   if (timers_.empty() || timers_.begin()->first.first > limit) {
     return false;
   }
@@ -121,6 +122,7 @@ bool Scheduler::run_next(TimePoint limit) {
   event_clock_ = clock;
   expiry_by_timer_.erase(timer.key().second);
   timer.mapped().callback();
+  notify_observer();
   return true;
 }
 

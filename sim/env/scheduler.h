@@ -33,7 +33,7 @@ class MachineClock : public Clock {
   void set_rate(double rate);
   /// Like `now`, but includes the time spent suspended, as CLOCK_BOOTTIME does.
   TimePoint get_boot_time() const;
-  /// `observer` is called after each timer of this clock, once the callbacks that it posted have run.
+  /// `observer` is called after each timer of this clock, and after each callback that follows from that timer.
   void set_event_observer(Callback observer) { event_observer_ = std::move(observer); }
 
  private:
@@ -90,7 +90,7 @@ class Scheduler : public Executor, public Clock {
   using TimerQueue = std::map<std::pair<TimePoint, TimerId>, PendingTimer>;
 
   TimerId add_timer(Duration delay, PendingTimer pending);
-  void finish_event();
+  void notify_observer();
   /// Runs one callback that is due by `limit`, if there is one.
   bool run_next(TimePoint limit);
 

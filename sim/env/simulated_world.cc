@@ -9,7 +9,8 @@ SimulatedMachine::SimulatedMachine(SimulatedWorld& world, NodeId node)
       network(world.fabric.add_node(node, clock)),
       disk(clock, world.random(), world.options.disk),
       mapping(clock, world.random(), world.options.mapping),
-      metadata(world.metadata_service, node, clock) {}
+      metadata(world.metadata_service, node, clock),
+      power(clock, world.ups) {}
 
 wire::Router& SimulatedMachine::get_router() {
   FLOE_CHECK(is_running_, "machine {} has no process", id);
@@ -24,6 +25,7 @@ void SimulatedMachine::crash() {
   mapping.set_fault_handler(nullptr);
   mapping.reset(kAnyGeneration);
   metadata.stop_all_members();
+  power.set_suspend_handler(nullptr);
   clock.resume();
 }
 
@@ -42,7 +44,8 @@ SimulatedWorld::SimulatedWorld(size_t machine_count, const WorldOptions& world_o
     : options(world_options),
       random(options.seed),
       fabric(scheduler, random(), options.network),
-      metadata_service(fabric, random(), options.metadata) {
+      metadata_service(fabric, random(), options.metadata),
+      ups(scheduler, options.ups) {
   while (machines_.size() < machine_count) {
     add_machine();
   }

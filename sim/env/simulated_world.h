@@ -9,6 +9,7 @@
 #include "sim/env/simulated_mapping.h"
 #include "sim/env/simulated_metadata_store.h"
 #include "sim/env/simulated_network.h"
+#include "sim/env/simulated_power_supply.h"
 #include "wire/router.h"
 
 namespace floe::sim {
@@ -19,6 +20,7 @@ struct WorldOptions {
   DiskOptions disk;
   MappingOptions mapping;
   MetadataOptions metadata;
+  UpsOptions ups;
 };
 
 class SimulatedWorld;
@@ -47,6 +49,7 @@ class SimulatedMachine {
   SimulatedDisk disk;
   SimulatedMapping mapping;
   SimulatedMetadataStore metadata;
+  SimulatedPowerSupply power;
 
  private:
   bool is_running_ = true;
@@ -73,6 +76,7 @@ class SimulatedWorld {
   Random random;  ///< Seeds the devices. Tests may draw from it too.
   NetworkFabric fabric;
   MetadataService metadata_service;
+  SimulatedUps ups;
 
  private:
   std::deque<SimulatedMachine> machines_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/probe.h"
 
 namespace floe {
 
@@ -33,6 +34,7 @@ void PageTable::take_ownership(PageIndex page, Storage storage, const wire::Loca
   entry.storage = storage;
   entry.location = location;
   ++owned_count_;
+  count_probe<"coherence.ownership_taken">();
 }
 
 void PageTable::release_ownership(PageIndex page, NodeId new_owner) {

@@ -229,6 +229,7 @@ TEST_F(JobServiceTest, PauseWaitsForALongStepAndKillsAProcessThatDoesNotExit) {
   EXPECT_EQ(paused.state, JobState::kPaused);
   EXPECT_EQ(paused.step_index, 1);
   EXPECT_EQ(cluster_.get_process_count(), 0);
+  EXPECT_GT(get_probe_counts().at("jobs.retired_process_killed"), 0);
 }
 
 TEST_F(JobServiceTest, NewJobWaitsForItsCheckpointAndForAnActiveHold) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/probe.h"
 #include "store/simulated_cluster.h"
 
 namespace floe::store {
@@ -94,6 +95,7 @@ TEST_F(FragmentStorageTest, DamageLosesOnlyTheAffectedFragments) {
   ASSERT_TRUE(scheduler.run_until_ready(disk.remove_file(get_segment_name(4))));
   ASSERT_TRUE(reopen_storage());
   EXPECT_EQ(count_intact_fragments(40), 40 - 3 - 8);
+  EXPECT_GT(get_probe_counts().at("store.damaged_batch_header"), 0);
 }
 
 TEST_F(FragmentStorageTest, TruncationInThePaddingOfAHeaderLosesOnlyItsBatch) {

@@ -1,5 +1,6 @@
 #include "store/store.h"
 
+#include "base/probe.h"
 #include "store/cluster_expectations.h"
 #include "store/layout.h"
 #include "store/stripe_id.h"
@@ -121,6 +122,7 @@ double measure_overflow_fraction(size_t stride) {
 TEST(StoreTest, WritersOfABusySetOverflowOnlyIntoAnIdleSet) {
   EXPECT_LT(measure_overflow_fraction(1), 0.05);
   EXPECT_GT(measure_overflow_fraction(2), 0.3);
+  EXPECT_GT(get_probe_counts().at("store.busy_set_skipped"), 0);
 }
 
 TEST(StoreTest, WritesAndReadsAvoidSilentAndStuckHolders) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/probe.h"
 #include "sim/env/simulated_world.h"
 #include "wire/client.fbs.h"
 
@@ -114,6 +115,7 @@ TEST_F(FanoutTreeTest, BypassesASilentRelayAndIgnoresItsLateDeliveries) {
   world.get_machine(kRelay).clock.resume();
   world.scheduler.run_for(1s);
   EXPECT_EQ(targets[to_index(kLeaf)].dispatch_count, 2);
+  EXPECT_GT(get_probe_counts().at("fanout.relay_bypassed"), 0);
 }
 
 TEST_F(FanoutTreeTest, BlamesExactlyTheNodesThatFallSilentDuringALongRequest) {

@@ -1,0 +1,58 @@
+#include "sim/ownership_checker.h"
+
+#include "coherence/extents.h"
+
+namespace floe::sim {
+namespace {
+
+/// Both lists are sorted.
+std::optional<PageIndex> find_common_page(std::span<const PageRun> left, std::span<const PageRun> right) {
+  while (!left.empty() && !right.empty()) {
+    if (left.front().end() <= right.front().first) {
+      left = left.subspan(1);
+    } else if (right.front().end() <= left.front().first) {
+      right = right.subspan(1);
+    } else {
+      return std::max(left.front().first, right.front().first);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void OwnershipChecker::check_node(NodeId node) {
+  const std::vector<PageRun>& runs = runs_by_node_[node] = list_owned_runs(node);
+  if (!is_settled(node)) {
+    return;
+  }
+  const Generation generation = cluster_.find_participant(node)->get_generation();
+  for (auto& [other, other_runs] : runs_by_node_) {
+    if (other == node || !find_common_page(runs, other_runs)) {
+      continue;
+    }
+    other_runs = list_owned_runs(other);
+    if (is_settled(other) && cluster_.find_participant(other)->get_generation() == generation) {
+      const std::optional<PageIndex> page = find_common_page(runs, other_runs);
+      FLOE_CHECK(!page, "nodes {} and {} both own page {}", other, node, *page);
+    }
+  }
+}
+
+std::vector<PageRun> OwnershipChecker::list_owned_runs(NodeId node) {
+  std::vector<PageRun> runs;
+  if (Participant* participant = cluster_.find_participant(node)) {
+    for (const wire::OwnedExtent& extent : participant->get_space().get_reassignment().list_owned_extents()) {
+      runs.push_back(get_run(extent));
+    }
+  }
+  return runs;
+}
+
+bool OwnershipChecker::is_settled(NodeId node) {
+  const Participant* participant = cluster_.find_participant(node);
+  return participant != nullptr &&
+         participant->get_directive().stop_level < static_cast<uint8_t>(StopLevel::kAllStopped);
+}
+
+}  // namespace floe::sim

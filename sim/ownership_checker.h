@@ -1,0 +1,31 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "sim/simulated_cluster.h"
+
+namespace floe::sim {
+
+/// Aborts if the owner tables of two nodes of one generation share a page.
+///
+/// Only a node that takes ownership can cause that. So the checker keeps each node's table as of its last gain, which
+/// is a superset of the present one, and reads another node's table again only where the two copies overlap.
+class OwnershipChecker {
+ public:
+  explicit OwnershipChecker(SimulatedCluster& cluster) : cluster_(cluster) {}
+
+  /// Call it after every event in which `node` took ownership of a page.
+  void check_node(NodeId node);
+
+ private:
+  /// Returns the sorted runs that `node` owns now.
+  std::vector<PageRun> list_owned_runs(NodeId node);
+  /// False for a node of no generation, and during a reassignment, which copies ownership before it erases it.
+  bool is_settled(NodeId node);
+
+  SimulatedCluster& cluster_;
+  std::map<NodeId, std::vector<PageRun>> runs_by_node_;
+};
+
+}  // namespace floe::sim

@@ -1,0 +1,100 @@
+// Outages, batteries and shutdowns.
+#include "sim/scripted_cluster.h"
+
+namespace floe::sim {
+namespace {
+
+class PowerExecution : public ScriptedCluster {
+ protected:
+  PowerExecution() { options.node.ups_urls = {"nut://simulated/ups"}; }
+
+  SimulatedUps& get_ups() { return cluster->get_world().ups; }
+  bool wait_for_mode(wire::Mode mode) {
+    return wait_until([&] { return cluster->get_record().mode == mode; });
+  }
+  /// Returns at the instant at which the mains is back.
+  void freeze_in_outage() {
+    get_ups().begin_outage();
+    ASSERT_TRUE(wait_for_mode(wire::Mode::kFrozen));
+    run_for(1s);
+    get_ups().end_outage();
+  }
+};
+
+TEST_F(PowerExecution, ThawWaitsForStableMains) {
+  start_cluster();
+  freeze_in_outage();
+  Future<uint64_t> write = start_store(kNode1, first_page, 1);
+  run_for(4s);
+  freeze_in_outage();
+  run_for(4s);
+  EXPECT_FALSE(write.is_ready());
+  wait_for(std::move(write));
+  EXPECT_EQ(get_probe_count("power.freeze"), 1);
+  EXPECT_EQ(get_probe_count("power.thaw"), 1);
+}
+
+TEST_F(PowerExecution, NodeJoinsDuringAnOutageOfAUpsWithAShortRuntime) {
+  options.node.deadline = 4min;
+  options.world.ups.runtime = 30s;
+  start_cluster();
+  get_ups().begin_outage();
+  cluster_operator->join(false, false);
+  ASSERT_TRUE(wait_for_probe("control.join"));
+  freeze_in_outage();
+  EXPECT_TRUE(wait_for_mode(wire::Mode::kRunning));
+}
+
+TEST_F(PowerExecution, MainsReturnsWhileANodeExits) {
+  start_cluster();
+  freeze_in_outage();
+  wait_for(cluster->prepare_exit(kNode3));
+  run_for(20s);
+  EXPECT_EQ(cluster->get_record().mode, wire::Mode::kFrozen);
+  cluster->get_cut_oracle().record_node_loss();
+  cluster->crash(kNode3);
+  cluster->start(kNode3);
+  EXPECT_TRUE(wait_for_mode(wire::Mode::kRunning));
+}
+
+TEST_F(PowerExecution, OperatorRaisesAnAlarmJustAfterThawingAnOutage) {
+  start_cluster();
+  freeze_in_outage();
+  run_for(1s);
+  wait_for(cluster_operator->thaw());
+  expect_completed(start_cut(wire::CutKind::kFreeze, true));
+  run_for(20s);
+  EXPECT_EQ(cluster->get_record().mode, wire::Mode::kFrozen);
+}
+
+TEST_F(PowerExecution, EveryMachineShutsDownAtOnce) {
+  start_cluster();
+  store(kNode1, first_page, 1);
+  std::vector<Future<>> exits;
+  for (const NodeId node : cluster->get_world().get_node_ids()) {
+    exits.push_back(cluster->prepare_exit(node));
+  }
+  wait_for(wait_for_all(std::move(exits)));
+  cycle_power();
+  EXPECT_EQ(load(kNode2, first_page), 1);
+  EXPECT_GT(get_probe_count("control.shutdown_freeze"), 0);
+}
+
+TEST_F(PowerExecution, LaptopWhoseTaskCannotMoveSavesACheckpoint) {
+  constexpr NodeId kLaptop{5};
+  options.node_count = 6;
+  battery_nodes = {kLaptop};
+  step = [](auto& /*process*/, auto& /*task*/, SimulatedMachine& machine) { return sleep_through_step(machine, 10s); };
+  start_cluster();
+  run_job({kLaptop});
+  run_for(1s);
+  SimulatedPowerSupply& power = cluster->get_machine(kLaptop).power;
+  power.set_battery({.is_discharging = true, .charge = 0.05});
+  ASSERT_TRUE(wait_for_probe("power.detach_overdue"));
+  EXPECT_TRUE(wait_until([&] { return !cluster->get_record().cuts.empty() && !cluster->is_serving(kLaptop); }));
+  power.set_battery();
+  EXPECT_TRUE(wait_until([&] { return cluster->is_serving(kLaptop); }));
+}
+
+}  // namespace
+}  // namespace floe::sim
