@@ -39,6 +39,19 @@ CASES = {
     "jacobi-small": Case(8, "jacobi", "1024", 5000),
     "cg": Case(8, "cg", "2048", 1000),
 }
+# These have no MPI version: they are compared with Floe without prediction.
+PATTERNS = {
+    "fields": Case(8, "fields", "128", 100),
+    "fields-small": Case(8, "fields", "32", 500),
+    "transpose": Case(8, "transpose", "4096", 20),
+    "transpose-small": Case(8, "transpose", "512", 200),
+    "moving": Case(8, "moving", "4096", 100),
+    "moving-small": Case(8, "moving", "1024", 500),
+    "particles": Case(8, "particles", "2097152", 100),
+    "particles-small": Case(8, "particles", "32768", 500),
+    "lock": Case(8, "lock", "65536", 30),
+    "lock-small": Case(8, "lock", "8", 100),
+}
 
 
 def parse_figures(output: str) -> Figures:
@@ -49,12 +62,13 @@ def format_range(values: list[float]) -> str:
     return f"{statistics.median(values):.4g} ({min(values):.4g} to {max(values):.4g})"
 
 
-def create_cluster(cluster: LocalCluster, node_count: int, arguments: argparse.Namespace) -> None:
+def create_cluster(cluster: LocalCluster, node_count: int, arguments: argparse.Namespace, *disabled_keys: str) -> None:
     cluster.create(node_count, checkpoint_interval=arguments.checkpoint_interval)
-    if arguments.disable:
+    keys = "|".join([*arguments.disable, *disabled_keys])
+    if keys:
         cluster.run("down")
         for path in cluster.directory.glob("node*/node.toml"):
-            path.write_text(re.sub(rf"\b({'|'.join(arguments.disable)}) = true", r"\1 = false", path.read_text()))
+            path.write_text(re.sub(rf"\b({keys}) = true", r"\1 = false", path.read_text()))
         cluster.power_on()
 
 
@@ -92,22 +106,44 @@ def run_pair(case: Case, arguments: argparse.Namespace) -> tuple[float, float]:
     return float(floe["steps_per_second"]), float(mpi["steps_per_second"])
 
 
+def run_pattern(case: Case, arguments: argparse.Namespace, *disabled_keys: str) -> float:
+    """Returns the steps per second. The program checks its own result."""
+    node_count = arguments.nodes or case.node_count
+    step_count = max(1, round(case.step_count * arguments.scale))
+    with LocalCluster(arguments.directory) as cluster:
+        create_cluster(cluster, node_count, arguments, *disabled_keys)
+        figures = run_job(cluster, node_count, "floe_patterns", case.method, case.problem, step_count)
+    return float(figures["steps_per_second"])
+
+
+def compare_case(name: str, arguments: argparse.Namespace) -> None:
+    if name in PATTERNS:
+        case, rival_name = PATTERNS[name], "without prediction"
+        pairs = [
+            (run_pattern(case, arguments), run_pattern(case, arguments, "prediction")) for _ in range(arguments.runs)
+        ]
+    else:
+        rival_name = "MPI"
+        pairs = [run_pair(CASES[name], arguments) for _ in range(arguments.runs)]
+    floe, rival = [pair[0] for pair in pairs], [pair[1] for pair in pairs]
+    ratio = statistics.median(floe) / statistics.median(rival)
+    print(f"{name:17} {ratio:.2f}x  steps/s: Floe {format_range(floe)}, {rival_name} {format_range(rival)}", flush=True)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("--cases", nargs="+", choices=list(CASES), default=list(CASES), help="to run")
+    case_names = [*CASES, *PATTERNS]
+    parser.add_argument("--cases", nargs="+", choices=case_names, default=case_names, help="to run")
     parser.add_argument("--runs", type=int, default=3, help="of each case")
     parser.add_argument("--nodes", type=int, help="replaces each case's number of nodes")
     parser.add_argument("--scale", type=float, default=1, help="multiplies each case's number of steps")
     parser.add_argument("--checkpoint-interval", default="off", help="as for floe up")
-    parser.add_argument("--disable", nargs="+", choices=["polling", "prediction"], help="keys of node.toml")
+    parser.add_argument("--disable", nargs="+", choices=["polling", "prediction"], default=[], help="keys of node.toml")
     parser.add_argument("--directory", type=Path, help="the parent of the cluster's directory")
     arguments = parser.parse_args()
     print(f"median (range) of {arguments.runs} runs; load average {os.getloadavg()[0]:.0f}")
     for name in arguments.cases:
-        pairs = [run_pair(CASES[name], arguments) for _ in range(arguments.runs)]
-        floe, mpi = [pair[0] for pair in pairs], [pair[1] for pair in pairs]
-        ratio = statistics.median(floe) / statistics.median(mpi)
-        print(f"{name:17} {ratio:.2f}x  steps/s: Floe {format_range(floe)}, MPI {format_range(mpi)}", flush=True)
+        compare_case(name, arguments)
 
 
 if __name__ == "__main__":
