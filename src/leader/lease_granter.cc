@@ -52,25 +52,34 @@ Future<wire::RenewLeaseReplyT> LeaseGranter::grant(NodeId node, wire::RenewLease
   co_return wire::RenewLeaseReplyT{.seconds = to_seconds(lease_time)};
 }
 
-// One read serves every request that arrived before it began.
 Future<> LeaseGranter::confirm_leadership() {
-  const uint64_t required_number = started_read_count_ + 1;
-  const AsyncMutex::Lock lock = co_await read_mutex_.lock();
-  if (finished_read_number_ < required_number) {
+  Future<> confirmation = unconfirmed_requests_.emplace_back().get_future();
+  if (!is_reading_) {
+    run_reads().detach();
+  }
+  return confirmation;
+}
+
+// One read completes every request that arrived before it began, in one turn of the event loop: a turn takes
+// milliseconds on a busy leader, and a large cluster has hundreds of requests waiting.
+Future<> LeaseGranter::run_reads() {
+  is_reading_ = true;
+  while (!unconfirmed_requests_.empty()) {
     // A large cluster has a large record and many requests, so its reads are further apart.
-    co_await sleep_for(context_.clock, next_read_time_ - context_.clock.now());
-    next_read_time_ = context_.clock.now() + 200us * context_.get_record().members.size();
-    const uint64_t number = ++started_read_count_;
+    const TimePoint next_read_time = context_.clock.now() + 200us * context_.get_record().members.size();
+    std::vector<Promise<>> requests = std::exchange(unconfirmed_requests_, {});
     const uint64_t ensemble_id = context_.get_record().ensemble_id;
     const Result<StoredRecord> stored = co_await ensembles_.read_record(ensemble_id).as_result();
-    finished_read_number_ = number;
-    if (stored && stored->record.leader == context_.options.id && stored->record.ensemble_id == ensemble_id) {
-      confirming_read_number_ = number;
+    Result<> outcome = Ok{};
+    if (!stored || stored->record.leader != context_.options.id || stored->record.ensemble_id != ensemble_id) {
+      outcome = make_error(ErrorCode::kUnavailable, "node {} cannot confirm that it leads", context_.options.id);
     }
+    for (Promise<>& request : requests) {
+      request.set(outcome);
+    }
+    co_await sleep_for(context_.clock, next_read_time - context_.clock.now());
   }
-  if (confirming_read_number_ < required_number) {
-    co_return make_error(ErrorCode::kUnavailable, "node {} cannot confirm that it leads", context_.options.id);
-  }
+  is_reading_ = false;
   co_return Ok{};
 }
 

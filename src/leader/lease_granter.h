@@ -25,6 +25,7 @@ class LeaseGranter : public AsyncScope {
   Result<> check_holder(NodeId node, const wire::RenewLeaseRequestT& request) const;
   Future<wire::RenewLeaseReplyT> grant(NodeId node, wire::RenewLeaseRequestT request);
   Future<> confirm_leadership();
+  Future<> run_reads();
 
   const LeaderContext& context_;
   EnsembleHost& ensembles_;
@@ -35,11 +36,9 @@ class LeaseGranter : public AsyncScope {
   TimePoint inherited_end_time_;
   std::map<NodeId, TimePoint> end_time_by_node_;
 
-  AsyncMutex read_mutex_;
-  uint64_t started_read_count_ = 0;
-  uint64_t confirming_read_number_ = 0;
-  uint64_t finished_read_number_ = 0;
-  TimePoint next_read_time_;
+  /// The requests that the next read of etcd will confirm.
+  std::vector<Promise<>> unconfirmed_requests_;
+  bool is_reading_ = false;
 };
 
 }  // namespace floe

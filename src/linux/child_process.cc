@@ -112,10 +112,12 @@ Error describe_failure(const ExecutionPlan& plan) {
   return make_system_error("{} {}", plan.step == ExecutionPlan::Step::kExecute ? "executing" : "starting", program);
 }
 
-ExitStatus reap_process(pid_t process_id) {
+/// Returns nothing if `flags` has WNOHANG and the process is running.
+std::optional<ExitStatus> reap_process(pid_t process_id, int flags = 0) {
   int status = 0;
-  if (TEMP_FAILURE_RETRY(::waitpid(process_id, &status, 0)) < 0) {
-    return {.exit_code = -1};
+  const pid_t reaped_id = TEMP_FAILURE_RETRY(::waitpid(process_id, &status, flags));
+  if (reaped_id <= 0) {
+    return reaped_id == 0 ? std::nullopt : std::optional(ExitStatus{.exit_code = -1});
   }
   return WIFSIGNALED(status) ? ExitStatus{.signal = WTERMSIG(status)} : ExitStatus{.exit_code = WEXITSTATUS(status)};
 }
@@ -165,9 +167,17 @@ ChildProcess::ChildProcess(EventLoop& loop, pid_t process_id, int process_descri
     : process_id_(process_id),
       kills_descendants_(kills_descendants),
       process_descriptor_(loop.get_context(), process_descriptor) {
+  watch_for_exit();
+}
+
+void ChildProcess::watch_for_exit() {
   process_descriptor_.async_wait(asio::posix::descriptor_base::wait_read, guard([this](std::error_code /*error*/) {
-                                   exit_status_ = reap_process(process_id_);
-                                   exited_.notify_all();
+                                   exit_status_ = reap_process(process_id_, WNOHANG);
+                                   if (exit_status_) {
+                                     exited_.notify_all();
+                                   } else {
+                                     watch_for_exit();
+                                   }
                                  }));
 }
 

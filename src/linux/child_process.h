@@ -46,6 +46,8 @@ class ChildProcess : public AsyncScope {
 
  private:
   ChildProcess(EventLoop& loop, pid_t process_id, int process_descriptor, bool kills_descendants);
+  /// Asio may deliver a queued event of a closed descriptor to a new one, so a wake-up does not prove an exit.
+  void watch_for_exit();
 
   const pid_t process_id_;
   const bool kills_descendants_;

@@ -115,7 +115,12 @@ void ClientSession::pause_receiving() {
   if (is_hung_up(socket_.native_handle())) {
     close();
   } else if (!std::exchange(is_watching_hangup_, true)) {
-    socket_.async_wait(WaitType::wait_error, guard([this](std::error_code /*error*/) { close(); }));
+    socket_.async_wait(WaitType::wait_error, guard([this](std::error_code /*error*/) {
+                         is_watching_hangup_ = false;
+                         if (is_paused_) {  // The wake-up may be spurious, so this checks the socket again.
+                           pause_receiving();
+                         }
+                       }));
   }
 }
 

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <poll.h>
+#include <sys/eventfd.h>
 
 #include <array>
 #include <thread>
@@ -129,6 +130,20 @@ TEST(ChildProcessTest, DiesWithTheSpawningThread) {
     EXPECT_EQ(::read(reader.get(), &newline, 1), 1);
   }).join();
   EXPECT_EQ(loop.run_until_ready(child->wait_for_exit())->signal, SIGKILL);
+}
+
+TEST(ChildProcessTest, IgnoresTheQueuedExitOfADestroyedChild) {
+  EventLoop loop;
+  std::unique_ptr<ChildProcess> child = *ChildProcess::spawn(loop, {.program = "sleep", .arguments = {"sleep", "60"}});
+  asio::posix::stream_descriptor earlier_event(loop.get_context(), ::eventfd(1, EFD_CLOEXEC));
+  earlier_event.async_wait(asio::posix::descriptor_base::wait_read, [&](std::error_code /*error*/) {
+    child.reset();
+    child = *ChildProcess::spawn(loop, {.program = "sleep", .arguments = {"sleep", "60"}});
+  });
+  child->kill();
+  ASSERT_TRUE(wait_for_process_exit(open_process(child->get_process_id())));
+  loop.get_context().poll();  // One epoll_wait returns both events.
+  EXPECT_TRUE(child->is_running());
 }
 
 }  // namespace
