@@ -71,6 +71,9 @@ typedef floe_step_result (*floe_step_function)(const floe_task* task, void* user
 /* For a program started by `floe run`: calls step, from any step_index, until the task is done or has moved. */
 floe_status floe_run_task(floe_client* client, floe_step_function step, void* user_data);
 int floe_should_yield(const floe_task* task); /* Nonzero when a cut or a detach waits for this task. Cheap. */
+/* For languages in which a call is costly: the byte that floe_should_yield reads. The address stays valid until the
+   process exits. NULL outside floe_run_task. */
+const volatile unsigned char* floe_get_yield_flag(const floe_task* task);
 
 /* Collectives, inside a step only. Results are combined in an order fixed by task index, so they do not depend
    on placement. The job fails if a task ends its step while others wait in one. */

@@ -65,7 +65,9 @@ Result<> connect_client(const char* socket_path, floe_client** result) {
     socket_path = std::getenv("FLOE_SOCKET");
   }
   if (socket_path == nullptr) {
-    return Error{ErrorCode::kInvalidArgument, "socket_path is NULL and FLOE_SOCKET is not set"};
+    return Error{
+        ErrorCode::kInvalidArgument,
+        "socket_path is NULL and FLOE_SOCKET is not set: start a job with `floe run`, or set it to a node's socket"};
   }
   static std::once_flag registration;
   std::call_once(registration, [] { ::pthread_atfork(nullptr, nullptr, close_client_in_child); });

@@ -33,11 +33,11 @@ class YieldWatcher {
   /// Constant after this call until `stop_watching`.
   void set_token(uint64_t token) { token_ = token; }
 
-  bool get_flag() {
+  const std::atomic<bool>& get_flag() {
     if (!is_started_.load(std::memory_order_relaxed)) {
       start_watching();
     }
-    return should_yield_.load(std::memory_order_relaxed);
+    return should_yield_;
   }
 
   void stop_watching() {
@@ -94,6 +94,17 @@ TaskState& get_task_state() {
   // Never destroyed: a step function may call `exit` while the watcher's thread runs.
   static auto* const state = new TaskState();
   return *state;
+}
+
+/// Returns null outside floe_run_task, and if the watcher's thread cannot start.
+const std::atomic<bool>* find_yield_flag(const floe_task* task) {
+  TaskState& state = get_task_state();
+  try {
+    return task != nullptr && state.token != 0 ? &state.yield_watcher.get_flag() : nullptr;
+  } catch (const std::exception& exception) {
+    report_error({ErrorCode::kSystem, exception.what()});
+    return nullptr;
+  }
 }
 
 template <typename Number>
@@ -184,16 +195,13 @@ floe_status floe_run_task(floe_client* client, floe_step_function step, void* us
 }
 
 int floe_should_yield(const floe_task* task) {
-  floe::TaskState& state = floe::get_task_state();
-  if (task == nullptr || state.token == 0) {
-    return 0;
-  }
-  try {
-    return state.yield_watcher.get_flag() ? 1 : 0;
-  } catch (const std::exception& exception) {
-    floe::report_error({floe::ErrorCode::kSystem, exception.what()});
-    return 0;
-  }
+  const std::atomic<bool>* flag = floe::find_yield_flag(task);
+  return flag != nullptr && flag->load(std::memory_order_relaxed) ? 1 : 0;
+}
+
+const volatile unsigned char* floe_get_yield_flag(const floe_task* task) {
+  static_assert(sizeof(std::atomic<bool>) == 1);
+  return reinterpret_cast<const unsigned char*>(floe::find_yield_flag(task));
 }
 
 floe_status floe_barrier(const floe_task* task) {

@@ -43,6 +43,7 @@ _SIGNATURES: dict[str, list[Any]] = {
     "floe_get_snapshot_cut": [c_uint64, c_void_p],
     "floe_read_snapshot": [c_int, c_void_p, c_size_t, c_void_p, c_size_t],
     "floe_run_task": [c_int, c_void_p, StepCallback, c_void_p],
+    "floe_get_yield_flag": [c_void_p, c_void_p],
     "floe_barrier": [c_int, c_void_p],
     "floe_allreduce": [c_int, c_void_p, c_void_p, c_size_t, c_int],
 }
@@ -76,9 +77,6 @@ def _load_library() -> ctypes.CDLL:
 
 
 library = _load_library()
-# Keeps the GIL, since it does not block: a loop that polls it would otherwise wait for other threads at every call.
-# It takes a c_void_p, with no conversion.
-poll_yield_flag = ctypes.PyDLL(library._name).floe_should_yield
 
 
 def make_error(status: int) -> Error:

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from floe._arrays import Array, get_address
 from floe._errors import InvalidArgumentError
-from floe._library import TaskStruct, check_status, library, poll_yield_flag
+from floe._library import TaskStruct, check_status, library
 
 
 class Step(enum.IntEnum):
@@ -40,7 +40,7 @@ def _flush_streams() -> None:
 class Task:
     """One step of one task. Its methods raise InvalidArgumentError once the step function has returned."""
 
-    __slots__ = ("index", "count", "step_index", "_address")
+    __slots__ = ("index", "count", "step_index", "_address", "_yield_flag")
 
     def __init__(self, address: int) -> None:
         task = TaskStruct.from_address(address)
@@ -48,6 +48,7 @@ class Task:
         self.count: int = task.task_count
         self.step_index: int = task.step_index
         self._address: Optional[ctypes.c_void_p] = ctypes.c_void_p(address)
+        self._yield_flag: Optional[ctypes.c_bool] = None
 
     def _get_address(self) -> ctypes.c_void_p:
         if self._address is None:
@@ -56,7 +57,10 @@ class Task:
 
     def should_yield(self) -> bool:
         """Returns whether a cut or a detach waits for this task."""
-        return bool(poll_yield_flag(self._address or self._get_address()))
+        if self._yield_flag is None:
+            address = library.floe_get_yield_flag(self._get_address())
+            self._yield_flag = ctypes.c_bool.from_address(address) if address else ctypes.c_bool()
+        return self._yield_flag.value
 
     def barrier(self) -> None:
         _flush_streams()
@@ -104,4 +108,4 @@ class StepRunner:
             self.exception = exception
             return _STEP_FAILED
         finally:
-            task._address = None
+            task._address = task._yield_flag = None
