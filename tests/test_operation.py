@@ -46,6 +46,15 @@ def test_top_lists_the_hottest_node_first(cluster):
     assert re.findall(r"TASKS\n +(\d+) ", output) == ["2", "2"]
 
 
+def test_the_status_lists_at_most_20_regions(cluster):
+    cluster.create(1)
+    for index in range(22):
+        cluster.run("import", f"region{index}", __file__)
+    output = cluster.run("status").stdout
+    assert output.count("\nregion ") == 20 and "\n2 more; --json lists all\n" in output
+    assert len(cluster.get_status()["regions"]) == 22
+
+
 def test_control_characters_in_names_and_paths_stay_text(cluster, tmp_path):
     name, escaped_name = 'é"\x1b[2J\nSAFE', 'é"\\x1b[2J\\nSAFE'
     (tmp_path / name).write_text("bytes")

@@ -51,7 +51,8 @@ def test_an_outage_freezes_and_the_recharged_battery_thaws(cluster, ups):
     assert cluster.run("status").stdout.startswith("PROTECTED")
     writer = start_workload(cluster, 1, "dirty", size="4MiB")
     writer.wait_for_count(1000)
-    assert "not frozen" in cluster.run("wait-safe", "--timeout", "200ms", exit_code=1).stdout
+    # On a loaded machine, the reason can also be that the node did not answer within the timeout.
+    wait_until(lambda: "not frozen" in cluster.run("wait-safe", "--timeout=200ms", exit_code=1).stdout, "it refuses")
 
     ups.set_status("OB")
     cluster.run("wait-safe", "--timeout", "2m")

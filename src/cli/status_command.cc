@@ -13,7 +13,8 @@
 namespace floe::cli {
 namespace {
 
-constexpr size_t kMaxNodeRowCount = 20;
+/// Of nodes, of jobs and of regions. The verdict is the first line, and must stay on the screen.
+constexpr size_t kMaxRowCount = 20;
 
 /// Converts kRunning to running. FlatBuffers names an unknown value with an empty string.
 std::string convert_enumerator_name(const char* name) {
@@ -49,6 +50,37 @@ std::string format_inactive_nodes(const wire::StatusReplyT& status) {
     }
   }
   return text;
+}
+
+std::string join_rows(const std::vector<std::string>& rows) {
+  std::string text;
+  for (size_t index = 0; index < std::min(rows.size(), kMaxRowCount); ++index) {
+    text += rows[index] + "\n";
+  }
+  return rows.size() > kMaxRowCount ? fmt::format("{}{} more; --json lists all\n", text, rows.size() - kMaxRowCount)
+                                    : text;
+}
+
+/// Jobs that are done come last.
+std::string format_jobs(const wire::StatusReplyT& status) {
+  std::vector<std::string> rows;
+  for (const bool is_done : {false, true}) {
+    for (const auto& job : status.jobs) {
+      if ((job->state == wire::JobState::kDone) == is_done) {
+        rows.push_back(describe_job(*job));
+      }
+    }
+  }
+  return join_rows(rows);
+}
+
+std::string format_regions(const wire::StatusReplyT& status) {
+  std::vector<std::string> rows;
+  rows.reserve(status.regions.size());
+  for (const auto& region : status.regions) {
+    rows.push_back(fmt::format("region {} has {}", make_printable(region->name), format_size(region->size)));
+  }
+  return join_rows(rows);
 }
 
 }  // namespace
@@ -107,10 +139,7 @@ std::string format_overview(const wire::StatusReplyT& status) {
   std::string text = format_protection(status) + format_verdict(status) + format_inactive_nodes(status);
   text += fmt::format("{} dirty; writers have stalled {:.1f} s\n", format_size(status.dirty_bytes),
                       status.write_stall_seconds);
-  for (const auto& job : status.jobs) {
-    text += describe_job(*job) + "\n";
-  }
-  return text;
+  return text + format_jobs(status);
 }
 
 std::string describe_job(const wire::JobSummaryT& job) {
@@ -150,11 +179,8 @@ Json convert_to_json(const wire::StatusReplyT& status) {
 Result<Report> show_status(const ClusterDirectory& cluster) {
   const Result<wire::StatusReplyT> status = ClusterClient(cluster).get_status();
   FLOE_RETURN_IF_ERROR(status);
-  std::string text = format_overview(*status);
-  for (const auto& region : status->regions) {
-    text += fmt::format("region {} has {}\n", make_printable(region->name), format_size(region->size));
-  }
-  return Report{.text = text + "\n" + format_node_table(*status, kMaxNodeRowCount, false),
+  return Report{.text = format_overview(*status) + format_regions(*status) + "\n" +
+                        format_node_table(*status, kMaxRowCount, false),
                 .json = convert_to_json(*status)};
 }
 
