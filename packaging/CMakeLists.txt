@@ -1,23 +1,35 @@
 install(FILES floe.service DESTINATION lib/systemd/system)
 install(FILES floe.sysusers DESTINATION lib/sysusers.d RENAME floe.conf)
 install(FILES 70-floe.rules DESTINATION lib/udev/rules.d)
-install(FILES floe.1 DESTINATION share/man/man1)
 install(FILES floe.bash DESTINATION share/bash-completion/completions RENAME floe)
+install(FILES floe.lintian-overrides DESTINATION share/lintian/overrides RENAME floe)
 install(DIRECTORY examples ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/floe)
+
+# Installs `source` in `destination`, compressed as Debian's policy requires.
+function(floe_install_compressed source destination name)
+  set(output ${CMAKE_CURRENT_BINARY_DIR}/${name}.gz)
+  add_custom_command(OUTPUT ${output} COMMAND gzip -9nc ${source} > ${output} DEPENDS ${source})
+  add_custom_target(floe_compressed_${name} ALL DEPENDS ${output})
+  install(FILES ${output} DESTINATION ${destination})
+endfunction()
+floe_install_compressed(${CMAKE_CURRENT_SOURCE_DIR}/floe.1 share/man/man1 floe.1)
+floe_install_compressed(${CMAKE_CURRENT_SOURCE_DIR}/floe-ocean.1 share/man/man1 floe-ocean.1)
+floe_install_compressed(${PROJECT_SOURCE_DIR}/CHANGELOG.md share/doc/floe changelog)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)
 set(CPACK_PACKAGE_CONTACT "The Floe developers")
 set(CPACK_PACKAGE_DESCRIPTION
-    "Floe joins the memory of many machines into one address space. On a power alarm it saves that space and its\n\
-jobs to the machines' disks, and it resumes them when the power is back.")
+    "Floe joins the memory of many machines into one address space. On a power\n\
+alarm it saves that space and its jobs to the machines' disks, and it resumes\n\
+them when the power is back.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION science)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "etcd-server, systemd | systemd-sysusers")
-set(CPACK_DEBIAN_PACKAGE_RECOMMENDS ferret-datasets)
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS "nut-client | apcupsd")
-set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst
-                                       ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm)
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "ferret-datasets, polkitd")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "nut-client | apcupsd, python3-numpy")
+set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
+file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA debian/*)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 include(CPack)

@@ -73,11 +73,17 @@ Result<ClusterDirectory> find_running_cluster(const ClusterDirectory& cluster, c
   for (const Path& path : {cluster.get_path(), Path(kMachineDirectory)}) {
     Result<ClusterDirectory> candidate = ClusterDirectory::open(path);
     const Result<NodeConfiguration> defaults = candidate ? candidate->read_defaults() : candidate.error();
-    if (defaults && defaults->node.cluster_id == cluster_id &&
-        std::ranges::any_of(candidate->list_nodes(), [&](NodeId node) {
-          return !candidate->is_absent(node) && NodeConnection::open(candidate->get_socket_path(node));
-        })) {
-      return candidate;
+    if (!defaults || defaults->node.cluster_id != cluster_id) {
+      continue;
+    }
+    for (const NodeId node : candidate->list_nodes()) {
+      const Result<std::unique_ptr<NodeConnection>> connection = NodeConnection::open(candidate->get_socket_path(node));
+      if (connection && !candidate->is_absent(node)) {
+        return candidate;
+      }
+      if (connection.has_error(ErrorCode::kConflict)) {  // It serves another account.
+        return connection.error();
+      }
     }
   }
   return make_error(ErrorCode::kNotFound, "no node of the cluster runs on this machine");

@@ -10,7 +10,8 @@ namespace {
 constexpr const char* kService = "org.freedesktop.login1";
 constexpr const char* kPath = "/org/freedesktop/login1";
 constexpr const char* kInterface = "org.freedesktop.login1.Manager";
-/// Calls block the event loop.
+/// Calls block the event loop. The first ones keep the default of 25 s: they precede the join, and at boot they wait
+/// for logind and polkit to start.
 constexpr std::chrono::microseconds kCallTimeout = 2s;
 
 /// `status` is the result of an sd-bus function: a negative errno on failure.
@@ -29,6 +30,7 @@ Result<std::unique_ptr<LogindInhibitor>> LogindInhibitor::open(EventLoop& loop, 
   auto inhibitor = std::make_unique<LogindInhibitor>(loop, bus, std::move(handler));
   FLOE_RETURN_IF_ERROR(inhibitor->subscribe());
   FLOE_RETURN_IF_ERROR(inhibitor->take_lock());
+  sd_bus_set_method_call_timeout(bus, kCallTimeout.count());
   inhibitor->process_messages();
   return inhibitor;
 }
@@ -43,7 +45,6 @@ Result<> LogindInhibitor::subscribe() {
   if (socket_.assign(::fcntl(sd_bus_get_fd(bus_), F_DUPFD_CLOEXEC, 0), error)) {
     return check_status(-error.value(), "watch the system bus");
   }
-  sd_bus_set_method_call_timeout(bus_, kCallTimeout.count());
   const auto handle_signal = [](sd_bus_message* message, void* context, sd_bus_error* /*error*/) {
     if (int is_suspending = 0; sd_bus_message_read(message, "b", &is_suspending) > 0) {
       auto* inhibitor = static_cast<LogindInhibitor*>(context);
