@@ -17,9 +17,9 @@ The first timings (`bench/bindings/run.py`, medians of five, load average 69 to 
 | Fortran loop over 64 MiB | 2.0 ms, then 1.9 ms | 3.8 ms | Pass the array to a `contiguous` dummy argument | 1.9 ms |
 
 The Fortran gap was first taken for noise. `-fopt-info-vec` shows that gfortran 12 does not vectorize a loop over a module
-pointer, even a `contiguous` one. The module cannot change that, so docs/fortran.md says it. `should_yield` stays 50 times
-slower than C. Closing that needs the flag's address in the C API, which is not worth it for a call made once a block of
-NumPy work.
+pointer, even a `contiguous` one. The module cannot change that, so docs/fortran.md says it. `should_yield` was still 50
+times slower than C. `floe_get_yield_flag` then replaced the ctypes call with a load: 0.23 to 0.075 µs, in a benchmark
+whose loop and method call are Python's own.
 
 ## An array that outlives its client
 
@@ -27,7 +27,8 @@ NumPy work.
 may exceed memory), to refuse `close` as `mmap` does (the usual `with` block would then always raise), or to defer the
 disconnect until the last array is gone. The last was chosen. `connect` then has to reuse the mapping that such arrays keep,
 or replace it if its generation has ended. An access after a restore or a node's death is still SIGBUS: a handler cannot
-raise a Python exception from inside a NumPy loop.
+raise a Python exception from inside a NumPy loop. Mapping zeros at the fault and raising at the next bytecode was rejected:
+the same call, such as `tofile`, could already have written those zeros out.
 
 ## Fortran: installed as source
 

@@ -9,7 +9,6 @@ import signal
 import socket
 import socketserver
 import subprocess
-import sys
 import tempfile
 import threading
 from collections.abc import Sequence
@@ -50,7 +49,8 @@ class NutServer:
 
     def __exit__(self, *exception: object) -> None:
         self.stop()
-        print((self.directory / "log").read_text(errors="replace"), file=sys.stderr)  # pytest shows it on a failure.
+        if "PYTEST_CURRENT_TEST" in os.environ:  # pytest shows this only for a failed test.
+            print((self.directory / "log").read_text(errors="replace"))
         shutil.rmtree(self.directory)
 
     def _start_program(self, program: str, *arguments: str, prefix: Sequence[str] = ()) -> None:
