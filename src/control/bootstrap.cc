@@ -58,6 +58,7 @@ Future<> Bootstrap::run() {
       search_start_time_ = clock_.now();
       continue;
     }
+    has_lost_leader_ = replica_.get_leader() != NodeId::kNone;
     const Result<> result = co_await find_leader().as_result();
     if (!result && std::exchange(progress_, result.error().message) != result.error().message) {
       spdlog::info("{}", progress_);
@@ -221,7 +222,7 @@ Future<> Bootstrap::join(wire::ProbeReplyT referral) {
   }
   is_candidate_ = true;
   // A member that has merely restarted was not dropped, so its open calls will still be answered.
-  if (request.has_memory || !contains_node(list_attached_nodes(replica_.get_record()), options_.id)) {
+  if (has_lost_leader_ || !contains_node(list_attached_nodes(replica_.get_record()), options_.id)) {
     replica_.record_join();
   }
   replica_.adopt(*std::move(record));

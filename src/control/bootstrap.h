@@ -64,6 +64,8 @@ class Bootstrap : public AsyncScope {
   std::vector<NodeId> absent_nodes_;
   bool must_coordinate_ = false;
   bool is_candidate_ = true;
+  /// This process had had a leader when the current search began, so that leader may have dropped it.
+  bool has_lost_leader_ = false;
   TimePoint search_start_time_;
   /// Until then this node starts no formation, which would preempt the one to which it last gave its promise.
   TimePoint backoff_end_time_;
