@@ -11,6 +11,18 @@ namespace {
 
 constexpr Duration kStatusTimeout = 1s;
 
+// The epoch of a stop point is committed but need not be sealed, so a new ensemble may lack some that the nodes used.
+Future<> skip_used_epochs(const LeaderContext& context) {
+  Epoch highest_epoch = 0;
+  for (const NodeId node : list_attached_nodes(context.get_record())) {
+    highest_epoch = std::max(highest_epoch, context.monitor.get_report(node).highest_epoch);
+  }
+  return context.writer.update([highest_epoch](ClusterRecord& record) -> Result<> {
+    record.epoch = std::max(record.epoch, highest_epoch) + kEpochGap;
+    return Ok{};
+  });
+}
+
 }  // namespace
 
 Leader::Leader(const NodeOptions& options, wire::Router& router, wire::FanoutTree& tree, Replica& replica,
@@ -44,17 +56,22 @@ Leader::Leader(const NodeOptions& options, wire::Router& router, wire::FanoutTre
   });
 }
 
-Future<> Leader::run(std::vector<NodeId> absent_nodes, Duration known_silence) {
+Future<> Leader::run(std::vector<NodeId> absent_nodes, bool has_formed) {
   spdlog::info("leading in term {:#x}", context_.get_record().term);
   monitor_.mark_unreachable(absent_nodes);
   monitor_.run().detach();
   maintain_term().detach();
   power_.run().detach();
   co_await monitor_.poll(kAnswerTimeout);
+  if (has_formed && replica_.find_own_member() != nullptr) {
+    co_await skip_used_epochs(context_);
+  }
   if (restore_ || generation_) {
     co_return Ok{};  // An operator's restore came first.
   }
 
+  // Formation has already waited for every node that it left out.
+  const Duration known_silence = has_formed ? context_.options.node_timeout : 0s;
   wire::RestoreRequestT request{.absent_nodes = std::move(absent_nodes)};
   if (is_powering_on()) {
     co_await restore(std::move(request), known_silence);

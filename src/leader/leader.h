@@ -26,8 +26,8 @@ class Leader : public AsyncScope {
   /// Counts `node` as unreachable, since `silence` ago, until it answers.
   void assume_silent(NodeId node, Duration silence) { monitor_.mark_unreachable({node}, silence); }
 
-  /// `absent_nodes` are left out of a power-on. `known_silence` is how long formation has waited for other nodes.
-  Future<> run(std::vector<NodeId> absent_nodes, Duration known_silence);
+  /// `absent_nodes` are left out of a power-on. `has_formed` is false if an election chose this leader.
+  Future<> run(std::vector<NodeId> absent_nodes, bool has_formed);
 
  private:
   PowerSupervisor::Operations make_power_operations();

@@ -11,12 +11,6 @@
 #include "store/placement.h"
 
 namespace floe {
-namespace {
-
-/// Leaves room for epochs that only absent nodes have seen.
-constexpr Epoch kEpochGap = 16;
-
-}  // namespace
 
 Restore::Restore(const LeaderContext& context, LeaseGranter& leases, Function<Store&()> get_store,
                  wire::RestoreRequestT request)
@@ -62,11 +56,13 @@ Future<wire::RestoreReplyT> Restore::run_steps(Duration known_silence, bool is_p
 Future<> Restore::find_present_nodes(Duration known_silence) {
   progress_ = "contacting the nodes";
   const TimePoint start_time = context_.clock.now() - known_silence;
-  std::vector<NodeId> nodes = list_attached_nodes(context_.get_record());
-  std::erase_if(
-      nodes, [this](NodeId node) { return node != context_.options.id && contains_node(request_.absent_nodes, node); });
   context_.monitor.mark_unreachable(request_.absent_nodes);
   while (true) {
+    // The commit of a detach or a join may still be in flight when the restore begins.
+    std::vector<NodeId> nodes = list_attached_nodes(context_.get_record());
+    std::erase_if(nodes, [this](NodeId node) {
+      return node != context_.options.id && contains_node(request_.absent_nodes, node);
+    });
     const uint64_t first_round = context_.monitor.get_round() + 1;
     co_await context_.monitor.poll(kAnswerTimeout);
     reports_.clear();

@@ -192,8 +192,7 @@ class Node::Components : public AsyncScope {
     if (!has_formed && predecessor_silence >= get_election_timeout(replica_.get_record().members.size())) {
       leader_->assume_silent(predecessor, predecessor_silence);
     }
-    // Formation has already waited for every node that it left out.
-    leader_->run(bootstrap_.get_absent_nodes(), has_formed ? options_.node_timeout : 0s).detach();
+    leader_->run(bootstrap_.get_absent_nodes(), has_formed).detach();
   }
 
   wire::NodeReportT handle_heartbeat(NodeId leader, const wire::HeartbeatT& heartbeat) {
@@ -215,7 +214,8 @@ class Node::Components : public AsyncScope {
     report.is_battery = options_.is_battery;
     report.promised_term = replica_.get_promised_term();
     report.is_member_running = ensembles_.is_member_running();
-    report.highest_epoch = storage_.get_highest_epoch();
+    report.highest_epoch =
+        std::max(storage_.get_highest_epoch(), generation_ ? generation_->participant.get_directive().epoch : 0);
     report.disk_used_bytes = storage_.get_used_bytes();
     report.disk_capacity_bytes = storage_.get_capacity_bytes();
     report.disk_size_bytes = options_.disk_size != 0 ? options_.disk_size : report.disk_capacity_bytes;
