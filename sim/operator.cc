@@ -167,7 +167,7 @@ NodeId Operator::join(bool is_battery, bool may_reuse_id) {
 
 void Operator::start(NodeId node) {
   if (cuts_.get_record().version > 0) {
-    cluster_.set_seeds(list_attached_nodes(cuts_.get_record()));
+    cluster_.set_seeds(node, list_attached_nodes(cuts_.get_record()));
   }
   cluster_.start(node);
 }

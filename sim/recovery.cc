@@ -43,10 +43,22 @@ class Recovery {
         spdlog::info("sim: restarting the detached node {}", node);
         cluster_.crash(node);
       }
+      if (cluster_.is_running(node) && has_lost_its_seeds(node)) {
+        spdlog::info("sim: giving node {} new seeds", node);
+        cluster_.crash(node);
+      }
       if (!cluster_.is_running(node)) {
         operator_.start(node);
       }
     }
+  }
+
+  /// Whether `node` is waiting to join, and every node that its configuration names has left.
+  bool has_lost_its_seeds(NodeId node) {
+    const std::vector<NodeId> members = list_attached_nodes(cluster_.get_record());
+    return !contains_node(members, node) && cluster_.find_participant(node) == nullptr &&
+           std::ranges::none_of(cluster_.get_node_options(node).seeds,
+                                [&](const NodeAddress& seed) { return contains_node(members, seed.id); });
   }
 
   bool has_detached(NodeId node) {

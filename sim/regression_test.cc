@@ -39,6 +39,26 @@ TEST_F(RareExecution, LeaderOutlivesTheMajorityOfItsEnsemble) {
   EXPECT_EQ(load(kNode1, first_page), 1);
 }
 
+TEST_F(RareExecution, EnsembleIsLostWithEpochsThatNoSealHas) {
+  options.node_count = 3;
+  start_cluster(1);
+  cluster_operator->set_entry_node(kNode2);
+  store(kNode2, first_page, 1);
+  for (int count = 0; count < 3; ++count) {
+    const wire::OpenExportRequestT request{.region = "shared"};
+    wait_for(cluster->call<wire::OpenExportReplyT>(cluster->connect(kNode0), request));
+  }
+  const Epoch used_epoch = cluster->find_participant(kNode2)->get_directive().epoch;
+  cluster->get_cut_oracle().record_node_loss();
+  cluster->crash(kNode0);
+  cluster->crash(kNode1);
+  cluster->wipe_disk(kNode0);
+  cluster->start_all();
+  ASSERT_TRUE(wait_for_probe("control.formation"));
+  run_for(5s);
+  EXPECT_GT(cluster->find_participant(kNode2)->get_directive().epoch, used_epoch);
+}
+
 TEST_F(RareExecution, RestoreDropsTheNodeThatRequestedIt) {
   start_cluster();
   expect_completed(start_cut());
@@ -48,6 +68,39 @@ TEST_F(RareExecution, RestoreDropsTheNodeThatRequestedIt) {
   run_for(2 * kNodeTimeout);
   get_fabric().heal();
   EXPECT_TRUE(wait_until([&] { return restore.is_ready(); }));
+}
+
+TEST_F(RareExecution, NodeWithAnOpenRequestHearsOnlyTheBeginningOfTheRestoreThatDropsIt) {
+  start_cluster();
+  expect_completed(start_cut());
+  get_fabric().block(kNode4, kNode0);
+  Future<> lost_request = cluster->call(kNode4, wire::ThawRequestT{});
+  Future<wire::RestoreReplyT> restore = cluster_operator->restore();
+  set_sync_latency(300ms);
+  ASSERT_TRUE(wait_until([this] { return cluster->find_participant(kNode1)->get_generation() > 1; }));
+  get_fabric().heal();
+  ASSERT_TRUE(wait_until([this] { return cluster->find_participant(kNode4) == nullptr; }));
+  ASSERT_EQ(cluster->get_record().mode, wire::Mode::kRestoring);
+  get_fabric().block(kNode0, kNode4);
+  wait_for(std::move(restore));
+  get_fabric().heal();
+  EXPECT_TRUE(wait_until([&] { return lost_request.is_ready(); }));
+}
+
+TEST_F(RareExecution, RestoreBeginsWhileTheDetachOfThreeNodesIsCommitted) {
+  options.node_count = 8;
+  options.world.metadata.latency = 50ms;
+  start_cluster();
+  expect_completed(start_cut());
+  cluster_operator->detach({.nodes = {NodeId{5}, NodeId{6}, NodeId{7}}}).detach();
+  ASSERT_TRUE(wait_until([this] { return get_stop_level(kNode1) == StopLevel::kAllStopped; }));
+  ASSERT_TRUE(wait_until([this] { return get_stop_level(kNode1) == StopLevel::kRunning; }));
+  ASSERT_EQ(cluster->get_record().departing_nodes.size(), 3);
+  get_fabric().block(kNode1, kNode0);  // The restore's first poll outlasts the commit.
+  Future<wire::RestoreReplyT> restore = cluster_operator->restore();
+  run_for(3s);
+  get_fabric().heal();
+  wait_for(std::move(restore));
 }
 
 TEST_F(RareExecution, CommitExpiresTheCutThatARestoreHasChosen) {

@@ -109,13 +109,11 @@ Participant* SimulatedCluster::find_participant(NodeId node) {
   return process == processes_.end() ? nullptr : process->second->find_participant();
 }
 
-void SimulatedCluster::set_seeds(const std::vector<NodeId>& nodes) {
-  node_template_.seeds.clear();
-  for (const NodeId node : nodes) {
-    node_template_.seeds.push_back({node, make_address(node)});
-  }
-  for (auto& [node, options] : node_options_) {
-    options.seeds = node_template_.seeds;
+void SimulatedCluster::set_seeds(NodeId node, const std::vector<NodeId>& seeds) {
+  std::vector<NodeAddress>& addresses = node_options_.at(node).seeds;
+  addresses.clear();
+  for (const NodeId seed : seeds) {
+    addresses.push_back({seed, make_address(seed)});
   }
 }
 

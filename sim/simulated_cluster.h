@@ -69,8 +69,8 @@ class SimulatedCluster : public AsyncScope {
   Participant* find_participant(NodeId node);
   /// The number of processes that the node has had.
   uint64_t get_start_count(NodeId node) { return start_counts_[node]; }
-  /// Makes `nodes` the seeds of every node's next start.
-  void set_seeds(const std::vector<NodeId>& nodes);
+  /// Takes effect at the node's next start.
+  void set_seeds(NodeId node, const std::vector<NodeId>& seeds);
   /// The error with which the node's last process exited by itself, if it did.
   std::optional<Error> get_exit_error(NodeId node) const;
 

@@ -140,6 +140,14 @@ TEST_F(FragmentStorageTest, FullDiskRefusesAppendsAndIsCompacted) {
   }
 }
 
+TEST_F(FragmentStorageTest, SegmentsGrowOnceAFullFileSystemHasSpace) {
+  const uint64_t capacity = std::exchange(disk.get_options().capacity, kFragmentSize);
+  ASSERT_TRUE(reopen_storage());
+  disk.get_options().capacity = capacity;
+  ASSERT_TRUE(append_fragments(0, 40));
+  EXPECT_LT(disk.get_files().size(), 20);  // Each segment has two files.
+}
+
 TEST_F(FragmentStorageTest, PowerCutsDuringCompactionLoseNothingAndSpareOtherFiles) {
   ASSERT_TRUE(scheduler.run_until_ready(disk.replace_file("seal", Buffer::copy_from("cut"))));
   ASSERT_TRUE(append_fragments(0, 60));
