@@ -27,13 +27,30 @@ sequential model suffices and the run stops at the first wrong load. Two cases h
   generation starts from, and each generation has its own model. A wrong proposal can raise a false alarm but hide nothing, since
   loads still check the memory and the reply still bounds the instant.
 
+## Checks after every callback
+Comparing all owner tables costs too much to do after every message, so at first it was done only between the events of a schedule. Only a
+gain of ownership can create a second owner, and a node's table as of its last gain is a superset of its present one. So the checker
+reads one table after each gain, and another only where the two copies overlap.
+
+The dirty bound was first checked once all callbacks of a timer had run. A cluster of one node raised its limit, used it and lowered it to 0
+within one such event, which was a false alarm. It is now checked after each callback.
+
+## Power
+The first check of a thaw required 5 s of mains before it. That is false in two ways: an outage shorter than a poll is seen by nobody,
+and a restarted node has forgotten one. The seeds now check only that no thaw happens during its own outage; a script checks the 5 s.
+
+## Probes
+Totals hid that one seed could supply a probe's whole count, so the report counts seeds. CI requires every probe over 2,048 fixed seeds,
+whatever the number of cores. A probe that fewer than about 20 of them reach could vanish when schedules shift, so it has a script instead.
+
 ## Removing each rule
 One scratch build had a switch for each removal, and ran the scripted execution of that rule.
 
 | Execution | Rule removed | What caught it |
 |---|---|---|
 | Grant after a stop | A stop waits for its open transfers | The freeze ended early, and failed |
-| | A stopped node admits no write to a page that it owns | **Not caught**; the cause was not found |
+| | A stopped node admits no write to a page that it owns | Oracle: a store followed the capture of the freeze |
+| | An owner that has reported its stop still invalidates | Oracle: a page was writable on one node and readable on another |
 | Late writeback | A stripe cleans only the version that it holds | Oracle: a load returned version 1, not 3 |
 | Owner changes before the flush | A captured page is copied before it leaves | Oracle: a load returned 0 after the restore |
 | Stripe in flight at a sweep | Open stripes are roots | `verify`: redundancy 0 |
@@ -51,7 +68,12 @@ One scratch build had a switch for each removal, and ran the scripted execution 
 | Yield beside a collective | A request to yield is withdrawn | The checkpoint failed |
 | Checkpoints after a crash | A failed job's last good cut is retained | No retained cut could resume the job |
 
-The first versions of two scripts were too weak. The sweep's passed without its rule, until every sync was slow enough to end between the
+All removals were repeated on later code, with the same findings. The removal of "a stopped node admits no write" at first escaped: in
+that script the stop parks the faulting thread before the grant arrives, and nothing wakes it until the thaw. The check existed, but
+no scripted write began during a stop. `OwnerTriesToWriteDuringAStop` has one.
+
+Each regression test was also run with its fix removed. The first test of the segment size passed without its fix, and was replaced by one
+of `FragmentStorage` alone. The first versions of two scripts above were too weak. The sweep's passed without its rule, until every sync was slow enough to end between the
 stop point and the sweep. The old map's failed only on its probe, until a task kept the leaving holder alive to accept the late stripe.
 
 ## What the seeds found
@@ -70,7 +92,13 @@ stop point and the sweep. The old map's failed only on its probe, until a task k
 | Every reader of a page had departed, so its invalidation completed before the write waited for it. | The thread waited for good |
 | A dropped node kept waiting for the leader's reply to a request of its generation. | An export with no answer |
 | Restores on several nodes made each preempt the others' formations. | No leader after a power-on |
-| A node that started on a full file system kept a segment size near zero (seed 2790; no scripted test). | No freeze met its deadline |
+| A node that started on a full file system kept a segment size near zero (seed 2790). | No freeze met its deadline |
+| A checkpoint began while the commit of a freeze was pending. | A frozen cluster answered freezes with a checkpoint |
+| A node that started during an outage expected half the configured deadline from the UPS. | No thaw, ever, with a smaller UPS |
+| The mains returned while a node was exiting, or the mark of an outage outlived its thaw. | A freeze that someone relied on thawed |
+| A restore listed the members before a detach of three was committed. | It waited for them for good |
+| A node heard the start, but not the commit, of the restore that dropped it. | A command with no answer |
+| A new ensemble lacked epochs that only exports had used. | A node aborted; epochs must not repeat, since plain writes are recorded by epoch |
 
 ## The fan-out tree
 A request may run for minutes, yet a silent relay must be noticed in a few hundred milliseconds. Heartbeats from relays need state at
