@@ -46,6 +46,31 @@ TEST_F(MemoryExecution, OwnerTriesToWriteDuringAStop) {
   wait_for(std::move(late_write));
 }
 
+TEST_F(MemoryExecution, InvalidationOvertakesAPrefetchedGrant) {
+  options.world.network.bytes_per_second = 12'500'000;
+  start_cluster();
+  const PageRun pages{first_page, kChunkPageCount};
+  store_pages(kNode1, pages, 1);
+  const Connection reader = wait_for(cluster->attach(kNode2));
+  Future<Buffer> read = cluster->read_memory(reader, pages.first * kPageSize, pages.get_byte_count());
+  ASSERT_TRUE(wait_until([&] { return get_space(kNode2).get_resident_count() > kMaxRunPageCount; }));
+  store(kNode1, pages.end() - 1, 2);
+  wait_for(std::move(read));
+  EXPECT_EQ(load(kNode2, pages.end() - 1), 2);
+  EXPECT_GT(get_probe_count("coherence.prefetch_invalidated"), 0);
+}
+
+TEST_F(MemoryExecution, ReadAvoidsADeadOwnerOfTheNeighbouringPages) {
+  start_cluster();
+  const PageIndex page = find_page(kNode0);
+  store(kNode4, page, 1);
+  store(kNode1, page + 9, 2);
+  load(kNode2, page);
+  cluster->pause(kNode4);
+  run_for(100ms);
+  EXPECT_EQ(*cluster->run(start_load(kNode2, page + 9), 1s), 2);
+}
+
 TEST_F(MemoryExecution, WritebackIsAcknowledgedAfterThePageLeftAndCameBack) {
   start_cluster();
   store(kNode1, first_page, 1);

@@ -143,7 +143,7 @@ bool NetworkFabric::can_connect(NodeId sender, NodeId receiver) {
 }
 
 void NetworkFabric::visit_links(NodeId sender, NodeId receiver, Function<void(Link&)> visit) {
-  for (const Lane lane : {Lane::kControl, Lane::kBulk}) {
+  for (const Lane lane : kLanes) {
     if (const auto found = links_.find({sender, receiver, lane}); found != links_.end()) {
       visit(found->second);
     }

@@ -114,7 +114,8 @@ void Directory::find_owner(const wire::FindOwnerT& request) {
   } else {
     messenger_.send(owner, wire::ReadRequestT{.first_page = run.first,
                                               .page_count = static_cast<uint32_t>(run.count),
-                                              .requester = request.requester});
+                                              .requester = request.requester,
+                                              .is_prefetch = request.is_prefetch});
   }
 }
 
@@ -144,7 +145,8 @@ void Directory::start_transfer(NodeId requester, const wire::OwnershipRequestT& 
   messenger_.send(owner, wire::TransferRequestT{.first_page = run.first,
                                                 .page_count = static_cast<uint32_t>(run.count),
                                                 .requester = requester,
-                                                .has_copies = request.has_copies});
+                                                .has_copies = request.has_copies,
+                                                .is_prefetch = request.is_prefetch});
 }
 
 Result<> Directory::commit_transfer(NodeId requester, const wire::CommitTransferT& commit) {

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "base/probe.h"
+
 namespace floe {
 namespace {
 
@@ -86,15 +88,40 @@ void FaultHandler::keep_lower_holds(Thread& thread, PageIndex page) {
 }
 
 void FaultHandler::resolve_fault(Thread& thread, const PageFault& fault, PageRun run) {
-  pages_.mapping.map(fault.client, run, fault.access);
-  cache_.record_use(fault.page);
+  if (!thread.predictor.is_sequential()) {
+    // This comes first, or the woken thread would fault on each page just before it is mapped.
+    follow_stride(thread.strides_by_access[static_cast<size_t>(fault.access)], fault);
+  }
+  map_run(fault, run);
   thread.predictor.record_mapped_run(run);
-  barrier_predictor_.record_fault(fault.client, run, fault.access);
   thread.held_pages.push_back(fault.page);
   for (const PageIndex page : thread.held_pages) {
     pages_.holds.hold(page, get_hold_time(thread.refault_count));
   }
-  access_.prefetch_copies(thread.predictor.get_read_ahead_run());
+  access_.prefetch(thread.predictor.get_prefetch_run(access_.get_region(fault.page)), fault.access);
+}
+
+void FaultHandler::map_run(const PageFault& fault, PageRun run) {
+  pages_.mapping.map(fault.client, run, fault.access);
+  cache_.record_use(run.first);
+  barrier_predictor_.record_fault(fault.client, run, fault.access);
+}
+
+void FaultHandler::follow_stride(StridePredictor& strides, const PageFault& fault) {
+  strides.record_fault(fault.page);
+  const PageRun region = access_.get_region(fault.page);
+  for (const PageRun run : strides.predict_runs(region)) {
+    if (!pages_.table[run.first].is_local_for(fault.access) ||
+        access_.try_acquire(run, fault.access, fault.client) != run) {
+      break;
+    }
+    count_probe<"coherence.stride_mapped">();
+    map_run(fault, run);
+    strides.record_mapped_run(run);
+  }
+  for (const PageRun run : strides.predict_runs(region)) {
+    access_.prefetch(run, fault.access);
+  }
 }
 
 }  // namespace floe

@@ -9,6 +9,7 @@
 #include "coherence/barrier_predictor.h"
 #include "coherence/page_access.h"
 #include "coherence/run_predictor.h"
+#include "coherence/stride_predictor.h"
 
 namespace floe {
 
@@ -28,6 +29,7 @@ class FaultHandler : public AsyncScope {
  private:
   struct Thread {
     RunPredictor predictor;
+    std::array<StridePredictor, 2> strides_by_access;
     std::vector<PageIndex> held_pages;  ///< In ascending order.
     std::array<PageIndex, 4> recent_pages{};
     /// The consecutive faults on recent pages, which suggest that the instruction did not retire.
@@ -38,6 +40,9 @@ class FaultHandler : public AsyncScope {
   void handle_fault(const PageFault& fault);
   void keep_lower_holds(Thread& thread, PageIndex page);
   void resolve_fault(Thread& thread, const PageFault& fault, PageRun run);
+  void map_run(const PageFault& fault, PageRun run);
+  /// Maps the pages after that of `fault` that have arrived, and requests more.
+  void follow_stride(StridePredictor& strides, const PageFault& fault);
 
   LocalPages& pages_;
   FrameCache& cache_;

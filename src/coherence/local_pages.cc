@@ -32,8 +32,8 @@ void LocalPages::write_protect(PageRun range) {
     entry.is_writable = false;
     return was_writable;
   };
-  for (const PageRun run : table.find_runs(range, clear_writable)) {
-    mapping.write_protect(run);
+  if (const std::vector<PageRun> runs = table.find_runs(range, clear_writable); !runs.empty()) {
+    mapping.write_protect({runs.front().first, runs.back().end() - runs.front().first});
   }
 }
 

@@ -18,6 +18,12 @@ void remove_departed_readers(LocalPages& pages, PageIndex page) {
   }
 }
 
+/// `may_have_copies`: an earlier message about the pages may be on its way, which the grant must not overtake.
+Lane choose_grant_lane(bool is_prefetch, bool may_have_copies, const Buffer& payload) {
+  constexpr size_t kMinOffloadedSize = 16 * kPageSize;
+  return is_prefetch && !may_have_copies && payload.size() >= kMinOffloadedSize ? Lane::kPages : Lane::kControl;
+}
+
 }  // namespace
 
 Owner::Owner(wire::Router& router, Generation generation, const HomeMap& homes, LocalPages& pages, FrameCache& cache,
@@ -92,7 +98,8 @@ void Owner::serve_read(const wire::ReadRequestT& request) {
     count_probe<"coherence.stale_owner_hint">();
     messenger_.send(homes_.get_page_home(window.first), wire::FindOwnerT{.first_page = request.first_page,
                                                                          .page_count = request.page_count,
-                                                                         .requester = request.requester});
+                                                                         .requester = request.requester,
+                                                                         .is_prefetch = request.is_prefetch});
     return;
   }
   if (first.is_unreadable) {
@@ -115,12 +122,15 @@ void Owner::serve_read(const wire::ReadRequestT& request) {
   }
 
   pages_.write_protect(run);
+  bool was_reader = false;
   for (const PageIndex page : run.get_pages()) {
+    was_reader = was_reader || pages_.table.has_reader(page, request.requester);
     pages_.table.add_reader(page, request.requester);
   }
-  messenger_.send(request.requester, wire::WithPayload<wire::ReadGrantT>{
-                                         {.first_page = run.first, .page_count = static_cast<uint32_t>(run.count)},
-                                         is_zero ? Buffer() : pages_.copy_frames(run)});
+  const wire::WithPayload<wire::ReadGrantT> grant{
+      {.first_page = run.first, .page_count = static_cast<uint32_t>(run.count)},
+      is_zero ? Buffer() : pages_.copy_frames(run)};
+  messenger_.send(request.requester, grant, choose_grant_lane(request.is_prefetch, was_reader, grant.payload));
   loader_.read_ahead(window);
 }
 
@@ -140,10 +150,10 @@ void Owner::serve_transfer(const wire::TransferRequestT& request) {
   // A requester that had no copies may have been pushed some since, or have a release on its way.
   invalidate_readers(
       run, request.has_copies ? request.requester : NodeId::kNone,
-      [this, run, request](const std::vector<bool>& has_copy) { grant_ownership(run, request.requester, has_copy); });
+      [this, run, request](const std::vector<bool>& has_copy) { grant_ownership(run, request, has_copy); });
 }
 
-void Owner::grant_ownership(PageRun run, NodeId requester, const std::vector<bool>& has_copy) {
+void Owner::grant_ownership(PageRun run, const wire::TransferRequestT& request, const std::vector<bool>& has_copy) {
   wire::WithPayload<wire::OwnershipGrantT> grant{{.first_page = run.first, .needs_commit = true}};
   std::vector<wire::GrantedExtent>& extents = grant.message.extents;
   size_t payload_size = 0;
@@ -172,10 +182,10 @@ void Owner::grant_ownership(PageRun run, NodeId requester, const std::vector<boo
 
   for (const PageIndex page : run.get_pages()) {
     writeback_.forget(page);
-    pages_.table.release_ownership(page, requester);
+    pages_.table.release_ownership(page, request.requester);
   }
   cache_.drop(run);
-  messenger_.send(requester, grant);
+  messenger_.send(request.requester, grant, choose_grant_lane(request.is_prefetch, request.has_copies, grant.payload));
 }
 
 void Owner::invalidate_readers(PageRun run, NodeId exempt, Function<void(std::vector<bool>)> on_invalidated) {

@@ -13,7 +13,8 @@ namespace floe {
 /// The owner's role: it grants read copies, invalidates them before a write, and hands pages to a new owner.
 ///
 /// The node that granted a read copy is always the one that invalidates it, so on their ordered link an invalidation
-/// never overtakes its data. A page therefore changes owner with an empty copy set.
+/// never overtakes its data. A page therefore changes owner with an empty copy set. Only the grant to a prefetch may be
+/// overtaken, on another lane, and the Requester then discards it.
 class Owner : public AsyncScope {
  public:
   Owner(wire::Router& router, Generation generation, const HomeMap& homes, LocalPages& pages, FrameCache& cache,
@@ -37,8 +38,8 @@ class Owner : public AsyncScope {
 
   void serve_read(const wire::ReadRequestT& request);
   void serve_transfer(const wire::TransferRequestT& request);
-  /// `has_copy` tells, for each page of `run`, whether `requester` has its current contents.
-  void grant_ownership(PageRun run, NodeId requester, const std::vector<bool>& has_copy);
+  /// `has_copy` tells, for each page of `run`, whether the requester has its current contents.
+  void grant_ownership(PageRun run, const wire::TransferRequestT& request, const std::vector<bool>& has_copy);
 
   /// Empties the copy sets of `run`, then calls `on_invalidated` with the pages of which `exempt` keeps a copy.
   /// If there are other readers, that happens once they have acknowledged, before the pages' waiters run.

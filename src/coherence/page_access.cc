@@ -47,7 +47,7 @@ void PageAccess::acquire(std::shared_ptr<AccessRequest> request) {
       count_probe<"coherence.access_waits_for_stop">();
       return add_stopped_request(std::move(request));
     }
-    if (const Blocker blocker = advance(window, access); blocker != Blocker::kNone) {
+    if (const Blocker blocker = advance(window, access, Urgency::kDemand); blocker != Blocker::kNone) {
       return pages_.wait(blocker, page, [this, request = std::move(request)] { acquire(request); });
     }
   }
@@ -57,16 +57,30 @@ void PageAccess::acquire(std::shared_ptr<AccessRequest> request) {
   loader_.read_ahead(window);
 }
 
-void PageAccess::prefetch_copies(PageRun range) {
-  if (range.count == 0 || level_ == StopLevel::kAllStopped || pages_.frames.get_available() < 4 * range.count) {
+PageRun PageAccess::try_acquire(PageRun window, Access access, ClientId client) {
+  PageRun run{window.first, 0};
+  const auto request =
+      std::make_shared<AccessRequest>(AccessRequest{.window = window, .access = access, .client = client});
+  request->on_ready = [&run](const Result<PageRun>& result) { run = result ? *result : run; };
+  acquire(request);
+  request->on_ready = nullptr;
+  return run;
+}
+
+void PageAccess::prefetch(PageRun range, Access access) {
+  const bool is_write = access == Access::kWrite;
+  if (level_ >= (is_write ? StopLevel::kTransfersStopped : StopLevel::kAllStopped) ||
+      pages_.frames.get_available() < 4 * range.count || (is_write && pages_.dirty.get_available() < 4 * range.count)) {
     return;
   }
-  const PageIndex previous = range.first - 1;
-  const PageIndex region_end = previous + count_pages(get_bytes_to_region_end(regions_, previous * kPageSize));
-  for (PageIndex page = range.first; page < std::min(range.end(), region_end); ++page) {
-    if (const PageEntry& entry = pages_.table[page]; entry.role == Role::kNone && entry.is_idle()) {
-      requester_.request({page, std::min({region_end - page, get_chunk_end(page) - page, kMaxRunPageCount})},
-                         Access::kRead);
+  bool has_allocated = false;
+  for (const PageIndex page : range.get_pages()) {
+    // The loader reads ahead of stored pages. Allocating zero pages blocks the event loop, so one run is the limit.
+    const PageEntry& entry = pages_.table[page];
+    if (entry.is_idle() && !entry.is_local_for(access) &&
+        (!entry.is_owned() || (entry.storage == Storage::kZero && !std::exchange(has_allocated, true)))) {
+      advance({page, std::min({range.end() - page, get_chunk_end(page) - page, kMaxRunPageCount})}, access,
+              Urgency::kPrefetch);
     }
   }
 }
@@ -125,13 +139,13 @@ bool PageAccess::is_stopped_for(const PageEntry& entry, Access access) const {
   return level_ >= (entry.is_owned() ? StopLevel::kWritesStopped : StopLevel::kTransfersStopped);
 }
 
-Blocker PageAccess::advance(PageRun window, Access access) {
+Blocker PageAccess::advance(PageRun window, Access access, Urgency urgency) {
   const PageEntry& entry = pages_.table[window.first];
   if (!entry.is_idle()) {
     return Blocker::kPage;
   }
   if (!entry.is_owned()) {
-    return requester_.request(window, access);
+    return requester_.request(window, access, urgency);
   }
   return entry.is_resident ? owner_.make_writable(window) : loader_.load(window);
 }

@@ -35,9 +35,14 @@ class PageAccess : public AsyncScope {
 
   /// May complete `request` before it returns.
   void acquire(std::shared_ptr<AccessRequest> request);
-  /// Requests copies of the absent pages of `range`, up to the end of the region of the page before it. Requests
-  /// nothing if reads are stopped or frames are scarce.
-  void prefetch_copies(PageRun range);
+  /// Returns the prefix of `window` that `client` may access now, or an empty run if it would have to wait.
+  PageRun try_acquire(PageRun window, Access access, ClientId client);
+  /// Starts to give frames to the pages of `range`, and for a write to make this node their owner, but makes none
+  /// writable. Does nothing during a stop, or if frames or dirty credit are scarce. Only for the `on_ready` of a
+  /// request for the same access, in whose region `range` lies.
+  void prefetch(PageRun range, Access access);
+  /// `page` is in a region.
+  PageRun get_region(PageIndex page) const { return get_region_pages(regions_, page); }
   /// Fails with kInvalidArgument unless the `size` bytes at `offset` of the space lie inside one region.
   Future<> validate_range(uint64_t offset, uint64_t size);
 
@@ -54,7 +59,7 @@ class PageAccess : public AsyncScope {
  private:
   bool is_stopped_for(const PageEntry& entry, Access access) const;
   void add_stopped_request(std::shared_ptr<AccessRequest> request);
-  Blocker advance(PageRun window, Access access);
+  Blocker advance(PageRun window, Access access, Urgency urgency);
 
   LocalPages& pages_;
   PageLoader& loader_;

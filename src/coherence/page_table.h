@@ -54,6 +54,8 @@ struct PageEntry {
   bool is_idle() const { return awaiting == Awaiting::kNothing; }
   bool has_readers() const { return is_owned() && peer != NodeId::kNone; }
   bool allows(Access access) const { return access == Access::kWrite ? is_writable : is_resident; }
+  /// Whether `access` needs neither a grant nor a frame.
+  bool is_local_for(Access access) const { return is_resident && (access == Access::kRead || is_owned()); }
 };
 static_assert(sizeof(PageEntry) == 24, "metadata must stay under 1% of the space");
 

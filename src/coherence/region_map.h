@@ -22,6 +22,12 @@ inline uint64_t get_bytes_to_region_end(const RegionMap& regions, uint64_t offse
   return offset < end ? end - offset : 0;
 }
 
+/// Returns the pages of the region of `page`, which is in one.
+inline PageRun get_region_pages(const RegionMap& regions, PageIndex page) {
+  const auto [first_page, size] = *std::prev(regions.upper_bound(page));
+  return {first_page, count_pages(size)};
+}
+
 /// Returns the whole chunks that a region occupies.
 inline PageRun get_region_chunks(PageIndex first_page, uint64_t size) {
   return {first_page, divide_rounding_up(count_pages(size), kChunkPageCount) * kChunkPageCount};

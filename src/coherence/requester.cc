@@ -30,6 +30,7 @@ bool is_valid_grant(const wire::WithPayload<wire::OwnershipGrantT>& grant, PageR
 Requester::Requester(wire::Router& router, Generation generation, const HomeMap& homes, LocalPages& pages,
                      FrameCache& cache, Writeback& writeback, Directory& directory)
     : messenger_(router, generation),
+      clock_(router.get_clock()),
       homes_(homes),
       pages_(pages),
       cache_(cache),
@@ -64,8 +65,8 @@ Requester::Requester(wire::Router& router, Generation generation, const HomeMap&
   });
 }
 
-Blocker Requester::request(PageRun window, Access access) {
-  return access == Access::kWrite ? request_ownership(window) : request_copies(window);
+Blocker Requester::request(PageRun window, Access access, Urgency urgency) {
+  return access == Access::kWrite ? request_ownership(window, urgency) : request_copies(window, urgency);
 }
 
 Future<> Requester::wait_for_requests(Access access) {
@@ -75,7 +76,7 @@ Future<> Requester::wait_for_requests(Access access) {
   co_return Ok{};
 }
 
-Blocker Requester::request_copies(PageRun window) {
+Blocker Requester::request_copies(PageRun window, Urgency urgency) {
   const NodeId home = homes_.get_page_home(window.first);
   if (home == messenger_.get_self() && directory_.claim_untouched(window)) {
     return Blocker::kNone;
@@ -91,36 +92,36 @@ Blocker Requester::request_copies(PageRun window) {
     entry.must_ask_peer = entry.must_ask_peer && !is_requested;
     return is_requested;
   });
-  const NodeId target = hint == NodeId::kNone || pages_.departed_nodes.contains(hint) ? home : hint;
-  open_request({.run = run, .frame_count = run.count, .read_target = target}, Awaiting::kReadGrant);
-  send_read_request(target, run);
+  const NodeId guess = hint == NodeId::kNone ? hints_.guess_owner(run.first, clock_.now()) : hint;
+  const OpenRequest request{
+      .run = run,
+      .frame_count = run.count,
+      .read_target = guess == NodeId::kNone || pages_.departed_nodes.contains(guess) ? home : guess,
+      .is_prefetch = urgency == Urgency::kPrefetch};
+  open_request(request, Awaiting::kReadGrant);
+  send_read_request(request);
   return Blocker::kPage;
 }
 
 // Any node passes on a request for a page that it does not own, so the home needs no other kind of message.
-void Requester::send_read_request(NodeId target, PageRun run) {
-  messenger_.send(target, wire::ReadRequestT{.first_page = run.first,
-                                             .page_count = static_cast<uint32_t>(run.count),
-                                             .requester = messenger_.get_self()});
+void Requester::send_read_request(const OpenRequest& request) {
+  messenger_.send(request.read_target, wire::ReadRequestT{.first_page = request.run.first,
+                                                          .page_count = static_cast<uint32_t>(request.run.count),
+                                                          .requester = messenger_.get_self(),
+                                                          .is_prefetch = request.is_prefetch});
 }
 
 void Requester::repeat_lost_reads() {
-  std::vector<PageIndex> first_pages;
-  for (const auto& [first_page, request] : open_requests_) {
+  for (auto& [first_page, request] : open_requests_) {
     if (pages_.departed_nodes.contains(request.read_target)) {
-      first_pages.push_back(first_page);
+      count_probe<"coherence.read_of_dropped_hint_repeated">();
+      request.read_target = homes_.get_page_home(first_page);
+      send_read_request(request);
     }
-  }
-  std::ranges::sort(first_pages);
-  for (const PageIndex first_page : first_pages) {
-    count_probe<"coherence.read_of_dropped_hint_repeated">();
-    OpenRequest& request = open_requests_.at(first_page);
-    request.read_target = homes_.get_page_home(first_page);
-    send_read_request(request.read_target, request.run);
   }
 }
 
-Blocker Requester::request_ownership(PageRun window) {
+Blocker Requester::request_ownership(PageRun window, Urgency urgency) {
   const Role role = pages_.table[window.first].role;
   const bool has_copies = role == Role::kReader;
   if (pages_.dirty.get_available() == 0) {
@@ -137,10 +138,11 @@ Blocker Requester::request_ownership(PageRun window) {
       window, [role](PageIndex /*page*/, const PageEntry& entry) { return entry.role == role && entry.is_idle(); });
   open_request({.run = run, .frame_count = has_copies ? 0 : run.count, .credit_count = run.count},
                Awaiting::kOwnershipGrant);
-  messenger_.send(
-      homes_.get_page_home(run.first),
-      wire::OwnershipRequestT{
-          .first_page = run.first, .page_count = static_cast<uint32_t>(run.count), .has_copies = has_copies});
+  messenger_.send(homes_.get_page_home(run.first),
+                  wire::OwnershipRequestT{.first_page = run.first,
+                                          .page_count = static_cast<uint32_t>(run.count),
+                                          .has_copies = has_copies,
+                                          .is_prefetch = urgency == Urgency::kPrefetch});
   return Blocker::kPage;
 }
 
@@ -153,13 +155,13 @@ void Requester::open_request(const OpenRequest& request, Awaiting awaiting) {
   ++incomplete_count_by_access_[static_cast<size_t>(access)];
 }
 
-PageRun Requester::close_request(PageIndex first, Awaiting awaiting) {
+Requester::OpenRequest Requester::close_request(PageIndex first, Awaiting awaiting) {
   FLOE_CHECK(pages_.table[first].awaiting == awaiting, "page {} got the wrong kind of grant", first);
   const OpenRequest request = open_requests_.extract(first).mapped();
   pages_.frames.release(request.frame_count);
   pages_.dirty.release(request.credit_count);
   pages_.table.set_awaiting(request.run, Awaiting::kNothing);
-  return request.run;
+  return request;
 }
 
 void Requester::count_completion(Access access) {
@@ -169,7 +171,14 @@ void Requester::count_completion(Access access) {
 
 void Requester::install_copies(NodeId owner, const wire::WithPayload<wire::ReadGrantT>& grant) {
   const PageRun run = get_message_run(grant.message);
-  const PageRun requested_run = close_request(run.first, Awaiting::kReadGrant);
+  const OpenRequest request = close_request(run.first, Awaiting::kReadGrant);
+  const PageRun requested_run = request.run;
+  count_completion(Access::kRead);
+  hints_.record_grant(run.first, owner, clock_.now());
+  if (request.is_invalidated) {
+    count_probe<"coherence.prefetch_invalidated">();
+    return pages_.waiters.wake(requested_run);
+  }
   if (run.count > 0) {
     cache_.install(run, grant.payload.span());
   }
@@ -183,14 +192,13 @@ void Requester::install_copies(NodeId owner, const wire::WithPayload<wire::ReadG
     next.peer = owner;
   }
 
-  count_completion(Access::kRead);
   pages_.table[run.first].is_unreadable = run.count == 0;
   pages_.waiters.wake(requested_run);
   pages_.table[run.first].is_unreadable = false;
 }
 
 void Requester::install_ownership(const wire::WithPayload<wire::OwnershipGrantT>& grant) {
-  const PageRun requested_run = close_request(grant.message.first_page, Awaiting::kOwnershipGrant);
+  const PageRun requested_run = close_request(grant.message.first_page, Awaiting::kOwnershipGrant).run;
   PageRun run{requested_run.first, 0};
   size_t payload_offset = 0;
   for (const wire::GrantedExtent& extent : grant.message.extents) {
@@ -240,8 +248,16 @@ void Requester::invalidate(PageRun run, Promise<> acknowledgement) {
     }
   }
   on_invalidation_(run);
+  invalidate_prefetches(run);
   cache_.drop(run);
   acknowledgement.set(Ok{});
+}
+
+void Requester::invalidate_prefetches(PageRun run) {
+  for (auto request = std::reverse_iterator(open_requests_.lower_bound(run.end()));
+       request != open_requests_.rend() && request->second.run.end() > run.first; ++request) {
+    request->second.is_invalidated = request->second.is_prefetch;
+  }
 }
 
 }  // namespace floe

@@ -1,13 +1,17 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/btree_map.h>
 
 #include "coherence/directory.h"
 #include "coherence/frame_cache.h"
 #include "coherence/home_map.h"
+#include "coherence/owner_hints.h"
 #include "coherence/writeback.h"
 
 namespace floe {
+
+/// Whether an access waits for the first page of a request.
+enum class Urgency : uint8_t { kDemand, kPrefetch };
 
 /// The role of a node that lacks a page: it requests read copies and ownership, installs the grants, and gives up
 /// copies when they are invalidated. A page has at most one open request, and frames and credit are charged first.
@@ -18,7 +22,7 @@ class Requester : public AsyncScope {
 
   /// Requests a prefix of `window`, whose first page is idle, not owned, and does not allow `access`.
   /// Returns kNone if that page has instead become owned.
-  Blocker request(PageRun window, Access access);
+  Blocker request(PageRun window, Access access, Urgency urgency);
 
   /// `observer` is called before the copies of an invalidated run are dropped.
   void set_invalidation_observer(Function<void(PageRun)> observer) { on_invalidation_ = std::move(observer); }
@@ -34,28 +38,34 @@ class Requester : public AsyncScope {
     uint64_t frame_count = 0;
     uint64_t credit_count = 0;
     NodeId read_target = NodeId::kNone;
+    bool is_prefetch = false;
+    /// An invalidation may have overtaken the grant, whose data is then stale.
+    bool is_invalidated = false;
   };
 
-  Blocker request_copies(PageRun window);
-  void send_read_request(NodeId target, PageRun run);
-  Blocker request_ownership(PageRun window);
+  Blocker request_copies(PageRun window, Urgency urgency);
+  void send_read_request(const OpenRequest& request);
+  Blocker request_ownership(PageRun window, Urgency urgency);
   void open_request(const OpenRequest& request, Awaiting awaiting);
-  /// Releases what the request of the page `first` had charged, and returns its run.
-  PageRun close_request(PageIndex first, Awaiting awaiting);
+  /// Releases what the request of the page `first` had charged, and returns the request.
+  OpenRequest close_request(PageIndex first, Awaiting awaiting);
   void count_completion(Access access);
 
   void install_copies(NodeId owner, const wire::WithPayload<wire::ReadGrantT>& grant);
   void install_ownership(const wire::WithPayload<wire::OwnershipGrantT>& grant);
   void invalidate(PageRun run, Promise<> acknowledgement);
+  void invalidate_prefetches(PageRun run);
 
   wire::Messenger messenger_;
+  Clock& clock_;
   const HomeMap& homes_;
   LocalPages& pages_;
   FrameCache& cache_;
   Writeback& writeback_;
   Directory& directory_;
   Function<void(PageRun)> on_invalidation_ = [](PageRun /*run*/) {};
-  absl::flat_hash_map<PageIndex, OpenRequest> open_requests_;  ///< By first page.
+  OwnerHints hints_;
+  absl::btree_map<PageIndex, OpenRequest> open_requests_;  ///< By first page.
   std::array<uint32_t, 2> incomplete_count_by_access_{};
   Condition request_completed_;
 };

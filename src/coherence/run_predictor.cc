@@ -7,9 +7,8 @@
 namespace floe {
 namespace {
 
-/// Enough to keep the owner, the reader's node and the thread busy at once. More would delay other messages on the
-/// link.
-constexpr uint64_t kMaxReadAheadWindowCount = 3;
+/// Enough to keep the thread, and the event loops and link threads of both nodes, busy at once.
+constexpr uint64_t kMaxPrefetchPageCount = 8 * kMaxRunPageCount;
 
 bool is_linked(const PageEntry& entry, Access access) {
   return access == Access::kWrite ? entry.continues_write : entry.continues_read;
@@ -41,6 +40,7 @@ uint64_t RunPredictor::predict_page_count(PageTable& table, PageIndex page, Acce
   } else {
     stream = {.access = access};
   }
+  stream.is_fetching = !table[page].is_local_for(access);
   set_linked(table[page], access, is_sequential);
 
   const PageRun linked_run =
@@ -50,14 +50,17 @@ uint64_t RunPredictor::predict_page_count(PageTable& table, PageIndex page, Acce
 }
 
 void RunPredictor::record_mapped_run(PageRun run) {
-  streams_.front().run = run;
-  streams_.front().total_page_count += run.count;
+  Stream& stream = streams_.front();
+  stream.run = run;
+  stream.fetched_page_count += stream.is_fetching ? run.count : 0;
 }
 
-PageRun RunPredictor::get_read_ahead_run() const {
+PageRun RunPredictor::get_prefetch_run(PageRun region) const {
   const Stream& stream = streams_.front();
-  const uint64_t window_count = std::min(stream.total_page_count / 8 / kMaxRunPageCount, kMaxReadAheadWindowCount);
-  return {stream.run.end(), stream.access == Access::kRead ? window_count * kMaxRunPageCount : 0};
+  const PageIndex first = stream.run.end();
+  const PageIndex limit = first + std::min(stream.fetched_page_count / 8, kMaxPrefetchPageCount);
+  // An aligned end advances by whole windows, so no request is split.
+  return {first, std::clamp(limit - limit % kMaxRunPageCount, first, region.end()) - first};
 }
 
 }  // namespace floe

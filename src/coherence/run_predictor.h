@@ -17,15 +17,19 @@ class RunPredictor {
   /// Records the run that the last fault got.
   void record_mapped_run(PageRun run);
   /// Returns the pages after that run that are worth requesting now. They are at most an eighth of what its stream has
-  /// covered, which bounds the waste when the stream ends.
-  PageRun get_read_ahead_run() const;
+  /// had to fetch, which bounds the waste when the stream ends, and keeps a scan of local pages from taking remote
+  /// ones.
+  PageRun get_prefetch_run(PageRun region) const;
+  /// Whether the last fault continued a stream.
+  bool is_sequential() const { return streams_.front().window_page_count > 0; }
 
  private:
   struct Stream {
     PageRun run;
     Access access = Access::kRead;
     uint64_t window_page_count = 0;  ///< 0 until a second fault has confirmed the stream.
-    uint64_t total_page_count = 0;
+    uint64_t fetched_page_count = 0;
+    bool is_fetching = false;  ///< The page of the last fault was not local.
   };
 
   std::array<Stream, 16> streams_{};  ///< The most recently used is first.

@@ -11,18 +11,29 @@ PageIndex scan_pages(RunPredictor& predictor, PageTable& table, PageIndex page, 
     const PageRun run{page, predictor.predict_page_count(table, page, access)};
     predictor.record_mapped_run(run);
     page = run.end();
-    EXPECT_LE(predictor.get_read_ahead_run().count, access == Access::kRead ? page / 8 : 0);
+    EXPECT_LE(predictor.get_prefetch_run(kWholeSpace).count, page / 8);
   }
   return page;
 }
 
-TEST(RunPredictorTest, ReadsAheadOfALongReadOnly) {
+TEST(RunPredictorTest, PrefetchesAheadOfALongScanUpToTheEndOfItsRegion) {
+  for (const Access access : {Access::kRead, Access::kWrite}) {
+    RunPredictor predictor;
+    PageTable table;
+    const PageIndex end = scan_pages(predictor, table, 0, 5000, access);
+    EXPECT_EQ(predictor.get_prefetch_run({0, end + 3}), (PageRun{end, 3}));
+  }
+}
+
+TEST(RunPredictorTest, PrefetchesNothingAfterAScanOfLocalPages) {
   RunPredictor predictor;
   PageTable table;
-  const PageIndex end = scan_pages(predictor, table, 0, 5000, Access::kRead);
-  EXPECT_EQ(predictor.get_read_ahead_run().first, end);
-  EXPECT_GT(predictor.get_read_ahead_run().count, 0);
-  scan_pages(predictor, table, 10000, 15000, Access::kWrite);
+  for (PageIndex page = 0; page < 5000; ++page) {
+    table.take_ownership(page, Storage::kDirty, {});
+    table[page].is_resident = true;
+  }
+  scan_pages(predictor, table, 0, 5000, Access::kWrite);
+  EXPECT_EQ(predictor.get_prefetch_run(kWholeSpace).count, 0);
 }
 
 TEST(RunPredictorTest, ConvergesOnTheLengthOfARepeatedRun) {

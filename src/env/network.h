@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string>
 
@@ -11,8 +12,13 @@
 
 namespace floe {
 
-/// An independent ordered stream between two nodes. kBulk never delays kControl by more than one small record.
-enum class Lane : uint8_t { kControl, kBulk };
+/// An independent ordered stream between two nodes. No lane delays kControl by more than one small record.
+enum class Lane : uint8_t {
+  kControl,
+  kBulk,   ///< Gets the bandwidth that the other lanes leave.
+  kPages,  ///< Has the priority of kControl, but its large messages are not encrypted on the event loop.
+};
+inline constexpr std::array kLanes{Lane::kControl, Lane::kBulk, Lane::kPages};
 
 /// One message. A received `header` is aligned to 8 bytes.
 struct Packet {

@@ -10,6 +10,11 @@
 namespace floe::ipc {
 namespace {
 
+/// With the default buffer, each 200 KiB of a frame costs the sender a sleep and the receiver a wake-up. The kernel
+/// caps the size at net.core.wmem_max.
+constexpr size_t kMinBulkFrameSize = size_t{256} << 10;
+constexpr int kBulkSocketBufferSize = 1 << 20;
+
 struct alignas(cmsghdr) ControlBuffer : std::array<std::byte, CMSG_SPACE(kMaxDescriptorCount * sizeof(int))> {};
 
 void attach_descriptors(msghdr& message, ControlBuffer& control, const Descriptors& descriptors) {
@@ -57,6 +62,9 @@ Result<bool> OutgoingFrame::send(int socket) {
     const size_t size = std::min(skip_size, part.iov_len);
     part = {static_cast<std::byte*>(part.iov_base) + size, part.iov_len - size};
     skip_size -= size;
+  }
+  if (!is_started() && get_size() >= kMinBulkFrameSize) {
+    ::setsockopt(socket, SOL_SOCKET, SO_SNDBUF, &kBulkSocketBufferSize, sizeof(kBulkSocketBufferSize));
   }
   msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
   ControlBuffer control{};

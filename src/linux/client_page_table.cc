@@ -72,9 +72,16 @@ void ClientPageTable::map(PageRun run, Access access) {
   mapped_.insert(run);
 }
 
+// Each call costs a TLB shootdown, so one covers all runs of a chunk. The pages between them share their page table,
+// and protecting those allocates nothing.
 void ClientPageTable::write_protect(PageRun run) {
-  for (const PageRun writable_run : writable_.erase(run)) {
-    change_protection(writable_run, UFFDIO_WRITEPROTECT_MODE_WP);
+  const std::vector<PageRun> runs = writable_.erase(run);
+  for (auto next = runs.begin(); next != runs.end();) {
+    PageRun merged_run = *next++;
+    for (; next != runs.end() && get_chunk(next->first) <= get_chunk(merged_run.end()); ++next) {
+      merged_run.count = next->end() - merged_run.first;
+    }
+    change_protection(merged_run, UFFDIO_WRITEPROTECT_MODE_WP);
   }
 }
 

@@ -12,7 +12,7 @@ namespace floe {
 
 /// Moves the packets of one link over a succession of connections, in order and exactly once.
 ///
-/// It runs on one thread: the event loop for the control lane, a worker for the bulk lane. It must be owned by a
+/// It runs on one thread: the event loop for the control lane, a worker for the others. It must be owned by a
 /// shared_ptr, and is constructed on the event loop. Call `close` on its thread, or after that thread has ended,
 /// before destroying it. An idle channel has no timer.
 class LinkChannel : public std::enable_shared_from_this<LinkChannel> {

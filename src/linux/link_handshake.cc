@@ -148,7 +148,7 @@ Result<EstablishedConnection> LinkHandshake::validate_hello() {
                       kLinkProtocolVersion);
   }
   std::string address(hello.address.data(), ::strnlen(hello.address.data(), hello.address.size()));
-  if (hello.magic != kLinkMagic || hello.lane > Lane::kBulk || hello.lane != lane_ || !parse_host_and_port(address)) {
+  if (hello.magic != kLinkMagic || hello.lane > kLanes.back() || hello.lane != lane_ || !parse_host_and_port(address)) {
     return make_error(kRefused, "node {} sent a malformed hello", peer);
   }
   if (dialed_peer_ && peer != *dialed_peer_) {

@@ -52,10 +52,10 @@ TimePoint LinkThrottle::acquire(Client& client, TimePoint now, size_t byte_count
   if (!std::exchange(client.is_backlogged, true)) {
     ++backlogged_count_;
   }
-  auto& queue = queue_by_lane_[static_cast<size_t>(client.lane)];
+  auto& queue = get_queue(client);
   const bool is_next = queue.empty() || queue.front() == &client;
   const TimePoint priority_start_time = debt_end - control_allowance_;
-  const TimePoint start_time = client.lane == Lane::kControl ? priority_start_time : debt_end;
+  const TimePoint start_time = client.lane == Lane::kBulk ? debt_end : priority_start_time;
   const bool skips_queue = client.lane == Lane::kBulk && byte_count <= kMaxUnqueuedSize && priority_start_time <= now;
   if (skips_queue || (is_next && start_time <= now)) {
     reserve(now, byte_count);
@@ -88,7 +88,7 @@ void LinkThrottle::leave_queue(Client& client) {
   if (!std::exchange(client.is_queued, false)) {
     return;
   }
-  auto& queue = queue_by_lane_[static_cast<size_t>(client.lane)];
+  auto& queue = get_queue(client);
   const bool was_head = queue.front() == &client;
   queue.erase(std::ranges::find(queue, &client));
   if (was_head && !queue.empty()) {

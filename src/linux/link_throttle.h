@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <deque>
 #include <mutex>
@@ -14,7 +13,8 @@ namespace floe {
 ///
 /// A transfer of at most one quantum starts once the limiter is out of debt, and is then charged. The links of a lane
 /// take turns in a queue. The control lane may start while the debt is a little over one quantum, which is the most
-/// that the bulk lane can cause: it has strict priority and does not wait for bulk transfers.
+/// that the bulk lane can cause: it has strict priority and does not wait for bulk transfers. The lane for pages shares
+/// its queue.
 ///
 /// While any link has bytes to transfer, time lost to a late timer or a descheduled thread stays available as credit.
 /// Only an idle limiter is cut back to its small burst.
@@ -48,6 +48,9 @@ class LinkThrottle {
 
  private:
   TimePoint reserve(TimePoint now, size_t byte_count);
+  std::deque<Client*>& get_queue(const Client& client) {
+    return client.lane == Lane::kBulk ? bulk_queue_ : priority_queue_;
+  }
   void leave_queue(Client& client);
 
   std::mutex mutex_;
@@ -56,7 +59,8 @@ class LinkThrottle {
   std::atomic<size_t> quantum_ = 0;
   Duration control_allowance_{};
   size_t backlogged_count_ = 0;
-  std::array<std::deque<Client*>, 2> queue_by_lane_;
+  std::deque<Client*> priority_queue_;
+  std::deque<Client*> bulk_queue_;
 };
 
 }  // namespace floe

@@ -22,7 +22,7 @@ constexpr uint64_t kBytesPerSecondPerWorker = 400'000'000;
 constexpr size_t kMaxIncomingHandshakeCount = 1024;
 constexpr Duration kAcceptRetryDelay = 100ms;
 
-/// A thread that runs bulk channels.
+/// A thread that runs the channels of lanes other than the control lane.
 class Worker {
  public:
   Worker()
@@ -185,7 +185,7 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
     }
 
     LinkPeer shared;
-    std::array<std::unique_ptr<Link>, 2> link_by_lane;
+    std::array<std::unique_ptr<Link>, kLanes.size()> link_by_lane;
   };
 
   Peer& get_peer(NodeId id) {
