@@ -21,7 +21,6 @@ namespace {
 /// scripted test that requires it by name.
 constexpr auto kScriptedProbes = std::to_array<std::string_view>({
     "coherence.invalidation_of_dropped_reader",
-    "coherence.prefetch_invalidated",
     "coherence.read_of_dropped_hint_repeated",
     "coherence.read_waits_for_home_request",
     "coherence.stale_predicted_moves",

@@ -1,5 +1,6 @@
 // Orderings of transfers, writeback, cuts and sweeps that a simpler protocol gets wrong.
 #include "sim/scripted_cluster.h"
+#include "wire/write_watch.fbs.h"
 
 namespace floe::sim {
 namespace {
@@ -69,6 +70,25 @@ TEST_F(MemoryExecution, ReadAvoidsADeadOwnerOfTheNeighbouringPages) {
   cluster->pause(kNode4);
   run_for(100ms);
   EXPECT_EQ(*cluster->run(start_load(kNode2, page + 9), 1s), 2);
+}
+
+TEST_F(MemoryExecution, WatchEndsWithAWriteOnAnyNodeOrWithANewRecord) {
+  start_cluster(4);
+  EXPECT_TRUE(cluster->run(cluster->call<wire::WriteWatchT>(kNode0, wire::WatchRegionRequestT{.name = "shared"}))
+                  .has_error(ErrorCode::kConflict));
+  store_pages(kNode1, {first_page, 4}, 1);
+  store(kNode2, first_page, 1);
+  const auto is_intact_after = [&](const std::function<void()>& action) {
+    run_for(1s);
+    const auto watch = call<wire::WriteWatchT>(wire::WatchRegionRequestT{.name = "shared"});
+    action();
+    const wire::CheckWatchRequestT check{.id = watch.id, .record_version = watch.record_version};
+    return static_cast<bool>(cluster->run(cluster->call(kNode0, check)));
+  };
+  EXPECT_TRUE(is_intact_after([&] { load(kNode3, first_page + 1); }));
+  EXPECT_FALSE(is_intact_after([&] { store(kNode1, first_page + 3, 2); }));
+  EXPECT_FALSE(is_intact_after([&] { store(kNode2, first_page + 3, 3); }));
+  EXPECT_FALSE(is_intact_after([&] { call(wire::DeleteRegionRequestT{.name = "shared"}); }));
 }
 
 TEST_F(MemoryExecution, WritebackIsAcknowledgedAfterThePageLeftAndCameBack) {

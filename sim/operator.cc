@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "sim/env/sampling.h"
 #include "wire/transfer_limit.h"
+#include "wire/write_watch.fbs.h"
 
 namespace floe::sim {
 namespace {
@@ -120,11 +121,40 @@ Future<> Operator::export_region(wire::RegionT region, CutId cut) {
   const Connection connection = cluster_.connect(draw_node());
   spdlog::info("sim: exporting cut {} on node {}", cut, connection.node);
   ++open_command_count_;
+  if (cut == kNoCut) {
+    co_await read_watched_region(connection, region).as_result();
+  }
   const Result<> result = co_await read_export(connection, std::move(region), cut).as_result();
   --open_command_count_;
   log_outcome("export", result);
   cluster_.close(connection);
   co_return result;
+}
+
+Future<> Operator::read_watched_region(Connection connection, wire::RegionT region) {
+  MemoryOracle& memory = cluster_.get_memory_oracle();
+  connection.generation = cluster_.get_machine(connection.node).mapping.get_generation();
+  if (!cluster_.is_serving(connection.node)) {
+    co_return make_error(ErrorCode::kUnavailable, "node {} is not serving", connection.node);
+  }
+  const Instant first = memory.get_instant(connection.generation);
+  const wire::WatchRegionRequestT request{.name = region.name};
+  const auto watch = co_await cluster_.call<wire::WriteWatchT>(connection, request);
+  const Buffer image = Buffer::allocate(region.size);
+  for (uint64_t offset = 0; offset < region.size;) {
+    const uint64_t size = std::min(region.size / 4 + 1, region.size - offset);
+    co_await sleep_for(cluster_.get_scheduler(), draw_duration(random_, 10ms));
+    const Buffer part = co_await cluster_.read_memory(connection, region.first_page * kPageSize + offset, size, 10);
+    std::ranges::copy(part.span(), image.data() + offset);
+    offset += size;
+  }
+  const wire::CheckWatchRequestT check{.id = watch.id, .record_version = watch.record_version};
+  co_await cluster_.call(connection, check);
+  const Version last = memory.get_instant(first.generation).version;
+  FLOE_CHECK(memory.matches_one_instant(region.first_page * kPageSize, image.span(), first, last),
+             "the watched region matches no version from {} to {}", first.version, last);
+  count_probe<"sim.watched_region_verified">();
+  co_return Ok{};
 }
 
 Future<> Operator::read_export(Connection connection, wire::RegionT region, CutId cut) {

@@ -48,6 +48,8 @@ class Operator : public AsyncScope {
   /// Also checks that the reply comes by the request's deadline, unless the node's own clock was stopped.
   template <typename Reply, typename Request>
   Future<Reply> call_by_deadline(NodeId node, Request request);
+  /// The first attempt of `floe export`.
+  Future<> read_watched_region(Connection connection, wire::RegionT region);
   Future<> read_export(Connection connection, wire::RegionT region, CutId cut);
   NodeId draw_node();
 

@@ -37,6 +37,13 @@ OutputFile::~OutputFile() {
   }
 }
 
+Result<> OutputFile::truncate() {
+  if (::ftruncate(descriptor_.get(), 0) != 0 || ::lseek(descriptor_.get(), 0, SEEK_SET) != 0) {
+    return make_system_error("write {}", path_.native());
+  }
+  return Ok{};
+}
+
 Result<> OutputFile::commit() {
   if (!temporary_path_.empty() &&
       (::fsync(descriptor_.get()) != 0 || ::rename(temporary_path_.c_str(), path_.c_str()) != 0)) {

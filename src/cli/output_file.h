@@ -17,6 +17,9 @@ class OutputFile {
 
   bool is_standard_output() const { return is_standard_output_; }
   Result<> append(std::string_view bytes) { return write_all(descriptor_.get(), bytes, path_); }
+  bool can_truncate() const { return !temporary_path_.empty(); }
+  /// Discards what was appended. Requires `can_truncate`.
+  Result<> truncate();
   Result<> commit();
 
  private:

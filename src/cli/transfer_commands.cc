@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <bit>
 #include <deque>
 
 #include "base/pages.h"
@@ -12,11 +13,16 @@
 #include "cli/output_file.h"
 #include "cli/printable_text.h"
 #include "wire/transfer_limit.h"
+#include "wire/write_watch.fbs.h"
 
 namespace floe::cli {
 namespace {
 
+using Block = wire::WithPayload<wire::AcknowledgementT>;
+
 constexpr uint64_t kBlockSize = kChunkPageCount * kPageSize;
+/// After this wait for a page, an export turns to an image, which needs no owner once it is saved.
+constexpr double kMemoryReadTimeoutSeconds = 10;
 constexpr size_t kMaxOutstandingBlockCount = 8;
 static_assert(kBlockSize <= wire::kMaxTransferSize);
 
@@ -83,6 +89,65 @@ Error delete_partial_region(const ClusterDirectory& cluster, const std::string& 
                     deleted.error().message);
 }
 
+Result<> append_block(OutputFile& file, const Block& block, size_t size) {
+  if (block.payload.size() != size) {
+    return make_error(ErrorCode::kSystem, "the node sent {} bytes instead of {}", block.payload.size(), size);
+  }
+  return file.append(block.payload.as_text());
+}
+
+/// Copies the region from memory, and returns its size. Fails, with part of it written, if it changes meanwhile.
+Result<uint64_t> export_idle_region(const ClusterDirectory& cluster, const std::string& name, OutputFile& file) {
+  ClusterClient client(cluster);
+  const CallOptions options{.activity = "watching region " + name, .retry_timeout = 1s};
+  const Result<wire::WriteWatchT> watch =
+      client.call<wire::WriteWatchT>(wire::WatchRegionRequestT{.name = name}, options);
+  FLOE_RETURN_IF_ERROR(watch);
+  const auto start = [&](uint64_t offset, size_t size) {
+    const wire::ReadMemoryRequestT request{
+        .offset = watch->first_page * kPageSize + offset, .size = size, .timeout_seconds = kMemoryReadTimeoutSeconds};
+    return client.start_call<Block>(request, kForever);
+  };
+  const wire::CheckWatchRequestT check{.id = watch->id, .record_version = watch->record_version};
+  const uint64_t block_count = divide_rounding_up(watch->size, kBlockSize);
+  uint64_t done_count = 0;
+  const auto finish = [&](const Block& block, size_t size) -> Result<> {
+    FLOE_RETURN_IF_ERROR(append_block(file, block, size));
+    // The early checks bound the wasted work to twice that before the first write.
+    const bool must_check = ++done_count == block_count || std::has_single_bit(done_count);
+    return must_check ? client.start_call(check, kRequestTimeout).get() : Ok{};
+  };
+  const Result<> result = transfer_blocks<Block>("exporting", watch->size, start, finish);
+  client.disconnect();
+  FLOE_RETURN_IF_ERROR(result);
+  return watch->size;
+}
+
+/// Copies the region from the disks, as of `cut` or of a new image, and returns its size.
+Result<uint64_t> export_image(const ClusterDirectory& cluster, const std::string& name, CutId cut, OutputFile& file) {
+  ClusterClient client(cluster);
+  const Result<wire::OpenExportReplyT> image = client.call<wire::OpenExportReplyT>(
+      wire::OpenExportRequestT{.region = name, .cut = cut},
+      {.activity = "capturing region " + name, .is_idempotent = true, .reply_timeout = kForever});
+  FLOE_RETURN_IF_ERROR(image);
+  const auto start = [&](uint64_t offset, size_t size) {
+    return client.start_call<Block>(wire::ReadExportRequestT{.offset = offset, .size = size}, kForever);
+  };
+  const auto finish = [&](const Block& block, size_t size) { return append_block(file, block, size); };
+  FLOE_RETURN_IF_ERROR(transfer_blocks<Block>("exporting", image->size, start, finish));
+  return image->size;
+}
+
+Result<uint64_t> copy_region(const ClusterDirectory& cluster, const std::string& name, CutId cut, OutputFile& file) {
+  if (cut == kNoCut && file.can_truncate()) {
+    if (const Result<uint64_t> size = export_idle_region(cluster, name, file)) {
+      return size;
+    }
+    FLOE_RETURN_IF_ERROR(file.truncate());
+  }
+  return export_image(cluster, name, cut, file);
+}
+
 Report report_transfer(std::string text, const std::string& name, const Path& path, uint64_t size) {
   return {.text = std::move(text), .json = {{"region", name}, {"file", path}, {"size", size}}};
 }
@@ -118,29 +183,14 @@ Result<Report> import_region(const ClusterDirectory& cluster, const std::string&
 }
 
 Result<Report> export_region(const ClusterDirectory& cluster, const std::string& name, const Path& path, CutId cut) {
-  using Block = wire::WithPayload<wire::AcknowledgementT>;
   catch_interrupts();
   Result<OutputFile> file = OutputFile::open(path);
   FLOE_RETURN_IF_ERROR(file);
-  ClusterClient client(cluster);
-  const Result<wire::OpenExportReplyT> image = client.call<wire::OpenExportReplyT>(
-      wire::OpenExportRequestT{.region = name, .cut = cut},
-      {.activity = "capturing region " + name, .is_idempotent = true, .reply_timeout = kForever});
-  FLOE_RETURN_IF_ERROR(image);
-  const auto start = [&](uint64_t offset, size_t size) {
-    return client.start_call<Block>(wire::ReadExportRequestT{.offset = offset, .size = size}, kForever);
-  };
-  const auto finish = [&](const Block& block, size_t size) -> Result<> {
-    if (block.payload.size() != size) {
-      return make_error(ErrorCode::kSystem, "the node sent {} bytes instead of {}", block.payload.size(), size);
-    }
-    return file->append(block.payload.as_text());
-  };
-  FLOE_RETURN_IF_ERROR(transfer_blocks<Block>("exporting", image->size, start, finish));
+  const Result<uint64_t> size = copy_region(cluster, name, cut, *file);
+  FLOE_RETURN_IF_ERROR(size);
   FLOE_RETURN_IF_ERROR(file->commit());
-  const std::string text = fmt::format("exported {} of region {} to {}\n", format_size(image->size),
-                                       make_printable(name), make_printable(path.native()));
-  return report_transfer(file->is_standard_output() ? "" : text, name, path, image->size);
+  const std::string text = fmt::format("exported {} of region {} to {}\n", format_size(*size), name, path.native());
+  return report_transfer(file->is_standard_output() ? "" : text, name, path, *size);
 }
 
 }  // namespace floe::cli

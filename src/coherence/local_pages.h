@@ -45,6 +45,8 @@ struct LocalPages : AsyncScope {
   absl::btree_set<NodeId> departed_nodes;
   /// Brings the regions and `departed_nodes` up to date.
   Function<Future<>()> refresh_record;
+  /// Called for every run that becomes writable.
+  Function<void(PageRun)> on_writable = [](PageRun /*run*/) {};
 };
 
 }  // namespace floe

@@ -78,6 +78,7 @@ Blocker Owner::make_writable(PageRun window) {
     writeback_.mark_dirty(page);
     pages_.table[page].is_writable = true;
   }
+  pages_.on_writable(run);
   return Blocker::kNone;
 }
 

@@ -24,6 +24,15 @@ Space::Space(wire::Router& router, wire::ClientDispatcher& clients, PageMapping&
   requester_.set_invalidation_observer([this](PageRun run) { predictor_.record_invalidation(run); });
 }
 
+uint64_t Space::protect_resident_pages(PageRun range) {
+  pages_.write_protect(range);
+  uint64_t count = 0;
+  pages_.table.for_each(range, [&count](PageIndex /*page*/, const PageEntry& entry) {
+    count += entry.is_local_for(Access::kWrite) ? 1 : 0;
+  });
+  return count;
+}
+
 void Space::handle_client_closed(ClientId client) {
   faults_.forget_client(client);
   predictor_.remove_client(client);

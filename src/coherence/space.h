@@ -25,6 +25,11 @@ class Space : public AsyncScope {
   /// sparse overall, so that a sweep can free them.
   Future<> compact_stripes(double min_live_fraction);
 
+  /// `observer` is called for every run that becomes writable on this node.
+  void set_write_observer(Function<void(PageRun)> observer) { pages_.on_writable = std::move(observer); }
+  /// Withdraws write access to `range`, and returns how many of its pages this node owns and has in memory.
+  uint64_t protect_resident_pages(PageRun range);
+
   void handle_client_closed(ClientId client);
 
   const HomeMap& get_homes() const { return homes_; }

@@ -13,6 +13,7 @@
 #include "node/region_service.h"
 #include "node/safety_service.h"
 #include "node/ups_watcher.h"
+#include "node/write_watcher.h"
 
 namespace floe {
 namespace {
@@ -102,12 +103,14 @@ class Node::Components : public AsyncScope {
                       [&node] { return node.request_checkpoint(); }),
           cuts(node.router_, node.replica_, participant),
           maintenance(node.router_, node.replica_, participant),
-          regions(node.clients_, node.environment_.random, node.replica_, participant, node.leader_client_) {}
+          regions(node.clients_, node.environment_.random, node.replica_, participant, node.leader_client_),
+          watcher(node.router_, node.tree_, node.clients_, node.environment_.random, node.replica_, participant) {}
 
     Participant participant;
     CutAgent cuts;
     MaintenanceAgent maintenance;
     RegionService regions;
+    WriteWatcher watcher;
   };
 
   Error make_detached_error() const { return make_error(ErrorCode::kDisconnected, "node {} is detached", options_.id); }
