@@ -48,4 +48,4 @@ instead of their maximum. A freeze holds all jobs at once, since only its time m
 | Padded, with one malloc arena | 30 MiB |
 
 etcd reached 700 MiB after 10,000 writes of 50 KiB ([etcd.md](etcd.md)), and no flag bounds that. The leader now
-replaces the ensemble after writing 32 MiB to it, with the code that changes controllers.
+replaces the ensemble after writing 8 MiB to it, with the code that changes controllers.

@@ -1,5 +1,6 @@
 #include "cli/node_command.h"
 
+#include <malloc.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -30,6 +31,8 @@
 
 namespace floe::cli {
 namespace {
+
+constexpr Duration kHeapTrimPeriod = 2s;
 
 /// Writes the credentials that an invitation carries. An existing revocation list may be newer, and stays.
 Result<> unpack_credentials(const NodeConfiguration& configuration) {
@@ -68,6 +71,7 @@ Result<NodeConfiguration> load_configuration(const NodeCommandOptions& options) 
 
 Result<> prepare_process() {
   std::signal(SIGPIPE, SIG_IGN);
+  ::mallopt(M_ARENA_MAX, 1);  // malloc_trim cannot shrink the end of any other arena.
   spdlog::set_default_logger(spdlog::stderr_logger_mt("floe"));
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v");
   spdlog::cfg::load_env_levels();
@@ -80,12 +84,22 @@ Result<> prepare_process() {
   return Ok{};
 }
 
+/// glibc keeps the free pages inside its heaps, so a node's resident size would only ever rise.
+void trim_heap_periodically(Timer& timer) {
+  timer.start(kHeapTrimPeriod, [&timer] {
+    ::malloc_trim(0);
+    trim_heap_periodically(timer);
+  });
+}
+
 /// Sets `must_rejoin` if a new node is to replace this one.
 Result<> run_on_linux(const NodeConfiguration& configuration, const Path& configuration_path, bool& must_rejoin) {
   const NodeOptions& options = configuration.node;
   const CredentialPaths credentials = get_credential_paths(configuration.credentials_directory);
   EventLoop loop;
   loop.set_polling_enabled(configuration.is_polling_enabled);
+  Timer trim_timer(loop);
+  trim_heap_periodically(trim_timer);
   std::random_device entropy;
   std::seed_seq seed{entropy(), entropy(), entropy(), entropy()};
   Random random(seed);

@@ -9,7 +9,7 @@ namespace floe {
 namespace {
 
 /// etcd keeps its last 5,000 writes in memory, whatever their size, so an ensemble is replaced after this many bytes.
-constexpr uint64_t kMaxEnsembleWrittenBytes = uint64_t{32} << 20;
+constexpr uint64_t kMaxEnsembleWrittenBytes = uint64_t{8} << 20;
 
 }  // namespace
 

@@ -116,7 +116,7 @@ Result<> EtcdMember::spawn_process(const EtcdCommand& command) {
   }
   auto process = ChildProcess::spawn(loop_, {.program = "etcd",
                                              .arguments = command.arguments,
-                                             .environment = {"GOMAXPROCS=2"},
+                                             .environment = {"GOMAXPROCS=2", "GOGC=25"},
                                              .output_descriptor = log.get(),
                                              .error_descriptor = log.get()});
   if (process.has_error(ErrorCode::kNotFound)) {
