@@ -22,8 +22,10 @@ constexpr double kMinBatchSize = 128 << 10;
 constexpr double kMaxBatchSize = 8 << 20;
 /// A batch with less than this much transfer time measures only the latency.
 constexpr double kMinSampleSeconds = 0.005;
-/// The weight of the earlier samples in the mean, which limits how fast the estimate rises.
-constexpr double kHistoryWeight = 0.7;
+/// Each sample covers at least `kBatchSeconds` of writing.
+constexpr size_t kMaxSampleCount = 9;
+/// Two samples below this fraction of the median show a slowdown. Any others are noise.
+constexpr double kSlowdownFraction = 0.75;
 /// Keeps the rates finite on a disk that takes no time.
 constexpr double kMinSeconds = 1e-4;
 
@@ -43,9 +45,8 @@ Future<> DiskRateMeter::probe_disk(Disk& disk, uint64_t size_limit) {
   if (!result) {
     spdlog::warn("the disk probe failed, so the write rate starts at {:.0f} B/s: {}", rate_, result.error().message);
   }
-  probed_rate_ = previous_sample_ = rate_;
-  history_seconds_ = kProbeDuration / 1.0s;
-  history_bytes_ = rate_ * history_seconds_;
+  probed_rate_ = rate_;
+  samples_ = {{rate_ * to_seconds(kProbeDuration), to_seconds(kProbeDuration)}};
   static_cast<void>(co_await disk.remove_file(kProbeFileName).as_result());
   co_return Ok{};
 }
@@ -59,7 +60,8 @@ Future<double> DiskRateMeter::time_write(Disk& disk, uint64_t offset, uint64_t s
   co_return std::max(kMinSeconds, to_seconds(clock_.now() - start));
 }
 
-// The earlier writes absorb any burst allowance of the device, so only the last one is a sample.
+// The earlier writes absorb any burst allowance of the device, so only the last two count. The faster one does,
+// since the other may have been delayed.
 Future<> DiskRateMeter::time_growing_writes(Disk& disk, uint64_t size_limit) {
   if (size_limit < 2 * kMinProbeWriteSize) {
     co_return Ok{};
@@ -70,9 +72,11 @@ Future<> DiskRateMeter::time_growing_writes(Disk& disk, uint64_t size_limit) {
   latency_seconds_ = std::min(creation_seconds, append_seconds);
   uint64_t offset = 2 * kPageSize;
   uint64_t size = kMinProbeWriteSize;
+  double previous_sample = 0;
   while (true) {
     const double seconds = co_await time_write(disk, offset, size);
-    rate_ = static_cast<double>(size) / seconds;
+    const double sample = static_cast<double>(size) / seconds;
+    rate_ = std::max(sample, std::exchange(previous_sample, sample));
     offset += size;
     const double remaining_seconds = std::clamp(to_seconds(deadline - clock_.now()), 0.0, kBatchSeconds);
     const uint64_t next_size =
@@ -94,27 +98,50 @@ void DiskRateMeter::end_batch(bool has_succeeded) {
   const bool follows_idle_time = start - std::exchange(previous_batch_end_, clock_.now()) > 1ms;
   const double elapsed = std::max(kMinSeconds, to_seconds(clock_.now() - start));
   const auto bytes = static_cast<double>(batch_bytes_);
-  const bool is_large = bytes >= rate_ * kMinSampleSeconds || (bytes >= kMinBatchSize && elapsed >= kBatchSeconds);
-  if (!has_succeeded || !is_large) {
+  if (follows_idle_time) {
+    busy_bytes_ = 0;
+    unconfirmed_ = {};
+  }
+  const bool is_slow = bytes >= kMinBatchSize && elapsed >= kBatchSeconds;
+  if (!has_succeeded || (bytes < rate_ * kMinSampleSeconds && !is_slow)) {
     return;
   }
   // A partial batch is charged only its share of the latency of a full one.
   const double unused_fraction = std::max(0.0, 1 - bytes / static_cast<double>(get_batch_size_limit()));
   const double seconds = std::max(elapsed / 2, elapsed - latency_seconds_ * unused_fraction);
   // After idle time a cache or a token bucket makes a batch faster than the disk can sustain.
-  add_sample(bytes, follows_idle_time ? std::max(seconds, bytes / std::max(rate_, probed_rate_)) : seconds);
+  unconfirmed_ += {bytes, follows_idle_time ? std::max(seconds, bytes / std::max(rate_, probed_rate_)) : seconds};
+  // A short busy period measures mostly the time to wake the disk and the threads that serve it.
+  busy_bytes_ += batch_bytes_;
+  if (2 * busy_bytes_ >= get_batch_size_limit() || is_slow) {
+    add_batches(std::exchange(unconfirmed_, {}));
+  }
 }
 
-void DiskRateMeter::add_sample(double byte_count, double seconds) {
-  sampled_bytes_ += byte_count;
-  sampled_seconds_ += seconds;
-  if (sampled_seconds_ >= kBatchSeconds) {
-    history_bytes_ = kHistoryWeight * history_bytes_ + sampled_bytes_;
-    history_seconds_ = kHistoryWeight * history_seconds_ + sampled_seconds_;
-    const double sample = std::exchange(sampled_bytes_, 0) / std::exchange(sampled_seconds_, 0);
-    // One slow sample is more often a descheduled process than a slower disk.
-    rate_ = std::min(std::max(sample, std::exchange(previous_sample_, sample)), history_bytes_ / history_seconds_);
+void DiskRateMeter::add_batches(const Sample& batches) {
+  open_sample_ += batches;
+  if (open_sample_.seconds < kBatchSeconds) {
+    return;
   }
+  const double previous_rate = samples_.empty() ? rate_ : samples_.back().get_rate();
+  if (samples_.size() == kMaxSampleCount) {
+    samples_.erase(samples_.begin());
+  }
+  samples_.push_back(std::exchange(open_sample_, {}));
+  const double median_rate = compute_median_rate();
+  const double recent_rate = std::max(previous_rate, samples_.back().get_rate());
+  rate_ = recent_rate < kSlowdownFraction * median_rate ? recent_rate : median_rate;
+}
+
+double DiskRateMeter::compute_median_rate() const {
+  std::vector<Sample> samples = samples_;
+  std::ranges::sort(samples, {}, &Sample::get_rate);
+  double remaining_seconds = 0;
+  for (const Sample& sample : samples) {
+    remaining_seconds += sample.seconds / 2;
+  }
+  return std::ranges::find_if(samples, [&](const Sample& sample) { return (remaining_seconds -= sample.seconds) <= 0; })
+      ->get_rate();
 }
 
 double DiskRateMeter::get_rate() const {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "env/clock.h"
 #include "env/disk.h"
@@ -9,7 +10,10 @@
 namespace floe::store {
 
 /// Estimates the rate at which a disk writes and syncs full batches, from a probe and from every batch since.
-/// The estimate falls at once and rises gradually. Batches too small to show the disk's bandwidth do not affect it.
+///
+/// It is the median of the recent samples, weighted by their duration, so that a short stall of the disk or of this
+/// process does not change it. It falls at once to two successive samples that are much slower. Batches too small to
+/// show the disk's bandwidth do not affect it.
 class DiskRateMeter : public AsyncScope {
  public:
   explicit DiskRateMeter(Clock& clock) : clock_(clock) {}
@@ -27,9 +31,18 @@ class DiskRateMeter : public AsyncScope {
   uint64_t get_batch_size_limit() const;
 
  private:
+  struct Sample {
+    double byte_count = 0;
+    double seconds = 0;
+
+    double get_rate() const { return byte_count / seconds; }
+    void operator+=(const Sample& other) { *this = {byte_count + other.byte_count, seconds + other.seconds}; }
+  };
+
   Future<double> time_write(Disk& disk, uint64_t offset, uint64_t size);
   Future<> time_growing_writes(Disk& disk, uint64_t size_limit);
-  void add_sample(double byte_count, double seconds);
+  void add_batches(const Sample& batches);
+  double compute_median_rate() const;
 
   Clock& clock_;
   double rate_ = 1e6;
@@ -41,11 +54,12 @@ class DiskRateMeter : public AsyncScope {
   uint64_t batch_bytes_ = 0;
   TimePoint previous_batch_end_;
 
-  double sampled_bytes_ = 0;
-  double sampled_seconds_ = 0;
-  double previous_sample_ = 0;
-  double history_bytes_ = 0;
-  double history_seconds_ = 0;
+  /// Since the disk was last idle: all bytes, and the batches that count only if it stays busy.
+  uint64_t busy_bytes_ = 0;
+  Sample unconfirmed_;
+  Sample open_sample_;
+  /// The newest is last.
+  std::vector<Sample> samples_;
 };
 
 }  // namespace floe::store
