@@ -1,13 +1,12 @@
 """Freezes, checkpoints and restores under load, and cuts that fail."""
 
 import json
-import random
 import signal
-import time
 
 import pytest
 
 from harness import wait_until
+from harness.processes import get_build_directory, is_stopped
 from harness.workload import run_workload, start_workload, start_workload_job
 
 PAGES_PER_WRITER = 256
@@ -182,24 +181,52 @@ def test_freezes_take_over_a_checkpoint_and_join_each_other(cluster):
     assert run_workload(cluster, 0, "verify")["filled_page_count"] == 2048
 
 
-def test_power_cut_during_a_freeze_restores_one_whole_cut(cluster):
+def write_scattered_pages(cluster, count):
+    """Makes the first `count` writes of a sequence on each of 4 nodes. Their manifests are too large to be inline."""
+    options = {"page_count": 1024, "pattern": "uniform", "count": count}
+    for writer in [start_workload(cluster, node, "dirty", first_page=1024 * node, **options) for node in range(4)]:
+        writer.wait()
+
+
+# Each phase has the node that stops in it, the line at which it does, and whether the new cut may be restored.
+CUT_PHASES = {
+    "prepare": ("leader", "the cut is recording the cut in etcd", False),
+    "stop": ("leader", "the cut is stopping the nodes", False),
+    "capture": ("leader", "the cut is capturing the nodes", False),
+    "flush of pages": ("leader", "the cut is flushing", False),
+    "flush of manifests": ("follower", "the cut is writing this node's manifest", False),
+    "root": ("leader", "the cut is writing the root", False),
+    "commit": ("leader", "the cut is committing", False),
+    "seal": ("leader", "sealing the record in mode kFrozen", True),
+    "report": ("leader", "completed in", True),
+}
+
+
+def test_power_cut_in_each_phase_of_a_freeze_restores_one_whole_cut(cluster, monkeypatch):
+    monkeypatch.setenv("LD_PRELOAD", str(get_build_directory() / "lib/libstopping_log.so"))
+    monkeypatch.setenv("SPDLOG_LEVEL", "debug")
     cluster.create(4, disk_rate="8MB/s", checkpoint_interval="off")
-    run_workload(cluster, 0, "fill", size="4MiB", seed=0)
-    report = cluster.run_json("checkpoint")
-    seed, cut = 0, report["cut"]
-    generator = random.Random(1)
-    for new_seed in range(1, 7):
-        for node in range(4):
-            run_workload(cluster, node, "fill", first_page=256 * node, page_count=256, seed=new_seed)
+    run_workload(cluster, 0, "open", size="16MiB")
+    count = 500
+    write_scattered_pages(cluster, count)
+    cut = cluster.run_json("checkpoint")["cut"]
+    for index, (phase, (role, line, may_commit)) in enumerate(CUT_PHASES.items()):
+        new_count = 600 + 100 * index
+        write_scattered_pages(cluster, new_count)
+        leader = cluster.get_status()["leader"]
+        node = leader if role == "leader" else (leader + 1) % 4
+        (cluster.get_node_directory(node) / "stop-at").write_text(line)
         freeze = cluster.start("freeze", "--json")
-        time.sleep(report["seconds"] * (new_seed - generator.random()) / 4)
+        wait_until(lambda: is_stopped(cluster.get_process_group(node)), f"node {node} stops in the {phase}")
         cluster.cut_power()
-        result = json.loads(freeze.communicate()[0])["result"]
+        assert json.loads(freeze.communicate()[0])["result"] != ("failed" if may_commit else "completed"), phase
+
         last_cut = cluster.power_on()["last_cut"]
-        assert result != ("completed" if last_cut == cut else "failed")
+        assert last_cut == cut or may_commit, phase
+        assert last_cut != cut or phase != "report"
         if last_cut != cut:
-            seed, cut = new_seed, last_cut
-        assert run_workload(cluster, 3, "verify", seed=seed)["filled_page_count"] == 1024
+            count, cut = new_count, last_cut
+        assert run_workload(cluster, 3, "verify", slices=4, pattern="uniform")["versions"] == [count] * 4, phase
 
 
 def test_rebuild_restores_the_redundancy_that_wiped_disks_took(cluster):

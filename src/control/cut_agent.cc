@@ -1,5 +1,7 @@
 #include "control/cut_agent.h"
 
+#include <spdlog/spdlog.h>
+
 #include <deque>
 #include <limits>
 
@@ -81,6 +83,7 @@ Result<wire::OwnershipSummaryT> CutAgent::capture(const wire::CaptureRequestT& r
 Future<wire::FlushReplyT> CutAgent::flush(Future<FlushedPages> pages, std::vector<wire::DirectoryExtent> directory,
                                           JobCapture jobs) {
   FlushedPages flushed = co_await std::move(pages);
+  spdlog::debug("the cut is writing this node's manifest");
   wire::FlushReplyT reply;
   reply.flushed_bytes = flushed.flushed_page_count * kPageSize;
   for (const wire::OwnedExtent& extent : flushed.extents) {

@@ -56,10 +56,14 @@ Future<> Broadcaster::publish() {
 
 Future<> Broadcaster::commit_and_publish(RecordWriter::Mutation mutation) {
   const TimePoint start_time = router_.get_clock().now();
+  const uint64_t start_version = writer_.get_record().version;
   co_await writer_.update(std::move(mutation));
+  spdlog::debug("sealing the record in mode {}", wire::EnumNameMode(writer_.get_record().mode));
   co_await publish();
-  const Duration sample = router_.get_clock().now() - start_time;
-  commit_time_ = std::min(sample, std::exchange(previous_commit_time_, sample));
+  if (writer_.get_record().version != start_version) {
+    const Duration sample = router_.get_clock().now() - start_time;
+    commit_time_ = std::min(sample, std::exchange(previous_commit_time_, sample));
+  }
   co_return Ok{};
 }
 

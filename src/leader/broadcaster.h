@@ -14,7 +14,7 @@ class Broadcaster : public AsyncScope {
   Future<> publish();
   /// Commits `mutation`, then publishes.
   Future<> commit_and_publish(RecordWriter::Mutation mutation);
-  /// The duration of the faster of the last two such calls, so that one that waited for a dead node does not count.
+  /// The duration of the faster of the last two commits, so that one that waited for a dead node does not count.
   Duration get_commit_time() const { return commit_time_; }
   /// The newest version that `publish` has completed.
   uint64_t get_published_version() const { return published_version_; }

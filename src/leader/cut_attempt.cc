@@ -1,5 +1,7 @@
 #include "leader/cut_attempt.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/probe.h"
 #include "coherence/region_map.h"
 #include "control/cut_format.h"
@@ -46,20 +48,25 @@ CutAttempt::~CutAttempt() {
   stops_.set_flushing_eagerly(false);
 }
 
+void CutAttempt::begin_phase(std::string_view phase) {
+  phase_ = phase;
+  spdlog::debug("the cut is {}", phase);
+}
+
 Future<wire::CutReplyT> CutAttempt::save_cut(wire::CutKind kind, bool is_alarm) {
   const std::vector<NodeId> restarted_nodes = context_.monitor.select_restarted(list_needed_nodes());
   if (!restarted_nodes.empty()) {
-    phase_ = "preparing";
+    begin_phase("preparing");
     co_return make_error(ErrorCode::kUnavailable, "{} restarted and lost its memory", describe_nodes(restarted_nodes));
   }
   Future<> prepared = prepare(is_alarm);
   if (kind == wire::CutKind::kFreeze && !is_alarm) {
     co_await wait_for_rebuild();
   }
-  phase_ = "waiting for a step boundary";
+  begin_phase("waiting for a step boundary");
   Future<> held = kind == wire::CutKind::kFreeze ? hold_jobs_for_freeze() : hold_jobs_for_checkpoint();
   co_await std::move(held);
-  phase_ = "recording the cut in etcd";
+  begin_phase("recording the cut in etcd");
   co_await std::move(prepared);
 
   wire::CutRootT root = co_await stop_and_capture(kWholeSpace);
@@ -130,7 +137,7 @@ Duration CutAttempt::get_remaining_wait_time(wire::CutKind kind) const {
 
 // At least half of the time for waiting is left to the jobs.
 Future<> CutAttempt::wait_for_rebuild() {
-  phase_ = "rebuilding lost fragments";
+  begin_phase("rebuilding lost fragments");
   const auto is_rebuilding = [this] {
     const ClusterRecord& record = context_.get_record();
     const std::vector<NodeId> nodes = list_participants(record);
@@ -165,7 +172,7 @@ Future<std::vector<std::string>> CutAttempt::poll_unheld_jobs(wire::CutKind kind
       return context_.monitor.get_silence(node) >= context_.options.node_timeout;
     });
     if (!replies.has_error(ErrorCode::kTimeout) || is_any_lost || get_remaining_time() < kRetryDelay) {
-      phase_ = "contacting the nodes";
+      begin_phase("contacting the nodes");
       co_return replies.error();
     }
   }
@@ -211,13 +218,13 @@ Future<> CutAttempt::hold_jobs_for_checkpoint() {
 }
 
 Future<wire::CutRootT> CutAttempt::stop_and_capture(PageRun range) {
-  phase_ = "waiting for another stop point";
+  begin_phase("waiting for another stop point");
   permit_ = co_await stops_.acquire();
-  phase_ = "stopping the nodes";
+  begin_phase("stopping the nodes");
   nodes_ = list_needed_nodes();
   epoch_ = co_await stops_.stop(nodes_, StopLevel::kWritesStopped, get_remaining_time());
 
-  phase_ = "capturing the nodes";
+  begin_phase("capturing the nodes");
   const wire::CaptureRequestT request{.epoch = epoch_, .first_page = range.first, .page_count = range.count};
   const auto summaries =
       co_await context_.broadcaster.gather<wire::OwnershipSummaryT>(nodes_, request, get_remaining_time());
@@ -229,7 +236,7 @@ Future<wire::CutRootT> CutAttempt::stop_and_capture(PageRun range) {
 }
 
 Future<wire::StoredCutT> CutAttempt::flush(wire::CutRootT root) {
-  phase_ = "flushing";
+  begin_phase("flushing");
   const wire::FlushRequestT request{.epoch = epoch_};
   auto replies = co_await context_.broadcaster.gather<wire::FlushReplyT>(nodes_, request, get_remaining_time());
   wire::StoredCutT cut;
@@ -247,7 +254,7 @@ Future<wire::StoredCutT> CutAttempt::flush(wire::CutRootT root) {
       reference.blob = std::move(reply.manifest);
     }
   }
-  phase_ = "writing the root";
+  begin_phase("writing the root");
   wire::BlobT root_blob = co_await store_.write_blob(wire::serialize(root));
   cut.root = std::make_unique<wire::BlobT>(std::move(root_blob));
   co_return std::move(cut);
@@ -257,7 +264,7 @@ Future<> CutAttempt::commit(wire::StoredCutT cut) {
   if (get_remaining_time() <= 0s) {
     co_return make_error(ErrorCode::kTimeout, "the deadline has passed");
   }
-  phase_ = "committing";
+  begin_phase("committing");
   has_begun_commit_ = true;
   count_probe<"control.commit_begun">();
   RecordWriter::Mutation complete_cut = [cut = std::move(cut)](ClusterRecord& record) -> Result<> {

@@ -53,6 +53,7 @@ class CutAttempt : public AsyncScope {
   /// The time that may still be spent before the stop.
   Duration get_remaining_wait_time(wire::CutKind kind) const;
   std::vector<NodeId> list_needed_nodes() const;
+  void begin_phase(std::string_view phase);
 
   Future<> prepare(bool is_alarm);
   /// Gives a rebuild of lost fragments time to finish, so that the cut has the full redundancy.

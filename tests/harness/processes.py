@@ -104,6 +104,11 @@ def list_group_members(group: int) -> list[int]:
     return [process_id for process_id, fields in stats if fields and fields[0] != b"Z" and int(fields[2]) == group]
 
 
+def is_stopped(process_id: int) -> bool:
+    """Returns whether the main thread of the process is stopped by a signal."""
+    return Path(f"/proc/{process_id}/stat").read_bytes().rpartition(b")")[2].split()[0] == b"T"
+
+
 def read_memory_size(process_id: int, field: str) -> int:
     """Returns a field of /proc/ID/status, such as VmRSS, in bytes."""
     fields = dict(line.split(":", 1) for line in Path(f"/proc/{process_id}/status").read_text().splitlines())
