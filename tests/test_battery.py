@@ -128,7 +128,7 @@ def test_a_suspend_waits_for_the_detach_within_the_delay_that_logind_grants(clus
     assert [(str(what), str(mode)) for what, _, _, mode, _, _ in list_inhibitors()] == [("sleep:shutdown", "delay")]
     writer = start_workload(cluster, 3, "dirty", size="8MiB", count=2048)
     writer.wait()
-    assert cluster.get_status()["nodes"][3]["dirty_peak_bytes"] <= 2_000_000 * 5 // 2
+    assert cluster.get_status()["nodes"][3]["dirty_lifetime_peak_bytes"] <= 2_000_000 * 5 // 2
 
     for signal_name in ("PrepareForSleep", "PrepareForShutdown"):
         logind.EmitSignal(MANAGER, signal_name, "b", [True], signature="sssav")

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness import get_program, wait_until
-from harness.processes import read_memory_size
+from harness.processes import list_group_members, read_memory_size
 from harness.workload import run_workload, start_workload, start_workload_job
 
 MIB = 1 << 20
@@ -81,6 +81,59 @@ def test_garbage_is_reclaimed_with_checkpoints_off(cluster, node_count, size):
     assert run_workload(cluster, node_count - 1, "verify")["versions"] == [count]
     cluster.run("restore")
     assert run_workload(cluster, 0, "verify")["versions"] == [0]
+
+
+def test_small_disk_does_not_limit_the_others(cluster):
+    cluster.create(4, disk_size="256MiB", checkpoint_interval="off")
+    cluster.run("up", "--node", 4, "--disk-size", "16MiB")
+    run_workload(cluster, 1, "fill", size="96MiB")  # Five disks of 16 MiB hold 48 MiB of pages.
+    assert cluster.run_json("freeze")["redundancy"] == 2
+    cluster.cut_power()
+    cluster.wipe_disks(0, 1)
+    cluster.power_on()
+    assert run_workload(cluster, 2, "verify")["filled_page_count"] == 24576
+
+
+def test_checkpoints_leave_no_lasting_growth(cluster):
+    cluster.create(3, checkpoint_interval="off")
+    node_process = cluster.get_process_group(1)
+    idle_size = read_memory_size(node_process, "RssAnon")
+    run_workload(cluster, 1, "fill", size="16MiB")
+    writer = start_workload(cluster, 1, "dirty", pattern="uniform", rate=4000)
+    writer.wait_for_count(1)
+    for _ in range(50):
+        cluster.run("checkpoint")
+    count = writer.stop()["count"]
+
+    def is_disk_use_bounded():
+        """Three copies on three disks, in stripes and segments that are each at least half live."""
+        cluster.run("checkpoint")
+        return get_disk_use(cluster) < 3 * 2 * 2 * 16 * MIB
+
+    wait_until(is_disk_use_bounded, "the garbage is reclaimed")
+    assert run_workload(cluster, 1, "verify", pattern="uniform")["versions"] == [count]
+    wait_until(lambda: read_memory_size(node_process, "RssAnon") < idle_size + 8 * MIB, "the node frees its buffers")
+
+
+def test_ensemble_is_replaced_before_its_log_grows_large(cluster):
+    cluster.create(3, checkpoint_interval="off")
+    run_workload(cluster, 1, "fill", size="1MiB")
+    cut = cluster.run_json("checkpoint")["cut"]
+
+    def list_etcd_members():
+        groups = {cluster.get_process_group(node) for node in range(3)}
+        return {member for group in groups for member in list_group_members(group)} - groups
+
+    first_members = list_etcd_members()
+    region_count = 250  # Each is a write of the whole record, for 9 MiB in all.
+    for index in range(region_count):
+        run_workload(cluster, index % 3, "open", region=f"{index:0255}", size=4096)
+    wait_until(lambda: first_members.isdisjoint(list_etcd_members()), "every etcd member is replaced")
+    status = cluster.get_status()
+    assert (status["generation"], status["last_cut"], len(status["regions"])) == (1, cut, region_count + 1)
+    cluster.run("down")
+    assert len(cluster.power_on()["regions"]) == region_count + 1
+    assert run_workload(cluster, 2, "verify")["filled_page_count"] == 256
 
 
 def test_pinned_cuts_that_fill_the_quota_stall_writes_until_an_unpin(cluster):

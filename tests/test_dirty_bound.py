@@ -29,7 +29,10 @@ def test_no_node_exceeds_its_limit(slow_cluster: LocalCluster, writer_count: int
     assert max(sample.dirty_bytes for sample in samples) > 0
     status = slow_cluster.get_status()
     assert status["write_stall_seconds"] > 0
-    assert 0 < status["nodes"][0]["dirty_peak_bytes"] < page_counts[0] * PAGE_SIZE
+    assert {node["dirty_overrun_bytes"] for node in status["nodes"]} == {0}
+    for sample in samples:
+        assert sample.dirty_bytes <= status["nodes"][sample.node]["dirty_lifetime_peak_bytes"]
+    assert status["nodes"][0]["dirty_lifetime_peak_bytes"] < page_counts[0] * PAGE_SIZE
 
     report = slow_cluster.run_json("freeze", "--deadline", "1m")
     assert report["flushed_bytes"] <= status["dirty_bytes"] <= NODE_COUNT * 2e6 * 2 / 2

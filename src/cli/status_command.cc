@@ -29,6 +29,8 @@ Json convert_node_to_json(const wire::NodeStatusT& node) {
           {"dirty_bytes", node.dirty_bytes},
           {"dirty_peak_bytes", node.dirty_peak_bytes},
           {"dirty_limit_bytes", node.dirty_limit_bytes},
+          {"dirty_lifetime_peak_bytes", node.dirty_lifetime_peak_bytes},
+          {"dirty_overrun_bytes", node.dirty_overrun_bytes},
           {"owned_pages", node.owned_pages},
           {"resident_bytes", node.resident_bytes},
           {"disk_used_bytes", node.disk_used_bytes},

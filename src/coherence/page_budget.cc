@@ -27,6 +27,7 @@ void PageBudget::set_limit(uint64_t limit) {
 void PageBudget::charge(uint64_t page_count) {
   used_ += page_count;
   peak_ = std::max(peak_, used_);
+  last_charge_time_ = clock_.now();
   pressure_handler_();
 }
 

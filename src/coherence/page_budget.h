@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <utility>
 #include <vector>
 
 #include "env/clock.h"
@@ -14,8 +15,10 @@ class PageBudget : public AsyncScope {
 
   uint64_t get_limit() const { return limit_; }
   uint64_t get_used() const { return used_; }
-  uint64_t get_peak() const { return peak_; }
-  void reset_peak() { peak_ = used_; }
+  /// Returns the highest use since the previous call.
+  uint64_t take_peak() { return std::exchange(peak_, used_); }
+  /// The time since the last `charge`, or 0 while an operation waits.
+  Duration get_idle_time() const { return has_waiters() ? 0s : clock_.now() - last_charge_time_; }
   uint64_t get_available() const { return limit_ - std::min(limit_, used_ + withheld_); }
   bool has_waiters() const { return !waiters_.empty(); }
   /// The total time during which some operation waited.
@@ -47,6 +50,7 @@ class PageBudget : public AsyncScope {
   uint64_t withheld_ = 0;  ///< Released, but not yet available. At most a quarter of the limit.
   std::vector<Callback> waiters_;
   Callback pressure_handler_ = [] {};
+  TimePoint last_charge_time_;
   TimePoint stall_start_time_;
   Duration stall_time_{};
 };

@@ -58,9 +58,7 @@ void Writeback::set_limits(const DirtyLimits& limits) {
 }
 
 void Writeback::set_credit_count(uint64_t credit_count) {
-  if (credit_count < std::exchange(credit_count_, credit_count) && credit_count < pages_.dirty.get_peak()) {
-    pages_.dirty.reset_peak();
-  }
+  credit_count_ = credit_count;
   const uint64_t space_count = limits_.max_written_count - std::min(limits_.max_written_count, written_count_);
   pages_.dirty.set_limit(std::min(credit_count_, space_count));
 }

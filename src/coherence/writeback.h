@@ -53,8 +53,8 @@ class Writeback : public AsyncScope {
   void set_limits(const DirtyLimits& limits);
   /// The most pages that may be dirty.
   uint64_t get_credit_count() const { return credit_count_; }
-  /// The most pages that have been dirty at once, since the credit last fell below that number.
-  uint64_t get_peak_count() const { return pages_.dirty.get_peak(); }
+  /// Returns the most pages that have been dirty at once since the previous call.
+  uint64_t take_peak_count() { return pages_.dirty.take_peak(); }
   /// `requester` is called when the dirty pages reach half the credit. Until its result is ready, they are not written
   /// back for lack of credit.
   void set_credit_requester(Function<Future<>()> requester) { credit_requester_ = std::move(requester); }

@@ -107,7 +107,7 @@ TEST_F(WritebackTest, CreditIsGivenUpWithoutStallingTheWriter) {
   set_credit(600, 1000);
   scheduler_.run_for(2s);
   EXPECT_EQ(writeback_.get_credit_count(), 600);
-  EXPECT_LE(writeback_.get_peak_count(), 600);
+  EXPECT_LE(pages_.dirty.get_used(), 600);
   EXPECT_LT(longest_stall_, kStripeTime);
 }
 

@@ -2,10 +2,21 @@
 
 #include <spdlog/spdlog.h>
 
-namespace floe {
+#include "control/timing.h"
 
-CreditAccount::CreditAccount(NodeId self, Space& space, const Store& store, Function<Future<>()> request_credit)
-    : self_(self), space_(space), store_(store) {
+namespace floe {
+namespace {
+
+/// Writers that have taken no credit for this long are assumed to have finished.
+constexpr Duration kWriterIdleTime = 8ms;
+/// A stripe crosses the link of its writer, that of a relay, and the disks.
+constexpr double kPipelineStageCount = 3;
+
+}  // namespace
+
+CreditAccount::CreditAccount(Clock& clock, NodeId self, Space& space, const Store& store,
+                             Function<Future<>()> request_credit)
+    : clock_(clock), self_(self), space_(space), store_(store) {
   space_.get_writeback().set_credit_requester([this, request_credit = std::move(request_credit)]() mutable -> Future<> {
     if (space_.get_writeback().get_credit_count() >= get_max_count()) {
       return Ok{};
@@ -53,18 +64,40 @@ void CreditAccount::apply_grant(const wire::HeartbeatT& heartbeat, Duration flus
   reported_written_count_ = writeback.get_written_count();
 }
 
-void CreditAccount::fill_report(wire::NodeReportT& report) {
+// Credit that is withheld for pacing does not count: it returns only as fast as the stripes in flight progress.
+uint64_t CreditAccount::forecast_dirty_count(Duration boundary_wait) {
   const PageBudget& dirty = space_.get_dirty_budget();
+  const uint64_t admitted_count = space_.get_writeback().get_written_count() + dirty.get_used();
+  const double rate = dirtying_rate_.update(clock_.now(), admitted_count, kFreezeLeadTime);
+  if (dirty.get_idle_time() > kWriterIdleTime + boundary_wait) {
+    return dirty.get_used();
+  }
+  const auto growth_count = static_cast<uint64_t>(rate * to_seconds(kFreezeLeadTime + boundary_wait));
+  return dirty.get_used() + std::min(dirty.get_available(), growth_count);
+}
+
+void CreditAccount::fill_report(wire::NodeReportT& report, Duration boundary_wait) {
+  const PageBudget& dirty = space_.get_dirty_budget();
+  Writeback& writeback = space_.get_writeback();
+  peaks_.end_period(writeback.take_peak_count(), dirty.get_used(), writeback.get_credit_count());
   report.drain_rate = store_.get_drain_rate();
   report.shared_drain_rate = store_.get_shared_drain_rate();
   report.manifest_bytes = manifest_size_;
   report.dirty_count = dirty.get_used();
-  report.dirty_peak_count = space_.get_writeback().get_peak_count();
-  report.dirty_limit_count = space_.get_writeback().get_credit_count();
+  report.dirty_peak_count = peaks_.get_peak_count();
+  report.dirty_lifetime_peak_count = peaks_.get_lifetime_peak_count();
+  report.dirty_overrun_count = peaks_.get_overrun_count();
+  report.dirty_forecast_count = forecast_dirty_count(boundary_wait);
+  report.dirty_limit_count = writeback.get_credit_count();
   report.max_credit_count = get_max_count();
   const Duration stall_time = dirty.get_stall_time();
   report.is_short_of_credit = std::exchange(reported_stall_time_, stall_time) != stall_time;
   report.stall_seconds = to_seconds(stall_time);
+  // Writeback keeps the pipeline full while writers stall.
+  const uint64_t stripe_page_count =
+      report.is_short_of_credit ? 0 : std::min<uint64_t>(store_.get_stripe_capacity(), report.dirty_forecast_count);
+  report.flush_latency_seconds =
+      kPipelineStageCount * static_cast<double>(stripe_page_count * kPageSize) / std::max(report.drain_rate, 1.0);
 }
 
 }  // namespace floe

@@ -12,22 +12,27 @@ namespace floe {
 class CreditAccount {
  public:
   /// `request_credit` asks the leader to revise the grants, and completes once it has.
-  CreditAccount(NodeId self, Space& space, const Store& store, Function<Future<>()> request_credit);
+  CreditAccount(Clock& clock, NodeId self, Space& space, const Store& store, Function<Future<>()> request_credit);
 
   /// Takes the grant of `heartbeat` unless a newer one has arrived. The dirty pages must flush in `flush_time`.
   void apply_grant(const wire::HeartbeatT& heartbeat, Duration flush_time);
-  void fill_report(wire::NodeReportT& report);
+  /// Call it after each `apply_grant`. A freeze would wait `boundary_wait` for this node's tasks.
+  void fill_report(wire::NodeReportT& report, Duration boundary_wait);
 
  private:
   uint64_t get_max_count() const { return std::min(max_credit_.get_value(), space_.get_max_dirty_count()); }
   void update_manifest_size();
+  uint64_t forecast_dirty_count(Duration boundary_wait);
 
+  Clock& clock_;
   NodeId self_;
   Space& space_;
   const Store& store_;
 
   std::pair<uint64_t, uint64_t> grant_order_;  ///< (term, round).
   StableLimit max_credit_;
+  DirtyPeaks peaks_;
+  RecentRate dirtying_rate_;
   uint64_t manifest_size_ = 0;
   /// The written and the owned pages when `manifest_size_` was computed.
   uint64_t measured_written_count_ = 0;

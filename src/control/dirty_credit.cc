@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "base/pages.h"
 
@@ -51,6 +52,21 @@ bool StableLimit::update(uint64_t estimate) {
   return has_changed;
 }
 
+void DirtyPeaks::end_period(uint64_t peak_count, uint64_t dirty_count, uint64_t limit_count) {
+  overrun_count_ = std::max(overrun_count_, peak_count - std::min(peak_count, allowed_count_));
+  lifetime_peak_count_ = std::max(lifetime_peak_count_, peak_count);
+  peak_count_ = std::max(peak_count_, peak_count);
+  peak_count_ = peak_count_ > limit_count ? dirty_count : peak_count_;
+  allowed_count_ = std::max(limit_count, dirty_count);
+}
+
+double RecentRate::update(TimePoint now, uint64_t count, Duration window) {
+  if (now - newer_.time >= window) {
+    older_ = std::exchange(newer_, {now, count});
+  }
+  return static_cast<double>(count - std::min(count, older_.count)) / to_seconds(std::max(now - older_.time, window));
+}
+
 std::vector<uint64_t> allocate_credit(std::span<const CreditDemand> demands, uint64_t total_count) {
   std::vector<uint64_t> targets(demands.size());
   uint64_t pool = total_count;
@@ -83,7 +99,7 @@ double predict_drain_seconds(std::vector<FlushLoad> loads, double cluster_rate) 
   double longest_seconds = 0;
   for (size_t index = 0; index < loads.size(); ++index) {
     // In each phase the node with the next fewest bytes finishes.
-    double seconds = 0;
+    double seconds = loads[index].latency_seconds;
     for (size_t phase = 0; phase <= index; ++phase) {
       const size_t writer_count = loads.size() - phase;
       const bool has_relays = 3 * writer_count <= loads.size();

@@ -31,6 +31,42 @@ class StableLimit {
   uint64_t value_ = 0;
 };
 
+/// The high-water marks of a node's dirty pages, under a limit that moves.
+class DirtyPeaks {
+ public:
+  /// Ends a period in which the limit did not rise and at most `peak_count` pages were dirty. The next one begins with
+  /// `dirty_count` pages and `limit_count`.
+  void end_period(uint64_t peak_count, uint64_t dirty_count, uint64_t limit_count);
+
+  /// The most dirty pages since the limit last fell below that number. After an overrun it is the lifetime peak.
+  uint64_t get_peak_count() const { return overrun_count_ == 0 ? peak_count_ : lifetime_peak_count_; }
+  uint64_t get_lifetime_peak_count() const { return lifetime_peak_count_; }
+  /// The most pages that were ever admitted beyond the limit of their period. Anything but 0 is a bug.
+  uint64_t get_overrun_count() const { return overrun_count_; }
+
+ private:
+  /// The limit of the current period, or the pages that it inherited if those are more.
+  uint64_t allowed_count_ = 0;
+  uint64_t peak_count_ = 0;
+  uint64_t lifetime_peak_count_ = 0;
+  uint64_t overrun_count_ = 0;
+};
+
+/// The recent rate at which a counter rises, from readings at irregular times.
+class RecentRate {
+ public:
+  /// Returns the increase per second since a reading that is at least `window` old, if there is one.
+  double update(TimePoint now, uint64_t count, Duration window);
+
+ private:
+  struct Reading {
+    TimePoint time;
+    uint64_t count = 0;
+  };
+  Reading older_;
+  Reading newer_;
+};
+
 struct CreditDemand {
   uint64_t dirty_count = 0;
   /// The credit that the node may still be using: its last grant, or an earlier one that it has not confirmed.
@@ -51,6 +87,8 @@ struct FlushLoad {
   /// While few nodes write, and while so many do that each link also carries parity.
   double drain_rate = 1;
   double shared_drain_rate = 1;
+  /// The time to fill the pipeline from this node to the disks.
+  double latency_seconds = 0;
 };
 
 /// The seconds until all of `loads`, one for each node, are durable, if the nodes that still have dirty pages share

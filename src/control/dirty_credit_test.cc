@@ -46,6 +46,38 @@ TEST(DirtyCreditTest, StableLimitIgnoresJitterAndFollowsASlowdownAtOnce) {
   EXPECT_EQ(limit.get_value(), 667);
 }
 
+TEST(DirtyCreditTest, PeakRestartsOnlyWhenTheLimitFallsBelowIt) {
+  DirtyPeaks peaks;
+  peaks.end_period(0, 0, 1000);
+  peaks.end_period(800, 100, 900);
+  EXPECT_EQ(peaks.get_peak_count(), 800);
+  peaks.end_period(700, 700, 400);  // A slowdown leaves more pages than the new limit.
+  EXPECT_EQ(peaks.get_peak_count(), 700);
+  peaks.end_period(700, 300, 400);
+  peaks.end_period(350, 0, 400);
+  EXPECT_EQ(peaks.get_peak_count(), 350);
+  EXPECT_EQ(peaks.get_lifetime_peak_count(), 800);
+  EXPECT_EQ(peaks.get_overrun_count(), 0);
+}
+
+TEST(DirtyCreditTest, OverrunIsNeverForgotten) {
+  DirtyPeaks peaks;
+  peaks.end_period(0, 0, 1000);
+  peaks.end_period(1001, 0, 500);
+  peaks.end_period(0, 0, 100);
+  EXPECT_EQ(peaks.get_peak_count(), 1001);
+  EXPECT_EQ(peaks.get_overrun_count(), 1);
+}
+
+TEST(DirtyCreditTest, RecentRateIsNotSkewedByCloseReadings) {
+  RecentRate rate;
+  const TimePoint start(1h);
+  rate.update(start, 0, 100ms);
+  EXPECT_DOUBLE_EQ(rate.update(start + 200ms, 200, 100ms), 1000);
+  EXPECT_DOUBLE_EQ(rate.update(start + 201ms, 201, 100ms), 1000);
+  EXPECT_DOUBLE_EQ(rate.update(start + 400ms, 200, 100ms), 0);
+}
+
 TEST(DirtyCreditTest, CreditMovesToHotNodesAndStaysWhenTheyStop) {
   std::vector<CreditDemand> demands(4, {.max_credit = 6000});
   EXPECT_THAT(converge_grants(demands, 8000), Each(2000));

@@ -30,7 +30,7 @@ Participant::Participant(const Environment& environment, const NodeOptions& opti
       lease_(options, router, generation_, mapping_, replica, [this] { space_.get_access().retry_stopped_requests(); }),
       write_recorder_(router, generation_, replica, [this] { space_.get_access().retry_stopped_requests(); }),
       messenger_(router, generation_),
-      credit_(options.id, space_, store_,
+      credit_(router.get_clock(), options.id, space_, store_,
               [this] {
                 return messenger_.call(replica_.get_record().leader, wire::CreditRequestT{}, kCreditRequestTimeout);
               }),
@@ -112,7 +112,9 @@ void Participant::handle_heartbeat(const wire::HeartbeatT& heartbeat, Duration d
     measure_link().detach();  // The leader's request may have been lost.
   }
   credit_.apply_grant(heartbeat, has_measured_link_ ? get_flush_time_budget(deadline, boundary_delay) : 0s);
-  credit_.fill_report(report);
+  const Duration boundary_wait = jobs_.predict_boundary_wait(kFreezeLeadTime);
+  credit_.fill_report(report, boundary_wait);
+  report.boundary_wait_seconds = to_seconds(boundary_wait);
   report.boundary_delay_seconds = to_seconds(boundary_delay);
   report.owned_count = space_.get_owned_count();
   report.resident_count = space_.get_resident_count();

@@ -20,6 +20,9 @@ constexpr Duration get_election_timeout(size_t node_count) { return 600ms + 2 * 
 /// After this long with no leader, a node stops expecting an election and helps to form a new ensemble.
 inline constexpr Duration kLeaderlessTimeout = 5s;
 
+/// A predicted freeze time holds for a freeze that stops the nodes within this time of their reports.
+inline constexpr Duration kFreezeLeadTime = 100ms;
+
 /// A node postpones writeback for at most this long while it asks for more dirty credit.
 inline constexpr Duration kCreditRequestTimeout = 500ms;
 /// Shorter than the node timeout, so that it never delays a recovery, but long enough to outlast an election.

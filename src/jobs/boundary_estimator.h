@@ -14,7 +14,9 @@ class BoundaryEstimator {
 
   void record_step_end(TimePoint now) {
     if (step_start_) {
-      update_peak(step_peak_, now - *step_start_);
+      const Duration step_time = now - *step_start_;
+      shortest_step_ = step_peak_ == 0s ? step_time : std::min(step_time, shortest_step_ + shortest_step_ / 64);
+      update_peak(step_peak_, step_time);
     }
     step_start_.reset();
   }
@@ -33,11 +35,19 @@ class BoundaryEstimator {
     return yield_peak_.value_or(step_start_ ? std::max(step_peak_, now - *step_start_) : step_peak_);
   }
 
+  /// The same for a request within `lead_time` of `now`: only the rest of the step, if it cannot have ended by then.
+  Duration predict_wait(TimePoint now, Duration lead_time) const {
+    const bool is_same_step =
+        !yield_peak_ && step_start_ && now + lead_time < *step_start_ + std::min(shortest_step_, step_peak_);
+    return is_same_step ? *step_start_ + step_peak_ - now : get_delay(now);
+  }
+
  private:
   static void update_peak(Duration& peak, Duration sample) { peak = std::max(sample, peak - peak / 64); }
 
   std::optional<TimePoint> step_start_;
   Duration step_peak_{};
+  Duration shortest_step_{};
   std::optional<Duration> yield_peak_;
 };
 

@@ -57,4 +57,6 @@ uint32_t JobService::get_task_count() const { return host_->get_task_count(); }
 
 Duration JobService::get_boundary_delay() const { return host_->get_boundary_delay(); }
 
+Duration JobService::predict_boundary_wait(Duration lead_time) const { return host_->predict_boundary_wait(lead_time); }
+
 }  // namespace floe

@@ -63,6 +63,8 @@ class JobService : public AsyncScope {
   uint32_t get_task_count() const;
   /// A recent upper estimate of the time that this node's tasks take to reach a boundary or to yield.
   Duration get_boundary_delay() const;
+  /// The same for a request within `lead_time` from now, which may need only the rest of the current step.
+  Duration predict_boundary_wait(Duration lead_time) const;
 
  private:
   std::unique_ptr<JobHome> home_;

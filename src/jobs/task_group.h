@@ -39,6 +39,7 @@ class TaskGroup : public AsyncScope {
 
   uint32_t get_task_count() const { return static_cast<uint32_t>(tasks_.size() + retired_tasks_.size()); }
   Duration get_boundary_delay() const { return estimator_.get_delay(clock_.now()); }
+  Duration predict_boundary_wait(Duration lead_time) const { return estimator_.predict_wait(clock_.now(), lead_time); }
 
  private:
   /// By task index.

@@ -114,4 +114,12 @@ Duration TaskHost::get_boundary_delay() const {
   return delay;
 }
 
+Duration TaskHost::predict_boundary_wait(Duration lead_time) const {
+  Duration wait{};
+  for (const auto& [job_id, group] : groups_) {
+    wait = std::max(wait, group->predict_boundary_wait(lead_time));
+  }
+  return wait;
+}
+
 }  // namespace floe

@@ -21,6 +21,7 @@ class TaskHost : public AsyncScope {
 
   uint32_t get_task_count() const;
   Duration get_boundary_delay() const;
+  Duration predict_boundary_wait(Duration lead_time) const;
 
  private:
   Future<> assign_tasks(NodeId home, wire::AssignTasksRequestT assignment);

@@ -1,9 +1,11 @@
 #include "leader/capacity.h"
 
+#include <cmath>
 #include <limits>
 
 #include "base/pages.h"
 #include "control/dirty_credit.h"
+#include "store/holder_space.h"
 #include "store/placement.h"
 
 namespace floe {
@@ -13,9 +15,48 @@ namespace {
 constexpr size_t kMaxLockstepHolderCount = 12;
 /// The fraction of the disks' rate that a flush attains: batches are not all full, nor queues all equal.
 constexpr double kDiskEfficiency = 0.88;
-constexpr double kPredictionMargin = 1.05;
-/// The time that the first stripe takes to reach the disks, and the last to be acknowledged.
-constexpr Duration kPipelineLatency = 70ms;
+/// The rest of a disk is slack for manifests, stragglers and uneven filling.
+constexpr double kMaxFillFraction = 0.9;
+/// For the start of a command, and for the way of its request to the leader and of the reply back.
+constexpr Duration kRequestTime = 40ms;
+/// Every round of a cut waits for the slowest node.
+constexpr Duration kRoundTimePerNode = 1ms;
+
+uint64_t to_byte_count(double size) { return static_cast<uint64_t>(std::clamp(std::round(size), 0.0, 1e19)); }
+
+/// The room on the disks of each set, up to `fill_fraction` of their capacity.
+HolderSpace measure_free_space(const LeaderContext& context, double fill_fraction) {
+  HolderSpace space;
+  for (const std::vector<NodeId>& holders : list_writable_sets(*context.get_record().placement)) {
+    std::vector<double> free_sizes;
+    for (const NodeId node : holders) {
+      const wire::NodeReportT& report = context.monitor.get_report(node);
+      free_sizes.push_back(std::max(0.0, fill_fraction * static_cast<double>(report.disk_capacity_bytes) -
+                                             static_cast<double>(report.disk_used_bytes)));
+    }
+    space.add_set(std::move(free_sizes));
+  }
+  return space;
+}
+
+/// The part of the sum of `size` over `holders` that stripes can use.
+uint64_t sum_usable_bytes(const LeaderContext& context, const std::vector<NodeId>& holders,
+                          uint64_t wire::NodeReportT::*size) {
+  std::vector<double> sizes;
+  sizes.reserve(holders.size());
+  for (const NodeId node : holders) {
+    sizes.push_back(static_cast<double>(context.monitor.get_report(node).*size));
+  }
+  HolderSpace space;
+  space.add_set(std::move(sizes));
+  return to_byte_count(space.get_page_bytes() * get_amplification(context));
+}
+
+/// The bytes that each holder takes of `page_bytes` if none becomes full.
+double get_even_share(const LeaderContext& context, double page_bytes) {
+  const size_t holder_count = std::max<size_t>(1, list_infrastructure_nodes(context.get_record()).size());
+  return page_bytes * get_amplification(context) / static_cast<double>(holder_count);
+}
 
 }  // namespace
 
@@ -49,54 +90,51 @@ double get_cluster_drain_rate(const LeaderContext& context, const std::vector<No
   return std::max(std::min(kDiskEfficiency * total_rate / get_amplification(holders), link_rate), 1.0);
 }
 
-DiskSpace measure_disk_space(const LeaderContext& context, const std::vector<NodeId>& holders) {
-  DiskSpace space;
+DiskSpace measure_disk_space(const LeaderContext& context) {
+  const std::vector<NodeId> holders = list_infrastructure_nodes(context.get_record());
+  DiskSpace space{.configured_bytes = sum_usable_bytes(context, holders, &wire::NodeReportT::disk_size_bytes),
+                  .capacity_bytes = sum_usable_bytes(context, holders, &wire::NodeReportT::disk_capacity_bytes)};
+  double writable_bytes = measure_free_space(context, kMaxFillFraction).get_page_bytes() * get_amplification(context);
   for (const NodeId node : list_participants(context.get_record())) {
-    const wire::NodeReportT& report = context.monitor.get_report(node);
-    space.used_bytes += report.disk_used_bytes;
-    if (std::ranges::binary_search(holders, node)) {
-      space.configured_bytes += report.disk_size_bytes;
-      space.capacity_bytes += report.disk_capacity_bytes;
-    }
+    const uint64_t used_bytes = context.monitor.get_report(node).disk_used_bytes;
+    space.used_bytes += used_bytes;
+    writable_bytes -= contains_node(holders, node) ? 0 : static_cast<double>(used_bytes);
   }
-
-  // A stripe needs room on several disks at once, so space beyond the median's is not counted.
-  std::vector<uint64_t> free_sizes;
-  uint64_t pending_bytes = space.used_bytes;
-  for (const NodeId node : holders) {
-    const wire::NodeReportT& report = context.monitor.get_report(node);
-    const uint64_t usable_bytes = report.disk_capacity_bytes - report.disk_capacity_bytes / 10;
-    free_sizes.push_back(usable_bytes - std::min(usable_bytes, report.disk_used_bytes));
-    pending_bytes -= std::min(pending_bytes, report.disk_used_bytes);
-  }
-  std::ranges::sort(free_sizes);
-  const size_t limiting_index = holders.size() <= kMaxLockstepHolderCount ? 0 : holders.size() / 2;
-  for (const uint64_t free_size : free_sizes) {
-    space.writable_bytes += std::min(free_size, free_sizes[limiting_index]);
-  }
-  space.writable_bytes -= std::min(space.writable_bytes, pending_bytes);
+  space.writable_bytes = to_byte_count(writable_bytes);
   return space;
 }
 
-DiskSpace measure_disk_space(const LeaderContext& context) {
-  return measure_disk_space(context, list_infrastructure_nodes(context.get_record()));
+uint64_t count_flushable_pages(const LeaderContext& context, uint64_t page_count) {
+  const double share = get_even_share(context, static_cast<double>(page_count * kPageSize));
+  return std::min(page_count, count_pages(to_byte_count(measure_free_space(context, 1).get_page_bytes(share))));
 }
 
 Duration predict_flush_time(const LeaderContext& context) {
   const std::vector<NodeId> nodes = list_participants(context.get_record());
   std::vector<FlushLoad> loads;
+  double total_bytes = kPageSize;
   for (const NodeId node : nodes) {
     const wire::NodeReportT& report = context.monitor.get_report(node);
-    // Stalled writers take every page of credit that becomes available before the stop.
-    const uint64_t dirty_count = std::max(report.dirty_count, report.is_short_of_credit ? report.dirty_limit_count : 0);
-    loads.push_back({.byte_count = static_cast<double>(dirty_count * kPageSize + report.manifest_bytes),
+    loads.push_back({.byte_count = static_cast<double>(report.dirty_forecast_count * kPageSize + report.manifest_bytes),
                      .drain_rate = std::max(1.0, report.drain_rate),
-                     .shared_drain_rate = std::max(1.0, report.shared_drain_rate)});
+                     .shared_drain_rate = std::max(1.0, report.shared_drain_rate),
+                     .latency_seconds = report.flush_latency_seconds});
+    total_bytes += loads.back().byte_count;
   }
-  const double seconds = predict_drain_seconds(std::move(loads), get_cluster_drain_rate(context));
+  // The other disks take the share of those that are full, or become so.
+  const double slowdown = measure_free_space(context, 1).find_share(total_bytes) / get_even_share(context, total_bytes);
+  const double seconds =
+      predict_drain_seconds(std::move(loads), get_cluster_drain_rate(context) / std::max(1.0, slowdown));
   // A cut commits twice, and its broadcasts, manifests and root take about as long as a third commit.
-  const Duration protocol_time = kPipelineLatency + 1ms * nodes.size() + 3 * context.broadcaster.get_commit_time();
-  return from_seconds(seconds * kPredictionMargin) + protocol_time;
+  return from_seconds(seconds) + kRoundTimePerNode * nodes.size() + 3 * context.broadcaster.get_commit_time();
+}
+
+Duration predict_freeze_time(const LeaderContext& context) {
+  double wait_seconds = 0;
+  for (const NodeId node : list_participants(context.get_record())) {
+    wait_seconds = std::max(wait_seconds, context.monitor.get_report(node).boundary_wait_seconds);
+  }
+  return kRequestTime + from_seconds(wait_seconds) + predict_flush_time(context);
 }
 
 Duration get_boundary_delay(const LeaderContext& context) {

@@ -5,7 +5,8 @@
 
 namespace floe {
 
-/// The disks of a set of holders. Sizes are in disk bytes, parity included.
+/// The disks of the holders. Sizes are in disk bytes, parity included. Room that only narrow stripes can use counts
+/// for as many pages as those hold, and room that no stripe can use does not count.
 struct DiskSpace {
   uint64_t configured_bytes = 0;
   uint64_t capacity_bytes = 0;
@@ -15,9 +16,9 @@ struct DiskSpace {
   uint64_t writable_bytes = 0;
 };
 
-DiskSpace measure_disk_space(const LeaderContext& context, const std::vector<NodeId>& holders);
-/// The same for the nodes that get new stripes.
 DiskSpace measure_disk_space(const LeaderContext& context);
+/// The pages that the disks store in the time that `page_count` would take if no disk were, or became, full.
+uint64_t count_flushable_pages(const LeaderContext& context, uint64_t page_count);
 
 /// The disk bytes that one byte of a page takes.
 double get_amplification(const LeaderContext& context);
@@ -30,6 +31,8 @@ double get_cluster_drain_rate(const LeaderContext& context, const std::vector<No
 
 /// An upper estimate of the time from a stop until the dirty pages and the manifests are durable and the cut is sealed.
 Duration predict_flush_time(const LeaderContext& context);
+/// The same from the request of a freeze, which first waits for a step boundary.
+Duration predict_freeze_time(const LeaderContext& context);
 /// The longest time that a task has recently taken to reach a step boundary.
 Duration get_boundary_delay(const LeaderContext& context);
 

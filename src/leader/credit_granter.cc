@@ -46,8 +46,8 @@ void CreditGranter::add_grants(wire::HeartbeatT& heartbeat) {
   }
   const double space_limit =
       static_cast<double>(measure_disk_space(context_).writable_bytes) / get_amplification(context_) / kPageSize;
-  const std::vector<uint64_t> counts =
-      allocate_credit(demands, std::min(time_limit_.get_value(), static_cast<uint64_t>(space_limit)));
+  const std::vector<uint64_t> counts = allocate_credit(
+      demands, std::min(count_flushable_pages(context_, time_limit_.get_value()), static_cast<uint64_t>(space_limit)));
 
   double granted_count = 1;
   heartbeat.credit_grants.resize(nodes.empty() ? 0 : to_index(nodes.back()) + 1);

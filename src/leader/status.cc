@@ -57,6 +57,8 @@ void add_reports(const LeaderContext& context, wire::StatusReplyT& status) {
     node->dirty_bytes = report.dirty_count * kPageSize;
     node->dirty_peak_bytes = report.dirty_peak_count * kPageSize;
     node->dirty_limit_bytes = report.dirty_limit_count * kPageSize;
+    node->dirty_lifetime_peak_bytes = report.dirty_lifetime_peak_count * kPageSize;
+    node->dirty_overrun_bytes = report.dirty_overrun_count * kPageSize;
     node->owned_pages = report.owned_count;
     node->resident_bytes = report.resident_count * kPageSize;
     node->disk_used_bytes = report.disk_used_bytes;
@@ -66,7 +68,7 @@ void add_reports(const LeaderContext& context, wire::StatusReplyT& status) {
     status.write_stall_seconds += report.stall_seconds;
   }
   if (context.get_record().mode == wire::Mode::kRunning) {
-    status.predicted_freeze_seconds = to_seconds(predict_flush_time(context) + get_boundary_delay(context));
+    status.predicted_freeze_seconds = to_seconds(predict_freeze_time(context));
   }
 }
 

@@ -208,6 +208,16 @@ uint32_t get_redundancy(const wire::PlacementMapT& map) {
   return redundancy;
 }
 
+std::vector<std::vector<NodeId>> list_writable_sets(const wire::PlacementMapT& map) {
+  const store::Placement placement = *store::Placement::decode(map);
+  std::vector<std::vector<NodeId>> sets;
+  sets.reserve(placement.sets.size());
+  for (const store::HolderSet& set : placement.sets) {
+    sets.push_back(set.back().get_writable_nodes());
+  }
+  return sets;
+}
+
 double get_write_amplification(const wire::PlacementMapT& map) {
   uint32_t width = 1;
   for (const wire::LayoutRecord& layout : map.layouts) {

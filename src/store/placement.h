@@ -41,6 +41,9 @@ bool depends_on_node(const wire::PlacementMapT& map, NodeId node);
 /// How many more disks every stripe can lose, given the lost fragments that `map` records.
 uint32_t get_redundancy(const wire::PlacementMapT& map);
 
+/// For each set, the nodes that get its new stripes.
+std::vector<std::vector<NodeId>> list_writable_sets(const wire::PlacementMapT& map);
+
 /// Disk bytes written for each byte of a new stripe: 1.25 for 8+2.
 double get_write_amplification(const wire::PlacementMapT& map);
 
