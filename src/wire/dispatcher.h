@@ -46,7 +46,7 @@ class Dispatcher {
     FLOE_RETURN_IF_ERROR(envelope);
     const auto found = entries_.find(envelope->type);
     if (found == entries_.end()) {
-      return make_error(ErrorCode::kUnavailable, "the node is not ready for this request (type {:#x})", envelope->type);
+      return Error{ErrorCode::kUnavailable, "the node is starting, restoring or detached, or is not the leader"};
     }
     const std::shared_ptr<Entry> entry = found->second;  // The handler may remove itself.
     if (envelope->generation != kAnyGeneration && entry->generation != kAnyGeneration &&
