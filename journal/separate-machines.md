@@ -39,7 +39,31 @@ As a negative control, the nodes ran with `fsync` and `fdatasync` replaced by em
 - No random power loss fell between a cut's commit and its report.
 - Each partition, the detach and the destroyed machines were run once. The links' throughput was not measured, so the
   freeze times have no roofline.
-- The run on 256 machines with 60 GB dirty was not done: the machines could not be allocated.
+
+## 256 machines
+
+252 machines of one core and 4 of six, with disks capped at 150 MB/s. The links are tunnels that run on the machine's own
+cores, so plain TCP was measured first: every machine sending to ten others at once, then each large machine alone to
+forty. The steps, with `floe-workload fill`, `dirty --pattern sequential` and `verify`:
+
+1. 234 MB on every machine; freeze; power loss on all; start; every machine verifies its pages.
+2. 15 GB on each large machine; freeze; power loss on all; two holders of one of those machines destroyed; start; verify
+   both regions.
+3. 234 MB dirty on each of 30 machines; detach them at once; kill and wipe them; verify their pages from other machines.
+
+The first run, on 97a621e, lost nothing. The even freeze took 11.4 s and the concentrated one 67.2 s. It found what no
+run on one machine had:
+
+- One node of 256 hung at a power-on, and the others restored without it after the node timeout. Its event loop was in
+  `waitpid` on a live etcd member. Asio keeps a queued event in a pooled per-descriptor state, so the exit of a member that
+  had just been replaced completed the wait of its successor. The wait now uses `WNOHANG`, and a unit test builds the same
+  order of events.
+- During read-back every lease lapsed, about ten times a node in two restores. Lease requests queued on a mutex that
+  hands over once per turn of the event loop, and a turn takes milliseconds on a saturated core. One read of etcd now
+  completes all waiting requests at once.
+- The start-up probe, run by all nodes together, measured 47 MB/s on the large machines, and writeback never raised that.
+  They were limited to 5 GB dirty until a first freeze had shown them over 200 MB/s.
+- `floe verify` counted the fragments of a busy node as damaged.
 
 ## Open
 
