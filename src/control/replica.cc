@@ -50,6 +50,7 @@ Future<> Replica::open() {
   messenger_.serve<wire::FetchRecordRequestT>(
       [this](NodeId /*sender*/, auto /*request*/) -> Future<ClusterRecord> { return get_record(); });
   messenger_.serve<wire::PublishRequestT>([this](NodeId sender, wire::PublishRequestT request) -> Future<> {
+    FLOE_RETURN_IF_ERROR(add_omitted_members(request));
     FLOE_RETURN_IF_ERROR(adopt_from_leader(sender, std::move(*request.record)));
     return write_seal();
   });
@@ -67,6 +68,19 @@ const wire::MemberT* Replica::find_own_member() const {
 bool Replica::has_detached() const {
   const wire::MemberT* member = find_own_member();
   return member != nullptr && member->state == wire::MemberState::kDetached;
+}
+
+Result<> Replica::add_omitted_members(wire::PublishRequestT& request) const {
+  if (request.members_version == 0) {
+    return Ok{};
+  }
+  // A newer record of the term may have other members, but it is not replaced by that of the request.
+  if (get_record().term != request.record->term || get_record().version < request.members_version) {
+    return make_error(ErrorCode::kNotFound, "node {} lacks version {} of the cluster record", seal_.node,
+                      request.members_version);
+  }
+  request.record->members = ClusterRecord(get_record()).members;
+  return Ok{};
 }
 
 Result<> Replica::adopt_from_leader(NodeId sender, ClusterRecord record) {

@@ -58,6 +58,7 @@ class Replica : public AsyncScope {
   NodeId get_leader() const { return leader_; }
 
  private:
+  Result<> add_omitted_members(wire::PublishRequestT& request) const;
   Result<> adopt_from_leader(NodeId sender, ClusterRecord record);
   Future<> fetch_record(NodeId leader);
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/probe.h"
 #include "control/timing.h"
 
 namespace floe {
@@ -28,23 +29,36 @@ Future<> Broadcaster::publish() {
   const size_t participant_count = list_participants(*request.record).size();
   const size_t required_count = std::min(kMinSealCount, std::max<size_t>(participant_count, 1));
   size_t sealed_count = 0;
+  // The members are most of a large cluster's record, and the time to send them would dominate a short freeze.
+  decltype(request.record->members) omitted_members;
+  if (writer_.get_members_version() <= published_version_) {
+    request.members_version = writer_.get_members_version();
+    omitted_members.swap(request.record->members);
+  }
 
   while (published_version_ < request.record->version) {
     std::vector<NodeId> nodes = unsealed_nodes;
     std::erase_if(nodes, [this](NodeId node) { return !monitor_.is_reachable(node); });
     const auto replies = co_await tree_.gather(std::move(nodes), request, kAnyGeneration, kAnswerTimeout);
     bool is_any_slow = false;
+    bool is_any_behind = false;
     for (const auto& [node, result] : replies) {
       if (result) {
         std::erase(unsealed_nodes, node);
         ++sealed_count;
       } else if (result.has_error(ErrorCode::kTimeout)) {
         is_any_slow = is_any_slow || monitor_.is_reachable(node);
+      } else if (result.has_error(ErrorCode::kNotFound) && request.members_version != 0) {
+        is_any_behind = true;
       } else {
         spdlog::warn("node {} did not seal the cluster record: {}", node, result.error().message);
       }
     }
-    if (sealed_count >= required_count && !is_any_slow) {
+    if (is_any_behind) {
+      count_probe<"control.members_resent">();
+      request.members_version = 0;
+      omitted_members.swap(request.record->members);
+    } else if (sealed_count >= required_count && !is_any_slow) {
       published_version_ = std::max(published_version_, request.record->version);
       published_.notify_all();
     } else {

@@ -96,6 +96,11 @@ Future<wire::BlobT> CutAttempt::save_image(wire::RegionT region, wire::ExportLea
   co_return *image.root;
 }
 
+void CutAttempt::begin_phase(std::string_view phase) {
+  phase_ = phase;
+  spdlog::debug("cut {}: {}", *cut_, phase);
+}
+
 // A dead node that is no home is left out. The ownership checksum then fails the cut if it owned any page.
 std::vector<NodeId> CutAttempt::list_needed_nodes() const {
   const ClusterRecord& record = context_.get_record();
@@ -155,7 +160,7 @@ Future<std::vector<std::string>> CutAttempt::poll_unheld_jobs(wire::CutKind kind
   while (true) {
     const Duration wait_time = std::min(get_remaining_wait_time(kind), kHoldPollPeriod);
     wire::HoldJobsRequestT request;
-    request.directive = stops_.get_directive();
+    request.directive = stops_.take_directive();
     request.timeout_seconds = to_seconds(wait_time);
     const Duration timeout = std::min(wait_time + kAnswerTimeout, get_remaining_time());
     const auto replies =

@@ -45,6 +45,10 @@ Future<> RecordWriter::write(ClusterRecord record) {
   }
   revision_ = *revision;
   written_bytes_ += wire::serialize(record).size();
+  const auto dereference = [](const auto& member) -> const wire::MemberT& { return *member; };
+  if (!std::ranges::equal(record.members, get_record().members, {}, dereference, dereference)) {
+    members_version_ = record.version;
+  }
   replica_.adopt(std::move(record));
   co_return Ok{};
 }

@@ -34,6 +34,11 @@ std::unique_ptr<wire::DirectiveT> StopController::get_directive() const {
                        .hold_scope = is_frozen_ ? std::vector<std::string>() : hold_scope_});
 }
 
+std::unique_ptr<wire::DirectiveT> StopController::take_directive() {
+  sent_sequence_ = sequence_;
+  return get_directive();
+}
+
 Future<StopController::Permit> StopController::acquire() {
   const AsyncMutex::Lock lock = co_await mutex_.lock();
   if (context_.get_record().epoch <= epoch_) {
@@ -62,13 +67,13 @@ Future<Epoch> StopController::stop(std::vector<NodeId> nodes, StopLevel level, D
   level_ = level;
   keeps_write_access_ = keeps_write_access;
   stop_time_ = context_.clock.now();
-  sent_sequence_ = ++sequence_;
+  ++sequence_;
   is_active_ = true;
   changed_.notify_all();
 
   const Epoch epoch = epoch_;
   wire::StopRequestT request;
-  request.directive = get_directive();
+  request.directive = take_directive();
   co_await context_.broadcaster.gather(std::move(nodes), request, timeout);
   co_return epoch;
 }
@@ -94,9 +99,8 @@ void StopController::set_closed_nodes(std::vector<NodeId> nodes) { change(closed
 void StopController::set_departing_nodes(std::vector<NodeId> nodes) { change(departing_nodes_, std::move(nodes)); }
 
 Future<> StopController::send_directive() {
-  sent_sequence_ = sequence_;
   wire::DirectiveRequestT request;
-  request.directive = get_directive();
+  request.directive = take_directive();
   std::vector<NodeId> nodes = list_participants(context_.get_record());
   std::erase_if(nodes, [this](NodeId node) { return !context_.monitor.is_reachable(node); });
   // A node that misses it gets it with a heartbeat.

@@ -21,6 +21,8 @@ class StopController : public AsyncScope {
 
   /// Returns what every node must be doing now.
   std::unique_ptr<wire::DirectiveT> get_directive() const;
+  /// The same for a caller that broadcasts it now, so that a change is not also sent separately.
+  std::unique_ptr<wire::DirectiveT> take_directive();
 
   /// Waits for any other stop point to end, and commits an unused epoch.
   Future<Permit> acquire();
