@@ -1,8 +1,9 @@
 // Flush time of the store against its roofline, in the virtual time of the simulated network and disks.
-// An optional argument selects the scenarios whose names contain it.
+// An optional argument is the name of the only scenario to run.
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 #include <string_view>
 
 #include "base/probe.h"
@@ -24,7 +25,33 @@ struct Scenario {
   size_t writer_stride = 1;
   /// Whether the disk of the last node in the first writer's set falls to a tenth of its rate as the flush starts.
   bool has_slow_disk = false;
+  /// Whether the dirty bytes of a writer are inversely proportional to its rank, rather than equal.
+  bool is_zipf = false;
 };
+
+/// The writers of a real cut start within about this time of each other.
+constexpr Duration kStartSpread = 15ms;
+
+std::vector<size_t> divide_dirty_bytes(const Scenario& scenario) {
+  std::vector<double> weights;
+  weights.reserve(scenario.writer_count);
+  for (size_t rank = 1; rank <= scenario.writer_count; ++rank) {
+    weights.push_back(scenario.is_zipf ? 1 / static_cast<double>(rank) : 1);
+  }
+  const double unit =
+      static_cast<double>(scenario.dirty_megabytes * kMegabyte) / std::reduce(weights.begin(), weights.end());
+  std::vector<size_t> sizes(weights.size());
+  std::ranges::transform(weights, sizes.begin(), [unit](double weight) {
+    return count_pages(static_cast<uint64_t>(weight * unit)) * kPageSize;
+  });
+  return sizes;
+}
+
+Future<> flush_after(SimulatedCluster& cluster, Duration delay, size_t writer, Buffer pages) {
+  co_await sleep_for(cluster.world.get_machine(writer).clock, delay);
+  co_await cluster.flush_pages(writer, pages);
+  co_return Ok{};
+}
 
 void run_scenario(const Scenario& scenario) {
   sim::WorldOptions options;
@@ -38,19 +65,21 @@ void run_scenario(const Scenario& scenario) {
         .get_options()
         .bytes_per_second /= 10;
   }
-  const Buffer pages =
-      make_random_bytes(count_pages(scenario.dirty_megabytes * kMegabyte / scenario.writer_count) * kPageSize, 1);
+  const std::vector<size_t> sizes = divide_dirty_bytes(scenario);
+  const Buffer pages = make_random_bytes(sizes.front(), 1);
   const auto hot_bytes = static_cast<double>(pages.size());
-  const double dirty_bytes = hot_bytes * static_cast<double>(scenario.writer_count);
+  const auto dirty_bytes = static_cast<double>(std::reduce(sizes.begin(), sizes.end()));
   const double probed_rate = cluster.get_store(0).get_drain_rate();
   const uint64_t initial_bytes = cluster.get_written_bytes();
   get_probe_counts()["store.rewritten_stripe"] = 0;
 
   const TimePoint start = cluster.world.scheduler.now();
-  std::vector<Future<std::vector<WrittenStripe>>> flushes;
+  std::vector<Future<>> flushes;
   flushes.reserve(scenario.writer_count);
   for (size_t index = 0; index < scenario.writer_count; ++index) {
-    flushes.push_back(cluster.flush_pages(index * scenario.writer_stride, pages));
+    const size_t writer = index * scenario.writer_stride;
+    const Duration delay(mix_bits(index) % kStartSpread.count());
+    flushes.push_back(flush_after(cluster, delay, writer, pages.slice(0, sizes[index])));
   }
   FLOE_CHECK(cluster.run(wait_for_all(std::move(flushes))));
   const double seconds = to_seconds(cluster.world.scheduler.now() - start);
@@ -74,6 +103,18 @@ int main(int argc, char** argv) {
       {"64-hot4-slow", 64, 3, 25, 336, 4, 1, true},
       {"256-hot4", 256, 3, 25, 1200, 4},
       {"256-hot1", 256, 3, 25, 1200, 1},
+      {"256-hot16", 256, 3, 25, 1200, 16},
+      {"256-hot32", 256, 3, 25, 1200, 32},
+      {"256-hot64", 256, 3, 25, 1200, 64},
+      {"256-hot64-half", 256, 3, 25, 1200, 64, 2},
+      {"256-hot128", 256, 3, 25, 1200, 128},
+      {"256-zipf", 256, 3, 25, 1200, 256, 1, false, true},
+      {"256-zipf-slow", 256, 3, 25, 1200, 256, 1, true, true},
+      {"256-even-short", 256, 3, 25, 600, 256},
+      {"64-zipf", 64, 3, 25, 300, 64, 1, false, true},
+      {"16-zipf", 16, 3, 25, 150, 16, 1, false, true},
+      {"16-hot1", 16, 3, 25, 75, 1},
+      {"64-fast-link", 64, 3, 125, 300, 1},
       {"256-one-full-set", 256, 3, 25, 1200, 16, 16},
       {"256-even", 256, 3, 25, 1200, 256},
       {"256-even-slow", 256, 3, 25, 1200, 256, 1, true},
@@ -82,13 +123,14 @@ int main(int argc, char** argv) {
       {"1000-even", 1000, 3, 25, 2400, 1000},
       {"1gbe-hot1", 64, 150, 125, 1000, 1},
       {"1gbe-even", 16, 150, 125, 3750, 16},
+      {"1gbe-zipf", 16, 150, 125, 1500, 16, 1, false, true},
       {"10gbe-hot1", 64, 150, 1250, 3000, 1},
       {"10gbe-even", 16, 150, 1250, 3750, 16},
   };
   fmt::print(
       "scenario          seconds roofline_s  ratio amplification rewrites achieved_MB/s probed_MB/s final_MB/s\n");
   for (const floe::store::Scenario& scenario : scenarios) {
-    if (argc < 2 || scenario.name.find(argv[1]) != std::string_view::npos) {
+    if (argc < 2 || scenario.name == argv[1]) {
       floe::store::run_scenario(scenario);
     }
   }

@@ -170,6 +170,10 @@ uint64_t Writeback::get_excess_count() const {
   return std::max(std::min(requested_count_, unbatched_count_), unbatched_count_ - std::min(unbatched_count_, target));
 }
 
+uint64_t Writeback::get_pending_count() const {
+  return std::max(capture_ ? capture_->remaining_count : 0, get_excess_count());
+}
+
 bool Writeback::has_work() const {
   return first_unsubmitted_slot_ < next_slot_ || (capture_ && !capture_->uncopied_runs.empty()) ||
          get_excess_count() > 0;
@@ -181,6 +185,7 @@ Future<> Writeback::submit_batches() {
       requested_count_ = 0;
       co_await has_work_.wait();
     }
+    store_.set_pending_page_count(get_pending_count());
     co_await store_.wait_for_write_capacity();
     fill_batch();
     if (const auto found = batches_.find(first_unsubmitted_slot_); found != batches_.end()) {
@@ -302,6 +307,7 @@ void Writeback::complete_batch(uint64_t first_slot, const wire::Location& locati
   }
   const uint64_t surplus_count = credit_count_ - std::min(credit_count_, limits_.target_count);
   set_credit_count(credit_count_ - std::min(surplus_count, divide_rounding_up(batch.slots.size(), 2)));
+  store_.set_pending_page_count(get_pending_count());
   complete_capture_if_durable();
   batch_completed_.notify_all();
 }

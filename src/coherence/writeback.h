@@ -92,6 +92,7 @@ class Writeback : public AsyncScope {
   void request_credit_if_needed();
   bool has_stalled_recently() const;
   uint64_t get_excess_count() const;
+  uint64_t get_pending_count() const;
   bool has_work() const;
   Future<> submit_batches();
   void fill_batch();

@@ -17,6 +17,7 @@ class SlowStore : public PageStore {
   explicit SlowStore(Clock& clock) : clock_(clock) {}
 
   uint32_t get_stripe_capacity() const override { return kStripePageCount; }
+  void set_pending_page_count(uint64_t /*page_count*/) override {}
   Future<> wait_for_write_capacity() override {
     return sleep_for(clock_, std::max<Duration>(0s, idle_time_ - clock_.now()));
   }

@@ -34,6 +34,31 @@ Future<Packet> HolderClient::call_holder(NodeId holder, Packet request, Generati
   return reply;
 }
 
+Future<wire::HolderReplyT> HolderClient::write_fragment(NodeId holder,
+                                                        wire::WithPayload<wire::WriteFragmentRequestT> request,
+                                                        Generation generation, Duration timeout) {
+  Peer& peer = peers_[holder];
+  const auto start_time = peer.write_start_times.insert(clock_.now());
+  const uint64_t size = request.payload.size();
+  peer.open_write_bytes += size;
+  Result<wire::HolderReplyT> reply =
+      co_await call<wire::HolderReplyT>(holder, request, generation, timeout).as_result();
+  peer.open_write_bytes -= size;
+  peer.write_start_times.erase(start_time);
+  if (reply) {
+    record_status(holder, reply->status);
+  }
+  co_return std::move(reply);
+}
+
+HolderClient::OpenWrites HolderClient::get_open_writes(NodeId holder) const {
+  const auto found = peers_.find(holder);
+  if (found == peers_.end() || found->second.write_start_times.empty()) {
+    return {};
+  }
+  return {found->second.open_write_bytes, clock_.now() - *found->second.write_start_times.begin()};
+}
+
 Future<> HolderClient::watch_holder(NodeId holder) {
   Peer& peer = peers_[holder];
   peer.is_watched = true;

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "wire/router.h"
 #include "wire/store.fbs.h"
@@ -23,6 +24,12 @@ class HolderClient : public AsyncScope {
     TimePoint time;
   };
 
+  /// The fragments that this node has sent to a holder, and that it has not acknowledged.
+  struct OpenWrites {
+    uint64_t byte_count = 0;
+    Duration longest_wait{};
+  };
+
   explicit HolderClient(wire::Router& router) : router_(router), clock_(router.get_clock()) {}
 
   NodeId get_self() const { return router_.get_self(); }
@@ -34,6 +41,11 @@ class HolderClient : public AsyncScope {
   Future<Reply> call(NodeId holder, const Request& request, Generation generation, Duration timeout) {
     return decode_reply<Reply>(call_holder(holder, wire::encode(request), generation, timeout));
   }
+
+  /// A `call` that counts as an open write until it completes, and records the status in its reply.
+  Future<wire::HolderReplyT> write_fragment(NodeId holder, wire::WithPayload<wire::WriteFragmentRequestT> request,
+                                            Generation generation, Duration timeout);
+  OpenWrites get_open_writes(NodeId holder) const;
 
   /// Asking about a suspected holder also pings it, so that its recovery is noticed.
   bool is_suspected(NodeId holder);
@@ -47,6 +59,8 @@ class HolderClient : public AsyncScope {
  private:
   struct Peer {
     absl::btree_map<uint64_t, Promise<Packet>> calls;
+    std::multiset<TimePoint> write_start_times;
+    uint64_t open_write_bytes = 0;
     std::optional<Report> report;
     TimePoint last_reply_time;
     TimePoint next_ping_time;

@@ -22,7 +22,14 @@ constexpr double kSlowDiskFraction = 0.125;
 constexpr double kSlowDiskPenaltySeconds = 60;
 /// How long a holder is not used after it has refused a fragment.
 constexpr Duration kExclusionDuration = 1s;
-constexpr Duration kWritingStatusLifetime = 1s;
+constexpr Duration kStatusLifetime = 1s;
+/// Fragments that wait this long have found more than one batch ahead of them.
+constexpr Duration kSaturatedDiskLatency = 150ms;
+/// A writer opens links to another set only for at least this much work of one set.
+constexpr double kMinOverflowSeconds = 0.25;
+constexpr uint16_t kMaxOverflowLoadPercent = 35;
+/// A holder with less than this fraction of the writer's pending bytes has time to relay.
+constexpr double kMaxRelayPendingFraction = 0.25;
 
 StripeShape get_full_shape(size_t holder_count) {
   return StripeShape::fit(kMaxStripePageCount, static_cast<uint32_t>(holder_count));
@@ -85,15 +92,13 @@ size_t HolderSelector::count_competing_sets(double drain_rate) const {
   return static_cast<size_t>(std::min(count, static_cast<double>(set_order_.size())));
 }
 
-std::optional<uint32_t> HolderSelector::choose_group(uint32_t page_count, double drain_rate) {
+std::optional<uint32_t> HolderSelector::choose_group(uint32_t page_count, double drain_rate, uint64_t pending_bytes) {
   const double default_rate = get_mean_disk_rate();
   const uint32_t full_width = StripeShape::fit(page_count, std::max<size_t>(1, list_own_holders().size())).get_width();
   size_t remaining_set_count = count_competing_sets(drain_rate);
-  const bool is_own_set_writing = is_majority_writing(list_own_holders());
   std::optional<Choice> best;
   for (size_t rank = 0; rank < set_order_.size() && remaining_set_count > 0; ++rank) {
-    // If every set has its own writers, another set gains nothing and costs a TLS handshake with each of its nodes.
-    if (is_own_set_writing && best && best->width >= full_width && !poll_set_idle(set_order_[rank])) {
+    if (best && best->width >= full_width && !poll_overflow_set(set_order_[rank], pending_bytes)) {
       count_probe<"store.busy_set_skipped">();
       --remaining_set_count;
       continue;
@@ -115,24 +120,65 @@ std::optional<uint32_t> HolderSelector::choose_group(uint32_t page_count, double
   return best ? std::optional(best->group) : std::nullopt;
 }
 
-std::optional<bool> HolderSelector::find_writing_state(NodeId holder) const {
+std::optional<wire::HolderStatus> HolderSelector::find_recent_status(NodeId holder) const {
   const auto report = client_.find_report(holder);
-  if (!report || client_.get_clock().now() - report->time >= kWritingStatusLifetime) {
+  if (holder == client_.get_self() || !report || client_.get_clock().now() - report->time >= kStatusLifetime) {
     return std::nullopt;
   }
-  return report->status.is_writing();
+  return report->status;
 }
 
-bool HolderSelector::is_majority_writing(const std::vector<NodeId>& holders) const {
-  const auto is_writing = [this](NodeId holder) { return find_writing_state(holder).value_or(false); };
-  return 2 * std::ranges::count_if(holders, is_writing) > std::ssize(holders);
+WriteWindow::Competitors HolderSelector::sum_writers(const std::vector<NodeId>& holders) const {
+  WriteWindow::Competitors writers;
+  for (const NodeId holder : holders) {
+    if (const auto status = find_recent_status(holder); status && status->is_writing()) {
+      ++writers.writer_count;
+      writers.pending_bytes += uint64_t{status->pending_page_count()} * kPageSize;
+    }
+  }
+  return writers;
 }
 
-bool HolderSelector::poll_set_idle(uint32_t set_index) {
+bool HolderSelector::needs_other_sets(uint64_t pending_bytes) const {
+  const bool is_saturated =
+      disk_latency_ >= kSaturatedDiskLatency && client_.get_clock().now() - disk_latency_time_ < kStatusLifetime;
+  if (is_saturated &&
+      static_cast<double>(pending_bytes) >= kMinOverflowSeconds * get_mean_disk_rate() * kMaxDataCount) {
+    return true;
+  }
+  return std::ranges::any_of(list_own_holders(), [this](NodeId holder) {
+    const auto report = client_.find_report(holder);
+    return report && report->status.free_bytes() < report->status.capacity_bytes() / 2;
+  });
+}
+
+// Another set costs two TLS handshakes with each of its nodes, and delays its own writers if it is as busy as this one.
+bool HolderSelector::poll_overflow_set(uint32_t set_index, uint64_t pending_bytes) {
+  const TimePoint now = client_.get_clock().now();
+  const auto admitted = overflow_times_.find(set_index);
+  const bool is_admitted = admitted != overflow_times_.end() && now - admitted->second < kStatusLifetime;
+  if (!is_admitted && !needs_other_sets(pending_bytes)) {
+    return false;
+  }
   const std::vector<NodeId> holders = get_layout(set_index).get_writable_nodes();
-  const NodeId sampled_holder = holders[mix_bits(to_index(client_.get_self())) % holders.size()];
-  client_.ping_holder(sampled_holder).detach();
-  return !find_writing_state(sampled_holder).value_or(true);
+  if (2 * sum_writers(holders).pending_bytes > pending_bytes + get_competitors().pending_bytes) {
+    return false;
+  }
+  if (!is_admitted) {
+    const NodeId sampled_holder = holders[mix_bits(to_index(client_.get_self())) % holders.size()];
+    client_.ping_holder(sampled_holder).detach();
+    const std::optional<wire::HolderStatus> status = find_recent_status(sampled_holder);
+    if (!status || status->load_percent() > kMaxOverflowLoadPercent) {
+      return false;
+    }
+  }
+  overflow_times_[set_index] = now;
+  return true;
+}
+
+void HolderSelector::record_disk_latency(Duration latency) {
+  disk_latency_ = latency;
+  disk_latency_time_ = client_.get_clock().now();
 }
 
 std::optional<HolderSelector::Choice> HolderSelector::choose_in_set(uint32_t set_index, uint32_t page_count,
@@ -175,10 +221,13 @@ std::optional<double> HolderSelector::estimate_cost_seconds(NodeId holder, uint6
   }
   // The random part breaks ties, so that writers with equal knowledge do not choose the same holders.
   const double fragment_count = 1 + static_cast<double>(random_() % 1024) / 2048;
-  const double bytes = static_cast<double>(load.in_flight_bytes) + fragment_count * static_cast<double>(size);
+  // A slow holder has not replied lately, so only the wait for it shows its backlog.
+  const HolderClient::OpenWrites writes = client_.get_open_writes(holder);
+  const double bytes =
+      static_cast<double>(load.relayed_bytes + writes.byte_count) + fragment_count * static_cast<double>(size);
   const std::optional<HolderClient::Report> report = client_.find_report(holder);
   if (!report) {
-    return bytes / default_rate;
+    return to_seconds(writes.longest_wait) + bytes / default_rate;
   }
   const wire::HolderStatus& status = report->status;
   const double age_seconds = to_seconds(now - report->time);
@@ -194,19 +243,20 @@ std::optional<double> HolderSelector::estimate_cost_seconds(NodeId holder, uint6
       1 - static_cast<double>(status.free_bytes()) / std::max(1.0, static_cast<double>(status.capacity_bytes()));
   // The other writers probably refill their backlog, so it is assumed to drain at half the disk's rate.
   const double backlog_seconds = static_cast<double>(status.backlog_bytes()) / status.write_rate() - age_seconds / 2;
-  return std::max(0.0, backlog_seconds) +
+  return std::max(to_seconds(writes.longest_wait), backlog_seconds) +
          (bytes + kFullDiskPenalty * used_fraction * static_cast<double>(size)) / status.write_rate();
 }
 
-std::optional<NodeId> HolderSelector::choose_relay(const std::vector<NodeId>& holders) {
+std::optional<NodeId> HolderSelector::choose_relay(const std::vector<NodeId>& holders, uint64_t pending_bytes) {
   std::vector<NodeId> idle_holders;
   size_t writing_count = 0;
   for (const NodeId holder : holders) {
-    const std::optional<bool> is_writing = find_writing_state(holder);
-    if (holder == client_.get_self() || !is_writing.has_value()) {
+    const std::optional<wire::HolderStatus> status = find_recent_status(holder);
+    if (!status) {
       continue;
     }
-    if (*is_writing) {
+    if (static_cast<double>(status->pending_page_count()) * kPageSize >=
+        kMaxRelayPendingFraction * static_cast<double>(pending_bytes)) {
       ++writing_count;
     } else {
       idle_holders.push_back(holder);
@@ -221,25 +271,23 @@ std::optional<NodeId> HolderSelector::choose_relay(const std::vector<NodeId>& ho
 
 void HolderSelector::add_load(const StripePlacement& stripe) {
   for (const NodeId holder : stripe.holders) {
-    loads_[holder].in_flight_bytes += stripe.shape.get_full_block_count() * kPageSize;
+    loads_[holder].relayed_bytes += stripe.shape.get_full_block_count() * kPageSize;
   }
 }
 
 void HolderSelector::remove_load(const StripePlacement& stripe) {
   for (const NodeId holder : stripe.holders) {
-    loads_[holder].in_flight_bytes -= stripe.shape.get_full_block_count() * kPageSize;
+    loads_[holder].relayed_bytes -= stripe.shape.get_full_block_count() * kPageSize;
   }
 }
 
-void HolderSelector::record_outcome(const wire::FragmentOutcome& outcome) {
+void HolderSelector::record_failure(const wire::FragmentOutcome& outcome) {
   const auto code = static_cast<ErrorCode>(outcome.error_code());
-  if (outcome.error_code() == 0) {
-    client_.record_status(outcome.holder(), outcome.status());
-  } else if (code == ErrorCode::kTimeout || code == ErrorCode::kNoSpace) {
+  if (code == ErrorCode::kTimeout || code == ErrorCode::kNoSpace) {
     client_.suspect_holder(outcome.holder());
   }
   // A conflict is this node's old map, and no fault of the holder.
-  if (outcome.error_code() != 0 && code != ErrorCode::kConflict && code != ErrorCode::kTimeout) {
+  if (code != ErrorCode::kConflict && code != ErrorCode::kTimeout) {
     loads_[outcome.holder()].excluded_until = client_.get_clock().now() + kExclusionDuration;
   }
 }

@@ -9,11 +9,13 @@
 #include "store/fragment_storage.h"
 #include "store/holder_client.h"
 #include "store/layout.h"
+#include "store/write_window.h"
 
 namespace floe::store {
 
 /// Chooses the placement group of each stripe that this node writes: the holders that are expected to sync it first.
-/// It stays in the node's own set until that has a backlog, and narrows a stripe only if no set can take it whole.
+/// It stays in the node's own set until that is saturated and another is not, and narrows a stripe only if no set can
+/// take it whole.
 class HolderSelector {
  public:
   HolderSelector(HolderClient& client, Random& random, const Placement& placement, const FragmentStorage& storage)
@@ -25,14 +27,17 @@ class HolderSelector {
   std::vector<NodeId> list_own_holders() const;
 
   /// Returns nothing if no set has enough holders that answer and have space. `drain_rate` sets how many sets compete.
-  std::optional<uint32_t> choose_group(uint32_t page_count, double drain_rate);
-  /// Returns one of `holders` that has just reported that its link is not busy with its own stripes, if most have.
-  std::optional<NodeId> choose_relay(const std::vector<NodeId>& holders);
+  std::optional<uint32_t> choose_group(uint32_t page_count, double drain_rate, uint64_t pending_bytes);
+  /// Returns one of `holders` that has just reported far fewer than this node's `pending_bytes`, if most have.
+  std::optional<NodeId> choose_relay(const std::vector<NodeId>& holders, uint64_t pending_bytes);
+  WriteWindow::Competitors get_competitors() const { return sum_writers(list_own_holders()); }
 
-  /// Accounts for a stripe in flight.
+  /// Accounts for a stripe that a relay is writing.
   void add_load(const StripePlacement& stripe);
   void remove_load(const StripePlacement& stripe);
-  void record_outcome(const wire::FragmentOutcome& outcome);
+  void record_failure(const wire::FragmentOutcome& outcome);
+  /// `latency` is the longest that a fragment of a completed stripe has waited for its disk.
+  void record_disk_latency(Duration latency);
 
   /// The mean rate of one disk of the own set, in bytes per second.
   double get_mean_disk_rate() const;
@@ -43,7 +48,7 @@ class HolderSelector {
 
  private:
   struct Load {
-    uint64_t in_flight_bytes = 0;
+    uint64_t relayed_bytes = 0;
     TimePoint excluded_until;
   };
   struct Choice {
@@ -54,11 +59,14 @@ class HolderSelector {
 
   const Layout& get_layout(uint32_t set_index) const { return placement_.sets[set_index].back(); }
   size_t count_competing_sets(double drain_rate) const;
-  /// Whether `holder` has stripes of its own in flight, or nothing if it has not reported recently.
-  std::optional<bool> find_writing_state(NodeId holder) const;
-  bool is_majority_writing(const std::vector<NodeId>& holders) const;
-  /// Pings one fixed node of the set, and returns whether it has recently reported that it does not write.
-  bool poll_set_idle(uint32_t set_index);
+  /// Returns nothing for this node, and for a holder that has not reported recently.
+  std::optional<wire::HolderStatus> find_recent_status(NodeId holder) const;
+  /// Sums the recent reports of those of `holders` that write.
+  WriteWindow::Competitors sum_writers(const std::vector<NodeId>& holders) const;
+  /// Whether the disks of the own set are saturated, or one is half full.
+  bool needs_other_sets(uint64_t pending_bytes) const;
+  /// Whether a stripe may go to a set other than the own. It may ping one fixed node of that set.
+  bool poll_overflow_set(uint32_t set_index, uint64_t pending_bytes);
   std::optional<Choice> choose_in_set(uint32_t set_index, uint32_t page_count, double default_rate);
   /// Returns nothing if `holder` cannot take a fragment of `size` bytes now.
   std::optional<double> estimate_cost_seconds(NodeId holder, uint64_t size, double default_rate);
@@ -70,6 +78,10 @@ class HolderSelector {
   /// The writable sets in order of preference, the own set first.
   std::vector<uint32_t> set_order_;
   absl::btree_map<NodeId, Load> loads_;
+  /// When each set that has been admitted for overflow was last considered.
+  absl::btree_map<uint32_t, TimePoint> overflow_times_;
+  Duration disk_latency_{};
+  TimePoint disk_latency_time_;
 };
 
 }  // namespace floe::store

@@ -1,11 +1,15 @@
 #include "store/holder_service.h"
 
+#include <cmath>
+
 #include "base/probe.h"
 
 namespace floe::store {
 namespace {
 
 constexpr uint64_t kMaxRelayedBytes = uint64_t{64} << 20;
+/// The time constant of the mean arrival rate.
+constexpr double kLoadSeconds = 0.25;
 
 }  // namespace
 
@@ -25,12 +29,19 @@ HolderService::HolderService(wire::Messenger& messenger, HolderClient& client, c
       [this](NodeId /*sender*/, auto request) { return read_fragment(request); });
 }
 
+double HolderService::get_recent_bytes() const {
+  return recent_bytes_ * std::exp(-to_seconds(client_.get_clock().now() - last_write_time_) / kLoadSeconds);
+}
+
 wire::HolderReplyT HolderService::make_reply(NodeId writer, Duration disk_latency) const {
   const auto own = backlog_by_writer_.find(writer);
   const uint64_t backlog_bytes = storage_.get_backlog_bytes();
   const uint64_t own_bytes = own == backlog_by_writer_.end() ? 0 : std::min(own->second, backlog_bytes);
+  const double load = get_recent_bytes() / kLoadSeconds / storage_.get_write_rate();
   return {.status = {storage_.get_write_rate(), backlog_bytes - own_bytes, storage_.get_free_bytes(),
-                     storage_.get_capacity_bytes(), window_.get_in_flight_bytes() != 0},
+                     storage_.get_capacity_bytes(), window_.get_in_flight_bytes() != 0,
+                     static_cast<uint16_t>(std::min<double>(100 * load, UINT16_MAX)),
+                     static_cast<uint32_t>(std::min<uint64_t>(window_.get_pending_bytes() / kPageSize, UINT32_MAX))},
           .disk_seconds = to_seconds(disk_latency)};
 }
 
@@ -58,6 +69,8 @@ Future<wire::HolderReplyT> HolderService::write_fragment(wire::WithPayload<wire:
   const NodeId writer = get_writer(id.stripe().stripe());
   const uint64_t size = blocks.bytes.size();
   const TimePoint start = client_.get_clock().now();
+  recent_bytes_ = get_recent_bytes() + static_cast<double>(size);
+  last_write_time_ = start;
   backlog_by_writer_[writer] += size;
   const Result<> result = co_await storage_.append_fragment(id, std::move(blocks), layout_version).as_result();
   backlog_by_writer_[writer] -= size;

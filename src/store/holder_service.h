@@ -25,6 +25,8 @@ class HolderService : public AsyncScope {
 
  private:
   wire::HolderReplyT make_reply(NodeId writer, Duration disk_latency) const;
+  /// The bytes of the fragments that have arrived, each decayed exponentially by its age.
+  double get_recent_bytes() const;
   Result<> check_layout(const wire::Location& stripe, uint64_t layout_version) const;
   Future<wire::HolderReplyT> write_fragment(wire::WithPayload<wire::WriteFragmentRequestT> request);
   Future<wire::ScatterReportT> relay_stripe(ScatterRequest request);
@@ -37,6 +39,8 @@ class HolderService : public AsyncScope {
   Generation generation_;
   absl::btree_map<NodeId, uint64_t> backlog_by_writer_;
   uint64_t relayed_bytes_ = 0;
+  double recent_bytes_ = 0;  ///< As of `last_write_time_`.
+  TimePoint last_write_time_;
   TimePoint last_read_time_;
 };
 

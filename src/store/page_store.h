@@ -22,6 +22,10 @@ class PageStore {
   /// The most pages that the next `write_stripe` should carry. A stripe of an earlier value is still accepted.
   virtual uint32_t get_stripe_capacity() const = 0;
 
+  /// Announces the pages that are waiting to be written, or are being written. Writers that compete for disks get
+  /// shares in proportion to them, so that the writer with the most does not finish last.
+  virtual void set_pending_page_count(uint64_t page_count) = 0;
+
   /// Completes when one more stripe in flight would raise the throughput. This paces a flush and bounds its memory.
   /// It reserves nothing: call `write_stripe` before the next suspension.
   virtual Future<> wait_for_write_capacity() = 0;

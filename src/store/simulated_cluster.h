@@ -134,11 +134,13 @@ class SimulatedCluster : public AsyncScope {
     std::vector<WrittenStripe> stripes;
     std::vector<Future<wire::Location>> writes;
     for (size_t offset = 0; offset < pages.size(); offset += stripes.back().pages.size()) {
+      store.set_pending_page_count((pages.size() - offset) / kPageSize);
       co_await store.wait_for_write_capacity();
       stripes.push_back(
           {{}, pages.slice(offset, std::min(pages.size() - offset, store.get_stripe_capacity() * kPageSize))});
       writes.push_back(store.write_stripe(stripes.back().pages));
     }
+    store.set_pending_page_count(0);
     for (size_t index = 0; index < writes.size(); ++index) {
       stripes[index].location = co_await std::move(writes[index]);
     }

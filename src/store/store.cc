@@ -105,6 +105,8 @@ void Store::set_buffer_limit(uint64_t byte_count) { components_->writer.get_wind
 
 uint32_t Store::get_stripe_capacity() const { return components_->writer.get_stripe_capacity(); }
 
+void Store::set_pending_page_count(uint64_t page_count) { components_->writer.set_pending_page_count(page_count); }
+
 Future<> Store::wait_for_write_capacity() { return components_->writer.get_window().wait_for_capacity(); }
 
 void Store::close_stripes_later(std::vector<wire::Location> stripes) {

@@ -35,6 +35,7 @@ class Store : public PageStore, public AsyncScope {
   void set_buffer_limit(uint64_t byte_count);
 
   uint32_t get_stripe_capacity() const override;
+  void set_pending_page_count(uint64_t page_count) override;
   Future<> wait_for_write_capacity() override;
   Future<wire::Location> write_stripe(Buffer pages) override;
   Future<Buffer> read_pages(wire::Location first, uint32_t page_count) override;

@@ -136,7 +136,7 @@ Future<wire::ScatterReportT> scatter_stripe(HolderClient& client, Generation gen
     write.message.layout_version = message.layout_version;
     write.message.checksums = std::move(fragments[index].checksums);
     const NodeId holder = message.holders[index];
-    client.call<wire::HolderReplyT>(holder, write, generation, kWriteTimeout)
+    client.write_fragment(holder, std::move(write), generation, kWriteTimeout)
         .then([collector, holder](Result<wire::HolderReplyT> reply) { collector->add_reply(holder, reply); });
   }
   return collector->get_report();

@@ -15,6 +15,10 @@ constexpr uint64_t kMinStripesPerWindow = 8;
 constexpr uint32_t kMinFragmentBlockCount = 4;
 constexpr uint32_t kMaxFragmentBlockCount = 128;
 
+constexpr uint64_t kLongFlushStripeCount = 16;
+/// The nodes start the flush of a cut within about this time of each other.
+constexpr Duration kFlushStartSpread = 20ms;
+
 constexpr Duration kMinStragglerDelay = 300ms;
 constexpr Duration kRetryDelay = 20ms;
 constexpr uint32_t kMaxBackoffExponent = 5;
@@ -56,6 +60,27 @@ void StripeWriter::set_epoch(Epoch epoch) {
   }
 }
 
+void StripeWriter::set_pending_page_count(uint64_t page_count) {
+  const bool was_idle = window_.get_pending_bytes() == 0;
+  window_.set_pending_bytes(page_count * kPageSize);
+  // The first stripes may be acknowledged only after the disks have served a window of every other writer.
+  if (was_idle && page_count >= kLongFlushStripeCount * get_stripe_capacity()) {
+    sleep_for(clock_, kFlushStartSpread).then(guard([this](const Result<>& /*result*/) {
+      ping_own_holders().detach();
+    }));
+  }
+}
+
+Future<> StripeWriter::ping_own_holders() {
+  std::vector<Future<>> pings;
+  for (const NodeId holder : selector_.list_own_holders()) {
+    pings.push_back(client_.ping_holder(holder));
+  }
+  co_await wait_for_all(std::move(pings));
+  window_.set_competitors(selector_.get_competitors());
+  co_return Ok{};
+}
+
 uint32_t StripeWriter::get_stripe_capacity() const {
   const uint32_t data_count = selector_.get_data_count();
   const double disk_size = selector_.get_mean_disk_rate() * kFragmentSeconds * data_count;
@@ -79,7 +104,10 @@ Future<wire::Location> StripeWriter::write_stripe(Buffer pages) {
     }
     const auto completion = co_await attempt_write(*stripe, pages, attempt_index).as_result();
     if (completion) {
+      has_waited_for_link_ = completion->latency > 2 * completion->disk_latency;
+      selector_.record_disk_latency(completion->disk_latency);
       window_.complete_stripe(*completion);
+      window_.set_competitors(selector_.get_competitors());
       co_return *stripe;
     }
     count_probe<"store.rewritten_stripe">();
@@ -93,7 +121,8 @@ std::optional<wire::Location> StripeWriter::open_stripe(uint32_t page_count) {
   if (!epoch_ || sequence_ == kMaxSequence) {
     return std::nullopt;
   }
-  const std::optional<uint32_t> group = selector_.choose_group(page_count, window_.get_path_rate().value_or(0));
+  const std::optional<uint32_t> group =
+      selector_.choose_group(page_count, window_.get_path_rate().value_or(0), window_.get_pending_bytes());
   if (!group) {
     return std::nullopt;
   }
@@ -117,9 +146,10 @@ Future<WriteWindow::Completion> StripeWriter::attempt_write(wire::Location strip
   add_page_checksums(request);
 
   const TimePoint start = clock_.now();
-  selector_.add_load(target);
-  const auto report = co_await send_stripe(std::move(request), attempt_index == 0).as_result();
-  selector_.remove_load(target);
+  const std::optional<NodeId> relay = attempt_index == 0 ? choose_relay(request) : std::nullopt;
+  Future<wire::ScatterReportT> pending =
+      relay ? relay_stripe(*relay, target, std::move(request)) : scatter_stripe(client_, generation_, request);
+  const auto report = co_await pending.as_result();
   if (!report) {
     co_return report.error();
   }
@@ -127,12 +157,11 @@ Future<WriteWindow::Completion> StripeWriter::attempt_write(wire::Location strip
   completion.disk_latency = from_seconds(std::min(to_seconds(completion.latency), std::max(0.0, report->disk_seconds)));
   std::vector<NodeId> unsynced_holders = target.holders;
   for (const wire::FragmentOutcome& outcome : report->outcomes) {
-    if (target.find_fragment_index(outcome.holder())) {
-      selector_.record_outcome(outcome);
-    }
     if (outcome.error_code() == 0) {
       std::erase(unsynced_holders, outcome.holder());
       completion.is_contended |= outcome.status().backlog_bytes() != 0;
+    } else if (target.find_fragment_index(outcome.holder())) {
+      selector_.record_failure(outcome);
     }
   }
   if (!unsynced_holders.empty()) {
@@ -141,17 +170,31 @@ Future<WriteWindow::Completion> StripeWriter::attempt_write(wire::Location strip
   co_return completion;
 }
 
-Future<wire::ScatterReportT> StripeWriter::send_stripe(ScatterRequest request, bool may_relay) {
-  // A relay adds a hop and nearly doubles the cluster's traffic, so it is for a queue of stripes on a limiting link.
-  const bool is_link_limited = window_.get_in_flight_bytes() > request.payload.size() &&
-                               window_.get_path_rate().value_or(0) < kDrainRateMargin * get_disk_rate();
-  if (may_relay && is_link_limited && request.message.holders.size() > kMaxParityCount) {
-    if (const std::optional<NodeId> relay = selector_.choose_relay(request.message.holders)) {
-      count_probe<"store.relayed_stripe">();
-      return client_.call<wire::ScatterReportT>(*relay, request, generation_, 2 * kWriteTimeout);
+// A relay adds a hop and nearly doubles the cluster's traffic, so it is for a queue of stripes on a limiting link.
+std::optional<NodeId> StripeWriter::choose_relay(const ScatterRequest& request) {
+  const bool is_link_limited =
+      has_waited_for_link_ || window_.get_path_rate().value_or(0) < kDrainRateMargin * get_disk_rate();
+  if (!is_link_limited || window_.get_in_flight_bytes() <= request.payload.size() ||
+      request.message.holders.size() <= kMaxParityCount) {
+    return std::nullopt;
+  }
+  return selector_.choose_relay(request.message.holders, window_.get_pending_bytes());
+}
+
+Future<wire::ScatterReportT> StripeWriter::relay_stripe(NodeId relay, StripePlacement target, ScatterRequest request) {
+  count_probe<"store.relayed_stripe">();
+  selector_.add_load(target);
+  Result<wire::ScatterReportT> report =
+      co_await client_.call<wire::ScatterReportT>(relay, request, generation_, 2 * kWriteTimeout).as_result();
+  selector_.remove_load(target);
+  if (report) {
+    for (const wire::FragmentOutcome& outcome : report->outcomes) {
+      if (outcome.error_code() == 0 && target.find_fragment_index(outcome.holder())) {
+        client_.record_status(outcome.holder(), outcome.status());
+      }
     }
   }
-  return scatter_stripe(client_, generation_, request);
+  co_return std::move(report);
 }
 
 std::vector<wire::Location> StripeWriter::get_open_stripes() const {
@@ -186,12 +229,7 @@ double StripeWriter::get_shared_drain_rate() const {
 
 Future<> StripeWriter::probe_drain_rate() {
   std::vector<NodeId> peers = selector_.list_own_holders();
-  std::vector<Future<>> pings;
-  pings.reserve(peers.size());
-  for (const NodeId peer : peers) {
-    pings.push_back(client_.ping_holder(peer));
-  }
-  co_await wait_for_all(std::move(pings));
+  co_await ping_own_holders();
   std::erase_if(peers, [this](NodeId peer) { return peer == client_.get_self() || client_.is_suspected(peer); });
   // Each node sends to its successors in the set, so simultaneous probes load every link equally.
   peers.resize(std::min(peers.size(), kProbePeerCount));

@@ -22,6 +22,7 @@ class StripeWriter : public AsyncScope {
   void set_epoch(Epoch epoch);
   WriteWindow& get_window() { return window_; }
 
+  void set_pending_page_count(uint64_t page_count);
   uint32_t get_stripe_capacity() const;
   /// The stripe stays open until `close_stripe`.
   Future<wire::Location> write_stripe(Buffer pages);
@@ -33,10 +34,13 @@ class StripeWriter : public AsyncScope {
   Future<> probe_drain_rate();
 
  private:
+  /// Asks each holder of the own set for its status.
+  Future<> ping_own_holders();
   double get_disk_rate() const;
   std::optional<wire::Location> open_stripe(uint32_t page_count);
   Future<WriteWindow::Completion> attempt_write(wire::Location stripe, Buffer pages, uint32_t attempt_index);
-  Future<wire::ScatterReportT> send_stripe(ScatterRequest request, bool may_relay);
+  std::optional<NodeId> choose_relay(const ScatterRequest& request);
+  Future<wire::ScatterReportT> relay_stripe(NodeId relay, StripePlacement target, ScatterRequest request);
   Future<double> time_transfer(std::vector<NodeId> peers, uint64_t size);
 
   HolderClient& client_;
@@ -47,6 +51,8 @@ class StripeWriter : public AsyncScope {
   HolderSelector selector_;
   WriteWindow window_;
   std::optional<double> probed_link_rate_;
+  /// Whether the last stripe spent most of its time elsewhere than at the disks.
+  bool has_waited_for_link_ = false;
   std::optional<Epoch> epoch_;
   uint32_t sequence_ = 0;
   absl::btree_map<StripeId, wire::Location> open_stripes_;

@@ -1,14 +1,19 @@
 #include "store/write_window.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace floe::store {
 namespace {
 
-constexpr Duration kTargetLatency = 300ms;
+constexpr Duration kTargetLatency = 400ms;
 /// One stripe for each stage: the writer's link, the relay's link and the disks.
-constexpr double kMinStripeCount = 3;
-constexpr double kInitialStripeCount = 4;
+constexpr double kPipelineStripeCount = 3;
+/// The stripes that are sent before any holder has reported. Those that meet a slow disk are written twice.
+constexpr double kInitialStripeCount = 2;
+/// This many writers fill each other's pipelines.
+constexpr size_t kSaturatingWriterCount = 8;
 constexpr Duration kIdleResetDelay = 1s;
 constexpr Duration kMinSampleDuration = 800ms;
 constexpr uint32_t kMinSampleStripeCount = 8;
@@ -22,8 +27,17 @@ void WriteWindow::set_size_limit(uint64_t byte_count) {
   capacity_.notify_all();
 }
 
+void WriteWindow::set_competitors(const Competitors& competitors) {
+  const auto own_bytes = static_cast<double>(std::max<uint64_t>(1, get_pending_bytes()));
+  const size_t writer_count = competitors.writer_count + 1;
+  const double weight =
+      own_bytes * static_cast<double>(writer_count) / (own_bytes + static_cast<double>(competitors.pending_bytes));
+  min_stripe_count_ = kPipelineStripeCount * std::max(1.0, weight) - (writer_count >= kSaturatingWriterCount ? 1 : 0);
+  capacity_.notify_all();
+}
+
 uint64_t WriteWindow::get_size() const {
-  return std::min(size_limit_, static_cast<uint64_t>(stripe_count_) * stripe_size_);
+  return std::min(size_limit_, static_cast<uint64_t>(std::max(stripe_count_, min_stripe_count_)) * stripe_size_);
 }
 
 Future<> WriteWindow::wait_for_capacity() {
@@ -36,6 +50,7 @@ Future<> WriteWindow::wait_for_capacity() {
 void WriteWindow::add_stripe(uint64_t byte_count, uint64_t stripe_size) {
   if (in_flight_bytes_ == 0 && (stripe_count_ == 0 || clock_.now() - last_completion_time_ > kIdleResetDelay)) {
     stripe_count_ = kInitialStripeCount;
+    min_stripe_count_ = 0;
   }
   if (in_flight_bytes_ == 0 && clock_.now() - last_completion_time_ > 1ms) {
     sample_.reset();
@@ -48,7 +63,7 @@ void WriteWindow::complete_stripe(const Completion& completion) {
   const bool is_window_full = capacity_.has_waiters() || in_flight_bytes_ >= get_size();
   const double step = std::min(1.0, static_cast<double>(completion.byte_count) / static_cast<double>(stripe_size_));
   if (completion.latency > kTargetLatency) {
-    stripe_count_ = std::max(kMinStripeCount, stripe_count_ - step / 2);
+    stripe_count_ = std::max(kInitialStripeCount, stripe_count_ - step / 2);
   } else if (is_window_full && get_size() < size_limit_) {
     stripe_count_ += completion.latency < kTargetLatency * 3 / 4 ? step : step / stripe_count_;
   }
@@ -85,6 +100,10 @@ void WriteWindow::measure_path(const Completion& completion, bool is_window_full
     const bool has_slowed = rate < kSlowdownFraction * path_rate_.value_or(rate);
     path_rate_ = has_slowed ? rate : (path_rate_.value_or(rate) + rate) / 2;
   }
+  spdlog::debug(
+      "wrote {:.2f} MB/s in {} stripes with a window of {} bytes; mean latency {:.0f} ms, {:.0f} at the disks",
+      rate / 1e6, sample_->stripe_count, get_size(), 1e3 * to_seconds(total.latency) / sample_->stripe_count,
+      1e3 * to_seconds(total.disk_latency) / sample_->stripe_count);
   sample_ = Sample{.start = clock_.now()};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -10,7 +11,8 @@ namespace floe::store {
 /// Congestion control for one writer, and the measurement of its path to the holders.
 ///
 /// The window of bytes in flight grows while stripes complete within a target latency, and shrinks otherwise. That
-/// keeps the bottleneck busy and every queue short, whether one node writes or all do.
+/// keeps the bottleneck busy and every queue short, whether one node writes or all do. When many writers keep the
+/// queues above the target, each has its minimum window, and the disks serve them in proportion to those.
 class WriteWindow : public AsyncScope {
  public:
   struct Completion {
@@ -22,11 +24,22 @@ class WriteWindow : public AsyncScope {
     bool is_contended = false;
   };
 
+  /// The other writers of this node's set.
+  struct Competitors {
+    size_t writer_count = 0;
+    uint64_t pending_bytes = 0;
+  };
+
   explicit WriteWindow(Clock& clock) : clock_(clock) {}
 
   uint64_t get_size_limit() const { return size_limit_; }
   void set_size_limit(uint64_t byte_count);
   uint64_t get_in_flight_bytes() const { return in_flight_bytes_; }
+  /// The bytes that this node has yet to make durable, those in flight included.
+  uint64_t get_pending_bytes() const { return std::max(pending_bytes_, in_flight_bytes_); }
+  void set_pending_bytes(uint64_t byte_count) { pending_bytes_ = byte_count; }
+  /// Sets the minimum window from this node's share of the pending bytes.
+  void set_competitors(const Competitors& competitors);
 
   Future<> wait_for_capacity();
   /// `stripe_size` is the size of a full stripe at present.
@@ -55,7 +68,9 @@ class WriteWindow : public AsyncScope {
   uint64_t size_limit_ = uint64_t{64} << 20;
   uint64_t stripe_size_ = 1;
   double stripe_count_ = 0;
+  double min_stripe_count_ = 0;
   uint64_t in_flight_bytes_ = 0;
+  uint64_t pending_bytes_ = 0;
   TimePoint last_completion_time_;
   Condition capacity_;
   std::optional<Sample> sample_;
