@@ -35,13 +35,17 @@ def create_cluster(cluster: LocalCluster, arguments: argparse.Namespace) -> None
     cluster.create(arguments.nodes, **options)
 
 
+def get_amplification(arguments: argparse.Namespace) -> float:
+    """Returns the bytes of a full stripe for each byte of its pages."""
+    width: int = min(arguments.nodes, 10)
+    return width / max(1, width - 2)
+
+
 def get_roofline_seconds(arguments: argparse.Namespace, dirty_sizes: list[int]) -> float:
     """The time that the disks need for `dirty_sizes` and their parity, or the hottest node's link for its share."""
-    width = min(arguments.nodes, 10)
-    amplification = width / max(1, width - 2)
     disk_rate = arguments.nodes * arguments.disk_rate * MEGABYTE
     link_rate = arguments.network_rate * MEGABYTE if arguments.nodes > 1 else 0
-    disk_seconds = amplification * sum(dirty_sizes) / disk_rate if disk_rate else 0
+    disk_seconds = get_amplification(arguments) * sum(dirty_sizes) / disk_rate if disk_rate else 0
     return float(max(disk_seconds, max(dirty_sizes) / link_rate if link_rate else 0))
 
 
@@ -50,3 +54,8 @@ def time_call(call: Callable[[], Value]) -> tuple[Value, float]:
     start_time = time.monotonic()
     result = call()
     return result, time.monotonic() - start_time
+
+
+def print_fields(measurement: object, labels: dict[str, str]) -> None:
+    for field, label in labels.items():
+        print(f"{label}: {getattr(measurement, field):.3g}")

@@ -4,11 +4,10 @@ outside, kills every process, wipes up to two disks, powers on and verifies ever
 
 import argparse
 import dataclasses
-import json
 import os
 import sys
 import time
-from pathlib import Path
+from typing import Optional
 
 from cluster_options import MEBIBYTE, MEGABYTE, add_cluster_options, create_cluster, format_rate
 from cluster_options import get_roofline_seconds, time_call
@@ -108,6 +107,13 @@ def measure_freeze(arguments: argparse.Namespace) -> Measurement:
         return measurement
 
 
+def measure_with_local_flush(arguments: argparse.Namespace) -> Measurement:
+    measurement = measure_freeze(arguments)
+    if arguments.disk_rate:
+        measurement.local_seconds = measurement.hottest_bytes / measure_local_rate(arguments)
+    return measurement
+
+
 def format_measurement(measurement: Measurement) -> str:
     line = f"{measurement.seconds:.3f} s for {measurement.dirty_bytes / MEBIBYTE:.0f} MiB dirty"
     if measurement.roofline_seconds:
@@ -122,7 +128,7 @@ def format_measurement(measurement: Measurement) -> str:
     )
 
 
-def main() -> None:
+def parse_arguments(words: Optional[list[str]] = None) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     add_cluster_options(parser, node_count=64, deadline=240)
     parser.add_argument("--dirty", type=float, default=320, help="the bytes written before the alarm, in MiB")
@@ -134,20 +140,17 @@ def main() -> None:
     parser.add_argument("--slow-disk", action="store_true", help="one disk falls to a tenth of its rate at the alarm")
     parser.add_argument("--lost-disks", type=int, default=2, help="the number of disks that are wiped")
     parser.add_argument("--runs", type=int, default=3, help="the number of freezes")
-    parser.add_argument("--output", type=Path, help="appends each run to this file, as a line of JSON")
-    arguments = parser.parse_args()
+    return parser.parse_args(words)
 
+
+def main() -> None:
+    arguments = parse_arguments()
     load_average = os.getloadavg()[0]
-    local_rate = measure_local_rate(arguments) if arguments.disk_rate else None
     times = []
     for _ in range(arguments.runs):
-        measurement = measure_freeze(arguments)
-        measurement.local_seconds = measurement.hottest_bytes / local_rate if local_rate else 0
+        measurement = measure_with_local_flush(arguments)
         print(format_measurement(measurement), flush=True)
         times.append(measurement.seconds)
-        if arguments.output:
-            with arguments.output.open("a") as output:
-                print(json.dumps(dataclasses.asdict(measurement)), file=output)
     print(f"every byte restored; worst of {len(times)}: {max(times):.3f} s; initial load average {load_average:.0f}")
 
 

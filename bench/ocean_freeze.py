@@ -3,18 +3,43 @@
 restored model must end with the digest of an uninterrupted process."""
 
 import argparse
+import dataclasses
 import re
 import subprocess
+import sys
 import time
 from pathlib import Path
 from typing import Optional
 
-from cluster_options import MEBIBYTE, add_cluster_options, create_cluster, get_roofline_seconds, time_call
+from cluster_options import add_cluster_options, create_cluster, get_roofline_seconds, print_fields, time_call
 from harness.cluster import Json, LocalCluster
 from harness.processes import get_program, wait_until
 
 DATA_DIRECTORY = Path("/usr/share/ferret-vis/data")
-WARM_UP_STEP_COUNT = 20
+WARM_UP_STEP_COUNT = 10
+TIMED_STEP_COUNT = 15
+
+
+@dataclasses.dataclass
+class Measurement:
+    step_index: int
+    dirty_bytes: int
+    seconds: float
+    predicted_seconds: float
+    roofline_seconds: float
+    step_seconds: float
+    power_on_seconds: float = 0
+
+
+LABELS = {
+    "step_index": "The step of the cut",
+    "dirty_bytes": "Dirty bytes",
+    "seconds": "Freeze, s",
+    "predicted_seconds": "Its prediction, s",
+    "roofline_seconds": "Its roofline, s",
+    "step_seconds": "One step, s",
+    "power_on_seconds": "From the start of `floe up` to the end of the first step, s",
+}
 
 
 def make_ocean_command(arguments: argparse.Namespace, output: Path) -> list[str]:
@@ -38,47 +63,53 @@ def wait_for_step(cluster: LocalCluster, step_index: int) -> Json:
     return wait_until(find_status, f"the model reaches step {step_index}")
 
 
-def measure_freeze(cluster: LocalCluster, arguments: argparse.Namespace) -> int:
-    """Returns the step index of the cut."""
-    status = wait_for_step(cluster, WARM_UP_STEP_COUNT)
-    report, seconds = time_call(lambda: cluster.run_json("freeze", "--alarm"))
+def measure_freeze(cluster: LocalCluster, arguments: argparse.Namespace) -> Measurement:
+    first_step_index = wait_for_step(cluster, WARM_UP_STEP_COUNT)["jobs"][0]["step_index"]
+    status, run_seconds = time_call(lambda: wait_for_step(cluster, first_step_index + TIMED_STEP_COUNT))
+    _, seconds = time_call(lambda: cluster.run_json("freeze", "--alarm"))
     job = wait_for_step(cluster, 0)["jobs"][0]
     assert job["state"] != "done", "the model ended before the freeze: raise --steps"
     dirty_sizes = [node["dirty_bytes"] for node in status["nodes"]]
-    print(
-        f"freeze at step {job['step_index']}: {seconds:.3f} s for {sum(dirty_sizes) / MEBIBYTE:.0f} MiB dirty "
-        f"({report['flushed_bytes'] / MEBIBYTE:.0f} flushed); predicted {status['predicted_freeze_seconds']:.2f} s; "
-        f"roofline {get_roofline_seconds(arguments, dirty_sizes):.3f} s"
+    return Measurement(
+        step_index=job["step_index"],
+        dirty_bytes=sum(dirty_sizes),
+        seconds=seconds,
+        predicted_seconds=status["predicted_freeze_seconds"],
+        roofline_seconds=get_roofline_seconds(arguments, dirty_sizes),
+        step_seconds=run_seconds / (status["jobs"][0]["step_index"] - first_step_index),
     )
-    return int(job["step_index"])
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    add_cluster_options(parser, node_count=256, deadline=240)
-    parser.add_argument("--relief", default="etopo5.cdf", help="a file of ferret-datasets")
-    parser.add_argument("--steps", type=int, default=150)
-    arguments = parser.parse_args()
+def measure_job(arguments: argparse.Namespace) -> Measurement:
     with LocalCluster(arguments.directory) as cluster:
         create_cluster(cluster, arguments)
         command = make_ocean_command(arguments, cluster.directory / "ocean.nc")
         cluster.run("run", "--name=ocean", "--tasks", arguments.nodes, "--background", "--", *command)
-        step_index = measure_freeze(cluster, arguments)
+        measurement = measure_freeze(cluster, arguments)
         cluster.cut_power()
+        print(f"frozen in {measurement.seconds:.3f} s; restoring", file=sys.stderr)
         cluster.wipe_disks(arguments.nodes - 2, arguments.nodes - 1)
 
         start_time = time.monotonic()
         cluster.power_on()
-        wait_for_step(cluster, step_index + 1)
-        print(f"the first step ended {time.monotonic() - start_time:.1f} s after the start of `floe up`")
+        wait_for_step(cluster, measurement.step_index + 1)
+        measurement.power_on_seconds = time.monotonic() - start_time
         reference_command = [*make_ocean_command(arguments, cluster.directory / "reference.nc"), "--reference"]
         reference = subprocess.run(reference_command, capture_output=True, text=True, check=True)
         cluster.run("wait", "ocean")
-        outputs = reference.stdout + cluster.run("logs", "ocean").stdout
-        expected_digest, digest = re.findall(r"sha256=(\w+)", outputs)
+        expected_digest, digest = re.findall(r"sha256=(\w+)", reference.stdout + cluster.run("logs", "ocean").stdout)
         assert digest == expected_digest, f"the digest is {digest}, not {expected_digest}"
-        print(f"bit-identical to one process; {outputs.split()[-1]}")
+        return measurement
+
+
+def parse_arguments(words: Optional[list[str]] = None) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    add_cluster_options(parser, node_count=256, deadline=240)
+    parser.add_argument("--relief", default="etopo5.cdf", help="a file of ferret-datasets")
+    parser.add_argument("--steps", type=int, default=80)
+    return parser.parse_args(words)
 
 
 if __name__ == "__main__":
-    main()
+    print_fields(measure_job(parse_arguments()), LABELS)
+    print("bit-identical to one process")

@@ -3,20 +3,54 @@
 freezes, the writers' stall in a checkpoint, a job with a task on every node, and a power-on with a sparse region."""
 
 import argparse
-import os
+import dataclasses
 import statistics
 import time
 from pathlib import Path
+from typing import Optional
 
-from cluster_options import MEBIBYTE, add_cluster_options, create_cluster, time_call
+from cluster_options import MEBIBYTE, add_cluster_options, create_cluster, print_fields, time_call
 from harness.cluster import LocalCluster
 from harness.processes import Argument, find_processes_using, read_memory_size
 from harness.workload import PAGE_SIZE, make_workload_command, run_workload, start_workload
 
+CUT_COUNT = 5
 IDLE_SECONDS = 5
 JOB_STEP_COUNT = 10
 SPARSE_BYTES_PER_NODE = 8 << 30
 SPARSE_PAGE_COUNT = 256
+
+
+@dataclasses.dataclass
+class Measurement:
+    up_seconds: float = 0
+    power_on_seconds: float = 0
+    idle_core_count: float = 0
+    mean_mebibytes: float = 0
+    follower_mebibytes: float = 0
+    leader_mebibytes: float = 0
+    etcd_mebibytes: float = 0
+    resident_mebibytes: float = 0
+    empty_freeze_milliseconds: float = 0
+    stall_milliseconds: float = 0
+    job_seconds: float = 0
+    sparse_tebibytes: float = 0
+
+
+LABELS = {
+    "up_seconds": "`floe up`, s",
+    "power_on_seconds": "`floe up` after a power cut, s",
+    "idle_core_count": "Idle cores in all, etcd included",
+    "mean_mebibytes": "A node's proportional memory (PSS) when idle: mean, MiB",
+    "follower_mebibytes": "The highest but the leader's, MiB",
+    "leader_mebibytes": "The leader's, MiB",
+    "etcd_mebibytes": "The highest of the five etcd members, MiB",
+    "resident_mebibytes": "A node's median RSS, which includes shared libraries, MiB",
+    "empty_freeze_milliseconds": "Empty freeze, worst of 5 in each run, ms",
+    "stall_milliseconds": "Longest stall of 64 writers in 5 checkpoints, ms",
+    "job_seconds": f"A job of {JOB_STEP_COUNT} steps with a task on every node, s",
+    "sparse_tebibytes": "A sparse region that is restored, TiB",
+}
 
 
 def read_processor_seconds(process_ids: list[int]) -> float:
@@ -31,39 +65,38 @@ def read_proportional_size(process_id: int) -> int:
     return next(int(line.split()[1]) for line in lines if line.startswith("Pss:")) * 1024
 
 
-def measure_idle_cost(cluster: LocalCluster) -> None:
+def measure_idle_cost(cluster: LocalCluster, measurement: Measurement) -> None:
     process_ids = find_processes_using(cluster.directory)  # Includes the etcd members.
     start_seconds, start_time = read_processor_seconds(process_ids), time.monotonic()
     time.sleep(IDLE_SECONDS)
     elapsed_seconds = time.monotonic() - start_time
-    core_count = (read_processor_seconds(process_ids) - start_seconds) / elapsed_seconds
+    measurement.idle_core_count = (read_processor_seconds(process_ids) - start_seconds) / elapsed_seconds
+    sizes = {process_id: read_proportional_size(process_id) / MEBIBYTE for process_id in process_ids}
     node_ids = [cluster.get_process_group(node) for node in cluster.list_started_nodes()]
-    sizes = [read_proportional_size(process_id) / MEBIBYTE for process_id in node_ids]
-    resident_size = statistics.median(read_memory_size(process_id, "VmRSS") for process_id in node_ids) / MEBIBYTE
-    print(
-        f"idle: {core_count:.2f} cores; a node's PSS: mean {statistics.mean(sizes):.1f} MiB, "
-        f"highest {max(sizes):.1f}; median RSS {resident_size:.1f} MiB"
-    )
+    leader_id = cluster.get_process_group(cluster.get_status()["leader"])
+    measurement.mean_mebibytes = statistics.mean(sizes[process_id] for process_id in node_ids)
+    measurement.follower_mebibytes = max(sizes[process_id] for process_id in set(node_ids) - {leader_id})
+    measurement.leader_mebibytes = sizes[leader_id]
+    measurement.etcd_mebibytes = max(sizes[process_id] for process_id in set(process_ids) - set(node_ids))
+    resident_sizes = [read_memory_size(process_id, "VmRSS") for process_id in node_ids]
+    measurement.resident_mebibytes = statistics.median(resident_sizes) / MEBIBYTE
 
 
-def measure_empty_freezes(cluster: LocalCluster, run_count: int) -> None:
-    times = []
-    for _ in range(run_count):
-        report, seconds = time_call(lambda: cluster.run_json("freeze", "--alarm"))
-        times.append(f"{seconds * 1000:.0f} ({report['seconds'] * 1000:.0f})")
-        cluster.run("thaw")
-        time.sleep(1.5)  # The thaw's seals and the sweep are not part of the next freeze.
-    print(f"empty freezes, ms from outside (from inside): {', '.join(times)}")
+def time_empty_freeze(cluster: LocalCluster) -> float:
+    _, seconds = time_call(lambda: cluster.run_json("freeze", "--alarm"))
+    cluster.run("thaw")
+    time.sleep(1.5)  # The thaw's seals and the sweep are not part of the next freeze.
+    return seconds
 
 
-def measure_job(cluster: LocalCluster, task_count: int) -> None:
+def time_job(cluster: LocalCluster, task_count: int) -> float:
     run_workload(cluster, 0, "open", size=16 * task_count * PAGE_SIZE)
     command = make_workload_command("dirty", steps=JOB_STEP_COUNT, count=16)
     _, seconds = time_call(lambda: cluster.run("run", "--name", "scale", "--tasks", task_count, "--", *command))
-    print(f"a job of {task_count} tasks and {JOB_STEP_COUNT} steps: {seconds:.1f} s")
+    return seconds
 
 
-def measure_checkpoint_stalls(cluster: LocalCluster, node_count: int, checkpoint_count: int) -> None:
+def measure_longest_stall(cluster: LocalCluster, node_count: int) -> float:
     """Each writer reports its longest write across all checkpoints, which bounds its stall in each."""
     page_count = 64
     run_workload(cluster, 0, "open", region="stalls", size=node_count * page_count * PAGE_SIZE)
@@ -74,38 +107,40 @@ def measure_checkpoint_stalls(cluster: LocalCluster, node_count: int, checkpoint
     for node, page_range in ranges.items():
         run_workload(cluster, node, "fill", **page_range)
     writers = [start_workload(cluster, node, "dirty", rate=200, **page_range) for node, page_range in ranges.items()]
-    for _ in range(checkpoint_count):
+    for _ in range(CUT_COUNT):
         time.sleep(1.5)
         cluster.run("checkpoint")
-    stalls = [writer.stop()["max_latency_seconds"] * 1000 for writer in writers]
-    print(f"longest stall of {len(stalls)} writers: median {statistics.median(stalls):.0f} ms, worst {max(stalls):.0f}")
+    return max(float(writer.stop()["max_latency_seconds"]) for writer in writers)
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    add_cluster_options(parser, node_count=1000, deadline=240)
-    parser.add_argument("--runs", type=int, default=5, help="the number of empty freezes, and of checkpoints")
-    arguments = parser.parse_args()
+def measure_cluster(arguments: argparse.Namespace) -> Measurement:
+    measurement = Measurement()
     with LocalCluster(arguments.directory) as cluster:
-        print(f"{arguments.nodes} nodes, at a load average of {os.getloadavg()[0]:.0f}")
-        print(f"up: {time_call(lambda: create_cluster(cluster, arguments))[1]:.1f} s")
+        _, measurement.up_seconds = time_call(lambda: create_cluster(cluster, arguments))
         time.sleep(IDLE_SECONDS)
-        measure_idle_cost(cluster)
-        measure_empty_freezes(cluster, arguments.runs)
-        measure_checkpoint_stalls(cluster, arguments.nodes, arguments.runs)
-        measure_job(cluster, arguments.nodes)
+        measure_idle_cost(cluster, measurement)
+        measurement.empty_freeze_milliseconds = 1000 * max(time_empty_freeze(cluster) for _ in range(CUT_COUNT))
+        measurement.stall_milliseconds = 1000 * measure_longest_stall(cluster, arguments.nodes)
+        measurement.job_seconds = time_job(cluster, arguments.nodes)
         sparse_size = arguments.nodes * SPARSE_BYTES_PER_NODE
         first_page = sparse_size // PAGE_SIZE - SPARSE_PAGE_COUNT
         sparse_range: dict[str, Argument] = {"region": "sparse", "first_page": first_page}
         run_workload(cluster, 0, "dirty", **sparse_range, size=sparse_size, count=SPARSE_PAGE_COUNT)
         cluster.run("freeze")
         cluster.cut_power()
-        print(f"power-on: {time_call(cluster.power_on)[1]:.1f} s")
+        _, measurement.power_on_seconds = time_call(cluster.power_on)
         versions = run_workload(cluster, 0, "verify", slices=arguments.nodes)["versions"]
         assert versions == [16 * JOB_STEP_COUNT] * arguments.nodes, f"the job's writes were restored as {versions}"
         assert run_workload(cluster, 0, "verify", **sparse_range)["versions"] == [SPARSE_PAGE_COUNT]
-        print(f"every byte restored, also at the end of a sparse region of {sparse_size / (1 << 40):.1f} TiB")
+        measurement.sparse_tebibytes = sparse_size / (1 << 40)
+    return measurement
+
+
+def parse_arguments(words: Optional[list[str]] = None) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    add_cluster_options(parser, node_count=1000, deadline=240)
+    return parser.parse_args(words)
 
 
 if __name__ == "__main__":
-    main()
+    print_fields(measure_cluster(parse_arguments()), LABELS)
