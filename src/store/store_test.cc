@@ -125,6 +125,36 @@ TEST(StoreTest, WritersOfABusySetOverflowOnlyIntoAnIdleSet) {
   EXPECT_GT(get_probe_counts().at("store.busy_set_skipped"), 0);
 }
 
+/// Flushes `first_size` bytes from node 0 and 2 MiB from each other node at once. Returns the virtual time in seconds.
+double time_flush_of_all_nodes(SimulatedCluster& cluster, size_t first_size) {
+  const TimePoint start = cluster.world.scheduler.now();
+  std::vector<Future<std::vector<WrittenStripe>>> flushes;
+  for (const NodeId node : cluster.world.get_node_ids()) {
+    const size_t index = to_index(node);
+    flushes.push_back(cluster.flush_pages(index, make_random_bytes(index == 0 ? first_size : 2 << 20, index)));
+  }
+  EXPECT_TRUE(cluster.run(wait_for_all(std::move(flushes))));
+  return to_seconds(cluster.world.scheduler.now() - start);
+}
+
+TEST(StoreTest, HottestWriterFillsItsLinkWhileTheOthersWrite) {
+  constexpr size_t kHotSize = 96 << 20;
+  SimulatedCluster cluster(16, make_slow_options());
+  ASSERT_TRUE(cluster.probe_drain_rates());
+  cluster.world.scheduler.run_for(10s);
+  EXPECT_LT(time_flush_of_all_nodes(cluster, kHotSize), 1.15 * kHotSize / 25e6);
+}
+
+TEST(StoreTest, SuddenlySlowDiskGetsOnlyTheFirstStripesOfEachWriter) {
+  SimulatedCluster cluster(16, make_slow_options());
+  ASSERT_TRUE(cluster.probe_drain_rates());
+  cluster.world.scheduler.run_for(10s);
+  cluster.get_disk(15).get_options().bytes_per_second /= 10;
+  const uint64_t initial_count = get_probe_counts()["store.rewritten_stripe"];
+  time_flush_of_all_nodes(cluster, 2 << 20);
+  EXPECT_LT(get_probe_counts()["store.rewritten_stripe"] - initial_count, 26);
+}
+
 TEST(StoreTest, WritesAndReadsAvoidSilentAndStuckHolders) {
   for (const size_t node_count : {5, 10, 16}) {
     SimulatedCluster cluster(node_count, make_slow_options());
