@@ -2,9 +2,13 @@
 
 format-1.tar.gz holds the disks of 3 nodes. Cut 1 is a pinned checkpoint of a region filled with seed 1. Cut 2 is a
 freeze of the same region filled with seed 2, and of a finished job that printed "hello".
+
+format-2.tar.gz holds the disks of 3 nodes. Cut 2 is a freeze with a packed manifest. Its region has 256 pages,
+and each whose index is a multiple of 2 or 3 is filled with that index, as doubles.
 """
 
 import re
+import struct
 import tarfile
 from pathlib import Path
 
@@ -13,24 +17,36 @@ import pytest
 from harness.workload import run_workload
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
-FIXTURE_CLUSTER_ID = "format-fixture"
+CLUSTER_IDS = {1: "format-fixture", 2: "89bec3742978e73d"}
+
+
+def install_fixture(cluster, format_version, wiped_nodes):
+    cluster.create(3, checkpoint_interval="off")
+    cluster.cut_power()
+    cluster.wipe_disks(0, 1, 2)
+    with tarfile.open(FIXTURE_DIRECTORY / f"format-{format_version}.tar.gz") as archive:
+        archive.extractall(cluster.directory)
+    cluster.wipe_disks(*wiped_nodes)
+    setting = f'cluster_id = "{CLUSTER_IDS[format_version]}"'
+    for node in range(3):
+        path = cluster.get_node_directory(node) / "node.toml"
+        path.write_text(re.sub(r"(?m)^cluster_id = .*$", setting, path.read_text()))
 
 
 @pytest.mark.parametrize("wiped_nodes", [(), (0, 2)], ids=["all disks", "one disk"])
 def test_format_version_1_restores(cluster, wiped_nodes):
-    cluster.create(3, checkpoint_interval="off")
-    cluster.cut_power()
-    cluster.wipe_disks(0, 1, 2)
-    with tarfile.open(FIXTURE_DIRECTORY / "format-1.tar.gz") as archive:
-        archive.extractall(cluster.directory)
-    cluster.wipe_disks(*wiped_nodes)
-    for node in range(3):
-        path = cluster.get_node_directory(node) / "node.toml"
-        path.write_text(re.sub(r"(?m)^cluster_id = .*$", f'cluster_id = "{FIXTURE_CLUSTER_ID}"', path.read_text()))
-
+    install_fixture(cluster, 1, wiped_nodes)
     assert cluster.power_on()["last_cut"] == 2
     assert run_workload(cluster, 1, "verify", seed=2)["versions"] == [0]
     assert cluster.get_job("greeting")["state"] == "done"
     assert cluster.run("logs", "greeting").stdout == "hello\n"
     cluster.run("restore", "--cut", 1)
     assert run_workload(cluster, 2, "verify", seed=1)["versions"] == [0]
+
+
+def test_format_version_2_restores(cluster, tmp_path):
+    install_fixture(cluster, 2, wiped_nodes=(0,))
+    assert cluster.power_on()["last_cut"] == 2
+    cluster.run("export", "pages", tmp_path / "image")
+    values = [0 if page % 2 and page % 3 else page for page in range(256)]
+    assert (tmp_path / "image").read_bytes() == b"".join(struct.pack("<d", value) * 512 for value in values)

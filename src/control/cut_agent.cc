@@ -7,6 +7,7 @@
 
 #include "base/probe.h"
 #include "control/cut_format.h"
+#include "control/manifest_packing.h"
 
 namespace floe {
 namespace {
@@ -94,9 +95,14 @@ Future<wire::FlushReplyT> CutAgent::flush(Future<FlushedPages> pages, std::vecto
   }
 
   const std::string_view snapshot = jobs.snapshot.as_text();
-  const wire::ManifestT manifest{.owned = std::move(flushed.extents),
-                                 .directory = std::move(directory),
-                                 .jobs = {snapshot.begin(), snapshot.end()}};
+  wire::ManifestT manifest{.owned = std::move(flushed.extents),
+                           .directory = std::move(directory),
+                           .jobs = {snapshot.begin(), snapshot.end()}};
+  if (is_fragmented(manifest)) {
+    count_probe<"control.manifest_packed">();
+    pack_extents(manifest);
+    reply.is_manifest_packed = true;
+  }
   if (manifest != wire::ManifestT()) {
     wire::BlobT blob = co_await participant_.get_store().write_blob(wire::serialize(manifest));
     reply.manifest = std::make_unique<wire::BlobT>(std::move(blob));

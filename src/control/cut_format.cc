@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "coherence/extents.h"
+#include "control/manifest_packing.h"
 #include "control/record_validation.h"
 #include "wire/codec.h"
 
@@ -24,9 +25,9 @@ uint32_t compute_checksum(uint32_t format_version, std::span<std::byte> body) {
   return crc32_iscsi(reinterpret_cast<unsigned char*>(body.data()), static_cast<int>(body.size()), format_version);
 }
 
-Error make_version_error(std::string_view what, uint32_t format_version) {
+Error make_version_error(std::string_view what, uint32_t format_version, uint32_t newest_version) {
   return make_error(ErrorCode::kInvalidArgument, "the {} has format version {}, but this release reads version {}",
-                    what, format_version, kCutFormatVersion);
+                    what, format_version, newest_version);
 }
 
 }  // namespace
@@ -51,7 +52,7 @@ Result<wire::SealT> decode_seal(const Buffer& bytes) {
     return make_error(ErrorCode::kDataLoss, "the seal does not match its checksum");
   }
   if (header.format_version != kCutFormatVersion) {
-    return make_version_error("seal", header.format_version);
+    return make_version_error("seal", header.format_version, kCutFormatVersion);
   }
   Result<wire::SealT> seal = wire::deserialize<wire::SealT>(body);
   if (seal && seal->record) {
@@ -66,8 +67,8 @@ Future<wire::CutRootT> read_cut_root(Store& store, wire::BlobT blob) {
     co_return make_error(bytes.error().code, "its root is unreadable: {}", bytes.error().message);
   }
   wire::CutRootT root = co_await wire::deserialize<wire::CutRootT>(bytes->span());
-  if (root.format_version != kCutFormatVersion) {
-    co_return make_version_error("cut", root.format_version);
+  if (root.format_version != kCutFormatVersion && root.format_version != kPackedCutFormatVersion) {
+    co_return make_version_error("cut", root.format_version, kPackedCutFormatVersion);
   }
   co_await validate_regions(root.regions);
   co_return std::move(root);
@@ -80,6 +81,7 @@ Future<wire::ManifestT> read_manifest(Store& store, wire::ManifestReferenceT ref
                          bytes.error().message);
   }
   wire::ManifestT manifest = co_await wire::deserialize<wire::ManifestT>(bytes->span());
+  co_await unpack_extents(manifest);
   co_await validate_extents(manifest.owned);
   co_await validate_extents(manifest.directory);
   co_return std::move(manifest);

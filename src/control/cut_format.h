@@ -11,6 +11,8 @@ namespace floe {
 
 /// The version of seals, cut roots and manifests.
 inline constexpr uint32_t kCutFormatVersion = 1;
+/// The version of a cut with a packed manifest, which a reader of version 1 would take to be empty.
+inline constexpr uint32_t kPackedCutFormatVersion = 2;
 
 inline constexpr const char* kSealFileName = "seal";
 

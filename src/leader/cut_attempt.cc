@@ -253,6 +253,9 @@ Future<wire::StoredCutT> CutAttempt::flush(wire::CutRootT root) {
     cut.stored_bytes += reply.stored_bytes;
     cut.damaged_disk_count += reply.has_damaged_fragments ? 1 : 0;
     std::ranges::move(reply.jobs, std::back_inserter(cut.jobs));
+    if (reply.is_manifest_packed) {
+      root.format_version = kPackedCutFormatVersion;
+    }
     if (reply.manifest) {
       wire::ManifestReferenceT& reference = *root.manifests.emplace_back(std::make_unique<wire::ManifestReferenceT>());
       reference.node = nodes_[index];
