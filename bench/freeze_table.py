@@ -63,7 +63,8 @@ CASES = [
     Case("freeze", "--nodes 16 --dirty 143 --skew zipf"),
     Case("freeze", "--nodes 64 --dirty 143 --skew zipf --disk-rate 6 --network-rate 5"),
     Case("freeze", "--nodes 64 --dirty 572 --skew even --disk-rate 6 --network-rate 5"),
-    *(Case("ocean_freeze", f"--nodes {count}", 1.25) for count in (256, 1000)),
+    Case("ocean_freeze", "--nodes 256", 1.25),
+    Case("ocean_freeze", "--nodes 1000 --tasks 1000 --relief etopo20.cdf"),
     *(Case("scale", f"--nodes {count}") for count in (256, 1000)),
     *(Case("metadata", f"--layout {layout}") for layout in ("dense", "scattered", "interleaved")),
 ]

@@ -4,6 +4,7 @@ restored model must end with the digest of an uninterrupted process."""
 
 import argparse
 import dataclasses
+import os
 import re
 import subprocess
 import sys
@@ -17,7 +18,8 @@ from harness.processes import get_program, wait_until
 
 DATA_DIRECTORY = Path("/usr/share/ferret-vis/data")
 WARM_UP_STEP_COUNT = 10
-TIMED_STEP_COUNT = 15
+TIMED_STEP_COUNT = 25
+TASK_BYTES_PER_RELIEF_BYTE = 4
 
 
 @dataclasses.dataclass
@@ -84,7 +86,7 @@ def measure_job(arguments: argparse.Namespace) -> Measurement:
     with LocalCluster(arguments.directory) as cluster:
         create_cluster(cluster, arguments)
         command = make_ocean_command(arguments, cluster.directory / "ocean.nc")
-        cluster.run("run", "--name=ocean", "--tasks", arguments.nodes, "--background", "--", *command)
+        cluster.run("run", "--name=ocean", "--tasks", arguments.tasks, "--background", "--", *command)
         measurement = measure_freeze(cluster, arguments)
         cluster.cut_power()
         print(f"frozen in {measurement.seconds:.3f} s; restoring", file=sys.stderr)
@@ -106,8 +108,13 @@ def parse_arguments(words: Optional[list[str]] = None) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     add_cluster_options(parser, node_count=256, deadline=240)
     parser.add_argument("--relief", default="etopo5.cdf", help="a file of ferret-datasets")
-    parser.add_argument("--steps", type=int, default=80)
-    return parser.parse_args(words)
+    parser.add_argument("--tasks", type=int, default=256, help="each reads the whole relief when it starts")
+    parser.add_argument("--steps", type=int, default=150)
+    arguments = parser.parse_args(words)
+    task_bytes = arguments.tasks * TASK_BYTES_PER_RELIEF_BYTE * (DATA_DIRECTORY / arguments.relief).stat().st_size
+    if task_bytes > os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / 2:
+        parser.error(f"the tasks need {task_bytes >> 30} GiB, over half of the memory: lower --tasks or --relief")
+    return arguments
 
 
 if __name__ == "__main__":
