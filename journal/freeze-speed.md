@@ -35,13 +35,91 @@ The real runs were not alternated, and each figure is one run.
 The last column abandons a stripe as soon as its pending holder reports under a quarter of the others' disk rate, instead of
 after three times the others' latency. It changed the times by about 1% either way, and was dropped.
 
+## Uneven loads
+
+Zipf took 1.152 times the roofline, 16 hot nodes 1.15 and 64 hot nodes 1.44. None was short of processor time, so the causes
+were sought in `store_benchmark`, with new scenarios and writers that start up to 15 ms apart.
+
+- A disk serves its queue in order, so writers got shares in proportion to their windows, and under contention all had the
+  minimum window. The hottest Zipf writer ran at a tenth of its link until the others had finished, and relayed through none
+  of them. Now a holder reports its own pending bytes, the minimum window is proportional to the writer's share of those,
+  and any holder with under a quarter of the writer's may relay. A priority queue at the holders was rejected by reasoning:
+  it would make stragglers of the small writers' stripes.
+- With 4 writers in each set, no set had a writing majority, so all overflowed into each other.
+- A status was recorded when its whole stripe completed, with that time. A suddenly slow disk never replied, kept its old
+  report of no backlog, and so was the *preferred* holder.
+
+The real runs are one each, on a machine that compilers kept saturated at idle priority. They measure all changes together.
+
+| 256 nodes, over the roofline | Before | After |
+|---|---|---|
+| Zipf | 1.152 | 1.075 |
+| 16 hot | 1.15 | 1.09 |
+| 64 hot | 1.44 | 1.17 |
+| Even | 1.15 | 1.13 |
+| Even, one slow disk | 1.43 | 1.33 |
+
+Each change by itself, simulated with a 1 ms sync and one seed. Rewritten stripes are in parentheses.
+
+| Change | Case | Without | With |
+|---|---|---|---|
+| The wait for an open write counts as backlog (no overflow) | even, slow disk | 1.33 (28) | 1.23 (19) |
+| The first and the shared minimum window are 2 stripes, not 3 (no overflow) | even, slow disk | 1.31 (30) | 1.23 (19) |
+| A set is sampled by its recent arrival rate, not its present backlog | 32 hot | 1.33 | 1.14 |
+| | even, slow disk | 1.79 (34) | 1.30 (24) |
+| A writer leaves a set whose own writers have half as much pending | 64 hot | 1.22 | 1.17 |
+| The sampled load must be under 35%, not 50% | 128 hot | 1.13 | 1.10 |
+| A target latency of 400 ms, not 300 ms | 16 writers in one set | 1.36 | 1.30 |
+| | 32 hot | 1.15 | 1.11 |
+
+The weighted window and the wider choice of relays were not measured apart.
+
+What failed:
+- The smaller first window alone made the slow disk worse, 1.89 with 66 rewrites against 1.41 with 39. That exposed the stale
+  report.
+- A sampled backlog is often zero on a saturated disk, between two batches. With 3 samples every 200 ms from each writer,
+  false admissions were certain.
+- No overflow at all is best for every balanced load, by up to 0.04, and takes 10.7 times the roofline for 16 writers in one set.
+- Breaking ties by rotation instead of at random, and other decay rates for a reported backlog, changed 0.03 or less.
+
+The 256 separate machines then showed a hot writer at 223 MB/s on a link of 315 MB/s or more. A window of 64 MiB over a stripe's
+latency of about 300 ms gives that rate, so the limit now rises to 256 MiB with the memory limit. That is inferred, and has not been measured there again.
+
+## 1,000 nodes
+
+Four hot nodes took 2.1 times the roofline in a repeat, with Floe's processes at 13% of a system-wide profile and no hot symbol.
+The status showed the cause: a dirty limit of 164 MiB, which is a drain rate of 1.8 MB/s. The start-up probes run while 32 cores
+complete some 30,000 TLS handshakes, and a writer that believes the disks to be its limit neither relays nor sends full stripes.
+The choice of a relay now also follows from where the last stripe waited. The next run took 1.03 times the roofline, but its
+probes were better too, so that is not this change's gain.
+
+An empty freeze took 399 ms, of which the link limiter explains most: the leader sends the record of about 100 kB to 62 nodes, and
+each relay to 31. It is now published without its members if they have not changed. With that and one broadcast fewer, two
+freezes took 231 and 241 ms. At 256 nodes the phases take 11 ms (hold), 9 (stop), 8 (capture), 10 (flush) and 30 (commit and
+seal), and the command's own start and exit 20.
+
+The leader had 156 MiB of heap after the start, nearly all of it free. `malloc_trim` after each burst of page faults leaves
+30 MiB. It does not trim the top of a secondary arena, which kept 10 MiB for each of 5 threads after a fast flush, so a node now
+has one arena.
+
+floe-ocean with 1,000 tasks on ETOPO5 exhausted the machine's 125 GB: each task reads the whole relief, 94 MB, when it starts.
+The benchmark now refuses that, and uses ETOPO20 for 1,000 tasks.
+
+## Metadata
+
+A manifest lists every page of its node, so a cut rewrites it whatever is dirty. For pages that were written in order that is
+0.009% of the clean data. For single pages it was 48 bytes each, 1.2%, by calculation.
+
+| Option | Verdict |
+|---|---|
+| Reuse the unchanged parts of the last manifest | Random writes cause the fragmentation, and they touch every part. Not built. |
+| A base and a chain of differences | The only one that is independent of the clean data. It needs a bit for each page, which a page's entry lacks, and a restore and the sweep would follow chains. Not built. |
+| Varints and a table of stripes | Built: under 10 bytes for a single page. Only fragmented manifests are packed, so that other cuts stay readable by the first release. |
+
 ## Open
 
-- Four hot nodes of 1,000 took 12.9 s, 1.75 times the roofline and above the prediction, while the virtual machine waited
-  for its host's processors half as long as it ran. An earlier run did not finish its whole cycle within 80 s. Neither was
-  profiled. The writers had been held to 698 of 1,144 MiB, so the start-up probes probably read the links too low.
-- Not measured: floe-ocean and 30 detaches on 1,000 nodes, `freeze.py --clean`, and the metadata's share of memory.
-- Sixteen writers in one set (`256-one-full-set`) take 1.48 times the roofline.
-- Reading back with two lost disks takes 1.4 to 3 times its roofline. It has not been profiled.
-- Without limiters, 256 nodes predicted 65 s for a freeze of 2.8 s, probably because their link probes all run at once.
-- With 256 tasks of floe-ocean on 32 cores, `floe status` omitted the running job. The leader waits 1 s for the jobs' homes.
+- The leader of 1,000 nodes needs 30 MiB, not 16: it has a TLS link to each node, which renews its lease directly.
+- A node's page table has blocks of 64 entries. If n nodes each use a few pages of the same blocks, the tables take up to
+  min(n, 64) times 0.6% of those blocks.
+- Sixteen writers in one set (`256-one-full-set`) take 1.3 to 1.4 times the roofline: the overflow starts after about 0.4 s.
+- 30 detaches on 1,000 nodes have not been measured by these benchmarks.

@@ -132,7 +132,7 @@ TEST_F(LaptopExecution, ReaderIsDroppedWhileAnInvalidationAwaitsIt) {
 
 TEST_F(LaptopExecution, LaptopDetachesWhileASweepMarks) {
   start_cluster();
-  for (PageIndex page = first_page; page < first_page + 400; page += 2) {  // The manifest is too large to be inline.
+  for (PageIndex page = first_page; page < first_page + 1200; page += 2) {  // Even packed, the manifest is not inline.
     store(kNode1, page, 1);
   }
   const CutId cut = expect_completed(start_cut());

@@ -6,7 +6,14 @@
 namespace floe {
 namespace {
 
-constexpr uint64_t kMaxStoreBufferSize = uint64_t{64} << 20;
+/// Fills a 10 GbE link if a stripe takes 200 ms through a relay and a spinning disk.
+constexpr uint64_t kMaxStoreBufferSize = uint64_t{256} << 20;
+constexpr uint64_t kUsualStoreBufferSize = uint64_t{64} << 20;
+
+/// The stripes in flight may take 4 times this, beyond `memory_limit`.
+uint64_t get_store_buffer_size(uint64_t memory_limit) {
+  return std::clamp(memory_limit / 32, std::min(kUsualStoreBufferSize, memory_limit / 4), kMaxStoreBufferSize);
+}
 
 StopLevel get_stop_level(const wire::DirectiveT& directive) {
   return std::min(static_cast<StopLevel>(directive.stop_level), StopLevel::kAllStopped);
@@ -39,7 +46,7 @@ Participant::Participant(const Environment& environment, const NodeOptions& opti
   space_.get_access().set_write_gate([this](ClientId client) { return write_recorder_.may_write(client); });
   store_.set_epoch(directive_.epoch);
   if (options.memory_limit != 0) {
-    store_.set_buffer_limit(std::min(kMaxStoreBufferSize, options.memory_limit / 4));
+    store_.set_buffer_limit(get_store_buffer_size(options.memory_limit));
   }
   messenger_.serve<wire::DirectiveRequestT>(
       [this](NodeId leader, auto request) { return obey(leader, *request.directive); });

@@ -25,8 +25,10 @@ constexpr Duration kExclusionDuration = 1s;
 constexpr Duration kStatusLifetime = 1s;
 /// Fragments that wait this long have found more than one batch ahead of them.
 constexpr Duration kSaturatedDiskLatency = 150ms;
-/// A writer opens links to another set only for at least this much work of one set.
-constexpr double kMinOverflowSeconds = 0.25;
+/// A writer opens links to another set only if one stripe's disks would need this long for its set's work.
+constexpr double kMinOverflowSeconds = 1;
+/// Beside a flush of this length, the time to open those links is negligible.
+constexpr double kLongFlushSeconds = 4;
 constexpr uint16_t kMaxOverflowLoadPercent = 35;
 /// A holder with less than this fraction of the writer's pending bytes has time to relay.
 constexpr double kMaxRelayPendingFraction = 0.25;
@@ -98,7 +100,7 @@ std::optional<uint32_t> HolderSelector::choose_group(uint32_t page_count, double
   size_t remaining_set_count = count_competing_sets(drain_rate);
   std::optional<Choice> best;
   for (size_t rank = 0; rank < set_order_.size() && remaining_set_count > 0; ++rank) {
-    if (best && best->width >= full_width && !poll_overflow_set(set_order_[rank], pending_bytes)) {
+    if (best && best->width >= full_width && !poll_overflow_set(set_order_[rank], pending_bytes, drain_rate)) {
       count_probe<"store.busy_set_skipped">();
       --remaining_set_count;
       continue;
@@ -139,11 +141,15 @@ WriteWindow::Competitors HolderSelector::sum_writers(const std::vector<NodeId>& 
   return writers;
 }
 
-bool HolderSelector::needs_other_sets(uint64_t pending_bytes) const {
+bool HolderSelector::needs_other_sets(uint64_t pending_bytes, double drain_rate) const {
+  // The holders' links may be the limit, which their disks do not show.
+  if (drain_rate > 0 && static_cast<double>(pending_bytes) >= kLongFlushSeconds * drain_rate) {
+    return true;
+  }
   const bool is_saturated =
       disk_latency_ >= kSaturatedDiskLatency && client_.get_clock().now() - disk_latency_time_ < kStatusLifetime;
-  if (is_saturated &&
-      static_cast<double>(pending_bytes) >= kMinOverflowSeconds * get_mean_disk_rate() * kMaxDataCount) {
+  const auto set_bytes = static_cast<double>(pending_bytes + get_competitors().pending_bytes);
+  if (is_saturated && set_bytes >= kMinOverflowSeconds * get_mean_disk_rate() * kMaxDataCount) {
     return true;
   }
   return std::ranges::any_of(list_own_holders(), [this](NodeId holder) {
@@ -153,11 +159,11 @@ bool HolderSelector::needs_other_sets(uint64_t pending_bytes) const {
 }
 
 // Another set costs two TLS handshakes with each of its nodes, and delays its own writers if it is as busy as this one.
-bool HolderSelector::poll_overflow_set(uint32_t set_index, uint64_t pending_bytes) {
+bool HolderSelector::poll_overflow_set(uint32_t set_index, uint64_t pending_bytes, double drain_rate) {
   const TimePoint now = client_.get_clock().now();
   const auto admitted = overflow_times_.find(set_index);
   const bool is_admitted = admitted != overflow_times_.end() && now - admitted->second < kStatusLifetime;
-  if (!is_admitted && !needs_other_sets(pending_bytes)) {
+  if (!is_admitted && !needs_other_sets(pending_bytes, drain_rate)) {
     return false;
   }
   const std::vector<NodeId> holders = get_layout(set_index).get_writable_nodes();

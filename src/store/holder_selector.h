@@ -63,10 +63,10 @@ class HolderSelector {
   std::optional<wire::HolderStatus> find_recent_status(NodeId holder) const;
   /// Sums the recent reports of those of `holders` that write.
   WriteWindow::Competitors sum_writers(const std::vector<NodeId>& holders) const;
-  /// Whether the disks of the own set are saturated, or one is half full.
-  bool needs_other_sets(uint64_t pending_bytes) const;
+  /// Whether the flush is long, or the disks of the own set are saturated, or one is half full.
+  bool needs_other_sets(uint64_t pending_bytes, double drain_rate) const;
   /// Whether a stripe may go to a set other than the own. It may ping one fixed node of that set.
-  bool poll_overflow_set(uint32_t set_index, uint64_t pending_bytes);
+  bool poll_overflow_set(uint32_t set_index, uint64_t pending_bytes, double drain_rate);
   std::optional<Choice> choose_in_set(uint32_t set_index, uint32_t page_count, double default_rate);
   /// Returns nothing if `holder` cannot take a fragment of `size` bytes now.
   std::optional<double> estimate_cost_seconds(NodeId holder, uint64_t size, double default_rate);

@@ -14,6 +14,8 @@ constexpr double kPipelineStripeCount = 3;
 constexpr double kInitialStripeCount = 2;
 /// This many writers fill each other's pipelines.
 constexpr size_t kSaturatingWriterCount = 8;
+/// Among them, one with less than this fraction of the mean pending bytes sends one stripe at a time.
+constexpr double kMinorWriterWeight = 0.4;
 constexpr Duration kIdleResetDelay = 1s;
 constexpr Duration kMinSampleDuration = 800ms;
 constexpr uint32_t kMinSampleStripeCount = 8;
@@ -32,7 +34,11 @@ void WriteWindow::set_competitors(const Competitors& competitors) {
   const size_t writer_count = competitors.writer_count + 1;
   const double weight =
       own_bytes * static_cast<double>(writer_count) / (own_bytes + static_cast<double>(competitors.pending_bytes));
-  min_stripe_count_ = kPipelineStripeCount * std::max(1.0, weight) - (writer_count >= kSaturatingWriterCount ? 1 : 0);
+  const bool is_saturated = writer_count >= kSaturatingWriterCount;
+  min_stripe_count_ = kPipelineStripeCount * std::max(1.0, weight) - (is_saturated ? 1 : 0);
+  if (is_saturated && weight < kMinorWriterWeight) {
+    stripe_count_ = min_stripe_count_ = 1;
+  }
   capacity_.notify_all();
 }
 
