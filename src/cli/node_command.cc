@@ -20,7 +20,6 @@
 #include "linux/client_server.h"
 #include "linux/direct_disk.h"
 #include "linux/etcd_metadata_store.h"
-#include "linux/heap_trimmer.h"
 #include "linux/memory_limit.h"
 #include "linux/process_launcher.h"
 #include "linux/revocation_list.h"
@@ -73,7 +72,6 @@ Result<NodeConfiguration> load_configuration(const NodeCommandOptions& options) 
 Result<> prepare_process() {
   std::signal(SIGPIPE, SIG_IGN);
   ::mallopt(M_ARENA_MAX, 1);  // malloc_trim cannot shrink the end of any other arena.
-  HeapTrimmer::use_single_arena();
   spdlog::set_default_logger(spdlog::stderr_logger_mt("floe"));
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v");
   spdlog::cfg::load_env_levels();
@@ -116,7 +114,6 @@ Result<> run_on_linux(const NodeConfiguration& configuration, const Path& config
                                                .bytes_per_second = configuration.network_rate});
   FLOE_RETURN_IF_ERROR(network);
   RateReloader rate_reloader(loop, configuration_path, **disk, **network);
-  HeapTrimmer heap_trimmer(loop);
   EtcdMetadataStore metadata(loop, options.id, configuration.disk_directory / "etcd", credentials);
   ProcessLauncher launcher(loop, configuration.socket);
   SystemPowerSupply power(loop, configuration.power_supply_directory, configuration.uses_logind);
