@@ -96,11 +96,6 @@ Future<wire::BlobT> CutAttempt::save_image(wire::RegionT region, wire::ExportLea
   co_return *image.root;
 }
 
-void CutAttempt::begin_phase(std::string_view phase) {
-  phase_ = phase;
-  spdlog::debug("cut {}: {}", *cut_, phase);
-}
-
 // A dead node that is no home is left out. The ownership checksum then fails the cut if it owned any page.
 std::vector<NodeId> CutAttempt::list_needed_nodes() const {
   const ClusterRecord& record = context_.get_record();

@@ -49,7 +49,6 @@ class CutAttempt : public AsyncScope {
   std::string_view get_phase() const { return phase_; }
 
  private:
-  void begin_phase(std::string_view phase);
   Duration get_remaining_time() const { return deadline_ - context_.clock.now(); }
   /// The time that may still be spent before the stop.
   Duration get_remaining_wait_time(wire::CutKind kind) const;
