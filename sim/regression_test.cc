@@ -73,8 +73,10 @@ TEST_F(RareExecution, RestoreDropsTheNodeThatRequestedIt) {
 TEST_F(RareExecution, NodeWithAnOpenRequestHearsOnlyTheBeginningOfTheRestoreThatDropsIt) {
   start_cluster();
   expect_completed(start_cut());
-  get_fabric().block(kNode4, kNode0);
-  Future<> lost_request = cluster->call(kNode4, wire::ThawRequestT{});
+  get_fabric().block(kNode0, kNode4);
+  // The next restore supersedes this one, and the drop of node 4 discards the reply that says so.
+  const Future<wire::RestoreReplyT> lost_request = cluster->call<wire::RestoreReplyT>(kNode4, wire::RestoreRequestT{});
+  run_for(1s);
   Future<wire::RestoreReplyT> restore = cluster_operator->restore();
   set_sync_latency(300ms);
   ASSERT_TRUE(wait_until([this] { return cluster->find_participant(kNode1)->get_generation() > 1; }));
