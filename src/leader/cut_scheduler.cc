@@ -193,10 +193,10 @@ void CutScheduler::restart_checkpoint() {
 }
 
 Future<> CutScheduler::thaw() {
+  const AsyncMutex::Lock lock = co_await thaw_mutex_.lock();
   if (std::exchange(is_alarmed_, false) && is_freezing_ && attempt_ && !attempt_->has_begun_commit()) {
     attempt_->abandon();
   }
-  const AsyncMutex::Lock lock = co_await thaw_mutex_.lock();
   co_await wait_for_freeze_to_end();
   RecordWriter::Mutation end_freeze = [](ClusterRecord& record) -> Result<> {
     record.mode = wire::Mode::kRunning;
