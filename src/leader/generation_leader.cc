@@ -16,7 +16,7 @@ GenerationLeader::GenerationLeader(const LeaderContext& context, Store& store, L
       cuts_(context, stops_, store, [this] { reclaimer_.request_sweep(); }),
       regions_(context, stops_),
       rebalancer_(context, stops_, reclaimer_),
-      membership_(context, stops_, credit_, cuts_, reclaimer_, rebalancer_),
+      membership_(context, stops_, credit_, leases, cuts_, reclaimer_, rebalancer_),
       shutdowns_(context, stops_, cuts_, membership_),
       controllers_(context, stops_, cuts_),
       failures_(context, stops_, leases, std::move(roll_back)),

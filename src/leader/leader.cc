@@ -168,6 +168,7 @@ Future<wire::RestoreReplyT> Leader::restore(wire::RestoreRequestT request, Durat
   generation_.reset();
   leases_.set_suspended(true);
   leases_.set_refused_nodes({});
+  leases_.set_joining_node(NodeId::kNone);
   restore_error_.reset();
   while (true) {
     restore_ = std::make_shared<Restore>(

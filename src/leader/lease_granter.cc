@@ -35,7 +35,8 @@ Result<> LeaseGranter::check_holder(NodeId node, const wire::RenewLeaseRequestT&
       member->state == wire::MemberState::kDetached) {
     return make_error(ErrorCode::kRolledBack, "node {} takes no part in generation {}", node, record.generation);
   }
-  if (is_suspended_ || record.mode == wire::Mode::kRestoring || contains_node(refused_nodes_, node)) {
+  if (is_suspended_ || record.mode == wire::Mode::kRestoring || contains_node(refused_nodes_, node) ||
+      node == joining_node_) {
     return make_error(ErrorCode::kUnavailable, "the leader grants node {} no lease now", node);
   }
   return Ok{};

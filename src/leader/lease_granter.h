@@ -20,6 +20,9 @@ class LeaseGranter : public AsyncScope {
   Duration get_remaining_time(NodeId node) const;
   /// Grants `nodes` nothing from now on, until the next call.
   void set_refused_nodes(std::vector<NodeId> nodes) { refused_nodes_ = std::move(nodes); }
+  /// Grants `node` nothing until the next call, which may pass kNone. A power-on waits for no lease, so a node must
+  /// have none while the seals do not list it.
+  void set_joining_node(NodeId node) { joining_node_ = node; }
 
  private:
   Result<> check_holder(NodeId node, const wire::RenewLeaseRequestT& request) const;
@@ -32,6 +35,7 @@ class LeaseGranter : public AsyncScope {
   wire::Messenger messenger_;
   bool is_suspended_ = false;
   std::vector<NodeId> refused_nodes_;
+  NodeId joining_node_ = NodeId::kNone;
   /// For nodes that have no entry in `end_time_by_node_`.
   TimePoint inherited_end_time_;
   std::map<NodeId, TimePoint> end_time_by_node_;

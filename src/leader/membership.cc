@@ -67,7 +67,9 @@ Future<ClusterRecord> Membership::join(NodeId node, wire::JoinRequestT request) 
     record.epoch = std::max(record.epoch, request.highest_epoch) + 1;
     return Ok{};
   };
+  leases_.set_joining_node(node);
   co_await context_.broadcaster.commit_and_publish(std::move(add_member));
+  leases_.set_joining_node(NodeId::kNone);
   permit.reset();
   spdlog::info("node {} has joined", node);
   count_probe<"control.join">();

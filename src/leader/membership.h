@@ -5,6 +5,7 @@
 #include "leader/credit_granter.h"
 #include "leader/cut_scheduler.h"
 #include "leader/detach_planner.h"
+#include "leader/lease_granter.h"
 #include "leader/rebalancer.h"
 #include "wire/admin.fbs.h"
 
@@ -13,11 +14,12 @@ namespace floe {
 /// Admits joins and detaches, and reports on them. The Rebalancer does the work that they cause.
 class Membership : public AsyncScope {
  public:
-  Membership(const LeaderContext& context, StopController& stops, CreditGranter& credit, CutScheduler& cuts,
-             Reclaimer& reclaimer, Rebalancer& rebalancer)
+  Membership(const LeaderContext& context, StopController& stops, CreditGranter& credit, LeaseGranter& leases,
+             CutScheduler& cuts, Reclaimer& reclaimer, Rebalancer& rebalancer)
       : context_(context),
         stops_(stops),
         credit_(credit),
+        leases_(leases),
         cuts_(cuts),
         reclaimer_(reclaimer),
         rebalancer_(rebalancer) {}
@@ -44,6 +46,7 @@ class Membership : public AsyncScope {
   const LeaderContext& context_;
   StopController& stops_;
   CreditGranter& credit_;
+  LeaseGranter& leases_;
   CutScheduler& cuts_;
   Reclaimer& reclaimer_;
   Rebalancer& rebalancer_;
