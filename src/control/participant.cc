@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "control/timing.h"
+#include "store/stripe_id.h"
 
 namespace floe {
 namespace {
@@ -144,6 +145,9 @@ Future<> Participant::measure_link() {
 }
 
 Future<> Participant::obey(NodeId leader, wire::DirectiveT directive) {
+  if (directive.epoch > store::kMaxEpoch) {
+    co_return make_error(ErrorCode::kInvalidArgument, "epoch {} exceeds {}", directive.epoch, store::kMaxEpoch);
+  }
   co_await replica_.record_leader_contact(leader, directive.term);
   co_await replica_.wait_for_version(leader, directive.term, directive.record_version);
   if (std::pair(directive.term, directive.sequence) > std::pair(directive_.term, directive_.sequence)) {
