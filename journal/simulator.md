@@ -99,6 +99,8 @@ stop point and the sweep. The old map's failed only on its probe, until a task k
 | A restore listed the members before a detach of three was committed. | It waited for them for good |
 | A node heard the start, but not the commit, of the restore that dropped it. | A command with no answer |
 | A new ensemble lacked epochs that only exports had used. | A node aborted; epochs must not repeat, since plain writes are recorded by epoch |
+| A node joined a cluster of one and got a lease, and the other lost its power before it had sealed that. | Two generations served at once |
+| A thaw cleared the alarm before it had its turn, and a later alarm could not complete. | That thaw, and all later ones, waited for good |
 
 ## The fan-out tree
 A request may run for minutes, yet a silent relay must be noticed in a few hundred milliseconds. Heartbeats from relays need state at

@@ -33,6 +33,7 @@ void CutOracle::handle_commit(ClusterRecord record) {
   if (record.mode != wire::Mode::kRestoring && record.generation > live_generation_) {
     live_generation_ = record.generation;
     is_loss_allowed_ = false;
+    safely_halted_generation_ = kAnyGeneration;
     memory_.begin_generation(live_generation_, get_cut_instant(record.base_cut));
   }
   if (record.generation == live_generation_ && live_generation_ != kAnyGeneration) {

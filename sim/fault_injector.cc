@@ -33,6 +33,13 @@ void FaultInjector::partition_network(bool is_long) {
   if (!node) {
     return;
   }
+  // A sole controller that is cut off drops its peer, whose disk may have the only intact copy.
+  if (is_long && cluster_.get_record().controllers == std::vector{*node}) {
+    if (has_damaged_disk_) {
+      return;
+    }
+    has_isolated_sole_controller_ = true;
+  }
   const Duration duration = draw_silence(is_long);
   const double peer_probability = draw_one_of(random_, {0.3, 1.0, 1.0});
   const uint64_t direction = draw_below(random_, 3);
@@ -114,9 +121,10 @@ void FaultInjector::fill_disk() {
 
 void FaultInjector::damage_disk() {
   const std::optional<NodeId> node = draw_node(true);
-  if (!node) {
+  if (!node || has_isolated_sole_controller_ || may_have_only_copy(*node)) {
     return;
   }
+  has_damaged_disk_ = true;
   SimulatedDisk& disk = cluster_.get_machine(*node).disk;
   if (draw_chance(random_, 0.5)) {
     spdlog::info("sim: failing operations on the disk of node {}", *node);
@@ -227,10 +235,14 @@ void FaultInjector::change_disk(NodeId node, Function<void(DiskOptions&)> change
   schedule_repair(draw_duration(random_, 10s), [this, &options] { options = world_.options.disk; });
 }
 
+bool FaultInjector::may_have_only_copy(NodeId node) const {
+  const wire::PlacementMapT* placement = cluster_.get_record().placement.get();
+  return placement != nullptr && get_redundancy(*placement) == 0 && depends_on_node(*placement, node);
+}
+
 void FaultInjector::replace_disk(NodeId node) {
-  const wire::PlacementMapT& placement = *cluster_.get_record().placement;
-  if (placement.members == std::vector{node}) {
-    return;  // The other holders were dropped or detached, so this disk has the only copy.
+  if (may_have_only_copy(node)) {
+    return;
   }
   if (const uint64_t choice = draw_below(random_, 3); choice == 0) {
     spdlog::info("sim: wiping the disk of node {}", node);

@@ -44,6 +44,8 @@ class FaultInjector : public AsyncScope {
   /// Returns a node that has a process and no fault of its process, or none. The leader is likelier than others.
   std::optional<NodeId> draw_node(bool must_be_expendable);
   void change_disk(NodeId node, Function<void(DiskOptions&)> change);
+  /// True only for a holder whose peers have left, are leaving or were dropped.
+  bool may_have_only_copy(NodeId node) const;
   void replace_disk(NodeId node);
 
   CheckedCluster& cluster_;
@@ -54,6 +56,9 @@ class FaultInjector : public AsyncScope {
   std::map<NodeId, SimulatedDisk::Snapshot> old_disks_;
   std::map<uint64_t, Callback> repairs_;
   uint64_t fault_count_ = 0;
+  /// At most one of these is set, since together the two faults lose both disks of a cluster of two.
+  bool has_damaged_disk_ = false;
+  bool has_isolated_sole_controller_ = false;
   /// Overlapping short faults all end by this time, so that together they are short too.
   TimePoint silence_end_time_;
 };

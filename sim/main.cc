@@ -10,6 +10,7 @@
 #include <array>
 #include <atomic>
 #include <cstring>
+#include <ranges>
 
 #include "base/probe.h"
 #include "sim/simulation.h"
@@ -139,9 +140,12 @@ int main(int argc, char** argv) {
   app.add_option("--seeds", options.seed_range, "A seed, or an inclusive range A-B")->delimiter('-')->expected(1, 2);
   app.add_option("--nodes", options.limits.node_count, "The cluster size. Default: by seed, mostly 1 to 20")
       ->check(CLI::Range(1, 4096));
-  app.add_option("--events", options.limits.event_kinds, "The kinds of events to draw from. Default: all")
+  app.add_option("--frames", options.limits.frame_count, "The memory limit of each node, in pages. Default: by seed");
+  app.add_option("--events", options.limits.event_kinds,
+                 fmt::format("The kinds of events to draw from. Default: all of {}",
+                             fmt::join(std::views::keys(floe::sim::get_event_kinds()), ", ")))
       ->delimiter(',')
-      ->transform(CLI::CheckedTransformer(floe::sim::get_event_kinds()));
+      ->transform(CLI::CheckedTransformer(floe::sim::get_event_kinds()).description(""));
   app.add_flag("--require-probes", options.requires_probes, "Fail if a probe never ran");
   app.add_option("--jobs", options.job_count, "The number of seeds to run at once")->check(CLI::PositiveNumber);
   app.add_option("--timeout", options.timeout_seconds, "Real seconds after which a seed fails. 0: unlimited");

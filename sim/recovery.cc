@@ -8,6 +8,7 @@ namespace floe::sim {
 namespace {
 
 constexpr Duration kRecoveryTimeout = 6min;
+constexpr Duration kJoinTimeout = 1min;
 constexpr Duration kPollInterval = 250ms;
 
 class Recovery {
@@ -43,7 +44,7 @@ class Recovery {
         spdlog::info("sim: restarting the detached node {}", node);
         cluster_.crash(node);
       }
-      if (cluster_.is_running(node) && has_lost_its_seeds(node)) {
+      if (cluster_.is_running(node) && scheduler_.now() - start_time_ > kJoinTimeout && has_lost_its_seeds(node)) {
         spdlog::info("sim: giving node {} new seeds", node);
         cluster_.crash(node);
       }
@@ -100,7 +101,8 @@ class Recovery {
   CheckedCluster& cluster_;
   Operator& operator_;
   Scheduler& scheduler_;
-  TimePoint healthy_time_ = scheduler_.now();
+  TimePoint start_time_ = scheduler_.now();
+  TimePoint healthy_time_ = start_time_;
   Future<> command_ = Ok{};
 };
 

@@ -59,6 +59,28 @@ TEST_F(RareExecution, EnsembleIsLostWithEpochsThatNoSealHas) {
   EXPECT_GT(cluster->find_participant(kNode2)->get_directive().epoch, used_epoch);
 }
 
+TEST_F(RareExecution, NodeJoinsBeforeTheOnlyMemberHasSealedThat) {
+  options.node_count = 1;
+  start_cluster();
+  cluster->get_machine(kNode0).disk.get_options().sync_latency = 1500ms;
+  const NodeId joiner = cluster_operator->join(false, false);
+  ASSERT_TRUE(wait_until([&] { return cluster->get_machine(joiner).mapping.has_lease(); }));
+  EXPECT_EQ(get_probe_count("control.join"), 1);
+}
+
+TEST_F(RareExecution, AlarmThatCannotCompleteArrivesBetweenTwoThaws) {
+  start_cluster();
+  store(kNode1, first_page, 1);
+  cluster->get_cut_oracle().record_node_loss();
+  cluster->crash(kNode1);
+  cluster->start(kNode1);
+  run_for(3s);
+  EXPECT_EQ(wait_for(start_cut(wire::CutKind::kFreeze, true)).outcome, wire::CutOutcome::kFailed);
+  cluster_operator->thaw().detach();
+  start_cut(wire::CutKind::kFreeze, true).detach();
+  wait_for(cluster_operator->thaw());
+}
+
 TEST_F(RareExecution, RestoreDropsTheNodeThatRequestedIt) {
   start_cluster();
   expect_completed(start_cut());

@@ -61,8 +61,8 @@ Future<wire::StepResult> RingJob::run_step(SimulatedProcess& process, RingJob& j
   for (uint64_t word_index = 0; word_index < word_count; ++word_index) {
     const uint64_t offset = job.get_offset((task.get_index() + 1) % task.get_count(), step_index, word_index);
     const uint64_t value = co_await machine.mapping.load(thread, memory.region_offset + offset);
-    FLOE_CHECK(value == step_index, "task {} read {} from its neighbour in step {}", task.get_index(), value,
-               step_index);
+    FLOE_CHECK(value == step_index || !job.options_.checks_values, "task {} read {} from its neighbour in step {}",
+               task.get_index(), value, step_index);
   }
   co_await sleep_for(machine.clock, draw_duration(machine.random, job.options_.max_step_duration));
   if (job.options_.can_yield && task.should_yield() && draw_chance(machine.random, 0.7)) {
@@ -78,7 +78,8 @@ Future<wire::StepResult> RingJob::run_step(SimulatedProcess& process, RingJob& j
                                            draw_below(machine.random, word_count));
     const uint64_t min_value = job.stored_values_[{memory.generation, offset}];
     const uint64_t value = co_await machine.mapping.load(thread, memory.region_offset + offset);
-    FLOE_CHECK(value >= min_value, "task {} read {} after a store of {}", task.get_index(), value, min_value);
+    FLOE_CHECK(value >= min_value || !job.options_.checks_values, "task {} read {} after a store of {}",
+               task.get_index(), value, min_value);
   }
   process.print(fmt::format("step {}\n", step_index));
   ++job.finished_step_count_;

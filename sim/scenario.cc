@@ -126,7 +126,7 @@ Scenario draw_scenario(uint64_t seed, const ScenarioLimits& limits) {
   }
   cluster.world.seed = seed;
   draw_devices(random, cluster.world);
-  cluster.node.memory_limit = draw_one_of<uint64_t>(random, {0, 0, 128, 1024}) * kPageSize;
+  cluster.node.memory_limit = limits.frame_count.value_or(draw_one_of<uint64_t>(random, {0, 0, 128, 1024})) * kPageSize;
   cluster.node.deadline = draw_one_of<Duration>(random, {5s, 30s, 4min});
   cluster.node.checkpoint_interval = draw_one_of<Duration>(random, {0s, 0s, 2s, 5min});
   cluster.node.node_timeout = draw_one_of<Duration>(random, {5s, 10s});

@@ -63,6 +63,8 @@ struct Scenario {
 struct ScenarioLimits {
   /// Overrides the drawn size of the cluster.
   std::optional<size_t> node_count;
+  /// Overrides the drawn memory limit of each node, in pages.
+  std::optional<uint64_t> frame_count;
   /// Empty: all kinds.
   std::vector<EventKind> event_kinds;
 };
