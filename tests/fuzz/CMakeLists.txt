@@ -1,5 +1,7 @@
 # libFuzzer targets. scripts/fuzz builds and runs them.
-floe_add_library(floe_fuzz floe_sim)
+find_library(FLATBUFFERS_LIBRARY flatbuffers REQUIRED)
+floe_add_library(floe_fuzz floe_sim ${FLATBUFFERS_LIBRARY})
+target_compile_definitions(floe_fuzz PRIVATE FLOE_SCHEMA_DIRECTORY="${PROJECT_SOURCE_DIR}/src")
 foreach(name client_protocol disk_format peer_protocol)
   # Every build compiles the targets, so that they stay current and are linted. Only an instrumented one links them.
   add_library(${name}_fuzz_target OBJECT targets/${name}.cc)

@@ -1,19 +1,25 @@
 // What the fuzz targets share. Each gives its input to a real Node in the simulator, where a crash is the only failure.
+// An input selects valid samples, such as messages that a cluster sent, and describes edits to them.
 #pragma once
 
-#include <memory>
-#include <span>
-#include <vector>
-
+#include "sim/ring_job.h"
 #include "sim/simulated_cluster.h"
+#include "tests/fuzz/table_mutator.h"
 
 namespace floe::fuzz {
 
+// Each target defines these two.
+/// The first byte of an input selects one of this many samples. At most 256.
+size_t get_sample_count();
+void run_input(InputReader& input);
+
 inline constexpr const char* kRegionName = "region";
+/// A program that only records its token.
+inline constexpr const char* kIdleProgramPath = "/idle";
 inline constexpr uint64_t kRegionPageCount = 16;
 
-/// A running cluster with a region, whose first page is written and saved in a cut. It is the same in every process.
-/// At most one may exist at a time.
+/// A running cluster with a region, whose first page is written, and a job. A cut holds both. It is the same in every
+/// process. At most one may exist at a time.
 struct Fixture {
   explicit Fixture(size_t node_count);
 
@@ -21,25 +27,19 @@ struct Fixture {
   void write_page(const sim::Connection& writer, uint64_t page_index);
 
   sim::SimulatedCluster cluster;
+  sim::RingJob job;
   /// Of node 0, which is the leader.
   sim::Connection connection;
   wire::RegionT region;
+  uint64_t idle_task_token = 0;
+
+ private:
+  std::vector<Promise<int>> idle_exits_;
 };
 
-/// An input is the size of the header in two bytes, the header and the payload.
-Buffer encode_input(const Packet& packet);
-/// Returns a request that is valid in any generation, or nothing if `input` has no whole envelope.
-std::optional<Packet> decode_input(std::span<const std::byte> input);
-
-/// Whether `reply` shows that the request was refused before any handler saw it, so that the node is unchanged.
-bool is_refused_by_dispatcher(const Packet& reply);
-
-/// Silences the log, and writes `make_seeds()` into $FLOE_FUZZ_CORPUS if that is set.
-void initialize_fuzzer(std::vector<Buffer> (*make_seeds)());
+/// Calls `send` with up to 4 mutated `samples`, as requests that are valid in any generation, and lets time pass
+/// after each.
+void send_mutated_samples(Fixture& fixture, std::span<const Packet> samples, InputReader& input,
+                          Function<void(Packet)> send);
 
 }  // namespace floe::fuzz
-
-// NOLINTBEGIN(readability-identifier-naming): libFuzzer's entry points.
-extern "C" int LLVMFuzzerInitialize(int* argument_count, char*** arguments);
-extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size);
-// NOLINTEND(readability-identifier-naming)

@@ -1,76 +1,118 @@
-// Replaces one file of a saved disk, powers the node on and reads its region. The first byte of the input selects the
-// file. The seal holds the cluster record, and inline in it the root and the manifest of the cut.
+// Changes one file of a saved disk, powers the node on, reads its region and saves a cut.
 #include "control/cut_format.h"
-#include "store/erasure_code.h"
 #include "store/segment_file.h"
 #include "tests/fuzz/fuzz_support.h"
+#include "wire/job_protocol.fbs.h"
 
 namespace floe::fuzz {
 namespace {
 
-/// The input of a `Record` target gets a valid checksum, which would otherwise hide the parser from the fuzzer.
-enum class Target : uint8_t { kSealRecord, kIndexRecord, kSealFile, kIndexFile, kSegmentFile, kCount };
+/// A record is edited and gets a valid checksum, which would otherwise hide the parser from the fuzzer. Each of the
+/// first five is stored inside the one before it. A file is only corrupted.
+enum class Sample : uint8_t {
+  kSealRecord,
+  kRootRecord,
+  kManifestRecord,
+  kJobSnapshotRecord,
+  kJobRecord,
+  kIndexRecord,
+  kSealFile,
+  kIndexFile,
+  kSegmentFile,
+  kCount
+};
 
 constexpr NodeId kNode{0};
 constexpr store::SegmentNumber kSegment = 1;
 
-std::string get_file_name(Target target) {
-  if (target == Target::kSealRecord || target == Target::kSealFile) {
-    return "seal";
+using Bytes = std::vector<uint8_t>;
+
+Bytes to_bytes(const Buffer& buffer) { return {buffer.as_text().begin(), buffer.as_text().end()}; }
+
+/// Mutates the `Record` in `bytes` if `is_selected`, and otherwise calls `edit_nested` on it.
+template <typename Record, typename Editor>
+void edit_record(Bytes& bytes, bool is_selected, InputReader& input, Editor edit_nested) {
+  const Buffer stored = Buffer::copy_from(std::as_bytes(std::span(bytes)));
+  if (is_selected) {
+    bytes = to_bytes(mutate_table(wire::get_type_name<Record>(), stored.span(), input));
+    return;
   }
-  return target == Target::kSegmentFile ? store::get_segment_name(kSegment) : store::get_index_name(kSegment);
+  Record record = *wire::deserialize<Record>(stored.span());
+  edit_nested(record);
+  bytes = to_bytes(wire::serialize(record));
 }
 
-Result<Buffer> make_contents(Target target, const Buffer& input) {
-  if (target == Target::kSealRecord) {
-    const Result<wire::SealT> seal = wire::deserialize<wire::SealT>(input.span());
-    FLOE_RETURN_IF_ERROR(seal);
-    return encode_seal(*seal);
-  }
-  if (target == Target::kIndexRecord) {
-    const Result<wire::FragmentListT> list = wire::deserialize<wire::FragmentListT>(input.span());
-    FLOE_RETURN_IF_ERROR(list);
-    store::StoredFragments fragments;
-    for (const auto& fragment : list->fragments) {
-      fragments.push_back(*fragment);
-    }
-    return store::encode_index(kSegment, fragments);
-  }
-  return input;
+void edit_manifest(wire::BlobT& blob, Sample sample, InputReader& input) {
+  edit_record<wire::ManifestT>(blob.inline_bytes, sample == Sample::kManifestRecord, input, [&](auto& manifest) {
+    edit_record<wire::JobSnapshotT>(manifest.jobs, sample == Sample::kJobSnapshotRecord, input, [&](auto& snapshot) {
+      edit_record<wire::JobRecordT>(snapshot.jobs.at(0)->record, true, input, [](auto& /*job*/) {});
+    });
+  });
+  blob.size = blob.inline_bytes.size();
 }
 
-std::vector<Buffer> make_seeds() {
-  Fixture fixture(1);
-  fixture.cluster.cut_power(kNode);
-  fixture.cluster.start(kNode);  // Writes the index file.
-  FLOE_CHECK(fixture.cluster.wait_until_running());
-  sim::SimulatedDisk& disk = fixture.cluster.get_machine(kNode).disk;
-  std::vector<Buffer> seeds;
-  for (uint8_t selector = 0; selector < static_cast<uint8_t>(Target::kCount); ++selector) {
-    const auto target = static_cast<Target>(selector);
-    Buffer contents = *fixture.cluster.run(disk.read_file(get_file_name(target)));
-    if (target == Target::kSealRecord) {
-      contents = wire::serialize(*decode_seal(contents));
-    } else if (target == Target::kIndexRecord) {
-      store::SegmentContents segment =
-          *fixture.cluster.run(store::load_segment(fixture.cluster, disk, kSegment, UINT64_MAX));
-      wire::FragmentListT list;
-      list.fragments.push_back(std::make_unique<wire::StoredFragmentT>(segment.fragments.at(0)));
-      contents = wire::serialize(list);
-    }
-    seeds.push_back(
-        store::concatenate_buffers(std::vector{Buffer::copy_from(std::as_bytes(std::span(&selector, 1))), contents}));
-  }
-  return seeds;
+Result<Buffer> make_seal(const Buffer& file, Sample sample, InputReader& input) {
+  Bytes bytes = to_bytes(wire::serialize(*decode_seal(file)));
+  edit_record<wire::SealT>(bytes, sample == Sample::kSealRecord, input, [&](auto& seal) {
+    wire::BlobT& blob = *seal.record->cuts.at(0)->root;
+    edit_record<wire::CutRootT>(blob.inline_bytes, sample == Sample::kRootRecord, input,
+                                [&](auto& root) { edit_manifest(*root.manifests.at(0)->blob, sample, input); });
+    blob.size = blob.inline_bytes.size();
+  });
+  const Result<wire::SealT> seal = wire::deserialize<wire::SealT>(std::as_bytes(std::span(bytes)));
+  FLOE_RETURN_IF_ERROR(seal);
+  return encode_seal(*seal);
 }
 
-void power_on_with_file(const std::string& name, const Buffer& contents) {
+Result<Buffer> make_index(const store::StoredFragments& stored, Sample sample, InputReader& input) {
+  if (sample == Sample::kIndexFile) {
+    return mutate_bytes(store::encode_index(kSegment, stored).span(), input);
+  }
+  wire::FragmentListT list;
+  for (const wire::StoredFragmentT& fragment : stored) {
+    list.fragments.push_back(std::make_unique<wire::StoredFragmentT>(fragment));
+  }
+  const Buffer bytes = mutate_table(wire::get_type_name<wire::FragmentListT>(), wire::serialize(list).span(), input);
+  const Result<wire::FragmentListT> mutated = wire::deserialize<wire::FragmentListT>(bytes.span());
+  FLOE_RETURN_IF_ERROR(mutated);
+  store::StoredFragments fragments;
+  for (const auto& fragment : mutated->fragments) {
+    fragments.push_back(*fragment);
+  }
+  return store::encode_index(kSegment, fragments);
+}
+
+/// Fails if the mutated record cannot be encoded.
+Result<> change_file(sim::SimulatedCluster& cluster, Sample sample, InputReader& input) {
+  sim::SimulatedDisk& disk = cluster.get_machine(kNode).disk;
+  std::string name = sample == Sample::kSegmentFile ? store::get_segment_name(kSegment) : kSealFileName;
+  Result<Buffer> contents = cluster.run(disk.read_file(name));
+  if (sample <= Sample::kJobRecord) {
+    contents = make_seal(*contents, sample, input);
+  } else if (sample == Sample::kIndexRecord || sample == Sample::kIndexFile) {
+    name = store::get_index_name(kSegment);
+    const uint64_t size = cluster.run(disk.read_file(store::get_segment_name(kSegment)))->size();
+    contents = make_index(cluster.run(store::load_segment(cluster, disk, kSegment, size))->fragments, sample, input);
+  } else {
+    contents = mutate_bytes(contents->span(), input);
+  }
+  FLOE_RETURN_IF_ERROR(contents);
+  return cluster.run(disk.replace_file(name, *contents));
+}
+
+}  // namespace
+
+size_t get_sample_count() { return static_cast<size_t>(Sample::kCount); }
+
+void run_input(InputReader& input) {
   Fixture fixture(1);
   sim::SimulatedCluster& cluster = fixture.cluster;
   cluster.cut_power(kNode);
-  FLOE_CHECK(cluster.run(cluster.get_machine(kNode).disk.replace_file(name, contents)));
+  if (!change_file(cluster, static_cast<Sample>(input.read_choice(get_sample_count())), input)) {
+    return;
+  }
   cluster.start(kNode);
-  if (!cluster.wait_until_running(10s)) {
+  if (!cluster.wait_until_running(3s)) {
     return;
   }
   if (const Result<sim::Connection> connection = cluster.run(cluster.attach(kNode), 1s)) {
@@ -79,23 +121,4 @@ void power_on_with_file(const std::string& name, const Buffer& contents) {
   }
 }
 
-}  // namespace
 }  // namespace floe::fuzz
-
-extern "C" int LLVMFuzzerInitialize(int* /*argument_count*/, char*** /*arguments*/) {
-  floe::fuzz::initialize_fuzzer(floe::fuzz::make_seeds);
-  return 0;
-}
-
-extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  using floe::fuzz::Target;
-  if (size == 0 || data[0] >= static_cast<uint8_t>(Target::kCount)) {
-    return 0;
-  }
-  const auto target = static_cast<Target>(data[0]);
-  const floe::Buffer input = floe::Buffer::copy_from(std::as_bytes(std::span(data + 1, size - 1)));
-  if (const floe::Result<floe::Buffer> contents = floe::fuzz::make_contents(target, input)) {
-    floe::fuzz::power_on_with_file(floe::fuzz::get_file_name(target), *contents);
-  }
-  return 0;
-}
