@@ -1,6 +1,7 @@
 #include "cli/node_command.h"
 
 #include <malloc.h>
+#include <malloc.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -71,6 +72,10 @@ Result<NodeConfiguration> load_configuration(const NodeCommandOptions& options) 
 
 Result<> prepare_process() {
   std::signal(SIGPIPE, SIG_IGN);
+  // By default glibc returns the buffers of a transfer to the kernel after each burst, and faults them in again.
+  constexpr int kRetainedHeapSize = 32 << 20;
+  ::mallopt(M_MMAP_THRESHOLD, kRetainedHeapSize / 2);
+  ::mallopt(M_TRIM_THRESHOLD, kRetainedHeapSize);
   ::mallopt(M_ARENA_MAX, 1);  // malloc_trim cannot shrink the end of any other arena.
   spdlog::set_default_logger(spdlog::stderr_logger_mt("floe"));
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v");

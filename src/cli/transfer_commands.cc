@@ -20,7 +20,8 @@ namespace {
 
 using Block = wire::WithPayload<wire::AcknowledgementT>;
 
-constexpr uint64_t kBlockSize = kChunkPageCount * kPageSize;
+/// One run of pages. A larger block leaves the cache of a core between two of its copies.
+constexpr uint64_t kBlockSize = 128 * kPageSize;
 /// After this wait for a page, an export turns to an image, which needs no owner once it is saved.
 constexpr double kMemoryReadTimeoutSeconds = 10;
 constexpr size_t kMaxOutstandingBlockCount = 8;
