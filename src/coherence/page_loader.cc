@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/probe.h"
 
 namespace floe {
@@ -18,6 +20,21 @@ bool needs_frame(const PageEntry& entry, Storage storage) {
   return entry.is_owned() && entry.is_idle() && !entry.is_resident && entry.storage == storage;
 }
 
+/// Divides `extents` into sequences that are adjacent in a stripe, ordered by their first page.
+std::vector<std::vector<wire::OwnedExtent>> group_by_location(std::vector<wire::OwnedExtent> extents) {
+  std::ranges::sort(extents, {}, [](const wire::OwnedExtent& extent) {
+    return std::pair(extent.location().stripe(), extent.location().page_offset());
+  });
+  std::vector<std::vector<wire::OwnedExtent>> groups;
+  wire::Location next_location;
+  for (const wire::OwnedExtent& extent : extents) {
+    (extent.location() == next_location ? groups.back() : groups.emplace_back()).push_back(extent);
+    next_location = advance_location(extent.location(), extent.page_count());
+  }
+  std::ranges::sort(groups, {}, [](const auto& group) { return group.front().first_page(); });
+  return groups;
+}
+
 }  // namespace
 
 Blocker PageLoader::load(PageRun window) {
@@ -31,7 +48,7 @@ Blocker PageLoader::load(PageRun window) {
     cache_.install(zero_run, {});
     return Blocker::kNone;
   }
-  load_stored_pages(window, window.count);
+  load_stored_pages(window, 0, window.count);
   pages_.holds.hold(window.first, kMaxLoadHoldTime);
   return Blocker::kPage;
 }
@@ -39,37 +56,56 @@ Blocker PageLoader::load(PageRun window) {
 void PageLoader::read_ahead(PageRun window) {
   if (window.count >= kMinReadAheadWindow) {
     const uint64_t page_count = std::min(window.count * kReadAheadWindowCount, pages_.frames.get_limit() / 8);
-    load_stored_pages({window.end(), page_count}, std::min(page_count, pages_.frames.get_available() / 2));
+    load_stored_pages({window.end(), page_count}, page_count, pages_.frames.get_available() / 2);
   }
 }
 
-void PageLoader::load_stored_pages(PageRun range, uint64_t max_page_count) {
+void PageLoader::load_stored_pages(PageRun range, uint64_t overrun_count, uint64_t max_page_count) {
   std::vector<wire::OwnedExtent> extents;
   uint64_t page_count = 0;
-  pages_.table.for_each(range, [&](PageIndex page, PageEntry& entry) {
-    if (page_count < max_page_count && needs_frame(entry, Storage::kClean)) {
+  const auto select_page = [&](PageIndex page, PageEntry& entry) {
+    if (page_count < max_page_count && needs_frame(entry, Storage::kClean) &&
+        (page < range.end() || entry.location.stripe() == extents.back().location().stripe())) {
       entry.awaiting = Awaiting::kLoad;
       append_page(extents, page, entry.location);
       ++page_count;
     }
-  });
+  };
+  pages_.table.for_each(range, select_page);
+  if (extents.empty()) {
+    return;
+  }
+  pages_.table.for_each({range.end(), overrun_count}, select_page);
   pages_.frames.charge(page_count);
-  for (const wire::OwnedExtent& extent : extents) {
-    read_extent(extent).detach();
+  for (std::vector<wire::OwnedExtent>& group : group_by_location(std::move(extents))) {
+    read_extents(std::move(group)).detach();
   }
 }
 
-Future<> PageLoader::read_extent(wire::OwnedExtent extent) {
+Future<> PageLoader::read_extents(std::vector<wire::OwnedExtent> extents) {
   // The caller is about to wait for the page, so the result must not be delivered before it returns.
   co_await sleep_for(clock_, 0s);
-  const auto page_count = static_cast<uint32_t>(extent.page_count());
-  Result<Buffer> data = co_await store_.read_pages(extent.location(), page_count).as_result();
-  while (!data && !data.has_error(ErrorCode::kDataLoss) && !find_awaiting_runs(extent).empty()) {
+  const wire::Location first = extents.front().location();
+  const auto get_page_offset = [&first](const wire::OwnedExtent& extent) -> uint64_t {
+    return extent.location().page_offset() - first.page_offset();
+  };
+  const auto page_count = static_cast<uint32_t>(get_page_offset(extents.back()) + extents.back().page_count());
+  const auto is_awaited = [this](const wire::OwnedExtent& extent) { return !find_awaiting_runs(extent).empty(); };
+  Result<Buffer> data = co_await store_.read_pages(first, page_count).as_result();
+  while (!data && !data.has_error(ErrorCode::kDataLoss) && std::ranges::any_of(extents, is_awaited)) {
     co_await sleep_for(clock_, kLoadRetryDelay);
-    data = co_await store_.read_pages(extent.location(), page_count).as_result();
+    data = co_await store_.read_pages(first, page_count).as_result();
   }
-  pages_.frames.release(page_count);
+  for (const wire::OwnedExtent& extent : extents) {
+    finish_load(extent, data ? Result<Buffer>(
+                                   data->slice(get_page_offset(extent) * kPageSize, get_run(extent).get_byte_count()))
+                             : data);
+  }
+  co_return Ok{};
+}
 
+void PageLoader::finish_load(const wire::OwnedExtent& extent, const Result<Buffer>& data) {
+  pages_.frames.release(extent.page_count());
   const std::vector<PageRun> runs = find_awaiting_runs(extent);
   const auto set_unreadable = [&](bool is_unreadable) {
     for (const PageRun run : runs) {
@@ -89,7 +125,6 @@ Future<> PageLoader::read_extent(wire::OwnedExtent extent) {
   set_unreadable(!data);
   pages_.waiters.wake(get_run(extent));
   set_unreadable(false);
-  co_return Ok{};
 }
 
 std::vector<PageRun> PageLoader::find_awaiting_runs(const wire::OwnedExtent& extent) {

@@ -7,6 +7,9 @@
 namespace floe {
 
 /// Gives frames to owned pages that have none: zeros, or their contents from the store.
+///
+/// Pages that are adjacent in a stripe are read together, wherever they are in the space. Read-ahead takes whole
+/// stripes, which cost one disk read for each fragment, and no more if a fragment is lost.
 class PageLoader : public AsyncScope {
  public:
   PageLoader(Clock& clock, LocalPages& pages, FrameCache& cache, PageStore& store)
@@ -18,8 +21,11 @@ class PageLoader : public AsyncScope {
   void read_ahead(PageRun window);
 
  private:
-  void load_stored_pages(PageRun range, uint64_t max_page_count);
-  Future<> read_extent(wire::OwnedExtent extent);
+  /// Also loads those of the next `overrun_count` pages that continue the last stripe.
+  void load_stored_pages(PageRun range, uint64_t overrun_count, uint64_t max_page_count);
+  /// `extents` are adjacent in one stripe.
+  Future<> read_extents(std::vector<wire::OwnedExtent> extents);
+  void finish_load(const wire::OwnedExtent& extent, const Result<Buffer>& data);
   /// Returns the pages of `extent` that still await it. Others have left this node or were deleted.
   std::vector<PageRun> find_awaiting_runs(const wire::OwnedExtent& extent);
 
