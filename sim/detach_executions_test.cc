@@ -77,6 +77,99 @@ TEST_F(DetachExecution, FreezeIsRequestedDuringAShardHandover) {
   }
 }
 
+TEST_F(DetachExecution, HolderWithLittleTimeOvertakesASlowOne) {
+  options.node_count = 14;
+  start_cluster();
+  const PageRun pages{first_page, 2048};
+  store_pages(kNode0, pages, 1);
+  expect_completed(start_cut());
+  const NodeId slow_node{12};
+  cluster->get_machine(slow_node).network.set_rate(50'000);
+  Future<wire::DetachReplyT> slow_detach = cluster_operator->detach({.nodes = {slow_node}, .deadline_seconds = 200});
+  run_for(1s);
+  expect_detached(cluster_operator->detach({.nodes = {NodeId{13}}, .deadline_seconds = 3}));
+  EXPECT_FALSE(slow_detach.is_ready());
+  EXPECT_GT(get_probe_count("control.evacuation"), 0);
+  cluster->get_machine(slow_node).network.set_rate(options.world.network.bytes_per_second);
+  expect_detached(std::move(slow_detach));
+  EXPECT_EQ(call<wire::VerifyReplyT>(wire::VerifyRequestT{}).redundancy, 2);
+  cycle_power();
+  expect_pages(kNode2, pages, 1);
+}
+
+TEST_F(DetachExecution, FlushesWithMoreTimePauseForABatteryNode) {
+  options.node_count = 9;
+  options.node.deadline = 200s;
+  options.world.disk.bytes_per_second = 1'000'000;
+  battery_nodes = {NodeId{5}, NodeId{6}, NodeId{7}, NodeId{8}};
+  start_cluster();
+  for (const NodeId node : battery_nodes) {
+    store_pages(node, {first_page + to_index(node) * 1536, 1536}, 1);
+  }
+  Future<wire::DetachReplyT> others = cluster_operator->detach({.nodes = {NodeId{5}, NodeId{6}, NodeId{7}}});
+  run_for(100ms);
+  // Alone it needs 2.1 s, and with an equal share of the disks four times as long.
+  expect_detached(cluster_operator->detach({.nodes = {NodeId{8}}, .deadline_seconds = 5}));
+  EXPECT_GT(get_probe_count("control.detach_yields"), 0);
+  expect_detached(std::move(others));
+  expect_pages(kNode0, {first_page + 5 * 1536, 4 * 1536}, 1);
+}
+
+TEST_F(DetachExecution, AdmissionGivesWayToAnEarlierDeadline) {
+  options.node_count = 12;
+  options.node.deadline = 40s;
+  options.world.disk.bytes_per_second = 200'000;
+  start_cluster();
+  store_pages(kNode0, {first_page, 3500}, 1);
+  run_for(1s);
+  wire::DetachRequestT request{.deadline_seconds = 200};
+  for (size_t index = 3; index < 11; ++index) {
+    request.nodes.push_back(to_node_id(index));
+  }
+  Future<wire::DetachReplyT> large_detach = cluster_operator->detach(request);
+  ASSERT_TRUE(wait_for_probe("control.detach_reduces_dirty_pages"));
+  expect_detached(cluster_operator->detach({.nodes = {NodeId{11}}, .deadline_seconds = 30}));
+  EXPECT_GT(get_probe_count("control.admission_yields"), 0);
+  expect_detached(std::move(large_detach));
+  expect_pages(kNode1, {first_page, 3500}, 1);
+}
+
+TEST_F(DetachExecution, SilentReaderDelaysADetachOnlyUntilItsLeaseEnds) {
+  options.node_count = 6;
+  const NodeId reader{5};
+  battery_nodes = {reader};
+  start_cluster();
+  store(kNode4, first_page, 1);
+  EXPECT_EQ(load(reader, first_page), 1);
+  for (const NodeId node : {kNode0, kNode1, kNode2, kNode3, kNode4}) {
+    get_fabric().block(reader, node);
+    get_fabric().block(node, reader);
+  }
+  expect_detached(cluster_operator->detach({.nodes = {kNode4}, .deadline_seconds = 10}));
+  EXPECT_EQ(get_probe_count("control.reader_dropped"), 1);
+  store(kNode1, first_page, 2);
+}
+
+TEST_F(DetachExecution, FreezeDoesNotWaitForARebuild) {
+  options.node_count = 8;
+  options.node.deadline = 200s;
+  options.world.disk.bytes_per_second = 300'000;
+  start_cluster();
+  store_pages(kNode0, {first_page, 4096}, 1);
+  expect_completed(start_cut());
+  cluster->cut_all_power();
+  cluster->get_machine(NodeId{7}).disk.wipe();
+  cluster->start_all();
+  ASSERT_TRUE(cluster->wait_until_running());
+  store(kNode1, first_page, 2);
+  const wire::CutReplyT reply = *cluster->run(start_cut(wire::CutKind::kFreeze), 5s);
+  EXPECT_EQ(reply.outcome, wire::CutOutcome::kCompleted);
+  EXPECT_EQ(reply.redundancy, 1);
+  EXPECT_GT(get_probe_count("control.freeze_waits_for_rebuild"), 0);
+  run_for(60s);
+  EXPECT_EQ(wait_for(start_cut(wire::CutKind::kFreeze)).redundancy, 2);
+}
+
 /// Task 0 yields whenever it is asked to during the first second of a step. Task 1 meanwhile waits for it.
 Future<wire::StepResult> yield_before_barrier(SimulatedProcess& process, SimulatedTask& task, SimulatedMachine& machine,
                                               PageIndex counter_page) {

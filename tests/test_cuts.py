@@ -233,7 +233,7 @@ def test_rebuild_restores_the_redundancy_that_wiped_disks_took(cluster):
     cluster.create(8)
     run_workload(cluster, 0, "fill", size="32MiB")
     for wiped_nodes in ((0, 1), (2, 3), (4, 7)):
-        assert cluster.run_json("freeze")["redundancy"] == 2
+        wait_until(lambda: cluster.run_json("freeze")["redundancy"] == 2, "the rebuild ends while frozen")
         cluster.cut_power()
         cluster.wipe_disks(*wiped_nodes)
         cluster.power_on()

@@ -28,7 +28,7 @@ MaintenanceAgent::MaintenanceAgent(wire::Router& router, Replica& replica, Parti
   messenger_.serve<wire::DrainRequestT>(
       [this](NodeId leader, auto request) { return drain(leader, std::move(request)); });
   messenger_.serve<wire::MigrateRequestT>(
-      [this](NodeId /*leader*/, auto /*request*/) { return participant_.get_store().migrate_fragments(); });
+      [this](NodeId leader, auto request) { return migrate(leader, std::move(request)); });
   messenger_.serve<wire::RebalanceTasksRequestT>(
       [this](NodeId /*leader*/, auto /*request*/) { return rebalance_tasks(); });
   messenger_.serve<wire::PrepareReassignmentRequestT>(
@@ -83,6 +83,12 @@ Future<> MaintenanceAgent::drain(NodeId leader, wire::DrainRequestT request) {
   co_await participant_.get_space().get_access().wait_until_stopped();
   co_await participant_.get_space().get_writeback().flush_all();
   co_return Ok{};
+}
+
+Future<> MaintenanceAgent::migrate(NodeId leader, wire::MigrateRequestT request) {
+  co_await participant_.obey(leader, *request.directive);
+  const MigrationStep step{request.set_index, request.layout_version, std::move(request.nodes_to_evacuate)};
+  co_return co_await participant_.get_store().migrate_fragments(step);
 }
 
 Future<wire::RebalanceTasksReplyT> MaintenanceAgent::rebalance_tasks() {

@@ -14,6 +14,7 @@ class MaintenanceAgent : public AsyncScope {
   Future<> mark(wire::MarkRequestT request);
   Future<> sweep(wire::SweepRequestT request);
   Future<> drain(NodeId leader, wire::DrainRequestT request);
+  Future<> migrate(NodeId leader, wire::MigrateRequestT request);
   Future<wire::RebalanceTasksReplyT> rebalance_tasks();
   Future<> prepare_reassignment(NodeId leader, wire::PrepareReassignmentRequestT request);
   Future<> reassign(wire::ReassignRequestT request);

@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "control/timing.h"
+#include "store/placement.h"
 #include "store/stripe_id.h"
 
 namespace floe {
@@ -74,13 +75,18 @@ void Participant::handle_record_change() {
   }
   space_.set_regions(std::move(regions));
   forget_departed_nodes();
-  update_migration_priority();
+  update_detach_priority();
 }
 
-// A detach has a deadline, so its migration yields only to the flush of a cut.
-void Participant::update_migration_priority() {
+// A detach has a deadline, so its work yields only to the flush of a cut, and to a detach with less time.
+void Participant::update_detach_priority() {
   const bool is_saving_cut = directive_.must_flush_eagerly || directive_.capture_epoch != 0;
-  store_.set_migration_urgent(!is_saving_cut && !list_leaving_nodes(replica_.get_record()).empty());
+  const ClusterRecord& record = replica_.get_record();
+  const bool has_leaving_holder = std::ranges::any_of(
+      list_leaving_nodes(record), [&](NodeId node) { return depends_on_node(*record.placement, node); });
+  store_.set_migration_urgent(!is_saving_cut && has_leaving_holder && directive_.yielding_nodes.empty());
+  store_.set_writes_paused(!is_saving_cut && contains_node(directive_.yielding_nodes, options_.id) &&
+                           contains_node(directive_.closed_nodes, options_.id));
 }
 
 void Participant::forget_departed_nodes() {
@@ -98,6 +104,7 @@ void Participant::forget_departed_nodes() {
     }
   }
   departed_nodes_ = nodes;
+  store_.set_departed_nodes(nodes);
   space_.set_departed_nodes(nodes);
 }
 
@@ -171,7 +178,7 @@ void Participant::apply_directive(wire::DirectiveT directive) {
     space_.get_writeback().abandon_capture();
   }
   space_.get_writeback().set_eager(directive_.must_flush_eagerly);
-  update_migration_priority();
+  update_detach_priority();
 
   const StopLevel level = get_stop_level(directive_);
   space_.get_predictor().set_epoch(directive_.epoch, level < StopLevel::kAllStopped);

@@ -62,7 +62,7 @@ class Participant : public AsyncScope, private JobCluster {
   Future<wire::HoldJobsReplyT> hold_jobs(NodeId leader, wire::HoldJobsRequestT request);
   Future<wire::FindOwnersReplyT> find_owners(NodeId leader, wire::DirectiveT directive);
   void forget_departed_nodes();
-  void update_migration_priority();
+  void update_detach_priority();
 
   const NodeOptions& options_;
   PageMapping& mapping_;

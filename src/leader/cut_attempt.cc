@@ -60,9 +60,6 @@ Future<wire::CutReplyT> CutAttempt::save_cut(wire::CutKind kind, bool is_alarm) 
     co_return make_error(ErrorCode::kUnavailable, "{} restarted and lost its memory", describe_nodes(restarted_nodes));
   }
   Future<> prepared = prepare(is_alarm);
-  if (kind == wire::CutKind::kFreeze && !is_alarm) {
-    co_await wait_for_rebuild();
-  }
   begin_phase("waiting for a step boundary");
   Future<> held = kind == wire::CutKind::kFreeze ? hold_jobs_for_freeze() : hold_jobs_for_checkpoint();
   co_await std::move(held);
@@ -133,22 +130,6 @@ Duration CutAttempt::get_remaining_wait_time(wire::CutKind kind) const {
           ? std::min(predict_flush_time(context_) + total_wait_time_ / 5, total_wait_time_ / 10 * 9)
           : total_wait_time_ / 2;
   return std::max<Duration>(wait_deadline_ - context_.clock.now() - reserved_time, 0s);
-}
-
-// At least half of the time for waiting is left to the jobs.
-Future<> CutAttempt::wait_for_rebuild() {
-  begin_phase("rebuilding lost fragments");
-  const auto is_rebuilding = [this] {
-    const ClusterRecord& record = context_.get_record();
-    const std::vector<NodeId> nodes = list_participants(record);
-    return has_pending_migration(*record.placement) && context_.monitor.select_unreachable(nodes).empty() &&
-           get_redundancy(*record.placement) < get_redundancy(finish_migration(*record.placement));
-  };
-  while (is_rebuilding() && get_remaining_wait_time(wire::CutKind::kFreeze) > total_wait_time_ / 2) {
-    count_probe<"control.freeze_waits_for_rebuild">();
-    co_await with_timeout(context_.clock, context_.writer.wait_for_change(), kRetryDelay).as_result();
-  }
-  co_return Ok{};
 }
 
 Future<std::vector<std::string>> CutAttempt::poll_unheld_jobs(wire::CutKind kind) {

@@ -56,8 +56,6 @@ class CutAttempt : public AsyncScope {
   void begin_phase(std::string_view phase);
 
   Future<> prepare(bool is_alarm);
-  /// Gives a rebuild of lost fragments time to finish, so that the cut has the full redundancy.
-  Future<> wait_for_rebuild();
   Future<std::vector<std::string>> poll_unheld_jobs(wire::CutKind kind);
   Future<> hold_jobs_for_freeze();
   Future<> hold_jobs_for_checkpoint();

@@ -71,6 +71,9 @@ Future<wire::VerifyReplyT> verify_cut(AsyncScope& /*scope*/, const LeaderContext
     std::ranges::copy(reply.problems, std::back_inserter(verdict.problems));
   }
   verdict.problems.resize(std::min(verdict.problems.size(), kMaxProblemCount));
+  if (verdict.damaged_fragment_count > 0 && has_pending_migration(*context.get_record().placement)) {
+    verdict.problems.emplace_back("fragments are being rebuilt or moved; those that still await this are not listed");
+  }
   const int redundancy = verdict.stripe_count == 0 && verdict.problems.empty()
                              ? static_cast<int>(get_redundancy(*context.get_record().placement))
                              : replies.front().redundancy;

@@ -4,12 +4,21 @@
 
 #include "base/probe.h"
 #include "control/timing.h"
+#include "store/placement.h"
 
 namespace floe {
 namespace {
 
 /// An export waits for every dirty page of its region, however many.
 constexpr Duration kImageTimeout = 24h;
+constexpr Duration kMaxRebuildWaitTime = 2s;
+
+bool is_rebuilding(const LeaderContext& context) {
+  const ClusterRecord& record = context.get_record();
+  return has_pending_migration(*record.placement) &&
+         context.monitor.select_unreachable(list_participants(record)).empty() &&
+         get_redundancy(*record.placement) < get_redundancy(finish_migration(*record.placement));
+}
 
 bool is_frozen(const ClusterRecord& record) { return record.mode == wire::Mode::kFrozen; }
 
@@ -65,7 +74,23 @@ Future<wire::CutReplyT> CutScheduler::save_cut(wire::CutRequestT request) {
                               .cut = context_.get_record().preparing_cut,
                               .reason = "an earlier cut, with a later deadline, is still running"};
   }
+  if (reply && reply->outcome == wire::CutOutcome::kCompleted && request.kind == wire::CutKind::kFreeze) {
+    co_return co_await wait_for_short_rebuild(*reply, deadline - get_report_margin(timeout));
+  }
   co_return reply;
+}
+
+Future<wire::CutReplyT> CutScheduler::wait_for_short_rebuild(wire::CutReplyT reply, TimePoint deadline) {
+  deadline = std::min(deadline, context_.clock.now() + kMaxRebuildWaitTime);
+  while (!is_alarmed_ && is_rebuilding(context_) && context_.clock.now() < deadline) {
+    count_probe<"control.freeze_waits_for_rebuild">();
+    const Duration timeout = std::min(deadline - context_.clock.now(), kRetryDelay);
+    co_await with_timeout(context_.clock, context_.writer.wait_for_change(), timeout).as_result();
+  }
+  if (get_last_cut(context_.get_record()) == reply.cut) {
+    reply.redundancy = describe_last_cut(context_.get_record()).redundancy;
+  }
+  co_return std::move(reply);
 }
 
 Future<wire::CutReplyT> CutScheduler::checkpoint(TimePoint deadline) {

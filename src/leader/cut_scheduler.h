@@ -29,6 +29,8 @@ class CutScheduler : public AsyncScope {
  private:
   Future<wire::CutReplyT> checkpoint(TimePoint deadline);
   Future<wire::CutReplyT> freeze(TimePoint deadline, bool is_alarm);
+  /// Delays only the report of a completed freeze, and briefly, so that a small rebuild can restore the redundancy.
+  Future<wire::CutReplyT> wait_for_short_rebuild(wire::CutReplyT reply, TimePoint deadline);
   Future<> run_freeze(TimePoint deadline);
   /// Fails only if a freeze abandons the attempt.
   Future<wire::CutReplyT> run_attempt(wire::CutKind kind, TimePoint deadline);

@@ -2,10 +2,18 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/probe.h"
 #include "control/timing.h"
+#include "leader/detach_planner.h"
 #include "store/placement.h"
 
 namespace floe {
+namespace {
+
+/// Deadlines this close are served together, like those of nodes that get a signal at about the same time.
+constexpr Duration kDeadlineTolerance = 1s;
+
+}  // namespace
 
 bool is_placement_planned(const ClusterRecord& record) {
   return plan_placement(*record.placement, {.holders = list_infrastructure_nodes(record), .racks = get_racks(record)})
@@ -22,6 +30,51 @@ void Departures::handle_record_change() {
   }
   departures_ = std::move(departures);
   update_closed_nodes();
+  update_priorities();
+}
+
+void Departures::set_deadline(NodeId node, TimePoint deadline) {
+  const TimePoint previous = get_deadline(node);
+  deadline_by_node_[node] =
+      departures_.contains(node) && previous > context_.clock.now() ? std::min(previous, deadline) : deadline;
+}
+
+TimePoint Departures::get_deadline(NodeId node) const {
+  const auto found = deadline_by_node_.find(node);
+  return found == deadline_by_node_.end() ? TimePoint::max() : found->second;
+}
+
+std::vector<NodeId> Departures::select_most_urgent(std::vector<NodeId> nodes) const {
+  TimePoint earliest = TimePoint::max();
+  for (const NodeId node : nodes) {
+    earliest = std::min(earliest, get_deadline(node));
+  }
+  std::erase_if(nodes, [&](NodeId node) { return get_deadline(node) - kDeadlineTolerance > earliest; });
+  return nodes;
+}
+
+void Departures::update_priorities() {
+  const std::vector<NodeId> leaving_nodes = list_leaving_nodes(context_.get_record());
+  std::vector<NodeId> flushing_nodes = list_nodes(Stage::kAwaitingFlush);
+  std::erase_if(flushing_nodes, [this](NodeId node) { return !context_.monitor.is_reachable(node); });
+  std::vector<NodeId> yielding_nodes;
+  for (const NodeId node : select_most_urgent(std::move(flushing_nodes))) {
+    std::vector<NodeId> later_nodes = leaving_nodes;
+    std::erase_if(later_nodes,
+                  [&](NodeId other) { return get_deadline(other) - kDeadlineTolerance <= get_deadline(node); });
+    if (later_nodes.empty()) {
+      continue;
+    }
+    const DetachPlan plan{.holders = list_infrastructure_nodes(context_.get_record())};
+    bool& is_at_risk = departures_.at(node).is_at_risk;
+    is_at_risk = is_at_risk || context_.clock.now() + 2 * predict_detach_time(context_, plan, leaving_nodes, node) >
+                                   get_deadline(node);
+    if (is_at_risk && later_nodes.size() > yielding_nodes.size()) {
+      count_probe<"control.detach_yields">();
+      yielding_nodes = std::move(later_nodes);
+    }
+  }
+  stops_.set_yielding_nodes(std::move(yielding_nodes));
 }
 
 Future<> Departures::move_tasks() {
@@ -43,6 +96,7 @@ Future<> Departures::move_tasks() {
       drain_node(node, departure->leave_version).detach();
     }
   }
+  update_priorities();
   co_return Ok{};
 }
 
@@ -84,6 +138,7 @@ Future<> Departures::drain_node(NodeId node, uint64_t leave_version) {
     if (Departure* departure = find_departure(node, leave_version); departure != nullptr && result) {
       spdlog::info("node {} has no tasks and no dirty pages", node);
       departure->stage = Stage::kDrained;
+      update_priorities();
       on_drained_();
       break;
     }

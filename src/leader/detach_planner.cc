@@ -131,7 +131,10 @@ Duration predict_detach_time(const LeaderContext& context, const DetachPlan& pla
   double link_seconds = static_cast<double>(report.dirty_count * kPageSize) / link_rate;
   double disk_seconds = sum_dirty_bytes(context, nodes) / disk_rate;
   if (depends_on_node(*record.placement, node)) {
-    link_seconds += static_cast<double>(report.disk_used_bytes) / std::clamp(report.disk_rate, 1.0, link_rate);
+    // Its disk is read while its pages are sent, and only the link carries both.
+    const auto fragment_bytes = static_cast<double>(report.disk_used_bytes);
+    link_seconds =
+        std::max(link_seconds + fragment_bytes / link_rate, fragment_bytes / std::max(report.disk_rate, 1.0));
     disk_seconds += estimate_migrated_bytes(context, plan.holders) / get_amplification(plan.holders) / disk_rate;
   }
   const Duration copy_time = from_seconds(std::max(link_seconds, disk_seconds) + report.boundary_delay_seconds);

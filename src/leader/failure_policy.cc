@@ -47,6 +47,22 @@ bool may_be_reader(const LeaderContext& context, NodeId node) {
          context.monitor.get_health(node).last_task_count == 0;
 }
 
+/// A detach needs every node that may have a read copy, so it does not wait for the timeout of one whose lease has
+/// ended.
+std::vector<NodeId> list_readers_blocking_detach(const LeaderContext& context) {
+  const ClusterRecord& record = context.get_record();
+  if (list_leaving_nodes(record).empty()) {
+    return {};
+  }
+  const Duration lease_time = get_lease_time(context.options.node_timeout, record.members.size());
+  std::vector<NodeId> nodes = list_participants(record);
+  std::erase_if(nodes, [&](NodeId node) {
+    return context.monitor.get_silence(node) < lease_time || context.monitor.get_report(node).owned_count != 0 ||
+           !may_be_reader(context, node);
+  });
+  return nodes;
+}
+
 }  // namespace
 
 std::vector<NodeId> list_lost_nodes(const LeaderContext& context) {
@@ -92,7 +108,9 @@ Future<> FailurePolicy::run() {
   while (true) {
     co_await context_.monitor.wait_for_reports();
     stops_.admit_returned_nodes();
-    std::vector<NodeId> nodes = list_lost_nodes(context_);
+    std::vector<NodeId> nodes;
+    std::ranges::set_union(list_lost_nodes(context_), list_readers_blocking_detach(context_),
+                           std::back_inserter(nodes));
     if (nodes.empty() || stops_.is_frozen() || context_.get_record().is_alarmed) {
       continue;
     }

@@ -120,20 +120,32 @@ Future<wire::DetachReplyT> Membership::detach(wire::DetachRequestT request) {
 }
 
 Future<DetachPlan> Membership::admit(std::vector<NodeId> nodes, TimePoint deadline) {
+  std::optional<DetachPlan> plan;
+  while (!plan) {
+    plan = co_await try_admit(nodes, deadline);
+  }
+  co_return *std::move(plan);
+}
+
+Future<std::optional<DetachPlan>> Membership::try_admit(std::vector<NodeId> nodes, TimePoint deadline) {
   DetachPlan plan = plan_detach(context_, nodes);
   AsyncMutex::Lock lock;
   // A node that holds no fragments, such as a battery node, waits for no other request.
   if (!plan.refusals.empty() || plan.holders != list_infrastructure_nodes(context_.get_record())) {
-    const Result<AsyncMutex::Lock> turn =
-        co_await with_timeout(context_.clock, admission_mutex_.lock(), deadline - context_.clock.now()).as_result();
+    const Result<AsyncMutex::Lock> turn = co_await lock_admission(deadline).as_result();
     if (!turn) {
       refuse_active_nodes(context_.get_record(), nodes, "the deadline passed: an earlier detach is being admitted",
                           plan);
-      co_return std::move(plan);
+      co_return std::optional(std::move(plan));
     }
     lock = *turn;
     plan = co_await plan_after_sweep(nodes, deadline);
     const Result<> reduction = co_await reduce_dirty_pages(plan.holders, deadline).as_result();
+    if (reduction.has_error(ErrorCode::kConflict)) {
+      count_probe<"control.admission_yields">();
+      credit_.set_rate_fraction(1);
+      co_return std::optional<DetachPlan>();
+    }
     if (!reduction) {
       refuse_active_nodes(context_.get_record(), nodes, reduction.error().message, plan);
     }
@@ -144,7 +156,15 @@ Future<DetachPlan> Membership::admit(std::vector<NodeId> nodes, TimePoint deadli
     credit_.set_rate_fraction(1);
   }
   co_await result;
-  co_return std::move(plan);
+  co_return std::optional(std::move(plan));
+}
+
+Future<AsyncMutex::Lock> Membership::lock_admission(TimePoint deadline) {
+  const auto entry = waiting_deadlines_.insert(deadline);
+  Result<AsyncMutex::Lock> lock =
+      co_await with_timeout(context_.clock, admission_mutex_.lock(), deadline - context_.clock.now()).as_result();
+  waiting_deadlines_.erase(entry);
+  co_return std::move(lock);
 }
 
 Future<DetachPlan> Membership::plan_after_sweep(std::vector<NodeId> nodes, TimePoint deadline) {
@@ -176,6 +196,9 @@ Future<> Membership::reduce_dirty_pages(std::vector<NodeId> holders, TimePoint d
           ErrorCode::kTimeout,
           "the deadline passed: the disks that would stay could not yet freeze the dirty pages in time");
     }
+    if (!waiting_deadlines_.empty() && *waiting_deadlines_.begin() < deadline) {
+      co_return make_error(ErrorCode::kConflict, "a detach with an earlier deadline is waiting");
+    }
     count_probe<"control.detach_reduces_dirty_pages">();
     credit_.set_rate_fraction(std::min(rate / get_cluster_drain_rate(context_, old_holders), 1.0));
     co_await with_timeout(context_.clock, context_.monitor.wait_for_reports(), deadline - context_.clock.now())
@@ -184,6 +207,7 @@ Future<> Membership::reduce_dirty_pages(std::vector<NodeId> holders, TimePoint d
 }
 
 Future<> Membership::mark_leaving(std::vector<NodeId> nodes, TimePoint deadline) {
+  rebalancer_.set_deadline(nodes, deadline);
   bool has_active_holder = false;
   for (const NodeId node : nodes) {
     const wire::MemberState state = get_state(context_.get_record(), node);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "leader/credit_granter.h"
 #include "leader/cut_scheduler.h"
@@ -33,9 +34,14 @@ class Membership : public AsyncScope {
  private:
   /// Marks as leaving those of `nodes` that can leave.
   Future<DetachPlan> admit(std::vector<NodeId> nodes, TimePoint deadline);
+  /// Returns no plan if it gave way to a request with an earlier deadline.
+  Future<std::optional<DetachPlan>> try_admit(std::vector<NodeId> nodes, TimePoint deadline);
+  /// Waits for the right to change the holders, and fails at `deadline`.
+  Future<AsyncMutex::Lock> lock_admission(TimePoint deadline);
   /// Plans on fresh reports, after a sweep if there is garbage to spare from the migration or a refusal to avoid.
   Future<DetachPlan> plan_after_sweep(std::vector<NodeId> nodes, TimePoint deadline);
   /// Lowers the dirty credit until `holders` could flush all dirty pages in time, or fails at `deadline`.
+  /// It fails with kConflict once a request with an earlier deadline waits.
   Future<> reduce_dirty_pages(std::vector<NodeId> holders, TimePoint deadline);
   Future<> mark_leaving(std::vector<NodeId> nodes, TimePoint deadline);
   Future<wire::DetachResultT> wait_for_detach(NodeId node, TimePoint start_time, TimePoint deadline);
@@ -52,6 +58,7 @@ class Membership : public AsyncScope {
   Rebalancer& rebalancer_;
   /// Held while a change of the holders is planned.
   AsyncMutex admission_mutex_;
+  std::multiset<TimePoint> waiting_deadlines_;
   /// The latest deadline that this leader was given for each node.
   std::map<NodeId, TimePoint> deadline_by_node_;
 };

@@ -14,14 +14,6 @@ using Stage = Departures::Stage;
 
 constexpr Duration kRetryAfterFailure = 500ms;
 
-Result<> replace_placement(ClusterRecord& record, uint64_t expected_version, wire::PlacementMapT map) {
-  if (record.placement->version != expected_version) {
-    return make_error(ErrorCode::kConflict, "the placement map has changed");
-  }
-  *record.placement = std::move(map);
-  return Ok{};
-}
-
 bool is_needed_by_record(const ClusterRecord& record, NodeId node) {
   return depends_on_node(*record.placement, node) || contains_node(record.controllers, node);
 }
@@ -63,9 +55,16 @@ Future<> Rebalancer::recover() {
 
 void Rebalancer::start() {
   watch_record().detach();
+  watch_reports().detach();
   run_loop(&Rebalancer::plan_stripes).detach();
-  run_loop(&Rebalancer::migrate_stripes).detach();
   run_loop(&Rebalancer::move_pages_and_tasks).detach();
+}
+
+void Rebalancer::set_deadline(const std::vector<NodeId>& nodes, TimePoint deadline) {
+  for (const NodeId node : nodes) {
+    departures_.set_deadline(node, deadline);
+  }
+  migrations_.update_steps();
 }
 
 std::string Rebalancer::describe_obstacle(NodeId node) const {
@@ -73,6 +72,9 @@ std::string Rebalancer::describe_obstacle(NodeId node) const {
   if (const std::vector<NodeId> silent_nodes = context_.monitor.select_unreachable(list_participants(record));
       !silent_nodes.empty()) {
     return fmt::format("{} did not answer", describe_nodes(silent_nodes));
+  }
+  if (std::string obstacle = migrations_.describe_obstacle(node); !obstacle.empty()) {
+    return obstacle;
   }
   if (!last_error_.empty()) {
     return last_error_;
@@ -92,8 +94,16 @@ std::string Rebalancer::describe_obstacle(NodeId node) const {
 Future<> Rebalancer::watch_record() {
   while (true) {
     departures_.handle_record_change();
+    migrations_.update_steps();
     wake_loops();
     co_await context_.writer.wait_for_change();
+  }
+}
+
+Future<> Rebalancer::watch_reports() {
+  while (true) {
+    co_await context_.monitor.wait_for_reports();
+    departures_.update_priorities();
   }
 }
 
@@ -140,36 +150,6 @@ Future<bool> Rebalancer::plan_stripes() {
     return Ok{};
   };
   co_await context_.broadcaster.commit_and_publish(std::move(replan));
-  co_return true;
-}
-
-Future<bool> Rebalancer::migrate_stripes() {
-  const wire::PlacementMapT map = *context_.get_record().placement;
-  if (!has_pending_migration(map)) {
-    co_return false;
-  }
-  if (!are_healthy(list_participants(context_.get_record()))) {
-    co_return co_await retry_after_reports();
-  }
-  // Every node must refuse writes under the old layouts before any node copies them.
-  co_await context_.broadcaster.publish();
-  co_await sync_record();
-  const TimePoint start_time = context_.clock.now();
-  const wire::MigrateRequestT migrate;
-  const auto result = co_await context_.gather_supervised(migrate).as_result();
-  if (result.has_error(ErrorCode::kNoSpace)) {
-    reclaimer_.request_sweep();
-  }
-  co_await result;
-  spdlog::info("migrated to placement map {} in {:.3f} s", map.version, to_seconds(context_.clock.now() - start_time));
-
-  const AsyncMutex::Lock lock = co_await reclaimer_.get_placement_mutex().lock();
-  RecordWriter::Mutation finish = [map](ClusterRecord& record) {
-    return replace_placement(record, map.version, finish_migration(map));
-  };
-  co_await context_.broadcaster.commit_and_publish(std::move(finish));
-  reclaimer_.request_sweep();
-  count_probe<"control.migration">();
   co_return true;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "leader/departures.h"
+#include "leader/migration_scheduler.h"
 #include "leader/reclaimer.h"
 
 namespace floe {
@@ -16,12 +17,16 @@ class Rebalancer : public AsyncScope {
       : context_(context),
         stops_(stops),
         reclaimer_(reclaimer),
-        departures_(context, stops, [this] { wake_loops(); }) {}
+        departures_(context, stops, [this] { wake_loops(); }),
+        migrations_(context, stops, reclaimer, departures_) {}
 
   /// Completes a reassignment that an earlier leader began.
   Future<> recover();
   /// Starts the loops.
   void start();
+
+  /// See Departures::set_deadline.
+  void set_deadline(const std::vector<NodeId>& nodes, TimePoint deadline);
 
   /// Why the last step failed, or what a leaving `node` still waits for.
   std::string describe_obstacle(NodeId node) const;
@@ -30,11 +35,11 @@ class Rebalancer : public AsyncScope {
 
  private:
   Future<> watch_record();
+  Future<> watch_reports();
   void wake_loops();
   /// A step returns whether it should be repeated at once.
   Future<> run_loop(Future<bool> (Rebalancer::*step)());
   Future<bool> plan_stripes();
-  Future<bool> migrate_stripes();
   Future<bool> move_pages_and_tasks();
 
   bool are_healthy(const std::vector<NodeId>& nodes) const;
@@ -54,6 +59,7 @@ class Rebalancer : public AsyncScope {
   StopController& stops_;
   Reclaimer& reclaimer_;
   Departures departures_;
+  MigrationScheduler migrations_;
   /// The task hosts for which the tasks were last rebalanced.
   std::vector<NodeId> balanced_hosts_;
   std::vector<NodeId> nodes_awaiting_stop_point_;

@@ -31,7 +31,8 @@ std::unique_ptr<wire::DirectiveT> StopController::get_directive() const {
                        .suspected_nodes = std::move(deferred_nodes),
                        .departing_nodes = departing_nodes_,
                        .keeps_write_access = keeps_write_access_ && !is_frozen_,
-                       .hold_scope = is_frozen_ ? std::vector<std::string>() : hold_scope_});
+                       .hold_scope = is_frozen_ ? std::vector<std::string>() : hold_scope_,
+                       .yielding_nodes = yielding_nodes_});
 }
 
 std::unique_ptr<wire::DirectiveT> StopController::take_directive() {
@@ -96,6 +97,7 @@ void StopController::admit_returned_nodes() {
 void StopController::set_suspected_nodes(std::vector<NodeId> nodes) { change(suspected_nodes_, std::move(nodes)); }
 void StopController::set_closed_nodes(std::vector<NodeId> nodes) { change(closed_nodes_, std::move(nodes)); }
 
+void StopController::set_yielding_nodes(std::vector<NodeId> nodes) { change(yielding_nodes_, std::move(nodes)); }
 void StopController::set_departing_nodes(std::vector<NodeId> nodes) { change(departing_nodes_, std::move(nodes)); }
 
 Future<> StopController::send_directive() {

@@ -46,6 +46,7 @@ class StopController : public AsyncScope {
   void set_holding_jobs(bool is_holding_jobs, std::vector<std::string> scope = {});
   void set_flushing_eagerly(bool is_flushing_eagerly);
   void set_closed_nodes(std::vector<NodeId> nodes);
+  void set_yielding_nodes(std::vector<NodeId> nodes);
   void set_suspected_nodes(std::vector<NodeId> nodes);
   /// Lets the nodes that a stop point left out have pages again, once they have answered a later heartbeat.
   void admit_returned_nodes();
@@ -77,6 +78,7 @@ class StopController : public AsyncScope {
   bool keeps_write_access_ = false;
   TimePoint stop_time_;
   std::vector<NodeId> closed_nodes_;
+  std::vector<NodeId> yielding_nodes_;
   std::vector<NodeId> suspected_nodes_;
   /// They do not know of the last cut, so the homes defer their requests as they do those of suspected nodes.
   std::vector<NodeId> omitted_nodes_;

@@ -27,6 +27,8 @@ struct StripeShape {
   uint32_t data_count = 0;
   uint32_t parity_count = 0;
 
+  bool operator==(const StripeShape&) const = default;
+
   /// The widest shape of at most `width` fragments in which no fragment is empty. Both arguments are positive.
   static StripeShape fit(uint32_t page_count, uint32_t width);
 

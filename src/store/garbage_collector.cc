@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "base/probe.h"
 
 namespace floe::store {
@@ -17,6 +18,13 @@ GarbageCollector::GarbageCollector(wire::Messenger& messenger, HolderClient& cli
     : client_(client), placement_(placement), storage_(storage), generation_(messenger.get_generation()) {
   messenger.serve<wire::MarkFragmentsRequestT>([this](NodeId /*sender*/, const wire::MarkFragmentsRequestT& request) {
     return Future<>(receive_marks(request));
+  });
+  messenger.serve<wire::MarkStripesRequestT>([this](NodeId /*sender*/, wire::MarkStripesRequestT request) -> Future<> {
+    if (request.map_version != placement_.version) {
+      return make_error(ErrorCode::kConflict, "the marks are for placement map {}, but the relay has map {}",
+                        request.map_version, placement_.version);
+    }
+    return mark_on_holders(request.epoch, std::move(request.stripes));
   });
 }
 
@@ -49,13 +57,49 @@ void GarbageCollector::add_mark(const FragmentKey& key, Epoch epoch) { marks_[ke
 void GarbageCollector::protect_fragment(const FragmentKey& key) { add_mark(key, epoch_ + 1); }
 
 Future<> GarbageCollector::mark_stripes(Epoch epoch, std::vector<wire::Location> stripes) {
+  std::ranges::sort(stripes, {}, &wire::Location::stripe);
+  stripes.erase(std::ranges::unique(stripes, {}, &wire::Location::stripe).begin(), stripes.end());
+  absl::btree_map<uint32_t, std::vector<wire::Location>> stripes_by_set;
+  for (const wire::Location& stripe : stripes) {
+    co_await placement_.validate_stripe(stripe);
+    stripes_by_set[get_set_index(stripe)].push_back(stripe);
+  }
+  std::vector<Future<>> deliveries;
+  for (auto& [set_index, set_stripes] : stripes_by_set) {
+    const bool is_direct =
+        placement_.sets.size() == 1 || placement_.sets[set_index].back().find_slot(client_.get_self());
+    deliveries.push_back(is_direct ? mark_on_holders(epoch, std::move(set_stripes))
+                                   : send_stripes_to_relay(set_index, epoch, std::move(set_stripes)));
+  }
+  co_await wait_for_all(std::move(deliveries));
+  co_return Ok{};
+}
+
+Future<> GarbageCollector::send_stripes_to_relay(uint32_t set_index, Epoch epoch, std::vector<wire::Location> stripes) {
+  std::vector<NodeId> members = placement_.sets[set_index].back().members;
+  std::erase(members, NodeId::kNone);
+  const NodeId relay = members[mix_bits(to_index(client_.get_self())) % members.size()];
+  const uint64_t map_version = placement_.version;
+  for (std::span<const wire::Location> remaining = stripes; !remaining.empty();) {
+    const auto part = remaining.first(std::min(remaining.size(), kMarksPerRequest));
+    remaining = remaining.subspan(part.size());
+    const wire::MarkStripesRequestT request{
+        .epoch = epoch, .stripes = {part.begin(), part.end()}, .map_version = map_version};
+    const Result<> result = co_await client_.call(relay, request, generation_, 2 * kMarkTimeout).as_result();
+    if (!result) {
+      co_return make_error(result.error().code, "cannot mark set {} through node {}: {}", set_index, relay,
+                           result.error().message);
+    }
+  }
+  co_return Ok{};
+}
+
+Future<> GarbageCollector::mark_on_holders(Epoch epoch, std::vector<wire::Location> stripes) {
   struct Marks {
     std::vector<wire::FragmentId> fragments;
     /// False for a node that only has lost slots. It may be absent, and then does not sweep.
     bool is_required = false;
   };
-  std::ranges::sort(stripes, {}, &wire::Location::stripe);
-  stripes.erase(std::ranges::unique(stripes, {}, &wire::Location::stripe).begin(), stripes.end());
   absl::btree_map<NodeId, Marks> marks_by_holder;
   for (const wire::Location& stripe : stripes) {
     co_await placement_.validate_stripe(stripe);

@@ -13,7 +13,8 @@
 namespace floe::store {
 
 /// Mark and sweep. A mark names one fragment on one holder, in each layout of the marker's map, so a sweep also deletes
-/// the copies and codings that a finished migration has made obsolete.
+/// the copies and codings that a finished migration has made obsolete. A node sends its marks for another
+/// set through one holder of that set: after a reassignment, every node has pages in nearly every set.
 class GarbageCollector : public AsyncScope {
  public:
   GarbageCollector(wire::Messenger& messenger, HolderClient& client, const Placement& placement,
@@ -32,6 +33,8 @@ class GarbageCollector : public AsyncScope {
   }
 
  private:
+  Future<> send_stripes_to_relay(uint32_t set_index, Epoch epoch, std::vector<wire::Location> stripes);
+  Future<> mark_on_holders(Epoch epoch, std::vector<wire::Location> stripes);
   Future<> send_marks(NodeId holder, Epoch epoch, std::vector<wire::FragmentId> fragments);
   /// Refuses marks that a map older than the stripe may have sent to the wrong holders.
   Result<> receive_marks(const wire::MarkFragmentsRequestT& request);

@@ -14,12 +14,16 @@ constexpr Duration kMinPingInterval = 200ms;
 
 }  // namespace
 
-Future<Packet> HolderClient::call_holder(NodeId holder, Packet request, Generation generation, Duration timeout) {
+Future<Packet> HolderClient::call_holder(NodeId holder, Packet request, Generation generation, Duration timeout,
+                                         Lane lane) {
+  if (has_departed(holder)) {
+    return make_error(ErrorCode::kUnavailable, "node {} has left the cluster", holder);
+  }
   Peer& peer = peers_[holder];
   const uint64_t call_id = ++call_count_;
   Future<Packet> reply = peer.calls[call_id].get_future();
   const auto kind = request.payload.empty() ? wire::MessageKind::kRequest : wire::MessageKind::kUpload;
-  router_.call(holder, Lane::kBulk, std::move(request), generation, timeout, kind)
+  router_.call(holder, lane, std::move(request), generation, timeout, kind)
       .then(guard([this, &peer, call_id](Result<Packet> result) {
         if (result) {
           peer.last_reply_time = clock_.now();
@@ -88,7 +92,7 @@ Future<> HolderClient::ping_holder(NodeId holder) {
     record_status(holder, reply->status);
   } else if (peer.last_reply_time < start) {
     count_probe<"store.silent_holder">();
-    peer.is_suspected = true;
+    peer.suspicion_time = peer.suspicion_time.value_or(start);
     for (auto& [call_id, promise] : std::exchange(peer.calls, {})) {
       promise.set(Error{ErrorCode::kTimeout, reply.error().message});
     }
@@ -97,16 +101,24 @@ Future<> HolderClient::ping_holder(NodeId holder) {
 }
 
 bool HolderClient::is_suspected(NodeId holder) {
+  if (has_departed(holder)) {
+    return true;
+  }
   const auto found = peers_.find(holder);
-  if (found == peers_.end() || !found->second.is_suspected) {
+  if (found == peers_.end() || !found->second.suspicion_time) {
     return false;
   }
   ping_holder(holder).detach();
   return true;
 }
 
+Duration HolderClient::get_silence(NodeId holder) const {
+  return has_departed(holder) ? kForever : clock_.now() - *peers_.at(holder).suspicion_time;
+}
+
 void HolderClient::suspect_holder(NodeId holder) {
-  peers_[holder].is_suspected = true;
+  Peer& peer = peers_[holder];
+  peer.suspicion_time = peer.suspicion_time.value_or(clock_.now());
   ping_holder(holder).detach();
 }
 
@@ -117,7 +129,7 @@ std::optional<HolderClient::Report> HolderClient::find_report(NodeId holder) con
 
 void HolderClient::record_status(NodeId holder, const wire::HolderStatus& status) {
   Peer& peer = peers_[holder];
-  peer.is_suspected = false;
+  peer.suspicion_time.reset();
   peer.last_reply_time = clock_.now();
   if (std::isnormal(status.write_rate()) && status.write_rate() > 0) {
     peer.report = Report{status, clock_.now()};

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <optional>
@@ -35,11 +36,12 @@ class HolderClient : public AsyncScope {
   NodeId get_self() const { return router_.get_self(); }
   Clock& get_clock() const { return clock_; }
 
-  /// Calls `holder` on the bulk lane; a request with a payload is answered on the control lane.
+  /// Calls `holder` on `lane`; a request with a payload is answered on the control lane.
   /// Fails with kTimeout if it is silent, or after `timeout`.
   template <typename Reply = Ok, typename Request>
-  Future<Reply> call(NodeId holder, const Request& request, Generation generation, Duration timeout) {
-    return decode_reply<Reply>(call_holder(holder, wire::encode(request), generation, timeout));
+  Future<Reply> call(NodeId holder, const Request& request, Generation generation, Duration timeout,
+                     Lane lane = Lane::kBulk) {
+    return decode_reply<Reply>(call_holder(holder, wire::encode(request), generation, timeout, lane));
   }
 
   /// A `call` that counts as an open write until it completes, and records the status in its reply.
@@ -49,7 +51,11 @@ class HolderClient : public AsyncScope {
 
   /// Asking about a suspected holder also pings it, so that its recovery is noticed.
   bool is_suspected(NodeId holder);
+  /// For how long a suspected holder has been so.
+  Duration get_silence(NodeId holder) const;
   void suspect_holder(NodeId holder);
+  /// See Store::set_departed_nodes. They also count as suspected.
+  void set_departed_nodes(std::vector<NodeId> nodes) { departed_nodes_ = std::move(nodes); }
 
   std::optional<Report> find_report(NodeId holder) const;
   void record_status(NodeId holder, const wire::HolderStatus& status);
@@ -64,7 +70,7 @@ class HolderClient : public AsyncScope {
     std::optional<Report> report;
     TimePoint last_reply_time;
     TimePoint next_ping_time;
-    bool is_suspected = false;
+    std::optional<TimePoint> suspicion_time;
     bool is_watched = false;
   };
 
@@ -74,13 +80,15 @@ class HolderClient : public AsyncScope {
     co_return wire::decode<Reply>(packet);
   }
 
-  Future<Packet> call_holder(NodeId holder, Packet request, Generation generation, Duration timeout);
+  bool has_departed(NodeId holder) const { return std::ranges::binary_search(departed_nodes_, holder); }
+  Future<Packet> call_holder(NodeId holder, Packet request, Generation generation, Duration timeout, Lane lane);
   Future<> watch_holder(NodeId holder);
 
   wire::Router& router_;
   Clock& clock_;
   /// Entries are never erased, so references to them stay valid.
   std::map<NodeId, Peer> peers_;
+  std::vector<NodeId> departed_nodes_;
   uint64_t call_count_ = 0;
 };
 

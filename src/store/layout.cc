@@ -42,6 +42,7 @@ SlotMask get_occupied_slots(const Layout& layout) {
 bool is_valid(const Layout& layout) {
   const SlotMask occupied = get_occupied_slots(layout);
   return occupied != 0 && ((layout.writable_slots | layout.lost_slots) & ~occupied) == 0 &&
+         std::ranges::find_first_of(layout.members, layout.evacuated_nodes) == layout.members.end() &&
          std::ranges::all_of(layout.members, [&](NodeId node) {
            return node == NodeId::kNone || (node <= NodeId::kLast && std::ranges::count(layout.members, node) == 1);
          });
@@ -55,6 +56,28 @@ std::optional<uint32_t> find_index(const std::vector<NodeId>& nodes, NodeId node
 }  // namespace
 
 std::optional<uint32_t> StripePlacement::find_fragment_index(NodeId node) const { return find_index(holders, node); }
+
+uint32_t StripePlacement::evacuate_nodes(std::span<const NodeId> nodes, const StripePlacement& target) {
+  if (std::ranges::find_first_of(holders, nodes) == holders.end()) {
+    return 0;
+  }
+  if (shape != target.shape) {
+    *this = target;
+    return to_mask(holders.size()) - 1;
+  }
+  uint32_t moved_fragments = 0;
+  for (const NodeId node : nodes) {
+    for (std::optional<uint32_t> index = find_fragment_index(node);
+         index && (moved_fragments & to_mask(*index)) == 0;) {
+      const std::optional<uint32_t> displaced_index = find_fragment_index(target.holders[*index]);
+      holders[*index] = target.holders[*index];
+      moved_fragments |= to_mask(*index);
+      index = displaced_index;
+    }
+  }
+  lost_fragments = (lost_fragments & ~moved_fragments) | (target.lost_fragments & moved_fragments);
+  return moved_fragments;
+}
 
 uint32_t Layout::get_node_count() const { return std::popcount(get_occupied_slots(*this)); }
 
@@ -91,10 +114,36 @@ StripePlacement Layout::locate_stripe(const wire::Location& stripe) const {
   return placement;
 }
 
+absl::btree_map<NodeId, bool> list_set_holders(const HolderSet& set) {
+  absl::btree_map<NodeId, bool> is_reliable_by_holder;
+  for (const Layout& layout : set) {
+    for (const NodeId node : layout.evacuated_nodes) {
+      is_reliable_by_holder.erase(node);
+    }
+    for (size_t slot = 0; slot < layout.members.size(); ++slot) {
+      is_reliable_by_holder[layout.members[slot]] |= (layout.lost_slots & to_mask(slot)) == 0;
+    }
+  }
+  is_reliable_by_holder.erase(NodeId::kNone);
+  return is_reliable_by_holder;
+}
+
+std::vector<NodeId> list_reliable_holders(const HolderSet& set) {
+  std::vector<NodeId> holders;
+  for (const auto& [holder, is_reliable] : list_set_holders(set)) {
+    if (is_reliable) {
+      holders.push_back(holder);
+    }
+  }
+  return holders;
+}
+
 Result<Placement> Placement::decode(const wire::PlacementMapT& map) {
   Placement placement{.version = map.version};
   std::span<const NodeId> members = map.members;
-  for (const wire::LayoutRecord& record : map.layouts) {
+  std::span<const wire::EvacuationRecord> evacuations = map.evacuations;
+  for (size_t layout_index = 0; layout_index < map.layouts.size(); ++layout_index) {
+    const wire::LayoutRecord& record = map.layouts[layout_index];
     const auto make_malformed_error = [&] {
       return make_error(ErrorCode::kInvalidArgument, "placement map {} has a malformed layout for set {}", map.version,
                         record.set_index());
@@ -111,9 +160,17 @@ Result<Placement> Placement::decode(const wire::PlacementMapT& map) {
                                      record.writable_slots(),
                                      record.lost_slots()});
     members = members.subspan(record.slot_count());
+    for (; !evacuations.empty() && evacuations.front().layout_index() == layout_index;
+         evacuations = evacuations.subspan(1)) {
+      placement.sets.back().back().evacuated_nodes.push_back(evacuations.front().node());
+    }
     if (!is_valid(placement.sets.back().back())) {
       return make_malformed_error();
     }
+  }
+  if (!evacuations.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "placement map {} has a misplaced evacuation for layout {}",
+                      map.version, evacuations.front().layout_index());
   }
   return placement;
 }
@@ -123,6 +180,9 @@ wire::PlacementMapT Placement::encode() const {
   map.version = version;
   for (size_t set_index = 0; set_index < sets.size(); ++set_index) {
     for (const Layout& layout : sets[set_index]) {
+      for (const NodeId node : layout.evacuated_nodes) {
+        map.evacuations.emplace_back(map.layouts.size(), node);
+      }
       map.layouts.emplace_back(layout.version, layout.writable_slots, layout.lost_slots, set_index,
                                layout.members.size());
       map.members.insert(map.members.end(), layout.members.begin(), layout.members.end());
@@ -141,11 +201,15 @@ Result<> Placement::validate_stripe(const wire::Location& stripe) const {
 }
 
 std::vector<StripePlacement> Placement::locate_stripe(const wire::Location& stripe) const {
-  const HolderSet& set = sets[get_set_index(stripe)];
   std::vector<StripePlacement> placements;
-  for (auto layout = set.rbegin(); layout != set.rend(); ++layout) {
-    placements.push_back(layout->locate_stripe(stripe));
+  for (const Layout& layout : sets[get_set_index(stripe)]) {
+    StripePlacement placement = layout.locate_stripe(stripe);
+    for (StripePlacement& earlier : placements) {
+      earlier.evacuate_nodes(layout.evacuated_nodes, placement);
+    }
+    placements.push_back(std::move(placement));
   }
+  std::ranges::reverse(placements);
   return placements;
 }
 

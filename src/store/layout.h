@@ -4,10 +4,17 @@
 // of the slots that its writer chose. The group never changes; the layout decides what it means:
 //  - a fragment whose slot is vacant goes to another slot, chosen by rendezvous hashing;
 //  - a stripe is narrower than its mask if the layout has too few nodes, and wider if that restores two parities.
+//
+// A migration need not end for one node to leave. Once the target layout has evacuated that node, the earlier layouts
+// mean the same as before, except that the node's fragments, and those that they displace, are where the target has
+// them.
 #pragma once
+
+#include <absl/container/btree_map.h>
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/ids.h"
@@ -35,6 +42,9 @@ struct StripePlacement {
 
   bool is_lost(uint32_t index) const { return (lost_fragments & to_mask(index)) != 0; }
   std::optional<uint32_t> find_fragment_index(NodeId node) const;
+  /// Moves the fragments of `nodes` to their holders in `target`, and likewise those that these holders had. If the
+  /// shapes differ, it moves all fragments or none. Returns a mask of the moved fragment indexes of `target`.
+  uint32_t evacuate_nodes(std::span<const NodeId> nodes, const StripePlacement& target);
 };
 
 /// See wire::LayoutRecord. It has at least one node, and no node twice.
@@ -43,6 +53,8 @@ struct Layout {
   std::vector<NodeId> members;
   SlotMask writable_slots = 0;
   SlotMask lost_slots = 0;
+  /// See wire::EvacuationRecord. In ascending order; none is a member.
+  std::vector<NodeId> evacuated_nodes;
 
   bool operator==(const Layout&) const = default;
 
@@ -58,6 +70,11 @@ struct Layout {
 /// stripes use the last.
 using HolderSet = std::vector<Layout>;
 
+/// Returns each node that may have a fragment of `set`, and whether it has any slot that is not lost.
+absl::btree_map<NodeId, bool> list_set_holders(const HolderSet& set);
+/// Returns, in ascending order, those that have such a slot.
+std::vector<NodeId> list_reliable_holders(const HolderSet& set);
+
 struct Placement {
   /// 0 before the first map.
   uint64_t version = 0;
@@ -67,7 +84,7 @@ struct Placement {
   wire::PlacementMapT encode() const;
 
   Result<> validate_stripe(const wire::Location& stripe) const;
-  /// Returns the placement of a valid `stripe` in each layout of its set, the target first.
+  /// Returns the placement of a valid `stripe` in each layout of its set, after the evacuations, the target first.
   std::vector<StripePlacement> locate_stripe(const wire::Location& stripe) const;
   /// Whether `id` is valid and every layout of its set has it on `node`, in a slot that is not lost.
   bool is_settled_holder(NodeId node, const wire::FragmentId& id) const;

@@ -9,9 +9,11 @@
 namespace floe::store {
 namespace {
 
-constexpr size_t kWorkerCount = 4;
-/// During a flush a worker is idle this many times as long as it works.
-constexpr int kFlushIdleFactor = 8;
+constexpr size_t kWorkerCount = 8;
+/// During a flush or a read only one worker runs, and it is idle this many times as long as it works.
+constexpr int kIdleFactor = 4;
+constexpr Duration kForegroundPollPeriod = 50ms;
+constexpr Duration kForegroundMemory = 500ms;
 constexpr Duration kMaxIdleTime = 2s;
 constexpr size_t kIndexEntriesPerRequest = 4096;
 constexpr Duration kListTimeout = 60s;
@@ -33,17 +35,27 @@ Migrator::Migrator(wire::Messenger& messenger, HolderClient& client, const Place
   });
 }
 
-Result<> Migrator::check_map_version(uint64_t map_version) const {
-  if (map_version != placement_.version) {
-    return make_error(ErrorCode::kConflict, "the migration is for placement map {}, but node {} has map {}",
-                      map_version, client_.get_self(), placement_.version);
+Result<> Migrator::check_layout_version(uint32_t set_index, uint64_t layout_version) const {
+  if (set_index >= placement_.sets.size() || placement_.sets[set_index].back().version != layout_version) {
+    return make_error(ErrorCode::kConflict,
+                      "the migration is for layout {} of set {}, but node {} has placement map {}", layout_version,
+                      set_index, client_.get_self(), placement_.version);
   }
   return Ok{};
 }
 
+Result<> Migrator::check_current(const MigrationPointer& migration) const {
+  const MigrationStep& step = migration->step;
+  if (latest_migration_by_set_.at(step.set_index).lock() != migration) {
+    return make_error(ErrorCode::kConflict, "node {} has begun another step in set {}", client_.get_self(),
+                      step.set_index);
+  }
+  return check_layout_version(step.set_index, step.layout_version);
+}
+
 Result<wire::ListStripesReplyT> Migrator::list_stripes(NodeId destination,
                                                        const wire::ListStripesRequestT& request) const {
-  FLOE_RETURN_IF_ERROR(check_map_version(request.map_version));
+  FLOE_RETURN_IF_ERROR(check_layout_version(request.set_index, request.layout_version));
   wire::ListStripesReplyT reply;
   const FragmentStorage::Index& index = storage_.get_index();
   size_t visited_count = 0;
@@ -64,45 +76,30 @@ Result<wire::ListStripesReplyT> Migrator::list_stripes(NodeId destination,
   return reply;
 }
 
-Future<> Migrator::migrate_fragments() {
-  const auto migration = std::make_shared<Migration>();
-  migration->map_version = placement_.version;
-  // A new leader repeats the request while the first still runs.
-  const AsyncMutex::Lock lock = co_await migration_mutex_.lock();
-  co_await check_map_version(migration->map_version);
-  for (uint32_t set_index = 0; set_index < placement_.sets.size(); ++set_index) {
-    const HolderSet& set = placement_.sets[set_index];
-    if (set.size() > 1 && set.back().find_slot(client_.get_self())) {
-      co_await collect_stripes(migration, set_index);
-    }
+Future<> Migrator::migrate_fragments(MigrationStep step) {
+  co_await check_layout_version(step.set_index, step.layout_version);
+  if (const HolderSet& set = placement_.sets[step.set_index];
+      set.size() == 1 || !set.back().find_slot(client_.get_self())) {
+    co_return Ok{};
   }
+  const auto migration = std::make_shared<Migration>(Migration{.step = std::move(step)});
+  latest_migration_by_set_[migration->step.set_index] = migration;
+  co_await collect_stripes(migration);
   std::vector<Future<>> workers;
   workers.reserve(kWorkerCount);
   for (size_t index = 0; index < kWorkerCount; ++index) {
-    workers.push_back(run_worker(migration));
+    workers.push_back(run_worker(migration, index == 0));
   }
   co_await wait_for_all(std::move(workers));
-  if (migration->incomplete_stripe_count != 0) {
-    spdlog::warn("the migration to placement map {} omitted {} stripes that were never completed, partly swept or lost",
-                 migration->map_version, migration->incomplete_stripe_count);
-  }
-  co_await check_map_version(migration->map_version);
+  co_await check_current(migration);
   co_return migration->data_loss ? Result<>(*migration->data_loss) : Result<>(Ok{});
 }
 
-Future<> Migrator::collect_stripes(MigrationPointer migration, uint32_t set_index) {
-  absl::btree_map<NodeId, bool> is_required_by_holder;
-  const HolderSet& set = placement_.sets[set_index];
-  for (const Layout& layout : set) {
-    for (size_t slot = 0; slot < layout.members.size(); ++slot) {
-      is_required_by_holder[layout.members[slot]] |= (layout.lost_slots & to_mask(slot)) == 0;
-    }
-  }
-  is_required_by_holder.erase(NodeId::kNone);
+Future<> Migrator::collect_stripes(MigrationPointer migration) {
   std::vector<std::pair<Future<>, bool>> listings;
-  for (const auto& [holder, is_required] : is_required_by_holder) {
+  for (const auto& [holder, is_required] : list_set_holders(placement_.sets[migration->step.set_index])) {
     if (is_required || !client_.is_suspected(holder)) {
-      listings.emplace_back(collect_from_holder(migration, set_index, holder), is_required);
+      listings.emplace_back(collect_from_holder(migration, holder), is_required);
     }
   }
   for (auto& listing : listings) {
@@ -114,16 +111,21 @@ Future<> Migrator::collect_stripes(MigrationPointer migration, uint32_t set_inde
   co_return Ok{};
 }
 
-Future<> Migrator::collect_from_holder(MigrationPointer migration, uint32_t set_index, NodeId holder) {
-  wire::ListStripesRequestT request{.map_version = migration->map_version, .set_index = set_index};
+Future<> Migrator::collect_from_holder(MigrationPointer migration, NodeId holder) {
+  wire::ListStripesRequestT request{.layout_version = migration->step.layout_version,
+                                    .set_index = migration->step.set_index};
   while (true) {
+    // The bulk lane of a slow holder may be full of the fragments of the step that this one replaces.
     const auto reply =
-        co_await client_.call<wire::ListStripesReplyT>(holder, request, generation_, kListTimeout).as_result();
+        co_await client_.call<wire::ListStripesReplyT>(holder, request, generation_, kListTimeout, Lane::kControl)
+            .as_result();
     if (!reply) {
       co_return make_error(reply.error().code, "cannot list the stripes on node {}: {}", holder, reply.error().message);
     }
     for (const wire::Location& stripe : reply->stripes) {
-      migration->stripes.emplace(stripe.stripe(), stripe);
+      if (!migration->stripes.contains(stripe.stripe()) && is_in_step(migration->step, stripe, holder)) {
+        migration->stripes.emplace(stripe.stripe(), stripe);
+      }
     }
     if (reply->next_stripe_id <= request.first_stripe_id) {
       co_return Ok{};
@@ -132,9 +134,37 @@ Future<> Migrator::collect_from_holder(MigrationPointer migration, uint32_t set_
   }
 }
 
-Future<> Migrator::run_worker(MigrationPointer migration) {
+// A source layout may be the target of an interrupted migration. What its holder never received need not be moved, and
+// would have to come from the slow node that the evacuation is to overtake.
+bool Migrator::is_in_step(const MigrationStep& step, const wire::Location& stripe, NodeId holder) const {
+  if (step.nodes_to_evacuate.empty() || !placement_.validate_stripe(stripe)) {
+    return true;
+  }
+  const std::vector<StripePlacement> placements = placement_.locate_stripe(stripe);
+  const StripePlacement& target = placements.front();
+  const std::optional<uint32_t> index = target.find_fragment_index(client_.get_self());
+  return index && std::any_of(placements.begin() + 1, placements.end(), [&](StripePlacement source) {
+           const bool may_be_stored =
+               source.shape != target.shape || source.holders[*index] == holder || source.is_lost(*index);
+           return may_be_stored && (source.evacuate_nodes(step.nodes_to_evacuate, target) & to_mask(*index)) != 0;
+         });
+}
+
+bool Migrator::poll_foreground() {
+  const TimePoint now = client_.get_clock().now();
+  if (service_.is_flush_active() || reader_.is_reading_pages()) {
+    foreground_end_time_ = now + kForegroundMemory;
+  }
+  return now < foreground_end_time_;
+}
+
+Future<> Migrator::run_worker(MigrationPointer migration, bool is_first_worker) {
   Clock& clock = client_.get_clock();
   while (!migration->stripes.empty()) {
+    if (poll_foreground() && !is_first_worker && !is_urgent_) {
+      co_await sleep_for(clock, kForegroundPollPeriod);
+      continue;
+    }
     const wire::Location stripe = migration->stripes.begin()->second;
     migration->stripes.erase(migration->stripes.begin());
     const TimePoint start = clock.now();
@@ -143,23 +173,25 @@ Future<> Migrator::run_worker(MigrationPointer migration) {
       migration->stripes.clear();
       co_return result;
     }
-    if (!is_urgent_) {
-      co_await yield_to_flush(clock.now() - start);
+    if (is_first_worker) {
+      co_await yield_to_foreground(clock.now() - start);
     }
   }
   co_return Ok{};
 }
 
-Future<> Migrator::yield_to_flush(Duration busy_time) {
-  if (!service_.is_flush_active() || busy_time <= 1ms) {
-    return Ok{};
+Future<> Migrator::yield_to_foreground(Duration busy_time) {
+  Clock& clock = client_.get_clock();
+  const TimePoint deadline = clock.now() + std::min(kMaxIdleTime, kIdleFactor * busy_time);
+  while (poll_foreground() && !is_urgent_ && busy_time > 1ms && clock.now() < deadline) {
+    co_await sleep_for(clock, std::min<Duration>(kForegroundPollPeriod, deadline - clock.now()));
   }
-  return sleep_for(client_.get_clock(), std::min(kMaxIdleTime, kFlushIdleFactor * busy_time));
+  co_return Ok{};
 }
 
 // An unreadable stripe fails the migration only at its end, so that all the other stripes regain their redundancy.
 Future<> Migrator::migrate_stripe(MigrationPointer migration, wire::Location stripe) {
-  co_await check_map_version(migration->map_version);
+  co_await check_current(migration);
   const Result<> result = co_await ensure_fragment(stripe, false).as_result();
   if (!result.has_error(ErrorCode::kDataLoss)) {
     co_return result;
@@ -167,7 +199,7 @@ Future<> Migrator::migrate_stripe(MigrationPointer migration, wire::Location str
   const bool is_garbage = co_await is_incomplete(stripe);
   if (is_garbage) {
     count_probe<"store.incomplete_stripe_omitted">();
-    ++migration->incomplete_stripe_count;
+    spdlog::debug("the migration omits stripe {:#x}, which was abandoned or partly swept", stripe.stripe());
   } else if (!migration->data_loss) {
     migration->data_loss = result.error();
   }
@@ -175,9 +207,13 @@ Future<> Migrator::migrate_stripe(MigrationPointer migration, wire::Location str
 }
 
 // A completed stripe was whole in some layout. If in every layout a holder that is not lost has no record of its
-// fragment, the stripe was abandoned by its writer or partly swept.
+// fragment, the stripe was abandoned by its writer or partly swept. That is routine: a new layout makes the holders
+// refuse the writes that are in flight. Should such a stripe be live, reads and `floe verify` report it.
 Future<bool> Migrator::is_incomplete(wire::Location stripe) {
-  const std::vector<StripeReader::Inspection> inspections = co_await reader_.inspect_stripe(stripe);
+  co_await placement_.validate_stripe(stripe);
+  std::vector<NodeId> reliable_holders = list_reliable_holders(placement_.sets[get_set_index(stripe)]);
+  const std::vector<StripeReader::Inspection> inspections =
+      co_await reader_.inspect_indexes(stripe, std::move(reliable_holders));
   co_return std::ranges::all_of(inspections, [](const StripeReader::Inspection& inspection) {
     for (uint32_t index = 0; index < inspection.results.size(); ++index) {
       if (inspection.results[index].has_error(ErrorCode::kNotFound) && !inspection.placement.is_lost(index)) {
@@ -207,11 +243,24 @@ Future<> Migrator::ensure_fragment(wire::Location stripe, bool is_damage_suspect
                         entry->second.layout_version >= first_copied_version_))) {
     co_return Ok{};
   }
+  while (!copying_fragments_.insert(get_key(id)).second) {
+    co_await copy_ended_.wait();
+  }
+  const Result<> result = co_await copy_fragment(id).as_result();
+  copying_fragments_.erase(get_key(id));
+  copy_ended_.notify_all();
+  if (result && !is_unchanged) {
+    collector_.protect_fragment(get_key(id));
+  }
+  co_return result;
+}
+
+Future<> Migrator::copy_fragment(wire::FragmentId id) {
   const Result<> existing = co_await storage_.verify_fragment(id).as_result();
   if (existing) {
     co_return Ok{};
   }
-  const uint64_t layout_version = placement_.sets[get_set_index(stripe)].back().version;
+  const uint64_t layout_version = placement_.sets[get_set_index(id.stripe())].back().version;
   first_copied_version_ = std::min(first_copied_version_, layout_version);
   Buffer bytes = co_await reader_.obtain_fragment(id);
   const Result<> result =
@@ -219,9 +268,6 @@ Future<> Migrator::ensure_fragment(wire::Location stripe, bool is_damage_suspect
   if (!result) {
     co_return make_error(result.error().code, "node {} cannot store {}: {}", client_.get_self(), describe_fragment(id),
                          result.error().message);
-  }
-  if (!is_unchanged) {
-    collector_.protect_fragment(get_key(id));
   }
   co_return Ok{};
 }

@@ -32,6 +32,72 @@ TEST(MigrationTest, EvacuationMovesOnlyTheLeavingNodesFragments) {
   }
 }
 
+TEST(MigrationTest, OneNodeIsEvacuatedWithoutReadingASlowOneThatLeavesToo) {
+  SimulatedCluster cluster(16, make_slow_options());
+  const std::vector<WrittenStripe> stripes = fill_cluster(cluster, 4, 4 << 20);
+  const uint64_t necessary_bytes = cluster.get_storage(0).get_used_bytes() + cluster.get_storage(1).get_used_bytes();
+  const uint64_t initial_bytes = cluster.get_written_bytes();
+  cluster.get_disk(0).get_options().bytes_per_second = 1;
+  cluster.publish_map(plan_placement(cluster.map, {make_node_range(2, 16)}));
+  MigrationStep step = list_pending_migrations(cluster.map).at(0).step;
+  step.nodes_to_evacuate = {NodeId{1}};
+  ASSERT_TRUE(cluster.run_migration_step(step, 2s));
+  cluster.publish_map(finish_migration_steps(cluster.map, {step}));
+  EXPECT_TRUE(depends_on_node(cluster.map, NodeId{0}));
+  EXPECT_FALSE(depends_on_node(cluster.map, NodeId{1}));
+
+  cluster.destroy_node(1);
+  cluster.get_disk(0).get_options().bytes_per_second = 0;
+  expect_intact(cluster, 15, stripes);
+  ASSERT_TRUE(cluster.migrate_to_goal({make_node_range(2, 16)}));
+  EXPECT_LE(cluster.get_written_bytes() - initial_bytes, necessary_bytes * 11 / 10);
+  cluster.destroy_node(0);
+  expect_intact(cluster, 15, stripes);
+}
+
+/// Evacuates a random node from each set that has one to spare, and wipes the disks that the map then no longer needs.
+void evacuate_random_nodes(SimulatedCluster& cluster) {
+  for (PendingMigration& migration : list_pending_migrations(cluster.map)) {
+    if (const std::vector<NodeId>& nodes = migration.source_only_holders; !nodes.empty()) {
+      migration.step.nodes_to_evacuate = {nodes[cluster.world.random() % nodes.size()]};
+      ASSERT_TRUE(cluster.run_migration_step(migration.step));
+      cluster.publish_map(finish_migration_steps(cluster.map, {migration.step}));
+    }
+  }
+  for (const NodeId node : cluster.world.get_node_ids()) {
+    if (!depends_on_node(cluster.map, node)) {
+      ASSERT_TRUE(cluster.run(cluster.get_storage(to_index(node)).erase_all()));
+    }
+  }
+}
+
+TEST(MigrationTest, RandomEvacuationsBetweenPlansKeepBothParities) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    const size_t node_count = seed % 2 == 0 ? 14 : 28;
+    SimulatedCluster cluster(node_count, {.seed = seed});
+    Random& random = cluster.world.random;
+    std::vector<WrittenStripe> stripes;
+    for (int round = 0; round < 10; ++round) {
+      write_stripes(cluster, random() % node_count, 2, stripes);
+      PlacementGoal goal{make_node_range(0, node_count)};
+      for (size_t count = random() % (node_count - 2); count > 0; --count) {
+        goal.holders.erase(goal.holders.begin() + static_cast<ptrdiff_t>(random() % goal.holders.size()));
+      }
+      cluster.publish_map(plan_placement(cluster.map, goal));
+      for (uint64_t count = random() % 4; count > 0; --count) {
+        evacuate_random_nodes(cluster);
+      }
+      if (random() % 4 == 0) {
+        ASSERT_TRUE(cluster.migrate_to_goal(goal));
+      }
+      ASSERT_TRUE(cluster.collect_garbage(stripes));
+      ASSERT_TRUE(cluster.collect_garbage(stripes));
+      expect_intact(cluster, 0, stripes);
+    }
+  }
+}
+
 TEST(MigrationTest, JoinCopiesNothingAndTakesNewWrites) {
   SimulatedCluster cluster(18, make_slow_options(), 0, 16);
   fill_cluster(cluster, 1, 4 << 20);
@@ -148,6 +214,68 @@ TEST(MigrationTest, IncompleteStripeIsOmittedButAnUnreadableOneFails) {
     cluster.destroy_node(index);
   }
   EXPECT_TRUE(cluster.migrate_to_goal({make_node_range(3, 9), make_node_range(0, 3)}).has_error(ErrorCode::kDataLoss));
+}
+
+TEST(MigrationTest, AbandonedStripesCostARebuildNoTimeoutsAndVerifyBlamesNoHealthyNode) {
+  SimulatedCluster cluster(17, {.network = {.min_delay = 1ms}}, 0, 16);
+  const std::vector<WrittenStripe> stripes = fill_cluster(cluster, 1, 16 << 20);
+  for (size_t index = 8; index < 16; ++index) {
+    cluster.world.fabric.block(NodeId{16}, to_node_id(index));
+  }
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    cluster.get_store(16).write_stripe(make_random_bytes(16 * kPageSize, seed)).detach();
+  }
+  cluster.world.scheduler.run_for(200ms);
+  cluster.restart_cluster(make_node_range(2, 16));
+  for (size_t index = 2; index < 16; ++index) {
+    cluster.get_store(index).set_departed_nodes(make_node_range(0, 2));
+  }
+  cluster.publish_map(plan_placement(cluster.map, {make_node_range(2, 16), make_node_range(0, 2)}));
+  uint32_t damaged_fragment_count = 0;
+  for (const WrittenStripe& stripe : stripes) {
+    const StripeHealth health = *cluster.run(cluster.get_store(2).verify_stripe(stripe.location));
+    EXPECT_EQ(health.problem, "");
+    damaged_fragment_count += health.damaged_fragment_count;
+  }
+  EXPECT_GT(damaged_fragment_count, 0);
+
+  const uint64_t initial_count = get_probe_counts()["store.incomplete_stripe_omitted"];
+  ASSERT_TRUE(cluster.migrate_fragments(1s));
+  EXPECT_GT(get_probe_counts()["store.incomplete_stripe_omitted"], initial_count + 100);
+  cluster.publish_map(finish_migration(cluster.map));
+  expect_intact(cluster, 2, stripes);
+}
+
+TEST(MigrationTest, DegradedReadOfAWholeStripeReadsNoExtraBytes) {
+  SimulatedCluster cluster(10);
+  const std::vector<WrittenStripe> stripes = fill_cluster(cluster, 1, 16 << 20);
+  cluster.get_store(5).set_departed_nodes(make_node_range(0, 2));
+  const auto count_read_bytes = [&cluster] {
+    uint64_t byte_count = 0;
+    for (size_t index = 0; index < 10; ++index) {
+      byte_count += cluster.get_disk(index).get_counters().read_bytes;
+    }
+    return byte_count;
+  };
+  const uint64_t initial_bytes = count_read_bytes();
+  for (const WrittenStripe& stripe : stripes) {
+    const Buffer pages =
+        *cluster.run(cluster.get_store(5).read_pages(stripe.location, stripe.location.stripe_page_count()));
+    EXPECT_TRUE(pages.as_text() == stripe.pages.as_text());
+  }
+  EXPECT_LE(count_read_bytes() - initial_bytes, 17 << 20);
+}
+
+TEST(MigrationTest, VerifyOutlastsAShortSilence) {
+  SimulatedCluster cluster(10);
+  const WrittenStripe stripe = fill_cluster(cluster, 1, 64 * kPageSize).front();
+  cluster.world.fabric.block(NodeId{1}, NodeId{0});
+  Future<StripeHealth> health = cluster.get_store(0).verify_stripe(stripe.location);
+  cluster.world.scheduler.run_for(5s);
+  cluster.world.fabric.heal();
+  EXPECT_EQ(cluster.run(std::move(health))->redundancy, 2);
+  cluster.cut_power(1);
+  EXPECT_EQ(cluster.run(cluster.get_store(0).verify_stripe(stripe.location))->redundancy, 1);
 }
 
 TEST(MigrationTest, FullDestinationIsNamed) {

@@ -97,6 +97,7 @@ void restore_slots(Layout& target, const HolderSet& set, const NodeSet& holders)
 Layout plan_layout(const HolderSet& set, const NodeSet& holders, const NodeList& writable_nodes,
                    const NodeList& substitutes) {
   Layout layout = set.empty() ? Layout{} : set.back();
+  layout.evacuated_nodes.clear();
   SlotMask vacated_slots = 0;
   for (size_t slot = 0; slot < layout.members.size(); ++slot) {
     if (layout.members[slot] != NodeId::kNone && !holders.contains(layout.members[slot])) {
@@ -123,32 +124,76 @@ Layout plan_layout(const HolderSet& set, const NodeSet& holders, const NodeList&
   return layout;
 }
 
-/// Returns the layouts of `set` from which `target` must be filled: one for each distinct list of members.
-HolderSet list_source_layouts(const HolderSet& set, const Layout& target, const NodeList& lost_nodes) {
-  HolderSet sources;
-  for (Layout layout : set) {
+/// Returns the layouts of `set` as sources of a migration.
+HolderSet retire_layouts(HolderSet set, const NodeList& lost_nodes) {
+  for (Layout& layout : set) {
     layout.writable_slots = 0;
     for (const NodeId node : lost_nodes) {
       if (const auto slot = layout.find_slot(node)) {
         layout.lost_slots |= to_mask(*slot);
       }
     }
+  }
+  return set;
+}
+
+bool must_be_migrated(const Layout& source, const Layout& target) {
+  return source.members != target.members || source.lost_slots != 0;
+}
+
+/// Returns those of `layouts` from which `target` must be filled: one for each distinct list of members.
+HolderSet merge_sources(const HolderSet& layouts, const Layout& target) {
+  HolderSet sources;
+  for (const Layout& layout : layouts) {
     if (const auto equal = std::ranges::find(sources, layout.members, &Layout::members); equal != sources.end()) {
       equal->lost_slots |= layout.lost_slots;
-    } else if (layout.members != target.members || layout.lost_slots != 0) {
-      sources.push_back(std::move(layout));
+    } else if (must_be_migrated(layout, target)) {
+      sources.push_back(layout);
     }
   }
   return sources;
 }
 
 HolderSet plan_set(const HolderSet& set, Layout target, const NodeList& lost_nodes, uint64_t version) {
-  HolderSet successor = list_source_layouts(set, target, lost_nodes);
+  HolderSet successor = retire_layouts(set, lost_nodes);
+  // After an evacuation, layouts with equal members may mean different holders, so none can stand for another.
+  if (std::ranges::all_of(set, [](const Layout& layout) { return layout.evacuated_nodes.empty(); })) {
+    successor = merge_sources(successor, target);
+  } else if (!must_be_migrated(successor.back(), target)) {
+    target.evacuated_nodes = std::move(successor.back().evacuated_nodes);
+    successor.pop_back();
+  }
   successor.push_back(std::move(target));
   if (successor != set) {
     successor.back().version = version;
   }
   return successor;
+}
+
+void finish_step(HolderSet& set, const MigrationStep& step) {
+  if (step.nodes_to_evacuate.empty()) {
+    set.erase(set.begin(), set.end() - 1);
+    set.back().evacuated_nodes.clear();
+  } else if (set.size() > 1) {
+    NodeList nodes;
+    std::ranges::set_union(set.back().evacuated_nodes, step.nodes_to_evacuate, std::back_inserter(nodes));
+    set.back().evacuated_nodes = std::move(nodes);
+  }
+}
+
+uint32_t get_set_redundancy(const HolderSet& set) {
+  uint32_t redundancy = kMaxParityCount;
+  NodeSet lost_nodes;
+  for (const Layout& layout : set) {
+    for (SlotMask slots = layout.lost_slots; slots != 0; slots &= slots - 1) {
+      lost_nodes.insert(layout.members[std::countr_zero(slots)]);
+    }
+    // An evacuation spreads a stripe over this layout and the earlier ones.
+    const size_t lost_count = layout.evacuated_nodes.empty() ? std::popcount(layout.lost_slots) : lost_nodes.size();
+    const uint32_t parity_count = std::min(kMaxParityCount, layout.get_node_count() - 1);
+    redundancy = std::min<uint32_t>(redundancy, parity_count - std::min<size_t>(parity_count, lost_count));
+  }
+  return redundancy;
 }
 
 }  // namespace
@@ -184,26 +229,52 @@ bool has_pending_migration(const wire::PlacementMapT& map) {
   return std::ranges::adjacent_find(map.layouts, {}, &wire::LayoutRecord::set_index) != map.layouts.end();
 }
 
-wire::PlacementMapT finish_migration(const wire::PlacementMapT& map) {
-  Placement placement = *Placement::decode(map);
-  ++placement.version;
-  for (HolderSet& set : placement.sets) {
-    set.erase(set.begin(), set.end() - 1);
+std::vector<PendingMigration> list_pending_migrations(const wire::PlacementMapT& map) {
+  const Placement placement = *Placement::decode(map);
+  std::vector<PendingMigration> migrations;
+  for (uint32_t set_index = 0; set_index < placement.sets.size(); ++set_index) {
+    if (const HolderSet& set = placement.sets[set_index]; set.size() > 1) {
+      PendingMigration migration{.step = {set_index, set.back().version}, .holders = store::list_reliable_holders(set)};
+      std::ranges::copy_if(migration.holders, std::back_inserter(migration.source_only_holders),
+                           [&set](NodeId node) { return !set.back().find_slot(node); });
+      migration.is_rebuild = std::ranges::any_of(set, [](const Layout& layout) { return layout.lost_slots != 0; });
+      migrations.push_back(std::move(migration));
+    }
   }
-  return placement.encode();
+  return migrations;
 }
 
-bool depends_on_node(const wire::PlacementMapT& map, NodeId node) { return std::ranges::count(map.members, node) != 0; }
+wire::PlacementMapT finish_migration_steps(const wire::PlacementMapT& map, const std::vector<MigrationStep>& steps) {
+  const Placement previous = *Placement::decode(map);
+  Placement next{.version = previous.version + 1, .sets = previous.sets};
+  for (const MigrationStep& step : steps) {
+    if (HolderSet& set = next.sets.at(step.set_index); set.back().version == step.layout_version) {
+      store::finish_step(set, step);
+    }
+  }
+  return next.sets == previous.sets ? map : next.encode();
+}
+
+wire::PlacementMapT finish_migration(const wire::PlacementMapT& map) {
+  std::vector<MigrationStep> steps;
+  std::ranges::transform(list_pending_migrations(map), std::back_inserter(steps), &PendingMigration::step);
+  return finish_migration_steps(map, steps);
+}
+
+bool depends_on_node(const wire::PlacementMapT& map, NodeId node) {
+  if (std::ranges::count(map.evacuations, node, &wire::EvacuationRecord::node) == 0) {
+    return std::ranges::count(map.members, node) != 0;
+  }
+  const Placement placement = *Placement::decode(map);
+  return std::ranges::any_of(placement.sets,
+                             [node](const HolderSet& set) { return store::list_set_holders(set).contains(node); });
+}
 
 uint32_t get_redundancy(const wire::PlacementMapT& map) {
   const Placement placement = *Placement::decode(map);
   uint32_t redundancy = placement.sets.empty() ? 0 : store::kMaxParityCount;
   for (const HolderSet& set : placement.sets) {
-    for (const Layout& layout : set) {
-      const uint32_t parity_count = std::min(store::kMaxParityCount, layout.get_node_count() - 1);
-      const uint32_t lost_count = std::popcount(layout.lost_slots);
-      redundancy = std::min(redundancy, parity_count - std::min(parity_count, lost_count));
-    }
+    redundancy = std::min(redundancy, store::get_set_redundancy(set));
   }
   return redundancy;
 }

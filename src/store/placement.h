@@ -21,6 +21,28 @@ struct PlacementGoal {
   std::map<NodeId, std::string> racks;
 };
 
+/// The fragments that the holders of one set copy in one go.
+struct MigrationStep {
+  uint32_t set_index = 0;
+  /// Of the set's target layout. Every plan that changes the set raises it, and so ends the step.
+  uint64_t layout_version = 0;
+  /// In ascending order. The step copies only what lets these nodes go; if there are none, it completes the migration.
+  std::vector<NodeId> nodes_to_evacuate;
+
+  bool operator==(const MigrationStep&) const = default;
+};
+
+struct PendingMigration {
+  /// The step that completes it.
+  MigrationStep step;
+  /// In ascending order, the nodes that every step needs.
+  std::vector<NodeId> holders;
+  /// Those of them that the target layout lacks, and that a step can therefore evacuate.
+  std::vector<NodeId> source_only_holders;
+  /// Whether it replaces lost fragments.
+  bool is_rebuild = false;
+};
+
 /// Checks a map that was received or read from a disk. The other functions require a valid map.
 Result<> validate_placement(const wire::PlacementMapT& map);
 
@@ -32,7 +54,12 @@ wire::PlacementMapT plan_placement(const wire::PlacementMapT& current, const Pla
 
 bool has_pending_migration(const wire::PlacementMapT& map);
 
-/// Returns the successor of `map` once Store::migrate_fragments has succeeded under `map` on every node.
+std::vector<PendingMigration> list_pending_migrations(const wire::PlacementMapT& map);
+
+/// Returns the successor of `map` once Store::migrate_fragments has succeeded for each of `steps` on all its holders.
+/// Steps that a later plan has ended have no effect.
+wire::PlacementMapT finish_migration_steps(const wire::PlacementMapT& map, const std::vector<MigrationStep>& steps);
+/// The same for the steps that complete all pending migrations.
 wire::PlacementMapT finish_migration(const wire::PlacementMapT& map);
 
 /// Whether any stripe may have, or may get, a fragment on `node`.

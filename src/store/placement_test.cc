@@ -96,6 +96,11 @@ TEST(PlacementTest, MalformedMapsAreRefused) {
   wire::PlacementMapT map = make_map(16);
   map.members[1] = map.members[0];
   EXPECT_TRUE(validate_placement(map).has_error(ErrorCode::kInvalidArgument));
+  for (const wire::EvacuationRecord evacuation : {wire::EvacuationRecord(0, NodeId{3}), {1, NodeId{20}}}) {
+    wire::PlacementMapT evacuated = make_map(16);
+    evacuated.evacuations = {evacuation};
+    EXPECT_TRUE(validate_placement(evacuated).has_error(ErrorCode::kInvalidArgument));
+  }
   map.members.pop_back();
   EXPECT_TRUE(validate_placement(map).has_error(ErrorCode::kInvalidArgument));
 }

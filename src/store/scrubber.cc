@@ -105,7 +105,7 @@ Future<> Scrubber::run_repair_worker() {
       spdlog::debug("cannot repair {}: {}", describe_fragment(id), result.error().message);
       client_.get_clock().schedule(kFailedRepairDelay, guard([this, key] { enqueue_repair(key); }));
     }
-    co_await migrator_.yield_to_flush(client_.get_clock().now() - start);
+    co_await migrator_.yield_to_foreground(client_.get_clock().now() - start);
   }
   --worker_count_;
   co_return Ok{};

@@ -106,7 +106,13 @@ class SimulatedCluster : public AsyncScope {
     return run_on_all_nodes([this](size_t index) { return get_store(index).probe_drain_rate(); });
   }
   Result<> migrate_fragments(Duration timeout = 1h) {
-    return run_on_all_nodes([this](size_t index) { return get_store(index).migrate_fragments(); }, timeout);
+    for (const PendingMigration& migration : list_pending_migrations(map)) {
+      FLOE_RETURN_IF_ERROR(run_migration_step(migration.step, timeout));
+    }
+    return Ok{};
+  }
+  Result<> run_migration_step(const MigrationStep& step, Duration timeout = 1h) {
+    return run_on_all_nodes([&](size_t index) { return get_store(index).migrate_fragments(step); }, timeout);
   }
   Result<> migrate_to_goal(const PlacementGoal& goal) {
     publish_map(plan_placement(map, goal));

@@ -21,10 +21,16 @@ Buffer pad_to_pages(const Buffer& bytes) {
 
 StripeHealth summarize_inspection(const store::StripeReader::Inspection& inspection) {
   StripeHealth health{.redundancy = static_cast<int>(inspection.placement.shape.parity_count)};
+  for (const Result<>& result : inspection.results) {
+    health.damaged_fragment_count += result ? 0 : 1;
+  }
+  health.redundancy -= static_cast<int>(health.damaged_fragment_count);
   for (size_t index = 0; index < inspection.results.size(); ++index) {
-    if (const Result<>& result = inspection.results[index]; !result) {
-      --health.redundancy;
-      ++health.damaged_fragment_count;
+    const Result<>& result = inspection.results[index];
+    const bool awaits_migration = (inspection.migrating_fragments & store::to_mask(index)) != 0 &&
+                                  health.redundancy >= 0 &&
+                                  (result.has_error(ErrorCode::kNotFound) || inspection.placement.is_lost(index));
+    if (!result && !awaits_migration) {
       health.problem += fmt::format("{}node {}: {}", health.problem.empty() ? "" : "; ",
                                     inspection.placement.holders[index], result.error().message);
     }
@@ -32,9 +38,10 @@ StripeHealth summarize_inspection(const store::StripeReader::Inspection& inspect
   return health;
 }
 
+// Of equally good layouts the oldest is chosen, since the holders of a newer one may only not have their copies yet.
 StripeHealth summarize_best_inspection(const std::vector<store::StripeReader::Inspection>& inspections) {
   std::vector<StripeHealth> healths(inspections.size());
-  std::ranges::transform(inspections, healths.begin(), summarize_inspection);
+  std::ranges::transform(inspections, healths.rbegin(), summarize_inspection);
   return *std::ranges::max_element(healths, {}, &StripeHealth::redundancy);
 }
 
@@ -107,7 +114,22 @@ uint32_t Store::get_stripe_capacity() const { return components_->writer.get_str
 
 void Store::set_pending_page_count(uint64_t page_count) { components_->writer.set_pending_page_count(page_count); }
 
-Future<> Store::wait_for_write_capacity() { return components_->writer.get_window().wait_for_capacity(); }
+Future<> Store::wait_for_write_capacity() {
+  return is_paused_ ? wait_for_resumed_write_capacity() : components_->writer.get_window().wait_for_capacity();
+}
+
+Future<> Store::wait_for_resumed_write_capacity() {
+  while (is_paused_) {
+    co_await resumed_.wait();
+  }
+  co_return co_await components_->writer.get_window().wait_for_capacity();
+}
+
+void Store::set_writes_paused(bool is_paused) {
+  if (std::exchange(is_paused_, is_paused) && !is_paused) {
+    resumed_.notify_all();
+  }
+}
 
 void Store::close_stripes_later(std::vector<wire::Location> stripes) {
   post(guard([this, stripes = std::move(stripes)] {
@@ -225,11 +247,13 @@ Future<> Store::sweep_stripes(Epoch epoch) {
   return sweep;
 }
 
+void Store::set_departed_nodes(std::vector<NodeId> nodes) { components_->client.set_departed_nodes(std::move(nodes)); }
+
 void Store::set_migration_urgent(bool is_urgent) { components_->migrator.set_urgent(is_urgent); }
 
-Future<> Store::migrate_fragments() {
+Future<> Store::migrate_fragments(MigrationStep step) {
   co_await wait_for_placement();
-  co_return co_await components_->migrator.migrate_fragments();
+  co_return co_await components_->migrator.migrate_fragments(std::move(step));
 }
 
 }  // namespace floe

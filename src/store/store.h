@@ -7,6 +7,7 @@
 
 #include "store/fragment_storage.h"
 #include "store/page_store.h"
+#include "store/placement.h"
 #include "wire/router.h"
 
 namespace floe {
@@ -15,7 +16,7 @@ struct StripeHealth {
   /// How many more fragments the stripe can lose. Negative if it is unreadable.
   int redundancy = 0;
   uint32_t damaged_fragment_count = 0;
-  /// Names each missing or corrupt fragment and its node. Empty for an intact stripe.
+  /// Names each missing or corrupt fragment and its node, except those of a readable stripe that await a migration.
   std::string problem;
 };
 
@@ -33,6 +34,10 @@ class Store : public PageStore, public AsyncScope {
   /// Limits the page bytes that `wait_for_write_capacity` admits in flight, and a stripe to an eighth of that. The
   /// default, 64 MiB, fills a 10 GbE link; 4 MiB fills a link of 25 MB/s.
   void set_buffer_limit(uint64_t byte_count);
+  /// While paused, `wait_for_write_capacity` does not complete.
+  void set_writes_paused(bool is_paused);
+  /// Calls to `nodes`, which are sorted and take no part in the generation, fail at once instead of timing out.
+  void set_departed_nodes(std::vector<NodeId> nodes);
 
   uint32_t get_stripe_capacity() const override;
   void set_pending_page_count(uint64_t page_count) override;
@@ -71,11 +76,11 @@ class Store : public PageStore, public AsyncScope {
   /// It does nothing for the first epoch that this Store was given, whose marks an earlier process may have received.
   Future<> sweep_stripes(Epoch epoch);
 
-  /// Copies, rebuilds or re-codes this node's share of the pending migrations of the current map, which every node has
-  /// adopted. It is idempotent, and yields the disks and links to flushes. It fails with kConflict if the map changes.
-  /// Fragments that a later map no longer assigns to this node are deleted by the next sweep.
-  /// It fails with kNoSpace if this disk is full, and with kDataLoss, after all other work, for an unreadable stripe.
-  Future<> migrate_fragments();
+  /// Copies, rebuilds or re-codes this node's share of `step`. It is idempotent, and yields the disks and links to
+  /// flushes and reads. It fails with kConflict if a holder of the set has another target layout, or on a later call
+  /// for the set. Fragments that a later map no longer assigns to this node are deleted by the next sweep. It fails
+  /// with kNoSpace if this disk is full, and with kDataLoss, after all other work, for an unreadable stripe.
+  Future<> migrate_fragments(MigrationStep step);
   /// An urgent migration shares the disks and links with flushes instead of yielding them.
   void set_migration_urgent(bool is_urgent);
 
@@ -83,12 +88,15 @@ class Store : public PageStore, public AsyncScope {
   struct Components;
 
   Future<> wait_for_placement();
+  Future<> wait_for_resumed_write_capacity();
   /// Posts the closing of `stripes`, so that it follows the delivery of a result that was just set.
   void close_stripes_later(std::vector<wire::Location> stripes);
   Future<wire::BlobT> write_blob_stripes(Buffer bytes);
 
   std::unique_ptr<Components> components_;
   Condition placement_changed_;
+  bool is_paused_ = false;
+  Condition resumed_;
 };
 
 }  // namespace floe

@@ -23,12 +23,16 @@ Error make_unreadable_error() { return {ErrorCode::kDataLoss, "too few fragments
 
 Future<Buffer> StripeReader::read_pages(wire::Location first, uint32_t page_count) {
   if (page_count == 0 || uint64_t{first.page_offset()} + page_count > first.stripe_page_count()) {
-    return make_error(ErrorCode::kInvalidArgument, "{} pages from page {} are outside stripe {:#x} of {} pages",
-                      page_count, first.page_offset(), first.stripe(), first.stripe_page_count());
+    co_return make_error(ErrorCode::kInvalidArgument, "{} pages from page {} are outside stripe {:#x} of {} pages",
+                         page_count, first.page_offset(), first.stripe(), first.stripe_page_count());
   }
-  return run_attempts(first, [this, first, page_count](AttemptPointer attempt) {
+  Operation read = [this, first, page_count](AttemptPointer attempt) {
     return read_from_any_coding(std::move(attempt), first.page_offset(), page_count);
-  });
+  };
+  ++page_read_count_;
+  Result<Buffer> pages = co_await run_attempts(first, std::move(read)).as_result();
+  --page_read_count_;
+  co_return std::move(pages);
 }
 
 Future<Buffer> StripeReader::obtain_fragment(wire::FragmentId id) {
@@ -87,16 +91,16 @@ Future<Buffer> StripeReader::run_attempts(wire::Location stripe, Operation opera
 Future<Buffer> StripeReader::read_from_any_coding(AttemptPointer attempt, uint32_t first_page, uint32_t page_count) {
   for (const Coding& coding : attempt->codings) {
     const uint32_t block_count = coding.shape.get_full_block_count();
-    std::vector<Future<Buffer>> reads;
+    std::vector<Part> parts;
     for (uint32_t page = first_page; page < first_page + page_count;) {
       const uint32_t block = page % block_count;
       const BlockRange range{block, std::min(block_count - block, first_page + page_count - page)};
-      reads.push_back(read_or_reconstruct(attempt, coding, page / block_count, range));
+      parts.push_back({page / block_count, range});
       page += range.count;
     }
-    const Result<std::vector<Buffer>> parts = co_await wait_for_all(std::move(reads)).as_result();
-    if (parts) {
-      co_return concatenate_buffers(*parts);
+    Result<Buffer> pages = co_await read_or_reconstruct(attempt, coding, std::move(parts)).as_result();
+    if (pages) {
+      co_return std::move(pages);
     }
   }
   co_return make_unreadable_error();
@@ -106,7 +110,8 @@ Future<Buffer> StripeReader::copy_or_compute_fragment(AttemptPointer attempt, wi
   const BlockRange range = get_all_blocks(id);
   for (const Coding& coding : attempt->codings) {
     if (coding.shape.data_count == id.data_count()) {
-      Result<Buffer> bytes = co_await read_or_reconstruct(attempt, coding, id.index(), range).as_result();
+      std::vector<Part> parts = {{id.index(), range}};
+      Result<Buffer> bytes = co_await read_or_reconstruct(attempt, coding, std::move(parts)).as_result();
       if (bytes) {
         co_return std::move(bytes);
       }
@@ -123,23 +128,66 @@ Future<Buffer> StripeReader::copy_or_compute_fragment(AttemptPointer attempt, wi
   co_return compute_fragments(split_stripe(shape, pages), std::span(&index, 1), range.count * kPageSize).front();
 }
 
-Future<Buffer> StripeReader::read_or_reconstruct(AttemptPointer attempt, const Coding& coding, uint32_t index,
-                                                 BlockRange range) {
-  Result<Buffer> bytes = co_await read_blocks(attempt, coding, index, range).as_result();
-  if (!bytes) {
-    bytes = co_await reconstruct_blocks(attempt, coding, index, range).as_result();
+// All the missing parts are decoded together, and from the others, so a degraded read of a whole stripe transfers no
+// more than a healthy one.
+Future<Buffer> StripeReader::read_or_reconstruct(AttemptPointer attempt, const Coding& coding,
+                                                 std::vector<Part> parts) {
+  std::vector<Future<Buffer>> reads;
+  reads.reserve(parts.size());
+  for (const Part& part : parts) {
+    reads.push_back(read_blocks(attempt, coding, part.index, part.range));
   }
-  co_return std::move(bytes);
+  std::vector<uint32_t> missing_indexes;
+  uint32_t first_block = UINT32_MAX;
+  uint32_t end_block = 0;
+  for (size_t position = 0; position < parts.size(); ++position) {
+    Part& part = parts[position];
+    const Result<Buffer> bytes = co_await reads[position].as_result();
+    if (bytes) {
+      part.bytes = *bytes;
+    } else {
+      missing_indexes.push_back(part.index);
+      first_block = std::min(first_block, part.range.first);
+      end_block = std::max(end_block, part.range.first + part.range.count);
+    }
+  }
+  std::vector<Buffer> decoded;
+  if (!missing_indexes.empty()) {
+    const BlockRange range{first_block, end_block - first_block};
+    const std::vector<CodedBytes> inputs = co_await read_decoder_inputs(attempt, coding, parts, range);
+    count_probe<"store.degraded_read">();
+    decoded = compute_fragments(inputs, missing_indexes, range.count * kPageSize);
+  }
+  std::vector<Buffer> buffers;
+  buffers.reserve(parts.size());
+  for (size_t decoded_index = 0; const Part& part : parts) {
+    buffers.push_back(part.bytes ? *part.bytes
+                                 : decoded[decoded_index++].slice((part.range.first - first_block) * kPageSize,
+                                                                  part.range.count * kPageSize));
+  }
+  co_return concatenate_buffers(buffers);
 }
 
-Future<Buffer> StripeReader::reconstruct_blocks(AttemptPointer attempt, const Coding& coding, uint32_t index,
-                                                BlockRange range) {
+Future<std::vector<CodedBytes>> StripeReader::read_decoder_inputs(AttemptPointer attempt, const Coding& coding,
+                                                                  std::vector<Part> parts, BlockRange range) {
   std::vector<CodedBytes> inputs;
+  uint32_t skipped_fragments = 0;
+  for (const Part& part : parts) {
+    const uint32_t end_block = std::min(range.first + range.count, coding.shape.get_block_count(part.index));
+    if (!part.bytes) {
+      skipped_fragments |= to_mask(part.index);
+    } else if (part.range.first <= range.first && range.first < end_block &&
+               end_block <= part.range.first + part.range.count) {
+      skipped_fragments |= to_mask(part.index);
+      inputs.push_back({part.index, part.bytes->slice((range.first - part.range.first) * kPageSize,
+                                                      (end_block - range.first) * kPageSize)});
+    }
+  }
   std::deque<std::pair<uint32_t, Future<Buffer>>> reads;
   for (uint32_t next_index = 0; inputs.size() < coding.shape.data_count; reads.pop_front()) {
     // Only as many reads run as are needed, and each failure starts one more.
     for (; next_index < coding.sources.size() && inputs.size() + reads.size() < coding.shape.data_count; ++next_index) {
-      if (next_index != index) {
+      if ((skipped_fragments & to_mask(next_index)) == 0) {
         reads.emplace_back(next_index, read_blocks(attempt, coding, next_index, range));
       }
     }
@@ -151,8 +199,7 @@ Future<Buffer> StripeReader::reconstruct_blocks(AttemptPointer attempt, const Co
       inputs.push_back({reads.front().first, *bytes});
     }
   }
-  count_probe<"store.degraded_read">();
-  co_return compute_fragments(inputs, std::span(&index, 1), range.count * kPageSize).front();
+  co_return std::move(inputs);
 }
 
 // The result is short, or empty, where `range` passes the end of the last data fragment.
@@ -167,7 +214,12 @@ Future<Buffer> StripeReader::read_blocks(AttemptPointer attempt, const Coding& c
   // A copy, since the operation may drop the coding while this read still runs.
   const std::vector<Source> sources = coding.sources[index];
   for (const Source& source : sources) {
-    if (!attempt->is_exhaustive && (source.is_lost || client_.is_suspected(source.node))) {
+    const bool is_suspected = client_.is_suspected(source.node);
+    if (source.is_lost && is_suspected) {
+      attempt->errors.emplace(source.node, "the node is silent");
+      continue;
+    }
+    if (!attempt->is_exhaustive && (source.is_lost || is_suspected)) {
       continue;
     }
     Result<Buffer> bytes = co_await fetch_blocks(source.node, id, range).as_result();
@@ -199,12 +251,22 @@ Future<Buffer> StripeReader::fetch_blocks(NodeId holder, wire::FragmentId id, Bl
 }
 
 Future<std::vector<StripeReader::Inspection>> StripeReader::inspect_stripe(wire::Location stripe) {
-  return check_fragments(stripe, [this](NodeId holder, const wire::FragmentId& id) -> Future<> {
-    if (client_.is_suspected(holder)) {
-      return Error{ErrorCode::kTimeout, "the node is silent"};
+  return check_fragments(stripe,
+                         [this](NodeId holder, const wire::FragmentId& id) { return verify_fragment(holder, id); });
+}
+
+// One late ping makes a busy holder suspected, so only a longer silence counts as damage.
+Future<> StripeReader::verify_fragment(NodeId holder, wire::FragmentId id) {
+  const wire::VerifyFragmentRequestT request{.id = id};
+  while (!client_.is_suspected(holder) || client_.get_silence(holder) < kRetryDuration) {
+    const TimePoint start = client_.get_clock().now();
+    const Result<> result = co_await client_.call(holder, request, kAnyGeneration, kVerifyTimeout).as_result();
+    if (!result.has_error(ErrorCode::kTimeout) || client_.get_clock().now() - start >= kVerifyTimeout) {
+      co_return result;
     }
-    return client_.call(holder, wire::VerifyFragmentRequestT{.id = id}, kAnyGeneration, kVerifyTimeout);
-  });
+    co_await sleep_for(client_.get_clock(), kRetryDelay);
+  }
+  co_return make_error(ErrorCode::kTimeout, "the node is silent");
 }
 
 Future<std::vector<StripeReader::Inspection>> StripeReader::inspect_indexes(wire::Location stripe,
@@ -232,10 +294,14 @@ Future<std::vector<StripeReader::Inspection>> StripeReader::check_fragments(wire
   for (const StripePlacement& placement : placements) {
     std::vector<Future<>> replies;
     replies.reserve(placement.holders.size());
-    for (uint32_t index = 0; index < placement.holders.size(); ++index) {
-      replies.push_back(check(placement.holders[index], make_fragment_id(stripe, placement.shape.data_count, index)));
-    }
     inspections.push_back({placement, {}});
+    for (uint32_t index = 0; index < placement.holders.size(); ++index) {
+      const wire::FragmentId id = make_fragment_id(stripe, placement.shape.data_count, index);
+      replies.push_back(check(placement.holders[index], id));
+      if (placements.size() > 1 && !placement_.is_settled_holder(placement.holders[index], id)) {
+        inspections.back().migrating_fragments |= to_mask(index);
+      }
+    }
     for (Future<>& reply : replies) {
       Result<> result = co_await reply.as_result();
       inspections.back().results.push_back(std::move(result));

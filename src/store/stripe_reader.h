@@ -13,8 +13,9 @@ namespace floe::store {
 /// Reads verified blocks from whichever layouts of the map have them, and reconstructs those that no holder supplies.
 /// Fragments are immutable, so reads are valid in every generation.
 ///
-/// A read first avoids suspected and lost holders, and then asks every holder. It fails with kDataLoss if all the
-/// holders that are not lost have answered, and otherwise with kUnavailable after retrying for a few seconds.
+/// A read first avoids suspected and lost holders, and then asks every holder that is not both. It fails with kDataLoss
+/// if all the holders that are not lost have answered, and otherwise with kUnavailable after retrying for a few
+/// seconds.
 class StripeReader : public AsyncScope {
  public:
   /// The state of one stripe in one layout.
@@ -22,12 +23,15 @@ class StripeReader : public AsyncScope {
     StripePlacement placement;
     /// By fragment index.
     std::vector<Result<>> results;
+    /// A mask of the fragment indexes that a pending migration moves or rebuilds.
+    uint32_t migrating_fragments = 0;
   };
 
   StripeReader(wire::Router& router, HolderClient& client, const Placement& placement)
       : router_(router), client_(client), placement_(placement) {}
 
   Future<Buffer> read_pages(wire::Location first, uint32_t page_count);
+  bool is_reading_pages() const { return page_read_count_ > 0; }
   /// Returns the valid fragment `id`: a copy if one exists, and otherwise rebuilt or re-coded from others.
   Future<Buffer> obtain_fragment(wire::FragmentId id);
   /// Has every holder in every layout, the target first, verify its fragment of `stripe`.
@@ -54,11 +58,18 @@ class StripeReader : public AsyncScope {
     /// The first error of each holder.
     absl::btree_map<NodeId, std::string> errors;
   };
+  /// Some blocks of one fragment.
+  struct Part {
+    uint32_t index = 0;
+    BlockRange range;
+    std::optional<Buffer> bytes;
+  };
   using AttemptPointer = std::shared_ptr<Attempt>;
   using Operation = Function<Future<Buffer>(AttemptPointer)>;
   using FragmentCheck = Function<Future<>(NodeId holder, const wire::FragmentId& id)>;
 
   Future<std::vector<Inspection>> check_fragments(wire::Location stripe, FragmentCheck check);
+  Future<> verify_fragment(NodeId holder, wire::FragmentId id);
   Future<> check_index(NodeId holder, wire::FragmentId id);
 
   AttemptPointer begin_attempt(const wire::Location& stripe, bool is_exhaustive) const;
@@ -67,14 +78,18 @@ class StripeReader : public AsyncScope {
   Future<Buffer> read_from_any_coding(AttemptPointer attempt, uint32_t first_page, uint32_t page_count);
   Future<Buffer> copy_or_compute_fragment(AttemptPointer attempt, wire::FragmentId id);
   // `coding` belongs to `attempt`, which keeps it alive.
-  Future<Buffer> read_or_reconstruct(AttemptPointer attempt, const Coding& coding, uint32_t index, BlockRange range);
-  Future<Buffer> reconstruct_blocks(AttemptPointer attempt, const Coding& coding, uint32_t index, BlockRange range);
+  /// Returns the concatenation of `parts`, which are of distinct fragments.
+  Future<Buffer> read_or_reconstruct(AttemptPointer attempt, const Coding& coding, std::vector<Part> parts);
+  /// Returns `range` of as many fragments as decoding needs, and takes from `parts` what they have.
+  Future<std::vector<CodedBytes>> read_decoder_inputs(AttemptPointer attempt, const Coding& coding,
+                                                      std::vector<Part> parts, BlockRange range);
   Future<Buffer> read_blocks(AttemptPointer attempt, const Coding& coding, uint32_t index, BlockRange range);
   Future<Buffer> fetch_blocks(NodeId holder, wire::FragmentId id, BlockRange range);
 
   wire::Router& router_;
   HolderClient& client_;
   const Placement& placement_;
+  size_t page_read_count_ = 0;
 };
 
 }  // namespace floe::store

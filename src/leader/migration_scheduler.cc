@@ -1,0 +1,147 @@
+#include "leader/migration_scheduler.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+#include "control/timing.h"
+#include "leader/capacity.h"
+
+namespace floe {
+namespace {
+
+constexpr Duration kRetryAfterFailure = 500ms;
+
+/// Whether the disks hold over twice what the retained cuts can need. No sweep follows a freeze, so the garbage of
+/// repeated power cuts adds up.
+bool is_mostly_garbage(const LeaderContext& context) {
+  double needed_bytes = 0;
+  for (const auto& cut : context.get_record().cuts) {
+    needed_bytes += static_cast<double>(cut->stored_bytes) * get_amplification(context);
+  }
+  return static_cast<double>(measure_disk_space(context).used_bytes) > 2 * needed_bytes;
+}
+
+}  // namespace
+
+void MigrationScheduler::update_steps() {
+  const ClusterRecord& record = context_.get_record();
+  const std::map<uint32_t, RunPointer> previous_runs = std::exchange(run_by_set_, {});
+  for (PendingMigration& migration : list_pending_migrations(*record.placement)) {
+    migration.step.nodes_to_evacuate = choose_nodes_to_evacuate(migration);
+    RunPointer& run = run_by_set_[migration.step.set_index];
+    const auto previous = previous_runs.find(migration.step.set_index);
+    if (previous != previous_runs.end() && previous->second->migration.step == migration.step) {
+      run = previous->second;
+    } else {
+      run = std::make_shared<Run>(Run{.migration = std::move(migration)});
+      run_step(run).detach();
+    }
+  }
+  if (previous_runs.empty()) {
+    start_time_ = context_.clock.now();
+  } else if (run_by_set_.empty()) {
+    spdlog::info("migrated to placement map {} in {:.3f} s", record.placement->version,
+                 to_seconds(context_.clock.now() - start_time_));
+  }
+  // A sweep would compete with the detaches for the disks, the stop points and the placement map.
+  if (run_by_set_.empty() && list_leaving_nodes(record).empty() && std::exchange(has_obsolete_fragments_, false)) {
+    reclaimer_.request_sweep();
+  }
+}
+
+std::string MigrationScheduler::describe_obstacle(NodeId node) const {
+  for (const auto& [set_index, run] : run_by_set_) {
+    if (contains_node(run->migration.holders, node) && !run->last_error.empty()) {
+      return run->last_error;
+    }
+  }
+  return "";
+}
+
+std::vector<NodeId> MigrationScheduler::choose_nodes_to_evacuate(const PendingMigration& migration) const {
+  const ClusterRecord& record = context_.get_record();
+  std::vector<NodeId> leaving_nodes;
+  std::ranges::set_intersection(list_leaving_nodes(record), migration.source_only_holders,
+                                std::back_inserter(leaving_nodes));
+  std::vector<NodeId> urgent_nodes = departures_.select_most_urgent(leaving_nodes);
+  return urgent_nodes == leaving_nodes && !migration.is_rebuild ? std::vector<NodeId>() : urgent_nodes;
+}
+
+bool MigrationScheduler::is_current(const RunPointer& run) const {
+  const auto found = run_by_set_.find(run->migration.step.set_index);
+  return found != run_by_set_.end() && found->second == run;
+}
+
+Future<> MigrationScheduler::run_step(RunPointer run) {
+  const PendingMigration& migration = run->migration;
+  if (migration.is_rebuild && migration.step.nodes_to_evacuate.empty()) {
+    co_await sweep_before_rebuild();
+  }
+  while (is_current(run)) {
+    if (!context_.monitor.select_unreachable(migration.holders).empty() ||
+        !context_.monitor.select_restarted(migration.holders).empty()) {
+      co_await context_.monitor.wait_for_reports();
+      continue;
+    }
+    const Result<> result = co_await copy_fragments(migration).as_result();
+    if (result) {
+      co_return co_await commit_step(migration.step);
+    }
+    if (result.has_error(ErrorCode::kNoSpace)) {
+      reclaimer_.request_sweep();
+    }
+    const bool is_conflict = result.has_error(ErrorCode::kConflict) || !is_current(run);
+    if (!is_conflict && std::exchange(run->last_error, result.error().message) != result.error().message) {
+      spdlog::warn("the migration of holder set {} failed: {}", migration.step.set_index, run->last_error);
+    }
+    co_await sleep_for(context_.clock, is_conflict ? kRetryDelay / 10 : kRetryAfterFailure);
+  }
+  co_return Ok{};
+}
+
+Future<> MigrationScheduler::copy_fragments(PendingMigration migration) {
+  // The holders must durably refuse writes under the old layouts before any node copies them.
+  co_await context_.broadcaster.publish();
+  wire::MigrateRequestT request;
+  request.directive = stops_.get_directive();
+  request.set_index = migration.step.set_index;
+  request.layout_version = migration.step.layout_version;
+  request.nodes_to_evacuate = migration.step.nodes_to_evacuate;
+  co_await context_.broadcaster.supervise(migration.holders, context_.options.node_timeout,
+                                          context_.broadcaster.gather(migration.holders, request, kForever));
+  co_return Ok{};
+}
+
+// A holder cannot tell garbage from live stripes, and rebuilding a fragment reads eight others.
+Future<> MigrationScheduler::sweep_before_rebuild() {
+  const AsyncMutex::Lock lock = co_await sweep_mutex_.lock();
+  const std::vector<NodeId> nodes = list_participants(context_.get_record());
+  if (!std::exchange(has_considered_sweep_, true) && !stops_.is_frozen() && is_mostly_garbage(context_) &&
+      context_.monitor.select_unreachable(nodes).empty()) {
+    count_probe<"control.sweep_before_rebuild">();
+    // The garbage leaves the indexes early in a sweep, and the compaction that follows need not be awaited.
+    co_await with_timeout(context_.clock, reclaimer_.sweep(), kMaxStopTime).as_result();
+  }
+  co_return Ok{};
+}
+
+Future<> MigrationScheduler::commit_step(MigrationStep step) {
+  count_probe<"control.migration">();
+  if (!step.nodes_to_evacuate.empty()) {
+    count_probe<"control.evacuation">();
+  }
+  uncommitted_steps_.push_back(std::move(step));
+  const AsyncMutex::Lock lock = co_await reclaimer_.get_placement_mutex().lock();
+  if (uncommitted_steps_.empty()) {
+    co_return Ok{};
+  }
+  has_obsolete_fragments_ = true;
+  RecordWriter::Mutation finish = [steps = std::exchange(uncommitted_steps_, {})](ClusterRecord& record) -> Result<> {
+    *record.placement = finish_migration_steps(*record.placement, steps);
+    return Ok{};
+  };
+  co_await context_.broadcaster.commit_and_publish(std::move(finish));
+  co_return Ok{};
+}
+
+}  // namespace floe
