@@ -98,7 +98,8 @@ void FaultHandler::resolve_fault(Thread& thread, const PageFault& fault, PageRun
   for (const PageIndex page : thread.held_pages) {
     pages_.holds.hold(page, get_hold_time(thread.refault_count));
   }
-  access_.prefetch(thread.predictor.get_prefetch_run(access_.get_region(fault.page)), fault.access);
+  access_.prefetch(thread.predictor.get_prefetch_run(access_.get_region(fault.page)), fault.access,
+                   thread.predictor.get_request_page_count());
 }
 
 void FaultHandler::map_run(const PageFault& fault, PageRun run) {

@@ -67,7 +67,7 @@ PageRun PageAccess::try_acquire(PageRun window, Access access, ClientId client) 
   return run;
 }
 
-void PageAccess::prefetch(PageRun range, Access access) {
+void PageAccess::prefetch(PageRun range, Access access, uint64_t request_page_count) {
   const bool is_write = access == Access::kWrite;
   if (level_ >= (is_write ? StopLevel::kTransfersStopped : StopLevel::kAllStopped) ||
       pages_.frames.get_available() < 4 * range.count || (is_write && pages_.dirty.get_available() < 4 * range.count)) {
@@ -79,7 +79,7 @@ void PageAccess::prefetch(PageRun range, Access access) {
     const PageEntry& entry = pages_.table[page];
     if (entry.is_idle() && !entry.is_local_for(access) &&
         (!entry.is_owned() || (entry.storage == Storage::kZero && !std::exchange(has_allocated, true)))) {
-      advance({page, std::min({range.end() - page, get_chunk_end(page) - page, kMaxRunPageCount})}, access,
+      advance({page, std::min({range.end() - page, get_chunk_end(page) - page, request_page_count})}, access,
               Urgency::kPrefetch);
     }
   }

@@ -40,7 +40,7 @@ class PageAccess : public AsyncScope {
   /// Starts to give frames to the pages of `range`, and for a write to make this node their owner, but makes none
   /// writable. Does nothing during a stop, or if frames or dirty credit are scarce. Only for the `on_ready` of a
   /// request for the same access, in whose region `range` lies.
-  void prefetch(PageRun range, Access access);
+  void prefetch(PageRun range, Access access, uint64_t request_page_count = kMaxRunPageCount);
   /// `page` is in a region.
   PageRun get_region(PageIndex page) const { return get_region_pages(regions_, page); }
   /// Fails with kInvalidArgument unless the `size` bytes at `offset` of the space lie inside one region.

@@ -12,6 +12,9 @@ namespace {
 constexpr uint64_t kMinReadAheadWindow = 16;
 /// Enough windows to keep many disks busy for one reader.
 constexpr uint64_t kReadAheadWindowCount = 16;
+/// So many short misses, each at most so far beyond the last, also signal a scan.
+constexpr uint64_t kMinAscendingMissCount = 8;
+constexpr uint64_t kMaxMissDistance = 32;
 constexpr Duration kLoadRetryDelay = 500ms;
 /// Without a hold, two writers could take a page from each other forever, each before the other has loaded it.
 constexpr Duration kMaxLoadHoldTime = 1s;
@@ -49,15 +52,24 @@ Blocker PageLoader::load(PageRun window) {
     return Blocker::kNone;
   }
   load_stored_pages(window, 0, window.count);
+  const bool is_ascending = window.first - std::exchange(last_missed_page_, window.first) <= kMaxMissDistance;
+  ascending_miss_count_ = is_ascending ? ascending_miss_count_ + 1 : 0;
+  if (ascending_miss_count_ >= kMinAscendingMissCount) {
+    load_ahead(window.end(), kMaxRunPageCount);
+  }
   pages_.holds.hold(window.first, kMaxLoadHoldTime);
   return Blocker::kPage;
 }
 
 void PageLoader::read_ahead(PageRun window) {
   if (window.count >= kMinReadAheadWindow) {
-    const uint64_t page_count = std::min(window.count * kReadAheadWindowCount, pages_.frames.get_limit() / 8);
-    load_stored_pages({window.end(), page_count}, page_count, pages_.frames.get_available() / 2);
+    load_ahead(window.end(), window.count);
   }
+}
+
+void PageLoader::load_ahead(PageIndex first, uint64_t window_page_count) {
+  const uint64_t page_count = std::min(window_page_count * kReadAheadWindowCount, pages_.frames.get_limit() / 8);
+  load_stored_pages({first, page_count}, page_count, pages_.frames.get_available() / 2);
 }
 
 void PageLoader::load_stored_pages(PageRun range, uint64_t overrun_count, uint64_t max_page_count) {

@@ -21,6 +21,7 @@ class PageLoader : public AsyncScope {
   void read_ahead(PageRun window);
 
  private:
+  void load_ahead(PageIndex first, uint64_t window_page_count);
   /// Also loads those of the next `overrun_count` pages that continue the last stripe.
   void load_stored_pages(PageRun range, uint64_t overrun_count, uint64_t max_page_count);
   /// `extents` are adjacent in one stripe.
@@ -33,6 +34,9 @@ class PageLoader : public AsyncScope {
   LocalPages& pages_;
   FrameCache& cache_;
   PageStore& store_;
+  PageIndex last_missed_page_ = 0;
+  /// The number of misses in a row that each came shortly after the one before.
+  uint64_t ascending_miss_count_ = 0;
 };
 
 }  // namespace floe

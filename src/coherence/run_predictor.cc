@@ -9,6 +9,10 @@ namespace {
 
 /// Enough to keep the thread, and the event loops and link threads of both nodes, busy at once.
 constexpr uint64_t kMaxPrefetchPageCount = 8 * kMaxRunPageCount;
+constexpr uint64_t kShortRunPageCount = 32;
+/// More than a stream has while its window grows.
+constexpr uint64_t kMinShortRunCount = 12;
+constexpr uint64_t kShortRequestPageCount = 4;
 
 bool is_linked(const PageEntry& entry, Access access) {
   return access == Access::kWrite ? entry.continues_write : entry.continues_read;
@@ -53,11 +57,25 @@ void RunPredictor::record_mapped_run(PageRun run) {
   Stream& stream = streams_.front();
   stream.run = run;
   stream.fetched_page_count += stream.is_fetching ? run.count : 0;
+  const uint64_t decayed_count = std::min(stream.short_run_count, 2 * kMinShortRunCount) * 3 / 4;
+  stream.short_run_count = run.count <= kShortRunPageCount ? stream.short_run_count + 1 : decayed_count;
+}
+
+bool RunPredictor::has_short_runs() const {
+  return streams_.front().access == Access::kRead && streams_.front().short_run_count >= kMinShortRunCount;
+}
+
+uint64_t RunPredictor::get_request_page_count() const {
+  return has_short_runs() ? kShortRequestPageCount : kMaxRunPageCount;
 }
 
 PageRun RunPredictor::get_prefetch_run(PageRun region) const {
   const Stream& stream = streams_.front();
   const PageIndex first = stream.run.end();
+  if (has_short_runs()) {
+    return {first,
+            std::min({stream.fetched_page_count / 2, kMaxPrefetchPageCount, std::max(region.end(), first) - first})};
+  }
   const PageIndex limit = first + std::min(stream.fetched_page_count / 8, kMaxPrefetchPageCount);
   // An aligned end advances by whole windows, so no request is split.
   return {first, std::clamp(limit - limit % kMaxRunPageCount, first, region.end()) - first};

@@ -18,8 +18,11 @@ class RunPredictor {
   void record_mapped_run(PageRun run);
   /// Returns the pages after that run that are worth requesting now. They are at most an eighth of what its stream has
   /// had to fetch, which bounds the waste when the stream ends, and keeps a scan of local pages from taking remote
-  /// ones.
+  /// ones. A read of short runs, which gains more, may take half.
   PageRun get_prefetch_run(PageRun region) const;
+  /// The most pages for one request of that prefetch. A grant ends where the owner changes, so a scan of short runs, as
+  /// in a sparsely written region, needs many small requests at once to avoid a round trip for each run.
+  uint64_t get_request_page_count() const;
   /// Whether the last fault continued a stream.
   bool is_sequential() const { return streams_.front().window_page_count > 0; }
 
@@ -29,8 +32,11 @@ class RunPredictor {
     Access access = Access::kRead;
     uint64_t window_page_count = 0;  ///< 0 until a second fault has confirmed the stream.
     uint64_t fetched_page_count = 0;
-    bool is_fetching = false;  ///< The page of the last fault was not local.
+    uint64_t short_run_count = 0;  ///< Each long run lowers it.
+    bool is_fetching = false;      ///< The page of the last fault was not local.
   };
+
+  bool has_short_runs() const;
 
   std::array<Stream, 16> streams_{};  ///< The most recently used is first.
 };
