@@ -106,6 +106,32 @@ def test_overlapping_requests_detach_a_destination_of_the_first(cluster: LocalCl
     assert cluster.run_json("verify")["redundancy"] == 2
 
 
+def test_earlier_deadline_overtakes_a_slow_detach_and_every_cut_restores(cluster: LocalCluster) -> None:
+    cluster.create(13, checkpoint_interval="off")
+    cuts = {}
+    for seed in (1, 2, 3):
+        run_workload(cluster, 0, "fill", size="8MiB", seed=seed)
+        cuts[seed] = cluster.run_json("checkpoint")["cut"]
+        cluster.run("pin", cuts[seed])
+    write_region(cluster, 11, 4, "slow")
+    cluster.set_rates(11, network_rate="20kB/s")
+    wait_until(lambda: "reloaded the rates" in (cluster.get_node_directory(11) / "log").read_text(), "node 11 is slow")
+    slow_detach = cluster.start("detach", 11)
+    wait_for_state(cluster, 11, "leaving")
+
+    detach_and_wipe(cluster, [12], deadline="60s")
+
+    assert list_nodes(cluster, "leaving") == [11]
+    cluster.set_rates(11, network_rate="1GB/s")
+    assert slow_detach.wait() == 0
+    cluster.cut_power()
+    cluster.wipe_disks(11, 0, 1)
+    cluster.power_on()
+    for seed, cut in cuts.items():
+        cluster.run("restore", "--cut", cut)
+        assert run_workload(cluster, 2, "verify", seed=seed)["filled_page_count"] == 2048
+
+
 def test_nodes_that_do_not_fit_are_refused_and_the_cluster_still_freezes(cluster: LocalCluster) -> None:
     cluster.create(8, disk_size="64MiB", checkpoint_interval="off")
     write_count = write_region(cluster, 7, 80)

@@ -28,6 +28,7 @@ Result<uint64_t> check_single_ownership(const std::vector<wire::OwnershipSummary
 Future<wire::VerifyReplyT> verify_cut(AsyncScope& /*scope*/, const LeaderContext& context, Store& store,
                                       wire::StoredCutT cut, VerifyDepth depth) {
   wire::VerifyReplyT verdict{.cut = cut.id};
+  const bool was_migrating = has_pending_migration(*context.get_record().placement);
   const Result<wire::CutRootT> root = co_await read_cut_root(store, *cut.root).as_result();
   if (!root) {
     verdict.problems.push_back(root.error().message);
@@ -71,8 +72,8 @@ Future<wire::VerifyReplyT> verify_cut(AsyncScope& /*scope*/, const LeaderContext
     std::ranges::copy(reply.problems, std::back_inserter(verdict.problems));
   }
   verdict.problems.resize(std::min(verdict.problems.size(), kMaxProblemCount));
-  if (verdict.damaged_fragment_count > 0 && has_pending_migration(*context.get_record().placement)) {
-    verdict.problems.emplace_back("fragments are being rebuilt or moved; those that still await this are not listed");
+  if (verdict.damaged_fragment_count > 0 && (was_migrating || has_pending_migration(*context.get_record().placement))) {
+    verdict.problems.emplace_back("a rebuild or a migration was running; the fragments that awaited it are not listed");
   }
   const int redundancy = verdict.stripe_count == 0 && verdict.problems.empty()
                              ? static_cast<int>(get_redundancy(*context.get_record().placement))
