@@ -30,6 +30,7 @@ class Measurement:
     written_bytes: int
     power_on_seconds: float = 0
     read_seconds: float = 0
+    read_roofline_seconds: float = 0
     local_seconds: float = 0
 
 
@@ -75,6 +76,12 @@ def measure_local_rate(arguments: argparse.Namespace) -> float:
         return float(report["flushed_bytes"] / seconds)
 
 
+def get_read_roofline_seconds(arguments: argparse.Namespace, sizes: list[int], lost_count: int) -> float:
+    """The time that the remaining disks need to read `sizes`, or the busiest reader's link for its share."""
+    link_rate, disk_rate = [rate * MEGABYTE or float("inf") for rate in (arguments.network_rate, arguments.disk_rate)]
+    return float(max(sum(sizes) / ((arguments.nodes - lost_count) * disk_rate), max(sizes) / link_rate))
+
+
 def measure_freeze(arguments: argparse.Namespace) -> Measurement:
     with LocalCluster(arguments.directory) as cluster:
         create_cluster(cluster, arguments)
@@ -100,7 +107,9 @@ def measure_freeze(arguments: argparse.Namespace) -> Measurement:
             roofline_seconds=get_roofline_seconds(arguments, dirty_sizes),
             written_bytes=sum(get_segment_sizes(cluster).values()) - initial_bytes,
         )
-        cluster.wipe_disks(*list(reversed(range(arguments.nodes)))[: min(arguments.lost_disks, report["redundancy"])])
+        lost_count = min(arguments.lost_disks, report["redundancy"])
+        cluster.wipe_disks(*range(arguments.nodes - lost_count, arguments.nodes))
+        measurement.read_roofline_seconds = get_read_roofline_seconds(arguments, dirty_sizes, lost_count)
         _, measurement.power_on_seconds = time_call(cluster.power_on)
         pattern = "uniform" if arguments.skew == "scattered" else "sequential"
         _, measurement.read_seconds = time_call(lambda: writers.verify(writers.get_counts(), pattern=pattern))
@@ -124,7 +133,8 @@ def format_measurement(measurement: Measurement) -> str:
     return (
         f"{line}; predicted {measurement.predicted_seconds:.2f} s; "
         f"wrote {measurement.written_bytes / max(measurement.dirty_bytes, 1):.3f}x; "
-        f"power-on {measurement.power_on_seconds:.1f} s; read {measurement.read_seconds:.1f} s"
+        f"power-on {measurement.power_on_seconds:.1f} s; "
+        f"read {measurement.read_seconds:.2f} s, roofline {measurement.read_roofline_seconds:.2f} s"
     )
 
 

@@ -36,7 +36,10 @@ to the new homes, and freeing the departing node's frames, also come before the 
 (stop, reassign, check): 5 to 46 ms on 16 to 20 nodes at a load average above 100.
 
 **The stop still needs every node.** A silent home may have directory entries that name the departing node, and a silent
-reader may have a copy that the new owner would never invalidate. Only task moves and drains go on without it.
+reader may have a copy that the new owner would never invalidate. Leaving a reader out, as a cut does, is not enough: it
+would return with the old homes, and its requests would create directory entries on nodes that no longer have those
+shards. A silent reader is instead dropped as soon as its lease has ended, by the code that otherwise waits for the node
+timeout. A detach beside a suspended laptop took 6.6 s, where the timeout is 30 s.
 
 **Admission keeps two copies of the written pages.** Checking only that today's bytes fit admits a detach after which a
 job can never rewrite its pages, since the last cut keeps the old ones. The three copies that region creation reserves
@@ -68,12 +71,60 @@ the lowest id in growing batches, and each batch of departed nodes cost a timeou
 over the list when the first is silent, and takes the first referral.
 All 16 joins then took about 1 s each.
 
+## 30 of 256 nodes: the sweep, not the detach
+
+The logs of a 7.61 s run (2.24x) showed 28 nodes out after 4.6 s, and a stop of 1.8 s for the last two. The end of the
+migration had requested a sweep. After a reassignment every node owns pages in stripes of most sets, so marking opened
+links between most pairs of nodes, and the TLS handshakes took all 32 cores for 3 s. Marks for another set now go through
+one of its holders, and the sweep waits until no node is leaving. With both, and with the migration by set below, the
+same case took 4.59 s (1.42x) at a load average of 114, and the longest stall fell from 1,464 to 194 ms. The changes were
+not measured separately.
+
+## Least time first
+
+One migration of the whole map ended only with its slowest set and its slowest leaving node. Each set now migrates by
+itself, which does nothing for clusters of one set. Three ways to let one node go first were considered:
+
+| Option | Outcome |
+|---|---|
+| An intermediate layout that lacks only the urgent node | Rejected: it puts fragments on the other leaving nodes. |
+| Migrate every stripe that the urgent node has | Rejected: in a set of 16, that includes 60% of the slow node's fragments. |
+| Move only its fragments, and record that the earlier layouts have them where the target does | Chosen. It copies nothing twice, and readers, marks and `floe verify` still see a list of whole placements. |
+
+The first version still waited for the slow node, for two reasons that a simulated run showed. The interrupted migration's
+target was now a source, and its copies, which had not arrived, were moved too; they are now skipped unless their holder
+lists them. And the slow node's list of stripes queued behind its fragments, so lists use the control lane. A holder then
+left in 0.83 s beside one whose link carried 20 kB/s.
+
+Flushes pause only for a deadline that is at risk, since a node whose link is its limit cannot use all the disks.
+
+## The rebuild
+
+The 39 s on separate machines match the 53 to 80 abandoned stripes that each node examined: for each, the last pass of
+the read asked the destroyed holders and waited 2.5 s, on 4 workers. Nodes that have left are no longer called, and the
+test for an abandoned stripe asks the indexes and reads no disk. In the simulator 200 such stripes at a 2 ms round trip
+take under 1 s. On 16 local nodes with 30 MB/s disks, a 390 MB cut was rebuilt in 4.2 s while `floe verify` ran. The
+separate machines were not measured again.
+
+Raising the workers from 4 to 8 broke a freeze during a re-coding (7.4 s and failed, against 4.3 to 5.0 s): a flush leaves
+each holder idle at times, and the waiting workers took those gaps. They now wait until none was seen for 0.5 s (4.5 to 5.0 s).
+
+## Reading back
+
+The wiped nodes are the hot readers, so their rebuild, at 8 fragments for one, shared their links; it now yields to reads.
+A read of a stripe with a lost fragment fetched the other fragments twice; it now decodes from those it has, and read-ahead
+takes whole stripes. Scattered pages were read one run at a time, although they are adjacent in their stripes.
+
+A grant ends where the owner changes, so a scan of a sparse region took a round trip for each run. Grants of several runs
+would need a home and several owners to answer one request. Prefetching in requests of 4 pages needs no protocol change.
+In the simulator, at a 2 ms round trip, 32 MiB with a third of the pages written read back in 0.36 s on their owner and
+1.03 s on another node. With no stream, and so with no prefetch or read-ahead, they took 12.3 and 20.1 s.
+
 ## Open
 
-- At 256 processes on 32 loaded cores, 30 nodes left in 2.28x the roofline, and one write stalled for 1.7 s. The stops
-  of another 256-node run took 62 to 92 ms. Neither figure has been profiled.
-- Holders share one migration, and a successor to the leader may itself be in the next wave. Three overlapping waves
-  therefore ended about 1.5 s apart.
+- A silent home delays every detach, even that of a battery node none of whose pages it knows.
+- After a detach each 2 MiB chunk has another owner, whose read-ahead ends with the chunk. On 256 separate machines, one
+  reader got 14 to 23 MB/s from such pages.
 - With 256 nearly full disks, 30 hot writers filled some holder sets completely and left others half empty. A single full
   holder then refuses a detach that the total space would admit, and the credit, which counts the median disk's free
   space, becomes very small. Admission by holder set, and writers that spread further, would help.

@@ -67,10 +67,5 @@ run on one machine had:
 
 ## Open
 
-- A sparsely written region reads back slowly after a restore: 64 MiB took 10 to 12 s after 5,000 to 9,000 random page
-  writes, and 1.2 to 3.5 s when it had been written sequentially. The time matches one round trip for each run of written
-  or unwritten pages, which loopback would hide. This was not profiled.
-- The rebuild after two destroyed machines took 39 s for a cut of 390 MB, during three runs of `floe verify`. A freeze
-  without `--alarm` waits for it, and had not reported after 10 s. Each node also examined 53 to 80 incomplete stripes.
-  They are probably those of the interrupted cuts: no sweep runs while the cluster is frozen, and nearly every completed
-  cut was a freeze followed by a power loss.
+- The slow read of a sparse region (10 to 12 s for 64 MiB) and the slow rebuild (39 s for 390 MB) are explained and
+  changed in [detach.md](detach.md), but were not measured again on separate machines.

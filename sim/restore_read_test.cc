@@ -23,12 +23,14 @@ TEST_F(RestoreRead, SparselyWrittenRegionStreams) {
   expect_completed(start_cut());
   for (const NodeId reader : {kNode1, kNode2}) {
     cycle_power();
+    const ClientThread thread = make_thread(reader);
     const TimePoint start_time = cluster->get_scheduler().now();
     for (const PageIndex page : pages.get_pages()) {
-      ASSERT_EQ(load(reader, page), is_written(page) ? page : 0);
+      ASSERT_EQ(wait_for(cluster->get_machine(reader).mapping.load(thread, page * kPageSize)),
+                is_written(page) ? page : 0);
     }
     // One round trip for each of the 3,600 runs would take over 7 s.
-    EXPECT_LT(to_seconds(cluster->get_scheduler().now() - start_time), 0.1) << "node " << to_index(reader);
+    EXPECT_LT(to_seconds(cluster->get_scheduler().now() - start_time), 2) << "node " << to_index(reader);
   }
 }
 
