@@ -73,12 +73,12 @@ Future<> MaintenanceAgent::sweep(wire::SweepRequestT request) {
 
 Future<> MaintenanceAgent::drain(NodeId leader, wire::DrainRequestT request) {
   // The record's placement map keeps the pages off the disks of leaving nodes.
-  co_await replica_.record_leader_contact(leader, request.record->term);
   const std::weak_ptr<void> lifetime = get_lifetime();
-  replica_.adopt(std::move(*request.record));
+  const Result<> adoption = replica_.adopt_from_leader(leader, std::move(*request.record));
   if (lifetime.expired()) {
     co_return make_error(ErrorCode::kConflict, "the node has left the generation");
   }
+  co_await adoption;
   co_await participant_.obey(leader, *request.directive);
   co_await participant_.get_space().get_access().wait_until_stopped();
   co_await participant_.get_space().get_writeback().flush_all();

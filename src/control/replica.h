@@ -35,6 +35,8 @@ class Replica : public AsyncScope {
 
   /// Adopts `record` if it is newer, and starts to seal it.
   void adopt(ClusterRecord record);
+  /// Like `adopt`, but fails unless `sender` is the leader of `record` and of the current term.
+  Result<> adopt_from_leader(NodeId sender, ClusterRecord record);
   /// Completes once the current record and promise are durable.
   Future<> write_seal();
   /// Completes once the record has at least `version`, fetching it from `leader` if necessary.
@@ -59,7 +61,6 @@ class Replica : public AsyncScope {
 
  private:
   Result<> add_omitted_members(wire::PublishRequestT& request) const;
-  Result<> adopt_from_leader(NodeId sender, ClusterRecord record);
   Future<> fetch_record(NodeId leader);
 
   wire::Messenger messenger_;

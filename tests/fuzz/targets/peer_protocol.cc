@@ -26,6 +26,11 @@ bool may_violate_protocol(const Packet& packet, NodeId target) {
   if (const auto delivery = wire::decode<wire::FanoutDeliveryT>(packet); delivery && delivery->origin == target) {
     return true;
   }
+  const auto lacks_data = [](const wire::GrantedExtent& extent) { return extent.is_dirty() && !extent.has_data(); };
+  if (const auto grant = wire::decode<wire::OwnershipGrantT>(packet);
+      grant && std::ranges::any_of(grant->extents, lacks_data)) {
+    return true;
+  }
   constexpr std::array kTypes{wire::get_type_id<wire::TransferRequestT>(), wire::get_type_id<wire::InvalidateT>(),
                               wire::get_type_id<wire::OwnershipRequestT>(), wire::get_type_id<wire::HandoverT>(),
                               wire::get_type_id<wire::LoadManifestsRequestT>()};
