@@ -36,5 +36,8 @@ lets one signed file serve both. It travels in the cluster record, so a node tha
   minimum credit until it has measured its link.
 - `floe invite` failed if `cluster.toml` named another `credentials_directory`.
 - dummy-ups stopped applying `SET VAR` after `upsd` was killed and restarted, so the tests restart both.
+- The upsmon test failed now and then, for two reasons in the harness. upsmon exits if `/run/nut/upsmon.pid` names any live
+  process, and `NUT_ALTPIDPATH` does not move that file. And 22 ms after its start it turns `OB LB` into `FSD OB LB`, so the
+  harness could wait forever to read back what it had set.
 - Debian's apcupsd conflicts with nut-client, so the tests use a mock. The client was checked once against apcupsd
   3.14.14 with its `test` driver: `ONLINE NOBATT` and `1200.0 Minutes` were read as a defect and 72,000 s.

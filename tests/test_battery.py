@@ -125,7 +125,8 @@ def test_a_suspend_waits_for_the_detach_within_the_delay_that_logind_grants(clus
     defaults = cluster.directory / "cluster.toml"
     defaults.write_text(defaults.read_text().replace("logind = false", "logind = true"))
     cluster.run("up", "--node", 3, "--battery")
-    assert [(str(what), str(mode)) for what, _, _, mode, _, _ in list_inhibitors()] == [("sleep:shutdown", "delay")]
+    # The real logind grants an ordinary account these two, but not one for both.
+    assert sorted(f"{what} {mode}" for what, _, _, mode, _, _ in list_inhibitors()) == ["shutdown delay", "sleep delay"]
     writer = start_workload(cluster, 3, "dirty", size="8MiB", count=2048)
     writer.wait()
     assert cluster.get_status()["nodes"][3]["dirty_lifetime_peak_bytes"] <= 2_000_000 * 5 // 2
@@ -137,4 +138,4 @@ def test_a_suspend_waits_for_the_detach_within_the_delay_that_logind_grants(clus
         assert run_workload(cluster, 0, "verify")["versions"] == [2048]
         logind.EmitSignal(MANAGER, signal_name, "b", [False], signature="sssav")
         wait_for_node_states(cluster, [3], "active")
-        assert len(list_inhibitors()) == 1
+        assert len(list_inhibitors()) == 2

@@ -29,7 +29,7 @@ Result<std::unique_ptr<LogindInhibitor>> LogindInhibitor::open(EventLoop& loop, 
   FLOE_RETURN_IF_ERROR(check_status(sd_bus_open_system(&bus), "connect to the system bus"));
   auto inhibitor = std::make_unique<LogindInhibitor>(loop, bus, std::move(handler));
   FLOE_RETURN_IF_ERROR(inhibitor->subscribe());
-  FLOE_RETURN_IF_ERROR(inhibitor->take_lock());
+  FLOE_RETURN_IF_ERROR(inhibitor->take_locks());
   sd_bus_set_method_call_timeout(bus, kCallTimeout.count());
   inhibitor->process_messages();
   return inhibitor;
@@ -65,15 +65,21 @@ Result<> LogindInhibitor::subscribe() {
   return Ok{};
 }
 
-Result<> LogindInhibitor::take_lock() {
-  sd_bus_message* reply = nullptr;
-  int status = sd_bus_call_method(bus_, kService, kPath, kInterface, "Inhibit", nullptr, &reply, "ssss",
-                                  "sleep:shutdown", "Floe", "Handing this node's pages to the cluster", "delay");
-  int descriptor = -1;
-  status = status < 0 ? status : sd_bus_message_read(reply, "h", &descriptor);
-  lock_.reset(status < 0 ? -1 : ::fcntl(descriptor, F_DUPFD_CLOEXEC, 0));  // The reply owns `descriptor`.
-  sd_bus_message_unref(reply);
-  return check_status(status, "take a delay inhibitor from logind");
+// One lock for "sleep:shutdown" would do for root only: logind asks polkit for the lid switch's permission for it.
+Result<> LogindInhibitor::take_locks() {
+  std::vector<FileDescriptor> locks;
+  for (const char* operation : {"sleep", "shutdown"}) {
+    sd_bus_message* reply = nullptr;
+    int status = sd_bus_call_method(bus_, kService, kPath, kInterface, "Inhibit", nullptr, &reply, "ssss", operation,
+                                    "Floe", "Handing this node's pages to the cluster", "delay");
+    int descriptor = -1;
+    status = status < 0 ? status : sd_bus_message_read(reply, "h", &descriptor);
+    locks.emplace_back(status < 0 ? -1 : ::fcntl(descriptor, F_DUPFD_CLOEXEC, 0));  // The reply owns `descriptor`.
+    sd_bus_message_unref(reply);
+    FLOE_RETURN_IF_ERROR(check_status(status, "take a delay inhibitor from logind"));
+  }
+  locks_ = std::move(locks);
+  return Ok{};
 }
 
 void LogindInhibitor::process_messages() {
@@ -82,7 +88,7 @@ void LogindInhibitor::process_messages() {
   }
   if (const Result<> result = check_status(status, "read from the system bus"); !result) {
     spdlog::error("the node will not detach before a suspend: {}", result.error().message);
-    lock_.reset();
+    locks_.clear();
     return;
   }
   socket_.async_wait(asio::posix::descriptor_base::wait_read,
@@ -92,7 +98,7 @@ void LogindInhibitor::process_messages() {
 Future<> LogindInhibitor::handle_announcement(bool is_suspending) {
   const uint64_t number = ++announcement_count_;
   if (!is_suspending) {
-    if (const Result<> result = take_lock(); !result) {
+    if (const Result<> result = take_locks(); !result) {
       spdlog::error("the next suspend will not wait for the node: {}", result.error().message);
     }
     socket_.cancel();  // The call may have queued a signal, which the socket no longer announces.
@@ -100,7 +106,7 @@ Future<> LogindInhibitor::handle_announcement(bool is_suspending) {
   }
   co_await handler_(is_suspending).as_result();
   if (is_suspending && number == announcement_count_) {
-    lock_.reset();
+    locks_.clear();
   }
   co_return Ok{};
 }

@@ -26,14 +26,14 @@ class LogindInhibitor : public AsyncScope {
 
  private:
   Result<> subscribe();
-  Result<> take_lock();
+  Result<> take_locks();
   void process_messages();
   Future<> handle_announcement(bool is_suspending);
 
   sd_bus* bus_;
   asio::posix::stream_descriptor socket_;  ///< A duplicate of the bus's descriptor.
   PowerSupply::SuspendHandler handler_;
-  FileDescriptor lock_;
+  std::vector<FileDescriptor> locks_;
   Duration delay_{};
   uint64_t announcement_count_ = 0;
 };

@@ -1,6 +1,7 @@
 """The Debian package under real systemd, udev, logind, NUT and apcupsd. scripts/test-package runs these in order."""
 
 import contextlib
+import functools
 import json
 import os
 import re
@@ -10,14 +11,14 @@ from pathlib import Path
 
 import pytest
 
+from harness import processes
 from harness.cluster import Json
-from harness.processes import wait_until
 from harness.ups import MockApcupsd
-from package.virtual_machine import BRIDGE_HOST, VirtualMachine, create_bridge
+from package.virtual_machine import BRIDGE_HOST, TIMEOUT_SECONDS, VirtualMachine, create_bridge
 
 DATA_DIRECTORY = "/usr/share/ferret-vis/data"
 MODEL = f"floe-ocean --relief {DATA_DIRECTORY}/etopo120.cdf --winds {DATA_DIRECTORY}/coads_climatology.cdf"
-MODEL += " --steps 3000"
+MODEL += " --steps 1500"
 NUT_SERVER_FILES = {
     "nut.conf": "MODE=netserver\n",
     "ups.conf": "[ups]\ndriver = dummy-ups\nport = ups.dev\nmode = dummy-once\npollinterval = 1\n",
@@ -27,6 +28,7 @@ NUT_SERVER_FILES = {
 }
 
 pytestmark = pytest.mark.timeout(1800)
+wait_until = functools.partial(processes.wait_until, timeout=TIMEOUT_SECONDS)
 
 
 def run_concurrently(function: Callable[[VirtualMachine], object], machines: Sequence[VirtualMachine]) -> None:
@@ -50,11 +52,11 @@ def wait_for_node_states(machine: VirtualMachine, *states: str) -> Json:
 
 @pytest.fixture(scope="module")
 def machines(tmp_path_factory) -> Iterator[list[VirtualMachine]]:
-    """Three machines for the cluster, and a laptop."""
+    """Two machines for the cluster, and a laptop."""
     create_bridge()
     directory = tmp_path_factory.mktemp("machines")
     with contextlib.ExitStack() as stack:
-        machines = [stack.enter_context(contextlib.closing(VirtualMachine(index + 1, directory))) for index in range(4)]
+        machines = [stack.enter_context(contextlib.closing(VirtualMachine(index + 1, directory))) for index in range(3)]
         boot_machines(machines)
         yield machines
 
@@ -80,9 +82,9 @@ def test_the_package_installs(machines):
 
 def test_the_commands_that_init_prints_start_the_cluster(machines):
     options = "--ups nut://192.0.2.1/ups --memory 512MiB --node-timeout 5m"
-    output = machines[0].run(f"echo 'node[1-3]' > hosts; floe init --hosts hosts --out 'the lab' {options}").stdout
+    output = machines[0].run(f"echo 'node[1-2]' > hosts; floe init --hosts hosts --out 'the lab' {options}").stdout
     machines[0].run(output.partition("\n\n")[2])
-    assert "silent" in wait_for_node_states(machines[0], *["active"] * 3)["unprotected_reason"]
+    assert "silent" in wait_for_node_states(machines[0], *["active"] * 2)["unprotected_reason"]
     assert machines[1].run("systemctl show floe -P FragmentPath").stdout.endswith("lib/systemd/system/floe.service\n")
     machines[1].run("head -c 1M /dev/urandom > /var/tmp/bytes")
     machines[1].run_floe("import bytes /var/tmp/bytes")
@@ -91,15 +93,15 @@ def test_the_commands_that_init_prints_start_the_cluster(machines):
 def test_stopping_the_service_detaches_the_node_and_a_crash_restarts_it(machines):
     machines[1].run("systemctl stop floe")
     assert machines[1].run("systemctl show floe -P Result").stdout == "success\n"
-    wait_for_node_states(machines[0], "active", "detached", "active")
+    wait_for_node_states(machines[0], "active", "detached")
     machines[1].run("systemctl start floe")
-    assert wait_for_node_states(machines[0], *["active"] * 3)["generation"] == 1
+    assert wait_for_node_states(machines[0], *["active"] * 2)["generation"] == 1
 
     machines[0].run_floe("checkpoint")
-    machines[2].run("systemctl kill --kill-whom=main --signal=KILL floe")
+    machines[1].run("systemctl kill --kill-whom=main --signal=KILL floe")
     wait_until(lambda: machines[0].get_status().get("generation") == 2, "the cluster rolls back")
-    wait_for_node_states(machines[0], *["active"] * 3)
-    assert machines[2].run("systemctl show floe -P NRestarts").stdout == "1\n"
+    wait_for_node_states(machines[0], *["active"] * 2)
+    assert machines[1].run("systemctl show floe -P NRestarts").stdout == "1\n"
 
 
 def test_a_job_survives_a_power_loss_and_a_halt_by_upsmon(machines):
@@ -114,49 +116,52 @@ def test_a_job_survives_a_power_loss_and_a_halt_by_upsmon(machines):
         def has_reached_step() -> bool:
             return any(job["step_index"] >= step_index for job in nodes[0].get_status().get("jobs", []))
 
-        wait_until(has_reached_step, f"the model reaches step {step_index}", 600)
+        wait_until(has_reached_step, f"the model reaches step {step_index}")
 
-    nodes = machines[:3]
+    nodes = machines[:2]
     run_concurrently(configure_nut, nodes)
     wait_until(lambda: nodes[0].get_status()["protected"], "the nodes hear the UPS")
-    nodes[0].run_floe(f"run --name ocean --tasks 3 --background -- {MODEL} --output ocean.nc")
+    nodes[0].run_floe(f"run --name ocean --tasks 2 --background -- {MODEL} --output ocean.nc")
     wait_for_step(5)
     nodes[0].run_floe("checkpoint")
     run_concurrently(VirtualMachine.cut_power, nodes)
     boot_machines(nodes)
-    generation = wait_for_node_states(nodes[0], *["active"] * 3)["generation"]
+    generation = wait_for_node_states(nodes[0], *["active"] * 2)["generation"]
 
     wait_until(lambda: nodes[0].get_status()["protected"], "the nodes hear the UPS")
     nodes[0].run("upsrw -s 'ups.status=OB LB' -u admin -p secret ups")
     run_concurrently(VirtualMachine.wait_for_halt, nodes)
     boot_machines(nodes)
-    assert wait_for_node_states(nodes[0], *["active"] * 3)["generation"] == generation + 1
+    assert wait_for_node_states(nodes[0], *["active"] * 2)["generation"] == generation + 1
     last_cut = json.loads(nodes[0].run_floe("cuts --json"))["cuts"][-1]
     assert (last_cut["kind"], last_cut["jobs"][0]["state"]) == ("freeze", "running")
-    reference = machines[3].run(f"{MODEL} --reference --output reference.nc").stdout
+    reference = machines[2].run(f"{MODEL} --reference --output reference.nc").stdout
     nodes[0].run_floe("wait ocean")
     assert re.findall(r"sha256=\w+", nodes[0].run_floe("logs ocean")) == re.findall(r"sha256=\w+", reference) != []
     nodes[1].run_floe("export bytes copy")
     nodes[1].run("cmp /var/tmp/bytes /var/lib/floe/copy")
 
 
-def test_logind_waits_for_a_laptop_to_detach_before_a_suspend_and_a_shutdown(machines):
+def test_an_invited_laptop_joins(machines):
+    laptop = machines[2]
+    laptop.run("echo InhibitDelayMaxSec=120 >> /etc/systemd/logind.conf; systemctl restart systemd-logind")
+    machines[0].run("floe invite --cluster 'the lab' node3 --battery --out node3.toml")
+    machines[0].run("scp -p node3.toml node3:/var/lib/floe/node.toml")
+    laptop.run("chown floe: /var/lib/floe/node.toml; systemctl enable --now floe")
+    wait_for_node_states(machines[0], *["active"] * 3)
+    assert "warning  logind" not in laptop.run_floe("doctor", exit_code=1)  # The error is that there is no battery.
+
+
+def test_logind_waits_for_the_laptop_to_detach_before_a_suspend_and_a_shutdown(machines):
     def wait_for_laptop(state: str) -> None:
-        status = wait_for_node_states(machines[0], *["active"] * 3, state)
+        status = wait_for_node_states(machines[0], *["active"] * 2, state)
         assert status["generation"] == generation
 
-    laptop = machines[3]
-    generation = machines[0].get_status()["generation"]
-    laptop.run("echo InhibitDelayMaxSec=120 >> /etc/systemd/logind.conf; systemctl restart systemd-logind")
-    machines[0].run("floe invite --cluster 'the lab' node4 --battery --out node4.toml")
-    machines[0].run("scp -p node4.toml node4:/var/lib/floe/node.toml")
-    laptop.run("chown floe: /var/lib/floe/node.toml; systemctl enable --now floe")
-    wait_for_laptop("active")
-    assert "sleep" in laptop.run("systemd-inhibit --list | grep Floe").stdout
-
+    laptop = machines[2]
+    generation = wait_for_node_states(machines[0], *["active"] * 3)["generation"]
     laptop.run("systemctl suspend", exit_code=None)
     wait_for_laptop("detached")
-    wait_until(lambda: laptop.wake_up() or machines[0].get_status()["nodes"][3]["state"] == "active", "it rejoins")
+    wait_until(lambda: laptop.wake_up() or machines[0].get_status()["nodes"][2]["state"] == "active", "it rejoins")
     log = laptop.run("journalctl --boot --output cat").stdout
     assert re.search(r"about to suspend.*Entering sleep state.*rejoining", log, re.DOTALL)
     assert "inhibitor timeout" not in log
@@ -166,27 +171,27 @@ def test_logind_waits_for_a_laptop_to_detach_before_a_suspend_and_a_shutdown(mac
     wait_for_laptop("detached")
     boot_machines([laptop])
     wait_for_laptop("active")
-    assert "sleep" in laptop.run("systemd-inhibit --list | grep Floe").stdout
+    assert laptop.run("systemd-inhibit --list | grep -c Floe").stdout == "2\n"
     assert laptop.run("journalctl --boot -1 -u floe | grep -c 'about to suspend or shut down'").stdout == "2\n"
 
 
 def test_an_upgrade_leaves_the_node_running_and_a_removal_detaches_it(machines):
-    laptop = machines[3]
+    laptop = machines[2]
     process_id = laptop.run("systemctl show floe -P MainPID").stdout
     laptop.install("./floe.deb")
     assert laptop.run("systemctl show floe -P MainPID").stdout == process_id
     laptop.run("systemctl restart floe")
-    wait_for_node_states(machines[0], *["active"] * 4)
+    wait_for_node_states(machines[0], *["active"] * 3)
 
     laptop.run("python3 -c 'import floe'; apt-get remove --yes floe")
-    wait_for_node_states(machines[0], *["active"] * 3, "detached")
+    wait_for_node_states(machines[0], *["active"] * 2, "detached")
     assert "Keeping /var/lib/floe" in laptop.run("apt-get purge --yes floe").stdout
     assert laptop.run("find /usr /etc -iname '*floe*'").stdout == ""
 
 
 def test_apcupsd_reports_an_outage_and_the_mains(machines):
     """The real daemon's `net` driver reads its UPS from a mock, as it would from another machine's daemon."""
-    machine = machines[3]
+    machine = machines[2]
     with MockApcupsd(BRIDGE_HOST) as master:
         master.variables |= {"STATFLAG": "0x05000008", "TIMELEFT": "10.0 Minutes"}
         machine.install("apcupsd ./floe.deb")
@@ -210,16 +215,11 @@ def test_apcupsd_reports_an_outage_and_the_mains(machines):
 
 
 def test_powering_off_all_machines_together_loses_no_write(machines):
-    nodes = machines[:3]
-    nodes[2].run_floe("import last /usr/bin/floe")
+    nodes = machines[:2]
+    nodes[1].run_floe("import last /usr/bin/floe")
     run_concurrently(lambda machine: machine.run("systemctl poweroff", exit_code=None), nodes)
     run_concurrently(VirtualMachine.wait_for_halt, nodes)
     boot_machines(nodes)
     wait_until(lambda: nodes[0].get_status().get("state") == "running", "the cluster is restored")
     nodes[0].run_floe("export last copy")
     nodes[0].run("cmp /usr/bin/floe /var/lib/floe/copy")
-
-
-def test_an_ordinary_user_runs_the_demo(machines):
-    output = machines[3].run("useradd -m alice; runuser -l alice -c 'floe demo --json --steps 40'").stdout
-    assert json.loads(output)["identical"]

@@ -55,7 +55,7 @@ class VirtualMachine:
         )
 
     def wait_for_login(self) -> None:
-        wait_until(lambda: self.run("true", exit_code=None).returncode == 0, f"{self.name} accepts a login", 300)
+        wait_until(lambda: self.run("true", exit_code=None).returncode == 0, f"{self.name} boots", TIMEOUT_SECONDS)
 
     def wait_for_halt(self) -> None:
         assert self._process
@@ -74,7 +74,7 @@ class VirtualMachine:
 
     def run(self, script: str, exit_code: Optional[int] = 0, stdin: bytes = b"") -> "subprocess.CompletedProcess[str]":
         """Runs `script` as root. Raises CommandError unless it exits with `exit_code`; None accepts any."""
-        options = ["StrictHostKeyChecking=no", "UserKnownHostsFile=/dev/null", "LogLevel=ERROR", "ConnectTimeout=5"]
+        options = ["StrictHostKeyChecking=no", "UserKnownHostsFile=/dev/null", "LogLevel=ERROR", "ConnectTimeout=60"]
         command = ["ssh", "-F", "none", "-i", f"{self._image_directory}/key", *(f"-o{option}" for option in options)]
         result = subprocess.run(
             [*command, f"root@{self.host}", f"set -eo pipefail; export DEBIAN_FRONTEND=noninteractive; {script}"],
