@@ -8,8 +8,8 @@
 namespace floe {
 namespace {
 
-/// The rest of a disk is slack for manifests, stragglers and uneven filling.
-constexpr double kMaxFillFraction = 0.88;
+/// A migration fills the disks unevenly, and writers get dirty credit only for the room below 85% of each.
+constexpr double kMaxFillFraction = 0.75;
 /// The last cut and the live space may share no page. With less room, a job that rewrites its pages would stall.
 constexpr double kReservedCopyCount = 2;
 
