@@ -1,0 +1,78 @@
+// The predicted freeze time is an upper estimate, and within 30% of the real time.
+#include "sim/scripted_cluster.h"
+
+namespace floe::sim {
+namespace {
+
+struct Load {
+  size_t node_count = 0;
+  size_t writer_count = 0;
+  uint64_t disk_rate = 0;
+  uint64_t link_rate = 0;
+  uint64_t total_page_count = 0;
+  /// The first disks have room for almost nothing.
+  size_t small_disk_count = 0;
+};
+
+Future<wire::StepResult> sleep_through_step(Clock& clock) {
+  co_await sleep_for(clock, 4s);
+  co_return wire::StepResult::kNext;
+}
+
+class FreezePredictionTest : public ScriptedCluster {
+ protected:
+  void expect_prediction_holds() {
+    const double predicted_seconds = call<wire::StatusReplyT>(wire::StatusRequestT{}).predicted_freeze_seconds;
+    const TimePoint start_time = cluster->get_scheduler().now();
+    expect_completed(start_cut(wire::CutKind::kFreeze));
+    const double seconds = to_seconds(cluster->get_scheduler().now() - start_time);
+    EXPECT_GE(predicted_seconds, seconds);
+    EXPECT_LE(predicted_seconds, 1.3 * seconds);
+  }
+};
+
+class FlushPredictionTest : public FreezePredictionTest, public testing::WithParamInterface<Load> {};
+
+TEST_P(FlushPredictionTest, FollowsTheBottleneck) {
+  const Load& load = GetParam();
+  options.node_count = load.node_count;
+  options.world.disk.bytes_per_second = load.disk_rate;
+  options.world.disk.sync_latency = 2ms;
+  options.world.network.bytes_per_second = load.link_rate;
+  start_cluster();
+  for (size_t index = 0; index < load.small_disk_count; ++index) {
+    cluster->get_machine(to_node_id(index)).disk.get_options().capacity = 64 << 10;
+  }
+  run_for(1s);
+  const uint64_t page_count = load.total_page_count / load.writer_count;
+  for (size_t index = 0; index < load.writer_count; ++index) {
+    store_pages(to_node_id(load.node_count - 1 - index), {first_page + index * page_count, page_count}, 1);
+  }
+  run_for(1s);
+  expect_prediction_holds();
+}
+
+constexpr uint64_t kMegabyte = 1'000'000;
+INSTANTIATE_TEST_SUITE_P(
+    Loads, FlushPredictionTest,
+    testing::Values(Load{1, 1, 2 * kMegabyte, 10 * kMegabyte, 1500}, Load{3, 3, 2 * kMegabyte, 20 * kMegabyte, 1500},
+                    Load{5, 1, 1 * kMegabyte, 8 * kMegabyte, 2000}, Load{8, 2, 1 * kMegabyte, 8 * kMegabyte, 3000, 3},
+                    Load{9, 3, 3 * kMegabyte, 2 * kMegabyte, 4000}, Load{11, 4, 1 * kMegabyte, 8 * kMegabyte, 5000},
+                    Load{16, 1, 1 * kMegabyte, 8 * kMegabyte, 5000}, Load{20, 20, 1 * kMegabyte, 8 * kMegabyte, 10000},
+                    Load{40, 1, 1 * kMegabyte, 25 * kMegabyte, 14000}));
+
+TEST_F(FreezePredictionTest, CountsOnlyTheRestOfAStep) {
+  step = [](SimulatedProcess& /*process*/, SimulatedTask& /*task*/, SimulatedMachine& machine) {
+    return sleep_through_step(machine.clock);
+  };
+  start_cluster();
+  run_job({kNode1, kNode2});
+  for (const Duration delay : {9s, 1s, 2s, 6s}) {
+    run_for(delay);
+    expect_prediction_holds();
+    wait_for(cluster_operator->thaw());
+  }
+}
+
+}  // namespace
+}  // namespace floe::sim
