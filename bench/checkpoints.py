@@ -18,6 +18,7 @@ from harness.workload import PAGE_SIZE, WorkloadProcess, run_workload, start_wor
 
 ORDERED_PAGE_COUNT = 4
 REPORT_COUNT = 5
+MEMORY_SAMPLE_COUNT = 10  # For each report.
 
 
 def start_writers(
@@ -83,11 +84,13 @@ def main() -> None:
         ordered[-1].wait_for_count(1)
         batch_size = arguments.checkpoints // REPORT_COUNT
         for batch_index in range(REPORT_COUNT):
-            durations, disk_sizes = [], []
-            for _ in range(batch_size):
+            durations, disk_sizes, memory_sizes = [], [], []
+            for index in range(batch_size):
                 durations.append(take_checked_checkpoint(cluster, ordered))
                 disk_sizes.append(sum(node["disk_used_bytes"] for node in cluster.get_status()["nodes"]) / MEBIBYTE)
-            node_size, etcd_size = measure_memory(cluster, arguments.nodes)
+                if index % max(1, batch_size // MEMORY_SAMPLE_COUNT) == 0:
+                    memory_sizes.append(measure_memory(cluster, arguments.nodes))
+            node_size, etcd_size = (statistics.median(sizes) for sizes in zip(*memory_sizes))
             print(
                 f"{(batch_index + 1) * batch_size} checkpoints: median {statistics.median(durations):.3f} s; "
                 f"disks {statistics.mean(disk_sizes):.0f} MiB, peak {max(disk_sizes):.0f}; "

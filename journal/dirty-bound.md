@@ -21,7 +21,7 @@ Linux's `balance_dirty_pages` paces writers with short pauses in place of a hard
 | Pacing | Completed credit is withheld and released at 1/32 every 4 ms. It needs no rate estimate. | A token bucket at the drain rate: it is a lone writer's rate, so it is wrong when all write. |
 | Giving credit up | Half of each page written back | At once. It is kept for a slowdown, where the deadline is at stake. |
 | Jitter | A dead band of 20% around the limit; the flush time of 40% leaves room for it | A slower mean: see below. |
-| The peak | It restarts when the limit falls below it, so that the two are comparable | A lifetime peak: it exceeds the limit whenever credit has moved. |
+| The peak | It restarts when the limit falls below it, so that the two are comparable, but never after an overrun. The overrun and the lifetime peak are reported too. | Only a lifetime peak: it exceeds the limit whenever credit has moved. |
 | Counting independently | Acknowledged writes minus the distinct pages found in the disks' files | A freeze's `flushed_bytes`: one sample a run, from Floe's own page table. |
 
 The rejected options in this table were reasoned about, not measured. The four defects were fixed in one commit, so
@@ -50,8 +50,37 @@ With 70 ms in place of 50, at a load average of 100, 28 of 194 predictions were 
 dirtied 20 to 60% more between the status and the stop. A stalled node now counts with its whole limit. That left 4 of 204 too
 low, at load averages of 100 to 160, but raised the median from about 1.2 to 1.5: stripes in flight count as wholly unwritten.
 
+## Taking the error apart
+
+Logging the prediction's inputs and the time of each phase, for six cluster shapes at load averages of 60 to 115, gave:
+
+| Error | Size | Change |
+|---|---|---|
+| A stalled node counted with its whole limit | Its dirty pages were typically 80 to 90% of that, and changed little by the stop | Pages in use, plus free credit at the recent dirtying rate. Credit withheld for pacing does not count. |
+| A margin of 5% on rates that already had margins of 10 and 12% | 5% | Removed |
+| 70 ms to fill the pipeline | Real from idle (40 to 77 ms). Under writeback the flush took about 50 ms *less* than bytes over rate. | Three stripe times, and none while writers stall |
+| The command's start and reply | 20 to 30 ms, not modelled | 40 ms |
+| The commit time was often 0 | A commit that changed nothing was a sample | Only real commits count |
+| The disk rate | Often half the real one, since the slowest of 12 estimates counts | See below |
+| A whole step for the boundary | Half a step on average | The rest of the step |
+
+Without the new disk meter's last part, the medians under saturating writers fell from 1.5 to between 1.16 and 1.32.
+A weighted median in place of the meter's mean did not cure the halved rates after small flushes. The likely cause is
+that isolated batches of 5 to 20 ms measure thread wake-ups, so a busy period now counts only from half a full batch.
+
+A writer that had finished 15 ms before the status looked active with an idle time of 20 ms, and added 30 to 50%. It is 8 ms now.
+
+## Unequal disks
+
+Up to 12 holders, the free space was that of the fullest disk times their number, so one small disk bounded the cluster.
+`HolderSpace` now fills the disks of each set at equal rates and narrows the stripes as the writers do. Limiting each
+disk's share to what it writes in the flush time gives the credit, and the inverse gives the prediction, with full disks.
+
 ## Open
 
-- CPU starvation looks like a slow disk. At a load average of 100 the total limit varied between 9 and 20 MB.
+- CPU starvation looks like a slow disk while it lasts, and a later one cannot be predicted.
+- With several sets and slow disks, a flush can take 1.4 to 1.75 times the disks' roofline in the simulator (10 writers of
+  40 nodes, 3 or 24 of 96, at 0.25 to 0.5 MB/s). The prediction assumes that all disks are used evenly, and was 0.73 to 0.95 of it.
+- Link probes that run on all nodes at once measure a shared fabric. A hot node's estimate then stays low until it flushes at full speed.
 - The limits do not prevent the worst sharing, one node at its link's limit while all others hold some credit. It takes
   up to 80% of the deadline with no fault, and the prediction models it.

@@ -26,6 +26,17 @@ expires anyway.
 Sweeps still wait for a checkpoint's flush. Running beside it would make every capture a further set of roots. The
 flush has its space reserved, so the wait cannot deadlock under the quota.
 
+## Disks full of sparse stripes
+Four clients of 32 threads wrote random pages of 80 MiB, on 8 disks of 64 MiB with a checkpoint every 500 ms. After 4 s
+every limit was 0, for good: compaction dirties the pages that it moves, so it needed the credit that it was to free.
+
+Writers now stop at 85% of a disk and compaction at 90%. It takes whole stripes, the sparsest first, so that the next
+cut frees them. Above five sixths, a holder rewrites a segment for 1/64 of garbage. Writeback no longer starts for lack
+of space, which it cannot end: it produced stripes of a few pages, at up to three times the size.
+
+Compacting without dirtying, from stripe to stripe, would need no credit. It was not built: it changes locations under
+loads in flight. The old stripes still return only after the next cut, if the last one holds them.
+
 ## A real ENOSPC
 The first test filled each node's tmpfs from outside. The store behaved, but the cluster lost its leader, and so its
 sweeps and its reports: etcd cannot run without free space. Controllers now hold a 2 MiB file and delete it when the
@@ -49,3 +60,15 @@ instead of their maximum. A freeze holds all jobs at once, since only its time m
 
 etcd reached 700 MiB after 10,000 writes of 50 KiB ([etcd.md](etcd.md)), and no flag bounds that. The leader now
 replaces the ensemble after writing 8 MiB to it, with the code that changes controllers.
+
+## Growth over many checkpoints
+6 nodes, 1,200 checkpoints, anonymous memory of the largest process:
+
+| | Cause | Before | Change |
+|---|---|---|---|
+| Disks | None: stripes and segments take about 80 checkpoints to reach their steady sparsity | 123 MiB, then 186 to 199 | None |
+| Node | Free memory at the ends of the worker threads' arenas | 26 to 43 MiB, and never less | One arena, and `malloc_trim` every 2 s |
+| etcd | The Raft log, doubled by Go's collector | 37 to 78 MiB | `GOGC=25` and a new ensemble after 8 MiB: 18 to 33 MiB, then 19 again |
+
+`malloc_trim` alone left an idle node at 23 MiB, and with one arena at 3. A fixed trim threshold gave 11, but applies to every
+`free`. A smaller limit for the ensemble was rejected, because two run at once during a replacement.

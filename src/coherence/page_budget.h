@@ -19,6 +19,7 @@ class PageBudget : public AsyncScope {
   uint64_t take_peak() { return std::exchange(peak_, used_); }
   /// The time since the last `charge`, or 0 while an operation waits.
   Duration get_idle_time() const { return has_waiters() ? 0s : clock_.now() - last_charge_time_; }
+  uint64_t get_withheld() const { return withheld_; }
   uint64_t get_available() const { return limit_ - std::min(limit_, used_ + withheld_); }
   bool has_waiters() const { return !waiters_.empty(); }
   /// The total time during which some operation waited.

@@ -44,11 +44,12 @@ class Space : public AsyncScope {
 
  private:
   void delete_pages(PageRun range);
-  /// Dirties a non-empty prefix of `run` if it is still stored at `location`, and returns its length.
+  /// Dirties a prefix of `run` if it is still stored at `location`, and returns its length: 0 after a wait in vain.
   Future<uint64_t> rewrite_prefix(PageRun run, wire::Location location);
 
   HomeMap homes_;
   RegionMap regions_;
+  Clock& clock_;
   LocalPages pages_;
   FrameCache cache_;
   Writeback writeback_;

@@ -57,6 +57,17 @@ void Writeback::set_limits(const DirtyLimits& limits) {
   set_credit_count(std::min(std::max(std::min(credit_count_, occupied_count), limits.target_count), limits.max_count));
 }
 
+bool Writeback::make_room_for_compaction(uint64_t page_count) {
+  const uint64_t occupied_count = written_count_ + pages_.dirty.get_used() + pages_.dirty.get_withheld();
+  const uint64_t allowed_count =
+      std::min({occupied_count + page_count, written_count_ + credit_count_, limits_.max_compacted_count});
+  if (allowed_count > std::max(occupied_count, limits_.max_written_count)) {
+    limits_.max_written_count = allowed_count;
+    set_credit_count(credit_count_);
+  }
+  return limits_.max_written_count > occupied_count;
+}
+
 void Writeback::set_credit_count(uint64_t credit_count) {
   credit_count_ = credit_count;
   const uint64_t space_count = limits_.max_written_count - std::min(limits_.max_written_count, written_count_);
@@ -160,9 +171,10 @@ bool Writeback::has_stalled_recently() const {
   return last_stall_time_ && clock_.now() - *last_stall_time_ < kStallMemory;
 }
 
-// Well below the limit nothing is written back, since a hot page would only be dirtied again.
+// Well below the limit nothing is written back, since a hot page would only be dirtied again. A lack of disk
+// space is no reason either: writeback does not end it, and small stripes make it worse.
 uint64_t Writeback::get_excess_count() const {
-  const uint64_t limit = std::min(pages_.dirty.get_limit(), limits_.target_count);
+  const uint64_t limit = std::min(credit_count_, limits_.target_count);
   uint64_t target = has_stalled_recently() ? limit / 4 : limit - limit / 16;
   if (is_requesting_credit_) {
     target = unbatched_count_;

@@ -26,6 +26,8 @@ struct DirtyLimits {
   uint64_t max_count = 0;
   /// The limit on the sum of the dirty pages and the written count, which the disks have room for.
   uint64_t max_written_count = 0;
+  /// The same for compaction, which needs room to free room.
+  uint64_t max_compacted_count = 0;
 };
 
 /// Tracks dirty pages, writes them to the store, and captures the owner table for a cut.
@@ -51,6 +53,9 @@ class Writeback : public AsyncScope {
   uint64_t get_written_count() const { return written_count_; }
 
   void set_limits(const DirtyLimits& limits);
+  /// Returns whether the disks have room for compaction to dirty a page. If writers have none, it makes up to
+  /// `page_count` pages of credit available, which the caller takes at once.
+  bool make_room_for_compaction(uint64_t page_count);
   /// The most pages that may be dirty.
   uint64_t get_credit_count() const { return credit_count_; }
   /// Returns the most pages that have been dirty at once since the previous call.

@@ -9,6 +9,8 @@ namespace {
 
 /// Writers that have taken no credit for this long are assumed to have finished.
 constexpr Duration kWriterIdleTime = 8ms;
+/// The dirtying rate is a mean since a heartbeat, so it understates a writer that has just started by about this much.
+constexpr int kRateDilutionFactor = 3;
 /// A stripe crosses the link of its writer, that of a relay, and the disks.
 constexpr double kPipelineStageCount = 3;
 
@@ -54,13 +56,14 @@ void CreditAccount::apply_grant(const wire::HeartbeatT& heartbeat, Duration flus
   const uint64_t granted_count = heartbeat.credit_grants[to_index(self_)];
   // The leader computed the free space from the previous reports.
   const auto space_count =
-      static_cast<uint64_t>(static_cast<double>(granted_count) * std::clamp(heartbeat.space_factor, 1.0, 1e6));
+      static_cast<uint64_t>(static_cast<double>(granted_count) * std::clamp(heartbeat.space_factor, 0.0, 1e6));
   const uint64_t max_count = get_max_count();
   const uint64_t target_count = std::min(granted_count, max_count);
   Writeback& writeback = space_.get_writeback();
   writeback.set_limits({.target_count = target_count,
                         .max_count = heartbeat.is_overcommitted ? target_count : max_count,
-                        .max_written_count = reported_written_count_ + space_count});
+                        .max_written_count = reported_written_count_ + space_count,
+                        .max_compacted_count = reported_written_count_ + std::max(space_count, granted_count)});
   reported_written_count_ = writeback.get_written_count();
 }
 
@@ -72,7 +75,8 @@ uint64_t CreditAccount::forecast_dirty_count(Duration boundary_wait) {
   if (dirty.get_idle_time() > kWriterIdleTime + boundary_wait) {
     return dirty.get_used();
   }
-  const auto growth_count = static_cast<uint64_t>(rate * to_seconds(kFreezeLeadTime + boundary_wait));
+  const auto growth_count =
+      static_cast<uint64_t>(rate * to_seconds(kRateDilutionFactor * kFreezeLeadTime + boundary_wait));
   return dirty.get_used() + std::min(dirty.get_available(), growth_count);
 }
 

@@ -17,6 +17,8 @@ constexpr size_t kMaxLockstepHolderCount = 12;
 constexpr double kDiskEfficiency = 0.88;
 /// The rest of a disk is slack for manifests, stragglers and uneven filling.
 constexpr double kMaxFillFraction = 0.9;
+/// Writers stall earlier, so that disks full of sparse stripes have room to compact them.
+constexpr double kMaxWriterFillFraction = 0.85;
 /// For the start of a command, and for the way of its request to the leader and of the reply back.
 constexpr Duration kRequestTime = 40ms;
 /// Every round of a cut waits for the slowest node.
@@ -94,13 +96,18 @@ DiskSpace measure_disk_space(const LeaderContext& context) {
   const std::vector<NodeId> holders = list_infrastructure_nodes(context.get_record());
   DiskSpace space{.configured_bytes = sum_usable_bytes(context, holders, &wire::NodeReportT::disk_size_bytes),
                   .capacity_bytes = sum_usable_bytes(context, holders, &wire::NodeReportT::disk_capacity_bytes)};
-  double writable_bytes = measure_free_space(context, kMaxFillFraction).get_page_bytes() * get_amplification(context);
+  double pending_bytes = 0;
   for (const NodeId node : list_participants(context.get_record())) {
     const uint64_t used_bytes = context.monitor.get_report(node).disk_used_bytes;
     space.used_bytes += used_bytes;
-    writable_bytes -= contains_node(holders, node) ? 0 : static_cast<double>(used_bytes);
+    pending_bytes += contains_node(holders, node) ? 0 : static_cast<double>(used_bytes);
   }
-  space.writable_bytes = to_byte_count(writable_bytes);
+  const double amplification = get_amplification(context);
+  const auto get_room = [&](double fill_fraction) {
+    return to_byte_count(measure_free_space(context, fill_fraction).get_page_bytes() * amplification - pending_bytes);
+  };
+  space.writable_bytes = get_room(kMaxWriterFillFraction);
+  space.compactable_bytes = get_room(kMaxFillFraction);
   return space;
 }
 

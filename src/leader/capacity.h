@@ -12,8 +12,9 @@ struct DiskSpace {
   uint64_t capacity_bytes = 0;
   /// Includes the fragments on other nodes, which these holders are to take over.
   uint64_t used_bytes = 0;
-  /// What page data may still fill. The rest is slack for manifests, stragglers and uneven filling.
+  /// What writers may still fill, and what compaction may, which is more.
   uint64_t writable_bytes = 0;
+  uint64_t compactable_bytes = 0;
 };
 
 DiskSpace measure_disk_space(const LeaderContext& context);

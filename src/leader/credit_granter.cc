@@ -44,8 +44,9 @@ void CreditGranter::add_grants(wire::HeartbeatT& heartbeat) {
     spdlog::info("the cluster can flush {} dirty pages in time, at {:.2f} MB/s", time_limit_.get_value(),
                  drain_rate / 1e6);
   }
-  const double space_limit =
-      static_cast<double>(measure_disk_space(context_).writable_bytes) / get_amplification(context_) / kPageSize;
+  const DiskSpace space = measure_disk_space(context_);
+  const double stored_page_size = get_amplification(context_) * kPageSize;
+  const double space_limit = static_cast<double>(space.compactable_bytes) / stored_page_size;
   const std::vector<uint64_t> counts = allocate_credit(
       demands, std::min(count_flushable_pages(context_, time_limit_.get_value()), static_cast<uint64_t>(space_limit)));
 
@@ -60,7 +61,7 @@ void CreditGranter::add_grants(wire::HeartbeatT& heartbeat) {
     heartbeat.credit_grants[to_index(nodes[index])] = static_cast<uint32_t>(counts[index]);
     granted_count += static_cast<double>(counts[index]);
   }
-  heartbeat.space_factor = space_limit / granted_count;
+  heartbeat.space_factor = static_cast<double>(space.writable_bytes) / stored_page_size / granted_count;
   heartbeat.is_overcommitted = held_count > time_limit_.get_value();
 }
 

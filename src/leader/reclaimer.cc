@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/pages.h"
 #include "base/probe.h"
 #include "control/cut_format.h"
 #include "leader/capacity.h"
@@ -16,11 +17,33 @@ constexpr double kMinLiveFraction = 0.5;
 constexpr double kMinLiveFractionWhenShort = 0.8;
 constexpr Duration kRetryAfterFailure = 5s;
 
+/// Returns the disk bytes that are used or reserved for dirty pages, if a writer waits for disk space, and else 0.
+uint64_t measure_occupancy_if_exhausted(const LeaderContext& context) {
+  uint64_t dirty_count = 0;
+  bool is_any_stalled = false;
+  for (const NodeId node : list_participants(context.get_record())) {
+    dirty_count += context.monitor.get_report(node).dirty_count;
+    is_any_stalled = is_any_stalled || context.monitor.get_report(node).is_short_of_credit;
+  }
+  if (!is_any_stalled) {
+    return 0;
+  }
+  const DiskSpace space = measure_disk_space(context);
+  const auto reserved_bytes =
+      static_cast<uint64_t>(static_cast<double>(dirty_count * kPageSize) * get_amplification(context));
+  return 2 * reserved_bytes >= space.writable_bytes ? space.used_bytes + reserved_bytes : 0;
+}
+
 }  // namespace
 
 Future<> Reclaimer::run() {
+  uint64_t previous_occupancy = 0;
   while (true) {
     co_await context_.monitor.wait_for_reports();
+    // Dirtying a page makes its stored version garbage, so a sweep may help although nothing has been written.
+    if (const uint64_t occupancy = measure_occupancy_if_exhausted(context_); occupancy != 0) {
+      is_requested_ |= std::exchange(previous_occupancy, occupancy) != occupancy;
+    }
     if (!is_sweep_due()) {
       continue;
     }
@@ -89,6 +112,9 @@ Future<> Reclaimer::sweep() {
   }
   co_await context_.broadcaster.supervise(nodes, context_.options.node_timeout,
                                           context_.broadcaster.call_each(marks, kForever));
+  if (is_short_of_space()) {
+    co_await context_.monitor.poll(kMaxStopTime);  // Compaction must not use credit from before the shortage.
+  }
   const wire::SweepRequestT request{
       .epoch = epoch, .min_live_fraction = is_short_of_space() ? kMinLiveFractionWhenShort : kMinLiveFraction};
   co_await context_.broadcaster.supervise(nodes, context_.options.node_timeout,

@@ -271,10 +271,15 @@ Future<> FragmentStorage::delete_fragments(Function<bool(const store::FragmentKe
   co_return result;
 }
 
-// Compaction costs a read and a write of the live bytes, so it tolerates more garbage while space is plentiful.
+// Compaction costs a read and a write of the live bytes, so it tolerates more garbage while space is plentiful, and
+// almost none once writers are about to stall.
 bool FragmentStorage::is_reclaimable(const Segment& segment) const {
   const uint64_t garbage_bytes = segment.fragment_bytes - segment.live_bytes;
-  return garbage_bytes * (2 * used_bytes_ > get_capacity_bytes() ? 8 : 2) >= segment.fragment_bytes;
+  const uint64_t capacity_bytes = get_capacity_bytes();
+  const uint64_t tolerance_divisor = used_bytes_ > capacity_bytes / 6 * 5 ? 64
+                                     : used_bytes_ > capacity_bytes / 2   ? 8
+                                                                          : 2;
+  return garbage_bytes * tolerance_divisor >= segment.fragment_bytes;
 }
 
 Future<> FragmentStorage::reclaim_segments() {
