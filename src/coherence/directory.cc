@@ -66,6 +66,14 @@ std::vector<NodeId> Directory::find_suspected_owners() const {
   return suspected_owners;
 }
 
+void Directory::reset(Generation generation) {
+  messenger_.set_generation(generation);
+  chunks_.clear();
+  transfers_.clear();
+  transfer_waiters_ = {};
+  deferred_requests_.clear();
+}
+
 void Directory::set_owner(PageRun run, NodeId owner) {
   std::fill_n(get_page_chunk(run.first).owners.begin() + run.first % kChunkPageCount, run.count, owner);
 }
@@ -110,7 +118,7 @@ void Directory::find_owner(const wire::FindOwnerT& request) {
   } else if (owner == NodeId::kNone) {
     // This node has a request of its own open for the untouched page.
     count_probe<"coherence.read_waits_for_home_request">();
-    pages_.waiters.wait(run.first, retry);
+    pages_.waiters.wait(run.first, pages_.cancel_on_reset(retry));
   } else {
     messenger_.send(owner, wire::ReadRequestT{.first_page = run.first,
                                               .page_count = static_cast<uint32_t>(run.count),

@@ -32,6 +32,9 @@ class Directory {
   std::vector<NodeId> find_suspected_owners() const;
 
   // Only while every node is stopped.
+  /// Discards every entry, transfer and request, and from now on accepts only messages of `generation`.
+  void reset(Generation generation);
+  NodeId get_owner(PageIndex page) { return get_page_chunk(page).owners[page % kChunkPageCount]; }
   void set_owner(PageRun run, NodeId owner);
   /// `range` is aligned to chunks.
   void erase(PageRun range);

@@ -28,4 +28,12 @@ NodeId HomeMap::get_home(uint64_t key) const {
   return home;
 }
 
+NodeId HomeMap::get_job_home(std::string_view name) const {
+  uint64_t key = 0;
+  for (const char character : name) {
+    key = mix_bits(key ^ static_cast<uint8_t>(character));
+  }
+  return get_home(key);
+}
+
 }  // namespace floe

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 #include <vector>
 
 #include "base/ids.h"
@@ -18,6 +19,7 @@ class HomeMap {
   /// The home of the shard that `key` hashes to.
   NodeId get_home(uint64_t key) const;
   NodeId get_page_home(PageIndex page) const { return get_home(get_chunk(page)); }
+  NodeId get_job_home(std::string_view name) const;
 
  private:
   std::vector<NodeId> homes_;

@@ -19,11 +19,12 @@ void LocalPages::wait(Blocker blocker, PageIndex page, Callback retry) {
 }
 
 void LocalPages::retry_if_rejoined(NodeId node, Callback retry) {
-  refresh_record().then(guard([this, node, retry = std::move(retry)](const Result<>& /*result*/) mutable {
-    if (!departed_nodes.contains(node)) {
-      retry();
-    }
-  }));
+  refresh_record().then(
+      guard([this, node, retry = cancel_on_reset(std::move(retry))](const Result<>& /*result*/) mutable {
+        if (!departed_nodes.contains(node)) {
+          retry();
+        }
+      }));
 }
 
 void LocalPages::write_protect(PageRun range) {

@@ -25,6 +25,16 @@ struct LocalPages : AsyncScope {
   /// Runs `retry` once `blocker`, which is not kNone, may have gone.
   void wait(Blocker blocker, PageIndex page, Callback retry);
 
+  /// Wraps the continuation of an exchange with another node, so that it does nothing after a reset of the directory.
+  template <typename Callable>
+  auto cancel_on_reset(Callable callback) const {
+    return [this, epoch = directory_epoch, callback = std::move(callback)](auto&&... arguments) mutable {
+      if (epoch == directory_epoch) {
+        callback(std::forward<decltype(arguments)>(arguments)...);
+      }
+    };
+  }
+
   /// For a request from one of `departed_nodes`: runs `retry` if that node turns out to have joined again.
   void retry_if_rejoined(NodeId node, Callback retry);
 
@@ -43,6 +53,8 @@ struct LocalPages : AsyncScope {
   PageBudget dirty;
   /// Nodes that have left the generation, and whose leases have ended. Their copies and requests no longer count.
   absl::btree_set<NodeId> departed_nodes;
+  /// The epoch of the last reset of the directory, or 0.
+  Epoch directory_epoch = 0;
   /// Brings the regions and `departed_nodes` up to date.
   Function<Future<>()> refresh_record;
   /// Called for every run that becomes writable.

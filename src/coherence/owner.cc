@@ -89,6 +89,22 @@ Future<> Owner::wait_for_invalidations() {
   co_return Ok{};
 }
 
+std::vector<NodeId> Owner::suspend_transfers(std::vector<NodeId> nodes) {
+  are_transfers_suspended_ = true;
+  std::erase_if(nodes, [this](NodeId node) { return !grantees_.contains(node); });
+  return nodes;
+}
+
+void Owner::reset(Generation generation) {
+  messenger_.set_generation(generation);
+  for (auto& [number, invalidation] : std::exchange(invalidations_, {})) {
+    invalidation.finish();
+  }
+  invalidation_completed_.notify_all();
+  are_transfers_suspended_ = false;
+  grantees_.clear();
+}
+
 void Owner::serve_read(const wire::ReadRequestT& request) {
   if (pages_.departed_nodes.contains(request.requester)) {
     return pages_.retry_if_rejoined(request.requester, [this, request] { serve_read(request); });
@@ -118,7 +134,7 @@ void Owner::serve_read(const wire::ReadRequestT& request) {
     if (first.is_idle()) {
       blocker = first.is_resident ? Blocker::kHold : loader_.load(window);
     }
-    pages_.wait(blocker, window.first, [this, request] { serve_read(request); });
+    pages_.wait(blocker, window.first, pages_.cancel_on_reset([this, request] { serve_read(request); }));
     return;
   }
 
@@ -144,7 +160,7 @@ void Owner::serve_transfer(const wire::TransferRequestT& request) {
   });
   if (run.count == 0) {
     pages_.wait(is_busy(pages_.table[run.first]) ? Blocker::kPage : Blocker::kHold, run.first,
-                [this, request] { serve_transfer(request); });
+                pages_.cancel_on_reset([this, request] { serve_transfer(request); }));
     return;
   }
   pages_.write_protect(run);
@@ -155,6 +171,10 @@ void Owner::serve_transfer(const wire::TransferRequestT& request) {
 }
 
 void Owner::grant_ownership(PageRun run, const wire::TransferRequestT& request, const std::vector<bool>& has_copy) {
+  if (are_transfers_suspended_) {
+    return;
+  }
+  grantees_.insert(request.requester);
   wire::WithPayload<wire::OwnershipGrantT> grant{{.first_page = run.first, .needs_commit = true}};
   std::vector<wire::GrantedExtent>& extents = grant.message.extents;
   size_t payload_size = 0;

@@ -30,6 +30,12 @@ class Owner : public AsyncScope {
   /// Completes when no invalidation is unacknowledged.
   Future<> wait_for_invalidations();
 
+  /// Gives no page away until `reset`. Returns those of `nodes` to which a page may be on its way.
+  std::vector<NodeId> suspend_transfers(std::vector<NodeId> nodes);
+  /// Abandons all invalidations, and from now on accepts only messages of `generation`. No page becomes writable until
+  /// every node has dropped its read copies.
+  void reset(Generation generation);
+
  private:
   struct Invalidation {
     absl::btree_set<NodeId> readers;  ///< Those that have not acknowledged.
@@ -57,6 +63,8 @@ class Owner : public AsyncScope {
   std::map<uint64_t, Invalidation> invalidations_;
   uint64_t invalidation_count_ = 0;
   Condition invalidation_completed_;
+  bool are_transfers_suspended_ = false;
+  absl::btree_set<NodeId> grantees_;  ///< The nodes that have been given a page since the last reset.
 };
 
 }  // namespace floe

@@ -43,6 +43,10 @@ void PageAccess::acquire(std::shared_ptr<AccessRequest> request) {
       return complete(*request, make_error(ErrorCode::kDataLoss, "the page at address {:#x} is unreadable",
                                            kSpaceAddress + page * kPageSize));
     }
+    // Only the write gate may let a page with newer contents than the last cut come to this node.
+    if (access == Access::kWrite && !request->client && !entry.is_owned()) {
+      return complete(*request, make_error(ErrorCode::kConflict, "page {} has a new owner", page));
+    }
     if (is_stopped_for(entry, access)) {
       count_probe<"coherence.access_waits_for_stop">();
       return add_stopped_request(std::move(request));

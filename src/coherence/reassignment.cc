@@ -133,6 +133,27 @@ Future<> Reassignment::reassign(std::vector<NodeId> departing_nodes) {
   co_return Ok{};
 }
 
+void Reassignment::reset(Generation generation, std::span<const NodeId> nodes) {
+  messenger_.set_generation(generation);
+  forget_nodes(nodes);
+}
+
+Future<> Reassignment::register_pages() {
+  std::vector<wire::DirectoryExtent> entries;
+  for (const wire::OwnedExtent& extent : list_owned_extents()) {
+    entries.emplace_back(extent.first_page(), extent.page_count(), messenger_.get_self());
+  }
+  return send_to_homes(entries, {});
+}
+
+Future<> Reassignment::adopt_unowned(std::span<const wire::OwnedExtent> extents) {
+  absl::btree_map<NodeId, wire::HandoverT> handovers;
+  for (const wire::OwnedExtent& extent : extents) {
+    handovers[homes_.get_page_home(extent.first_page())].adopted_if_unowned.push_back(extent);
+  }
+  return send_handovers(std::move(handovers));
+}
+
 Future<> Reassignment::send_to_homes(std::span<const wire::DirectoryExtent> directory,
                                      std::span<const wire::OwnedExtent> adopted) {
   absl::btree_map<NodeId, wire::HandoverT> handovers;
@@ -142,6 +163,10 @@ Future<> Reassignment::send_to_homes(std::span<const wire::DirectoryExtent> dire
   for (const wire::OwnedExtent& extent : adopted) {
     handovers[homes_.get_page_home(extent.first_page())].adopted.push_back(extent);
   }
+  return send_handovers(std::move(handovers));
+}
+
+Future<> Reassignment::send_handovers(absl::btree_map<NodeId, wire::HandoverT> handovers) {
   std::vector<Future<>> acknowledgements;
   for (const auto& [home, handover] : handovers) {
     acknowledgements.push_back(messenger_.call(home, handover, kHandoverTimeout));
@@ -153,12 +178,21 @@ Future<> Reassignment::send_to_homes(std::span<const wire::DirectoryExtent> dire
 Result<> Reassignment::receive_handover(const wire::HandoverT& handover) {
   FLOE_RETURN_IF_ERROR(validate_extents(handover.directory));
   FLOE_RETURN_IF_ERROR(validate_extents(handover.adopted));
+  FLOE_RETURN_IF_ERROR(validate_extents(handover.adopted_if_unowned));
   for (const wire::DirectoryExtent& extent : handover.directory) {
     directory_.set_owner(get_run(extent), extent.owner());
   }
   for (const wire::OwnedExtent& extent : handover.adopted) {
     directory_.set_owner(get_run(extent), messenger_.get_self());
     take_ownership(extent);
+  }
+  for (const wire::OwnedExtent& extent : handover.adopted_if_unowned) {
+    for (const PageIndex page : get_run(extent).get_pages()) {
+      if (directory_.get_owner(page) == NodeId::kNone) {
+        directory_.set_owner({page, 1}, messenger_.get_self());
+        take_ownership({page, 1, get_page_location(extent.location(), page - extent.first_page())});
+      }
+    }
   }
   return Ok{};
 }

@@ -31,9 +31,20 @@ class Reassignment : public AsyncScope {
   /// of them it has no dirty page, and afterwards no page at all.
   Future<> reassign(std::vector<NodeId> departing_nodes);
 
+  // The steps that rebuild the directory from the owner tables. Every node finishes one before any begins the next.
+
+  /// Drops the read copies and copy sets that involve `nodes`, which is sorted, and from now on accepts only messages
+  /// of `generation`.
+  void reset(Generation generation, std::span<const NodeId> nodes);
+  /// Enters this node's pages at their homes.
+  Future<> register_pages();
+  /// Makes each page of `extents` that has no owner the page of its home.
+  Future<> adopt_unowned(std::span<const wire::OwnedExtent> extents);
+
  private:
   Future<> free_clean_frames();
   Future<> send_to_homes(std::span<const wire::DirectoryExtent> directory, std::span<const wire::OwnedExtent> adopted);
+  Future<> send_handovers(absl::btree_map<NodeId, wire::HandoverT> handovers);
   Result<> receive_handover(const wire::HandoverT& handover);
   void take_ownership(const wire::OwnedExtent& extent);
   void forget_nodes(std::span<const NodeId> nodes);

@@ -121,6 +121,17 @@ void Requester::repeat_lost_reads() {
   }
 }
 
+void Requester::reset(Generation generation) {
+  messenger_.set_generation(generation);
+  while (!open_requests_.empty()) {
+    count_probe<"coherence.request_abandoned">();
+    const PageIndex first_page = open_requests_.begin()->first;
+    pages_.waiters.wake(close_request(first_page, pages_.table[first_page].awaiting).run);
+  }
+  incomplete_count_by_access_ = {};
+  request_completed_.notify_all();
+}
+
 Blocker Requester::request_ownership(PageRun window, Urgency urgency) {
   const Role role = pages_.table[window.first].role;
   const bool has_copies = role == Role::kReader;
@@ -221,11 +232,12 @@ void Requester::install_ownership(const wire::WithPayload<wire::OwnershipGrantT>
 
   if (grant.message.needs_commit) {
     const wire::CommitTransferT commit{.first_page = run.first, .page_count = static_cast<uint32_t>(run.count)};
-    messenger_.call(homes_.get_page_home(run.first), commit, kForever).then(guard([this](const Result<>& result) {
-      if (result) {  // Otherwise the home has restarted, and no stop can complete before a restore.
-        count_completion(Access::kWrite);
-      }
-    }));
+    messenger_.call(homes_.get_page_home(run.first), commit, kForever)
+        .then(guard(pages_.cancel_on_reset([this](const Result<>& result) {
+          if (result) {  // Otherwise the home has restarted, and no stop can complete before a reset or a restore.
+            count_completion(Access::kWrite);
+          }
+        })));
   } else {
     count_completion(Access::kWrite);
   }
@@ -238,10 +250,10 @@ void Requester::invalidate(PageRun run, Promise<> acknowledgement) {
     const PageEntry& entry = pages_.table[page];
     FLOE_CHECK(!entry.is_owned(), "owned page {} is invalidated", page);
     if (entry.is_resident && pages_.holds.is_held(page)) {
-      pages_.wait(Blocker::kHold, page, [this, run, acknowledgement = std::move(acknowledgement)]() mutable {
+      auto retry = [this, run, acknowledgement = std::move(acknowledgement)]() mutable {
         invalidate(run, std::move(acknowledgement));
-      });
-      return;
+      };
+      return pages_.wait(Blocker::kHold, page, pages_.cancel_on_reset(std::move(retry)));
     }
     if (entry.is_resident && entry.awaiting == Awaiting::kOwnershipGrant) {
       count_probe<"coherence.upgrade_loses_its_copy">();

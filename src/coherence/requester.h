@@ -31,6 +31,8 @@ class Requester : public AsyncScope {
   Future<> wait_for_requests(Access access);
   /// Sends the home each open read request that a stale hint had sent to one of the departed nodes.
   void repeat_lost_reads();
+  /// Abandons all requests, whose accesses then start again, and from now on accepts only messages of `generation`.
+  void reset(Generation generation);
 
  private:
   struct OpenRequest {

@@ -14,7 +14,8 @@ constexpr Duration kCompactionRetryDelay = 100ms;
 
 Space::Space(wire::Router& router, wire::ClientDispatcher& clients, PageMapping& mapping, PageStore& store,
              Generation generation, uint64_t memory_limit, Function<Future<>()> refresh_record)
-    : clock_(router.get_clock()),
+    : generation_(generation),
+      clock_(router.get_clock()),
       pages_(router.get_clock(), mapping, memory_limit == 0 ? kSpacePageCount : count_pages(memory_limit)),
       cache_(router.get_clock(), pages_, [this] { writeback_.reduce_to(pages_.frames.get_limit() / 2); }),
       writeback_(router.get_clock(), pages_, store, [this](PageIndex page) { cache_.record_clean(page); }),
@@ -57,6 +58,16 @@ void Space::set_departed_nodes(const std::vector<NodeId>& nodes) {
   pages_.departed_nodes = {nodes.begin(), nodes.end()};
   owner_.forget_departed_readers();
   requester_.repeat_lost_reads();
+}
+
+void Space::reset_directory(Epoch epoch, std::span<const NodeId> nodes) {
+  pages_.directory_epoch = epoch;
+  const Generation message_generation = generation_ | (Generation{epoch} << 32);
+  predictor_.discard_moves_in_flight();
+  directory_.reset(message_generation);
+  owner_.reset(message_generation);
+  requester_.reset(message_generation);
+  reassignment_.reset(message_generation, nodes);
 }
 
 void Space::delete_pages(PageRun range) {

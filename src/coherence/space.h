@@ -18,6 +18,16 @@ class Space : public AsyncScope {
   void set_regions(RegionMap regions);
   void set_departed_nodes(const std::vector<NodeId>& nodes);
 
+  /// See Owner::suspend_transfers.
+  std::vector<NodeId> suspend_transfers(std::vector<NodeId> nodes) {
+    return owner_.suspend_transfers(std::move(nodes));
+  }
+  /// Keeps the owned pages, and discards all else that the protocol knows of `nodes`, which is every member in order:
+  /// requests, read copies, copy sets and the directory. Messages sent before the sender's own reset to `epoch` are
+  /// refused from now on. The node is at kAllStopped, and no page is on its way to a new owner.
+  void reset_directory(Epoch epoch, std::span<const NodeId> nodes);
+  Epoch get_directory_epoch() const { return pages_.directory_epoch; }
+
   /// Dirty pages cannot be evicted, so they must leave some frames for reads.
   uint64_t get_max_dirty_count() const { return pages_.frames.get_limit() - pages_.frames.get_limit() / 8; }
 
@@ -47,6 +57,7 @@ class Space : public AsyncScope {
   /// Dirties a prefix of `run` if it is still stored at `location`, and returns its length: 0 after a wait in vain.
   Future<uint64_t> rewrite_prefix(PageRun run, wire::Location location);
 
+  Generation generation_;
   HomeMap homes_;
   RegionMap regions_;
   Clock& clock_;

@@ -48,7 +48,8 @@ Future<> Bootstrap::run() {
   messenger_.serve<wire::ProbeRequestT>([this](NodeId /*sender*/, auto request) { return answer_probe(request); });
   search_start_time_ = clock_.now();
   while (true) {
-    if (replica_.has_detached() || replica_.get_leader_silence() < 2 * kAnswerTimeout) {
+    const bool is_attached = contains_node(list_attached_nodes(replica_.get_record()), options_.id);
+    if (replica_.has_detached() || (is_attached && replica_.get_leader_silence() < 2 * kAnswerTimeout)) {
       if (replica_.find_own_member() != nullptr && replica_.get_record().mode != wire::Mode::kRestoring &&
           replica_.get_leader_silence() < kAnswerTimeout) {
         absent_nodes_.clear();
@@ -263,6 +264,9 @@ Future<> Bootstrap::form_leader(Replies replies) {
   record.leader = options_.id;
   // Only the first plain write of a generation is sealed before it is granted, so a later one may be missing here.
   record.plain_write_epoch = record.plain_write_epoch == 0 ? 0 : std::max(record.plain_write_epoch, record.epoch);
+  for (const auto& member : record.members) {
+    member->change_epoch = std::max(member->change_epoch, record.epoch);  // These are not sealed at all.
+  }
   ++record.version;
   std::vector<NodeId> candidates = list_attached_nodes(record);
   std::erase_if(candidates, [&](NodeId node) { return !replies.contains(node); });

@@ -59,6 +59,15 @@ Result<wire::StoredCutT> select_cut(const ClusterRecord& record, CutId cut) {
                     fmt::join(retained_ids, ", "));
 }
 
+bool is_after_base_cut(const ClusterRecord& record, Epoch epoch) {
+  const wire::StoredCutT* cut = find_cut(record, record.base_cut);
+  return epoch != 0 && (cut == nullptr || epoch >= cut->epoch);
+}
+
+bool has_changed_since_base_cut(const ClusterRecord& record, NodeId node) {
+  return is_after_base_cut(record, find_member(record, node)->change_epoch);
+}
+
 bool can_resume_job(const ClusterRecord& record, uint64_t job_id) {
   const wire::StoredCutT* cut = find_cut(record, record.base_cut);
   return cut != nullptr && std::ranges::any_of(cut->jobs, [job_id](const auto& job) {

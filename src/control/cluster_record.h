@@ -25,6 +25,11 @@ CutId get_last_cut(const ClusterRecord& record);
 /// Returns the retained cut `cut`, or the last completed one for kNoCut, or an error that lists the retained cuts.
 Result<wire::StoredCutT> select_cut(const ClusterRecord& record, CutId cut);
 
+/// Whether the base cut lacks what was written after the stop point of `epoch`. An `epoch` of 0 stands for no write.
+bool is_after_base_cut(const ClusterRecord& record, Epoch epoch);
+/// Whether the member `node` may hold a page or a job that differs from the base cut.
+bool has_changed_since_base_cut(const ClusterRecord& record, NodeId node);
+
 /// Whether a restore of the base cut would let the job run again.
 bool can_resume_job(const ClusterRecord& record, uint64_t job_id);
 

@@ -77,15 +77,17 @@ Result<wire::OwnershipSummaryT> CutAgent::capture(const wire::CaptureRequestT& r
   flush_.emplace(request.epoch,
                  flush(space.get_writeback().capture(range),
                        is_whole_space ? space.get_directory().list_extents() : std::vector<wire::DirectoryExtent>(),
-                       is_whole_space ? participant_.get_jobs().capture_jobs() : JobCapture()));
+                       is_whole_space ? participant_.get_jobs().capture_jobs() : JobCapture(),
+                       is_whole_space && participant_.get_write_recorder().handle_capture()));
   return summarize_ownership();
 }
 
 Future<wire::FlushReplyT> CutAgent::flush(Future<FlushedPages> pages, std::vector<wire::DirectoryExtent> directory,
-                                          JobCapture jobs) {
+                                          JobCapture jobs, bool keeps_changing) {
   FlushedPages flushed = co_await std::move(pages);
   spdlog::debug("the cut is writing this node's manifest");
   wire::FlushReplyT reply;
+  reply.keeps_changing = keeps_changing;
   reply.flushed_bytes = flushed.flushed_page_count * kPageSize;
   for (const wire::OwnedExtent& extent : flushed.extents) {
     reply.stored_bytes += extent.location().stripe() == 0 ? 0 : get_run(extent).get_byte_count();

@@ -20,7 +20,7 @@ class CutAgent : public AsyncScope {
   wire::OwnershipSummaryT summarize_ownership();
   Result<wire::OwnershipSummaryT> capture(const wire::CaptureRequestT& request);
   Future<wire::FlushReplyT> flush(Future<FlushedPages> pages, std::vector<wire::DirectoryExtent> directory,
-                                  JobCapture jobs);
+                                  JobCapture jobs, bool keeps_changing);
   Future<> load_manifests(wire::LoadManifestsRequestT request);
   Future<wire::VerifyManifestsReplyT> verify_manifests(wire::VerifyManifestsRequestT request);
 

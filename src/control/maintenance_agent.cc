@@ -1,18 +1,9 @@
 #include "control/maintenance_agent.h"
 
 #include "control/cut_format.h"
+#include "control/record_validation.h"
 
 namespace floe {
-namespace {
-
-Result<> validate_homes(const std::vector<NodeId>& homes) {
-  if (homes.empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "a reassignment needs at least one home");
-  }
-  return Ok{};
-}
-
-}  // namespace
 
 MaintenanceAgent::MaintenanceAgent(wire::Router& router, Replica& replica, Participant& participant)
     : messenger_(router, participant.get_generation()),

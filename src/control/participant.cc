@@ -1,6 +1,5 @@
 #include "control/participant.h"
 
-#include "base/hash.h"
 #include "control/timing.h"
 #include "store/placement.h"
 #include "store/stripe_id.h"
@@ -45,6 +44,7 @@ Participant::Participant(const Environment& environment, const NodeOptions& opti
               }),
       directive_{.epoch = replica.get_record().epoch, .stop_level = static_cast<uint8_t>(StopLevel::kAllStopped)} {
   mapping_.reset(generation_);
+  space_.reset_directory(replica.get_record().directory_epoch, {});
   space_.get_access().set_write_gate([this](ClientId client) { return write_recorder_.may_write(client); });
   store_.set_epoch(directive_.epoch);
   if (options.memory_limit != 0) {
@@ -236,13 +236,10 @@ Future<wire::FindOwnersReplyT> Participant::find_owners(NodeId leader, wire::Dir
   co_return wire::FindOwnersReplyT{.owners = space_.get_directory().find_suspected_owners()};
 }
 
-NodeId Participant::get_job_home(const std::string& name) const {
-  uint64_t key = 0;
-  for (const char character : name) {
-    key = mix_bits(key ^ static_cast<uint8_t>(character));
-  }
-  return space_.get_homes().get_home(key);
-}
+NodeId Participant::get_job_home(const std::string& name) const { return space_.get_homes().get_job_home(name); }
+
+// A restore adds only the jobs of the cut.
+bool Participant::may_add_job() { return !is_serving() || write_recorder_.may_change_jobs(); }
 
 std::vector<NodeId> Participant::get_task_hosts() const { return list_active_nodes(replica_.get_record()); }
 

@@ -53,6 +53,7 @@ class Participant : public AsyncScope, private JobCluster {
   NodeId get_job_home(const std::string& name) const override;
   std::vector<NodeId> get_task_hosts() const override;
   std::vector<NodeId> get_default_task_hosts() const override;
+  bool may_add_job() override;
   Future<> checkpoint_new_job() override;
   void handle_round_start(uint64_t job_id, uint64_t round) override;
   void handle_local_arrival(uint64_t job_id, uint64_t round) override;

@@ -22,7 +22,7 @@ Result<> validate_node_lists(const ClusterRecord& record) {
     return make_record_error(record, "the ids of its members are out of order or out of range");
   }
   for (const std::vector<NodeId>* nodes :
-       {&record.controllers, &record.homes, &record.next_homes, &record.departing_nodes}) {
+       {&record.controllers, &record.homes, &record.next_homes, &record.departing_nodes, &record.dropping_nodes}) {
     if (!is_strictly_ascending(*nodes) || !std::ranges::includes(members, *nodes)) {
       return make_record_error(
           record, fmt::format("the list of {} is not an ordered subset of its members", describe_nodes(*nodes)));
@@ -48,6 +48,13 @@ Result<> validate_record(const ClusterRecord& record) {
   if (has_started && (record.generation == kAnyGeneration || record.homes.empty() || !record.placement ||
                       record.placement->layouts.empty())) {
     return make_record_error(record, "it lacks a generation, homes or a placement map");
+  }
+  return Ok{};
+}
+
+Result<> validate_homes(const std::vector<NodeId>& homes) {
+  if (homes.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "a reassignment needs at least one home");
   }
   return Ok{};
 }

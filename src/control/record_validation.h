@@ -10,5 +10,6 @@ Result<> validate_record(const ClusterRecord& record);
 
 /// Fails with kInvalidArgument unless each region is aligned to a chunk and lies inside the space.
 Result<> validate_regions(const std::vector<std::unique_ptr<wire::RegionT>>& regions);
+Result<> validate_homes(const std::vector<NodeId>& homes);
 
 }  // namespace floe

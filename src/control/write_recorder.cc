@@ -12,34 +12,62 @@ WriteRecorder::WriteRecorder(wire::Router& router, Generation generation, const 
       on_recorded_(std::move(on_recorded)),
       cut_epoch_(replica.get_record().epoch) {}
 
-bool WriteRecorder::may_write(ClientId client) {
-  const auto found = job_by_client_.find(client);
-  const uint64_t job_id = found == job_by_client_.end() ? 0 : found->second;
-  if ((job_id != 0 && can_resume_job(replica_.get_record(), job_id)) || recorded_epoch_by_job_[job_id] >= cut_epoch_) {
-    return true;
-  }
-  if (!is_recording_) {
-    record_write(job_id).detach();
-  }
-  return false;
+bool WriteRecorder::handle_capture() {
+  keeps_changing_ =
+      keeps_changing_ && std::ranges::any_of(job_by_client_, [](const auto& entry) { return entry.second != 0; });
+  return keeps_changing_;
 }
 
-Future<> WriteRecorder::wait_until_writable(ClientId client) {
-  while (!may_write(client)) {
+bool WriteRecorder::may_write(ClientId client) {
+  const wire::RecordWriteRequestT write = describe_write(get_job_id(client), true);
+  const bool is_recorded = ensure_recorded(write);
+  keeps_changing_ = keeps_changing_ || (is_recorded && write.job_id != 0);
+  return is_recorded;
+}
+
+Future<> WriteRecorder::record_region_change(ClientId client) {
+  const uint64_t job_id = get_job_id(client);  // The client may close meanwhile.
+  while (!ensure_recorded(describe_write(job_id, false))) {
     co_await recorded_.wait();
   }
   co_return Ok{};
 }
 
-Future<> WriteRecorder::record_write(uint64_t job_id) {
+wire::RecordWriteRequestT WriteRecorder::describe_write(uint64_t job_id, bool changes_node) const {
+  return {.job_id = job_id,
+          .is_recomputable = job_id != 0 && can_resume_job(replica_.get_record(), job_id),
+          .changes_node = changes_node};
+}
+
+uint64_t WriteRecorder::get_job_id(ClientId client) const {
+  const auto found = job_by_client_.find(client);
+  return found == job_by_client_.end() ? 0 : found->second;
+}
+
+bool WriteRecorder::ensure_recorded(wire::RecordWriteRequestT write) {
+  if ((write.is_recomputable || recorded_epoch_by_job_[write.job_id] >= cut_epoch_) &&
+      (!write.changes_node || keeps_changing_ || recorded_change_epoch_ >= cut_epoch_)) {
+    return true;
+  }
+  if (!is_recording_) {
+    write.epoch = cut_epoch_;
+    record_write(write).detach();
+  }
+  return false;
+}
+
+Future<> WriteRecorder::record_write(wire::RecordWriteRequestT write) {
   count_probe<"control.plain_write_recorded">();
   is_recording_ = true;
-  const wire::RecordWriteRequestT request{.epoch = cut_epoch_, .job_id = job_id};
-  const Result<> result = co_await messenger_.call(replica_.get_leader(), request, kAnswerTimeout).as_result();
-  if (result) {
-    recorded_epoch_by_job_[job_id] = request.epoch;
-  } else {
+  const Result<> result = co_await messenger_.call(replica_.get_leader(), write, kAnswerTimeout).as_result();
+  if (!result) {
     co_await sleep_for(clock_, kRetryDelay);
+  }
+  if (result && !write.is_recomputable) {
+    recorded_epoch_by_job_[write.job_id] = write.epoch;
+  }
+  if (result && write.changes_node) {
+    recorded_change_epoch_ = write.epoch;
   }
   is_recording_ = false;
   recorded_.notify_all();

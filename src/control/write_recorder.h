@@ -6,11 +6,13 @@
 
 namespace floe {
 
-/// Has the leader record that the space holds a write that cannot be recomputed, before the first such write after
-/// each cut is granted. Otherwise a node could die with the only knowledge of it, and a rollback would drop it
-/// silently.
+/// Has the leader record two facts before the write that makes them true is granted, so that this node cannot die
+/// with the only knowledge of either.
 ///
-/// A write can be recomputed if it comes from a task of a job that the last cut can resume.
+/// The first is that the space holds a write that cannot be recomputed, which forbids an automatic rollback. A write
+/// can be recomputed if it comes from a task of a job that the last cut can resume. The second is that this node holds
+/// a page or a job that differs from the last cut, which forbids dropping it. Each is recorded once after each cut,
+/// except that a node whose tasks write keeps the second across cuts, so that a checkpoint does not delay them.
 class WriteRecorder : public AsyncScope {
  public:
   /// `on_recorded` is called when writes that `may_write` refused may go on.
@@ -21,13 +23,21 @@ class WriteRecorder : public AsyncScope {
   void remove_client(ClientId client) { job_by_client_.erase(client); }
   /// The epoch of the last stop point that stopped writes, and that may therefore be a cut.
   void set_cut_epoch(Epoch epoch) { cut_epoch_ = std::max(cut_epoch_, epoch); }
+  /// Called at the capture of a cut. Returns whether this node must count as changed after that cut too.
+  bool handle_capture();
 
-  /// If this returns false, the recording has been started.
+  // If one of these returns false, the recording has been started.
   bool may_write(ClientId client);
-  Future<> wait_until_writable(ClientId client);
+  bool may_change_jobs() { return ensure_recorded({.is_recomputable = true, .changes_node = true}); }
+
+  /// Completes once it is recorded that `client` has created or deleted a region.
+  Future<> record_region_change(ClientId client);
 
  private:
-  Future<> record_write(uint64_t job_id);
+  uint64_t get_job_id(ClientId client) const;
+  wire::RecordWriteRequestT describe_write(uint64_t job_id, bool changes_node) const;
+  bool ensure_recorded(wire::RecordWriteRequestT write);
+  Future<> record_write(wire::RecordWriteRequestT write);
 
   Clock& clock_;
   wire::Messenger messenger_;
@@ -36,6 +46,9 @@ class WriteRecorder : public AsyncScope {
   absl::flat_hash_map<ClientId, uint64_t> job_by_client_;
   Epoch cut_epoch_;
   absl::flat_hash_map<uint64_t, Epoch> recorded_epoch_by_job_;
+  Epoch recorded_change_epoch_ = 0;
+  /// The record counts this node as changed, whichever cut is the last.
+  bool keeps_changing_ = false;
   bool is_recording_ = false;
   Condition recorded_;
 };

@@ -20,6 +20,8 @@ class JobCluster : public BarrierObserver {
   virtual std::vector<NodeId> get_task_hosts() const = 0;
   /// The task hosts that get tasks without being named.
   virtual std::vector<NodeId> get_default_task_hosts() const = 0;
+  /// Whether this node may become the home of one more job now. If not, it soon may.
+  virtual bool may_add_job() { return true; }
   /// Called at the job's home once a new job exists. Its first step waits for the result, whether or not it is an
   /// error; until then the job is at the boundary before step 0.
   virtual Future<> checkpoint_new_job() = 0;

@@ -56,6 +56,13 @@ Job* JobHome::find_job_by_id(uint64_t job_id) const {
   return found == jobs_.end() ? nullptr : found->second.get();
 }
 
+Result<> JobHome::check_may_add_job() {
+  if (!cluster_.may_add_job()) {
+    return make_error(ErrorCode::kUnavailable, "node {} cannot take a job yet", messenger_.get_self());
+  }
+  return Ok{};
+}
+
 Job& JobHome::add_job(wire::JobRecordT record, wire::JobRuntimeT runtime) {
   std::unique_ptr<Job>& job = jobs_[record.request->name];
   job = std::make_unique<Job>(messenger_, clock_, cluster_, state_, std::move(record), std::move(runtime));
@@ -133,8 +140,10 @@ std::vector<wire::JobSummaryT> JobHome::list_jobs() const {
   return summaries;
 }
 
-Future<> JobHome::restore_jobs(Buffer snapshot, bool is_paused) {
+Future<> JobHome::restore_jobs(Buffer snapshot, bool is_paused, std::optional<std::vector<std::string>> names) {
   std::vector<wire::JobRecordT> records = co_await deserialize_snapshot(snapshot);
+  std::erase_if(records,
+                [&](const auto& record) { return names && std::ranges::count(*names, record.request->name) == 0; });
   std::vector<Future<>> adoptions;
   for (wire::JobRecordT& record : records) {
     if (is_paused && (record.state == wire::JobState::kRunning || record.state == wire::JobState::kPaused)) {
@@ -156,6 +165,7 @@ Future<> JobHome::adopt_job(wire::AdoptJobRequestT request) {
   if (request.runtime->next_state > wire::JobState::kFailed) {
     return make_error(ErrorCode::kInvalidArgument, "job '{}' has an invalid next state", request.record->request->name);
   }
+  FLOE_RETURN_IF_ERROR(check_may_add_job());
   add_job(std::move(*request.record), std::move(*request.runtime));
   return Ok{};
 }
@@ -203,13 +213,19 @@ void JobHome::request_rebalance() {
   }
 }
 
+std::vector<NodeId> JobHome::list_hosts() const {
+  std::vector<NodeId> hosts;
+  for (const auto& [name, job] : jobs_) {
+    std::ranges::copy(job->get_hosts(), std::back_inserter(hosts));
+  }
+  return hosts;
+}
+
 std::vector<NodeId> JobHome::list_former_hosts() const {
   const std::vector<NodeId> task_hosts = cluster_.get_task_hosts();
-  std::vector<NodeId> former_hosts;
-  for (const auto& [name, job] : jobs_) {
-    std::ranges::set_difference(job->get_hosts(), task_hosts, std::back_inserter(former_hosts));
-  }
-  return former_hosts;
+  std::vector<NodeId> hosts = list_hosts();
+  std::erase_if(hosts, [&](NodeId node) { return std::ranges::binary_search(task_hosts, node); });
+  return hosts;
 }
 
 }  // namespace floe

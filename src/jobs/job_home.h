@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -28,9 +29,10 @@ class JobHome : public AsyncScope {
   void set_hold_scope(std::vector<std::string> names);
   JobCapture capture_jobs() const;
   void set_locked(bool is_locked);
-  Future<> restore_jobs(Buffer snapshot, bool is_paused);
+  Future<> restore_jobs(Buffer snapshot, bool is_paused, std::optional<std::vector<std::string>> names);
   Future<> hand_over_jobs();
   void request_rebalance();
+  std::vector<NodeId> list_hosts() const;
   std::vector<NodeId> list_former_hosts() const;
   std::vector<wire::JobSummaryT> list_jobs() const;
 
@@ -46,6 +48,7 @@ class JobHome : public AsyncScope {
 
   Job* find_job(const std::string& name) const;
   Job* find_job_by_id(uint64_t job_id) const;
+  Result<> check_may_add_job();
   Job& add_job(wire::JobRecordT record, wire::JobRuntimeT runtime);
   void advance_jobs();
   Future<> adopt_job(wire::AdoptJobRequestT request);

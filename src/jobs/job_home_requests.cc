@@ -77,6 +77,7 @@ Future<wire::JobSummaryT> JobHome::create_job(wire::CreateJobRequestT request) {
   FLOE_RETURN_IF_ERROR(check_accepting(request.request->name));
   FLOE_RETURN_IF_ERROR(
       validate_run_nodes(*request.request, cluster_.get_task_hosts(), cluster_.get_default_task_hosts().size()));
+  FLOE_RETURN_IF_ERROR(check_may_add_job());
   FLOE_RETURN_IF_ERROR(remove_replaced_job(request.request->name));
   uint64_t creation_index = 0;
   for (const auto& [name, job] : jobs_) {

@@ -39,13 +39,15 @@ void JobService::unlock_jobs() {
   host_->allow_launches();
 }
 
-Future<> JobService::restore_jobs(Buffer snapshot, bool is_paused) {
-  return home_->restore_jobs(std::move(snapshot), is_paused);
+Future<> JobService::restore_jobs(Buffer snapshot, bool is_paused, std::optional<std::vector<std::string>> names) {
+  return home_->restore_jobs(std::move(snapshot), is_paused, std::move(names));
 }
 
 Future<> JobService::hand_over_jobs() { return home_->hand_over_jobs(); }
 
 void JobService::request_rebalance() { home_->request_rebalance(); }
+
+std::vector<NodeId> JobService::list_hosts() const { return home_->list_hosts(); }
 
 std::vector<NodeId> JobService::list_former_hosts() const { return home_->list_former_hosts(); }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -43,7 +44,8 @@ class JobService : public AsyncScope {
   void unlock_jobs();
 
   /// Sends each job of `snapshot`, from any node of an earlier generation, to its home. Every node is locked.
-  Future<> restore_jobs(Buffer snapshot, bool is_paused);
+  /// With `names`, it leaves out all other jobs.
+  Future<> restore_jobs(Buffer snapshot, bool is_paused, std::optional<std::vector<std::string>> names = std::nullopt);
   /// Sends each job whose home is no longer this node to its new home. Every node is locked; the job may be mid-step.
   /// Until this completes, a job may be in no node's capture.
   Future<> hand_over_jobs();
@@ -51,6 +53,8 @@ class JobService : public AsyncScope {
   /// Starts to move tasks of the jobs whose home is this node, at a boundary or a yield and also while held: off nodes
   /// that are no task hosts, and evenly over the default hosts if the job named no nodes. May be repeated at any time.
   void request_rebalance();
+  /// The nodes that the jobs whose home is this node use. A node may occur twice.
+  std::vector<NodeId> list_hosts() const;
   /// The nodes that are no task hosts, but that a job whose home is this node still uses. A node may occur twice.
   /// Once a node is not listed, its processes have exited, their output is at the home, and no job sends to it.
   std::vector<NodeId> list_former_hosts() const;

@@ -226,6 +226,9 @@ Future<wire::StoredCutT> CutAttempt::flush(wire::CutRootT root) {
   for (size_t index = 0; index < nodes_.size(); ++index) {
     wire::FlushReplyT& reply = replies[index];
     flushed_bytes_ += reply.flushed_bytes;
+    if (!reply.keeps_changing) {
+      saved_nodes_.push_back(nodes_[index]);
+    }
     cut.stored_bytes += reply.stored_bytes;
     cut.damaged_disk_count += reply.has_damaged_fragments ? 1 : 0;
     std::ranges::move(reply.jobs, std::back_inserter(cut.jobs));
@@ -251,9 +254,15 @@ Future<> CutAttempt::commit(wire::StoredCutT cut) {
   begin_phase("committing");
   has_begun_commit_ = true;
   count_probe<"control.commit_begun">();
-  RecordWriter::Mutation complete_cut = [cut = std::move(cut)](ClusterRecord& record) -> Result<> {
+  RecordWriter::Mutation complete_cut = [cut = std::move(cut),
+                                         saved_nodes = saved_nodes_](ClusterRecord& record) -> Result<> {
     if (record.preparing_cut != cut.id) {
       return make_error(ErrorCode::kConflict, "cut {} is no longer being prepared", cut.id);
+    }
+    for (const auto& member : record.members) {
+      if (has_changed_since_base_cut(record, member->id) && !std::ranges::binary_search(saved_nodes, member->id)) {
+        member->change_epoch = std::max(member->change_epoch, cut.epoch);
+      }
     }
     record.preparing_cut = kNoCut;
     record.base_cut = cut.id;

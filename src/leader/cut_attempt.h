@@ -74,6 +74,8 @@ class CutAttempt : public AsyncScope {
   StopController::Permit permit_;
   std::shared_ptr<CutId> cut_ = std::make_shared<CutId>(kNoCut);  ///< Shared with the mutation that assigns it.
   std::vector<NodeId> nodes_;
+  /// Those of `nodes_` that have it recorded before they next differ from this cut.
+  std::vector<NodeId> saved_nodes_;
   Epoch epoch_ = 0;
   uint64_t flushed_bytes_ = 0;
   std::string_view phase_;

@@ -217,6 +217,13 @@ void CutScheduler::restart_checkpoint() {
   }
 }
 
+void CutScheduler::release_stop_point() {
+  restart_checkpoint();
+  if (attempt_ && attempt_->has_permit() && !attempt_->has_begun_commit()) {
+    attempt_->abandon();
+  }
+}
+
 Future<> CutScheduler::thaw() {
   const AsyncMutex::Lock lock = co_await thaw_mutex_.lock();
   if (std::exchange(is_alarmed_, false) && is_freezing_ && attempt_ && !attempt_->has_begun_commit()) {

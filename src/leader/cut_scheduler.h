@@ -22,6 +22,8 @@ class CutScheduler : public AsyncScope {
 
   /// Makes a checkpoint or an export image that keeps other stop points waiting start again, after them.
   void restart_checkpoint();
+  /// The same, and fails a freeze that keeps them waiting.
+  void release_stop_point();
 
   bool is_freezing() const { return is_freezing_; }
   bool is_busy() const { return attempt_ != nullptr || is_freezing_; }

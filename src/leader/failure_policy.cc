@@ -10,22 +10,22 @@
 namespace floe {
 namespace {
 
-bool is_after_base_cut(const ClusterRecord& record, Epoch epoch) {
-  const wire::StoredCutT* cut = find_cut(record, record.base_cut);
-  return epoch != 0 && (cut == nullptr || epoch >= cut->epoch);
-}
-
-// A job writes while the first cut that holds it is being flushed, so that is decided only now.
-bool has_plain_writes(const ClusterRecord& record) {
-  return is_after_base_cut(record, record.plain_write_epoch) ||
-         std::ranges::any_of(record.job_writes, [&](const wire::JobWrite& write) {
-           return is_after_base_cut(record, write.epoch()) && !can_resume_job(record, write.job_id());
-         });
-}
-
-Result<> add_write(ClusterRecord& record, const wire::RecordWriteRequestT& request) {
+Result<> add_write(ClusterRecord& record, NodeId node, const wire::RecordWriteRequestT& request) {
+  if (!contains_node(list_participants(record), node) || contains_node(record.dropping_nodes, node)) {
+    return make_error(ErrorCode::kUnavailable, "node {} has been dropped", node);
+  }
+  if (request.changes_node) {
+    Epoch& change_epoch = find_member(record, node)->change_epoch;
+    change_epoch = std::max(change_epoch, request.epoch);
+  }
+  if (request.is_recomputable) {
+    return Ok{};
+  }
   if (request.job_id == 0) {
-    record.plain_write_epoch = std::max(record.plain_write_epoch, request.epoch);
+    if (request.epoch > record.plain_write_epoch) {
+      record.plain_write_epoch = request.epoch;
+      record.plain_writer = node;
+    }
     return Ok{};
   }
   const auto is_covering = [&](const wire::JobWrite& write) {
@@ -43,7 +43,7 @@ Result<> add_write(ClusterRecord& record, const wire::RecordWriteRequestT& reque
 bool may_be_reader(const LeaderContext& context, NodeId node) {
   const ClusterRecord& record = context.get_record();
   return !contains_node(record.homes, node) && !contains_node(record.controllers, node) &&
-         !depends_on_node(*record.placement, node) && !record.is_reassigning &&
+         !depends_on_node(*record.placement, node) && !record.is_reassigning && record.dropping_nodes.empty() &&
          context.monitor.get_health(node).last_task_count == 0;
 }
 
@@ -65,25 +65,37 @@ std::vector<NodeId> list_readers_blocking_detach(const LeaderContext& context) {
 
 }  // namespace
 
-std::vector<NodeId> list_lost_nodes(const LeaderContext& context) {
-  std::vector<NodeId> nodes = list_participants(context.get_record());
-  std::erase_if(nodes, [&](NodeId node) {
-    return !context.monitor.has_restarted(node) && context.monitor.get_silence(node) < context.options.node_timeout;
-  });
-  return nodes;
+std::string FailurePolicy::describe_irreplaceable_write() const {
+  const ClusterRecord& record = context_.get_record();
+  const auto describe_age = [this](uint64_t job_id) {
+    const auto found = write_time_by_job_.find(job_id);
+    return found == write_time_by_job_.end() ? "since the last cut"
+                                             : fmt::format("{:.1f} s ago, after the last cut",
+                                                           to_seconds(context_.clock.now() - found->second.second));
+  };
+  if (is_after_base_cut(record, record.plain_write_epoch)) {
+    return fmt::format("a plain client of node {} wrote {}", record.plain_writer, describe_age(0));
+  }
+  // A job writes while the first cut that holds it is being flushed, so that is decided only now.
+  for (const wire::JobWrite& write : record.job_writes) {
+    if (is_after_base_cut(record, write.epoch()) && !can_resume_job(record, write.job_id())) {
+      return fmt::format("a job that the last cut cannot resume wrote {}", describe_age(write.job_id()));
+    }
+  }
+  return "";
 }
 
-std::string find_rollback_obstacle(const LeaderContext& context, const std::vector<NodeId>& lost_nodes) {
-  const ClusterRecord& record = context.get_record();
-  if (has_plain_writes(record)) {
-    return "a plain client, or a job that the last cut does not hold, has written since that cut";
+std::string FailurePolicy::find_rollback_obstacle(const std::vector<NodeId>& lost_nodes) const {
+  const ClusterRecord& record = context_.get_record();
+  if (std::string write = describe_irreplaceable_write(); !write.empty()) {
+    return write;
   }
-  const std::vector<NodeId> silent_nodes = context.monitor.select_unreachable(list_participants(record));
+  const std::vector<NodeId> silent_nodes = context_.monitor.select_unreachable(list_participants(record));
   size_t lost_disk_count = 0;
   for (const NodeId node : list_participants(record)) {
     const bool is_lost = contains_node(silent_nodes, node) ||
                          (contains_node(lost_nodes, node) &&
-                          context.monitor.get_report(node).disk_id != find_member(record, node)->disk_id);
+                          context_.monitor.get_report(node).disk_id != find_member(record, node)->disk_id);
     lost_disk_count += is_lost && depends_on_node(*record.placement, node) ? 1 : 0;
   }
   if (silent_nodes.size() > kMaxSilentCount ||
@@ -93,15 +105,33 @@ std::string find_rollback_obstacle(const LeaderContext& context, const std::vect
   return "";
 }
 
+std::string FailurePolicy::describe_degradation() const {
+  const std::vector<NodeId> nodes = list_lost_nodes(context_);
+  const std::string drop_obstacle = nodes.empty() ? "" : dropper_.find_obstacle(nodes);
+  const std::string rollback_obstacle = drop_obstacle.empty() ? "" : find_rollback_obstacle(nodes);
+  if (rollback_obstacle.empty()) {
+    return "";
+  }
+  const bool can_return = context_.monitor.select_restarted(nodes).empty();
+  const CutId cut = get_last_cut(context_.get_record());
+  return fmt::format(
+      "the pages that need {} are unavailable, because {}; there is no automatic rollback because {}; {}{}",
+      describe_nodes(nodes), drop_obstacle, rollback_obstacle,
+      can_return ? "bring the nodes back with their memory, or " : "their memory was lost in a restart, so ",
+      cut == kNoCut ? "start again with `floe down --force` and `floe up`, since there is no cut"
+                    : fmt::format("run `floe restore`, which discards every write since cut {}", cut));
+}
+
 FailurePolicy::FailurePolicy(const LeaderContext& context, StopController& stops, LeaseGranter& leases,
-                             Callback roll_back)
+                             const NodeDropper& dropper, Callback roll_back)
     : context_(context),
       stops_(stops),
       leases_(leases),
+      dropper_(dropper),
       roll_back_(std::move(roll_back)),
       messenger_(context.router, context.get_record().generation) {
   messenger_.serve<wire::RecordWriteRequestT>(
-      [this](NodeId /*sender*/, auto request) { return record_write(request); });
+      [this](NodeId node, auto request) { return record_write(node, request); });
 }
 
 Future<> FailurePolicy::run() {
@@ -129,12 +159,28 @@ Future<> FailurePolicy::run() {
   }
 }
 
-Future<> FailurePolicy::record_write(wire::RecordWriteRequestT request) {
+Future<> FailurePolicy::record_write(NodeId node, wire::RecordWriteRequestT request) {
   if (is_rolling_back_) {
     co_return make_error(ErrorCode::kUnavailable, "the space is being rolled back");
   }
-  RecordWriter::Mutation add = [request](ClusterRecord& record) { return add_write(record, request); };
+  // Every writing node asks after a cut, so one transaction takes all the requests that are queued by then.
+  queued_writes_->emplace_back(node, request);
+  RecordWriter::Mutation add = [queued_writes = queued_writes_, node, request](ClusterRecord& record) {
+    for (const auto& [writer, write] : std::exchange(*queued_writes, {})) {
+      static_cast<void>(add_write(record, writer, write));  // Each has its own mutation, which reports a failure.
+    }
+    return add_write(record, node, request);
+  };
   co_await context_.writer.update(std::move(add));
+  if (request.is_recomputable) {
+    co_return Ok{};
+  }
+  if (auto& [epoch, time] = write_time_by_job_[request.job_id]; epoch < request.epoch) {
+    epoch = request.epoch;
+    time = context_.clock.now();
+    spdlog::info("{} of node {} writes after cut {}, which forbids an automatic rollback to it",
+                 request.job_id == 0 ? "a plain client" : "a task", node, context_.get_record().base_cut);
+  }
   // Should the ensemble be lost, the seals must at least show that the generation has plain writers. Sealing their
   // every write would stall them after each checkpoint.
   if (request.job_id != 0 || !is_plain_write_sealed_) {
@@ -157,16 +203,13 @@ Future<> FailurePolicy::drop_readers(std::vector<NodeId> nodes) {
     co_await sleep_for(context_.clock, leases_.get_remaining_time(node));
   }
   RecordWriter::Mutation drop = [nodes, homes = context_.get_record().homes](ClusterRecord& record) -> Result<> {
-    if (record.homes != homes || record.is_reassigning) {
+    if (record.homes != homes || record.is_reassigning || !record.dropping_nodes.empty()) {
       return make_error(ErrorCode::kConflict, "the homes have changed");
     }
     for (const NodeId node : nodes) {
       spdlog::warn("dropping node {}, which held only read copies", node);
       count_probe<"control.reader_dropped">();
-      wire::MemberT& member = *find_member(record, node);
-      member.state = wire::MemberState::kDetached;
-      member.process_id = 0;
-      std::erase_if(record.exports, [node](const auto& lease) { return lease->node == node; });
+      drop_member(record, node);
     }
     return Ok{};
   };
@@ -177,8 +220,9 @@ Future<> FailurePolicy::drop_readers(std::vector<NodeId> nodes) {
 Future<> FailurePolicy::roll_back_if_safe() {
   const auto is_safe = [this] {
     const std::vector<NodeId> nodes = list_lost_nodes(context_);
-    return !nodes.empty() && find_rollback_obstacle(context_, nodes).empty() && !stops_.is_frozen() &&
-           context_.get_record().mode == wire::Mode::kRunning && !context_.get_record().is_alarmed;
+    return !nodes.empty() && !dropper_.find_obstacle(nodes).empty() && find_rollback_obstacle(nodes).empty() &&
+           !stops_.is_frozen() && context_.get_record().mode == wire::Mode::kRunning &&
+           !context_.get_record().is_alarmed;
   };
   if (!is_safe()) {
     co_return Ok{};

@@ -1,27 +1,39 @@
 #pragma once
 
+#include <map>
 #include <string>
 
-#include "leader/lease_granter.h"
-#include "leader/stop_controller.h"
+#include "leader/node_dropper.h"
 
 namespace floe {
 
 /// Decides what happens to a generation once a node has restarted or has been silent for the node timeout.
 ///
-/// A node that held only read copies is dropped. Otherwise, if only jobs have written since the last cut, the space is
-/// rolled back to it. Otherwise nothing is done, and the cluster is degraded until the node returns or the operator
-/// restores. Nothing is done while the space is frozen or alarmed either, since machines are then expected to vanish.
+/// A node that held only read copies is dropped at once, and one that has changed nothing since the last cut is left to
+/// the NodeDropper. Otherwise, if only jobs have written since the last cut, the space is rolled back to it. Otherwise
+/// nothing is done, and the cluster is degraded until the node returns or the operator restores. Nothing is done while
+/// the space is frozen or alarmed either, since machines are then expected to vanish.
 class FailurePolicy : public AsyncScope {
  public:
   /// `roll_back` restores the base cut, and destroys this object.
-  FailurePolicy(const LeaderContext& context, StopController& stops, LeaseGranter& leases, Callback roll_back);
+  FailurePolicy(const LeaderContext& context, StopController& stops, LeaseGranter& leases, const NodeDropper& dropper,
+                Callback roll_back);
 
   /// Never completes.
   Future<> run();
 
+  /// Returns why only the operator or the return of the lost nodes can help, or an empty string.
+  std::string describe_degradation() const;
+
  private:
-  Future<> record_write(wire::RecordWriteRequestT request);
+  using Writes = std::vector<std::pair<NodeId, wire::RecordWriteRequestT>>;
+
+  /// Names a write since the base cut that cannot be recomputed, or returns an empty string.
+  std::string describe_irreplaceable_write() const;
+  /// Returns why the space is not rolled back automatically after the loss of `lost_nodes`, or an empty string.
+  std::string find_rollback_obstacle(const std::vector<NodeId>& lost_nodes) const;
+
+  Future<> record_write(NodeId node, wire::RecordWriteRequestT request);
   /// Does nothing unless every one of `nodes` is known to have had no page, directory entry, fragment or task.
   Future<> drop_readers(std::vector<NodeId> nodes);
   Future<> roll_back_if_safe();
@@ -29,16 +41,15 @@ class FailurePolicy : public AsyncScope {
   const LeaderContext& context_;
   StopController& stops_;
   LeaseGranter& leases_;
+  const NodeDropper& dropper_;
   Callback roll_back_;
   wire::Messenger messenger_;
+  std::shared_ptr<Writes> queued_writes_ = std::make_shared<Writes>();
+  /// The last epoch in which this leader has admitted a write of the job, or for 0 of a plain client, and when it
+  /// began.
+  std::map<uint64_t, std::pair<Epoch, TimePoint>> write_time_by_job_;
   bool is_rolling_back_ = false;
   bool is_plain_write_sealed_ = false;
 };
-
-/// The participants that have restarted, or have been silent for the node timeout.
-std::vector<NodeId> list_lost_nodes(const LeaderContext& context);
-
-/// Returns why the space is not rolled back automatically after the loss of `lost_nodes`, or an empty string.
-std::string find_rollback_obstacle(const LeaderContext& context, const std::vector<NodeId>& lost_nodes);
 
 }  // namespace floe

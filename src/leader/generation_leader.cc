@@ -19,11 +19,13 @@ GenerationLeader::GenerationLeader(const LeaderContext& context, Store& store, L
       membership_(context, stops_, credit_, leases, cuts_, reclaimer_, rebalancer_),
       shutdowns_(context, stops_, cuts_, membership_),
       controllers_(context, stops_, cuts_),
-      failures_(context, stops_, leases, std::move(roll_back)),
+      dropper_(context, store, stops_, leases, cuts_, reclaimer_),
+      failures_(context, stops_, leases, dropper_, std::move(roll_back)),
       messenger_(context.router, context.get_record().generation) {}
 
 Future<> GenerationLeader::start() {
   failures_.run().detach();
+  dropper_.run().detach();
   RecordWriter::Mutation fail_open_cut = [](ClusterRecord& record) -> Result<> {
     record.preparing_cut = kNoCut;
     return Ok{};
@@ -32,6 +34,7 @@ Future<> GenerationLeader::start() {
   co_await context_.monitor.poll(kAnswerTimeout);
   has_reports_ = true;
   co_await context_.monitor.poll(kAnswerTimeout);
+  co_await dropper_.wait_for_recovery();
   co_await rebalancer_.recover();
   co_await stops_.activate();
 

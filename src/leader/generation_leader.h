@@ -19,6 +19,7 @@ class GenerationLeader : public AsyncScope {
   Future<> start();
   bool is_serving() const { return is_serving_; }
   bool is_freezing() const { return cuts_.is_freezing(); }
+  std::string describe_degradation() const { return failures_.describe_degradation(); }
 
   /// Adds the directive and the dirty credit.
   void prepare_heartbeat(wire::HeartbeatT& heartbeat);
@@ -41,6 +42,7 @@ class GenerationLeader : public AsyncScope {
   Membership membership_;
   ShutdownCoordinator shutdowns_;
   ControllerSelector controllers_;
+  NodeDropper dropper_;
   FailurePolicy failures_;
   wire::Messenger messenger_;
   bool has_reports_ = false;

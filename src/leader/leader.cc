@@ -165,6 +165,7 @@ Future<wire::RestoreReplyT> Leader::handle_restore(wire::RestoreRequestT request
 
 Future<wire::RestoreReplyT> Leader::restore(wire::RestoreRequestT request, Duration known_silence) {
   const bool is_power_on = is_powering_on();
+  const bool was_paused = restore_ && restore_->get_request().is_paused;
   generation_.reset();
   leases_.set_suspended(true);
   leases_.set_refused_nodes({});
@@ -192,6 +193,16 @@ Future<wire::RestoreReplyT> Leader::restore(wire::RestoreRequestT request, Durat
       if (context_.get_record().mode != wire::Mode::kRestoring && replica_.find_own_member() != nullptr) {
         leases_.set_suspended(false);
         co_await lead_generation();
+        co_return reply;
+      }
+      // If it is not, the restore that this one has superseded must still end.
+      const bool is_restoring = context_.get_record().mode == wire::Mode::kRestoring;
+      if (const CutId cut = is_restoring ? context_.get_record().base_cut : kNoCut;
+          reply.has_error(ErrorCode::kNotFound) && request.cut != cut) {
+        count_probe<"control.superseded_restore_resumed">();
+        request.cut = cut;
+        request.is_paused = was_paused;
+        restore(std::move(request), known_silence).detach();
         co_return reply;
       }
       restore_error_ = reply.error();
@@ -253,7 +264,7 @@ Future<wire::StatusReplyT> Leader::get_status() {
   add_reports(context_, status);
 
   status.reason = rollback_notice_;
-  const std::string degradation = describe_degradation();
+  const std::string degradation = generation_ ? generation_->describe_degradation() : "";
   if (restore_error_) {
     status.state = wire::ClusterState::kRestoring;
     status.has_restore_failed = true;
@@ -271,22 +282,6 @@ Future<wire::StatusReplyT> Leader::get_status() {
     status.reason = "starting the generation";
   }
   co_return std::move(status);
-}
-
-std::string Leader::describe_degradation() const {
-  const std::vector<NodeId> nodes = list_lost_nodes(context_);
-  const std::string obstacle = nodes.empty() ? "" : find_rollback_obstacle(context_, nodes);
-  if (obstacle.empty()) {
-    return "";
-  }
-  const bool can_return = monitor_.select_restarted(nodes).empty();
-  const CutId cut = get_last_cut(context_.get_record());
-  return fmt::format(
-      "the pages that need {} are unavailable, and there is no automatic rollback because {}; {}{}",
-      describe_nodes(nodes), obstacle,
-      can_return ? "bring the nodes back with their memory, or " : "their memory was lost in a restart, so ",
-      cut == kNoCut ? "start again with `floe down --force` and `floe up`, since there is no cut"
-                    : fmt::format("run `floe restore`, which discards every write since cut {}", cut));
 }
 
 }  // namespace floe

@@ -43,8 +43,6 @@ class Leader : public AsyncScope {
   void roll_back();
   Future<> thaw();
   Future<wire::StatusReplyT> get_status();
-  /// Returns why the live space cannot be used or saved, or an empty string.
-  std::string describe_degradation() const;
 
   Hooks hooks_;
   const Replica& replica_;

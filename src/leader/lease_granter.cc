@@ -36,7 +36,7 @@ Result<> LeaseGranter::check_holder(NodeId node, const wire::RenewLeaseRequestT&
     return make_error(ErrorCode::kRolledBack, "node {} takes no part in generation {}", node, record.generation);
   }
   if (is_suspended_ || record.mode == wire::Mode::kRestoring || contains_node(refused_nodes_, node) ||
-      node == joining_node_) {
+      node == joining_node_ || contains_node(record.dropping_nodes, node)) {
     return make_error(ErrorCode::kUnavailable, "the leader grants node {} no lease now", node);
   }
   return Ok{};

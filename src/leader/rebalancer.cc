@@ -205,6 +205,12 @@ Future<> Rebalancer::reassign(std::vector<NodeId> departing_nodes) {
     record.reassignment_version = ready_version;
     record.departing_nodes = departing_nodes;
     record.next_homes = list_infrastructure_nodes(record);
+    // The homes adopt the pages of the departing nodes.
+    if (std::ranges::any_of(departing_nodes, [&](NodeId node) { return has_changed_since_base_cut(record, node); })) {
+      for (const NodeId home : record.next_homes) {
+        find_member(record, home)->change_epoch = record.epoch;
+      }
+    }
     return Ok{};
   };
   co_await context_.writer.update(std::move(begin));

@@ -111,6 +111,7 @@ Future<> Restore::begin_generation() {
           }
           const auto report = reports.find(member->id);
           member->state = wire::MemberState::kActive;
+          member->change_epoch = 0;
           member->process_id = report == reports.end() ? 0 : report->second.process_id;
           if (report != reports.end()) {
             member->is_battery = report->second.is_battery;
@@ -123,10 +124,11 @@ Future<> Restore::begin_generation() {
         record.mode = wire::Mode::kRestoring;
         record.base_cut = cut == kNoCut ? get_last_cut(record) : cut;
         record.preparing_cut = kNoCut;
-        record.plain_write_epoch = 0;
+        record.plain_write_epoch = record.directory_epoch = 0;
         record.job_writes.clear();
         record.is_alarmed = record.is_reassigning = false;
         record.departing_nodes.clear();
+        record.dropping_nodes.clear();
         record.regions.clear();
         record.exports.clear();
         record.homes = list_infrastructure_nodes(record);

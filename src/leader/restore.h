@@ -25,6 +25,7 @@ class Restore : public AsyncScope {
   /// timeout are left out; `known_silence` is how long the caller has already waited for them.
   Future<wire::RestoreReplyT> run(Duration known_silence, bool is_power_on);
 
+  const wire::RestoreRequestT& get_request() const { return request_; }
   const std::string& get_progress() const { return progress_; }
 
  private:

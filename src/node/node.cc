@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "control/cut_agent.h"
+#include "control/directory_rebuilder.h"
 #include "control/election.h"
 #include "control/maintenance_agent.h"
 #include "control/timing.h"
@@ -103,12 +104,14 @@ class Node::Components : public AsyncScope {
                       [&node] { return node.request_checkpoint(); }),
           cuts(node.router_, node.replica_, participant),
           maintenance(node.router_, node.replica_, participant),
+          rebuilder(node.router_, node.replica_, participant),
           regions(node.clients_, node.environment_.random, node.replica_, participant, node.leader_client_),
           watcher(node.router_, node.tree_, node.clients_, node.environment_.random, node.replica_, participant) {}
 
     Participant participant;
     CutAgent cuts;
     MaintenanceAgent maintenance;
+    DirectoryRebuilder rebuilder;
     RegionService regions;
     WriteWatcher watcher;
   };

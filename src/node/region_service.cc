@@ -46,8 +46,8 @@ Future<wire::RegionT> RegionService::open_region(ClientId client, wire::OpenRegi
     co_return region;
   }
   wire::RegionT region = co_await leader_.call<wire::RegionT>(request, participant_.get_generation(), kForever);
-  if (request.size > 0) {
-    co_await participant_.get_write_recorder().wait_until_writable(client);
+  if (region.creation_id == request.request_id) {
+    co_await participant_.get_write_recorder().record_region_change(client);
   }
   co_return std::move(region);
 }
@@ -56,7 +56,7 @@ Future<wire::RegionT> RegionService::open_region(ClientId client, wire::OpenRegi
 // is acknowledged.
 Future<> RegionService::delete_region(ClientId client, wire::DeleteRegionRequestT request) {
   co_await leader_.call(request, participant_.get_generation(), kForever);
-  co_return co_await participant_.get_write_recorder().wait_until_writable(client);
+  co_return co_await participant_.get_write_recorder().record_region_change(client);
 }
 
 Future<wire::OpenExportReplyT> RegionService::open_export(ClientId client, wire::OpenExportRequestT request) {

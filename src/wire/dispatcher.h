@@ -33,6 +33,7 @@ class Dispatcher {
     const bool is_new = entries_.emplace(type, std::make_shared<Entry>(Entry{generation, std::move(handler)})).second;
     FLOE_CHECK(is_new, "message type {:#x} has two handlers", type);
   }
+  void set_generation(TypeId type, Generation generation) { entries_.at(type)->generation = generation; }
   void remove_handler(TypeId type) { entries_.erase(type); }
 
  private:
@@ -76,6 +77,12 @@ class HandlerSet {
   }
 
   Generation get_generation() const { return generation_; }
+  void set_generation(Generation generation) {
+    generation_ = generation;
+    for (const TypeId type : types_) {
+      dispatcher_.set_generation(type, generation);
+    }
+  }
 
   /// Handles a one-way message with `void handler(Sender, Message)`.
   template <typename Message, typename Handler>

@@ -1,0 +1,84 @@
+#include "control/directory_rebuilder.h"
+
+#include "control/cut_format.h"
+#include "control/record_validation.h"
+
+namespace floe {
+
+DirectoryRebuilder::DirectoryRebuilder(wire::Router& router, const Replica& replica, Participant& participant)
+    : messenger_(router, participant.get_generation()), replica_(replica), participant_(participant) {
+  messenger_.serve<wire::ListTaskHostsRequestT>(
+      [this](NodeId leader, auto request) { return list_task_hosts(leader, *request.directive); });
+  messenger_.serve<wire::SuspendTransfersRequestT>(
+      [this](NodeId leader, auto request) { return suspend_transfers(leader, std::move(request)); });
+  messenger_.serve<wire::FlushLinkRequestT>([](NodeId /*sender*/, auto /*request*/) -> Future<> { return Ok{}; });
+  messenger_.serve<wire::ResetDirectoryRequestT>(
+      [this](NodeId /*leader*/, auto request) -> Future<> { return reset_directory(std::move(request)); });
+  messenger_.serve<wire::RegisterPagesRequestT>([this](NodeId /*leader*/, auto request) -> Future<> {
+    FLOE_RETURN_IF_ERROR(check_attempt(request.epoch, true));
+    return participant_.get_space().get_reassignment().register_pages();
+  });
+  messenger_.serve<wire::AdoptUnownedRequestT>(
+      [this](NodeId /*leader*/, auto request) { return adopt_unowned(std::move(request)); });
+}
+
+Result<> DirectoryRebuilder::check_attempt(Epoch epoch, bool is_reset) const {
+  const Epoch directory_epoch = participant_.get_space().get_directory_epoch();
+  if (replica_.get_record().dropping_nodes.empty() ||
+      (is_reset ? epoch != directory_epoch : epoch <= directory_epoch)) {
+    return make_error(ErrorCode::kConflict, "node {} takes no part in a rebuild of the directory in epoch {}",
+                      messenger_.get_self(), epoch);
+  }
+  return participant_.check_stopped(participant_.get_directive().epoch, StopLevel::kAllStopped);
+}
+
+Future<wire::ListTaskHostsReplyT> DirectoryRebuilder::list_task_hosts(NodeId leader, wire::DirectiveT directive) {
+  co_await participant_.obey(leader, directive);
+  co_await participant_.check_stopped(directive.epoch, StopLevel::kAllStopped);
+  co_return wire::ListTaskHostsReplyT{.nodes = participant_.get_jobs().list_hosts()};
+}
+
+Future<> DirectoryRebuilder::suspend_transfers(NodeId leader, wire::SuspendTransfersRequestT request) {
+  co_await participant_.obey(leader, *request.directive);
+  co_await check_attempt(request.epoch, false);
+  std::vector<Future<>> flushes;
+  for (const NodeId node : participant_.get_space().suspend_transfers(std::move(request.nodes))) {
+    for (const Lane lane : {Lane::kControl, Lane::kPages}) {
+      flushes.push_back(messenger_.call(node, wire::FlushLinkRequestT{}, kForever, lane));
+    }
+  }
+  co_await wait_for_all(std::move(flushes));
+  co_return Ok{};
+}
+
+Result<> DirectoryRebuilder::reset_directory(wire::ResetDirectoryRequestT request) {
+  FLOE_RETURN_IF_ERROR(validate_homes(request.homes));
+  FLOE_RETURN_IF_ERROR(check_attempt(request.epoch, false));
+  Space& space = participant_.get_space();
+  space.set_homes(std::move(request.homes));
+  space.reset_directory(request.epoch,
+                        list_members(replica_.get_record(), [](const wire::MemberT& /*member*/) { return true; }));
+  return Ok{};
+}
+
+Future<> DirectoryRebuilder::adopt_unowned(wire::AdoptUnownedRequestT request) {
+  co_await validate_regions(request.regions);
+  RegionMap regions;
+  for (const auto& region : request.regions) {
+    regions.emplace(region->first_page, region->size);
+  }
+  for (const auto& reference : request.manifests) {
+    wire::ManifestT manifest = co_await read_manifest(participant_.get_store(), *reference);
+    std::erase_if(manifest.owned, [&](const wire::OwnedExtent& extent) {
+      return get_bytes_to_region_end(regions, extent.first_page() * kPageSize) == 0;
+    });
+    co_await check_attempt(request.epoch, true);
+    co_await participant_.get_space().get_reassignment().adopt_unowned(manifest.owned);
+    co_await check_attempt(request.epoch, true);
+    const Buffer snapshot = Buffer::copy_from(std::as_bytes(std::span(manifest.jobs)));
+    co_await participant_.get_jobs().restore_jobs(snapshot, false, request.job_names);
+  }
+  co_return Ok{};
+}
+
+}  // namespace floe

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "control/participant.h"
+
+namespace floe {
+
+/// This node's share of rebuilding the directory without lost nodes. The leader's NodeDropper describes the steps.
+class DirectoryRebuilder : public AsyncScope {
+ public:
+  DirectoryRebuilder(wire::Router& router, const Replica& replica, Participant& participant);
+
+ private:
+  /// Fails unless the node is stopped, and `epoch` is that of a new attempt or, if `is_reset`, of the current one.
+  Result<> check_attempt(Epoch epoch, bool is_reset) const;
+
+  Future<wire::ListTaskHostsReplyT> list_task_hosts(NodeId leader, wire::DirectiveT directive);
+  Future<> suspend_transfers(NodeId leader, wire::SuspendTransfersRequestT request);
+  Result<> reset_directory(wire::ResetDirectoryRequestT request);
+  Future<> adopt_unowned(wire::AdoptUnownedRequestT request);
+
+  wire::Messenger messenger_;
+  const Replica& replica_;
+  Participant& participant_;
+};
+
+}  // namespace floe

@@ -1,0 +1,272 @@
+#include "leader/node_dropper.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+#include "coherence/home_map.h"
+#include "control/cut_format.h"
+#include "control/timing.h"
+#include "leader/cut_reader.h"
+#include "store/placement.h"
+
+namespace floe {
+namespace {
+
+std::vector<NodeId> subtract_nodes(std::vector<NodeId> nodes, const std::vector<NodeId>& removed_nodes) {
+  std::erase_if(nodes, [&](NodeId node) { return contains_node(removed_nodes, node); });
+  return nodes;
+}
+
+/// Returns the jobs of the base cut whose home is one of `nodes`.
+std::vector<wire::JobSummaryT> list_saved_jobs(const ClusterRecord& record, const std::vector<NodeId>& nodes) {
+  std::vector<wire::JobSummaryT> jobs;
+  if (const wire::StoredCutT* cut = find_cut(record, record.base_cut); cut != nullptr && !cut->jobs.empty()) {
+    HomeMap homes;
+    homes.set_homes(record.homes);
+    for (const auto& job : cut->jobs) {
+      if (contains_node(nodes, homes.get_job_home(job->name))) {
+        jobs.push_back(*job);
+      }
+    }
+  }
+  return jobs;
+}
+
+Result<> check_droppable(const ClusterRecord& record, const std::vector<NodeId>& nodes) {
+  const std::vector<NodeId> new_nodes = subtract_nodes(nodes, record.dropping_nodes);
+  if (new_nodes.empty()) {
+    return Ok{};
+  }
+  for (const NodeId node : new_nodes) {
+    if (has_changed_since_base_cut(record, node)) {
+      return make_error(ErrorCode::kConflict, "node {} may hold pages or jobs that are newer than the last cut", node);
+    }
+  }
+  for (const wire::JobSummaryT& job : list_saved_jobs(record, new_nodes)) {
+    if (job.state != wire::JobState::kDone && job.state != wire::JobState::kFailed) {
+      return make_error(ErrorCode::kConflict, "the progress of job {} was kept there", job.name);
+    }
+  }
+  const wire::StoredCutT* cut = find_cut(record, record.base_cut);
+  const size_t lost_disk_count =
+      std::ranges::count_if(nodes, [&](NodeId node) { return depends_on_node(*record.placement, node); });
+  if (subtract_nodes(record.homes, nodes).empty() ||
+      (lost_disk_count > 0 &&
+       lost_disk_count + (cut == nullptr ? 0 : cut->damaged_disk_count) > get_redundancy(*record.placement))) {
+    return make_error(ErrorCode::kConflict, "stored pages may need the disks that are missing");
+  }
+  if (record.is_reassigning || record.mode != wire::Mode::kRunning || record.is_alarmed) {
+    return make_error(ErrorCode::kConflict, "pages were being reassigned or frozen");
+  }
+  return Ok{};
+}
+
+}  // namespace
+
+std::vector<NodeId> list_lost_nodes(const LeaderContext& context) {
+  std::vector<NodeId> nodes = list_participants(context.get_record());
+  std::erase_if(nodes, [&](NodeId node) {
+    return !context.monitor.has_restarted(node) && context.monitor.get_silence(node) < context.options.node_timeout &&
+           !contains_node(context.get_record().dropping_nodes, node);
+  });
+  return nodes;
+}
+
+void drop_member(ClusterRecord& record, NodeId node) {
+  wire::MemberT& member = *find_member(record, node);
+  member.state = wire::MemberState::kDetached;
+  member.process_id = 0;
+  std::erase_if(record.exports, [node](const auto& lease) { return lease->node == node; });
+}
+
+Future<> NodeDropper::run() {
+  while (true) {
+    if (!select_nodes().empty()) {
+      co_await stop_and_drop().as_result();
+    }
+    co_await context_.monitor.wait_for_reports();
+  }
+}
+
+Future<> NodeDropper::wait_for_recovery() {
+  while (!context_.get_record().dropping_nodes.empty()) {
+    co_await context_.writer.wait_for_change();
+  }
+  co_return Ok{};
+}
+
+std::string NodeDropper::find_obstacle(const std::vector<NodeId>& lost_nodes) const {
+  const Result<> result = check_droppable(context_.get_record(), lost_nodes);
+  return result ? data_loss_ : result.error().message;
+}
+
+std::vector<NodeId> NodeDropper::select_nodes() const {
+  const ClusterRecord& record = context_.get_record();
+  std::vector<NodeId> nodes = list_lost_nodes(context_);
+  if (nodes.empty() || (record.dropping_nodes.empty() && stops_.is_frozen()) || !check_droppable(record, nodes) ||
+      !context_.monitor.select_unreachable(list_survivors(nodes)).empty()) {
+    return {};
+  }
+  return nodes;
+}
+
+std::vector<NodeId> NodeDropper::list_survivors(const std::vector<NodeId>& nodes) const {
+  return subtract_nodes(list_participants(context_.get_record()), nodes);
+}
+
+Future<> NodeDropper::wait_for_leases(std::vector<NodeId> nodes) {
+  for (const NodeId node : nodes) {
+    co_await sleep_for(context_.clock, leases_.get_remaining_time(node));
+  }
+  co_return Ok{};
+}
+
+template <typename T>
+Future<T> NodeDropper::preempt_cuts(Future<T> future) {
+  while (!future.is_ready()) {
+    if (!select_nodes().empty()) {
+      cuts_.release_stop_point();
+    }
+    co_await sleep_for(context_.clock, kRetryDelay / 10);
+  }
+  co_return future.take_result();
+}
+
+Future<> NodeDropper::stop_and_drop() {
+  co_await wait_for_leases(select_nodes());  // This keeps the stop short.
+  const AsyncMutex::Lock placement_lock = co_await preempt_cuts(reclaimer_.get_placement_mutex().lock());
+  const StopController::Permit permit = co_await preempt_cuts(stops_.acquire());
+  if (select_nodes().empty() && context_.get_record().dropping_nodes.empty()) {
+    co_return Ok{};
+  }
+  stops_.stop(list_survivors(list_lost_nodes(context_)), StopLevel::kAllStopped, kMaxStopTime, true).detach();
+  while (true) {
+    if (const std::vector<NodeId> nodes = select_nodes(); !nodes.empty()) {
+      const Result<> result = co_await drop_nodes(nodes).as_result();
+      data_loss_ = result.has_error(ErrorCode::kDataLoss) ? result.error().message : "";
+      if (!result) {
+        spdlog::warn("could not drop {}: {}", describe_nodes(nodes), result.error().message);
+      }
+    }
+    if (context_.get_record().dropping_nodes.empty()) {
+      co_return Ok{};
+    }
+    count_probe<"control.drop_repeated">();
+    co_await context_.monitor.wait_for_reports();
+  }
+}
+
+Future<> NodeDropper::drop_nodes(std::vector<NodeId> nodes) {
+  co_await begin_drop(nodes);
+  const Epoch epoch = context_.get_record().epoch;
+  const std::vector<NodeId> survivors = list_survivors(nodes);
+  co_await context_.broadcaster.supervise(survivors, context_.options.node_timeout,
+                                          rebuild_directory(survivors, epoch));
+  co_await wait_for_leases(nodes);
+  co_await commit_drop(epoch);
+  spdlog::warn("dropped {}, with no change since cut {}, in a stop of {:.3f} s", describe_nodes(nodes),
+               context_.get_record().base_cut, to_seconds(context_.clock.now() - stops_.get_stop_time()));
+  count_probe<"control.unchanged_node_dropped">();
+  wire::PublishRequestT farewell;
+  farewell.record = std::make_unique<ClusterRecord>(context_.get_record());
+  context_.broadcaster.gather(std::move(nodes), farewell, kAnswerTimeout).detach();
+  co_return Ok{};
+}
+
+// A task that has not yet written is known only to its job's home, which places no further one during the stop.
+Future<> NodeDropper::begin_drop(std::vector<NodeId> nodes) {
+  wire::ListTaskHostsRequestT request;
+  request.directive = stops_.get_directive();
+  const auto replies = co_await context_.broadcaster.gather<wire::ListTaskHostsReplyT>(
+      subtract_nodes(context_.get_record().homes, nodes), request, kAnswerTimeout);
+  std::vector<NodeId> idle_nodes = nodes;
+  for (const wire::ListTaskHostsReplyT& reply : replies) {
+    idle_nodes = subtract_nodes(std::move(idle_nodes), reply.nodes);
+  }
+  RecordWriter::Mutation mark_hosts = [hosts = subtract_nodes(nodes, idle_nodes)](ClusterRecord& record) -> Result<> {
+    for (const NodeId host : hosts) {
+      find_member(record, host)->change_epoch = record.epoch;
+    }
+    return Ok{};
+  };
+  co_await context_.writer.update(std::move(mark_hosts));
+  RecordWriter::Mutation begin = [nodes](ClusterRecord& record) -> Result<> {
+    FLOE_RETURN_IF_ERROR(check_droppable(record, nodes));
+    record.dropping_nodes = nodes;
+    ++record.epoch;
+    return Ok{};
+  };
+  co_await context_.writer.update(std::move(begin));
+  co_return Ok{};
+}
+
+Future<> NodeDropper::rebuild_directory(std::vector<NodeId> survivors, Epoch epoch) {
+  Broadcaster& broadcaster = context_.broadcaster;
+  wire::SyncRecordRequestT sync;
+  sync.record = std::make_unique<ClusterRecord>(context_.get_record());
+  const wire::ResetDirectoryRequestT reset{.epoch = epoch,
+                                           .homes = subtract_nodes(sync.record->homes, sync.record->dropping_nodes)};
+  co_await broadcaster.gather(survivors, sync, kForever);
+  wire::SuspendTransfersRequestT suspend;
+  suspend.directive = stops_.get_directive();
+  suspend.epoch = epoch;
+  suspend.nodes = survivors;
+  co_await broadcaster.gather(survivors, suspend, kForever);
+  co_await broadcaster.gather(survivors, reset, kForever);
+  const wire::RegisterPagesRequestT register_pages{.epoch = epoch};
+  co_await broadcaster.gather(survivors, register_pages, kForever);
+  co_await adopt_from_base_cut(survivors, epoch);
+  const wire::CheckOwnershipRequestT check;
+  const auto summaries = co_await broadcaster.gather<wire::OwnershipSummaryT>(survivors, check, kForever);
+  co_await check_single_ownership(summaries);
+  co_return Ok{};
+}
+
+// A restore or an earlier drop may have given a lost node the pages of any manifest.
+Future<> NodeDropper::adopt_from_base_cut(std::vector<NodeId> survivors, Epoch epoch) {
+  const ClusterRecord record = context_.get_record();
+  const wire::StoredCutT* cut = find_cut(record, record.base_cut);
+  if (cut == nullptr) {
+    co_return Ok{};
+  }
+  const wire::CutRootT root = co_await read_cut_root(store_, *cut->root);
+  wire::AdoptUnownedRequestT common;
+  common.epoch = epoch;
+  for (const auto& region : root.regions) {
+    if (const wire::RegionT* live = find_region(record.regions, region->name); live != nullptr && *live == *region) {
+      common.regions.push_back(std::make_unique<wire::RegionT>(*region));
+    }
+  }
+  for (const wire::JobSummaryT& job : list_saved_jobs(record, record.dropping_nodes)) {
+    common.job_names.push_back(job.name);
+  }
+  std::map<NodeId, wire::AdoptUnownedRequestT> requests;
+  for (const NodeId node : survivors) {
+    requests.emplace(node, common);
+  }
+  assign_manifests(root, survivors, requests);
+  co_await context_.broadcaster.call_each(requests, kForever);
+  co_return Ok{};
+}
+
+Future<> NodeDropper::commit_drop(Epoch epoch) {
+  return context_.broadcaster.commit_and_publish([epoch](ClusterRecord& record) -> Result<> {
+    const std::vector<NodeId> nodes = std::exchange(record.dropping_nodes, {});
+    for (const NodeId node : nodes) {
+      drop_member(record, node);
+    }
+    if (list_active_nodes(record).empty()) {
+      for (const NodeId node : list_leaving_nodes(record)) {
+        find_member(record, node)->state = wire::MemberState::kActive;
+      }
+    }
+    record.homes = subtract_nodes(record.homes, nodes);
+    record.directory_epoch = epoch;
+    *record.placement =
+        plan_placement(*record.placement,
+                       {.holders = list_infrastructure_nodes(record), .lost_nodes = nodes, .racks = get_racks(record)});
+    return Ok{};
+  });
+}
+
+}  // namespace floe

@@ -1,0 +1,66 @@
+#pragma once
+
+#include "leader/cut_scheduler.h"
+#include "leader/lease_granter.h"
+#include "leader/reclaimer.h"
+
+namespace floe {
+
+/// The participants that have restarted, have been silent for the node timeout, or are being dropped.
+std::vector<NodeId> list_lost_nodes(const LeaderContext& context);
+
+/// Takes the lost node `node` out of the generation. If it still runs, it joins again with no memory.
+void drop_member(ClusterRecord& record, NodeId node);
+
+/// Lets a generation go on without lost nodes that have changed nothing since the base cut, whatever their roles.
+///
+/// Every page that such a node owned is in that cut, or is zero, and its directory shards follow from the owner tables
+/// of the others. Requests that involve it never complete, so the others are not drained. They are stopped, and then:
+/// 1. They give no more pages away, and wait until those on their way have arrived.
+/// 2. They discard all state of the protocol but the pages that they own.
+/// 3. They enter those pages at the homes that remain.
+/// 4. The homes adopt each page of the base cut that has no owner.
+///
+/// Before step 1 the record names the nodes. From then on the space stays stopped, and any leader repeats the steps,
+/// until one commit detaches the nodes and starts to rebuild their fragments, or until a restore.
+class NodeDropper : public AsyncScope {
+ public:
+  NodeDropper(const LeaderContext& context, Store& store, StopController& stops, LeaseGranter& leases,
+              CutScheduler& cuts, Reclaimer& reclaimer)
+      : context_(context), store_(store), stops_(stops), leases_(leases), cuts_(cuts), reclaimer_(reclaimer) {}
+
+  /// Never completes.
+  Future<> run();
+  /// Completes once no drop that an earlier leader began is unfinished.
+  Future<> wait_for_recovery();
+
+  /// Returns why `lost_nodes` are not dropped, or an empty string if they will be once all other nodes answer.
+  std::string find_obstacle(const std::vector<NodeId>& lost_nodes) const;
+
+ private:
+  /// Returns the nodes to drop now, which may be none.
+  std::vector<NodeId> select_nodes() const;
+  std::vector<NodeId> list_survivors(const std::vector<NodeId>& nodes) const;
+  Future<> wait_for_leases(std::vector<NodeId> nodes);
+  /// Waits for `future`, and meanwhile ends every cut that waits for a lost node at its stop point.
+  template <typename T>
+  Future<T> preempt_cuts(Future<T> future);
+
+  Future<> stop_and_drop();
+  Future<> drop_nodes(std::vector<NodeId> nodes);
+  Future<> begin_drop(std::vector<NodeId> nodes);
+  Future<> rebuild_directory(std::vector<NodeId> survivors, Epoch epoch);
+  Future<> adopt_from_base_cut(std::vector<NodeId> survivors, Epoch epoch);
+  Future<> commit_drop(Epoch epoch);
+
+  const LeaderContext& context_;
+  Store& store_;
+  StopController& stops_;
+  LeaseGranter& leases_;
+  CutScheduler& cuts_;
+  Reclaimer& reclaimer_;
+  /// Why the last attempt found the base cut unreadable, if it did.
+  std::string data_loss_;
+};
+
+}  // namespace floe
