@@ -3,7 +3,9 @@ floe_add_library(floe_client floe_ipc Threads::Threads)
 # libfloe.so: all of floe_client, with only the C API visible.
 add_library(floe SHARED ${PROJECT_SOURCE_DIR}/include/floe/floe.h)
 target_link_libraries(floe PRIVATE "$<LINK_LIBRARY:WHOLE_ARCHIVE,floe_client>")
-target_link_options(floe PRIVATE LINKER:--as-needed LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+# It is never unloaded, because its signal handler stays installed.
+target_link_options(floe PRIVATE LINKER:--as-needed LINKER:-z,nodelete
+                    LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 target_include_directories(floe INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>)
 set_target_properties(floe PROPERTIES LINKER_LANGUAGE CXX VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})
 

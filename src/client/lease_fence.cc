@@ -2,10 +2,13 @@
 
 #include <absl/strings/numbers.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
+#include <array>
 #include <csignal>
 #include <filesystem>
+#include <thread>
 
 #include "base/pages.h"
 #include "base/system_error.h"
@@ -22,14 +25,65 @@ constexpr Duration kMaxUpdatePeriod = 100ms;
 /// A timer that has fired repeats, so it also guards a lease that was renewed just before a stop.
 constexpr Duration kRepeatPeriod = 250ms;
 
+/// The number of threads without a timer of their own that are fenced all the same.
+constexpr size_t kSpareTimerCount = 64;
+
+/// glibc's SIGSETXID, with which `setuid` reaches every thread.
+constexpr int kFenceSignal = 33;
+constexpr size_t kKernelSignalSetSize = 8;
+
+using SignalHandler = void (*)(int, siginfo_t*, void*);
+
+/// The argument of the rt_sigaction system call, whose last fields depend on the architecture.
+struct KernelSignalAction {
+  SignalHandler handler = nullptr;
+  unsigned long flags = 0;
+  std::array<unsigned long, 2> restorer_and_mask{};
+};
+
+SignalHandler library_handler = nullptr;
+
 const ipc::SharedLease& get_lease() { return *reinterpret_cast<const ipc::SharedLease*>(kLeaseAddress); }
 
-void drop_entries_if_lapsed(int /*signal*/) {
+// A sanitizer cannot defer this handler as it does those that sigaction installs, so it calls nothing intercepted.
+[[gnu::no_sanitize_thread]] void drop_entries_if_lapsed() {
   const int saved_errno = errno;
-  if (!get_lease().is_valid()) {
-    ::madvise(reinterpret_cast<void*>(kSpaceAddress), kSpaceSize, MADV_DONTNEED);
+  timespec now{};
+  ::syscall(SYS_clock_gettime, CLOCK_BOOTTIME, &now);
+  const auto* lease = reinterpret_cast<const ipc::SharedLease*>(kLeaseAddress);
+  if (now.tv_sec * std::nano::den + now.tv_nsec >= lease->expiry.load()) {
+    ::syscall(SYS_madvise, kSpaceAddress, kSpaceSize, MADV_DONTNEED);
   }
   errno = saved_errno;
+}
+
+[[gnu::no_sanitize_thread]] void handle_signal(int signal, siginfo_t* information, void* context) {
+  if (information->si_code == SI_TIMER) {
+    drop_entries_if_lapsed();
+  } else {
+    library_handler(signal, information, context);
+  }
+}
+
+// The library installs its handler once, with the first new thread, and its sigaction refuses this signal.
+Result<> install_handler() {
+  std::thread([] {}).join();
+  KernelSignalAction action;
+  if (::syscall(SYS_rt_sigaction, kFenceSignal, nullptr, &action, kKernelSignalSetSize) != 0) {
+    return make_system_error("cannot read the action of signal {}", kFenceSignal);
+  }
+  if (action.handler == handle_signal) {
+    return Ok{};
+  }
+  if ((action.flags & SA_SIGINFO) == 0) {
+    return make_error(ErrorCode::kSystem, "the C library has no handler of signal {}: Floe needs glibc", kFenceSignal);
+  }
+  library_handler = std::exchange(action.handler, handle_signal);
+  action.flags |= SA_ONSTACK | SA_RESTART;
+  if (::syscall(SYS_rt_sigaction, kFenceSignal, &action, nullptr, kKernelSignalSetSize) != 0) {
+    return make_system_error("cannot handle signal {}", kFenceSignal);
+  }
+  return Ok{};
 }
 
 }  // namespace
@@ -40,13 +94,19 @@ Result<std::unique_ptr<LeaseFence>> LeaseFence::open(const FileDescriptor& lease
     return make_system_error("cannot map the node's lease");
   }
   auto fence = std::make_unique<LeaseFence>();
+  FLOE_RETURN_IF_ERROR(install_handler());
+  while (fence->spare_timers_.size() < kSpareTimerCount) {
+    auto timer = ipc::SignalTimer::create(kFenceSignal, std::nullopt);
+    FLOE_RETURN_IF_ERROR(timer);
+    fence->spare_timers_.push_back(*std::move(timer));
+  }
   FLOE_RETURN_IF_ERROR(fence->add_new_threads());
   fence->update();
   return fence;
 }
 
 Duration LeaseFence::update() {
-  drop_entries_if_lapsed(0);             // For threads that block the signal.
+  drop_entries_if_lapsed();
   static_cast<void>(add_new_threads());  // A shortage of descriptors or timers may pass before the next call.
 
   // Once the entries are dropped, no signal is needed until a renewed lease can have lapsed.
@@ -57,13 +117,16 @@ Duration LeaseFence::update() {
     for (const auto& [thread_id, timer] : timers_) {
       timer->set(expiry, kRepeatPeriod);
     }
+    for (const auto& timer : spare_timers_) {
+      timer->set(expiry, kRepeatPeriod);
+    }
   }
   return std::clamp((expiry - now) / 3, kMinUpdatePeriod, kMaxUpdatePeriod);
 }
 
 Result<> LeaseFence::add_new_threads() {
   std::error_code error;
-  std::map<pid_t, std::unique_ptr<ipc::ThreadTimer>> timers;
+  std::map<pid_t, std::unique_ptr<ipc::SignalTimer>> timers;
   Result<> result = Ok{};
   for (std::filesystem::directory_iterator entry("/proc/self/task", error), end; !error && entry != end;
        entry.increment(error)) {
@@ -73,7 +136,7 @@ Result<> LeaseFence::add_new_threads() {
     }
     if (auto existing = timers_.extract(thread_id)) {
       timers.insert(std::move(existing));
-    } else if (auto timer = ipc::ThreadTimer::create(thread_id, SIGRTMAX - 3, drop_entries_if_lapsed)) {
+    } else if (auto timer = ipc::SignalTimer::create(kFenceSignal, thread_id)) {
       timers.emplace(thread_id, *std::move(timer));
       armed_expiry_ = {};
     } else if (thread_id == ::gettid()) {

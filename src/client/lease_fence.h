@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <vector>
 
 #include "base/file_descriptor.h"
 #include "ipc/lease.h"
@@ -11,8 +12,13 @@ namespace floe {
 /// Drops this process's page table entries for the space when its node's lease lapses.
 ///
 /// Every access then faults, and the node serves no fault until its lease is renewed. The rest of the process keeps
-/// running. Each thread has its own timer, so no thread that wakes from a stop or a suspend can use a stale page first.
-/// The timers use the signal SIGRTMAX - 3, and fire only if the lease lapses or the process has been stopped.
+/// running. A thread that wakes from a stop or a suspend handles a pending signal before its next instruction, so each
+/// must find one, and then cannot use a stale page first. A known thread has its own timer. A thread that began since
+/// the last `update` takes the signal of a spare timer, which is aimed at the whole process. No thread takes a second
+/// signal before it has dropped the entries.
+///
+/// The signal is one that the C library keeps for itself and removes from every signal mask, so no thread can block it.
+/// The timers fire only if the lease lapses or the process has been stopped.
 class LeaseFence {
  public:
   /// Maps the node's SharedLease, and fences the existing threads.
@@ -24,7 +30,8 @@ class LeaseFence {
  private:
   Result<> add_new_threads();
 
-  std::map<pid_t, std::unique_ptr<ipc::ThreadTimer>> timers_;
+  std::map<pid_t, std::unique_ptr<ipc::SignalTimer>> timers_;
+  std::vector<std::unique_ptr<ipc::SignalTimer>> spare_timers_;
   Duration armed_expiry_{};
 };
 

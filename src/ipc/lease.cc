@@ -18,22 +18,19 @@ Duration read_lease_clock() {
   return std::chrono::seconds(now.tv_sec) + Duration(now.tv_nsec);
 }
 
-Result<std::unique_ptr<ThreadTimer>> ThreadTimer::create(pid_t thread_id, int signal, void (*handler)(int)) {
-  struct sigaction action {};
-  action.sa_handler = handler;
-  action.sa_flags = SA_RESTART | SA_ONSTACK;
+Result<std::unique_ptr<SignalTimer>> SignalTimer::create(int signal, std::optional<pid_t> thread_id) {
   sigevent event{};
-  event.sigev_notify = SIGEV_THREAD_ID;
+  event.sigev_notify = thread_id ? SIGEV_THREAD_ID : SIGEV_SIGNAL;
   event.sigev_signo = signal;
-  event._sigev_un._tid = thread_id;  // glibc has no sigev_notify_thread_id before 2.41.
+  event._sigev_un._tid = thread_id.value_or(0);  // glibc has no sigev_notify_thread_id before 2.41.
   timer_t timer{};
-  if (::sigaction(signal, &action, nullptr) != 0 || ::timer_create(CLOCK_BOOTTIME, &event, &timer) != 0) {
-    return make_system_error("cannot create the lease timer of thread {} (see `ulimit -i`)", thread_id);
+  if (::timer_create(CLOCK_BOOTTIME, &event, &timer) != 0) {
+    return make_system_error("cannot create a lease timer (see `ulimit -i`)");
   }
-  return std::make_unique<ThreadTimer>(timer);
+  return std::make_unique<SignalTimer>(timer);
 }
 
-void ThreadTimer::set(Duration expiry, Duration period) {
+void SignalTimer::set(Duration expiry, Duration period) {
   // A time of 0 would disarm the timer.
   const itimerspec setting{.it_interval = to_timespec(period),
                            .it_value = to_timespec(std::max<Duration>(expiry, 1ns))};

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <ctime>
 #include <memory>
+#include <optional>
 
 #include "base/duration.h"
 #include "base/result.h"
@@ -25,19 +26,19 @@ struct SharedLease {
 };
 static_assert(std::atomic<Duration::rep>::is_always_lock_free);
 
-/// A timer on the lease clock that signals one thread of this process.
+/// A timer on the lease clock that signals this process.
 ///
-/// If it expires while the process is stopped or the machine is suspended, the kernel runs the handler before that
-/// thread's next instruction. A watchdog thread has no such guarantee: other threads can outrun it.
-class ThreadTimer {
+/// If it expires while the process is stopped or the machine is suspended, the kernel runs the handler before the next
+/// instruction of the thread that takes the signal. A watchdog thread has no such guarantee: others can outrun it.
+class SignalTimer {
  public:
-  /// Also makes `handler` the process's handler of `signal`. Fails if the thread has exited.
-  static Result<std::unique_ptr<ThreadTimer>> create(pid_t thread_id, int signal, void (*handler)(int));
+  /// Any thread may take the signal if there is no `thread_id`. Fails if that thread has exited.
+  static Result<std::unique_ptr<SignalTimer>> create(int signal, std::optional<pid_t> thread_id);
 
-  explicit ThreadTimer(timer_t timer) : timer_(timer) {}
-  ThreadTimer(const ThreadTimer&) = delete;
-  ThreadTimer& operator=(const ThreadTimer&) = delete;
-  ~ThreadTimer() { ::timer_delete(timer_); }
+  explicit SignalTimer(timer_t timer) : timer_(timer) {}
+  SignalTimer(const SignalTimer&) = delete;
+  SignalTimer& operator=(const SignalTimer&) = delete;
+  ~SignalTimer() { ::timer_delete(timer_); }
 
   /// Signals at `expiry` and then every `period`, unless that is 0.
   void set(Duration expiry, Duration period);

@@ -23,7 +23,13 @@ void cancel_pending_call(int /*signal*/) {
 }  // namespace
 
 Result<std::unique_ptr<MappingLease>> MappingLease::open() {
-  auto timer = ipc::ThreadTimer::create(::gettid(), SIGRTMAX - 4, cancel_pending_call);
+  struct sigaction action {};
+  action.sa_handler = cancel_pending_call;
+  action.sa_flags = SA_RESTART | SA_ONSTACK;
+  if (::sigaction(SIGRTMAX - 4, &action, nullptr) != 0) {
+    return make_system_error("cannot handle the signal of the lease timer");
+  }
+  auto timer = ipc::SignalTimer::create(SIGRTMAX - 4, ::gettid());
   FLOE_RETURN_IF_ERROR(timer);
   FileDescriptor file(::memfd_create("floe-lease", MFD_CLOEXEC));
   if (!file || ::ftruncate(file.get(), kPageSize) != 0) {

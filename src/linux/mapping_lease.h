@@ -16,7 +16,7 @@ class MappingLease {
   /// The lease starts out lapsed.
   static Result<std::unique_ptr<MappingLease>> open();
 
-  MappingLease(FileDescriptor file, ipc::SharedLease* shared, std::unique_ptr<ipc::ThreadTimer> timer)
+  MappingLease(FileDescriptor file, ipc::SharedLease* shared, std::unique_ptr<ipc::SignalTimer> timer)
       : file_(std::move(file)), shared_(shared), timer_(std::move(timer)) {}
   MappingLease(const MappingLease&) = delete;
   MappingLease& operator=(const MappingLease&) = delete;
@@ -34,7 +34,7 @@ class MappingLease {
  private:
   FileDescriptor file_;
   ipc::SharedLease* shared_;
-  std::unique_ptr<ipc::ThreadTimer> timer_;
+  std::unique_ptr<ipc::SignalTimer> timer_;
 };
 
 }  // namespace floe

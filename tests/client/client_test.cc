@@ -176,9 +176,14 @@ TEST_F(ClientTest, WriteProtectStopsRunningStoppedAndExitingChild) {
   EXPECT_EQ(load_word(0), value);
 }
 
+enum class Readers : uint8_t { kOld, kBlockingAllSignals, kNew };
+
+class FenceTest : public ClientTest, public testing::WithParamInterface<Readers> {};
+INSTANTIATE_TEST_SUITE_P(, FenceTest, testing::Values(Readers::kOld, Readers::kBlockingAllSignals, Readers::kNew));
+
 // The frame changes while the lease is lapsed, as the page would on another node. No thread may see it before a
 // renewal.
-TEST_F(ClientTest, NoThreadOutrunsTheFenceAfterAStop) {
+TEST_P(FenceTest, NoThreadOutrunsTheFenceAfterAStop) {
   constexpr uint64_t kThreadCount = 8;
   const auto set_word = [&](uint64_t value) {
     node->run([&](State& state) { state.mapping->write_frames(0, std::as_bytes(std::span(&value, 1))); });
@@ -192,6 +197,14 @@ TEST_F(ClientTest, NoThreadOutrunsTheFenceAfterAStop) {
   auto& reader_count_by_value = *new (shared) std::array<std::atomic<uint64_t>, 3>();
   const pid_t child = ::fork();
   if (child == 0) {
+    if (GetParam() == Readers::kBlockingAllSignals) {
+      sigset_t all_signals;
+      ::sigfillset(&all_signals);
+      ::pthread_sigmask(SIG_SETMASK, &all_signals, nullptr);
+    }
+    if (GetParam() == Readers::kNew) {
+      FLOE_CHECK(floe_connect(socket_path.c_str(), &client) == FLOE_OK && load_word(0) == 0);
+    }
     std::latch connected(1);
     std::vector<std::jthread> threads;
     threads.reserve(kThreadCount);
@@ -205,7 +218,7 @@ TEST_F(ClientTest, NoThreadOutrunsTheFenceAfterAStop) {
         }
       });
     }
-    FLOE_CHECK(floe_connect(socket_path.c_str(), &client) == FLOE_OK);
+    FLOE_CHECK(GetParam() == Readers::kNew || floe_connect(socket_path.c_str(), &client) == FLOE_OK);
     connected.count_down();
     threads.clear();
   }
@@ -229,6 +242,9 @@ TEST_F(ClientTest, NoThreadOutrunsTheFenceAfterAStop) {
   EXPECT_EQ(reader_count_by_value[1], 0);
   ::munmap(shared, kPageSize);
 }
+
+// The C library makes every thread repeat this call, through the signal that the fence shares with it.
+TEST_F(ClientTest, ChangingTheUserIdStillReachesAllThreads) { EXPECT_EQ(::seteuid(::geteuid()), 0); }
 
 TEST_F(ClientTest, ThreadsTransferConcurrently) {
   std::vector<std::jthread> threads;
