@@ -45,16 +45,30 @@ Result<> configure_node(const ClusterDirectory& cluster, NodeId node, const Node
   return is_new ? cluster.add_node(*configuration, node) : write_node_configuration(path, *configuration);
 }
 
+/// Returns those of `nodes` that run, and that are detached or, unless `is_detached`, are not.
+Result<std::vector<NodeId>> select_running_nodes(const ClusterDirectory& cluster, const std::vector<NodeId>& nodes,
+                                                 bool is_detached) {
+  std::vector<NodeId> running = find_running_nodes(cluster, nodes);
+  if (!running.empty()) {
+    const Result<wire::StatusReplyT> status = ClusterClient(cluster, nodes).get_status();
+    FLOE_RETURN_IF_ERROR(status);
+    const std::vector<NodeId> detached = select_nodes(*status, wire::NodeState::kDetached);
+    std::erase_if(running, [&](NodeId node) { return contains(detached, node) != is_detached; });
+  }
+  return running;
+}
+
 /// Detaches those of `nodes` that run and may hold the only copy of a page, so that a restart loses nothing.
 Result<> prepare_restart(const ClusterDirectory& cluster, const std::vector<NodeId>& nodes) {
-  std::vector<NodeId> members = find_running_nodes(cluster, nodes);
-  if (members.empty()) {
-    return Ok{};
-  }
-  const Result<wire::StatusReplyT> status = ClusterClient(cluster, nodes).get_status();
-  FLOE_RETURN_IF_ERROR(status);
-  const std::vector<NodeId> detached = select_nodes(*status, wire::NodeState::kDetached);
-  std::erase_if(members, [&](NodeId node) { return contains(detached, node); });
+  // A node that was dropped may join again at any moment. After SIGTERM it exits first, or else it detaches itself.
+  constexpr Duration kExitTimeout = 2s;
+  const Result<std::vector<NodeId>> detached = select_running_nodes(cluster, nodes, true);
+  FLOE_RETURN_IF_ERROR(detached);
+  terminate_nodes(cluster, *detached, kExitTimeout);
+
+  const Result<std::vector<NodeId>> selection = select_running_nodes(cluster, nodes, false);
+  FLOE_RETURN_IF_ERROR(selection);
+  const std::vector<NodeId>& members = *selection;
   if (members.empty()) {
     return Ok{};
   }

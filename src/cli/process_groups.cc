@@ -87,6 +87,18 @@ std::vector<NodeId> find_running_nodes(const ClusterDirectory& cluster, const st
   return running;
 }
 
+void terminate_nodes(const ClusterDirectory& cluster, const std::vector<NodeId>& nodes, Duration timeout) {
+  for (const NodeId node : find_running_nodes(cluster, nodes)) {
+    if (const std::optional<pid_t> id = read_group_id(cluster, node)) {
+      ::kill(*id, SIGTERM);
+    }
+  }
+  const TimePoint deadline = get_time() + timeout;
+  while (!find_running_nodes(cluster, nodes).empty() && get_time() < deadline) {
+    std::this_thread::sleep_for(10ms);
+  }
+}
+
 Result<> kill_nodes(const ClusterDirectory& cluster, const std::vector<NodeId>& nodes) {
   std::map<pid_t, std::vector<NodeId>> nodes_by_group;
   for (const NodeId node : nodes) {

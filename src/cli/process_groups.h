@@ -16,6 +16,9 @@ std::string get_process_marker(const ClusterDirectory& cluster, NodeId node);
 /// Returns those of `nodes` whose node process exists, paused or not, and is not being killed.
 std::vector<NodeId> find_running_nodes(const ClusterDirectory& cluster, const std::vector<NodeId>& nodes);
 
+/// Sends SIGTERM to the node processes of those of `nodes` that run, and waits up to `timeout` for them to exit.
+void terminate_nodes(const ClusterDirectory& cluster, const std::vector<NodeId>& nodes, Duration timeout);
+
 /// Sends SIGKILL to the groups of `nodes`, waits until only zombies remain, and removes the pid files and sockets.
 Result<> kill_nodes(const ClusterDirectory& cluster, const std::vector<NodeId>& nodes);
 
