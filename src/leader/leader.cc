@@ -9,8 +9,6 @@
 namespace floe {
 namespace {
 
-constexpr Duration kStatusTimeout = 1s;
-
 // The epoch of a stop point is committed but need not be sealed, so a new ensemble may lack some that the nodes used.
 Future<> skip_used_epochs(const LeaderContext& context) {
   Epoch highest_epoch = 0;
@@ -246,7 +244,8 @@ Future<wire::StatusReplyT> Leader::get_status() {
   Monitor::Jobs jobs;
   if (generation_) {
     const Generation polled_generation = context_.get_record().generation;
-    jobs = co_await monitor_.poll(kStatusTimeout, true);
+    // With a shorter timeout, a node that has just died would still be listed as active.
+    jobs = co_await monitor_.poll(kAnswerTimeout, true);
     if (context_.get_record().generation != polled_generation) {
       jobs.clear();
     }

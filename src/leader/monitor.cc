@@ -74,8 +74,8 @@ Future<Monitor::Jobs> Monitor::send_heartbeat(Duration timeout, bool include_job
   if (is_periodic) {
     for (const NodeId node : select_unreachable(nodes)) {
       messenger_.call<wire::NodeReportT>(node, heartbeat, timeout)
-          .then(guard([this, node, round = round_, send_time](Result<wire::NodeReportT> reply) {
-            record_reply(node, round, send_time, std::move(reply), true);
+          .then(guard([this, node, round = round_, send_time, timeout](Result<wire::NodeReportT> reply) {
+            record_reply(node, round, send_time, std::move(reply), timeout);
           }));
     }
   }
@@ -86,14 +86,14 @@ Future<Monitor::Jobs> Monitor::send_heartbeat(Duration timeout, bool include_job
     if (reply) {
       std::ranges::move(std::exchange(reply->jobs, {}), std::back_inserter(jobs));
     }
-    record_reply(node, heartbeat.round, send_time, std::move(reply), is_periodic);
+    record_reply(node, heartbeat.round, send_time, std::move(reply), timeout);
   }
   reported_.notify_all();
   co_return std::move(jobs);
 }
 
 void Monitor::record_reply(NodeId node, uint64_t round, TimePoint send_time, Result<wire::NodeReportT> reply,
-                           bool is_periodic) {
+                           Duration timeout) {
   const wire::MemberT* member = find_member(writer_.get_record(), node);
   if (member == nullptr || member->state == wire::MemberState::kDetached) {
     return;
@@ -108,7 +108,8 @@ void Monitor::record_reply(NodeId node, uint64_t round, TimePoint send_time, Res
     }
     const uint32_t task_count = reply->process_id == member->process_id ? reply->task_count : health.last_task_count;
     health = {.report = *std::move(reply), .last_round = round, .last_task_count = task_count};
-  } else if (is_periodic && !health.silence_start_time) {
+  } else if (!health.silence_start_time && (timeout >= kAnswerTimeout || !reply.has_error(ErrorCode::kTimeout))) {
+    // A refusal comes from a new process that is still starting.
     spdlog::warn("node {} is unreachable: {}", node, reply.error().message);
     health.silence_start_time = send_time;
   }

@@ -55,7 +55,7 @@ class Monitor : public AsyncScope {
  private:
   Future<Jobs> send_heartbeat(Duration timeout, bool include_jobs, bool is_periodic);
   void record_reply(NodeId node, uint64_t round, TimePoint send_time, Result<wire::NodeReportT> reply,
-                    bool is_periodic);
+                    Duration timeout);
 
   wire::Messenger messenger_;
   Clock& clock_;
