@@ -111,7 +111,7 @@ def test_plain_write_is_never_rolled_back_without_the_operator(cluster):
     run_workload(cluster, 5, "increment", count=5)
     cluster.pause_nodes(5)
     wait_for_state(cluster, "degraded", 1)
-    assert "node 5" in cluster.get_status()["reason"]
+    assert "a plain client of node 5 wrote" in cluster.get_status()["reason"]
     assert "floe restore" in cluster.get_status()["reason"]
     assert start_workload(cluster, 1, "read-counter", calls=True, timeout_ms=300).wait(exit_code=1)
 
@@ -127,11 +127,41 @@ def test_plain_write_is_never_rolled_back_without_the_operator(cluster):
 
 def test_checkpoint_makes_earlier_plain_writes_safe_to_roll_back_to(cluster):
     create_cluster(cluster)
-    run_workload(cluster, 5, "increment", size="4KiB", count=10)
+    run_workload(cluster, 5, "increment", size="4KiB", count=10, region="counter")
+    start_job(cluster)
     cluster.run("checkpoint")
     cluster.kill_nodes(5)
     wait_for_state(cluster, "running", 2)
-    assert run_workload(cluster, 1, "read-counter")["value"] == 10
+    assert run_workload(cluster, 1, "read-counter", region="counter")["value"] == 10
+
+
+@pytest.mark.parametrize(
+    ("node_count", "victim", "writer", "fault"),
+    [(2, 1, 0, "kill"), (3, 0, 1, "kill"), (3, 2, 0, "restart"), (5, 0, 1, "pause"), (6, 5, 0, "kill")],
+)
+def test_ordinary_node_that_only_read_since_the_cut_is_dropped(cluster, node_count, victim, writer, fault):
+    create_cluster(cluster, node_count)
+    run_workload(cluster, victim, "dirty", region="saved", size="32MiB", count=8192)
+    cluster.run("checkpoint")
+    counter = start_workload(cluster, writer, "increment", size="4KiB")
+    counter.wait_for_count(1000)
+    assert run_workload(cluster, victim, "read-counter")["value"] >= 1000
+
+    if fault == "pause":
+        cluster.pause_nodes(victim)
+    else:
+        cluster.kill_nodes(victim)
+    if fault == "restart":
+        assert cluster.run_json("up", "--node", victim)["state"] == "running"
+    assert run_workload(cluster, writer, "verify", region="saved")["versions"] == [8192]
+    counter.wait_for_count(counter.get_count() + 1000)
+    count = counter.stop()["count"]
+
+    if fault == "pause":
+        cluster.resume_nodes(victim)
+    cluster.run("up", "--node", victim)  # A node that has woken is joining again by itself.
+    assert run_workload(cluster, victim, "read-counter")["value"] == count
+    wait_for_state(cluster, "running", 1)
 
 
 def test_dead_reader_is_dropped_without_a_rollback(cluster):

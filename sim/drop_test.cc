@@ -1,0 +1,246 @@
+// The loss of ordinary nodes that have changed nothing since the last cut, while plain clients write elsewhere.
+#include <gmock/gmock.h>
+
+#include "sim/scripted_cluster.h"
+
+namespace floe::sim {
+namespace {
+
+using testing::HasSubstr;
+
+class DropTest : public ScriptedCluster {
+ protected:
+  void kill_node(NodeId node) {
+    cluster->get_cut_oracle().record_node_loss();
+    cluster->cut_power(node);
+  }
+  wire::StatusReplyT get_status() { return call<wire::StatusReplyT>(wire::StatusRequestT{}); }
+
+  void expect_dropped(NodeId node) {
+    ASSERT_TRUE(wait_until([&] { return !contains_node(list_participants(cluster->get_record()), node); }));
+    run_for(1s);
+    const wire::StatusReplyT status = get_status();
+    EXPECT_EQ(status.state, wire::ClusterState::kRunning) << status.reason;
+    EXPECT_EQ(status.generation, 1);
+  }
+  void expect_degraded(std::string_view reason) {
+    run_for(2 * kNodeTimeout);
+    const wire::StatusReplyT status = get_status();
+    EXPECT_EQ(status.state, wire::ClusterState::kDegraded);
+    EXPECT_THAT(status.reason, HasSubstr(reason));
+  }
+  /// Writes one page of every chunk, and so of every home.
+  void store_chunks(NodeId node, uint64_t offset, uint64_t value) {
+    for (uint64_t chunk = 0; chunk < kChunkCount; ++chunk) {
+      store(node, first_page + chunk * kChunkPageCount + offset, value);
+    }
+  }
+  void expect_chunks(NodeId node, uint64_t offset, uint64_t value) {
+    for (uint64_t chunk = 0; chunk < kChunkCount; ++chunk) {
+      ASSERT_EQ(load(node, first_page + chunk * kChunkPageCount + offset), value) << "chunk " << chunk;
+    }
+  }
+};
+
+struct Loss {
+  uint32_t node_count;
+  NodeId victim;
+  NodeId writer;
+};
+
+class DropSizeTest : public DropTest, public testing::WithParamInterface<Loss> {};
+INSTANTIATE_TEST_SUITE_P(, DropSizeTest,
+                         testing::Values(Loss{2, kNode1, kNode0}, Loss{3, kNode2, kNode1}, Loss{3, kNode0, kNode1},
+                                         Loss{5, kNode3, kNode1}, Loss{5, kNode0, kNode1}));
+
+TEST_P(DropSizeTest, SavedPagesAndWaitingAccessesSurvive) {
+  const auto [node_count, victim, writer] = GetParam();
+  options.node_count = node_count;
+  start_cluster();
+  cluster_operator->set_entry_node(writer);
+  store_chunks(victim, 0, 1);
+  expect_completed(start_cut());
+  store_chunks(writer, 200, 2);
+  expect_chunks(victim, 200, 2);
+  expect_chunks(writer, 400, 0);
+  const PageIndex page = find_page(victim);
+
+  kill_node(victim);
+  Future<uint64_t> read = start_load(writer, page);
+  Future<uint64_t> rewrite = start_store(writer, page + 200, 2);
+  Future<uint64_t> first_write = start_store(writer, page + 300, 3);
+  expect_dropped(victim);
+  EXPECT_EQ(wait_for(std::move(read)), 1);
+  wait_for(std::move(rewrite));
+  wait_for(std::move(first_write));
+  expect_chunks(writer, 400, 0);
+
+  recover();
+  expect_chunks(victim, 0, 1);
+  expect_chunks(victim, 200, 2);
+  expect_completed(start_cut());
+  cycle_power();
+  expect_chunks(victim, 0, 1);
+  EXPECT_EQ(load(victim, page + 300), 3);
+}
+
+TEST_F(DropTest, NodeThatHasWrittenIsNotDropped) {
+  start_cluster();
+  expect_completed(start_cut());
+  store(kNode1, first_page, 1);
+  store(kNode3, find_page(kNode3) + 1, 2);
+  kill_node(kNode3);
+  expect_degraded("node 3 may hold pages");
+  EXPECT_THAT(get_status().reason, HasSubstr("a plain client of node 1 wrote"));
+}
+
+TEST_F(DropTest, HomeThatAdoptedNewerPagesIsNotDropped) {
+  start_cluster();
+  store_chunks(kNode4, 0, 1);
+  expect_completed(start_cut());
+  store_chunks(kNode4, 0, 2);
+  expect_detached(cluster_operator->detach({.nodes = {kNode4}}));
+  kill_node(kNode3);
+  expect_degraded("node 3 may hold pages");
+}
+
+TEST_F(DropTest, HostWhoseTaskWritesAcrossACutIsNotDropped) {
+  step = [this](SimulatedProcess& process, SimulatedTask& /*task*/, SimulatedMachine& machine) {
+    return [](SimulatedProcess& process, SimulatedMachine& machine, PageIndex page) -> Future<wire::StepResult> {
+      const ClientThread thread{process.get_client(), 1};
+      const uint64_t value = co_await machine.mapping.load(thread, page * kPageSize);
+      co_await machine.mapping.store(thread, page * kPageSize, value + 1);
+      co_await sleep_for(machine.clock, 100ms);
+      co_return value < 20 ? wire::StepResult::kNext : wire::StepResult::kDone;
+    }(process, machine, first_page);
+  };
+  start_cluster();
+  const NodeId host = get_space(kNode0).get_homes().get_job_home("job") == kNode3 ? kNode4 : kNode3;
+  run_job({host});
+  run_for(1s);
+  expect_completed(start_cut());
+  ASSERT_EQ(wait_for_job(), wire::JobState::kDone);
+  store(kNode1, first_page + 1, 1);
+  kill_node(host);
+  expect_degraded("may hold pages");
+}
+
+class DropJobTest : public DropTest {
+ protected:
+  /// Runs a job that accesses no page, and returns its home. Sets `host` to another node, which runs its task.
+  NodeId start_job(wire::StepResult result) {
+    step = [result](SimulatedProcess& /*process*/, SimulatedTask& /*task*/, SimulatedMachine& machine) {
+      return [](Clock& clock, wire::StepResult result) -> Future<wire::StepResult> {
+        co_await sleep_for(clock, 100ms);
+        co_return result;
+      }(machine.clock, result);
+    };
+    start_cluster();
+    const NodeId home = get_space(kNode0).get_homes().get_job_home("job");
+    host = home == kNode3 ? kNode4 : kNode3;
+    cluster_operator->set_entry_node(host == kNode3 ? (home == kNode1 ? kNode2 : kNode1) : kNode1);
+    run_job({host});
+    run_for(1s);
+    return home;
+  }
+
+  NodeId host = NodeId::kNone;
+};
+
+TEST_F(DropJobTest, FinishedJobOutlivesItsHome) {
+  const NodeId home = start_job(wire::StepResult::kDone);
+  expect_completed(start_cut());
+  store(host, first_page, 1);
+  kill_node(home);
+  expect_dropped(home);
+  EXPECT_EQ(wait_for_job(), wire::JobState::kDone);
+}
+
+TEST_F(DropJobTest, HomeOfAJobThatNoCutHoldsIsNotDropped) {
+  const NodeId home = start_job(wire::StepResult::kDone);
+  store(host, first_page, 1);
+  kill_node(home);
+  expect_degraded("may hold pages or jobs");
+}
+
+TEST_F(DropJobTest, HomeOfARunningJobIsNotDropped) {
+  const NodeId home = start_job(wire::StepResult::kNext);
+  expect_completed(start_cut());
+  store(host, first_page, 1);
+  kill_node(home);
+  expect_degraded("job job");
+}
+
+TEST_F(DropJobTest, HostOfATaskThatOnlyReadsCausesARollback) {
+  start_job(wire::StepResult::kNext);
+  expect_completed(start_cut());
+  kill_node(host);
+  EXPECT_TRUE(wait_for_probe("control.automatic_rollback"));
+  EXPECT_EQ(get_probe_count("control.unchanged_node_dropped"), 0);
+}
+
+TEST_F(DropTest, NodeThatRestartsJustAfterJoiningJoinsAgain) {
+  start_cluster();
+  store_chunks(kNode1, 0, 1);
+  for (uint64_t count = 1; count <= 3; ++count) {
+    cluster->get_cut_oracle().record_node_loss();
+    cluster->crash(kNode3);
+    cluster->start(kNode3);
+    ASSERT_TRUE(wait_for_probe("control.join", count));
+    run_for(5s);
+  }
+  expect_chunks(kNode3, 0, 1);
+  EXPECT_EQ(cluster->get_record().generation, 1);
+}
+
+TEST_F(DropTest, CheckpointThatWaitsForTheLostNodeCompletes) {
+  options.node.deadline = 4min;
+  start_cluster();
+  store_chunks(kNode1, 0, 1);
+  kill_node(kNode3);
+  Future<uint64_t> write = start_store(kNode2, find_page(kNode3), 2);
+  run_for(kNodeTimeout / 2);
+  Future<wire::CutReplyT> cut = start_cut();
+  expect_dropped(kNode3);
+  wait_for(std::move(write));
+  expect_completed(std::move(cut));
+}
+
+TEST_F(DropTest, DeletedRegionIsNotAdopted) {
+  start_cluster();
+  store_chunks(kNode3, 0, 1);
+  expect_completed(start_cut());
+  call(wire::DeleteRegionRequestT{.name = "shared"});
+  kill_node(kNode3);
+  expect_dropped(kNode3);
+  for (const auto& node : get_status().nodes) {
+    EXPECT_EQ(node->owned_pages, 0);
+  }
+}
+
+// The second parameter selects the time from the record of the drop until the second loss.
+class SecondLossTest : public DropTest, public testing::WithParamInterface<std::tuple<NodeId, int>> {};
+INSTANTIATE_TEST_SUITE_P(, SecondLossTest, testing::Combine(testing::Values(kNode0, kNode4), testing::Range(0, 16)));
+
+TEST_P(SecondLossTest, DropIsRepeated) {
+  const auto [second_victim, delay] = GetParam();
+  start_cluster();
+  cluster_operator->set_entry_node(kNode1);
+  store_chunks(kNode3, 0, 1);
+  store_chunks(second_victim, 100, 2);
+  expect_completed(start_cut());
+  store_chunks(kNode1, 200, 3);
+  kill_node(kNode3);
+  ASSERT_TRUE(wait_until([this] { return !cluster->get_record().dropping_nodes.empty(); }));
+  run_for(delay * delay * 100us);
+  kill_node(second_victim);
+  expect_dropped(kNode3);
+  expect_dropped(second_victim);
+  expect_chunks(kNode2, 0, 1);
+  expect_chunks(kNode2, 100, 2);
+  expect_chunks(kNode2, 200, 3);
+  expect_completed(start_cut());
+}
+
+}  // namespace
+}  // namespace floe::sim
