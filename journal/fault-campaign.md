@@ -70,9 +70,15 @@ needless request to join counted as a drop. It no longer does.
 Seed 102: a new leader listed a dead node as active until its first heartbeat timed out, so the campaign went on without the
 restore and then waited for a detach in a degraded cluster. A node that the leader has never heard from is now unreachable.
 
-Open: with seed 103 on 16 nodes, the `rollback` scenario ended `degraded` and not rolled back. Nothing was lost. It is not
-known whether a plain write followed the cut or the record of one was wrong.
+Seed 103 on 16 nodes (and 206, 207 and 208 on 8): the `rollback` scenario ended `degraded`. The record of plain writes was
+suspected, and was right. The killed node ran none of the job's six tasks, so the job finished 2 s later, before the node
+timeout. The scenario then let its plain clients write, and restarted the node. That node had only clean pages, but it was a
+home and a holder, so it could not be dropped. It now is (`dropping-nodes.md`).
 
-Open: in one of eight concurrent runs of the `fencing` group, `floe up --node` on a dropped node left the cluster `degraded`.
-The likely cause is that the node joined again by itself just before the command killed its process. Nothing was lost. In the
-other seven the job of round 4 was exact; they were stopped by a time limit in the last round.
+Seed 205 on 8 nodes, and one of eight runs of the `fencing` group: `floe up --node` saw a dropped node as detached, and
+killed it just after it had joined again by itself. The command now sends SIGTERM first, after which the node exits before
+it joins or detaches itself. A node that dies between its join and its first write is dropped.
+
+Seeds 104 and 108 on 16 nodes: just after a kill the status listed every node as active, so `interrupted-detach` went on
+without its restore. The new process had refused the status's heartbeat because it was still starting, and only periodic
+heartbeats counted as missed. Every refusal counts now, and the status waits as long as a periodic heartbeat does.

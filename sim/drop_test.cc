@@ -206,6 +206,18 @@ TEST_F(DropTest, CheckpointThatWaitsForTheLostNodeCompletes) {
   expect_completed(std::move(cut));
 }
 
+TEST_F(DropTest, CheckpointOfADegradedClusterFailsEarly) {
+  options.node.deadline = 4min;
+  start_cluster();
+  store_chunks(kNode3, 0, 1);
+  Future<wire::CutReplyT> cut = start_cut();
+  ASSERT_TRUE(wait_for_probe("control.capture"));
+  kill_node(kNode3);
+  run_for(2 * kNodeTimeout);
+  ASSERT_TRUE(cut.is_ready());
+  EXPECT_EQ(wait_for(std::move(cut)).outcome, wire::CutOutcome::kFailed);
+}
+
 TEST_F(DropTest, DeletedRegionIsNotAdopted) {
   start_cluster();
   store_chunks(kNode3, 0, 1);
@@ -240,6 +252,40 @@ TEST_P(SecondLossTest, DropIsRepeated) {
   expect_chunks(kNode2, 100, 2);
   expect_chunks(kNode2, 200, 3);
   expect_completed(start_cut());
+}
+
+TEST_F(DropTest, DropWaitsForANodeThatPausesDuringIt) {
+  start_cluster();
+  store_chunks(kNode1, 0, 1);
+  kill_node(kNode3);
+  ASSERT_TRUE(wait_until([this] { return !cluster->get_record().dropping_nodes.empty(); }));
+  cluster->pause(kNode1);
+  ASSERT_TRUE(wait_for_probe("control.drop_repeated"));
+  expect_degraded("node 1 may hold pages");
+  cluster->resume(kNode1);
+  expect_dropped(kNode3);
+  expect_chunks(kNode2, 0, 1);
+}
+
+using RestoreRaceTest = ScriptedCluster;
+
+// The second restore names a cut that the commit in flight expires.
+TEST_F(RestoreRaceTest, RestoreOfAnExpiredCutLetsTheSupersededOneEnd) {
+  start_cluster();
+  const CutId oldest_cut = expect_completed(start_cut());
+  store(kNode1, first_page, 1);
+  expect_completed(start_cut());
+  store(kNode1, first_page, 2);
+  cluster->get_world().metadata_service.get_options().latency = 1s;
+  Future<wire::CutReplyT> cut = start_cut();
+  ASSERT_TRUE(wait_for_probe("control.commit_begun", 3));
+  Future<wire::RestoreReplyT> first_restore = cluster_operator->restore();
+  run_for(20ms);
+  EXPECT_TRUE(cluster->run(cluster_operator->restore({.cut = oldest_cut})).has_error(ErrorCode::kNotFound));
+  EXPECT_EQ(get_probe_count("control.superseded_restore_resumed"), 1);
+  EXPECT_TRUE(
+      wait_until([this] { return cluster->get_record().mode == wire::Mode::kRunning && cluster->is_serving(kNode1); }));
+  EXPECT_EQ(load(kNode1, first_page), 2);
 }
 
 }  // namespace

@@ -81,11 +81,7 @@ class Recovery {
     } else if (scheduler_.now() - healthy_time_ > cluster_.get_node_options(NodeId{0}).node_timeout) {
       // A node that has no leader reports kDegraded too, and a restore would not help it.
       if (status.leader != NodeId::kNone) {
-        // A restore that names an expired cut fails, and may have superseded one that had already ended the generation.
-        const bool names_expired_cut = cluster_.get_record().mode == wire::Mode::kRestoring &&
-                                       status.reason.find("is not a retained") != std::string::npos;
-        FLOE_CHECK(cluster_.get_cut_oracle().has_lost_node() || names_expired_cut, "no node was lost, but: {}",
-                   status.reason);
+        FLOE_CHECK(cluster_.get_cut_oracle().has_lost_node(), "no node was lost, but: {}", status.reason);
         count_probe<"sim.degraded_cluster_restored">();
         command_ = restore(operator_);
         healthy_time_ = scheduler_.now();

@@ -83,6 +83,8 @@ Future<> NodeDropper::run() {
   while (true) {
     if (!select_nodes().empty()) {
       co_await stop_and_drop().as_result();
+    } else if (subtract_nodes(context_.get_record().homes, list_lost_nodes(context_)) != context_.get_record().homes) {
+      cuts_.restart_checkpoint();  // It then fails at once, instead of stopping all writers until its deadline.
     }
     co_await context_.monitor.wait_for_reports();
   }
