@@ -8,6 +8,19 @@ namespace {
 
 using testing::HasSubstr;
 
+Future<wire::StepResult> sleep_and_return(SimulatedProcess& /*scope*/, SimulatedMachine& machine,
+                                          wire::StepResult result) {
+  co_await sleep_for(machine.clock, 100ms);
+  co_return result;
+}
+
+Future<wire::StepResult> increment_counter(SimulatedProcess& process, SimulatedMachine& machine, PageIndex page) {
+  const ClientThread thread{process.get_client(), 1};
+  const uint64_t value = co_await machine.mapping.load(thread, page * kPageSize);
+  co_await machine.mapping.store(thread, page * kPageSize, value + 1);
+  co_return co_await sleep_and_return(process, machine, value < 20 ? wire::StepResult::kNext : wire::StepResult::kDone);
+}
+
 class DropTest : public ScriptedCluster {
  protected:
   void kill_node(NodeId node) {
@@ -106,13 +119,7 @@ TEST_F(DropTest, HomeThatAdoptedNewerPagesIsNotDropped) {
 
 TEST_F(DropTest, HostWhoseTaskWritesAcrossACutIsNotDropped) {
   step = [this](SimulatedProcess& process, SimulatedTask& /*task*/, SimulatedMachine& machine) {
-    return [](SimulatedProcess& process, SimulatedMachine& machine, PageIndex page) -> Future<wire::StepResult> {
-      const ClientThread thread{process.get_client(), 1};
-      const uint64_t value = co_await machine.mapping.load(thread, page * kPageSize);
-      co_await machine.mapping.store(thread, page * kPageSize, value + 1);
-      co_await sleep_for(machine.clock, 100ms);
-      co_return value < 20 ? wire::StepResult::kNext : wire::StepResult::kDone;
-    }(process, machine, first_page);
+    return increment_counter(process, machine, first_page);
   };
   start_cluster();
   const NodeId host = get_space(kNode0).get_homes().get_job_home("job") == kNode3 ? kNode4 : kNode3;
@@ -129,11 +136,8 @@ class DropJobTest : public DropTest {
  protected:
   /// Runs a job that accesses no page, and returns its home. Sets `host` to another node, which runs its task.
   NodeId start_job(wire::StepResult result) {
-    step = [result](SimulatedProcess& /*process*/, SimulatedTask& /*task*/, SimulatedMachine& machine) {
-      return [](Clock& clock, wire::StepResult result) -> Future<wire::StepResult> {
-        co_await sleep_for(clock, 100ms);
-        co_return result;
-      }(machine.clock, result);
+    step = [result](SimulatedProcess& process, SimulatedTask& /*task*/, SimulatedMachine& machine) {
+      return sleep_and_return(process, machine, result);
     };
     start_cluster();
     const NodeId home = get_space(kNode0).get_homes().get_job_home("job");
@@ -268,6 +272,19 @@ TEST_F(DropTest, DropWaitsForANodeThatPausesDuringIt) {
 }
 
 using RestoreRaceTest = ScriptedCluster;
+
+TEST_F(RestoreRaceTest, RestoreOnThreeNodesGoesOnWithoutOneThatDies) {
+  options.node_count = 3;
+  start_cluster();
+  store(kNode1, first_page, 1);
+  expect_completed(start_cut());
+  Future<wire::RestoreReplyT> restore = cluster_operator->restore();
+  ASSERT_TRUE(wait_until([this] { return cluster->get_record().mode == wire::Mode::kRestoring; }));
+  cluster->get_cut_oracle().record_node_loss();
+  cluster->cut_power(kNode1);
+  wait_for(std::move(restore));
+  EXPECT_EQ(load(kNode2, first_page), 1);
+}
 
 // The second restore names a cut that the commit in flight expires.
 TEST_F(RestoreRaceTest, RestoreOfAnExpiredCutLetsTheSupersededOneEnd) {

@@ -32,6 +32,7 @@ Future<wire::RestoreReplyT> Restore::run_steps(Duration known_silence, bool is_p
     co_await sleep_for(context_.clock, get_remaining_lease_time());
   }
   co_await begin_generation();
+  co_await publish_record();
   const wire::RestoreReplyT reply{.cut = context_.get_record().base_cut,
                                   .generation = context_.get_record().generation};
 
@@ -44,6 +45,7 @@ Future<wire::RestoreReplyT> Restore::run_steps(Duration known_silence, bool is_p
     root = *std::move(loaded);
   }
   co_await commit(std::move(root));
+  co_await publish_record();
 
   progress_ = "measuring the disks and links";
   const wire::MeasureRatesRequestT measure;
@@ -100,47 +102,49 @@ Duration Restore::get_remaining_lease_time() const {
 
 Future<> Restore::begin_generation() {
   progress_ = "starting a generation";
-  return context_.broadcaster.commit_and_publish(
-      [reports = reports_, cut = request_.cut](ClusterRecord& record) -> Result<> {
-        if (cut != kNoCut) {
-          FLOE_RETURN_IF_ERROR(select_cut(record, cut));
-        }
-        for (const auto& member : record.members) {
-          if (member->state == wire::MemberState::kDetached) {
-            continue;
-          }
-          const auto report = reports.find(member->id);
-          member->state = wire::MemberState::kActive;
-          member->change_epoch = 0;
-          member->process_id = report == reports.end() ? 0 : report->second.process_id;
-          if (report != reports.end()) {
-            member->is_battery = report->second.is_battery;
-            member->rack = report->second.rack;
-            record.epoch = std::max(record.epoch, report->second.highest_epoch);
-          }
-        }
-        ++record.generation;
-        record.epoch += kEpochGap;
-        record.mode = wire::Mode::kRestoring;
-        record.base_cut = cut == kNoCut ? get_last_cut(record) : cut;
-        record.preparing_cut = kNoCut;
-        record.plain_write_epoch = record.directory_epoch = 0;
-        record.job_writes.clear();
-        record.is_alarmed = record.is_reassigning = false;
-        record.departing_nodes.clear();
-        record.dropping_nodes.clear();
-        record.regions.clear();
-        record.exports.clear();
-        record.homes = list_infrastructure_nodes(record);
-        if (record.cuts.empty()) {
-          wire::PlacementMapT empty_map;
-          empty_map.version = record.placement ? record.placement->version : 0;
-          const PlacementGoal goal{.holders = record.homes, .racks = get_racks(record)};
-          record.placement = std::make_unique<wire::PlacementMapT>(plan_placement(empty_map, goal));
-        }
-        return Ok{};
-      });
+  return context_.writer.update([reports = reports_, cut = request_.cut](ClusterRecord& record) -> Result<> {
+    if (cut != kNoCut) {
+      FLOE_RETURN_IF_ERROR(select_cut(record, cut));
+    }
+    for (const auto& member : record.members) {
+      if (member->state == wire::MemberState::kDetached) {
+        continue;
+      }
+      const auto report = reports.find(member->id);
+      member->state = wire::MemberState::kActive;
+      member->change_epoch = 0;
+      member->process_id = report == reports.end() ? 0 : report->second.process_id;
+      if (report != reports.end()) {
+        member->is_battery = report->second.is_battery;
+        member->rack = report->second.rack;
+        record.epoch = std::max(record.epoch, report->second.highest_epoch);
+      }
+    }
+    ++record.generation;
+    record.epoch += kEpochGap;
+    record.mode = wire::Mode::kRestoring;
+    record.base_cut = cut == kNoCut ? get_last_cut(record) : cut;
+    record.preparing_cut = kNoCut;
+    record.plain_write_epoch = record.directory_epoch = 0;
+    record.job_writes.clear();
+    record.is_alarmed = record.is_reassigning = false;
+    record.departing_nodes.clear();
+    record.dropping_nodes.clear();
+    record.regions.clear();
+    record.exports.clear();
+    record.homes = list_infrastructure_nodes(record);
+    if (record.cuts.empty()) {
+      wire::PlacementMapT empty_map;
+      empty_map.version = record.placement ? record.placement->version : 0;
+      const PlacementGoal goal{.holders = record.homes, .racks = get_racks(record)};
+      record.placement = std::make_unique<wire::PlacementMapT>(plan_placement(empty_map, goal));
+    }
+    return Ok{};
+  });
 }
+
+// A cluster of three nodes or fewer needs the seal of each, so the death of one must end the attempt.
+Future<> Restore::publish_record() { return context_.supervise(context_.broadcaster.publish()); }
 
 std::vector<NodeId> Restore::list_lost_disks() const {
   const ClusterRecord& record = context_.get_record();
@@ -207,8 +211,8 @@ Future<> Restore::fail_for_unreadable_cut(CutId cut, Error cause) {
 }
 
 Future<> Restore::commit(wire::CutRootT root) {
-  return context_.broadcaster.commit_and_publish([reports = reports_, lost_disks = list_lost_disks(),
-                                                  root = std::move(root)](ClusterRecord& record) mutable -> Result<> {
+  return context_.writer.update([reports = reports_, lost_disks = list_lost_disks(),
+                                 root = std::move(root)](ClusterRecord& record) mutable -> Result<> {
     for (const auto& member : record.members) {
       if (const auto report = reports.find(member->id); report != reports.end()) {
         member->disk_id = report->second.disk_id;

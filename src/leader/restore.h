@@ -33,6 +33,7 @@ class Restore : public AsyncScope {
   /// Fills `reports_`.
   Future<> find_present_nodes(Duration known_silence);
   Future<> begin_generation();
+  Future<> publish_record();
   /// The time until no client of a lost node can access the previous generation.
   Duration get_remaining_lease_time() const;
   std::vector<NodeId> list_lost_disks() const;
