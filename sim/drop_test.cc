@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/scripted_cluster.h"
+#include "store/placement.h"
 
 namespace floe::sim {
 namespace {
@@ -195,6 +196,23 @@ TEST_F(DropTest, NodeThatRestartsJustAfterJoiningJoinsAgain) {
   }
   expect_chunks(kNode3, 0, 1);
   EXPECT_EQ(cluster->get_record().generation, 1);
+}
+
+TEST_F(DropTest, NodesAreDroppedAgainBeforeTheirFragmentsAreRebuilt) {
+  start_cluster();
+  store_chunks(kNode1, 0, 1);
+  expect_completed(start_cut());
+  store_chunks(kNode1, 0, 2);
+  kill_node(kNode3);
+  kill_node(kNode4);
+  ASSERT_TRUE(wait_for_probe("control.unchanged_node_dropped"));
+  set_sync_latency(300ms);
+  cluster->start(kNode3);
+  ASSERT_TRUE(wait_for_probe("control.join"));
+  ASSERT_EQ(get_redundancy(*cluster->get_record().placement), 0);
+  kill_node(kNode3);
+  expect_dropped(kNode3);
+  expect_chunks(kNode2, 0, 2);
 }
 
 TEST_F(DropTest, CheckpointThatWaitsForTheLostNodeCompletes) {

@@ -49,9 +49,13 @@ std::vector<PageRun> OwnershipChecker::list_owned_runs(NodeId node) {
   return runs;
 }
 
+// A node that is dropped keeps its table until it learns of that, but has no lease and is not listened to.
 bool OwnershipChecker::is_settled(NodeId node) {
   const Participant* participant = cluster_.find_participant(node);
-  return participant != nullptr &&
+  const ClusterRecord& record = cluster_.get_record();
+  const wire::MemberT* member = find_member(record, node);
+  const bool is_dropped = member != nullptr && (member->process_id == 0 || contains_node(record.dropping_nodes, node));
+  return participant != nullptr && !is_dropped &&
          participant->get_directive().stop_level < static_cast<uint8_t>(StopLevel::kAllStopped);
 }
 

@@ -91,15 +91,12 @@ std::string FailurePolicy::find_rollback_obstacle(const std::vector<NodeId>& los
     return write;
   }
   const std::vector<NodeId> silent_nodes = context_.monitor.select_unreachable(list_participants(record));
-  size_t lost_disk_count = 0;
-  for (const NodeId node : list_participants(record)) {
-    const bool is_lost = contains_node(silent_nodes, node) ||
-                         (contains_node(lost_nodes, node) &&
-                          context_.monitor.get_report(node).disk_id != find_member(record, node)->disk_id);
-    lost_disk_count += is_lost && depends_on_node(*record.placement, node) ? 1 : 0;
-  }
+  std::vector<NodeId> lost_disks = silent_nodes;
+  std::ranges::copy_if(lost_nodes, std::back_inserter(lost_disks), [&](NodeId node) {
+    return context_.monitor.get_report(node).disk_id != find_member(record, node)->disk_id;
+  });
   if (silent_nodes.size() > kMaxSilentCount ||
-      (!record.cuts.empty() && lost_disk_count > get_redundancy(*record.placement))) {
+      (!record.cuts.empty() && !can_lose_disks(*record.placement, lost_disks))) {
     return "the last cut may need the disks that are missing";
   }
   return "";

@@ -48,11 +48,8 @@ Result<> check_droppable(const ClusterRecord& record, const std::vector<NodeId>&
     }
   }
   const wire::StoredCutT* cut = find_cut(record, record.base_cut);
-  const size_t lost_disk_count =
-      std::ranges::count_if(nodes, [&](NodeId node) { return depends_on_node(*record.placement, node); });
   if (subtract_nodes(record.homes, nodes).empty() ||
-      (lost_disk_count > 0 &&
-       lost_disk_count + (cut == nullptr ? 0 : cut->damaged_disk_count) > get_redundancy(*record.placement))) {
+      !can_lose_disks(*record.placement, nodes, cut == nullptr ? 0 : cut->damaged_disk_count)) {
     return make_error(ErrorCode::kConflict, "stored pages may need the disks that are missing");
   }
   if (record.is_reassigning || record.mode != wire::Mode::kRunning || record.is_alarmed) {

@@ -289,6 +289,24 @@ std::vector<std::vector<NodeId>> list_writable_sets(const wire::PlacementMapT& m
   return sets;
 }
 
+bool can_lose_disks(const wire::PlacementMapT& map, const std::vector<NodeId>& nodes, uint32_t damaged_disk_count) {
+  const Placement placement = *Placement::decode(map);
+  for (const HolderSet& set : placement.sets) {
+    for (const Layout& layout : set) {
+      store::SlotMask lost_slots = layout.lost_slots;
+      for (const NodeId node : nodes) {
+        const std::optional<uint32_t> slot = layout.find_slot(node);
+        lost_slots |= slot ? store::to_mask(*slot) : 0;
+      }
+      const uint32_t parity_count = std::min(store::kMaxParityCount, layout.get_node_count() - 1);
+      if (lost_slots != layout.lost_slots && std::popcount(lost_slots) + damaged_disk_count > parity_count) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
 double get_write_amplification(const wire::PlacementMapT& map) {
   uint32_t width = 1;
   for (const wire::LayoutRecord& layout : map.layouts) {

@@ -71,6 +71,10 @@ uint32_t get_redundancy(const wire::PlacementMapT& map);
 /// For each set, the nodes that get its new stripes.
 std::vector<std::vector<NodeId>> list_writable_sets(const wire::PlacementMapT& map);
 
+/// Whether every stripe stays readable without the disks of `nodes`, some of which `map` may already record as lost,
+/// and without `damaged_disk_count` unknown others.
+bool can_lose_disks(const wire::PlacementMapT& map, const std::vector<NodeId>& nodes, uint32_t damaged_disk_count = 0);
+
 /// Disk bytes written for each byte of a new stripe: 1.25 for 8+2.
 double get_write_amplification(const wire::PlacementMapT& map);
 
