@@ -5,7 +5,10 @@
 namespace floe::sim {
 
 CheckedCluster::CheckedCluster(const ClusterOptions& options)
-    : SimulatedCluster(options), memory_(get_world()), cuts_(get_world(), memory_), ownership_(*this) {
+    : SimulatedCluster(options),
+      memory_(get_world()),
+      cuts_(get_world(), memory_),
+      ownership_(*this, cuts_.get_record()) {
   memory_.set_store_observer([this](NodeId node, Generation generation, bool is_plain) {
     detect_capture(node);  // A cluster of one node captures, resumes and stores in one event.
     cuts_.check_store(node, generation, is_plain);

@@ -52,9 +52,8 @@ std::vector<PageRun> OwnershipChecker::list_owned_runs(NodeId node) {
 // A node that is dropped keeps its table until it learns of that, but has no lease and is not listened to.
 bool OwnershipChecker::is_settled(NodeId node) {
   const Participant* participant = cluster_.find_participant(node);
-  const ClusterRecord& record = cluster_.get_record();
-  const wire::MemberT* member = find_member(record, node);
-  const bool is_dropped = member != nullptr && (member->process_id == 0 || contains_node(record.dropping_nodes, node));
+  const wire::MemberT* member = find_member(record_, node);
+  const bool is_dropped = member != nullptr && (member->process_id == 0 || contains_node(record_.dropping_nodes, node));
   return participant != nullptr && !is_dropped &&
          participant->get_directive().stop_level < static_cast<uint8_t>(StopLevel::kAllStopped);
 }

@@ -13,7 +13,8 @@ namespace floe::sim {
 /// is a superset of the present one, and reads another node's table again only where the two copies overlap.
 class OwnershipChecker {
  public:
-  explicit OwnershipChecker(SimulatedCluster& cluster) : cluster_(cluster) {}
+  /// `record` is kept equal to the last committed one.
+  OwnershipChecker(SimulatedCluster& cluster, const ClusterRecord& record) : cluster_(cluster), record_(record) {}
 
   /// Call it after every event in which `node` took ownership of a page.
   void check_node(NodeId node);
@@ -25,6 +26,7 @@ class OwnershipChecker {
   bool is_settled(NodeId node);
 
   SimulatedCluster& cluster_;
+  const ClusterRecord& record_;
   std::map<NodeId, std::vector<PageRun>> runs_by_node_;
 };
 
