@@ -36,6 +36,19 @@ restore or an earlier drop may have given the node pages of any of them.
 
 The node stays a member until the last commit. If the cut turns out to be unreadable, a restore can still use its disk.
 
+## What went wrong
+
+Kills at random phases of a freeze, checkpoint, detach or restore on 2 to 7 real nodes, and new campaign seeds, found these.
+
+- A cluster of three nodes needs the seal of each, so a publication waits forever for a dead one. A restore hung on that,
+  and a migration or a join kept the locks that a drop needs. A restore now gives up its attempt, and a drop excuses its
+  nodes from sealing.
+- A node that died just after joining again counted as one more lost disk, although its old fragments were already lost.
+- A checkpoint that a node's loss interrupted kept waiting for its whole deadline. It now fails at the node timeout.
+
+Open: a node that dies inside the stop point of a reassignment, which took 1 to 4 ms in these runs, is not dropped. A job
+may then be on its way to that node, and the drop has no way to redirect it.
+
 ## The fence
 
 The fence's signal could be blocked, and a thread had no timer for its first 100 ms.

@@ -215,6 +215,19 @@ TEST_F(DropTest, NodesAreDroppedAgainBeforeTheirFragmentsAreRebuilt) {
   expect_chunks(kNode2, 0, 2);
 }
 
+// The join holds the right to stop the cluster while it waits for a third seal.
+TEST_F(DropTest, NodeDiesWhileItsJoinIsBeingSealed) {
+  options.node_count = 2;
+  start_cluster();
+  store_chunks(kNode1, 0, 1);
+  const NodeId node = cluster->add_checked_node();
+  cluster->start(node);
+  ASSERT_TRUE(wait_until([&] { return find_member(cluster->get_record(), node) != nullptr; }));
+  kill_node(node);
+  expect_dropped(node);
+  expect_completed(start_cut());
+}
+
 TEST_F(DropTest, CheckpointThatWaitsForTheLostNodeCompletes) {
   options.node.deadline = 4min;
   start_cluster();

@@ -19,17 +19,17 @@ class PlainWrite : public ScriptedCluster {
 
   /// Starts a checkpoint, and returns it once the leader has stopped but before node 2 has heard of that.
   Future<wire::CutReplyT> start_cut_ahead_of_node2() {
-    store(kNode2, first_page, 1);  // Node 2 has recorded a write, for the epoch before the cut.
+    store(kNode2, first_page + 1, 1);  // Node 2 has recorded a write, for the epoch before the cut.
     Future<wire::CutReplyT> cut = start_cut();
     EXPECT_TRUE(wait_until([this] { return get_stop_level(kNode0) == StopLevel::kWritesStopped; }));
     return cut;
   }
 
-  /// Kills node 3, and returns whether the cluster then rolls back by itself.
+  /// Kills the host of the job, which cannot be dropped, and returns whether the cluster then rolls back by itself.
   bool is_node_loss_rolled_back() {
     const Generation generation = cluster->get_record().generation;
     cluster->get_cut_oracle().record_node_loss();
-    cluster->crash(kNode3);
+    cluster->crash(kNode1);
     run_for(2 * kNodeTimeout);
     return cluster->get_record().generation > generation;
   }
@@ -58,7 +58,7 @@ TEST_F(PlainWrite, ClientStoresToATasksPageDuringAReassignment) {
 }
 
 TEST_F(PlainWrite, CreationOfARegionWaitsBehindACut) {
-  start_cluster();
+  start_writing_job();
   Future<wire::CutReplyT> cut = start_cut_ahead_of_node2();
   wait_for(cluster->call<wire::RegionT>(kNode2, wire::OpenRegionRequestT{.name = "late", .size = 1}));
   expect_completed(std::move(cut));
@@ -66,9 +66,10 @@ TEST_F(PlainWrite, CreationOfARegionWaitsBehindACut) {
 }
 
 TEST_F(PlainWrite, DeletionOfARegionWaitsBehindACut) {
-  start_cluster();
+  start_writing_job();
+  call<wire::RegionT>(wire::OpenRegionRequestT{.name = "other", .size = 1});
   Future<wire::CutReplyT> cut = start_cut_ahead_of_node2();
-  wait_for(cluster->call(kNode2, wire::DeleteRegionRequestT{.name = "shared"}));
+  wait_for(cluster->call(kNode2, wire::DeleteRegionRequestT{.name = "other"}));
   expect_completed(std::move(cut));
   EXPECT_FALSE(is_node_loss_rolled_back());
 }

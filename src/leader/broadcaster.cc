@@ -26,8 +26,7 @@ Future<> Broadcaster::publish() {
   wire::PublishRequestT request;
   request.record = std::make_unique<ClusterRecord>(writer_.get_record());
   std::vector<NodeId> unsealed_nodes = list_attached_nodes(*request.record);
-  const size_t participant_count = list_participants(*request.record).size();
-  const size_t required_count = std::min(kMinSealCount, std::max<size_t>(participant_count, 1));
+  const std::vector<NodeId> participants = list_participants(*request.record);
   size_t sealed_count = 0;
   // The members are most of a large cluster's record, and the time to send them would dominate a short freeze.
   decltype(request.record->members) omitted_members;
@@ -54,11 +53,13 @@ Future<> Broadcaster::publish() {
         spdlog::warn("node {} did not seal the cluster record: {}", node, result.error().message);
       }
     }
+    const size_t participant_count =
+        std::ranges::count_if(participants, [this](NodeId node) { return !contains_node(excused_nodes_, node); });
     if (is_any_behind) {
       count_probe<"control.members_resent">();
       request.members_version = 0;
       omitted_members.swap(request.record->members);
-    } else if (sealed_count >= required_count && !is_any_slow) {
+    } else if (sealed_count >= std::clamp<size_t>(participant_count, 1, kMinSealCount) && !is_any_slow) {
       published_version_ = std::max(published_version_, request.record->version);
       published_.notify_all();
     } else {

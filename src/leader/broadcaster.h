@@ -12,6 +12,8 @@ class Broadcaster : public AsyncScope {
 
   /// Completes once the current record is sealed on every attached node that answers, and on at least three.
   Future<> publish();
+  /// Until the next call, a cluster that has too few other nodes does not need the seals of `nodes`.
+  void set_excused_nodes(std::vector<NodeId> nodes) { excused_nodes_ = std::move(nodes); }
   /// Commits `mutation`, then publishes.
   Future<> commit_and_publish(RecordWriter::Mutation mutation);
   /// The duration of the faster of the last two commits, so that one that waited for a dead node does not count.
@@ -97,6 +99,7 @@ class Broadcaster : public AsyncScope {
   Duration commit_time_{};
   Duration previous_commit_time_ = kForever;
   uint64_t started_version_ = 0;
+  std::vector<NodeId> excused_nodes_;
   Condition published_;
 };
 

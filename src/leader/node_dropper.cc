@@ -121,20 +121,23 @@ Future<> NodeDropper::wait_for_leases(std::vector<NodeId> nodes) {
 }
 
 template <typename T>
-Future<T> NodeDropper::preempt_cuts(Future<T> future) {
+Future<T> NodeDropper::preempt_holders(Future<T> future) {
   while (!future.is_ready()) {
-    if (!select_nodes().empty()) {
+    const std::vector<NodeId> nodes = select_nodes();
+    context_.broadcaster.set_excused_nodes(nodes);
+    if (!nodes.empty()) {
       cuts_.release_stop_point();
     }
     co_await sleep_for(context_.clock, kRetryDelay / 10);
   }
+  context_.broadcaster.set_excused_nodes({});
   co_return future.take_result();
 }
 
 Future<> NodeDropper::stop_and_drop() {
   co_await wait_for_leases(select_nodes());  // This keeps the stop short.
-  const AsyncMutex::Lock placement_lock = co_await preempt_cuts(reclaimer_.get_placement_mutex().lock());
-  const StopController::Permit permit = co_await preempt_cuts(stops_.acquire());
+  const AsyncMutex::Lock placement_lock = co_await preempt_holders(reclaimer_.get_placement_mutex().lock());
+  const StopController::Permit permit = co_await preempt_holders(stops_.acquire());
   if (select_nodes().empty() && context_.get_record().dropping_nodes.empty()) {
     co_return Ok{};
   }

@@ -42,9 +42,9 @@ class NodeDropper : public AsyncScope {
   std::vector<NodeId> select_nodes() const;
   std::vector<NodeId> list_survivors(const std::vector<NodeId>& nodes) const;
   Future<> wait_for_leases(std::vector<NodeId> nodes);
-  /// Waits for `future`, and meanwhile ends every cut that waits for a lost node at its stop point.
+  /// Waits for a lock, and meanwhile ends the cuts and publications that hold it while they wait for a lost node.
   template <typename T>
-  Future<T> preempt_cuts(Future<T> future);
+  Future<T> preempt_holders(Future<T> future);
 
   Future<> stop_and_drop();
   Future<> drop_nodes(std::vector<NodeId> nodes);
