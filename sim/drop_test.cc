@@ -241,6 +241,18 @@ TEST_F(DropTest, CheckpointThatWaitsForTheLostNodeCompletes) {
   expect_completed(std::move(cut));
 }
 
+TEST_F(DropTest, FreezeThatLosesANodeAtItsStopPointCompletes) {
+  options.node.deadline = 4min;
+  start_cluster();
+  store_chunks(kNode1, 0, 1);
+  Future<wire::CutReplyT> cut = start_cut(wire::CutKind::kFreeze);
+  ASSERT_TRUE(wait_for_probe("control.capture"));
+  kill_node(kNode3);
+  expect_completed(std::move(cut));
+  cycle_power();
+  expect_chunks(kNode2, 0, 1);
+}
+
 TEST_F(DropTest, CheckpointOfADegradedClusterFailsEarly) {
   options.node.deadline = 4min;
   start_cluster();

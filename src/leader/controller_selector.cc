@@ -57,6 +57,10 @@ Future<> ControllerSelector::adjust_controllers() {
   }
 
   if (!contains_node(controllers, self)) {
+    // A successor would start to count the silence of a node anew, and may be that very node.
+    if (!context_.monitor.select_unreachable(list_participants(record)).empty()) {
+      co_return Ok{};
+    }
     const NodeId successor = candidates.front();
     if (has_working_member(successor)) {
       const StopController::Permit permit = co_await stops_.acquire();

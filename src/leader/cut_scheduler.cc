@@ -138,7 +138,11 @@ Future<> CutScheduler::run_freeze(TimePoint deadline) {
       co_await context_.broadcaster.publish();  // An earlier leader may have died before the seal.
       reply = describe_last_cut(context_.get_record());
     } else {
-      reply = co_await run_attempt(wire::CutKind::kFreeze, deadline);
+      const Result<wire::CutReplyT> result = co_await run_attempt(wire::CutKind::kFreeze, deadline).as_result();
+      if (!result) {
+        continue;  // It has released its stop point.
+      }
+      reply = *result;
     }
     for (Promise<wire::CutReplyT>& waiter : std::exchange(freeze_waiters_, {})) {
       waiter.set(reply);
@@ -218,9 +222,8 @@ void CutScheduler::restart_checkpoint() {
 }
 
 void CutScheduler::release_stop_point() {
-  restart_checkpoint();
   if (attempt_ && attempt_->has_permit() && !attempt_->has_begun_commit()) {
-    attempt_->abandon();
+    attempt_.reset();
   }
 }
 
