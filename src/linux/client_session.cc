@@ -6,6 +6,7 @@
 
 #include "wire/admin.fbs.h"
 #include "wire/client.fbs.h"
+#include "wire/task_protocol.h"
 #include "wire/transfer_limit.h"
 
 namespace floe {
@@ -64,7 +65,8 @@ class ClientSession::PendingReply {
 
 ClientSession::ClientSession(EventLoop& loop, ClientId client, FileDescriptor socket, UserfaultMapping& mapping,
                              ClientServer::RequestHandler& request_handler, Callback close_handler)
-    : client_(client),
+    : loop_(loop),
+      client_(client),
       socket_(loop.get_context(), socket.release()),
       mapping_(mapping),
       request_handler_(request_handler),
@@ -177,6 +179,9 @@ void ClientSession::complete_call(uint64_t call_id, Packet reply) {
     } else {
       reply = wire::encode_error(frames.error());
     }
+  } else if (call.type == wire::get_type_id<wire::StepRequestT>() ||
+             call.type == wire::get_type_id<wire::CollectiveRequestT>()) {
+    loop_.record_round_start();
   }
   reply.header = Buffer::copy_from(reply.header.span());  // The handler may give one packet to several sinks.
   wire::set_envelope(reply, wire::MessageKind::kReply, call.request_id, generation_);

@@ -44,6 +44,7 @@ class ClientSession : public AsyncScope {
   void send_replies();
   void close();
 
+  EventLoop& loop_;
   ClientId client_;
   asio::posix::stream_descriptor socket_;
   UserfaultMapping& mapping_;

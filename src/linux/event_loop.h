@@ -24,6 +24,9 @@ class EventLoop : public Executor, public Clock {
   /// Lets `run` poll instead of sleeping while events are frequent and cores are spare.
   void set_polling_enabled(bool is_enabled) { is_polling_enabled_ = is_enabled; }
 
+  /// A task has been released from a barrier. The events of the next one are worth polling for.
+  void record_round_start() { poller_.record_round_start(); }
+
   /// Runs callbacks until `stop`.
   void run();
   void stop() { context_.stop(); }
