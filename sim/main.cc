@@ -40,6 +40,7 @@ constexpr auto kScriptedProbes = std::to_array<std::string_view>({
     "jobs.arrival_redirected",
     "jobs.awaited_program",
     "jobs.hand_over_awaited_assignment",
+    "jobs.move_timeout",
     "jobs.output_dropped_at_host",
     "jobs.report_redirected",
     "jobs.retired_process_killed",

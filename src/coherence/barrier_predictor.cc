@@ -1,5 +1,7 @@
 #include "coherence/barrier_predictor.h"
 
+#include <ranges>
+
 #include "base/probe.h"
 
 namespace floe {
@@ -60,6 +62,7 @@ void BarrierPredictor::record_fault(ClientId client, PageRun run, Access access)
   for (const PageIndex page : run.get_pages()) {
     if (access == Access::kWrite) {
       job.writer_by_block[PageTable::get_block(page)] = client;
+      job.patterns.record_invalidation(page, job.round, false);  // A copy also ends by becoming an owned page.
     } else if (pages_.table[page].role == Role::kReader) {
       job.patterns.record_fetch(page, client, job.round);
     }
@@ -74,79 +77,115 @@ void BarrierPredictor::record_invalidation(PageRun run) {
   }
 }
 
-void BarrierPredictor::handle_local_arrival(uint64_t job_id, uint64_t round) {
+std::vector<NodeId> BarrierPredictor::plan_moves(uint64_t job_id, uint64_t round) {
   const auto found = jobs_.find(job_id);
   if (found == jobs_.end()) {
-    return;
+    return {};
   }
   Job& job = found->second;
   job.round = round;
   job.has_arrived = true;
-  if (!can_send_) {
+  job.due_plans = std::move(job.plans_by_round[round]);
+  job.plans_by_round.erase(job.plans_by_round.begin(), job.plans_by_round.upper_bound(round));
+  for (const CopyPatterns::Release& release : job.patterns.take_releases(round)) {
+    if (const PageEntry& entry = pages_.table[release.page]; entry.role == Role::kReader) {
+      job.due_plans[entry.peer].releases.push_back(release);
+    }
+  }
+  std::erase_if(job.due_plans,
+                [this](const auto& plan) { return !can_send_ || pages_.departed_nodes.contains(plan.first); });
+  const auto targets = std::views::keys(job.due_plans);
+  return {targets.begin(), targets.end()};
+}
+
+// Every planned node gets a message, even an empty one, since its next round waits for it.
+void BarrierPredictor::send_moves(uint64_t job_id) {
+  const auto found = jobs_.find(job_id);
+  if (found == jobs_.end() || !can_send_) {
     return;
   }
+  Job& job = found->second;
   std::map<NodeId, wire::PredictedMovesT> moves_by_node;
-  add_pushes(job, moves_by_node);
-  add_releases(job, moves_by_node);
+  for (const auto& [node, plan] : std::exchange(job.due_plans, {})) {
+    if (!pages_.departed_nodes.contains(node)) {
+      moves_by_node[node] = {.epoch = epoch_,
+                             .job_id = job_id,
+                             .round = job.round,
+                             .releases = release_copies(node, plan.releases),
+                             .pushes = add_reader(node, plan.pushes)};
+    }
+  }
+  protect_pushed_pages(moves_by_node);
   for (auto& [node, moves] : moves_by_node) {
-    moves.epoch = epoch_;
-    moves.job_id = job_id;
-    moves.round = round;
-    send_moves(node, std::move(moves));
+    send_in_parts(node, std::move(moves));
   }
 }
 
-void BarrierPredictor::add_releases(Job& job, std::map<NodeId, wire::PredictedMovesT>& moves_by_node) {
-  for (const auto [page, push_round] : job.patterns.take_releases(job.round)) {
+Future<> BarrierPredictor::wait_for_moves(uint64_t job_id, uint64_t round, size_t sender_count) {
+  const auto job = jobs_.find(job_id);
+  return job == jobs_.end() ? Ok{} : job->second.received_moves.wait_for_senders(round, sender_count);
+}
+
+std::vector<wire::ReleasedRun> BarrierPredictor::release_copies(NodeId owner,
+                                                                std::span<const CopyPatterns::Release> releases) {
+  std::vector<wire::ReleasedRun> runs;
+  for (const auto [page, push_round] : releases) {
     PageEntry& entry = pages_.table[page];
-    if (entry.role != Role::kReader || !entry.is_idle()) {
+    if (entry.role != Role::kReader || entry.peer != owner || !entry.is_idle()) {
       continue;
     }
     entry.must_ask_peer = true;
-    std::vector<wire::ReleasedRun>& releases = moves_by_node[entry.peer].releases;
-    if (!releases.empty() && get_run(releases.back()).end() == page && page % kChunkPageCount != 0 &&
-        releases.back().push_round() == push_round) {
-      releases.back() = {releases.back().first_page(), releases.back().page_count() + 1, push_round};
+    if (!runs.empty() && get_run(runs.back()).end() == page && page % kChunkPageCount != 0 &&
+        runs.back().push_round() == push_round) {
+      runs.back() = {runs.back().first_page(), runs.back().page_count() + 1, push_round};
     } else {
-      releases.emplace_back(page, 1, push_round);
+      runs.emplace_back(page, 1, push_round);
     }
   }
-  for (const auto& [owner, moves] : moves_by_node) {
-    for (const wire::ReleasedRun& release : moves.releases) {
-      count_probe<"coherence.predicted_release">();
-      cache_.drop(get_run(release));
-    }
+  for (const wire::ReleasedRun& run : runs) {
+    count_probe<"coherence.predicted_release">();
+    cache_.drop(get_run(run));
   }
+  return runs;
 }
 
-void BarrierPredictor::add_pushes(Job& job, std::map<NodeId, wire::PredictedMovesT>& moves_by_node) {
-  auto& subscriptions = job.subscriptions_by_round;
-  subscriptions.erase(subscriptions.begin(), subscriptions.lower_bound(job.round));
-  const auto due = subscriptions.extract(job.round);
-  if (!due) {
-    return;
-  }
-  for (const Subscription& subscription : due.mapped()) {
-    if (pages_.departed_nodes.contains(subscription.reader)) {
-      continue;
-    }
-    const auto can_push = [&](PageIndex page, const PageEntry& entry) {
-      return entry.is_owned() && entry.is_idle() && entry.is_resident &&
-             !pages_.table.has_reader(page, subscription.reader);
-    };
-    for (const PageRun run : pages_.table.find_runs(subscription.run, can_push)) {
+std::vector<wire::PushedRun> BarrierPredictor::add_reader(NodeId reader, std::span<const PageRun> runs) {
+  const auto can_push = [&](PageIndex page, const PageEntry& entry) {
+    return entry.is_owned() && entry.is_idle() && entry.is_resident && !pages_.table.has_reader(page, reader);
+  };
+  std::vector<wire::PushedRun> pushes;
+  for (const PageRun run : runs) {
+    for (const PageRun part : pages_.table.find_runs(run, can_push)) {
       count_probe<"coherence.predicted_push">();
-      pages_.write_protect(run);
-      for (const PageIndex page : run.get_pages()) {
-        pages_.table.add_reader(page, subscription.reader);
+      for (const PageIndex page : part.get_pages()) {
+        pages_.table.add_reader(page, reader);
       }
-      moves_by_node[subscription.reader].pushes.emplace_back(run.first, run.count);
+      pushes.emplace_back(part.first, part.count);
     }
+  }
+  return pushes;
+}
+
+// Each call costs a TLB shootdown, so adjacent runs share one even if they go to different readers.
+void BarrierPredictor::protect_pushed_pages(const std::map<NodeId, wire::PredictedMovesT>& moves_by_node) {
+  std::vector<PageRun> runs;
+  for (const auto& [node, moves] : moves_by_node) {
+    for (const wire::PushedRun& push : moves.pushes) {
+      runs.push_back(get_run(push));
+    }
+  }
+  std::ranges::sort(runs, {}, &PageRun::first);
+  for (auto next = runs.begin(); next != runs.end();) {
+    PageRun merged = *next;
+    for (; next != runs.end() && next->first <= merged.end(); ++next) {
+      merged.count = std::max(merged.end(), next->end()) - merged.first;
+    }
+    pages_.write_protect(merged);
   }
 }
 
 // A large halo goes in several messages, so that the reader installs one while the next is on its way.
-void BarrierPredictor::send_moves(NodeId node, wire::PredictedMovesT moves) {
+void BarrierPredictor::send_in_parts(NodeId node, wire::PredictedMovesT moves) {
   const std::vector<wire::PushedRun> pushes = std::exchange(moves.pushes, {});
   auto next = pushes.begin();
   do {
@@ -156,6 +195,7 @@ void BarrierPredictor::send_moves(NodeId node, wire::PredictedMovesT moves) {
       part.message.pushes.push_back(*next);
       page_count += next->page_count();
     }
+    part.message.has_more = next != pushes.end();
     part.payload = Buffer::allocate(page_count * kPageSize);
     std::span<std::byte> unfilled = part.payload.span();
     for (const wire::PushedRun& push : part.message.pushes) {
@@ -172,12 +212,15 @@ void BarrierPredictor::receive_moves(NodeId sender, const Moves& moves) {
     spdlog::warn("dropped a message from node {}: {}", sender, validity.error().message);
     return;
   }
+  const auto found = jobs_.find(moves.message.job_id);
+  Job* const job = found == jobs_.end() ? nullptr : &found->second;
+  if (job != nullptr && !moves.message.has_more) {
+    job->received_moves.record_sender(moves.message.round);  // The waiter runs after this function.
+  }
   if (moves.message.epoch < min_epoch_ || pages_.departed_nodes.contains(sender)) {
     count_probe<"coherence.stale_predicted_moves">();
     return;
   }
-  const auto found = jobs_.find(moves.message.job_id);
-  Job* const job = found == jobs_.end() ? nullptr : &found->second;
   std::span<const std::byte> data = moves.payload.span();
   for (const wire::PushedRun& push : moves.message.pushes) {
     install_push(sender, job, moves.message.round + 1, get_run(push), data.first(get_run(push).get_byte_count()));
@@ -198,17 +241,32 @@ void BarrierPredictor::install_push(NodeId owner, Job* job, uint64_t round, Page
   };
   for (const PageRun part : pages_.table.find_runs(run, must_install)) {
     cache_.install(part, data.subspan((part.first - run.first) * kPageSize, part.get_byte_count()));
-    std::optional<ClientId> reader;
     for (const PageIndex page : part.get_pages()) {
       PageEntry& entry = pages_.table[page];
       entry.role = Role::kReader;
       entry.peer = owner;
       entry.must_ask_peer = false;
-      reader = job == nullptr ? std::nullopt : job->patterns.record_push(page, round);
     }
-    if (reader) {
-      pages_.mapping.map(*reader, part, Access::kRead);
+    if (job != nullptr) {
+      map_pushed_copies(*job, round, part);
     }
+  }
+}
+
+void BarrierPredictor::map_pushed_copies(Job& job, uint64_t round, PageRun run) {
+  std::vector<std::pair<ClientId, PageRun>> mappings;
+  for (const PageIndex page : run.get_pages()) {
+    const std::optional<ClientId> reader = job.patterns.record_push(page, round);
+    if (!reader) {
+      continue;
+    }
+    if (mappings.empty() || mappings.back().first != *reader || mappings.back().second.end() != page) {
+      mappings.emplace_back(*reader, PageRun{page, 0});
+    }
+    ++mappings.back().second.count;
+  }
+  for (const auto& [reader, part] : mappings) {
+    pages_.mapping.map(reader, part, Access::kRead);
   }
 }
 
@@ -223,7 +281,7 @@ void BarrierPredictor::apply_release(NodeId reader, Job* job, const wire::Releas
     return;
   }
   if (release.push_round() >= job->round) {
-    job->subscriptions_by_round[release.push_round()].push_back({reader, run});
+    job->plans_by_round[release.push_round()][reader].pushes.push_back(run);
   }
   const auto is_free_to_write = [](PageIndex /*page*/, const PageEntry& entry) {
     return entry.is_owned() && entry.is_idle() && !entry.has_readers() && !Writeback::needs_credit(entry);

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "coherence/copy_patterns.h"
+#include "coherence/move_counter.h"
 #include "coherence/page_access.h"
 
 namespace floe {
@@ -27,8 +28,12 @@ class BarrierPredictor : public AsyncScope {
   void add_task_client(ClientId client, uint64_t job_id);
   void remove_client(ClientId client);
 
+  // As in BarrierObserver.
   void handle_round_start(uint64_t job_id, uint64_t round);
-  void handle_local_arrival(uint64_t job_id, uint64_t round);
+  std::vector<NodeId> plan_moves(uint64_t job_id, uint64_t round);
+  void send_moves(uint64_t job_id);
+  Future<> wait_for_moves(uint64_t job_id, uint64_t round, size_t sender_count);
+
   /// A fault of `client` was resolved with `run`.
   void record_fault(ClientId client, PageRun run, Access access);
   /// The copies of `run` are about to be dropped for their owner.
@@ -42,26 +47,36 @@ class BarrierPredictor : public AsyncScope {
  private:
   using Moves = wire::WithPayload<wire::PredictedMovesT>;
 
-  struct Subscription {
-    NodeId reader;
-    PageRun run;
+  /// What one node is due at the end of a round. The state of a page may still rule its move out.
+  struct Plan {
+    std::vector<PageRun> pushes;
+    std::vector<CopyPatterns::Release> releases;
   };
+  using Plans = std::map<NodeId, Plan>;
+
   struct Job {
     uint32_t client_count = 0;
     uint64_t round = 0;
     bool has_arrived = false;
     CopyPatterns patterns;
-    absl::btree_map<uint64_t, std::vector<Subscription>> subscriptions_by_round;
+    /// The pushes that readers have asked for.
+    absl::btree_map<uint64_t, Plans> plans_by_round;
+    /// From `plan_moves` to `send_moves`.
+    Plans due_plans;
+    MoveCounter received_moves;
     /// The task that last faulted to write in each block.
     absl::flat_hash_map<uint64_t, ClientId> writer_by_block;
   };
 
-  void add_releases(Job& job, std::map<NodeId, wire::PredictedMovesT>& moves_by_node);
-  void add_pushes(Job& job, std::map<NodeId, wire::PredictedMovesT>& moves_by_node);
-  void send_moves(NodeId node, wire::PredictedMovesT moves);
+  std::vector<wire::ReleasedRun> release_copies(NodeId owner, std::span<const CopyPatterns::Release> releases);
+  /// Returns the parts of `runs` that can be pushed, and makes `reader` a reader of them.
+  std::vector<wire::PushedRun> add_reader(NodeId reader, std::span<const PageRun> runs);
+  void protect_pushed_pages(const std::map<NodeId, wire::PredictedMovesT>& moves_by_node);
+  void send_in_parts(NodeId node, wire::PredictedMovesT moves);
 
   void receive_moves(NodeId sender, const Moves& moves);
   void install_push(NodeId owner, Job* job, uint64_t round, PageRun run, std::span<const std::byte> data);
+  void map_pushed_copies(Job& job, uint64_t round, PageRun run);
   void apply_release(NodeId reader, Job* job, const wire::ReleasedRun& release);
   void restore_write_access(const Job& job, PageRun run);
 

@@ -1,6 +1,7 @@
 #include "coherence/copy_patterns.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace floe {
 namespace {
@@ -19,18 +20,25 @@ void CopyPatterns::record_fetch(PageIndex page, ClientId client, uint64_t round)
   }
   Pattern& pattern = patterns_[page];
   if (pattern.has_copy) {
+    if (std::exchange(pattern.is_unmapped, false)) {
+      extend_prediction(pattern);
+    }
     return;
   }
   const uint64_t interval = round - pattern.fetch_round;
   if (interval != pattern.period || pattern.lifetime == 0 || pattern.lifetime >= interval) {
     pattern = {.period = static_cast<uint16_t>(interval <= kMaxPeriod ? interval : 0)};
   } else if (pattern.remaining_count == 0) {
-    pattern.granted_count =
-        std::clamp<uint16_t>(2 * pattern.granted_count, kFirstPredictionLength, kMaxPredictionLength);
-    pattern.remaining_count = pattern.granted_count;
+    extend_prediction(pattern);
   }
   pattern.client = client;
+  pattern.is_unmapped = false;
   start_period(page, pattern, round);
+}
+
+void CopyPatterns::extend_prediction(Pattern& pattern) {
+  pattern.granted_count = std::clamp<uint16_t>(2 * pattern.granted_count, kFirstPredictionLength, kMaxPredictionLength);
+  pattern.remaining_count = pattern.granted_count;
 }
 
 std::optional<ClientId> CopyPatterns::record_push(PageIndex page, uint64_t round) {
@@ -38,16 +46,18 @@ std::optional<ClientId> CopyPatterns::record_push(PageIndex page, uint64_t round
   if (found == patterns_.end()) {
     return std::nullopt;
   }
-  start_period(page, found->second, round);
-  return found->second.client;
+  Pattern& pattern = found->second;
+  start_period(page, pattern, round);
+  pattern.is_unmapped = pattern.remaining_count == 1;
+  if (pattern.remaining_count > 0) {
+    --pattern.remaining_count;
+  }
+  return pattern.is_unmapped ? std::nullopt : std::optional(pattern.client);
 }
 
 void CopyPatterns::start_period(PageIndex page, Pattern& pattern, uint64_t round) {
   pattern.fetch_round = round;
   pattern.has_copy = true;
-  if (pattern.remaining_count > 0) {
-    --pattern.remaining_count;
-  }
   if (pattern.remaining_count > 0) {
     pages_by_release_round_[round + pattern.lifetime - 1].push_back(page);
   }
@@ -61,9 +71,7 @@ void CopyPatterns::record_invalidation(PageIndex page, uint64_t round, bool has_
     const uint64_t lifetime = std::max<uint64_t>(round - pattern.fetch_round, has_arrived ? 1 : 0);
     pattern.has_copy = false;
     pattern.lifetime = static_cast<uint16_t>(lifetime <= kMaxPeriod ? lifetime : 0);
-    if (pattern.remaining_count > 0) {  // The write came earlier than predicted.
-      pattern.remaining_count = pattern.granted_count = 0;
-    }
+    pattern.remaining_count = pattern.granted_count = 0;  // If it was predicted, the write came early.
   }
 }
 
@@ -73,10 +81,12 @@ std::vector<CopyPatterns::Release> CopyPatterns::take_releases(uint64_t round) {
     const auto due = pages_by_release_round_.extract(pages_by_release_round_.begin());
     for (const PageIndex page : due.mapped()) {
       const auto found = patterns_.find(page);
-      if (found != patterns_.end() && found->second.has_copy && found->second.remaining_count > 0) {
-        found->second.has_copy = false;
-        releases.push_back({page, found->second.fetch_round + found->second.period - 1});
+      if (found == patterns_.end() || !found->second.has_copy || found->second.granted_count == 0) {
+        continue;
       }
+      Pattern& pattern = found->second;
+      pattern.has_copy = false;
+      releases.push_back({page, pattern.is_unmapped ? 0 : pattern.fetch_round + pattern.period - 1});
     }
   }
   std::ranges::sort(releases, {}, &Release::page);
@@ -84,7 +94,7 @@ std::vector<CopyPatterns::Release> CopyPatterns::take_releases(uint64_t round) {
   return releases;
 }
 
-// This also ends the record of a copy that was evicted, or that became an owned page.
+// This also ends the record of a copy that was evicted.
 void CopyPatterns::forget_stale_patterns(uint64_t round) {
   if (round >= purge_round_) {
     purge_round_ = round + kMaxPeriod;

@@ -15,22 +15,23 @@ namespace floe {
 /// Learns, for one job on one node, which remote pages its tasks read periodically and when their owners rewrite them.
 ///
 /// A page is predicted once it has been fetched three times at equal intervals, with an invalidation in between. A
-/// correct prediction causes no fault, and so does a useless one, so each lasts only a number of periods. The page is
-/// then learned again, and the number doubles if the pattern is the same. A pattern that has ended therefore wastes at
-/// most about as many periods as it was useful for.
+/// correct prediction causes no fault, and so does a useless one, so each lasts only a number of periods. The last push
+/// is left unmapped. If a task faults on it, which takes no message, the prediction goes on for twice as many periods.
+/// A pattern that has ended therefore wastes at most about as many periods as it was useful for.
 class CopyPatterns {
  public:
   struct Release {
     PageIndex page;
-    /// The round at whose end the page should come back.
+    /// The round at whose end the page should come back, or 0 for none.
     uint64_t push_round;
   };
 
   /// A task of `client` faulted, and got a copy of `page`.
   void record_fetch(PageIndex page, ClientId client, uint64_t round);
-  /// A pushed copy of `page` has arrived for `round`. Returns the client that is expected to read it.
+  /// A pushed copy of `page` has arrived for `round`. Returns the client for which to map it, if any.
   std::optional<ClientId> record_push(PageIndex page, uint64_t round);
-  /// The owner has invalidated the copy of `page`. `has_arrived` tells whether this node's tasks have ended `round`.
+  /// The copy of `page` has ended, because it is being written. `has_arrived` tells whether this node's tasks have
+  /// ended `round`.
   void record_invalidation(PageIndex page, uint64_t round, bool has_arrived);
 
   /// Returns, in ascending order, the pages whose owners are expected to write them in the round after `round`.
@@ -43,11 +44,13 @@ class CopyPatterns {
     uint16_t period = 0;
     /// The rounds from a fetch until the owner's write, or 0 if unknown.
     uint16_t lifetime = 0;
-    uint16_t remaining_count = 0;  ///< The periods that are still predicted.
+    uint16_t remaining_count = 0;  ///< The pushes that are still predicted.
     uint16_t granted_count = 0;    ///< The length of the last prediction.
     bool has_copy = false;
+    bool is_unmapped = false;  ///< The copy is the last push of a prediction, and no task has read it.
   };
 
+  static void extend_prediction(Pattern& pattern);
   void start_period(PageIndex page, Pattern& pattern, uint64_t round);
   void forget_stale_patterns(uint64_t round);
 

@@ -18,17 +18,22 @@ class CopyPatternsTest : public testing::Test {
     }
     if (is_read && !std::exchange(has_copy_, true)) {
       ++fault_count_;
+      is_mapped_ = true;
+      patterns_.record_fetch(kPage, kClient, round_);
+    }
+    if (is_read && !std::exchange(is_mapped_, true)) {
+      ++local_fault_count_;
       patterns_.record_fetch(kPage, kClient, round_);
     }
     for (const CopyPatterns::Release& release : patterns_.take_releases(round_)) {
       EXPECT_EQ(release.page, kPage);
-      EXPECT_GT(release.push_round, round_);
+      EXPECT_TRUE(is_mapped_ ? release.push_round > round_ : release.push_round == 0);
       has_copy_ = false;
       push_round_ = release.push_round;
     }
     if (push_round_ == round_++ && !std::exchange(has_copy_, true)) {
       ++push_count_;
-      EXPECT_EQ(patterns_.record_push(kPage, round_), kClient);
+      is_mapped_ = patterns_.record_push(kPage, round_) == kClient;
     }
   }
 
@@ -44,15 +49,18 @@ class CopyPatternsTest : public testing::Test {
   uint64_t push_round_ = 0;
   bool has_copy_ = false;
   bool is_writer_slower_ = false;
+  bool is_mapped_ = false;
   int fault_count_ = 0;
+  int local_fault_count_ = 0;
   int invalidation_count_ = 0;
   int push_count_ = 0;
 };
 
 TEST_F(CopyPatternsTest, ReplacesTheFaultsOfADoubleBuffer) {
   run_periods(1000, 2);
-  EXPECT_LE(fault_count_, 10);
-  EXPECT_LE(invalidation_count_, 10);
+  EXPECT_EQ(fault_count_, 3);
+  EXPECT_LE(local_fault_count_, 7);
+  EXPECT_EQ(invalidation_count_, 2);
   EXPECT_EQ(fault_count_ + push_count_, 1001);
 }
 

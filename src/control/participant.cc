@@ -253,8 +253,14 @@ void Participant::handle_round_start(uint64_t job_id, uint64_t round) {
   space_.get_predictor().handle_round_start(job_id, round);
 }
 
-void Participant::handle_local_arrival(uint64_t job_id, uint64_t round) {
-  space_.get_predictor().handle_local_arrival(job_id, round);
+std::vector<NodeId> Participant::plan_moves(uint64_t job_id, uint64_t round) {
+  return space_.get_predictor().plan_moves(job_id, round);
+}
+
+void Participant::send_moves(uint64_t job_id) { space_.get_predictor().send_moves(job_id); }
+
+Future<> Participant::wait_for_moves(uint64_t job_id, uint64_t round, size_t sender_count) {
+  return space_.get_predictor().wait_for_moves(job_id, round, sender_count);
 }
 
 Future<> Participant::checkpoint_new_job() {

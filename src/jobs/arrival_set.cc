@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace floe {
 namespace {
@@ -49,7 +50,17 @@ void ArrivalSet::add_collective_task(uint32_t task_index, wire::CollectiveSignat
   add_block({0, task_index}, std::move(values));
 }
 
+void ArrivalSet::add_move_targets(std::span<const NodeId> targets) {
+  move_targets_.insert(move_targets_.end(), targets.begin(), targets.end());
+}
+
+std::vector<NodeId> ArrivalSet::take_move_targets() {
+  std::ranges::sort(move_targets_);
+  return std::exchange(move_targets_, {});
+}
+
 void ArrivalSet::add_arrival(wire::BarrierArrivalT arrival) {
+  add_move_targets(arrival.move_targets);
   if (mismatch_.empty()) {
     mismatch_ = std::move(arrival.mismatch);
   }
@@ -112,6 +123,7 @@ wire::BarrierArrivalT ArrivalSet::take_arrival() && {
   arrival.collective_task = collective_task_;
   arrival.signature = signature_;
   arrival.mismatch = std::move(mismatch_);
+  arrival.move_targets = std::move(move_targets_);
   for (auto& [block, values] : blocks_) {
     arrival.partials.push_back(std::make_unique<wire::PartialReductionT>(
         wire::PartialReductionT{.first_task = block.second, .level = block.first, .values = std::move(values)}));
@@ -127,6 +139,11 @@ std::vector<double> ArrivalSet::take_reduction() && {
     add_block({level + 1, get_parent_start(level, first_task)}, std::move(lowest.mapped()));
   }
   return blocks_.empty() ? std::vector<double>() : std::move(blocks_.begin()->second);
+}
+
+std::vector<NodeId> select_move_targets(std::span<const NodeId> targets, NodeId first, NodeId last) {
+  const auto begin = std::ranges::lower_bound(targets, first);
+  return {begin, std::upper_bound(begin, targets.end(), last)};
 }
 
 }  // namespace floe

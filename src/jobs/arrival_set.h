@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <span>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,7 @@ class ArrivalSet {
   void add_finished_task(uint32_t task_index);
   /// Adds a task that waits in a collective.
   void add_collective_task(uint32_t task_index, wire::CollectiveSignature signature, std::vector<double> values);
+  void add_move_targets(std::span<const NodeId> targets);
   /// Adds a subtree.
   void add_arrival(wire::BarrierArrivalT arrival);
 
@@ -28,6 +30,8 @@ class ArrivalSet {
   /// Returns why the tasks cannot be released together, or an empty string.
   std::string describe_mismatch() const;
 
+  /// Returns the move targets in ascending order.
+  std::vector<NodeId> take_move_targets();
   /// Returns the message for the parent, without its job and round.
   wire::BarrierArrivalT take_arrival() &&;
   /// At the root: returns the reduction over all the tasks that took part.
@@ -46,6 +50,10 @@ class ArrivalSet {
   wire::CollectiveSignature signature_;
   absl::btree_map<Block, std::vector<double>> blocks_;
   std::string mismatch_;
+  std::vector<NodeId> move_targets_;
 };
+
+/// Returns those of the ascending `targets` that are from `first` to `last`, inclusive.
+std::vector<NodeId> select_move_targets(std::span<const NodeId> targets, NodeId first, NodeId last);
 
 }  // namespace floe

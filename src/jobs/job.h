@@ -85,7 +85,7 @@ class Job : public AsyncScope {
 
   // job_barrier.cc: rounds and yields.
   void start_round();
-  void release_round(bool is_collective, std::vector<double> values = {});
+  void release_round(bool is_collective);
   void release_stopped_job();
   void complete_round();
   void complete_step();
@@ -126,6 +126,9 @@ class Job : public AsyncScope {
   /// A task that was done in the current step, which no collective of this step may wait for.
   std::optional<uint32_t> task_done_in_step_;
 
+  /// The last host of each child's subtree, which is a range of the ascending hosts.
+  absl::btree_map<NodeId, NodeId> last_host_by_child_;
+  /// In the order of their arrivals in the last round.
   std::vector<NodeId> children_;
   absl::btree_set<NodeId> awaited_children_;
   ArrivalSet arrivals_;

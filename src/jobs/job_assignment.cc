@@ -46,8 +46,10 @@ std::vector<NodeId> Job::get_hosts() const { return list_keys(hosts_); }
 void Job::set_hosts(const std::vector<NodeId>& hosts) {
   absl::erase_if(hosts_, [&](const auto& entry) { return !std::ranges::binary_search(hosts, entry.first); });
   children_.clear();
+  last_host_by_child_.clear();
   for (const std::span<const NodeId> subtree : split_into_subtrees(hosts)) {
     children_.push_back(subtree.front());
+    last_host_by_child_[subtree.front()] = subtree.back();
   }
 }
 

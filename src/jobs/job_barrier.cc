@@ -1,4 +1,6 @@
 // The root of a job's barrier tree, where the decision to stop is made.
+#include <ranges>
+
 #include "base/probe.h"
 #include "jobs/job.h"
 #include "jobs/job_record.h"
@@ -12,13 +14,18 @@ void Job::start_round() {
   arrivals_ = {};
 }
 
-void Job::release_round(bool is_collective, std::vector<double> values) {
-  const wire::BarrierReleaseT release{.job_id = record_.id,
-                                      .round = ++runtime_.round,
-                                      .step_index = record_.step_index,
-                                      .is_collective = is_collective,
-                                      .values = std::move(values)};
-  for (const NodeId child : children_) {
+void Job::release_round(bool is_collective) {
+  const std::vector<NodeId> move_targets = arrivals_.take_move_targets();
+  wire::BarrierReleaseT release{.job_id = record_.id,
+                                .round = ++runtime_.round,
+                                .step_index = record_.step_index,
+                                .is_collective = is_collective};
+  if (is_collective) {
+    release.values = std::move(arrivals_).take_reduction();
+  }
+  // The last child to arrive is the likeliest to delay the next round too.
+  for (const NodeId child : std::views::reverse(children_)) {
+    release.move_targets = select_move_targets(move_targets, child, last_host_by_child_.at(child));
     messenger_.send(child, release);
   }
   start_round();
@@ -28,6 +35,7 @@ void Job::release_stopped_job() {
   runtime_.is_stopped = false;
   runtime_.is_yielded = false;
   runtime_.needs_launch = false;
+  arrivals_ = {};  // Their moves are long past, and their targets may have new tasks.
   // Until the next stop, only the hosts know which tasks have finished the step.
   for (wire::TaskRecord& task : record_.tasks) {
     if (task.progress() == TaskProgress::kFinishedStep) {
@@ -41,6 +49,8 @@ void Job::handle_arrival(NodeId host, wire::BarrierArrivalT arrival) {
   if (runtime_.is_stopped || is_ending() || arrival.round != runtime_.round || awaited_children_.erase(host) == 0) {
     return;
   }
+  std::erase(children_, host);
+  children_.push_back(host);
   arrivals_.add_arrival(std::move(arrival));
   if (arrivals_.has_collective_task() && task_done_in_step_) {
     arrivals_.add_finished_task(*task_done_in_step_);
@@ -54,7 +64,7 @@ void Job::handle_arrival(NodeId host, wire::BarrierArrivalT arrival) {
 
 void Job::complete_round() {
   if (arrivals_.has_collective_task()) {
-    release_round(true, std::move(arrivals_).take_reduction());
+    release_round(true);
   } else if (arrivals_.has_finished_task()) {
     complete_step();
   }

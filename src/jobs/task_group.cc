@@ -8,6 +8,9 @@
 namespace floe {
 namespace {
 
+/// Moves that take longer were lost with their sender, or are so large that faults behind them add little.
+constexpr Duration kMoveTimeout = 100ms;
+
 template <typename Predicate>
 bool do_all_satisfy(const auto& tasks, Predicate predicate) {
   return std::ranges::all_of(tasks, [&](const auto& entry) { return std::invoke(predicate, *entry.second); });
@@ -28,6 +31,7 @@ TaskGroup::TaskGroup(wire::Messenger& messenger, Clock& clock, Random& random, T
 Future<> TaskGroup::assign_tasks(NodeId home, wire::AssignTasksRequestT assignment) {
   reports_.set_home(home);
   round_.reset();
+  delayed_release_.reset();
   parent_ = assignment.parent;
   children_ = std::move(assignment.children);
   step_index_ = assignment.step_index;
@@ -100,12 +104,33 @@ Future<> TaskGroup::flush_output() {
   return reports_.flush_events();
 }
 
-// The one point on a host at which the barrier is released. No local task runs until this returns.
-void TaskGroup::handle_release(const wire::BarrierReleaseT& release) {
-  if (release.round <= round_number_) {
+void TaskGroup::handle_release(wire::BarrierReleaseT release) {
+  if (release.round <= (delayed_release_ ? delayed_release_->round : round_number_)) {
     return;
   }
+  delayed_release_.reset();
+  const auto sender_count = static_cast<size_t>(std::ranges::count(release.move_targets, messenger_.get_self()));
+  Future<> moves = observer_.wait_for_moves(job_id_, release.round - 1, sender_count);
+  if (moves.is_ready()) {
+    return start_round(std::move(release));
+  }
+  count_probe<"jobs.release_waits_for_moves">();
+  const uint64_t round_number = delayed_release_.emplace(std::move(release)).round;
+  with_timeout(clock_, std::move(moves), kMoveTimeout).then(guard([this, round_number](const Result<>& result) {
+    if (result.has_error(ErrorCode::kTimeout)) {
+      count_probe<"jobs.move_timeout">();
+    }
+    if (delayed_release_ && delayed_release_->round == round_number) {
+      start_round(*std::exchange(delayed_release_, std::nullopt));
+    }
+  }));
+}
+
+// The one point on a host at which the barrier is released. No local task runs until this returns.
+void TaskGroup::start_round(wire::BarrierReleaseT release) {
+  const std::vector<NodeId> move_targets = std::move(release.move_targets);
   for (const NodeId child : children_) {
+    release.move_targets = select_move_targets(move_targets, child, child);
     messenger_.send(child, release);
   }
   round_number_ = release.round;
@@ -145,13 +170,14 @@ void TaskGroup::advance_round() {
   }
   if (!round_->have_local_tasks_arrived && do_all_satisfy(tasks_, &LocalTask::has_arrived)) {
     handle_local_arrival().detach();
+    post(guard([this] { observer_.send_moves(job_id_); }));  // After the arrival, which has farther to go.
   }
 }
 
-// The one point on a host at which all its tasks have arrived. None runs again until `handle_release`.
+// The one point on a host at which all its tasks have arrived. None runs again until `start_round`.
 Future<> TaskGroup::handle_local_arrival() {
   round_->have_local_tasks_arrived = true;
-  observer_.handle_local_arrival(job_id_, round_number_);
+  round_->arrivals.add_move_targets(observer_.plan_moves(job_id_, round_number_));
   for (const auto& [index, task] : tasks_) {
     task->contribute_to(round_->arrivals);
   }

@@ -25,7 +25,8 @@ class TaskGroup : public AsyncScope {
   /// Completes once the processes of the tasks that `assignment` omits have exited, and the home has their output.
   Future<> assign_tasks(NodeId home, wire::AssignTasksRequestT assignment);
   void redirect_to_home(NodeId home);
-  void handle_release(const wire::BarrierReleaseT& release);
+  /// Starts the round once the moves that `release` announces have arrived, or after a timeout.
+  void handle_release(wire::BarrierReleaseT release);
   void handle_child_arrival(NodeId child, wire::BarrierArrivalT arrival);
   void handle_yield_request(wire::YieldRequestT request);
 
@@ -58,6 +59,7 @@ class TaskGroup : public AsyncScope {
   void handle_task_exit(uint32_t task_index);
   Future<> flush_output();
 
+  void start_round(wire::BarrierReleaseT release);
   Future<> handle_local_arrival();
   void send_arrival_if_complete();
   void send_arrival();
@@ -90,6 +92,8 @@ class TaskGroup : public AsyncScope {
   uint64_t step_round_number_ = 0;
   /// Empty from an assignment to the next release.
   std::optional<Round> round_;
+  /// The release that waits for moves.
+  std::optional<wire::BarrierReleaseT> delayed_release_;
 
   std::optional<wire::YieldRequestT> yield_request_;
   uint64_t yield_sequence_ = 0;

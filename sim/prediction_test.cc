@@ -1,0 +1,106 @@
+// Barrier prediction in whole clusters: what a stencil's step costs, and what the barrier waits for.
+#include "sim/scripted_cluster.h"
+#include "wire/job_protocol.fbs.h"
+
+namespace floe::sim {
+namespace {
+
+class PredictionTest : public ScriptedCluster {
+ protected:
+  struct MessageCounts {
+    double mean = 0;
+    double max = 0;
+  };
+
+  /// Runs a ring of tasks, one on each node, that read their neighbours' pages of one buffer and write their own of the
+  /// other. Returns once the pattern is learned.
+  void start_stencil(uint32_t node_count) {
+    options.node_count = node_count;
+    step = [this](SimulatedProcess& process, SimulatedTask& task, SimulatedMachine& machine) {
+      return run_stencil_step(*this, {process.get_client(), 0}, task, machine);
+    };
+    start_cluster();
+    run_job(cluster->get_world().get_node_ids());
+    run_steps(10);
+  }
+
+  void run_steps(uint64_t count) {
+    const uint64_t end_index = step_index + count;
+    ASSERT_TRUE(wait_until([&] { return step_index >= end_index; }));
+  }
+
+  NodeId find_job_home() {
+    NodeId home = NodeId::kNone;
+    get_fabric().set_observer([&home](NodeId sender, NodeId /*receiver*/, Lane /*lane*/, const Packet& packet) {
+      home = wire::read_envelope(packet)->type == wire::get_type_id<wire::BarrierReleaseT>() ? sender : home;
+    });
+    run_steps(2);
+    get_fabric().set_observer(nullptr);
+    return home;
+  }
+
+  /// Returns the messages that a node sends in a step, heartbeats included.
+  MessageCounts count_messages(uint32_t node_count) {
+    constexpr uint64_t kStepCount = 40;
+    start_stencil(node_count);
+    std::map<NodeId, uint64_t> initial_counts;
+    for (const NodeId node : cluster->get_world().get_node_ids()) {
+      initial_counts[node] = cluster->get_machine(node).network.get_sent().message_count;
+    }
+    run_steps(kStepCount);
+    MessageCounts counts;
+    for (const auto& [node, initial_count] : initial_counts) {
+      const uint64_t count = cluster->get_machine(node).network.get_sent().message_count - initial_count;
+      counts.mean += static_cast<double>(count) / kStepCount / node_count;
+      counts.max = std::max(counts.max, static_cast<double>(count) / kStepCount);
+    }
+    fmt::print("{} nodes: mean {:.2f}, max {:.2f} messages a node a step\n", node_count, counts.mean, counts.max);
+    return counts;
+  }
+
+  uint64_t step_index = 0;  ///< The highest that a task has started.
+
+ private:
+  static Future<wire::StepResult> run_stencil_step(PredictionTest& test, ClientThread thread, SimulatedTask& task,
+                                                   SimulatedMachine& machine) {
+    // The pages are apart, so that no fault takes a second one.
+    const auto get_offset = [&](uint64_t task_index, uint64_t buffer_step) {
+      return (test.first_page + 4 * (task_index % task.get_count()) + 2 * (buffer_step % 2)) * kPageSize;
+    };
+    const uint64_t index = task.get_step_index();
+    test.step_index = std::max(test.step_index, index);
+    co_await machine.mapping.store(thread, get_offset(task.get_index(), index + 1), index + 1);
+    for (const uint32_t distance : {1U, task.get_count() - 1}) {
+      const uint64_t offset = get_offset(task.get_index() + distance, index);
+      const uint64_t value = index == 0 ? 0 : co_await machine.mapping.load(thread, offset);
+      EXPECT_EQ(value, index);
+    }
+    co_await sleep_for(machine.clock, 1ms);
+    co_return wire::StepResult::kNext;
+  }
+};
+
+// One message to each neighbour, an arrival and a release.
+constexpr double kMaxMeanMessageCount = 4.2;
+
+TEST_F(PredictionTest, FlatBarrierNeedsFourMessagesANode) { EXPECT_LT(count_messages(8).mean, kMaxMeanMessageCount); }
+
+TEST_F(PredictionTest, TreeBarrierNeedsFourMessagesANode) { EXPECT_LT(count_messages(40).mean, kMaxMeanMessageCount); }
+
+TEST_F(PredictionTest, RoundStartsWithoutMovesThatAreHeldUp) {
+  start_stencil(8);
+  // The barrier does not use a link between two hosts, unless one of them is the job's home.
+  const bool is_home_low = find_job_home() <= kNode1;
+  get_fabric().block(is_home_low ? kNode2 : kNode0, is_home_low ? kNode3 : kNode1);
+  EXPECT_TRUE(wait_for_probe("jobs.move_timeout"));
+  get_fabric().heal();
+  run_steps(20);
+}
+
+// Too slow for every run: --gtest_also_run_disabled_tests.
+TEST_F(PredictionTest, DISABLED_ThousandNodesNeedFourMessagesANode) {
+  EXPECT_LT(count_messages(1000).mean, kMaxMeanMessageCount);
+}
+
+}  // namespace
+}  // namespace floe::sim
