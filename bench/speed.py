@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""Measures steps per second beside Open MPI over TCP. The two versions of a case run alternately, Floe's
-on a new cluster each time, and their results must be equal."""
+"""Measures steps per second beside Open MPI over TCP, or beside Floe without prediction or checkpoints. The two
+versions of a case run alternately, Floe's on a new cluster each time, and their results must be equal."""
 
 import argparse
 import math
@@ -8,7 +8,8 @@ import os
 import re
 import statistics
 import subprocess
-from dataclasses import dataclass
+import time
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import cluster_options  # noqa: F401
@@ -43,7 +44,7 @@ CASES = {
 PATTERNS = {
     "fields": Case(8, "fields", "128", 100),
     "fields-small": Case(8, "fields", "32", 500),
-    "transpose": Case(8, "transpose", "4096", 20),
+    "transpose": Case(8, "transpose", "4096", 30),
     "transpose-small": Case(8, "transpose", "512", 200),
     "moving": Case(8, "moving", "4096", 100),
     "moving-small": Case(8, "moving", "1024", 500),
@@ -84,20 +85,27 @@ def run_mpi(rank_count: int, program: str, *arguments: Argument) -> Figures:
     return parse_figures(subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout)
 
 
+def get_ocean_inputs(case: Case) -> tuple[Path, Path]:
+    return DATA_DIRECTORY / case.problem, DATA_DIRECTORY / "coads_climatology.cdf"
+
+
+def run_ocean(cluster: LocalCluster, case: Case) -> Figures:
+    relief, winds = get_ocean_inputs(case)
+    options = [f"--relief={relief}", f"--winds={winds}", f"--output={cluster.directory / 'ocean.nc'}"]
+    return run_job(cluster, case.node_count, "floe-ocean", *options, "--steps", case.step_count)
+
+
 def run_pair(case: Case, arguments: argparse.Namespace) -> tuple[float, float]:
     """Returns the steps per second of Floe and of MPI."""
-    node_count = arguments.nodes or case.node_count
-    step_count = max(1, round(case.step_count * arguments.scale))
-    relief, winds = DATA_DIRECTORY / case.problem, DATA_DIRECTORY / "coads_climatology.cdf"
+    node_count, step_count = case.node_count, case.step_count
     with LocalCluster(arguments.directory) as cluster:
         create_cluster(cluster, node_count, arguments)
         if case.method == "ocean":
-            options = [f"--relief={relief}", f"--winds={winds}", f"--output={cluster.directory / 'ocean.nc'}"]
-            floe = run_job(cluster, node_count, "floe-ocean", *options, "--steps", step_count)
+            floe = run_ocean(cluster, case)
         else:
             floe = run_job(cluster, node_count, "floe_solver", case.method, case.problem, step_count)
     if case.method == "ocean":
-        mpi = run_mpi(node_count, "mpi_ocean", relief, winds, step_count)
+        mpi = run_mpi(node_count, "mpi_ocean", *get_ocean_inputs(case), step_count)
         assert floe["sha256"] == mpi["sha256"], f"Floe computed {floe}, and MPI {mpi}"
     else:
         mpi = run_mpi(node_count, "mpi_solver", case.method, case.problem, step_count)
@@ -108,23 +116,50 @@ def run_pair(case: Case, arguments: argparse.Namespace) -> tuple[float, float]:
 
 def run_pattern(case: Case, arguments: argparse.Namespace, *disabled_keys: str) -> float:
     """Returns the steps per second. The program checks its own result."""
-    node_count = arguments.nodes or case.node_count
-    step_count = max(1, round(case.step_count * arguments.scale))
     with LocalCluster(arguments.directory) as cluster:
-        create_cluster(cluster, node_count, arguments, *disabled_keys)
-        figures = run_job(cluster, node_count, "floe_patterns", case.method, case.problem, step_count)
+        create_cluster(cluster, case.node_count, arguments, *disabled_keys)
+        figures = run_job(cluster, case.node_count, "floe_patterns", case.method, case.problem, case.step_count)
     return float(figures["steps_per_second"])
 
 
+def scale_case(case: Case, arguments: argparse.Namespace) -> Case:
+    step_count = max(1, round(case.step_count * arguments.scale))
+    return replace(case, node_count=arguments.nodes or case.node_count, step_count=step_count)
+
+
+def run_checkpointed_ocean(case: Case, arguments: argparse.Namespace, interval: str) -> tuple[float, float]:
+    """Returns the steps per second, and the checkpoints per second."""
+    with LocalCluster(arguments.directory) as cluster:
+        cluster.create(case.node_count, checkpoint_interval=interval)
+        start_time = time.monotonic()
+        figures = run_ocean(cluster, case)
+        seconds = time.monotonic() - start_time
+        return float(figures["steps_per_second"]), (cluster.get_status()["last_cut"] or 0) / seconds
+
+
+def measure_checkpoints(arguments: argparse.Namespace) -> None:
+    """Checkpoints at the default interval cost less than the variation between runs, so this times frequent ones."""
+    case = scale_case(CASES["ocean"], arguments)
+    for _ in range(arguments.runs):
+        step_rate, checkpoint_rate = run_checkpointed_ocean(case, arguments, "1s")
+        plain_step_rate, _ = run_checkpointed_ocean(case, arguments, "off")
+        lost_seconds = (1 - step_rate / plain_step_rate) / checkpoint_rate
+        print(
+            f"checkpoints       steps/s: {step_rate:.4g} with one every {1 / checkpoint_rate:.1f} s, "
+            f"{plain_step_rate:.4g} with none; each costs {lost_seconds:.2f} s",
+            flush=True,
+        )
+
+
 def compare_case(name: str, arguments: argparse.Namespace) -> None:
+    case = scale_case((CASES | PATTERNS)[name], arguments)
+    runs = range(arguments.runs)
     if name in PATTERNS:
-        case, rival_name = PATTERNS[name], "without prediction"
-        pairs = [
-            (run_pattern(case, arguments), run_pattern(case, arguments, "prediction")) for _ in range(arguments.runs)
-        ]
+        rival_name = "without prediction"
+        pairs = [(run_pattern(case, arguments), run_pattern(case, arguments, "prediction")) for _ in runs]
     else:
         rival_name = "MPI"
-        pairs = [run_pair(CASES[name], arguments) for _ in range(arguments.runs)]
+        pairs = [run_pair(case, arguments) for _ in runs]
     floe, rival = [pair[0] for pair in pairs], [pair[1] for pair in pairs]
     ratio = statistics.median(floe) / statistics.median(rival)
     print(f"{name:17} {ratio:.2f}x  steps/s: Floe {format_range(floe)}, {rival_name} {format_range(rival)}", flush=True)
@@ -132,7 +167,7 @@ def compare_case(name: str, arguments: argparse.Namespace) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    case_names = [*CASES, *PATTERNS]
+    case_names = [*CASES, *PATTERNS, "checkpoints"]
     parser.add_argument("--cases", nargs="+", choices=case_names, default=case_names, help="to run")
     parser.add_argument("--runs", type=int, default=3, help="of each case")
     parser.add_argument("--nodes", type=int, help="replaces each case's number of nodes")
@@ -143,7 +178,10 @@ def main() -> None:
     arguments = parser.parse_args()
     print(f"median (range) of {arguments.runs} runs; load average {os.getloadavg()[0]:.0f}")
     for name in arguments.cases:
-        compare_case(name, arguments)
+        if name == "checkpoints":
+            measure_checkpoints(arguments)
+        else:
+            compare_case(name, arguments)
 
 
 if __name__ == "__main__":
