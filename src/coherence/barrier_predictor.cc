@@ -142,11 +142,25 @@ std::vector<wire::ReleasedRun> BarrierPredictor::release_copies(NodeId owner,
       runs.emplace_back(page, 1, push_round);
     }
   }
-  for (const wire::ReleasedRun& run : runs) {
-    count_probe<"coherence.predicted_release">();
-    cache_.drop(get_run(run));
-  }
+  drop_copies(runs);
   return runs;
+}
+
+// Each call costs a TLB shootdown, so runs that have only a few absent pages between them share one.
+void BarrierPredictor::drop_copies(std::span<const wire::ReleasedRun> runs) {
+  const auto is_absent = [](PageIndex /*page*/, const PageEntry& entry) { return entry.role == Role::kNone; };
+  for (auto next = runs.begin(); next != runs.end();) {
+    PageRun merged = get_run(*next);
+    for (++next; next != runs.end(); ++next) {
+      const PageRun gap{merged.end(), next->first_page() - merged.end()};
+      if (gap.count > PageTable::kBlockPageCount || pages_.table.take_while(gap, is_absent).count < gap.count) {
+        break;
+      }
+      merged.count += gap.count + next->page_count();
+    }
+    count_probe<"coherence.predicted_release">();
+    cache_.drop(merged);
+  }
 }
 
 std::vector<wire::PushedRun> BarrierPredictor::add_reader(NodeId reader, std::span<const PageRun> runs) {

@@ -69,6 +69,7 @@ class BarrierPredictor : public AsyncScope {
   };
 
   std::vector<wire::ReleasedRun> release_copies(NodeId owner, std::span<const CopyPatterns::Release> releases);
+  void drop_copies(std::span<const wire::ReleasedRun> runs);
   /// Returns the parts of `runs` that can be pushed, and makes `reader` a reader of them.
   std::vector<wire::PushedRun> add_reader(NodeId reader, std::span<const PageRun> runs);
   void protect_pushed_pages(const std::map<NodeId, wire::PredictedMovesT>& moves_by_node);

@@ -42,8 +42,11 @@ void FrameCache::drop(PageRun range) {
     entry.role = entry.is_owned() ? Role::kOwner : Role::kNone;
     return was_resident;
   };
-  for (const PageRun run : pages_.table.find_runs(range, clear_resident)) {
-    pages_.mapping.free_frames(run);
+  const std::vector<PageRun> runs = pages_.table.find_runs(range, clear_resident);
+  if (!runs.empty()) {  // One call, and so one TLB shootdown, covers the gaps too.
+    pages_.mapping.free_frames({runs.front().first, runs.back().end() - runs.front().first});
+  }
+  for (const PageRun run : runs) {
     resident_count_ -= run.count;
     pages_.frames.release(run.count);
   }
