@@ -51,23 +51,78 @@ second machine, with the task polling for up to 20 ms:
 No variant is clearly better than the chosen one. Pinning without polling deserves more runs, but would take the
 placement of threads from the application.
 
-## The final code, on a contended host
-Three alternating runs of `--scale 0.25`, on a virtual machine whose cores waited for the host's for 41 to 77 s in each
-24 s run. The ocean case did not finish in the time that was left to it.
+On a virtual machine whose cores waited for the host's for 41 to 77 s in each 24 s run, that variant ran Jacobi 1024 at
+1,793, 201 and 222 steps/s, against MPI's 4,527 to 5,549. A guest's load average does not show that its host has no spare
+cores. `PollingPolicy` now also stops polling for 250 ms when it keeps losing its core. No such host was available again,
+so that rule has a unit test but no measurement on one.
 
-| Steps/s | Run 1 | Run 2 | Run 3 |
+## The timeline of a step
+A temporary trace stamped each task's start and end, and each node's events, on quiet 32-core virtual machines (AMD
+family 25). *Latency* runs from the end of a step's last task to the start of the task that is last in the next step. The
+computation varies by 20% between runs of either program, and latency by far less, so variants were judged by latency.
+All are single runs of 150 to 1,500 steps, in microseconds.
+
+| Latency | Jacobi 1024 | Jacobi 4096 | Ocean |
 |---|---|---|---|
-| Jacobi 1024: Floe, MPI | 1,793, 5,549 | 201, 4,527 | 222, 5,330 |
-| The same with `--disable prediction`: Floe | 797 | 439 | timed out |
-| Jacobi 4096: Floe, MPI | 145, 225 | 98, 169 | 112, 185 |
+| MPI; with a barrier added | 33 to 45; 115 | 89 to 113; 116 to 146 | 460 to 610; 479 |
+| Floe before | 377 | 1,119 | 1,450 |
+| No polling in the node | 745 | 1,015 | 1,885 |
+| The node always polls | 363 to 407 | 386 | 4,172, on a contended host |
+| Each task pinned to one core with its node | 548 | 532 | 1,586, on that host |
+| *The rows below release the last host first* | | | |
+| The node always polls | 312 | 314 | |
+| The node polls from its task's arrival | 404 | 702 | 1,945 |
+| The node polls from the first sign of any arrival | 477 | 577 | 1,385 |
+| That, and tasks sleep after 1 ms | 418 | 614 | 1,023 |
+| The waiting task pins its node to its own core | 298 | 399 | 725 |
+| **Chosen:** polling by load, and moves beside the barrier | 424 | 327 | 685 |
 
-The slow runs are unexplained. A guest cannot see that its host has no spare cores, and Floe polls with twice as many
-threads as MPI, so polling may make them worse. `--disable polling` on such a host is the next measurement.
+- The earlier conclusion was half wrong: a large step lost 1 to 2 ms to latency, not only to waiting. The node's mean wait
+  was too long for it to poll, so every hop woke an idle core. Now it polls through a round of under 50 ms while a quarter
+  of the cores are free, and otherwise from the round's first event.
+- The slowest task is mostly the same one in consecutive steps, so the root releases in reverse order of arrival. By
+  itself that took Jacobi 1024 from 407 to 312.
+- A host used to protect, drop, encrypt and send before its arrival left. Now the arrival leaves first and names the nodes
+  that will get moves, and the release tells each host how many senders to wait for. The root hears of the last task
+  after 73 us rather than 241 in Jacobi 4096, and 110 rather than 922 in the ocean. In Jacobi 1024 it gains nothing,
+  since the neighbours' pushes are then the longest path. Guessing the senders from history would need no new field, but
+  would pay a timeout whenever a pattern ends.
+- Moving the node to the waiting task's core avoids the wake-up and the TLB shootdowns (the work at arrival fell from 160
+  to 60 us), and keeps one core busy for each task. It was rejected because any thread or process that the node starts
+  meanwhile inherits the pinning, and the chosen design is as fast. With only 8 cores for 8 nodes it was better: 467
+  against 1,602 to 2,052.
+- `pause` instructions between polls, and polling at up to two threads a core, showed no consistent gain.
+- Tasks that poll do not migrate (under 3% of steps). Neither side gets huge pages on these machines: they are on request
+  only, and off for shared memory. TLB misses were not counted.
+- The task's socket accounts for about 30 us of the latency, which is all that a shared-memory barrier could save.
+
+What remains in the ocean, in one pair of runs:
+
+| Microseconds a step | Mean computation | Longest computation | Latency | Step |
+|---|---|---|---|---|
+| MPI | 4,643 | 8,352 | 607 | 8,927 |
+| Floe | 6,495 | 8,524 | 685 | 9,176 |
+
+Floe's latency is now MPI's. But a barrier starts all tasks at once, which probably makes them compete for memory
+bandwidth, while MPI's ranks drift apart by several steps. Adding a barrier to MPI raised its mean computation from 5,974
+to 6,780 and its longest from 8,567 to 9,278, and gave 0.89 of its rate; in Jacobi 4096, 0.73 to 1.0. Starting a step
+before the slowest task has ended the last one would need the old version of every page written, so it was not tried.
+
+With as many cores as nodes nothing polls: Jacobi 4096 ran at 160 steps/s against MPI's 217, and Jacobi 1024 at 1,239
+against 4,920. With half as many, Jacobi 1024 ran at 834 against 165, since MPI polled regardless.
+
+## Other patterns
+- A prediction used to end with a remote read fault, an invalidation and a write fault for each run. Now its last push is
+  left unmapped, and one local fault renews it. Write faults in the ocean fell from 0.05 a node a step to none.
+- A page that two neighbours write was never pushed, because its copy ended by becoming an owned page. Counting that as an
+  invalidation took the read faults of Jacobi 4100 from 0.92 a node a step to 0.07. Its 1.75 write faults remain.
+- The worst pattern is a large transpose, in which a node reads 3,584 single pages a step. Of its predicted step of 127 ms,
+  37 ms went to protecting, dropping and copying, and 23 ms to installing. Strided copies now share one hole punch.
 
 ## Read-ahead
 A scan of more than 4 MiB keeps up to three windows in flight. Its gain by itself has not been measured. A scan reaches
 0.6 to 0.8 GB/s. The likely limit is the owner's one thread, which copies, encrypts and sends every page.
 
 ## Not built
-Ownership prediction (two neighbours' shared page costs two write faults and a read fault a step), a shared-memory
-barrier, frame reuse, and an export that bypasses the disks.
+Ownership prediction. It would remove those write faults, about 0.25 ms each, but the page changes its owner twice inside a
+step, so one of the moves would have to be made on a timer.
