@@ -103,10 +103,24 @@ What remains in the ocean, in one pair of runs:
 | MPI | 4,643 | 8,352 | 607 | 8,927 |
 | Floe | 6,495 | 8,524 | 685 | 9,176 |
 
-Floe's latency is now MPI's. But a barrier starts all tasks at once, which probably makes them compete for memory
+Floe's latency is now near MPI's. But a barrier starts all tasks at once, which probably makes them compete for memory
 bandwidth, while MPI's ranks drift apart by several steps. Adding a barrier to MPI raised its mean computation from 5,974
 to 6,780 and its longest from 8,567 to 9,278, and gave 0.89 of its rate; in Jacobi 4096, 0.73 to 1.0. Starting a step
 before the slowest task has ended the last one would need the old version of every page written, so it was not tried.
+
+That pair was a good one. The final three gave 0.95, 0.73 and 0.79, so the target of 0.95 is missed. So is that of Jacobi
+4096, where the barrier does not explain the gap. Three alternating traced runs of it:
+
+| Steps/s; longest computation and latency in microseconds | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Floe | 141; 6,287, 368 | 145; 6,331, 463 | 195; 4,438, 432 |
+| Floe, whose node does not poll while its task computes | 132; 6,807, 751 | 194; 4,429, 635 | 195; 4,411, 548 |
+| MPI | 219; 4,558, 98 | 226; 4,283, 90 | 196; 4,966, 105 |
+| MPI with a barrier | 246; 3,893, 114 | 200; 4,712, 108 | 218; 4,369, 125 |
+
+In half of Floe's runs the same kernel took 40% longer, with no faults to speak of, no migration, and whether or not the
+node polled. That is unexplained. The candidates are the physical placement of the frames, and the host's placement of
+the virtual cores. Hardware counters on a physical machine would tell.
 
 With as many cores as nodes nothing polls: Jacobi 4096 ran at 160 steps/s against MPI's 217, and Jacobi 1024 at 1,239
 against 4,920. With half as many, Jacobi 1024 ran at 834 against 165, since MPI polled regardless.
@@ -117,7 +131,8 @@ against 4,920. With half as many, Jacobi 1024 ran at 834 against 165, since MPI 
 - A page that two neighbours write was never pushed, because its copy ended by becoming an owned page. Counting that as an
   invalidation took the read faults of Jacobi 4100 from 0.92 a node a step to 0.07. Its 1.75 write faults remain.
 - The worst pattern is a large transpose, in which a node reads 3,584 single pages a step. Of its predicted step of 127 ms,
-  37 ms went to protecting, dropping and copying, and 23 ms to installing. Strided copies now share one hole punch.
+  37 ms went to protecting, dropping and copying, and 23 ms to installing. Strided copies now share one hole punch,
+  whose gain by itself was not measured. A step before the pattern is learned takes about 1 s.
 
 ## Read-ahead
 A scan of more than 4 MiB keeps up to three windows in flight. Its gain by itself has not been measured. A scan reaches
