@@ -112,16 +112,24 @@ Two levels are enough: 4,096 ids make 128 groups.
 A paused relay can forward a request arbitrarily late, so expiring the record of a dispatch by time would break at-most-once.
 Each delivery instead carries the origin's oldest active sequence number, below which targets discard and refuse.
 
-## Runs, and failures that are still open
-Before the fixes to dropped nodes and restores, seeds 1 to 13,500 had 19 failures. After them, seeds 20,001 to 24,800 had 2. At 1,000 nodes
-seeds 1 and 2 passed, and seed 3 was stopped after 400 s on an overloaded machine. A seed's schedule shifts with the code, so these are
-described by what they do.
+## Runs
+A seed's schedule shifts with the code, so a number identifies a failure only on its own build.
 
-| Seed | Failure |
-|---|---|
-| 12805 | Every node with memory but a paused one restarts. After the node timeout this counts as a power-on, and plain writes are rolled back with no operator. docs/guarantees.md states this as a limit. |
-| 21448, 23020 | Diagnosed from their logs, and fixed; the seeds no longer replay. In 21448 a thaw abandoned the retry of an alarm, and that failure admitted writes before the thaw was committed. In 23020 a cut-off leader began to shrink the ensemble to itself. |
+| Code | Seeds | Failures |
+|---|---|---|
+| Before the fixes to dropped nodes and restores | 13,500 | 19 |
+| Before the power events | 40,000, and 51,200 on other machines | 11 and 16 |
+| Before the power events, 2 nodes | 3,000 | 2 |
+| Before the power events, 1,000 nodes | 4, at about 3 minutes of CPU each | 0 |
+| With the power events, before the last fixes | 6,000, a third of them with 3 nodes | 1 |
+| The same, 2 nodes with 128 frames | 1,500 | 1 |
 
-After the last four fixes in the table of bugs, seeds 1 to 6,000 passed.
+Besides the bugs in the table above, these failures had two causes in the simulator itself.
 
-No seed has reached `coherence.stale_predicted_moves`, `store.busy_set_skipped` or the `power` probes, so `--require-probes` fails.
+- About half were one case: every node with memory restarted but one, which was silent beyond the node timeout. The others cannot tell that
+  from a power cut that destroyed one machine, so they restore the last cut, as docs/guarantees.md says. The oracle called it a rollback that
+  discards a plain write. It now allows the loss only if no node that takes part in the restore has memory, and a node was lost.
+- In a cluster of two, the injector could lose both disks: it damaged one and cut off the sole controller, which then dropped the other.
+  It also wiped or damaged the only remaining holder during a staggered shutdown.
+
+An earlier hang with 2 nodes and 128 frames, on a build that no longer exists, did not recur in that corner.
