@@ -190,7 +190,8 @@ Result<Report> export_region(const ClusterDirectory& cluster, const std::string&
   const Result<uint64_t> size = copy_region(cluster, name, cut, *file);
   FLOE_RETURN_IF_ERROR(size);
   FLOE_RETURN_IF_ERROR(file->commit());
-  const std::string text = fmt::format("exported {} of region {} to {}\n", format_size(*size), name, path.native());
+  const std::string text = fmt::format("exported {} of region {} to {}\n", format_size(*size), make_printable(name),
+                                       make_printable(path.native()));
   return report_transfer(file->is_standard_output() ? "" : text, name, path, *size);
 }
 
