@@ -76,6 +76,9 @@ Up to 12 holders, the free space was that of the fullest disk times their number
 `HolderSpace` now fills the disks of each set at equal rates and narrows the stripes as the writers do. Limiting each
 disk's share to what it writes in the flush time gives the credit, and the inverse gives the prediction, with full disks.
 
+A detach was admitted up to 88% of the remaining disks. On 32 disks of 16 MiB its migration filled them to between 8 and 15 MiB,
+failed on the fullest until the deadline, and left no credit. At 75% the last wave is refused at once.
+
 ## Open
 
 - CPU starvation looks like a slow disk while it lasts, and a later one cannot be predicted.
