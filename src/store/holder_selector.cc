@@ -20,6 +20,9 @@ constexpr double kFullDiskPenalty = 4;
 /// A disk below this fraction of the mean rate is used only if a stripe would otherwise lose a parity.
 constexpr double kSlowDiskFraction = 0.125;
 constexpr double kSlowDiskPenaltySeconds = 60;
+/// Narrow stripes waste space, and a disk that gets none is never measured again. So they spare a slow disk only until
+/// the others are this much fuller.
+constexpr double kMaxAvoidedFraction = 0.125;
 /// How long a holder is not used after it has refused a fragment.
 constexpr Duration kExclusionDuration = 1s;
 constexpr Duration kStatusLifetime = 1s;
@@ -35,6 +38,10 @@ constexpr double kMaxRelayPendingFraction = 0.25;
 
 StripeShape get_full_shape(size_t holder_count) {
   return StripeShape::fit(kMaxStripePageCount, static_cast<uint32_t>(holder_count));
+}
+
+double get_used_fraction(const wire::HolderStatus& status) {
+  return 1 - static_cast<double>(status.free_bytes()) / std::max(1.0, static_cast<double>(status.capacity_bytes()));
 }
 
 /// Returns the page bytes per second of a set with these disk rates. A disk takes at most one fragment of a stripe, so
@@ -152,10 +159,17 @@ bool HolderSelector::needs_other_sets(uint64_t pending_bytes, double drain_rate)
   if (is_saturated && set_bytes >= kMinOverflowSeconds * get_mean_disk_rate() * kMaxDataCount) {
     return true;
   }
-  return std::ranges::any_of(list_own_holders(), [this](NodeId holder) {
-    const auto report = client_.find_report(holder);
-    return report && report->status.free_bytes() < report->status.capacity_bytes() / 2;
-  });
+  return get_highest_used_fraction(list_own_holders()) > 0.5;
+}
+
+double HolderSelector::get_highest_used_fraction(const std::vector<NodeId>& holders) const {
+  double fraction = 0;
+  for (const NodeId holder : holders) {
+    if (const auto report = client_.find_report(holder)) {
+      fraction = std::max(fraction, get_used_fraction(report->status));
+    }
+  }
+  return fraction;
 }
 
 // Another set costs two TLS handshakes with each of its nodes, and delays its own writers if it is as busy as this one.
@@ -191,11 +205,12 @@ std::optional<HolderSelector::Choice> HolderSelector::choose_in_set(uint32_t set
                                                                     double default_rate) {
   const Layout& layout = get_layout(set_index);
   const uint32_t min_width = std::min(kMaxParityCount + 1, layout.get_node_count());
+  const double highest_used_fraction = get_highest_used_fraction(layout.get_writable_nodes());
   // A narrower stripe has larger fragments, for which fewer holders may have space.
   for (uint32_t width = std::popcount(layout.writable_slots); width >= min_width;) {
     const StripeShape shape = StripeShape::fit(page_count, width);
     std::vector<std::pair<double, uint32_t>> candidates;
-    uint32_t fast_count = 0;
+    uint32_t usable_count = 0;
     for (SlotMask slots = layout.writable_slots; slots != 0; slots &= slots - 1) {
       const uint32_t slot = std::countr_zero(slots);
       if (const auto cost =
@@ -203,10 +218,12 @@ std::optional<HolderSelector::Choice> HolderSelector::choose_in_set(uint32_t set
         const auto report = client_.find_report(layout.members[slot]);
         const bool is_slow = report && report->status.write_rate() < kSlowDiskFraction * default_rate;
         candidates.emplace_back(*cost + (is_slow ? kSlowDiskPenaltySeconds : 0), slot);
-        fast_count += is_slow ? 0 : 1;
+        const bool is_avoidable =
+            is_slow && get_used_fraction(report->status) > highest_used_fraction - kMaxAvoidedFraction;
+        usable_count += is_avoidable ? 0 : 1;
       }
     }
-    width = std::max(fast_count, std::min(min_width, static_cast<uint32_t>(candidates.size())));
+    width = std::max(usable_count, std::min(min_width, static_cast<uint32_t>(candidates.size())));
     if (width >= shape.get_width()) {
       std::ranges::sort(candidates);
       SlotMask chosen_slots = 0;
@@ -245,12 +262,10 @@ std::optional<double> HolderSelector::estimate_cost_seconds(NodeId holder, uint6
   if (is_full) {
     return std::nullopt;
   }
-  const double used_fraction =
-      1 - static_cast<double>(status.free_bytes()) / std::max(1.0, static_cast<double>(status.capacity_bytes()));
   // The other writers probably refill their backlog, so it is assumed to drain at half the disk's rate.
   const double backlog_seconds = static_cast<double>(status.backlog_bytes()) / status.write_rate() - age_seconds / 2;
   return std::max(to_seconds(writes.longest_wait), backlog_seconds) +
-         (bytes + kFullDiskPenalty * used_fraction * static_cast<double>(size)) / status.write_rate();
+         (bytes + kFullDiskPenalty * get_used_fraction(status) * static_cast<double>(size)) / status.write_rate();
 }
 
 std::optional<NodeId> HolderSelector::choose_relay(const std::vector<NodeId>& holders, uint64_t pending_bytes) {

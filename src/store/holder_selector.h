@@ -65,6 +65,7 @@ class HolderSelector {
   WriteWindow::Competitors sum_writers(const std::vector<NodeId>& holders) const;
   /// Whether the flush is long, or the disks of the own set are saturated, or one is half full.
   bool needs_other_sets(uint64_t pending_bytes, double drain_rate) const;
+  double get_highest_used_fraction(const std::vector<NodeId>& holders) const;
   /// Whether a stripe may go to a set other than the own. It may ping one fixed node of that set.
   bool poll_overflow_set(uint32_t set_index, uint64_t pending_bytes, double drain_rate);
   std::optional<Choice> choose_in_set(uint32_t set_index, uint32_t page_count, double default_rate);

@@ -155,6 +155,17 @@ TEST(StoreTest, SuddenlySlowDiskGetsOnlyTheFirstStripesOfEachWriter) {
   EXPECT_LT(get_probe_counts()["store.rewritten_stripe"] - initial_count, 26);
 }
 
+TEST(StoreTest, DiskThatWasOnceSlowDoesNotLeaveNarrowStripesToFillTheOthers) {
+  SimulatedCluster cluster(4, make_slow_options(), 16 << 20);
+  cluster.get_disk(3).get_options().bytes_per_second /= 30;
+  cluster.restart_cluster(cluster.world.get_node_ids());
+  cluster.get_disk(3).get_options().bytes_per_second *= 30;
+  ASSERT_TRUE(cluster.probe_drain_rates());
+  const auto stripes = cluster.run(cluster.flush_pages(0, make_random_bytes(22 << 20, 1)), 60s);
+  ASSERT_TRUE(stripes);
+  expect_intact(cluster, 1, *stripes);
+}
+
 TEST(StoreTest, WritesAndReadsAvoidSilentAndStuckHolders) {
   for (const size_t node_count : {5, 10, 16}) {
     SimulatedCluster cluster(node_count, make_slow_options());
