@@ -66,7 +66,7 @@ CASES = [
     Case("ocean_freeze", "--nodes 256", 1.25),
     Case("ocean_freeze", "--nodes 1000 --tasks 1000 --relief etopo20.cdf"),
     *(Case("scale", f"--nodes {count}") for count in (256, 1000)),
-    *(Case("metadata", f"--layout {layout}") for layout in ("dense", "scattered", "interleaved")),
+    *(Case("metadata", f"--layout {layout}") for layout in ("dense", "scattered", "interleaved --size 2048")),
 ]
 MEASUREMENTS: dict[str, Callable[[list[str]], Any]] = {
     "freeze": lambda words: freeze.measure_with_local_flush(freeze.parse_arguments(words)),

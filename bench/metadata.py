@@ -16,7 +16,8 @@ from harness.processes import Argument, read_memory_size
 from harness.workload import PAGE_SIZE, run_workload, start_workload
 
 ROUND_COUNT = 4
-# Covers the sweep after a cut, and two checks of a node's heap trimmer.
+WARM_UP_PAGE_COUNT = 4096
+# Covers the sweep after a cut, and the next trim of each node's heap.
 SETTLE_SECONDS = 6
 
 
@@ -38,6 +39,16 @@ LABELS = {
 
 def sum_memory_sizes(cluster: LocalCluster, field: str) -> int:
     return sum(read_memory_size(cluster.get_process_group(node), field) for node in cluster.list_started_nodes())
+
+
+def allocate_buffers(cluster: LocalCluster) -> None:
+    """Saves a small region from every node, so that the links' buffers are not counted as metadata."""
+    nodes = cluster.list_started_nodes()
+    run_workload(cluster, 0, "open", region="warm-up", size=len(nodes) * WARM_UP_PAGE_COUNT * PAGE_SIZE)
+    for node in nodes:
+        first_page = node * WARM_UP_PAGE_COUNT
+        run_workload(cluster, node, "fill", region="warm-up", first_page=first_page, page_count=WARM_UP_PAGE_COUNT)
+    cluster.run("checkpoint")
 
 
 def write_round(cluster: LocalCluster, arguments: argparse.Namespace, page_count: int, seed: int) -> None:
@@ -68,6 +79,7 @@ def measure_metadata(arguments: argparse.Namespace) -> Measurement:
     size = arguments.nodes * page_count * PAGE_SIZE
     with LocalCluster(arguments.directory) as cluster:
         create_cluster(cluster, arguments)
+        allocate_buffers(cluster)
         run_workload(cluster, 0, "open", size=size)
         time.sleep(SETTLE_SECONDS)
         initial_sizes = {field: sum_memory_sizes(cluster, field) for field in ("RssAnon", "VmPTE")}

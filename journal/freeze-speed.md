@@ -98,7 +98,7 @@ each relay to 31. It is now published without its members if they have not chang
 freezes took 231 and 241 ms. At 256 nodes the phases take 11 ms (hold), 9 (stop), 8 (capture), 10 (flush) and 30 (commit and
 seal), and the command's own start and exit 20.
 
-The leader had 156 MiB of heap after the start, nearly all of it free. `malloc_trim` after each burst of page faults leaves
+The leader had 156 MiB of heap after the start, nearly all of it free. `malloc_trim` every 2 s leaves
 30 MiB. It does not trim the top of a secondary arena, which kept 10 MiB for each of 5 threads after a fast flush, so a node now
 has one arena.
 
