@@ -112,6 +112,8 @@ def get_target_seconds(case: Case, run: Json, runs: Runs) -> float:
     if case in FAULTLESS_CASES:
         faultless_runs = select_completed(runs[FAULTLESS_CASES[case].command])
         return 1.25 * max((float(run["seconds"]) for run in faultless_runs), default=0)
+    if not case.factor:
+        return 0
     return float(case.factor * run["roofline_seconds"] + case.slack_seconds + run.get("step_seconds", 0))
 
 

@@ -85,6 +85,10 @@ What failed:
 The 256 separate machines then showed a hot writer at 223 MB/s on a link of 315 MB/s or more. A window of 64 MiB over a stripe's
 latency of about 300 ms gives that rate, so the limit now rises to 256 MiB with the memory limit. That is inferred, and has not been measured there again.
 
+A disk below 1/8 of the mean rate got no fragment, and so was never measured again. After one stall of such a disk, four nodes
+wrote 1+2 stripes until live data filled the other three, and the writers stalled for good. The avoidance now narrows stripes
+only until the others are fuller by 1/8.
+
 ## 1,000 nodes
 
 Four hot nodes took 2.1 times the roofline in a repeat, with Floe's processes at 13% of a system-wide profile and no hot symbol.
@@ -96,7 +100,12 @@ probes were better too, so that is not this change's gain.
 An empty freeze took 399 ms, of which the link limiter explains most: the leader sends the record of about 100 kB to 62 nodes, and
 each relay to 31. It is now published without its members if they have not changed. With that and one broadcast fewer, two
 freezes took 231 and 241 ms. At 256 nodes the phases take 11 ms (hold), 9 (stop), 8 (capture), 10 (flush) and 30 (commit and
-seal), and the command's own start and exit 20.
+seal), and the command's own start and exit 20. Alternating at a load average of 130, the medians of five were 155 and 130 ms
+before and 106 and 106 ms after, and the writers' longest stall was 66 and 61 ms before and 60 and 50 ms after.
+
+Without limiters, the hot node's event loop is the limit. It was busy for 2.4 s of a 4 GiB flush: about half in `pread` from the
+frames, and an eighth in CRC32C. On the saturated machine the flush took 3.2 and 3.3 s before these changes, and 3.2 and 4.1 s after
+them, both of those under `perf`.
 
 The leader had 156 MiB of heap after the start, nearly all of it free. `malloc_trim` every 2 s leaves
 30 MiB. It does not trim the top of a secondary arena, which kept 10 MiB for each of 5 threads after a fast flush, so a node now
@@ -122,4 +131,6 @@ A manifest lists every page of its node, so a cut rewrites it whatever is dirty.
 - A node's page table has blocks of 64 entries. If n nodes each use a few pages of the same blocks, the tables take up to
   min(n, 64) times 0.6% of those blocks.
 - Sixteen writers in one set (`256-one-full-set`) take 1.3 to 1.4 times the roofline: the overflow starts after about 0.4 s.
+- At 1,000 nodes on one machine the start-up probes still read the links too low: a freeze of 12.5 s was predicted to take 87 s.
+- The heap is 0.96% of a dense region and 1.2% of a scattered one. Page entries explain 0.59; the rest was not attributed.
 - 30 detaches on 1,000 nodes have not been measured by these benchmarks.

@@ -50,5 +50,5 @@ and 1.34 at 40 ms. The even case moves between 1.22 and 1.37 with unrelated chan
 
 ## Still missed
 Short even flushes take 1.2 to 1.37 times the roofline. A long one takes 1.15; in the simulated disk the sync alone is 8 ms
-for each 100 ms batch. With one disk suddenly at a tenth, the even case takes 1.30 times as long as without the fault,
-and 82 stripes are rewritten. Rewriting only the late fragment would be cheaper, but would change the stripe's group.
+for each 100 ms batch. With one disk suddenly at a tenth, 20 stripes of the even case are rewritten
+([freeze-speed.md](freeze-speed.md) has the later changes). Rewriting only the late fragment would be cheaper, but would change the stripe's group.
