@@ -84,6 +84,7 @@ failed on the fullest until the deadline, and left no credit. At 75% the last wa
 - CPU starvation looks like a slow disk while it lasts, and a later one cannot be predicted.
 - With several sets and slow disks, a flush can take 1.4 to 1.75 times the disks' roofline in the simulator (10 writers of
   40 nodes, 3 or 24 of 96, at 0.25 to 0.5 MB/s). The prediction assumes that all disks are used evenly, and was 0.73 to 0.95 of it.
+  That preceded the sharing of disks by pending bytes, after which 64 writers of 256 real nodes took 2.33 s, predicted as 2.81 s.
 - Link probes that run on all nodes at once measure a shared fabric. A hot node's estimate then stays low until it flushes at full speed.
 - The limits do not prevent the worst sharing, one node at its link's limit while all others hold some credit. It takes
   up to 80% of the deadline with no fault, and the prediction models it.

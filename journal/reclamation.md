@@ -37,6 +37,9 @@ of space, which it cannot end: it produced stripes of a few pages, at up to thre
 Compacting without dirtying, from stripe to stripe, would need no credit. It was not built: it changes locations under
 loads in flight. The old stripes still return only after the next cut, if the last one holds them.
 
+Progress is not guaranteed on very small disks. In the simulator, with 6 MB in use on each disk and stripes two-thirds
+live, manifests and batch headers took all that a round gained. With 28 MB the writers resumed.
+
 ## A real ENOSPC
 The first test filled each node's tmpfs from outside. The store behaved, but the cluster lost its leader, and so its
 sweeps and its reports: etcd cannot run without free space. Controllers now hold a 2 MiB file and delete it when the
