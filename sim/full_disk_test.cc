@@ -1,0 +1,44 @@
+// Disks that garbage has filled become writable again.
+#include "sim/scripted_cluster.h"
+
+namespace floe::sim {
+namespace {
+
+using FullDisk = ScriptedCluster;
+
+TEST_F(FullDisk, SparseStripesAreCompactedWhileWritersHaveNoRoom) {
+  constexpr uint64_t kPageCount = 15000;
+  constexpr uint64_t kSegmentReserveSize = 128 << 20;
+  options.node.checkpoint_interval = 2s;
+  options.world.disk.bytes_per_second = 10'000'000;  // Keeps the stripes much smaller than these disks.
+  start_cluster();
+  store_pages(kNode1, {first_page, kPageCount}, 1);
+  expect_completed(start_cut());
+  for (uint64_t offset = kPageCount; offset > 0; offset -= 3) {
+    store(kNode1, first_page + offset - 1, 2);
+  }
+  run_for(10s);
+  ASSERT_EQ(get_probe_count("coherence.compaction"), 0);
+
+  const auto status = call<wire::StatusReplyT>(wire::StatusRequestT{});
+  for (const auto& node : status.nodes) {
+    cluster->get_machine(node->id).disk.get_options().capacity = kSegmentReserveSize + node->disk_used_bytes * 100 / 86;
+  }
+  run_for(500ms);
+  const PageRun new_pages{first_page + kPageCount, 100};
+  Future<uint64_t> first_store = start_store(kNode2, new_pages.first, 3);
+  run_for(100ms);
+  EXPECT_FALSE(first_store.is_ready());
+  wait_for(std::move(first_store));
+  store_pages(kNode2, new_pages, 3);
+
+  expect_completed(start_cut(wire::CutKind::kFreeze));
+  cycle_power();
+  expect_pages(kNode3, new_pages, 3);
+  for (uint64_t offset = 0; offset < kPageCount; ++offset) {
+    ASSERT_EQ(load(kNode3, first_page + offset), offset % 3 == 2 ? 2 : 1);
+  }
+}
+
+}  // namespace
+}  // namespace floe::sim
