@@ -122,6 +122,7 @@ In the simulator, at a 2 ms round trip, 32 MiB with a third of the pages written
 
 ## Open
 
+- 30 of 1,000 nodes took 38.9 s for a roofline of 2.2 s, in one run on 32 shared cores. The dry run had predicted 45 s.
 - A silent home delays every detach, even that of a battery node none of whose pages it knows.
 - After a detach each 2 MiB chunk has another owner, whose read-ahead ends with the chunk. On 256 separate machines, one
   reader got 14 to 23 MB/s from such pages.
