@@ -105,7 +105,8 @@ before and 106 and 106 ms after, and the writers' longest stall was 66 and 61 ms
 
 Without limiters, the hot node's event loop is the limit. It was busy for 2.4 s of a 4 GiB flush: about half in `pread` from the
 frames, and an eighth in CRC32C. On the saturated machine the flush took 3.2 and 3.3 s before these changes, and 3.2 and 4.1 s after
-them, both of those under `perf`.
+them, both of those under `perf`. A later alternation without it gave 2.6 and 3.3 s before, and 3.5, 2.8 and 3.4 s after. That does
+not rule out a small loss; the larger window is the first suspect.
 
 The leader had 156 MiB of heap after the start, nearly all of it free. `malloc_trim` every 2 s leaves
 30 MiB. It does not trim the top of a secondary arena, which kept 10 MiB for each of 5 threads after a fast flush, so a node now
