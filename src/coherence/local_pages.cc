@@ -28,12 +28,7 @@ void LocalPages::retry_if_rejoined(NodeId node, Callback retry) {
 }
 
 void LocalPages::write_protect(PageRun range) {
-  const auto clear_writable = [](PageIndex /*page*/, PageEntry& entry) {
-    const bool was_writable = entry.is_writable;
-    entry.is_writable = false;
-    return was_writable;
-  };
-  if (const std::vector<PageRun> runs = table.find_runs(range, clear_writable); !runs.empty()) {
+  if (const std::vector<PageRun> runs = table.clear_writable(range); !runs.empty()) {
     mapping.write_protect({runs.front().first, runs.back().end() - runs.front().first});
   }
 }

@@ -76,8 +76,8 @@ Blocker Owner::make_writable(PageRun window) {
   }
   for (const PageIndex page : run.get_pages()) {
     writeback_.mark_dirty(page);
-    pages_.table[page].is_writable = true;
   }
+  pages_.table.set_writable(run);
   pages_.on_writable(run);
   return Blocker::kNone;
 }

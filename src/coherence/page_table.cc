@@ -34,6 +34,7 @@ void PageTable::take_ownership(PageIndex page, Storage storage, const wire::Loca
   entry.storage = storage;
   entry.location = location;
   ++owned_count_;
+  owned_pages_.insert({page, 1});
   count_probe<"coherence.ownership_taken">();
 }
 
@@ -45,6 +46,22 @@ void PageTable::release_ownership(PageIndex page, NodeId new_owner) {
   entry.peer = new_owner;
   entry.storage = Storage::kZero;
   --owned_count_;
+  owned_pages_.erase({page, 1});
+}
+
+void PageTable::set_writable(PageRun run) {
+  for (const PageIndex page : run.get_pages()) {
+    (*this)[page].is_writable = true;
+  }
+  writable_pages_.insert(run);
+}
+
+std::vector<PageRun> PageTable::clear_writable(PageRun range) {
+  std::vector<PageRun> runs = writable_pages_.erase(range);
+  for (const PageRun run : runs) {
+    for_each(run, [](PageIndex /*page*/, PageEntry& entry) { entry.is_writable = false; });
+  }
+  return runs;
 }
 
 void PageTable::add_reader(PageIndex page, NodeId reader) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/page_set.h"
 #include "base/pages.h"
 #include "wire/store_format.fbs.h"
 
@@ -38,7 +39,7 @@ struct PageEntry {
   Storage storage = Storage::kZero;
   Awaiting awaiting = Awaiting::kNothing;
   bool is_resident : 1 = false;
-  bool is_writable : 1 = false;
+  bool is_writable : 1 = false;  ///< Changed only by PageTable.
   /// The frame holds an image that the current capture needs and has not yet copied.
   bool is_captured : 1 = false;
   bool has_more_readers : 1 = false;
@@ -115,6 +116,11 @@ class PageTable {
   void take_ownership(PageIndex page, Storage storage, const wire::Location& location);
   void release_ownership(PageIndex page, NodeId new_owner);
   uint64_t get_owned_count() const { return owned_count_; }
+  const PageSet& get_owned_pages() const { return owned_pages_; }
+
+  void set_writable(PageRun run);
+  /// Returns the runs of `range` that were writable.
+  std::vector<PageRun> clear_writable(PageRun range);
 
   // The copy set of an owned page: a superset of the nodes that have a read copy.
   void add_reader(PageIndex page, NodeId reader);
@@ -134,6 +140,9 @@ class PageTable {
   uint64_t cached_index_ = 0;
   Block* cached_block_ = nullptr;
   uint64_t owned_count_ = 0;
+  // These spare a stop point, during which every writer waits, two scans of all entries.
+  PageSet owned_pages_;
+  PageSet writable_pages_;
 };
 
 inline constexpr PageRun kWholeSpace{0, kSpacePageCount};

@@ -58,7 +58,9 @@ CutAgent::CutAgent(wire::Router& router, const Replica& replica, Participant& pa
 wire::OwnershipSummaryT CutAgent::summarize_ownership() {
   Space& space = participant_.get_space();
   OwnershipChecksum owned;
-  owned.add(space.get_reassignment().list_owned_extents(), messenger_.get_self());
+  for (const PageRun run : space.list_owned_runs()) {
+    owned.add(run, messenger_.get_self());
+  }
   OwnershipChecksum directory;
   directory.add(space.get_directory().list_extents());
   return make_summary(owned, directory);

@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "base/file_descriptor.h"
+#include "base/page_set.h"
 #include "env/page_mapping.h"
 #include "linux/mapping_lease.h"
-#include "linux/page_set.h"
 
 namespace floe {
 

@@ -3,8 +3,8 @@
 #include <future>
 #include <thread>
 
+#include "base/page_set.h"
 #include "linux/client_server.h"
-#include "linux/page_set.h"
 
 namespace floe {
 

@@ -1,4 +1,4 @@
-#include "linux/page_set.h"
+#include "base/page_set.h"
 
 #include <algorithm>
 #include <bit>
