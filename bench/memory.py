@@ -20,7 +20,7 @@ Figures = dict[str, float]
 def measure_transfers(cluster: LocalCluster, size: int) -> Figures:
     paths = {"import": cluster.directory / "input", "export": cluster.directory / "output"}
     paths["import"].write_bytes(os.urandom(size))
-    figures = {}
+    figures: Figures = {}
     for command, path in paths.items():
         _, seconds = time_call(lambda: cluster.run(command, "file", path))
         figures |= {f"{command}_gb_per_second": size / seconds / 1e9, f"{command}_ms": seconds * 1e3}

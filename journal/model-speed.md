@@ -135,8 +135,7 @@ against 4,920. With half as many, Jacobi 1024 ran at 834 against 165, since MPI 
   whose gain by itself was not measured. A step before the pattern is learned takes about 1 s.
 
 ## Read-ahead
-A scan of more than 4 MiB keeps up to three windows in flight. Its gain by itself has not been measured. A scan reaches
-0.6 to 0.8 GB/s. The likely limit is the owner's one thread, which copies, encrypts and sends every page.
+See [remote memory](remote-memory.md).
 
 ## Not built
 Ownership prediction. It would remove those write faults, about 0.25 ms each, but the page changes its owner twice inside a

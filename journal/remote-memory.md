@@ -1,0 +1,108 @@
+# Remote misses, scans and transfers
+
+## Problem
+A random remote read took 127 to 148 us (target 35), and a scan, an import and an export were below 1 GB/s. Backward and
+strided scans took one miss for each page: 0.012 and 0.014 GB/s on a loaded machine.
+
+Unless a line says otherwise, the figures here are single runs of `bench/memory.py` (4 nodes, 256 MiB) on an idle
+32-core virtual machine, with one change switched off at a time. Runs of the same code differ by 10 to 15%. The profiles
+are from a machine with a load average of 50 to 200, where memory-bound code runs at about half speed.
+
+## Each change by itself
+| Change | Figure | Without | With |
+|---|---|---|---|
+| Guess the owner from the grants of the chunk | Miss p50, p99 | 153, 364 us | 110, 203 us |
+| Prefetch 8 windows | Scan | 0.48 GB/s; 0.78 with 3 windows | 0.94 |
+| Encrypt prefetched grants on worker threads | Scan | 0.60 GB/s | 0.94 |
+| The same | Scan that writes | 0.58 GB/s | 0.51: no gain |
+| Prefetch ownership and frames | First touch | 1.20 GB/s | 1.60 |
+| The same | Scan that writes | 0.40 GB/s | 0.51; 0.68 with 3 windows |
+| Export from memory | Export | 0.56 GB/s (the old code) | 0.90 |
+| Blocks of 512 KiB instead of 2 MiB | Import, export | 0.75, 0.90 GB/s | 1.01, 1.43 |
+| A heap that keeps 32 MiB | Scan, `floe_read`, import, export | 0.94, 0.53, 0.75, 0.90 GB/s | 1.05, 0.62, 0.92, 1.25 |
+| The same, with the small blocks | Import, export | 1.01, 1.43 GB/s | 1.05, 1.48 |
+| A socket buffer of 1 MiB, with 2 MiB blocks | Import, export | 0.86, 0.90 GB/s | 0.75, 0.90: no gain |
+
+The final alternating runs (docs/performance.md) did not confirm two of these: the miss's p50 and the rate of a 256 MiB
+import are within the range of the old code. That range (116 to 148 us) also puts the 153 above in doubt.
+
+The socket buffer stays only because the small blocks were measured with it. Blocks of 256 KiB were slower again (0.73 and
+1.09 GB/s), as were 4 outstanding blocks instead of 8 for an import.
+
+## The miss: missed
+The system calls of a median miss, traced on the loaded machine, which doubles their cost. Both nodes shared one core.
+
+| Start, us | Who | What |
+|---|---|---|
+| 0 | reader's node | read the fault (2 us), encode, encrypt, `send` (12) |
+| 44 | owner | `recv` (2), decrypt, `pread` (4), encrypt, `send` (9) |
+| 89 | reader's node | `recv` (2), decrypt, `pwrite` (7), UFFDIO_CONTINUE (24, mostly the interrupt to the thread's core) |
+| 138 | thread | wakes, and faults again at 242 |
+
+On the idle machine a miss through `floe_read`, whose caller polls, takes 67 us and one through a fault 110. So the
+thread's sleep costs about 43 us. A test program, with a handler that polls and waits 20 us, measured the alternatives:
+
+| The fault's round trip, less the 20 us | p50 | p99 | Of which UFFDIO_CONTINUE |
+|---|---|---|---|
+| As in Floe: the scheduler places both threads | 45 us | 99 us | 11 us |
+| Pinned to two cores | 35 | 82 | 8 |
+| A SCHED_IDLE thread follows the faulting thread and keeps its core awake | 25 | 82 | 11 |
+| That, pinned | 19 | 58 | 9 |
+| That, and the idle thread does the UFFDIO_WAKE, so no interrupt is sent | 13.5 | 59 | 2 |
+| Both pinned to one core | 11.5 | 55 | 8 |
+
+None was built into Floe. The best saves 32 us, which leaves about 78, so the target would still be missed: two trips
+through TLS and loopback TCP cost more than 35 us on this machine. It would also spin one more thread for each faulting
+one, and need a fallback for a starved SCHED_IDLE thread. Handling the miss in the thread itself (UFFD_FEATURE_SIGBUS)
+would make system calls on region pointers fail with EFAULT.
+
+Write-protecting a whole chunk at the owner on a read miss was rejected by reasoning: it saves one call for each miss, and
+costs the owner 1.4 us for each page that it writes again.
+
+A guess is made only for a node that has sent a grant in the last 20 ms, because a request to a dead node waits for it.
+Repeating such a request through the home was rejected: the first may still be served later, and would add to the copy set
+a node that has no copy, which an ownership grant without data relies on.
+
+## Scans
+CPU seconds for each GiB, loaded, before the third lane: the owner's event loop spent 0.6 in `send`, 0.5 in AES-GCM
+(OpenSSL 3.0 does 2.9 GB/s) and 0.45 in `pread`; the reader's 0.75 in `pwrite` and 0.5 in AES-GCM. The cipher was already
+AES-128-GCM and the records already 16 KiB. Afterwards the sending worker had 1.4, the receiving one 1.0 and the reader's
+event loop 1.6, of which `pwrite` was 1.0.
+
+The bulk lane already had workers, but a stop point waits for open requests, which must not queue behind stripes. Hence a
+third lane. Its grants are not ordered with the control lane. A reader discards one that an invalidation may have
+overtaken, and asks again on the control lane. An owner uses the control lane if the reader may have a copy, since the
+grant could otherwise overtake a push.
+
+Frame reuse was not built. A new frame costs 0.45 to 0.6 s for each GB however it is made (`fallocate`, `pwrite`,
+UFFDIO_COPY and UFFDIO_ZEROPAGE were all measured), but a scan, a first touch and an import have no old frame to reuse.
+Skipping the `fallocate` before an import's `pwrite` would save only 0.04 of 0.55.
+
+## Export from memory
+The image of 256 MiB of dirty pages is coded, sent, written, read back and sent again. The new path validates instead:
+every node write-protects the region and drops its watch when a page becomes writable. The first sketch had the exporting
+node watch its own copies for invalidations. It was rejected because a copy can also be released at a barrier or
+reassigned, and a missed case would export a mixture of instants. Requiring an unchanged record covers joins, departures
+and deletions at once, at the price that a checkpoint during the export also sends it to the image.
+
+## Zipf
+No client starves. The worst tail is the pause of a node, and is inherent: a write waits for the paused reader's
+acknowledgement, and in a closed loop every client soon makes such a write. The next is a checkpoint's stop point.
+
+The first guess was write-protecting scattered pages one call at a time. One call now covers a chunk. That seemed to halve
+the p99.9 on the loaded machine (45 to 22 ms), but gained nothing on the idle one (12 and 17 ms, then 14 and 15).
+
+With 1 GiB of scattered pages on 3 nodes the stall was 70 to 160 ms, loaded. A profile showed scans of the whole page
+table: listing the owned extents (5.8 ms for each checkpoint), the capture (2.7) and write protection (2.5). The ownership
+checksum and write protection now use bitmaps. Most of the first figure remained, so it was not the checksum's, as
+assumed; the sweep and the estimate of the manifest's size also list the extents. On the idle machine, in three runs
+against 97a621e, that case's p99.9 fell from 15-17 to 12-13 ms and its longest stall from 31-47 to 31 ms. The 16-node case
+did not improve, and its plain p99.9 was worse (15-20 ms, against 12-15).
+
+## Open
+- A miss, as above. A strided scan pays a request and a grant for each page.
+- `floe_read` fetches 8 MiB, sends it and copies it, one after the other.
+- A scan that writes is probably limited by the old owner's event loop, which also frees the frames.
+- A checkpoint's stop takes three rounds of messages (stop, capture, resume), and the capture scans the whole table.
+- An import and a scan sit at 0.8 to 1.2 GB/s. The importing node spent 0.6 s for each GiB in `fallocate` alone, loaded.
+- An export of pages that other nodes own runs at the rate of a scan at best, and was not measured.
