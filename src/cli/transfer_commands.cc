@@ -115,7 +115,8 @@ Result<uint64_t> export_idle_region(const ClusterDirectory& cluster, const std::
   const auto finish = [&](const Block& block, size_t size) -> Result<> {
     FLOE_RETURN_IF_ERROR(append_block(file, block, size));
     // The early checks bound the wasted work to twice that before the first write.
-    const bool must_check = ++done_count == block_count || std::has_single_bit(done_count);
+    ++done_count;
+    const bool must_check = done_count == block_count || std::has_single_bit(done_count);
     return must_check ? client.start_call(check, kRequestTimeout).get() : Ok{};
   };
   const Result<> result = transfer_blocks<Block>("exporting", watch->size, start, finish);
