@@ -82,3 +82,6 @@ it joins or detaches itself. A node that dies between its join and its first wri
 Seeds 104 and 108 on 16 nodes: just after a kill the status listed every node as active, so `interrupted-detach` went on
 without its restore. The new process had refused the status's heartbeat because it was still starting, and only periodic
 heartbeats counted as missed. Every refusal counts now, and the status waits as long as a periodic heartbeat does.
+
+Seed 123 on 16 nodes: a freeze reported `unknown` while etcd was slow, and the status said `running` until the commit landed.
+The scenario therefore never thawed. The status now says `freezing` for as long as that commit keeps writes stopped.

@@ -198,21 +198,19 @@ TEST_F(DropTest, NodeThatRestartsJustAfterJoiningJoinsAgain) {
   EXPECT_EQ(cluster->get_record().generation, 1);
 }
 
-TEST_F(DropTest, NodesAreDroppedAgainBeforeTheirFragmentsAreRebuilt) {
-  start_cluster();
-  store_chunks(kNode1, 0, 1);
-  expect_completed(start_cut());
-  store_chunks(kNode1, 0, 2);
-  kill_node(kNode3);
-  kill_node(kNode4);
-  ASSERT_TRUE(wait_for_probe("control.unchanged_node_dropped"));
-  set_sync_latency(300ms);
-  cluster->start(kNode3);
-  ASSERT_TRUE(wait_for_probe("control.join"));
-  ASSERT_EQ(get_redundancy(*cluster->get_record().placement), 0);
-  kill_node(kNode3);
-  expect_dropped(kNode3);
-  expect_chunks(kNode2, 0, 2);
+TEST(DropPlacementTest, NodesThatJoinedAgainCanBeLostAgainBeforeTheRebuild) {
+  const std::vector<NodeId> nodes = {kNode0, kNode1, kNode2, kNode3, kNode4};
+  const wire::PlacementMapT whole = plan_placement({}, {.holders = nodes});
+  EXPECT_TRUE(can_lose_disks(whole, {kNode3, kNode4}));
+  EXPECT_FALSE(can_lose_disks(whole, {kNode3, kNode4}, 1));
+  EXPECT_FALSE(can_lose_disks(whole, {kNode2, kNode3, kNode4}));
+
+  const wire::PlacementMapT dropped =
+      plan_placement(whole, {.holders = {kNode0, kNode1, kNode2}, .lost_nodes = {kNode3, kNode4}});
+  const wire::PlacementMapT joined = plan_placement(dropped, {.holders = nodes});
+  ASSERT_EQ(get_redundancy(joined), 0);
+  EXPECT_TRUE(can_lose_disks(joined, {kNode3, kNode4}));
+  EXPECT_FALSE(can_lose_disks(joined, {kNode2}));
 }
 
 // The join holds the right to stop the cluster while it waits for a third seal.
@@ -312,6 +310,17 @@ TEST_F(DropTest, DropWaitsForANodeThatPausesDuringIt) {
   cluster->resume(kNode1);
   expect_dropped(kNode3);
   expect_chunks(kNode2, 0, 1);
+}
+
+using StatusTest = DropTest;
+
+TEST_F(StatusTest, FreezeWhoseCommitIsInFlightIsNotShownAsRunning) {
+  start_cluster();
+  Future<wire::CutReplyT> cut = cluster_operator->save_cut({.kind = wire::CutKind::kFreeze, .deadline_seconds = 0.5});
+  ASSERT_TRUE(wait_for_probe("control.capture"));
+  cluster->get_world().metadata_service.get_options().timeout_probability = 1;
+  ASSERT_EQ(wait_for(std::move(cut)).outcome, wire::CutOutcome::kUnknown);
+  EXPECT_NE(get_status().state, wire::ClusterState::kRunning);
 }
 
 using RestoreRaceTest = ScriptedCluster;

@@ -19,6 +19,8 @@ class GenerationLeader : public AsyncScope {
   Future<> start();
   bool is_serving() const { return is_serving_; }
   bool is_freezing() const { return cuts_.is_freezing(); }
+  /// Whether writes are stopped for a freeze whose outcome was reported as unknown, and whose commit is in flight.
+  bool is_freeze_pending() const { return stops_.is_frozen() && context_.get_record().mode != wire::Mode::kFrozen; }
   std::string describe_degradation() const { return failures_.describe_degradation(); }
 
   /// Adds the directive and the dirty credit.

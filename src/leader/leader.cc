@@ -271,7 +271,7 @@ Future<wire::StatusReplyT> Leader::get_status() {
   } else if (restore_) {
     status.state = wire::ClusterState::kRestoring;
     status.reason = restore_->get_progress();
-  } else if (generation_ && generation_->is_freezing()) {
+  } else if (generation_ && (generation_->is_freezing() || generation_->is_freeze_pending())) {
     status.state = wire::ClusterState::kFreezing;
   } else if (status.state != wire::ClusterState::kFrozen && !degradation.empty() && !is_powering_on()) {
     status.state = wire::ClusterState::kDegraded;
