@@ -77,6 +77,7 @@ void PageLoader::load_stored_pages(PageRun range, uint64_t overrun_count, uint64
   uint64_t page_count = 0;
   const auto select_page = [&](PageIndex page, PageEntry& entry) {
     if (page_count < max_page_count && needs_frame(entry, Storage::kClean) &&
+        (page == range.first || !damaged_stripes_.contains(entry.location.stripe())) &&
         (page < range.end() || entry.location.stripe() == extents.back().location().stripe())) {
       entry.awaiting = Awaiting::kLoad;
       append_page(extents, page, entry.location);
@@ -108,20 +109,27 @@ Future<> PageLoader::read_extents(std::vector<wire::OwnedExtent> extents) {
     co_await sleep_for(clock_, kLoadRetryDelay);
     data = co_await store_.read_pages(first, page_count).as_result();
   }
+  const bool is_lost = data.has_error(ErrorCode::kDataLoss);
+  if (is_lost && damaged_stripes_.insert(first.stripe()).second) {
+    spdlog::error("pages among {} to {} are unreadable: {}", extents.front().first_page(),
+                  get_run(extents.back()).end() - 1, data.error().message);
+  }
   for (const wire::OwnedExtent& extent : extents) {
-    finish_load(extent, data ? Result<Buffer>(
-                                   data->slice(get_page_offset(extent) * kPageSize, get_run(extent).get_byte_count()))
-                             : data);
+    finish_load(extent,
+                data
+                    ? Result<Buffer>(data->slice(get_page_offset(extent) * kPageSize, get_run(extent).get_byte_count()))
+                    : data,
+                is_lost && page_count == 1);
   }
   co_return Ok{};
 }
 
-void PageLoader::finish_load(const wire::OwnedExtent& extent, const Result<Buffer>& data) {
+void PageLoader::finish_load(const wire::OwnedExtent& extent, const Result<Buffer>& data, bool is_unreadable) {
   pages_.frames.release(extent.page_count());
   const std::vector<PageRun> runs = find_awaiting_runs(extent);
-  const auto set_unreadable = [&](bool is_unreadable) {
+  const auto set_unreadable = [&](bool value) {
     for (const PageRun run : runs) {
-      pages_.table.for_each(run, [&](PageIndex /*page*/, PageEntry& entry) { entry.is_unreadable = is_unreadable; });
+      pages_.table.for_each(run, [&](PageIndex /*page*/, PageEntry& entry) { entry.is_unreadable = value; });
     }
   };
   for (const PageRun run : runs) {
@@ -130,11 +138,9 @@ void PageLoader::finish_load(const wire::OwnedExtent& extent, const Result<Buffe
     if (data) {
       count_probe<"coherence.load">();
       cache_.install(run, data->span().subspan((run.first - extent.first_page()) * kPageSize, run.get_byte_count()));
-    } else {
-      spdlog::error("pages {} to {} are unreadable: {}", run.first, run.end() - 1, data.error().message);
     }
   }
-  set_unreadable(!data);
+  set_unreadable(is_unreadable);
   pages_.waiters.wake(get_run(extent));
   set_unreadable(false);
 }

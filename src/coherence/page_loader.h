@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "coherence/extents.h"
 #include "coherence/frame_cache.h"
 #include "store/page_store.h"
@@ -9,7 +11,8 @@ namespace floe {
 /// Gives frames to owned pages that have none: zeros, or their contents from the store.
 ///
 /// Pages that are adjacent in a stripe are read together, wherever they are in the space. Read-ahead takes whole
-/// stripes, which cost one disk read for each fragment, and no more if a fragment is lost.
+/// stripes, which cost one disk read for each fragment, and no more if a fragment is lost. A stripe that has
+/// lost pages is read one page at a time, so that only those pages are unreadable.
 class PageLoader : public AsyncScope {
  public:
   PageLoader(Clock& clock, LocalPages& pages, FrameCache& cache, PageStore& store)
@@ -26,7 +29,7 @@ class PageLoader : public AsyncScope {
   void load_stored_pages(PageRun range, uint64_t overrun_count, uint64_t max_page_count);
   /// `extents` are adjacent in one stripe.
   Future<> read_extents(std::vector<wire::OwnedExtent> extents);
-  void finish_load(const wire::OwnedExtent& extent, const Result<Buffer>& data);
+  void finish_load(const wire::OwnedExtent& extent, const Result<Buffer>& data, bool is_unreadable);
   /// Returns the pages of `extent` that still await it. Others have left this node or were deleted.
   std::vector<PageRun> find_awaiting_runs(const wire::OwnedExtent& extent);
 
@@ -37,6 +40,7 @@ class PageLoader : public AsyncScope {
   PageIndex last_missed_page_ = 0;
   /// The number of misses in a row that each came shortly after the one before.
   uint64_t ascending_miss_count_ = 0;
+  absl::flat_hash_set<uint64_t> damaged_stripes_;
 };
 
 }  // namespace floe
