@@ -122,7 +122,11 @@ In the simulator, at a 2 ms round trip, 32 MiB with a third of the pages written
 
 ## Open
 
-- 30 of 1,000 nodes took 38.9 s for a roofline of 2.2 s, in one run on 32 shared cores. The dry run had predicted 45 s.
+- 30 of 1,000 nodes, with the controllers, took 38.9 and 40.7 s for a roofline of 2.2 s, on 32 shared cores. In the second
+  run the leader lost contact with 768 nodes within 2.3 s, and with some for the next 10 s and more. The flushes ended
+  after 28 s, and the three reassignments were 5 to 6 s apart although each stop took under 0.1 s. The likely cause, not
+  confirmed, is the leader's 25 MB/s link: `SyncRecordRequest` and `DrainRequest` carry the whole record, and a node that
+  misses a version fetches it from the leader. The direct links to the holders of each migrating set may add to it.
 - A silent home delays every detach, even that of a battery node none of whose pages it knows.
 - After a detach each 2 MiB chunk has another owner, whose read-ahead ends with the chunk. On 256 separate machines, one
   reader got 14 to 23 MB/s from such pages.
