@@ -81,6 +81,23 @@ TEST_F(RareExecution, AlarmThatCannotCompleteArrivesBetweenTwoThaws) {
   wait_for(cluster_operator->thaw());
 }
 
+TEST_F(RareExecution, OnlyNodeWithMemoryAnswersJustAfterAFormation) {
+  options.node_count = 3;
+  start_cluster();
+  expect_completed(start_cut());
+  store(kNode0, first_page, 1);
+  cluster->get_cut_oracle().record_node_loss();
+  cluster->pause(kNode0);
+  cluster->crash(kNode1);
+  cluster->crash(kNode2);
+  cluster->start_all();
+  ASSERT_TRUE(wait_for_probe("control.formation"));
+  cluster->resume(kNode0);
+  run_for(5s);
+  EXPECT_EQ(call<wire::StatusReplyT>(wire::StatusRequestT{}).state, wire::ClusterState::kDegraded);
+  recover();
+}
+
 TEST_F(RareExecution, RestoreDropsTheNodeThatRequestedIt) {
   start_cluster();
   expect_completed(start_cut());

@@ -21,6 +21,17 @@ Future<> skip_used_epochs(const LeaderContext& context) {
   });
 }
 
+// Such a leader formed the ensemble while every node with memory was silent, and then heard one of them.
+std::string describe_memoryless_leader(const LeaderContext& context, const Replica& replica) {
+  if (replica.find_own_member() != nullptr || context.get_record().mode == wire::Mode::kRestoring) {
+    return "";
+  }
+  return fmt::format(
+      "the leader, node {}, lost its memory in a restart, so run `floe restore`, which discards every write since cut "
+      "{}",
+      context.options.id, get_last_cut(context.get_record()));
+}
+
 }  // namespace
 
 Leader::Leader(const NodeOptions& options, wire::Router& router, wire::FanoutTree& tree, Replica& replica,
@@ -263,7 +274,8 @@ Future<wire::StatusReplyT> Leader::get_status() {
   add_reports(context_, status);
 
   status.reason = rollback_notice_;
-  const std::string degradation = generation_ ? generation_->describe_degradation() : "";
+  const std::string degradation =
+      generation_ ? generation_->describe_degradation() : describe_memoryless_leader(context_, replica_);
   if (restore_error_) {
     status.state = wire::ClusterState::kRestoring;
     status.has_restore_failed = true;
