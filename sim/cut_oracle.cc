@@ -41,7 +41,7 @@ void CutOracle::handle_commit(ClusterRecord record) {
     if (record.mode == wire::Mode::kFrozen) {
       frozen_generation_ = live_generation_;
     } else if (std::exchange(frozen_generation_, kAnyGeneration) == live_generation_) {
-      check_thaw();
+      check_thaw(record);
     }
   }
   if (record.is_power_freeze && !record_.is_power_freeze) {
@@ -50,9 +50,9 @@ void CutOracle::handle_commit(ClusterRecord record) {
   record_ = std::move(record);
 }
 
-void CutOracle::check_thaw() const {
+void CutOracle::check_thaw(const ClusterRecord& record) const {
   // A freeze that was never reported may be lost with its ensemble.
-  if (open_thaw_count_ > 0 || (record_.base_cut > last_reported_cut_ && !record_.is_power_freeze)) {
+  if (open_thaw_count_ > 0 || (record_.base_cut > last_reported_cut_ && record.base_cut != record_.base_cut)) {
     return;
   }
   FLOE_CHECK(record_.is_power_freeze, "cut {} was thawed with no request", record_.base_cut);
@@ -139,7 +139,8 @@ void CutOracle::check_store(NodeId node, Generation generation, bool is_plain) c
 // A silent node that has memory looks to the others like one that a power cut has destroyed.
 bool CutOracle::has_surviving_memory(const ClusterRecord& record) const {
   return std::ranges::any_of(record.members, [&](const auto& member) {
-    return (member->process_id != 0 || !has_lost_node_) &&
+    const bool is_present = member->process_id != 0 && member->state != wire::MemberState::kDetached;
+    return (is_present || !has_lost_node_) &&
            world_.get_machine(member->id).mapping.get_generation() == live_generation_;
   });
 }

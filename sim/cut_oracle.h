@@ -63,7 +63,7 @@ class CutOracle {
 
   void add_cut(const wire::StoredCutT& stored);
   void check_restore(const ClusterRecord& record);
-  void check_thaw() const;
+  void check_thaw(const ClusterRecord& record) const;
 
   /// Whether a node that takes part in the restore that `record` begins still has memory of the live generation.
   bool has_surviving_memory(const ClusterRecord& record) const;
