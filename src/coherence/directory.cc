@@ -123,7 +123,8 @@ void Directory::find_owner(const wire::FindOwnerT& request) {
     messenger_.send(owner, wire::ReadRequestT{.first_page = run.first,
                                               .page_count = static_cast<uint32_t>(run.count),
                                               .requester = request.requester,
-                                              .is_prefetch = request.is_prefetch});
+                                              .is_prefetch = request.is_prefetch,
+                                              .request_id = request.request_id});
   }
 }
 

@@ -116,11 +116,12 @@ void Owner::serve_read(const wire::ReadRequestT& request) {
     messenger_.send(homes_.get_page_home(window.first), wire::FindOwnerT{.first_page = request.first_page,
                                                                          .page_count = request.page_count,
                                                                          .requester = request.requester,
-                                                                         .is_prefetch = request.is_prefetch});
+                                                                         .is_prefetch = request.is_prefetch,
+                                                                         .request_id = request.request_id});
     return;
   }
   if (first.is_unreadable) {
-    messenger_.send(request.requester, wire::ReadGrantT{.first_page = window.first});
+    messenger_.send(request.requester, wire::ReadGrantT{.first_page = window.first, .request_id = request.request_id});
     return;
   }
 
@@ -145,7 +146,7 @@ void Owner::serve_read(const wire::ReadRequestT& request) {
     pages_.table.add_reader(page, request.requester);
   }
   const wire::WithPayload<wire::ReadGrantT> grant{
-      {.first_page = run.first, .page_count = static_cast<uint32_t>(run.count)},
+      {.first_page = run.first, .page_count = static_cast<uint32_t>(run.count), .request_id = request.request_id},
       is_zero ? Buffer() : pages_.copy_frames(run)};
   messenger_.send(request.requester, grant, choose_grant_lane(request.is_prefetch, was_reader, grant.payload));
   loader_.read_ahead(window);

@@ -47,7 +47,9 @@ Requester::Requester(wire::Router& router, Generation generation, const HomeMap&
     return true;
   };
   messenger_.receive<wire::WithPayload<wire::ReadGrantT>>([this, is_expected](NodeId sender, const auto& grant) {
-    if (is_expected(sender, grant, Awaiting::kReadGrant)) {
+    const auto request = open_requests_.find(grant.message.first_page);
+    const bool is_superseded = request == open_requests_.end() || request->second.read_id != grant.message.request_id;
+    if (!is_superseded && is_expected(sender, grant, Awaiting::kReadGrant)) {
       install_copies(sender, grant);
     }
   });
@@ -97,6 +99,7 @@ Blocker Requester::request_copies(PageRun window, Urgency urgency) {
       .run = run,
       .frame_count = run.count,
       .read_target = guess == NodeId::kNone || pages_.departed_nodes.contains(guess) ? home : guess,
+      .read_id = ++last_read_id_,
       .is_prefetch = urgency == Urgency::kPrefetch};
   open_request(request, Awaiting::kReadGrant);
   send_read_request(request);
@@ -108,14 +111,17 @@ void Requester::send_read_request(const OpenRequest& request) {
   messenger_.send(request.read_target, wire::ReadRequestT{.first_page = request.run.first,
                                                           .page_count = static_cast<uint32_t>(request.run.count),
                                                           .requester = messenger_.get_self(),
-                                                          .is_prefetch = request.is_prefetch});
+                                                          .is_prefetch = request.is_prefetch,
+                                                          .request_id = request.read_id});
 }
 
-void Requester::repeat_lost_reads() {
+void Requester::repeat_lost_reads(bool has_node_just_departed) {
   for (auto& [first_page, request] : open_requests_) {
-    if (pages_.departed_nodes.contains(request.read_target)) {
+    if (pages_.departed_nodes.contains(request.read_target) || (has_node_just_departed && request.is_invalidated)) {
       count_probe<"coherence.read_of_dropped_hint_repeated">();
       request.read_target = homes_.get_page_home(first_page);
+      request.read_id = ++last_read_id_;
+      request.is_invalidated = false;
       send_read_request(request);
     }
   }

@@ -29,8 +29,9 @@ class Requester : public AsyncScope {
 
   /// Completes when every request for `access` has been granted, and for ownership also committed at the home.
   Future<> wait_for_requests(Access access);
-  /// Sends the home each open read request that a stale hint had sent to one of the departed nodes.
-  void repeat_lost_reads();
+  /// Sends the home again each open read request that may have been lost with one of the departed nodes: one that a
+  /// stale hint had sent there, or a prefetch whose grant such a node may have queued before it gave up the pages.
+  void repeat_lost_reads(bool has_node_just_departed);
   /// Abandons all requests, whose accesses then start again, and from now on accepts only messages of `generation`.
   void reset(Generation generation);
 
@@ -40,6 +41,7 @@ class Requester : public AsyncScope {
     uint64_t frame_count = 0;
     uint64_t credit_count = 0;
     NodeId read_target = NodeId::kNone;
+    uint64_t read_id = 0;
     bool is_prefetch = false;
     /// An invalidation may have overtaken the grant, whose data is then stale.
     bool is_invalidated = false;
@@ -69,6 +71,7 @@ class Requester : public AsyncScope {
   OwnerHints hints_;
   absl::btree_map<PageIndex, OpenRequest> open_requests_;  ///< By first page.
   std::array<uint32_t, 2> incomplete_count_by_access_{};
+  uint64_t last_read_id_ = 0;
   Condition request_completed_;
 };
 

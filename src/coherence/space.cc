@@ -55,9 +55,11 @@ void Space::set_regions(RegionMap regions) {
 }
 
 void Space::set_departed_nodes(const std::vector<NodeId>& nodes) {
+  const bool has_new_node =
+      std::ranges::any_of(nodes, [this](NodeId node) { return !pages_.departed_nodes.contains(node); });
   pages_.departed_nodes = {nodes.begin(), nodes.end()};
   owner_.forget_departed_readers();
-  requester_.repeat_lost_reads();
+  requester_.repeat_lost_reads(has_new_node);
 }
 
 void Space::reset_directory(Epoch epoch, std::span<const NodeId> nodes) {
