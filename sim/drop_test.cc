@@ -213,6 +213,17 @@ TEST(DropPlacementTest, NodesThatJoinedAgainCanBeLostAgainBeforeTheRebuild) {
   EXPECT_FALSE(can_lose_disks(joined, {kNode2}));
 }
 
+TEST(DropPlacementTest, EvacuationSpreadsTheLossesOverBothLayouts) {
+  const NodeId new_node{5};
+  const wire::PlacementMapT whole = plan_placement({}, {.holders = {kNode0, kNode1, kNode2, kNode3, kNode4}});
+  const wire::PlacementMapT planned =
+      plan_placement(whole, {.holders = {kNode0, kNode1, new_node}, .lost_nodes = {kNode3, kNode4}});
+  EXPECT_TRUE(can_lose_disks(planned, {new_node}));
+  MigrationStep step = list_pending_migrations(planned).at(0).step;
+  step.nodes_to_evacuate = {kNode2};
+  EXPECT_FALSE(can_lose_disks(finish_migration_steps(planned, {step}), {new_node}));
+}
+
 // The join holds the right to stop the cluster while it waits for a third seal.
 TEST_F(DropTest, NodeDiesWhileItsJoinIsBeingSealed) {
   options.node_count = 2;

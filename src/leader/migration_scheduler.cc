@@ -32,6 +32,7 @@ void MigrationScheduler::update_steps() {
     const auto previous = previous_runs.find(migration.step.set_index);
     if (previous != previous_runs.end() && previous->second->migration.step == migration.step) {
       run = previous->second;
+      run->migration = std::move(migration);  // An evacuation may have removed holders.
     } else {
       run = std::make_shared<Run>(Run{.migration = std::move(migration)});
       run_step(run).detach();

@@ -56,6 +56,12 @@ Result<> Migrator::check_current(const MigrationPointer& migration) const {
 Result<wire::ListStripesReplyT> Migrator::list_stripes(NodeId destination,
                                                        const wire::ListStripesRequestT& request) const {
   FLOE_RETURN_IF_ERROR(check_layout_version(request.set_index, request.layout_version));
+  const HolderSet& set = placement_.sets[request.set_index];
+  const Layout& target = set.back();
+  // The copies that an evacuation made may be all that is left of a stripe whose other holders are lost.
+  const bool lists_copied_fragments =
+      !target.evacuated_nodes.empty() &&
+      std::ranges::any_of(set, [](const Layout& layout) { return layout.lost_slots != 0; });
   wire::ListStripesReplyT reply;
   const FragmentStorage::Index& index = storage_.get_index();
   size_t visited_count = 0;
@@ -66,8 +72,7 @@ Result<wire::ListStripesReplyT> Migrator::list_stripes(NodeId destination,
       break;
     }
     if (get_set_index(stripe) == request.set_index && placement_.validate_stripe(stripe)) {
-      const Layout& target = placement_.sets[request.set_index].back();
-      if (entry->second.layout_version < target.version &&
+      if ((entry->second.layout_version < target.version || lists_copied_fragments) &&
           target.locate_stripe(stripe).find_fragment_index(destination)) {
         reply.stripes.push_back(stripe);
       }

@@ -142,6 +142,25 @@ TEST(MigrationTest, RebuildsTwoWipedNodesWhetherOrNotTheyReturn) {
   }
 }
 
+TEST(MigrationTest, RebuildFindsStripesWhoseOtherHoldersWereAllEvacuated) {
+  SimulatedCluster cluster(8);
+  std::vector<WrittenStripe> stripes;
+  for (uint64_t index = 0; index < 400; ++index) {  // Each has three holders.
+    const Buffer page = make_random_bytes(kPageSize, index);
+    stripes.push_back({*cluster.run(cluster.get_store(index % 8).write_stripe(page)), page});
+  }
+  cluster.destroy_node(0);
+  cluster.restart_cluster(make_node_range(1, 8));
+  const PlacementGoal goal{make_node_range(5, 8), make_node_range(0, 1)};
+  cluster.publish_map(plan_placement(cluster.map, goal));
+  MigrationStep step = list_pending_migrations(cluster.map).at(0).step;
+  step.nodes_to_evacuate = make_node_range(1, 5);
+  ASSERT_TRUE(cluster.run_migration_step(step));
+  cluster.publish_map(finish_migration_steps(cluster.map, {step}));
+  ASSERT_TRUE(cluster.migrate_to_goal(goal));
+  expect_intact(cluster, 5, stripes);
+}
+
 TEST(MigrationTest, LostNodesAreReadAsALastResort) {
   SimulatedCluster cluster(8);
   std::vector<WrittenStripe> stripes;

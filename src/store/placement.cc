@@ -124,15 +124,19 @@ Layout plan_layout(const HolderSet& set, const NodeSet& holders, const NodeList&
   return layout;
 }
 
+void mark_lost_slots(Layout& layout, const NodeList& lost_nodes) {
+  for (const NodeId node : lost_nodes) {
+    if (const auto slot = layout.find_slot(node)) {
+      layout.lost_slots |= to_mask(*slot);
+    }
+  }
+}
+
 /// Returns the layouts of `set` as sources of a migration.
 HolderSet retire_layouts(HolderSet set, const NodeList& lost_nodes) {
   for (Layout& layout : set) {
     layout.writable_slots = 0;
-    for (const NodeId node : lost_nodes) {
-      if (const auto slot = layout.find_slot(node)) {
-        layout.lost_slots |= to_mask(*slot);
-      }
-    }
+    mark_lost_slots(layout, lost_nodes);
   }
   return set;
 }
@@ -181,8 +185,9 @@ void finish_step(HolderSet& set, const MigrationStep& step) {
   }
 }
 
-uint32_t get_set_redundancy(const HolderSet& set) {
-  uint32_t redundancy = kMaxParityCount;
+/// Returns how many more disks the stripes of `set` can lose, which is negative if some are unreadable.
+int count_spare_parities(const HolderSet& set) {
+  int spare_count = kMaxParityCount;
   NodeSet lost_nodes;
   for (const Layout& layout : set) {
     for (SlotMask slots = layout.lost_slots; slots != 0; slots &= slots - 1) {
@@ -191,9 +196,9 @@ uint32_t get_set_redundancy(const HolderSet& set) {
     // An evacuation spreads a stripe over this layout and the earlier ones.
     const size_t lost_count = layout.evacuated_nodes.empty() ? std::popcount(layout.lost_slots) : lost_nodes.size();
     const uint32_t parity_count = std::min(kMaxParityCount, layout.get_node_count() - 1);
-    redundancy = std::min<uint32_t>(redundancy, parity_count - std::min<size_t>(parity_count, lost_count));
+    spare_count = std::min(spare_count, static_cast<int>(parity_count) - static_cast<int>(lost_count));
   }
-  return redundancy;
+  return spare_count;
 }
 
 }  // namespace
@@ -274,7 +279,7 @@ uint32_t get_redundancy(const wire::PlacementMapT& map) {
   const Placement placement = *Placement::decode(map);
   uint32_t redundancy = placement.sets.empty() ? 0 : store::kMaxParityCount;
   for (const HolderSet& set : placement.sets) {
-    redundancy = std::min(redundancy, store::get_set_redundancy(set));
+    redundancy = std::min<uint32_t>(redundancy, std::max(0, store::count_spare_parities(set)));
   }
   return redundancy;
 }
@@ -291,20 +296,13 @@ std::vector<std::vector<NodeId>> list_writable_sets(const wire::PlacementMapT& m
 
 bool can_lose_disks(const wire::PlacementMapT& map, const std::vector<NodeId>& nodes, uint32_t damaged_disk_count) {
   const Placement placement = *Placement::decode(map);
-  for (const HolderSet& set : placement.sets) {
-    for (const Layout& layout : set) {
-      store::SlotMask lost_slots = layout.lost_slots;
-      for (const NodeId node : nodes) {
-        const std::optional<uint32_t> slot = layout.find_slot(node);
-        lost_slots |= slot ? store::to_mask(*slot) : 0;
-      }
-      const uint32_t parity_count = std::min(store::kMaxParityCount, layout.get_node_count() - 1);
-      if (lost_slots != layout.lost_slots && std::popcount(lost_slots) + damaged_disk_count > parity_count) {
-        return false;
-      }
+  return std::ranges::all_of(placement.sets, [&](const HolderSet& set) {
+    HolderSet reduced_set = set;
+    for (Layout& layout : reduced_set) {
+      store::mark_lost_slots(layout, nodes);
     }
-  }
-  return true;
+    return reduced_set == set || store::count_spare_parities(reduced_set) >= static_cast<int>(damaged_disk_count);
+  });
 }
 
 double get_write_amplification(const wire::PlacementMapT& map) {
