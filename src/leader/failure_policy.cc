@@ -16,7 +16,8 @@ Result<> add_write(ClusterRecord& record, NodeId node, const wire::RecordWriteRe
   }
   if (request.changes_node) {
     Epoch& change_epoch = find_member(record, node)->change_epoch;
-    change_epoch = std::max(change_epoch, request.epoch);
+    // A node that the last cut left out may not know its epoch yet.
+    change_epoch = std::max({change_epoch, request.epoch, record.epoch});
   }
   if (request.is_recomputable) {
     return Ok{};

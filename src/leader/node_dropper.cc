@@ -165,7 +165,7 @@ Future<> NodeDropper::drop_nodes(std::vector<NodeId> nodes) {
   co_await context_.broadcaster.supervise(survivors, context_.options.node_timeout,
                                           rebuild_directory(survivors, epoch));
   co_await wait_for_leases(nodes);
-  co_await commit_drop(epoch);
+  co_await preempt_holders(commit_drop(epoch));  // A second loss may leave too few nodes to seal it.
   spdlog::warn("dropped {}, with no change since cut {}, in a stop of {:.3f} s", describe_nodes(nodes),
                context_.get_record().base_cut, to_seconds(context_.clock.now() - stops_.get_stop_time()));
   count_probe<"control.unchanged_node_dropped">();
@@ -193,6 +193,9 @@ Future<> NodeDropper::begin_drop(std::vector<NodeId> nodes) {
   };
   co_await context_.writer.update(std::move(mark_hosts));
   RecordWriter::Mutation begin = [nodes](ClusterRecord& record) -> Result<> {
+    if (!subtract_nodes(nodes, list_participants(record)).empty()) {
+      return make_error(ErrorCode::kConflict, "a node has meanwhile been dropped as a reader");
+    }
     FLOE_RETURN_IF_ERROR(check_droppable(record, nodes));
     record.dropping_nodes = nodes;
     ++record.epoch;
