@@ -204,7 +204,21 @@ Future<> Bootstrap::find_leader() {
   co_return Ok{};
 }
 
+Future<> Bootstrap::stop_joining() {
+  may_join_ = false;
+  co_await join_mutex_.lock();
+  co_return Ok{};
+}
+
 Future<> Bootstrap::join(wire::ProbeReplyT referral) {
+  // A node with memory only asks for the record, and is never admitted.
+  AsyncMutex::Lock lock;
+  if (!has_memory()) {
+    lock = co_await join_mutex_.lock();
+    if (!may_join_) {
+      co_return make_error(ErrorCode::kUnavailable, "this node is exiting");
+    }
+  }
   if (referral.leader == options_.id) {
     co_return make_error(ErrorCode::kUnavailable, "waiting for the election of a leader");
   }

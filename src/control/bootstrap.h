@@ -4,6 +4,7 @@
 
 #include <string>
 
+#include "base/async_mutex.h"
 #include "control/ensemble_host.h"
 #include "store/store.h"
 
@@ -23,6 +24,8 @@ class Bootstrap : public AsyncScope {
 
   /// Never completes.
   Future<> run();
+  /// For a process that is about to exit. Completes once no request to join is open, and none will be sent.
+  Future<> stop_joining();
 
   /// Adds nodes that formation does not wait for, and makes this node attempt it whatever its id.
   void declare_absent(const std::vector<NodeId>& nodes);
@@ -64,6 +67,9 @@ class Bootstrap : public AsyncScope {
   std::vector<NodeId> absent_nodes_;
   bool must_coordinate_ = false;
   bool is_candidate_ = true;
+  bool may_join_ = true;
+  /// Held while a request to join is open.
+  AsyncMutex join_mutex_;
   /// This process had had a leader when the current search began, so that leader may have dropped it.
   bool has_lost_leader_ = false;
   TimePoint search_start_time_;

@@ -64,7 +64,8 @@ class Node::Components : public AsyncScope {
 
   Future<> prepare_exit() {
     safety_.record_halt();
-    return floe::prepare_exit(*this, options_, environment_.clock, replica_, leader_client_);
+    co_await bootstrap_.stop_joining();
+    co_return co_await floe::prepare_exit(*this, options_, environment_.clock, replica_, leader_client_);
   }
 
   Future<> wait_for_rejoin() { return rejoin_.get_future(); }
