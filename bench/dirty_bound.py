@@ -99,8 +99,8 @@ def measure_fitting_speed(arguments: argparse.Namespace) -> bool:
         node = arguments.nodes - 1
         page_count = int(0.9 * bounded.get_status()["nodes"][node]["dirty_limit_bytes"] / PAGE_SIZE)
         rates: dict[LocalCluster, list[float]] = {bounded: [], unbounded: []}
-        for cluster in 7 * [bounded, unbounded]:
-            report = run_workload(cluster, node, "dirty", size=page_count * PAGE_SIZE, seconds=1)
+        for cluster in 60 * [bounded, unbounded]:
+            report = run_workload(cluster, node, "dirty", size=page_count * PAGE_SIZE, seconds="0.5")
             rates[cluster].append(report["count"] / report["seconds"])
         written_bytes = sum(get_segment_sizes(bounded).values())
     ratio = statistics.median(rates[bounded]) / statistics.median(rates[unbounded])

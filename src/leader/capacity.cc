@@ -19,6 +19,8 @@ constexpr double kDiskEfficiency = 0.88;
 constexpr double kMaxFillFraction = 0.9;
 /// Writers stall earlier, so that disks full of sparse stripes have room to compact them.
 constexpr double kMaxWriterFillFraction = 0.85;
+/// Equal flushes differ by up to this factor, and the prediction is an upper estimate.
+constexpr double kFlushTimeSpread = 1.05;
 /// For the start of a command, and for the way of its request to the leader and of the reply back.
 constexpr Duration kRequestTime = 40ms;
 /// Every round of a cut waits for the slowest node.
@@ -133,7 +135,8 @@ Duration predict_flush_time(const LeaderContext& context) {
   const double seconds =
       predict_drain_seconds(std::move(loads), get_cluster_drain_rate(context) / std::max(1.0, slowdown));
   // A cut commits twice, and its broadcasts, manifests and root take about as long as a third commit.
-  return from_seconds(seconds) + kRoundTimePerNode * nodes.size() + 3 * context.broadcaster.get_commit_time();
+  return from_seconds(kFlushTimeSpread * seconds) + kRoundTimePerNode * nodes.size() +
+         3 * context.broadcaster.get_commit_time();
 }
 
 Duration predict_freeze_time(const LeaderContext& context) {
