@@ -219,10 +219,12 @@ def test_power_cut_in_each_phase_of_a_freeze_restores_one_whole_cut(cluster, mon
         freeze = cluster.start("freeze", "--json")
         wait_until(lambda: is_stopped(cluster.get_process_group(node)), f"node {node} stops in the {phase}")
         cluster.cut_power()
-        assert json.loads(freeze.communicate()[0])["result"] != ("failed" if may_commit else "completed"), phase
+        result = json.loads(freeze.communicate()[0])["result"]
+        assert result != ("failed" if may_commit else "completed"), phase
 
         last_cut = cluster.power_on()["last_cut"]
         assert last_cut == cut or may_commit, phase
+        assert result != ("completed" if last_cut == cut else "failed"), phase
         assert last_cut != cut or phase != "report"
         if last_cut != cut:
             count, cut = new_count, last_cut
@@ -233,7 +235,10 @@ def test_rebuild_restores_the_redundancy_that_wiped_disks_took(cluster):
     cluster.create(8)
     run_workload(cluster, 0, "fill", size="32MiB")
     for wiped_nodes in ((0, 1), (2, 3), (4, 7)):
+        # A freeze does not wait for the rebuild, but must never report more redundancy than the disks have.
+        assert cluster.run_json("freeze")["redundancy"] <= cluster.run_json("verify")["redundancy"]
         wait_until(lambda: cluster.run_json("freeze")["redundancy"] == 2, "the rebuild ends while frozen")
+        assert cluster.run_json("verify")["redundancy"] == 2
         cluster.cut_power()
         cluster.wipe_disks(*wiped_nodes)
         cluster.power_on()

@@ -152,11 +152,12 @@ def check_loss_of_other_disks(cluster, nodes, *names):
 )
 def test_two_damaged_disks_are_read_around_and_repaired(cluster, damage_file):
     cut = create_saved_cluster(cluster)
-    damage_disks(cluster, [0, 3], damage_file)
+    nodes = list_fullest_disks(cluster, 4)
+    damage_disks(cluster, nodes[::2], damage_file)
     assert cluster.power_on()["last_cut"] == cut
     check_region(cluster, "data")
     wait_until_repaired(cluster)
-    check_loss_of_other_disks(cluster, [1, 4], "data")
+    check_loss_of_other_disks(cluster, nodes[1::2], "data")
 
 
 def test_scrub_repairs_pages_that_no_one_reads(cluster):
@@ -178,6 +179,7 @@ def test_verify_names_the_damaged_disk(cluster):
     corrupt_running_disks(cluster, [node])
     report = cluster.run_json("verify")
     if has_scrub_found_damage(cluster, node):  # Its first pass raced `verify`. The next one is a minute later.
+        assert report["restorable"]
         wait_until_repaired(cluster)
         corrupt_running_disks(cluster, [node])
         report = cluster.run_json("verify")

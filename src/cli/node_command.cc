@@ -1,7 +1,6 @@
 #include "cli/node_command.h"
 
 #include <malloc.h>
-#include <malloc.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
