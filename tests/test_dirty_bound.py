@@ -32,7 +32,8 @@ def test_no_node_exceeds_its_limit(slow_cluster: LocalCluster, writer_count: int
     assert {node["dirty_overrun_bytes"] for node in status["nodes"]} == {0}
     for sample in samples:
         assert sample.dirty_bytes <= status["nodes"][sample.node]["dirty_lifetime_peak_bytes"]
-    assert status["nodes"][0]["dirty_lifetime_peak_bytes"] < page_counts[0] * PAGE_SIZE
+    # One of several writers may get enough credit for its whole range, but no node for those of all.
+    assert max(node["dirty_lifetime_peak_bytes"] for node in status["nodes"]) < sum(page_counts.values()) * PAGE_SIZE
 
     report = slow_cluster.run_json("freeze", "--deadline", "1m")
     assert report["flushed_bytes"] <= status["dirty_bytes"] <= NODE_COUNT * 2e6 * 2 / 2
