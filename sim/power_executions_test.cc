@@ -69,19 +69,21 @@ TEST_F(PowerExecution, OperatorRaisesAnAlarmJustAfterThawingAnOutage) {
 
 TEST_F(PowerExecution, OperatorFreezesJustAfterThawingAnOutage) {
   options.world.metadata.latency = 300ms;
-  start_cluster();
-  freeze_in_outage();
-  run_for(1s);
-  wait_for(cluster_operator->thaw());
-  run_for(1s);
-  for (int count = 0; count < 8; ++count) {  // These delay the freeze's removal of the outage's mark.
-    cluster_operator->call(wire::PinCutRequestT{.is_pinned = count % 2 == 0}).detach();
+  for (Duration delay = 0s; delay < 4s; delay += 500ms) {
+    start_cluster();
+    freeze_in_outage();
+    run_for(1s);
+    wait_for(cluster_operator->thaw());
+    run_for(1s);
+    for (int count = 0; count < 8; ++count) {  // These delay the freeze's removal of the outage's mark.
+      cluster_operator->call(wire::PinCutRequestT{.is_pinned = count % 2 == 0}).detach();
+    }
+    run_for(delay);
+    const CutId cut = expect_completed(start_cut(wire::CutKind::kFreeze));
+    run_for(20s);
+    EXPECT_EQ(cluster->get_record().mode, wire::Mode::kFrozen);
+    EXPECT_EQ(cluster->get_record().base_cut, cut);
   }
-  run_for(1s);
-  const CutId cut = expect_completed(start_cut(wire::CutKind::kFreeze));
-  run_for(20s);
-  EXPECT_EQ(cluster->get_record().mode, wire::Mode::kFrozen);
-  EXPECT_EQ(cluster->get_record().base_cut, cut);
 }
 
 TEST_F(PowerExecution, EveryMachineShutsDownAtOnce) {

@@ -99,7 +99,11 @@ Future<> PowerSupervisor::freeze(Duration timeout) {
 Future<> PowerSupervisor::end_freeze() {
   // An operator's freeze that has just begun is about to clear the mark.
   const TimePoint outage_time = last_outage_time_;
-  co_await context_.writer.wait_for_queued_updates();
+  uint64_t version = 0;
+  while (version != context_.get_record().version) {
+    version = context_.get_record().version;
+    co_await context_.writer.wait_for_queued_updates();
+  }
   const ClusterRecord& record = context_.get_record();
   const bool is_frozen = record.mode == wire::Mode::kFrozen;
   if (operations_.is_restoring() || !record.is_power_freeze || outage_time != last_outage_time_) {
