@@ -101,6 +101,8 @@ stop point and the sweep. The old map's failed only on its probe, until a task k
 | A new ensemble lacked epochs that only exports had used. | A node aborted; epochs must not repeat, since plain writes are recorded by epoch |
 | A node joined a cluster of one and got a lease, and the other lost its power before it had sealed that. | Two generations served at once |
 | A thaw cleared the alarm before it had its turn, and a later alarm could not complete. | That thaw, and all later ones, waited for good |
+| The supervisor read the mark of an outage while the write that cleared it was queued. The first fix waited for the queue once, and a later seed got between. | An operator's freeze thawed by itself |
+| A leader without memory heard a node with memory just after its formation. | `restoring` for good, with no advice |
 
 ## The fan-out tree
 A request may run for minutes, yet a silent relay must be noticed in a few hundred milliseconds. Heartbeats from relays need state at
@@ -123,12 +125,18 @@ A seed's schedule shifts with the code, so a number identifies a failure only on
 | Before the power events, 1,000 nodes | 4, at about 3 minutes of CPU each | 0 |
 | With the power events, before the last fixes | 6,000, a third of them with 3 nodes | 1 |
 | The same, 2 nodes with 128 frames | 1,500 | 1 |
+| With drops, prefetching and migrations by set, on other machines | 36,000 | 6 |
+| After the fixes of five of those: 2 nodes with 128 frames | 4,000 | 0 |
+| The same, 1,000 nodes | 4 | 0 |
+
+Two of those four first failed to start, with links of 100 Mbit/s: leaders deposed each other every few seconds, probably because the
+first record, which every node fetches, keeps the heartbeats from the leader's link. That is not fixed. Large clusters now draw 1 Gbit/s or more.
 
 Besides the bugs in the table above, these failures had two causes in the simulator itself.
 
 - About half were one case: every node with memory restarted but one, which was silent beyond the node timeout. The others cannot tell that
   from a power cut that destroyed one machine, so they restore the last cut, as docs/guarantees.md says. The oracle called it a rollback that
-  discards a plain write. It now allows the loss only if no node that takes part in the restore has memory, and a node was lost.
+  discards a plain write. It now allows the loss only if the injector had silenced each node that has memory, or the leader.
 - In a cluster of two, the injector could lose both disks: it damaged one and cut off the sole controller, which then dropped the other.
   It also wiped or damaged the only remaining holder during a staggered shutdown.
 

@@ -34,9 +34,7 @@ bool CheckedCluster::is_serving(NodeId node) {
 void CheckedCluster::observe_events(NodeId node) {
   get_machine(node).clock.set_event_observer([this, node, allowed_count = uint64_t{0}]() mutable {
     detect_capture(node);
-    if (ownership_gains_.take_change()) {
-      ownership_.check_node(node);
-    }
+    ownership_.handle_event(node, ownership_gains_.take_change());
     check_dirty_bound(node, allowed_count);
   });
 }

@@ -127,6 +127,7 @@ void CutOracle::record_recovery() {
   open_restores_.clear();
   open_thaw_count_ = 0;
   has_lost_node_ = false;
+  silenced_nodes_.clear();
 }
 
 void CutOracle::check_store(NodeId node, Generation generation, bool is_plain) const {
@@ -138,10 +139,18 @@ void CutOracle::check_store(NodeId node, Generation generation, bool is_plain) c
 
 // A silent node that has memory looks to the others like one that a power cut has destroyed.
 bool CutOracle::has_surviving_memory(const ClusterRecord& record) const {
-  return std::ranges::any_of(record.members, [&](const auto& member) {
-    const bool is_present = member->process_id != 0 && member->state != wire::MemberState::kDetached;
-    return (is_present || !has_lost_node_) &&
-           world_.get_machine(member->id).mapping.get_generation() == live_generation_;
+  return std::ranges::any_of(world_.get_node_ids(), [&](NodeId node) {
+    SimulatedMachine& machine = world_.get_machine(node);
+    if (machine.mapping.get_generation() != live_generation_) {
+      return false;
+    }
+    const wire::MemberT* member = find_member(record, node);
+    if (member == nullptr || member->state == wire::MemberState::kDetached) {
+      return machine.mapping.has_lease();  // It was dropped, or its join was lost with the ensemble.
+    }
+    const bool was_silent =
+        silenced_nodes_.contains(node) || silenced_nodes_.contains(record.leader) || machine.clock.is_paused();
+    return member->process_id != 0 || !was_silent;
   });
 }
 

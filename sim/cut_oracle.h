@@ -45,6 +45,8 @@ class CutOracle {
   void end_thaw() { open_thaw_count_ -= std::min<size_t>(open_thaw_count_, 1); }
   /// A node has lost its memory, or may be silent for the node timeout.
   void record_node_loss() { has_lost_node_ = true; }
+  /// `node` is being paused or cut off, possibly for the node timeout.
+  void record_silence(NodeId node) { silenced_nodes_.insert(node); }
   bool has_lost_node() const { return has_lost_node_; }
   /// Machines begin to halt, each when its node permits that. If `end_halts` follows with no thaw between them, and no
   /// node had been lost, the next restore must have every store.
@@ -65,7 +67,8 @@ class CutOracle {
   void check_restore(const ClusterRecord& record);
   void check_thaw(const ClusterRecord& record) const;
 
-  /// Whether a node that takes part in the restore that `record` begins still has memory of the live generation.
+  /// Whether a node still has memory of the live generation, unless the restore that `record` begins had cause to omit
+  /// it.
   bool has_surviving_memory(const ClusterRecord& record) const;
 
   SimulatedWorld& world_;
@@ -80,6 +83,7 @@ class CutOracle {
   std::multiset<CutId> open_restores_;
   size_t open_thaw_count_ = 0;
   bool has_lost_node_ = false;
+  std::set<NodeId> silenced_nodes_;
   bool are_halts_safe_ = false;
   /// The live generation may lose the stores of plain clients.
   bool is_loss_allowed_ = false;

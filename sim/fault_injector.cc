@@ -20,6 +20,9 @@ void FaultInjector::pause_node(bool is_long) {
   if (!node) {
     return;
   }
+  if (is_long) {
+    cluster_.get_cut_oracle().record_silence(*node);
+  }
   const Duration duration = draw_silence(is_long);
   const bool is_suspension = draw_chance(random_, 0.3);
   spdlog::info("sim: {} node {} for {:.3f} s", is_suspension ? "suspending" : "pausing", *node, to_seconds(duration));
@@ -35,10 +38,13 @@ void FaultInjector::partition_network(bool is_long) {
   }
   // A sole controller that is cut off drops its peer, whose disk may have the only intact copy.
   if (is_long && cluster_.get_record().controllers == std::vector{*node}) {
-    if (has_damaged_disk_) {
+    if (has_disk_errors_ || has_corrupt_disk_) {
       return;
     }
     has_isolated_sole_controller_ = true;
+  }
+  if (is_long) {
+    cluster_.get_cut_oracle().record_silence(*node);
   }
   const Duration duration = draw_silence(is_long);
   const double peer_probability = draw_one_of(random_, {0.3, 1.0, 1.0});
@@ -124,10 +130,10 @@ void FaultInjector::damage_disk() {
   if (!node || has_isolated_sole_controller_ || may_have_only_copy(*node)) {
     return;
   }
-  has_damaged_disk_ = true;
   SimulatedDisk& disk = cluster_.get_machine(*node).disk;
   if (draw_chance(random_, 0.5)) {
     spdlog::info("sim: failing operations on the disk of node {}", *node);
+    has_disk_errors_ = true;
     change_disk(*node, [this](DiskOptions& options) {
       for (double* probability :
            {&options.write_failure_probability, &options.sync_failure_probability, &options.read_failure_probability}) {
@@ -136,6 +142,7 @@ void FaultInjector::damage_disk() {
     });
     return;
   }
+  has_corrupt_disk_ = true;
   for (const FileInfo& file : disk.get_files()) {
     spdlog::info("sim: damaging file {} of node {}", file.name, *node);
     for (uint64_t count = draw_below(random_, 20); count > 0 && file.size > 0; --count) {
@@ -187,6 +194,11 @@ void FaultInjector::heal() {
   while (!repairs_.empty()) {
     repairs_.extract(repairs_.begin()).mapped()();
   }
+}
+
+void FaultInjector::record_recovery() {
+  has_disk_errors_ = false;
+  has_isolated_sole_controller_ = false;
 }
 
 void FaultInjector::copy_disks() {

@@ -32,6 +32,8 @@ class FaultInjector : public AsyncScope {
   bool has_faults() const { return !repairs_.empty(); }
   /// Ends every fault now.
   void heal();
+  /// Every node serves again after `heal`.
+  void record_recovery();
   /// Remembers the disks of the expendable nodes, for a later restart with an old copy.
   void copy_disks();
 
@@ -56,8 +58,10 @@ class FaultInjector : public AsyncScope {
   std::map<NodeId, SimulatedDisk::Snapshot> old_disks_;
   std::map<uint64_t, Callback> repairs_;
   uint64_t fault_count_ = 0;
-  /// At most one of these is set, since together the two faults lose both disks of a cluster of two.
-  bool has_damaged_disk_ = false;
+  /// Damage and the isolation of a sole controller exclude each other, since together they lose both disks of a cluster
+  /// of two. Corruption outlasts a recovery, which does not wait for the scrub.
+  bool has_disk_errors_ = false;
+  bool has_corrupt_disk_ = false;
   bool has_isolated_sole_controller_ = false;
   /// Overlapping short faults all end by this time, so that together they are short too.
   TimePoint silence_end_time_;

@@ -130,6 +130,23 @@ TEST_F(LaptopExecution, ReaderIsDroppedWhileAnInvalidationAwaitsIt) {
   EXPECT_GT(get_probe_count("coherence.invalidation_of_dropped_reader"), 0);
 }
 
+// Such a drop could not be repeated after a failure, since only participants are selected for one.
+TEST_F(LaptopExecution, NoDropNamesAReaderThatHasJustBeenDetached) {
+  for (const Duration latency : {1ms, 50ms, 300ms}) {
+    options.world.metadata.latency = latency;
+    start_cluster();
+    store(kNode1, first_page, 1);
+    expect_completed(start_cut());
+    load(kLaptop, first_page);
+    cluster->cut_power(kLaptop);
+    EXPECT_FALSE(wait_until([this] {
+      const ClusterRecord& record = cluster->get_record();
+      return !std::ranges::includes(list_participants(record), record.dropping_nodes);
+    }));
+    EXPECT_FALSE(contains_node(list_participants(cluster->get_record()), kLaptop));
+  }
+}
+
 TEST_F(LaptopExecution, LaptopDetachesWhileASweepMarks) {
   start_cluster();
   for (PageIndex page = first_page; page < first_page + 1200; page += 2) {  // Even packed, the manifest is not inline.

@@ -21,18 +21,27 @@ std::optional<PageIndex> find_common_page(std::span<const PageRun> left, std::sp
 
 }  // namespace
 
+void OwnershipChecker::handle_event(NodeId node, bool has_gained) {
+  if (has_gained) {
+    unchecked_nodes_.insert(node);
+  }
+  if (unchecked_nodes_.contains(node) && is_settled(node)) {
+    unchecked_nodes_.erase(node);
+    check_node(node);
+  }
+}
+
 void OwnershipChecker::check_node(NodeId node) {
   const std::vector<PageRun>& runs = runs_by_node_[node] = list_owned_runs(node);
-  if (!is_settled(node)) {
-    return;
-  }
   const Generation generation = cluster_.find_participant(node)->get_generation();
   for (auto& [other, other_runs] : runs_by_node_) {
     if (other == node || !find_common_page(runs, other_runs)) {
       continue;
     }
     other_runs = list_owned_runs(other);
-    if (is_settled(other) && cluster_.find_participant(other)->get_generation() == generation) {
+    if (!is_settled(other)) {
+      unchecked_nodes_.insert(other);
+    } else if (cluster_.find_participant(other)->get_generation() == generation) {
       const std::optional<PageIndex> page = find_common_page(runs, other_runs);
       FLOE_CHECK(!page, "nodes {} and {} both own page {}", other, node, *page);
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "sim/simulated_cluster.h"
@@ -16,10 +17,11 @@ class OwnershipChecker {
   /// `record` is kept equal to the last committed one.
   OwnershipChecker(SimulatedCluster& cluster, const ClusterRecord& record) : cluster_(cluster), record_(record) {}
 
-  /// Call it after every event in which `node` took ownership of a page.
-  void check_node(NodeId node);
+  /// Call it after every event on `node`. `has_gained` says whether the node took ownership of a page in it.
+  void handle_event(NodeId node, bool has_gained);
 
  private:
+  void check_node(NodeId node);
   /// Returns the sorted runs that `node` owns now.
   std::vector<PageRun> list_owned_runs(NodeId node);
   /// False for a node of no generation, and during a reassignment, which copies ownership before it erases it.
@@ -28,6 +30,8 @@ class OwnershipChecker {
   SimulatedCluster& cluster_;
   const ClusterRecord& record_;
   std::map<NodeId, std::vector<PageRun>> runs_by_node_;
+  /// These gained or shared a page while they were not settled, and are checked once they are.
+  std::set<NodeId> unchecked_nodes_;
 };
 
 }  // namespace floe::sim

@@ -230,6 +230,7 @@ void Simulation::recover() {
   recover_cluster(cluster_, operator_, [&] {
     return job_.get_finished_step_count() < expected_step_count ? describe_job() : clients_->describe_stall();
   });
+  faults_.record_recovery();
   if (list_leaving_nodes(cluster_.get_record()).empty()) {
     detaching_nodes_.clear();
   }
