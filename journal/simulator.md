@@ -103,6 +103,7 @@ stop point and the sweep. The old map's failed only on its probe, until a task k
 | A thaw cleared the alarm before it had its turn, and a later alarm could not complete. | That thaw, and all later ones, waited for good |
 | The supervisor read the mark of an outage while the write that cleared it was queued. The first fix waited for the queue once, and a later seed got between. | An operator's freeze thawed by itself |
 | A leader without memory heard a node with memory just after its formation. | `restoring` for good, with no advice |
+| A new leader inherited an alarm and a reassignment that needed a restarted node. It refused thaws, and the alarm forbade the rollback. | `freezing` for good |
 
 ## The fan-out tree
 A request may run for minutes, yet a silent relay must be noticed in a few hundred milliseconds. Heartbeats from relays need state at

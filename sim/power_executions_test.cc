@@ -86,6 +86,23 @@ TEST_F(PowerExecution, OperatorFreezesJustAfterThawingAnOutage) {
   }
 }
 
+TEST_F(PowerExecution, LeaderRestartsInAReassignmentDuringAnOutage) {
+  start_cluster();
+  expect_completed(start_cut());
+  cluster_operator->detach({.nodes = {kNode4}}).detach();
+  ASSERT_TRUE(wait_until([this] { return get_stop_level(kNode1) == StopLevel::kAllStopped; }));
+  cluster->pause(kNode3);
+  get_ups().begin_outage();
+  ASSERT_TRUE(wait_until([this] { return cluster->get_record().is_alarmed; }));
+  cluster->get_cut_oracle().record_node_loss();
+  cluster->crash(kNode0);
+  cluster->resume(kNode3);
+  cluster->start(kNode0);
+  ASSERT_TRUE(wait_for_probe("control.reassignment_recovered"));
+  get_ups().end_outage();
+  EXPECT_TRUE(wait_for_probe("control.restore"));
+}
+
 TEST_F(PowerExecution, EveryMachineShutsDownAtOnce) {
   start_cluster();
   store(kNode1, first_page, 1);

@@ -18,6 +18,9 @@ class GenerationLeader : public AsyncScope {
   /// Finishes or fails what an earlier leader left open, lets the nodes run, and starts to serve requests.
   Future<> start();
   bool is_serving() const { return is_serving_; }
+  /// Also while an inherited reassignment waits for a lost node, since an alarm would prevent the rollback that ends
+  /// it.
+  bool can_thaw() const { return stops_.is_active(); }
   bool is_freezing() const { return cuts_.is_freezing(); }
   /// Whether writes are stopped for a freeze whose outcome was reported as unknown, and whose commit is in flight.
   bool is_freeze_pending() const { return stops_.is_frozen() && context_.get_record().mode != wire::Mode::kFrozen; }

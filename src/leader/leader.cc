@@ -244,7 +244,7 @@ Future<> Leader::thaw() {
     co_await restore(request, 0s);
     co_return Ok{};
   }
-  if (!generation_ || !generation_->is_serving()) {
+  if (!generation_ || !generation_->can_thaw()) {
     co_return make_error(ErrorCode::kUnavailable, "the cluster is starting");
   }
   co_await generation_->thaw();
