@@ -144,6 +144,22 @@ TEST_F(RareExecution, RestoreBeginsWhileTheDetachOfThreeNodesIsCommitted) {
   wait_for(std::move(restore));
 }
 
+TEST_F(RareExecution, NodeSleepsThroughTheStartOfAGeneration) {
+  start_cluster();
+  store_pages(kNode4, {first_page, 8}, 1);
+  expect_completed(start_cut());
+  double& timeout_probability = cluster->get_world().metadata_service.get_options().timeout_probability;
+  timeout_probability = 1;  // The node answers the restore's poll, and is unreachable by the time of its commit.
+  Future<wire::RestoreReplyT> restore = cluster_operator->restore();
+  run_for(50ms);
+  cluster->pause(kNode4);
+  timeout_probability = 0;
+  run_for(5s);
+  cluster->resume(kNode4);
+  wait_for(std::move(restore));
+  expect_pages(kNode1, {first_page, 8}, 1);
+}
+
 TEST_F(RareExecution, CommitExpiresTheCutThatARestoreHasChosen) {
   start_cluster();
   const CutId old_cut = expect_completed(start_cut());

@@ -193,7 +193,8 @@ Future<> Restore::fail_for_unreadable_cut(CutId cut, Error cause) {
   const std::vector<NodeId> nodes = list_participants(context_.get_record());
   const bool has_node_failed =
       !context_.monitor.select_unreachable(nodes).empty() || !context_.monitor.select_restarted(nodes).empty();
-  if (has_node_failed) {
+  // A node that was paused while the generation began refuses requests until it has caught up.
+  if (has_node_failed || cause.code == ErrorCode::kUnavailable) {
     co_return make_error(ErrorCode::kUnavailable, "{}", cause.message);
   }
   std::string advice = "no older cut is whole";
