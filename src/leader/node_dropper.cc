@@ -74,6 +74,12 @@ void drop_member(ClusterRecord& record, NodeId node) {
   member.state = wire::MemberState::kDetached;
   member.process_id = 0;
   std::erase_if(record.exports, [node](const auto& lease) { return lease->node == node; });
+  // The detaches that relied on the last active node are withdrawn.
+  if (list_active_nodes(record).empty()) {
+    for (const NodeId leaving_node : list_leaving_nodes(record)) {
+      find_member(record, leaving_node)->state = wire::MemberState::kActive;
+    }
+  }
 }
 
 Future<> NodeDropper::run() {
@@ -259,11 +265,6 @@ Future<> NodeDropper::commit_drop(Epoch epoch) {
     const std::vector<NodeId> nodes = std::exchange(record.dropping_nodes, {});
     for (const NodeId node : nodes) {
       drop_member(record, node);
-    }
-    if (list_active_nodes(record).empty()) {
-      for (const NodeId node : list_leaving_nodes(record)) {
-        find_member(record, node)->state = wire::MemberState::kActive;
-      }
     }
     record.homes = subtract_nodes(record.homes, nodes);
     record.directory_epoch = epoch;
