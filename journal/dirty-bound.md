@@ -88,3 +88,17 @@ failed on the fullest until the deadline, and left no credit. At 75% the last wa
 - Link probes that run on all nodes at once measure a shared fabric. A hot node's estimate then stays low until it flushes at full speed.
 - The limits do not prevent the worst sharing, one node at its link's limit while all others hold some credit. It takes
   up to 80% of the deadline with no fault, and the prediction models it.
+
+## The prediction on small idle machines
+
+On 8-core machines the prediction was below the real time in 17 of 468 freezes with no fault, although a loaded 32-core machine
+had shown none in 111. Two causes were seen:
+
+- At a deadline of 20 s, a flush by one writer was 2 to 3% slower than predicted. 5% is now added to the flush term. The lowest
+  ratio of 12 further freezes was 1.04.
+- At 2 s the cluster's limit moves between 10 and 20 MB, probably because one disk's rate falls at once after a stall of the
+  host and a small cluster follows its slowest disk. When it recovers between the status and the freeze, up to twice the
+  forecast pages are flushed. This is not fixed.
+
+In large clusters the error has the other sign: the links are probed by all nodes at once, and writeback that does not fill
+its window never raises the estimate. A node that becomes hot should probe again, alone. That is not built.
