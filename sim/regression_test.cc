@@ -98,6 +98,24 @@ TEST_F(RareExecution, OnlyNodeWithMemoryAnswersJustAfterAFormation) {
   recover();
 }
 
+TEST_F(RareExecution, NodeMissesTheRecordThatBeginsARestore) {
+  start_cluster();
+  for (const NodeId node : cluster->get_world().get_node_ids()) {
+    store(node, first_page + to_index(node), 1);
+  }
+  expect_completed(start_cut());
+  run_for(2s);
+  double& timeout_probability = cluster->get_world().metadata_service.get_options().timeout_probability;
+  timeout_probability = 1;  // Node 4 is unreachable by the time that the record is published.
+  Future<wire::RestoreReplyT> restore = cluster_operator->restore();
+  run_for(20ms);  // It has answered the restore's poll.
+  timeout_probability = 0;
+  cluster->pause(kNode4);
+  run_for(4s);
+  cluster->resume(kNode4);
+  wait_for(std::move(restore));
+}
+
 TEST_F(RareExecution, RestoreDropsTheNodeThatRequestedIt) {
   start_cluster();
   expect_completed(start_cut());

@@ -33,12 +33,18 @@ Future<wire::RestoreReplyT> Restore::run_steps(Duration known_silence, bool is_p
   }
   co_await begin_generation();
   co_await publish_record();
+  // Such a node lacks the record, and refuses the requests of the new generation if it answers again.
+  const bool is_any_unreachable =
+      !context_.monitor.select_unreachable(list_participants(context_.get_record())).empty();
   const wire::RestoreReplyT reply{.cut = context_.get_record().base_cut,
                                   .generation = context_.get_record().generation};
 
   wire::CutRootT root;
   if (const wire::StoredCutT* cut = find_cut(context_.get_record(), reply.cut)) {
     Result<wire::CutRootT> loaded = co_await load_cut(*cut).as_result();
+    if (!loaded && is_any_unreachable) {
+      co_return make_error(ErrorCode::kUnavailable, "{}", loaded.error().message);
+    }
     if (!loaded) {
       co_await fail_for_unreadable_cut(reply.cut, loaded.error());
     }
