@@ -104,6 +104,7 @@ stop point and the sweep. The old map's failed only on its probe, until a task k
 | The supervisor read the mark of an outage while the write that cleared it was queued. The first fix waited for the queue once, and a later seed got between. | An operator's freeze thawed by itself |
 | A leader without memory heard a node with memory just after its formation. | `restoring` for good, with no advice |
 | A new leader inherited an alarm and a reassignment that needed a restarted node. It refused thaws, and the alarm forbade the rollback. | `freezing` for good |
+| A node was unreachable when a restore published its record, and answered again in time to refuse its manifest. | A whole cut was reported as lost |
 
 ## The fan-out tree
 A request may run for minutes, yet a silent relay must be noticed in a few hundred milliseconds. Heartbeats from relays need state at
@@ -129,8 +130,13 @@ A seed's schedule shifts with the code, so a number identifies a failure only on
 | With drops, prefetching and migrations by set, on other machines | 36,000 | 6 |
 | After the fixes of five of those: 2 nodes with 128 frames | 4,000 | 0 |
 | The same, 1,000 nodes | 4 | 0 |
+| After the review's fixes, on other machines | 45,000 | 2 |
+| The same, with stricter oracles | 50,000, and 2 at 1,000 nodes | 3 |
 
-Two of those four first failed to start, with links of 100 Mbit/s: leaders deposed each other every few seconds, probably because the
+Two of those last five are open, about one seed in 50,000: in a cluster of two, a node restarts and is dropped while the other disk has damage
+that nothing has found, and a client gets SIGBUS. docs/guarantees.md states that limit.
+
+Two of the four seeds at 1,000 nodes first failed to start, with links of 100 Mbit/s: leaders deposed each other every few seconds, probably because the
 first record, which every node fetches, keeps the heartbeats from the leader's link. That is not fixed. Large clusters now draw 1 Gbit/s or more.
 
 Besides the bugs in the table above, these failures had two causes in the simulator itself.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "base/probe.h"
 #include "sim/env/sampling.h"
 #include "store/placement.h"
@@ -170,7 +172,9 @@ void FaultInjector::cycle_power() {
   heal();
   cluster_.get_cut_oracle().record_node_loss();
   cluster_.cut_all_power();
-  for (const NodeId node : expendable_nodes_) {
+  // Stripes that were narrowed to two holders have one parity until they are coded again.
+  const size_t redundancy = get_redundancy(*cluster_.get_record().placement);
+  for (const NodeId node : std::views::take(expendable_nodes_, std::max<size_t>(redundancy, 1))) {
     replace_disk(node);
   }
   power_on();
