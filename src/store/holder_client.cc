@@ -100,6 +100,19 @@ Future<> HolderClient::ping_holder(NodeId holder) {
   co_return Ok{};
 }
 
+void HolderClient::set_departed_nodes(std::vector<NodeId> nodes) {
+  for (const NodeId node : nodes) {
+    if (!has_departed(node)) {
+      departure_time_by_node_[node] = clock_.now();
+    }
+  }
+  departed_nodes_ = std::move(nodes);
+}
+
+bool HolderClient::has_departed_within(NodeId holder, Duration max_age) const {
+  return has_departed(holder) && clock_.now() - departure_time_by_node_.at(holder) < max_age;
+}
+
 bool HolderClient::is_suspected(NodeId holder) {
   if (has_departed(holder)) {
     return true;

@@ -55,7 +55,9 @@ class HolderClient : public AsyncScope {
   Duration get_silence(NodeId holder) const;
   void suspect_holder(NodeId holder);
   /// See Store::set_departed_nodes. They also count as suspected.
-  void set_departed_nodes(std::vector<NodeId> nodes) { departed_nodes_ = std::move(nodes); }
+  void set_departed_nodes(std::vector<NodeId> nodes);
+  /// Whether `holder` departed less than `max_age` ago, and has not joined again.
+  bool has_departed_within(NodeId holder, Duration max_age) const;
 
   std::optional<Report> find_report(NodeId holder) const;
   void record_status(NodeId holder, const wire::HolderStatus& status);
@@ -89,6 +91,7 @@ class HolderClient : public AsyncScope {
   /// Entries are never erased, so references to them stay valid.
   std::map<NodeId, Peer> peers_;
   std::vector<NodeId> departed_nodes_;
+  std::map<NodeId, TimePoint> departure_time_by_node_;
   uint64_t call_count_ = 0;
 };
 

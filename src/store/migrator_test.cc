@@ -285,6 +285,29 @@ TEST(MigrationTest, DegradedReadOfAWholeStripeReadsNoExtraBytes) {
   EXPECT_LE(count_read_bytes() - initial_bytes, 17 << 20);
 }
 
+TEST(MigrationTest, ReadWaitsForADroppedHolderWithTheOnlyIntactFragment) {
+  for (const bool does_holder_rejoin : {true, false}) {
+    SimulatedCluster cluster(2);
+    const WrittenStripe stripe = fill_cluster(cluster, 1, kPageSize).front();
+    cluster.destroy_node(0);
+    cluster.start_nodes({NodeId{0}});
+    cluster.publish_map(plan_placement(cluster.map, {.holders = {NodeId{0}}, .lost_nodes = {NodeId{1}}}));
+    Store& store = cluster.get_store(0);
+    store.set_departed_nodes({NodeId{1}});
+    Future<Buffer> read = store.read_pages(stripe.location, 1);
+    cluster.world.scheduler.run_for(3s);
+    ASSERT_FALSE(read.is_ready());
+    if (does_holder_rejoin) {
+      store.set_departed_nodes({});
+      EXPECT_TRUE(cluster.run(std::move(read), 1s)->as_text() == stripe.pages.as_text());
+    } else {
+      EXPECT_TRUE(cluster.run(std::move(read), 6s).has_error(ErrorCode::kDataLoss));
+      // The timeout starts at the departure, so a later read fails at once.
+      EXPECT_TRUE(cluster.run(store.read_pages(stripe.location, 1), 100ms).has_error(ErrorCode::kDataLoss));
+    }
+  }
+}
+
 TEST(MigrationTest, VerifyOutlastsAShortSilence) {
   SimulatedCluster cluster(10);
   const WrittenStripe stripe = fill_cluster(cluster, 1, 64 * kPageSize).front();

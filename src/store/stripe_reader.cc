@@ -19,6 +19,13 @@ bool is_permanent(ErrorCode code) { return code == ErrorCode::kNotFound || code 
 /// The causes are in the Attempt.
 Error make_unreadable_error() { return {ErrorCode::kDataLoss, "too few fragments are readable"}; }
 
+bool has_recently_departed_holder(const HolderClient& client, const std::vector<StripePlacement>& placements) {
+  return std::ranges::any_of(placements, [&](const StripePlacement& placement) {
+    return std::ranges::any_of(placement.holders,
+                               [&](NodeId holder) { return client.has_departed_within(holder, kRetryDuration); });
+  });
+}
+
 }  // namespace
 
 Future<Buffer> StripeReader::read_pages(wire::Location first, uint32_t page_count) {
@@ -26,13 +33,23 @@ Future<Buffer> StripeReader::read_pages(wire::Location first, uint32_t page_coun
     co_return make_error(ErrorCode::kInvalidArgument, "{} pages from page {} are outside stripe {:#x} of {} pages",
                          page_count, first.page_offset(), first.stripe(), first.stripe_page_count());
   }
-  Operation read = [this, first, page_count](AttemptPointer attempt) {
-    return read_from_any_coding(std::move(attempt), first.page_offset(), page_count);
-  };
-  ++page_read_count_;
-  Result<Buffer> pages = co_await run_attempts(first, std::move(read)).as_result();
-  --page_read_count_;
-  co_return std::move(pages);
+  // A node that was dropped after a restart joins again within seconds, and may have the only intact fragment.
+  for (bool may_holder_rejoin = true;;) {
+    Operation read = [this, first, page_count](AttemptPointer attempt) {
+      return read_from_any_coding(std::move(attempt), first.page_offset(), page_count);
+    };
+    ++page_read_count_;
+    Result<Buffer> pages = co_await run_attempts(first, std::move(read)).as_result();
+    --page_read_count_;
+    if (!pages.has_error(ErrorCode::kDataLoss) || !may_holder_rejoin) {
+      co_return std::move(pages);
+    }
+    // If the holder rejoined during the failed read, one more read follows.
+    may_holder_rejoin = has_recently_departed_holder(client_, placement_.locate_stripe(first));
+    if (may_holder_rejoin) {
+      co_await sleep_for(client_.get_clock(), kRetryDelay);
+    }
+  }
 }
 
 Future<Buffer> StripeReader::obtain_fragment(wire::FragmentId id) {
