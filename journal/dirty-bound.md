@@ -92,10 +92,14 @@ failed on the fullest until the deadline, and left no credit. At 75% the last wa
 ## The prediction on small idle machines
 
 On 8-core machines the prediction was below the real time in 17 of 468 freezes with no fault, although a loaded 32-core machine
-had shown none in 111. Two causes were seen:
+had shown none in 111. Three causes were seen:
 
 - At a deadline of 20 s, a flush by one writer was 2 to 3% slower than predicted. 5% is now added to the flush term. The lowest
   ratio of 12 further freezes was 1.04.
+- At 5 s, one writer on 12 nodes flushed at either 25 or 20 MB/s. A relayed flush measured a path rate close to the disks'
+  rate, so the next one used no relay, and its link carried the parity. The choice now also looks at the probed link rate.
+  Of 24 such freezes on 32 cores, 3 were predicted too low before (lowest 0.94) and none after (lowest 1.10). Some still
+  flush at about 20 MB/s.
 - At 2 s the cluster's limit moves between 10 and 20 MB, probably because one disk's rate falls at once after a stall of the
   host and a small cluster follows its slowest disk. When it recovers between the status and the freeze, up to twice the
   forecast pages are flushed. This is not fixed.

@@ -172,8 +172,11 @@ Future<WriteWindow::Completion> StripeWriter::attempt_write(wire::Location strip
 
 // A relay adds a hop and nearly doubles the cluster's traffic, so it is for a queue of stripes on a limiting link.
 std::optional<NodeId> StripeWriter::choose_relay(const ScatterRequest& request) {
-  const bool is_link_limited =
-      has_waited_for_link_ || window_.get_path_rate().value_or(0) < kDrainRateMargin * get_disk_rate();
+  // The path rate of a relayed flush can match the disks', although the link could not carry the parity too.
+  const double amplification = static_cast<double>(request.message.holders.size()) / request.message.data_count;
+  const bool would_parity_fill_link = probed_link_rate_ && *probed_link_rate_ < amplification * get_disk_rate();
+  const bool is_link_limited = has_waited_for_link_ || would_parity_fill_link ||
+                               window_.get_path_rate().value_or(0) < kDrainRateMargin * get_disk_rate();
   if (!is_link_limited || window_.get_in_flight_bytes() <= request.payload.size() ||
       request.message.holders.size() <= kMaxParityCount) {
     return std::nullopt;
