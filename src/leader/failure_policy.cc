@@ -41,11 +41,14 @@ Result<> add_write(ClusterRecord& record, NodeId node, const wire::RecordWriteRe
   return Ok{};
 }
 
-bool may_be_reader(const LeaderContext& context, NodeId node) {
-  const ClusterRecord& record = context.get_record();
+/// Whether `record` gives `node` no role, and no change of the homes is in progress.
+bool has_no_role(const ClusterRecord& record, NodeId node) {
   return !contains_node(record.homes, node) && !contains_node(record.controllers, node) &&
-         !depends_on_node(*record.placement, node) && !record.is_reassigning && record.dropping_nodes.empty() &&
-         context.monitor.get_health(node).last_task_count == 0;
+         !depends_on_node(*record.placement, node) && !record.is_reassigning && record.dropping_nodes.empty();
+}
+
+bool may_be_reader(const LeaderContext& context, NodeId node) {
+  return has_no_role(context.get_record(), node) && context.monitor.get_health(node).last_task_count == 0;
 }
 
 /// A detach needs every node that may have a read copy, so it does not wait for the timeout of one whose lease has
@@ -192,17 +195,18 @@ Future<> FailurePolicy::record_write(NodeId node, wire::RecordWriteRequestT requ
 Future<> FailurePolicy::drop_readers(std::vector<NodeId> nodes) {
   wire::FindOwnersRequestT request;
   request.directive = stops_.get_directive();
-  const auto replies = co_await context_.broadcaster.gather<wire::FindOwnersReplyT>(context_.get_record().homes,
-                                                                                    request, kAnswerTimeout);
+  const std::vector<NodeId> homes = context_.get_record().homes;
+  const auto replies = co_await context_.broadcaster.gather<wire::FindOwnersReplyT>(homes, request, kAnswerTimeout);
   for (const wire::FindOwnersReplyT& reply : replies) {
     std::erase_if(nodes, [&](NodeId node) { return contains_node(reply.owners, node); });
   }
   for (const NodeId node : nodes) {
     co_await sleep_for(context_.clock, leases_.get_remaining_time(node));
   }
-  RecordWriter::Mutation drop = [nodes, homes = context_.get_record().homes](ClusterRecord& record) -> Result<> {
-    if (record.homes != homes || record.is_reassigning || !record.dropping_nodes.empty()) {
-      return make_error(ErrorCode::kConflict, "the homes have changed");
+  RecordWriter::Mutation drop = [nodes, homes](ClusterRecord& record) -> Result<> {
+    // A node that has just joined may have become a home or a holder while its lease ran out.
+    if (record.homes != homes || !std::ranges::all_of(nodes, [&](NodeId node) { return has_no_role(record, node); })) {
+      return make_error(ErrorCode::kConflict, "the homes or the holders have changed");
     }
     for (const NodeId node : nodes) {
       spdlog::warn("dropping node {}, which held only read copies", node);
