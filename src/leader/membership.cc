@@ -12,6 +12,7 @@ namespace {
 
 /// How long a request waits for a checkpoint that it may restart, or for a detached node that may already be off.
 constexpr Duration kShortWaitTime = 250ms;
+constexpr const char* kRejoinReason = "it has restarted or was dropped, and joins again by itself; repeat the detach";
 
 wire::MemberState get_state(const ClusterRecord& record, NodeId node) { return find_member(record, node)->state; }
 
@@ -114,6 +115,12 @@ Future<wire::DetachReplyT> Membership::detach(wire::DetachRequestT request) {
   wire::DetachReplyT reply;
   std::vector<wire::DetachResultT> finished = co_await wait_for_all(std::move(results));
   for (wire::DetachResultT& result : finished) {
+    // A node may have joined again while the others were still leaving.
+    if (result.is_detached && !request.is_dry_run && !request.is_admission_only &&
+        get_state(context_.get_record(), result.id) != wire::MemberState::kDetached) {
+      result.is_detached = false;
+      result.reason = kRejoinReason;
+    }
     reply.nodes.push_back(std::make_unique<wire::DetachResultT>(std::move(result)));
   }
   co_return std::move(reply);
@@ -267,20 +274,21 @@ Future<wire::DetachResultT> Membership::wait_for_detach(NodeId node, TimePoint s
     }
   }
   if (get_state(context_.get_record(), node) == wire::MemberState::kDetached) {
-    co_await announce_detach(node);
-    result = {.id = node, .is_detached = true};
+    const bool has_answered = co_await announce_detach(node);
+    const bool will_join = has_answered && find_member(context_.get_record(), node)->process_id == 0;
+    result = {.id = node, .is_detached = !will_join, .reason = will_join ? kRejoinReason : ""};
   }
   result.seconds = to_seconds(context_.clock.now() - start_time);
   co_return std::move(result);
 }
 
-Future<> Membership::announce_detach(NodeId node) {
+Future<bool> Membership::announce_detach(NodeId node) {
   wire::SyncRecordRequestT request;
   request.record = std::make_unique<ClusterRecord>(context_.get_record());
   Future<std::vector<Ok>> adopted = context_.broadcaster.gather({node}, request, kShortWaitTime);
   co_await context_.broadcaster.publish();
-  co_await adopted.as_result();
-  co_return Ok{};
+  const Result<std::vector<Ok>> reply = co_await adopted.as_result();
+  co_return static_cast<bool>(reply);
 }
 
 Future<> Membership::withdraw(NodeId node) {

@@ -46,7 +46,8 @@ class Membership : public AsyncScope {
   Future<> mark_leaving(std::vector<NodeId> nodes, TimePoint deadline);
   Future<wire::DetachResultT> wait_for_detach(NodeId node, TimePoint start_time, TimePoint deadline);
   /// Completes once the detach of `node` is sealed, and the node has disconnected its clients if it answers.
-  Future<> announce_detach(NodeId node);
+  /// Returns whether it has answered.
+  Future<bool> announce_detach(NodeId node);
   Future<> withdraw(NodeId node);
 
   const LeaderContext& context_;
