@@ -297,6 +297,24 @@ TEST_F(RareExecution, DetachLeavesTooFewDisksForTheDirtyPages) {
   expect_completed(start_cut(wire::CutKind::kFreeze));
 }
 
+TEST_F(RareExecution, LeavingNodeRestartsAndJoinsAgainBeforeTheReport) {
+  const NodeId slow_node{5};
+  const NodeId restarted_node{6};
+  options.node_count = 7;
+  start_cluster();
+  store_pages(kNode1, {first_page, 2000}, 1);
+  expect_completed(start_cut());
+  cluster->get_machine(slow_node).disk.get_options().bytes_per_second = 50'000;
+  Future<wire::DetachReplyT> detach = cluster_operator->detach({.nodes = {slow_node, restarted_node}});
+  ASSERT_TRUE(wait_until([this] { return list_leaving_nodes(cluster->get_record()).size() == 2; }));
+  cluster->get_cut_oracle().record_node_loss();
+  cluster->crash(restarted_node);
+  cluster->start(restarted_node);
+  const wire::DetachReplyT reply = wait_for(std::move(detach));
+  ASSERT_TRUE(wait_until([&] { return contains_node(list_active_nodes(cluster->get_record()), restarted_node); }));
+  EXPECT_FALSE(reply.nodes.at(1)->is_detached);
+}
+
 TEST_F(RareExecution, ReadOfAnUntouchedPageMeetsTheHomesOwnRequest) {
   start_cluster();
   const PageIndex page = find_page(kNode2);
