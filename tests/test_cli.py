@@ -129,7 +129,7 @@ def test_interrupted_up_leaves_no_process(cluster, signal_number):
     # Node 1 blocks forever on its configuration, so `floe up` cannot finish.
     (cluster.get_node_directory(1) / "node.toml").unlink()
     os.mkfifo(cluster.get_node_directory(1) / "node.toml")
-    up = cluster.start("up")
+    up = cluster.start_client(0, "env", "--default-signal=HUP", get_program("floe"), "up")  # nohup would ignore it.
     wait_until(lambda: cluster.list_started_nodes() == [0, 1], "both nodes are started")
     up.send_signal(signal_number)
     if up.wait() == -signal.SIGKILL:
