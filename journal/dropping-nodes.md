@@ -63,3 +63,18 @@ The fence's signal could be blocked, and a thread had no timer for its first 100
 | Spare timers aimed at the process | Chosen. Each waking thread takes one pending signal before its next instruction. |
 
 The kernel has no timer that a new thread inherits, so the number of threads without their own timer stays bounded, by 64.
+
+## A review by reading
+
+Two models that had written none of the drops, migrations and prefetches traced eight faulty executions that 36,000 seeds had not
+shown. All are fixed. Only the skipped stripes, the losses across an evacuation and the drop of a dropped node have tests.
+
+| Execution | Fix |
+|---|---|
+| A node that a cut left out records its write with the older epoch, and is later dropped as unchanged. | The leader raises the mark to the record's epoch. |
+| A repeated read gets two grants on two lanes, and the late one installs a stale page. | Grants name their request. |
+| A prefetch's grant is lost with a node that is dropped as a reader. | Invalidated prefetches are repeated when a node departs. |
+| Evacuated copies carry the target's version, so no holder lists their stripe for the rebuild. | They are listed while a slot is lost. |
+| Losses were counted by layout, but an evacuation spreads a stripe over two. | One function counts them for the redundancy and for a drop. |
+| A drop names a node that was just dropped as a reader; its commit waits for the seal of a second lost node. | It fails; the second node is excused. |
+| A migration keeps waiting for an evacuated holder. | Its holders are refreshed. |
