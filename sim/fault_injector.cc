@@ -173,8 +173,8 @@ void FaultInjector::cycle_power() {
   cluster_.get_cut_oracle().record_node_loss();
   cluster_.cut_all_power();
   // Stripes that were narrowed to two holders have one parity until they are coded again.
-  const size_t redundancy = get_redundancy(*cluster_.get_record().placement);
-  for (const NodeId node : std::views::take(expendable_nodes_, std::max<size_t>(redundancy, 1))) {
+  const int64_t redundancy = get_redundancy(*cluster_.get_record().placement);
+  for (const NodeId node : std::views::take(expendable_nodes_, std::max<int64_t>(redundancy, 1))) {
     replace_disk(node);
   }
   power_on();
