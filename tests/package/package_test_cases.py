@@ -51,10 +51,10 @@ def wait_for_node_states(machine: VirtualMachine, *states: str) -> Json:
 
 
 @pytest.fixture(scope="module")
-def machines(tmp_path_factory) -> Iterator[list[VirtualMachine]]:
+def machines() -> Iterator[list[VirtualMachine]]:
     """Two machines for the cluster, and a laptop."""
     create_bridge()
-    directory = tmp_path_factory.mktemp("machines")
+    directory = Path(os.environ["FLOE_LOG_DIRECTORY"])
     with contextlib.ExitStack() as stack:
         machines = [stack.enter_context(contextlib.closing(VirtualMachine(index + 1, directory))) for index in range(3)]
         boot_machines(machines)

@@ -1,9 +1,11 @@
 """Emulated Debian machines, from the image of scripts/test-package, on a bridge in the caller's network namespace."""
 
+import contextlib
 import json
 import os
 import shlex
 import subprocess
+import time
 from pathlib import Path
 from typing import Optional
 
@@ -13,6 +15,7 @@ from harness.processes import CommandError, wait_until
 BRIDGE_HOST = "192.0.2.254"
 # An emulated machine is about 20 times slower than a real one.
 TIMEOUT_SECONDS = 1200
+DIAGNOSTICS_TIMEOUT_SECONDS = 120
 
 
 def run_ip_commands(*commands: str) -> None:
@@ -24,7 +27,7 @@ def create_bridge() -> None:
 
 
 class VirtualMachine:
-    """The machine nodeN, at 192.0.2.N. Its disk and its console's log are in `directory`."""
+    """The machine nodeN, at 192.0.2.N. `directory` gets its disk, and the logs of its console, monitor and journal."""
 
     def __init__(self, number: int, directory: Path) -> None:
         self.name = f"node{number}"
@@ -33,26 +36,45 @@ class VirtualMachine:
         self._image_directory = Path(os.environ["FLOE_IMAGE_DIRECTORY"])
         self._disk = directory / f"{self.name}.disk"
         self._console = directory / f"{self.name}.console"
+        self._monitor_log = directory / f"{self.name}.monitor"
+        self._journal = directory / f"{self.name}.journal"
         self._process: Optional[subprocess.Popen[str]] = None
         subprocess.run(["cp", "--sparse=always", self._image_directory / "disk", self._disk], check=True)
         run_ip_commands(f"tuntap add {self.name} mode tap", f"link set {self.name} master switch up")
 
     def close(self) -> None:
-        self.cut_power()
-        self._disk.unlink()
+        try:
+            self.save_diagnostics()
+        finally:
+            self.cut_power()
+            self._disk.unlink()
+
+    def save_diagnostics(self) -> None:
+        """Logs the state of the emulator, the kernel and the services. Each needs only those before it to respond."""
+        if not self._process or self._process.poll() is not None:
+            return
+        # SysRq prints the stacks of the running (l) and blocked (w) tasks on the console, and the memory use (m).
+        for command in ["sendkey alt-sysrq-8", "sendkey alt-sysrq-l", "sendkey alt-sysrq-w", "sendkey alt-sysrq-m"]:
+            self._send_monitor_commands("info status", "info registers -a", command)
+            time.sleep(1)  # Samples that never differ show a CPU that is stuck.
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            result = self.run("journalctl --no-pager; ps axfl", exit_code=None, timeout=DIAGNOSTICS_TIMEOUT_SECONDS)
+            self._journal.write_text(result.stdout + result.stderr, "latin-1")
 
     def power_on(self) -> None:
         self.cut_power()  # Reaps a machine that has halted.
         # One CPU: with several, the emulator can panic a kernel that patches its own code.
         command = f"""qemu-system-x86_64 -accel tcg -cpu Nehalem,+aes,+pclmulqdq -m 2G -nodefaults -display none
-            -monitor stdio -serial file:{self._console} -device virtio-rng
-            -drive file={self._disk},format=raw,if=virtio,cache=unsafe
+            -monitor stdio -chardev file,id=console,path={self._console},append=on -serial chardev:console
+            -device virtio-rng -drive file={self._disk},format=raw,if=virtio,cache=unsafe
             -nic tap,ifname={self.name},script=no,downscript=no,model=virtio,mac=52:54:00:00:00:0{self._number}
             -kernel {self._image_directory}/kernel -initrd {self._image_directory}/initrd
-            -append 'root=/dev/vda rw quiet mitigations=off console=ttyS0 systemd.hostname={self.name}'"""
-        self._process = subprocess.Popen(
-            shlex.split(command), stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, text=True
-        )
+            -append 'root=/dev/vda rw quiet mitigations=off console=ttyS0 sysrq_always_enabled
+            systemd.hostname={self.name}'"""
+        with self._monitor_log.open("a") as log:
+            self._process = subprocess.Popen(
+                shlex.split(command.replace("\n", " ")), stdin=subprocess.PIPE, stdout=log, stderr=log, text=True
+            )
 
     def wait_for_login(self) -> None:
         wait_until(lambda: self.run("true", exit_code=None).returncode == 0, f"{self.name} boots", TIMEOUT_SECONDS)
@@ -69,10 +91,15 @@ class VirtualMachine:
             self._process = None
 
     def wake_up(self) -> None:
-        assert self._process
-        print("system_wakeup", file=self._process.stdin, flush=True)
+        self._send_monitor_commands("system_wakeup")
 
-    def run(self, script: str, exit_code: Optional[int] = 0, stdin: bytes = b"") -> "subprocess.CompletedProcess[str]":
+    def _send_monitor_commands(self, *commands: str) -> None:
+        assert self._process
+        print(*commands, sep="\n", file=self._process.stdin, flush=True)
+
+    def run(
+        self, script: str, exit_code: Optional[int] = 0, stdin: bytes = b"", timeout: float = TIMEOUT_SECONDS
+    ) -> "subprocess.CompletedProcess[str]":
         """Runs `script` as root. Raises CommandError unless it exits with `exit_code`; None accepts any."""
         options = ["StrictHostKeyChecking=no", "UserKnownHostsFile=/dev/null", "LogLevel=ERROR", "ConnectTimeout=60"]
         command = ["ssh", "-F", "none", "-i", f"{self._image_directory}/key", *(f"-o{option}" for option in options)]
@@ -81,7 +108,7 @@ class VirtualMachine:
             input=stdin.decode("latin-1"),
             capture_output=True,
             encoding="latin-1",
-            timeout=TIMEOUT_SECONDS,
+            timeout=timeout,
         )
         if exit_code is not None and result.returncode != exit_code:
             raise CommandError(result)
