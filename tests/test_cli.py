@@ -224,12 +224,6 @@ def test_run_names_a_missing_program(cluster):
 
 def test_progress_names_the_condition_that_blocks_a_request(cluster):
     cluster.create(4)
-    cluster.run("freeze")
-    job = cluster.start("run", "--name", "job", "--tasks", 1, "--", "true")
-    assert any("the cluster is frozen" in line for line in job.stderr)
-    cluster.run("thaw")
-    assert job.wait() == 0
-
     cluster.kill_nodes(3)
     checkpoint = cluster.start("checkpoint", "--deadline", "1m")
     assert any("node 3 is unreachable" in line for line in checkpoint.stderr)

@@ -331,3 +331,22 @@ def test_job_survives_pause_resume_and_restore(cluster, node_count):
     cluster.run("resume", "job")
     cluster.run("wait", "job")
     assert run_workload(cluster, 0, "verify", slices=4)["versions"] == [3000] * 4
+
+
+def test_frozen_cluster_refuses_to_start_or_change_a_job(cluster):
+    cluster.create(3)
+    start_workload_job(cluster, "job", 3, "dirty", size="3MiB", steps=1_000_000, count=1, step_seconds=0.01)
+    cluster.wait_for_step("job", 1)
+    cluster.run("freeze")
+    run_command = ["run", "--name", "new", "--tasks", 1, "--", "true"]
+    for command in [run_command, ["pause", "job"], ["resume", "job"], ["cancel", "job"]]:
+        assert "the cluster is frozen" in cluster.run(*command, exit_code=1).stderr
+    cluster.run("logs", "job")
+
+    step_index = cluster.get_job("job")["step_index"]
+    cluster.run("thaw")
+    cluster.wait_for_step("job", step_index + 10)
+    assert [(job["name"], job["state"]) for job in cluster.get_status()["jobs"]] == [("job", "running")]
+    cluster.run("freeze")
+    cluster.run("thaw")
+    cluster.run(*run_command)

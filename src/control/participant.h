@@ -54,6 +54,7 @@ class Participant : public AsyncScope, private JobCluster {
   std::vector<NodeId> get_task_hosts() const override;
   std::vector<NodeId> get_default_task_hosts() const override;
   bool may_add_job() override;
+  bool is_cluster_frozen() const override { return replica_.get_record().mode == wire::Mode::kFrozen; }
   Future<> checkpoint_new_job() override;
   void handle_round_start(uint64_t job_id, uint64_t round) override;
   std::vector<NodeId> plan_moves(uint64_t job_id, uint64_t round) override;

@@ -22,6 +22,8 @@ class JobCluster : public BarrierObserver {
   virtual std::vector<NodeId> get_default_task_hosts() const = 0;
   /// Whether this node may become the home of one more job now. If not, it soon may.
   virtual bool may_add_job() { return true; }
+  /// Whether a completed freeze locks the jobs until a thaw, which may never come.
+  virtual bool is_cluster_frozen() const { return false; }
   /// Called at the job's home once a new job exists. Its first step waits for the result, whether or not it is an
   /// error; until then the job is at the boundary before step 0.
   virtual Future<> checkpoint_new_job() = 0;

@@ -26,6 +26,10 @@ Future<Reply> JobForwarder::forward_request(ClientId client, std::string name, R
     if (timeout_count == kMaxTimeoutCount || (timeout_count == 0 && !reply.has_error(ErrorCode::kUnavailable))) {
       co_return reply;
     }
+    if (!std::is_same_v<Request, wire::WatchJobRequestT> && timeout_count == 0 && cluster_.is_cluster_frozen()) {
+      co_return make_error(ErrorCode::kConflict,
+                           "the cluster is frozen; job '{}' can start or change after `floe thaw`", name);
+    }
     co_await sleep_for(clock_, kJobRetryDelay);
   }
   co_return make_error(ErrorCode::kDisconnected, "client {} has disconnected", client);

@@ -12,7 +12,8 @@ namespace floe {
 /// Serves the job requests of this node's clients by calling the job's home.
 ///
 /// Every request may be repeated without harm. It is, to the home of that moment, while the home is locked or changes,
-/// until the client disconnects or the home has been silent for about half a minute.
+/// until the client disconnects or the home has been silent for about half a minute. A request that would
+/// change a job of a frozen cluster fails with kConflict instead.
 class JobForwarder : public AsyncScope {
  public:
   JobForwarder(wire::Router& router, wire::ClientDispatcher& clients, Random& random, JobCluster& cluster,
