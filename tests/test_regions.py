@@ -90,3 +90,18 @@ def test_export_under_load_is_one_instant(cluster, tmp_path):
     cluster.run("export", "copy", tmp_path / "frozen")
     assert (tmp_path / "frozen").read_bytes() == (tmp_path / "image").read_bytes()
     assert "frozen" in cluster.run_json("import", "new", tmp_path / "image", exit_code=1)["error"]
+
+
+def test_delete_removes_the_live_region_and_keeps_it_in_cuts(cluster, tmp_path):
+    cluster.create(2, checkpoint_interval="off")
+    (tmp_path / "input").write_text("bytes")
+    cluster.run("import", "region", tmp_path / "input")
+    cut = cluster.run_json("freeze")["cut"]
+    assert "frozen" in cluster.run("delete", "region", exit_code=1).stderr
+    cluster.run("thaw")
+    assert cluster.run("export", "region", "/dev/stdout").stdout == "bytes"
+
+    assert cluster.run_json("delete", "region") == {"region": "region"}
+    assert cluster.get_status()["regions"] == []
+    assert 'no region named "region"' in cluster.run("delete", "region", exit_code=1).stderr
+    assert cluster.run("export", "region", "/dev/stdout", "--cut", cut).stdout == "bytes"

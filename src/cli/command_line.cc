@@ -11,9 +11,9 @@
 #include "cli/lifecycle_commands.h"
 #include "cli/machine_deployment.h"
 #include "cli/node_command.h"
+#include "cli/region_commands.h"
 #include "cli/status_command.h"
 #include "cli/top_command.h"
-#include "cli/transfer_commands.h"
 #include "cli/wait_safe_command.h"
 #include "linux/ups_client.h"
 
@@ -58,7 +58,6 @@ std::vector<CLI::Option*> add_creation_options(CLI::App* command, NodeConfigurat
                  "Time between checkpoints (default: 5m)"),
       add_parsed(command, "--node-timeout", "TIME", node.node_timeout, parse_node_timeout,
                  "Silence after which a node counts as lost (default: 30s)"),
-
       command->add_option("--ups", node.ups_urls, "nut://HOST:PORT/NAME or apcupsd://HOST:PORT; may be repeated")
           ->type_name("URL")
           ->allow_extra_args(false)
@@ -74,7 +73,7 @@ class CommandLine : public CommandParser {
     add_process_commands();
     add_job_commands();
     add_cut_commands();
-    add_transfer_commands();
+    add_region_commands();
     add_installation_commands();
   }
 
@@ -156,7 +155,7 @@ class CommandLine : public CommandParser {
     run->add_option("--name", run_.request.name, "The job's name")->type_name("JOB")->required();
     add_parsed(run, "--tasks", "N", run_.request.task_count, make_count_parser(kMaxTaskCount), "The number of tasks")
         ->required();
-    add_node_list(run, "--on", run_.request.nodes, "The initial placement (default: all nodes)");
+    add_node_list(run, "--on", run_.request.nodes, "The initial placement (default: all but battery nodes)");
     run->add_flag("--restartable", run_.request.is_restartable, "Tasks may repeat an interrupted step from its start");
     run->add_option("--program-file", run_.request.program_files,
                     "Another file that must not change while the job exists, such as a library; may be repeated")
@@ -218,15 +217,19 @@ class CommandLine : public CommandParser {
     add_cut_id(verify, "--cut", cut_, "The cut (default: the last completed one)");
   }
 
-  void add_transfer_commands() {
+  void add_region_commands() {
     CLI::App* import_command =
         add_cluster_command("import", "Copy a file into a new region",
                             [this](const auto& cluster) { return import_region(cluster, name_, file_); });
     CLI::App* export_command =
         add_cluster_command("export", "Copy a region, as of one instant, into a file",
                             [this](const auto& cluster) { return export_region(cluster, name_, file_, cut_); });
-    for (CLI::App* command : {import_command, export_command}) {
+    CLI::App* delete_command = add_cluster_command(
+        "delete", "Delete a region", [this](const auto& cluster) { return delete_region(cluster, name_); });
+    for (CLI::App* command : {import_command, export_command, delete_command}) {
       command->add_option("region", name_, "The region's name")->required();
+    }
+    for (CLI::App* command : {import_command, export_command}) {
       command->add_option("file", file_, "The file of raw bytes")->required();
     }
     add_cut_id(export_command, "--cut", cut_, "The cut to read (default: the live region)");

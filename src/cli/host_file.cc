@@ -16,6 +16,8 @@ namespace {
 
 constexpr ErrorCode kInvalid = ErrorCode::kInvalidArgument;
 constexpr size_t kMaxHostCount = to_index(NodeId::kLast) + 1;
+/// Lower ports are privileged. In a host file of MPICH, such a number is a count of slots.
+constexpr uint64_t kMinPort = 1024;
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 bool is_valid_name(std::string_view name) {
@@ -111,9 +113,10 @@ Result<Host> parse_host(std::string_view text) {
     return make_error(kInvalid, "invalid host {:?}: expected one DNS name, IPv4 address or [IPv6 address]", text);
   }
   if (colon != std::string_view::npos) {
-    const Result<uint64_t> port = parse_integer(text.substr(colon + 1), 1, kMaxNodePort);
+    const Result<uint64_t> port = parse_integer(text.substr(colon + 1), kMinPort, kMaxNodePort);
     if (!port) {
-      return make_error(kInvalid, "invalid port in {:?}: expected 1 to {}", text, kMaxNodePort);
+      return make_error(kInvalid, "invalid port in {:?}: expected {} to {}, not a count of slots", text, kMinPort,
+                        kMaxNodePort);
     }
     host.port = static_cast<uint16_t>(*port);
   }

@@ -11,8 +11,8 @@ using testing::HasSubstr;
 std::string get_error(std::string_view text) { return parse_host_file(text, "hosts").error().message; }
 
 TEST(HostFileTest, AcceptsCommentsBlankLinesAndEveryLineEnding) {
-  EXPECT_THAT(*parse_host_file("\xEF\xBB\xBF# lab\r\n\r\n  Alpha\t# first\rbeta:7500\n[fd00::1]:9 slots=4", "hosts"),
-              ElementsAre(Host{"alpha"}, Host{"beta", 7500}, Host{"[fd00::1]", 9}));
+  EXPECT_THAT(*parse_host_file("\xEF\xBB\xBF# lab\r\n\r\n  Alpha\t# first\rbeta:7500\n[fd00::1]:1024 slots=4", "hosts"),
+              ElementsAre(Host{"alpha"}, Host{"beta", 7500}, Host{"[fd00::1]", 1024}));
 }
 
 TEST(HostFileTest, ExpandsRangesAndKeepsTheirWidth) {
@@ -29,6 +29,7 @@ TEST(HostFileTest, NamesTheLineAndTheValueOfAnError) {
   EXPECT_THAT(get_error("a,b"), HasSubstr("invalid host \"a,b\""));
   EXPECT_THAT(get_error("10.0.0.[008-010]"), HasSubstr("invalid host \"10.0.0.008\""));
   EXPECT_THAT(get_error("a:70000"), HasSubstr("invalid port"));
+  EXPECT_THAT(get_error("a:8"), HasSubstr("not a count of slots"));
   EXPECT_THAT(get_error("a b c"), HasSubstr("unexpected \"c\""));
   EXPECT_THAT(get_error("n[0-4000000000]m[0-4000000000]"), HasSubstr("more than 4096 hosts"));
   EXPECT_EQ(get_error("# none\n"), "hosts lists no host");

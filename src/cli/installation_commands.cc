@@ -1,5 +1,7 @@
 #include "cli/installation_commands.h"
 
+#include <map>
+
 #include "base/units.h"
 #include "cli/cluster_client.h"
 #include "cli/detach_command.h"
@@ -51,6 +53,24 @@ Result<> check_ports_disjoint(const std::vector<NodeAddress>& nodes) {
                       overlap->second, std::next(overlap)->second, overlap->first, kNodePortCount + 1);
   }
   return Ok{};
+}
+
+/// Returns a line for each rack and one for the battery machines, since a misspelled word is read as a rack.
+std::string describe_host_attributes(const std::vector<Host>& hosts) {
+  std::map<std::string, size_t> count_by_attribute;
+  for (const Host& host : hosts) {
+    if (!host.rack.empty()) {
+      ++count_by_attribute["rack " + host.rack];
+    }
+    if (host.is_battery) {
+      ++count_by_attribute["battery"];
+    }
+  }
+  std::string text;
+  for (const auto& [attribute, count] : count_by_attribute) {
+    text += fmt::format("\n  {}: {}", attribute, format_count(count, "machine"));
+  }
+  return text;
 }
 
 Result<Host> choose_invited_host(const ClusterDirectory& cluster, const NodeConfiguration& defaults, NodeId node,
@@ -145,9 +165,9 @@ Result<Report> initialize_cluster(const InitOptions& options) {
   }
   FLOE_RETURN_IF_ERROR(cluster.commit_creation());
   report.text = fmt::format(
-      "wrote the configuration of {0} to {1}{2}\n"
-      "keep this directory private: its authority/ signs the credentials of new machines\n\n{3}",
-      format_count(hosts->size(), "machine"), cluster.get_path().native(),
+      "wrote the configuration of {0} to {1}{2}{3}\n"
+      "keep this directory private: its authority/ signs the credentials of new machines\n\n{4}",
+      format_count(hosts->size(), "machine"), cluster.get_path().native(), describe_host_attributes(*hosts),
       defaults.node.ups_urls.empty() ? "\nwithout --ups, nothing freezes the cluster in an outage" : "",
       format_deployment_commands(cluster.get_path() / "hosts", options.user, unit));
   return report;

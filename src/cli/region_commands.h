@@ -1,4 +1,4 @@
-// `floe import` and `floe export`. On failure, or on SIGINT, SIGTERM or SIGHUP, neither leaves a partial result.
+// `floe import`, `export` and `delete`. On failure, or on SIGINT, SIGTERM or SIGHUP, none leaves a partial result.
 #pragma once
 
 #include "cli/cluster_directory.h"
@@ -12,5 +12,8 @@ Result<Report> import_region(const ClusterDirectory& cluster, const std::string&
 /// Writes the region as of `cut`, or with kNoCut as of one instant now. A regular file is replaced atomically; a pipe
 /// or a device is written in place.
 Result<Report> export_region(const ClusterDirectory& cluster, const std::string& name, const Path& path, CutId cut);
+
+/// Deletes the live region `name`. The retained cuts keep their copies. Fails at once if the cluster is frozen.
+Result<Report> delete_region(const ClusterDirectory& cluster, const std::string& name);
 
 }  // namespace floe::cli

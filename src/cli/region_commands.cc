@@ -1,4 +1,4 @@
-#include "cli/transfer_commands.h"
+#include "cli/region_commands.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -86,8 +86,8 @@ Error delete_partial_region(const ClusterDirectory& cluster, const std::string& 
   if (deleted || deleted.has_error(ErrorCode::kNotFound)) {
     return make_error(cause.code, "region {} was not imported: {}", name, cause.message);
   }
-  return make_error(cause.code, "region {} is incomplete: {}; it could not be deleted: {}", name, cause.message,
-                    deleted.error().message);
+  return make_error(cause.code, "region {} is incomplete: {}; it could not be deleted, so run `floe delete` later: {}",
+                    name, cause.message, deleted.error().message);
 }
 
 Result<> append_block(OutputFile& file, const Block& block, size_t size) {
@@ -194,6 +194,22 @@ Result<Report> export_region(const ClusterDirectory& cluster, const std::string&
   const std::string text = fmt::format("exported {} of region {} to {}\n", format_size(*size), make_printable(name),
                                        make_printable(path.native()));
   return report_transfer(file->is_standard_output() ? "" : text, name, path, *size);
+}
+
+Result<Report> delete_region(const ClusterDirectory& cluster, const std::string& name) {
+  ClusterClient client(cluster);
+  const Result<wire::StatusReplyT> status = client.get_status();
+  FLOE_RETURN_IF_ERROR(status);
+  // The leader would keep the request until the thaw, even if this command were interrupted.
+  if (status->state == wire::ClusterState::kFrozen) {
+    return make_error(ErrorCode::kConflict, "the cluster is frozen; `floe thaw` admits writes again");
+  }
+  const Result<> deleted = client.call(wire::DeleteRegionRequestT{.name = name},
+                                       {.activity = "deleting the region", .reply_timeout = kForever});
+  if (!deleted) {
+    return report_call_error(deleted.error());
+  }
+  return Report{.text = fmt::format("deleted region {}\n", make_printable(name)), .json = {{"region", name}}};
 }
 
 }  // namespace floe::cli
