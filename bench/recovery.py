@@ -11,7 +11,7 @@ from harness.processes import get_program, wait_until
 DATA_DIRECTORY = Path("/usr/share/ferret-vis/data")
 
 
-def measure_recovery(node_count: int, node_timeout_seconds: float, victim: int) -> float:
+def measure_recovery(node_count: int, node_timeout_seconds: float, lost_node: int) -> float:
     with LocalCluster() as cluster:
         cluster.create(node_count, node_timeout=f"{node_timeout_seconds}s")
         cluster.run(
@@ -29,7 +29,7 @@ def measure_recovery(node_count: int, node_timeout_seconds: float, victim: int) 
             return bool(status["generation"] > 1 and any(job["step_index"] > cut_step_index for job in status["jobs"]))
 
         kill_time = time.monotonic()
-        cluster.kill_nodes(victim)
+        cluster.kill_nodes(lost_node)
         wait_until(has_stepped_again, "the model steps again")
         return time.monotonic() - kill_time
 
@@ -40,8 +40,8 @@ def main() -> None:
     parser.add_argument("--node-timeout", type=float, default=5, metavar="SECONDS")
     parser.add_argument("--runs", type=int, default=3)
     arguments = parser.parse_args()
-    for role, victim in (("the leader", 0), ("another node", arguments.nodes - 1)):
-        times = [measure_recovery(arguments.nodes, arguments.node_timeout, victim) for _ in range(arguments.runs)]
+    for role, lost_node in (("the leader", 0), ("another node", arguments.nodes - 1)):
+        times = [measure_recovery(arguments.nodes, arguments.node_timeout, lost_node) for _ in range(arguments.runs)]
         excess = ", ".join(f"{seconds - arguments.node_timeout:.1f}" for seconds in times)
         print(f"{role} killed: the node timeout plus {excess} s", flush=True)
 

@@ -136,31 +136,31 @@ def test_checkpoint_makes_earlier_plain_writes_safe_to_roll_back_to(cluster):
 
 
 @pytest.mark.parametrize(
-    ("node_count", "victim", "writer", "fault"),
+    ("node_count", "lost_node", "writer", "fault"),
     [(2, 1, 0, "kill"), (3, 0, 1, "kill"), (3, 2, 0, "restart"), (5, 0, 1, "pause"), (6, 5, 0, "kill")],
 )
-def test_ordinary_node_that_only_read_since_the_cut_is_dropped(cluster, node_count, victim, writer, fault):
+def test_ordinary_node_that_only_read_since_the_cut_is_dropped(cluster, node_count, lost_node, writer, fault):
     create_cluster(cluster, node_count)
-    run_workload(cluster, victim, "dirty", region="saved", size="32MiB", count=8192)
+    run_workload(cluster, lost_node, "dirty", region="saved", size="32MiB", count=8192)
     cluster.run("checkpoint")
     counter = start_workload(cluster, writer, "increment", size="4KiB")
     counter.wait_for_count(1000)
-    assert run_workload(cluster, victim, "read-counter")["value"] >= 1000
+    assert run_workload(cluster, lost_node, "read-counter")["value"] >= 1000
 
     if fault == "pause":
-        cluster.pause_nodes(victim)
+        cluster.pause_nodes(lost_node)
     else:
-        cluster.kill_nodes(victim)
+        cluster.kill_nodes(lost_node)
     if fault == "restart":
-        assert cluster.run_json("up", "--node", victim)["state"] == "running"
+        assert cluster.run_json("up", "--node", lost_node)["state"] == "running"
     assert run_workload(cluster, writer, "verify", region="saved")["versions"] == [8192]
     counter.wait_for_count(counter.get_count() + 1000)
     count = counter.stop()["count"]
 
     if fault == "pause":
-        cluster.resume_nodes(victim)
-    cluster.run("up", "--node", victim)  # A node that has woken is joining again by itself.
-    assert run_workload(cluster, victim, "read-counter")["value"] == count
+        cluster.resume_nodes(lost_node)
+    cluster.run("up", "--node", lost_node)  # A node that has woken is joining again by itself.
+    assert run_workload(cluster, lost_node, "read-counter")["value"] == count
     wait_for_state(cluster, "running", 1)
 
 

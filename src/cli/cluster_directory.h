@@ -22,7 +22,6 @@ class ClusterDirectory {
   /// Fails with kNotFound unless `path` holds a cluster.
   static Result<ClusterDirectory> open(const Path& path);
 
-  bool is_machine() const { return machine_.has_value(); }
   /// True if `floe up` created the cluster.
   bool is_local() const;
 

@@ -249,9 +249,9 @@ void BarrierPredictor::receive_moves(NodeId sender, const Moves& moves) {
 // since the grant may then come without data.
 void BarrierPredictor::install_push(NodeId owner, Job* job, uint64_t round, PageRun run,
                                     std::span<const std::byte> data) {
-  const bool is_wanted = job != nullptr && pages_.frames.get_available() >= run.count;
-  const auto must_install = [is_wanted](PageIndex /*page*/, const PageEntry& entry) {
-    return entry.role == Role::kNone && (entry.is_idle() ? is_wanted : entry.awaiting == Awaiting::kOwnershipGrant);
+  const bool can_cache = job != nullptr && pages_.frames.get_available() >= run.count;
+  const auto must_install = [can_cache](PageIndex /*page*/, const PageEntry& entry) {
+    return entry.role == Role::kNone && (entry.is_idle() ? can_cache : entry.awaiting == Awaiting::kOwnershipGrant);
   };
   for (const PageRun part : pages_.table.find_runs(run, must_install)) {
     cache_.install(part, data.subspan((part.first - run.first) * kPageSize, part.get_byte_count()));

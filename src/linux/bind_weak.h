@@ -10,7 +10,7 @@ namespace floe {
 template <typename Object, typename Handler>
 auto bind_weak(Object* object, Handler handler) {
   return [weak = object->weak_from_this(), handler = std::move(handler)](auto&&... arguments) mutable {
-    if (const auto alive = weak.lock()) {
+    if (const auto owner = weak.lock()) {
       handler(std::forward<decltype(arguments)>(arguments)...);
     }
   };

@@ -114,10 +114,10 @@ void FanoutRelay::discard_old_dispatches(Session& session, uint64_t oldest_activ
   dispatches.erase(dispatches.begin(), dispatches.lower_bound(oldest_active_sequence));
   if (dispatches.size() > kMaxDispatchesPerSession) {
     // Prefer a completed dispatch: a running one is certain to be polled again.
-    auto victim = std::ranges::find_if(dispatches, [](const auto& entry) { return entry.second->reply.has_value(); });
-    victim = victim == dispatches.end() ? dispatches.begin() : victim;
-    session.lowest_accepted_sequence = std::max(session.lowest_accepted_sequence, victim->first + 1);
-    dispatches.erase(victim);
+    auto evicted = std::ranges::find_if(dispatches, [](const auto& entry) { return entry.second->reply.has_value(); });
+    evicted = evicted == dispatches.end() ? dispatches.begin() : evicted;
+    session.lowest_accepted_sequence = std::max(session.lowest_accepted_sequence, evicted->first + 1);
+    dispatches.erase(evicted);
   }
 }
 

@@ -191,9 +191,9 @@ class Round:
         self._interrupt_command(self._recording.restore_cut, self._draw_nodes())
 
     def run_interrupted_detach(self) -> None:
-        leaving, victim = self._random.sample(self._target.nodes, 2)
+        leaving, killed_node = self._random.sample(self._target.nodes, 2)
         self._target.nodes.remove(leaving)
-        report = self._interrupt_command(lambda: self._recording.detach_nodes([leaving], 3), [victim])
+        report = self._interrupt_command(lambda: self._recording.detach_nodes([leaving], 3), [killed_node])
         if any(node["result"] == "detached" for node in report.get("nodes", [])):
             self._target.kill_machines([leaving])
             self._target.cluster.wipe_disks(leaving)
