@@ -145,15 +145,7 @@ Of the 18, five came from a fault injector that destroyed more disks than the re
 - The drop of the last active node as a reader crashed the leader. There is no scripted test of this either.
 - A read gave up on a dropped holder that was about to join again, and a thaw waited for a reassignment that could not finish.
 
-Open on 88323dd (`floe-sim --seeds N`; those from 400000 with `--nodes 3`):
-
-| Seeds | Diagnosis |
-|---|---|
-| 222873; probably 416406 and 419587 | Two formations finish, each on an ensemble of one member. `Leader::maintain_term` and `Election::campaign` raise a term above any promise, on the assumption that the promised formation failed, so the superseded leader wins with an older record. Resigning if the first record cannot be sealed made two of the seeds pass, but without taking that path, so it was not kept. |
-| 252820, 413166 | An old disk names its node as the only attached member, so the power-on asks nobody else. Detached seeds that answer should be heard, and a joiner with a newer seal should stop the restore. |
-| 234089, 267694 | One node halts safely, is started again and writes before the schedule's power cut. The oracle still counts it as halted. |
-| 249815 | A freeze is restored after an outage because a node is silent. Nothing is lost, but the oracle knows of no lost node. |
-| 214952, 400482 | A rollback with no lost node, and a SIGBUS. Not diagnosed. |
+The ten failures on 88323dd are in [formation.md](formation.md).
 
 Two of the four seeds at 1,000 nodes first failed to start, with links of 100 Mbit/s: leaders deposed each other every few seconds, probably because the
 first record, which every node fetches, keeps the heartbeats from the leader's link. That is not fixed. Large clusters now draw 1 Gbit/s or more.

@@ -72,7 +72,9 @@ bool PowerEvents::wait_for_halts(Function<Future<>(NodeId)> start_halt, Duration
     }
   }
   const bool have_all_halted = static_cast<bool>(scheduler_.run_until_ready(wait_for_all(std::move(halts)), timeout));
-  if (have_all_halted) {
+  // A machine that was still halting for an earlier outage has been started again, and may have written since.
+  if (have_all_halted && std::ranges::none_of(operator_.list_installed_nodes(),
+                                              [this](NodeId node) { return cluster_.is_running(node); })) {
     cuts.end_halts();
   }
   return have_all_halted;
@@ -127,7 +129,7 @@ void PowerEvents::drain_battery(NodeId node) {
   power.set_battery({.is_discharging = true, .charge = 0.05, .runtime = draw_one_of<Duration>(random_, {4s, 1min})});
   faults_.schedule_repair(duration, [this, node, &power] {
     power.set_battery();
-    if (has_detached(node) && draw_chance(random_, 0.5)) {
+    if (cluster_.has_detached(node) && draw_chance(random_, 0.5)) {
       spdlog::info("sim: the battery of node {} has ended", node);
       cluster_.cut_power(node);
       operator_.start(node);
@@ -141,7 +143,7 @@ void PowerEvents::suspend_machine(NodeId node) {
   SimulatedMachine& machine = cluster_.get_machine(node);
   const Future<> permission = machine.power.announce_suspend(true);
   scheduler_.run_until([&] { return permission.is_ready(); }, SimulatedPowerSupply::kSuspendDelay);
-  const Duration duration = has_detached(node) ? draw_duration(random_, 30s) : faults_.draw_silence(false);
+  const Duration duration = cluster_.has_detached(node) ? draw_duration(random_, 30s) : faults_.draw_silence(false);
   spdlog::info("sim: suspending node {} for {:.3f} s", node, to_seconds(duration));
   machine.clock.suspend();
   faults_.schedule_repair(duration, [&machine] {
@@ -149,11 +151,6 @@ void PowerEvents::suspend_machine(NodeId node) {
     machine.power.announce_suspend(false).detach();
   });
   faults_.schedule_repair(duration + kRejoinTime, [] {});
-}
-
-bool PowerEvents::has_detached(NodeId node) const {
-  return cluster_.is_running(node) && cluster_.find_participant(node) == nullptr &&
-         !contains_node(list_attached_nodes(cluster_.get_record()), node);
 }
 
 }  // namespace floe::sim

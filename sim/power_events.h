@@ -33,7 +33,6 @@ class PowerEvents : public AsyncScope {
   void halt(NodeId node);
   /// Runs `start_halt` for every running node. Returns whether all of them succeeded within `timeout`.
   bool wait_for_halts(Function<Future<>(NodeId)> start_halt, Duration timeout);
-  bool has_detached(NodeId node) const;
 
   CheckedCluster& cluster_;
   Operator& operator_;

@@ -40,7 +40,7 @@ class Recovery {
   void start_stopped_nodes() {
     for (const NodeId node : operator_.list_installed_nodes()) {
       // A node that detached, although the operator was not told so, stays idle until it is restarted.
-      if (operator_.get_open_command_count() == 0 && has_detached(node)) {
+      if (operator_.get_open_command_count() == 0 && cluster_.has_detached(node)) {
         spdlog::info("sim: restarting the detached node {}", node);
         cluster_.crash(node);
       }
@@ -60,11 +60,6 @@ class Recovery {
     return !contains_node(members, node) && cluster_.find_participant(node) == nullptr &&
            std::ranges::none_of(cluster_.get_node_options(node).seeds,
                                 [&](const NodeAddress& seed) { return contains_node(members, seed.id); });
-  }
-
-  bool has_detached(NodeId node) {
-    return cluster_.is_running(node) && cluster_.find_participant(node) == nullptr &&
-           cluster_.run(cluster_.call(node, wire::PingRequestT{})).has_error(ErrorCode::kDisconnected);
   }
 
   void handle_status(const wire::StatusReplyT& status) {

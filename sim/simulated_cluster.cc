@@ -36,6 +36,7 @@ class SimulatedCluster::NodeProcess : public AsyncScope {
   Future<> prepare_exit() { return node_.prepare_exit(); }
   Future<> wait_for_rejoin() { return node_.wait_for_rejoin(); }
   Participant* find_participant() { return node_.find_participant(); }
+  const Replica& get_replica() const { return node_.get_replica(); }
 
   Future<Packet> call(const Connection& connection, Packet request) {
     const uint64_t request_id = ++last_request_id_;
@@ -108,6 +109,8 @@ Participant* SimulatedCluster::find_participant(NodeId node) {
   const auto process = processes_.find(node);
   return process == processes_.end() ? nullptr : process->second->find_participant();
 }
+
+const Replica& SimulatedCluster::get_replica(NodeId node) const { return processes_.at(node)->get_replica(); }
 
 void SimulatedCluster::set_seeds(NodeId node, const std::vector<NodeId>& seeds) {
   std::vector<NodeAddress>& addresses = node_options_.at(node).seeds;

@@ -67,6 +67,10 @@ class SimulatedCluster : public AsyncScope {
   bool is_running(NodeId node) const { return processes_.contains(node); }
   /// Null if the node has no process or takes part in no generation.
   Participant* find_participant(NodeId node);
+  /// Whether the node has a process that knows that it is detached. One that is still joining does not.
+  bool has_detached(NodeId node) const { return is_running(node) && get_replica(node).has_detached(); }
+  /// `node` is running.
+  const Replica& get_replica(NodeId node) const;
   /// The number of processes that the node has had.
   uint64_t get_start_count(NodeId node) { return start_counts_[node]; }
   /// Takes effect at the node's next start.

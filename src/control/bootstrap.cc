@@ -3,7 +3,10 @@
 #include <absl/container/btree_set.h>
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "base/probe.h"
+#include "control/term.h"
 #include "control/timing.h"
 
 namespace floe {
@@ -12,25 +15,20 @@ namespace {
 constexpr Duration kFirstProbeTimeout = 250ms;
 constexpr Duration kPromiseTimeout = 10s;
 constexpr Duration kJoinTimeout = 30s;
-
-// A term is (formation round, forming node, election count), so two formations never share one.
-uint64_t make_formation_term(uint64_t highest_term, NodeId node) {
-  return (((highest_term >> 36) + 1) << 36) | (uint64_t{to_index(node)} << 24);
-}
-
-NodeId get_forming_node(uint64_t term) { return static_cast<NodeId>((term >> 24) & 0xfff); }
+/// A formation that excludes members cannot know their promises, so it skips more rounds than they can have used.
+constexpr uint64_t kExclusionRoundCount = 256;
 
 }  // namespace
 
 Bootstrap::Bootstrap(wire::Router& router, const NodeOptions& options, Replica& replica, EnsembleHost& ensembles,
-                     const FragmentStorage& storage, Function<void(StoredRecord)> on_formed)
+                     Function<Epoch()> get_highest_epoch, Function<void(StoredRecord)> on_formed)
     : messenger_(router, kAnyGeneration),
       clock_(router.get_clock()),
       network_(router.get_network()),
       options_(options),
       replica_(replica),
       ensembles_(ensembles),
-      storage_(storage),
+      get_highest_epoch_(std::move(get_highest_epoch)),
       on_formed_(std::move(on_formed)),
       absent_nodes_(options.absent_nodes) {}
 
@@ -96,7 +94,9 @@ Future<wire::ProbeReplyT> Bootstrap::answer_probe(wire::ProbeRequestT request) {
                           .promised_term = replica_.get_promised_term(),
                           .record_term = record.term,
                           .record_version = record.version,
-                          .address = options_.address};
+                          .address = options_.address,
+                          .disk_id = replica_.get_disk_id(),
+                          .highest_epoch = get_highest_epoch_()};
   const wire::MemberT* leader = find_member(record, replica_.get_leader());
   if (leader != nullptr && replica_.get_leader_silence() < get_election_timeout(record.members.size())) {
     reply.leader = leader->id;
@@ -222,12 +222,20 @@ Future<> Bootstrap::join(wire::ProbeReplyT referral) {
   if (referral.leader == options_.id) {
     co_return make_error(ErrorCode::kUnavailable, "waiting for the election of a leader");
   }
+  // If this node is a member there, that leader resigns. Otherwise joining would destroy the newer cuts on this disk.
+  if (is_of_later_formation(replica_.get_record().term, referral.promised_term)) {
+    count_probe<"control.older_leader_refused">();
+    co_return make_error(ErrorCode::kUnavailable,
+                         "not joining node {}, which leads from an older cluster record than that of this disk: start "
+                         "all nodes together to restore the newer record, or empty this disk to join",
+                         referral.leader);
+  }
   network_.set_address(referral.leader, referral.leader_address);
   const wire::JoinRequestT request{.address = options_.address,
                                    .is_battery = options_.is_battery,
                                    .process_id = replica_.get_process_id(),
                                    .disk_id = replica_.get_disk_id(),
-                                   .highest_epoch = storage_.get_highest_epoch(),
+                                   .highest_epoch = get_highest_epoch_(),
                                    .rack = options_.rack,
                                    .has_memory = has_memory()};
   Result<ClusterRecord> record =
@@ -247,51 +255,101 @@ Future<> Bootstrap::join(wire::ProbeReplyT referral) {
 Future<> Bootstrap::form_leader(Replies replies) {
   co_await adopt_newest_record(replies);
   co_await check_quorum(replies);
+  co_await check_other_seeds();
   if (clock_.now() < backoff_end_time_) {
     co_return make_error(ErrorCode::kUnavailable, "waiting for node {} to start the cluster",
                          get_forming_node(replica_.get_promised_term()));
   }
-  uint64_t highest_term = 0;
+  const uint64_t term = choose_term(replies);
   std::vector<NodeId> voters;
-  for (const auto& [node, reply] : replies) {
-    highest_term = std::max(highest_term, reply.promised_term);
-    voters.push_back(node);
-  }
-  const uint64_t term = make_formation_term(highest_term, options_.id);
+  std::ranges::copy(std::views::keys(replies), std::back_inserter(voters));
   progress_ = "starting etcd";
   replies = co_await probe(std::move(voters), term, kPromiseTimeout);
   co_await adopt_newest_record(replies);
   co_await check_quorum(replies);
+  if (replica_.get_record().term >= term) {
+    co_return make_error(ErrorCode::kConflict, "node {} has started the cluster", replica_.get_record().leader);
+  }
 
+  ClusterRecord record = make_first_record(replies, term);
+  voters = list_attached_nodes(record);
+  std::erase_if(voters, [&](NodeId node) { return !replies.contains(node); });
+  std::ranges::stable_sort(
+      voters, {}, [&](NodeId node) { return std::pair(node != options_.id, find_member(record, node)->is_battery); });
+  record = co_await ensembles_.form_ensemble(std::move(record), choose_controllers(voters));
+  const size_t required_count = std::min(voters.size(), kMinSealCount);
+  voters.resize(std::max(required_count, record.controllers.size()));
+  co_await ensembles_.replicate_record(record, voters, required_count, Replication::kSeal);
+  const uint64_t revision = co_await ensembles_.write_record(record.ensemble_id, 0, record);
+  count_probe<"control.formation">();
+  on_formed_({std::move(record), revision});
+  co_return Ok{};
+}
+
+// Two disks may be old copies, and a node that was dropped while it was off does not know that. So the members of a
+// record can all agree on it, although the cluster has since moved to other nodes.
+Future<> Bootstrap::check_other_seeds() {
+  const std::vector<NodeId> members = list_attached_nodes(replica_.get_record());
+  if (members.empty() || has_memory()) {
+    co_return Ok{};
+  }
+  std::vector<NodeId> silent_seeds;
+  for (const NodeAddress& seed : options_.seeds) {
+    if (!contains_node(members, seed.id) && !contains_node(absent_nodes_, seed.id)) {
+      silent_seeds.push_back(seed.id);
+    }
+  }
+  const Replies replies = co_await probe(silent_seeds, 0, kFirstProbeTimeout);
+  co_await adopt_newest_record(replies);
+  if (list_attached_nodes(replica_.get_record()) != members) {
+    count_probe<"control.old_record_replaced">();
+    co_return make_error(ErrorCode::kUnavailable, "a newer cluster record has other members");
+  }
+  std::erase_if(silent_seeds, [&](NodeId node) { return replies.contains(node); });
+  if (!silent_seeds.empty() && members.size() <= kMaxSilentCount &&
+      clock_.now() - search_start_time_ < options_.node_timeout) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "waiting, for at most the node timeout, for {}, which may have joined",
+                         describe_nodes(silent_seeds));
+  }
+  co_return Ok{};
+}
+
+uint64_t Bootstrap::choose_term(const Replies& replies) const {
+  uint64_t highest_term = replica_.get_promised_term();
+  for (const auto& [node, reply] : replies) {
+    highest_term = std::max(highest_term, reply.promised_term);
+  }
+  const bool excludes_members = std::ranges::any_of(list_attached_nodes(replica_.get_record()),
+                                                    [this](NodeId node) { return contains_node(absent_nodes_, node); });
+  return make_formation_term(highest_term, excludes_members ? kExclusionRoundCount : 1, options_.id);
+}
+
+ClusterRecord Bootstrap::make_first_record(const Replies& promises, uint64_t term) const {
   ClusterRecord record = replica_.get_record();
   if (record.version == 0) {
     for (const NodeAddress& seed : options_.seeds) {
       find_or_add_member(record, seed.id).address = seed.address;
     }
   }
-  for (const auto& [node, reply] : replies) {
-    if (wire::MemberT* member = find_member(record, node)) {
-      member->address = reply.address;
-    }
-  }
   record.term = term;
   record.leader = options_.id;
+  ++record.version;
   // Only the first plain write of a generation is sealed before it is granted, so a later one may be missing here.
   record.plain_write_epoch = record.plain_write_epoch == 0 ? 0 : std::max(record.plain_write_epoch, record.epoch);
   for (const auto& member : record.members) {
     member->change_epoch = std::max(member->change_epoch, record.epoch);  // These are not sealed at all.
   }
-  ++record.version;
-  std::vector<NodeId> candidates = list_attached_nodes(record);
-  std::erase_if(candidates, [&](NodeId node) { return !replies.contains(node); });
-  std::ranges::stable_sort(candidates, {}, [&](NodeId node) {
-    return std::pair(node != options_.id, find_member(record, node)->is_battery);
-  });
-  record = co_await ensembles_.form_ensemble(std::move(record), choose_controllers(std::move(candidates)));
-  const uint64_t revision = co_await ensembles_.write_record(record.ensemble_id, 0, record);
-  count_probe<"control.formation">();
-  on_formed_({std::move(record), revision});
-  co_return Ok{};
+  for (const auto& [node, promise] : promises) {
+    if (wire::MemberT* member = find_member(record, node)) {
+      member->address = promise.address;
+    }
+    // The epoch of a stop point is not replicated either.
+    if (promise.has_memory) {
+      record.epoch = std::max(record.epoch, std::max(replica_.get_record().epoch, promise.highest_epoch) + kEpochGap);
+    }
+  }
+  return record;
 }
 
 Future<> Bootstrap::adopt_newest_record(Replies replies) {
@@ -320,12 +378,16 @@ Result<> Bootstrap::check_quorum(const Replies& replies) const {
   std::vector<NodeId> expected_nodes = record.version == 0 ? list_known_nodes() : list_attached_nodes(record);
   std::erase_if(expected_nodes, [this](NodeId node) { return contains_node(absent_nodes_, node); });
   std::vector<NodeId> silent_nodes;
+  size_t voter_count = 0;
   for (const NodeId node : expected_nodes) {
     const auto reply = replies.find(node);
     if (reply == replies.end()) {
       silent_nodes.push_back(node);
     } else if (!reply->second.is_leaderless) {
       return make_error(ErrorCode::kUnavailable, "waiting for the election of a leader");
+    } else if (const wire::MemberT* member = find_member(record, node)) {
+      // A node whose disk was replaced has lost its promises and its record, so it makes no majority.
+      voter_count += member->disk_id == 0 || member->disk_id == reply->second.disk_id ? 1 : 0;
     }
   }
   if (silent_nodes.empty()) {
@@ -335,7 +397,7 @@ Result<> Bootstrap::check_quorum(const Replies& replies) const {
   const size_t silent_controller_count =
       std::ranges::count_if(record.controllers, [&](NodeId node) { return contains_node(silent_nodes, node); });
   const bool can_proceed_without =
-      record.version > 0 && silent_nodes.size() <= kMaxSilentCount && 2 * silent_nodes.size() < expected_nodes.size() &&
+      record.version > 0 && silent_nodes.size() <= kMaxSilentCount && 2 * voter_count > expected_nodes.size() &&
       2 * silent_controller_count <= record.controllers.size() && replies.contains(options_.id);
   if (can_proceed_without && clock_.now() - search_start_time_ >= options_.node_timeout) {
     return Ok{};

@@ -6,21 +6,21 @@
 
 #include "base/async_mutex.h"
 #include "control/ensemble_host.h"
-#include "store/store.h"
 
 namespace floe {
 
 /// Finds a leader for a node that has none: it joins a running cluster, or forms the first leader after a power-on or
 /// the loss of the ensemble.
 ///
-/// The reachable member with the lowest id, among those with memory if there are any, forms it by the first phase of
-/// Paxos. It collects durable promises for a new term from every member but those declared absent (after the node
-/// timeout, from all but two and a majority), takes the newest record that any of them has, and writes it to a new
-/// ensemble. A node that promises stops its etcd members, so the old ensemble can never commit again.
+/// The reachable member with the lowest id, among those with memory if there are any, forms it by a round of Paxos.
+/// It collects durable promises for a new term from every member but those declared absent (after the node timeout,
+/// from all but two and a majority), and takes the newest record that any of them has. A node that promises stops its
+/// etcd members, so the old ensemble can never commit again. The new ensemble gets the record only once three of the
+/// voters, or all if there are fewer, have sealed it, so a later formation either preempts this one or learns of it.
 class Bootstrap : public AsyncScope {
  public:
   Bootstrap(wire::Router& router, const NodeOptions& options, Replica& replica, EnsembleHost& ensembles,
-            const FragmentStorage& storage, Function<void(StoredRecord)> on_formed);
+            Function<Epoch()> get_highest_epoch, Function<void(StoredRecord)> on_formed);
 
   /// Never completes.
   Future<> run();
@@ -53,6 +53,10 @@ class Bootstrap : public AsyncScope {
   Future<> find_leader();
   Future<> join(wire::ProbeReplyT referral);
   Future<> form_leader(Replies replies);
+  /// Fails if a seed that is no attached member has a newer record, or may yet answer with one.
+  Future<> check_other_seeds();
+  uint64_t choose_term(const Replies& replies) const;
+  ClusterRecord make_first_record(const Replies& promises, uint64_t term) const;
   Future<> adopt_newest_record(Replies replies);
   Result<> check_quorum(const Replies& replies) const;
 
@@ -62,7 +66,7 @@ class Bootstrap : public AsyncScope {
   const NodeOptions& options_;
   Replica& replica_;
   EnsembleHost& ensembles_;
-  const FragmentStorage& storage_;
+  Function<Epoch()> get_highest_epoch_;
   Function<void(StoredRecord)> on_formed_;
   std::vector<NodeId> absent_nodes_;
   bool must_coordinate_ = false;

@@ -15,6 +15,9 @@ namespace floe {
 
 using ClusterRecord = wire::ClusterRecordT;
 
+/// Leaves room for epochs that only absent nodes have seen.
+inline constexpr Epoch kEpochGap = 16;
+
 /// Each `find` function returns null if there is no such element.
 wire::MemberT* find_member(const ClusterRecord& record, NodeId node);
 wire::StoredCutT* find_cut(const ClusterRecord& record, CutId cut);

@@ -78,10 +78,14 @@ Future<> Election::campaign() {
       member == nullptr || (member->process_id == 0 && stored.record.generation != kAnyGeneration)) {
     co_return make_error(ErrorCode::kConflict, "this node was left out of generation {}", stored.record.generation);
   }
-  stored.record.term = std::max(stored.record.term, replica_.get_promised_term()) + 1;
+  if (replica_.get_promised_term() > stored.record.term) {
+    co_return make_error(ErrorCode::kConflict, "this node obeys a later term");
+  }
+  ++stored.record.term;
   stored.record.leader = messenger_.get_self();
   ++stored.record.version;
   stored.revision = co_await ensembles_.write_record(ensemble_id, stored.revision, stored.record);
+  co_await ensembles_.replicate_to_majority(stored.record, stored.record.controllers, Replication::kAdopt);
   count_probe<"control.election">();
   on_elected_(std::move(stored));
   co_return Ok{};

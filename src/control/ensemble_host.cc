@@ -125,4 +125,46 @@ Future<uint64_t> EnsembleHost::write_record(uint64_t ensemble_id, uint64_t revis
   co_return written;
 }
 
+Future<> EnsembleHost::replicate_record(const ClusterRecord& record, const std::vector<NodeId>& nodes,
+                                        size_t required_count, Replication replication) {
+  if (required_count == 0) {
+    return Ok{};
+  }
+  struct Tally {
+    Promise<> outcome;
+    size_t success_count = 0;
+    size_t failure_count = 0;
+  };
+  const auto tally = std::make_shared<Tally>();
+  const auto send = [&](const auto& request) {
+    for (const NodeId node : nodes) {
+      messenger_.call(node, request, kLeaderlessTimeout)
+          .then([tally, required_count, spare_count = nodes.size() - required_count](Result<> result) {
+            if (result ? ++tally->success_count == required_count : ++tally->failure_count > spare_count) {
+              tally->outcome.set(std::move(result));
+            }
+          });
+    }
+  };
+  Future<> outcome = tally->outcome.get_future();
+  auto copy = std::make_unique<ClusterRecord>(record);
+  if (replication == Replication::kSeal) {
+    wire::PublishRequestT request;
+    request.record = std::move(copy);
+    send(request);
+  } else {
+    wire::SyncRecordRequestT request;
+    request.record = std::move(copy);
+    send(request);
+  }
+  return outcome;
+}
+
+Future<> EnsembleHost::replicate_to_majority(const ClusterRecord& record, std::vector<NodeId> controllers,
+                                             Replication replication) {
+  const size_t required_count = controllers.size() / 2;
+  std::erase(controllers, messenger_.get_self());
+  return replicate_record(record, controllers, required_count, replication);
+}
+
 }  // namespace floe

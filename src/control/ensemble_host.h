@@ -13,6 +13,9 @@ struct StoredRecord {
   uint64_t revision = 0;
 };
 
+/// What a node does with a record before it acknowledges it.
+enum class Replication : uint8_t { kAdopt, kSeal };
+
 /// Runs this node's etcd members, and reads and writes the cluster record through them.
 ///
 /// Members are never added, removed or restarted. Any change of controllers forms a new, empty ensemble and copies the
@@ -36,6 +39,13 @@ class EnsembleHost : public AsyncScope {
   /// Writes `record` if the stored one has `revision`, and returns the new revision. It retries until it knows the
   /// outcome, and fails, with the outcome unknown, only if the local member stops. kConflict means not written.
   Future<uint64_t> write_record(uint64_t ensemble_id, uint64_t revision, ClusterRecord record);
+
+  /// Sends `record`, whose leader is this node, to `nodes`, and completes once `required_count` have acknowledged it.
+  /// A node that has promised a later formation refuses it.
+  Future<> replicate_record(const ClusterRecord& record, const std::vector<NodeId>& nodes, size_t required_count,
+                            Replication replication);
+  /// The same for enough of the other `controllers` to be a majority with this node, which every formation hears of.
+  Future<> replicate_to_majority(const ClusterRecord& record, std::vector<NodeId> controllers, Replication replication);
 
  private:
   Future<> start_member(const wire::StartMemberRequestT& request);

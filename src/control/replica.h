@@ -26,6 +26,7 @@ class Replica : public AsyncScope {
 
   /// Empty, with version 0, on a node that has never had one. The reference is valid until the next `adopt`.
   const ClusterRecord& get_record() const { return *seal_.record; }
+  NodeId get_node() const { return seal_.node; }
   uint64_t get_disk_id() const { return seal_.disk_id; }
   /// Identifies this run of the node, and so the memory that it holds.
   uint64_t get_process_id() const { return process_id_; }

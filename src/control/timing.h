@@ -32,6 +32,8 @@ constexpr Duration get_lease_time(Duration node_timeout, size_t node_count) {
 
 /// A power-on or a restore goes on without at most this many nodes that the operator has not declared absent.
 inline constexpr size_t kMaxSilentCount = 2;
+/// It therefore hears of a record that this many nodes have sealed.
+inline constexpr size_t kMinSealCount = kMaxSilentCount + 1;
 
 inline constexpr Duration kMetadataTimeout = 3s;
 inline constexpr Duration kRetryDelay = 100ms;

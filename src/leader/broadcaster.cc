@@ -6,11 +6,6 @@
 #include "control/timing.h"
 
 namespace floe {
-namespace {
-
-constexpr size_t kMinSealCount = 3;
-
-}  // namespace
 
 Future<> Broadcaster::publish() {
   if (published_version_ >= writer_.get_record().version) {
@@ -72,7 +67,7 @@ Future<> Broadcaster::publish() {
 Future<> Broadcaster::commit_and_publish(RecordWriter::Mutation mutation) {
   const TimePoint start_time = router_.get_clock().now();
   const uint64_t start_version = writer_.get_record().version;
-  co_await writer_.update(std::move(mutation));
+  co_await writer_.update_unreplicated(std::move(mutation));
   spdlog::debug("sealing the record in mode {}", wire::EnumNameMode(writer_.get_record().mode));
   co_await publish();
   if (writer_.get_record().version != start_version) {

@@ -105,7 +105,7 @@ std::vector<NodeId> CutAttempt::list_needed_nodes() const {
 }
 
 Future<> CutAttempt::prepare(bool is_alarm) {
-  return context_.writer.update([cut = cut_, is_alarm](ClusterRecord& record) -> Result<> {
+  return context_.writer.update_unreplicated([cut = cut_, is_alarm](ClusterRecord& record) -> Result<> {
     *cut = record.preparing_cut = ++record.last_cut_id;
     record.is_alarmed = is_alarm;
     ++record.epoch;

@@ -172,7 +172,7 @@ Future<> FailurePolicy::record_write(NodeId node, wire::RecordWriteRequestT requ
     }
     return add_write(record, node, request);
   };
-  co_await context_.writer.update(std::move(add));
+  co_await context_.writer.update_unreplicated(std::move(add));
   if (request.is_recomputable) {
     co_return Ok{};
   }

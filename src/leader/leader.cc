@@ -3,23 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "control/term.h"
 #include "control/timing.h"
 #include "leader/status.h"
 
 namespace floe {
 namespace {
-
-// The epoch of a stop point is committed but need not be sealed, so a new ensemble may lack some that the nodes used.
-Future<> skip_used_epochs(const LeaderContext& context) {
-  Epoch highest_epoch = 0;
-  for (const NodeId node : list_attached_nodes(context.get_record())) {
-    highest_epoch = std::max(highest_epoch, context.monitor.get_report(node).highest_epoch);
-  }
-  return context.writer.update([highest_epoch](ClusterRecord& record) -> Result<> {
-    record.epoch = std::max(record.epoch, highest_epoch) + kEpochGap;
-    return Ok{};
-  });
-}
 
 // Such a leader formed the ensemble while every node with memory was silent, and then heard one of them.
 std::string describe_memoryless_leader(const LeaderContext& context, const Replica& replica) {
@@ -69,12 +58,9 @@ Future<> Leader::run(std::vector<NodeId> absent_nodes, bool has_formed) {
   spdlog::info("leading in term {:#x}", context_.get_record().term);
   monitor_.mark_unreachable(absent_nodes);
   monitor_.run().detach();
-  maintain_term().detach();
+  resign_when_obsolete().detach();
   power_.run().detach();
   co_await monitor_.poll(kAnswerTimeout);
-  if (has_formed && replica_.find_own_member() != nullptr) {
-    co_await skip_used_epochs(context_);
-  }
   if (restore_ || generation_) {
     co_return Ok{};  // An operator's restore came first.
   }
@@ -117,27 +103,32 @@ void Leader::prepare_heartbeat(wire::HeartbeatT& heartbeat) {
 }
 
 // Heartbeats keep the nodes from forming a new ensemble, so a leader whose ensemble has no majority must stop them.
-Future<> Leader::maintain_term() {
+Future<> Leader::resign_when_obsolete() {
+  const uint64_t term = context_.get_record().term;
   while (ensembles_.is_member_running() && ensembles_.get_outage_time() < kLeaderlessTimeout &&
-         hears_most_controllers()) {
+         hears_most_controllers() && get_highest_promised_term() <= term) {
     co_await monitor_.wait_for_reports();
-    uint64_t promised_term = 0;
-    for (const NodeId node : list_attached_nodes(context_.get_record())) {
-      promised_term = std::max(promised_term, monitor_.get_report(node).promised_term);
-    }
-    if (promised_term > context_.get_record().term) {
-      RecordWriter::Mutation raise_term = [promised_term](ClusterRecord& record) -> Result<> {
-        record.term = std::max(record.term, promised_term + 1);
-        return Ok{};
-      };
-      co_await with_timeout(context_.clock, broadcaster_.commit_and_publish(std::move(raise_term)), kMetadataTimeout)
-          .as_result();
-    }
+  }
+  // Only a still later formation can tell whether that one finished, and none starts while this ensemble elects
+  // leaders.
+  if (is_of_later_formation(get_highest_promised_term(), term)) {
+    count_probe<"control.formation_superseded">();
+    ensembles_.stop_members();
   }
   count_probe<"control.leader_resigned">();
-  spdlog::warn("no longer the leader: the local etcd member has stopped, or most controllers are silent");
+  spdlog::warn(
+      "no longer the leader: the local etcd member has stopped, most controllers are silent, or a node obeys a later "
+      "term");
   hooks_.on_deposed();
   co_return Ok{};
+}
+
+uint64_t Leader::get_highest_promised_term() const {
+  uint64_t promised_term = 0;
+  for (const NodeId node : list_attached_nodes(context_.get_record())) {
+    promised_term = std::max(promised_term, monitor_.get_report(node).promised_term);
+  }
+  return promised_term;
 }
 
 // The others do not elect a leader while they hear this one, even if it cannot hear them.
@@ -181,8 +172,7 @@ Future<wire::RestoreReplyT> Leader::restore(wire::RestoreRequestT request, Durat
   leases_.set_joining_node(NodeId::kNone);
   restore_error_.reset();
   while (true) {
-    restore_ = std::make_shared<Restore>(
-        context_, leases_, [this]() -> Store& { return hooks_.get_store(); }, request);
+    restore_ = std::make_shared<Restore>(context_, leases_, [this]() -> Store& { return hooks_.get_store(); }, request);
     const std::weak_ptr<Restore> attempt = restore_;
     const Result<wire::RestoreReplyT> reply = co_await restore_->run(known_silence, is_power_on).as_result();
     if (attempt.expired()) {

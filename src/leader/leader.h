@@ -32,8 +32,8 @@ class Leader : public AsyncScope {
  private:
   PowerSupervisor::Operations make_power_operations();
   void prepare_heartbeat(wire::HeartbeatT& heartbeat);
-  /// Raises the term above any that a node has promised to a formation that did not finish.
-  Future<> maintain_term();
+  Future<> resign_when_obsolete();
+  uint64_t get_highest_promised_term() const;
   bool hears_most_controllers() const;
   bool is_powering_on() const;
 
@@ -46,7 +46,7 @@ class Leader : public AsyncScope {
 
   Hooks hooks_;
   const Replica& replica_;
-  const EnsembleHost& ensembles_;
+  EnsembleHost& ensembles_;
   RecordWriter writer_;
   Monitor monitor_;
   Broadcaster broadcaster_;

@@ -6,14 +6,32 @@
 
 namespace floe {
 
-Future<> RecordWriter::update(Mutation mutation) {
+template <typename T>
+Future<T> RecordWriter::require(Future<T> step) {
+  const Result<T> result = co_await step.as_result();
+  if (!result) {
+    spdlog::warn("no longer the leader: {}", result.error().message);
+    on_deposed_();
+    co_return make_error(ErrorCode::kDisconnected, "the leader has changed");
+  }
+  co_return result;
+}
+
+Future<> RecordWriter::commit(Mutation mutation, bool is_replicated) {
   const AsyncMutex::Lock lock = co_await mutex_.lock();
   ClusterRecord record = get_record();
   co_await mutation(record);
-  if (record != get_record()) {
-    ++record.version;
-    co_await write(std::move(record));
+  if (record == get_record()) {
+    co_return Ok{};
   }
+  ++record.version;
+  const uint64_t revision = co_await require(ensembles_.write_record(record.ensemble_id, revision_, record));
+  if (is_replicated) {
+    co_await require(ensembles_.replicate_to_majority(record, record.controllers, Replication::kAdopt));
+  }
+  revision_ = revision;
+  written_bytes_ += wire::serialize(record).size();
+  adopt(std::move(record));
   co_return Ok{};
 }
 
@@ -21,36 +39,28 @@ Future<> RecordWriter::replace_ensemble(std::vector<NodeId> controllers) {
   const ClusterRecord formed = co_await ensembles_.form_ensemble(get_record(), std::move(controllers));
   const AsyncMutex::Lock lock = co_await mutex_.lock();
   ClusterRecord record = get_record();
-  record.controllers = formed.controllers;
-  record.ensemble_id = formed.ensemble_id;
+  std::vector<NodeId> old_controllers = std::exchange(record.controllers, formed.controllers);
+  const uint64_t old_ensemble_id = std::exchange(record.ensemble_id, formed.ensemble_id);
   record.ensemble_slot = formed.ensemble_slot;
   ++record.version;
 
-  // Nobody reads the new ensemble until the old one names it, and by then it holds the same record.
-  const uint64_t new_revision = co_await ensembles_.write_record(record.ensemble_id, 0, record);
-  co_await write(std::move(record));
-  revision_ = new_revision;
+  // The new ensemble stays empty, and so has no leader, until a formation could not fail to learn of it and stop it.
+  co_await require(ensembles_.write_record(old_ensemble_id, revision_, record));
+  co_await require(ensembles_.replicate_to_majority(record, std::move(old_controllers), Replication::kSeal));
+  adopt(record);
+  co_await require(replica_.write_seal());
+  revision_ = co_await require(ensembles_.write_record(record.ensemble_id, 0, record));
   written_bytes_ = 0;
   count_probe<"control.ensemble_replaced">();
   co_return Ok{};
 }
 
-Future<> RecordWriter::write(ClusterRecord record) {
-  const Result<uint64_t> revision =
-      co_await ensembles_.write_record(get_record().ensemble_id, revision_, record).as_result();
-  if (!revision) {
-    spdlog::warn("no longer the leader: {}", revision.error().message);
-    on_deposed_();
-    co_return make_error(ErrorCode::kDisconnected, "the leader has changed");
-  }
-  revision_ = *revision;
-  written_bytes_ += wire::serialize(record).size();
+void RecordWriter::adopt(ClusterRecord record) {
   const auto dereference = [](const auto& member) -> const wire::MemberT& { return *member; };
   if (!std::ranges::equal(record.members, get_record().members, {}, dereference, dereference)) {
     members_version_ = record.version;
   }
   replica_.adopt(std::move(record));
-  co_return Ok{};
 }
 
 }  // namespace floe

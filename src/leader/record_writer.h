@@ -20,8 +20,12 @@ class RecordWriter : public AsyncScope {
   const ClusterRecord& get_record() const { return replica_.get_record(); }
   Future<> wait_for_change() { return replica_.wait_for_change(); }
 
-  /// Completes once etcd has the change and this node has adopted it. Other nodes get it from the Publisher.
-  Future<> update(Mutation mutation);
+  /// Completes once etcd has the change and a majority of the controllers, this node last, have adopted it. A new
+  /// ensemble that continues the generation therefore has it. Other nodes get it from the Broadcaster.
+  Future<> update(Mutation mutation) { return commit(std::move(mutation), true); }
+  /// Skips the other controllers, so the change can be lost with the ensemble. For a change that is published before
+  /// anything depends on it, or that a formation allows for.
+  Future<> update_unreplicated(Mutation mutation) { return commit(std::move(mutation), false); }
   Future<> wait_for_queued_updates() {
     return update([](ClusterRecord& /*record*/) -> Result<> { return Ok{}; });
   }
@@ -35,7 +39,11 @@ class RecordWriter : public AsyncScope {
   Future<> replace_ensemble(std::vector<NodeId> controllers);
 
  private:
-  Future<> write(ClusterRecord record);
+  Future<> commit(Mutation mutation, bool is_replicated);
+  /// Completes as `step` does. Its failure ends this leadership.
+  template <typename T>
+  Future<T> require(Future<T> step);
+  void adopt(ClusterRecord record);
 
   Replica& replica_;
   EnsembleHost& ensembles_;

@@ -60,6 +60,7 @@ Result<> add_region(ClusterRecord& record, const wire::OpenRegionRequestT& reque
   FLOE_RETURN_IF_ERROR(first_page);
   record.regions.push_back(std::make_unique<wire::RegionT>(wire::RegionT{
       .name = request.name, .first_page = *first_page, .size = request.size, .creation_id = request.request_id}));
+  record.region_version = record.version + 1;
   record.next_region_page = get_region_chunks(*first_page, request.size).end();
   return Ok{};
 }

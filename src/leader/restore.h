@@ -8,9 +8,6 @@
 
 namespace floe {
 
-/// Leaves room for epochs that only absent nodes have seen.
-inline constexpr Epoch kEpochGap = 16;
-
 /// One attempt to start a new generation from a cut, or from nothing if there is none.
 ///
 /// Nodes that are absent stay members, and the placement map stays as it is, until the cut has been found readable.

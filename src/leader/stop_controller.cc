@@ -47,7 +47,7 @@ Future<StopController::Permit> StopController::acquire() {
       ++record.epoch;
       return Ok{};
     };
-    co_await context_.writer.update(std::move(begin_epoch));
+    co_await context_.writer.update_unreplicated(std::move(begin_epoch));
   }
   auto release = guard([this] {
     change(capture_epoch_, Epoch{0});

@@ -34,8 +34,9 @@ class Node::Components : public AsyncScope {
         storage_(environment.clock, environment.disk, options_.disk_size),
         replica_(router_, environment.random, environment.disk, options_, [this] { handle_record_change(); }),
         ensembles_(router_, environment.random, environment.metadata, replica_),
-        bootstrap_(router_, options_, replica_, ensembles_, storage_,
-                   [this](StoredRecord stored) { lead(std::move(stored), true); }),
+        bootstrap_(
+            router_, options_, replica_, ensembles_, [this] { return get_highest_epoch(); },
+            [this](StoredRecord stored) { lead(std::move(stored), true); }),
         election_(router_, replica_, ensembles_, [this](StoredRecord stored) { lead(std::move(stored), false); }),
         leader_client_(router_, replica_),
         admin_(options_, environment.clock, clients_, replica_, bootstrap_, leader_client_),
@@ -97,6 +98,7 @@ class Node::Components : public AsyncScope {
   }
 
   Participant* find_participant() { return generation_ ? &generation_->participant : nullptr; }
+  const Replica& get_replica() const { return replica_; }
 
  private:
   struct GenerationComponents {
@@ -143,6 +145,10 @@ class Node::Components : public AsyncScope {
     return std::min({options_.deadline,
                      heartbeat.deadline_seconds > 0 ? from_seconds(heartbeat.deadline_seconds) : kForever,
                      battery_ ? battery_->get_deadline() : kForever});
+  }
+
+  Epoch get_highest_epoch() const {
+    return std::max(storage_.get_highest_epoch(), generation_ ? generation_->participant.get_directive().epoch : 0);
   }
 
   void add_power_report(wire::NodeReportT& report) {
@@ -221,8 +227,7 @@ class Node::Components : public AsyncScope {
     report.is_battery = options_.is_battery;
     report.promised_term = replica_.get_promised_term();
     report.is_member_running = ensembles_.is_member_running();
-    report.highest_epoch =
-        std::max(storage_.get_highest_epoch(), generation_ ? generation_->participant.get_directive().epoch : 0);
+    report.highest_epoch = get_highest_epoch();
     report.disk_used_bytes = storage_.get_used_bytes();
     report.disk_capacity_bytes = storage_.get_capacity_bytes();
     report.disk_size_bytes = options_.disk_size != 0 ? options_.disk_size : report.disk_capacity_bytes;
@@ -278,5 +283,7 @@ void Node::handle_client_request(ClientId client, const Packet& request, wire::C
 void Node::handle_client_closed(ClientId client) { components_->handle_client_closed(client); }
 
 Participant* Node::find_participant() { return components_->find_participant(); }
+
+const Replica& Node::get_replica() const { return components_->get_replica(); }
 
 }  // namespace floe

@@ -9,6 +9,7 @@
 namespace floe {
 
 class Participant;
+class Replica;
 
 /// One machine's Floe, on a real or a simulated environment. Destroying it at any instant is a crash.
 class Node {
@@ -35,6 +36,8 @@ class Node {
 
   /// For checks of invariants. Null while the node takes part in no generation. Valid until the event loop runs.
   Participant* find_participant();
+  /// For checks of invariants.
+  const Replica& get_replica() const;
 
  private:
   class Components;

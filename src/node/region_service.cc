@@ -38,11 +38,15 @@ void RegionService::handle_client_closed(ClientId client) {
 }
 
 // A node leaves the stop point of a deletion only with the new record, so at any other time its regions still exist.
+// But a controller adopts a creation before the leader knows that a majority has it, and until then it can be lost.
 Future<wire::RegionT> RegionService::open_region(ClientId client, wire::OpenRegionRequestT request) {
   request.request_id = random_() | 1;
   const bool is_stopped = participant_.get_directive().stop_level >= static_cast<uint8_t>(StopLevel::kAllStopped);
-  if (Result<wire::RegionT> region = open_existing_region(replica_.get_record(), request);
-      !is_stopped && !region.has_error(ErrorCode::kNotFound)) {
+  const ClusterRecord& record = replica_.get_record();
+  const bool may_be_lost =
+      record.version == record.region_version && contains_node(record.controllers, replica_.get_node());
+  if (Result<wire::RegionT> region = open_existing_region(record, request);
+      !is_stopped && !may_be_lost && !region.has_error(ErrorCode::kNotFound)) {
     co_return region;
   }
   wire::RegionT region = co_await leader_.call<wire::RegionT>(request, participant_.get_generation(), kForever);

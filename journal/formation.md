@@ -1,0 +1,44 @@
+# One line of ensembles
+
+**Problem.** Six of ten open simulator failures lost data in clusters of two or three nodes. They had three causes, all in how a
+new ensemble takes over from an old one (control-plane.md).
+
+| Seeds (88323dd) | What happened |
+|---|---|
+| 222873, 416406, 419587 | Two formations finished, each on an ensemble of one member. The superseded leader raised its term above the promises that it saw, and won with an older record. |
+| 252820, 413166 | An old disk named its node as the only attached member, so the power-on asked nobody and restored an old cut. |
+| 400482 | A region's creation was acknowledged after the commit in etcd. The ensemble was lost, the generation went on, and the region was gone. |
+
+**Prior work.** Paxos's second phase, and the rule of Vertical Paxos that a configuration is active only once its predecessor's
+quorum knows of it. The formation had only the first phase.
+
+## What was changed
+
+Each rule was removed in turn, and its test in `sim/formation_test.cc` failed.
+
+| Rule | Why |
+|---|---|
+| Three voters seal a formation's record before the ensemble gets it. | A later formation preempts it or learns of it. All voters would do too, but would send the whole record to 1,000 nodes once more. |
+| A leader never raises its term above a promise. It stops its member and resigns. | It cannot know whether that formation finished. This costs about 10 s of stall, only after two formations have raced. |
+| A replacement ensemble gets the record only once a majority of the old controllers has sealed it. | Found by reading: a leader that was cut off as it became the sole controller granted leases while the others formed an ensemble. |
+| A majority of the controllers adopts a commit before the leader does. | The region, but also a thaw, a reassignment and a drop could be lost with the ensemble. |
+| A power-on asks the seeds that are no members, and waits for them if there are at most two members. | Every member's disk can be an old copy only then. |
+| A node whose disk was replaced does not count towards a majority. | It has forgotten its promises. |
+| A node does not join a leader of an earlier formation than its own record's. | Joining would overwrite the only copy of the newer cuts. |
+
+A formation that excludes members by `--without` skips 256 rounds, so that those members' records are the older ones if they return.
+
+## Options that were not taken
+
+- **Resign if the first record cannot be sealed.** It made two seeds pass, but only by shifting their schedules.
+- **Joint consensus for a replacement**, with the next controllers in the record. It keeps elections possible throughout, but needs
+  a second commit and a rule to withdraw the plan. With the chosen order, a leader that dies between the two writes costs a formation.
+- **Sync every commit on the controllers' disks.** A controller that loses its memory also ends the generation, so adoption in
+  memory is enough, and a saturated disk stays out of stop points.
+- **Replicate every commit.** The epoch of a stop point, the id of a preparing cut and the records of first writes are on the
+  path of a freeze or of a write, and a formation already allows for their loss.
+- **Ask the leader for every region that is opened.** A new leader of three nodes does not serve while one is silent, so a
+  degraded cluster could open nothing. Only a controller asks, and only until the record changes again.
+
+The other four failures were the simulator's. Two took a node that was still joining for a detached one, and silenced it without
+telling the oracle. Two counted a machine as halted that an earlier outage had started again.

@@ -1,0 +1,162 @@
+// Formations and replacements of the ensemble that could give a cluster two leaders, or an older record.
+#include "control/term.h"
+#include "control/timing.h"
+#include "sim/scripted_cluster.h"
+
+namespace floe::sim {
+namespace {
+
+class Formation : public ScriptedCluster {
+ protected:
+  Formation() { options.node_count = 3; }
+
+  void cut_all_power() {
+    cluster->get_cut_oracle().record_node_loss();
+    cluster->cut_all_power();
+  }
+  void record_silence(NodeId node) {
+    cluster->get_cut_oracle().record_node_loss();
+    cluster->get_cut_oracle().record_silence(node);
+  }
+  CutId save_value(NodeId node, uint64_t value) {
+    cluster_operator->set_entry_node(node);
+    store(node, first_page, value);
+    return expect_completed(start_cut());
+  }
+
+  /// Starts two nodes, and returns a copy of the disk of node 0 from a time when node 1 was detached.
+  SimulatedDisk::Snapshot copy_disk_of_sole_member() {
+    options.node_count = 2;
+    start_cluster();
+    expect_detached(cluster_operator->detach({.nodes = {kNode1}}));
+    save_value(kNode0, 1);
+    run_for(1s);
+    SimulatedDisk::Snapshot snapshot = cluster->get_machine(kNode0).disk.take_snapshot();
+    cluster_operator->join(false, true);
+    recover();
+    run_for(5s);
+    return snapshot;
+  }
+};
+
+TEST_F(Formation, SoleControllerThatPausesInItsFormationDoesNotLeadAfterALaterOne) {
+  start_cluster();
+  save_value(kNode0, 1);
+  cut_all_power();
+  cluster->start(kNode0);
+  cluster->start(kNode1);
+  ASSERT_TRUE(wait_until([this] { return cluster->get_replica(kNode0).get_leader() == kNode0; }));
+  record_silence(kNode0);
+  cluster->pause(kNode0);
+  cluster->start(kNode2);
+  ASSERT_TRUE(wait_until([this] { return cluster->is_serving(kNode1); }));
+  const CutId cut = save_value(kNode1, 2);
+  store(kNode1, first_page, 3);
+
+  cluster->resume(kNode0);
+  recover();
+  EXPECT_EQ(get_probe_count("control.formation"), 1);
+  EXPECT_EQ(cluster->get_record().base_cut, cut);
+  EXPECT_EQ(load(kNode0, first_page), 3);
+}
+
+TEST_F(Formation, PromiseToAnUnfinishedFormationCostsOnlyTime) {
+  start_cluster();
+  store(kNode1, first_page, 1);
+  const Generation generation = cluster->get_record().generation;
+  const uint64_t promised_term = make_formation_term(cluster->get_record().term, 1, kNode1);
+  get_fabric().block(kNode0, kNode2);
+  run_for(kLeaderlessTimeout + 1s);
+  Packet request = wire::encode(wire::ProbeRequestT{.term = promised_term});
+  wire::set_envelope(request, wire::MessageKind::kRequest, std::numeric_limits<uint64_t>::max(), kAnyGeneration);
+  cluster->get_machine(kNode1).network.send(kNode2, Lane::kControl, std::move(request), kForever);
+  run_for(1s);
+  ASSERT_EQ(cluster->get_replica(kNode2).get_promised_term(), promised_term);
+
+  get_fabric().heal();
+  ASSERT_TRUE(wait_for_probe("control.formation_superseded"));
+  ASSERT_TRUE(wait_for_probe("control.formation"));
+  recover();
+  EXPECT_TRUE(is_of_later_formation(cluster->get_record().term, promised_term));
+  EXPECT_EQ(cluster->get_record().generation, generation);
+  EXPECT_EQ(load(kNode2, first_page), 1);
+}
+
+TEST_F(Formation, LeaderThatIsCutOffAsItBecomesTheSoleControllerGrantsNoLease) {
+  start_cluster();
+  cluster_operator->detach({.nodes = {kNode2}}).detach();
+  ASSERT_TRUE(wait_until([this] { return cluster->get_record().controllers.size() == 1; }));
+  record_silence(kNode0);
+  get_fabric().isolate(kNode0);
+  cluster->crash(kNode2);
+  cluster->start(kNode2);
+  ASSERT_TRUE(wait_for_probe("control.formation"));
+  EXPECT_FALSE(cluster->get_machine(kNode0).mapping.has_lease());
+}
+
+TEST_F(Formation, CreatedRegionOutlivesTheLeaderAndItsEnsemble) {
+  start_cluster();
+  call<wire::RegionT>(wire::OpenRegionRequestT{.name = "first", .size = kPageSize});  // Records the plain client.
+  run_for(1s);
+  // The leader's links lose their packets from the commit on, and its etcd member has a majority until then.
+  Future<wire::RegionT> creation =
+      cluster_operator->call<wire::RegionT>(wire::OpenRegionRequestT{.name = "second", .size = kPageSize});
+  ASSERT_TRUE(wait_until([this] { return find_region(cluster->get_replica(kNode0).get_record().regions, "second"); }));
+  record_silence(kNode0);
+  get_fabric().isolate(kNode0);
+  for (const uint8_t slot : {0, 1}) {
+    cluster->get_machine(kNode2).metadata.stop_member(slot);
+  }
+  ASSERT_TRUE(wait_for_probe("control.formation"));
+  EXPECT_EQ(wait_for(std::move(creation)).name, "second");
+  EXPECT_NE(find_region(cluster->get_record().regions, "second"), nullptr);
+}
+
+TEST_F(Formation, EmptyDiskMakesNoMajority) {
+  start_cluster();
+  save_value(kNode0, 1);
+  cut_all_power();
+  cluster->wipe_disk(kNode1);
+  cluster->start(kNode1);
+  cluster->start(kNode2);
+  run_for(3 * kNodeTimeout);
+  EXPECT_EQ(get_probe_count("control.formation"), 0);
+  recover();
+  EXPECT_EQ(load(kNode1, first_page), 1);
+}
+
+TEST_F(Formation, OldDiskOfASoleMemberWaitsForItsSeeds) {
+  const SimulatedDisk::Snapshot old_disk = copy_disk_of_sole_member();
+  const CutId cut = save_value(kNode0, 2);
+  cut_all_power();
+  cluster->get_machine(kNode0).disk.restore_snapshot(old_disk);
+  cluster->start(kNode0);
+  run_for(kNodeTimeout / 2);
+  recover();
+  EXPECT_EQ(get_probe_count("control.old_record_replaced"), 1);
+  EXPECT_EQ(cluster->get_record().base_cut, cut);
+  EXPECT_EQ(load(kNode0, first_page), 2);
+}
+
+TEST_F(Formation, NodeWithALaterRecordKeepsItsDiskFromALeaderWithAnOldOne) {
+  const SimulatedDisk::Snapshot old_disk = copy_disk_of_sole_member();
+  const CutId old_cut = cluster->get_record().base_cut;
+  for (int count = 0; count < 2; ++count) {
+    cut_all_power();
+    recover();
+  }
+  const CutId cut = save_value(kNode0, 2);
+  cut_all_power();
+  cluster->get_machine(kNode0).disk.restore_snapshot(old_disk);
+  cluster->get_cut_oracle().begin_restore(old_cut);  // Neither disk that has `cut` answers in time.
+  cluster->start(kNode0);
+  run_for(2 * kNodeTimeout);
+  cluster->start(kNode1);
+  ASSERT_TRUE(wait_for_probe("control.older_leader_refused"));
+  run_for(kNodeTimeout);
+  EXPECT_EQ(get_last_cut(cluster->get_replica(kNode1).get_record()), cut);
+  EXPECT_FALSE(contains_node(list_attached_nodes(cluster->get_record()), kNode1));
+}
+
+}  // namespace
+}  // namespace floe::sim
