@@ -5,11 +5,11 @@
 #include <absl/strings/str_split.h>
 #include <arpa/inet.h>
 
-#include <algorithm>
 #include <map>
 
 #include "base/units.h"
 #include "cli/node_configuration.h"
+#include "cli/quoting.h"
 
 namespace floe::cli {
 namespace {
@@ -21,9 +21,7 @@ constexpr uint64_t kMinPort = 1024;
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 bool is_valid_name(std::string_view name) {
-  return !name.empty() && absl::ascii_isalnum(name.front()) && std::ranges::all_of(name, [](char character) {
-    return absl::ascii_isalnum(character) || character == '-' || character == '.' || character == '_';
-  });
+  return !name.empty() && absl::ascii_isalnum(name.front()) && is_literal_word(name, "-._");
 }
 
 bool is_address(int family, const std::string& text) {

@@ -11,6 +11,7 @@
 #include "cli/detach_command.h"
 #include "cli/files.h"
 #include "cli/process_groups.h"
+#include "cli/quoting.h"
 #include "cli/readiness.h"
 #include "cli/status_command.h"
 #include "control/cluster_record.h"
@@ -18,8 +19,6 @@
 
 namespace floe::cli {
 namespace {
-
-bool contains(const std::vector<NodeId>& nodes, NodeId node) { return std::ranges::find(nodes, node) != nodes.end(); }
 
 /// Writes the configuration of a new node, or applies the options of `overrides` to that of an existing one.
 Result<> configure_node(const ClusterDirectory& cluster, NodeId node, const NodeConfiguration& overrides) {
@@ -53,7 +52,7 @@ Result<std::vector<NodeId>> select_running_nodes(const ClusterDirectory& cluster
     const Result<wire::StatusReplyT> status = ClusterClient(cluster, nodes).get_status();
     FLOE_RETURN_IF_ERROR(status);
     const std::vector<NodeId> detached = select_nodes(*status, wire::NodeState::kDetached);
-    std::erase_if(running, [&](NodeId node) { return contains(detached, node) != is_detached; });
+    std::erase_if(running, [&](NodeId node) { return contains_node(detached, node) != is_detached; });
   }
   return running;
 }
@@ -98,14 +97,6 @@ Result<wire::StatusReplyT> start_named_nodes(NodeLauncher& launcher, const UpOpt
   FLOE_RETURN_IF_ERROR(cluster.set_absent(options.named_nodes, false));
   FLOE_RETURN_IF_ERROR(cluster.update_seeds());
   return status;
-}
-
-std::string quote_for_shell(const std::string& text) {
-  std::string quoted = "'";
-  for (const char character : text) {
-    quoted += character == '\'' ? std::string("'\\''") : std::string(1, character);
-  }
-  return quoted + "'";
 }
 
 Report report_started_nodes(const NodeLauncher& launcher, const wire::StatusReplyT& status) {
@@ -209,7 +200,7 @@ Result<wire::StatusReplyT> power_on_cluster(NodeLauncher& launcher, const UpOpti
   std::vector<NodeId> absent_nodes;
   for (const NodeId node : cluster.list_nodes()) {
     const bool is_absent =
-        cluster.is_absent(node) || contains(detached_nodes, node) || contains(options.absent_nodes, node);
+        cluster.is_absent(node) || contains_node(detached_nodes, node) || contains_node(options.absent_nodes, node);
     (is_absent ? absent_nodes : present_nodes).push_back(node);
   }
   if (present_nodes.empty()) {
@@ -218,7 +209,7 @@ Result<wire::StatusReplyT> power_on_cluster(NodeLauncher& launcher, const UpOpti
   }
   // The idle process of a detached node may have outlived the cluster.
   std::vector<NodeId> members = cluster.list_nodes();
-  std::erase_if(members, [&](NodeId node) { return contains(detached_nodes, node); });
+  std::erase_if(members, [&](NodeId node) { return contains_node(detached_nodes, node); });
   if (const std::vector<NodeId> running = find_running_nodes(cluster, members); !running.empty()) {
     return make_error(ErrorCode::kConflict,
                       "the cluster in {} is already running (node {}); `floe up --node LIST` starts single nodes, and "

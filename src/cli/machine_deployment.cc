@@ -1,31 +1,12 @@
 #include "cli/machine_deployment.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 
-#include <algorithm>
-
 #include "cli/cluster_directory.h"
+#include "cli/quoting.h"
 #include "cli/service_unit.h"
 
 namespace floe::cli {
-namespace {
-
-bool is_literal_word(std::string_view text, std::string_view punctuation) {
-  return std::ranges::all_of(text, [&](char character) {
-    return absl::ascii_isalnum(character) || punctuation.find(character) != std::string_view::npos;
-  });
-}
-
-std::string quote_for_shell(const std::string& text) {
-  return is_literal_word(text, "/._-") ? text : fmt::format("'{}'", absl::StrReplaceAll(text, {{"'", R"('\'')"}}));
-}
-
-std::string quote_for_systemd(const std::string& text) {
-  return is_literal_word(text, "/._-") ? text : fmt::format("{:?}", absl::StrReplaceAll(text, {{"%", "%%"}}));
-}
-
-}  // namespace
 
 Result<std::string> parse_account_name(const std::string& text) {
   if (text.empty() || text.starts_with('-') || !is_literal_word(text, "._-@")) {

@@ -7,7 +7,7 @@
 #include <iostream>
 #include <string>
 
-#include "cli/printable_text.h"
+#include "cli/quoting.h"
 #include "cli/waiting.h"
 
 namespace floe::cli {

@@ -1,7 +1,7 @@
 #include "cli/protection.h"
 
 #include "base/units.h"
-#include "cli/printable_text.h"
+#include "cli/quoting.h"
 #include "cli/status_command.h"
 #include "power/power_summary.h"
 

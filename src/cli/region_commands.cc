@@ -11,7 +11,7 @@
 #include "base/units.h"
 #include "cli/cluster_client.h"
 #include "cli/output_file.h"
-#include "cli/printable_text.h"
+#include "cli/quoting.h"
 #include "wire/transfer_limit.h"
 #include "wire/write_watch.fbs.h"
 

@@ -7,8 +7,8 @@
 #include "base/pages.h"
 #include "base/units.h"
 #include "cli/cluster_client.h"
-#include "cli/printable_text.h"
 #include "cli/protection.h"
+#include "cli/quoting.h"
 
 namespace floe::cli {
 namespace {

@@ -9,7 +9,7 @@ constexpr size_t kMaxSessionsPerOrigin = 8;
 constexpr size_t kMaxDispatchesPerSession = 1024;
 
 /// Maps a negative or NaN `seconds` to 0.
-Duration parse_seconds(double seconds) { return seconds > 0 ? from_seconds(seconds) : Duration::zero(); }
+Duration to_nonnegative_duration(double seconds) { return seconds > 0 ? from_seconds(seconds) : Duration::zero(); }
 
 FanoutOutcomeT make_replied_outcome(const Packet& reply) {
   return {.state = FanoutState::kReplied,
@@ -48,7 +48,8 @@ Future<FanoutRelayReplyT> FanoutRelay::forward_delivery(WithPayload<FanoutRelayR
   std::vector<Future<FanoutOutcomeT>> calls;
   calls.reserve(request.message.targets.size());
   for (const NodeId target : request.message.targets) {
-    calls.push_back(messenger_.call<FanoutOutcomeT>(target, delivery, parse_seconds(request.message.timeout_seconds)));
+    calls.push_back(
+        messenger_.call<FanoutOutcomeT>(target, delivery, to_nonnegative_duration(request.message.timeout_seconds)));
   }
   FanoutRelayReplyT reply;
   for (Future<FanoutOutcomeT>& call : calls) {
@@ -67,8 +68,8 @@ Future<FanoutOutcomeT> FanoutRelay::handle_delivery(WithPayload<FanoutDeliveryT>
   if (!dispatch.reply) {
     // Replacing an earlier waiter makes it report kRunning early, and its sender polls again if it still has to.
     dispatch.waiter = {};
-    Future<> replied =
-        with_timeout(router_.get_clock(), dispatch.waiter.get_future(), parse_seconds(delivery.message.wait_seconds));
+    Future<> replied = with_timeout(router_.get_clock(), dispatch.waiter.get_future(),
+                                    to_nonnegative_duration(delivery.message.wait_seconds));
     [[maybe_unused]] const Result<> wait_result = co_await replied.as_result();
   }
   co_return dispatch.reply ? make_replied_outcome(*dispatch.reply) : FanoutOutcomeT{.state = FanoutState::kRunning};
