@@ -1,6 +1,5 @@
 #include "cli/doctor_command.h"
 
-#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/syscall.h>
@@ -13,6 +12,7 @@
 #include "base/system_error.h"
 #include "base/units.h"
 #include "cli/cluster_directory.h"
+#include "cli/program_search.h"
 #include "cli/waiting.h"
 #include "ipc/userfault.h"
 #include "linux/sysfs_battery.h"
@@ -56,11 +56,8 @@ Finding check_kernel_mode_faults() {
 }
 
 Finding check_etcd() {
-  const char* search_path = std::getenv("PATH");
-  for (const std::string& directory : std::vector<std::string>(absl::StrSplit(search_path ? search_path : "", ':'))) {
-    if (const Path program = Path(directory) / "etcd"; ::access(program.c_str(), X_OK) == 0) {
-      return {"etcd", Severity::kOk, program};
-    }
+  if (const Result<Path> program = find_program("etcd")) {
+    return {"etcd", Severity::kOk, *program};
   }
   return {"etcd", Severity::kError, "there is no etcd in PATH",
           "apt install etcd-server; systemctl disable --now etcd"};

@@ -4,11 +4,11 @@
 #include <httplib.h>
 
 #include "base/pages.h"
+#include "base/signal_blocker.h"
 #include "cli/protection.h"
 #include "cli/status_command.h"
 #include "cli/waiting.h"
 #include "client/node_connection.h"
-#include "linux/signal_blocker.h"
 #include "linux/tcp_socket.h"
 
 namespace floe::cli {

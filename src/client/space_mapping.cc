@@ -7,8 +7,8 @@
 #include <sys/socket.h>
 
 #include <array>
-#include <csignal>
 
+#include "base/signal_blocker.h"
 #include "base/system_error.h"
 #include "ipc/userfault.h"
 #include "wire/client.fbs.h"
@@ -31,22 +31,6 @@ bool map_file(const FileDescriptor& file, int protection, int placement_flag) {
   ::madvise(space, kSpaceSize, MADV_DONTDUMP);
   return true;
 }
-
-/// Blocks all signals of this thread for its lifetime.
-class SignalBlocker {
- public:
-  SignalBlocker() {
-    sigset_t all_signals;
-    ::sigfillset(&all_signals);
-    ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask_);
-  }
-  SignalBlocker(const SignalBlocker&) = delete;
-  SignalBlocker& operator=(const SignalBlocker&) = delete;
-  ~SignalBlocker() { ::pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr); }
-
- private:
-  sigset_t previous_mask_{};
-};
 
 }  // namespace
 

@@ -1,18 +1,15 @@
 // The functions of <floe/floe.h> that a job's task calls.
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
-#include <pthread.h>
 
 #include <algorithm>
 #include <atomic>
-#include <csignal>
 #include <cstdio>
 #include <cstdlib>
-#include <mutex>
-#include <thread>
 
 #include "client/client.h"
 #include "client/termination_filter.h"
+#include "client/yield_watcher.h"
 #include "wire/task_protocol.h"
 
 namespace floe {
@@ -25,63 +22,6 @@ static_assert(static_cast<int>(wire::StepResult::kNext) == FLOE_STEP_NEXT &&
 static_assert(static_cast<int>(wire::CollectiveKind::kSum) == FLOE_SUM &&
               static_cast<int>(wire::CollectiveKind::kMin) == FLOE_MIN &&
               static_cast<int>(wire::CollectiveKind::kMax) == FLOE_MAX);
-
-/// Mirrors the node's yield flag in this process. A thread long-polls it from the first `get_flag` on, so a task that
-/// never asks pays nothing. The thread has its own connection, so that it never relays the reply to a step.
-class YieldWatcher {
- public:
-  /// Constant after this call until `stop_watching`.
-  void set_token(uint64_t token) { token_ = token; }
-
-  const std::atomic<bool>& get_flag() {
-    if (!is_started_.load(std::memory_order_relaxed)) {
-      start_watching();
-    }
-    return should_yield_;
-  }
-
-  void stop_watching() {
-    const std::lock_guard lock(mutex_);
-    is_started_ = true;
-    if (thread_.joinable()) {
-      connection_->shut_down();
-      thread_.join();
-    }
-    connection_.reset();
-    should_yield_ = false;
-  }
-
- private:
-  /// If this fails the flag stays clear, and the job stops at step boundaries only.
-  void start_watching() {
-    const std::lock_guard lock(mutex_);
-    const char* socket_path = std::getenv("FLOE_SOCKET");
-    if (is_started_.exchange(true) || socket_path == nullptr) {
-      return;
-    }
-    if (Result<std::unique_ptr<NodeConnection>> connection = NodeConnection::open(socket_path)) {
-      connection_ = *std::move(connection);
-      thread_ = std::thread([this] { poll_flag(); });
-    }
-  }
-
-  void poll_flag() {
-    sigset_t all_signals;
-    sigfillset(&all_signals);
-    pthread_sigmask(SIG_BLOCK, &all_signals, nullptr);
-    while (const auto reply = connection_->call<wire::YieldFlagT>(
-               wire::WatchYieldRequestT{.token = token_, .should_yield = should_yield_})) {
-      should_yield_ = reply->should_yield;
-    }
-  }
-
-  uint64_t token_ = 0;
-  std::atomic<bool> is_started_ = false;
-  std::atomic<bool> should_yield_ = false;
-  std::mutex mutex_;  ///< Guards the members below.
-  std::unique_ptr<NodeConnection> connection_;
-  std::thread thread_;
-};
 
 /// A process runs one task, once. This is not reached through floe_task, which callers and bindings may copy.
 struct TaskState {

@@ -10,9 +10,9 @@
 #include <thread>
 
 #include "base/pointer_array.h"
+#include "base/signal_blocker.h"
 #include "base/system_error.h"
 #include "linux/process_tree.h"
-#include "linux/signal_blocker.h"
 
 namespace floe {
 namespace {

@@ -1,12 +1,13 @@
 #include "linux/etcd_command.h"
 
-#include <absl/strings/numbers.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>
 #include <asio/ip/address.hpp>
 #include <optional>
+
+#include "linux/tcp_socket.h"
 
 namespace floe {
 namespace {
@@ -34,18 +35,12 @@ constexpr std::array kFixedArguments = {
 };
 
 Result<EtcdEndpoint> get_peer_endpoint(const std::string& node_address, uint8_t slot) {
-  const size_t colon = node_address.rfind(':');
-  uint32_t node_port = 0;
-  if (colon == 0 || colon == std::string::npos || !absl::SimpleAtoi(node_address.substr(colon + 1), &node_port) ||
-      node_port > UINT16_MAX - 4) {
-    return make_error(ErrorCode::kInvalidArgument, "address '{}' is not HOST:PORT with 4 ports after PORT for etcd",
-                      node_address);
+  const Result<HostAndPort> node = parse_host_and_port(node_address);
+  FLOE_RETURN_IF_ERROR(node);
+  if (node->port > UINT16_MAX - 4) {
+    return make_error(ErrorCode::kInvalidArgument, "address {:?} leaves no 4 ports after it for etcd", node_address);
   }
-  std::string host = node_address.substr(0, colon);
-  if (host.starts_with('[') && host.ends_with(']')) {
-    host = host.substr(1, host.size() - 2);
-  }
-  return EtcdEndpoint{host, static_cast<uint16_t>(node_port + 1 + 2 * slot)};
+  return EtcdEndpoint{node->host, static_cast<uint16_t>(node->port + 1 + 2 * slot)};
 }
 
 /// etcd binds only to IP addresses, so a member with a DNS name listens on all interfaces.

@@ -171,7 +171,8 @@ TEST_F(EtcdMetadataStoreTest, ConstructionDeletesOnlyItsLeftovers) {
 }
 
 TEST_F(EtcdMetadataStoreTest, NamesTheCauseOfFailedStart) {
-  EXPECT_THAT(start_ensemble({1, 0, {{to_node_id(0), "host"}}}).error().message, HasSubstr("'host' is not HOST:PORT"));
+  EXPECT_THAT(start_ensemble({1, 0, {{to_node_id(0), "host"}}}).error().message,
+              HasSubstr("\"host\" is not HOST:PORT"));
   EXPECT_THAT(start_ensemble({1, 0, {{to_node_id(1), "127.0.0.1:1"}}}).error().message, HasSubstr("not a member"));
 
   const std::string search_path = std::getenv("PATH");

@@ -9,9 +9,9 @@
 #include <array>
 #include <thread>
 
+#include "base/signal_blocker.h"
 #include "linux/child_process.h"
 #include "linux/process_tree.h"
-#include "linux/signal_blocker.h"
 
 namespace floe {
 namespace {

@@ -8,9 +8,9 @@
 #include <random>
 #include <thread>
 
+#include "base/signal_blocker.h"
 #include "linux/bind_weak.h"
 #include "linux/link.h"
-#include "linux/signal_blocker.h"
 
 namespace floe {
 namespace {

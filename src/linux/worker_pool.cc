@@ -1,6 +1,6 @@
 #include "linux/worker_pool.h"
 
-#include "linux/signal_blocker.h"
+#include "base/signal_blocker.h"
 
 namespace floe {
 
