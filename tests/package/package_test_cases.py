@@ -99,9 +99,11 @@ def test_stopping_the_service_detaches_the_node_and_a_crash_restarts_it(machines
 
     machines[0].run_floe("checkpoint")
     machines[1].run("systemctl kill --kill-whom=main --signal=KILL floe")
-    wait_until(lambda: machines[0].get_status().get("generation") == 2, "the cluster rolls back")
-    wait_for_node_states(machines[0], *["active"] * 2)
+    wait_until(lambda: "dropped node 1" in machines[0].run("journalctl -u floe").stdout, "the leader drops node 1")
+    assert wait_for_node_states(machines[0], *["active"] * 2)["generation"] == 1
     assert machines[1].run("systemctl show floe -P NRestarts").stdout == "1\n"
+    machines[1].run_floe("export bytes copy")
+    machines[1].run("cmp /var/tmp/bytes /var/lib/floe/copy")
 
 
 def test_a_job_survives_a_power_loss_and_a_halt_by_upsmon(machines):
