@@ -1,13 +1,17 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
+#include <cstdint>
 #include <optional>
+#include <utility>
 
 #include "base/duration.h"
 
 namespace floe {
 
 /// An upper estimate of the time that some tasks take to reach a step boundary or to yield: a peak that decays.
+/// It forgets the first half of the steps whenever their number has doubled, so a slow initialization does not last.
 class BoundaryEstimator {
  public:
   void record_step_start(TimePoint now) { step_start_ = now; }
@@ -17,6 +21,10 @@ class BoundaryEstimator {
       const Duration step_time = now - *step_start_;
       shortest_step_ = step_peak_ == 0s ? step_time : std::min(step_time, shortest_step_ + shortest_step_ / 64);
       update_peak(step_peak_, step_time);
+      update_peak(next_step_peak_, step_time);
+      if (++step_count_ >= kMinRememberedStepCount && std::has_single_bit(step_count_)) {
+        step_peak_ = std::exchange(next_step_peak_, {});
+      }
     }
     step_start_.reset();
   }
@@ -43,10 +51,15 @@ class BoundaryEstimator {
   }
 
  private:
+  static constexpr uint64_t kMinRememberedStepCount = 4;
+
   static void update_peak(Duration& peak, Duration sample) { peak = std::max(sample, peak - peak / 64); }
 
   std::optional<TimePoint> step_start_;
+  uint64_t step_count_ = 0;
   Duration step_peak_{};
+  /// The peak since `step_count_` was last a power of two.
+  Duration next_step_peak_{};
   Duration shortest_step_{};
   std::optional<Duration> yield_peak_;
 };
