@@ -18,6 +18,7 @@ Future<> Broadcaster::publish() {
     }
     co_return Ok{};
   }
+  const TimePoint start_time = router_.get_clock().now();
   wire::PublishRequestT request;
   request.record = std::make_unique<ClusterRecord>(writer_.get_record());
   std::vector<NodeId> unsealed_nodes = list_attached_nodes(*request.record);
@@ -56,6 +57,7 @@ Future<> Broadcaster::publish() {
       omitted_members.swap(request.record->members);
     } else if (sealed_count >= std::clamp<size_t>(participant_count, 1, kMinSealCount) && !is_any_slow) {
       published_version_ = std::max(published_version_, request.record->version);
+      publish_time_ = std::min(publish_time_.value_or(kForever), router_.get_clock().now() - start_time);
       published_.notify_all();
     } else {
       co_await sleep_for(router_.get_clock(), kRetryDelay);

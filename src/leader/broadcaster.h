@@ -17,7 +17,8 @@ class Broadcaster : public AsyncScope {
   /// Commits `mutation`, then publishes.
   Future<> commit_and_publish(RecordWriter::Mutation mutation);
   /// The duration of the faster of the last two commits, so that one that waited for a dead node does not count.
-  Duration get_commit_time() const { return commit_time_; }
+  /// Before the first, that of the fastest `publish`.
+  Duration get_commit_time() const { return commit_time_.value_or(publish_time_.value_or(0s)); }
   /// The newest version that `publish` has completed.
   uint64_t get_published_version() const { return published_version_; }
 
@@ -96,7 +97,8 @@ class Broadcaster : public AsyncScope {
   RecordWriter& writer_;
   Monitor& monitor_;
   uint64_t published_version_ = 0;
-  Duration commit_time_{};
+  std::optional<Duration> publish_time_;
+  std::optional<Duration> commit_time_;
   Duration previous_commit_time_ = kForever;
   uint64_t started_version_ = 0;
   std::vector<NodeId> excused_nodes_;
