@@ -28,6 +28,7 @@ Participant::Participant(const Environment& environment, const NodeOptions& opti
     : options_(options),
       mapping_(environment.mapping),
       network_(environment.network),
+      storage_(storage),
       replica_(replica),
       request_checkpoint_(std::move(request_checkpoint)),
       generation_(replica.get_record().generation),
@@ -199,6 +200,7 @@ void Participant::apply_directive(wire::DirectiveT directive) {
     jobs_.set_hold_scope(directive_.hold_scope);
   }
   const bool is_locked = level >= StopLevel::kWritesStopped;
+  storage_.set_flush_urgent(is_locked);
   if (is_locked != (get_stop_level(previous) >= StopLevel::kWritesStopped)) {
     is_locked ? jobs_.lock_jobs() : jobs_.unlock_jobs();
   }

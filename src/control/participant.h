@@ -40,6 +40,7 @@ class Participant : public AsyncScope, private JobCluster {
   void handle_heartbeat(const wire::HeartbeatT& heartbeat, Duration deadline, wire::NodeReportT& report);
 
   /// Until this has completed, the node takes only the minimum credit: its link may be far slower than the disks.
+  /// Later calls refine the measurement.
   Future<> measure_link();
 
   /// Obeys `directive` unless a newer one has arrived.
@@ -71,6 +72,7 @@ class Participant : public AsyncScope, private JobCluster {
   const NodeOptions& options_;
   PageMapping& mapping_;
   Network& network_;
+  FragmentStorage& storage_;
   Replica& replica_;
   Function<Future<>()> request_checkpoint_;
   Generation generation_;

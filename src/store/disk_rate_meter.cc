@@ -91,6 +91,7 @@ Future<> DiskRateMeter::time_growing_writes(Disk& disk, uint64_t size_limit) {
 void DiskRateMeter::begin_batch(uint64_t byte_count) {
   batch_start_ = clock_.now();
   batch_bytes_ = byte_count;
+  has_batch_overlapped_compaction_ = is_compaction_reading_;
 }
 
 void DiskRateMeter::end_batch(bool has_succeeded) {
@@ -103,7 +104,7 @@ void DiskRateMeter::end_batch(bool has_succeeded) {
     unconfirmed_ = {};
   }
   const bool is_slow = bytes >= kMinBatchSize && elapsed >= kBatchSeconds;
-  if (!has_succeeded || (bytes < rate_ * kMinSampleSeconds && !is_slow)) {
+  if (!has_succeeded || has_batch_overlapped_compaction_ || (bytes < rate_ * kMinSampleSeconds && !is_slow)) {
     return;
   }
   // A partial batch is charged only its share of the latency of a full one.

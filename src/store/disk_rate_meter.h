@@ -24,6 +24,9 @@ class DiskRateMeter : public AsyncScope {
   /// One batch runs at a time.
   void begin_batch(uint64_t byte_count);
   void end_batch(bool has_succeeded);
+  /// One such read runs at a time. A batch that overlaps it is no sample, because compaction yields to a freeze.
+  void begin_compaction_read() { is_compaction_reading_ = has_batch_overlapped_compaction_ = true; }
+  void end_compaction_read() { is_compaction_reading_ = false; }
 
   /// Bytes per second, lowered while the current batch is overdue.
   double get_rate() const;
@@ -53,6 +56,8 @@ class DiskRateMeter : public AsyncScope {
   std::optional<TimePoint> batch_start_;
   uint64_t batch_bytes_ = 0;
   TimePoint previous_batch_end_;
+  bool is_compaction_reading_ = false;
+  bool has_batch_overlapped_compaction_ = false;
 
   /// Since the disk was last idle: all bytes, and the batches that count only if it stays busy.
   uint64_t busy_bytes_ = 0;

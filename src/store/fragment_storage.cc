@@ -20,6 +20,9 @@ constexpr uint64_t kReservedSegmentCount = 2;
 /// The backlog may reach the larger of these.
 constexpr double kMaxBacklogBytes = 32 << 20;
 constexpr double kMaxBacklogSeconds = 2;
+/// Longer than a fragment waits in the backlog, and than the gaps between the fragments of a flush.
+constexpr Duration kFlushIdleTime = 1s;
+constexpr Duration kFlushPollPeriod = 100ms;
 
 uint64_t get_size(const FragmentStorage::Entry& entry) { return entry.stored.checksums.size() * kPageSize; }
 uint64_t get_segment_size_limit(uint64_t total_bytes) {
@@ -30,7 +33,7 @@ uint64_t subtract_saturating(uint64_t minuend, uint64_t subtrahend) { return min
 }  // namespace
 
 FragmentStorage::FragmentStorage(Clock& clock, Disk& disk, uint64_t size_limit)
-    : disk_(disk), size_limit_(size_limit == 0 ? UINT64_MAX : size_limit), rate_meter_(clock) {}
+    : clock_(clock), disk_(disk), size_limit_(size_limit == 0 ? UINT64_MAX : size_limit), rate_meter_(clock) {}
 
 Future<> FragmentStorage::open() {
   const std::vector<FileInfo> files = co_await disk_.list_files();
@@ -115,6 +118,7 @@ Future<> FragmentStorage::append_fragment(const wire::FragmentId& id, Blocks blo
   if (static_cast<double>(backlog_bytes_) > std::max(kMaxBacklogBytes, get_write_rate() * kMaxBacklogSeconds)) {
     return make_error(ErrorCode::kUnavailable, "the disk has a backlog of {} bytes", backlog_bytes_);
   }
+  last_append_time_ = clock_.now();
   return enqueue_append(id, std::move(blocks), layout_version);
 }
 
@@ -310,6 +314,13 @@ Future<> FragmentStorage::reclaim_segments() {
   co_return Ok{};
 }
 
+Future<> FragmentStorage::yield_to_urgent_flush() {
+  while (is_flush_urgent_ && clock_.now() - last_append_time_ < kFlushIdleTime) {
+    co_await sleep_for(clock_, kFlushPollPeriod);
+  }
+  co_return Ok{};
+}
+
 // A fragment that cannot be read or appended stays where it is, and so does its segment.
 Future<> FragmentStorage::relocate_fragments(SegmentNumber segment) {
   count_probe<"store.compaction">();
@@ -322,7 +333,10 @@ Future<> FragmentStorage::relocate_fragments(SegmentNumber segment) {
   std::vector<Future<>> appends;
   for (const auto& item : ids_by_offset) {
     const wire::FragmentId& id = item.second;
+    co_await yield_to_urgent_flush();
+    rate_meter_.begin_compaction_read();
     Result<Blocks> blocks = co_await read_blocks(id, store::get_all_blocks(id)).as_result();
+    rate_meter_.end_compaction_read();
     const auto found = index_.find(store::get_key(id));
     if (blocks && found != index_.end() && found->second.segment == segment &&
         used_bytes_ + backlog_bytes_ + blocks->bytes.size() + 2 * kPageSize <= get_total_bytes()) {

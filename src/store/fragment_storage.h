@@ -63,6 +63,9 @@ class FragmentStorage : public AsyncScope {
   Future<> verify_fragment(wire::FragmentId id);
   /// Removes the fragments that `is_garbage` selects from the index at once, and completes when the space is reclaimed.
   Future<> delete_fragments(Function<bool(const store::FragmentKey&)> is_garbage);
+  /// While it is set, compaction pauses until no fragment has arrived for some time. That cannot block a flush that
+  /// needs the space, since a refused fragment does not count.
+  void set_flush_urgent(bool is_urgent) { is_flush_urgent_ = is_urgent; }
 
  private:
   struct Segment {
@@ -92,9 +95,11 @@ class FragmentStorage : public AsyncScope {
 
   bool is_reclaimable(const Segment& segment) const;
   Future<> reclaim_segments();
+  Future<> yield_to_urgent_flush();
   Future<> relocate_fragments(store::SegmentNumber segment);
   Future<> remove_segment(store::SegmentNumber segment);
 
+  Clock& clock_;
   Disk& disk_;
   uint64_t size_limit_;
   store::DiskRateMeter rate_meter_;
@@ -112,6 +117,9 @@ class FragmentStorage : public AsyncScope {
   bool is_writing_ = false;
   bool is_close_requested_ = false;
   bool is_reclaiming_ = false;
+  bool is_flush_urgent_ = false;
+  /// When `append_fragment` last accepted a fragment.
+  TimePoint last_append_time_;
   /// Notified when a segment is closed and when a reclamation ends.
   Condition progress_;
 };

@@ -180,5 +180,29 @@ TEST_F(FragmentStorageTest, WriteRateFollowsTheDiskAndNotTheTraffic) {
   EXPECT_THAT(storage->get_write_rate(), is_near(3e6));
 }
 
+TEST_F(FragmentStorageTest, CompactionDoesNotLowerTheWriteRate) {
+  ASSERT_TRUE(reopen_storage(8 * kQuota));
+  ASSERT_TRUE(append_fragments(0, 200));
+  const Future<> deletion = delete_odd_fragments();
+  double lowest_rate = storage->get_write_rate();
+  while (!deletion.is_ready()) {
+    scheduler.run_for(10ms);
+    lowest_rate = std::min(lowest_rate, storage->get_write_rate());
+  }
+  EXPECT_GT(lowest_rate, 0.85 * 3e6);
+  EXPECT_EQ(count_intact_fragments(200), 100);
+}
+
+TEST_F(FragmentStorageTest, CompactionWaitsForTheEndOfAnUrgentFlush) {
+  ASSERT_TRUE(append_fragments(0, 40));
+  storage->set_flush_urgent(true);
+  const uint64_t initial_bytes = disk.get_counters().read_bytes;
+  Future<> deletion = delete_odd_fragments();
+  ASSERT_TRUE(append_fragments(40, 80));
+  EXPECT_EQ(disk.get_counters().read_bytes, initial_bytes);
+  ASSERT_TRUE(scheduler.run_until_ready(std::move(deletion)));
+  EXPECT_GT(disk.get_counters().read_bytes, initial_bytes);
+}
+
 }  // namespace
 }  // namespace floe::store
