@@ -8,6 +8,8 @@ from harness.processes import wait_until
 from harness.workload import PAGE_SIZE, run_workload
 
 NODE_COUNT = 6
+# The pages that the disks of `slow_cluster` store in half its deadline: 2 of them take the parity.
+FLUSHABLE_BYTES = (NODE_COUNT - 2) * 2_000_000
 
 
 @pytest.fixture
@@ -32,11 +34,10 @@ def test_no_node_exceeds_its_limit(slow_cluster: LocalCluster, writer_count: int
     assert {node["dirty_overrun_bytes"] for node in status["nodes"]} == {0}
     for sample in samples:
         assert sample.dirty_bytes <= status["nodes"][sample.node]["dirty_lifetime_peak_bytes"]
-    # One of several writers may get enough credit for its whole range, but no node for those of all.
-    assert max(node["dirty_lifetime_peak_bytes"] for node in status["nodes"]) < sum(page_counts.values()) * PAGE_SIZE
+    assert max(node["dirty_lifetime_peak_bytes"] for node in status["nodes"]) <= FLUSHABLE_BYTES
 
     report = slow_cluster.run_json("freeze", "--deadline", "1m")
-    assert report["flushed_bytes"] <= status["dirty_bytes"] <= NODE_COUNT * 2e6 * 2 / 2
+    assert report["flushed_bytes"] <= status["dirty_bytes"] <= FLUSHABLE_BYTES
     slow_cluster.run("restore")
     writers.verify(page_counts)
 
@@ -47,6 +48,17 @@ def test_hot_node_gets_credit_and_writes_nothing(cluster: LocalCluster) -> None:
     run_workload(cluster, 1, "dirty", size=size, count=10 * size // PAGE_SIZE)
     node = cluster.get_status()["nodes"][1]
     assert size == node["dirty_bytes"] <= node["dirty_peak_bytes"] <= node["dirty_limit_bytes"]
+    assert sum(get_segment_sizes(cluster).values()) == 0
+
+
+def test_hot_node_probes_its_link_again_and_writes_nothing(cluster: LocalCluster) -> None:
+    cluster.create(NODE_COUNT, disk_rate="4MB/s", network_rate="500kB/s", deadline="20s", checkpoint_interval="off")
+    limit = get_limits(cluster)[1]
+    for node in range(NODE_COUNT):
+        cluster.set_rates(node, network_rate="25MB/s")
+    page_count = limit * 2 // 3 // PAGE_SIZE
+    run_workload(cluster, 1, "dirty", size=page_count * PAGE_SIZE, count=page_count)
+    wait_until(lambda: get_limits(cluster)[1] > 2 * limit, f"the limit of {limit} bytes doubles")
     assert sum(get_segment_sizes(cluster).values()) == 0
 
 

@@ -12,7 +12,10 @@ constexpr Duration kWriterIdleTime = 8ms;
 /// The dirtying rate is a mean since a heartbeat, so it understates a writer that has just started by about this much.
 constexpr int kRateDilutionFactor = 3;
 /// A stripe crosses the link of its writer, that of a relay, and the disks.
-constexpr double kPipelineStageCount = 3;
+constexpr uint64_t kPipelineStageCount = 3;
+/// Stripes that share a link progress together and are half done on average, but those in a disk's queue wait their
+/// turn. At least the inverse of this is done in either case.
+constexpr uint64_t kInFlightProgressDivisor = 5;
 
 }  // namespace
 
@@ -80,6 +83,18 @@ uint64_t CreditAccount::forecast_dirty_count(Duration boundary_wait) {
   return dirty.get_used() + std::min(dirty.get_available(), growth_count);
 }
 
+// Writeback keeps the pipeline full while writers stall, once its window has grown.
+double CreditAccount::predict_flush_latency(const wire::NodeReportT& report) const {
+  const uint64_t pipeline_count =
+      kPipelineStageCount * std::min<uint64_t>(store_.get_stripe_capacity(), report.dirty_forecast_count);
+  const bool has_window_grown =
+      store_.get_in_flight_page_count() >= std::min(2 * pipeline_count, report.dirty_count / 4);
+  if (report.is_short_of_credit && has_window_grown) {
+    return 0;
+  }
+  return static_cast<double>(pipeline_count * kPageSize) / std::max(report.drain_rate, 1.0);
+}
+
 void CreditAccount::fill_report(wire::NodeReportT& report, Duration boundary_wait) {
   const PageBudget& dirty = space_.get_dirty_budget();
   Writeback& writeback = space_.get_writeback();
@@ -91,17 +106,14 @@ void CreditAccount::fill_report(wire::NodeReportT& report, Duration boundary_wai
   report.dirty_peak_count = peaks_.get_peak_count();
   report.dirty_lifetime_peak_count = peaks_.get_lifetime_peak_count();
   report.dirty_overrun_count = peaks_.get_overrun_count();
-  report.dirty_forecast_count = forecast_dirty_count(boundary_wait);
+  const uint64_t done_count = std::min(store_.get_in_flight_page_count(), dirty.get_used()) / kInFlightProgressDivisor;
+  report.dirty_forecast_count = forecast_dirty_count(boundary_wait) - done_count;
   report.dirty_limit_count = writeback.get_credit_count();
   report.max_credit_count = get_max_count();
   const Duration stall_time = dirty.get_stall_time();
   report.is_short_of_credit = std::exchange(reported_stall_time_, stall_time) != stall_time;
   report.stall_seconds = to_seconds(stall_time);
-  // Writeback keeps the pipeline full while writers stall.
-  const uint64_t stripe_page_count =
-      report.is_short_of_credit ? 0 : std::min<uint64_t>(store_.get_stripe_capacity(), report.dirty_forecast_count);
-  report.flush_latency_seconds =
-      kPipelineStageCount * static_cast<double>(stripe_page_count * kPageSize) / std::max(report.drain_rate, 1.0);
+  report.flush_latency_seconds = predict_flush_latency(report);
 }
 
 }  // namespace floe

@@ -23,6 +23,7 @@ class CreditAccount {
   uint64_t get_max_count() const { return std::min(max_credit_.get_value(), space_.get_max_dirty_count()); }
   void update_manifest_size();
   uint64_t forecast_dirty_count(Duration boundary_wait);
+  double predict_flush_latency(const wire::NodeReportT& report) const;
 
   Clock& clock_;
   NodeId self_;

@@ -146,7 +146,8 @@ Future<> Participant::measure_link() {
   if (std::exchange(is_measuring_link_, true)) {
     co_return Ok{};
   }
-  const Result<> result = co_await store_.probe_drain_rate().as_result();
+  Future<> probe = has_measured_link_ ? store_.refine_drain_rate() : store_.probe_drain_rate();
+  const Result<> result = co_await probe.as_result();
   is_measuring_link_ = false;
   has_measured_link_ = true;
   co_return result;

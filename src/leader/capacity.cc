@@ -118,13 +118,14 @@ uint64_t count_flushable_pages(const LeaderContext& context, uint64_t page_count
   return std::min(page_count, count_pages(to_byte_count(measure_free_space(context, 1).get_page_bytes(share))));
 }
 
-Duration predict_flush_time(const LeaderContext& context) {
+Duration predict_flush_time(const LeaderContext& context, const PageCounts& added_credit) {
   const std::vector<NodeId> nodes = list_participants(context.get_record());
   std::vector<FlushLoad> loads;
   double total_bytes = kPageSize;
   for (const NodeId node : nodes) {
     const wire::NodeReportT& report = context.monitor.get_report(node);
-    loads.push_back({.byte_count = static_cast<double>(report.dirty_forecast_count * kPageSize + report.manifest_bytes),
+    const uint64_t page_count = report.dirty_forecast_count + (added_credit.contains(node) ? added_credit.at(node) : 0);
+    loads.push_back({.byte_count = static_cast<double>(page_count * kPageSize + report.manifest_bytes),
                      .drain_rate = std::max(1.0, report.drain_rate),
                      .shared_drain_rate = std::max(1.0, report.shared_drain_rate),
                      .latency_seconds = report.flush_latency_seconds});
@@ -139,12 +140,12 @@ Duration predict_flush_time(const LeaderContext& context) {
          3 * context.broadcaster.get_commit_time();
 }
 
-Duration predict_freeze_time(const LeaderContext& context) {
+Duration predict_freeze_time(const LeaderContext& context, const PageCounts& added_credit) {
   double wait_seconds = 0;
   for (const NodeId node : list_participants(context.get_record())) {
     wait_seconds = std::max(wait_seconds, context.monitor.get_report(node).boundary_wait_seconds);
   }
-  return kRequestTime + from_seconds(wait_seconds) + predict_flush_time(context);
+  return kRequestTime + from_seconds(wait_seconds) + predict_flush_time(context, added_credit);
 }
 
 Duration get_boundary_delay(const LeaderContext& context) {

@@ -1,9 +1,13 @@
 // The cluster's disk space and flush speed, from the nodes' reports.
 #pragma once
 
+#include <map>
+
 #include "leader/leader_context.h"
 
 namespace floe {
+
+using PageCounts = std::map<NodeId, uint64_t>;
 
 /// The disks of the holders. Sizes are in disk bytes, parity included. Room that only narrow stripes can use counts
 /// for as many pages as those hold, and room that no stripe can use does not count.
@@ -31,9 +35,10 @@ double get_amplification(const std::vector<NodeId>& holders);
 double get_cluster_drain_rate(const LeaderContext& context, const std::vector<NodeId>& holders);
 
 /// An upper estimate of the time from a stop until the dirty pages and the manifests are durable and the cut is sealed.
-Duration predict_flush_time(const LeaderContext& context);
+/// The nodes of `added_credit` dirty that many pages more than they have forecast.
+Duration predict_flush_time(const LeaderContext& context, const PageCounts& added_credit = {});
 /// The same from the request of a freeze, which first waits for a step boundary.
-Duration predict_freeze_time(const LeaderContext& context);
+Duration predict_freeze_time(const LeaderContext& context, const PageCounts& added_credit);
 /// The longest time that a task has recently taken to reach a step boundary.
 Duration get_boundary_delay(const LeaderContext& context);
 

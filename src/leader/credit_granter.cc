@@ -6,7 +6,6 @@
 
 #include "base/pages.h"
 #include "control/timing.h"
-#include "leader/capacity.h"
 
 namespace floe {
 namespace {
@@ -16,12 +15,8 @@ constexpr int kRevisionRoundCount = 3;
 
 }  // namespace
 
-CreditDemand CreditGranter::get_demand(NodeId node) {
+CreditDemand CreditGranter::get_demand(NodeId node, const NodeGrants& grants) const {
   const wire::NodeReportT& report = context_.monitor.get_report(node);
-  NodeGrants& grants = grants_[node];
-  if (context_.monitor.get_health(node).last_round >= grants.highest_unconfirmed.round) {
-    grants.highest_unconfirmed = grants.last;
-  }
   return {.dirty_count = report.dirty_count,
           .held_count = std::max(report.dirty_limit_count, grants.highest_unconfirmed.count),
           .previous_grant = grants.last.count,
@@ -29,26 +24,38 @@ CreditDemand CreditGranter::get_demand(NodeId node) {
           .is_short = report.is_short_of_credit};
 }
 
+double CreditGranter::get_drain_rate() const { return rate_fraction_ * get_cluster_drain_rate(context_); }
+
+uint64_t CreditGranter::estimate_time_limit(size_t node_count) const {
+  const Duration flush_time = get_flush_time_budget(deadline_, get_boundary_delay(context_));
+  return std::max(get_max_credit(get_drain_rate(), flush_time, 0), kMinCreditPageCount * node_count);
+}
+
+uint64_t CreditGranter::get_total_credit(uint64_t time_limit, const DiskSpace& space) const {
+  const double space_limit = static_cast<double>(space.compactable_bytes) / (get_amplification(context_) * kPageSize);
+  return std::min(count_flushable_pages(context_, time_limit), static_cast<uint64_t>(space_limit));
+}
+
 void CreditGranter::add_grants(wire::HeartbeatT& heartbeat) {
   const std::vector<NodeId> nodes = list_participants(context_.get_record());
   std::vector<CreditDemand> demands;
   uint64_t held_count = 0;
   for (const NodeId node : nodes) {
-    held_count += demands.emplace_back(get_demand(node)).held_count;
+    NodeGrants& grants = grants_[node];
+    if (context_.monitor.get_health(node).last_round >= grants.highest_unconfirmed.round) {
+      grants.highest_unconfirmed = grants.last;
+    }
+    held_count += demands.emplace_back(get_demand(node, grants)).held_count;
   }
 
-  const Duration flush_time =
-      get_flush_time_budget(from_seconds(heartbeat.deadline_seconds), get_boundary_delay(context_));
-  const double drain_rate = rate_fraction_ * get_cluster_drain_rate(context_);
-  if (time_limit_.update(std::max(get_max_credit(drain_rate, flush_time, 0), kMinCreditPageCount * nodes.size()))) {
+  deadline_ = from_seconds(heartbeat.deadline_seconds);
+  if (time_limit_.update(estimate_time_limit(nodes.size()))) {
     spdlog::info("the cluster can flush {} dirty pages in time, at {:.2f} MB/s", time_limit_.get_value(),
-                 drain_rate / 1e6);
+                 get_drain_rate() / 1e6);
   }
   const DiskSpace space = measure_disk_space(context_);
   const double stored_page_size = get_amplification(context_) * kPageSize;
-  const double space_limit = static_cast<double>(space.compactable_bytes) / stored_page_size;
-  const std::vector<uint64_t> counts = allocate_credit(
-      demands, std::min(count_flushable_pages(context_, time_limit_.get_value()), static_cast<uint64_t>(space_limit)));
+  const std::vector<uint64_t> counts = allocate_credit(demands, get_total_credit(time_limit_.get_value(), space));
 
   double granted_count = 1;
   heartbeat.credit_grants.resize(nodes.empty() ? 0 : to_index(nodes.back()) + 1);
@@ -63,6 +70,34 @@ void CreditGranter::add_grants(wire::HeartbeatT& heartbeat) {
   }
   heartbeat.space_factor = static_cast<double>(space.writable_bytes) / stored_page_size / granted_count;
   heartbeat.is_overcommitted = held_count > time_limit_.get_value();
+}
+
+// The other nodes are assumed to confirm the loss of their unused credit at once.
+PageCounts CreditGranter::forecast_credit() const {
+  std::vector<NodeId> nodes = list_participants(context_.get_record());
+  std::erase_if(nodes, [this](NodeId node) { return !grants_.contains(node); });
+  const auto can_use_credit = [](const wire::NodeReportT& report) {
+    return report.is_short_of_credit || report.dirty_forecast_count >= report.dirty_limit_count;
+  };
+  std::vector<CreditDemand> demands;
+  for (const NodeId node : nodes) {
+    const wire::NodeReportT& report = context_.monitor.get_report(node);
+    CreditDemand& demand = demands.emplace_back(get_demand(node, grants_.at(node)));
+    demand.is_short = can_use_credit(report);
+    demand.held_count = demand.is_short ? report.dirty_limit_count : report.dirty_forecast_count;
+  }
+  StableLimit time_limit = time_limit_;
+  time_limit.update(estimate_time_limit(nodes.size()));
+  const std::vector<uint64_t> counts =
+      allocate_credit(demands, get_total_credit(time_limit.get_value(), measure_disk_space(context_)));
+  PageCounts added_counts;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    const uint64_t held_count = std::max(demands[index].held_count, demands[index].dirty_count);
+    if (demands[index].is_short && counts[index] > held_count) {
+      added_counts[nodes[index]] = counts[index] - held_count;
+    }
+  }
+  return added_counts;
 }
 
 Future<> CreditGranter::revise_grants() {

@@ -11,6 +11,7 @@ GenerationLeader::GenerationLeader(const LeaderContext& context, Store& store, L
     : context_(context),
       store_(store),
       credit_(context),
+      link_probes_(context),
       stops_(context),
       reclaimer_(context, stops_, store),
       cuts_(context, stops_, store, [this] { reclaimer_.request_sweep(); }),
@@ -41,6 +42,7 @@ Future<> GenerationLeader::start() {
   serve_requests();
   is_serving_ = true;
   cuts_.run().detach();
+  link_probes_.run().detach();
   reclaimer_.run().detach();
   rebalancer_.start();
   membership_.run().detach();

@@ -3,6 +3,7 @@
 #include "leader/controller_selector.h"
 #include "leader/credit_granter.h"
 #include "leader/failure_policy.h"
+#include "leader/link_probe_scheduler.h"
 #include "leader/membership.h"
 #include "leader/region_registry.h"
 #include "leader/shutdown_coordinator.h"
@@ -28,6 +29,7 @@ class GenerationLeader : public AsyncScope {
 
   /// Adds the directive and the dirty credit.
   void prepare_heartbeat(wire::HeartbeatT& heartbeat);
+  PageCounts forecast_credit() const { return credit_.forecast_credit(); }
   Future<wire::CutReplyT> save_cut(wire::CutRequestT request) { return cuts_.save_cut(request); }
   Future<> thaw() { return cuts_.thaw(); }
 
@@ -39,6 +41,7 @@ class GenerationLeader : public AsyncScope {
   const LeaderContext& context_;
   Store& store_;
   CreditGranter credit_;
+  LinkProbeScheduler link_probes_;
   StopController stops_;
   Reclaimer reclaimer_;
   CutScheduler cuts_;

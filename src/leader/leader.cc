@@ -261,7 +261,7 @@ Future<wire::StatusReplyT> Leader::get_status() {
   for (const auto& [name, job] : known_jobs_) {
     status.jobs.push_back(std::make_unique<wire::JobSummaryT>(job));
   }
-  add_reports(context_, status);
+  add_reports(context_, generation_ ? generation_->forecast_credit() : PageCounts(), status);
 
   status.reason = rollback_notice_;
   const std::string degradation =

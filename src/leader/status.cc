@@ -1,7 +1,6 @@
 #include "leader/status.h"
 
 #include "base/pages.h"
-#include "leader/capacity.h"
 #include "leader/power_supervisor.h"
 
 namespace floe {
@@ -39,7 +38,7 @@ wire::StatusReplyT describe_record(const ClusterRecord& record, const NodeOption
   return status;
 }
 
-void add_reports(const LeaderContext& context, wire::StatusReplyT& status) {
+void add_reports(const LeaderContext& context, const PageCounts& added_credit, wire::StatusReplyT& status) {
   status.leader = context.options.id;
   status.power = std::make_unique<wire::PowerSummaryT>(summarize_power(context));
   status.deadline_seconds = to_seconds(get_cluster_deadline(context));
@@ -68,7 +67,7 @@ void add_reports(const LeaderContext& context, wire::StatusReplyT& status) {
     status.write_stall_seconds += report.stall_seconds;
   }
   if (context.get_record().mode == wire::Mode::kRunning) {
-    status.predicted_freeze_seconds = to_seconds(predict_freeze_time(context));
+    status.predicted_freeze_seconds = to_seconds(predict_freeze_time(context, added_credit));
   }
 }
 

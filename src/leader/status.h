@@ -1,6 +1,6 @@
 #pragma once
 
-#include "leader/leader_context.h"
+#include "leader/capacity.h"
 #include "wire/admin.fbs.h"
 
 namespace floe {
@@ -8,8 +8,8 @@ namespace floe {
 /// Returns what `record` alone says of the cluster.
 wire::StatusReplyT describe_record(const ClusterRecord& record, const NodeOptions& options);
 
-/// Adds the nodes' reports.
-void add_reports(const LeaderContext& context, wire::StatusReplyT& status);
+/// Adds the nodes' reports. See `predict_flush_time` for `added_credit`.
+void add_reports(const LeaderContext& context, const PageCounts& added_credit, wire::StatusReplyT& status);
 
 wire::ListCutsReplyT list_cuts(const ClusterRecord& record);
 

@@ -225,6 +225,10 @@ Future<StripeHealth> Store::check_stripe_presence(wire::Location stripe, std::ve
 
 bool Store::has_damaged_fragments() const { return components_->scrubber.has_damaged_fragments(); }
 
+uint64_t Store::get_in_flight_page_count() const {
+  return components_->writer.get_window().get_in_flight_bytes() / kPageSize;
+}
+
 double Store::get_drain_rate() const { return components_->writer.get_drain_rate(); }
 
 double Store::get_shared_drain_rate() const { return components_->writer.get_shared_drain_rate(); }
@@ -233,6 +237,8 @@ Future<> Store::probe_drain_rate() {
   co_await wait_for_placement();
   co_return co_await components_->writer.probe_drain_rate();
 }
+
+Future<> Store::refine_drain_rate() { return components_->writer.refine_drain_rate(); }
 
 std::vector<wire::Location> Store::get_open_stripes() const { return components_->writer.get_open_stripes(); }
 

@@ -57,6 +57,8 @@ class Store : public PageStore, public AsyncScope {
   /// Whether a live fragment of this node is known to be missing or damaged. The store repairs it in the background.
   bool has_damaged_fragments() const;
 
+  /// The pages of the stripes that have been begun and are not yet durable.
+  uint64_t get_in_flight_page_count() const;
   /// Page bytes per second that this node can make durable while no other node writes: the limit of its link and of
   /// the disks that it writes to, parity included. From a probe and every write since; it falls at once.
   double get_drain_rate() const;
@@ -64,6 +66,9 @@ class Store : public PageStore, public AsyncScope {
   double get_shared_drain_rate() const;
   /// Measures the drain rate with transfers that store nothing. Every node may call this at the same time.
   Future<> probe_drain_rate();
+  /// Probes again, while no other node does. That can only raise the drain rate, and leaves the shared one. It does
+  /// nothing while stripes are in flight, or once they have measured the rate.
+  Future<> refine_drain_rate();
 
   // Reclamation. At the stop point that begins `epoch`, each node lists its roots and calls mark_stripes. Once that has
   // succeeded on every node, each calls sweep_stripes. A node calls set_epoch before it lists its roots, and has by

@@ -73,6 +73,45 @@ TEST(StoreTest, HotWriterSendsEachByteOnceAndMeetsItsDrainRate) {
   EXPECT_THAT(cluster.get_store(16).get_drain_rate(), testing::AllOf(testing::Gt(8e6), testing::Lt(10e6)));
 }
 
+TEST(StoreTest, SecondProbeRaisesOnlyTheRateOfALoneWriter) {
+  SimulatedCluster cluster(16, make_slow_options());
+  Store& store = cluster.get_store(0);
+  sim::SimulatedNetwork& network = cluster.world.get_machine(0).network;
+  network.set_rate(2'000'000);
+  ASSERT_TRUE(cluster.probe_drain_rates());
+  const double shared_rate = store.get_shared_drain_rate();
+  const uint64_t written_bytes = cluster.get_written_bytes();
+  const auto is_near_link_rate = testing::AllOf(testing::Gt(0.8 * 25e6), testing::Le(0.95 * 25e6));
+
+  for (const uint64_t link_rate : {25'000'000, 10'000'000}) {
+    network.set_rate(link_rate);
+    ASSERT_TRUE(cluster.run(store.refine_drain_rate()));
+    EXPECT_THAT(store.get_drain_rate(), is_near_link_rate);
+  }
+  EXPECT_EQ(store.get_shared_drain_rate(), shared_rate);
+  EXPECT_EQ(cluster.get_written_bytes(), written_bytes);
+
+  ASSERT_TRUE(cluster.run(cluster.flush_pages(0, make_random_bytes(20 << 20, 1))));
+  network.set_rate(50'000'000);
+  ASSERT_TRUE(cluster.run(store.refine_drain_rate()));
+  EXPECT_LT(store.get_drain_rate(), 10e6) << "a probe overrode the rate that stripes had measured";
+}
+
+TEST(StoreTest, WritersThatQueueOnSlowLinksRewriteNothing) {
+  sim::WorldOptions options = make_slow_options();
+  options.network.bytes_per_second = 5'000'000;
+  options.disk.bytes_per_second = 6'000'000;
+  SimulatedCluster cluster(12, options);
+  ASSERT_TRUE(cluster.probe_drain_rates());
+  const uint64_t initial_count = get_probe_counts()["store.rewritten_stripe"];
+  std::vector<Future<std::vector<WrittenStripe>>> flushes;
+  for (size_t index = 0; index < 5; ++index) {
+    flushes.push_back(cluster.flush_pages(index, make_random_bytes(16 << 20, index)));
+  }
+  ASSERT_TRUE(cluster.run(wait_for_all(std::move(flushes))));
+  EXPECT_EQ(get_probe_counts()["store.rewritten_stripe"], initial_count);
+}
+
 TEST(StoreTest, RatesStayFiniteWithoutLimiters) {
   for (const size_t node_count : {1, 16}) {
     SimulatedCluster cluster(node_count,

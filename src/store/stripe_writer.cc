@@ -26,13 +26,6 @@ constexpr uint32_t kMaxBackoffExponent = 5;
 constexpr double kDrainRateMargin = 0.9;
 
 constexpr size_t kProbePeerCount = 4;
-constexpr uint64_t kMinProbeSize = uint64_t{64} << 10;
-constexpr uint64_t kMaxProbeSize = uint64_t{4} << 20;
-constexpr double kProbeSeconds = 0.1;
-constexpr Duration kProbeTimeout = 10s;
-/// After this gap a throttled link does not make up for an earlier stall, and sends at most `kLinkBurst` ahead.
-constexpr Duration kProbeGap = 25ms;
-constexpr Duration kLinkBurst = 2ms;
 
 }  // namespace
 
@@ -44,7 +37,8 @@ StripeWriter::StripeWriter(HolderClient& client, Random& random, const Placement
       placement_(placement),
       generation_(generation),
       selector_(client, random, placement, storage),
-      window_(clock_) {}
+      window_(clock_),
+      prober_(client, window_) {}
 
 std::vector<NodeId> StripeWriter::update_placement() {
   selector_.update_set_order();
@@ -139,14 +133,14 @@ Future<WriteWindow::Completion> StripeWriter::attempt_write(wire::Location strip
   request.message.layout_version = layout.version;
   request.message.data_count = static_cast<uint8_t>(target.shape.data_count);
   request.message.holders = target.holders;
-  // Abandoning a straggler helps only if a stripe can do without it. The delay grows so that some attempt completes.
-  if (std::popcount(layout.writable_slots) > static_cast<int>(kMaxParityCount + 1)) {
-    request.message.straggler_seconds = to_seconds(kMinStragglerDelay * (1 << attempt_index));
-  }
   add_page_checksums(request);
 
   const TimePoint start = clock_.now();
   const std::optional<NodeId> relay = attempt_index == 0 ? choose_relay(request) : std::nullopt;
+  // Abandoning a straggler helps only if a stripe can do without it. The delay grows so that some attempt completes.
+  if (std::popcount(layout.writable_slots) > static_cast<int>(kMaxParityCount + 1)) {
+    request.message.straggler_seconds = get_straggler_seconds(relay.has_value()) * (1 << attempt_index);
+  }
   Future<wire::ScatterReportT> pending =
       relay ? relay_stripe(*relay, target, std::move(request)) : scatter_stripe(client_, generation_, request);
   const auto report = co_await pending.as_result();
@@ -168,6 +162,14 @@ Future<WriteWindow::Completion> StripeWriter::attempt_write(wire::Location strip
     co_return make_error(ErrorCode::kUnavailable, "node {} did not sync its fragment", unsynced_holders.front());
   }
   co_return completion;
+}
+
+// A fragment that this node sends may wait behind whole stripes for a relay, on a connection that gets only a share of
+// the link. That is no fault of its holder.
+double StripeWriter::get_straggler_seconds(bool is_relayed) const {
+  const double queue_seconds =
+      is_relayed || !probed_link_rate_ ? 0 : static_cast<double>(window_.get_in_flight_bytes()) / *probed_link_rate_;
+  return std::max(to_seconds(kMinStragglerDelay), 2 * queue_seconds);
 }
 
 // A relay adds a hop and nearly doubles the cluster's traffic, so it is for a queue of stripes on a limiting link.
@@ -219,59 +221,48 @@ double StripeWriter::get_drain_rate() const {
 
 double StripeWriter::get_shared_drain_rate() const {
   const size_t holder_count = selector_.list_own_holders().size();
-  if (!probed_link_rate_ || holder_count < 2) {
+  if (!shared_link_rate_ || holder_count < 2) {
     return get_drain_rate();
   }
   // The fragments on this node's own disk do not cross the link.
   const StripeShape shape = StripeShape::fit(kMaxStripePageCount, static_cast<uint32_t>(holder_count));
   const double sent_bytes_per_byte =
       static_cast<double>(shape.get_width()) / shape.data_count * (1 - 1 / static_cast<double>(holder_count));
-  const double link_rate = std::max(*probed_link_rate_, window_.get_path_rate().value_or(0));
+  const double link_rate = std::max(*shared_link_rate_, window_.has_sampled_path() ? *window_.get_path_rate() : 0);
   return std::min(get_drain_rate(), kDrainRateMargin * link_rate / sent_bytes_per_byte);
 }
 
-Future<> StripeWriter::probe_drain_rate() {
+// Each node sends to its successors in the set, so simultaneous probes load every link equally.
+std::vector<NodeId> StripeWriter::list_probe_peers() {
   std::vector<NodeId> peers = selector_.list_own_holders();
-  co_await ping_own_holders();
   std::erase_if(peers, [this](NodeId peer) { return peer == client_.get_self() || client_.is_suspected(peer); });
-  // Each node sends to its successors in the set, so simultaneous probes load every link equally.
   peers.resize(std::min(peers.size(), kProbePeerCount));
-  // The first transfer opens the links, and short ones measure only a burst. Of the last two the faster counts, since
-  // the probes of other nodes delay some.
-  std::optional<double> rate;
-  double previous_rate = 0;
-  for (uint64_t size = kMinProbeSize; !peers.empty() && size <= kMaxProbeSize; size *= 2) {
-    const Result<double> seconds = co_await time_transfer(peers, size).as_result();
-    if (!seconds) {
-      break;
-    }
-    if (size > kMinProbeSize) {
-      const double sample = static_cast<double>(size) / *seconds;
-      rate = std::max(sample, std::exchange(previous_rate, sample));
-    }
-    if (size > 2 * kMinProbeSize && static_cast<double>(size) / *rate >= kProbeSeconds) {
-      break;
-    }
-  }
+  return peers;
+}
+
+Future<> StripeWriter::probe_drain_rate() {
+  co_await ping_own_holders();
+  const std::optional<double> rate = co_await prober_.measure_rate(list_probe_peers());
   if (rate) {
     window_.set_path_rate(*rate);
-    probed_link_rate_ = rate;
+    probed_link_rate_ = shared_link_rate_ = rate;
   }
   co_return Ok{};
 }
 
-Future<double> StripeWriter::time_transfer(std::vector<NodeId> peers, uint64_t size) {
-  wire::WithPayload<wire::PingHolderRequestT> request{.payload = Buffer::allocate(size / peers.size())};
-  std::ranges::fill(request.payload.span(), std::byte{0});
-  co_await sleep_for(clock_, kProbeGap);
-  const TimePoint start = clock_.now();
-  std::vector<Future<wire::HolderReplyT>> replies;
-  replies.reserve(peers.size());
-  for (const NodeId peer : peers) {
-    replies.push_back(client_.call<wire::HolderReplyT>(peer, request, kAnyGeneration, kProbeTimeout));
+// Stripes measure the whole path, so a probe never overrides them.
+Future<> StripeWriter::refine_drain_rate() {
+  if (window_.has_sampled_path()) {
+    co_return Ok{};
   }
-  co_await wait_for_all(std::move(replies));
-  co_return to_seconds(clock_.now() - start + kLinkBurst);
+  const std::optional<double> rate =
+      co_await prober_.find_higher_rate(list_probe_peers(), probed_link_rate_.value_or(0));
+  if (rate && !window_.has_sampled_path()) {
+    count_probe<"store.link_rate_raised">();
+    window_.set_path_rate(*rate);
+    probed_link_rate_ = rate;
+  }
+  co_return Ok{};
 }
 
 }  // namespace floe::store

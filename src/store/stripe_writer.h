@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "store/holder_selector.h"
+#include "store/link_prober.h"
 #include "store/stripe_scatter.h"
 #include "store/write_window.h"
 
@@ -32,6 +33,7 @@ class StripeWriter : public AsyncScope {
   double get_drain_rate() const;
   double get_shared_drain_rate() const;
   Future<> probe_drain_rate();
+  Future<> refine_drain_rate();
 
  private:
   /// Asks each holder of the own set for its status.
@@ -39,9 +41,10 @@ class StripeWriter : public AsyncScope {
   double get_disk_rate() const;
   std::optional<wire::Location> open_stripe(uint32_t page_count);
   Future<WriteWindow::Completion> attempt_write(wire::Location stripe, Buffer pages, uint32_t attempt_index);
+  double get_straggler_seconds(bool is_relayed) const;
   std::optional<NodeId> choose_relay(const ScatterRequest& request);
   Future<wire::ScatterReportT> relay_stripe(NodeId relay, StripePlacement target, ScatterRequest request);
-  Future<double> time_transfer(std::vector<NodeId> peers, uint64_t size);
+  std::vector<NodeId> list_probe_peers();
 
   HolderClient& client_;
   Clock& clock_;
@@ -50,7 +53,10 @@ class StripeWriter : public AsyncScope {
   Generation generation_;
   HolderSelector selector_;
   WriteWindow window_;
+  LinkProber prober_;
+  /// The best result of any probe, and that of the probe that all nodes ran at once.
   std::optional<double> probed_link_rate_;
+  std::optional<double> shared_link_rate_;
   /// Whether the last stripe spent most of its time elsewhere than at the disks.
   bool has_waited_for_link_ = false;
   std::optional<Epoch> epoch_;

@@ -105,6 +105,7 @@ void WriteWindow::measure_path(const Completion& completion, bool is_window_full
   if (!path_rate_ || rate > *path_rate_ || !is_limited_by_others) {
     const bool has_slowed = rate < kSlowdownFraction * path_rate_.value_or(rate);
     path_rate_ = has_slowed ? rate : (path_rate_.value_or(rate) + rate) / 2;
+    has_sampled_path_ = true;
   }
   spdlog::debug(
       "wrote {:.2f} MB/s in {} stripes with a window of {} bytes; mean latency {:.0f} ms, {:.0f} at the disks",

@@ -50,6 +50,8 @@ class WriteWindow : public AsyncScope {
   /// lower it, and neither does light traffic.
   std::optional<double> get_path_rate() const { return path_rate_; }
   void set_path_rate(double bytes_per_second) { path_rate_ = bytes_per_second; }
+  /// Whether stripes have changed the path rate.
+  bool has_sampled_path() const { return has_sampled_path_; }
 
  private:
   /// The completions of a period in which the window stayed full.
@@ -75,6 +77,7 @@ class WriteWindow : public AsyncScope {
   Condition capacity_;
   std::optional<Sample> sample_;
   std::optional<double> path_rate_;
+  bool has_sampled_path_ = false;
 };
 
 }  // namespace floe::store

@@ -1,0 +1,102 @@
+#include "store/link_prober.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/pages.h"
+#include "store/erasure_code.h"
+#include "store/layout.h"
+
+namespace floe::store {
+namespace {
+
+constexpr uint64_t kMinProbeSize = uint64_t{64} << 10;
+constexpr uint64_t kMaxProbeSize = uint64_t{4} << 20;
+constexpr double kProbeSeconds = 0.1;
+constexpr Duration kProbeTimeout = 10s;
+/// After this gap a throttled link does not make up for an earlier stall, and sends at most `kLinkBurst` ahead.
+constexpr Duration kProbeGap = 25ms;
+constexpr Duration kLinkBurst = 2ms;
+
+constexpr double kRepeatedProbeSeconds = 0.05;
+constexpr uint64_t kMaxRepeatedProbeSize = uint64_t{16} << 20;
+constexpr int kRepeatedProbeTransferCount = 4;
+
+Buffer make_zeros(uint64_t size) {
+  Buffer zeros = Buffer::allocate(size);
+  std::ranges::fill(zeros.span(), std::byte{0});
+  return zeros;
+}
+
+/// Returns the seconds for each byte that this thread takes to copy, checksum and encode a stripe of about `size`
+/// bytes.
+double time_encoding(const Clock& clock, uint64_t size) {
+  const StripeShape shape = StripeShape::fit(size / kPageSize, kMaxDataCount + kMaxParityCount);
+  const std::array parity_indexes{shape.data_count, shape.data_count + 1};
+  const TimePoint start = clock.now();
+  const Blocks blocks = add_checksums({}, Buffer::copy_from(make_zeros(shape.page_count * kPageSize).span()));
+  compute_fragments(split_stripe(shape, blocks.bytes), parity_indexes, shape.get_full_block_count() * kPageSize);
+  return to_seconds(clock.now() - start) / static_cast<double>(blocks.bytes.size());
+}
+
+}  // namespace
+
+// The first transfer opens the links, and short ones measure only a burst. Of the last two the faster counts, since
+// the probes of other nodes delay some.
+Future<std::optional<double>> LinkProber::measure_rate(std::vector<NodeId> peers) {
+  std::optional<double> rate;
+  double previous_sample = 0;
+  for (uint64_t size = kMinProbeSize; !peers.empty() && size <= kMaxProbeSize; size *= 2) {
+    const Result<double> sample = co_await time_transfer(peers, size).as_result();
+    if (!sample) {
+      break;
+    }
+    if (size > kMinProbeSize) {
+      rate = std::max(*sample, std::exchange(previous_sample, *sample));
+    }
+    if (size > 2 * kMinProbeSize && static_cast<double>(size) / *rate >= kProbeSeconds) {
+      break;
+    }
+  }
+  co_return rate;
+}
+
+// Over a fast link the processor limits a flush, so a sample includes the encoding, with no overlap. A rate counts once
+// two successive samples have attained it, since one may have used a traffic shaper's burst.
+Future<std::optional<double>> LinkProber::find_higher_rate(std::vector<NodeId> peers, double known_rate) {
+  std::optional<double> rate;
+  double previous_sample = 0;
+  for (int index = 0; index < kRepeatedProbeTransferCount; ++index) {
+    if (peers.empty() || window_.get_in_flight_bytes() != 0) {
+      break;
+    }
+    const auto size = static_cast<uint64_t>(std::clamp<double>(
+        std::max(known_rate, previous_sample) * kRepeatedProbeSeconds, kMinProbeSize, kMaxRepeatedProbeSize));
+    const Result<double> link_rate = co_await time_transfer(peers, size).as_result();
+    if (!link_rate) {
+      break;
+    }
+    const double sample = 1 / (1 / *link_rate + time_encoding(client_.get_clock(), std::min(size, kMaxProbeSize)));
+    const double confirmed_rate = std::min(sample, std::exchange(previous_sample, sample));
+    if (confirmed_rate > rate.value_or(known_rate)) {
+      rate = confirmed_rate;
+    }
+  }
+  co_return rate;
+}
+
+Future<double> LinkProber::time_transfer(std::vector<NodeId> peers, uint64_t size) {
+  Clock& clock = client_.get_clock();
+  const wire::WithPayload<wire::PingHolderRequestT> request{.payload = make_zeros(size / peers.size())};
+  co_await sleep_for(clock, kProbeGap);
+  const TimePoint start = clock.now();
+  std::vector<Future<wire::HolderReplyT>> replies;
+  replies.reserve(peers.size());
+  for (const NodeId peer : peers) {
+    replies.push_back(client_.call<wire::HolderReplyT>(peer, request, kAnyGeneration, kProbeTimeout));
+  }
+  co_await wait_for_all(std::move(replies));
+  co_return static_cast<double>(size) / to_seconds(clock.now() - start + kLinkBurst);
+}
+
+}  // namespace floe::store

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "store/holder_client.h"
+#include "store/write_window.h"
+
+namespace floe::store {
+
+/// Measures this node's link with transfers that store nothing. Rates are in bytes per second. A probe has no result
+/// without `peers`, or if one of them fails early.
+class LinkProber : public AsyncScope {
+ public:
+  LinkProber(HolderClient& client, const WriteWindow& window) : client_(client), window_(window) {}
+
+  /// Finds the rate of an unknown link, in a few tenths of a second.
+  Future<std::optional<double>> measure_rate(std::vector<NodeId> peers);
+  /// Finds a rate above `known_rate`, if the link has one. It ends once the window has a stripe in flight, and its
+  /// transfers are short, so that it hardly delays a flush.
+  Future<std::optional<double>> find_higher_rate(std::vector<NodeId> peers, double known_rate);
+
+ private:
+  /// Sends `size` bytes, divided among `peers`, and returns the rate.
+  Future<double> time_transfer(std::vector<NodeId> peers, uint64_t size);
+
+  HolderClient& client_;
+  const WriteWindow& window_;
+};
+
+}  // namespace floe::store
