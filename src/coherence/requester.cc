@@ -27,6 +27,27 @@ bool is_valid_grant(const wire::WithPayload<wire::OwnershipGrantT>& grant, PageR
 
 }  // namespace
 
+template <typename Grant>
+bool Requester::is_expected(NodeId sender, const wire::WithPayload<Grant>& grant) {
+  constexpr bool kIsRead = std::is_same_v<Grant, wire::ReadGrantT>;
+  const PageIndex first_page = grant.message.first_page;
+  const auto request = open_requests_.find(first_page);
+  if constexpr (kIsRead) {
+    // A read that was repeated may be granted twice.
+    if (request == open_requests_.end() || request->second.read_id != grant.message.request_id) {
+      count_probe<"coherence.superseded_read_granted">();
+      return false;
+    }
+  }
+  if (request == open_requests_.end() ||
+      pages_.table[first_page].awaiting != (kIsRead ? Awaiting::kReadGrant : Awaiting::kOwnershipGrant) ||
+      !is_valid_grant(grant, request->second.run)) {
+    spdlog::warn("dropped a grant of page {} from node {}: it matches no open request", first_page, sender);
+    return false;
+  }
+  return true;
+}
+
 Requester::Requester(wire::Router& router, Generation generation, const HomeMap& homes, LocalPages& pages,
                      FrameCache& cache, Writeback& writeback, Directory& directory)
     : messenger_(router, generation),
@@ -36,25 +57,13 @@ Requester::Requester(wire::Router& router, Generation generation, const HomeMap&
       cache_(cache),
       writeback_(writeback),
       directory_(directory) {
-  const auto is_expected = [this](NodeId sender, const auto& grant, Awaiting awaiting) {
-    const PageIndex first_page = grant.message.first_page;
-    const auto request = open_requests_.find(first_page);
-    if (request == open_requests_.end() || pages_.table[first_page].awaiting != awaiting ||
-        !is_valid_grant(grant, request->second.run)) {
-      spdlog::warn("dropped a grant of page {} from node {}: it matches no open request", first_page, sender);
-      return false;
-    }
-    return true;
-  };
-  messenger_.receive<wire::WithPayload<wire::ReadGrantT>>([this, is_expected](NodeId sender, const auto& grant) {
-    const auto request = open_requests_.find(grant.message.first_page);
-    const bool is_superseded = request == open_requests_.end() || request->second.read_id != grant.message.request_id;
-    if (!is_superseded && is_expected(sender, grant, Awaiting::kReadGrant)) {
+  messenger_.receive<wire::WithPayload<wire::ReadGrantT>>([this](NodeId sender, const auto& grant) {
+    if (is_expected(sender, grant)) {
       install_copies(sender, grant);
     }
   });
-  messenger_.receive<wire::WithPayload<wire::OwnershipGrantT>>([this, is_expected](NodeId sender, const auto& grant) {
-    if (is_expected(sender, grant, Awaiting::kOwnershipGrant)) {
+  messenger_.receive<wire::WithPayload<wire::OwnershipGrantT>>([this](NodeId sender, const auto& grant) {
+    if (is_expected(sender, grant)) {
       install_ownership(grant);
     }
   });

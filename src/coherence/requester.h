@@ -55,6 +55,9 @@ class Requester : public AsyncScope {
   OpenRequest close_request(PageIndex first, Awaiting awaiting);
   void count_completion(Access access);
 
+  /// Whether `grant` is well formed, and answers the request that is open for its first page.
+  template <typename Grant>
+  bool is_expected(NodeId sender, const wire::WithPayload<Grant>& grant);
   void install_copies(NodeId owner, const wire::WithPayload<wire::ReadGrantT>& grant);
   void install_ownership(const wire::WithPayload<wire::OwnershipGrantT>& grant);
   void invalidate(PageRun run, Promise<> acknowledgement);
