@@ -19,6 +19,17 @@ constexpr Duration kHoldPollPeriod = 250ms;
 /// How long a checkpoint holds all jobs before it releases those that only wait for a slower one.
 constexpr Duration kMaxCommonHoldTime = 500ms;
 
+/// Makes the writes that `record` shows after its base cut count as made after the stop point of `epoch`.
+void extend_recorded_writes(ClusterRecord& record, Epoch epoch) {
+  const auto extend = [&](Epoch write_epoch) {
+    return is_after_base_cut(record, write_epoch) ? std::max(write_epoch, epoch) : write_epoch;
+  };
+  record.plain_write_epoch = extend(record.plain_write_epoch);
+  for (wire::JobWrite& write : record.job_writes) {
+    write = {write.job_id(), extend(write.epoch())};
+  }
+}
+
 }  // namespace
 
 wire::CutReplyT describe_last_cut(const ClusterRecord& record) {
@@ -254,10 +265,16 @@ Future<> CutAttempt::commit(wire::StoredCutT cut) {
   begin_phase("committing");
   has_begun_commit_ = true;
   count_probe<"control.commit_begun">();
-  RecordWriter::Mutation complete_cut = [cut = std::move(cut),
+  RecordWriter::Mutation complete_cut = [cut = std::move(cut), stopped_nodes = nodes_,
                                          saved_nodes = saved_nodes_](ClusterRecord& record) -> Result<> {
     if (record.preparing_cut != cut.id) {
       return make_error(ErrorCode::kConflict, "cut {} is no longer being prepared", cut.id);
+    }
+    // A node that was left out still relies on the writes that it has had recorded.
+    if (std::ranges::any_of(list_participants(record), [&](NodeId node) {
+          return !std::ranges::binary_search(stopped_nodes, node) && has_changed_since_base_cut(record, node);
+        })) {
+      extend_recorded_writes(record, cut.epoch);
     }
     for (const auto& member : record.members) {
       if (has_changed_since_base_cut(record, member->id) && !std::ranges::binary_search(saved_nodes, member->id)) {

@@ -10,13 +10,16 @@
 namespace floe {
 namespace {
 
-Result<> add_write(ClusterRecord& record, NodeId node, const wire::RecordWriteRequestT& request) {
+Result<> add_write(ClusterRecord& record, NodeId node, wire::RecordWriteRequestT request) {
   if (!contains_node(list_participants(record), node) || contains_node(record.dropping_nodes, node)) {
     return make_error(ErrorCode::kUnavailable, "node {} has been dropped", node);
   }
+  // A node that the last cut left out may not know its epoch yet.
+  if (const wire::StoredCutT* cut = find_cut(record, record.base_cut)) {
+    request.epoch = std::max(request.epoch, cut->epoch);
+  }
   if (request.changes_node) {
     Epoch& change_epoch = find_member(record, node)->change_epoch;
-    // A node that the last cut left out may not know its epoch yet.
     change_epoch = std::max({change_epoch, request.epoch, record.epoch});
   }
   if (request.is_recomputable) {
@@ -203,7 +206,8 @@ Future<> FailurePolicy::drop_readers(std::vector<NodeId> nodes) {
   for (const NodeId node : nodes) {
     co_await sleep_for(context_.clock, leases_.get_remaining_time(node));
   }
-  RecordWriter::Mutation drop = [nodes, homes](ClusterRecord& record) -> Result<> {
+  RecordWriter::Mutation checked_drop =
+      [nodes, homes, drop = make_drop_mutation(context_, nodes)](ClusterRecord& record) mutable -> Result<> {
     // A node that has just joined may have become a home or a holder while its lease ran out.
     if (record.homes != homes || !std::ranges::all_of(nodes, [&](NodeId node) { return has_no_role(record, node); })) {
       return make_error(ErrorCode::kConflict, "the homes or the holders have changed");
