@@ -62,8 +62,8 @@ std::vector<PageRun> OwnershipChecker::list_owned_runs(NodeId node) {
 bool OwnershipChecker::is_settled(NodeId node) {
   const Participant* participant = cluster_.find_participant(node);
   const wire::MemberT* member = find_member(record_, node);
-  const bool is_dropped = member != nullptr && (member->process_id == 0 || contains_node(record_.dropping_nodes, node));
-  return participant != nullptr && !is_dropped &&
+  const bool is_excluded = member != nullptr && (is_dropped(*member) || contains_node(record_.dropping_nodes, node));
+  return participant != nullptr && !is_excluded &&
          participant->get_directive().stop_level < static_cast<uint8_t>(StopLevel::kAllStopped);
 }
 

@@ -170,9 +170,7 @@ std::vector<NodeId> list_sealed_detached_nodes(const ClusterDirectory& cluster) 
       newest = std::move(*seal->record);
     }
   }
-  return list_members(newest, [](const auto& member) {
-    return member.state == wire::MemberState::kDetached && member.process_id != 0;
-  });
+  return list_members(newest, has_left);
 }
 
 }  // namespace

@@ -24,6 +24,13 @@ wire::StoredCutT* find_cut(const ClusterRecord& record, CutId cut);
 const wire::RegionT* find_region(const std::vector<std::unique_ptr<wire::RegionT>>& regions, std::string_view name);
 wire::MemberT& find_or_add_member(ClusterRecord& record, NodeId node);
 
+/// Whether `member` was taken out of the generation, or never had a part in it, without handing over its pages.
+inline bool is_dropped(const wire::MemberT& member) { return member.process_id == 0 || member.dropped_process_id != 0; }
+/// Whether `member` is detached, and only a new process of it can join.
+inline bool has_left(const wire::MemberT& member) {
+  return member.state == wire::MemberState::kDetached && member.process_id != 0;
+}
+
 CutId get_last_cut(const ClusterRecord& record);
 /// Returns the retained cut `cut`, or the last completed one for kNoCut, or an error that lists the retained cuts.
 Result<wire::StoredCutT> select_cut(const ClusterRecord& record, CutId cut);

@@ -75,7 +75,7 @@ Future<> Election::campaign() {
   }
   // A leader with no part in the generation could neither lead it nor be admitted to it.
   if (const wire::MemberT* member = find_member(stored.record, messenger_.get_self());
-      member == nullptr || (member->process_id == 0 && stored.record.generation != kAnyGeneration)) {
+      member == nullptr || (is_dropped(*member) && stored.record.generation != kAnyGeneration)) {
     co_return make_error(ErrorCode::kConflict, "this node was left out of generation {}", stored.record.generation);
   }
   if (replica_.get_promised_term() > stored.record.term) {

@@ -99,8 +99,7 @@ void Participant::forget_departed_nodes() {
   }
   for (const NodeId node : nodes) {
     // What is queued for a dropped node must not reach it after it has joined again.
-    if (!std::ranges::binary_search(departed_nodes_, node) &&
-        find_member(replica_.get_record(), node)->process_id == 0) {
+    if (!std::ranges::binary_search(departed_nodes_, node) && is_dropped(*find_member(replica_.get_record(), node))) {
       network_.disconnect(node);
     }
   }

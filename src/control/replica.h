@@ -28,7 +28,7 @@ class Replica : public AsyncScope {
   const ClusterRecord& get_record() const { return *seal_.record; }
   NodeId get_node() const { return seal_.node; }
   uint64_t get_disk_id() const { return seal_.disk_id; }
-  /// Identifies this run of the node, and so the memory that it holds.
+  /// Identifies this run of the node, and so the memory that it holds. It is odd.
   uint64_t get_process_id() const { return process_id_; }
   /// This process's entry in the record, or null if the record names none or another process.
   const wire::MemberT* find_own_member() const;

@@ -215,11 +215,10 @@ Future<> FailurePolicy::drop_readers(std::vector<NodeId> nodes) {
     for (const NodeId node : nodes) {
       spdlog::warn("dropping node {}, which held only read copies", node);
       count_probe<"control.reader_dropped">();
-      drop_member(record, node);
     }
-    return Ok{};
+    return drop(record);
   };
-  co_await context_.broadcaster.commit_and_publish(std::move(drop));
+  co_await context_.broadcaster.commit_and_publish(std::move(checked_drop));
   co_return Ok{};
 }
 

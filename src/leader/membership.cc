@@ -12,9 +12,15 @@ namespace {
 
 /// How long a request waits for a checkpoint that it may restart, or for a detached node that may already be off.
 constexpr Duration kShortWaitTime = 250ms;
-constexpr const char* kRejoinReason = "it has restarted or was dropped, and joins again by itself; repeat the detach";
+/// Stands for a process that no leader has heard from. The id of every real process is odd.
+constexpr uint64_t kUnknownProcessId = 2;
 
 wire::MemberState get_state(const ClusterRecord& record, NodeId node) { return find_member(record, node)->state; }
+
+bool may_join(const ClusterRecord& record, NodeId node, uint64_t process_id) {
+  const wire::MemberT* member = find_member(record, node);
+  return member == nullptr || (member->state == wire::MemberState::kDetached && member->process_id != process_id);
+}
 
 void refuse_active_nodes(const ClusterRecord& record, const std::vector<NodeId>& nodes, const std::string& reason,
                          DetachPlan& plan) {
@@ -43,8 +49,7 @@ Future<> Membership::run() {
 }
 
 Future<ClusterRecord> Membership::join(NodeId node, wire::JoinRequestT request) {
-  const wire::MemberT* known = find_member(context_.get_record(), node);
-  if (known != nullptr && (known->state != wire::MemberState::kDetached || known->process_id == request.process_id)) {
+  if (!may_join(context_.get_record(), node, request.process_id)) {
     co_return context_.get_record();
   }
   // A node must see that it was dropped, and discard its stale copies, before it is admitted again.
@@ -59,6 +64,9 @@ Future<ClusterRecord> Membership::join(NodeId node, wire::JoinRequestT request) 
   // The members do not change during a stop point.
   StopController::Permit permit = co_await stops_.acquire();
   RecordWriter::Mutation add_member = [node, request](ClusterRecord& record) -> Result<> {
+    if (!may_join(record, node, request.process_id)) {
+      return make_error(ErrorCode::kConflict, "node {} has meanwhile joined or been detached", node);
+    }
     find_or_add_member(record, node) = {.id = node,
                                         .address = request.address,
                                         .is_battery = request.is_battery,
@@ -69,8 +77,9 @@ Future<ClusterRecord> Membership::join(NodeId node, wire::JoinRequestT request) 
     return Ok{};
   };
   leases_.set_joining_node(node);
-  co_await context_.broadcaster.commit_and_publish(std::move(add_member));
+  const Result<> commit = co_await context_.broadcaster.commit_and_publish(std::move(add_member)).as_result();
   leases_.set_joining_node(NodeId::kNone);
+  co_await commit;
   permit.reset();
   spdlog::info("node {} has joined", node);
   count_probe<"control.join">();
@@ -115,11 +124,11 @@ Future<wire::DetachReplyT> Membership::detach(wire::DetachRequestT request) {
   wire::DetachReplyT reply;
   std::vector<wire::DetachResultT> finished = co_await wait_for_all(std::move(results));
   for (wire::DetachResultT& result : finished) {
-    // A node may have joined again while the others were still leaving.
+    // Only the record at the time of the reply counts, since a node may restart until then.
     if (result.is_detached && !request.is_dry_run && !request.is_admission_only &&
-        get_state(context_.get_record(), result.id) != wire::MemberState::kDetached) {
+        !has_left(*find_member(context_.get_record(), result.id))) {
       result.is_detached = false;
-      result.reason = kRejoinReason;
+      result.reason = "it has restarted, and joins again; repeat the detach";
     }
     reply.nodes.push_back(std::make_unique<wire::DetachResultT>(std::move(result)));
   }
@@ -237,6 +246,9 @@ Future<> Membership::mark_leaving(std::vector<NodeId> nodes, TimePoint deadline)
         spdlog::info("node {} is leaving", node);
         member.state = wire::MemberState::kLeaving;
         member.leave_version = record.version + 1;
+      } else if (member.state == wire::MemberState::kDetached && !has_left(member)) {
+        count_probe<"control.dropped_node_detached">();
+        member.process_id = member.dropped_process_id = std::max(member.dropped_process_id, kUnknownProcessId);
       }
     }
     const std::vector<NodeId> holders = list_infrastructure_nodes(record);
@@ -274,21 +286,20 @@ Future<wire::DetachResultT> Membership::wait_for_detach(NodeId node, TimePoint s
     }
   }
   if (get_state(context_.get_record(), node) == wire::MemberState::kDetached) {
-    const bool has_answered = co_await announce_detach(node);
-    const bool will_join = has_answered && find_member(context_.get_record(), node)->process_id == 0;
-    result = {.id = node, .is_detached = !will_join, .reason = will_join ? kRejoinReason : ""};
+    co_await announce_detach(node);
+    result = {.id = node, .is_detached = true};
   }
   result.seconds = to_seconds(context_.clock.now() - start_time);
   co_return std::move(result);
 }
 
-Future<bool> Membership::announce_detach(NodeId node) {
+Future<> Membership::announce_detach(NodeId node) {
   wire::SyncRecordRequestT request;
   request.record = std::make_unique<ClusterRecord>(context_.get_record());
   Future<std::vector<Ok>> adopted = context_.broadcaster.gather({node}, request, kShortWaitTime);
   co_await context_.broadcaster.publish();
-  const Result<std::vector<Ok>> reply = co_await adopted.as_result();
-  co_return static_cast<bool>(reply);
+  co_await adopted.as_result();
+  co_return Ok{};
 }
 
 Future<> Membership::withdraw(NodeId node) {

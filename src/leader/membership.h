@@ -43,11 +43,11 @@ class Membership : public AsyncScope {
   /// Lowers the dirty credit until `holders` could flush all dirty pages in time, or fails at `deadline`.
   /// It fails with kConflict once a request with an earlier deadline waits.
   Future<> reduce_dirty_pages(std::vector<NodeId> holders, TimePoint deadline);
+  /// Also keeps those of `nodes` that have been dropped from joining again by themselves.
   Future<> mark_leaving(std::vector<NodeId> nodes, TimePoint deadline);
   Future<wire::DetachResultT> wait_for_detach(NodeId node, TimePoint start_time, TimePoint deadline);
   /// Completes once the detach of `node` is sealed, and the node has disconnected its clients if it answers.
-  /// Returns whether it has answered.
-  Future<bool> announce_detach(NodeId node);
+  Future<> announce_detach(NodeId node);
   Future<> withdraw(NodeId node);
 
   const LeaderContext& context_;

@@ -58,6 +58,19 @@ Result<> check_droppable(const ClusterRecord& record, const std::vector<NodeId>&
   return Ok{};
 }
 
+/// `process_id` is the last known process of `node`, which differs from that in `record` after a restart.
+void drop_member(ClusterRecord& record, NodeId node, uint64_t process_id) {
+  wire::MemberT& member = *find_member(record, node);
+  if (member.state == wire::MemberState::kLeaving && member.process_id == process_id) {
+    count_probe<"control.leaving_node_dropped">();
+  } else {
+    member.process_id = 0;
+  }
+  member.state = wire::MemberState::kDetached;
+  member.dropped_process_id = process_id;
+  std::erase_if(record.exports, [node](const auto& lease) { return lease->node == node; });
+}
+
 }  // namespace
 
 std::vector<NodeId> list_lost_nodes(const LeaderContext& context) {
@@ -69,17 +82,25 @@ std::vector<NodeId> list_lost_nodes(const LeaderContext& context) {
   return nodes;
 }
 
-void drop_member(ClusterRecord& record, NodeId node) {
-  wire::MemberT& member = *find_member(record, node);
-  member.state = wire::MemberState::kDetached;
-  member.process_id = 0;
-  std::erase_if(record.exports, [node](const auto& lease) { return lease->node == node; });
-  // The detaches that relied on the last active node are withdrawn.
-  if (list_active_nodes(record).empty()) {
-    for (const NodeId leaving_node : list_leaving_nodes(record)) {
-      find_member(record, leaving_node)->state = wire::MemberState::kActive;
-    }
+RecordWriter::Mutation make_drop_mutation(const LeaderContext& context, const std::vector<NodeId>& nodes) {
+  std::map<NodeId, uint64_t> process_id_by_node;
+  for (const NodeId node : nodes) {
+    process_id_by_node[node] = context.monitor.has_restarted(node)
+                                   ? context.monitor.get_report(node).process_id
+                                   : find_member(context.get_record(), node)->process_id;
   }
+  return [process_id_by_node](ClusterRecord& record) -> Result<> {
+    for (const auto& [node, process_id] : process_id_by_node) {
+      drop_member(record, node, process_id);
+    }
+    // The detaches that relied on the last active node are withdrawn.
+    if (list_active_nodes(record).empty()) {
+      for (const NodeId leaving_node : list_leaving_nodes(record)) {
+        find_member(record, leaving_node)->state = wire::MemberState::kActive;
+      }
+    }
+    return Ok{};
+  };
 }
 
 Future<> NodeDropper::run() {
@@ -261,11 +282,11 @@ Future<> NodeDropper::adopt_from_base_cut(std::vector<NodeId> survivors, Epoch e
 }
 
 Future<> NodeDropper::commit_drop(Epoch epoch) {
-  return context_.broadcaster.commit_and_publish([epoch](ClusterRecord& record) -> Result<> {
+  RecordWriter::Mutation drop = make_drop_mutation(context_, context_.get_record().dropping_nodes);
+  return context_.broadcaster.commit_and_publish([epoch,
+                                                  drop = std::move(drop)](ClusterRecord& record) mutable -> Result<> {
     const std::vector<NodeId> nodes = std::exchange(record.dropping_nodes, {});
-    for (const NodeId node : nodes) {
-      drop_member(record, node);
-    }
+    FLOE_RETURN_IF_ERROR(drop(record));
     record.homes = subtract_nodes(record.homes, nodes);
     record.directory_epoch = epoch;
     *record.placement =

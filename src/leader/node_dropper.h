@@ -9,8 +9,9 @@ namespace floe {
 /// The participants that have restarted, have been silent for the node timeout, or are being dropped.
 std::vector<NodeId> list_lost_nodes(const LeaderContext& context);
 
-/// Takes the lost node `node` out of the generation. If it still runs, it joins again with no memory.
-void drop_member(ClusterRecord& record, NodeId node);
+/// Returns a mutation that takes the lost `nodes` out of the generation. A process that still runs joins again with no
+/// memory, unless it was leaving.
+RecordWriter::Mutation make_drop_mutation(const LeaderContext& context, const std::vector<NodeId>& nodes);
 
 /// Lets a generation go on without lost nodes that have changed nothing since the base cut, whatever their roles.
 ///

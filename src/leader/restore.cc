@@ -119,8 +119,11 @@ Future<> Restore::begin_generation() {
       const auto report = reports.find(member->id);
       member->state = wire::MemberState::kActive;
       member->change_epoch = 0;
-      member->process_id = report == reports.end() ? 0 : report->second.process_id;
-      if (report != reports.end()) {
+      if (report == reports.end()) {
+        member->dropped_process_id = std::max(std::exchange(member->process_id, 0), member->dropped_process_id);
+      } else {
+        member->process_id = report->second.process_id;
+        member->dropped_process_id = 0;
         member->is_battery = report->second.is_battery;
         member->rack = report->second.rack;
         record.epoch = std::max(record.epoch, report->second.highest_epoch);

@@ -17,7 +17,7 @@ constexpr Duration kOverdueMargin = 5s;
 
 }  // namespace
 
-BatteryAgent::BatteryAgent(Clock& clock, PowerSupply& power, const NodeOptions& options, const Replica& replica,
+BatteryAgent::BatteryAgent(Clock& clock, PowerSupply& power, const NodeOptions& options, Replica& replica,
                            AdminService& admin)
     : clock_(clock), power_(power), options_(options), replica_(replica), admin_(admin) {}
 
@@ -39,7 +39,7 @@ Future<> BatteryAgent::run() {
         co_return Ok{};
       }
     } else if (!is_low) {
-      has_left_for_battery_ = has_left_for_battery_ && !can_rejoin(battery_);
+      forget_failed_detach().detach();
     } else if (is_attached() && clock_.now() >= retry_time) {
       spdlog::warn("the battery is low: detaching");
       has_left_for_battery_ = true;
@@ -71,7 +71,7 @@ bool BatteryAgent::is_attached() const {
 Future<> BatteryAgent::handle_suspend(bool is_suspending) {
   is_suspending_ = is_suspending;
   if (!is_suspending) {
-    has_left_for_suspend_ = has_left_for_suspend_ && replica_.has_detached();
+    forget_failed_detach().detach();
   } else if (is_attached()) {
     spdlog::info("the machine is about to suspend or shut down: detaching");
     has_left_for_suspend_ = true;
@@ -98,6 +98,22 @@ Future<> BatteryAgent::leave(Duration timeout) {
                                                                             : reply    ? "the reply is malformed"
                                                                                        : reply.error().message);
   co_await save_checkpoint();
+  co_return Ok{};
+}
+
+// A node that was leaving may have been dropped while it was silent, which its own record does not show yet.
+Future<> BatteryAgent::forget_failed_detach() {
+  const bool has_cause_ended =
+      (has_left_for_battery_ && can_rejoin(battery_)) || (has_left_for_suspend_ && !is_suspending_);
+  if (!has_cause_ended || std::exchange(is_refreshing_record_, true)) {
+    co_return Ok{};
+  }
+  co_await replica_.refresh();
+  is_refreshing_record_ = false;
+  if (is_attached() && replica_.find_own_member()->state == wire::MemberState::kActive) {
+    has_left_for_battery_ = has_left_for_battery_ && !can_rejoin(battery_);
+    has_left_for_suspend_ = has_left_for_suspend_ && is_suspending_;
+  }
   co_return Ok{};
 }
 

@@ -8,8 +8,7 @@ namespace floe {
 /// Detaches a battery node before its battery ends or its machine suspends, and says when it should rejoin.
 class BatteryAgent : public AsyncScope {
  public:
-  BatteryAgent(Clock& clock, PowerSupply& power, const NodeOptions& options, const Replica& replica,
-               AdminService& admin);
+  BatteryAgent(Clock& clock, PowerSupply& power, const NodeOptions& options, Replica& replica, AdminService& admin);
 
   /// Completes once the node, having detached for lack of power, has power again. An operator's detach is final.
   Future<> run();
@@ -24,12 +23,14 @@ class BatteryAgent : public AsyncScope {
   /// Starts a checkpoint if the detach is refused or overdue, so that the end of the power costs little work.
   Future<> leave(Duration timeout);
   Future<> save_checkpoint();
+  /// Forgets the causes of a detach that have ended, if the leader's record shows that the detach has failed.
+  Future<> forget_failed_detach();
   bool is_attached() const;
 
   Clock& clock_;
   PowerSupply& power_;
   const NodeOptions& options_;
-  const Replica& replica_;
+  Replica& replica_;
   AdminService& admin_;
 
   BatteryReading battery_;
@@ -38,6 +39,7 @@ class BatteryAgent : public AsyncScope {
   bool has_left_for_suspend_ = false;
   bool is_suspending_ = false;
   bool is_checkpointing_ = false;
+  bool is_refreshing_record_ = false;
 };
 
 }  // namespace floe

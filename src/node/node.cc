@@ -176,7 +176,8 @@ class Node::Components : public AsyncScope {
       if (replica_.has_detached()) {
         spdlog::info("this node is detached, and may be powered off");
         environment_.mapping.disconnect_clients(make_detached_error());
-      } else if (!is_participant) {
+      }
+      if (const wire::MemberT* member = replica_.find_own_member(); member == nullptr || is_dropped(*member)) {
         leader_client_.handle_drop();
       }
       generation_.reset();
