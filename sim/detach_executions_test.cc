@@ -97,6 +97,34 @@ TEST_F(DetachExecution, HolderWithLittleTimeOvertakesASlowOne) {
   expect_pages(kNode2, pages, 1);
 }
 
+TEST_F(DetachExecution, MigrationThatBeginsDuringTheCommitOfAnEvacuationOutlastsTheEvacuatedHolder) {
+  options.node_count = 14;
+  start_cluster();
+  const PageRun pages{first_page, 2048};
+  store_pages(kNode0, pages, 1);
+  expect_completed(start_cut());
+  const NodeId slow_node{12};
+  cluster->get_machine(slow_node).network.set_rate(50'000);
+  Future<wire::DetachReplyT> slow_detach = cluster_operator->detach({.nodes = {slow_node}, .deadline_seconds = 200});
+  run_for(1s);
+  cluster->get_world().metadata_service.get_options().latency = 300ms;
+  const TimePoint deadline = cluster->get_scheduler().now() + 10s;
+  Future<wire::DetachReplyT> urgent_detach = cluster_operator->detach({.nodes = {NodeId{13}}, .deadline_seconds = 10});
+  ASSERT_TRUE(wait_for_probe("control.evacuation"));
+  // Equal deadlines replace the evacuation by a migration of the whole set, whose holders still include node 13.
+  call<wire::DetachReplyT>(
+      wire::DetachRequestT{.nodes = {slow_node},
+                           .deadline_seconds = to_seconds(deadline - cluster->get_scheduler().now()),
+                           .is_admission_only = true});
+  expect_detached(std::move(urgent_detach));
+  run_for(5s);
+  ASSERT_FALSE(slow_detach.is_ready());
+  cluster->get_machine(slow_node).network.set_rate(options.world.network.bytes_per_second);
+  expect_detached(std::move(slow_detach));
+  cycle_power();
+  expect_pages(kNode2, pages, 1);
+}
+
 TEST_F(DetachExecution, FlushesWithMoreTimePauseForABatteryNode) {
   options.node_count = 9;
   options.node.deadline = 200s;

@@ -310,6 +310,18 @@ TEST_P(SecondLossTest, DropIsRepeated) {
   expect_completed(start_cut());
 }
 
+// The three nodes that remain must all seal the commit, while the drop holds the locks that the next one needs.
+TEST_F(DropTest, SecondNodeDiesBeforeItSealsTheDrop) {
+  options.node_count = 4;
+  start_cluster();
+  store_chunks(kNode1, 0, 1);
+  kill_node(kNode3);
+  ASSERT_TRUE(wait_until([this] { return !contains_node(list_participants(cluster->get_record()), kNode3); }));
+  kill_node(kNode2);
+  expect_dropped(kNode2);
+  expect_chunks(kNode0, 0, 1);
+}
+
 TEST_F(DropTest, DropWaitsForANodeThatPausesDuringIt) {
   start_cluster();
   store_chunks(kNode1, 0, 1);

@@ -78,12 +78,13 @@ TEST_F(RejoinTest, LeavingNodeThatARestoreLeavesOutStaysDetached) {
 TEST_F(RejoinTest, CallThroughANodeThatIsDroppedWhileLeavingEnds) {
   start_cluster();
   expect_completed(start_cut());
-  cluster->get_cut_oracle().record_node_loss();
-  get_fabric().isolate(kSilentNode);
+  get_fabric().block(kNode0, kSilentNode);
   const Future<> thaw = cluster->call(kSilentNode, wire::ThawRequestT{});
-  get_fabric().unblock(kSilentNode, kNode0);
+  run_for(100ms);
+  pause_node();
   expect_detached(start_detach());
   get_fabric().heal();
+  cluster->resume(kSilentNode);
   EXPECT_TRUE(wait_until([&] { return thaw.is_ready(); }));
 }
 

@@ -106,6 +106,11 @@ void NetworkFabric::unblock(NodeId sender, NodeId receiver) {
   resume_links(sender, receiver);
 }
 
+void NetworkFabric::set_lane_blocked(NodeId sender, NodeId receiver, Lane lane, bool is_blocked) {
+  get_link(sender, receiver, lane).is_blocked = is_blocked;
+  resume_links(sender, receiver);
+}
+
 void NetworkFabric::isolate(NodeId node) {
   for (const auto& [peer, network] : nodes_) {
     if (peer != node) {
@@ -177,7 +182,7 @@ void NetworkFabric::discard_in_transit(Link& link) {
 }
 
 void NetworkFabric::transmit(Link& link) {
-  const bool is_open = can_connect(link.sender, link.receiver);
+  const bool is_open = !link.is_blocked && can_connect(link.sender, link.receiver);
   while (true) {
     while (!link.queued.empty() && link.queued.front().expiry < scheduler_.now()) {
       link.queued.pop_front();
@@ -223,7 +228,7 @@ void NetworkFabric::propagate_packet(Link& link) {
 }
 
 void NetworkFabric::deliver_packet(Link& link) {
-  if (is_blocked(link.sender, link.receiver)) {
+  if (link.is_blocked || is_blocked(link.sender, link.receiver)) {
     ++link.arrived_count;
     return;
   }

@@ -105,9 +105,11 @@ class NetworkFabric {
   /// Holds the packets from `sender` to `receiver`, including those in transit, until they are unblocked.
   void block(NodeId sender, NodeId receiver) { blocked_.emplace(sender, receiver); }
   void unblock(NodeId sender, NodeId receiver);
+  /// Holds only the packets of `lane`, as a stalled connection does.
+  void set_lane_blocked(NodeId sender, NodeId receiver, Lane lane, bool is_blocked);
   /// Blocks both directions between `node` and every other node.
   void isolate(NodeId node);
-  /// Unblocks everything.
+  /// Unblocks every pair of nodes.
   void heal();
   bool is_blocked(NodeId sender, NodeId receiver) const { return blocked_.contains({sender, receiver}); }
 
@@ -130,6 +132,7 @@ class NetworkFabric {
     size_t arrived_count = 0;   ///< The packets at the front of `in_transit` that only a partition holds back.
     uint64_t connection = 0;    ///< Increases when `in_transit` is discarded, which invalidates its timers.
     TimePoint last_arrival;
+    bool is_blocked = false;
   };
 
   Link& get_link(NodeId sender, NodeId receiver, Lane lane);
