@@ -4,11 +4,10 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
-#include <array>
 #include <csignal>
 #include <cstring>
 
-#include "base/file_descriptor.h"
+#include "base/pipe.h"
 #include "base/pointer_array.h"
 #include "base/system_error.h"
 
@@ -49,12 +48,8 @@ constexpr int kExecFailureExitCode = 127;
 Result<pid_t> start_child(const ChildOptions& options) {
   std::vector<char*> arguments = make_pointer_array(options.arguments);
   std::vector<char*> environment = make_pointer_array(options.environment);
-  std::array<int, 2> ends{};
-  if (::pipe2(ends.data(), O_CLOEXEC) != 0) {
-    return make_system_error("create a pipe");
-  }
-  const FileDescriptor read_end(ends[0]);
-  FileDescriptor write_end(ends[1]);
+  Result<Pipe> pipe = create_pipe();
+  FLOE_RETURN_IF_ERROR(pipe);
   const pid_t parent = ::getpid();
   const pid_t child = ::fork();
   if (child < 0) {
@@ -63,9 +58,9 @@ Result<pid_t> start_child(const ChildOptions& options) {
   if (child == 0) {
     execute_program(options, parent, arguments.data(), environment.data());
   }
-  write_end.reset();
+  pipe->write_end.reset();
   char byte = 0;
-  TEMP_FAILURE_RETRY(::read(read_end.get(), &byte, 1));  // Returns when exec closes the child's write end.
+  TEMP_FAILURE_RETRY(::read(pipe->read_end.get(), &byte, 1));  // Returns when exec closes the child's write end.
   return child;
 }
 

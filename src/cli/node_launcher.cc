@@ -3,12 +3,12 @@
 #include <fcntl.h>
 #include <poll.h>
 
-#include <array>
 #include <csignal>
 #include <deque>
 #include <fstream>
 #include <ranges>
 
+#include "base/pipe.h"
 #include "base/system_error.h"
 #include "base/units.h"
 #include "cli/child_process.h"
@@ -62,12 +62,10 @@ Result<> NodeLauncher::start_nodes(const std::vector<NodeId>& nodes, const std::
   }
   FLOE_RETURN_IF_ERROR(kill_nodes(cluster_, nodes));
   std::signal(SIGCHLD, SIG_DFL);  // If the caller ignores it, waitpid reports no exit.
-  std::array<int, 2> ends{};
-  if (::pipe2(ends.data(), O_CLOEXEC) != 0) {
-    return make_system_error("create a pipe");
-  }
-  read_end_.reset(ends[0]);
-  write_end_.reset(ends[1]);
+  Result<Pipe> pipe = create_pipe();
+  FLOE_RETURN_IF_ERROR(pipe);
+  read_end_ = std::move(pipe->read_end);
+  write_end_ = std::move(pipe->write_end);
   for (const NodeId node : nodes) {
     FLOE_RETURN_IF_ERROR(check_interrupt());
     show_progress(fmt::format("starting nodes: {} of {}", processes_.size(), nodes.size()));

@@ -4,9 +4,7 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 
-#include <array>
-
-#include "base/file_descriptor.h"
+#include "base/pipe.h"
 #include "base/system_error.h"
 #include "linux/child_process.h"
 #include "linux/file_digest.h"
@@ -16,26 +14,12 @@ namespace {
 
 constexpr std::string_view kSocketVariablePrefix = "FLOE_SOCKET=";
 
-struct Pipe {
-  FileDescriptor read_end;
-  FileDescriptor write_end;
-};
-
-Result<Pipe> create_pipe() {
-  std::array<int, 2> ends{};
-  if (::pipe2(ends.data(), O_CLOEXEC) != 0) {
-    return make_system_error("creating a pipe for a task's output");
-  }
-  Pipe pipe{FileDescriptor(ends[0]), FileDescriptor(ends[1])};
-  ::fcntl(pipe.read_end.get(), F_SETFL, O_NONBLOCK);
-  return pipe;
-}
-
 /// Passes the bytes of a pipe to a callback. It never has a read in flight, so `drain` cannot reorder them.
 class PipeReader : public AsyncScope {
  public:
   PipeReader(EventLoop& loop, FileDescriptor read_end, Function<void(std::string_view)> on_text)
       : pipe_(loop.get_context(), read_end.release()), on_text_(std::move(on_text)) {
+    ::fcntl(pipe_.native_handle(), F_SETFL, O_NONBLOCK);
     wait_for_text();
   }
 
