@@ -42,3 +42,18 @@ A formation that excludes members by `--without` skips 256 rounds, so that those
 
 The other four failures were the simulator's. Two took a node that was still joining for a detached one, and silenced it without
 telling the oracle. Two counted a machine as halted that an earlier outage had started again.
+
+## The next 368,000 seeds
+Most were of two to five nodes, and a fifth drew only long faults, joins and detaches. Eleven failed. Each has a test in
+`sim/formation_test.cc` or `sim/departure_test.cc` that fails without its fix.
+
+| Failure | Fix |
+|---|---|
+| One old and two empty disks agreed on the first record of a cluster that had grown. | The wait for other seeds depends on the intact disks, not on the members. |
+| An old disk waited for good for members that had left, and never asked the one that had replaced them. | The other seeds are asked before the quorum is judged. |
+| A deposed leader answered `completed` from a freeze that its successor had thawed. | It confirms its term first. |
+| A leader inherited the drop of its own node, and used its store after freeing it. | It commits the drop and resigns. |
+| A node with a task that no heartbeat had reported was dropped as a reader, and the job hung. | The homes name the hosts, and place nothing on a suspected node. |
+| A migration from two copies to one trusted the copy that stayed, which was corrupt. A detach could lose a page this way. | A fragment is verified when its stripe loses a parity. |
+| A restore failed for good, although a dropped node with the intact copy was waiting to join. | The restore attaches it again. |
+| A node began to exit during a restore, which ended 100 ms before the process did. Writes of that time were lost. | It checks again. |

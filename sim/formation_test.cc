@@ -18,6 +18,11 @@ class Formation : public ScriptedCluster {
     cluster->get_cut_oracle().record_node_loss();
     cluster->get_cut_oracle().record_silence(node);
   }
+  void stop_etcd_members(NodeId node) {
+    for (const uint8_t slot : {0, 1}) {
+      cluster->get_machine(node).metadata.stop_member(slot);
+    }
+  }
   CutId save_value(NodeId node, uint64_t value) {
     cluster_operator->set_entry_node(node);
     store(node, first_page, value);
@@ -98,15 +103,12 @@ TEST_F(Formation, CreatedRegionOutlivesTheLeaderAndItsEnsemble) {
   start_cluster();
   call<wire::RegionT>(wire::OpenRegionRequestT{.name = "first", .size = kPageSize});  // Records the plain client.
   run_for(1s);
-  // The leader's links lose their packets from the commit on, and its etcd member has a majority until then.
   Future<wire::RegionT> creation =
       cluster_operator->call<wire::RegionT>(wire::OpenRegionRequestT{.name = "second", .size = kPageSize});
   ASSERT_TRUE(wait_until([this] { return find_region(cluster->get_replica(kNode0).get_record().regions, "second"); }));
   record_silence(kNode0);
   get_fabric().isolate(kNode0);
-  for (const uint8_t slot : {0, 1}) {
-    cluster->get_machine(kNode2).metadata.stop_member(slot);
-  }
+  stop_etcd_members(kNode2);
   ASSERT_TRUE(wait_for_probe("control.formation"));
   EXPECT_EQ(wait_for(std::move(creation)).name, "second");
   EXPECT_NE(find_region(cluster->get_record().regions, "second"), nullptr);
@@ -136,6 +138,74 @@ TEST_F(Formation, OldDiskOfASoleMemberWaitsForItsSeeds) {
   EXPECT_EQ(get_probe_count("control.old_record_replaced"), 1);
   EXPECT_EQ(cluster->get_record().base_cut, cut);
   EXPECT_EQ(load(kNode0, first_page), 2);
+}
+
+TEST_F(Formation, OldDiskWhosePeersHaveLeftLearnsOfTheNodeThatReplacedThem) {
+  options.node_count = 4;
+  start_cluster();
+  expect_detached(cluster_operator->detach({.nodes = {kNode3}}));
+  run_for(1s);
+  const SimulatedDisk::Snapshot old_disk = cluster->get_machine(kNode0).disk.take_snapshot();
+  cluster_operator->join(false, true);
+  recover();
+  expect_detached(cluster_operator->detach({.nodes = {kNode1, kNode2}}));
+  save_value(kNode0, 1);
+  cut_all_power();
+  cluster->get_machine(kNode0).disk.restore_snapshot(old_disk);
+  recover();
+  EXPECT_EQ(load(kNode0, first_page), 1);
+}
+
+TEST_F(Formation, OneOldAndTwoEmptyDisksWaitForTheirSeeds) {
+  start_cluster();
+  const SimulatedDisk::Snapshot old_disk = cluster->get_machine(kNode2).disk.take_snapshot();
+  cluster_operator->join(false, false);
+  cluster_operator->join(false, false);
+  recover();
+  cluster_operator->set_entry_node(kNode1);
+  expect_detached(cluster_operator->detach({.nodes = {kNode0}}));
+  save_value(kNode1, 1);
+  cut_all_power();
+  cluster->wipe_disk(kNode1);
+  cluster->get_machine(kNode2).disk.restore_snapshot(old_disk);
+  cluster_operator->join(false, true);
+  cluster_operator->start(kNode1);
+  cluster_operator->start(kNode2);
+  run_for(kNodeTimeout / 2);
+  EXPECT_EQ(get_probe_count("control.formation"), 0);
+  recover();
+  EXPECT_EQ(load(kNode1, first_page), 1);
+}
+
+TEST_F(Formation, LeaderThatInheritsItsOwnDropResigns) {
+  options.node_count = 5;
+  start_cluster();
+  save_value(kNode1, 1);
+  record_silence(kNode0);
+  get_fabric().isolate(kNode0);
+  ASSERT_TRUE(wait_until([this] { return !cluster->get_replica(kNode1).get_record().dropping_nodes.empty(); }));
+  for (const NodeId node : cluster->get_world().get_node_ids()) {
+    stop_etcd_members(node);
+  }
+  get_fabric().heal();
+  ASSERT_TRUE(wait_for_probe("control.leader_dropped_itself"));
+  recover();
+  EXPECT_EQ(cluster->get_record().generation, 1);
+  EXPECT_EQ(load(kNode0, first_page), 1);
+}
+
+TEST_F(Formation, DeposedLeaderDoesNotAnswerFromAFreezeThatItsSuccessorThawed) {
+  options.node_count = 5;
+  start_cluster();
+  expect_completed(start_cut(wire::CutKind::kFreeze));
+  get_fabric().isolate(kNode0);
+  ASSERT_TRUE(wait_for_probe("control.election"));
+  cluster_operator->set_entry_node(kNode1);
+  wait_for(cluster_operator->thaw());
+  cluster_operator->set_entry_node(kNode0);
+  const wire::CutReplyT reply =
+      wait_for(cluster_operator->save_cut({.kind = wire::CutKind::kFreeze, .deadline_seconds = 1}));
+  EXPECT_NE(reply.outcome, wire::CutOutcome::kCompleted);
 }
 
 TEST_F(Formation, NodeWithALaterRecordKeepsItsDiskFromALeaderWithAnOldOne) {

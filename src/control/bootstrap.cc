@@ -254,8 +254,8 @@ Future<> Bootstrap::join(wire::ProbeReplyT referral) {
 
 Future<> Bootstrap::form_leader(Replies replies) {
   co_await adopt_newest_record(replies);
+  co_await check_other_seeds(count_intact_disks(replies));
   co_await check_quorum(replies);
-  co_await check_other_seeds();
   if (clock_.now() < backoff_end_time_) {
     co_return make_error(ErrorCode::kUnavailable, "waiting for node {} to start the cluster",
                          get_forming_node(replica_.get_promised_term()));
@@ -288,7 +288,7 @@ Future<> Bootstrap::form_leader(Replies replies) {
 
 // Two disks may be old copies, and a node that was dropped while it was off does not know that. So the members of a
 // record can all agree on it, although the cluster has since moved to other nodes.
-Future<> Bootstrap::check_other_seeds() {
+Future<> Bootstrap::check_other_seeds(size_t intact_disk_count) {
   const std::vector<NodeId> members = list_attached_nodes(replica_.get_record());
   if (members.empty() || has_memory()) {
     co_return Ok{};
@@ -306,10 +306,10 @@ Future<> Bootstrap::check_other_seeds() {
     co_return make_error(ErrorCode::kUnavailable, "a newer cluster record has other members");
   }
   std::erase_if(silent_seeds, [&](NodeId node) { return replies.contains(node); });
-  if (!silent_seeds.empty() && members.size() <= kMaxSilentCount &&
+  if (!silent_seeds.empty() && intact_disk_count <= kMaxSilentCount &&
       clock_.now() - search_start_time_ < options_.node_timeout) {
     co_return make_error(ErrorCode::kUnavailable,
-                         "waiting, for at most the node timeout, for {}, which may have joined",
+                         "waiting, for at most the node timeout, for {}, which may have newer cuts",
                          describe_nodes(silent_seeds));
   }
   co_return Ok{};
@@ -373,21 +373,25 @@ Future<> Bootstrap::adopt_newest_record(Replies replies) {
   co_return Ok{};
 }
 
+size_t Bootstrap::count_intact_disks(const Replies& replies) const {
+  return std::ranges::count_if(replies, [this](const auto& entry) {
+    const wire::MemberT* member = find_member(replica_.get_record(), entry.first);
+    return member != nullptr && member->state != wire::MemberState::kDetached &&
+           (member->disk_id == 0 || member->disk_id == entry.second.disk_id);
+  });
+}
+
 Result<> Bootstrap::check_quorum(const Replies& replies) const {
   const ClusterRecord& record = replica_.get_record();
   std::vector<NodeId> expected_nodes = record.version == 0 ? list_known_nodes() : list_attached_nodes(record);
   std::erase_if(expected_nodes, [this](NodeId node) { return contains_node(absent_nodes_, node); });
   std::vector<NodeId> silent_nodes;
-  size_t voter_count = 0;
   for (const NodeId node : expected_nodes) {
     const auto reply = replies.find(node);
     if (reply == replies.end()) {
       silent_nodes.push_back(node);
     } else if (!reply->second.is_leaderless) {
       return make_error(ErrorCode::kUnavailable, "waiting for the election of a leader");
-    } else if (const wire::MemberT* member = find_member(record, node)) {
-      // A node whose disk was replaced has lost its promises and its record, so it makes no majority.
-      voter_count += member->disk_id == 0 || member->disk_id == reply->second.disk_id ? 1 : 0;
     }
   }
   if (silent_nodes.empty()) {
@@ -396,9 +400,10 @@ Result<> Bootstrap::check_quorum(const Replies& replies) const {
 
   const size_t silent_controller_count =
       std::ranges::count_if(record.controllers, [&](NodeId node) { return contains_node(silent_nodes, node); });
-  const bool can_proceed_without =
-      record.version > 0 && silent_nodes.size() <= kMaxSilentCount && 2 * voter_count > expected_nodes.size() &&
-      2 * silent_controller_count <= record.controllers.size() && replies.contains(options_.id);
+  const bool can_proceed_without = record.version > 0 && silent_nodes.size() <= kMaxSilentCount &&
+                                   2 * count_intact_disks(replies) > expected_nodes.size() &&
+                                   2 * silent_controller_count <= record.controllers.size() &&
+                                   replies.contains(options_.id);
   if (can_proceed_without && clock_.now() - search_start_time_ >= options_.node_timeout) {
     return Ok{};
   }

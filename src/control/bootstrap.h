@@ -54,10 +54,13 @@ class Bootstrap : public AsyncScope {
   Future<> join(wire::ProbeReplyT referral);
   Future<> form_leader(Replies replies);
   /// Fails if a seed that is no attached member has a newer record, or may yet answer with one.
-  Future<> check_other_seeds();
+  Future<> check_other_seeds(size_t intact_disk_count);
   uint64_t choose_term(const Replies& replies) const;
   ClusterRecord make_first_record(const Replies& promises, uint64_t term) const;
   Future<> adopt_newest_record(Replies replies);
+  /// Counts the attached members that answered, but not those whose disk was replaced, with its promises and its
+  /// record.
+  size_t count_intact_disks(const Replies& replies) const;
   Result<> check_quorum(const Replies& replies) const;
 
   wire::Messenger messenger_;

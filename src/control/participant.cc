@@ -235,7 +235,10 @@ Future<wire::FindOwnersReplyT> Participant::find_owners(NodeId leader, wire::Dir
   if (directive_.suspected_nodes != directive.suspected_nodes) {
     co_return make_error(ErrorCode::kConflict, "node {} has a newer list of suspected nodes", options_.id);
   }
-  co_return wire::FindOwnersReplyT{.owners = space_.get_directory().find_suspected_owners()};
+  wire::FindOwnersReplyT reply{.owners = space_.get_directory().find_suspected_owners()};
+  std::ranges::copy_if(jobs_.list_hosts(), std::back_inserter(reply.owners),
+                       [this](NodeId node) { return contains_node(directive_.suspected_nodes, node); });
+  co_return std::move(reply);
 }
 
 NodeId Participant::get_job_home(const std::string& name) const { return space_.get_homes().get_job_home(name); }
@@ -243,7 +246,11 @@ NodeId Participant::get_job_home(const std::string& name) const { return space_.
 // A restore adds only the jobs of the cut.
 bool Participant::may_add_job() { return !is_serving() || write_recorder_.may_change_jobs(); }
 
-std::vector<NodeId> Participant::get_task_hosts() const { return list_active_nodes(replica_.get_record()); }
+std::vector<NodeId> Participant::get_task_hosts() const {
+  std::vector<NodeId> hosts = list_active_nodes(replica_.get_record());
+  std::erase_if(hosts, [this](NodeId node) { return contains_node(directive_.suspected_nodes, node); });
+  return hosts;
+}
 
 std::vector<NodeId> Participant::get_default_task_hosts() const {
   std::vector<NodeId> hosts = get_task_hosts();

@@ -10,6 +10,7 @@ namespace floe {
 GenerationLeader::GenerationLeader(const LeaderContext& context, Store& store, LeaseGranter& leases, Callback roll_back)
     : context_(context),
       store_(store),
+      leases_(leases),
       credit_(context),
       link_probes_(context),
       stops_(context),
@@ -59,15 +60,21 @@ void GenerationLeader::prepare_heartbeat(wire::HeartbeatT& heartbeat) {
   }
 }
 
+Future<wire::CutReplyT> GenerationLeader::handle_cut_request(wire::CutRequestT request) {
+  // An existing freeze answers the request with no commit, and a successor may have thawed it.
+  if (context_.get_record().mode == wire::Mode::kFrozen) {
+    co_await leases_.confirm_leadership();
+  }
+  // The mark of an outage outlasts its thaw for a moment, so an alarm that starts a new freeze must clear it too.
+  const bool joins_freeze = request.is_alarm && (cuts_.is_freezing() || stops_.is_frozen());
+  if (request.kind == wire::CutKind::kFreeze && !joins_freeze && context_.get_record().is_power_freeze) {
+    set_power_freeze(context_.writer, false).detach();  // The freeze is now the operator's to end.
+  }
+  co_return co_await cuts_.save_cut(request);
+}
+
 void GenerationLeader::serve_requests() {
-  messenger_.serve<wire::CutRequestT>([this](NodeId /*sender*/, auto request) {
-    // The mark of an outage outlasts its thaw for a moment, so an alarm that starts a new freeze must clear it too.
-    const bool joins_freeze = request.is_alarm && (cuts_.is_freezing() || stops_.is_frozen());
-    if (request.kind == wire::CutKind::kFreeze && !joins_freeze && context_.get_record().is_power_freeze) {
-      set_power_freeze(context_.writer, false).detach();  // The freeze is now the operator's to end.
-    }
-    return cuts_.save_cut(request);
-  });
+  messenger_.serve<wire::CutRequestT>([this](NodeId /*sender*/, auto request) { return handle_cut_request(request); });
   messenger_.serve<wire::CreditRequestT>(
       [this](NodeId /*sender*/, auto /*request*/) { return credit_.revise_grants(); });
   messenger_.serve<wire::OpenRegionRequestT>(

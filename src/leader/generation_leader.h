@@ -35,11 +35,13 @@ class GenerationLeader : public AsyncScope {
 
  private:
   void serve_requests();
+  Future<wire::CutReplyT> handle_cut_request(wire::CutRequestT request);
   Future<> pin_cut(wire::PinCutRequestT request);
   Future<> release_export(uint64_t lease_id);
 
   const LeaderContext& context_;
   Store& store_;
+  LeaseGranter& leases_;
   CreditGranter credit_;
   LinkProbeScheduler link_probes_;
   StopController stops_;

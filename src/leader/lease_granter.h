@@ -23,11 +23,12 @@ class LeaseGranter : public AsyncScope {
   /// Grants `node` nothing until the next call, which may pass kNone. A power-on waits for no lease, so a node must
   /// have none while the seals do not list it.
   void set_joining_node(NodeId node) { joining_node_ = node; }
+  /// Completes once a read of etcd that began after the call shows that this node leads.
+  Future<> confirm_leadership();
 
  private:
   Result<> check_holder(NodeId node, const wire::RenewLeaseRequestT& request) const;
   Future<wire::RenewLeaseReplyT> grant(NodeId node, wire::RenewLeaseRequestT request);
-  Future<> confirm_leadership();
   Future<> run_reads();
 
   const LeaderContext& context_;

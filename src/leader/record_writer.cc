@@ -29,6 +29,11 @@ Future<> RecordWriter::commit(Mutation mutation, bool is_replicated) {
   if (is_replicated) {
     co_await require(ensembles_.replicate_to_majority(record, record.controllers, Replication::kAdopt));
   }
+  // A leader can inherit the drop of its own node. Adopting that would destroy the store that it uses.
+  if (const NodeId self = replica_.get_node(); find_member(record, self)->state == wire::MemberState::kDetached) {
+    count_probe<"control.leader_dropped_itself">();
+    co_await require<Ok>(make_error(ErrorCode::kConflict, "node {} has been dropped", self));
+  }
   revision_ = revision;
   written_bytes_ += wire::serialize(record).size();
   adopt(std::move(record));

@@ -198,6 +198,34 @@ Future<wire::CutRootT> Restore::load_cut(wire::StoredCutT cut) {
   co_return std::move(root);
 }
 
+Future<std::vector<NodeId>> Restore::readmit_former_holders() {
+  const std::vector<NodeId> former_holders = list_members(context_.get_record(), [this](const wire::MemberT& member) {
+    return member.state == wire::MemberState::kDetached && !contains_node(request_.absent_nodes, member.id) &&
+           depends_on_node(*context_.get_record().placement, member.id);
+  });
+  wire::Messenger messenger(context_.router, kAnyGeneration);
+  const wire::ProbeRequestT probe;
+  std::vector<NodeId> nodes;
+  for (const NodeId node : former_holders) {
+    const Result<wire::ProbeReplyT> reply =
+        co_await messenger.call<wire::ProbeReplyT>(node, probe, kAnswerTimeout).as_result();
+    if (reply && reply->disk_id == find_member(context_.get_record(), node)->disk_id) {
+      count_probe<"control.former_holder_readmitted">();
+      nodes.push_back(node);
+    }
+  }
+  RecordWriter::Mutation attach = [nodes](ClusterRecord& record) -> Result<> {
+    for (const NodeId node : nodes) {
+      wire::MemberT& member = *find_member(record, node);
+      member.state = wire::MemberState::kActive;
+      member.process_id = member.dropped_process_id = 0;
+    }
+    return Ok{};
+  };
+  co_await context_.writer.update(std::move(attach));
+  co_return std::move(nodes);
+}
+
 Future<> Restore::fail_for_unreadable_cut(CutId cut, Error cause) {
   const std::vector<NodeId> nodes = list_participants(context_.get_record());
   const bool has_node_failed =
@@ -205,6 +233,11 @@ Future<> Restore::fail_for_unreadable_cut(CutId cut, Error cause) {
   // A node that was paused while the generation began refuses requests until it has caught up.
   if (has_node_failed || cause.code == ErrorCode::kUnavailable) {
     co_return make_error(ErrorCode::kUnavailable, "{}", cause.message);
+  }
+  const std::vector<NodeId> readmitted_nodes = co_await readmit_former_holders();
+  if (!readmitted_nodes.empty()) {
+    co_return make_error(ErrorCode::kUnavailable, "cut {} needs the disks of {}, which had been dropped", cut,
+                         describe_nodes(readmitted_nodes));
   }
   std::string advice = "no older cut is whole";
   const ClusterRecord record = context_.get_record();

@@ -35,6 +35,8 @@ class Restore : public AsyncScope {
   Duration get_remaining_lease_time() const;
   std::vector<NodeId> list_lost_disks() const;
   Future<wire::CutRootT> load_cut(wire::StoredCutT cut);
+  /// Attaches the dropped nodes that answer with a disk whose fragments have not been rebuilt, and returns them.
+  Future<std::vector<NodeId>> readmit_former_holders();
   /// Always fails: with kUnavailable if a node has just died, and otherwise with kDataLoss.
   Future<> fail_for_unreadable_cut(CutId cut, Error cause);
   Future<> commit(wire::CutRootT root);

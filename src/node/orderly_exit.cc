@@ -17,7 +17,7 @@ bool can_exit_unasked(const Replica& replica) {
 
 }  // namespace
 
-Future<> prepare_exit(const AsyncScope& /*scope*/, const NodeOptions& options, Clock& clock, Replica& replica,
+Future<> prepare_exit(const AsyncScope& scope, const NodeOptions& options, Clock& clock, Replica& replica,
                       LeaderClient& leader) {
   if (can_exit_unasked(replica)) {
     co_return Ok{};
@@ -28,7 +28,8 @@ Future<> prepare_exit(const AsyncScope& /*scope*/, const NodeOptions& options, C
   while (!permission.is_ready() && !can_exit_unasked(replica)) {
     co_await sleep_for(clock, kRetryDelay / 5);
   }
-  if (!can_exit_unasked(replica)) {
+  const bool is_permitted = !can_exit_unasked(replica);
+  if (is_permitted) {
     if (const Result<> result = permission.take_result(); !result) {
       co_return make_error(result.error().code, "exiting without a detach or a freeze: {}", result.error().message);
     }
@@ -36,7 +37,11 @@ Future<> prepare_exit(const AsyncScope& /*scope*/, const NodeOptions& options, C
   co_await replica.write_seal();
   // Replies to other nodes and to clients may still be queued.
   co_await sleep_for(clock, kRetryDelay);
-  co_return Ok{};
+  if (is_permitted) {
+    co_return Ok{};
+  }
+  // A restore may have ended meanwhile, and clients may have written since.
+  co_return co_await prepare_exit(scope, options, clock, replica, leader);
 }
 
 }  // namespace floe

@@ -241,9 +241,13 @@ Future<> Migrator::ensure_fragment(wire::Location stripe, bool is_damage_suspect
   if (!is_unchanged) {
     collector_.protect_fragment(get_key(id));
   }
-  // A fragment is trusted without a read if it has not moved, or if an interrupted migration has just copied it.
+  // A fragment is trusted without a read if it has not moved, or if an interrupted migration has just copied it. But
+  // when a stripe loses a parity, the node that leaves may have its only intact copy.
+  const bool loses_parity = std::ranges::any_of(placements, [&](const StripePlacement& source) {
+    return source.shape.parity_count > placements.front().shape.parity_count;
+  });
   if (const auto entry = storage_.get_index().find(get_key(id));
-      !is_damage_suspected && entry != storage_.get_index().end() &&
+      !is_damage_suspected && !loses_parity && entry != storage_.get_index().end() &&
       (is_unchanged || (entry->second.layout_version > placement_.sets[get_set_index(stripe)].front().version &&
                         entry->second.layout_version >= first_copied_version_))) {
     co_return Ok{};

@@ -1,0 +1,72 @@
+// A node that leaves, is dropped or exits, although it has something that the others do not know of.
+#include "sim/scripted_cluster.h"
+
+namespace floe::sim {
+namespace {
+
+class Departure : public ScriptedCluster {
+ protected:
+  /// Saves `first_page` on two nodes, and corrupts the copy of node 0 between two passes of its scrub.
+  void save_page_with_one_intact_copy() {
+    options.node_count = 2;
+    start_cluster();
+    run_for(10s);
+    store(kNode0, first_page, 1);
+    expect_completed(start_cut());
+    SimulatedDisk& disk = cluster->get_machine(kNode0).disk;
+    for (const FileInfo& file : disk.get_files()) {
+      if (file.name.ends_with(".data")) {
+        disk.corrupt(file.name, file.size - 1);
+      }
+    }
+  }
+};
+
+TEST_F(Departure, DetachRepairsTheCopyThatStays) {
+  save_page_with_one_intact_copy();
+  expect_detached(cluster_operator->detach({.nodes = {kNode1}}));
+  cycle_power();
+  EXPECT_EQ(load(kNode0, first_page), 1);
+}
+
+TEST_F(Departure, RestoreReadmitsADroppedNodeThatHasTheOnlyIntactCopy) {
+  save_page_with_one_intact_copy();
+  cluster->get_cut_oracle().record_node_loss();
+  cluster->cut_power(kNode1);
+  ASSERT_TRUE(wait_for_probe("control.unchanged_node_dropped"));
+  run_for(5s);
+  cycle_power();
+  EXPECT_EQ(get_probe_count("control.former_holder_readmitted"), 1);
+  EXPECT_EQ(load(kNode0, first_page), 1);
+}
+
+TEST_F(Departure, HostOfATaskThatNoHeartbeatReportedIsNotDroppedAsAReader) {
+  battery_nodes = {kNode4};
+  step = [](SimulatedProcess& /*process*/, SimulatedTask& /*task*/, SimulatedMachine& machine) {
+    return sleep_through_step(machine, 100ms);
+  };
+  start_cluster();
+  expect_completed(start_cut());
+  cluster->get_cut_oracle().record_node_loss();
+  cluster->pause(kNode4);
+  run_job({kNode1, kNode4});
+  ASSERT_TRUE(wait_for_probe("control.automatic_rollback"));
+  EXPECT_EQ(get_probe_count("control.reader_dropped"), 0);
+}
+
+// At some of these latencies the exit sees the restore, which then ends while the node's last replies are leaving.
+TEST_F(Departure, ExitThatARestoreInterruptsDoesNotEndARunningGeneration) {
+  options.node_count = 1;
+  for (Duration latency = 5ms; latency < 100ms; latency += 5ms) {
+    start_cluster();
+    expect_completed(start_cut());
+    set_sync_latency(latency);
+    Future<> exit = cluster->prepare_exit(kNode0);
+    cluster_operator->restore().detach();
+    wait_for(std::move(exit));
+    EXPECT_NE(cluster->get_replica(kNode0).get_record().mode, wire::Mode::kRunning) << to_seconds(latency);
+  }
+}
+
+}  // namespace
+}  // namespace floe::sim
