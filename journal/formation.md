@@ -57,3 +57,16 @@ Most were of two to five nodes, and a fifth drew only long faults, joins and det
 | A migration from two copies to one trusted the copy that stayed, which was corrupt. A detach could lose a page this way. | A fragment is verified when its stripe loses a parity. |
 | A restore failed for good, although a dropped node with the intact copy was waiting to join. | The restore attaches it again. |
 | A node began to exit during a restore, which ended 100 ms before the process did. Writes of that time were lost. | It checks again. |
+
+## And the next 454,400
+The 102,400 with the default mix passed. Ten of those with two to five nodes and a narrow mix failed, one of them because the
+simulator started a node that its operator had removed. The others have tests that fail without their fixes.
+
+| Failure | Fix |
+|---|---|
+| A node that had been cut off formed an ensemble the moment that it heard one other, both with old disks. | The node timeout counts from when a majority answers. |
+| A sole controller thawed, took writes and lost its disk. The other node still saw the freeze, and restored it as a thaw. | The first plain write after such a thaw is sealed. |
+| A checkpoint request was answered from a freeze that was committed but not sealed. | It waits for the seals. |
+| A leader without memory reported `restoring` for good while another node held the freeze. | It reports `frozen`, and a thaw restores. |
+| A new leader repeated a reassignment while a job was still in transit, and detached its old home. The job was lost. | A repeated hand-over waits for the first. |
+| The reply to a node that a failed restore had left out was discarded, and its command waited for good. | A call ends as unknown when its node hears the leader after a long silence. |

@@ -54,6 +54,28 @@ TEST_F(Departure, HostOfATaskThatNoHeartbeatReportedIsNotDroppedAsAReader) {
   EXPECT_EQ(get_probe_count("control.reader_dropped"), 0);
 }
 
+TEST_F(Departure, NodeThatAFailedRestoreLeftOutGetsAnAnswer) {
+  options.node_count = 2;
+  start_cluster();
+  store(kNode0, first_page, 1);
+  expect_completed(start_cut());
+  cluster->get_cut_oracle().record_node_loss();
+  cluster->crash(kNode0);
+  cluster->wipe_disk(kNode0);
+  cluster->crash(kNode1);
+  cluster->start_all();
+  ASSERT_TRUE(wait_for_probe("control.formation"));
+  get_fabric().block(kNode0, kNode1);
+  cluster_operator->set_entry_node(kNode1);
+  Future<wire::RestoreReplyT> restore = cluster_operator->restore();
+  run_for(2 * kNodeTimeout);
+  cluster_operator->set_entry_node(kNode0);
+  EXPECT_FALSE(cluster->run(cluster_operator->restore()));
+  get_fabric().heal();
+  run_for(10s);
+  EXPECT_TRUE(restore.is_ready());
+}
+
 // At some of these latencies the exit sees the restore, which then ends while the node's last replies are leaving.
 TEST_F(Departure, ExitThatARestoreInterruptsDoesNotEndARunningGeneration) {
   options.node_count = 1;

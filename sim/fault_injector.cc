@@ -186,7 +186,7 @@ void FaultInjector::power_on() {
   const Duration max_stagger = draw_one_of<Duration>(random_, {0s, 10ms, 2s}) / std::max<size_t>(nodes.size(), 1);
   while (!nodes.empty()) {
     std::swap(nodes[draw_below(random_, nodes.size())], nodes.back());
-    if (!cluster_.is_running(nodes.back())) {
+    if (!cluster_.is_running(nodes.back()) && contains_node(operator_.list_installed_nodes(), nodes.back())) {
       operator_.start(nodes.back());
     }
     nodes.pop_back();

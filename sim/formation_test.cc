@@ -127,6 +127,64 @@ TEST_F(Formation, EmptyDiskMakesNoMajority) {
   EXPECT_EQ(load(kNode1, first_page), 1);
 }
 
+TEST_F(Formation, NodeTimeoutCountsFromTheStartOfTheMajority) {
+  start_cluster();
+  cut_all_power();
+  cluster->start(kNode0);
+  run_for(2 * kNodeTimeout);
+  cluster->start(kNode1);
+  run_for(kNodeTimeout / 2);
+  EXPECT_EQ(get_probe_count("control.formation"), 0);
+  EXPECT_TRUE(wait_for_probe("control.formation"));
+}
+
+TEST_F(Formation, LeaderWithoutMemoryReportsTheFreezeThatAnotherNodeStillHolds) {
+  start_cluster();
+  store(kNode0, first_page, 1);
+  expect_completed(start_cut(wire::CutKind::kFreeze));
+  record_silence(kNode0);
+  cluster->pause(kNode0);
+  for (const NodeId node : {kNode1, kNode2}) {
+    cluster->crash(node);
+    cluster->start(node);
+  }
+  ASSERT_TRUE(wait_for_probe("control.formation"));
+  cluster->resume(kNode0);
+  run_for(5s);
+  EXPECT_EQ(call<wire::StatusReplyT>(wire::StatusRequestT{}).state, wire::ClusterState::kFrozen);
+  recover();
+  EXPECT_EQ(load(kNode1, first_page), 1);
+}
+
+TEST_F(Formation, SoleControllerSealsItsThawBeforeAPlainClientWrites) {
+  options.node_count = 2;
+  start_cluster();
+  const PageIndex page = find_page(kNode0);
+  store(kNode0, page, 1);
+  expect_completed(start_cut(wire::CutKind::kFreeze));
+  get_fabric().block(kNode0, kNode1);
+  cluster_operator->thaw().detach();
+  Future<uint64_t> write = start_store(kNode0, page, 2);
+  run_for(4s);
+  EXPECT_FALSE(write.is_ready());
+  get_fabric().heal();
+  wait_for(std::move(write));
+}
+
+TEST_F(Formation, FreezeThatIsNotSealedAnswersNoCheckpoint) {
+  options.node_count = 2;
+  start_cluster();
+  Future<wire::CutReplyT> freeze = cluster_operator->save_cut({.kind = wire::CutKind::kFreeze, .deadline_seconds = 1});
+  ASSERT_TRUE(wait_until([this] { return cluster->get_record().mode == wire::Mode::kFrozen; }));
+  get_fabric().block(kNode0, kNode1);
+  ASSERT_EQ(wait_for(std::move(freeze)).outcome, wire::CutOutcome::kUnknown);
+  Future<wire::CutReplyT> checkpoint = start_cut();
+  run_for(3s);
+  EXPECT_FALSE(checkpoint.is_ready());
+  get_fabric().heal();
+  expect_completed(std::move(checkpoint));
+}
+
 TEST_F(Formation, OldDiskOfASoleMemberWaitsForItsSeeds) {
   const SimulatedDisk::Snapshot old_disk = copy_disk_of_sole_member();
   const CutId cut = save_value(kNode0, 2);

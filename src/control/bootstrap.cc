@@ -55,6 +55,7 @@ Future<> Bootstrap::run() {
       }
       co_await sleep_for(clock_, 1s);
       search_start_time_ = clock_.now();
+      quorum_start_time_.reset();
       continue;
     }
     has_lost_leader_ = replica_.get_leader() != NodeId::kNone;
@@ -246,7 +247,7 @@ Future<> Bootstrap::join(wire::ProbeReplyT referral) {
   is_candidate_ = true;
   // A member that has merely restarted was not dropped, so its open calls will still be answered.
   if (has_lost_leader_ || !contains_node(list_attached_nodes(replica_.get_record()), options_.id)) {
-    replica_.record_join();
+    replica_.record_return();
   }
   replica_.adopt(*std::move(record));
   co_return Ok{};
@@ -381,7 +382,7 @@ size_t Bootstrap::count_intact_disks(const Replies& replies) const {
   });
 }
 
-Result<> Bootstrap::check_quorum(const Replies& replies) const {
+Result<> Bootstrap::check_quorum(const Replies& replies) {
   const ClusterRecord& record = replica_.get_record();
   std::vector<NodeId> expected_nodes = record.version == 0 ? list_known_nodes() : list_attached_nodes(record);
   std::erase_if(expected_nodes, [this](NodeId node) { return contains_node(absent_nodes_, node); });
@@ -404,7 +405,9 @@ Result<> Bootstrap::check_quorum(const Replies& replies) const {
                                    2 * count_intact_disks(replies) > expected_nodes.size() &&
                                    2 * silent_controller_count <= record.controllers.size() &&
                                    replies.contains(options_.id);
-  if (can_proceed_without && clock_.now() - search_start_time_ >= options_.node_timeout) {
+  // The silence of a node means nothing while this one may have been the first to start, or cut off itself.
+  quorum_start_time_ = can_proceed_without ? std::optional(quorum_start_time_.value_or(clock_.now())) : std::nullopt;
+  if (quorum_start_time_ && clock_.now() - *quorum_start_time_ >= options_.node_timeout) {
     return Ok{};
   }
   const std::string cause = network_.get_last_error(silent_nodes.front());

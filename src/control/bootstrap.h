@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <optional>
 #include <string>
 
 #include "base/async_mutex.h"
@@ -61,7 +62,7 @@ class Bootstrap : public AsyncScope {
   /// Counts the attached members that answered, but not those whose disk was replaced, with its promises and its
   /// record.
   size_t count_intact_disks(const Replies& replies) const;
-  Result<> check_quorum(const Replies& replies) const;
+  Result<> check_quorum(const Replies& replies);
 
   wire::Messenger messenger_;
   Clock& clock_;
@@ -80,6 +81,8 @@ class Bootstrap : public AsyncScope {
   /// This process had had a leader when the current search began, so that leader may have dropped it.
   bool has_lost_leader_ = false;
   TimePoint search_start_time_;
+  /// Since when the nodes that answer have been enough to proceed without the others.
+  std::optional<TimePoint> quorum_start_time_;
   /// Until then this node starts no formation, which would preempt the one to which it last gave its promise.
   TimePoint backoff_end_time_;
   std::string progress_ = "starting";

@@ -46,9 +46,10 @@ class Replica : public AsyncScope {
   Future<> refresh();
   Future<> wait_for_change() { return changed_.wait(); }
 
-  /// Counts the requests of this process to join. It may have been dropped before each.
-  void record_join() { ++join_count_; }
-  uint64_t get_join_count() const { return join_count_; }
+  /// Counts the times that this process has joined, or has heard its leader again after a long silence. It may have
+  /// been left out before each.
+  void record_return() { ++return_count_; }
+  uint64_t get_return_count() const { return return_count_; }
 
   uint64_t get_promised_term() const { return seal_.promised_term; }
   Future<> promise_term(uint64_t term);
@@ -73,7 +74,7 @@ class Replica : public AsyncScope {
   wire::SealT seal_;
 
   AsyncMutex seal_mutex_;
-  uint64_t join_count_ = 0;
+  uint64_t return_count_ = 0;
   uint64_t change_count_ = 0;
   uint64_t sealed_change_count_ = 0;
   AsyncMutex fetch_mutex_;

@@ -171,6 +171,8 @@ Future<> JobHome::adopt_job(wire::AdoptJobRequestT request) {
 }
 
 Future<> JobHome::hand_over_jobs() {
+  // A repeated reassignment must wait for the jobs that the first one has removed but not yet delivered.
+  const AsyncMutex::Lock lock = co_await hand_over_mutex_.lock();
   std::vector<Future<>> hand_overs;
   for (const wire::JobSummaryT& job : list_jobs()) {
     hand_overs.push_back(hand_over_job(job.name));

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/async_mutex.h"
 #include "jobs/job.h"
 
 namespace floe {
@@ -64,6 +65,7 @@ class JobHome : public AsyncScope {
   TimePoint adoption_deadline_ = TimePoint::max();
   /// By name.
   absl::btree_map<std::string, std::unique_ptr<Job>> jobs_;
+  AsyncMutex hand_over_mutex_;
 };
 
 }  // namespace floe

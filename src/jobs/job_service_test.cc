@@ -348,6 +348,24 @@ TEST_F(JobServiceTest, ReportThatBothHomesReceiveIsAppendedOnce) {
   EXPECT_EQ(cluster_.read_output(), "line\n");
 }
 
+TEST_F(JobServiceTest, RepeatedHandOverWaitsForTheJobThatIsStillInTransit) {
+  cluster_.set_step_function([this](SimulatedProcess& process, SimulatedTask&) {
+    return return_after(process, sleep_for(clock_, 1h), StepResult::kNext);
+  });
+  ASSERT_TRUE(cluster_.run_job(1));
+  clock_.run_for(1s);
+  cluster_.world.fabric.block(to_node_id(0), to_node_id(2));
+  cluster_.home = to_node_id(2);
+  cluster_.nodes[0].service->hand_over_jobs().detach();
+  clock_.run_for(1s);
+  Future<> repetition = cluster_.nodes[0].service->hand_over_jobs();
+  clock_.run_for(1s);
+  EXPECT_FALSE(repetition.is_ready());
+  cluster_.world.fabric.heal();
+  EXPECT_TRUE(cluster_.wait_for(std::move(repetition)));
+  EXPECT_EQ(cluster_.get_home_service().list_jobs().size(), 1);
+}
+
 TEST(JobScaleTest, YieldRequestThatARelayedReleaseOvertookIsIgnored) {
   constexpr uint32_t kLeaf = 8;
   TestCluster cluster(40);

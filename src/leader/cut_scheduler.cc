@@ -99,7 +99,9 @@ Future<wire::CutReplyT> CutScheduler::checkpoint(TimePoint deadline) {
   while (true) {
     co_await wait_for_freeze_to_end();
     if (is_frozen(context_.get_record()) && stops_.is_frozen()) {
-      co_return describe_last_cut(context_.get_record());
+      const wire::CutReplyT freeze = describe_last_cut(context_.get_record());
+      co_await context_.broadcaster.publish();  // The outcome of the freeze may have been unknown.
+      co_return freeze;
     }
     if (last_completed_start_time_ > request_time) {
       co_return last_completed_;

@@ -187,9 +187,16 @@ Future<> FailurePolicy::record_write(NodeId node, wire::RecordWriteRequestT requ
   }
   // Should the ensemble be lost, the seals must at least show that the generation has plain writers. Sealing their
   // every write would stall them after each checkpoint.
-  if (request.job_id != 0 || !is_plain_write_sealed_) {
+  // A sole controller may also be the only node that knows of the thaw, without which the freeze would seem to be
+  // current.
+  const CutId base_cut = context_.get_record().base_cut;
+  const wire::StoredCutT* cut = find_cut(context_.get_record(), base_cut);
+  const bool follows_unreplicated_thaw =
+      context_.get_record().controllers.size() == 1 && cut != nullptr && cut->is_freeze;
+  if (request.job_id != 0 || !sealed_plain_write_cut_ ||
+      (follows_unreplicated_thaw && sealed_plain_write_cut_ != base_cut)) {
     co_await context_.broadcaster.publish();
-    is_plain_write_sealed_ = is_plain_write_sealed_ || request.job_id == 0;
+    sealed_plain_write_cut_ = request.job_id == 0 ? base_cut : sealed_plain_write_cut_;
   }
   co_return Ok{};
 }

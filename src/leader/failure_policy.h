@@ -49,7 +49,8 @@ class FailurePolicy : public AsyncScope {
   /// began.
   std::map<uint64_t, std::pair<Epoch, TimePoint>> write_time_by_job_;
   bool is_rolling_back_ = false;
-  bool is_plain_write_sealed_ = false;
+  /// The base cut of the last plain write that this leader sealed.
+  std::optional<CutId> sealed_plain_write_cut_;
 };
 
 }  // namespace floe

@@ -266,6 +266,8 @@ Future<wire::StatusReplyT> Leader::get_status() {
   status.reason = rollback_notice_;
   const std::string degradation =
       generation_ ? generation_->describe_degradation() : describe_memoryless_leader(context_, replica_);
+  // A leader without memory restores a freeze only when it is thawed, if another node still has memory.
+  const bool awaits_thaw = status.state == wire::ClusterState::kFrozen && !is_powering_on();
   if (restore_error_) {
     status.state = wire::ClusterState::kRestoring;
     status.has_restore_failed = true;
@@ -278,7 +280,7 @@ Future<wire::StatusReplyT> Leader::get_status() {
   } else if (status.state != wire::ClusterState::kFrozen && !degradation.empty() && !is_powering_on()) {
     status.state = wire::ClusterState::kDegraded;
     status.reason = degradation;
-  } else if (has_restored_ ? !generation_->is_serving() : replica_.find_own_member() == nullptr) {
+  } else if (has_restored_ ? !generation_->is_serving() : replica_.find_own_member() == nullptr && !awaits_thaw) {
     status.state = wire::ClusterState::kRestoring;
     status.reason = "starting the generation";
   }
