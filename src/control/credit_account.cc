@@ -88,7 +88,7 @@ double CreditAccount::predict_flush_latency(const wire::NodeReportT& report) con
   const uint64_t pipeline_count =
       kPipelineStageCount * std::min<uint64_t>(store_.get_stripe_capacity(), report.dirty_forecast_count);
   const bool has_window_grown =
-      store_.get_in_flight_page_count() >= std::min(2 * pipeline_count, report.dirty_count / 4);
+      store_.get_advancing_page_count() >= std::min(2 * pipeline_count, report.dirty_count / 4);
   if (report.is_short_of_credit && has_window_grown) {
     return 0;
   }
@@ -106,7 +106,7 @@ void CreditAccount::fill_report(wire::NodeReportT& report, Duration boundary_wai
   report.dirty_peak_count = peaks_.get_peak_count();
   report.dirty_lifetime_peak_count = peaks_.get_lifetime_peak_count();
   report.dirty_overrun_count = peaks_.get_overrun_count();
-  const uint64_t done_count = std::min(store_.get_in_flight_page_count(), dirty.get_used()) / kInFlightProgressDivisor;
+  const uint64_t done_count = std::min(store_.get_advancing_page_count(), dirty.get_used()) / kInFlightProgressDivisor;
   report.dirty_forecast_count = forecast_dirty_count(boundary_wait) - done_count;
   report.dirty_limit_count = writeback.get_credit_count();
   report.max_credit_count = get_max_count();

@@ -287,16 +287,23 @@ std::optional<NodeId> HolderSelector::choose_relay(const std::vector<NodeId>& ho
   if (idle_holders.empty() || idle_holders.size() < 2 * writing_count) {
     return std::nullopt;
   }
-  return idle_holders[random_() % idle_holders.size()];
+  std::ranges::rotate(idle_holders, idle_holders.begin() + static_cast<ptrdiff_t>(random_() % idle_holders.size()));
+  // Only several writers together can overload the link of a relay.
+  if (writing_count == 0) {
+    return idle_holders.front();
+  }
+  return std::ranges::min(idle_holders, {}, [this](NodeId holder) { return loads_[holder].relaying_count; });
 }
 
-void HolderSelector::add_load(const StripePlacement& stripe) {
+void HolderSelector::add_load(NodeId relay, const StripePlacement& stripe) {
+  ++loads_[relay].relaying_count;
   for (const NodeId holder : stripe.holders) {
     loads_[holder].relayed_bytes += stripe.shape.get_full_block_count() * kPageSize;
   }
 }
 
-void HolderSelector::remove_load(const StripePlacement& stripe) {
+void HolderSelector::remove_load(NodeId relay, const StripePlacement& stripe) {
+  --loads_[relay].relaying_count;
   for (const NodeId holder : stripe.holders) {
     loads_[holder].relayed_bytes -= stripe.shape.get_full_block_count() * kPageSize;
   }

@@ -32,9 +32,9 @@ class HolderSelector {
   std::optional<NodeId> choose_relay(const std::vector<NodeId>& holders, uint64_t pending_bytes);
   WriteWindow::Competitors get_competitors() const { return sum_writers(list_own_holders()); }
 
-  /// Accounts for a stripe that a relay is writing.
-  void add_load(const StripePlacement& stripe);
-  void remove_load(const StripePlacement& stripe);
+  /// Accounts for a stripe that `relay` is writing.
+  void add_load(NodeId relay, const StripePlacement& stripe);
+  void remove_load(NodeId relay, const StripePlacement& stripe);
   void record_failure(const wire::FragmentOutcome& outcome);
   /// `latency` is the longest that a fragment of a completed stripe has waited for its disk.
   void record_disk_latency(Duration latency);
@@ -48,7 +48,9 @@ class HolderSelector {
 
  private:
   struct Load {
+    /// The fragments that relays are sending to the holder, and the stripes that it is relaying itself.
     uint64_t relayed_bytes = 0;
+    uint32_t relaying_count = 0;
     TimePoint excluded_until;
   };
   struct Choice {

@@ -57,8 +57,8 @@ class Store : public PageStore, public AsyncScope {
   /// Whether a live fragment of this node is known to be missing or damaged. The store repairs it in the background.
   bool has_damaged_fragments() const;
 
-  /// The pages of the stripes that have been begun and are not yet durable.
-  uint64_t get_in_flight_page_count() const;
+  /// The pages of the stripes in flight. It is 0 while the first stripes of a flush may be waiting for busy disks.
+  uint64_t get_advancing_page_count() const;
   /// Page bytes per second that this node can make durable while no other node writes: the limit of its link and of
   /// the disks that it writes to, parity included. From a probe and every write since; it falls at once.
   double get_drain_rate() const;

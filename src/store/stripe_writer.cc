@@ -188,10 +188,10 @@ std::optional<NodeId> StripeWriter::choose_relay(const ScatterRequest& request) 
 
 Future<wire::ScatterReportT> StripeWriter::relay_stripe(NodeId relay, StripePlacement target, ScatterRequest request) {
   count_probe<"store.relayed_stripe">();
-  selector_.add_load(target);
+  selector_.add_load(relay, target);
   Result<wire::ScatterReportT> report =
       co_await client_.call<wire::ScatterReportT>(relay, request, generation_, 2 * kWriteTimeout).as_result();
-  selector_.remove_load(target);
+  selector_.remove_load(relay, target);
   if (report) {
     for (const wire::FragmentOutcome& outcome : report->outcomes) {
       if (outcome.error_code() == 0 && target.find_fragment_index(outcome.holder())) {
@@ -208,6 +208,10 @@ std::vector<wire::Location> StripeWriter::get_open_stripes() const {
     stripes.push_back(stripe);
   }
   return stripes;
+}
+
+uint64_t StripeWriter::get_advancing_page_count() const {
+  return window_.is_warm() || has_waited_for_link_ ? window_.get_in_flight_bytes() / kPageSize : 0;
 }
 
 double StripeWriter::get_disk_rate() const {

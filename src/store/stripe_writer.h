@@ -30,6 +30,7 @@ class StripeWriter : public AsyncScope {
   void close_stripe(const wire::Location& stripe) { open_stripes_.erase(stripe.stripe()); }
   std::vector<wire::Location> get_open_stripes() const;
 
+  uint64_t get_advancing_page_count() const;
   double get_drain_rate() const;
   double get_shared_drain_rate() const;
   Future<> probe_drain_rate();

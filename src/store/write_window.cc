@@ -42,6 +42,8 @@ void WriteWindow::set_competitors(const Competitors& competitors) {
   capacity_.notify_all();
 }
 
+bool WriteWindow::is_warm() const { return clock_.now() - reset_time_ >= kTargetLatency; }
+
 uint64_t WriteWindow::get_size() const {
   return std::min(size_limit_, static_cast<uint64_t>(std::max(stripe_count_, min_stripe_count_)) * stripe_size_);
 }
@@ -57,6 +59,7 @@ void WriteWindow::add_stripe(uint64_t byte_count, uint64_t stripe_size) {
   if (in_flight_bytes_ == 0 && (stripe_count_ == 0 || clock_.now() - last_completion_time_ > kIdleResetDelay)) {
     stripe_count_ = kInitialStripeCount;
     min_stripe_count_ = 0;
+    reset_time_ = clock_.now();
   }
   if (in_flight_bytes_ == 0 && clock_.now() - last_completion_time_ > 1ms) {
     sample_.reset();
@@ -80,6 +83,16 @@ void WriteWindow::complete_stripe(const Completion& completion) {
   capacity_.notify_all();
 }
 
+// Up to half of the bytes in flight have been sent, so a window that grows leaves a range of possible rates. Returns
+// the one nearest to the path rate.
+double WriteWindow::get_sample_rate() const {
+  const double seconds = to_seconds(clock_.now() - sample_->start);
+  const double completion_rate = static_cast<double>(sample_->total.byte_count) / seconds;
+  const double growth = static_cast<double>(in_flight_bytes_) - static_cast<double>(sample_->initial_in_flight_bytes);
+  const double highest_rate = completion_rate + std::max(0.0, growth) / 2 / seconds;
+  return std::clamp(path_rate_.value_or(0), completion_rate, highest_rate);
+}
+
 void WriteWindow::measure_path(const Completion& completion, bool is_window_full) {
   if (!is_window_full) {
     sample_.reset();
@@ -88,7 +101,8 @@ void WriteWindow::measure_path(const Completion& completion, bool is_window_full
   if (!sample_ || sample_->warm_up_bytes > 0) {
     const uint64_t remaining_bytes =
         sample_ ? sample_->warm_up_bytes - std::min(sample_->warm_up_bytes, completion.byte_count) : in_flight_bytes_;
-    sample_ = Sample{.start = clock_.now(), .warm_up_bytes = remaining_bytes};
+    sample_ =
+        Sample{.start = clock_.now(), .warm_up_bytes = remaining_bytes, .initial_in_flight_bytes = in_flight_bytes_};
     return;
   }
   Completion& total = sample_->total;
@@ -100,7 +114,7 @@ void WriteWindow::measure_path(const Completion& completion, bool is_window_full
   if (++sample_->stripe_count < kMinSampleStripeCount || elapsed < kMinSampleDuration) {
     return;
   }
-  const double rate = static_cast<double>(total.byte_count) / to_seconds(elapsed);
+  const double rate = get_sample_rate();
   const bool is_limited_by_others = total.is_contended && 2 * total.disk_latency > total.latency;
   if (!path_rate_ || rate > *path_rate_ || !is_limited_by_others) {
     const bool has_slowed = rate < kSlowdownFraction * path_rate_.value_or(rate);
@@ -111,7 +125,7 @@ void WriteWindow::measure_path(const Completion& completion, bool is_window_full
       "wrote {:.2f} MB/s in {} stripes with a window of {} bytes; mean latency {:.0f} ms, {:.0f} at the disks",
       rate / 1e6, sample_->stripe_count, get_size(), 1e3 * to_seconds(total.latency) / sample_->stripe_count,
       1e3 * to_seconds(total.disk_latency) / sample_->stripe_count);
-  sample_ = Sample{.start = clock_.now()};
+  sample_ = Sample{.start = clock_.now(), .initial_in_flight_bytes = in_flight_bytes_};
 }
 
 }  // namespace floe::store

@@ -35,6 +35,8 @@ class WriteWindow : public AsyncScope {
   uint64_t get_size_limit() const { return size_limit_; }
   void set_size_limit(uint64_t byte_count);
   uint64_t get_in_flight_bytes() const { return in_flight_bytes_; }
+  /// Whether it has been in use for long enough to have grown, and to have passed the disks' earlier backlog.
+  bool is_warm() const;
   /// The bytes that this node has yet to make durable, those in flight included.
   uint64_t get_pending_bytes() const { return std::max(pending_bytes_, in_flight_bytes_); }
   void set_pending_bytes(uint64_t byte_count) { pending_bytes_ = byte_count; }
@@ -59,11 +61,13 @@ class WriteWindow : public AsyncScope {
     TimePoint start;
     /// Stripes that were in flight at the start. They are not a sample of a full pipeline.
     uint64_t warm_up_bytes = 0;
+    uint64_t initial_in_flight_bytes = 0;
     uint32_t stripe_count = 0;
     Completion total;
   };
 
   uint64_t get_size() const;
+  double get_sample_rate() const;
   void measure_path(const Completion& completion, bool is_window_full);
 
   Clock& clock_;
@@ -73,6 +77,7 @@ class WriteWindow : public AsyncScope {
   double min_stripe_count_ = 0;
   uint64_t in_flight_bytes_ = 0;
   uint64_t pending_bytes_ = 0;
+  TimePoint reset_time_;
   TimePoint last_completion_time_;
   Condition capacity_;
   std::optional<Sample> sample_;
