@@ -71,12 +71,16 @@ void CreditAccount::apply_grant(const wire::HeartbeatT& heartbeat, Duration flus
 }
 
 // Credit that is withheld for pacing does not count: it returns only as fast as the stripes in flight progress.
-uint64_t CreditAccount::forecast_dirty_count(Duration boundary_wait) {
+uint64_t CreditAccount::forecast_dirty_count(Duration boundary_wait, bool has_stalled) {
   const PageBudget& dirty = space_.get_dirty_budget();
   const uint64_t admitted_count = space_.get_writeback().get_written_count() + dirty.get_used();
   const double rate = dirtying_rate_.update(clock_.now(), admitted_count, kFreezeLeadTime);
   if (dirty.get_idle_time() > kWriterIdleTime + boundary_wait) {
     return dirty.get_used();
+  }
+  // The rate of a writer that has stalled was that of its credit, and not its own.
+  if (has_stalled) {
+    return dirty.get_used() + dirty.get_available();
   }
   const auto growth_count =
       static_cast<uint64_t>(rate * to_seconds(kRateDilutionFactor * kFreezeLeadTime + boundary_wait));
@@ -106,13 +110,13 @@ void CreditAccount::fill_report(wire::NodeReportT& report, Duration boundary_wai
   report.dirty_peak_count = peaks_.get_peak_count();
   report.dirty_lifetime_peak_count = peaks_.get_lifetime_peak_count();
   report.dirty_overrun_count = peaks_.get_overrun_count();
-  const uint64_t done_count = std::min(store_.get_advancing_page_count(), dirty.get_used()) / kInFlightProgressDivisor;
-  report.dirty_forecast_count = forecast_dirty_count(boundary_wait) - done_count;
   report.dirty_limit_count = writeback.get_credit_count();
   report.max_credit_count = get_max_count();
   const Duration stall_time = dirty.get_stall_time();
   report.is_short_of_credit = std::exchange(reported_stall_time_, stall_time) != stall_time;
   report.stall_seconds = to_seconds(stall_time);
+  const uint64_t done_count = std::min(store_.get_advancing_page_count(), dirty.get_used()) / kInFlightProgressDivisor;
+  report.dirty_forecast_count = forecast_dirty_count(boundary_wait, report.is_short_of_credit) - done_count;
   report.flush_latency_seconds = predict_flush_latency(report);
 }
 

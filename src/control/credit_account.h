@@ -22,7 +22,7 @@ class CreditAccount {
  private:
   uint64_t get_max_count() const { return std::min(max_credit_.get_value(), space_.get_max_dirty_count()); }
   void update_manifest_size();
-  uint64_t forecast_dirty_count(Duration boundary_wait);
+  uint64_t forecast_dirty_count(Duration boundary_wait, bool has_stalled);
   double predict_flush_latency(const wire::NodeReportT& report) const;
 
   Clock& clock_;

@@ -12,6 +12,8 @@ namespace {
 
 constexpr uint64_t kMinProbeSize = uint64_t{64} << 10;
 constexpr uint64_t kMaxProbeSize = uint64_t{4} << 20;
+/// The last message adds its time at the receiver to a transfer, so each is a small part of it.
+constexpr size_t kProbeMessageCount = 16;
 constexpr double kProbeSeconds = 0.1;
 constexpr Duration kProbeTimeout = 10s;
 /// After this gap a throttled link does not make up for an earlier stall, and sends at most `kLinkBurst` ahead.
@@ -87,12 +89,13 @@ Future<std::optional<double>> LinkProber::find_higher_rate(std::vector<NodeId> p
 
 Future<double> LinkProber::time_transfer(std::vector<NodeId> peers, uint64_t size) {
   Clock& clock = client_.get_clock();
-  const wire::WithPayload<wire::PingHolderRequestT> request{.payload = make_zeros(size / peers.size())};
+  const wire::WithPayload<wire::PingHolderRequestT> request{.payload = make_zeros(size / kProbeMessageCount)};
   co_await sleep_for(clock, kProbeGap);
   const TimePoint start = clock.now();
   std::vector<Future<wire::HolderReplyT>> replies;
-  replies.reserve(peers.size());
-  for (const NodeId peer : peers) {
+  replies.reserve(kProbeMessageCount);
+  for (size_t index = 0; index < kProbeMessageCount; ++index) {
+    const NodeId peer = peers[index % peers.size()];
     replies.push_back(client_.call<wire::HolderReplyT>(peer, request, kAnyGeneration, kProbeTimeout));
   }
   co_await wait_for_all(std::move(replies));
