@@ -11,9 +11,27 @@ The .deb had only been extracted. Its unit, udev rule and maintainer scripts had
 | QEMU with KVM | The development machine's KVM failed in the kernel's decompressor ("emulation failure"). |
 | QEMU, emulated | Chosen: `scripts/test-package`. Debian's own kernel boots in about 30 s, and killing QEMU is a power loss. |
 
+Four machines on three busy cores were too slow for a three-member etcd ensemble: its leader changed every 20 s. The test
+therefore has two nodes, which need one member, and a laptop. A whole run took 24 minutes on a loaded host, too long for CI.
+
+## The guest that hung
 With two emulated CPUs a machine, one kernel panicked at an instruction that it patches at run time, and another hung without
-a message. With one CPU neither recurred. Four machines on three busy cores were too slow for a three-member etcd ensemble:
-its leader changed every 20 s. The test therefore has two nodes, which need one member, and a laptop. It takes too long for CI.
+a message. Its console was lost, so the script now appends to each console across boots, and ends every run by saving the CPUs'
+registers, SysRq's stacks and the journal.
+
+The guess was that QEMU 7.2, with a thread for each CPU, runs a stale translation of code that another CPU has patched. The
+test toggles `kernel.sched_schedstats` or some trace events in a loop, which makes Linux 6.12 patch itself, on the same image.
+
+| Guest | Floe | Result |
+|---|---|---|
+| 2 CPUs, a thread each | Not installed | 10 of 10 boots stopped answering within about 3 minutes of the loop, each after `Oops: int3` |
+| 2 CPUs, `-accel tcg,thread=single` | Not installed | No failure in 41 rounds of 40 toggles; with a thread each, the longest lasted 13 rounds |
+| 1 CPU | Not installed | No failure in 95 rounds |
+| 2 CPUs, a thread each, on two contended cores, no toggling | `up`, a job, `down`, `up`, `down` | No failure in 28 rounds, 933 s |
+
+In one dump the trapping address holds a no-op, and no breakpoint, so the fault is the emulator's. From outside, such a guest is
+a hang: it stays powered and `ssh` never returns. A hang with no console message at all was not reproduced, so that the first one
+had this cause is an inference. The script uses one CPU.
 
 ## What it found
 - The inhibitor never worked for the service's account, although the mock always granted it. Without polkit, logind refuses every
@@ -22,6 +40,10 @@ its leader changed every 20 s. The test therefore has two nodes, which need one 
 - Debian's installer maps a machine's own name to 127.0.1.1. The node only warned, and listened where no peer could reach it.
 - The commands that `floe init` printed copied the unit to `/etc/systemd/system`, where it hid every upgrade of the packaged one.
 - The package had no `ldconfig` trigger and no Python binding.
+- The unit did not depend on the mount of its data disk, without which a node starts as if that disk were lost.
+- The test itself had gone stale, since only its stages were being run: it expected a rollback where the node is now dropped.
+
+`scripts/demo` and `scripts/test` also ran in a minimal Debian root. It lacked `mount`, which four tests need.
 
 ## Open
 lintian reports `no-copyright-file` and `malformed-contact`: the project has neither a licence nor a maintainer's address.

@@ -41,3 +41,8 @@ lets one signed file serve both. It travels in the cluster record, so a node tha
   harness could wait forever to read back what it had set.
 - Debian's apcupsd conflicts with nut-client, so the tests use a mock. The client was checked once against apcupsd
   3.14.14 with its `test` driver: `ONLINE NOBATT` and `1200.0 Minutes` were read as a defect and 72,000 s.
+
+## Commands on a frozen cluster
+`floe run`, `pause`, `resume` and `cancel` waited for the thaw, which after `floe freeze` may never come. They now fail at once, as
+`floe import` did. The node that forwards the request refuses it. A check in the command would have cost every job a status, which
+takes 2 s when a node is silent, and could not tell whether a request that a freeze overtook had been accepted.

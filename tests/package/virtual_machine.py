@@ -63,7 +63,7 @@ class VirtualMachine:
 
     def power_on(self) -> None:
         self.cut_power()  # Reaps a machine that has halted.
-        # One CPU: with several, the emulator can panic a kernel that patches its own code.
+        # One CPU: with several, QEMU 7.2 can run stale code that the kernel has patched, which panics it.
         command = f"""qemu-system-x86_64 -accel tcg -cpu Nehalem,+aes,+pclmulqdq -m 2G -nodefaults -display none
             -monitor stdio -chardev file,id=console,path={self._console},append=on -serial chardev:console
             -device virtio-rng -drive file={self._disk},format=raw,if=virtio,cache=unsafe
