@@ -29,7 +29,7 @@ test toggles `kernel.sched_schedstats` or some trace events in a loop, which mak
 | 1 CPU | Not installed | No failure in 95 rounds |
 | 2 CPUs, a thread each, on two contended cores, no toggling | `up`, a job, `down`, `up`, `down` | No failure in 28 rounds, 933 s |
 
-In one dump the trapping address holds a no-op, and no breakpoint, so the fault is the emulator's. From outside, such a guest is
+In nine of the ten dumps the trapping address holds no breakpoint, so the fault is the emulator's. From outside, such a guest is
 a hang: it stays powered and `ssh` never returns. A hang with no console message at all was not reproduced, so that the first one
 had this cause is an inference. The script uses one CPU.
 
