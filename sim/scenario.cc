@@ -126,10 +126,6 @@ Scenario draw_scenario(uint64_t seed, const ScenarioLimits& limits) {
   }
   cluster.world.seed = seed;
   draw_devices(random, cluster.world);
-  if (cluster.node_count > 256) {
-    // At 100 Mbit/s the first record keeps the leader's heartbeats from its link for longer than an election timeout.
-    cluster.world.network.bytes_per_second = std::max<uint64_t>(cluster.world.network.bytes_per_second, 125'000'000);
-  }
   cluster.node.memory_limit = limits.frame_count.value_or(draw_one_of<uint64_t>(random, {0, 0, 128, 1024})) * kPageSize;
   cluster.node.deadline = draw_one_of<Duration>(random, {5s, 30s, 4min});
   cluster.node.checkpoint_interval = draw_one_of<Duration>(random, {0s, 0s, 2s, 5min});

@@ -5,11 +5,8 @@
 
 namespace floe {
 
-MaintenanceAgent::MaintenanceAgent(wire::Router& router, Replica& replica, Participant& participant)
-    : messenger_(router, participant.get_generation()),
-      clock_(router.get_clock()),
-      replica_(replica),
-      participant_(participant) {
+MaintenanceAgent::MaintenanceAgent(wire::Router& router, Participant& participant)
+    : messenger_(router, participant.get_generation()), clock_(router.get_clock()), participant_(participant) {
   messenger_.serve<wire::MeasureRatesRequestT>(
       [this](NodeId /*leader*/, auto /*request*/) { return participant_.measure_link(); });
   messenger_.serve<wire::ListRootsRequestT>(
@@ -63,13 +60,6 @@ Future<> MaintenanceAgent::sweep(wire::SweepRequestT request) {
 }
 
 Future<> MaintenanceAgent::drain(NodeId leader, wire::DrainRequestT request) {
-  // The record's placement map keeps the pages off the disks of leaving nodes.
-  const std::weak_ptr<void> lifetime = get_lifetime();
-  const Result<> adoption = replica_.adopt_from_leader(leader, std::move(*request.record));
-  if (lifetime.expired()) {
-    co_return make_error(ErrorCode::kConflict, "the node has left the generation");
-  }
-  co_await adoption;
   co_await participant_.obey(leader, *request.directive);
   co_await participant_.get_space().get_access().wait_until_stopped();
   co_await participant_.get_space().get_writeback().flush_all();

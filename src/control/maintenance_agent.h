@@ -7,7 +7,7 @@ namespace floe {
 /// This node's share of reclaiming disk space and of changing the membership, at the leader's request.
 class MaintenanceAgent : public AsyncScope {
  public:
-  MaintenanceAgent(wire::Router& router, Replica& replica, Participant& participant);
+  MaintenanceAgent(wire::Router& router, Participant& participant);
 
  private:
   Result<> list_roots(Epoch epoch);
@@ -21,7 +21,6 @@ class MaintenanceAgent : public AsyncScope {
 
   wire::Messenger messenger_;
   Clock& clock_;
-  Replica& replica_;
   Participant& participant_;
   Epoch root_epoch_ = 0;
   std::vector<wire::Location> root_stripes_;

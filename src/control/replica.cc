@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/probe.h"
 #include "control/cut_format.h"
 #include "control/record_validation.h"
 #include "control/timing.h"
@@ -27,6 +28,22 @@ Replica::Replica(wire::Router& router, Random& random, Disk& disk, const NodeOpt
   seal_.record = std::make_unique<ClusterRecord>();
 }
 
+template <typename Request>
+Future<> Replica::adopt_from_leader(NodeId sender, Request request) {
+  if (request.record->leader != sender) {
+    co_return make_error(ErrorCode::kInvalidArgument, "node {} sent a record whose leader is node {}", sender,
+                         request.record->leader);
+  }
+  const uint64_t term = request.record->term;
+  const uint64_t version = request.record->version;
+  co_await record_leader_contact(sender, term);
+  if (!adopt_update(std::move(*request.record), request.delta.get())) {
+    count_probe<"control.record_delta_missed">();
+    co_await wait_for_version(sender, term, version);
+  }
+  co_return Ok{};
+}
+
 Future<> Replica::open() {
   const Result<Buffer> bytes = co_await disk_.read_file(kSealFileName).as_result();
   Result<wire::SealT> stored = bytes ? decode_seal(*bytes) : bytes.error();
@@ -49,15 +66,13 @@ Future<> Replica::open() {
   }
 
   messenger_.serve<wire::FetchRecordRequestT>(
-      [this](NodeId /*sender*/, auto /*request*/) -> Future<ClusterRecord> { return get_record(); });
-  messenger_.serve<wire::PublishRequestT>([this](NodeId sender, wire::PublishRequestT request) -> Future<> {
-    FLOE_RETURN_IF_ERROR(add_omitted_members(request));
-    FLOE_RETURN_IF_ERROR(adopt_from_leader(sender, std::move(*request.record)));
-    return write_seal();
-  });
-  messenger_.serve<wire::SyncRecordRequestT>([this](NodeId sender, wire::SyncRecordRequestT request) -> Future<> {
-    return adopt_from_leader(sender, std::move(*request.record));
-  });
+      [this](NodeId /*sender*/, auto request) -> Future<wire::FetchRecordReplyT> {
+        return make_update<wire::FetchRecordReplyT>(request.known_version);
+      });
+  messenger_.serve<wire::PublishRequestT>(
+      [this](NodeId sender, auto request) { return handle_publish(sender, std::move(request)); });
+  messenger_.serve<wire::SyncRecordRequestT>(
+      [this](NodeId sender, auto request) { return adopt_from_leader(sender, std::move(request)); });
   co_return Ok{};
 }
 
@@ -71,31 +86,24 @@ bool Replica::has_detached() const {
   return member != nullptr && member->state == wire::MemberState::kDetached;
 }
 
-Result<> Replica::add_omitted_members(wire::PublishRequestT& request) const {
-  if (request.members_version == 0) {
-    return Ok{};
+Result<> Replica::adopt_update(ClusterRecord record, const wire::RecordDeltaT* delta) {
+  if (delta != nullptr && is_behind(record.term, record.version)) {
+    Result<ClusterRecord> complete = apply_record_delta(get_record(), std::move(record), *delta);
+    FLOE_RETURN_IF_ERROR(complete);
+    record = *std::move(complete);
   }
-  // A newer record of the term may have other members, but it is not replaced by that of the request.
-  if (get_record().term != request.record->term || get_record().version < request.members_version) {
-    return make_error(ErrorCode::kNotFound, "node {} lacks version {} of the cluster record", seal_.node,
-                      request.members_version);
-  }
-  request.record->members = ClusterRecord(get_record()).members;
-  return Ok{};
-}
-
-Result<> Replica::adopt_from_leader(NodeId sender, ClusterRecord record) {
-  if (record.leader != sender) {
-    return make_error(ErrorCode::kInvalidArgument, "node {} sent a record whose leader is node {}", sender,
-                      record.leader);
-  }
-  FLOE_RETURN_IF_ERROR(record_leader_contact(sender, record.term));
   adopt(std::move(record));
   return Ok{};
 }
 
+Future<> Replica::handle_publish(NodeId sender, wire::PublishRequestT request) {
+  co_await adopt_from_leader(sender, std::move(request));
+  co_await write_seal();
+  co_return Ok{};
+}
+
 void Replica::adopt(ClusterRecord record) {
-  if (std::pair(record.term, record.version) <= std::pair(get_record().term, get_record().version)) {
+  if (!is_behind(record.term, record.version)) {
     return;
   }
   if (const Result<> validity = validate_record(record); !validity) {
@@ -114,6 +122,7 @@ void Replica::adopt(ClusterRecord record) {
     }
   }
   seal_.promised_term = std::max(seal_.promised_term, record.term);
+  history_.record_change(get_record(), record);
   *seal_.record = std::move(record);
   ++change_count_;
   write_seal().detach();
@@ -133,14 +142,13 @@ Future<> Replica::write_seal() {
 }
 
 Future<> Replica::wait_for_version(NodeId leader, uint64_t term, uint64_t version) {
-  const auto is_behind = [&] { return std::pair(get_record().term, get_record().version) < std::pair(term, version); };
-  if (is_behind()) {
+  if (is_behind(term, version)) {
     const AsyncMutex::Lock lock = co_await fetch_mutex_.lock();
-    if (is_behind()) {
+    if (is_behind(term, version)) {
       co_await fetch_record(leader);
     }
   }
-  if (is_behind()) {
+  if (is_behind(term, version)) {
     co_return make_error(ErrorCode::kUnavailable, "node {} lacks version {} of the cluster record", seal_.node,
                          version);
   }
@@ -160,10 +168,14 @@ Future<> Replica::refresh() {
 }
 
 Future<> Replica::fetch_record(NodeId leader) {
-  const wire::FetchRecordRequestT request;
-  ClusterRecord record = co_await messenger_.call<ClusterRecord>(leader, request, kFetchTimeout);
-  adopt(std::move(record));
-  co_return Ok{};
+  wire::FetchRecordRequestT request{.known_version = get_record().version};
+  while (true) {
+    auto reply = co_await messenger_.call<wire::FetchRecordReplyT>(leader, request, kFetchTimeout);
+    const Result<> adoption = adopt_update(std::move(*reply.record), reply.delta.get());
+    if (adoption || std::exchange(request.known_version, 0) == 0) {
+      co_return adoption;
+    }
+  }
 }
 
 Future<> Replica::promise_term(uint64_t term) {

@@ -6,6 +6,7 @@
 #include "base/async_mutex.h"
 #include "control/cluster_record.h"
 #include "control/node_options.h"
+#include "control/record_delta.h"
 #include "env/disk.h"
 #include "wire/control.fbs.h"
 #include "wire/router.h"
@@ -36,8 +37,17 @@ class Replica : public AsyncScope {
 
   /// Adopts `record` if it is newer, and starts to seal it.
   void adopt(ClusterRecord record);
-  /// Like `adopt`, but fails unless `sender` is the leader of `record` and of the current term.
-  Result<> adopt_from_leader(NodeId sender, ClusterRecord record);
+  /// Returns a PublishRequest, SyncRecordRequest or FetchRecordReply for nodes that have `base_version` or a later one.
+  template <typename Update>
+  Update make_update(uint64_t base_version) {
+    Update update;
+    update.record =
+        std::make_unique<ClusterRecord>(history_.omit_unchanged_parts(get_record(), base_version, update.delta));
+    return update;
+  }
+  /// A version that nearly every node has, according to the last leader that knew one. Otherwise 0.
+  uint64_t get_common_version() const { return common_version_; }
+  void set_common_version(uint64_t version) { common_version_ = version; }
   /// Completes once the current record and promise are durable.
   Future<> write_seal();
   /// Completes once the record has at least `version`, fetching it from `leader` if necessary.
@@ -62,8 +72,16 @@ class Replica : public AsyncScope {
   NodeId get_leader() const { return leader_; }
 
  private:
-  Result<> add_omitted_members(wire::PublishRequestT& request) const;
+  /// `delta` is null if `record` is complete. Fails with kNotFound if it does not apply.
+  Result<> adopt_update(ClusterRecord record, const wire::RecordDeltaT* delta);
+  /// Fails unless `sender` is the leader of the request's record and of the current term.
+  template <typename Request>
+  Future<> adopt_from_leader(NodeId sender, Request request);
+  Future<> handle_publish(NodeId sender, wire::PublishRequestT request);
   Future<> fetch_record(NodeId leader);
+  bool is_behind(uint64_t term, uint64_t version) const {
+    return std::pair(get_record().term, get_record().version) < std::pair(term, version);
+  }
 
   wire::Messenger messenger_;
   Clock& clock_;
@@ -72,6 +90,8 @@ class Replica : public AsyncScope {
   Callback on_change_;
   uint64_t process_id_;
   wire::SealT seal_;
+  RecordHistory history_;
+  uint64_t common_version_ = 0;
 
   AsyncMutex seal_mutex_;
   uint64_t return_count_ = 0;

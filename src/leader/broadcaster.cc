@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/probe.h"
 #include "control/timing.h"
 
 namespace floe {
@@ -19,43 +18,29 @@ Future<> Broadcaster::publish() {
     co_return Ok{};
   }
   const TimePoint start_time = router_.get_clock().now();
-  wire::PublishRequestT request;
-  request.record = std::make_unique<ClusterRecord>(writer_.get_record());
-  std::vector<NodeId> unsealed_nodes = list_attached_nodes(*request.record);
-  const std::vector<NodeId> participants = list_participants(*request.record);
+  const auto request = make_record_request<wire::PublishRequestT>();
+  std::vector<NodeId> unsealed_nodes = list_attached_nodes(writer_.get_record());
+  const std::vector<NodeId> participants = list_participants(writer_.get_record());
   size_t sealed_count = 0;
-  // The members are most of a large cluster's record, and the time to send them would dominate a short freeze.
-  decltype(request.record->members) omitted_members;
-  if (writer_.get_members_version() <= published_version_) {
-    request.members_version = writer_.get_members_version();
-    omitted_members.swap(request.record->members);
-  }
 
   while (published_version_ < request.record->version) {
     std::vector<NodeId> nodes = unsealed_nodes;
     std::erase_if(nodes, [this](NodeId node) { return !monitor_.is_reachable(node); });
     const auto replies = co_await tree_.gather(std::move(nodes), request, kAnyGeneration, kAnswerTimeout);
     bool is_any_slow = false;
-    bool is_any_behind = false;
     for (const auto& [node, result] : replies) {
       if (result) {
         std::erase(unsealed_nodes, node);
         ++sealed_count;
       } else if (result.has_error(ErrorCode::kTimeout)) {
         is_any_slow = is_any_slow || monitor_.is_reachable(node);
-      } else if (result.has_error(ErrorCode::kNotFound) && request.members_version != 0) {
-        is_any_behind = true;
       } else {
         spdlog::warn("node {} did not seal the cluster record: {}", node, result.error().message);
       }
     }
     const size_t participant_count =
         std::ranges::count_if(participants, [this](NodeId node) { return !contains_node(excused_nodes_, node); });
-    if (is_any_behind) {
-      count_probe<"control.members_resent">();
-      request.members_version = 0;
-      omitted_members.swap(request.record->members);
-    } else if (sealed_count >= std::clamp<size_t>(participant_count, 1, kMinSealCount) && !is_any_slow) {
+    if (sealed_count >= std::clamp<size_t>(participant_count, 1, kMinSealCount) && !is_any_slow) {
       published_version_ = std::max(published_version_, request.record->version);
       publish_time_ = std::min(publish_time_.value_or(kForever), router_.get_clock().now() - start_time);
       published_.notify_all();
@@ -64,6 +49,16 @@ Future<> Broadcaster::publish() {
     }
   }
   co_return Ok{};
+}
+
+Future<> Broadcaster::sync_record(std::vector<NodeId> nodes, Duration timeout) {
+  const auto request = make_record_request<wire::SyncRecordRequestT>();
+  co_await gather(std::move(nodes), request, timeout);
+  co_return Ok{};
+}
+
+void Broadcaster::announce_detach(std::vector<NodeId> nodes) {
+  gather(std::move(nodes), make_record_request<wire::PublishRequestT>(), kAnswerTimeout).detach();
 }
 
 Future<> Broadcaster::commit_and_publish(RecordWriter::Mutation mutation) {

@@ -7,11 +7,15 @@ namespace floe {
 /// Sends the cluster record and the leader's requests to the nodes, and names the nodes at fault when that fails.
 class Broadcaster : public AsyncScope {
  public:
-  Broadcaster(wire::Router& router, wire::FanoutTree& tree, RecordWriter& writer, Monitor& monitor)
-      : router_(router), tree_(tree), writer_(writer), monitor_(monitor) {}
+  Broadcaster(wire::Router& router, wire::FanoutTree& tree, Replica& replica, RecordWriter& writer, Monitor& monitor)
+      : router_(router), tree_(tree), replica_(replica), writer_(writer), monitor_(monitor) {}
 
   /// Completes once the current record is sealed on every attached node that answers, and on at least three.
   Future<> publish();
+  /// Completes once each of `nodes` has adopted the current record, or fails if one does not.
+  Future<> sync_record(std::vector<NodeId> nodes, Duration timeout);
+  /// Sends the current record to `nodes`, which it names as detached and which therefore get no further publication.
+  void announce_detach(std::vector<NodeId> nodes);
   /// Until the next call, a cluster that has too few other nodes does not need the seals of `nodes`.
   void set_excused_nodes(std::vector<NodeId> nodes) { excused_nodes_ = std::move(nodes); }
   /// Commits `mutation`, then publishes.
@@ -65,6 +69,11 @@ class Broadcaster : public AsyncScope {
  private:
   using Failures = std::vector<std::pair<NodeId, Error>>;
 
+  template <typename Request>
+  Request make_record_request() {
+    return replica_.make_update<Request>(published_version_ != 0 ? published_version_ : replica_.get_common_version());
+  }
+
   template <typename Reply>
   static Future<wire::NodeReply<Reply>> name_reply(NodeId node, Future<Reply> call) {
     Result<Reply> result = co_await call.as_result();
@@ -94,6 +103,7 @@ class Broadcaster : public AsyncScope {
 
   wire::Router& router_;
   wire::FanoutTree& tree_;
+  Replica& replica_;
   RecordWriter& writer_;
   Monitor& monitor_;
   uint64_t published_version_ = 0;

@@ -80,9 +80,7 @@ void Departures::update_priorities() {
 Future<> Departures::move_tasks() {
   const std::map<NodeId, Departure> departures = departures_;
   const std::vector<NodeId> homes = context_.get_record().homes;
-  wire::SyncRecordRequestT sync;
-  sync.record = std::make_unique<ClusterRecord>(context_.get_record());
-  co_await context_.broadcaster.gather(homes, sync, kMaxStopTime);
+  co_await context_.broadcaster.sync_record(homes, kMaxStopTime);
   const wire::RebalanceTasksRequestT request;
   const auto replies = co_await context_.broadcaster.gather<wire::RebalanceTasksReplyT>(homes, request, kMaxStopTime);
 
@@ -130,7 +128,7 @@ Future<> Departures::drain_node(NodeId node, uint64_t leave_version) {
     }
     wire::DrainRequestT request;
     request.directive = stops_.get_directive();
-    request.record = std::make_unique<ClusterRecord>(context_.get_record());
+    request.directive->record_version = context_.get_record().version;
     const auto result =
         co_await context_.broadcaster
             .supervise(nodes, context_.options.node_timeout, context_.broadcaster.gather(nodes, request, kForever))

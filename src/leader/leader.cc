@@ -30,7 +30,7 @@ Leader::Leader(const NodeOptions& options, wire::Router& router, wire::FanoutTre
       ensembles_(ensembles),
       writer_(replica, ensembles, revision, [this] { hooks_.on_deposed(); }),
       monitor_(router, tree, writer_, [this](wire::HeartbeatT& heartbeat) { prepare_heartbeat(heartbeat); }),
-      broadcaster_(router, tree, writer_, monitor_),
+      broadcaster_(router, tree, replica, writer_, monitor_),
       context_{options, router.get_clock(), router, writer_, monitor_, broadcaster_},
       leases_(context_, ensembles),
       power_(context_, make_power_operations()),
@@ -172,7 +172,8 @@ Future<wire::RestoreReplyT> Leader::restore(wire::RestoreRequestT request, Durat
   leases_.set_joining_node(NodeId::kNone);
   restore_error_.reset();
   while (true) {
-    restore_ = std::make_shared<Restore>(context_, leases_, [this]() -> Store& { return hooks_.get_store(); }, request);
+    restore_ = std::make_shared<Restore>(
+        context_, leases_, [this]() -> Store& { return hooks_.get_store(); }, request);
     const std::weak_ptr<Restore> attempt = restore_;
     const Result<wire::RestoreReplyT> reply = co_await restore_->run(known_silence, is_power_on).as_result();
     if (attempt.expired()) {

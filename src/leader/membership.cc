@@ -294,9 +294,7 @@ Future<wire::DetachResultT> Membership::wait_for_detach(NodeId node, TimePoint s
 }
 
 Future<> Membership::announce_detach(NodeId node) {
-  wire::SyncRecordRequestT request;
-  request.record = std::make_unique<ClusterRecord>(context_.get_record());
-  Future<std::vector<Ok>> adopted = context_.broadcaster.gather({node}, request, kShortWaitTime);
+  Future<> adopted = context_.broadcaster.sync_record({node}, kShortWaitTime);
   co_await context_.broadcaster.publish();
   co_await adopted.as_result();
   co_return Ok{};

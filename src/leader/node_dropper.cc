@@ -196,9 +196,7 @@ Future<> NodeDropper::drop_nodes(std::vector<NodeId> nodes) {
   spdlog::warn("dropped {}, with no change since cut {}, in a stop of {:.3f} s", describe_nodes(nodes),
                context_.get_record().base_cut, to_seconds(context_.clock.now() - stops_.get_stop_time()));
   count_probe<"control.unchanged_node_dropped">();
-  wire::PublishRequestT farewell;
-  farewell.record = std::make_unique<ClusterRecord>(context_.get_record());
-  context_.broadcaster.gather(std::move(nodes), farewell, kAnswerTimeout).detach();
+  context_.broadcaster.announce_detach(std::move(nodes));
   co_return Ok{};
 }
 
@@ -234,11 +232,9 @@ Future<> NodeDropper::begin_drop(std::vector<NodeId> nodes) {
 
 Future<> NodeDropper::rebuild_directory(std::vector<NodeId> survivors, Epoch epoch) {
   Broadcaster& broadcaster = context_.broadcaster;
-  wire::SyncRecordRequestT sync;
-  sync.record = std::make_unique<ClusterRecord>(context_.get_record());
-  const wire::ResetDirectoryRequestT reset{.epoch = epoch,
-                                           .homes = subtract_nodes(sync.record->homes, sync.record->dropping_nodes)};
-  co_await broadcaster.gather(survivors, sync, kForever);
+  const wire::ResetDirectoryRequestT reset{
+      .epoch = epoch, .homes = subtract_nodes(context_.get_record().homes, context_.get_record().dropping_nodes)};
+  co_await broadcaster.sync_record(survivors, kForever);
   wire::SuspendTransfersRequestT suspend;
   suspend.directive = stops_.get_directive();
   suspend.epoch = epoch;

@@ -261,10 +261,7 @@ Future<> Rebalancer::move_to_new_homes(bool is_stopped) {
 }
 
 Future<> Rebalancer::sync_record() {
-  wire::SyncRecordRequestT request;
-  request.record = std::make_unique<ClusterRecord>(context_.get_record());
-  co_await context_.gather_supervised(request);
-  co_return Ok{};
+  return context_.supervise(context_.broadcaster.sync_record(list_participants(context_.get_record()), kForever));
 }
 
 // Once a node may have changed its homes, the cluster cannot resume until this has succeeded or a restore replaces it.
@@ -285,9 +282,7 @@ Future<> Rebalancer::finish_reassignment(bool is_stopped) {
   co_await context_.writer.update(commit_reassignment);
   count_probe<"control.reassignment">();
   // A detached node gets no further directive, so it stays stopped until it learns of its state.
-  wire::PublishRequestT farewell;
-  farewell.record = std::make_unique<ClusterRecord>(context_.get_record());
-  context_.broadcaster.gather(departing_nodes, farewell, kAnswerTimeout).detach();
+  context_.broadcaster.announce_detach(departing_nodes);
   context_.broadcaster.publish().detach();
   co_return Ok{};
 }

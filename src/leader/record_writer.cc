@@ -36,7 +36,7 @@ Future<> RecordWriter::commit(Mutation mutation, bool is_replicated) {
   }
   revision_ = revision;
   written_bytes_ += wire::serialize(record).size();
-  adopt(std::move(record));
+  replica_.adopt(std::move(record));
   co_return Ok{};
 }
 
@@ -52,20 +52,12 @@ Future<> RecordWriter::replace_ensemble(std::vector<NodeId> controllers) {
   // The new ensemble stays empty, and so has no leader, until a formation could not fail to learn of it and stop it.
   co_await require(ensembles_.write_record(old_ensemble_id, revision_, record));
   co_await require(ensembles_.replicate_to_majority(record, std::move(old_controllers), Replication::kSeal));
-  adopt(record);
+  replica_.adopt(record);
   co_await require(replica_.write_seal());
   revision_ = co_await require(ensembles_.write_record(record.ensemble_id, 0, record));
   written_bytes_ = 0;
   count_probe<"control.ensemble_replaced">();
   co_return Ok{};
-}
-
-void RecordWriter::adopt(ClusterRecord record) {
-  const auto dereference = [](const auto& member) -> const wire::MemberT& { return *member; };
-  if (!std::ranges::equal(record.members, get_record().members, {}, dereference, dereference)) {
-    members_version_ = record.version;
-  }
-  replica_.adopt(std::move(record));
 }
 
 }  // namespace floe

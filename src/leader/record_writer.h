@@ -30,8 +30,6 @@ class RecordWriter : public AsyncScope {
     return update([](ClusterRecord& /*record*/) -> Result<> { return Ok{}; });
   }
 
-  /// A version of this term since which the members have not changed.
-  uint64_t get_members_version() const { return members_version_; }
   /// The bytes that this leader has written to the current ensemble.
   uint64_t get_written_bytes() const { return written_bytes_; }
 
@@ -43,13 +41,11 @@ class RecordWriter : public AsyncScope {
   /// Completes as `step` does. Its failure ends this leadership.
   template <typename T>
   Future<T> require(Future<T> step);
-  void adopt(ClusterRecord record);
 
   Replica& replica_;
   EnsembleHost& ensembles_;
   uint64_t revision_;
   uint64_t written_bytes_ = 0;
-  uint64_t members_version_ = get_record().version;
   Callback on_deposed_;
   AsyncMutex mutex_;
 };

@@ -106,7 +106,7 @@ class Node::Components : public AsyncScope {
         : participant(node.environment_, node.options_, node.router_, node.clients_, node.storage_, node.replica_,
                       [&node] { return node.request_checkpoint(); }),
           cuts(node.router_, node.replica_, participant),
-          maintenance(node.router_, node.replica_, participant),
+          maintenance(node.router_, participant),
           rebuilder(node.router_, node.replica_, participant),
           regions(node.clients_, node.environment_.random, node.replica_, participant, node.leader_client_),
           watcher(node.router_, node.tree_, node.clients_, node.environment_.random, node.replica_, participant) {}
@@ -214,6 +214,7 @@ class Node::Components : public AsyncScope {
     if (replica_.record_leader_contact(leader, heartbeat.term)) {
       safety_.handle_heartbeat(heartbeat);
       if (heartbeat.record_version > 0) {
+        replica_.set_common_version(heartbeat.record_version);
         replica_.wait_for_version(leader, heartbeat.term, heartbeat.record_version).detach();
       }
       if (generation_ && generation_->participant.get_generation() == heartbeat.generation) {

@@ -10,6 +10,15 @@ namespace {
 /// The longest that a target holds a relayed poll, and the time allowed for each of its two hops.
 constexpr Duration kPollInterval = 100ms;
 
+/// The rate of the slowest link that a cluster may have: 100 Mbit/s.
+constexpr double kMinLinkBytesPerSecond = 12.5e6;
+
+/// The time that `copy_count` copies of `packet` may occupy a link.
+Duration get_transmission_time(const Packet& packet, size_t copy_count) {
+  const size_t byte_count = copy_count * (packet.header.size() + packet.payload.size());
+  return from_seconds(static_cast<double>(byte_count) / kMinLinkBytesPerSecond);
+}
+
 Error make_silence_error(NodeId node, Duration elapsed) {
   return make_error(ErrorCode::kTimeout, "node {} did not answer within {:.3g} s", node, to_seconds(elapsed));
 }
@@ -132,8 +141,10 @@ Future<> FanoutTree::poll_group(std::shared_ptr<Broadcast> broadcast, std::vecto
     WithPayload<FanoutRelayRequestT> request{.payload = std::move(payload)};
     request.message.delivery = std::make_unique<FanoutDeliveryT>(std::move(delivery));
     request.message.targets = targets;
-    request.message.timeout_seconds = to_seconds(wait + hop_timeout);
-    const Duration timeout = std::min(wait + 2 * hop_timeout, broadcast->get_remaining_time());
+    // A relay that is bypassed only because a large request is still queued would multiply the origin's queue.
+    const Duration relay_time = is_dispatched ? 0s : get_transmission_time(broadcast->request, kFanout);
+    request.message.timeout_seconds = to_seconds(wait + hop_timeout + relay_time);
+    const Duration timeout = std::min(wait + 2 * hop_timeout + 3 * relay_time, broadcast->get_remaining_time());
     const Result<FanoutRelayReplyT> reply =
         co_await messenger_.call<FanoutRelayReplyT>(relay, request, timeout).as_result();
     if (!reply || reply->outcomes.size() != targets.size()) {

@@ -31,8 +31,9 @@ struct Quorum {
 ///
 /// Up to kFanout targets are called directly. More are grouped by id, kFanout ids to a group, and one target of each
 /// group relays for it. The origin long-polls each relay, which long-polls its targets, so a request may run for any
-/// time and silence is still noticed within 300 ms. The origin then calls the affected targets directly.
-/// Every node must know the address of every other. "At most once" holds for each process of a target.
+/// time and silence is still noticed within 300 ms, plus 8 ms for each kB of the request. The origin then calls the
+/// affected targets directly. Every node must know the address of every other. "At most once" holds for each process of
+/// a target.
 class FanoutTree : public AsyncScope {
  public:
   static constexpr size_t kFanout = 32;
