@@ -15,10 +15,13 @@ constexpr uint64_t kMaxEnsembleWrittenBytes = uint64_t{8} << 20;
 
 Future<> ControllerSelector::run() {
   while (true) {
+    const uint64_t ensemble_id = context_.get_record().ensemble_id;
     const Result<> result = co_await adjust_controllers().as_result();
     if (!result) {
       spdlog::warn("could not change the controllers: {}", result.error().message);
       co_await sleep_for(context_.clock, 1s);
+    } else if (context_.get_record().ensemble_id != ensemble_id) {
+      continue;  // A leader that is leaving can now hand over.
     }
     const Duration period = get_heartbeat_period(context_.get_record().members.size());
     co_await with_timeout(context_.clock, context_.writer.wait_for_change(), period).as_result();

@@ -79,13 +79,16 @@ bool Reclaimer::is_sweep_due() const {
   }
   const DiskSpace space = measure_disk_space(context_);
   const uint64_t new_bytes = space.used_bytes - std::min(space.used_bytes, used_bytes_after_sweep_);
-  return is_requested_ || new_bytes > space.writable_bytes / 2;
+  // A new leader sweeps once, but not in the middle of the detach that made it the leader.
+  const bool is_first_sweep_due = !has_begun_sweep_ && list_leaving_nodes(context_.get_record()).empty();
+  return is_requested_ || is_first_sweep_due || new_bytes > space.writable_bytes / 2;
 }
 
 Future<> Reclaimer::sweep() {
   const AsyncMutex::Lock placement_lock = co_await placement_mutex_.lock();
   StopController::Permit permit = co_await stops_.acquire();
   is_requested_ = false;
+  has_begun_sweep_ = true;
   const std::vector<NodeId> nodes = list_participants(context_.get_record());
   const Epoch epoch = co_await stops_.stop(nodes, StopLevel::kTransfersStopped, kMaxStopTime);
   const wire::ListRootsRequestT list_roots{.epoch = epoch};

@@ -33,7 +33,8 @@ class Reclaimer : public AsyncScope {
   StopController& stops_;
   Store& store_;
   AsyncMutex placement_mutex_;
-  bool is_requested_ = true;
+  bool is_requested_ = false;
+  bool has_begun_sweep_ = false;
   uint64_t used_bytes_after_sweep_ = 0;
 };
 
