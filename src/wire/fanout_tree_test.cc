@@ -100,6 +100,20 @@ TEST_F(FanoutTreeTest, ReachesAThousandNodesWithFewLinksAndOneRoundTripEach) {
   }
 }
 
+TEST_F(FanoutTreeTest, BypassesNoRelayWhileALargeRequestOccupiesSlowLinks) {
+  add_targets(1000);
+  for (const NodeId node : world.get_node_ids()) {
+    world.get_machine(node).network.set_rate(12'500'000);
+  }
+  // No target has a handler for it, so the replies are small.
+  const WithPayload<AttachReplyT> request{{}, Buffer::copy_from(std::string(100'000, 'x'))};
+  const auto replies =
+      *world.scheduler.run_until_ready(targets[0].tree.gather(world.get_node_ids(), request, generation, 2s));
+  EXPECT_TRUE(
+      std::ranges::none_of(replies, [](const auto& reply) { return reply.result.has_error(ErrorCode::kTimeout); }));
+  EXPECT_LT(world.get_machine(kOrigin).network.get_sent().message_count, 2 * FanoutTree::kFanout);
+}
+
 TEST_F(FanoutTreeTest, CompletesWithNoTargets) {
   add_targets(1);
   EXPECT_THAT(*world.scheduler.run_until_ready(targets[0].tree.gather({}, AttachRequestT{}, 1, 1s)), IsEmpty());
