@@ -45,5 +45,17 @@ TEST_F(RecordDistributionTest, NodeThatMissedAJoinFetchesWhatADeltaOmits) {
   EXPECT_TRUE(cluster->run(cluster->call(laptop, wire::PingRequestT{})).has_error(ErrorCode::kDisconnected));
 }
 
+// Too slow for every run: --gtest_also_run_disabled_tests.
+TEST_F(RecordDistributionTest, DISABLED_ThousandNodesStartOnSlowLinksWithOneLeader) {
+  options.node_count = 1000;
+  options.world.network.bytes_per_second = 12'500'000;
+  const uint64_t election_count = get_probe_counts().at("control.election");
+  cluster.emplace(options);
+  cluster->start_all();
+  ASSERT_TRUE(cluster->get_scheduler().run_until([this] { return cluster->is_serving(NodeId{999}); }, 30s));
+  EXPECT_EQ(get_probe_counts().at("control.election"), election_count);
+  EXPECT_EQ(cluster->get_record().generation, 1);
+}
+
 }  // namespace
 }  // namespace floe::sim
