@@ -70,3 +70,22 @@ simulator started a node that its operator had removed. The others have tests th
 | A leader without memory reported `restoring` for good while another node held the freeze. | It reports `frozen`, and a thaw restores. |
 | A new leader repeated a reassignment while a job was still in transit, and detached its old home. The job was lost. | A repeated hand-over waits for the first. |
 | The reply to a node that a failed restore had left out was discarded, and its command waited for good. | A call ends as unknown when its node hears the leader after a long silence. |
+
+## A review, and another 454,400 seeds
+A model that had not written these changes read them, and found three defects. Seven seeds failed, two of them with the default mix.
+
+| Found by | Failure | Fix |
+|---|---|---|
+| Review | A leader whose own disk failed during a replacement left the cluster with neither ensemble, and then kept the precedence to form one. | Any majority of the old controllers seals it, and is tried first. A node that cannot promise does not coordinate. |
+| Review | A formation from old disks has the highest term, so nodes with later cuts adopted its record. | A seal keeps the last published version, and a formation that began at or below it is refused. |
+| Review | The wait for other seeds could be over before the last member had started. | It counts from the same instant as the wait for silent members. |
+| Seed | A sole controller dropped its peer while its own old disk awaited repair. | Heartbeats report known damage, which prevents the drop. |
+| Seed | A rebalance placed a task on a node whose drop had begun, and the job hung. There is no scripted test of this. | The homes exclude those nodes for the rest of the stop. |
+| Seed | A dropped node woke after every node that it knew had left. | The leader sends dropped nodes the record once in each node timeout. |
+
+Four were the simulator's: twice it replaced a disk that had the only copy because the map did not yet know of an earlier
+replacement, once it counted a cluster as recovered during a drop, and once a clock's rate changed between a request and the start
+of its oracle's timer. Recovery now also checks that the map's redundancy is what its holders allow, since the injector relies on it.
+
+Not changed: if two of three controllers thaw, take writes and lose their power before they seal the thaw, while the third is cut
+off, the third still reports the freeze. The writes are lost as in any power cut, and their clients died with them.

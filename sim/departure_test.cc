@@ -40,6 +40,30 @@ TEST_F(Departure, RestoreReadmitsADroppedNodeThatHasTheOnlyIntactCopy) {
   EXPECT_EQ(load(kNode0, first_page), 1);
 }
 
+TEST_F(Departure, DamageThatWasFoundAfterTheCutPreventsADrop) {
+  save_page_with_one_intact_copy();
+  cluster->get_cut_oracle().record_node_loss();
+  get_fabric().isolate(kNode1);
+  call<wire::VerifyReplyT>(wire::VerifyRequestT{});
+  run_for(2 * kNodeTimeout);
+  EXPECT_EQ(get_probe_count("control.unchanged_node_dropped"), 0);
+}
+
+TEST_F(Departure, DroppedNodeRejoinsAlthoughEveryNodeThatItKnowsHasLeft) {
+  options.node_count = 3;
+  start_cluster();
+  expect_completed(start_cut());
+  cluster->get_cut_oracle().record_node_loss();
+  cluster->pause(kNode1);
+  ASSERT_TRUE(wait_for_probe("control.unchanged_node_dropped"));
+  const NodeId successor = cluster_operator->join(false, false);
+  run_for(5s);
+  cluster_operator->set_entry_node(successor);
+  expect_detached(cluster_operator->detach({.nodes = {kNode0, kNode2}}));
+  cluster->resume(kNode1);
+  EXPECT_TRUE(wait_for_probe("control.join", 2));
+}
+
 TEST_F(Departure, HostOfATaskThatNoHeartbeatReportedIsNotDroppedAsAReader) {
   battery_nodes = {kNode4};
   step = [](SimulatedProcess& /*process*/, SimulatedTask& /*task*/, SimulatedMachine& machine) {

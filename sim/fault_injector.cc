@@ -202,6 +202,7 @@ void FaultInjector::heal() {
 
 void FaultInjector::record_recovery() {
   has_disk_errors_ = false;
+  replaced_disks_.clear();
   has_isolated_sole_controller_ = false;
 }
 
@@ -253,7 +254,13 @@ void FaultInjector::change_disk(NodeId node, Function<void(DiskOptions&)> change
 
 bool FaultInjector::may_have_only_copy(NodeId node) const {
   const wire::PlacementMapT* placement = cluster_.get_record().placement.get();
-  return placement != nullptr && get_redundancy(*placement) == 0 && depends_on_node(*placement, node);
+  if (placement == nullptr || !depends_on_node(*placement, node)) {
+    return false;
+  }
+  // The map learns of a replaced disk only at the next restore or drop.
+  std::vector<NodeId> lost_nodes = replaced_disks_;
+  lost_nodes.push_back(node);
+  return get_redundancy(*placement) == 0 || !can_lose_disks(*placement, lost_nodes);
 }
 
 void FaultInjector::replace_disk(NodeId node) {
@@ -264,10 +271,12 @@ void FaultInjector::replace_disk(NodeId node) {
     spdlog::info("sim: wiping the disk of node {}", node);
     count_probe<"sim.disk_wiped">();
     cluster_.wipe_disk(node);
+    replaced_disks_.push_back(node);
   } else if (choice == 1 && old_disks_.contains(node)) {
     spdlog::info("sim: giving node {} an old copy of its disk", node);
     count_probe<"sim.old_disk">();
     cluster_.get_machine(node).disk.restore_snapshot(old_disks_.at(node));
+    replaced_disks_.push_back(node);
   }
 }
 

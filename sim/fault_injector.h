@@ -63,6 +63,8 @@ class FaultInjector : public AsyncScope {
   bool has_disk_errors_ = false;
   bool has_corrupt_disk_ = false;
   bool has_isolated_sole_controller_ = false;
+  /// Since the last recovery.
+  std::vector<NodeId> replaced_disks_;
   /// Overlapping short faults all end by this time, so that together they are short too.
   TimePoint silence_end_time_;
 };

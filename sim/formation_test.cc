@@ -235,6 +235,57 @@ TEST_F(Formation, OneOldAndTwoEmptyDisksWaitForTheirSeeds) {
   EXPECT_EQ(load(kNode1, first_page), 1);
 }
 
+TEST_F(Formation, TwoOldDisksWaitForTheirSeedsAndCannotOverwriteThem) {
+  options.node_count = 2;
+  start_cluster();
+  const CutId old_cut = save_value(kNode0, 1);
+  run_for(1s);
+  std::map<NodeId, SimulatedDisk::Snapshot> old_disks;
+  for (const NodeId node : {kNode0, kNode1}) {
+    old_disks[node] = cluster->get_machine(node).disk.take_snapshot();
+  }
+  for (int count = 0; count < 3; ++count) {
+    cluster_operator->join(false, false);
+  }
+  recover();
+  const CutId cut = save_value(kNode0, 2);
+  cut_all_power();
+  cluster->get_cut_oracle().begin_restore(old_cut);  // No disk that has `cut` answers in time.
+  for (const auto& [node, old_disk] : old_disks) {
+    run_for(2 * kNodeTimeout);
+    cluster->get_machine(node).disk.restore_snapshot(old_disk);
+    cluster->set_seeds(node, cluster->get_world().get_node_ids());
+    cluster->start(node);
+  }
+  run_for(kNodeTimeout / 2);
+  EXPECT_EQ(get_probe_count("control.formation"), 0);
+  ASSERT_TRUE(wait_until([this] { return cluster->is_serving(kNode0); }));
+  cluster->start_all();
+  run_for(2 * kNodeTimeout);
+  EXPECT_EQ(get_last_cut(cluster->get_replica(kNode2).get_record()), cut);
+  EXPECT_EQ(list_attached_nodes(cluster->get_record()).size(), 2);
+}
+
+TEST_F(Formation, LowestNodeWhoseDiskTakesNoPromiseLetsAnotherCoordinate) {
+  options.node_count = 5;
+  start_cluster();
+  cut_all_power();
+  cluster->start_all();
+  cluster->get_machine(kNode0).disk.get_options().sync_failure_probability = 1;
+  ASSERT_TRUE(wait_for_probe("control.formation"));
+  EXPECT_EQ(cluster->get_record().leader, kNode1);
+}
+
+TEST_F(Formation, LeaderWhoseDiskFailsStillReplacesItsEnsemble) {
+  options.node_count = 6;
+  start_cluster();
+  const uint64_t term = cluster->get_record().term;
+  cluster->get_machine(kNode0).disk.get_options().sync_failure_probability = 1;
+  stop_etcd_members(kNode1);
+  ASSERT_TRUE(wait_for_probe("control.ensemble_replaced"));
+  EXPECT_EQ(cluster->get_record().term, term);
+}
+
 TEST_F(Formation, LeaderThatInheritsItsOwnDropResigns) {
   options.node_count = 5;
   start_cluster();

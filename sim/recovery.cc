@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "store/placement.h"
 
 namespace floe::sim {
 namespace {
@@ -33,6 +34,15 @@ class Recovery {
         return fmt::format("node {} is not serving", node);
       }
     }
+    const ClusterRecord& record = cluster_.get_record();
+    if (!record.dropping_nodes.empty()) {
+      return "a drop has not ended";
+    }
+    // The fault injector relies on the placement map for how many disks it may destroy.
+    const size_t holder_count = list_writable_sets(*record.placement).front().size();
+    FLOE_CHECK(has_pending_migration(*record.placement) ||
+                   get_redundancy(*record.placement) == std::min<size_t>(holder_count - 1, 2),
+               "{} holders have a redundancy of {}", holder_count, get_redundancy(*record.placement));
     return operator_.get_open_command_count() == 0 ? "" : "a command has no reply";
   }
 

@@ -56,6 +56,7 @@ Future<> Bootstrap::run() {
       co_await sleep_for(clock_, 1s);
       search_start_time_ = clock_.now();
       quorum_start_time_.reset();
+      promise_start_time_.reset();
       continue;
     }
     has_lost_leader_ = replica_.get_leader() != NodeId::kNone;
@@ -74,6 +75,10 @@ void Bootstrap::declare_absent(const std::vector<NodeId>& nodes) {
 
 bool Bootstrap::has_memory() const { return replica_.find_own_member() != nullptr && !replica_.has_detached(); }
 
+bool Bootstrap::can_promise() const {
+  return clock_.now() - promise_start_time_.value_or(clock_.now()) < kPromiseTimeout;
+}
+
 bool Bootstrap::is_leaderless() const { return replica_.get_leader_silence() >= kLeaderlessTimeout; }
 
 Future<wire::ProbeReplyT> Bootstrap::answer_probe(wire::ProbeRequestT request) {
@@ -83,21 +88,24 @@ Future<wire::ProbeReplyT> Bootstrap::answer_probe(wire::ProbeRequestT request) {
       backoff_end_time_ = clock_.now() + kLeaderlessTimeout;
     }
     ensembles_.stop_members();
+    promise_start_time_ = promise_start_time_.value_or(clock_.now());
     co_await replica_.promise_term(request.term);
+    promise_start_time_.reset();
   } else if (request.term != 0) {
     co_return make_error(ErrorCode::kConflict, "node {} has a leader, or has promised a higher term", options_.id);
   }
 
   const ClusterRecord& record = replica_.get_record();
   wire::ProbeReplyT reply{.is_leaderless = is_leaderless(),
-                          .is_candidate = is_candidate_ && !replica_.has_detached(),
+                          .is_candidate = is_candidate_ && !replica_.has_detached() && can_promise(),
                           .has_memory = has_memory(),
                           .promised_term = replica_.get_promised_term(),
                           .record_term = record.term,
                           .record_version = record.version,
                           .address = options_.address,
                           .disk_id = replica_.get_disk_id(),
-                          .highest_epoch = get_highest_epoch_()};
+                          .highest_epoch = get_highest_epoch_(),
+                          .formation_version = record.formation_version};
   const wire::MemberT* leader = find_member(record, replica_.get_leader());
   if (leader != nullptr && replica_.get_leader_silence() < get_election_timeout(record.members.size())) {
     reply.leader = leader->id;
@@ -184,7 +192,8 @@ Future<> Bootstrap::find_leader() {
         co_return Ok{};
       }
       // Only a node with memory can lead the generation that is running.
-      const bool has_precedence = std::pair(!reply.has_memory, node) < std::pair(!has_memory(), options_.id);
+      const bool has_precedence = (!can_promise() && node != options_.id) ||
+                                  std::pair(!reply.has_memory, node) < std::pair(!has_memory(), options_.id);
       if (has_precedence && reply.is_candidate && !must_coordinate_) {
         co_return make_error(ErrorCode::kUnavailable, "waiting for node {} to start the cluster", node);
       }
@@ -224,11 +233,12 @@ Future<> Bootstrap::join(wire::ProbeReplyT referral) {
     co_return make_error(ErrorCode::kUnavailable, "waiting for the election of a leader");
   }
   // If this node is a member there, that leader resigns. Otherwise joining would destroy the newer cuts on this disk.
-  if (is_of_later_formation(replica_.get_record().term, referral.promised_term)) {
+  if (is_of_later_formation(replica_.get_record().term, referral.promised_term) ||
+      replica_.is_fork(referral.record_term, referral.formation_version)) {
     count_probe<"control.older_leader_refused">();
     co_return make_error(ErrorCode::kUnavailable,
-                         "not joining node {}, which leads from an older cluster record than that of this disk: start "
-                         "all nodes together to restore the newer record, or empty this disk to join",
+                         "not joining node {}, which leads from an older cluster record than that of this disk: empty "
+                         "the old disks and restart all nodes, or empty this disk to join",
                          referral.leader);
   }
   network_.set_address(referral.leader, referral.leader_address);
@@ -255,8 +265,8 @@ Future<> Bootstrap::join(wire::ProbeReplyT referral) {
 
 Future<> Bootstrap::form_leader(Replies replies) {
   co_await adopt_newest_record(replies);
-  co_await check_other_seeds(count_intact_disks(replies));
-  co_await check_quorum(replies);
+  const std::vector<NodeId> silent_seeds = co_await ask_other_seeds();
+  co_await check_quorum(replies, silent_seeds);
   if (clock_.now() < backoff_end_time_) {
     co_return make_error(ErrorCode::kUnavailable, "waiting for node {} to start the cluster",
                          get_forming_node(replica_.get_promised_term()));
@@ -267,7 +277,7 @@ Future<> Bootstrap::form_leader(Replies replies) {
   progress_ = "starting etcd";
   replies = co_await probe(std::move(voters), term, kPromiseTimeout);
   co_await adopt_newest_record(replies);
-  co_await check_quorum(replies);
+  co_await check_quorum(replies, silent_seeds);
   if (replica_.get_record().term >= term) {
     co_return make_error(ErrorCode::kConflict, "node {} has started the cluster", replica_.get_record().leader);
   }
@@ -289,12 +299,12 @@ Future<> Bootstrap::form_leader(Replies replies) {
 
 // Two disks may be old copies, and a node that was dropped while it was off does not know that. So the members of a
 // record can all agree on it, although the cluster has since moved to other nodes.
-Future<> Bootstrap::check_other_seeds(size_t intact_disk_count) {
+Future<std::vector<NodeId>> Bootstrap::ask_other_seeds() {
   const std::vector<NodeId> members = list_attached_nodes(replica_.get_record());
-  if (members.empty() || has_memory()) {
-    co_return Ok{};
-  }
   std::vector<NodeId> silent_seeds;
+  if (members.empty() || has_memory()) {
+    co_return std::move(silent_seeds);
+  }
   for (const NodeAddress& seed : options_.seeds) {
     if (!contains_node(members, seed.id) && !contains_node(absent_nodes_, seed.id)) {
       silent_seeds.push_back(seed.id);
@@ -307,13 +317,7 @@ Future<> Bootstrap::check_other_seeds(size_t intact_disk_count) {
     co_return make_error(ErrorCode::kUnavailable, "a newer cluster record has other members");
   }
   std::erase_if(silent_seeds, [&](NodeId node) { return replies.contains(node); });
-  if (!silent_seeds.empty() && intact_disk_count <= kMaxSilentCount &&
-      clock_.now() - search_start_time_ < options_.node_timeout) {
-    co_return make_error(ErrorCode::kUnavailable,
-                         "waiting, for at most the node timeout, for {}, which may have newer cuts",
-                         describe_nodes(silent_seeds));
-  }
-  co_return Ok{};
+  co_return std::move(silent_seeds);
 }
 
 uint64_t Bootstrap::choose_term(const Replies& replies) const {
@@ -335,7 +339,7 @@ ClusterRecord Bootstrap::make_first_record(const Replies& promises, uint64_t ter
   }
   record.term = term;
   record.leader = options_.id;
-  ++record.version;
+  record.formation_version = ++record.version;
   // Only the first plain write of a generation is sealed before it is granted, so a later one may be missing here.
   record.plain_write_epoch = record.plain_write_epoch == 0 ? 0 : std::max(record.plain_write_epoch, record.epoch);
   for (const auto& member : record.members) {
@@ -357,6 +361,9 @@ Future<> Bootstrap::adopt_newest_record(Replies replies) {
   const auto get_order = [](const auto& entry) {
     return std::pair(entry.second.record_term, entry.second.record_version);
   };
+  absl::erase_if(replies, [this](const auto& entry) {
+    return replica_.is_fork(entry.second.record_term, entry.second.formation_version);
+  });
   if (const auto newest = std::ranges::max_element(replies, {}, get_order); newest != replies.end()) {
     co_await replica_.wait_for_version(newest->first, newest->second.record_term, newest->second.record_version);
   }
@@ -382,7 +389,7 @@ size_t Bootstrap::count_intact_disks(const Replies& replies) const {
   });
 }
 
-Result<> Bootstrap::check_quorum(const Replies& replies) {
+Result<> Bootstrap::check_quorum(const Replies& replies, const std::vector<NodeId>& silent_seeds) {
   const ClusterRecord& record = replica_.get_record();
   std::vector<NodeId> expected_nodes = record.version == 0 ? list_known_nodes() : list_attached_nodes(record);
   std::erase_if(expected_nodes, [this](NodeId node) { return contains_node(absent_nodes_, node); });
@@ -395,20 +402,27 @@ Result<> Bootstrap::check_quorum(const Replies& replies) {
       return make_error(ErrorCode::kUnavailable, "waiting for the election of a leader");
     }
   }
-  if (silent_nodes.empty()) {
+  // So few disks can all be old copies, which do not know that the other seeds have joined.
+  if (silent_nodes.empty() && (silent_seeds.empty() || count_intact_disks(replies) > kMaxSilentCount)) {
     return Ok{};
   }
 
   const size_t silent_controller_count =
       std::ranges::count_if(record.controllers, [&](NodeId node) { return contains_node(silent_nodes, node); });
-  const bool can_proceed_without = record.version > 0 && silent_nodes.size() <= kMaxSilentCount &&
-                                   2 * count_intact_disks(replies) > expected_nodes.size() &&
-                                   2 * silent_controller_count <= record.controllers.size() &&
-                                   replies.contains(options_.id);
+  const bool can_proceed_without =
+      silent_nodes.empty() ||
+      (record.version > 0 && silent_nodes.size() <= kMaxSilentCount &&
+       2 * count_intact_disks(replies) > expected_nodes.size() &&
+       2 * silent_controller_count <= record.controllers.size() && replies.contains(options_.id));
   // The silence of a node means nothing while this one may have been the first to start, or cut off itself.
   quorum_start_time_ = can_proceed_without ? std::optional(quorum_start_time_.value_or(clock_.now())) : std::nullopt;
   if (quorum_start_time_ && clock_.now() - *quorum_start_time_ >= options_.node_timeout) {
     return Ok{};
+  }
+  if (silent_nodes.empty()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "waiting, for at most the node timeout, for {}, which may have newer cuts",
+                      describe_nodes(silent_seeds));
   }
   const std::string cause = network_.get_last_error(silent_nodes.front());
   return make_error(ErrorCode::kUnavailable, "waiting for {}{}{}", describe_nodes(silent_nodes),

@@ -43,6 +43,8 @@ class Bootstrap : public AsyncScope {
 
   bool is_leaderless() const;
   bool has_memory() const;
+  /// False if the disk has not taken a promise in time. Another node then coordinates.
+  bool can_promise() const;
   void use_seed_addresses();
   Future<wire::ProbeReplyT> answer_probe(wire::ProbeRequestT request);
   std::vector<NodeId> list_known_nodes() const;
@@ -54,15 +56,16 @@ class Bootstrap : public AsyncScope {
   Future<> find_leader();
   Future<> join(wire::ProbeReplyT referral);
   Future<> form_leader(Replies replies);
-  /// Fails if a seed that is no attached member has a newer record, or may yet answer with one.
-  Future<> check_other_seeds(size_t intact_disk_count);
+  /// Returns the silent ones among the seeds that are no attached members. Fails if one has a record with other
+  /// members.
+  Future<std::vector<NodeId>> ask_other_seeds();
   uint64_t choose_term(const Replies& replies) const;
   ClusterRecord make_first_record(const Replies& promises, uint64_t term) const;
   Future<> adopt_newest_record(Replies replies);
   /// Counts the attached members that answered, but not those whose disk was replaced, with its promises and its
   /// record.
   size_t count_intact_disks(const Replies& replies) const;
-  Result<> check_quorum(const Replies& replies);
+  Result<> check_quorum(const Replies& replies, const std::vector<NodeId>& silent_seeds);
 
   wire::Messenger messenger_;
   Clock& clock_;
@@ -83,6 +86,8 @@ class Bootstrap : public AsyncScope {
   TimePoint search_start_time_;
   /// Since when the nodes that answer have been enough to proceed without the others.
   std::optional<TimePoint> quorum_start_time_;
+  /// Since when no promise has become durable, although one was requested.
+  std::optional<TimePoint> promise_start_time_;
   /// Until then this node starts no formation, which would preempt the one to which it last gave its promise.
   TimePoint backoff_end_time_;
   std::string progress_ = "starting";

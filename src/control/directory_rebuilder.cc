@@ -8,7 +8,7 @@ namespace floe {
 DirectoryRebuilder::DirectoryRebuilder(wire::Router& router, const Replica& replica, Participant& participant)
     : messenger_(router, participant.get_generation()), replica_(replica), participant_(participant) {
   messenger_.serve<wire::ListTaskHostsRequestT>(
-      [this](NodeId leader, auto request) { return list_task_hosts(leader, *request.directive); });
+      [this](NodeId leader, auto request) { return list_task_hosts(leader, std::move(request)); });
   messenger_.serve<wire::SuspendTransfersRequestT>(
       [this](NodeId leader, auto request) { return suspend_transfers(leader, std::move(request)); });
   messenger_.serve<wire::FlushLinkRequestT>([](NodeId /*sender*/, auto /*request*/) -> Future<> { return Ok{}; });
@@ -32,9 +32,11 @@ Result<> DirectoryRebuilder::check_attempt(Epoch epoch, bool is_reset) const {
   return participant_.check_stopped(participant_.get_directive().epoch, StopLevel::kAllStopped);
 }
 
-Future<wire::ListTaskHostsReplyT> DirectoryRebuilder::list_task_hosts(NodeId leader, wire::DirectiveT directive) {
-  co_await participant_.obey(leader, directive);
-  co_await participant_.check_stopped(directive.epoch, StopLevel::kAllStopped);
+Future<wire::ListTaskHostsReplyT> DirectoryRebuilder::list_task_hosts(NodeId leader,
+                                                                      wire::ListTaskHostsRequestT request) {
+  co_await participant_.obey(leader, *request.directive);
+  co_await participant_.check_stopped(request.directive->epoch, StopLevel::kAllStopped);
+  participant_.exclude_task_hosts(std::move(request.excluded_nodes));
   co_return wire::ListTaskHostsReplyT{.nodes = participant_.get_jobs().list_hosts()};
 }
 

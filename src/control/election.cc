@@ -85,7 +85,7 @@ Future<> Election::campaign() {
   stored.record.leader = messenger_.get_self();
   ++stored.record.version;
   stored.revision = co_await ensembles_.write_record(ensemble_id, stored.revision, stored.record);
-  co_await ensembles_.replicate_to_majority(stored.record, stored.record.controllers, Replication::kAdopt);
+  co_await ensembles_.replicate_to_majority(stored.record);
   count_probe<"control.election">();
   on_elected_(std::move(stored));
   co_return Ok{};

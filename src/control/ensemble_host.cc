@@ -160,11 +160,10 @@ Future<> EnsembleHost::replicate_record(const ClusterRecord& record, const std::
   return outcome;
 }
 
-Future<> EnsembleHost::replicate_to_majority(const ClusterRecord& record, std::vector<NodeId> controllers,
-                                             Replication replication) {
-  const size_t required_count = controllers.size() / 2;
-  std::erase(controllers, messenger_.get_self());
-  return replicate_record(record, controllers, required_count, replication);
+Future<> EnsembleHost::replicate_to_majority(const ClusterRecord& record) {
+  std::vector<NodeId> other_controllers = record.controllers;
+  std::erase(other_controllers, messenger_.get_self());
+  return replicate_record(record, other_controllers, record.controllers.size() / 2, Replication::kAdopt);
 }
 
 }  // namespace floe

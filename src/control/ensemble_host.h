@@ -44,8 +44,9 @@ class EnsembleHost : public AsyncScope {
   /// A node that has promised a later formation refuses it.
   Future<> replicate_record(const ClusterRecord& record, const std::vector<NodeId>& nodes, size_t required_count,
                             Replication replication);
-  /// The same for enough of the other `controllers` to be a majority with this node, which every formation hears of.
-  Future<> replicate_to_majority(const ClusterRecord& record, std::vector<NodeId> controllers, Replication replication);
+  /// Completes once enough other controllers have adopted `record` to be a majority with this node. Every formation
+  /// hears from one of them.
+  Future<> replicate_to_majority(const ClusterRecord& record);
 
  private:
   Future<> start_member(const wire::StartMemberRequestT& request);

@@ -133,6 +133,7 @@ void Participant::handle_heartbeat(const wire::HeartbeatT& heartbeat, Duration d
   report.boundary_delay_seconds = to_seconds(boundary_delay);
   report.owned_count = space_.get_owned_count();
   report.resident_count = space_.get_resident_count();
+  report.has_damaged_fragments = store_.has_damaged_fragments();
   report.task_count = jobs_.get_task_count();
   if (heartbeat.include_jobs) {
     for (wire::JobSummaryT& job : jobs_.list_jobs()) {
@@ -182,6 +183,9 @@ void Participant::apply_directive(wire::DirectiveT directive) {
   update_detach_priority();
 
   const StopLevel level = get_stop_level(directive_);
+  if (level < StopLevel::kAllStopped) {
+    excluded_hosts_.clear();
+  }
   space_.get_predictor().set_epoch(directive_.epoch, level < StopLevel::kAllStopped);
   if (contains_node(directive_.departing_nodes, options_.id)) {
     space_.get_access().set_stop_level(StopLevel::kAllStopped);
@@ -248,7 +252,9 @@ bool Participant::may_add_job() { return !is_serving() || write_recorder_.may_ch
 
 std::vector<NodeId> Participant::get_task_hosts() const {
   std::vector<NodeId> hosts = list_active_nodes(replica_.get_record());
-  std::erase_if(hosts, [this](NodeId node) { return contains_node(directive_.suspected_nodes, node); });
+  std::erase_if(hosts, [this](NodeId node) {
+    return contains_node(directive_.suspected_nodes, node) || contains_node(excluded_hosts_, node);
+  });
   return hosts;
 }
 

@@ -50,6 +50,9 @@ class Participant : public AsyncScope, private JobCluster {
   /// The stripes that were being written when the current epoch began.
   const std::vector<wire::Location>& get_inherited_stripes() const { return inherited_stripes_; }
 
+  /// Until the stop ends, places no task on `nodes`.
+  void exclude_task_hosts(std::vector<NodeId> nodes) { excluded_hosts_ = std::move(nodes); }
+
  private:
   NodeId get_job_home(const std::string& name) const override;
   std::vector<NodeId> get_task_hosts() const override;
@@ -89,6 +92,7 @@ class Participant : public AsyncScope, private JobCluster {
   wire::DirectiveT directive_;
   std::vector<NodeId> homes_;
   std::vector<NodeId> departed_nodes_;
+  std::vector<NodeId> excluded_hosts_;
   std::vector<wire::Location> inherited_stripes_;
 };
 

@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "control/cut_format.h"
 #include "control/record_validation.h"
+#include "control/term.h"
 #include "control/timing.h"
 
 namespace floe {
@@ -60,6 +61,7 @@ Future<> Replica::open() {
   } else {
     seal_.disk_id = stored->disk_id;
     seal_.promised_term = stored->promised_term;
+    seal_.published_version = stored->published_version;
     if (stored->record) {
       adopt(std::move(*stored->record));
     }
@@ -86,7 +88,26 @@ bool Replica::has_detached() const {
   return member != nullptr && member->state == wire::MemberState::kDetached;
 }
 
+bool Replica::is_fork(uint64_t term, uint64_t formation_version) const {
+  if (formation_version == 0 || get_record().version == 0 || is_of_later_formation(get_record().term, term)) {
+    return false;
+  }
+  // Two formations that know nothing of each other can also choose the same term.
+  return is_of_later_formation(term, get_record().term) ? formation_version <= seal_.published_version
+                                                        : formation_version < get_record().formation_version;
+}
+
+void Replica::record_publication(uint64_t term, uint64_t version) {
+  if (term == get_record().term) {
+    seal_.published_version = std::max(seal_.published_version, std::min(version, get_record().version));
+  }
+}
+
 Result<> Replica::adopt_update(ClusterRecord record, const wire::RecordDeltaT* delta) {
+  if (is_fork(record.term, record.formation_version)) {
+    return make_error(ErrorCode::kConflict, "node {} has cuts that the record of node {} lacks", seal_.node,
+                      record.leader);
+  }
   if (delta != nullptr && is_behind(record.term, record.version)) {
     Result<ClusterRecord> complete = apply_record_delta(get_record(), std::move(record), *delta);
     FLOE_RETURN_IF_ERROR(complete);

@@ -35,6 +35,12 @@ class Replica : public AsyncScope {
   const wire::MemberT* find_own_member() const;
   bool has_detached() const;
 
+  /// Whether a record of `term` and `formation_version` is of a formation that did not know what this node has seen
+  /// published. Adopting it would discard cuts, so it is refused although its term is higher.
+  bool is_fork(uint64_t term, uint64_t formation_version) const;
+  /// The leader of `term` has published `version`.
+  void record_publication(uint64_t term, uint64_t version);
+
   /// Adopts `record` if it is newer, and starts to seal it.
   void adopt(ClusterRecord record);
   /// Returns a PublishRequest, SyncRecordRequest or FetchRecordReply for nodes that have `base_version` or a later one.

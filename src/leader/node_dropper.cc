@@ -32,7 +32,12 @@ std::vector<wire::JobSummaryT> list_saved_jobs(const ClusterRecord& record, cons
   return jobs;
 }
 
-Result<> check_droppable(const ClusterRecord& record, const std::vector<NodeId>& nodes) {
+uint32_t count_damaged_disks(const LeaderContext& context, const std::vector<NodeId>& lost_nodes) {
+  return std::ranges::count_if(subtract_nodes(list_participants(context.get_record()), lost_nodes),
+                               [&](NodeId node) { return context.monitor.get_report(node).has_damaged_fragments; });
+}
+
+Result<> check_droppable(const ClusterRecord& record, const std::vector<NodeId>& nodes, uint32_t damaged_disk_count) {
   const std::vector<NodeId> new_nodes = subtract_nodes(nodes, record.dropping_nodes);
   if (new_nodes.empty()) {
     return Ok{};
@@ -49,7 +54,8 @@ Result<> check_droppable(const ClusterRecord& record, const std::vector<NodeId>&
   }
   const wire::StoredCutT* cut = find_cut(record, record.base_cut);
   if (subtract_nodes(record.homes, nodes).empty() ||
-      !can_lose_disks(*record.placement, nodes, cut == nullptr ? 0 : cut->damaged_disk_count)) {
+      !can_lose_disks(*record.placement, nodes,
+                      std::max(damaged_disk_count, cut == nullptr ? 0 : cut->damaged_disk_count))) {
     return make_error(ErrorCode::kConflict, "stored pages may need the disks that are missing");
   }
   if (record.is_reassigning || record.mode != wire::Mode::kRunning || record.is_alarmed) {
@@ -103,7 +109,18 @@ RecordWriter::Mutation make_drop_mutation(const LeaderContext& context, const st
   };
 }
 
+// A dropped node looks for the leader only among the nodes that it knows, and they may all have left.
+Future<> NodeDropper::notify_dropped_nodes() {
+  while (true) {
+    co_await sleep_for(context_.clock, context_.options.node_timeout);
+    context_.broadcaster.announce_detach(list_members(context_.get_record(), [](const wire::MemberT& member) {
+      return member.state == wire::MemberState::kDetached && !has_left(member);
+    }));
+  }
+}
+
 Future<> NodeDropper::run() {
+  notify_dropped_nodes().detach();
   while (true) {
     if (!select_nodes().empty()) {
       co_await stop_and_drop().as_result();
@@ -122,14 +139,15 @@ Future<> NodeDropper::wait_for_recovery() {
 }
 
 std::string NodeDropper::find_obstacle(const std::vector<NodeId>& lost_nodes) const {
-  const Result<> result = check_droppable(context_.get_record(), lost_nodes);
+  const Result<> result = check_droppable(context_.get_record(), lost_nodes, count_damaged_disks(context_, lost_nodes));
   return result ? data_loss_ : result.error().message;
 }
 
 std::vector<NodeId> NodeDropper::select_nodes() const {
   const ClusterRecord& record = context_.get_record();
   std::vector<NodeId> nodes = list_lost_nodes(context_);
-  if (nodes.empty() || (record.dropping_nodes.empty() && stops_.is_frozen()) || !check_droppable(record, nodes) ||
+  if (nodes.empty() || (record.dropping_nodes.empty() && stops_.is_frozen()) ||
+      !check_droppable(record, nodes, count_damaged_disks(context_, nodes)) ||
       !context_.monitor.select_unreachable(list_survivors(nodes)).empty()) {
     return {};
   }
@@ -203,6 +221,7 @@ Future<> NodeDropper::drop_nodes(std::vector<NodeId> nodes) {
 // A task that has not yet written is known only to its job's home, which places no further one during the stop.
 Future<> NodeDropper::begin_drop(std::vector<NodeId> nodes) {
   wire::ListTaskHostsRequestT request;
+  request.excluded_nodes = nodes;
   request.directive = stops_.get_directive();
   const auto replies = co_await context_.broadcaster.gather<wire::ListTaskHostsReplyT>(
       subtract_nodes(context_.get_record().homes, nodes), request, kAnswerTimeout);
@@ -217,11 +236,12 @@ Future<> NodeDropper::begin_drop(std::vector<NodeId> nodes) {
     return Ok{};
   };
   co_await context_.writer.update(std::move(mark_hosts));
-  RecordWriter::Mutation begin = [nodes](ClusterRecord& record) -> Result<> {
+  RecordWriter::Mutation begin = [nodes, damaged_disk_count =
+                                             count_damaged_disks(context_, nodes)](ClusterRecord& record) -> Result<> {
     if (!subtract_nodes(nodes, list_participants(record)).empty()) {
       return make_error(ErrorCode::kConflict, "a node has meanwhile been dropped as a reader");
     }
-    FLOE_RETURN_IF_ERROR(check_droppable(record, nodes));
+    FLOE_RETURN_IF_ERROR(check_droppable(record, nodes, damaged_disk_count));
     record.dropping_nodes = nodes;
     ++record.epoch;
     return Ok{};

@@ -39,6 +39,7 @@ class NodeDropper : public AsyncScope {
   std::string find_obstacle(const std::vector<NodeId>& lost_nodes) const;
 
  private:
+  Future<> notify_dropped_nodes();
   /// Returns the nodes to drop now, which may be none.
   std::vector<NodeId> select_nodes() const;
   std::vector<NodeId> list_survivors(const std::vector<NodeId>& nodes) const;

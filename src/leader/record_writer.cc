@@ -27,7 +27,7 @@ Future<> RecordWriter::commit(Mutation mutation, bool is_replicated) {
   ++record.version;
   const uint64_t revision = co_await require(ensembles_.write_record(record.ensemble_id, revision_, record));
   if (is_replicated) {
-    co_await require(ensembles_.replicate_to_majority(record, record.controllers, Replication::kAdopt));
+    co_await require(ensembles_.replicate_to_majority(record));
   }
   // A leader can inherit the drop of its own node. Adopting that would destroy the store that it uses.
   if (const NodeId self = replica_.get_node(); find_member(record, self)->state == wire::MemberState::kDetached) {
@@ -40,20 +40,26 @@ Future<> RecordWriter::commit(Mutation mutation, bool is_replicated) {
   co_return Ok{};
 }
 
+Future<> RecordWriter::seal_on_majority(const ClusterRecord& record, const std::vector<NodeId>& controllers) {
+  return ensembles_.replicate_record(record, controllers, controllers.size() / 2 + 1, Replication::kSeal);
+}
+
 Future<> RecordWriter::replace_ensemble(std::vector<NodeId> controllers) {
+  // Disks that take no seal would leave the cluster with neither ensemble.
+  Future<> seals = seal_on_majority(get_record(), get_record().controllers);
   const ClusterRecord formed = co_await ensembles_.form_ensemble(get_record(), std::move(controllers));
+  co_await std::move(seals);
   const AsyncMutex::Lock lock = co_await mutex_.lock();
   ClusterRecord record = get_record();
-  std::vector<NodeId> old_controllers = std::exchange(record.controllers, formed.controllers);
+  const std::vector<NodeId> old_controllers = std::exchange(record.controllers, formed.controllers);
   const uint64_t old_ensemble_id = std::exchange(record.ensemble_id, formed.ensemble_id);
   record.ensemble_slot = formed.ensemble_slot;
   ++record.version;
 
   // The new ensemble stays empty, and so has no leader, until a formation could not fail to learn of it and stop it.
   co_await require(ensembles_.write_record(old_ensemble_id, revision_, record));
-  co_await require(ensembles_.replicate_to_majority(record, std::move(old_controllers), Replication::kSeal));
+  co_await require(seal_on_majority(record, old_controllers));
   replica_.adopt(record);
-  co_await require(replica_.write_seal());
   revision_ = co_await require(ensembles_.write_record(record.ensemble_id, 0, record));
   written_bytes_ = 0;
   count_probe<"control.ensemble_replaced">();

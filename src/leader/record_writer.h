@@ -38,6 +38,7 @@ class RecordWriter : public AsyncScope {
 
  private:
   Future<> commit(Mutation mutation, bool is_replicated);
+  Future<> seal_on_majority(const ClusterRecord& record, const std::vector<NodeId>& controllers);
   /// Completes as `step` does. Its failure ends this leadership.
   template <typename T>
   Future<T> require(Future<T> step);

@@ -213,6 +213,7 @@ class Node::Components : public AsyncScope {
     wire::NodeReportT report;
     if (replica_.record_leader_contact(leader, heartbeat.term)) {
       safety_.handle_heartbeat(heartbeat);
+      replica_.record_publication(heartbeat.term, heartbeat.record_version);
       if (heartbeat.record_version > 0) {
         replica_.set_common_version(heartbeat.record_version);
         replica_.wait_for_version(leader, heartbeat.term, heartbeat.record_version).detach();
