@@ -120,13 +120,54 @@ would need a home and several owners to answer one request. Prefetching in reque
 In the simulator, at a 2 ms round trip, 32 MiB with a third of the pages written read back in 0.36 s on their owner and
 1.03 s on another node. With no stream, and so with no prefetch or read-ahead, they took 12.3 and 20.1 s.
 
+## A dropped node that a detach has named
+
+A drop erased the member's process id, which let that process join again. A silent node was thus reported `detached` and
+came back when it woke. Two checks before the report covered only a node that had already answered.
+
+The record now keeps the id if the node was leaving, exactly as after any other detach. A second field holds the last
+process of any dropped node, so that a detach can also name a node that was dropped, or left out of a restore, before the
+request. One test remains, at the time of the reply: the member is detached and has a process id.
+
+Keeping a restarted process out as well was rejected: `floe up --node` for a node that died while leaving would then wait
+for ever. That node joins, and its detach is reported as failed. A laptop that suspends during its own detach must still
+return, so it forgets why it left only once the leader's record shows it as active.
+
+## 30 of 1,000 nodes: the record
+
+This took 38.9 and 40.7 s for a roofline of 2.2 s, and the leader lost contact with 768 nodes. The record is about 100 kB, and a
+broadcast sends 63 copies from the leader: 0.25 s at 25 MB/s, where a relay was given 0.3 s in all. A late relay is bypassed,
+which adds 32 copies. The same sum at 100 Mbit/s explains why 1,000 simulated nodes never started.
+
+| Option | Verdict |
+|---|---|
+| Omit the members if none has changed | Existed for publications only, and most versions of a detach change a member. |
+| Deltas between numbered versions | A new leader, or a node that skipped versions, cannot know that its base is the receiver's. |
+| Deltas with a checksum of the result | Chosen. Every node notes when each member last changed, so any node can serve any base. |
+| Fetching through a tree, or on the bulk lane | Rejected on paper: it opens more links, and a dead parent stalls its subtree. |
+| Relay timeouts that grow with the request | Chosen, for the first record of a generation, in which every member changes. |
+
+A reassignment changes the `change_epoch` of every home, so those travel as one array. Runs, on a machine that others shared:
+
+| Change | 30 of 1,000 | 30 of 256 |
+|---|---|---|
+| Before | 38.9, 40.7 s | 4.16, 4.18, 5.96 s |
+| Deltas and relay timeouts, not measured apart | 9.70 s; 7.26 s with background builds paused | 4.09, 4.19 s |
+| A handover right after the ensemble forms, and no sweep by the successor during the detach | 5.36 s | Not run |
+| The same, with that day's other changes to the store | 6.20, 6.33, 10.7 s | 4.28 to 4.92 s |
+
+The old and the new runs were not alternated: one attempt with the old code had no result after 110 s, start-up included.
+1,000 simulated nodes now start on 100 Mbit/s links with no election.
+
 ## Open
 
-- 30 of 1,000 nodes, with the controllers, took 38.9 and 40.7 s for a roofline of 2.2 s, on 32 shared cores. In the second
-  run the leader lost contact with 768 nodes within 2.3 s, and with some for the next 10 s and more. The flushes ended
-  after 28 s, and the three reassignments were 5 to 6 s apart although each stop took under 0.1 s. The likely cause, not
-  confirmed, is the leader's 25 MB/s link: `SyncRecordRequest` and `DrainRequest` carry the whole record, and a node that
-  misses a version fetches it from the leader. The direct links to the holders of each migrating set may add to it.
+- 30 of 1,000 nodes take 2.9x the roofline or more, on one machine. In a profile the cores had no idle time for the first 1.5 s, and
+  no function had 3% of the samples. The first etcd ensemble and the handover take about 3 s there, and the leader's own flush ends
+  last, in one run by 1.9 s, for a reason that was not found. Separate machines were not measured.
+- At 256 nodes the last flushes can end 0.8 s after the rest. In the one run that was examined, both late nodes were of one holder set.
+- The predicted time at 1,000 nodes was 14 to 32 s, far above the real one.
+- Every node renews its lease over its own link to the leader. That is the leader's 28 MiB at 1,000 nodes, and 1,000 handshakes
+  for its successor. Renewals would have to pass through the relays, and the marks of a sweep too.
 - A silent home delays every detach, even that of a battery node none of whose pages it knows.
 - After a detach each 2 MiB chunk has another owner, whose read-ahead ends with the chunk. On 256 separate machines, one
   reader got 14 to 23 MB/s from such pages.

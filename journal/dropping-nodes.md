@@ -67,7 +67,8 @@ The kernel has no timer that a new thread inherits, so the number of threads wit
 ## A review by reading
 
 Two models that had written none of the drops, migrations and prefetches traced eight faulty executions that 36,000 seeds had not
-shown. All are fixed. Only the skipped stripes, the losses across an evacuation and the drop of a dropped node have tests.
+shown. All are fixed. Each has a test, in `sim/reader_drop_test.cc`, `sim/drop_test.cc`, `sim/detach_executions_test.cc` or
+`src/store/migrator_test.cc`.
 
 | Execution | Fix |
 |---|---|
@@ -78,3 +79,8 @@ shown. All are fixed. Only the skipped stripes, the losses across an evacuation 
 | Losses were counted by layout, but an evacuation spreads a stripe over two. | One function counts them for the redundancy and for a drop. |
 | A drop names a node that was just dropped as a reader; its commit waits for the seal of a second lost node. | It fails; the second node is excused. |
 | A migration keeps waiting for an evacuated holder. | Its holders are refreshed. |
+
+Writing the test of the first row showed that its fix was half of one. The node was no longer dropped, but the plain write
+still had the older epoch, so the cluster rolled back and discarded it. A node that had recorded a write before the cut did
+not even ask again. The leader now raises every recorded write to the base cut's epoch, and a cut that leaves out a node
+with a mark carries the recorded writes over. The cost is a `degraded` in place of a rollback until the next cut.

@@ -139,16 +139,16 @@ A seed's schedule shifts with the code, so a number identifies a failure only on
 Of the 18, five came from a fault injector that destroyed more disks than the redundancy. The others found these bugs:
 
 - `drop_readers` checked a node's roles before it waited for the lease. A node that became a home meanwhile was dropped with its
-  directory entries, and a page got two owners. There is no scripted test of this yet.
+  directory entries, and a page got two owners.
 - A leaving node that restarted was dropped, joined again, and was still reported as detached.
 - A restore reported an unreadable cut when a node had slept through the start of the generation.
-- The drop of the last active node as a reader crashed the leader. There is no scripted test of this either.
+- The drop of the last active node as a reader crashed the leader.
 - A read gave up on a dropped holder that was about to join again, and a thaw waited for a reassignment that could not finish.
 
 The ten failures on 88323dd are in [formation.md](formation.md).
 
 Two of the four seeds at 1,000 nodes first failed to start, with links of 100 Mbit/s: leaders deposed each other every few seconds, probably because the
-first record, which every node fetches, keeps the heartbeats from the leader's link. That is not fixed. Large clusters now draw 1 Gbit/s or more.
+first record, which every node fetches, keeps the heartbeats from the leader's link. [detach.md](detach.md) has the cause and the fix.
 
 Besides the bugs in the table above, these failures had two causes in the simulator itself.
 
