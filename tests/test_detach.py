@@ -72,6 +72,20 @@ def test_plain_clients_of_a_detached_node_are_disconnected(cluster: LocalCluster
     verify_region(cluster, 0, report["count"])
 
 
+def test_silent_node_that_is_reported_as_detached_stays_so_when_it_wakes(cluster: LocalCluster) -> None:
+    cluster.create(3)
+    cluster.run("up", "--node", 3, "--battery")
+    write_count = write_region(cluster, 0, 1)
+    verify_region(cluster, 3, write_count)
+    cluster.pause_nodes(3)
+    cluster.run("detach", 3)
+    cluster.resume_nodes(3)
+    wait_until(lambda: "this node is detached, and may be powered off" in cluster.format_logs(), "node 3 is idle")
+    assert list_nodes(cluster, "detached") == [3]
+    cluster.run("up", "--node", 3)
+    verify_region(cluster, 3, write_count)
+
+
 def test_cluster_shrinks_to_one_node_and_grows_again(cluster: LocalCluster) -> None:
     cluster.create(16, checkpoint_interval="off")
     write_count = write_region(cluster, 0, 8)
