@@ -1,44 +1,76 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/btree_map.h>
 
-#include <list>
+#include <memory_resource>
 
 namespace floe {
 
-/// A set of keys in the order of their last use, with constant-time operations.
+/// A set of small keys in the order of their last use. It is a circular list whose links are keys, so that an element
+/// takes three keys of memory and no allocation of its own.
 template <typename Key>
 class LruList {
  public:
-  bool empty() const { return order_.empty(); }
-  size_t size() const { return order_.size(); }
-  const Key& get_oldest() const { return order_.front(); }
+  bool empty() const { return links_.empty(); }
+  size_t size() const { return links_.size(); }
+  Key get_oldest() const { return oldest_; }
 
   /// Inserts `key`, or moves it, as the newest.
-  void touch(const Key& key) {
-    if (order_.empty() || order_.back() != key) {
-      order_.splice(order_.end(), order_, insert_as_oldest(key));
+  void touch(Key key) {
+    if (empty() || newest_ != key) {
+      erase(key);
+      link_between_ends(key);
+      newest_ = key;
     }
   }
 
   /// Leaves a key that is already present where it is.
-  auto insert_as_oldest(const Key& key) {
-    const auto [position, is_new] = positions_.try_emplace(key);
-    if (is_new) {
-      position->second = order_.insert(order_.begin(), key);
+  void insert_as_oldest(Key key) {
+    if (!links_.contains(key)) {
+      link_between_ends(key);
+      oldest_ = key;
     }
-    return position->second;
   }
 
   void erase(Key key) {
-    if (const auto position = positions_.extract(key)) {
-      order_.erase(position.mapped());
+    const auto found = links_.find(key);
+    if (found == links_.end()) {
+      return;
     }
+    const auto [older, newer] = found->second;
+    links_.at(older).newer = newer;
+    links_.at(newer).older = older;
+    links_.erase(found);
+    oldest_ = oldest_ == key ? newer : oldest_;
+    newest_ = newest_ == key ? older : newest_;
+  }
+
+  void clear() {
+    links_.clear();
+    pool_.release();
   }
 
  private:
-  std::list<Key> order_;
-  absl::flat_hash_map<Key, typename std::list<Key>::iterator> positions_;
+  struct Links {
+    Key older;
+    Key newer;
+  };
+  using Allocator = std::pmr::polymorphic_allocator<std::pair<const Key, Links>>;
+
+  void link_between_ends(Key key) {
+    if (empty()) {
+      oldest_ = newest_ = key;
+    }
+    links_.emplace(key, Links{newest_, oldest_});
+    links_.at(newest_).newer = key;
+    links_.at(oldest_).older = key;
+  }
+
+  /// Keeps the tree's nodes together, so that each does not pin a page of the heap between buffers.
+  std::pmr::unsynchronized_pool_resource pool_{{.max_blocks_per_chunk = 64}};
+  absl::btree_map<Key, Links, std::less<>, Allocator> links_{Allocator(&pool_)};
+  Key oldest_{};
+  Key newest_{};
 };
 
 }  // namespace floe

@@ -47,11 +47,7 @@ std::vector<PageRun> PageSet::find_runs(PageRun run) const {
       const int offset = std::countr_zero(bits);
       const PageRun piece{word->first * kWordSize + offset, static_cast<uint64_t>(std::countr_one(bits >> offset))};
       bits &= ~get_mask(word->first, piece);
-      if (!runs.empty() && runs.back().end() == piece.first) {
-        runs.back().count += piece.count;
-      } else {
-        runs.push_back(piece);
-      }
+      append_run(runs, piece);
     }
   }
   return runs;

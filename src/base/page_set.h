@@ -24,4 +24,13 @@ class PageSet {
   absl::btree_map<uint64_t, uint64_t> words_;  ///< By page index / 64. No word is zero.
 };
 
+/// Adds `run`, which follows all of `runs`, and merges it with the last one if they are adjacent.
+inline void append_run(std::vector<PageRun>& runs, PageRun run) {
+  if (!runs.empty() && runs.back().end() == run.first) {
+    runs.back().count += run.count;
+  } else {
+    runs.push_back(run);
+  }
+}
+
 }  // namespace floe

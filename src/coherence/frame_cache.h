@@ -32,7 +32,7 @@ class FrameCache : public AsyncScope {
 
   LocalPages& pages_;
   Callback on_shortage_;
-  LruList<uint64_t> blocks_;  ///< Includes every block with a resident page that is neither dirty nor flushing.
+  LruList<BlockIndex> blocks_;  ///< Includes every block with a resident page that is neither dirty nor flushing.
   uint64_t resident_count_ = 0;
   Timer eviction_timer_;
 };

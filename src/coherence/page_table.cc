@@ -3,20 +3,61 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/executor.h"
 #include "base/probe.h"
 
 namespace floe {
 
-PageEntry& PageTable::operator[](PageIndex page) {
-  if (cached_block_ == nullptr || cached_index_ != get_block(page)) {
-    cached_index_ = get_block(page);
-    std::unique_ptr<Block>& block = blocks_[cached_index_];
-    if (!block) {
-      block = std::make_unique<Block>();
+EntryBlock& PageTable::unpack_block(uint64_t block) {
+  std::unique_ptr<EntryBlock>& entries = blocks_[block];
+  if (!entries) {
+    entries = std::make_unique<EntryBlock>();
+    packed_.load_block(block, *entries);
+    if (blocks_.size() > kMaxUnpackedBlockCount && !std::exchange(is_packing_posted_, true)) {
+      post(guard([this] {
+        is_packing_posted_ = false;
+        pack_all_blocks();
+      }));
     }
-    cached_block_ = block.get();
   }
-  return (*cached_block_)[page % kBlockPageCount];
+  cached_block_ = block;
+  cached_entries_ = entries.get();
+  return *entries;
+}
+
+void PageTable::pack_block(uint64_t block) {
+  packed_.store_block(block, *blocks_.extract(block).mapped());
+  cached_entries_ = nullptr;
+}
+
+// A block in constant use is unpacked again once for every kMaxUnpackedBlockCount others, which is cheaper than
+// recording each use.
+void PageTable::pack_all_blocks() {
+  for (const auto& [block, entries] : blocks_) {
+    packed_.store_block(block, *entries);
+  }
+  blocks_.clear();
+  cached_entries_ = nullptr;
+  packed_.collect_garbage();
+}
+
+PageIndex PageTable::find_next_page(PageRun range) const {
+  const uint64_t first_block = get_block(range.first);
+  if (range.count == 0 || (cached_entries_ != nullptr && cached_block_ == first_block)) {
+    return range.first;
+  }
+  const uint64_t end_block = get_block(range.end()) + 1;
+  const auto unpacked = blocks_.lower_bound(first_block);
+  uint64_t block = unpacked == blocks_.end() ? end_block : unpacked->first;
+  if (block != first_block) {
+    block = std::min(block, packed_.find_block(first_block).value_or(end_block));
+  }
+  return std::max(range.first, get_block_run(block).first);
+}
+
+std::vector<PageRun> PageTable::list_owned_runs() {
+  pack_all_blocks();
+  return packed_.list_owned_runs();
 }
 
 void PageTable::set_awaiting(PageRun run, Awaiting awaiting) {
@@ -34,7 +75,6 @@ void PageTable::take_ownership(PageIndex page, Storage storage, const wire::Loca
   entry.storage = storage;
   entry.location = location;
   ++owned_count_;
-  owned_pages_.insert({page, 1});
   count_probe<"coherence.ownership_taken">();
 }
 
@@ -46,7 +86,6 @@ void PageTable::release_ownership(PageIndex page, NodeId new_owner) {
   entry.peer = new_owner;
   entry.storage = Storage::kZero;
   --owned_count_;
-  owned_pages_.erase({page, 1});
 }
 
 void PageTable::set_writable(PageRun run) {
@@ -104,17 +143,20 @@ std::vector<NodeId> PageTable::take_readers(PageIndex page) {
 }
 
 void PageTable::erase_block_if_unused(uint64_t block) {
-  const auto is_used = [](PageIndex /*page*/, const PageEntry& entry) {
-    return entry.role != Role::kNone || !entry.is_idle() || entry.must_ask_peer;
-  };
+  const auto is_used = [](PageIndex /*page*/, const PageEntry& entry) { return !entry.is_hint(); };
   if (find_runs(get_block_run(block), is_used).empty()) {
     erase(get_block_run(block));
   }
 }
 
 void PageTable::erase(PageRun range) {
-  blocks_.erase(blocks_.lower_bound(get_block(range.first)), blocks_.lower_bound(get_block(range.end())));
-  cached_block_ = nullptr;
+  const uint64_t end_block = get_block(range.end());
+  blocks_.erase(blocks_.lower_bound(get_block(range.first)), blocks_.lower_bound(end_block));
+  cached_entries_ = nullptr;
+  for (auto block = packed_.find_block(get_block(range.first)); block && *block < end_block;
+       block = packed_.find_block(*block)) {
+    packed_.store_block(*block, {});
+  }
 }
 
 }  // namespace floe

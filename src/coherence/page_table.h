@@ -3,72 +3,32 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
-#include <array>
+#include <limits>
 #include <memory>
 #include <vector>
 
-#include "base/ids.h"
+#include "base/async_scope.h"
 #include "base/page_set.h"
-#include "base/pages.h"
-#include "wire/store_format.fbs.h"
+#include "coherence/packed_entries.h"
 
 namespace floe {
 
-enum class Role : uint8_t { kNone, kReader, kOwner };
+using BlockIndex = uint32_t;
 
-/// Where an owner's page is, apart from its frame.
-enum class Storage : uint8_t {
-  kZero,      ///< Never written.
-  kClean,     ///< At `location`.
-  kDirty,     ///< Only in its frame.
-  kFlushing,  ///< Unchanged since it was copied to the writeback slot whose number is `location.stripe()`.
-};
-
-/// The event that must arrive before anything else may change the page.
-enum class Awaiting : uint8_t { kNothing, kReadGrant, kOwnershipGrant, kInvalidationAcks, kLoad };
-
-/// One node's state for one page.
+/// This node's entries and copy sets. Its size follows the runs of pages that the node holds.
 ///
-/// Invariants: a reader is resident; a dirty or flushing page is resident; a writable page is owned, dirty, has no
-/// readers and is not captured.
-struct PageEntry {
-  wire::Location location;
-  /// For an owner, one of its readers. For a reader, the owner. Otherwise a hint of the owner. May be kNone.
-  NodeId peer = NodeId::kNone;
-  Role role = Role::kNone;
-  Storage storage = Storage::kZero;
-  Awaiting awaiting = Awaiting::kNothing;
-  bool is_resident : 1 = false;
-  bool is_writable : 1 = false;  ///< Changed only by PageTable.
-  /// The frame holds an image that the current capture needs and has not yet copied.
-  bool is_captured : 1 = false;
-  bool has_more_readers : 1 = false;
-  /// Set only while the waiters of a failed load are told of it.
-  bool is_unreadable : 1 = false;
-  /// The last read, or write, of this page continued a sequential run, so the two pages are fetched together.
-  bool continues_read : 1 = false;
-  bool continues_write : 1 = false;
-  /// The copy was released to `peer`, so the next read request must follow that release on the same link.
-  bool must_ask_peer : 1 = false;
-
-  bool is_owned() const { return role == Role::kOwner; }
-  bool is_idle() const { return awaiting == Awaiting::kNothing; }
-  bool has_readers() const { return is_owned() && peer != NodeId::kNone; }
-  bool allows(Access access) const { return access == Access::kWrite ? is_writable : is_resident; }
-  /// Whether `access` needs neither a grant nor a frame.
-  bool is_local_for(Access access) const { return is_resident && (access == Access::kRead || is_owned()); }
-};
-static_assert(sizeof(PageEntry) == 24, "metadata must stay under 1% of the space");
-
-/// This node's entries and copy sets, allocated in blocks on first use. A reference to an entry stays valid until
-/// `erase_block_if_unused` or `erase` removes its block.
-class PageTable {
+/// A block of entries is unpacked into an array when it is used. Once there are many arrays, a posted callback packs
+/// them all again. So a reference to an entry is valid only within one callback of the event loop, and until a call
+/// of `list_owned_runs`, `erase_block_if_unused` or `erase`.
+class PageTable : public AsyncScope {
  public:
-  static constexpr uint64_t kBlockPageCount = 64;
-  static constexpr uint64_t get_block(PageIndex page) { return page / kBlockPageCount; }
+  static constexpr uint64_t kBlockPageCount = std::tuple_size_v<EntryBlock>;
+  static constexpr size_t kMaxUnpackedBlockCount = 128;
+  static_assert(kSpacePageCount / kBlockPageCount < std::numeric_limits<BlockIndex>::max());
+  static constexpr BlockIndex get_block(PageIndex page) { return static_cast<BlockIndex>(page / kBlockPageCount); }
   static constexpr PageRun get_block_run(uint64_t block) { return {block * kBlockPageCount, kBlockPageCount}; }
 
-  PageEntry& operator[](PageIndex page);
+  PageEntry& operator[](PageIndex page) { return get_entries(get_block(page))[page % kBlockPageCount]; }
 
   /// Returns the longest prefix of `run` whose pages satisfy `predicate(page, entry)`.
   template <typename Predicate>
@@ -85,27 +45,29 @@ class PageTable {
   std::vector<PageRun> find_runs(PageRun range, Predicate predicate) {
     std::vector<PageRun> runs;
     for_each(range, [&](PageIndex page, PageEntry& entry) {
-      if (!predicate(page, entry)) {
-        return;
+      if (predicate(page, entry)) {
+        append_run(runs, {page, 1});
       }
-      if (runs.empty() || runs.back().end() != page) {
-        runs.push_back({page, 0});
-      }
-      ++runs.back().count;
     });
     return runs;
   }
 
-  /// Calls `visit(page, entry)` for the existing entries of `range`, in order. `visit` must not add or erase blocks.
+  /// Calls `visit(page, entry)` for the entries of `range`, in order. It may skip default entries. `visit` must not
+  /// keep a reference, or call a function that invalidates them.
   template <typename Visitor>
   void for_each(PageRun range, Visitor visit) {
-    for (auto block = blocks_.lower_bound(get_block(range.first)); block != blocks_.end(); ++block) {
-      const PageRun run = get_block_run(block->first);
-      if (run.first >= range.end()) {
-        break;
+    for (PageIndex page = find_next_page(range); page < range.end();
+         page = find_next_page({page, range.end() - page})) {
+      const uint64_t block = get_block(page);
+      const size_t unpacked_count = blocks_.size();
+      EntryBlock& entries = get_entries(block);
+      // A long scan does not leave every block unpacked.
+      const bool must_pack = blocks_.size() > std::max(unpacked_count, kMaxUnpackedBlockCount);
+      for (const PageIndex end = std::min(get_block_run(block).end(), range.end()); page < end; ++page) {
+        visit(page, entries[page % kBlockPageCount]);
       }
-      for (PageIndex page = std::max(run.first, range.first); page < std::min(run.end(), range.end()); ++page) {
-        visit(page, (*block->second)[page - run.first]);
+      if (must_pack) {
+        pack_block(block);
       }
     }
   }
@@ -116,7 +78,9 @@ class PageTable {
   void take_ownership(PageIndex page, Storage storage, const wire::Location& location);
   void release_ownership(PageIndex page, NodeId new_owner);
   uint64_t get_owned_count() const { return owned_count_; }
-  const PageSet& get_owned_pages() const { return owned_pages_; }
+  /// Returns the maximal runs of owned pages, in ascending order.
+  std::vector<PageRun> list_owned_runs();
+  size_t get_unpacked_block_count() const { return blocks_.size(); }
 
   void set_writable(PageRun run);
   /// Returns the runs of `range` that were writable.
@@ -133,15 +97,24 @@ class PageTable {
   void erase(PageRun range);
 
  private:
-  using Block = std::array<PageEntry, kBlockPageCount>;
+  EntryBlock& get_entries(uint64_t block) {
+    return cached_entries_ != nullptr && cached_block_ == block ? *cached_entries_ : unpack_block(block);
+  }
+  EntryBlock& unpack_block(uint64_t block);
+  void pack_block(uint64_t block);
+  void pack_all_blocks();
+  /// Returns the first page of `range` whose block has entries, or a page beyond `range`.
+  PageIndex find_next_page(PageRun range) const;
 
-  absl::btree_map<uint64_t, std::unique_ptr<Block>> blocks_;
+  /// The unpacked blocks, which supersede their entries in `packed_`.
+  absl::btree_map<uint64_t, std::unique_ptr<EntryBlock>> blocks_;
+  PackedEntries packed_;
+  bool is_packing_posted_ = false;
+  uint64_t cached_block_ = 0;
+  EntryBlock* cached_entries_ = nullptr;
   absl::flat_hash_map<PageIndex, std::vector<NodeId>> more_readers_;
-  uint64_t cached_index_ = 0;
-  Block* cached_block_ = nullptr;
   uint64_t owned_count_ = 0;
-  // These spare a stop point, during which every writer waits, two scans of all entries.
-  PageSet owned_pages_;
+  /// Spares a stop point, during which every writer waits, a scan of all entries.
   PageSet writable_pages_;
 };
 

@@ -45,7 +45,7 @@ class Space : public AsyncScope {
   const HomeMap& get_homes() const { return homes_; }
   const PageBudget& get_dirty_budget() const { return pages_.dirty; }
   uint64_t get_owned_count() const { return pages_.table.get_owned_count(); }
-  std::vector<PageRun> list_owned_runs() const { return pages_.table.get_owned_pages().find_runs(kWholeSpace); }
+  std::vector<PageRun> list_owned_runs() { return pages_.table.list_owned_runs(); }
   uint64_t get_resident_count() const { return cache_.get_resident_count(); }
   Directory& get_directory() { return directory_; }
   PageAccess& get_access() { return access_; }

@@ -283,6 +283,9 @@ void Writeback::copy_to_batches(PageRun run) {
     }
     run = {part.end(), run.count - part.count};
   }
+  if (unbatched_count_ == 0) {
+    dirty_blocks_.clear();
+  }
 }
 
 void Writeback::copy_on_write(PageIndex page) {

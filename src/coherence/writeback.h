@@ -114,7 +114,7 @@ class Writeback : public AsyncScope {
   PageStore& store_;
   Function<void(PageIndex)> on_clean_;
 
-  LruList<uint64_t> dirty_blocks_;  ///< May include blocks whose dirty pages have gone.
+  LruList<BlockIndex> dirty_blocks_;  ///< May include blocks whose dirty pages have gone.
   uint64_t unbatched_count_ = 0;
   uint64_t written_count_ = 0;
   uint64_t credit_count_ = 0;

@@ -1,0 +1,126 @@
+#include "coherence/page_table.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+#include "base/executor.h"
+
+namespace floe {
+namespace {
+
+class QueueExecutor : public Executor {
+ public:
+  void post(Callback callback) override { callbacks_.push_back(std::move(callback)); }
+  void run_callbacks() {
+    for (Callback& callback : std::exchange(callbacks_, {})) {
+      callback();
+    }
+  }
+
+ private:
+  std::vector<Callback> callbacks_;
+};
+
+constexpr uint64_t kPageCount = 4 * PageTable::kMaxUnpackedBlockCount * PageTable::kBlockPageCount;
+
+/// Gives the pages of `run` one random state, with consecutive locations or slots.
+void set_random_entries(std::mt19937_64& random, PageRun run, PageTable& table, std::map<PageIndex, PageEntry>& model) {
+  PageEntry entry;
+  entry.role = random() % 4 == 0 ? Role::kReader : Role::kOwner;
+  entry.storage = entry.is_owned() ? static_cast<Storage>(random() % 4) : Storage::kZero;
+  entry.peer = static_cast<NodeId>(random() % 2);
+  entry.continues_write = random() % 2 == 0;
+  const uint64_t stripe = 1 + random() % 2000;
+  const uint64_t first_slot = (uint64_t{1} << 40) - random() % 100;
+  for (uint16_t offset = 0; offset < run.count; ++offset) {
+    if (entry.storage == Storage::kClean) {
+      entry.location = {stripe, 7, 512, offset};
+    } else if (entry.storage == Storage::kFlushing) {
+      entry.location = {first_slot + offset, 0, 0, 0};
+    }
+    table[run.first + offset] = model[run.first + offset] = entry;
+  }
+}
+
+TEST(PageTableTest, KeepsRandomEntriesThroughPacking) {
+  QueueExecutor executor;
+  PageTable table;
+  std::map<PageIndex, PageEntry> model;
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 20; ++round) {
+    for (int index = 0; index < 300; ++index) {
+      set_random_entries(random, {random() % kPageCount, 1 + random() % (round % 2 == 0 ? 2 : 150)}, table, model);
+    }
+    const PageRun erased{random() % 400 * PageTable::kBlockPageCount, random() % 20 * PageTable::kBlockPageCount};
+    table.erase(erased);
+    model.erase(model.lower_bound(erased.first), model.lower_bound(erased.end()));
+    executor.run_callbacks();
+
+    auto expected = model.begin();
+    table.for_each(kWholeSpace, [&](PageIndex page, PageEntry& entry) {
+      if (entry == PageState()) {
+        return;
+      }
+      ASSERT_NE(expected, model.end());
+      ASSERT_EQ(page, expected->first);
+      ASSERT_TRUE(entry == expected->second && entry.location == expected->second.location) << "page " << page;
+      expected->second.continues_read = entry.continues_read = round % 2 == 0;
+      ++expected;
+    });
+    ASSERT_EQ(expected, model.end());
+    EXPECT_LE(table.get_unpacked_block_count(), PageTable::kMaxUnpackedBlockCount);
+  }
+  const auto is_owned = [](PageIndex /*page*/, const PageEntry& entry) { return entry.is_owned(); };
+  const std::vector<PageRun> expected_runs = table.find_runs(kWholeSpace, is_owned);
+  EXPECT_EQ(table.list_owned_runs(), expected_runs);
+}
+
+TEST(PageTableTest, KeepsAReferenceValidUntilTheCallbackReturns) {
+  QueueExecutor executor;
+  PageTable table;
+  PageEntry& entry = table[5];
+  table.set_awaiting({0, kPageCount}, Awaiting::kLoad);
+  table.for_each(kWholeSpace, [](PageIndex /*page*/, const PageEntry& /*entry*/) {});
+  entry.awaiting = Awaiting::kReadGrant;
+  executor.run_callbacks();
+  EXPECT_EQ(table.get_unpacked_block_count(), 0);
+  EXPECT_EQ(table[5].awaiting, Awaiting::kReadGrant);
+}
+
+TEST(PackedEntriesTest, StoresOneRunForConsecutivePagesAndForgetsReplacedStripes) {
+  PackedEntries packed;
+  EntryBlock entries;
+  for (uint64_t stripe = 1; stripe <= 10'000; ++stripe) {
+    for (uint16_t offset = 0; offset < entries.size(); ++offset) {
+      entries[offset] = PageEntry{{.role = Role::kOwner, .storage = Storage::kClean}, {stripe, 1, 64, offset}};
+    }
+    packed.store_block(3, entries);
+    packed.collect_garbage();
+  }
+  EXPECT_EQ(packed.get_run_count(), 1);
+  EXPECT_LT(packed.get_stripe_count(), 300);
+}
+
+TEST(PackedEntriesTest, BoundsTheHintsAndKeepsEveryOtherEntry) {
+  constexpr uint64_t kBlockCount = 1000;
+  PackedEntries packed;
+  EntryBlock entries;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    entries[index].peer = static_cast<NodeId>(index);
+  }
+  entries[1].must_ask_peer = true;
+  entries[2].awaiting = Awaiting::kReadGrant;
+  for (uint64_t block = 0; block < kBlockCount; ++block) {
+    packed.store_block(block, entries);
+    packed.collect_garbage();
+  }
+  EXPECT_LT(packed.get_run_count(), 7 * kBlockCount);
+  EntryBlock loaded;
+  packed.load_block(0, loaded);
+  EXPECT_TRUE(loaded[0] == PageState() && loaded[1] == entries[1] && loaded[2] == entries[2]);
+}
+
+}  // namespace
+}  // namespace floe
