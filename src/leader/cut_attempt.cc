@@ -29,6 +29,8 @@ void extend_recorded_writes(ClusterRecord& record, Epoch epoch) {
     write = {write.job_id(), extend(write.epoch())};
   }
 }
+/// The nodes flush from their capture on, so the request for the result may wait this long behind their resumption.
+constexpr Duration kMaxResumeTime = 50ms;
 
 }  // namespace
 
@@ -81,6 +83,7 @@ Future<wire::CutReplyT> CutAttempt::save_cut(wire::CutKind kind, bool is_alarm) 
   if (kind == wire::CutKind::kCheckpoint) {
     stops_.set_holding_jobs(false);
     stops_.resume();
+    co_await with_timeout(context_.clock, stops_.send_directive(), kMaxResumeTime).as_result();
   }
   wire::StoredCutT cut = co_await flush(std::move(root));
   cut.id = *cut_;
