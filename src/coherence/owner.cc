@@ -135,6 +135,9 @@ void Owner::serve_read(const wire::ReadRequestT& request) {
     if (first.is_idle()) {
       blocker = first.is_resident ? Blocker::kHold : loader_.load(window);
     }
+    if (!request.is_prefetch) {
+      loader_.expedite_load(window.first);
+    }
     pages_.wait(blocker, window.first, pages_.cancel_on_reset([this, request] { serve_read(request); }));
     return;
   }

@@ -67,6 +67,15 @@ void PageLoader::read_ahead(PageRun window) {
   }
 }
 
+void PageLoader::expedite_load(PageIndex page) {
+  if (const PageEntry& entry = pages_.table[page]; entry.awaiting == Awaiting::kLoad) {
+    // A load that has just been started sends its requests after the same delay.
+    sleep_for(clock_, 0s).then(guard([this, stripe = entry.location.stripe()](const Result<>& /*result*/) {
+      store_.expedite_reads(stripe);
+    }));
+  }
+}
+
 void PageLoader::load_ahead(PageIndex first, uint64_t window_page_count) {
   const uint64_t page_count = std::min(window_page_count * kReadAheadWindowCount, pages_.frames.get_limit() / 8);
   load_stored_pages({first, page_count}, page_count, pages_.frames.get_available() / 2);

@@ -22,6 +22,9 @@ class PageLoader : public AsyncScope {
   Blocker load(PageRun window);
   /// Starts to load the stored pages beyond a long `window`, which signals a sequential scan.
   void read_ahead(PageRun window);
+  /// Puts the load that `page` awaits, if any, before the read-ahead. Another node's fault would otherwise wait for
+  /// the whole scan that is reading ahead to this page.
+  void expedite_load(PageIndex page);
 
  private:
   void load_ahead(PageIndex first, uint64_t window_page_count);

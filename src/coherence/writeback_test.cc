@@ -29,6 +29,7 @@ class SlowStore : public PageStore {
     clock_.schedule(kStripeTime, [location, promise = std::move(promise)]() mutable { promise.set(location); });
     return future;
   }
+  void expedite_reads(uint64_t /*stripe_id*/) override {}
   Future<Buffer> read_pages(wire::Location /*first*/, uint32_t /*page_count*/) override {
     return make_error(ErrorCode::kUnavailable, "the test store keeps no data");
   }

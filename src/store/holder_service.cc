@@ -19,14 +19,17 @@ HolderService::HolderService(wire::Messenger& messenger, HolderClient& client, c
       placement_(placement),
       storage_(storage),
       window_(window),
-      generation_(messenger.get_generation()) {
+      generation_(messenger.get_generation()),
+      reads_(client.get_clock(), [&storage] { return storage.get_write_rate(); }) {
   messenger.serve<wire::PingHolderRequestT>(
       [this](NodeId sender, auto /*request*/) { return Future<wire::HolderReplyT>(make_reply(sender, 0s)); });
   messenger.serve<wire::WithPayload<wire::WriteFragmentRequestT>>(
       [this](NodeId /*sender*/, auto request) { return write_fragment(std::move(request)); });
   messenger.serve<ScatterRequest>([this](NodeId /*sender*/, auto request) { return relay_stripe(std::move(request)); });
   messenger.serve<wire::ReadFragmentRequestT>(
-      [this](NodeId /*sender*/, auto request) { return read_fragment(request); });
+      [this](NodeId sender, auto request) { return read_fragment(sender, request); });
+  messenger.receive<wire::ExpediteReadsT>(
+      [this](NodeId sender, const wire::ExpediteReadsT& message) { reads_.expedite_reads(sender, message.stripe_id); });
 }
 
 double HolderService::get_recent_bytes() const {
@@ -96,16 +99,36 @@ Future<wire::ScatterReportT> HolderService::relay_stripe(ScatterRequest request)
   co_return std::move(report);
 }
 
-Future<wire::WithPayload<wire::ReadFragmentReplyT>> HolderService::read_fragment(wire::ReadFragmentRequestT request) {
-  if (request.map_version < placement_.version && !storage_.get_index().contains(get_key(request.id))) {
-    co_return make_error(ErrorCode::kConflict, "{} is missing, and placement map {} supersedes the reader's map {}",
-                         describe_fragment(request.id), placement_.version, request.map_version);
+Result<> HolderService::check_presence(const wire::ReadFragmentRequestT& request) const {
+  if (storage_.get_index().contains(get_key(request.id))) {
+    return Ok{};
   }
+  if (request.map_version < placement_.version) {
+    return make_error(ErrorCode::kConflict, "{} is missing, and placement map {} supersedes the reader's map {}",
+                      describe_fragment(request.id), placement_.version, request.map_version);
+  }
+  return make_error(ErrorCode::kNotFound, "{} is missing", describe_fragment(request.id));
+}
+
+Future<wire::WithPayload<wire::ReadFragmentReplyT>> HolderService::read_fragment(NodeId reader,
+                                                                                 wire::ReadFragmentRequestT request) {
+  co_await validate_fragment_id(request.id);
+  co_await check_presence(request);  // Before the queue, so that the reader soon turns to another holder.
   last_read_time_ = client_.get_clock().now();
   const BlockRange range{request.first_block, request.block_count};
-  Blocks blocks = co_await storage_.read_blocks(request.id, range);
-  wire::WithPayload<wire::ReadFragmentReplyT> reply{.payload = std::move(blocks.bytes)};
-  reply.message.checksums = std::move(blocks.checksums);
+  const uint64_t byte_count = uint64_t{std::min(range.count, kMaxStripePageCount)} * kPageSize;
+  // Read-ahead takes whole fragments, so a shorter read is probably for a fault.
+  const ReadScheduler::Flow flow{reader, range.count < get_all_blocks(request.id).count};
+  co_await reads_.admit_read(request.is_background ? ReadScheduler::kBackground : flow, request.id.stripe().stripe(),
+                             byte_count);
+  Result<Blocks> blocks = co_await storage_.read_blocks(request.id, range).as_result();
+  reads_.finish_read(byte_count);
+  if (!blocks) {
+    co_await check_presence(request);
+    co_return blocks.error();
+  }
+  wire::WithPayload<wire::ReadFragmentReplyT> reply{.payload = std::move(blocks->bytes)};
+  reply.message.checksums = std::move(blocks->checksums);
   co_return std::move(reply);
 }
 

@@ -4,6 +4,7 @@
 
 #include "store/fragment_storage.h"
 #include "store/layout.h"
+#include "store/read_scheduler.h"
 #include "store/stripe_scatter.h"
 #include "store/write_window.h"
 
@@ -30,13 +31,15 @@ class HolderService : public AsyncScope {
   Result<> check_layout(const wire::Location& stripe, uint64_t layout_version) const;
   Future<wire::HolderReplyT> write_fragment(wire::WithPayload<wire::WriteFragmentRequestT> request);
   Future<wire::ScatterReportT> relay_stripe(ScatterRequest request);
-  Future<wire::WithPayload<wire::ReadFragmentReplyT>> read_fragment(wire::ReadFragmentRequestT request);
+  Result<> check_presence(const wire::ReadFragmentRequestT& request) const;
+  Future<wire::WithPayload<wire::ReadFragmentReplyT>> read_fragment(NodeId reader, wire::ReadFragmentRequestT request);
 
   HolderClient& client_;
   const Placement& placement_;
   FragmentStorage& storage_;
   const WriteWindow& window_;
   Generation generation_;
+  ReadScheduler reads_;
   absl::btree_map<NodeId, uint64_t> backlog_by_writer_;
   uint64_t relayed_bytes_ = 0;
   double recent_bytes_ = 0;  ///< As of `last_write_time_`.

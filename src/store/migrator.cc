@@ -271,7 +271,7 @@ Future<> Migrator::copy_fragment(wire::FragmentId id) {
   }
   const uint64_t layout_version = placement_.sets[get_set_index(id.stripe())].back().version;
   first_copied_version_ = std::min(first_copied_version_, layout_version);
-  Buffer bytes = co_await reader_.obtain_fragment(id);
+  Buffer bytes = co_await reader_.obtain_fragment(id, is_urgent_);
   const Result<> result =
       co_await storage_.append_fragment(id, add_checksums(id, std::move(bytes)), layout_version).as_result();
   if (!result) {

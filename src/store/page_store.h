@@ -37,6 +37,8 @@ class PageStore {
   /// Returns `page_count` checksum-verified pages of one stripe, reading around bad and silent holders. Fails with
   /// kDataLoss if they can never be read, or kUnavailable if too many holders are silent; either names the nodes.
   virtual Future<Buffer> read_pages(wire::Location first, uint32_t page_count) = 0;
+  /// Lets the open reads of a stripe overtake this node's other reads.
+  virtual void expedite_reads(uint64_t stripe_id) = 0;
 };
 
 }  // namespace floe

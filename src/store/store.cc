@@ -155,6 +155,8 @@ Future<Buffer> Store::read_pages(wire::Location first, uint32_t page_count) {
   co_return co_await components_->reader.read_pages(first, page_count);
 }
 
+void Store::expedite_reads(uint64_t stripe_id) { components_->reader.expedite_reads(stripe_id); }
+
 Future<wire::BlobT> Store::write_blob(Buffer bytes) {
   Promise<wire::BlobT> promise;
   Future<wire::BlobT> future = promise.get_future();

@@ -44,6 +44,7 @@ class Store : public PageStore, public AsyncScope {
   Future<> wait_for_write_capacity() override;
   Future<wire::Location> write_stripe(Buffer pages) override;
   Future<Buffer> read_pages(wire::Location first, uint32_t page_count) override;
+  void expedite_reads(uint64_t stripe_id) override;
 
   Future<wire::BlobT> write_blob(Buffer bytes);
   /// The result is aligned to 8 bytes.

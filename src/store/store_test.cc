@@ -54,6 +54,20 @@ TEST(StoreTest, OnePageIsStoredThriceAndReadFromOneBlock) {
   EXPECT_EQ(read_bytes, kPageSize);
 }
 
+TEST(StoreTest, ConcurrentReadsOfAWholeStripeLoadAllItsHoldersEqually) {
+  SimulatedCluster cluster(16);
+  const Buffer pages = make_random_bytes(61 * kPageSize, 1);  // The last data fragment is short.
+  const wire::Location stripe = *cluster.run(cluster.get_store(0).write_stripe(pages));
+  std::vector<Future<Buffer>> reads;
+  std::generate_n(std::back_inserter(reads), 20, [&] { return cluster.get_store(1).read_pages(stripe, 61); });
+  for (Future<Buffer>& read : reads) {
+    EXPECT_TRUE(cluster.run(std::move(read))->as_text() == pages.as_text());
+  }
+  for (const NodeId holder : get_holders(cluster, stripe)) {
+    EXPECT_LE(cluster.get_disk(to_index(holder)).get_counters().read_bytes, 17 * 8 * kPageSize);
+  }
+}
+
 TEST(StoreTest, HotWriterSendsEachByteOnceAndMeetsItsDrainRate) {
   SimulatedCluster cluster(17, make_slow_options(), 0, 16);
   ASSERT_TRUE(cluster.run(cluster.get_store(16).probe_drain_rate()));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <ranges>
 
 #include "base/probe.h"
 
@@ -52,9 +53,19 @@ Future<Buffer> StripeReader::read_pages(wire::Location first, uint32_t page_coun
   }
 }
 
-Future<Buffer> StripeReader::obtain_fragment(wire::FragmentId id) {
-  return run_attempts(id.stripe(),
-                      [this, id](AttemptPointer attempt) { return copy_or_compute_fragment(std::move(attempt), id); });
+// The message follows the requests on their lane.
+void StripeReader::expedite_reads(StripeId stripe_id) {
+  for (auto read = expeditable_reads_.lower_bound({stripe_id, NodeId::kFirst});
+       read != expeditable_reads_.end() && read->first == stripe_id; read = expeditable_reads_.erase(read)) {
+    router_.send(read->second, Lane::kBulk, wire::encode(wire::ExpediteReadsT{.stripe_id = stripe_id}), kAnyGeneration);
+  }
+}
+
+Future<Buffer> StripeReader::obtain_fragment(wire::FragmentId id, bool is_urgent) {
+  return run_attempts(id.stripe(), [this, id, is_urgent](AttemptPointer attempt) {
+    attempt->is_background = !is_urgent;
+    return copy_or_compute_fragment(std::move(attempt), id);
+  });
 }
 
 StripeReader::AttemptPointer StripeReader::begin_attempt(const wire::Location& stripe, bool is_exhaustive) const {
@@ -105,17 +116,25 @@ Future<Buffer> StripeReader::run_attempts(wire::Location stripe, Operation opera
   }
 }
 
+std::vector<StripeReader::Part> StripeReader::list_parts(const StripeShape& shape, uint32_t first_page,
+                                                         uint32_t page_count) {
+  const uint32_t block_count = shape.get_full_block_count();
+  std::vector<Part> parts;
+  for (uint32_t page = first_page; page < first_page + page_count;) {
+    const uint32_t block = page % block_count;
+    const BlockRange range{block, std::min(block_count - block, first_page + page_count - page)};
+    parts.push_back({page / block_count, range});
+    page += range.count;
+  }
+  return parts;
+}
+
 Future<Buffer> StripeReader::read_from_any_coding(AttemptPointer attempt, uint32_t first_page, uint32_t page_count) {
   for (const Coding& coding : attempt->codings) {
-    const uint32_t block_count = coding.shape.get_full_block_count();
-    std::vector<Part> parts;
-    for (uint32_t page = first_page; page < first_page + page_count;) {
-      const uint32_t block = page % block_count;
-      const BlockRange range{block, std::min(block_count - block, first_page + page_count - page)};
-      parts.push_back({page / block_count, range});
-      page += range.count;
-    }
-    Result<Buffer> pages = co_await read_or_reconstruct(attempt, coding, std::move(parts)).as_result();
+    Future<Buffer> read = page_count == coding.shape.page_count
+                              ? read_whole_stripe(attempt, coding)
+                              : read_or_reconstruct(attempt, coding, list_parts(coding.shape, first_page, page_count));
+    Result<Buffer> pages = co_await read.as_result();
     if (pages) {
       co_return std::move(pages);
     }
@@ -145,14 +164,51 @@ Future<Buffer> StripeReader::copy_or_compute_fragment(AttemptPointer attempt, wi
   co_return compute_fragments(split_stripe(shape, pages), std::span(&index, 1), range.count * kPageSize).front();
 }
 
-// All the missing parts are decoded together, and from the others, so a degraded read of a whole stripe transfers no
-// more than a healthy one.
+// Any `data_count` fragments serve equally well, so the read avoids the busiest disks and the lost ones.
+Future<Buffer> StripeReader::read_whole_stripe(AttemptPointer attempt, const Coding& coding) {
+  const StripeShape shape = coding.shape;
+  const BlockRange range{0, shape.get_full_block_count()};
+  const std::vector<CodedBytes> inputs = co_await read_decoder_inputs(attempt, coding, std::vector<Part>(), range);
+  std::vector<Buffer> fragments(shape.data_count);
+  std::vector<uint32_t> missing_indexes;
+  for (uint32_t index = 0; index < shape.data_count; ++index) {
+    if (const auto input = std::ranges::find(inputs, index, &CodedBytes::fragment_index); input != inputs.end()) {
+      fragments[index] = input->bytes;
+    } else {
+      count_probe<"store.stripe_read_from_parity">();
+      missing_indexes.push_back(index);
+    }
+  }
+  const std::vector<Buffer> decoded = compute_fragments(inputs, missing_indexes, range.count * kPageSize);
+  for (size_t position = 0; const uint32_t index : missing_indexes) {
+    fragments[index] = decoded[position++].slice(0, shape.get_block_count(index) * kPageSize);
+  }
+  co_return concatenate_buffers(fragments);
+}
+
+// A fragment that has a lost holder may not have been rebuilt yet. Parity costs decoding, so it must save a whole read.
+std::vector<uint32_t> StripeReader::rank_fragments(const Coding& coding, uint32_t block_count) {
+  const auto is_doubtful = [this](const Source& source) { return source.is_lost || client_.is_suspected(source.node); };
+  std::vector<std::pair<uint64_t, uint32_t>> costs;
+  for (uint32_t index = 0; index < coding.sources.size(); ++index) {
+    const std::vector<Source>& sources = coding.sources[index];
+    const uint64_t decoding_cost = index < coding.shape.data_count ? 0 : block_count - 1;
+    const bool is_last_resort = sources.empty() || std::ranges::any_of(sources, is_doubtful);
+    costs.emplace_back(is_last_resort ? UINT64_MAX : open_block_count_by_holder_[sources.front().node] + decoding_cost,
+                       index);
+  }
+  std::ranges::sort(costs);
+  const auto indexes = std::views::values(costs);
+  return {indexes.begin(), indexes.end()};
+}
+
+// All the missing parts are decoded together, and from the others as far as they cover the same blocks.
 Future<Buffer> StripeReader::read_or_reconstruct(AttemptPointer attempt, const Coding& coding,
                                                  std::vector<Part> parts) {
   std::vector<Future<Buffer>> reads;
   reads.reserve(parts.size());
   for (const Part& part : parts) {
-    reads.push_back(read_blocks(attempt, coding, part.index, part.range));
+    reads.push_back(read_blocks(attempt, coding, part.index, part.range, false));
   }
   std::vector<uint32_t> missing_indexes;
   uint32_t first_block = UINT32_MAX;
@@ -201,11 +257,12 @@ Future<std::vector<CodedBytes>> StripeReader::read_decoder_inputs(AttemptPointer
     }
   }
   std::deque<std::pair<uint32_t, Future<Buffer>>> reads;
-  for (uint32_t next_index = 0; inputs.size() < coding.shape.data_count; reads.pop_front()) {
+  const std::vector<uint32_t> indexes = rank_fragments(coding, range.count);
+  for (auto next = indexes.begin(); inputs.size() < coding.shape.data_count; reads.pop_front()) {
     // Only as many reads run as are needed, and each failure starts one more.
-    for (; next_index < coding.sources.size() && inputs.size() + reads.size() < coding.shape.data_count; ++next_index) {
-      if ((skipped_fragments & to_mask(next_index)) == 0) {
-        reads.emplace_back(next_index, read_blocks(attempt, coding, next_index, range));
+    for (; next != indexes.end() && inputs.size() + reads.size() < coding.shape.data_count; ++next) {
+      if ((skipped_fragments & to_mask(*next)) == 0) {
+        reads.emplace_back(*next, read_blocks(attempt, coding, *next, range, attempt->is_background));
       }
     }
     if (reads.empty()) {
@@ -220,8 +277,8 @@ Future<std::vector<CodedBytes>> StripeReader::read_decoder_inputs(AttemptPointer
 }
 
 // The result is short, or empty, where `range` passes the end of the last data fragment.
-Future<Buffer> StripeReader::read_blocks(AttemptPointer attempt, const Coding& coding, uint32_t index,
-                                         BlockRange range) {
+Future<Buffer> StripeReader::read_blocks(AttemptPointer attempt, const Coding& coding, uint32_t index, BlockRange range,
+                                         bool is_background) {
   const wire::FragmentId id = make_fragment_id(attempt->stripe, coding.shape.data_count, index);
   const uint32_t block_count = coding.shape.get_block_count(index);
   if (range.first >= block_count) {
@@ -239,7 +296,7 @@ Future<Buffer> StripeReader::read_blocks(AttemptPointer attempt, const Coding& c
     if (!attempt->is_exhaustive && (source.is_lost || is_suspected)) {
       continue;
     }
-    Result<Buffer> bytes = co_await fetch_blocks(source.node, id, range).as_result();
+    Result<Buffer> bytes = co_await fetch_blocks(source.node, id, range, is_background).as_result();
     if (bytes) {
       co_return std::move(bytes);
     }
@@ -249,11 +306,18 @@ Future<Buffer> StripeReader::read_blocks(AttemptPointer attempt, const Coding& c
   co_return make_unreadable_error();
 }
 
-Future<Buffer> StripeReader::fetch_blocks(NodeId holder, wire::FragmentId id, BlockRange range) {
+Future<Buffer> StripeReader::fetch_blocks(NodeId holder, wire::FragmentId id, BlockRange range, bool is_background) {
   using Reply = wire::WithPayload<wire::ReadFragmentReplyT>;
-  const wire::ReadFragmentRequestT request{
-      .id = id, .first_block = range.first, .block_count = range.count, .map_version = placement_.version};
+  const wire::ReadFragmentRequestT request{.id = id,
+                                           .first_block = range.first,
+                                           .block_count = range.count,
+                                           .map_version = placement_.version,
+                                           .is_background = is_background};
+  open_block_count_by_holder_[holder] += range.count;
+  expeditable_reads_.emplace(id.stripe().stripe(), holder);
   Result<Reply> reply = co_await client_.call<Reply>(holder, request, kAnyGeneration, kReadTimeout).as_result();
+  open_block_count_by_holder_[holder] -= range.count;
+  expeditable_reads_.erase({id.stripe().stripe(), holder});
   const Result<> result =
       reply ? verify_blocks(id, range, {reply->payload, std::move(reply->message.checksums)}) : Result<>(reply.error());
   if (result) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <memory>
 #include <string>
 #include <vector>
@@ -31,9 +33,12 @@ class StripeReader : public AsyncScope {
       : router_(router), client_(client), placement_(placement) {}
 
   Future<Buffer> read_pages(wire::Location first, uint32_t page_count);
+  /// See PageStore::expedite_reads.
+  void expedite_reads(StripeId stripe_id);
   bool is_reading_pages() const { return page_read_count_ > 0; }
-  /// Returns the valid fragment `id`: a copy if one exists, and otherwise rebuilt or re-coded from others.
-  Future<Buffer> obtain_fragment(wire::FragmentId id);
+  /// Returns the valid fragment `id`: a copy if one exists, and otherwise rebuilt or re-coded from others. The reads
+  /// for a rebuild that is not urgent yield the disks to other reads.
+  Future<Buffer> obtain_fragment(wire::FragmentId id, bool is_urgent);
   /// Has every holder in every layout, the target first, verify its fragment of `stripe`.
   Future<std::vector<Inspection>> inspect_stripe(wire::Location stripe);
   /// See Store::check_stripe_presence.
@@ -54,6 +59,8 @@ class StripeReader : public AsyncScope {
     wire::Location stripe;
     std::vector<Coding> codings;
     bool is_exhaustive = false;
+    /// Of the reads for decoding.
+    bool is_background = false;
     bool has_transient_error = false;
     /// The first error of each holder.
     absl::btree_map<NodeId, std::string> errors;
@@ -75,21 +82,30 @@ class StripeReader : public AsyncScope {
   AttemptPointer begin_attempt(const wire::Location& stripe, bool is_exhaustive) const;
   Future<Buffer> run_attempts(wire::Location stripe, Operation operation);
 
+  static std::vector<Part> list_parts(const StripeShape& shape, uint32_t first_page, uint32_t page_count);
   Future<Buffer> read_from_any_coding(AttemptPointer attempt, uint32_t first_page, uint32_t page_count);
   Future<Buffer> copy_or_compute_fragment(AttemptPointer attempt, wire::FragmentId id);
   // `coding` belongs to `attempt`, which keeps it alive.
   /// Returns the concatenation of `parts`, which are of distinct fragments.
   Future<Buffer> read_or_reconstruct(AttemptPointer attempt, const Coding& coding, std::vector<Part> parts);
+  Future<Buffer> read_whole_stripe(AttemptPointer attempt, const Coding& coding);
+  /// Returns all fragment indexes, those that are expected to be read soonest first.
+  std::vector<uint32_t> rank_fragments(const Coding& coding, uint32_t block_count);
   /// Returns `range` of as many fragments as decoding needs, and takes from `parts` what they have.
   Future<std::vector<CodedBytes>> read_decoder_inputs(AttemptPointer attempt, const Coding& coding,
                                                       std::vector<Part> parts, BlockRange range);
-  Future<Buffer> read_blocks(AttemptPointer attempt, const Coding& coding, uint32_t index, BlockRange range);
-  Future<Buffer> fetch_blocks(NodeId holder, wire::FragmentId id, BlockRange range);
+  Future<Buffer> read_blocks(AttemptPointer attempt, const Coding& coding, uint32_t index, BlockRange range,
+                             bool is_background);
+  Future<Buffer> fetch_blocks(NodeId holder, wire::FragmentId id, BlockRange range, bool is_background);
 
   wire::Router& router_;
   HolderClient& client_;
   const Placement& placement_;
   size_t page_read_count_ = 0;
+  /// The blocks that this node has requested and not yet received.
+  absl::btree_map<NodeId, uint64_t> open_block_count_by_holder_;
+  /// The stripes and holders of the open reads that have not been expedited.
+  absl::btree_set<std::pair<StripeId, NodeId>> expeditable_reads_;
 };
 
 }  // namespace floe::store
