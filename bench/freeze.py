@@ -110,9 +110,9 @@ def measure_freeze(arguments: argparse.Namespace) -> Measurement:
         lost_count = min(arguments.lost_disks, report["redundancy"])
         cluster.wipe_disks(*range(arguments.nodes - lost_count, arguments.nodes))
         measurement.read_roofline_seconds = get_read_roofline_seconds(arguments, dirty_sizes, lost_count)
+        readers = writers.prepare_readers(pattern="uniform" if arguments.skew == "scattered" else "sequential")
         _, measurement.power_on_seconds = time_call(cluster.power_on)
-        pattern = "uniform" if arguments.skew == "scattered" else "sequential"
-        _, measurement.read_seconds = time_call(lambda: writers.verify(writers.get_counts(), pattern=pattern))
+        _, measurement.read_seconds = time_call(lambda: writers.verify(writers.get_counts(), readers))
         return measurement
 
 

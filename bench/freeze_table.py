@@ -1,5 +1,6 @@
 #!/usr/bin/python3
-"""Runs the cases of "Freezes on 256 and 1,000 nodes" in docs/performance.md, and prints its tables.
+"""Runs the cases of "Freezes on 256 and 1,000 nodes" in docs/performance.md, and prints its tables and
+that of "Reading back after a restore".
 
 Each run is appended to the results file at once, and a case runs only until that file has `--runs` runs of it. So an
 interrupted table can be resumed, and `--runs 0` only prints. A failed run is recorded and counted, not repeated."""
@@ -24,6 +25,7 @@ from harness.cluster import Json
 from plot_freeze import draw_plot
 
 Runs = dict[str, list[Json]]
+READ_TARGET_FACTOR = 1.25
 
 
 @dataclasses.dataclass(frozen=True)
@@ -136,6 +138,20 @@ def format_freeze_row(case: Case, runs: Runs) -> list[str]:
     ]
 
 
+def format_read_rows(runs: Runs) -> list[list[str]]:
+    """Returns the worst read-back of each case that has a roofline for it."""
+    rows = []
+    for case in CASES:
+        timed_runs = [run for run in runs[case.command] if run.get("read_roofline_seconds")]
+        if timed_runs:
+            ratio, seconds = max(
+                (run["read_seconds"] / run["read_roofline_seconds"], run["read_seconds"]) for run in timed_runs
+            )
+            verdict = " (missed)" if ratio > READ_TARGET_FACTOR else ""
+            rows.append([f"`{case.command}`", str(len(timed_runs)), f"{seconds:.2f} s", f"{ratio:.2f}{verdict}"])
+    return rows
+
+
 def print_table(header: list[str], rows: list[list[str]]) -> None:
     lines = [f"| {' | '.join(cells)} |" for cells in (header, *rows)]
     print(lines[0], "|---" * len(header) + "|", *lines[1:], "", sep="\n")
@@ -171,6 +187,7 @@ def main() -> None:
         ["Command", "Runs", "Dirty", "Worst", "Over the roofline", "Target", "Own disks only", "Restart"],
         [format_freeze_row(case, runs) for case in CASES if case.program.endswith("freeze") and runs[case.command]],
     )
+    print_table(["Command", "Runs", "Worst read-back", "Over the roofline"], format_read_rows(runs))
     print_worst_values("scale", scale.LABELS, runs)
     print_worst_values("metadata", metadata.LABELS, runs)
     if arguments.plot:

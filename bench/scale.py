@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Optional
 
 from cluster_options import MEBIBYTE, add_cluster_options, create_cluster, print_fields, time_call
-from harness.cluster import LocalCluster
+from harness.cluster import Json, LocalCluster
 from harness.processes import Argument, find_processes_using, read_memory_size
 from harness.workload import PAGE_SIZE, make_workload_command, run_workload, start_workload
 
@@ -32,6 +32,7 @@ class Measurement:
     etcd_mebibytes: float = 0
     resident_mebibytes: float = 0
     empty_freeze_milliseconds: float = 0
+    p99_stall_milliseconds: float = 0
     stall_milliseconds: float = 0
     job_seconds: float = 0
     sparse_tebibytes: float = 0
@@ -47,7 +48,8 @@ LABELS = {
     "etcd_mebibytes": "The highest of the five etcd members, MiB",
     "resident_mebibytes": "A node's median RSS, which includes shared libraries, MiB",
     "empty_freeze_milliseconds": "Empty freeze, worst of 5 in each run, ms",
-    "stall_milliseconds": "Longest stall of 64 writers in 5 checkpoints, ms",
+    "p99_stall_milliseconds": "Stall of 64 writers in each of 5 checkpoints: p99, ms",
+    "stall_milliseconds": "The longest, ms",
     "job_seconds": f"A job of {JOB_STEP_COUNT} steps with a task on every node, s",
     "sparse_tebibytes": "A sparse region that is restored, TiB",
 }
@@ -96,8 +98,14 @@ def time_job(cluster: LocalCluster, task_count: int) -> float:
     return seconds
 
 
-def measure_longest_stall(cluster: LocalCluster, node_count: int) -> float:
-    """Each writer reports its longest write across all checkpoints, which bounds its stall in each."""
+def list_longest_stalls(report: Json) -> list[int]:
+    """Returns a writer's longest writes, one for each checkpoint, in milliseconds that are rounded up."""
+    stalls = [milliseconds + 1 for milliseconds, count in report["stall_histogram"] for _ in range(count)]
+    return sorted([1] * CUT_COUNT + stalls)[-CUT_COUNT:]
+
+
+def measure_stalls(cluster: LocalCluster, node_count: int) -> list[int]:
+    """Returns an upper bound of the stall of each writer in each checkpoint. The other writes are not samples."""
     page_count = 64
     run_workload(cluster, 0, "open", region="stalls", size=node_count * page_count * PAGE_SIZE)
     ranges: dict[int, dict[str, Argument]] = {
@@ -110,7 +118,7 @@ def measure_longest_stall(cluster: LocalCluster, node_count: int) -> float:
     for _ in range(CUT_COUNT):
         time.sleep(1.5)
         cluster.run("checkpoint")
-    return max(float(writer.stop()["max_latency_seconds"]) for writer in writers)
+    return [stall for writer in writers for stall in list_longest_stalls(writer.stop())]
 
 
 def measure_cluster(arguments: argparse.Namespace) -> Measurement:
@@ -120,7 +128,9 @@ def measure_cluster(arguments: argparse.Namespace) -> Measurement:
         time.sleep(IDLE_SECONDS)
         measure_idle_cost(cluster, measurement)
         measurement.empty_freeze_milliseconds = 1000 * max(time_empty_freeze(cluster) for _ in range(CUT_COUNT))
-        measurement.stall_milliseconds = 1000 * measure_longest_stall(cluster, arguments.nodes)
+        stalls = measure_stalls(cluster, arguments.nodes)
+        measurement.p99_stall_milliseconds = statistics.quantiles(stalls, n=100, method="inclusive")[-1]
+        measurement.stall_milliseconds = max(stalls)
         measurement.job_seconds = time_job(cluster, arguments.nodes)
         sparse_size = arguments.nodes * SPARSE_BYTES_PER_NODE
         first_page = sparse_size // PAGE_SIZE - SPARSE_PAGE_COUNT

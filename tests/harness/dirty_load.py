@@ -3,15 +3,17 @@
 import time
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Optional
 
 import numpy as np
 import numpy.typing as npt
 
 from harness.cluster import LocalCluster
 from harness.processes import Argument
-from harness.workload import PAGE_SIZE, run_workload, start_workload
+from harness.workload import PAGE_SIZE, DeferredWorkloadProcess, run_workload, start_workload
 
 Words = npt.NDArray[np.uint64]
+Readers = dict[int, DeferredWorkloadProcess]
 SEED = 1
 
 
@@ -49,11 +51,18 @@ class Writers:
             process.wait(exit_code=None)
         return self.get_counts()
 
-    def verify(self, counts: dict[int, int], **options: Argument) -> None:
-        """Asserts that every byte is as after `counts` writes. The write that was in progress may be present too."""
-        readers = {
-            node: start_workload(self.cluster, node, "verify", **self.ranges[node], **options) for node in counts
+    def prepare_readers(self, **options: Argument) -> Readers:
+        """Returns a process for each writer's node. The cluster may be down."""
+        return {
+            node: DeferredWorkloadProcess(self.cluster, node, "verify", **page_range, **options)
+            for node, page_range in self.ranges.items()
         }
+
+    def verify(self, counts: dict[int, int], readers: Optional[Readers] = None) -> None:
+        """Asserts that every byte is as after `counts` writes. The write that was in progress may be present too."""
+        readers = readers or self.prepare_readers()
+        for reader in readers.values():
+            reader.start()
         for node, reader in readers.items():
             version = reader.wait()["versions"][0]
             assert version - counts[node] in (0, 1), f"node {node} made {counts[node]} writes, not {version}"

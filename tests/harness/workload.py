@@ -25,11 +25,14 @@ def make_workload_command(mode: str, **options: Argument) -> list[Argument]:
 class WorkloadProcess:
     """A plain client in the background. The cluster kills it when it is closed."""
 
+    COMMAND_PREFIX: tuple[str, ...] = ()
+
     def __init__(self, cluster: LocalCluster, node: int, mode: str, **options: Argument) -> None:
         descriptor, path = tempfile.mkstemp(prefix="progress-", dir=cluster.directory)
         os.close(descriptor)
         self._progress_file = Path(path)
-        self.process = cluster.start_client(node, *make_workload_command(mode, progress_file=path, **options))
+        command = make_workload_command(mode, progress_file=path, **options)
+        self.process = cluster.start_client(node, *self.COMMAND_PREFIX, *command)
 
     def get_count(self) -> int:
         """Returns the number of acknowledged writes or increments, also after the process was killed."""
@@ -55,6 +58,16 @@ class WorkloadProcess:
         """Ends the loop after the current operation, and returns the report."""
         self.process.terminate()
         return self.wait()
+
+
+class DeferredWorkloadProcess(WorkloadProcess):
+    """A shell that executes the client on `start`, so that hundreds start together and not one fork after another."""
+
+    COMMAND_PREFIX = ("/bin/sh", "-c", 'read -r line && exec "$@"', "sh")
+
+    def start(self) -> None:
+        assert self.process.stdin is not None
+        print(file=self.process.stdin, flush=True)
 
 
 def start_workload(cluster: LocalCluster, node: int, mode: str, **options: Argument) -> WorkloadProcess:
