@@ -4,7 +4,6 @@
 
 #include "base/check.h"
 #include "base/page_set.h"
-#include "base/probe.h"
 
 namespace floe {
 namespace {
@@ -161,7 +160,6 @@ void PackedEntries::collect_garbage() {
 
 // Discarding them all needs no record of their use, and one that is needed again costs one hop through the home.
 void PackedEntries::discard_hints() {
-  count_probe<"coherence.hints_discarded">();
   for (auto& [group, runs] : runs_by_group_) {
     std::erase_if(runs, [](const Run& run) { return run.state.is_hint(); });
     runs.shrink_to_fit();
