@@ -13,9 +13,6 @@ constexpr Duration kWriterIdleTime = 8ms;
 constexpr int kRateDilutionFactor = 3;
 /// A stripe crosses the link of its writer, that of a relay, and the disks.
 constexpr uint64_t kPipelineStageCount = 3;
-/// Stripes that share a link progress together and are half done on average, but those in a disk's queue wait their
-/// turn. At least the inverse of this is done in either case.
-constexpr uint64_t kInFlightProgressDivisor = 5;
 
 }  // namespace
 
@@ -92,7 +89,7 @@ double CreditAccount::predict_flush_latency(const wire::NodeReportT& report) con
   const uint64_t pipeline_count =
       kPipelineStageCount * std::min<uint64_t>(store_.get_stripe_capacity(), report.dirty_forecast_count);
   const bool has_window_grown =
-      store_.get_advancing_page_count() >= std::min(2 * pipeline_count, report.dirty_count / 4);
+      store_.estimate_flush_progress().in_flight_count >= std::min(2 * pipeline_count, report.dirty_count / 4);
   if (report.is_short_of_credit && has_window_grown) {
     return 0;
   }
@@ -115,7 +112,7 @@ void CreditAccount::fill_report(wire::NodeReportT& report, Duration boundary_wai
   const Duration stall_time = dirty.get_stall_time();
   report.is_short_of_credit = std::exchange(reported_stall_time_, stall_time) != stall_time;
   report.stall_seconds = to_seconds(stall_time);
-  const uint64_t done_count = std::min(store_.get_advancing_page_count(), dirty.get_used()) / kInFlightProgressDivisor;
+  const uint64_t done_count = std::min(store_.estimate_flush_progress().done_count, dirty.get_used());
   report.dirty_forecast_count = forecast_dirty_count(boundary_wait, report.is_short_of_credit) - done_count;
   report.flush_latency_seconds = predict_flush_latency(report);
 }

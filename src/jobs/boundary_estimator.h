@@ -22,7 +22,8 @@ class BoundaryEstimator {
       shortest_step_ = step_peak_ == 0s ? step_time : std::min(step_time, shortest_step_ + shortest_step_ / 64);
       update_peak(step_peak_, step_time);
       update_peak(next_step_peak_, step_time);
-      if (++step_count_ >= kMinRememberedStepCount && std::has_single_bit(step_count_)) {
+      ++step_count_;
+      if (step_count_ >= kMinRememberedStepCount && std::has_single_bit(step_count_)) {
         step_peak_ = std::exchange(next_step_peak_, {});
       }
     }

@@ -21,8 +21,8 @@ class Broadcaster : public AsyncScope {
   /// Commits `mutation`, then publishes.
   Future<> commit_and_publish(RecordWriter::Mutation mutation);
   /// The duration of the faster of the last two commits, so that one that waited for a dead node does not count.
-  /// Before the first, that of the fastest `publish`.
-  Duration get_commit_time() const { return commit_time_.value_or(publish_time_.value_or(0s)); }
+  /// Before the first it is three times the fastest `publish`, for the syncs of etcd, the controllers and the seals.
+  Duration get_commit_time() const { return commit_time_.value_or(3 * publish_time_.value_or(0s)); }
   /// The newest version that `publish` has completed.
   uint64_t get_published_version() const { return published_version_; }
 

@@ -227,7 +227,7 @@ Future<StripeHealth> Store::check_stripe_presence(wire::Location stripe, std::ve
 
 bool Store::has_damaged_fragments() const { return components_->scrubber.has_damaged_fragments(); }
 
-uint64_t Store::get_advancing_page_count() const { return components_->writer.get_advancing_page_count(); }
+FlushProgress Store::estimate_flush_progress() const { return components_->writer.estimate_progress(); }
 
 double Store::get_drain_rate() const { return components_->writer.get_drain_rate(); }
 

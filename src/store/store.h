@@ -20,6 +20,12 @@ struct StripeHealth {
   std::string problem;
 };
 
+struct FlushProgress {
+  /// The pages of the stripes in flight, and a lower estimate of how many pages' worth of their work is done.
+  uint64_t in_flight_count = 0;
+  uint64_t done_count = 0;
+};
+
 /// This node's part of the store in one generation: writer, reader, and server of its FragmentStorage.
 class Store : public PageStore, public AsyncScope {
  public:
@@ -58,8 +64,8 @@ class Store : public PageStore, public AsyncScope {
   /// Whether a live fragment of this node is known to be missing or damaged. The store repairs it in the background.
   bool has_damaged_fragments() const;
 
-  /// The pages of the stripes in flight. It is 0 while the first stripes of a flush may be waiting for busy disks.
-  uint64_t get_advancing_page_count() const;
+  /// It is empty while the first stripes of a flush may be waiting for busy disks.
+  FlushProgress estimate_flush_progress() const;
   /// Page bytes per second that this node can make durable while no other node writes: the limit of its link and of
   /// the disks that it writes to, parity included. From a probe and every write since; it falls at once.
   double get_drain_rate() const;

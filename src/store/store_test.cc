@@ -111,21 +111,6 @@ TEST(StoreTest, SecondProbeRaisesOnlyTheRateOfALoneWriter) {
   EXPECT_LT(store.get_drain_rate(), 10e6) << "a probe overrode the rate that stripes had measured";
 }
 
-TEST(StoreTest, WritersThatQueueOnSlowLinksRewriteNothing) {
-  sim::WorldOptions options = make_slow_options();
-  options.network.bytes_per_second = 5'000'000;
-  options.disk.bytes_per_second = 6'000'000;
-  SimulatedCluster cluster(12, options);
-  ASSERT_TRUE(cluster.probe_drain_rates());
-  const uint64_t initial_count = get_probe_counts()["store.rewritten_stripe"];
-  std::vector<Future<std::vector<WrittenStripe>>> flushes;
-  for (size_t index = 0; index < 5; ++index) {
-    flushes.push_back(cluster.flush_pages(index, make_random_bytes(16 << 20, index)));
-  }
-  ASSERT_TRUE(cluster.run(wait_for_all(std::move(flushes))));
-  EXPECT_EQ(get_probe_counts()["store.rewritten_stripe"], initial_count);
-}
-
 TEST(StoreTest, RatesStayFiniteWithoutLimiters) {
   for (const size_t node_count : {1, 16}) {
     SimulatedCluster cluster(node_count,

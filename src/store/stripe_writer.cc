@@ -24,6 +24,10 @@ constexpr Duration kRetryDelay = 20ms;
 constexpr uint32_t kMaxBackoffExponent = 5;
 /// The margin of the drain rate for headers, for the start and the tail of a flush, and for measurement noise.
 constexpr double kDrainRateMargin = 0.9;
+/// The part of the stripes in flight that counts as written. It is lower if they reach the disks together, from a link
+/// that is nearly as fast as those.
+constexpr double kProgressFraction = 0.2;
+constexpr double kQueueingProgressFraction = 0.125;
 
 constexpr size_t kProbePeerCount = 4;
 
@@ -210,8 +214,17 @@ std::vector<wire::Location> StripeWriter::get_open_stripes() const {
   return stripes;
 }
 
-uint64_t StripeWriter::get_advancing_page_count() const {
-  return window_.is_warm() || has_waited_for_link_ ? window_.get_in_flight_bytes() / kPageSize : 0;
+// Stripes that share a link progress together and are half done on average, but the last of them must still cross a
+// relay and the disks. Those in a disk's queue wait their turn.
+FlushProgress StripeWriter::estimate_progress() const {
+  if (!has_waited_for_link_ && !window_.is_warm()) {
+    return {};
+  }
+  const bool will_queue_at_disks = has_waited_for_link_ && 2 * window_.get_path_rate().value_or(0) > get_disk_rate();
+  const double fraction = will_queue_at_disks ? kQueueingProgressFraction : kProgressFraction;
+  const uint64_t page_count = window_.get_in_flight_bytes() / kPageSize;
+  return {.in_flight_count = page_count,
+          .done_count = static_cast<uint64_t>(fraction * static_cast<double>(page_count))};
 }
 
 double StripeWriter::get_disk_rate() const {

@@ -6,6 +6,7 @@
 
 #include "store/holder_selector.h"
 #include "store/link_prober.h"
+#include "store/store.h"
 #include "store/stripe_scatter.h"
 #include "store/write_window.h"
 
@@ -30,7 +31,7 @@ class StripeWriter : public AsyncScope {
   void close_stripe(const wire::Location& stripe) { open_stripes_.erase(stripe.stripe()); }
   std::vector<wire::Location> get_open_stripes() const;
 
-  uint64_t get_advancing_page_count() const;
+  FlushProgress estimate_progress() const;
   double get_drain_rate() const;
   double get_shared_drain_rate() const;
   Future<> probe_drain_rate();
