@@ -132,6 +132,7 @@ A manifest lists every page of its node, so a cut rewrites it whatever is dirty.
 - A node's page table has blocks of 64 entries. If n nodes each use a few pages of the same blocks, the tables take up to
   min(n, 64) times 0.6% of those blocks.
 - Sixteen writers in one set (`256-one-full-set`) take 1.3 to 1.4 times the roofline: the overflow starts after about 0.4 s.
-- At 1,000 nodes on one machine the start-up probes still read the links too low: a freeze of 12.5 s was predicted to take 87 s.
+- At 1,000 nodes on one machine the start-up probes read the links too low: a freeze of 12.5 s was predicted to take 87 s. Hot nodes
+  now probe again ([dirty-bound.md](dirty-bound.md)), which was measured only up to 256 nodes.
 - The heap is 0.96% of a dense region and 1.2% of a scattered one. Page entries explain 0.59; the rest was not attributed.
 - 30 detaches on 1,000 nodes have not been measured by these benchmarks.
