@@ -89,3 +89,8 @@ of its oracle's timer. Recovery now also checks that the map's redundancy is wha
 
 Not changed: if two of three controllers thaw, take writes and lose their power before they seal the thaw, while the third is cut
 off, the third still reports the freeze. The writes are lost as in any power cut, and their clients died with them.
+
+The next 454,400 had four failures, none with the default mix. Two came from the first fix of the oracle's timer, which now starts
+as the request arrives. In one, a sole controller died with the only record of a reassignment that had begun, and its successor
+resumed two owners of a page: a formation that may lack commits now keeps the space stopped. In the other, a leader without memory
+never noticed that the last node with memory had restarted too.

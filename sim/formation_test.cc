@@ -156,6 +156,43 @@ TEST_F(Formation, LeaderWithoutMemoryReportsTheFreezeThatAnotherNodeStillHolds) 
   EXPECT_EQ(load(kNode1, first_page), 1);
 }
 
+TEST_F(Formation, LeaderWithoutMemoryRestoresOnceTheLastNodeWithMemoryHasRestarted) {
+  start_cluster();
+  save_value(kNode0, 1);
+  record_silence(kNode0);
+  cluster->pause(kNode0);
+  for (const NodeId node : {kNode1, kNode2}) {
+    cluster->crash(node);
+    cluster->start(node);
+  }
+  ASSERT_TRUE(wait_for_probe("control.formation"));
+  cluster->resume(kNode0);
+  run_for(5s);
+  cluster->crash(kNode0);
+  cluster->start(kNode0);
+  ASSERT_TRUE(wait_for_probe("control.restore"));
+  run_for(1s);
+  EXPECT_EQ(load(kNode0, first_page), 1);
+}
+
+TEST_F(Formation, SpaceStaysStoppedIfASoleControllerDiesDuringAReassignment) {
+  start_cluster();
+  store_pages(kNode2, {first_page, 8}, 1);
+  cluster_operator->detach({.nodes = {kNode2}}).detach();
+  ASSERT_TRUE(wait_until(
+      [this] { return cluster->get_record().is_reassigning && cluster->get_record().controllers.size() == 1; }));
+  ASSERT_FALSE(cluster->get_replica(kNode1).get_record().is_reassigning);
+  cluster->get_cut_oracle().record_node_loss();
+  cluster->crash(kNode0);
+  cluster->wipe_disk(kNode0);
+  cluster->start(kNode0);
+  ASSERT_TRUE(wait_for_probe("control.formation"));
+  run_for(5s);
+  EXPECT_EQ(get_stop_level(kNode1), StopLevel::kAllStopped);
+  cluster_operator->set_entry_node(kNode1);
+  EXPECT_EQ(call<wire::StatusReplyT>(wire::StatusRequestT{}).state, wire::ClusterState::kDegraded);
+}
+
 TEST_F(Formation, SoleControllerSealsItsThawBeforeAPlainClientWrites) {
   options.node_count = 2;
   start_cluster();

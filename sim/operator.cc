@@ -37,7 +37,7 @@ Future<Reply> Operator::call_by_deadline(NodeId node, Request request) {
   const auto is_overdue = std::make_shared<bool>(false);
   MachineClock& clock = cluster_.get_machine(node).clock;
   Timer timer(clock);
-  timer.start(clock.is_paused() ? 1ms : 0ms, [&timer, deadline, is_overdue] {
+  timer.start(kSocketDelay, [&timer, deadline, is_overdue] {
     timer.start(deadline, [&timer, is_overdue] { timer.start(kDeadlineMargin, [is_overdue] { *is_overdue = true; }); });
   });
   Result<Reply> reply = co_await call_node<Reply>(node, request).as_result();

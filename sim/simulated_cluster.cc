@@ -6,7 +6,6 @@
 namespace floe::sim {
 namespace {
 
-constexpr Duration kSocketDelay = 20us;
 constexpr Duration kStatusInterval = 100ms;
 
 std::string make_address(NodeId node) { return fmt::format("machine{}:7000", node); }

@@ -12,6 +12,9 @@
 
 namespace floe::sim {
 
+/// Each way between a client and its node.
+inline constexpr Duration kSocketDelay = 20us;
+
 struct ClusterOptions {
   size_t node_count = 3;
   WorldOptions world{.network = {.requires_addresses = true}};

@@ -345,6 +345,14 @@ ClusterRecord Bootstrap::make_first_record(const Replies& promises, uint64_t ter
   for (const auto& member : record.members) {
     member->change_epoch = std::max(member->change_epoch, record.epoch);  // These are not sealed at all.
   }
+  // A majority of the controllers kept each commit in memory. If the record may lack some, the directory may have moved
+  // meanwhile, so the space stays stopped until a reassignment has checked it or a restore has replaced it.
+  const size_t witness_count = std::ranges::count_if(
+      record.controllers, [&](NodeId node) { return promises.contains(node) && promises.at(node).has_memory; });
+  if (2 * witness_count < record.controllers.size() && record.mode == wire::Mode::kRunning && !record.is_reassigning) {
+    record.is_reassigning = true;
+    record.next_homes = record.homes;
+  }
   for (const auto& [node, promise] : promises) {
     if (wire::MemberT* member = find_member(record, node)) {
       member->address = promise.address;

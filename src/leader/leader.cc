@@ -61,7 +61,12 @@ Future<> Leader::run(std::vector<NodeId> absent_nodes, bool has_formed) {
   resign_when_obsolete().detach();
   power_.run().detach();
   co_await monitor_.poll(kAnswerTimeout);
-  if (restore_ || generation_) {
+  // A leader without memory can only restore, which it does by itself once no other node has memory either.
+  while (replica_.find_own_member() == nullptr && !is_powering_on() &&
+         context_.get_record().mode != wire::Mode::kRestoring) {
+    co_await monitor_.wait_for_reports();
+  }
+  if (restore_ || generation_ || restore_error_) {
     co_return Ok{};  // An operator's restore came first.
   }
 
@@ -73,7 +78,7 @@ Future<> Leader::run(std::vector<NodeId> absent_nodes, bool has_formed) {
   } else if (context_.get_record().mode == wire::Mode::kRestoring) {
     request.cut = context_.get_record().base_cut;
     co_await restore(std::move(request), known_silence);
-  } else if (replica_.find_own_member() != nullptr) {
+  } else {
     co_await lead_generation();
   }
   co_return Ok{};
@@ -172,8 +177,7 @@ Future<wire::RestoreReplyT> Leader::restore(wire::RestoreRequestT request, Durat
   leases_.set_joining_node(NodeId::kNone);
   restore_error_.reset();
   while (true) {
-    restore_ = std::make_shared<Restore>(
-        context_, leases_, [this]() -> Store& { return hooks_.get_store(); }, request);
+    restore_ = std::make_shared<Restore>(context_, leases_, [this]() -> Store& { return hooks_.get_store(); }, request);
     const std::weak_ptr<Restore> attempt = restore_;
     const Result<wire::RestoreReplyT> reply = co_await restore_->run(known_silence, is_power_on).as_result();
     if (attempt.expired()) {
