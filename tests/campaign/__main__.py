@@ -15,17 +15,20 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from campaign import Recording, Violation, check_history, load_history
-from campaign.history import Status
+from campaign.control_scenarios import CONTROL_SCENARIOS, ControlRound
+from campaign.history import Status, ViolationError
 from campaign.network import Network
-from campaign.scenarios import SCENARIOS, Round
+from campaign.scenarios import BASIC_SCENARIOS
 from campaign.target import Target
 from harness import LocalCluster
+
+SCENARIOS = {**CONTROL_SCENARIOS, **BASIC_SCENARIOS}
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="scripts/fault-campaign", description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--nodes", type=int, default=8, help="at least 5, so that any two may fail (default: 8)")
+    parser.add_argument("--nodes", type=int, default=8, help="at least 3, so that any two disks may fail (default: 8)")
     parser.add_argument("--seconds", type=float, default=60, help="no round starts after this time (default: 60)")
     parser.add_argument("--rounds", type=int, help="the limit on the number of rounds")
     parser.add_argument("--node-timeout", type=float, default=4, metavar="SECONDS", help="default: 4")
@@ -37,8 +40,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--directory", type=Path, help="the parent of the cluster's and the history's directories")
     parser.add_argument("--check", type=Path, metavar="DIRECTORY", help="only check the history of an earlier run")
     arguments = parser.parse_args()
-    if arguments.nodes < 5:
-        parser.error(f"--nodes must be at least 5, not {arguments.nodes}")
+    if arguments.nodes < 3:
+        parser.error(f"--nodes must be at least 3, not {arguments.nodes}")
     return arguments
 
 
@@ -59,7 +62,7 @@ def run_rounds(target: Target, arguments: argparse.Namespace) -> None:
         if time.monotonic() > end_time:
             break
         target.log_message(f"== round {index}: {name}")
-        SCENARIOS[name](Round(target, random.Random(f"{arguments.seed}/{index}"), f"round-{index}"))
+        SCENARIOS[name](ControlRound(target, random.Random(f"{arguments.seed}/{index}"), f"round-{index}"))
         target.wait_for_state(may_restore=False)
         target.require_progress()
         target.wait_for_redundancy()
@@ -80,7 +83,7 @@ def run_campaign(arguments: argparse.Namespace, network: Network, output_directo
             except (AssertionError, OSError, subprocess.SubprocessError) as error:
                 traceback.print_exc(file=sys.stdout)
                 target.log_message(f"status: {target.format_status()}")
-                return [Violation("no-progress", str(error))]
+                return [error.violation if isinstance(error, ViolationError) else Violation("no-progress", str(error))]
             finally:
                 for path in cluster.directory.glob("node*/log"):
                     shutil.copy(path, output_directory / f"{path.parent.name}.log")

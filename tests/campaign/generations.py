@@ -121,11 +121,14 @@ class GenerationChecker:
                 continue
             if report.result == "failed" and report.cut == restore.cut:
                 self._add_violation("failed-cut-restored", f"{restore} uses {report}")
-            if report.result == "completed" and report.cut > restore.cut and report.end < restore.start:
+            is_newer = report.result == "completed" and report.cut > restore.cut and report.end < restore.start
+            if is_newer and not restore.is_cut_requested:
                 self._add_violation("old-cut-restored", f"{restore} ignores {report}")
 
     def _list_cut_intervals(self, use: Event) -> list[tuple[int, int]]:
         """Returns intervals that each contain an instant with the state of the cut that `use` restored or exported."""
+        if use.kind == "export" and use.cut is None:
+            return [(use.start, use.end)]
         intervals = []
         for report in self._completed:
             if report.cut == use.cut:

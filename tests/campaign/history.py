@@ -65,6 +65,14 @@ class Violation:
         return f"{self.rule}: {self.evidence}"
 
 
+class ViolationError(AssertionError):
+    """A violation that a scenario observes directly. It ends the campaign."""
+
+    def __init__(self, rule: str, evidence: str) -> None:
+        self.violation = Violation(rule, evidence)
+        super().__init__(str(self.violation))
+
+
 @dataclasses.dataclass
 class Event:
     """An action of the operator. `kind` is begin, checkpoint, freeze, thaw, restore, export, detach, join or pause."""
@@ -73,7 +81,8 @@ class Event:
     start: int
     end: int
     result: Optional[str] = None  # Of a cut: completed, failed or unknown.
-    cut: Optional[int] = None
+    cut: Optional[int] = None  # None for an export of the live region.
+    is_cut_requested: bool = False  # Of a restore with --cut, which may use an older cut than the last.
     generation: Optional[int] = None  # Of begin, and of a restore that succeeded.
     deadline: Optional[int] = None  # Nanoseconds from `start`.
     nodes: list[int] = dataclasses.field(default_factory=list)  # Detached, joined or paused.

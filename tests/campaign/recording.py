@@ -77,6 +77,7 @@ class Recording:
         self._cluster, self._directory, self._page_count, self._seed = cluster, directory, page_count, seed
         self._recorders: list[Recorder] = []
         self._recorder_count = 0
+        self.restore_count = 0  # The operator's restores and power-ons so far, whatever their results.
         self._event_lock = threading.Lock()
         self._read_only_path = directory / "read-only"
         directory.mkdir(parents=True, exist_ok=True)
@@ -186,14 +187,21 @@ class Recording:
         self.add_event("thaw", start)
         return report
 
-    def restore_cut(self, without: Sequence[int] = (), is_power_on: bool = False) -> Json:
-        """Restores the last completed cut with `floe restore`, or with `floe up`. A failure's report has `error`."""
+    def restore_cut(self, without: Sequence[int] = (), is_power_on: bool = False, cut: Optional[int] = None) -> Json:
+        """Restores `cut`, by default the last, with `floe restore` or `floe up`. A failure's report has `error`."""
         start = time.monotonic_ns()
         command = ["up", "--timeout=90s"] if is_power_on else ["restore"]
-        _, report = self._run_command(*command, *([f"--without={format_nodes(without)}"] if without else []))
-        cut = self._find_restored_cut(report) if "last_cut" in report else report.get("cut")
-        self.add_event("restore", start, cut=cut, generation=report.get("generation"))
+        command += [f"--without={format_nodes(without)}"] if without else []
+        _, report = self._run_command(*command, *([] if cut is None else [f"--cut={cut}"]))
+        self.add_restore_event(start, report, cut)
         return report
+
+    def add_restore_event(self, start: int, report: Json, requested_cut: Optional[int] = None) -> None:
+        """`report` is that of `floe restore`, or the status after a power-on."""
+        self.restore_count += 1
+        cut = requested_cut or (self._find_restored_cut(report) if "last_cut" in report else report.get("cut"))
+        is_requested = requested_cut is not None
+        self.add_event("restore", start, cut=cut, is_cut_requested=is_requested, generation=report.get("generation"))
 
     def _find_restored_cut(self, status: Json) -> Optional[int]:
         """Returns `last_cut` of the status after a power-on, unless a new checkpoint has already replaced it."""
@@ -218,10 +226,10 @@ class Recording:
         self.add_event("join", start, nodes=list(nodes))
         return report
 
-    def export_cut(self, cut: int) -> Json:
-        """Records the contents of `cut`, which the checker treats like a restored state. A failure has `error`."""
+    def export_region(self, cut: Optional[int]) -> Json:
+        """Records the contents of `cut` or, with None, of the live region. A failure's report has `error`."""
         start, path = time.monotonic_ns(), self._directory / f"export-{threading.get_ident()}"
-        exit_code, report = self._run_command("export", REGION_NAME, path, f"--cut={cut}")
+        exit_code, report = self._run_command("export", REGION_NAME, path, *([] if cut is None else [f"--cut={cut}"]))
         if exit_code == 0:
             tags, torn_pages = parse_export(path)
             os.unlink(path)

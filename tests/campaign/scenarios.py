@@ -23,6 +23,10 @@ class Round:
     def _draw_nodes(self) -> list[int]:
         return sorted(self._random.sample(self._target.nodes, self._random.choice((1, 1, 2))))
 
+    def _draw_minority(self) -> list[int]:
+        """Returns nodes that are no majority of the controllers, of which a cluster below five nodes has three."""
+        return self._draw_nodes()[: 2 if len(self._target.nodes) >= 5 else 1]
+
     def _draw_duration(self, is_long: bool) -> float:
         return self._target.node_timeout * (self._random.uniform(1.3, 2) if is_long else self._random.uniform(0.1, 0.5))
 
@@ -30,16 +34,16 @@ class Round:
         time.sleep(self._random.uniform(0.05, 0.5))
 
     @contextlib.contextmanager
-    def _run_job(self, probability: float) -> Iterator[None]:
+    def _run_job(self, probability: float, step_count: int = JOB_STEP_COUNT) -> Iterator[None]:
         """With `probability`, runs a job that must give the right result after the body."""
         has_job = self._random.random() < probability
         if has_job:
             self._target.log_message(f"start job {self._name}")
-            start_job(self._target.cluster, self._name, JOB_STEP_COUNT)
+            start_job(self._target.cluster, self._name, step_count)
             self._target.save_checkpoint()  # A restore to an earlier cut would remove the job.
         yield
         if has_job:
-            check_job_result(self._target.cluster, self._name, JOB_STEP_COUNT)
+            check_job_result(self._target.cluster, self._name, step_count)
 
     @contextlib.contextmanager
     def _race_freeze(self, probability: float) -> Iterator[None]:
@@ -67,12 +71,12 @@ class Round:
     def run_freeze(self) -> None:
         with self._run_job(0.3):
             cut = self._target.save_checkpoint()["cut"]
-            self._target.log_message(f"export: {self._recording.export_cut(cut)}")  # The cut may have expired.
+            self._target.log_message(f"export: {self._recording.export_region(cut)}")  # The cut may have expired.
             with self._race_freeze(0.5):
                 pass
             cut = self._target.require_success("freeze", self._recording.save_cut("freeze", DEADLINE_SECONDS))["cut"]
             self._run_load()
-            self._target.log_message(f"export: {self._recording.export_cut(cut)}")
+            self._target.log_message(f"export: {self._recording.export_region(cut)}")
             assert self._recording.scan_registers(self._target.nodes[-1]), "a frozen space must serve reads"
             self._target.require_success("thaw", self._recording.thaw_space())
 
@@ -134,7 +138,7 @@ class Round:
 
     def run_fencing(self) -> None:
         """The operator restores without a silent node, whose clients then wake with the old generation's mappings."""
-        nodes = self._draw_nodes()
+        nodes = self._draw_minority()  # A majority that is still running would go on granting its own leases.
         outage = self._random.choice(
             (self._target.pause_nodes(nodes, includes_clients=True), self._target.partition_nodes(nodes, "both"))
         )
@@ -171,9 +175,10 @@ class Round:
                 self._restore_without(nodes)
             self._recover_nodes(nodes, may_restore=not restores_first)
 
-    def _recover_nodes(self, nodes: Sequence[int], may_restore: bool) -> None:
+    def _recover_nodes(self, nodes: Sequence[int], may_restore: bool, restore_delay: float = 0) -> None:
         with concurrent.futures.ThreadPoolExecutor() as executor:
             restart = executor.submit(self._restart_nodes, nodes)  # It may wait for the restore.
+            time.sleep(restore_delay)
             self._target.wait_for_state(may_restore)
             restart.result()
 
@@ -203,10 +208,8 @@ class Round:
 
     def run_rollback(self) -> None:
         """Only a job writes, so it must finish without the killed nodes and without the operator."""
-        nodes = self._draw_nodes()
-        self._recording.set_read_only(True)
-        for _ in range(20):  # Each call waits for one more operation, so every burst that may write has ended.
-            self._recording.wait_for_progress(self._target.nodes)
+        nodes = self._draw_minority()
+        self._target.stop_writes()
         with self._run_job(1):
             self._run_load()
             self._target.kill_machines(nodes)
@@ -230,7 +233,7 @@ class Round:
         self._target.kill_machines([node])
 
 
-SCENARIOS: dict[str, Callable[[Round], None]] = {
+BASIC_SCENARIOS: dict[str, Callable[[Round], None]] = {
     "freeze": Round.run_freeze,
     "restore": Round.run_restore,
     "detach": Round.run_detach,

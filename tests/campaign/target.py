@@ -1,19 +1,22 @@
 """The cluster under test: the faults that can be injected into it, and what counts as its recovery."""
 
+import concurrent.futures
 import contextlib
 import os
 import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
+from typing import Optional
 
 from campaign.history import SECOND
 from campaign.network import Network
 from campaign.recording import Recording
-from harness import LocalCluster, wait_until
+from harness import LocalCluster, get_program, wait_until
 from harness.cluster import Json
+from harness.processes import make_environment
 
 RECOVERY_TIMEOUT_SECONDS = 60.0
 CHECKPOINT_RATE_PER_CLUSTER = 0.1
@@ -28,6 +31,7 @@ class Target:
         self.cluster, self.recording, self._network = cluster, recording, network
         self.nodes = list(range(node_count))
         self.node_timeout = node_timeout
+        self.pinned_cut: Optional[int] = None
         self._next_node = node_count
 
     def log_message(self, message: str) -> None:
@@ -42,6 +46,13 @@ class Target:
     def start_recorders(self, nodes: Sequence[int]) -> None:
         self.recording.start_recorders(nodes, ["plain"])
         self.recording.start_recorders(nodes, ["api"], checkpoint_rate=CHECKPOINT_RATE_PER_CLUSTER / len(self.nodes))
+
+    def stop_writes(self) -> None:
+        """Returns once the recorders only read."""
+        self.log_message("the recorders stop writing")
+        self.recording.set_read_only(True)
+        for _ in range(20):  # Each call waits for one more operation, so every burst that may write has ended.
+            self.recording.wait_for_progress(self.nodes)
 
     def get_status(self) -> Json:
         """Returns the status, or an object with the state `unavailable` if the command fails."""
@@ -71,13 +82,17 @@ class Target:
             self.log_message(f"resumed {nodes}")
 
     @contextlib.contextmanager
-    def partition_nodes(self, nodes: Sequence[int], direction: str) -> Iterator[None]:
-        """Drops packets between `nodes` and the rest. `direction` is inbound, outbound or both."""
+    def partition_nodes(self, nodes: Sequence[int], direction: str, isolates_each: bool = False) -> Iterator[None]:
+        """Drops packets between `nodes` and the rest, and with `isolates_each` among `nodes` too.
+
+        `direction` is inbound, outbound or both.
+        """
         hosts = {node["id"]: node["address"].partition(":")[0] for node in self.cluster.get_status()["nodes"]}
-        outbound = {(hosts[inside], hosts[outside]) for inside in nodes for outside in hosts if outside not in nodes}
+        peers = [node for node in hosts if isolates_each or node not in nodes]
+        outbound = {(hosts[node], hosts[peer]) for node in nodes for peer in peers if peer != node}
         inbound = {(destination, source) for source, destination in outbound}
         links = {"inbound": inbound, "outbound": outbound, "both": inbound | outbound}[direction]
-        self.log_message(f"partition {nodes}, direction={direction}")
+        self.log_message(f"partition {nodes}, direction={direction}, isolates_each={isolates_each}")
         host_by_group = {self.cluster.get_process_group(node): hosts[node] for node in self.nodes}
         with self._network.drop_packets(links, host_by_group):
             yield
@@ -100,6 +115,10 @@ class Target:
     def _get_disk_copy(self, node: int) -> Path:
         return self.cluster.directory / f"old-disk-{node}"
 
+    def list_copied_disks(self) -> list[int]:
+        """Returns those of `nodes` for which `replace_disk` has an old disk."""
+        return [node for node in self.nodes if self._get_disk_copy(node).exists()]
+
     def copy_disk(self, node: int) -> None:
         """Saves a crash-consistent copy of the node's disk for `replace_disk`."""
         shutil.rmtree(self._get_disk_copy(node), ignore_errors=True)
@@ -117,6 +136,31 @@ class Target:
 
     # Recovery
 
+    def start_services(self, delays: Mapping[int, float]) -> None:
+        """Powers on without `floe up`: starts each node after its delay in seconds, and records the restore."""
+        self.log_message(f"start the nodes after { {node: round(delay, 1) for node, delay in delays.items()} } s")
+        start = time.monotonic_ns()
+        self.start_recorders(self.nodes)
+
+        def get_running_status() -> Optional[Json]:
+            status = self.get_status()
+            return status if status["state"] == "running" else None
+
+        with concurrent.futures.ThreadPoolExecutor(len(delays)) as executor:
+            starts = executor.map(self._start_service, delays.keys(), delays.values())
+            status = wait_until(get_running_status, "the power-on ends", RECOVERY_TIMEOUT_SECONDS)
+            self.recording.add_restore_event(start, self.require_success("power on", status))
+            list(starts)
+
+    def _start_service(self, node: int, delay: float) -> None:
+        time.sleep(delay)
+        directory = self.cluster.get_node_directory(node)
+        script = 'echo $$ > "$1/pid"; exec "$0" node --config "$1/node.toml" >> "$1/log" 2>&1'
+        command = ["setsid", "--fork", "sh", "-c", script, str(get_program("floe")), str(directory)]
+        # `floe up` and `floe down` recognize a node's process group by this variable.
+        environment = make_environment({"FLOE_SOCKET": str(self.cluster.get_socket(node))})
+        subprocess.run(command, stdin=subprocess.DEVNULL, env=environment, check=True)
+
     def require_success(self, action: str, report: Json) -> Json:
         self.log_message(f"{action}: { {key: value for key, value in report.items() if not isinstance(value, list)} }")
         assert "error" not in report and report.get("result") not in ("failed", "unknown"), f"{action}: {report}"
@@ -124,6 +168,23 @@ class Target:
 
     def save_checkpoint(self) -> Json:
         return self.require_success("checkpoint", self.recording.save_cut("checkpoint"))
+
+    def pin_checkpoint(self) -> None:
+        """Replaces `pinned_cut` with a new cut. The recorders' checkpoints may expire a cut before its pin."""
+        if self.pinned_cut is not None:
+            self.cluster.run("unpin", self.pinned_cut)
+
+        def pin_new_cut() -> Optional[int]:
+            cut: int = self.save_checkpoint()["cut"]
+            return cut if self.cluster.run("pin", cut, exit_code=None).returncode == 0 else None
+
+        self.pinned_cut = wait_until(pin_new_cut, "a cut is pinned", RECOVERY_TIMEOUT_SECONDS)
+
+    def wait_for_jobs(self) -> None:
+        """Waits for the jobs of earlier rounds that a restore has resumed."""
+        for job in self.cluster.get_status()["jobs"]:
+            if job["state"] == "running":
+                self.cluster.run("wait", job["name"], timeout=RECOVERY_TIMEOUT_SECONDS)
 
     def wait_for_state(self, may_restore: bool) -> None:
         """Waits until the cluster runs with all its nodes, and thaws it if a racing freeze has completed.
@@ -153,11 +214,14 @@ class Target:
         )
 
     def wait_for_redundancy(self) -> None:
-        """Waits until the last cut can lose two disks, which the next faults may take."""
+        """Waits until the last cut and `pinned_cut` can lose two disks, which the next faults may take."""
 
-        def has_redundancy() -> bool:
-            report = self.cluster.run_json("verify", exit_code=None)
-            assert report.get("restorable", True), f"the last cut is not restorable: {report}"
+        def has_redundancy(*options: str) -> bool:
+            report = self.cluster.run_json("verify", *options, exit_code=None)
+            assert report.get("restorable", True), f"a retained cut is not restorable: {report}"
             return report.get("redundancy") == 2
 
         wait_until(has_redundancy, "`floe verify` reports redundancy 2", RECOVERY_TIMEOUT_SECONDS)
+        if self.pinned_cut is not None:
+            option = f"--cut={self.pinned_cut}"
+            wait_until(lambda: has_redundancy(option), f"{option} has redundancy 2", RECOVERY_TIMEOUT_SECONDS)

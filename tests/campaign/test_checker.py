@@ -65,6 +65,13 @@ VALID_HISTORIES = {
     "cut between two writes": [*CUT, RESTORE, *make_restored_reads(3, 2)],
     "cut at its end": [*CUT, RESTORE, *make_restored_reads(3, 4)],
     "automatic rollback without loss": [*CUT, *make_restored_reads(5, 4)],
+    "restore of a requested older cut": [
+        *CUT,
+        Event("freeze", 50, 60, "completed", cut=8),
+        Event("restore", 110, 120, cut=7, is_cut_requested=True, generation=2),
+        *make_restored_reads(1, 2),
+    ],
+    "export of the live region": [*CUT, Event("export", 24, 27, tags=[3, 2])],
     "write after a thaw": [FREEZE, Event("thaw", 40, 50), make_write(1, 31, 45)],
     "node joins again": [DETACH, Event("join", 40, 50, nodes=[0]), make_read(0, 45, 46)],
     "timeout on a paused node": [make_read(0, 10, 9 * SECOND), Event("pause", 20, 8 * SECOND, nodes=[0])],
@@ -90,6 +97,16 @@ PLANTED_VIOLATIONS = [
     ("inexact-cut", [*CUT, RESTORE, *make_restored_reads(1, 4)]),  # Causally consistent, but not one instant.
     ("inexact-cut", [*CUT, Event("export", 50, 60, cut=7, tags=[1, 4])]),
     ("inexact-cut", [FREEZE, make_write(1, 28, 29), Event("export", 50, 60, cut=1, tags=[0, 0])]),
+    ("inexact-cut", [*CUT, Event("export", 50, 60, tags=[3, 4])]),  # The live region has tag 5.
+    (
+        "inexact-cut",  # The last cut instead of the requested one.
+        [
+            *CUT,
+            Event("checkpoint", 50, 60, "completed", cut=8),
+            Event("restore", 110, 120, cut=7, is_cut_requested=True, generation=2),
+            *make_restored_reads(5, 4),
+        ],
+    ),
     ("mixed-state", [*CUT, RESTORE, *make_restored_reads(1, 2), *make_restored_reads(3, 2)]),
     (
         "mixed-state",

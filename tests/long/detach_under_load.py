@@ -120,7 +120,7 @@ def run_waves(cluster: LocalCluster, recording: Recording, arguments: argparse.N
     assert recording.save_cut("freeze")["result"] == "completed"
     for part in ranges:
         assert run_workload(cluster, staying[0], "verify", **part)["versions"] == [page_count]
-    assert "error" not in recording.export_cut(cut)
+    assert "error" not in recording.export_region(cut)
     assert not (violations := check_history(load_history(cluster.directory / "history"))), violations
     cluster.run("restore", "--cut", cut, "--paused")
     assert run_workload(cluster, staying[0], "verify")["filled_page_count"] == len(leaving) * page_count
