@@ -12,7 +12,7 @@ The .deb had only been extracted. Its unit, udev rule and maintainer scripts had
 | QEMU, emulated | Chosen: `scripts/test-package`. Debian's own kernel boots in about 30 s, and killing QEMU is a power loss. |
 
 Four machines on three busy cores were too slow for a three-member etcd ensemble: its leader changed every 20 s. The test
-therefore has two nodes, which need one member, and a laptop. A whole run took 24 minutes on a loaded host, too long for CI.
+therefore has two nodes, which need one member, and a laptop. Whole runs took 24 and 28 minutes on a loaded host, too long for CI.
 
 ## The guest that hung
 With two emulated CPUs a machine, one kernel panicked at an instruction that it patches at run time, and another hung without
