@@ -24,11 +24,16 @@ void measure_operation(const char* name, uint64_t page_count, Operation operatio
 }
 
 void measure_mapping(PageMapping& mapping, ClientId client, PageRun run) {
-  std::vector<std::byte> data(run.get_byte_count());
+  const Buffer data = Buffer::copy_from(std::vector<std::byte>(run.get_byte_count()));
   const uint64_t offset = run.first * kPageSize;
-  measure_operation("write_frames new", run.count, [&] { mapping.write_frames(offset, data); });
-  measure_operation("write_frames kept", run.count, [&] { mapping.write_frames(offset, data); });
-  measure_operation("read_frames", run.count, [&] { mapping.read_frames(offset, data); });
+  const Buffer copy = Buffer::allocate(data.size());
+  const auto write_frames = [&] {
+    mapping.write_frames(offset, data);
+    mapping.read_frames(offset, copy.span().first(1));  // Waits for a queued write.
+  };
+  measure_operation("write_frames new", run.count, write_frames);
+  measure_operation("write_frames kept", run.count, write_frames);
+  measure_operation("read_frames", run.count, [&] { mapping.read_frames(offset, copy.span()); });
   measure_operation("map", run.count, [&] { mapping.map(client, run, Access::kWrite); });
   measure_operation("write_protect", run.count, [&] { mapping.write_protect(run); });
   measure_operation("free_frames", run.count, [&] { mapping.free_frames(run); });

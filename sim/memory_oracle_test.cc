@@ -54,7 +54,7 @@ TEST_F(MemoryOracleTest, OrdersWritesAndReadsThatTheNodePerforms) {
   const std::array<uint64_t, 1> old_value{7};
   const std::array<uint64_t, 1> new_value{9};
   oracle.begin_write({{0, 9}, {8, 10}});
-  writer.write_frames(0, std::as_bytes(std::span(new_value)));
+  writer.write_frames(0, Buffer::copy_from(std::as_bytes(std::span(new_value))));
   EXPECT_EQ(oracle.end_write({{0, 9}, {8, 10}}), 1);
   oracle.check_read(0, std::as_bytes(std::span(old_value)), Instant{1, 1});
   EXPECT_DEATH(oracle.check_read(0, std::as_bytes(std::span(old_value)), Instant{1, 2}),

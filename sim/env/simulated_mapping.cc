@@ -40,7 +40,7 @@ std::span<std::byte> SimulatedMapping::get_frame_suffix(uint64_t offset, size_t 
   return suffix.first(std::min(suffix.size(), max_size));
 }
 
-void SimulatedMapping::write_frames(uint64_t offset, std::span<const std::byte> source) {
+void SimulatedMapping::write_frames(uint64_t offset, const Buffer& source) {
   for (size_t position = 0; position < source.size();) {
     if (const PageIndex page = (offset + position) / kPageSize; !has_frame(page)) {
       allocate_frames({page, 1});
@@ -50,7 +50,7 @@ void SimulatedMapping::write_frames(uint64_t offset, std::span<const std::byte> 
     position += bytes.size();
   }
   if (observers_.on_write_frames) {
-    observers_.on_write_frames(offset, source);
+    observers_.on_write_frames(offset, source.span());
   }
 }
 

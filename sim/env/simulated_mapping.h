@@ -59,7 +59,7 @@ class SimulatedMapping : public PageMapping, public AsyncScope {
   Duration read_lease_clock() const override { return clock_.get_boot_time().time_since_epoch(); }
   void extend_lease(Duration expiry) override;
   bool has_lease() const override { return read_lease_clock() < lease_expiry_; }
-  void write_frames(uint64_t offset, std::span<const std::byte> source) override;
+  void write_frames(uint64_t offset, const Buffer& source) override;
   void read_frames(uint64_t offset, std::span<std::byte> destination) override;
   void allocate_frames(PageRun run) override;
   void free_frames(PageRun run) override;

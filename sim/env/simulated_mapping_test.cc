@@ -30,7 +30,7 @@ class SimulatedMappingTest : public testing::Test {
 };
 
 TEST_F(SimulatedMappingTest, AnInstructionNeedsBothPagesWhenItRetries) {
-  mapping.write_frames(0, Buffer::copy_from("*").span());
+  mapping.write_frames(0, Buffer::copy_from("*"));
   Future<uint64_t> copied = mapping.copy_word(kThread, 0, kPageSize);
   EXPECT_EQ(wait_for_fault(), std::pair(PageIndex{0}, Access::kRead));
   mapping.map(kThread.client, {0, 2}, Access::kWrite);

@@ -235,10 +235,11 @@ void BarrierPredictor::receive_moves(NodeId sender, const Moves& moves) {
     count_probe<"coherence.stale_predicted_moves">();
     return;
   }
-  std::span<const std::byte> data = moves.payload.span();
+  size_t offset = 0;
   for (const wire::PushedRun& push : moves.message.pushes) {
-    install_push(sender, job, moves.message.round + 1, get_run(push), data.first(get_run(push).get_byte_count()));
-    data = data.subspan(get_run(push).get_byte_count());
+    install_push(sender, job, moves.message.round + 1, get_run(push),
+                 moves.payload.slice(offset, get_run(push).get_byte_count()));
+    offset += get_run(push).get_byte_count();
   }
   for (const wire::ReleasedRun& release : moves.message.releases) {
     apply_release(sender, job, release);
@@ -247,14 +248,13 @@ void BarrierPredictor::receive_moves(NodeId sender, const Moves& moves) {
 
 // A push that is ignored is like a copy that was evicted. One for a page whose ownership is awaited must be kept,
 // since the grant may then come without data.
-void BarrierPredictor::install_push(NodeId owner, Job* job, uint64_t round, PageRun run,
-                                    std::span<const std::byte> data) {
+void BarrierPredictor::install_push(NodeId owner, Job* job, uint64_t round, PageRun run, const Buffer& data) {
   const bool can_cache = job != nullptr && pages_.frames.get_available() >= run.count;
   const auto must_install = [can_cache](PageIndex /*page*/, const PageEntry& entry) {
     return entry.role == Role::kNone && (entry.is_idle() ? can_cache : entry.awaiting == Awaiting::kOwnershipGrant);
   };
   for (const PageRun part : pages_.table.find_runs(run, must_install)) {
-    cache_.install(part, data.subspan((part.first - run.first) * kPageSize, part.get_byte_count()));
+    cache_.install(part, data.slice((part.first - run.first) * kPageSize, part.get_byte_count()));
     for (const PageIndex page : part.get_pages()) {
       PageEntry& entry = pages_.table[page];
       entry.role = Role::kReader;

@@ -76,7 +76,7 @@ class BarrierPredictor : public AsyncScope {
   void send_in_parts(NodeId node, wire::PredictedMovesT moves);
 
   void receive_moves(NodeId sender, const Moves& moves);
-  void install_push(NodeId owner, Job* job, uint64_t round, PageRun run, std::span<const std::byte> data);
+  void install_push(NodeId owner, Job* job, uint64_t round, PageRun run, const Buffer& data);
   void map_pushed_copies(Job& job, uint64_t round, PageRun run);
   void apply_release(NodeId reader, Job* job, const wire::ReleasedRun& release);
   void restore_write_access(const Job& job, PageRun run);

@@ -17,7 +17,7 @@ FrameCache::FrameCache(Clock& clock, LocalPages& pages, Callback on_shortage)
   pages_.frames.set_pressure_handler([this] { schedule_eviction(0s); });
 }
 
-void FrameCache::install(PageRun run, std::span<const std::byte> data) {
+void FrameCache::install(PageRun run, const Buffer& data) {
   if (data.empty()) {
     pages_.mapping.allocate_frames(run);
   } else {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <span>
-
 #include "base/lru_list.h"
 #include "coherence/local_pages.h"
 
@@ -16,7 +14,7 @@ class FrameCache : public AsyncScope {
   FrameCache(Clock& clock, LocalPages& pages, Callback on_shortage);
 
   /// Gives frames to `run`, which has none, holding `data`, or zeros if `data` is empty.
-  void install(PageRun run, std::span<const std::byte> data);
+  void install(PageRun run, const Buffer& data);
   /// Frees the frames of the resident pages of `range`. A reader stops being one; an owner stays one.
   void drop(PageRun range);
 

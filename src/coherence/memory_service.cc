@@ -58,8 +58,8 @@ Future<size_t> MemoryService::copy_prefix(ClientId client, uint64_t offset, Buff
     if (!run) {
       return promise->set(run.error());
     }
-    const std::span<std::byte> prefix = data.span().first(std::min(data.size(), run->end() * kPageSize - offset));
-    access == Access::kWrite ? mapping_.write_frames(offset, prefix) : mapping_.read_frames(offset, prefix);
+    const Buffer prefix = data.slice(0, std::min(data.size(), run->end() * kPageSize - offset));
+    access == Access::kWrite ? mapping_.write_frames(offset, prefix) : mapping_.read_frames(offset, prefix.span());
     const uint64_t remaining_count = count_pages(data.size() - prefix.size());
     access_.prefetch({run->end(), remaining_count}, access);
     promise->set(prefix.size());

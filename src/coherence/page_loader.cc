@@ -146,7 +146,7 @@ void PageLoader::finish_load(const wire::OwnedExtent& extent, const Result<Buffe
     pages_.holds.release(run.first);
     if (data) {
       count_probe<"coherence.load">();
-      cache_.install(run, data->span().subspan((run.first - extent.first_page()) * kPageSize, run.get_byte_count()));
+      cache_.install(run, data->slice((run.first - extent.first_page()) * kPageSize, run.get_byte_count()));
     }
   }
   set_unreadable(is_unreadable);

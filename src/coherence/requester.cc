@@ -206,7 +206,7 @@ void Requester::install_copies(NodeId owner, const wire::WithPayload<wire::ReadG
     return pages_.waiters.wake(requested_run);
   }
   if (run.count > 0) {
-    cache_.install(run, grant.payload.span());
+    cache_.install(run, grant.payload);
   }
   for (const PageIndex page : requested_run.get_pages()) {
     PageEntry& entry = pages_.table[page];
@@ -231,7 +231,7 @@ void Requester::install_ownership(const wire::WithPayload<wire::OwnershipGrantT>
     const PageRun part = get_run(extent.pages());
     run.count += part.count;
     if (extent.has_data()) {
-      cache_.install(part, grant.payload.slice(payload_offset, part.get_byte_count()).span());
+      cache_.install(part, grant.payload.slice(payload_offset, part.get_byte_count()));
       payload_offset += part.get_byte_count();
     }
     const wire::Location& location = extent.pages().location();

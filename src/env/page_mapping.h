@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <span>
 
+#include "base/buffer.h"
 #include "base/duration.h"
 #include "base/executor.h"
 #include "base/ids.h"
@@ -46,8 +47,9 @@ class PageMapping {
   virtual void extend_lease(Duration expiry) = 0;
   virtual bool has_lease() const = 0;
 
-  /// Copies into the frames at byte `offset` of the space, allocating them, zero-filled, as needed.
-  virtual void write_frames(uint64_t offset, std::span<const std::byte> source) = 0;
+  /// Copies into the frames at byte `offset` of the space, allocating them, zero-filled, as needed. `source` must
+  /// not change afterwards.
+  virtual void write_frames(uint64_t offset, const Buffer& source) = 0;
   /// Copies out of allocated frames at byte `offset` of the space.
   virtual void read_frames(uint64_t offset, std::span<std::byte> destination) = 0;
   /// Allocates zero-filled frames for `run`, which has none.

@@ -98,7 +98,7 @@ void ClientPageTable::record_unmap(PageRun run) {
   writable_.erase(run);
   for (const PageRun removed_run : mapped_.erase(run)) {
     for (uint64_t chunk = get_chunk(removed_run.first); chunk <= get_chunk(removed_run.end() - 1); ++chunk) {
-      if (mapped_.find_runs(get_chunk_pages(chunk)).empty()) {
+      if (!maps_any_page(get_chunk_pages(chunk))) {
         empty_chunks_.insert(chunk);
       }
     }

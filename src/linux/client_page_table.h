@@ -24,6 +24,7 @@ class ClientPageTable {
   bool is_retired() const { return is_retired_; }
   asio::posix::stream_descriptor& get_userfault() { return userfault_; }
   bool allows(PageIndex page, Access access) const;
+  bool maps_any_page(PageRun run) const { return !mapped_.find_runs(run).empty(); }
 
   /// Returns a bounded batch of the pending faults, without blocking.
   std::vector<PageFault> read_faults();

@@ -1,68 +1,37 @@
 #include "linux/userfault_mapping.h"
 
 #include <fcntl.h>
-#include <sys/mman.h>
 
-#include <array>
+#include <algorithm>
 
 #include "base/system_error.h"
 #include "ipc/userfault.h"
 #include "linux/client_page_table.h"
 
 namespace floe {
-namespace {
-
-Result<FileDescriptor> create_frame_file() {
-  FileDescriptor file(::memfd_create("floe-frames", MFD_CLOEXEC));
-  if (!file || ::ftruncate(file.get(), kSpaceSize) != 0) {
-    return make_system_error("cannot create a sparse memfd of {} bytes", kSpaceSize);
-  }
-  return file;
-}
-
-/// Repeats `transfer`, which is pread or pwrite, until all of `bytes` is copied.
-template <typename Byte, typename Transfer>
-void copy_frames(Transfer transfer, int file, uint64_t offset, std::span<Byte> bytes) {
-  while (!bytes.empty()) {
-    const ssize_t size = TEMP_FAILURE_RETRY(transfer(file, bytes.data(), bytes.size(), static_cast<off_t>(offset)));
-    FLOE_CHECK(size > 0, "{}", make_system_error("cannot copy {} bytes at offset {}", bytes.size(), offset).message);
-    bytes = bytes.subspan(static_cast<size_t>(size));
-    offset += static_cast<size_t>(size);
-  }
-}
-
-void call_fallocate(int file, int mode, PageRun run) {
-  const auto offset = static_cast<off_t>(run.first * kPageSize);
-  const auto size = static_cast<off_t>(run.get_byte_count());
-  const bool is_done = size == 0 || TEMP_FAILURE_RETRY(::fallocate(file, mode, offset, size)) == 0;
-  FLOE_CHECK(is_done, "{}", make_system_error("fallocate mode {} of {} pages", mode, run.count).message);
-}
-
-}  // namespace
 
 Result<std::unique_ptr<UserfaultMapping>> UserfaultMapping::open(EventLoop& loop) {
   if (const long page_size = ::sysconf(_SC_PAGESIZE); page_size != kPageSize) {
     return make_error(ErrorCode::kSystem, "this kernel's page size is {} bytes: Floe needs {}", page_size, kPageSize);
   }
   FLOE_RETURN_IF_ERROR(ipc::open_userfault());
-  Result<FileDescriptor> frames = create_frame_file();
+  Result<std::unique_ptr<FrameFile>> frames = FrameFile::create();
   FLOE_RETURN_IF_ERROR(frames);
   Result<std::unique_ptr<MappingLease>> lease = MappingLease::open();
   FLOE_RETURN_IF_ERROR(lease);
   return std::make_unique<UserfaultMapping>(loop, *std::move(frames), *std::move(lease));
 }
 
-UserfaultMapping::UserfaultMapping(EventLoop& loop, FileDescriptor frames, std::unique_ptr<MappingLease> lease)
+UserfaultMapping::UserfaultMapping(EventLoop& loop, std::unique_ptr<FrameFile> frames,
+                                   std::unique_ptr<MappingLease> lease)
     : loop_(loop), frames_(std::move(frames)), lease_(std::move(lease)) {}
 
 UserfaultMapping::~UserfaultMapping() = default;
 
 void UserfaultMapping::reset(Generation generation) {
-  // An access beyond the end of a mapped file raises SIGBUS.
-  const bool is_truncated = ::ftruncate(frames_.get(), 0) == 0;
-  FLOE_CHECK(is_truncated, "{}", make_system_error("cannot truncate the frames").message);
+  frames_->truncate();
   frames_.reset();
-  frames_ = *create_frame_file();
+  frames_ = *FrameFile::create();
   generation_ = generation;
   lease_->set_expiry({});
   for (const auto& [client, page_table] : page_tables_) {
@@ -92,18 +61,22 @@ void UserfaultMapping::extend_lease(Duration expiry) {
   }
 }
 
-void UserfaultMapping::write_frames(uint64_t offset, std::span<const std::byte> source) {
-  copy_frames(::pwrite, frames_.get(), offset, source);
+void UserfaultMapping::write_frames(uint64_t offset, const Buffer& source) {
+  frames_->write(offset, source);
+  const PageRun run = get_covering_run(offset, source.size());
+  if (std::ranges::any_of(page_tables_, [run](const auto& entry) { return entry.second->maps_any_page(run); })) {
+    frames_->complete_operations(run);
+  }
 }
 
 void UserfaultMapping::read_frames(uint64_t offset, std::span<std::byte> destination) {
-  copy_frames(::pread, frames_.get(), offset, destination);
+  frames_->read(offset, destination);
 }
 
-void UserfaultMapping::allocate_frames(PageRun run) { call_fallocate(frames_.get(), 0, run); }
+void UserfaultMapping::allocate_frames(PageRun run) { frames_->allocate(run); }
 
 void UserfaultMapping::free_frames(PageRun run) {
-  punch_hole(run);
+  frames_->punch_hole(run);
   for (const auto& [client, page_table] : page_tables_) {
     page_table->record_unmap(run);
   }
@@ -111,6 +84,7 @@ void UserfaultMapping::free_frames(PageRun run) {
 
 void UserfaultMapping::map(ClientId client, PageRun run, Access access) {
   if (ClientPageTable* page_table = find_page_table(client)) {
+    frames_->complete_operations(run);
     page_table->map(run, access);
   }
 }
@@ -138,7 +112,7 @@ Result<ipc::Descriptors> UserfaultMapping::share_frames(Generation generation) c
     return make_error(ErrorCode::kUnavailable, "the node does not map generation {} now", generation);
   }
   ipc::Descriptors copies;
-  for (const int file : {frames_.get(), lease_->get_file().get()}) {
+  for (const int file : {frames_->get_descriptor(), lease_->get_file().get()}) {
     if (!copies.emplace_back(::fcntl(file, F_DUPFD_CLOEXEC, 0))) {
       return make_system_error("the node cannot duplicate its memfd");
     }
@@ -194,15 +168,11 @@ void UserfaultMapping::handle_faults(ClientId client) {
   }
 }
 
-void UserfaultMapping::punch_hole(PageRun run) {
-  call_fallocate(frames_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, run);
-}
-
 void UserfaultMapping::unmap_page(PageIndex page) {
-  std::array<std::byte, kPageSize> contents;
+  const Buffer contents = Buffer::allocate(kPageSize);
   write_protect({page, 1});
-  read_frames(page * kPageSize, contents);
-  punch_hole({page, 1});
+  read_frames(page * kPageSize, contents.span());
+  frames_->punch_hole({page, 1});
   write_frames(page * kPageSize, contents);
 }
 

@@ -8,6 +8,7 @@
 #include "env/page_mapping.h"
 #include "ipc/frame.h"
 #include "linux/event_loop.h"
+#include "linux/frame_file.h"
 #include "linux/mapping_lease.h"
 
 namespace floe {
@@ -22,7 +23,7 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   /// Fails, naming the cause, if the kernel lacks a feature. No client can attach before the first `reset`.
   static Result<std::unique_ptr<UserfaultMapping>> open(EventLoop& loop);
 
-  UserfaultMapping(EventLoop& loop, FileDescriptor frames, std::unique_ptr<MappingLease> lease);
+  UserfaultMapping(EventLoop& loop, std::unique_ptr<FrameFile> frames, std::unique_ptr<MappingLease> lease);
   ~UserfaultMapping() override;
 
   void set_fault_handler(FaultHandler handler) override { fault_handler_ = std::move(handler); }
@@ -31,7 +32,7 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   void extend_lease(Duration expiry) override;
   bool has_lease() const override { return lease_->is_valid(); }
   void disconnect_clients(const Error& error) override;
-  void write_frames(uint64_t offset, std::span<const std::byte> source) override;
+  void write_frames(uint64_t offset, const Buffer& source) override;
   void read_frames(uint64_t offset, std::span<std::byte> destination) override;
   void allocate_frames(PageRun run) override;
   void free_frames(PageRun run) override;
@@ -56,12 +57,11 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   ClientPageTable* find_page_table(ClientId client);
   void wait_for_faults(ClientId client);
   void handle_faults(ClientId client);
-  void punch_hole(PageRun run);
   /// Removes `page` from the page tables of all clients, and preserves its frame.
   void unmap_page(PageIndex page);
 
   EventLoop& loop_;
-  FileDescriptor frames_;
+  std::unique_ptr<FrameFile> frames_;
   std::unique_ptr<MappingLease> lease_;
   Generation generation_ = kAnyGeneration;
   FaultHandler fault_handler_;

@@ -186,7 +186,8 @@ INSTANTIATE_TEST_SUITE_P(, FenceTest, testing::Values(Readers::kOld, Readers::kB
 TEST_P(FenceTest, NoThreadOutrunsTheFenceAfterAStop) {
   constexpr uint64_t kThreadCount = 8;
   const auto set_word = [&](uint64_t value) {
-    node->run([&](State& state) { state.mapping->write_frames(0, std::as_bytes(std::span(&value, 1))); });
+    node->run(
+        [&](State& state) { state.mapping->write_frames(0, Buffer::copy_from(std::as_bytes(std::span(&value, 1)))); });
   };
   floe_disconnect(client);
   node->run([](State& state) { state.mapping->reset(state.generation = 2); });

@@ -3,13 +3,6 @@
 #include "wire/client.fbs.h"
 
 namespace floe {
-namespace {
-
-PageRun get_covering_run(uint64_t offset, size_t size) {
-  return {offset / kPageSize, count_pages(offset % kPageSize + size)};
-}
-
-}  // namespace
 
 void FakeNode::State::allocate_missing_frames(PageRun run) {
   for (const PageRun gap : frames.find_gaps(run)) {
@@ -76,7 +69,7 @@ void FakeNode::handle_request(const Packet& request, ClientServer::ReplySink sin
     sink(wire::encode(wire::WithPayload<wire::AcknowledgementT>{{}, data}));
   } else if (const auto write = wire::decode<wire::WriteMemoryRequestT>(request)) {
     state_.allocate_missing_frames(get_covering_run(write->offset, request.payload.size()));
-    state_.mapping->write_frames(write->offset, request.payload.span());
+    state_.mapping->write_frames(write->offset, request.payload);
     sink(wire::encode(Ok{}));
   } else {
     state_.unanswered_calls.push_back(std::move(sink));

@@ -1,0 +1,75 @@
+#include "linux/frame_file.h"
+
+#include <gtest/gtest.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <random>
+#include <vector>
+
+namespace floe {
+namespace {
+
+Buffer make_buffer(size_t size, std::byte value) {
+  Buffer buffer = Buffer::allocate(size);
+  std::ranges::fill(buffer.span(), value);
+  return buffer;
+}
+
+struct stat get_status(const FrameFile& file) {
+  struct stat status {};
+  EXPECT_EQ(::fstat(file.get_descriptor(), &status), 0);
+  return status;
+}
+
+TEST(FrameFileTest, OverlappingOperationsTakeEffectInOrder) {
+  constexpr uint64_t kPageCount = 2048;
+  constexpr uint64_t kMaxPageCount = 256;
+  const std::unique_ptr<FrameFile> file = *FrameFile::create();
+  std::vector<std::byte> contents(kPageCount * kPageSize);
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  for (int index = 0; index < 2000; ++index) {
+    const uint64_t offset = random() % ((kPageCount - kMaxPageCount) * kPageSize);
+    const std::span expected = std::span(contents).subspan(offset, 1 + random() % (kMaxPageCount * kPageSize));
+    const PageRun run = get_covering_run(offset, expected.size());
+    const uint64_t choice = random() % 8;
+    if (choice == 0) {
+      file->allocate(run);
+    } else if (choice == 1) {
+      file->punch_hole(run);
+      std::ranges::fill(std::span(contents).subspan(run.first * kPageSize, run.get_byte_count()), std::byte{});
+    } else if (choice == 2) {
+      std::vector<std::byte> actual(expected.size());
+      file->read(offset, actual);
+      ASSERT_TRUE(std::ranges::equal(actual, expected)) << "operation " << index;
+    } else {
+      file->write(offset, make_buffer(expected.size(), static_cast<std::byte>(index)));
+      std::ranges::fill(expected, static_cast<std::byte>(index));
+    }
+  }
+}
+
+TEST(FrameFileTest, CompletedOperationsAreVisibleThroughTheDescriptor) {
+  const std::unique_ptr<FrameFile> file = *FrameFile::create();
+  file->allocate({0, 4096});
+  file->write(4096 * kPageSize, make_buffer(128 * kPageSize, std::byte{7}));
+  file->complete_operations({4096 + 127, 1});
+  EXPECT_GE(get_status(*file).st_blocks * 512, (4096 + 128) * kPageSize);
+  std::byte last_byte{};
+  ASSERT_EQ(::pread(file->get_descriptor(), &last_byte, 1, (4096 + 128) * kPageSize - 1), 1);
+  EXPECT_EQ(last_byte, std::byte{7});
+}
+
+TEST(FrameFileTest, NoQueuedWriteFollowsTruncation) {
+  const std::unique_ptr<FrameFile> file = *FrameFile::create();
+  const Buffer block = make_buffer(128 * kPageSize, std::byte{1});
+  for (uint64_t index = 0; index < 64; ++index) {
+    file->write(index * block.size(), block);
+  }
+  file->truncate();
+  EXPECT_EQ(get_status(*file).st_size, 0);
+  EXPECT_EQ(get_status(*file).st_blocks, 0);
+}
+
+}  // namespace
+}  // namespace floe
