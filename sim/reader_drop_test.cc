@@ -22,6 +22,12 @@ class ReaderDropTest : public ScriptedCluster {
     get_space(node).get_access().prefetch(run, Access::kRead);
     run_for(100ms);
   }
+  void set_page_lanes_blocked(NodeId sender, NodeId receiver, bool is_blocked) {
+    for (const Lane lane : kPageLanes) {
+      get_fabric().set_lane_blocked(sender, receiver, lane, is_blocked);
+    }
+  }
+
   void drop_laptop() {
     cluster->cut_power(laptop);
     ASSERT_TRUE(wait_for_probe("control.reader_dropped"));
@@ -121,7 +127,7 @@ TEST_F(ReaderDropTest, FirstGrantOfARepeatedReadArrivesAfterAWrite) {
   store_pages(laptop, run, 2);  // Node 1 now has a hint to the laptop, so its drop repeats the read.
   store_pages(kNode2, run, 3);
   run_for(1s);
-  get_fabric().set_lane_blocked(kNode2, kNode1, Lane::kPages, true);
+  set_page_lanes_blocked(kNode2, kNode1, true);
   prefetch_copies(kNode1, run);
   drop_laptop();
   ASSERT_EQ(load(kNode1, run.first), 3);
@@ -130,7 +136,7 @@ TEST_F(ReaderDropTest, FirstGrantOfARepeatedReadArrivesAfterAWrite) {
 
   get_fabric().set_lane_blocked(kNode1, kNode2, Lane::kControl, true);
   prefetch_copies(kNode1, run);
-  get_fabric().set_lane_blocked(kNode2, kNode1, Lane::kPages, false);
+  set_page_lanes_blocked(kNode2, kNode1, false);
   run_for(100ms);
   get_fabric().set_lane_blocked(kNode1, kNode2, Lane::kControl, false);
   expect_pages(kNode1, run, 4);
@@ -142,7 +148,7 @@ TEST_F(ReaderDropTest, GrantOfAPrefetchIsLostWithItsFormerOwner) {
   const PageRun run = find_large_run();
   store_pages(laptop, run, 1);
   run_for(1s);
-  get_fabric().set_lane_blocked(laptop, kNode1, Lane::kPages, true);
+  set_page_lanes_blocked(laptop, kNode1, true);
   prefetch_copies(kNode1, run);
   store_pages(kNode2, run, 2);
   Future<uint64_t> read = start_load(kNode1, run.first);

@@ -19,9 +19,10 @@ void remove_departed_readers(LocalPages& pages, PageIndex page) {
 }
 
 /// `may_have_copies`: an earlier message about the pages may be on its way, which the grant must not overtake.
-Lane choose_grant_lane(bool is_prefetch, bool may_have_copies, const Buffer& payload) {
+Lane choose_grant_lane(PageRun run, bool is_prefetch, bool may_have_copies, const Buffer& payload) {
   constexpr size_t kMinOffloadedSize = 16 * kPageSize;
-  return is_prefetch && !may_have_copies && payload.size() >= kMinOffloadedSize ? Lane::kPages : Lane::kControl;
+  const bool is_offloaded = is_prefetch && !may_have_copies && payload.size() >= kMinOffloadedSize;
+  return is_offloaded ? kPageLanes[run.first / kMaxRunPageCount % kPageLanes.size()] : Lane::kControl;
 }
 
 }  // namespace
@@ -151,7 +152,7 @@ void Owner::serve_read(const wire::ReadRequestT& request) {
   const wire::WithPayload<wire::ReadGrantT> grant{
       {.first_page = run.first, .page_count = static_cast<uint32_t>(run.count), .request_id = request.request_id},
       is_zero ? Buffer() : pages_.copy_frames(run)};
-  messenger_.send(request.requester, grant, choose_grant_lane(request.is_prefetch, was_reader, grant.payload));
+  messenger_.send(request.requester, grant, choose_grant_lane(run, request.is_prefetch, was_reader, grant.payload));
   loader_.read_ahead(window);
 }
 
@@ -210,7 +211,8 @@ void Owner::grant_ownership(PageRun run, const wire::TransferRequestT& request, 
     pages_.table.release_ownership(page, request.requester);
   }
   cache_.drop(run);
-  messenger_.send(request.requester, grant, choose_grant_lane(request.is_prefetch, request.has_copies, grant.payload));
+  messenger_.send(request.requester, grant,
+                  choose_grant_lane(run, request.is_prefetch, request.has_copies, grant.payload));
 }
 
 void Owner::invalidate_readers(PageRun run, NodeId exempt, Function<void(std::vector<bool>)> on_invalidated) {

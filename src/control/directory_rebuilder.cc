@@ -45,7 +45,8 @@ Future<> DirectoryRebuilder::suspend_transfers(NodeId leader, wire::SuspendTrans
   co_await check_attempt(request.epoch, false);
   std::vector<Future<>> flushes;
   for (const NodeId node : participant_.get_space().suspend_transfers(std::move(request.nodes))) {
-    for (const Lane lane : {Lane::kControl, Lane::kPages}) {
+    flushes.push_back(messenger_.call(node, wire::FlushLinkRequestT{}, kForever, Lane::kControl));
+    for (const Lane lane : kPageLanes) {
       flushes.push_back(messenger_.call(node, wire::FlushLinkRequestT{}, kForever, lane));
     }
   }

@@ -15,10 +15,14 @@ namespace floe {
 /// An independent ordered stream between two nodes. No lane delays kControl by more than one small record.
 enum class Lane : uint8_t {
   kControl,
-  kBulk,   ///< Gets the bandwidth that the other lanes leave.
-  kPages,  ///< Has the priority of kControl, but its large messages are not encrypted on the event loop.
+  kBulk,  ///< Gets the bandwidth that the other lanes leave.
+  kEvenPages,
+  kOddPages,
 };
-inline constexpr std::array kLanes{Lane::kControl, Lane::kBulk, Lane::kPages};
+inline constexpr std::array kLanes{Lane::kControl, Lane::kBulk, Lane::kEvenPages, Lane::kOddPages};
+/// These have the priority of kControl, but their large messages are not encrypted on the event loop. One thread
+/// encrypts and sends only about 1 GB/s, so a scan alternates between two.
+inline constexpr std::array kPageLanes{Lane::kEvenPages, Lane::kOddPages};
 
 /// One message. A received `header` is aligned to 8 bytes.
 struct Packet {

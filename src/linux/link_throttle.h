@@ -13,7 +13,7 @@ namespace floe {
 ///
 /// A transfer of at most one quantum starts once the limiter is out of debt, and is then charged. The links of a lane
 /// take turns in a queue. The control lane may start while the debt is a little over one quantum, which is the most
-/// that the bulk lane can cause: it has strict priority and does not wait for bulk transfers. The lane for pages shares
+/// that the bulk lane can cause: it has strict priority and does not wait for bulk transfers. The lanes for pages share
 /// its queue.
 ///
 /// While any link has bytes to transfer, time lost to a late timer or a descheduled thread stays available as credit.
