@@ -8,7 +8,9 @@ namespace floe {
 namespace {
 
 /// Enough to keep the thread, and the event loops and link threads of both nodes, busy at once.
-constexpr uint64_t kMaxPrefetchPageCount = 8 * kMaxRunPageCount;
+constexpr uint64_t kMaxPrefetchPageCount = 16 * kMaxRunPageCount;
+/// Longer than most halos.
+constexpr uint64_t kLongScanPageCount = 4 * kMaxRunPageCount;
 constexpr uint64_t kShortRunPageCount = 32;
 /// More than a stream has while its window grows.
 constexpr uint64_t kMinShortRunCount = 12;
@@ -76,7 +78,8 @@ PageRun RunPredictor::get_prefetch_run(PageRun region) const {
     return {first,
             std::min({stream.fetched_page_count / 2, kMaxPrefetchPageCount, std::max(region.end(), first) - first})};
   }
-  const PageIndex limit = first + std::min(stream.fetched_page_count / 8, kMaxPrefetchPageCount);
+  const bool is_long_read = stream.access == Access::kRead && stream.fetched_page_count >= kLongScanPageCount;
+  const PageIndex limit = first + std::min(stream.fetched_page_count / (is_long_read ? 2 : 8), kMaxPrefetchPageCount);
   // An aligned end advances by whole windows, so no request is split.
   return {first, std::clamp(limit - limit % kMaxRunPageCount, first, region.end()) - first};
 }

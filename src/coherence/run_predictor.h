@@ -18,7 +18,7 @@ class RunPredictor {
   void record_mapped_run(PageRun run);
   /// Returns the pages after that run that are worth requesting now. They are at most an eighth of what its stream has
   /// had to fetch, which bounds the waste when the stream ends, and keeps a scan of local pages from taking remote
-  /// ones. A read of short runs, which gains more, may take half.
+  /// ones. A read of short runs, which gains more, or of 2 MiB or more, may take half.
   PageRun get_prefetch_run(PageRun region) const;
   /// The most pages for one request of that prefetch. A grant ends where the owner changes, so a scan of short runs, as
   /// in a sparsely written region, needs many small requests at once to avoid a round trip for each run.
