@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/signal_blocker.h"
 #include "base/system_error.h"
@@ -85,7 +86,11 @@ void FrameFile::complete_operations(PageRun run) {
 }
 
 void FrameFile::submit(Operation operation) {
-  if (operation.pages.count < kMinQueuedPageCount) {
+  // An allocation is queued only between writes, as in an import. In a first touch the caller has nothing else to do,
+  // and maps frames faster if they are in the cache of its own core.
+  const bool is_write = !operation.source.empty();
+  const bool follows_write = std::exchange(was_last_operation_write_, is_write);
+  if (operation.pages.count < kMinQueuedPageCount || !(is_write || follows_write)) {
     complete_operations(operation.pages);
     return execute(operation);
   }

@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <memory>
 #include <mutex>
 #include <span>
 #include <thread>
@@ -20,7 +21,7 @@ constexpr PageRun get_covering_run(uint64_t offset, uint64_t size) {
 
 /// The sparse memfd whose pages are the frames of one generation.
 ///
-/// The kernel's allocation of frames is the slowest stage of a bulk transfer, so a large allocation or write is queued
+/// The kernel's allocation of frames is the slowest stage of a bulk transfer, so large operations may be queued
 /// for a background thread, which starts at the first of them. Queued operations run one at a time, in order. Every
 /// method first completes those that overlap its range, so the delay is visible only through a mapping of the file:
 /// call `complete_operations` before frames are mapped. The methods are for one thread, and abort if a call fails.
@@ -62,6 +63,7 @@ class FrameFile {
 
   const FileDescriptor file_;
   std::thread thread_;
+  bool was_last_operation_write_ = false;
 
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable has_work_;

@@ -51,7 +51,8 @@ TEST(FrameFileTest, OverlappingOperationsTakeEffectInOrder) {
 
 TEST(FrameFileTest, CompletedOperationsAreVisibleThroughTheDescriptor) {
   const std::unique_ptr<FrameFile> file = *FrameFile::create();
-  file->allocate({0, 4096});
+  file->write(0, make_buffer(kPageSize, std::byte{1}));
+  file->allocate({1, 4095});
   file->write(4096 * kPageSize, make_buffer(128 * kPageSize, std::byte{7}));
   file->complete_operations({4096 + 127, 1});
   EXPECT_GE(get_status(*file).st_blocks * 512, (4096 + 128) * kPageSize);
