@@ -265,6 +265,15 @@ TEST_F(ClientTest, ThreadsTransferConcurrently) {
   EXPECT_EQ(load_word(8000), 1);
 }
 
+TEST_F(ClientTest, LargeWriteIsVisibleAtOnceInUnmappedAndMappedPages) {
+  constexpr PageIndex kPageCount = 1024;
+  for (uint64_t value = 1; value <= 8; ++value) {
+    const std::vector<uint64_t> words(kPageCount * kPageSize / sizeof(uint64_t), value);
+    ASSERT_EQ(floe_write(client, get_page(0), words.data(), kPageCount * kPageSize, -1), FLOE_OK);
+    EXPECT_EQ(load_word(kPageCount - 1), value);  // Only the first of these faults.
+  }
+}
+
 TEST_F(ClientTest, RejectsBadInput) {
   uint64_t value = 0;
   EXPECT_EQ(floe_read(client, &value, &value, sizeof(value), -1), FLOE_INVALID_ARGUMENT);
