@@ -119,11 +119,75 @@ That pair was a good one. The final three gave 0.95, 0.73 and 0.79, so the targe
 | MPI with a barrier | 246; 3,893, 114 | 200; 4,712, 108 | 218; 4,369, 125 |
 
 In half of Floe's runs the same kernel took 40% longer, with no faults to speak of, no migration, and whether or not the
-node polled. That is unexplained. The candidates are the physical placement of the frames, and the host's placement of
-the virtual cores. Hardware counters on a physical machine would tell.
+node polled. The next section finds the cause.
 
 With as many cores as nodes nothing polls: Jacobi 4096 ran at 160 steps/s against MPI's 217, and Jacobi 1024 at 1,239
 against 4,920. With half as many, Jacobi 1024 ran at 834 against 165, since MPI polled regardless.
+
+## Why the same kernel is sometimes 40% slower
+A test program ran Jacobi 4096 in 8 processes with no Floe and no MPI, synchronized by counters in shared memory. The
+variants alternated, 18 runs of 100 steps each, on an idle 32-core virtual machine (AMD family 26).
+
+| Memory | Synchronization | Other | Steps/s: median (range) |
+|---|---|---|---|
+| Anonymous, as in the MPI twin | Neighbours | | 178 (137 to 261) |
+| Anonymous huge pages | Neighbours | | 197 (147 to 243) |
+| memfd, as in Floe | Barrier | | 184 (146 to 282) |
+| The same | Barrier | Each process bound to one core | 178 (144 to 250) |
+| The same | Barrier | 8 more processes that poll | 192 (149 to 243) |
+| memfd, contiguous by MADV_COLLAPSE, with 4 KiB entries | Barrier | | 184 (139 to 258) |
+| The same with 2 MiB entries | Barrier | | 184 (146 to 252) |
+
+Every variant has the whole spread, and the variants were fast or slow together, for many seconds at a time. On another such
+machine one core took 2.9 to 5.1 ms for the same band in different runs, although the process was bound to it, and the share of
+physically consecutive frames (0 to 93%) did not predict a process's time. So the cause is outside the guest: the host moves
+the virtual cores, and other guests share its cores and memory channels. Which of those dominates cannot be seen from inside. A
+ratio of two medians of three runs is therefore uncertain by about 0.1.
+
+Binding and huge pages were not built, since neither moved the median. The twin runs with `--bind-to none`, and its arrays
+have the same alignment as Floe's. The ocean's kernel masks land, so its rows cost the same and there is nothing to balance.
+
+## What remains of the gap
+Alternating traced runs on two such machines, leaving out those whose virtual cores waited long for the host's. Means, in
+microseconds a step after the first 20:
+
+| | Runs | Mean computation | Longest computation | Step |
+|---|---|---|---|---|
+| Jacobi 4096, Floe | 10 | 4,402 | 5,292 | 5,743 |
+| Jacobi 4096, MPI | 7 | 3,827 | 5,007 | 5,061 |
+| Ocean, Floe | 2 | 8,352 | 10,872 | 12,156 |
+| Ocean, MPI | 2 | 6,156 | 9,535 | 9,816 |
+
+Floe adds its latency to the longest computation, where MPI hides it, and its computation is slower. Without a barrier the ranks drift apart, so that they do
+not all load the memory channels at once; the test program's barrier cost it nothing measurable, though, so this is not
+proven. The first 20 steps, which include the learning, cost Floe about 40 ms more: 2% of a run of 500.
+
+The end of a step, as medians of three runs, in microseconds after the last task's end:
+
+| Event on the last host | Jacobi 4096 | Ocean |
+|---|---|---|
+| The node has the task's arrival | 21 | 37 |
+| The arrival is sent, and the moves start | 62 | 97 |
+| The root releases (on its own node) | 71 | 116 |
+| Copies dropped: two hole punches | 148 | 227 |
+| Halos write-protected | 203 | 283 |
+| Halos copied | 218 | 323 |
+| Halos encrypted and sent; the node reads the release | 361 | 520 |
+| The last task of all starts | 429 | 1,002 |
+
+So the slowest task waits for its own node's moves. In a variant, a host that already had its neighbours' moves, and so was
+slower than they were, started its task first and sent its moves afterwards, or after 200 us at the latest:
+
+| Alternating runs | Variant | Present design |
+|---|---|---|
+| Jacobi 4096, step less the longest computation, 6 runs | 342 us (230 to 428) | 401 us (307 to 497) |
+| Ocean, the same, 3 runs | 842 us (690 to 968) | 988 us (896 to 1,145) |
+| Jacobi 1024, 6 runs | 1,767 steps/s | 1,816 steps/s |
+
+It gains about 1% of a large step, may lose 3% of a small one, and gained nothing on a contended host, so it was rejected.
+The likely reason is that the next step's slowest task is often a neighbour, which the variant delays. A node that does not
+poll while its task computes was tried again, and gained nothing. Not tried: the task could protect and unmap its own halos
+before it arrives, which would spare the node's TLB shootdowns, at most 140 us.
 
 ## Other patterns
 - A prediction used to end with a remote read fault, an invalidation and a write fault for each run. Now its last push is

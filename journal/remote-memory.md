@@ -51,7 +51,7 @@ thread's sleep costs about 43 us. A test program, with a handler that polls and 
 | That, and the idle thread does the UFFDIO_WAKE, so no interrupt is sent | 13.5 | 59 | 2 |
 | Both pinned to one core | 11.5 | 55 | 8 |
 
-None was built into Floe. The best saves 32 us, which leaves about 78, so the target would still be missed: two trips
+The best saves 32 us, which leaves about 78, so the target would still be missed: two trips
 through TLS and loopback TCP cost more than 35 us on this machine. It would also spin one more thread for each faulting
 one, and need a fallback for a starved SCHED_IDLE thread. Handling the miss in the thread itself (UFFD_FEATURE_SIGBUS)
 would make system calls on region pointers fail with EFAULT.
@@ -62,6 +62,29 @@ costs the owner 1.4 us for each page that it writes again.
 A guess is made only for a node that has sent a grant in the last 20 ms, because a request to a dead node waits for it.
 Repeating such a request through the home was rejected: the first may still be served later, and would add to the copy set
 a node that has no copy, which an ownership grant without data relies on.
+
+### Waking the thread on the node's core
+The last row was then built, and two other designs. Each cell is p50 / p99 in microseconds, of three alternating runs on an
+idle 32-core virtual machine (AMD family 26). The first three rows are a test program in which every handler polls.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Floor: a TLS round trip over loopback, with a page in the reply | 21 / 47 | 22 / 69 | 21 / 37 |
+| Floor: a userfaultfd round trip, with `pwrite` and UFFDIO_CONTINUE | 23 / 146 | 28 / 70 | 28 / 81 |
+| Floor: the first inside the second | 94 / 156 | 82 / 144 | 67 / 130 |
+| Floe | 97 / 187 | 139 / 263 | 119 / 239 |
+| The node narrows the thread's affinity to its own core, wakes it, and restores the mask | 82 / 177 | 103 / 231 | 85 / 165 |
+| The same, without restoring the mask | 74 / 159 | 81 / 176 | 82 / 167 |
+| A SCHED_IDLE thread follows the faulting thread and keeps its core awake | 99 / 201 | 127 / 233 | 115 / 200 |
+| The owner write-protects the whole chunk | 107 / 195 | 123 / 239 | 99 / 190 |
+
+The two bare round trips add up to 44 to 50 us, so no design that faults and uses TLS over TCP reaches 35 on this machine.
+Together they cost more than their sum, probably because the thread's core halts during the longer wait.
+
+Waking the thread on the node's core gains a quarter, but was rejected: the woken thread preempts the node before the mask
+is restored. It saw a mask of one core after 2,364 of 5,000 misses. A thread that it started then, or an OpenMP runtime that
+counted its cores, would keep that one core for good. The node would also queue behind a thread that goes on to compute. The
+kernel has a wake-up on the current core (WF_CURRENT_CPU), but userfaultfd does not offer it. The other two gained nothing certain.
 
 ## Scans
 CPU seconds for each GiB, loaded, before the third lane: the owner's event loop spent 0.6 in `send`, 0.5 in AES-GCM
@@ -77,6 +100,34 @@ grant could otherwise overtake a push.
 Frame reuse was not built. A new frame costs 0.45 to 0.6 s for each GB however it is made (`fallocate`, `pwrite`,
 UFFDIO_COPY and UFFDIO_ZEROPAGE were all measured), but a scan, a first touch and an import have no old frame to reuse.
 Skipping the `fallocate` before an import's `pwrite` would save only 0.04 of 0.55.
+
+### The stages in parallel
+A profile of a loaded machine gave these milliseconds for 512 MiB. A scan: 940 in the reader's event loop, of which `pwrite`
+took 530, and 850 in the owner's one sending thread. An import: 1,090 in the event loop, of which `fallocate` took 420,
+`recvmsg` 270 and `pwrite` 160. The first guess was that relieving the reader's event loop would suffice. That moved the import but
+not the scan (0.80 to 0.93 GB/s, then 0.80 to 1.02), which the sending thread then limited.
+
+Each change by itself, in GB/s, as three alternating runs of 256 MiB on an idle 32-core virtual machine. The first row and the
+last are from other machines than the rest, in which the other changes were on, with a prefetch of up to a quarter.
+
+| Change | Figure | Without | With |
+|---|---|---|---|
+| Allocate and write frames on a background thread (`FrameFile`) | Import | 1.00, 0.79, 0.78 | 1.27, 1.00, 1.09 |
+| The same | Import | 1.06, 0.99, 1.06 | 1.24, 1.26, 1.28 |
+| The same | Scan | 1.14, 1.04, 1.12 | 1.22, 1.18, 1.15 |
+| The same | First touch | 1.49, 1.54, 1.36 | 1.34, 1.19, 1.20 |
+| Two lanes for pages | Scan | 0.97, 1.01, 0.81 | 1.22, 1.18, 1.15 |
+| Prefetch 16 windows instead of 8, both up to an eighth of what was read | Scan | 1.21, 1.14, 1.17 | 1.14, 1.10, 1.01 |
+| Prefetch 16 windows, up to half of what was read instead of an eighth | Scan | 1.14, 1.10, 1.01 | 1.35, 1.20, 1.31 |
+| Rejected: the background thread also zeroes new frames | First touch | | 1.05, 1.03, 1.08 |
+
+The first touch lost because its allocations already overlapped with the thread's stores, so they are back on the event loop.
+Half is prefetched only by a read of 2 MiB or more, since a write that overshoots takes a neighbour's pages. Half with 8 windows
+was not measured with two lanes.
+
+Writing to one memfd from two threads gains nothing, since `pwrite` holds the inode's lock. MADV_COLLAPSE of a nearly empty
+chunk and then `pwrite` took 60 to 87 ms for 256 MiB, against 107 to 134 for `pwrite` alone. It was not built: it allocates
+2 MiB for any part of a chunk, and every client has registered the file's holes with userfaultfd.
 
 ## Export from memory
 The image of 256 MiB of dirty pages is coded, sent, written, read back and sent again. The new path validates instead:
@@ -104,5 +155,5 @@ did not improve, and its plain p99.9 was worse (15-20 ms, against 12-15).
 - `floe_read` fetches 8 MiB, sends it and copies it, one after the other.
 - A scan that writes is probably limited by the old owner's event loop, which also frees the frames.
 - A checkpoint's stop takes three rounds of messages (stop, capture, resume), and the capture scans the whole table.
-- An import and a scan sit at 0.8 to 1.2 GB/s. The importing node spent 0.6 s for each GiB in `fallocate` alone, loaded.
+- The next limits are the owner's `pread` in a scan, and `fallocate` with `pwrite` in an import.
 - An export of pages that other nodes own runs at the rate of a scan at best, and was not measured.
