@@ -108,7 +108,7 @@ took 530, and 850 in the owner's one sending thread. An import: 1,090 in the eve
 not the scan (0.80 to 0.93 GB/s, then 0.80 to 1.02), which the sending thread then limited.
 
 Each change by itself, in GB/s, as three alternating runs of 256 MiB on an idle 32-core virtual machine. The first row and the
-last are from other machines than the rest, in which the other changes were on, with a prefetch of up to a quarter.
+last are from other machines than the rest. Rows 2 to 5 have the other changes on, with 16 windows and up to a quarter prefetched.
 
 | Change | Figure | Without | With |
 |---|---|---|---|
@@ -151,6 +151,7 @@ against 97a621e, that case's p99.9 fell from 15-17 to 12-13 ms and its longest s
 did not improve, and its plain p99.9 was worse (15-20 ms, against 12-15).
 
 ## Open
+- The figures of the last changes are incomplete: the final runs met a contended host, and timed out.
 - A miss, as above. A strided scan pays a request and a grant for each page.
 - `floe_read` fetches 8 MiB, sends it and copies it, one after the other.
 - A scan that writes is probably limited by the old owner's event loop, which also frees the frames.
