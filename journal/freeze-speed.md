@@ -126,13 +126,25 @@ A manifest lists every page of its node, so a cut rewrites it whatever is dirty.
 | A base and a chain of differences | The only one that is independent of the clean data. It needs a bit for each page, which a page's entry lacks, and a restore and the sweep would follow chains. Not built. |
 | Varints and a table of stripes | Built: under 10 bytes for a single page. Only fragmented manifests are packed, so that other cuts stay readable by the first release. |
 
+## The writers' stall
+
+At 256 nodes and a load average of 90, the leader's log gave 9 ms for the stop and 13 for the capture. The first writer's record
+of its write was committed 15 ms later, and the others' need a second commit. The stall was 42 ms at the median and 57 at the p99,
+over 64 writers and 5 checkpoints. In the same run, five empty freezes took 62 to 92 ms.
+
+The resumption was sent after the request for the flush, and competed with it. It now goes first. Alternating at a load average
+near 100, the p99 was 85 and 96 ms without that, and 73 and 78 with it. The empty freezes of those runs, which it does not affect,
+differed as much, so the gain is not established.
+
+Not built: a node could resume writes to its own pages at its own capture, which would save the 13 ms and the resumption. It needs
+proof that no job advances before its home has captured it, and that a late capture cannot undo a freeze.
+
 ## Open
 
 - The leader of 1,000 nodes needs 30 MiB, not 16: it has a TLS link to each node, which renews its lease directly.
-- A node's page table has blocks of 64 entries. If n nodes each use a few pages of the same blocks, the tables take up to
-  min(n, 64) times 0.6% of those blocks.
 - Sixteen writers in one set (`256-one-full-set`) take 1.3 to 1.4 times the roofline: the overflow starts after about 0.4 s.
 - At 1,000 nodes on one machine the start-up probes read the links too low: a freeze of 12.5 s was predicted to take 87 s. Hot nodes
   now probe again ([dirty-bound.md](dirty-bound.md)), which was measured only up to 256 nodes.
-- The heap is 0.96% of a dense region and 1.2% of a scattered one. Page entries explain 0.59; the rest was not attributed.
+- The page table and the read-back have their own lists, in page-table.md and read-back.md.
+- The p99 stall at 256 nodes is over 50 ms on a busy machine; see above for the next step.
 - 30 detaches on 1,000 nodes have not been measured by these benchmarks.
