@@ -146,5 +146,6 @@ proof that no job advances before its home has captured it, and that a late capt
 - At 1,000 nodes on one machine the start-up probes read the links too low: a freeze of 12.5 s was predicted to take 87 s. Hot nodes
   now probe again ([dirty-bound.md](dirty-bound.md)), which was measured only up to 256 nodes.
 - The page table and the read-back have their own lists, in page-table.md and read-back.md.
+- One ocean freeze at 256 nodes, at a load average over 100, took 1.33 s against 1.27. It was not profiled.
 - The p99 stall at 256 nodes is over 50 ms on a busy machine; see above for the next step.
 - 30 detaches on 1,000 nodes have not been measured by these benchmarks.

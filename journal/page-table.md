@@ -45,6 +45,6 @@ node's samples.
 
 ## Open
 
-- Interleaved pages on 2 GiB miss the target. The fragments' checksum vectors are the largest remaining cause of fragmentation.
+- Interleaved pages miss the target, also on 8 GiB (1.11%). The fragments' checksum vectors are the largest remaining cause of fragmentation.
 - A capture unpacks every block, which adds 2 ms for each dense GiB of the node to the writers' stall, and up to 13 ms for a
   fragmented one. It could read the runs.
