@@ -114,6 +114,17 @@ TEST_F(Formation, CreatedRegionOutlivesTheLeaderAndItsEnsemble) {
   EXPECT_NE(find_region(cluster->get_record().regions, "second"), nullptr);
 }
 
+TEST_F(Formation, RestoreWithoutTheMajorityOutlastsTheLeaderThatReceivedIt) {
+  start_cluster();
+  const CutId cut = save_value(kNode0, 1);
+  cluster->get_cut_oracle().record_node_loss();
+  cluster->cut_power(kNode1);
+  cluster->cut_power(kNode2);
+  run_for(1s);
+  EXPECT_EQ(wait_for(cluster_operator->restore({.absent_nodes = {kNode1, kNode2}})).cut, cut);
+  EXPECT_EQ(load(kNode0, first_page), 1);
+}
+
 TEST_F(Formation, EmptyDiskMakesNoMajority) {
   start_cluster();
   save_value(kNode0, 1);

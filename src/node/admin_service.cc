@@ -111,11 +111,16 @@ Future<wire::StatusReplyT> AdminService::get_status() {
   co_return std::move(status);
 }
 
-Future<wire::RestoreReplyT> AdminService::restore(const wire::RestoreRequestT& request) {
-  if (replica_.get_leader_silence() >= kAnswerTimeout) {
-    bootstrap_.declare_absent(request.absent_nodes);
+// The leader that gets the request may be about to resign for lack of the very nodes that it names.
+Future<wire::RestoreReplyT> AdminService::restore(wire::RestoreRequestT request) {
+  Future<wire::RestoreReplyT> reply = leader_.call<wire::RestoreReplyT>(request, kAnyGeneration, kForever);
+  while (!reply.is_ready()) {
+    if (replica_.get_leader_silence() >= kAnswerTimeout) {
+      bootstrap_.declare_absent(request.absent_nodes);
+    }
+    co_await sleep_for(clock_, kRetryDelay / 10);
   }
-  return leader_.call<wire::RestoreReplyT>(request, kAnyGeneration, kForever);
+  co_return co_await std::move(reply);
 }
 
 Future<wire::DetachReplyT> AdminService::detach(wire::DetachRequestT request) {

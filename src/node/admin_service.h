@@ -22,7 +22,7 @@ class AdminService : public AsyncScope {
   Duration get_timeout(double deadline_seconds) const;
 
   Future<wire::StatusReplyT> get_status();
-  Future<wire::RestoreReplyT> restore(const wire::RestoreRequestT& request);
+  Future<wire::RestoreReplyT> restore(wire::RestoreRequestT request);
 
   const NodeOptions& options_;
   Clock& clock_;

@@ -20,6 +20,9 @@ from harness.processes import make_environment
 
 RECOVERY_TIMEOUT_SECONDS = 60.0
 CHECKPOINT_RATE_PER_CLUSTER = 0.1
+# Operations a second of one recorder, and of all those of one kind: more would starve a large cluster of CPU.
+MAX_OPERATION_RATE = 1000
+MAX_OPERATION_RATE_PER_CLUSTER = 20_000
 
 
 class Target:
@@ -44,8 +47,9 @@ class Target:
         return self._next_node - 1
 
     def start_recorders(self, nodes: Sequence[int]) -> None:
-        self.recording.start_recorders(nodes, ["plain"])
-        self.recording.start_recorders(nodes, ["api"], checkpoint_rate=CHECKPOINT_RATE_PER_CLUSTER / len(self.nodes))
+        operation_rate = min(MAX_OPERATION_RATE, MAX_OPERATION_RATE_PER_CLUSTER / len(self.nodes))
+        self.recording.start_recorders(nodes, ["plain"], operation_rate)
+        self.recording.start_recorders(nodes, ["api"], operation_rate, CHECKPOINT_RATE_PER_CLUSTER / len(self.nodes))
 
     def stop_writes(self) -> None:
         """Returns once the recorders only read."""
