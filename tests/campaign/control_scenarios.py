@@ -190,14 +190,15 @@ class ControlRound(Round):
         disks = [self._random.choice(choice) for choice in choices]
         candidates = self._target.nodes if set(disks) == {"same"} else nodes
         late_nodes = self._random.sample(candidates, self._random.randint(1, min(4, len(candidates))))
-        delays = {node: self._random.uniform(0, 0.5) for node in self._target.nodes}
+        started_nodes = self._target.cluster.list_started_nodes()  # With any battery node of `reader-loss`.
+        delays = {node: self._random.uniform(0, 0.5) for node in started_nodes}
         delays.update({node: self._target.node_timeout * self._random.uniform(0.5, 3) for node in late_nodes})
         with self._run_job(0.3):
             regions = RegionSet(self._target.cluster)
             regions.import_region(f"{self._name}-saved")
             self._target.save_checkpoint()
             with self._race_freeze(0.5):
-                self._target.kill_machines(self._target.cluster.list_started_nodes())
+                self._target.kill_machines(started_nodes)
             for node, disk in zip(nodes, disks):
                 self._target.replace_disk(node, disk)
             self._target.start_services(delays)
