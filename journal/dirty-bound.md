@@ -79,16 +79,6 @@ disk's share to what it writes in the flush time gives the credit, and the inver
 A detach was admitted up to 88% of the remaining disks. On 32 disks of 16 MiB its migration filled them to between 8 and 15 MiB,
 failed on the fullest until the deadline, and left no credit. At 75% the last wave is refused at once.
 
-## Open
-
-- CPU starvation looks like a slow disk while it lasts, and a later one cannot be predicted.
-- With several sets and slow disks, a flush can take 1.4 to 1.75 times the disks' roofline in the simulator (10 writers of
-  40 nodes, 3 or 24 of 96, at 0.25 to 0.5 MB/s). The prediction assumes that all disks are used evenly, and was 0.73 to 0.95 of it.
-  That preceded the sharing of disks by pending bytes, after which 64 writers of 256 real nodes took 2.33 s, predicted as 2.81 s.
-- Link probes that run on all nodes at once measure a shared fabric. A hot node's estimate then stays low until it flushes at full speed.
-- The limits do not prevent the worst sharing, one node at its link's limit while all others hold some credit. It takes
-  up to 80% of the deadline with no fault, and the prediction models it.
-
 ## The prediction on small idle machines
 
 On 8-core machines the prediction was below the real time in 17 of 468 freezes with no fault, although a loaded 32-core machine
@@ -100,9 +90,66 @@ had shown none in 111. Three causes were seen:
   rate, so the next one used no relay, and its link carried the parity. The choice now also looks at the probed link rate.
   Of 24 such freezes on 32 cores, 3 were predicted too low before (lowest 0.94) and none after (lowest 1.10). Some still
   flush at about 20 MB/s.
-- At 2 s the cluster's limit moves between 10 and 20 MB, probably because one disk's rate falls at once after a stall of the
-  host and a small cluster follows its slowest disk. When it recovers between the status and the freeze, up to twice the
-  forecast pages are flushed. This is not fixed.
+- At 2 s the cluster's limit moved between 10 and 20 MB. The guess was a stall of the host. It was wrong: see below.
 
-In large clusters the error has the other sign: the links are probed by all nodes at once, and writeback that does not fill
-its window never raises the estimate. A node that becomes hot should probe again, alone. That is not built.
+## Finding the cause of each low prediction
+
+The prediction bounds a freeze that starts within 100 ms, so it must cover whatever the writers can still be granted. A
+temporary log of its inputs, of each disk batch and of each stripe gave these causes, on 12 nodes at a 2 s deadline and load
+averages of 40 to 160:
+
+| Cause | Evidence | Change | Effect |
+|---|---|---|---|
+| Compaction halved the measured disk rate, and competed with the flush | The slow samples were at 1.5 of 3 MB/s, each beside a read. Lowest ratio 0.70. | A batch that overlaps a compaction read is no sample, and compaction pauses during a freeze | The limit stays near 20 MB. Alone, it left 2 of 120 too low. |
+| That pause ended after 250 ms without a new fragment, while the backlog drained | The root of the cut took 45 to 65 ms | 1 s | At most 15 ms |
+| The next heartbeat granted more credit | Up to 14% more was flushed than forecast | The leader runs its allocation ahead, and a stalled writer takes all free credit | With the row above and the next: lowest 1.10 of 225, but medians of 1.40 to 1.41 |
+| Fragments that queued on their writer's link were taken for stragglers | Rewrites in 14 of 60 freezes on 5 MB/s links, up to 16 | The straggler delay covers that queue | None in the lowest cases since. The simulator's links are FIFO and do not reproduce it. |
+| Stripes in flight counted as unwritten | They are 60 to 70% of the dirty bytes | A fifth counts as done | Medians 1.26 and 1.34 |
+| The first path sample was a quarter too low, because the window grew during it | 3.4 MB/s where 4.4 was attained | A sample is a range, and the nearest value counts | The median on 5 MB/s links fell from 1.34 to 1.30 |
+| Four writers chose one relay at random too often | Its stripes ended 200 ms after the others: 0.89 | The relay with the fewest stripes | Not seen again. For a lone writer it cost 1% over 16 seeds, so that one still chooses at random. |
+| The first stripes waited 120 to 160 ms behind compaction | 0.91 and 1.00, within 250 ms of the writers' start | No progress counts in the first 400 ms | 1.02 or more, replayed from the logged inputs |
+| One writer's stripes reached the disks together | 1.03 to 1.08 with a link of 87% of the disks' rate | An eighth in place of a fifth | Not measured alone |
+| No commit had been timed before the first freeze | 0.97 | Three times the fastest publish | Not measured alone |
+
+The fractions are calibrated, not derived. Stripes that share a link are half done on average, and those in a disk's queue have
+not begun. Replaying the logged inputs, a half with a constant pipeline time gave ratios down to 0.72, 0.3 gave 0.97, and
+no progress with no 5% for the spread left the median at 1.35. Letting compaction yield to all writeback was rejected without a
+measurement: a sweep holds the placement lock, for which a detach waits.
+
+With all of these, 9 of 816 predictions were too low at load averages of 50 to 200, 8 of them near a scheduling delay of 26 ms or
+more in an unrelated process. The present code has not been measured on an idle machine.
+
+## Probing again
+
+The start-up probes of 256 unthrottled nodes read 50 to 90 MB/s, and a hot node then flushed 2 GiB at 1.2 GB/s: predicted 7.5
+times too high. The leader now lets one hot node at a time probe again. For 2 GiB on one of 12 unthrottled nodes, in single runs
+at changing loads:
+
+| Probe | Predicted over real |
+|---|---|
+| Only at start-up | 3.6 |
+| 4 MiB alone | 2.4 |
+| 64 MiB alone | 0.61 and 0.64: TLS is faster than a flush, which the event loop limits |
+| 16 MiB, encoding each message while the others are sent | 1.25 and 0.93 |
+| 16 MiB, plus the time to copy, checksum and encode, with no overlap (chosen) | 1.36 and 1.70; 1.62 and 0.92 on 256 nodes |
+
+The rate for when all nodes write stays that of the simultaneous probe, which is the right one for a shared fabric. A probe
+is now 16 messages: with 4, the simulator's store-and-forward links read a fifth too low.
+
+The error under floe-ocean was not the probes'. Its initialization is one step of 7 s, and the estimate of the step time lost
+only 1/64 of that in each step of 38 ms. Forgetting the first half of the steps whenever their number doubles drops it at
+step 8, and still covers a slow step that recurs. The ratio on 256 nodes fell from 6.8 to 1.4.
+
+## Open
+
+- CPU starvation looks like a slow disk while it lasts, and a later one cannot be predicted.
+- With several sets and slow disks, a flush can take 1.4 to 1.75 times the disks' roofline in the simulator (10 writers of
+  40 nodes, 3 or 24 of 96, at 0.25 to 0.5 MB/s). The prediction assumes that all disks are used evenly, and was 0.73 to 0.95 of it.
+  That preceded the sharing of disks by pending bytes, after which 64 writers of 256 real nodes took 2.33 s, predicted as 2.81 s.
+- Hot nodes that share one machine's processors each probe them alone: four unthrottled ones of 12 were predicted at 0.81 of
+  their time, at a load average near 170.
+- Equal flushes of 0.6 s differ by about 100 ms, because a window of 400 ms lets stripes reach the disks in bursts. That
+  leaves little room between a ratio of 1 and a median of 1.3. A smaller window was not tried.
+- The forecast of further credit, the straggler delay and the choice among relays have benchmarks but no test of their own.
+- The limits do not prevent the worst sharing, one node at its link's limit while all others hold some credit. It takes
+  up to 80% of the deadline with no fault, and the prediction models it.
