@@ -151,7 +151,9 @@ against 97a621e, that case's p99.9 fell from 15-17 to 12-13 ms and its longest s
 did not improve, and its plain p99.9 was worse (15-20 ms, against 12-15).
 
 ## Open
-- The figures of the last changes are incomplete: the final runs met a contended host, and timed out.
+- The final code has no run on an idle machine: those runs met a contended host, and timed out. The idle figures of scans and
+  imports in docs/performance.md are from variants that differ from it only in how new frames are zeroed or first allocated,
+  and in the prefetch of short or writing scans. Its other idle figures predate the parallel stages.
 - A miss, as above. A strided scan pays a request and a grant for each page.
 - `floe_read` fetches 8 MiB, sends it and copies it, one after the other.
 - A scan that writes is probably limited by the old owner's event loop, which also frees the frames.
