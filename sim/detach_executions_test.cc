@@ -178,6 +178,20 @@ TEST_F(DetachExecution, SilentReaderDelaysADetachOnlyUntilItsLeaseEnds) {
   store(kNode1, first_page, 2);
 }
 
+TEST_F(DetachExecution, NewLeaderWaitsForTheDiskSpaceOfItsSilentPredecessor) {
+  start_cluster();
+  store_pages(kNode1, {first_page, 1024}, 1);
+  expect_completed(start_cut());
+  cluster->pause(kNode0);
+  ASSERT_TRUE(wait_for_probe("control.election"));
+  cluster_operator->set_entry_node(kNode2);
+  Future<wire::DetachReplyT> detach = cluster_operator->detach({.nodes = {kNode4}});
+  run_for(5s);
+  EXPECT_FALSE(detach.is_ready());
+  cluster->resume(kNode0);
+  expect_detached(std::move(detach));
+}
+
 TEST_F(DetachExecution, FreezeDoesNotWaitForARebuild) {
   options.node_count = 8;
   options.node.deadline = 200s;

@@ -187,10 +187,17 @@ Future<DetachPlan> Membership::plan_after_sweep(std::vector<NodeId> nodes, TimeP
   const Duration timeout = std::min<Duration>(kAnswerTimeout, (deadline - context_.clock.now()) / 4);
   co_await context_.monitor.poll(timeout);
   DetachPlan plan = plan_detach(context_, nodes);
+  // A new leader does not know the disk of a holder that has been silent since the election, and counts it as full.
+  const auto lacks_report = [this](NodeId node) { return !context_.monitor.get_health(node).report; };
+  while (!plan.refusals.empty() && std::ranges::any_of(plan.holders, lacks_report) && context_.clock.now() < deadline) {
+    co_await with_timeout(context_.clock, context_.monitor.wait_for_reports(), deadline - context_.clock.now())
+        .as_result();
+    plan = plan_detach(context_, nodes);
+  }
   const bool is_last_node_refused = plan.holders.size() == 1 && plan.refusals.size() == 1;
   // A sweep that waits for a cut or for a silent node would keep the placement map from changing.
-  const bool can_sweep =
-      !cuts_.is_busy() && context_.monitor.select_unreachable(list_participants(context_.get_record())).empty();
+  const bool can_sweep = context_.clock.now() + timeout < deadline && !cuts_.is_busy() &&
+                         context_.monitor.select_unreachable(list_participants(context_.get_record())).empty();
   if (can_sweep && ((!plan.refusals.empty() && !is_last_node_refused) || reclaimer_.may_have_much_garbage())) {
     co_await with_timeout(context_.clock, reclaimer_.sweep(), timeout).as_result();
     plan = plan_detach(context_, nodes);
