@@ -25,8 +25,14 @@ EntryBlock& PageTable::unpack_block(uint64_t block) {
   return *entries;
 }
 
-void PageTable::pack_block(uint64_t block) {
-  packed_.store_block(block, *blocks_.extract(block).mapped());
+void PageTable::pack_block(uint64_t block, const EntryBlock& packed_entries) {
+  const auto is_equal = [](const PageEntry& left, const PageEntry& right) {
+    return left == right && left.location == right.location;
+  };
+  const std::unique_ptr<EntryBlock> entries = std::move(blocks_.extract(block).mapped());
+  if (!std::ranges::equal(*entries, packed_entries, is_equal)) {
+    packed_.store_block(block, *entries);
+  }
   cached_entries_ = nullptr;
 }
 

@@ -62,12 +62,15 @@ class PageTable : public AsyncScope {
       const size_t unpacked_count = blocks_.size();
       EntryBlock& entries = get_entries(block);
       // A long scan does not leave every block unpacked.
-      const bool must_pack = blocks_.size() > std::max(unpacked_count, kMaxUnpackedBlockCount);
+      std::optional<EntryBlock> packed_entries;
+      if (blocks_.size() > std::max(unpacked_count, kMaxUnpackedBlockCount)) {
+        packed_entries = entries;
+      }
       for (const PageIndex end = std::min(get_block_run(block).end(), range.end()); page < end; ++page) {
         visit(page, entries[page % kBlockPageCount]);
       }
-      if (must_pack) {
-        pack_block(block);
+      if (packed_entries) {
+        pack_block(block, *packed_entries);
       }
     }
   }
@@ -101,7 +104,8 @@ class PageTable : public AsyncScope {
     return cached_entries_ != nullptr && cached_block_ == block ? *cached_entries_ : unpack_block(block);
   }
   EntryBlock& unpack_block(uint64_t block);
-  void pack_block(uint64_t block);
+  /// `packed_entries` are those that `packed_` has for `block`.
+  void pack_block(uint64_t block, const EntryBlock& packed_entries);
   void pack_all_blocks();
   /// Returns the first page of `range` whose block has entries, or a page beyond `range`.
   PageIndex find_next_page(PageRun range) const;
