@@ -69,7 +69,7 @@ simulator started a node that its operator had removed. The others have tests th
 | A checkpoint request was answered from a freeze that was committed but not sealed. | It waits for the seals. |
 | A leader without memory reported `restoring` for good while another node held the freeze. | It reports `frozen`, and a thaw restores. |
 | A new leader repeated a reassignment while a job was still in transit, and detached its old home. The job was lost. | A repeated hand-over waits for the first. |
-| The reply to a node that a failed restore had left out was discarded, and its command waited for good. | A call ends as unknown when its node hears the leader after a long silence. |
+| The reply to a node that a failed restore had left out was discarded, and its command waited for good. | Its queue is kept until the restore commits. Ending the call after a long silence was tried first, and missed a short one. |
 
 ## A review, and another 454,400 seeds
 A model that had not written these changes read them, and found three defects. Seven seeds failed, two of them with the default mix.
@@ -94,3 +94,8 @@ The next 454,400 had four failures, none with the default mix. Two came from the
 as the request arrives. In one, a sole controller died with the only record of a reassignment that had begun, and its successor
 resumed two owners of a page: a formation that may lack commits now keeps the space stopped. In the other, a leader without memory
 never noticed that the last node with memory had restarted too.
+
+Then three of 454,400 failed, again none with the default mix: the discarded reply once more; a power-on that discarded the writes of a
+node which had answered just after the decision, and which now stops instead; and a leader on a battery node that handed over during
+a freeze, so that its successor could not tell the last machines that they were safe. That hand-over now waits for the thaw, and has
+no scripted test.

@@ -36,7 +36,7 @@ A microbenchmark of a table of 2 GiB, in processor time:
 | | Before | Dense | Every page its own run |
 |---|---|---|---|
 | Access to a random page | 0.2 µs | 0.8 µs | 2.8 µs |
-| Scan of all entries, as in a capture | 0.6 ms | 5 ms | 26 ms, or 7.7 ms if unchanged blocks are not encoded again |
+| Scan of all entries, as in a capture | 0.6 ms | 5 ms | 7.7 ms; 26 ms when unchanged blocks were encoded again |
 
 In `bench/memory.py` the new code's functions are under 0.5% of a node's samples for sequential reads and writes. Its figures varied
 by 30% between runs on the busy machine. The median read miss was 54 to 111 µs, against 68 to 107 before, in 7 alternating runs. Its

@@ -186,6 +186,29 @@ TEST_F(Formation, LeaderWithoutMemoryRestoresOnceTheLastNodeWithMemoryHasRestart
   EXPECT_EQ(load(kNode0, first_page), 1);
 }
 
+TEST_F(Formation, PowerOnStopsIfANodeWithMemoryAnswersAtTheLastMoment) {
+  size_t stop_count = 0;
+  // At some of these times the answer arrives between the leader's first poll and the restore's own.
+  for (Duration advance = 0us; advance < 1ms; advance += 50us) {
+    start_cluster();
+    save_value(kNode0, 1);
+    store(kNode0, first_page, 2);
+    record_silence(kNode0);
+    cluster->pause(kNode0);
+    for (const NodeId node : {kNode1, kNode2}) {
+      cluster->crash(node);
+      cluster->start(node);
+    }
+    ASSERT_TRUE(wait_for_probe("control.formation"));
+    run_for(kAnswerTimeout - advance);
+    cluster->resume(kNode0);
+    run_for(10s);
+    stop_count += call<wire::StatusReplyT>(wire::StatusRequestT{}).has_restore_failed ? 1 : 0;
+    recover();
+  }
+  EXPECT_GT(stop_count, 0);
+}
+
 TEST_F(Formation, SpaceStaysStoppedIfASoleControllerDiesDuringAReassignment) {
   start_cluster();
   store_pages(kNode2, {first_page, 8}, 1);

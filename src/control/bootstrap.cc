@@ -257,7 +257,7 @@ Future<> Bootstrap::join(wire::ProbeReplyT referral) {
   is_candidate_ = true;
   // A member that has merely restarted was not dropped, so its open calls will still be answered.
   if (has_lost_leader_ || !contains_node(list_attached_nodes(replica_.get_record()), options_.id)) {
-    replica_.record_return();
+    replica_.record_join();
   }
   replica_.adopt(*std::move(record));
   co_return Ok{};

@@ -94,14 +94,19 @@ void Participant::forget_departed_nodes() {
   const std::vector<NodeId> nodes = list_members(replica_.get_record(), [](const wire::MemberT& member) {
     return member.process_id == 0 || member.state == wire::MemberState::kDetached;
   });
-  if (nodes == departed_nodes_) {
-    return;
-  }
-  for (const NodeId node : nodes) {
-    // What is queued for a dropped node must not reach it after it has joined again.
-    if (!std::ranges::binary_search(departed_nodes_, node) && is_dropped(*find_member(replica_.get_record(), node))) {
+  // What is queued for a dropped node must not reach it after it has joined again. One that a restore has left out is
+  // not yet detached, and needs its replies if that restore fails.
+  const std::vector<NodeId> dropped_nodes = list_members(replica_.get_record(), [](const wire::MemberT& member) {
+    return member.state == wire::MemberState::kDetached && is_dropped(member);
+  });
+  for (const NodeId node : dropped_nodes) {
+    if (!std::ranges::binary_search(disconnected_nodes_, node)) {
       network_.disconnect(node);
     }
+  }
+  disconnected_nodes_ = dropped_nodes;
+  if (nodes == departed_nodes_) {
+    return;
   }
   departed_nodes_ = nodes;
   store_.set_departed_nodes(nodes);

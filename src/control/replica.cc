@@ -6,7 +6,6 @@
 #include "control/cut_format.h"
 #include "control/record_validation.h"
 #include "control/term.h"
-#include "control/timing.h"
 
 namespace floe {
 namespace {
@@ -209,9 +208,6 @@ Result<> Replica::record_leader_contact(NodeId leader, uint64_t term) {
   if (term < seal_.promised_term) {
     return make_error(ErrorCode::kConflict, "node {} obeys term {}, not term {}", seal_.node, seal_.promised_term,
                       term);
-  }
-  if (leader == leader_ && get_leader_silence() >= kLeaderlessTimeout) {
-    record_return();
   }
   seal_.promised_term = term;
   leader_contact_time_ = clock_.now();

@@ -62,10 +62,9 @@ class Replica : public AsyncScope {
   Future<> refresh();
   Future<> wait_for_change() { return changed_.wait(); }
 
-  /// Counts the times that this process has joined, or has heard its leader again after a long silence. It may have
-  /// been left out before each.
-  void record_return() { ++return_count_; }
-  uint64_t get_return_count() const { return return_count_; }
+  /// Counts the requests of this process to join. It may have been dropped before each.
+  void record_join() { ++join_count_; }
+  uint64_t get_join_count() const { return join_count_; }
 
   uint64_t get_promised_term() const { return seal_.promised_term; }
   Future<> promise_term(uint64_t term);
@@ -100,7 +99,7 @@ class Replica : public AsyncScope {
   uint64_t common_version_ = 0;
 
   AsyncMutex seal_mutex_;
-  uint64_t return_count_ = 0;
+  uint64_t join_count_ = 0;
   uint64_t change_count_ = 0;
   uint64_t sealed_change_count_ = 0;
   AsyncMutex fetch_mutex_;

@@ -74,7 +74,7 @@ Future<> Leader::run(std::vector<NodeId> absent_nodes, bool has_formed) {
   const Duration known_silence = has_formed ? context_.options.node_timeout : 0s;
   wire::RestoreRequestT request{.absent_nodes = std::move(absent_nodes)};
   if (is_powering_on()) {
-    co_await restore(std::move(request), known_silence);
+    co_await restore(std::move(request), known_silence, true);
   } else if (context_.get_record().mode == wire::Mode::kRestoring) {
     request.cut = context_.get_record().base_cut;
     co_await restore(std::move(request), known_silence);
@@ -168,7 +168,8 @@ Future<wire::RestoreReplyT> Leader::handle_restore(wire::RestoreRequestT request
   return restore(std::move(request), 0s);
 }
 
-Future<wire::RestoreReplyT> Leader::restore(wire::RestoreRequestT request, Duration known_silence) {
+Future<wire::RestoreReplyT> Leader::restore(wire::RestoreRequestT request, Duration known_silence,
+                                            bool must_keep_memory) {
   const bool is_power_on = is_powering_on();
   const bool was_paused = restore_ && restore_->get_request().is_paused;
   generation_.reset();
@@ -179,7 +180,8 @@ Future<wire::RestoreReplyT> Leader::restore(wire::RestoreRequestT request, Durat
   while (true) {
     restore_ = std::make_shared<Restore>(context_, leases_, [this]() -> Store& { return hooks_.get_store(); }, request);
     const std::weak_ptr<Restore> attempt = restore_;
-    const Result<wire::RestoreReplyT> reply = co_await restore_->run(known_silence, is_power_on).as_result();
+    const Result<wire::RestoreReplyT> reply =
+        co_await restore_->run(known_silence, is_power_on, must_keep_memory).as_result();
     if (attempt.expired()) {
       co_return make_error(ErrorCode::kConflict, "a later restore has taken over");
     }

@@ -38,7 +38,8 @@ class Leader : public AsyncScope {
   bool is_powering_on() const;
 
   Future<wire::RestoreReplyT> handle_restore(wire::RestoreRequestT request);
-  Future<wire::RestoreReplyT> restore(wire::RestoreRequestT request, Duration known_silence);
+  Future<wire::RestoreReplyT> restore(wire::RestoreRequestT request, Duration known_silence,
+                                      bool must_keep_memory = false);
   Future<> lead_generation();
   void roll_back();
   Future<> thaw();

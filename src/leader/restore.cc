@@ -17,15 +17,24 @@ Restore::Restore(const LeaderContext& context, LeaseGranter& leases, Function<St
     : context_(context), leases_(leases), get_store_(std::move(get_store)), request_(std::move(request)) {}
 
 // A step may wait forever for a node that a later restore has dropped, so the reply is not the coroutine's own.
-Future<wire::RestoreReplyT> Restore::run(Duration known_silence, bool is_power_on) {
-  run_steps(known_silence, is_power_on).then(guard([this](Result<wire::RestoreReplyT> reply) {
+Future<wire::RestoreReplyT> Restore::run(Duration known_silence, bool is_power_on, bool must_keep_memory) {
+  run_steps(known_silence, is_power_on, must_keep_memory).then(guard([this](Result<wire::RestoreReplyT> reply) {
     reply_.set(std::move(reply));
   }));
   return reply_.get_future();
 }
 
-Future<wire::RestoreReplyT> Restore::run_steps(Duration known_silence, bool is_power_on) {
+Future<wire::RestoreReplyT> Restore::run_steps(Duration known_silence, bool is_power_on, bool must_keep_memory) {
   co_await find_present_nodes(known_silence);
+  for (const auto& [node, report] : reports_) {
+    if (must_keep_memory && context_.get_record().mode == wire::Mode::kRunning &&
+        !context_.monitor.has_restarted(node)) {
+      co_return make_error(ErrorCode::kConflict,
+                           "node {} has its memory, but the others lost theirs, so run `floe restore`, which discards "
+                           "every write since cut {}",
+                           node, get_last_cut(context_.get_record()));
+    }
+  }
   // At a power-on, a node is either declared gone for good or has been waited for longer than any lease.
   if (!is_power_on) {
     progress_ = "waiting for the leases of lost nodes to end";

@@ -20,13 +20,14 @@ class Restore : public AsyncScope {
 
   /// Fails with kDataLoss, saying what is missing, if the cut cannot be read. Nodes that are silent for the node
   /// timeout are left out; `known_silence` is how long the caller has already waited for them.
-  Future<wire::RestoreReplyT> run(Duration known_silence, bool is_power_on);
+  /// If `must_keep_memory`, it fails with kConflict instead of discarding what a node that answers has written.
+  Future<wire::RestoreReplyT> run(Duration known_silence, bool is_power_on, bool must_keep_memory);
 
   const wire::RestoreRequestT& get_request() const { return request_; }
   const std::string& get_progress() const { return progress_; }
 
  private:
-  Future<wire::RestoreReplyT> run_steps(Duration known_silence, bool is_power_on);
+  Future<wire::RestoreReplyT> run_steps(Duration known_silence, bool is_power_on, bool must_keep_memory);
   /// Fills `reports_`.
   Future<> find_present_nodes(Duration known_silence);
   Future<> begin_generation();

@@ -63,11 +63,11 @@ Future<Packet> LeaderClient::call_current_leader(Packet request, Generation gene
 
 // The leader discards what it has queued for a node that it drops, replies included.
 Future<> LeaderClient::watch_membership(std::shared_ptr<Promise<Packet>> reply) {
-  const uint64_t return_count = replica_.get_return_count();
+  const uint64_t join_count = replica_.get_join_count();
   const auto is_detached_by_drop = [this] {
     return replica_.has_detached() && is_dropped(*replica_.find_own_member());
   };
-  while (reply->is_pending() && replica_.get_return_count() == return_count && !is_detached_by_drop()) {
+  while (reply->is_pending() && replica_.get_join_count() == join_count && !is_detached_by_drop()) {
     co_await sleep_for(router_.get_clock(), kRetryDelay);
   }
   reply->set(wire::encode_error(make_error(
