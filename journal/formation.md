@@ -99,3 +99,7 @@ Then three of 454,400 failed, again none with the default mix: the discarded rep
 node which had answered just after the decision, and which now stops instead; and a leader on a battery node that handed over during
 a freeze, so that its successor could not tell the last machines that they were safe. That hand-over now waits for the thaw, and has
 no scripted test.
+
+Then two of 454,400, with none among the 102,400 of the default mix. A drop repeated for good because the cut's root needed the disk of
+the restarted node; after the node timeout that now allows a rollback or a restore, and it has no scripted test. The other was the oracle's:
+it counted the lease of a node that had handed over its pages as surviving memory.

@@ -146,7 +146,8 @@ bool CutOracle::has_surviving_memory(const ClusterRecord& record) const {
     }
     const wire::MemberT* member = find_member(record, node);
     if (member == nullptr || member->state == wire::MemberState::kDetached) {
-      return machine.mapping.has_lease();  // It was dropped, or its join was lost with the ensemble.
+      // It was dropped, or its join was lost with the ensemble. One that has handed over its pages holds nothing.
+      return (member == nullptr || is_dropped(*member)) && machine.mapping.has_lease();
     }
     const bool was_silent =
         silenced_nodes_.contains(node) || silenced_nodes_.contains(record.leader) || machine.clock.is_paused();

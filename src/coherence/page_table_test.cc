@@ -4,6 +4,7 @@
 
 #include <map>
 #include <random>
+#include <ranges>
 
 #include "base/executor.h"
 
@@ -34,7 +35,7 @@ void set_random_entries(std::mt19937_64& random, PageRun run, PageTable& table, 
   entry.continues_write = random() % 2 == 0;
   const uint64_t stripe = 1 + random() % 2000;
   const uint64_t first_slot = (uint64_t{1} << 40) - random() % 100;
-  for (uint16_t offset = 0; offset < run.count; ++offset) {
+  for (const auto offset : std::views::iota(uint16_t{0}, static_cast<uint16_t>(run.count))) {
     if (entry.storage == Storage::kClean) {
       entry.location = {stripe, 7, 512, offset};
     } else if (entry.storage == Storage::kFlushing) {
@@ -93,7 +94,7 @@ TEST(PackedEntriesTest, StoresOneRunForConsecutivePagesAndForgetsReplacedStripes
   PackedEntries packed;
   EntryBlock entries;
   for (uint64_t stripe = 1; stripe <= 10'000; ++stripe) {
-    for (uint16_t offset = 0; offset < entries.size(); ++offset) {
+    for (const auto offset : std::views::iota(uint16_t{0}, static_cast<uint16_t>(entries.size()))) {
       entries[offset] = PageEntry{{.role = Role::kOwner, .storage = Storage::kClean}, {stripe, 1, 64, offset}};
     }
     packed.store_block(3, entries);

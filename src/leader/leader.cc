@@ -178,7 +178,8 @@ Future<wire::RestoreReplyT> Leader::restore(wire::RestoreRequestT request, Durat
   leases_.set_joining_node(NodeId::kNone);
   restore_error_.reset();
   while (true) {
-    restore_ = std::make_shared<Restore>(context_, leases_, [this]() -> Store& { return hooks_.get_store(); }, request);
+    restore_ = std::make_shared<Restore>(
+        context_, leases_, [this]() -> Store& { return hooks_.get_store(); }, request);
     const std::weak_ptr<Restore> attempt = restore_;
     const Result<wire::RestoreReplyT> reply =
         co_await restore_->run(known_silence, is_power_on, must_keep_memory).as_result();

@@ -187,10 +187,14 @@ Future<> NodeDropper::stop_and_drop() {
     co_return Ok{};
   }
   stops_.stop(list_survivors(list_lost_nodes(context_)), StopLevel::kAllStopped, kMaxStopTime, true).detach();
+  const TimePoint start_time = context_.clock.now();
   while (true) {
     if (const std::vector<NodeId> nodes = select_nodes(); !nodes.empty()) {
       const Result<> result = co_await drop_nodes(nodes).as_result();
-      data_loss_ = result.has_error(ErrorCode::kDataLoss) ? result.error().message : "";
+      // A read that needs the disk of a restarted node fails as unavailable, however often it is repeated.
+      const bool is_persistent = result.has_error(ErrorCode::kUnavailable) && select_nodes() == nodes &&
+                                 context_.clock.now() - start_time > context_.options.node_timeout;
+      data_loss_ = result.has_error(ErrorCode::kDataLoss) || is_persistent ? result.error().message : "";
       if (!result) {
         spdlog::warn("could not drop {}: {}", describe_nodes(nodes), result.error().message);
       }
