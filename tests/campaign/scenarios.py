@@ -23,9 +23,12 @@ class Round:
     def _draw_nodes(self) -> list[int]:
         return sorted(self._random.sample(self._target.nodes, self._random.choice((1, 1, 2))))
 
+    def _get_minority_size(self) -> int:
+        """Returns how many controllers may be lost. A cluster below five nodes has three."""
+        return 2 if len(self._target.nodes) >= 5 else 1
+
     def _draw_minority(self) -> list[int]:
-        """Returns nodes that are no majority of the controllers, of which a cluster below five nodes has three."""
-        return self._draw_nodes()[: 2 if len(self._target.nodes) >= 5 else 1]
+        return self._draw_nodes()[: self._get_minority_size()]
 
     def _draw_duration(self, is_long: bool) -> float:
         return self._target.node_timeout * (self._random.uniform(1.3, 2) if is_long else self._random.uniform(0.1, 0.5))
@@ -183,13 +186,18 @@ class Round:
             restart.result()
 
     def _interrupt_command(self, run_command: Callable[[], Json], nodes: Sequence[int]) -> Json:
-        """Kills `nodes` shortly after the command starts, then recovers them. The command may have any result."""
+        """Kills `nodes` shortly after the command starts, then recovers them. The command may have any result.
+
+        It must return while they are down, unless they are a majority of the controllers.
+        """
+        is_majority = len(nodes) > self._get_minority_size()
         with concurrent.futures.ThreadPoolExecutor() as executor:
             command = executor.submit(run_command)
             time.sleep(self._random.uniform(0.02, 0.3))
             self._target.kill_machines(nodes)
+            concurrent.futures.wait([command], timeout=DEADLINE_SECONDS if is_majority else None)
+            self._recover_nodes(nodes, may_restore=True)
         self._target.log_message(f"interrupted command: {command.result()}")
-        self._recover_nodes(nodes, may_restore=True)
         return command.result()
 
     def run_interrupted_restore(self) -> None:
