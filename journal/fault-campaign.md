@@ -85,3 +85,28 @@ heartbeats counted as missed. Every refusal counts now, and the status waits as 
 
 Seed 123 on 16 nodes: a freeze reported `unknown` while etcd was slow, and the status said `running` until the commit landed.
 The scenario therefore never thawed. The status now says `freezing` for as long as that commit keeps writes stopped.
+
+## The check after the changes to the control plane
+
+A model that had not written the system listed the promises from the documents again. The campaign never silenced a majority
+of the controllers and never checked regions. Every node wrote, so the drop of a home was rare, and it had no late starter,
+SIGTERM or `--cut`. Eight scenarios and the rule `wrong-region` now cover these, also on three nodes. The checker reported
+each of eight corruptions of a real history, and each of three wrong expectations of a region.
+
+| Found | Outcome |
+|---|---|
+| `floe restore --without` two of three controllers hung if the third still led (12 of 12 runs). | Fixed in 6b7158d; 15 of 15 runs restore. |
+| A detach was refused for disk space when the leader paused. | Fixed in f011446. The race was seen once, and not again. |
+| `--without` a majority that still runs behind a partition leaves two generations that acknowledge writes. | No lease can prevent it. `docs/guarantees.md` says so, and `fencing` names only a minority. |
+| A power-on of four members with one empty disk and one silent node waits for `--without`. | The page had promised more, and is corrected. |
+
+| Commit | Nodes | Minutes | Rounds | Operations | Result |
+|---|---|---|---|---|---|
+| 12585c0 | 16 | 31.7 | 220 | 22.5 million | Passed (seeds 301 to 303) |
+| 12585c0 | 3 | 32.1 | 221 | 5.6 million | One `no-progress` (seeds 401 to 404) |
+| 16f8040 | 16 | 12.7 | 80 | 8.3 million | Passed (seed 501) |
+| 16f8040 | 3 | 12.5 | 81 | 2.1 million | Passed (seeds 601 and 602) |
+
+In seed 402, `interrupted-restore` killed two of three controllers and then waited 120 s for `floe restore`, which has no
+deadline. The scenario now restarts a lost majority after 30 s, and the command must then return. These runs do not check
+unsynced writes, full or corrupt disks, paging, a UPS, or a freeze whose disks are the bottleneck.
