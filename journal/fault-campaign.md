@@ -110,3 +110,12 @@ each of eight corruptions of a real history, and each of three wrong expectation
 In seed 402, `interrupted-restore` killed two of three controllers and then waited 120 s for `floe restore`, which has no
 deadline. The scenario now restarts a lost majority after 30 s, and the command must then return. These runs do not check
 unsynced writes, full or corrupt disks, paging, a UPS, or a freeze whose disks are the bottleneck.
+
+## 256 nodes on 8 cores
+Ten short runs, of one to five rounds. Four passed, and none broke a safety rule. The other six:
+
+| Runs | Violation | Cause |
+|---|---|---|
+| 3 | `no-progress` twice, and a freeze that returned 1 s late | After a restore the 512 recorders scan every page before they write, which took 35 s of all cores. `--pages 128` avoids it. |
+| 1 | A detach was refused for lack of space while the leader was paused | Fixed: the planner waits for the report of a silent holder. |
+| 2 | `ignored-timeout`, by up to 30 s | In the run whose logs were kept, the drop of node 0 made every node connect to every other, and the handshakes starved the machine. Not fixed: the flush of the links also opens the lanes that were never used. |

@@ -65,7 +65,22 @@ run on one machine had:
   They were limited to 5 GB dirty until a first freeze had shown them over 200 MB/s.
 - `floe verify` counted the fragments of a busy node as damaged.
 
+The second run, on 16f8040, lost nothing either, and no node hung. Against the first:
+
+| | 97a621e | 16f8040 |
+|---|---|---|
+| Even freeze | 11.4 s | 17.1 s |
+| Concentrated freeze | 67.2 s; the slowest large link had 315 MB/s | 32.4 s for 54 GB; 616 MB/s |
+| Power-on with two machines destroyed | 43 s | 59 s |
+| Detach of 30 | 46 s, 32 GB of fragments | 28 s, 19 GB |
+| Lapsed leases | About ten a node | One a node, almost all in the seconds after the first power-on, when the leader changed |
+
+These are single runs on different machines, so the slower even freeze may be the links'. It was not profiled.
+
 ## Open
 
+- The prediction was 277 s for the first freeze, which took 17 s. It exceeded the deadline while the dirty limits were far from reached.
+- The first start took 51 s, and a power-on 16 to 22 s. After each of the two power-ons, node 1 was elected in place of the first leader. The
+  cause is not known, since node 0's log was not kept.
 - The slow read of a sparse region (10 to 12 s for 64 MiB) and the slow rebuild (39 s for 390 MB) are explained and
   changed in [detach.md](detach.md), but were not measured again on separate machines.

@@ -135,6 +135,7 @@ A seed's schedule shifts with the code, so a number identifies a failure only on
 | 1300a83, on other machines | 100,800 | 18 |
 | 88323dd, on other machines | 102,400 | 6 |
 | The same, 3 nodes | 32,000 | 4 |
+| 16f8040, after the fixes in [formation.md](formation.md) | 103,730, and 4 at 1,000 nodes | 0 |
 
 Of the 18, five came from a fault injector that destroyed more disks than the redundancy. The others found these bugs:
 
