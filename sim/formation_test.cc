@@ -23,6 +23,16 @@ class Formation : public ScriptedCluster {
       cluster->get_machine(node).metadata.stop_member(slot);
     }
   }
+  /// Pauses node 0 and restarts the others. Returns whether they form a leader.
+  bool form_leader_without_memory() {
+    record_silence(kNode0);
+    cluster->pause(kNode0);
+    for (const NodeId node : {kNode1, kNode2}) {
+      cluster->crash(node);
+      cluster->start(node);
+    }
+    return wait_for_probe("control.formation");
+  }
   CutId save_value(NodeId node, uint64_t value) {
     cluster_operator->set_entry_node(node);
     store(node, first_page, value);
@@ -153,13 +163,7 @@ TEST_F(Formation, LeaderWithoutMemoryReportsTheFreezeThatAnotherNodeStillHolds) 
   start_cluster();
   store(kNode0, first_page, 1);
   expect_completed(start_cut(wire::CutKind::kFreeze));
-  record_silence(kNode0);
-  cluster->pause(kNode0);
-  for (const NodeId node : {kNode1, kNode2}) {
-    cluster->crash(node);
-    cluster->start(node);
-  }
-  ASSERT_TRUE(wait_for_probe("control.formation"));
+  ASSERT_TRUE(form_leader_without_memory());
   cluster->resume(kNode0);
   run_for(5s);
   EXPECT_EQ(call<wire::StatusReplyT>(wire::StatusRequestT{}).state, wire::ClusterState::kFrozen);
@@ -170,13 +174,7 @@ TEST_F(Formation, LeaderWithoutMemoryReportsTheFreezeThatAnotherNodeStillHolds) 
 TEST_F(Formation, LeaderWithoutMemoryRestoresOnceTheLastNodeWithMemoryHasRestarted) {
   start_cluster();
   save_value(kNode0, 1);
-  record_silence(kNode0);
-  cluster->pause(kNode0);
-  for (const NodeId node : {kNode1, kNode2}) {
-    cluster->crash(node);
-    cluster->start(node);
-  }
-  ASSERT_TRUE(wait_for_probe("control.formation"));
+  ASSERT_TRUE(form_leader_without_memory());
   cluster->resume(kNode0);
   run_for(5s);
   cluster->crash(kNode0);
@@ -193,13 +191,7 @@ TEST_F(Formation, PowerOnStopsIfANodeWithMemoryAnswersAtTheLastMoment) {
     start_cluster();
     save_value(kNode0, 1);
     store(kNode0, first_page, 2);
-    record_silence(kNode0);
-    cluster->pause(kNode0);
-    for (const NodeId node : {kNode1, kNode2}) {
-      cluster->crash(node);
-      cluster->start(node);
-    }
-    ASSERT_TRUE(wait_for_probe("control.formation"));
+    ASSERT_TRUE(form_leader_without_memory());
     run_for(kAnswerTimeout - advance);
     cluster->resume(kNode0);
     run_for(10s);
