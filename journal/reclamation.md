@@ -75,3 +75,19 @@ replaces the ensemble after writing 8 MiB to it, with the code that changes cont
 
 `malloc_trim` alone left an idle node at 23 MiB, and with one arena at 3. A fixed trim threshold gave 11, but applies to every
 `free`. A smaller limit for the ensemble was rejected, because two run at once during a replacement.
+
+## A freeze on nearly full disks
+`detach_under_load.py waves --nodes 256 --disk-size 16MiB --mebibytes 36` leaves the disks that stay about 75% full once the dirty
+pages are written. Its freeze, which had completed on 88323dd, did not end within 120 s in two runs of two on 16f8040: every disk was
+full, with 97 and 179 MB still dirty, and `floe status` said `protected`. No sweep can begin while a freeze holds the stop point.
+
+| Change | Result |
+|---|---|
+| Sweep before the freeze if the dirty pages do not fit | No gain: they fitted when it began. |
+| Compaction does not yield to the flush on a disk that is 75% full | No gain in the scripted case. |
+| **Kept:** a flush that has stood still for 2 s, and does not fit, releases its stop point and starts again after a sweep | The freeze completed, in under 90 s, in one run of one. |
+
+**Open.** That is a remedy and not the cause. Writers seem to narrow their stripes around full disks, which takes up to three bytes
+of disk for each one, where the reservation assumes 1.25. With a delay of 450 ms in place of 250, the scripted test
+`FreezeWhoseReservedSpaceIsGoneExpiresThePreviousCut` still fails: three disks fill while two have room. Whether a change to the
+relays or the stragglers made this more likely was not bisected.

@@ -6,9 +6,10 @@ namespace {
 
 using FullDisk = ScriptedCluster;
 
+constexpr uint64_t kSegmentReserveSize = 128 << 20;
+
 TEST_F(FullDisk, SparseStripesAreCompactedWhileWritersHaveNoRoom) {
   constexpr uint64_t kPageCount = 15000;
-  constexpr uint64_t kSegmentReserveSize = 128 << 20;
   options.node.checkpoint_interval = 2s;
   options.world.disk.bytes_per_second = 10'000'000;  // Keeps the stripes much smaller than these disks.
   start_cluster();
@@ -38,6 +39,25 @@ TEST_F(FullDisk, SparseStripesAreCompactedWhileWritersHaveNoRoom) {
   for (uint64_t offset = 0; offset < kPageCount; ++offset) {
     ASSERT_EQ(load(kNode3, first_page + offset), offset % 3 == 2 ? 2 : 1);
   }
+}
+
+TEST_F(FullDisk, FreezeWhoseReservedSpaceIsGoneExpiresThePreviousCut) {
+  start_cluster();
+  const PageRun pages{first_page, 2000};
+  for (const uint64_t value : {1, 2}) {
+    store_pages(kNode1, pages, value);
+    expect_completed(start_cut());
+  }
+  store_pages(kNode1, pages, 3);
+  run_for(2s);
+  for (const NodeId node : cluster->get_world().get_node_ids()) {
+    SimulatedDisk& disk = cluster->get_machine(node).disk;
+    disk.get_options().capacity = kSegmentReserveSize + disk.get_used_bytes() * 112 / 100;
+  }
+  run_for(250ms);  // The freeze comes before the sweep that the shortage starts.
+  expect_completed(start_cut(wire::CutKind::kFreeze));
+  cycle_power();
+  expect_pages(kNode2, pages, 3);
 }
 
 }  // namespace

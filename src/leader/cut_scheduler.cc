@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "control/timing.h"
+#include "leader/detach_planner.h"
 #include "store/placement.h"
 
 namespace floe {
@@ -12,6 +13,8 @@ namespace {
 /// An export waits for every dirty page of its region, however many.
 constexpr Duration kImageTimeout = 24h;
 constexpr Duration kMaxRebuildWaitTime = 2s;
+/// Longer than the period of the reports, and than any gap between the stripes of a flush that has room.
+constexpr Duration kBlockedFlushTime = 2s;
 
 bool is_rebuilding(const LeaderContext& context) {
   const ClusterRecord& record = context.get_record();
@@ -33,14 +36,33 @@ std::vector<NodeId> list_full_disks(const LeaderContext& context) {
 
 }  // namespace
 
-CutScheduler::CutScheduler(const LeaderContext& context, StopController& stops, Store& store, Callback on_completed)
+CutScheduler::CutScheduler(const LeaderContext& context, StopController& stops, Store& store, Reclaimer& reclaimer)
     : context_(context),
       stops_(stops),
       store_(store),
-      on_completed_(std::move(on_completed)),
+      reclaimer_(reclaimer),
       is_alarmed_(context.get_record().is_alarmed) {}
 
+// No sweep can begin while a freeze holds the stop point, so a freeze that the garbage has blocked starts again after
+// one.
+Future<> CutScheduler::watch_freeze_space() {
+  double previous_dirty_bytes = 0;
+  while (true) {
+    co_await sleep_for(context_.clock, kBlockedFlushTime);
+    const bool is_flushing = is_freezing_ && attempt_ && attempt_->has_permit() && !attempt_->has_begun_commit();
+    const double dirty_bytes = is_flushing ? sum_dirty_bytes(context_, list_participants(context_.get_record())) : 0;
+    const bool is_blocked = dirty_bytes > 0 && dirty_bytes == previous_dirty_bytes;
+    previous_dirty_bytes = dirty_bytes;
+    if (is_blocked && reclaimer_.lacks_room_for_flush()) {
+      needs_room_ = true;
+      previous_dirty_bytes = 0;
+      release_stop_point();
+    }
+  }
+}
+
 Future<> CutScheduler::run() {
+  watch_freeze_space().detach();
   const NodeOptions& options = context_.options;
   if (is_alarmed_) {
     freeze(context_.clock.now() + options.deadline, true).detach();
@@ -140,6 +162,10 @@ Future<> CutScheduler::run_freeze(TimePoint deadline) {
       co_await context_.broadcaster.publish();  // An earlier leader may have died before the seal.
       reply = describe_last_cut(context_.get_record());
     } else {
+      if (std::exchange(needs_room_, false)) {
+        co_await with_timeout(context_.clock, reclaimer_.make_room_for_flush(), (deadline - context_.clock.now()) / 4)
+            .as_result();
+      }
       const Result<wire::CutReplyT> result = co_await run_attempt(wire::CutKind::kFreeze, deadline).as_result();
       if (!result) {
         continue;  // It has released its stop point.
@@ -211,7 +237,7 @@ Future<wire::CutReplyT> CutScheduler::run_attempt(wire::CutKind kind, TimePoint 
     reply.cut = sealed ? reply.cut : kNoCut;
   } else {
     context_.broadcaster.publish().detach();
-    on_completed_();
+    reclaimer_.request_sweep();
   }
   co_return std::move(reply);
 }

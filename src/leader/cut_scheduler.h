@@ -1,6 +1,7 @@
 #pragma once
 
 #include "leader/cut_attempt.h"
+#include "leader/reclaimer.h"
 
 namespace floe {
 
@@ -10,8 +11,7 @@ namespace floe {
 /// the first. A checkpoint is satisfied by any cut that began after it was requested.
 class CutScheduler : public AsyncScope {
  public:
-  /// `on_completed` is called after each completed cut.
-  CutScheduler(const LeaderContext& context, StopController& stops, Store& store, Callback on_completed);
+  CutScheduler(const LeaderContext& context, StopController& stops, Store& store, Reclaimer& reclaimer);
 
   /// Takes periodic checkpoints, and resumes the retries of an alarm. Never completes.
   Future<> run();
@@ -34,6 +34,7 @@ class CutScheduler : public AsyncScope {
   /// Delays only the report of a completed freeze, and briefly, so that a small rebuild can restore the redundancy.
   Future<wire::CutReplyT> wait_for_short_rebuild(wire::CutReplyT reply, TimePoint deadline);
   Future<> run_freeze(TimePoint deadline);
+  Future<> watch_freeze_space();
   /// Fails only if a freeze abandons the attempt.
   Future<wire::CutReplyT> run_attempt(wire::CutKind kind, TimePoint deadline);
   Future<> wait_for_freeze_to_end();
@@ -42,12 +43,14 @@ class CutScheduler : public AsyncScope {
   const LeaderContext& context_;
   StopController& stops_;
   Store& store_;
-  Callback on_completed_;
+  Reclaimer& reclaimer_;
 
   std::shared_ptr<CutAttempt> attempt_;
   AsyncMutex checkpoint_mutex_;
   AsyncMutex thaw_mutex_;
   bool is_freezing_ = false;
+  /// The next attempt of the freeze follows a sweep.
+  bool needs_room_ = false;
   bool is_alarmed_;
   std::vector<Promise<wire::CutReplyT>> freeze_waiters_;
   Condition freeze_ended_;

@@ -15,7 +15,7 @@ GenerationLeader::GenerationLeader(const LeaderContext& context, Store& store, L
       link_probes_(context),
       stops_(context),
       reclaimer_(context, stops_, store),
-      cuts_(context, stops_, store, [this] { reclaimer_.request_sweep(); }),
+      cuts_(context, stops_, store, reclaimer_),
       regions_(context, stops_),
       rebalancer_(context, stops_, reclaimer_),
       membership_(context, stops_, credit_, leases, cuts_, reclaimer_, rebalancer_),

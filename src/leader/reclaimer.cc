@@ -7,6 +7,7 @@
 #include "control/cut_format.h"
 #include "leader/capacity.h"
 #include "leader/cut_reader.h"
+#include "leader/detach_planner.h"
 #include "leader/retention.h"
 
 namespace floe {
@@ -127,6 +128,19 @@ Future<> Reclaimer::sweep() {
   co_await context_.monitor.poll(kMaxStopTime);
   used_bytes_after_sweep_ = measure_disk_space(context_).used_bytes;
   co_return Ok{};
+}
+
+bool Reclaimer::lacks_room_for_flush() const {
+  const std::vector<NodeId> nodes = list_participants(context_.get_record());
+  const double needed_bytes = sum_dirty_bytes(context_, nodes) * get_amplification(context_);
+  return needed_bytes > static_cast<double>(measure_disk_space(context_).compactable_bytes) &&
+         context_.monitor.select_unreachable(nodes).empty() && context_.monitor.select_restarted(nodes).empty();
+}
+
+Future<> Reclaimer::make_room_for_flush() {
+  spdlog::warn("the dirty pages do not fit the disks: sweeping before the freeze");
+  co_await expire_previous_cut();
+  co_return co_await sweep();
 }
 
 Future<> Reclaimer::expire_previous_cut() {

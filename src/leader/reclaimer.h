@@ -18,6 +18,11 @@ class Reclaimer : public AsyncScope {
   Future<> run();
   void request_sweep() { is_requested_ = true; }
   Future<> sweep();
+  /// Whether the dirty pages no longer fit the disks, as after a migration or many rewritten stripes, and every node
+  /// could sweep.
+  bool lacks_room_for_flush() const;
+  /// Expires the previous cut and sweeps.
+  Future<> make_room_for_flush();
   /// Whether a sweep is requested, or more than a tenth of the used space was written since the last one.
   bool may_have_much_garbage() const;
 
