@@ -103,3 +103,7 @@ no scripted test.
 Then two of 454,400, with none among the 102,400 of the default mix. A drop repeated for good because the cut's root needed the disk of
 the restarted node; after the node timeout that now allows a rollback or a restore, and it has no scripted test. The other was the oracle's:
 it counted the lease of a node that had handed over its pages as surviving memory.
+
+On the code after that, one of 102,400 with the default mix failed (14025482): the operator's restore began 0.5 ms before a node said that
+it was safe to halt, and the new generation took writes while the machine halted. The oracle excuses a thaw at that moment, but not a
+restore. Neither it nor the node has been changed.

@@ -141,14 +141,18 @@ Future<uint64_t> Space::rewrite_prefix(PageRun run, wire::Location location) {
     }
     Promise<PageRun> promise;
     Future<PageRun> acquired = promise.get_future();
-    const auto request = std::make_shared<AccessRequest>(AccessRequest{run, access});
+    auto request = std::make_shared<AccessRequest>(AccessRequest{run, access});
     request->on_ready = [promise = std::move(promise)](Result<PageRun> result) mutable {
       promise.set(std::move(result));
     };
-    access_.acquire(request);
+    // The request's promise holds this coroutine, so owning the request would be a cycle.
+    const std::weak_ptr<AccessRequest> pending_request = request;
+    access_.acquire(std::move(request));
     const Result<PageRun> result =
         co_await with_timeout(clock_, std::move(acquired), kCompactionRetryDelay).as_result();
-    request->on_ready = nullptr;
+    if (const std::shared_ptr<AccessRequest> late_request = pending_request.lock()) {
+      late_request->on_ready = nullptr;
+    }
     if (!result) {
       co_return uint64_t{result.has_error(ErrorCode::kTimeout) ? 0U : 1U};
     }
