@@ -46,6 +46,9 @@ class Disk {
 
   /// The bytes that the file system can still allocate.
   virtual uint64_t get_free_bytes() = 0;
+
+  /// Why an outage may lose even synced writes, as in memory or on a file server. Empty for a local disk.
+  virtual std::string describe_durability_problem() const { return {}; }
 };
 
 }  // namespace floe

@@ -7,6 +7,7 @@
 #include "env/page_mapping.h"
 #include "env/power_supply.h"
 #include "env/random.h"
+#include "env/task_files.h"
 #include "env/task_launcher.h"
 
 namespace floe {
@@ -21,7 +22,8 @@ struct Environment {
   PageMapping& mapping;
   MetadataStore& metadata;
   TaskLauncher& launcher;
-  PowerSupply* power = nullptr;  ///< Null on a machine with no power signals.
+  PowerSupply* power = nullptr;     ///< Null on a machine with no power signals.
+  TaskFiles* task_files = nullptr;  ///< Null on a machine whose tasks have no file system.
 };
 
 }  // namespace floe
