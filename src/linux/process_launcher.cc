@@ -135,6 +135,9 @@ Result<std::unique_ptr<TaskProcess>> ProcessLauncher::launch(const TaskCommand& 
   options.environment.push_back(fmt::format("{}{}", kSocketVariablePrefix, socket_path_.native()));
   auto process = ChildProcess::spawn(loop_, options);
   FLOE_RETURN_IF_ERROR(process);
+  if (launch_observer_) {
+    launch_observer_((*process)->get_process_id(), command.working_directory);
+  }
   return std::make_unique<LaunchedProcess>(loop_, *std::move(process), std::move(output->read_end),
                                            std::move(errors->read_end), std::move(callbacks));
 }

@@ -16,6 +16,10 @@ class ProcessLauncher final : public TaskLauncher, public AsyncScope {
   ProcessLauncher(EventLoop& loop, std::filesystem::path socket_path)
       : loop_(loop), socket_path_(std::filesystem::absolute(socket_path)), workers_(loop, kDigestThreadCount) {}
 
+  using LaunchObserver = Function<void(pid_t process_id, const std::string& working_directory)>;
+  /// `observer` is called for each task that has started.
+  void set_launch_observer(LaunchObserver observer) { launch_observer_ = std::move(observer); }
+
   Result<std::unique_ptr<TaskProcess>> launch(const TaskCommand& command, TaskCallbacks callbacks) override;
   Future<std::vector<std::string>> digest_files(std::string working_directory, std::vector<std::string> paths) override;
 
@@ -26,6 +30,7 @@ class ProcessLauncher final : public TaskLauncher, public AsyncScope {
   EventLoop& loop_;
   const std::filesystem::path socket_path_;
   WorkerPool workers_;
+  LaunchObserver launch_observer_;
   size_t pending_digest_count_ = 0;
 };
 
