@@ -52,7 +52,7 @@ const ipc::SharedLease& get_lease() { return *reinterpret_cast<const ipc::Shared
   ::syscall(SYS_clock_gettime, CLOCK_BOOTTIME, &now);
   const auto* lease = reinterpret_cast<const ipc::SharedLease*>(kLeaseAddress);
   if (now.tv_sec * std::nano::den + now.tv_nsec >= lease->expiry.load()) {
-    ::syscall(SYS_madvise, kSpaceAddress, kSpaceSize, MADV_DONTNEED);
+    drop_entries({0, kSpacePageCount});
   }
   errno = saved_errno;
 }
@@ -87,6 +87,14 @@ Result<> install_handler() {
 }
 
 }  // namespace
+
+[[gnu::no_sanitize_thread]] void drop_entries(PageRun run) {
+  // ENOMEM: the program has unmapped a part of `run`. The kernel has processed the other parts.
+  if (::syscall(SYS_madvise, kSpaceAddress + run.first * kPageSize, run.count * kPageSize, MADV_DONTNEED_LOCKED) != 0 &&
+      errno != ENOMEM) {
+    ::syscall(SYS_kill, ::syscall(SYS_getpid), SIGKILL);
+  }
+}
 
 Result<std::unique_ptr<LeaseFence>> LeaseFence::open(const FileDescriptor& lease_file) {
   void* const address = reinterpret_cast<void*>(kLeaseAddress);

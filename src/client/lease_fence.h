@@ -5,9 +5,14 @@
 #include <vector>
 
 #include "base/file_descriptor.h"
+#include "base/pages.h"
 #include "ipc/lease.h"
 
 namespace floe {
+
+/// Drops this process's page table entries for `run`, locked ones included. Async-signal-safe. Kills the process if the
+/// kernel refuses, as under a seccomp filter that the program added, because it could otherwise read stale pages.
+void drop_entries(PageRun run);
 
 /// Drops this process's page table entries for the space when its node's lease lapses.
 ///

@@ -10,6 +10,7 @@
 
 #include "base/signal_blocker.h"
 #include "base/system_error.h"
+#include "client/memory_call_filter.h"
 #include "ipc/userfault.h"
 #include "wire/client.fbs.h"
 
@@ -21,15 +22,16 @@ constexpr int kDiscardDelayMs = 10;
 
 void* get_page_address(PageIndex page) { return reinterpret_cast<void*>(kSpaceAddress + page * kPageSize); }
 
-/// Maps `file` over the space, and excludes it from forks and core dumps.
+/// Maps `file` over the space.
 bool map_file(const FileDescriptor& file, int protection, int placement_flag) {
   void* const space = get_page_address(0);
-  if (::mmap(space, kSpaceSize, protection, MAP_SHARED | MAP_NORESERVE | placement_flag, file.get(), 0) != space) {
-    return false;
-  }
-  ::madvise(space, kSpaceSize, MADV_DONTFORK);
-  ::madvise(space, kSpaceSize, MADV_DONTDUMP);
-  return true;
+  return ::mmap(space, kSpaceSize, protection, MAP_SHARED | MAP_NORESERVE | placement_flag, file.get(), 0) == space;
+}
+
+/// A child would inherit the mapping without its userfaultfd, and so access the frames without the node.
+bool exclude_from_forks_and_dumps() {
+  return ::madvise(get_page_address(0), kSpaceSize, MADV_DONTFORK) == 0 &&
+         ::madvise(get_page_address(0), kSpaceSize, MADV_DONTDUMP) == 0;
 }
 
 }  // namespace
@@ -64,7 +66,7 @@ void SpaceMapping::apply_discard_notices() {
   ipc::DiscardNotice notice;
   while (::recv(notice_socket_.get(), &notice, sizeof(notice), MSG_DONTWAIT) == sizeof(notice)) {
     if (notice.run.first < kSpacePageCount && notice.run.count <= kSpacePageCount - notice.run.first) {
-      ::madvise(get_page_address(notice.run.first), notice.run.get_byte_count(), MADV_DONTNEED);
+      drop_entries(notice.run);
     }
   }
 }
@@ -85,9 +87,14 @@ Result<> SpaceMapping::map_space(const FileDescriptor& frames) {
   }
   is_mapped_ = map_file(frames, PROT_NONE, MAP_FIXED_NOREPLACE);
   if (!is_mapped_) {
-    return make_system_error("cannot map {} bytes at {:#x} (the range must be unused, and `ulimit -v` unlimited)",
-                             kSpaceSize, kSpaceAddress);
+    return make_system_error("cannot map {} bytes at {:#x} ({})", kSpaceSize, kSpaceAddress,
+                             errno == EAGAIN ? "after mlockall with MCL_FUTURE, `ulimit -l` must be unlimited"
+                                             : "the range must be unused, and `ulimit -v` unlimited");
   }
+  if (!exclude_from_forks_and_dumps()) {
+    return make_system_error("cannot exclude the space from forks and core dumps");
+  }
+  FLOE_RETURN_IF_ERROR(install_memory_call_filter());
   // The space becomes accessible only once it is registered, so no thread reaches a frame without the node.
   uffdio_register registration{
       .range = ipc::get_address_range(ipc::kAllPages),
@@ -140,8 +147,10 @@ void SpaceMapping::run_watchdog() {
 void SpaceMapping::revoke_access() {
   std::call_once(revocation_, [this] {
     // An access beyond the end of a mapped file raises SIGBUS. If that mapping fails, PROT_NONE still stops access.
-    if (!map_file(empty_file_, PROT_READ | PROT_WRITE, MAP_FIXED)) {
-      ::mprotect(get_page_address(0), kSpaceSize, PROT_NONE);
+    if (map_file(empty_file_, PROT_READ | PROT_WRITE, MAP_FIXED)) {
+      exclude_from_forks_and_dumps();  // A failure exposes no frame.
+    } else if (::mprotect(get_page_address(0), kSpaceSize, PROT_NONE) != 0) {
+      drop_entries(ipc::kAllPages);  // mprotect stops at the first page that the program has unmapped.
     }
     ipc::wake_threads(userfault_.get(), ipc::kAllPages);
   });

@@ -1,6 +1,7 @@
 #include "linux/client_page_table.h"
 
 #include <poll.h>
+#include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
@@ -132,21 +133,32 @@ void ClientPageTable::retire() {
 }
 
 void ClientPageTable::install_entries(PageRun run, Access access) {
+  // One call may not span two of the kernel's virtual memory areas, and mbind, madvise, mlock and mprotect split the
+  // client's mapping into several. The length is halved at each ENOENT, and doubled at each success.
+  uint64_t max_page_count = run.count;
   while (run.count > 0) {
-    uffdio_continue arguments{.range = ipc::get_address_range(run),
+    const PageRun part{run.first, std::min(run.count, max_page_count)};
+    uffdio_continue arguments{.range = ipc::get_address_range(part),
                               .mode = access == Access::kRead ? kContinueModeWriteProtect : 0};
-    if (lease_.install_entries(userfault_.native_handle(), arguments) == 0 || !lease_.is_valid()) {
+    const int error_number = lease_.install_entries(userfault_.native_handle(), arguments) == 0 ? 0 : errno;
+    if (arguments.mapped > 0) {
+      const uint64_t installed_count = static_cast<uint64_t>(arguments.mapped) / kPageSize;
+      run = {run.first + installed_count, run.count - installed_count};
+      max_page_count = 2 * part.count;
+    } else if (!lease_.is_valid()) {
       return;  // The renewal of a lease wakes every thread.
+    } else if (error_number == ENOENT && part.count > 1) {
+      max_page_count = part.count / 2;
+    } else {
+      if (error_number == EFAULT) {
+        spdlog::error("a client has removed the frame of page {} with MADV_REMOVE: client {} cannot access it",
+                      run.first, client_);
+        poison(run.first);
+      }
+      // Otherwise the entry exists, the client is exiting or has unmapped the page, or the kernel is short of memory.
+      // A thread that still needs a page faults again, and `restore` starts at that page.
+      return wake(run);
     }
-    if (arguments.mapped <= 0) {
-      // The entry exists, the client is exiting or has split its mapping, or the kernel is short of memory. A thread
-      // that still needs a page faults again, and `restore` installs that page alone.
-      FLOE_CHECK(errno != EFAULT, "page {} has no frame", run.first);
-      wake(run);
-      return;
-    }
-    const uint64_t installed_count = static_cast<uint64_t>(arguments.mapped) / kPageSize;
-    run = {run.first + installed_count, run.count - installed_count};
   }
 }
 
@@ -156,8 +168,10 @@ void ClientPageTable::change_protection(PageRun run, uint64_t mode) {
   if (::ioctl(userfault_.native_handle(), UFFDIO_WRITEPROTECT, &arguments) == 0 || errno == ESRCH) {
     return;
   }
-  // ENOENT: the client has replaced its mapping of the run, perhaps only of a part.
-  FLOE_CHECK(errno == ENOENT, "{}", make_system_error("UFFDIO_WRITEPROTECT for client {}", client_).message);
+  // ENOENT: the client has replaced its mapping of a page. ENOMEM: a page has no page table, and none can be allocated.
+  // Such a page has no entry to protect, but the kernel has skipped the pages after it.
+  FLOE_CHECK(errno == ENOENT || errno == ENOMEM, "{}",
+             make_system_error("UFFDIO_WRITEPROTECT for client {}", client_).message);
   if (run.count > 1) {
     for (const PageIndex page : run.get_pages()) {
       change_protection({page, 1}, mode);

@@ -36,14 +36,14 @@ class ClientPageTable {
   void restore(PageIndex page);
   /// Records that a hole punch has removed the entries of `run`.
   void record_unmap(PageRun run);
-  /// Makes accesses to `page`, which is not mapped, raise SIGBUS until the client has discarded the entry.
+  /// Makes accesses to `page`, which has no entry, raise SIGBUS until the client has discarded the entry.
   void poison(PageIndex page);
   void wake(PageRun run);
   /// Records that the client's memfd was truncated, and wakes all its threads.
   void retire();
 
  private:
-  /// Stops at the first entry that exists or cannot be installed.
+  /// Stops at the first entry that exists or cannot be installed. Poisons that entry if its frame has been removed.
   void install_entries(PageRun run, Access access);
   void change_protection(PageRun run, uint64_t mode);
   /// Unprotecting is what removes the marker that a write-protected entry leaves behind. `run` is not mapped.

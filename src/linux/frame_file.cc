@@ -2,11 +2,14 @@
 
 #include <fcntl.h>
 #include <pthread.h>
+#include <spdlog/spdlog.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <utility>
 
+#include "base/duration.h"
 #include "base/signal_blocker.h"
 #include "base/system_error.h"
 
@@ -18,11 +21,29 @@ constexpr uint64_t kMinQueuedPageCount = 64;
 /// Bounds the memory of the queue, and one wait for it to a few milliseconds.
 constexpr uint64_t kMaxQueuedPageCount = 1024;
 
+constexpr Duration kAllocationRetryDelay = 50ms;
+
+/// Repeats the system call `call` while it is interrupted or the kernel refuses memory, and returns its result. To the
+/// other nodes, one that waits here is paused: unlike an abort, that loses no dirty page.
+template <typename Call>
+auto retry_while_out_of_memory(Call call) {
+  for (bool is_logged = false;; std::this_thread::sleep_for(kAllocationRetryDelay)) {
+    const auto result = TEMP_FAILURE_RETRY(call());
+    if (result >= 0 || (errno != ENOMEM && errno != ENOSPC)) {
+      return result;
+    }
+    if (!std::exchange(is_logged, true)) {
+      spdlog::error("{}; waiting until memory is free", make_system_error("cannot allocate page frames").message);
+    }
+  }
+}
+
 /// Repeats `transfer`, which is pread or pwrite, until all of `bytes` is copied.
 template <typename Transfer>
 void copy_frames(Transfer transfer, int file, uint64_t offset, std::span<std::byte> bytes) {
   while (!bytes.empty()) {
-    const ssize_t size = TEMP_FAILURE_RETRY(transfer(file, bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+    const ssize_t size = retry_while_out_of_memory(
+        [&] { return transfer(file, bytes.data(), bytes.size(), static_cast<off_t>(offset)); });
     FLOE_CHECK(size > 0, "{}", make_system_error("cannot copy {} bytes at offset {}", bytes.size(), offset).message);
     bytes = bytes.subspan(static_cast<size_t>(size));
     offset += static_cast<size_t>(size);
@@ -32,8 +53,35 @@ void copy_frames(Transfer transfer, int file, uint64_t offset, std::span<std::by
 void call_fallocate(int file, int mode, PageRun run) {
   const auto offset = static_cast<off_t>(run.first * kPageSize);
   const auto size = static_cast<off_t>(run.get_byte_count());
-  const bool is_done = size == 0 || TEMP_FAILURE_RETRY(::fallocate(file, mode, offset, size)) == 0;
+  const bool is_done =
+      size == 0 || retry_while_out_of_memory([&] { return ::fallocate(file, mode, offset, size); }) == 0;
   FLOE_CHECK(is_done, "{}", make_system_error("fallocate mode {} of {} pages", mode, run.count).message);
+}
+
+/// Returns whether fallocate and pwrite would allocate huge pages in `file`. An administrator can change that at any
+/// time, in /sys/kernel/mm/transparent_hugepage/shmem_enabled.
+bool uses_huge_pages(int file) {
+  struct stat status {};
+  const bool has_status = ::fstat(file, &status) == 0;
+  FLOE_CHECK(has_status, "{}", make_system_error("cannot read the block size of the frames").message);
+  return std::cmp_greater(status.st_blksize, kPageSize);
+}
+
+/// Allocates the missing frames of `run` by faults in a temporary mapping, which is the only way to decline huge pages.
+/// Returns 0, or -1 with errno set.
+int populate_small_pages(int file, PageRun run) {
+  const size_t size = run.get_byte_count();
+  void* const address = ::mmap(nullptr, size, PROT_WRITE, MAP_SHARED, file, static_cast<off_t>(run.first * kPageSize));
+  if (address == MAP_FAILED) {
+    return -1;
+  }
+  const bool is_populated =
+      ::madvise(address, size, MADV_NOHUGEPAGE) == 0 && ::madvise(address, size, MADV_POPULATE_WRITE) == 0;
+  const int error_number =
+      errno == EFAULT ? ENOSPC : errno;  // A fault reports ENOSPC as SIGBUS, and madvise that as EFAULT.
+  ::munmap(address, size);
+  errno = error_number;
+  return is_populated ? 0 : -1;
 }
 
 }  // namespace
@@ -110,11 +158,15 @@ void FrameFile::submit(Operation operation) {
 }
 
 void FrameFile::execute(const Operation& operation) const {
-  if (operation.source.empty()) {
+  // A huge page would take up to 512 times the memory that the node accounts for.
+  if (operation.pages.count > 0 && uses_huge_pages(file_.get())) {
+    const bool is_done =
+        retry_while_out_of_memory([&] { return populate_small_pages(file_.get(), operation.pages); }) == 0;
+    FLOE_CHECK(is_done, "{}", make_system_error("cannot populate {} pages", operation.pages.count).message);
+  } else if (operation.source.empty()) {
     call_fallocate(file_.get(), 0, operation.pages);
-  } else {
-    copy_frames(::pwrite, file_.get(), operation.offset, operation.source.span());
   }
+  copy_frames(::pwrite, file_.get(), operation.offset, operation.source.span());
 }
 
 void FrameFile::complete_oldest_operation(std::unique_lock<std::mutex>& lock) {

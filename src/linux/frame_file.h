@@ -24,7 +24,8 @@ constexpr PageRun get_covering_run(uint64_t offset, uint64_t size) {
 /// The kernel's allocation of frames is the slowest stage of a bulk transfer, so large operations may be queued
 /// for a background thread, which starts at the first of them. Queued operations run one at a time, in order. Every
 /// method first completes those that overlap its range, so the delay is visible only through a mapping of the file:
-/// call `complete_operations` before frames are mapped. The methods are for one thread, and abort if a call fails.
+/// call `complete_operations` before frames are mapped. The methods are for one thread. They block while the kernel
+/// refuses memory, and abort at any other failure. Frames are never allocated as huge pages.
 class FrameFile {
  public:
   static Result<std::unique_ptr<FrameFile>> create();

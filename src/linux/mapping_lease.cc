@@ -1,5 +1,6 @@
 #include "linux/mapping_lease.h"
 
+#include <fcntl.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 
@@ -31,7 +32,7 @@ Result<std::unique_ptr<MappingLease>> MappingLease::open() {
   }
   auto timer = ipc::SignalTimer::create(SIGRTMAX - 4, ::gettid());
   FLOE_RETURN_IF_ERROR(timer);
-  FileDescriptor file(::memfd_create("floe-lease", MFD_CLOEXEC));
+  FileDescriptor file(::memfd_create("floe-lease", MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!file || ::ftruncate(file.get(), kPageSize) != 0) {
     return make_system_error("cannot create a memfd for the lease");
   }
@@ -39,7 +40,13 @@ Result<std::unique_ptr<MappingLease>> MappingLease::open() {
   if (shared == MAP_FAILED) {
     return make_system_error("cannot map the lease");
   }
-  return std::make_unique<MappingLease>(std::move(file), static_cast<ipc::SharedLease*>(shared), *std::move(timer));
+  auto lease =
+      std::make_unique<MappingLease>(std::move(file), static_cast<ipc::SharedLease*>(shared), *std::move(timer));
+  // Only the mapping above can change the lease. A client cannot make its own writable, or remove the page.
+  if (::fcntl(lease->file_.get(), F_ADD_SEALS, F_SEAL_FUTURE_WRITE | F_SEAL_SHRINK) != 0) {
+    return make_system_error("cannot seal the lease");
+  }
+  return lease;
 }
 
 MappingLease::~MappingLease() {

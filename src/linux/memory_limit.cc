@@ -12,7 +12,19 @@ namespace {
 /// A larger local cluster overcommits, since its pages are rarely spread evenly.
 constexpr uint64_t kMaxShareCount = 16;
 
+constexpr int kStrictOvercommitPolicy = 2;
+
 }  // namespace
+
+Result<> check_overcommit_policy() {
+  if (int policy = 0; std::ifstream("/proc/sys/vm/overcommit_memory") >> policy && policy == kStrictOvercommitPolicy) {
+    return Error{
+        ErrorCode::kSystem,
+        "vm.overcommit_memory is 2, so any process that reaches the commit limit would crash the node and lose "
+        "its dirty pages: run `sysctl vm.overcommit_memory=0`, and set it in /etc/sysctl.d"};
+  }
+  return Ok{};
+}
 
 uint64_t get_usable_memory(const std::filesystem::path& membership_file, const std::filesystem::path& cgroup_root) {
   auto byte_count = static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));

@@ -7,6 +7,7 @@
 #include "base/system_error.h"
 #include "ipc/userfault.h"
 #include "linux/client_page_table.h"
+#include "linux/memory_limit.h"
 
 namespace floe {
 
@@ -15,6 +16,7 @@ Result<std::unique_ptr<UserfaultMapping>> UserfaultMapping::open(EventLoop& loop
     return make_error(ErrorCode::kSystem, "this kernel's page size is {} bytes: Floe needs {}", page_size, kPageSize);
   }
   FLOE_RETURN_IF_ERROR(ipc::open_userfault());
+  FLOE_RETURN_IF_ERROR(check_overcommit_policy());
   Result<std::unique_ptr<FrameFile>> frames = FrameFile::create();
   FLOE_RETURN_IF_ERROR(frames);
   Result<std::unique_ptr<MappingLease>> lease = MappingLease::open();

@@ -20,7 +20,8 @@ class ClientPageTable;
 /// for it. For the event loop's thread only.
 class UserfaultMapping : public PageMapping, public AsyncScope {
  public:
-  /// Fails, naming the cause, if the kernel lacks a feature. No client can attach before the first `reset`.
+  /// Fails, naming the cause, if the kernel lacks a feature or has an unsafe setting. No client can attach before the
+  /// first `reset`.
   static Result<std::unique_ptr<UserfaultMapping>> open(EventLoop& loop);
 
   UserfaultMapping(EventLoop& loop, std::unique_ptr<FrameFile> frames, std::unique_ptr<MappingLease> lease);
