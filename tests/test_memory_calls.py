@@ -8,7 +8,6 @@ import resource
 import select
 import signal
 import subprocess
-import sys
 
 import pytest
 
@@ -148,56 +147,6 @@ def test_munmap_of_a_part_affects_only_that_part_of_that_process(cluster):
     assert client.count_value(1) == -signal.SIGSEGV
     check_coherence(client, peer, range(100))
     check_coherence(client, peer, range(301, PAGE_COUNT))
-
-
-@pytest.mark.parametrize(
-    "call",
-    [
-        pytest.param(("madvise", mmap.MADV_REMOVE), id="remove"),
-        pytest.param(("madvise", mmap.MADV_DOFORK), id="dofork"),
-        pytest.param(("madvise", MADV_COLLAPSE), id="collapse"),
-        pytest.param(("madvise", MADV_GUARD_INSTALL), id="guard"),
-        pytest.param(("mremap", 2 * REGION_SIZE, MREMAP_MAYMOVE), id="mremap"),
-        pytest.param(("remap_file_pages", 0, 1), id="remap_file_pages"),
-        pytest.param(("mmap", PROT_READ_WRITE, MAP_FIXED_ANONYMOUS, -1), id="mmap"),
-        pytest.param(("mseal",), id="mseal"),
-    ],
-)
-def test_call_that_would_bypass_the_node_is_refused(cluster, call):
-    client, peer = start_clients(cluster)
-    client.store_value(1)
-    assert client.call_on_pages(call[0], range(PAGE_COUNT), *call[1:]) == -errno.EINVAL
-    assert client.count_value(1) == peer.count_value(1) == PAGE_COUNT
-    check_coherence(client, peer)
-
-
-def test_calls_on_other_memory_are_refused_only_if_they_reach_the_space(cluster):
-    client, _ = start_clients(cluster)
-    client.store_value(1)
-    address = client.run_command("mmap", 0, PAGE_SIZE, PROT_READ_WRITE, mmap.MAP_SHARED | mmap.MAP_ANONYMOUS, -1)
-    assert client.run_command("madvise", address, PAGE_SIZE, mmap.MADV_REMOVE) == 0
-    assert client.run_command("mmap", address, PAGE_SIZE, PROT_READ_WRITE, MAP_FIXED_ANONYMOUS, -1) == address
-    address = client.run_command("mremap", address, PAGE_SIZE, CHUNK_SIZE, MREMAP_MAYMOVE)
-    assert address > 0
-
-    flags = MREMAP_MAYMOVE | MREMAP_FIXED
-    assert client.run_command("mremap", address, PAGE_SIZE, PAGE_SIZE, flags, client.address) == -errno.EINVAL
-    for offset, iovec_field in ((0, client.address), (8, REGION_SIZE)):
-        client.run_command("store", address + offset, 1, 0, iovec_field)
-    descriptor = client.run_command("pidfd_open", client.process.pid)
-    assert client.run_command("process_madvise", descriptor, address, 1, mmap.MADV_REMOVE) == -errno.EINVAL
-    assert client.count_value(1) == PAGE_COUNT
-
-
-def test_program_that_a_client_executes_can_map_the_addresses_of_the_space(cluster):
-    client, _ = start_clients(cluster)
-    arguments = (client.address, PAGE_SIZE, PROT_READ_WRITE, MAP_FIXED_ANONYMOUS, -1, 0)
-    child = f"from ctypes import *; call = CDLL(None).mmap; call.restype = c_long; print(call(*map(c_long, {arguments})))"
-    parent = """import ctypes, subprocess, sys
-assert ctypes.CDLL(sys.argv[1]).floe_connect(None, ctypes.byref(ctypes.c_void_p())) == 0
-subprocess.run([sys.executable, "-c", sys.argv[2]])"""
-    process = cluster.start_client(0, sys.executable, "-c", parent, get_build_directory() / "lib/libfloe.so", child)
-    assert process.communicate(timeout=REPLY_TIMEOUT_SECONDS) == (f"{client.address}\n", "")
 
 
 def test_frame_removed_through_io_uring_fails_only_accesses_to_that_page(cluster):

@@ -10,7 +10,6 @@
 
 #include "base/signal_blocker.h"
 #include "base/system_error.h"
-#include "client/memory_call_filter.h"
 #include "ipc/userfault.h"
 #include "wire/client.fbs.h"
 
@@ -94,7 +93,6 @@ Result<> SpaceMapping::map_space(const FileDescriptor& frames) {
   if (!exclude_from_forks_and_dumps()) {
     return make_system_error("cannot exclude the space from forks and core dumps");
   }
-  FLOE_RETURN_IF_ERROR(install_memory_call_filter());
   // The space becomes accessible only once it is registered, so no thread reaches a frame without the node.
   uffdio_register registration{
       .range = ipc::get_address_range(ipc::kAllPages),
