@@ -29,6 +29,7 @@ class InputFile:
     data_type: str = "f4"
     is_transposed: bool = False
     extra_dimensions: tuple[tuple[str, int], ...] = ()
+    file_format: str = "NETCDF4"
 
     def map_values(self, function: Any, **changes: Any) -> "InputFile":
         return replace(self, variables={name: function(values) for name, values in self.variables.items()}, **changes)
@@ -37,7 +38,7 @@ class InputFile:
         return self.map_values(lambda values: values[:, indices], longitudes=longitudes)
 
     def write_file(self, path: Path) -> None:
-        with netCDF4.Dataset(path, "w") as dataset:
+        with netCDF4.Dataset(path, "w", format=self.file_format) as dataset:
             for name, values, units in [("x", self.longitudes, self.longitude_units),
                                         ("y", self.latitudes, "degrees_north")]:
                 dataset.createDimension(name, len(values))
@@ -97,6 +98,12 @@ ENCODINGS = {
     "single time and level": lambda file: replace(file, extra_dimensions=(("time", 1), ("level", 1))),
     "packed": lambda file: file.map_values(lambda values: (values - 100) * 2, data_type="i2",
                                            attributes=file.attributes | {"scale_factor": 0.5, "add_offset": 100.0}),
+    "unsigned": lambda file: file.map_values(
+        lambda values: (values + 32768).astype("u2").view("i2"), data_type="i2",
+        attributes=file.attributes | {"_Unsigned": "true", "add_offset": -32768.0,
+                                      "valid_range": np.array([1, 65000], "u2").view("i2")}),
+    "numbers as text": lambda file: file.map_values(lambda values: values * 2,
+                                                    attributes=file.attributes | {"scale_factor": "0.5"}),
 }
 
 
@@ -116,6 +123,13 @@ def test_encoding_does_not_change_the_result(tmp_path: Path, expected_digest: st
     {"relief": InputFile({"z": np.where(HEIGHTS > 0, -1e34, HEIGHTS)}, {"missing_value": -1e34})},
     {"relief": InputFile({"z": np.where(HEIGHTS > 0, np.nan, HEIGHTS)}, {})},
     {"relief": InputFile({"z": np.where(HEIGHTS > 0, -32767, HEIGHTS)}, {}, data_type="i2")},
+    {"relief": InputFile({"z": np.where(HEIGHTS > 0, -9999, HEIGHTS)}, {"valid_range": [-9000, 9000]})},
+    {"relief": InputFile({"z": np.where(HEIGHTS > 0, -9999, HEIGHTS)}, {"valid_min": -5000})},
+    {"relief": InputFile({"depth": np.where(HEIGHTS > 0, 9999, -HEIGHTS)}, {"valid_max": 5000})},
+    {"relief": InputFile({"depth": np.where(HEIGHTS > 0, 65535, -HEIGHTS)}, {}, data_type="u2")},
+    {"relief": InputFile({"z": np.where(HEIGHTS > 0, -20000, HEIGHTS * 2)},
+                         {"scale_factor": 0.5, "valid_range": [-5000.0, 0.0]}, data_type="i2")},
+    {"relief": InputFile({"depth": HEIGHTS}, {}), "relief_positive": "up"},
     {"winds": WINDS.map_values(lambda values: values * 100, attributes={"units": "cm/s"})},
     {"winds": replace(WINDS, extra_dimensions=(("time", 2),))},
     {"winds": replace(WINDS, variables=dict(zip("ab", WINDS.variables.values()))),
@@ -146,6 +160,12 @@ def test_regional_relief_across_the_prime_meridian_is_closed(tmp_path: Path) -> 
     ({"relief_variable": "x"}, 1, "no latitude dimension"),
     ({"relief": RELIEF.map_values(np.abs)}, 1, "--relief-positive down"),
     ({"relief": RELIEF.map_values(lambda values: values * 100)}, 1, "check its units and _FillValue"),
+    ({"relief": InputFile({"depth": HEIGHTS}, {})}, 1, "sign of variable depth is ambiguous"),
+    ({"relief": InputFile({"depth": HEIGHTS}, {"positive": "down"})}, 1, "sign of variable depth is ambiguous"),
+    ({"relief": InputFile({"bathymetry": -HEIGHTS}, {})}, 1, "sign of variable bathymetry is ambiguous"),
+    ({"relief": InputFile({"depth": -HEIGHTS}, {}).select_columns(COLUMNS[:9], LONGITUDES[:9])}, 1, "is ambiguous"),
+    ({"relief": replace(RELIEF, attributes={"scale_factor": "half"})}, 1, "scale_factor of variable elevation"),
+    ({"relief": replace(RELIEF, attributes={"valid_range": 1})}, 1, "has 1 values; expected 2"),
     ({"relief": replace(RELIEF, attributes={"units": "K"})}, 1, "has units 'k'"),
     ({"relief": replace(RELIEF, longitude_units="m")}, 1, "dimension x of variable elevation"),
     ({"relief": replace(RELIEF, latitudes=90 * np.sin(np.radians(LATITUDES)))}, 1, "not equally spaced"),
@@ -174,6 +194,22 @@ def test_damaged_file_is_named(tmp_path: Path, size: int | None, message: str) -
         (tmp_path / "relief.nc").write_bytes((DATA_DIRECTORY / "etopo120.cdf").read_bytes()[:size])
     result = run_program(tmp_path, "--reference")
     assert result.returncode == 1 and "relief.nc: " in result.stderr and message in result.stderr
+
+
+@pytest.mark.parametrize("record_types", [[], ["i2"], ["i1", "f8"]])
+@pytest.mark.parametrize("file_format", ["NETCDF3_CLASSIC", "NETCDF3_64BIT_OFFSET", "NETCDF3_64BIT_DATA"])
+def test_classic_file_without_its_last_byte_is_refused(tmp_path, expected_digest, file_format, record_types):
+    path = tmp_path / "relief.nc"
+    replace(RELIEF, file_format=file_format).write_file(path)
+    WINDS.write_file(tmp_path / "winds.nc")
+    with netCDF4.Dataset(path, "a") as dataset:
+        dataset.createDimension("record", None)
+        for record_type in record_types:
+            dataset.createVariable(record_type, record_type, ["record"])[:] = np.arange(4)
+    assert get_digest(run_program(tmp_path, "--reference")) == expected_digest
+    path.write_bytes(path.read_bytes()[:-1])
+    result = run_program(tmp_path, "--reference")
+    assert result.returncode == 1 and "truncated" in result.stderr
 
 
 def test_job_outside_floe_run_is_refused(tmp_path: Path) -> None:

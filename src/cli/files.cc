@@ -6,10 +6,11 @@
 
 #include "base/file_descriptor.h"
 #include "base/system_error.h"
+#include "base/units.h"
 
 namespace floe::cli {
 
-Result<std::string> read_text_file(const Path& path) {
+Result<std::string> read_text_file(const Path& path, size_t max_size) {
   const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) {
     return make_system_error("open {}", path.native());
@@ -21,6 +22,10 @@ Result<std::string> read_text_file(const Path& path) {
       return make_system_error("read {}", path.native());
     }
     text.append(block.data(), size);
+    if (text.size() > max_size) {
+      return make_error(ErrorCode::kInvalidArgument, "{} is larger than the limit of {}", path.native(),
+                        format_exact_size(max_size));
+    }
   }
   return text;
 }

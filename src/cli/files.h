@@ -12,7 +12,11 @@ namespace floe::cli {
 
 using Path = std::filesystem::path;
 
-Result<std::string> read_text_file(const Path& path);
+/// The size limit of a host file or a configuration file.
+inline constexpr size_t kMaxConfigurationSize = size_t{1} << 20;
+
+/// Fails as soon as it has read more than `max_size` bytes.
+Result<std::string> read_text_file(const Path& path, size_t max_size = size_t{256} << 20);
 
 /// Replaces the file atomically. It is not synced.
 Result<> write_text_file(const Path& path, std::string_view text, mode_t mode = 0644);

@@ -1,11 +1,13 @@
 #include "cli/host_file.h"
 
+#include <absl/algorithm/container.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <arpa/inet.h>
 
 #include <map>
+#include <set>
 
 #include "base/units.h"
 #include "cli/node_configuration.h"
@@ -18,10 +20,13 @@ constexpr ErrorCode kInvalid = ErrorCode::kInvalidArgument;
 constexpr size_t kMaxHostCount = to_index(NodeId::kLast) + 1;
 /// Lower ports are privileged. In a host file of MPICH, such a number is a count of slots.
 constexpr uint64_t kMinPort = 1024;
+constexpr size_t kMaxNameLength = 253;  // RFC 1035.
+constexpr int kMaxRangeCount = 8;
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 bool is_valid_name(std::string_view name) {
-  return !name.empty() && absl::ascii_isalnum(name.front()) && is_literal_word(name, "-._");
+  return !name.empty() && name.size() <= kMaxNameLength && absl::ascii_isalnum(name.front()) &&
+         is_literal_word(name, "-._");
 }
 
 bool is_address(int family, const std::string& text) {
@@ -54,18 +59,20 @@ Result<std::vector<std::string>> expand_ranges(const std::string& ranges) {
   return numbers;
 }
 
-/// Appends the expansion of each bracketed range of `pattern` to `names`, which has at most kMaxHostCount elements.
-Result<> expand_pattern(const std::string& pattern, std::vector<std::string>& names) {
+/// Appends the expansion of each bracketed range of `pattern` to `hosts`, which has at most kMaxHostCount elements.
+Result<> expand_pattern(const std::string& pattern, std::vector<Host>& hosts) {
   const size_t open = pattern.find('[');
   const size_t close = pattern.find(']', open);
   if (open == 0 || close == std::string::npos) {  // A bracket at the start encloses an IPv6 address.
-    names.push_back(pattern);
-    return names.size() <= kMaxHostCount ? Result<>(Ok{}) : make_error(kInvalid, "more than {} hosts", kMaxHostCount);
+    const Result<Host> host = parse_host(pattern);
+    FLOE_RETURN_IF_ERROR(host);
+    hosts.push_back(*host);
+    return hosts.size() <= kMaxHostCount ? Result<>(Ok{}) : make_error(kInvalid, "more than {} hosts", kMaxHostCount);
   }
   const Result<std::vector<std::string>> numbers = expand_ranges(pattern.substr(open + 1, close - open - 1));
   FLOE_RETURN_IF_ERROR(numbers);
   for (const std::string& number : *numbers) {
-    FLOE_RETURN_IF_ERROR(expand_pattern(pattern.substr(0, open) + number + pattern.substr(close + 1), names));
+    FLOE_RETURN_IF_ERROR(expand_pattern(pattern.substr(0, open) + number + pattern.substr(close + 1), hosts));
   }
   return Ok{};
 }
@@ -83,21 +90,66 @@ Result<> apply_attribute(const std::string& word, Host& host) {
   return Ok{};
 }
 
-Result<std::vector<Host>> parse_line(const std::string& line) {
-  const std::vector<std::string> words =
-      absl::StrSplit(line.substr(0, line.find('#')), absl::ByAnyChar(" \t"), absl::SkipEmpty());
-  std::vector<std::string> names;
-  if (!words.empty()) {
-    FLOE_RETURN_IF_ERROR(expand_pattern(words.front(), names));
-  }
-  std::vector<Host> hosts;
-  for (const std::string& name : names) {
-    Result<Host> host = parse_host(name);
-    FLOE_RETURN_IF_ERROR(host);
-    for (size_t index = 1; index < words.size(); ++index) {
-      FLOE_RETURN_IF_ERROR(apply_attribute(words[index], *host));
+/// A line that is neither blank nor a comment.
+struct HostLine {
+  size_t number;
+  std::vector<std::string> words;
+};
+
+std::vector<HostLine> split_host_lines(std::string_view text) {
+  text.remove_prefix(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+  const std::string normalized_text = absl::StrReplaceAll(std::string(text), {{"\r\n", "\n"}});
+  std::vector<HostLine> lines;
+  size_t number = 0;
+  for (const auto line : absl::StrSplit(normalized_text, absl::ByAnyChar("\r\n"))) {
+    ++number;
+    std::vector<std::string> words =
+        absl::StrSplit(line.substr(0, line.find('#')), absl::ByAnyChar(" \t"), absl::SkipEmpty());
+    if (!words.empty()) {
+      lines.push_back({number, std::move(words)});
     }
-    hosts.push_back(*std::move(host));
+  }
+  return lines;
+}
+
+/// A title such as "Lab machines" has the syntax of a host and its rack. It is recognized by a word that titles and
+/// column headings use or, on the first line, by a second word, if no other line has one or has its capital letter.
+bool is_title(const HostLine& line, const std::vector<HostLine>& lines) {
+  static const std::set<std::string> kTitleWords = {"address",  "addresses", "cluster", "computers", "host", "hostfile",
+                                                    "hostname", "hostnames", "hosts",   "inventory", "ip",   "list",
+                                                    "machine",  "machines",  "name",    "names",     "node", "nodes",
+                                                    "rack",     "servers",   "total"};
+  const std::string& first_word = line.words.front();
+  if (!absl::c_all_of(first_word, absl::ascii_isalpha) || !absl::c_all_of(line.words, is_valid_name)) {
+    return false;
+  }
+  if (absl::c_any_of(line.words,
+                     [](const std::string& word) { return kTitleWords.contains(absl::AsciiStrToLower(word)); })) {
+    return true;
+  }
+  const auto is_unique = [&](const auto& predicate) {
+    return predicate(line) && absl::c_count_if(lines, predicate) == 1;
+  };
+  return &line == &lines.front() && lines.size() > 1 && line.words.size() > 1 &&
+         (is_unique([](const HostLine& other) { return absl::ascii_isupper(other.words.front().front()); }) ||
+          is_unique([](const HostLine& other) {
+            return other.words.size() > 1 && absl::AsciiStrToLower(other.words[1]) != "battery";
+          }));
+}
+
+Result<std::vector<Host>> parse_line(const std::vector<std::string>& words) {
+  if (absl::c_count(words.front(), '[') > kMaxRangeCount) {
+    return make_error(kInvalid, "more than {} bracketed ranges in one name", kMaxRangeCount);
+  }
+  Host attributes;
+  std::vector<Host> hosts;
+  FLOE_RETURN_IF_ERROR(expand_pattern(words.front(), hosts));
+  for (size_t index = 1; index < words.size(); ++index) {
+    FLOE_RETURN_IF_ERROR(apply_attribute(words[index], attributes));
+  }
+  for (Host& host : hosts) {
+    host.rack = attributes.rack;
+    host.is_battery = attributes.is_battery;
   }
   return hosts;
 }
@@ -122,21 +174,24 @@ Result<Host> parse_host(std::string_view text) {
 }
 
 Result<std::vector<Host>> parse_host_file(std::string_view text, std::string_view file_name) {
-  text.remove_prefix(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
-  const std::vector<std::string> lines =
-      absl::StrSplit(absl::StrReplaceAll(std::string(text), {{"\r\n", "\n"}}), absl::ByAnyChar("\r\n"));
+  const std::vector<HostLine> lines = split_host_lines(text);
   std::vector<Host> hosts;
   std::map<std::pair<std::string, uint16_t>, size_t> line_number_by_address;
-  for (size_t line_number = 1; line_number <= lines.size(); ++line_number) {
+  for (const HostLine& line : lines) {
     const auto make_line_error = [&](const std::string& message) {
-      return make_error(kInvalid, "{}:{}: {}", file_name, line_number, message);
+      return make_error(kInvalid, "{}:{}: {}", file_name, line.number, message);
     };
-    const Result<std::vector<Host>> line_hosts = parse_line(lines[line_number - 1]);
+    if (is_title(line, lines)) {
+      return make_line_error(
+          fmt::format("\"{}\" looks like a title: put # before it, or if it is a machine, add :PORT or rack=NAME",
+                      fmt::join(line.words, " ")));
+    }
+    const Result<std::vector<Host>> line_hosts = parse_line(line.words);
     if (!line_hosts) {
       return make_line_error(line_hosts.error().message);
     }
     for (const Host& host : *line_hosts) {
-      const auto [entry, is_new] = line_number_by_address.emplace(std::pair(host.name, host.port), line_number);
+      const auto [entry, is_new] = line_number_by_address.emplace(std::pair(host.name, host.port), line.number);
       if (!is_new) {
         return make_line_error(fmt::format("{} is already listed on line {}", host.name, entry->second));
       }

@@ -35,5 +35,21 @@ TEST(HostFileTest, NamesTheLineAndTheValueOfAnError) {
   EXPECT_EQ(get_error("# none\n"), "hosts lists no host");
 }
 
+TEST(HostFileTest, RefusesTitles) {
+  for (const std::string title : {"Hosts", "hostname rack", "Ocean lab", "lab machines", "Exported 2027-01-08"}) {
+    EXPECT_THAT(get_error(title + "\nnode1\nnode2"), HasSubstr("hosts:1: \"" + title + "\" looks like a title"));
+  }
+  EXPECT_THAT(get_error("Ocean lab\nnode1 a"), HasSubstr("looks like a title"));
+  EXPECT_THAT(get_error("node1\n\nRack B\nnode2"), HasSubstr("hosts:3: "));
+  for (const std::string line : {"master", "node:7400", "host rack=a", "laptop battery"}) {
+    EXPECT_EQ(parse_host_file(line + "\nnode1", "hosts")->size(), 2) << line;
+  }
+}
+
+TEST(HostFileTest, RefusesOversizedNames) {
+  EXPECT_THAT(get_error(std::string(254, 'a') + "[1-4000]"), HasSubstr("invalid host"));
+  EXPECT_THAT(get_error("n[1][1][1][1][1][1][1][1][1]"), HasSubstr("more than 8 bracketed ranges"));
+}
+
 }  // namespace
 }  // namespace floe::cli

@@ -129,7 +129,7 @@ Result<> detach_if_active(const ClusterDirectory& cluster, NodeId node) {
 }  // namespace
 
 Result<Report> initialize_cluster(const InitOptions& options) {
-  const Result<std::string> text = read_text_file(options.hosts_path);
+  const Result<std::string> text = read_text_file(options.hosts_path, kMaxConfigurationSize);
   FLOE_RETURN_IF_ERROR(text);
   const Result<std::vector<Host>> hosts = parse_host_file(*text, options.hosts_path);
   FLOE_RETURN_IF_ERROR(hosts);

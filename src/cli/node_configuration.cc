@@ -1,5 +1,6 @@
 #include "cli/node_configuration.h"
 
+#include <absl/strings/str_split.h>
 #include <toml++/toml.h>
 
 #include <functional>
@@ -14,11 +15,26 @@ namespace {
 
 using ValueReader = std::function<Result<>(const toml::node& value)>;
 
+/// toml++ limits the nesting of values, but recurses without a limit on the parts of a dotted key.
+Result<> check_key_depth(const std::string& text, const Path& path) {
+  constexpr int kMaxDotCount = 256;
+  size_t line_number = 0;
+  for (const auto line : absl::StrSplit(text, '\n')) {
+    ++line_number;
+    if (std::ranges::count(line, '.') > kMaxDotCount) {
+      return make_error(ErrorCode::kInvalidArgument, "{}:{}: the line has more than {} dots", path.native(),
+                        line_number, kMaxDotCount);
+    }
+  }
+  return Ok{};
+}
+
 /// Calls `read_entry` for each key of the file, and prefixes its error with the location.
 Result<> read_entries(const Path& path,
                       const std::function<Result<>(std::string_view, const toml::node&)>& read_entry) {
-  const Result<std::string> text = read_text_file(path);
+  const Result<std::string> text = read_text_file(path, kMaxConfigurationSize);
   FLOE_RETURN_IF_ERROR(text);
+  FLOE_RETURN_IF_ERROR(check_key_depth(*text, path));
   try {
     for (const auto& [key, value] : toml::parse(*text)) {
       if (const Result<> result = read_entry(key.str(), value); !result) {

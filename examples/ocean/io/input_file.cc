@@ -1,15 +1,40 @@
 #include "ocean/io/input_file.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <netcdf.h>
 
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <fstream>
 #include <functional>
+#include <map>
 #include <numeric>
 
+#include "ocean/io/classic_header.h"
+
 namespace floe::ocean {
+namespace {
+
+bool is_floating_point(nc_type type) { return type == NC_FLOAT || type == NC_DOUBLE; }
+
+/// Returns what the library stores for an unwritten value. By convention, every value of a byte type is valid.
+double get_default_fill_value(nc_type type) {
+  const std::map<nc_type, double> values = {
+      {NC_SHORT, NC_FILL_SHORT}, {NC_USHORT, NC_FILL_USHORT}, {NC_INT, NC_FILL_INT},     {NC_UINT, NC_FILL_UINT},
+      {NC_INT64, NC_FILL_INT64}, {NC_UINT64, NC_FILL_UINT64}, {NC_FLOAT, NC_FILL_FLOAT}, {NC_DOUBLE, NC_FILL_DOUBLE}};
+  return values.contains(type) ? values.at(type) : NAN;
+}
+
+/// Converts an attribute's `value` for comparison with packed values. Some files give a float variable a double
+/// attribute.
+double convert_to_packed(double value, const VariableInfo& variable, const ValueEncoding& encoding) {
+  return variable.type == NC_FLOAT ? static_cast<float>(value) : encoding.convert_to_unsigned(value);
+}
+
+}  // namespace
 
 Result<std::unique_ptr<InputFile>> InputFile::open(const std::filesystem::path& path) {
   std::unique_ptr<InputFile> file(new InputFile(path));
@@ -44,8 +69,9 @@ Result<> InputFile::load_variables() {
   for (int id = 0; id < variable_count; ++id) {
     std::array<char, NC_MAX_NAME + 1> name{};
     int rank = 0;
-    FLOE_RETURN_IF_ERROR(check_status(nc_inq_var(id_, id, name.data(), nullptr, &rank, nullptr, nullptr)));
-    VariableInfo& variable = variables_.emplace_back(VariableInfo{id, name.data()});
+    nc_type type = NC_NAT;
+    FLOE_RETURN_IF_ERROR(check_status(nc_inq_var(id_, id, name.data(), &type, &rank, nullptr, nullptr)));
+    VariableInfo& variable = variables_.emplace_back(VariableInfo{id, name.data(), type});
     std::vector<int> dimension_ids(rank);
     FLOE_RETURN_IF_ERROR(check_status(nc_inq_vardimid(id_, id, dimension_ids.data())));
     for (const int dimension_id : dimension_ids) {
@@ -57,24 +83,15 @@ Result<> InputFile::load_variables() {
   return Ok{};
 }
 
-// In the classic formats, the library reads zeros beyond the end of a file and reports no error.
+// HDF5 checks the size of the other formats.
 Result<> InputFile::check_file_size() const {
   int format = 0;
   FLOE_RETURN_IF_ERROR(check_status(nc_inq_format_extended(id_, &format, nullptr)));
   if (format != NC_FORMATX_NC3) {
     return Ok{};
   }
-  size_t data_size = 0;
-  for (const VariableInfo& variable : variables_) {
-    nc_type type = NC_NAT;
-    size_t size = 0;
-    FLOE_RETURN_IF_ERROR(check_status(nc_inq_vartype(id_, variable.id, &type)));
-    FLOE_RETURN_IF_ERROR(check_status(nc_inq_type(id_, type, nullptr, &size)));
-    for (const Dimension& dimension : variable.dimensions) {
-      size *= dimension.length;
-    }
-    data_size += size;
-  }
+  std::ifstream stream(path_, std::ios::binary);
+  const uint64_t data_size = read_classic_file_size(stream);
   std::error_code error;
   if (const uintmax_t file_size = std::filesystem::file_size(path_, error); !error && file_size < data_size) {
     return make_file_error("the file is truncated: it has {} bytes, but its variables need {}", file_size, data_size);
@@ -101,28 +118,80 @@ std::string InputFile::get_text_attribute(const VariableInfo& variable, const ch
   return absl::AsciiStrToLower(absl::StripAsciiWhitespace(text));
 }
 
-std::vector<double> InputFile::get_numeric_attribute(const VariableInfo& variable, const char* name) const {
-  size_t length = 0;
-  if (nc_inq_attlen(id_, variable.id, name, &length) != NC_NOERR) {
-    return {};
-  }
-  std::vector<double> values(length);
-  return nc_get_att_double(id_, variable.id, name, values.data()) == NC_NOERR ? values : std::vector<double>();
-}
-
-std::vector<double> InputFile::get_missing_values(const VariableInfo& variable) const {
+Result<std::vector<double>> InputFile::read_numeric_attribute(const VariableInfo& variable, const char* name) const {
+  std::vector<double> values;
   nc_type type = NC_NAT;
-  nc_inq_vartype(id_, variable.id, &type);
-  std::vector<double> values = get_numeric_attribute(variable, "_FillValue");
-  if (values.empty()) {
-    // The default fill value of float equals that of double.
-    values = {type == NC_SHORT ? NC_FILL_SHORT : type == NC_INT ? NC_FILL_INT : NC_FILL_DOUBLE};
+  size_t length = 0;
+  if (nc_inq_att(id_, variable.id, name, &type, &length) != NC_NOERR) {
+    return values;
   }
-  for (const double value : get_numeric_attribute(variable, "missing_value")) {
-    // Some files give a float variable a double attribute.
-    values.push_back(type == NC_FLOAT ? static_cast<float>(value) : value);
+  if (type != NC_CHAR && type != NC_STRING) {
+    values.resize(length);
+    FLOE_RETURN_IF_ERROR(check_status(nc_get_att_double(id_, variable.id, name, values.data())));
+    return values;
+  }
+  const std::string text = get_text_attribute(variable, name);
+  for (const auto word : absl::StrSplit(text, absl::ByAnyChar(" ,"), absl::SkipEmpty())) {
+    if (!absl::SimpleAtod(word, &values.emplace_back())) {
+      return make_file_error("attribute {} of variable {} is '{}'; expected a number", name, variable.name, text);
+    }
   }
   return values;
+}
+
+Result<ValueEncoding> InputFile::read_encoding(const VariableInfo& variable) const {
+  ValueEncoding encoding;
+  if (get_text_attribute(variable, "_Unsigned") == "true" && !is_floating_point(variable.type)) {
+    encoding.unsigned_modulus = std::pow(256.0, nctypelen(variable.type));
+  }
+  // The default fill value of a signed type is in the middle of the unsigned range.
+  double fill_value = encoding.unsigned_modulus == 0 ? get_default_fill_value(variable.type) : NAN;
+  for (const auto& [name, destination] :
+       {std::pair("scale_factor", &encoding.scale_factor), std::pair("add_offset", &encoding.add_offset),
+        std::pair("_FillValue", &fill_value)}) {
+    const Result<std::vector<double>> values = read_numeric_attribute(variable, name);
+    FLOE_RETURN_IF_ERROR(values);
+    *destination = values->empty() ? *destination : values->front();
+  }
+  Result<std::vector<double>> missing_values = read_numeric_attribute(variable, "missing_value");
+  FLOE_RETURN_IF_ERROR(missing_values);
+  missing_values->push_back(fill_value);
+  for (const double value : *missing_values) {
+    encoding.missing_values.push_back(convert_to_packed(value, variable, encoding));
+  }
+  // A coordinate has no missing values, and tools that shift longitudes leave its range unchanged.
+  if (variable.dimensions.size() > 1) {
+    FLOE_RETURN_IF_ERROR(read_valid_ranges(variable, encoding));
+  }
+  return encoding;
+}
+
+Result<> InputFile::read_valid_ranges(const VariableInfo& variable, ValueEncoding& encoding) const {
+  const bool is_packed = !is_floating_point(variable.type) && (encoding.scale_factor != 1 || encoding.add_offset != 0);
+  for (const std::string name : {"valid_min", "valid_max", "valid_range"}) {
+    nc_type type = NC_NAT;
+    if (nc_inq_atttype(id_, variable.id, name.c_str(), &type) != NC_NOERR) {
+      continue;
+    }
+    const Result<std::vector<double>> bounds = read_numeric_attribute(variable, name.c_str());
+    FLOE_RETURN_IF_ERROR(bounds);
+    if (const size_t expected_count = name == "valid_range" ? 2 : 1; bounds->size() != expected_count) {
+      return make_file_error("attribute {} of variable {} has {} values; expected {}", name, variable.name,
+                             bounds->size(), expected_count);
+    }
+    // CF bounds the packed integers. Older files, such as NCEP's, give floating-point bounds of the unpacked values.
+    const bool is_unpacked = is_packed && is_floating_point(type);
+    const double rounding_error = std::abs(encoding.scale_factor) / 2;
+    ValidRange& range = is_unpacked ? encoding.unpacked_range : encoding.packed_range;
+    if (name != "valid_max") {
+      range.min =
+          is_unpacked ? bounds->front() - rounding_error : convert_to_packed(bounds->front(), variable, encoding);
+    }
+    if (name != "valid_min") {
+      range.max = is_unpacked ? bounds->back() + rounding_error : convert_to_packed(bounds->back(), variable, encoding);
+    }
+  }
+  return Ok{};
 }
 
 Result<std::vector<double>> InputFile::read_values(const VariableInfo& variable, const std::vector<size_t>& start,
@@ -132,16 +201,10 @@ Result<std::vector<double>> InputFile::read_values(const VariableInfo& variable,
       status != NC_NOERR) {
     return make_file_error("cannot read variable {}: {}", variable.name, nc_strerror(status));
   }
-  const auto get_scalar_attribute = [&](const char* name, double default_value) {
-    const std::vector<double> attribute = get_numeric_attribute(variable, name);
-    return attribute.empty() ? default_value : attribute.front();
-  };
-  const double scale_factor = get_scalar_attribute("scale_factor", 1);
-  const double add_offset = get_scalar_attribute("add_offset", 0);
-  const std::vector<double> missing_values = get_missing_values(variable);
+  const Result<ValueEncoding> encoding = read_encoding(variable);
+  FLOE_RETURN_IF_ERROR(encoding);
   for (double& value : values) {
-    const bool is_missing = std::find(missing_values.begin(), missing_values.end(), value) != missing_values.end();
-    value = is_missing ? NAN : value * scale_factor + add_offset;
+    value = encoding->decode_value(value);
   }
   return values;
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "ocean/io/value_encoding.h"
 
 namespace floe::ocean {
 
@@ -17,6 +18,7 @@ struct Dimension {
 struct VariableInfo {
   int id = 0;
   std::string name;
+  int type = 0;  ///< An `nc_type`.
   std::vector<Dimension> dimensions;
 };
 
@@ -34,7 +36,7 @@ class InputFile {
   /// Returns the attribute in lower case with no surrounding space. Empty if it is absent or not text.
   std::string get_text_attribute(const VariableInfo& variable, const char* name) const;
 
-  /// Reads a hyperslab, applying `scale_factor` and `add_offset`. A fill value or `missing_value` becomes NaN.
+  /// Reads a hyperslab, and decodes it as the attributes of `variable` describe. A missing value becomes NaN.
   Result<std::vector<double>> read_values(const VariableInfo& variable, const std::vector<size_t>& start,
                                           const std::vector<size_t>& count) const;
 
@@ -51,8 +53,10 @@ class InputFile {
   Result<> check_status(int status) const;
   Result<> load_variables();
   Result<> check_file_size() const;
-  std::vector<double> get_numeric_attribute(const VariableInfo& variable, const char* name) const;
-  std::vector<double> get_missing_values(const VariableInfo& variable) const;
+  /// Returns no values if the attribute is absent. Accepts numbers that are written as text.
+  Result<std::vector<double>> read_numeric_attribute(const VariableInfo& variable, const char* name) const;
+  Result<ValueEncoding> read_encoding(const VariableInfo& variable) const;
+  Result<> read_valid_ranges(const VariableInfo& variable, ValueEncoding& encoding) const;
 
   std::filesystem::path path_;
   int id_ = -1;

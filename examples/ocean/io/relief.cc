@@ -71,6 +71,33 @@ Result<Domain> select_domain(const InputFile& file, const GriddedVariable& relie
                 static_cast<size_t>(begin - latitudes.coordinates.begin())};
 }
 
+/// Fails if `values` contradict the sign that the metadata implies, or if neither of the two settles it.
+Result<> check_sign(const InputFile& file, const GriddedVariable& relief, std::span<const double> values,
+                    double depth_factor) {
+  double depth_sum = 0;
+  double height_sum = 0;
+  for (const double value : values) {
+    depth_sum += std::fmax(value * depth_factor, 0);
+    height_sum += std::fmax(-value * depth_factor, 0);
+  }
+  // The Earth's seas have about ten times the volume of its land, but a region can have any ratio.
+  const std::vector<double>& latitudes = relief.get_latitudes().coordinates;
+  const bool is_global = relief.get_longitudes().is_periodic && latitudes.back() - latitudes.front() >= 90;
+  // Published files use these names with either sign.
+  const std::string name = absl::AsciiStrToLower(relief.get_name());
+  const bool is_ambiguous = (absl::StrContains(name, "depth") || absl::StrContains(name, "bath")) &&
+                            relief.get_text_attribute("positive").empty() &&
+                            relief.get_text_attribute("standard_name").empty();
+  const bool is_contradicted = (is_global || depth_factor > 0) && height_sum > depth_sum;
+  if (is_contradicted || (is_ambiguous && !is_global && height_sum > 0)) {
+    return file.make_file_error(
+        "the sign of variable {} is ambiguous; set --relief-positive up if it is negative at sea, or "
+        "--relief-positive down if it is positive at sea",
+        relief.get_name());
+  }
+  return Ok{};
+}
+
 }  // namespace
 
 Result<Basin> read_relief(const ReliefOptions& options) {
@@ -110,6 +137,9 @@ Result<Basin> read_relief(const ReliefOptions& options) {
     return file.make_file_error("variable {} has no point below sea level; if its sign is reversed, set {}",
                                 relief->get_name(),
                                 *depth_factor > 0 ? "--relief-positive up" : "--relief-positive down");
+  }
+  if (options.positive.empty()) {
+    FLOE_RETURN_IF_ERROR(check_sign(file, *relief, *values, *depth_factor));
   }
   return basin;
 }

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <absl/algorithm/container.h>
+
+#include <cmath>
+#include <vector>
+
+namespace floe::ocean {
+
+struct ValidRange {
+  double min = -HUGE_VAL;
+  double max = HUGE_VAL;
+
+  bool contains(double value) const { return value >= min && value <= max; }
+};
+
+/// How a NetCDF variable's stored numbers represent its values.
+struct ValueEncoding {
+  double unsigned_modulus = 0;  ///< 2^bits for a signed type with `_Unsigned`, and otherwise 0.
+  double scale_factor = 1;
+  double add_offset = 0;
+  std::vector<double> missing_values;  ///< After `convert_to_unsigned`, as is `packed_range`.
+  ValidRange packed_range;
+  ValidRange unpacked_range;
+
+  double convert_to_unsigned(double stored) const { return stored < 0 ? stored + unsigned_modulus : stored; }
+
+  /// Returns NaN for a missing or invalid value.
+  double decode_value(double stored) const {
+    const double packed = convert_to_unsigned(stored);
+    const double unpacked = packed * scale_factor + add_offset;
+    const bool is_valid = packed_range.contains(packed) && unpacked_range.contains(unpacked);
+    return is_valid && !absl::c_linear_search(missing_values, packed) ? unpacked : NAN;
+  }
+};
+
+}  // namespace floe::ocean
