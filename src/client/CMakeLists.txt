@@ -1,9 +1,9 @@
 floe_add_library(floe_client floe_ipc Threads::Threads)
 
 # libfloe.so: all of floe_client, with only the C API visible.
-add_library(floe SHARED ${PROJECT_SOURCE_DIR}/include/floe/floe.h)
+add_library(floe SHARED library_main.cc ${PROJECT_SOURCE_DIR}/include/floe/floe.h)
 target_link_libraries(floe PRIVATE "$<LINK_LIBRARY:WHOLE_ARCHIVE,floe_client>")
-# It is never unloaded, because its signal handler stays installed.
+# It is never unloaded, because signal handlers and the C library's I/O functions jump into it.
 target_link_options(floe PRIVATE LINKER:--as-needed LINKER:-z,nodelete
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 target_include_directories(floe INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>)

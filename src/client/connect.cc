@@ -8,6 +8,7 @@
 #include "client/client.h"
 #include "client/retry.h"
 #include "client/space_mapping.h"
+#include "client/system_calls.h"
 #include "wire/client.fbs.h"
 #include "wire/task_protocol.h"
 
@@ -19,6 +20,7 @@ std::atomic<floe_client*> process_client = nullptr;
 /// The child gets no use of the parent's client, and does not keep its connection open. It may connect its own.
 void close_client_in_child() {
   if (floe_client* client = process_client.exchange(nullptr)) {
+    stop_interception();
     client->connection->close_after_fork();
     client->mapping->close_after_fork();
   }
@@ -75,6 +77,7 @@ Result<> connect_client(const char* socket_path, floe_client** result) {
   // Of two concurrent calls, only one can map the space.
   auto client = retry_while_unavailable([&] { return attach_client(socket_path); });
   FLOE_RETURN_IF_ERROR(client);
+  FLOE_RETURN_IF_ERROR(start_interception());
   *result = (*client).release();
   process_client = *result;
   return Ok{};
@@ -90,6 +93,7 @@ floe_status floe_connect(const char* socket_path, floe_client** client) {
 void floe_disconnect(floe_client* client) {
   floe_client* expected = client;
   if (floe::process_client.compare_exchange_strong(expected, nullptr)) {
+    floe::stop_interception();
     delete client;
   }
 }

@@ -1,5 +1,6 @@
 #include "base/pages.h"
 #include "client/client.h"
+#include "client/inline_call_trap.h"
 #include "client/retry.h"
 #include "client/space_mapping.h"
 #include "wire/client.fbs.h"
@@ -11,6 +12,7 @@ Result<> open_region(floe_client* client, const char* name, size_t size, floe_re
   FLOE_RETURN_IF_ERROR(check_not_null(client, "client"));
   FLOE_RETURN_IF_ERROR(check_not_null(name, "name"));
   FLOE_RETURN_IF_ERROR(check_not_null(region, "region"));
+  FLOE_RETURN_IF_ERROR(trap_inline_calls());
   const wire::OpenRegionRequestT request{.name = name, .size = size};
   const auto reply = retry_while_unavailable([&] { return client->connection->call<wire::RegionT>(request); });
   FLOE_RETURN_IF_ERROR(reply);

@@ -26,15 +26,21 @@ constexpr std::array<Feature, 6> kRequiredFeatures{{{UFFD_FEATURE_THREAD_ID, "TH
                                                     {kPoisonFeature, "POISON"}}};
 constexpr std::string_view kRequiredKernel = "Linux 6.6 or later with CONFIG_USERFAULTFD and CONFIG_PTE_MARKER_UFFD_WP";
 
-FileDescriptor create_descriptor() {
-  constexpr int kFlags = O_CLOEXEC | O_NONBLOCK;
-  FileDescriptor userfault(static_cast<int>(::syscall(SYS_userfaultfd, kFlags)));
+constexpr int kDescriptorFlags = O_CLOEXEC | O_NONBLOCK;
+
+FileDescriptor create_kernel_mode_descriptor() {
+  FileDescriptor userfault(static_cast<int>(::syscall(SYS_userfaultfd, kDescriptorFlags)));
   if (!userfault) {
     const FileDescriptor device(::open("/dev/userfaultfd", O_RDWR | O_CLOEXEC));
-    userfault.reset(device ? ::ioctl(device.get(), USERFAULTFD_IOC_NEW, kFlags) : -1);
+    userfault.reset(device ? ::ioctl(device.get(), USERFAULTFD_IOC_NEW, kDescriptorFlags) : -1);
   }
+  return userfault;
+}
+
+FileDescriptor create_descriptor() {
+  FileDescriptor userfault = create_kernel_mode_descriptor();
   if (!userfault) {
-    userfault.reset(static_cast<int>(::syscall(SYS_userfaultfd, kFlags | UFFD_USER_MODE_ONLY)));
+    userfault.reset(static_cast<int>(::syscall(SYS_userfaultfd, kDescriptorFlags | UFFD_USER_MODE_ONLY)));
   }
   return userfault;
 }
@@ -62,6 +68,8 @@ Result<FileDescriptor> open_userfault() {
   }
   return open_with_features(api);
 }
+
+bool are_kernel_faults_permitted() { return static_cast<bool>(create_kernel_mode_descriptor()); }
 
 Result<> check_userfault_features(uint64_t available) {
   std::vector<std::string_view> missing_names;

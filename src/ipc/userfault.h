@@ -24,6 +24,9 @@ struct DiscardNotice {
 /// the kernel lacks. It also handles faults in system calls if this process is permitted to.
 Result<FileDescriptor> open_userfault();
 
+/// Whether the userfaultfd of `open_userfault` handles faults in system calls.
+bool are_kernel_faults_permitted();
+
 /// Fails, naming the missing features and the kernel needed, unless the UFFD_FEATURE_* bits of `available` suffice.
 Result<> check_userfault_features(uint64_t available);
 

@@ -47,8 +47,6 @@ def test_fortran_stops_with_the_message_when_status_is_absent(installation, proj
 
 
 def test_system_calls_and_netcdf_accept_region_pointers(installation, shared_cluster, tmp_path):
-    if not are_kernel_faults_permitted():
-        pytest.skip("this account may not handle kernel-mode faults")
     VALUES.tofile(tmp_path / "source")
     for kind in ("system_call", "netcdf"):
         shared_cluster.run("import", f"{kind}_source", tmp_path / "source")
@@ -57,12 +55,6 @@ def test_system_calls_and_netcdf_accept_region_pointers(installation, shared_clu
     for kind in ("system_call", "netcdf"):
         shared_cluster.run("export", f"{kind}_copy", tmp_path / kind)
         assert np.array_equal(np.fromfile(tmp_path / kind), VALUES)
-
-
-def are_kernel_faults_permitted():
-    capabilities = int(Path("/proc/self/status").read_text().split("CapEff:")[1].split()[0], 16)
-    has_ptrace_capability = capabilities >> 19 & 1
-    return has_ptrace_capability or Path("/proc/sys/vm/unprivileged_userfaultfd").read_text() == "1\n"
 
 
 def test_child_processes_run_and_cannot_write_to_the_space(installation, shared_cluster):

@@ -1,0 +1,218 @@
+#include "client/inline_call_trap.h"
+
+#include <gnu/lib-names.h>
+#include <link.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <pthread.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstring>
+#include <mutex>
+#include <set>
+#include <string_view>
+#include <vector>
+
+#include "base/pages.h"
+#include "base/system_error.h"
+#include "client/synchronous_io.h"
+#include "client/system_calls.h"
+
+namespace floe {
+namespace {
+
+/// The si_errno of the SIGSYS that this filter raises.
+constexpr uint32_t kTrapTag = 0xf10e;
+/// Searching a larger library would read all of it from the disk at every start.
+constexpr size_t kMaxSearchedLibrarySize = size_t{16} << 20;
+/// Keeps a filter below BPF_MAXINSNS.
+constexpr size_t kMaxFilterSegmentCount = 256;
+
+constexpr uint32_t get_high_word(uint64_t value) { return value >> 32; }
+constexpr uint32_t get_low_word(uint64_t value) { return static_cast<uint32_t>(value); }
+static_assert(get_low_word(kSpaceAddress) == 0 && get_low_word(kSpaceSize) == 0);
+
+/// An executable segment of a loaded object.
+struct CodeSegment {
+  uintptr_t start = 0;
+  size_t size = 0;
+  bool is_library = false;
+
+  auto operator<=>(const CodeSegment&) const = default;
+};
+
+struct SegmentSearch {
+  const std::set<CodeSegment>& known_segments;
+  std::vector<CodeSegment> new_segments;
+  bool has_ring_calls = false;  ///< In `new_segments`.
+};
+
+struct sigaction previous_trap_action {};
+
+void handle_trap(int signal_number, siginfo_t* information, void* context) {
+  if (information->si_code > 0 && information->si_errno == kTrapTag) {
+    complete_trapped_call(information->si_syscall, *static_cast<ucontext_t*>(context), run_system_call);
+  } else if (previous_trap_action.sa_handler == SIG_DFL) {
+    std::signal(signal_number, SIG_DFL);
+    std::raise(signal_number);
+  } else if ((previous_trap_action.sa_flags & SA_SIGINFO) != 0) {
+    previous_trap_action.sa_sigaction(signal_number, information, context);
+  } else if (previous_trap_action.sa_handler != SIG_IGN) {
+    previous_trap_action.sa_handler(signal_number);
+  }
+}
+
+void install_trap_handler() {
+  struct sigaction action {};
+  ::sigaction(SIGSYS, nullptr, &action);
+  if (action.sa_sigaction != handle_trap) {
+    previous_trap_action = std::exchange(action, {});
+    action.sa_sigaction = handle_trap;
+    action.sa_flags = SA_SIGINFO | SA_NODEFER | SA_ONSTACK;
+    ::sigaction(SIGSYS, &action, nullptr);
+  }
+}
+
+/// Replaces pthread_sigmask, which sigprocmask calls too. Like the original, it never blocks glibc's signals 32 and 33.
+int set_mask_without_trap_signal(int operation, const sigset_t* signals, sigset_t* previous_signals) {
+  uint64_t mask = 0;
+  if (signals != nullptr) {
+    std::memcpy(&mask, signals, sizeof(mask));
+  }
+  if (operation != SIG_UNBLOCK) {
+    for (const int signal_number : {SIGSYS, 32, 33}) {
+      mask &= ~(uint64_t{1} << (signal_number - 1));
+    }
+  }
+  const long mask_address = signals != nullptr ? reinterpret_cast<long>(&mask) : 0;
+  return static_cast<int>(-enter_kernel(
+      {SYS_rt_sigprocmask, {operation, mask_address, reinterpret_cast<long>(previous_signals), sizeof(mask)}}));
+}
+
+/// The kernel kills a process if a thread that blocks SIGSYS makes a trapped call.
+Result<> keep_trap_signal_unblocked() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGSYS);
+  ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+  return redirect_function("pthread_sigmask", reinterpret_cast<uintptr_t>(&set_mask_without_trap_signal));
+}
+
+/// A callback of dl_iterate_phdr, during which no object is unloaded.
+int collect_new_segments(dl_phdr_info* object, size_t /*size*/, void* context) {
+  SegmentSearch& search = *static_cast<SegmentSearch*>(context);
+  const std::string_view name = object->dlpi_name;
+  for (const ElfW(Phdr) & header : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+    const CodeSegment segment{object->dlpi_addr + header.p_vaddr, header.p_memsz, !name.empty()};
+    if (header.p_type != PT_LOAD || (header.p_flags & PF_X) == 0 || name.ends_with(LIBC_SO) ||
+        search.known_segments.contains(segment)) {
+      continue;
+    }
+    search.new_segments.push_back(segment);
+    if ((header.p_flags & PF_R) != 0 && (!segment.is_library || segment.size <= kMaxSearchedLibrarySize)) {
+      search.has_ring_calls |=
+          has_inline_call({reinterpret_cast<const char*>(segment.start), segment.size}, SYS_io_uring_enter);
+    }
+  }
+  return 0;
+}
+
+// libseccomp cannot match the instruction pointer. Both architectures are little-endian.
+std::vector<sock_filter> build_filter(std::span<const CodeSegment> segments) {
+  constexpr uint32_t kPointerLow = offsetof(seccomp_data, instruction_pointer);
+  constexpr uint32_t kPointerHigh = kPointerLow + 4;
+  std::vector<sock_filter> filter;
+  const auto add_load = [&](uint32_t offset) { filter.push_back({BPF_LD | BPF_ABS, 0, 0, offset}); };
+  const auto add_return = [&](uint32_t action) { filter.push_back({BPF_RET, 0, 0, action}); };
+  const auto add_jump = [&](uint16_t comparison, uint32_t value, uint8_t true_skip_count, uint8_t false_skip_count) {
+    filter.push_back({static_cast<uint16_t>(BPF_JMP | comparison), true_skip_count, false_skip_count, value});
+    return filter.size() - 1;
+  };
+
+  add_load(offsetof(seccomp_data, arch));
+  add_jump(BPF_JEQ, kAuditArchitecture, 1, 0);
+  add_return(SECCOMP_RET_ALLOW);
+
+  std::vector<size_t> match_indexes;  // The jumps that lead to the test of the instruction pointer if true.
+  add_load(offsetof(seccomp_data, nr));
+  for (const int number : {SYS_io_submit, SYS_io_uring_setup, SYS_io_uring_enter, SYS_io_uring_register}) {
+    match_indexes.push_back(add_jump(BPF_JEQ, number, 0, 0));
+  }
+  for (const IoSignature& signature : kIoSignatures) {
+    if (signature.layout == BufferLayout::kContiguous) {
+      add_jump(BPF_JEQ, signature.number, 0, 4);
+      add_load(offsetof(seccomp_data, args) + signature.pointer_index * sizeof(uint64_t) + 4);
+      add_jump(BPF_JGE, get_high_word(kSpaceAddress + kSpaceSize), 1, 0);
+      match_indexes.push_back(add_jump(BPF_JGE, get_high_word(kSpaceAddress), 0, 0));
+      add_return(SECCOMP_RET_ALLOW);
+    }
+  }
+  add_return(SECCOMP_RET_ALLOW);
+  for (const size_t index : match_indexes) {
+    filter[index].jt = static_cast<uint8_t>(filter.size() - index - 1);
+  }
+
+  // `first` and `last` have the same high word.
+  const auto add_range = [&](uint64_t first, uint64_t last, uint32_t action) {
+    add_load(kPointerHigh);
+    add_jump(BPF_JEQ, get_high_word(first), 0, 4);
+    add_load(kPointerLow);
+    add_jump(BPF_JGE, get_low_word(first), 0, 2);
+    add_jump(BPF_JGT, get_low_word(last), 1, 0);
+    add_return(action);
+  };
+  add_range(get_kernel_entry_address(), get_kernel_entry_address(), SECCOMP_RET_ALLOW);
+  for (const CodeSegment& segment : segments) {
+    const uint64_t end = segment.start + segment.size;
+    for (uint64_t first = segment.start; first <= end; first = (first | UINT32_MAX) + 1) {
+      add_range(first, std::min(end, first | UINT32_MAX), SECCOMP_RET_TRAP | kTrapTag);
+    }
+  }
+  add_return(SECCOMP_RET_ALLOW);
+  return filter;
+}
+
+/// Applies to every thread. Returns false, and sets errno, on failure.
+bool install_filters(std::span<const CodeSegment> segments) {
+  constexpr long kFlags = SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_TSYNC_ESRCH | SECCOMP_FILTER_FLAG_SPEC_ALLOW;
+  while (!segments.empty()) {
+    const size_t segment_count = std::min(segments.size(), kMaxFilterSegmentCount);
+    std::vector<sock_filter> filter = build_filter(segments.first(segment_count));
+    const sock_fprog program{static_cast<uint16_t>(filter.size()), filter.data()};
+    if (::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, kFlags, &program) != 0) {
+      return false;
+    }
+    segments = segments.subspan(segment_count);
+  }
+  return true;
+}
+
+}  // namespace
+
+Result<> trap_inline_calls() {
+  static std::mutex mutex;
+  static auto& known_segments = *new std::set<CodeSegment>();  // Never destroyed: threads may outlive `exit`.
+  static std::once_flag registration;
+  std::call_once(registration,
+                 [] { ::pthread_atfork([] { mutex.lock(); }, [] { mutex.unlock(); }, [] { mutex.unlock(); }); });
+  const std::scoped_lock lock(mutex);
+  SegmentSearch search{known_segments};
+  ::dl_iterate_phdr(collect_new_segments, &search);
+  if (search.new_segments.empty()) {
+    return Ok{};
+  }
+  install_trap_handler();
+  if (!install_filters(search.new_segments) && search.has_ring_calls &&
+      (::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) != 0 || !install_filters(search.new_segments))) {
+    return make_system_error("cannot install the seccomp filter that checks this program's io_uring requests");
+  }
+  if (search.has_ring_calls) {
+    FLOE_RETURN_IF_ERROR(keep_trap_signal_unblocked());
+  }
+  known_segments.insert(search.new_segments.begin(), search.new_segments.end());
+  return Ok{};
+}
+
+}  // namespace floe

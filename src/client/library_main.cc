@@ -1,0 +1,12 @@
+// The initialization of libfloe.so. Programs that link floe_client statically, such as `floe`, do not have it.
+#include "client/system_calls.h"
+
+namespace floe {
+namespace {
+
+/// Most programs have one thread at this point, so none is midway through the instructions that are overwritten.
+/// floe_connect reports a failure.
+[[gnu::constructor]] void initialize_library() { static_cast<void>(prepare_interception()); }
+
+}  // namespace
+}  // namespace floe

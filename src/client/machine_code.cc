@@ -1,0 +1,206 @@
+#include "client/machine_code.h"
+
+#include <dlfcn.h>
+#include <gnu/lib-names.h>
+#include <pthread.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/pages.h"
+#include "base/system_error.h"
+
+extern "C" {
+[[gnu::visibility("hidden")]] long execute_system_call(long number, const long* arguments);
+[[gnu::visibility("hidden")]] extern const char system_call_return[];
+}
+
+namespace floe {
+namespace {
+
+/// An absolute jump, which is too long to overwrite a running function with.
+struct Trampoline {
+  uint64_t instructions;
+  uintptr_t target;
+};
+
+#if defined(__x86_64__)
+
+asm(R"(
+  .pushsection .text
+  .globl execute_system_call, system_call_return
+  .hidden execute_system_call, system_call_return
+  .type execute_system_call, @function
+execute_system_call:
+  .cfi_startproc
+  mov %rdi, %rax
+  mov (%rsi), %rdi
+  mov 16(%rsi), %rdx
+  mov 24(%rsi), %r10
+  mov 32(%rsi), %r8
+  mov 40(%rsi), %r9
+  mov 8(%rsi), %rsi
+  syscall
+system_call_return:
+  ret
+  .cfi_endproc
+  .size execute_system_call, . - execute_system_call
+  .popsection
+)");
+
+using CodeWord = uint64_t;
+constexpr uint32_t kLandingPad = 0xfa1e0ff3;                // endbr64
+constexpr uint64_t kTrampolineCode = 0xcccc'00000002'25ff;  // jmp *2(%rip)
+constexpr intptr_t kJumpRange = intptr_t{2000} << 20;
+constexpr std::string_view kSystemCallInstruction = "\x0f\x05";
+
+/// Whether `code` starts with a move of `number` to a register other than edi, which holds an argument.
+bool is_number_load(uint64_t code, uint16_t number) {
+  const auto opcode = static_cast<uint8_t>(code);
+  return opcode >= 0xb8 && opcode <= 0xc0 && opcode != 0xbf && static_cast<uint32_t>(code >> 8) == number;
+}
+
+/// The jump takes 5 bytes, so it ends before the `syscall` instruction in which another thread may be blocked.
+CodeWord encode_jump(uintptr_t source, uintptr_t target) {
+  CodeWord original = 0;
+  std::memcpy(&original, reinterpret_cast<const void*>(source), sizeof(original));
+  return (original >> 40 << 40) | (CodeWord{static_cast<uint32_t>(target - source - 5)} << 8) | 0xe9;
+}
+
+std::array<long, 6> get_arguments(const mcontext_t& context) {
+  const greg_t* values = context.gregs;
+  return {values[REG_RDI], values[REG_RSI], values[REG_RDX], values[REG_R10], values[REG_R8], values[REG_R9]};
+}
+
+void set_result(mcontext_t& context, long result) { context.gregs[REG_RAX] = result; }
+
+#else
+
+asm(R"(
+  .pushsection .text
+  .balign 4
+  .globl execute_system_call, system_call_return
+  .hidden execute_system_call, system_call_return
+  .type execute_system_call, %function
+execute_system_call:
+  .cfi_startproc
+  mov x8, x0
+  ldp x4, x5, [x1, 32]
+  ldp x2, x3, [x1, 16]
+  ldp x0, x1, [x1]
+  svc 0
+system_call_return:
+  ret
+  .cfi_endproc
+  .size execute_system_call, . - execute_system_call
+  .popsection
+)");
+
+using CodeWord = uint32_t;
+constexpr uint32_t kLandingPad = 0xd503245f;               // bti c
+constexpr uint64_t kTrampolineCode = 0xd61f0200'58000050;  // ldr x16, .+8; br x16
+constexpr intptr_t kJumpRange = intptr_t{120} << 20;
+constexpr std::string_view kSystemCallInstruction("\x01\x00\x00\xd4", 4);
+
+/// Whether `code` starts with a movz of `number`.
+bool is_number_load(uint64_t code, uint16_t number) { return (code & 0x7fffffe0) == (0x52800000U | (number << 5)); }
+
+CodeWord encode_jump(uintptr_t source, uintptr_t target) { return 0x14000000 | (((target - source) >> 2) & 0x3ffffff); }
+
+std::array<long, 6> get_arguments(const mcontext_t& context) {
+  std::array<long, 6> arguments{};
+  std::copy_n(context.regs, arguments.size(), arguments.begin());
+  return arguments;
+}
+
+void set_result(mcontext_t& context, long result) { context.regs[0] = result; }
+
+#endif
+
+/// Returns an unused trampoline that a jump from `source`, an address in the C library, can reach.
+Result<uintptr_t> allocate_trampoline(uintptr_t source) {
+  constexpr intptr_t kSearchStep = intptr_t{1} << 20;
+  static uintptr_t next_address = 0;
+  if (next_address % kPageSize != 0) {
+    return std::exchange(next_address, next_address + sizeof(Trampoline));
+  }
+  for (intptr_t distance = kSearchStep; distance < kJumpRange; distance += kSearchStep) {
+    for (const intptr_t offset : {-distance, distance}) {
+      const uintptr_t page = source / kPageSize * kPageSize + offset;
+      if (::mmap(reinterpret_cast<void*>(page), kPageSize, PROT_READ | PROT_EXEC,
+                 MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0) == reinterpret_cast<void*>(page)) {
+        next_address = page + sizeof(Trampoline);
+        return page;
+      }
+    }
+  }
+  return make_system_error("cannot map a page of code within {} bytes of the C library", kJumpRange);
+}
+
+/// The pages stay executable throughout, and a CodeWord is written with one store, because other threads may run them.
+template <typename Code>
+Result<> write_code(uintptr_t address, Code code) {
+  char* const start = reinterpret_cast<char*>(address);
+  const size_t page_offset = address % kPageSize;
+  if (::mprotect(start - page_offset, page_offset + sizeof(code), PROT_READ | PROT_WRITE | PROT_EXEC) != 0) {
+    return make_system_error(
+        "cannot redirect the C library's I/O functions (MemoryDenyWriteExecute or SELinux must permit writable code)");
+  }
+  std::memcpy(start, &code, sizeof(code));
+  __builtin___clear_cache(start, start + sizeof(code));
+  ::mprotect(start - page_offset, page_offset + sizeof(code), PROT_READ | PROT_EXEC);
+  return Ok{};
+}
+
+}  // namespace
+
+// Not inlined: cancellation can unwind from any instruction here, which needs a frame without destructors.
+[[gnu::noinline]] long enter_kernel(const SystemCall& call) {
+  if (!call.is_cancellation_point) {
+    return execute_system_call(call.number, call.arguments.data());
+  }
+  int previous_type = 0;
+  ::pthread_setcanceltype(PTHREAD_CANCEL_ASYNCHRONOUS, &previous_type);
+  const long result = execute_system_call(call.number, call.arguments.data());
+  ::pthread_setcanceltype(previous_type, nullptr);
+  return result;
+}
+
+uintptr_t get_kernel_entry_address() { return reinterpret_cast<uintptr_t>(&system_call_return[0]); }
+
+bool has_inline_call(std::string_view code, uint16_t number) {
+  constexpr size_t kMaxDistance = 256;
+  for (size_t end = code.find(kSystemCallInstruction); end != std::string_view::npos;
+       end = code.find(kSystemCallInstruction, end + 1)) {
+    for (size_t offset = end - std::min(end, kMaxDistance); offset < end; ++offset) {
+      uint64_t word = 0;
+      code.copy(reinterpret_cast<char*>(&word), sizeof(word), offset);
+      if (is_number_load(word, number)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+void complete_trapped_call(long number, ucontext_t& context, long (*run_call)(const SystemCall&)) {
+  set_result(context.uc_mcontext, run_call({number, get_arguments(context.uc_mcontext)}));
+}
+
+Result<> redirect_function(const char* name, uintptr_t replacement) {
+  // The library's own handle skips the wrappers of sanitizers and of LD_PRELOAD, which then still see every call.
+  static void* const library = ::dlopen(LIBC_SO, RTLD_LAZY | RTLD_NOLOAD);
+  const void* const function = library != nullptr ? ::dlsym(library, name) : nullptr;
+  if (function == nullptr) {
+    return make_error(ErrorCode::kSystem, "{} has no function {}: Floe needs glibc", LIBC_SO, name);
+  }
+  const bool has_landing_pad = std::memcmp(function, &kLandingPad, sizeof(kLandingPad)) == 0;
+  const uintptr_t source = reinterpret_cast<uintptr_t>(function) + (has_landing_pad ? sizeof(kLandingPad) : 0);
+  const Result<uintptr_t> trampoline = allocate_trampoline(source);
+  FLOE_RETURN_IF_ERROR(trampoline);
+  FLOE_RETURN_IF_ERROR(write_code(*trampoline, Trampoline{kTrampolineCode, replacement}));
+  return write_code(source, encode_jump(source, *trampoline));
+}
+
+}  // namespace floe

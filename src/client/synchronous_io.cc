@@ -1,0 +1,210 @@
+#include "client/synchronous_io.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+#include <cerrno>
+#include <climits>
+#include <cstring>
+
+#include "client/space_pointers.h"
+
+namespace floe {
+namespace {
+
+/// The kernel's MAX_RW_COUNT, to which it truncates every transfer.
+constexpr size_t kMaxCallSize = INT_MAX / kPageSize * kPageSize;
+/// The size of the bounce buffer of a call that can be split.
+constexpr size_t kBouncePieceSize = size_t{1} << 20;
+
+/// Copies between a bounce buffer and consecutive bytes of the caller's segments.
+class SegmentCursor {
+ public:
+  SegmentCursor(std::span<const iovec> segments, bool is_input) : segments_(segments), is_input_(is_input) {}
+
+  void copy_next(std::span<std::byte> buffer) {
+    while (!buffer.empty() && !segments_.empty()) {
+      const iovec segment = segments_.front();
+      std::byte* const bytes = static_cast<std::byte*>(segment.iov_base) + offset_;
+      const size_t size = std::min(buffer.size(), segment.iov_len - offset_);
+      std::copy_n(is_input_ ? buffer.data() : bytes, size, is_input_ ? bytes : buffer.data());
+      buffer = buffer.subspan(size);
+      offset_ += size;
+      if (offset_ == segment.iov_len) {
+        segments_ = segments_.subspan(1);
+        offset_ = 0;
+      }
+    }
+  }
+
+ private:
+  std::span<const iovec> segments_;
+  bool is_input_;
+  size_t offset_ = 0;  ///< In the first of `segments_`.
+};
+
+/// Returns no segment for arguments that the kernel rejects.
+std::span<const iovec> make_segments(const iovec* segments, size_t segment_count) {
+  return {segments, segments != nullptr && segment_count <= IOV_MAX ? segment_count : 0};
+}
+
+bool has_file_offset(const SystemCall& call) {
+  constexpr std::array<long, 6> kNumbers{SYS_pread64, SYS_pwrite64, SYS_preadv, SYS_pwritev, SYS_preadv2, SYS_pwritev2};
+  return std::ranges::count(kNumbers, call.number) != 0 && call.arguments[3] != -1;
+}
+
+/// Whether consecutive smaller calls that reuse one buffer have the effect of `call`. That excludes a datagram, an
+/// atomic append, and input from a stream, where a further call could block.
+bool can_split_call(const SystemCall& call, bool is_input) {
+  constexpr long kWholeCallFlags = MSG_ZEROCOPY | MSG_OOB | MSG_FASTOPEN;
+  if (call.number == SYS_getrandom || call.number == SYS_process_vm_readv || call.number == SYS_process_vm_writev ||
+      (call.number == SYS_sendto && (call.arguments[3] & kWholeCallFlags) != 0) ||
+      (call.number == SYS_sendmsg &&
+       ((call.arguments[2] & kWholeCallFlags) != 0 || call.get_pointer<msghdr>(1)->msg_controllen != 0))) {
+    return false;
+  }
+  const int descriptor = static_cast<int>(call.arguments[0]);
+  struct stat status {};
+  if (::fstat(descriptor, &status) != 0) {
+    return true;  // The first piece reports the error.
+  }
+  if (S_ISREG(status.st_mode) || S_ISBLK(status.st_mode)) {
+    const bool has_append_flag = call.number == SYS_pwritev2 && (call.arguments[5] & RWF_APPEND) != 0;
+    return is_input || (!has_append_flag && (::fcntl(descriptor, F_GETFL) & O_APPEND) == 0);
+  }
+  int socket_type = 0;
+  socklen_t option_size = sizeof(socket_type);
+  ::getsockopt(descriptor, SOL_SOCKET, SO_TYPE, &socket_type, &option_size);
+  return !is_input && (S_ISFIFO(status.st_mode) || socket_type == SOCK_STREAM);
+}
+
+/// Runs `call` on `buffer` in place of the caller's memory.
+long run_with_buffer(SystemCall call, const IoSignature& signature, iovec buffer) {
+  long* const arguments = &call.arguments[signature.pointer_index];
+  if (signature.layout != BufferLayout::kMessage) {
+    const bool is_vector = signature.layout == BufferLayout::kVector;
+    arguments[0] = reinterpret_cast<long>(is_vector ? &buffer : buffer.iov_base);
+    arguments[1] = is_vector ? 1 : static_cast<long>(buffer.iov_len);
+    return enter_kernel(call);
+  }
+  msghdr& original = *call.get_pointer<msghdr>(signature.pointer_index);
+  msghdr message = original;
+  message.msg_iov = &buffer;
+  message.msg_iovlen = 1;
+  arguments[0] = reinterpret_cast<long>(&message);
+  const long result = enter_kernel(call);
+  if (signature.is_input && result >= 0) {
+    original.msg_namelen = message.msg_namelen;
+    original.msg_controllen = message.msg_controllen;
+    original.msg_flags = message.msg_flags;
+  }
+  return result;
+}
+
+long transfer_segments(SystemCall call, const IoSignature& signature, std::span<const iovec> segments) {
+  if (segments.empty() || (!is_in_space(segments.data()) && !has_segment_in_space(segments))) {
+    return enter_kernel(call);
+  }
+  size_t total_size = 0;
+  for (const iovec& segment : segments) {
+    if (segment.iov_len > SSIZE_MAX) {
+      return -EINVAL;
+    }
+    total_size = std::min(total_size + segment.iov_len, kMaxCallSize);
+  }
+  const bool is_split = total_size > kBouncePieceSize && can_split_call(call, signature.is_input);
+  const size_t buffer_size = is_split ? kBouncePieceSize : std::max<size_t>(total_size, 1);
+  // mmap, unlike malloc, is safe in a signal handler, and aligns the buffer for O_DIRECT.
+  auto* const buffer = static_cast<std::byte*>(
+      ::mmap(nullptr, buffer_size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
+  if (buffer == MAP_FAILED) {
+    return -ENOMEM;
+  }
+  const absl::Cleanup unmap_buffer = [&] { ::munmap(buffer, buffer_size); };
+
+  SegmentCursor cursor(segments, signature.is_input);
+  for (long done_size = 0;;) {
+    const size_t piece_size = std::min(buffer_size, total_size - done_size);
+    if (!signature.is_input) {
+      cursor.copy_next({buffer, piece_size});
+    }
+    const long result = run_with_buffer(call, signature, {buffer, piece_size});
+    if (result < 0) {
+      return done_size > 0 ? done_size : result;
+    }
+    if (signature.is_input) {
+      cursor.copy_next({buffer, std::min<size_t>(result, piece_size)});  // With MSG_TRUNC, `result` can be larger.
+    }
+    done_size += result;
+    if (std::cmp_not_equal(result, piece_size) || std::cmp_equal(done_size, total_size)) {
+      return done_size;
+    }
+    if (has_file_offset(call)) {
+      call.arguments[3] += result;
+    }
+  }
+}
+
+/// Runs recvmmsg or sendmmsg one message at a time. With a timeout, recvmmsg waits only for the first.
+long transfer_messages(const SystemCall& call, bool is_input) {
+  const std::span messages(call.get_pointer<mmsghdr>(1), std::min<unsigned>(call.arguments[2], IOV_MAX));
+  if (std::ranges::none_of(messages, [](const mmsghdr& message) {
+        return has_segment_in_space(make_segments(message.msg_hdr.msg_iov, message.msg_hdr.msg_iovlen));
+      })) {
+    return enter_kernel(call);
+  }
+  const bool waits_for_one = is_input && ((call.arguments[3] & MSG_WAITFORONE) != 0 || call.arguments[4] != 0);
+  long flags = call.arguments[3] & ~long{MSG_WAITFORONE};
+  long message_count = 0;
+  for (mmsghdr& message : messages) {
+    const long result = run_synchronous_call({is_input ? SYS_recvmsg : SYS_sendmsg,
+                                              {call.arguments[0], reinterpret_cast<long>(&message.msg_hdr), flags},
+                                              call.is_cancellation_point});
+    if (result < 0) {
+      return message_count > 0 ? message_count : result;
+    }
+    message.msg_len = static_cast<unsigned>(result);
+    ++message_count;
+    size_t message_size = 0;
+    for (const iovec& segment : make_segments(message.msg_hdr.msg_iov, message.msg_hdr.msg_iovlen)) {
+      message_size += segment.iov_len;
+    }
+    if (!is_input && message.msg_len < message_size) {
+      break;
+    }
+    flags |= waits_for_one ? MSG_DONTWAIT : 0;
+  }
+  return message_count;
+}
+
+}  // namespace
+
+long run_synchronous_call(const SystemCall& call) {
+  const auto* const signature = std::ranges::find(kIoSignatures, call.number, &IoSignature::number);
+  if (signature == kIoSignatures.end() || call.arguments[signature->pointer_index] == 0) {
+    return enter_kernel(call);
+  }
+  const size_t index = signature->pointer_index;
+  switch (signature->layout) {
+    case BufferLayout::kContiguous: {
+      const iovec segment{call.get_pointer<void>(index), static_cast<size_t>(call.arguments[index + 1])};
+      return transfer_segments(call, *signature, {&segment, 1});
+    }
+    case BufferLayout::kVector: {
+      const auto segment_count = static_cast<unsigned>(call.arguments[index + 1]);
+      return transfer_segments(call, *signature, make_segments(call.get_pointer<iovec>(index), segment_count));
+    }
+    case BufferLayout::kMessage: {
+      const msghdr& message = *call.get_pointer<msghdr>(index);
+      return transfer_segments(call, *signature, make_segments(message.msg_iov, message.msg_iovlen));
+    }
+    case BufferLayout::kMessageArray:
+      break;
+  }
+  return transfer_messages(call, signature->is_input);
+}
+
+}  // namespace floe

@@ -1,0 +1,137 @@
+#include "client/system_calls.h"
+
+#include <atomic>
+#include <cerrno>
+
+#include "client/asynchronous_io.h"
+#include "client/inline_call_trap.h"
+#include "client/synchronous_io.h"
+#include "ipc/userfault.h"
+
+namespace floe {
+namespace {
+
+constexpr long kMaxErrorNumber = 4095;
+
+std::atomic<bool> is_intercepting = false;
+std::atomic<bool> can_kernel_fault = false;
+
+long dispatch_call(const SystemCall& call) {
+  switch (call.number) {
+    case SYS_io_submit:
+      return submit_aio_requests(call, can_kernel_fault);
+    case SYS_io_uring_enter:
+      return submit_ring_requests(call, can_kernel_fault);
+    case SYS_io_uring_setup:
+      return create_ring(call);
+    case SYS_io_uring_register:
+      return register_ring_resource(call);
+    case SYS_vmsplice:
+      return splice_memory(call);
+    default:
+      return run_synchronous_call(call);
+  }
+}
+
+/// Reports a failure as the C library does.
+long run_library_call(const SystemCall& call) {
+  const long result = run_system_call(call);
+  if (result < 0 && result >= -kMaxErrorNumber) {
+    errno = static_cast<int>(-result);
+    return -1;
+  }
+  return result;
+}
+
+/// Replaces a function whose parameters are those of its system call. The kernel ignores the surplus registers.
+template <long Number, bool IsCancellationPoint = true>
+long forward_call(long first, long second, long third, long fourth, long fifth, long sixth) {
+  return run_library_call({Number, {first, second, third, fourth, fifth, sixth}, IsCancellationPoint});
+}
+
+template <long Number>
+long forward_without_address(long socket, long buffer, long size, long flags) {
+  return forward_call<Number>(socket, buffer, size, flags, 0, 0);
+}
+
+template <long Number>
+long forward_with_flags(long descriptor, long segments, long segment_count, long offset, long flags) {
+  return forward_call<Number>(descriptor, segments, segment_count, offset, 0, flags);
+}
+
+long forward_numbered_call(long number, long first, long second, long third, long fourth, long fifth, long sixth) {
+  return run_library_call({number, {first, second, third, fourth, fifth, sixth}});
+}
+
+struct Redirection {
+  template <typename Function>
+  Redirection(const char* function_name, Function* function)
+      : name(function_name), replacement(reinterpret_cast<uintptr_t>(function)) {}
+
+  const char* name;
+  uintptr_t replacement;
+};
+
+Result<> redirect_io_functions() {
+  const std::initializer_list<Redirection> redirections{
+      {"read", &forward_call<SYS_read>},
+      {"write", &forward_call<SYS_write>},
+      {"__read_nocancel", &forward_call<SYS_read, false>},
+      {"__write_nocancel", &forward_call<SYS_write, false>},
+      {"pread", &forward_call<SYS_pread64>},
+      {"pwrite", &forward_call<SYS_pwrite64>},
+      {"readv", &forward_call<SYS_readv>},
+      {"writev", &forward_call<SYS_writev>},
+      {"preadv", &forward_call<SYS_preadv>},
+      {"pwritev", &forward_call<SYS_pwritev>},
+      {"preadv2", &forward_with_flags<SYS_preadv2>},
+      {"pwritev2", &forward_with_flags<SYS_pwritev2>},
+      {"recv", &forward_without_address<SYS_recvfrom>},
+      {"send", &forward_without_address<SYS_sendto>},
+      {"recvfrom", &forward_call<SYS_recvfrom>},
+      {"sendto", &forward_call<SYS_sendto>},
+      {"recvmsg", &forward_call<SYS_recvmsg>},
+      {"sendmsg", &forward_call<SYS_sendmsg>},
+      {"recvmmsg", &forward_call<SYS_recvmmsg>},
+      {"sendmmsg", &forward_call<SYS_sendmmsg>},
+      {"getrandom", &forward_call<SYS_getrandom>},
+      {"vmsplice", &forward_call<SYS_vmsplice>},
+      {"process_vm_readv", &forward_call<SYS_process_vm_readv, false>},
+      {"process_vm_writev", &forward_call<SYS_process_vm_writev, false>},
+      {"syscall", &forward_numbered_call},
+  };
+  for (const Redirection& redirection : redirections) {
+    FLOE_RETURN_IF_ERROR(redirect_function(redirection.name, redirection.replacement));
+  }
+  return Ok{};
+}
+
+}  // namespace
+
+Result<> prepare_interception() {
+  static const Result<> result = redirect_io_functions();
+  return result;
+}
+
+Result<> start_interception() {
+  FLOE_RETURN_IF_ERROR(prepare_interception());
+  FLOE_RETURN_IF_ERROR(check_no_polled_ring());
+  FLOE_RETURN_IF_ERROR(trap_inline_calls());
+  can_kernel_fault = ipc::are_kernel_faults_permitted();
+  is_intercepting = true;
+  return Ok{};
+}
+
+void stop_interception() { is_intercepting = false; }
+
+long run_system_call(const SystemCall& call) {
+  if (!is_intercepting) {
+    return enter_kernel(call);
+  }
+  const int saved_errno = errno;
+  const long result = dispatch_call(call);
+  errno = saved_errno;
+  return result;
+}
+
+}  // namespace floe

@@ -1,0 +1,136 @@
+"""System calls with region pointers give the right result or are refused, with and without kernel-mode faults."""
+
+import ctypes
+import random
+import string
+import uuid
+from pathlib import Path
+
+import pytest
+
+DIRECTORY = Path(__file__).parent / "system_calls"
+CONTENTS = random.Random(1).randbytes((4 << 20) + 4096)
+# The user id stays that of the cluster.
+DROP_PRIVILEGES = (
+    "unshare", "--mount", "sh", "-ec",
+    '[ ! -e /dev/userfaultfd ] || mount --bind /dev/null /dev/userfaultfd\n'
+    'exec setpriv --bounding-set=-all --inh-caps=-all "$@"', "sh",
+)
+# Succeeds if the process may handle kernel-mode faults.
+KERNEL_FAULT_CHECK = """setpriv --dump --dump | grep -q '^Effective.*sys_ptrace' ||
+    grep -q 1 /proc/sys/vm/unprivileged_userfaultfd ||
+    { [ -w /dev/userfaultfd ] && ! [ /dev/userfaultfd -ef /dev/null ]; }"""
+
+
+@pytest.fixture(params=["privileged", "unprivileged"])
+def launcher(request):
+    """The prefix of a client's command."""
+    capabilities = int(Path("/proc/self/status").read_text().split("CapEff:")[1].split()[0], 16)
+    has_admin_capability = capabilities >> 21 & 1
+    if request.param == "privileged" and not has_admin_capability:
+        pytest.skip("needs CAP_SYS_ADMIN")
+    return DROP_PRIVILEGES if request.param == "unprivileged" and has_admin_capability else ()
+
+
+@pytest.fixture(scope="module")
+def synchronous_io(installation):
+    return installation.compile_program(DIRECTORY / "synchronous_io.c", "-D_GNU_SOURCE")
+
+
+@pytest.fixture(scope="module")
+def asynchronous_io(installation):
+    if not ctypes.CDLL("liburing.so.2").io_uring_get_probe():
+        pytest.skip("io_uring is disabled")
+    return installation.compile_program(DIRECTORY / "asynchronous_io.c", "-D_GNU_SOURCE", "-luring")
+
+
+@pytest.fixture
+def run_on_regions(installation, shared_cluster, launcher, tmp_path):
+    """Runs a command on a region with CONTENTS and a new one. Returns its output and the new region's bytes."""
+
+    def run_command(*command):
+        source, copy = uuid.uuid4().hex, uuid.uuid4().hex
+        (tmp_path / source).write_bytes(CONTENTS)
+        shared_cluster.run("import", source, tmp_path / source)
+        result = installation.run(*launcher, *command, source, copy, socket=shared_cluster.get_socket(2))
+        shared_cluster.run("export", copy, tmp_path / copy, "--cut", shared_cluster.run_json("checkpoint")["cut"])
+        return result.stdout, (tmp_path / copy).read_bytes()
+
+    return run_command
+
+
+@pytest.mark.parametrize("case", [
+    "buffered", "direct", "appended", "with_stdio", "at_offset", "vectored", "vectored_at_offset",
+    "vectored_with_flags", "with_posix_aio", "through_pipe", "through_stream_socket", "through_datagrams",
+    "with_signals_taken_over", "after_reconnecting",
+])
+def test_c_io_copies_a_region(run_on_regions, synchronous_io, case):
+    assert run_on_regions(synchronous_io, f"copy_{case}")[1] == CONTENTS
+
+
+def test_fortran_stream_io_copies_a_region(run_on_regions, installation):
+    assert run_on_regions(installation.compile_program(DIRECTORY / "stream_io.f90"))[1] == CONTENTS
+
+
+@pytest.mark.parametrize("case", ["with_readinto", "with_tofile", "through_socket"])
+def test_python_io_copies_a_region(run_on_regions, installation, case):
+    assert run_on_regions(installation.python, DIRECTORY / "io_test_program.py", f"copy_{case}")[1] == CONTENTS
+
+
+@pytest.mark.parametrize("case", ["partial_transfers", "interruption"])
+def test_calls_keep_their_semantics(run_on_regions, synchronous_io, case):
+    run_on_regions(synchronous_io, f"check_{case}")
+
+
+def test_direct_read_leaves_no_stale_page_on_a_scanning_node(installation, shared_cluster, launcher, synchronous_io):
+    name = uuid.uuid4().hex
+    scanner_script = f"""
+import floe, select, sys
+pages = floe.connect().open_array("{name}", ({len(CONTENTS)},), "u1")[::4096]
+while True:
+    while not select.select([sys.stdin], [], [], 0)[0]:
+        pages.sum()
+    expected_value = ord(input())
+    print((pages != expected_value).sum(), flush=True)
+"""
+    library = f"FLOE_LIBRARY={installation.prefix}/lib/libfloe.so"
+    scanner = shared_cluster.start_client(0, "env", library, installation.python, "-c", scanner_script)
+    reader = shared_cluster.start_client(1, *launcher, synchronous_io, "read_direct_on_request", name, name)
+    try:
+        for letter in string.ascii_letters:
+            for process, expected_line in ((reader, letter), (scanner, "0")):
+                print(letter, file=process.stdin, flush=True)
+                assert process.stdout.readline().strip() == expected_line
+    finally:
+        scanner.kill()
+        reader.kill()
+
+
+@pytest.mark.parametrize("case", [
+    "fixed", "fixed_through_libc", "fixed_with_tags", "fixed_after_update",
+    "ring_direct", "ring_direct_vectored", "aio_direct", "aio_direct_vectored",
+])
+def test_asynchronous_read_that_pins_frames_is_refused(run_on_regions, asynchronous_io, case):
+    output, contents = run_on_regions(asynchronous_io, f"read_{case}")
+    assert output == "refused\n" and not any(contents)
+
+
+@pytest.mark.parametrize("case", ["ring", "aio"])
+def test_asynchronous_buffered_read_needs_kernel_faults(run_on_regions, installation, launcher, asynchronous_io, case):
+    output, contents = run_on_regions(asynchronous_io, f"read_{case}_buffered")
+    if installation.run(*launcher, "sh", "-c", KERNEL_FAULT_CHECK, exit_code=None).returncode == 0:
+        assert output == "completed\n" and contents == CONTENTS
+    else:
+        assert output == "refused\n" and not any(contents[1:])
+
+
+@pytest.mark.parametrize("case", ["private_buffers", "uninspectable_calls", "executed_program"])
+def test_other_asynchronous_io(run_on_regions, asynchronous_io, case):
+    run_on_regions(asynchronous_io, f"check_{case}")
+
+
+def test_child_of_an_ordinary_client_can_gain_privileges(installation, shared_cluster, launcher):
+    command = "grep NoNewPrivs /proc/self/status"
+    script = f"import floe, os; floe.connect().open_array('parent', (1,)); os.system('{command}')"
+    result = installation.run(*launcher, installation.python, "-c", script, socket=shared_cluster.get_socket(0))
+    assert result.stdout == installation.run(*command.split()).stdout
