@@ -1,5 +1,7 @@
 #include "sim/cut_oracle.h"
 
+#include <ranges>
+
 #include "base/probe.h"
 #include "wire/codec.h"
 
@@ -32,6 +34,7 @@ void CutOracle::handle_commit(ClusterRecord record) {
   }
   if (record.mode != wire::Mode::kRestoring && record.generation > live_generation_) {
     live_generation_ = record.generation;
+    base_cut_by_generation_[live_generation_] = record.base_cut;
     is_loss_allowed_ = false;
     safely_halted_generation_ = kAnyGeneration;
     memory_.begin_generation(live_generation_, get_cut_instant(record.base_cut));
@@ -78,10 +81,14 @@ void CutOracle::add_cut(const wire::StoredCutT& stored) {
 void CutOracle::check_restore(const ClusterRecord& record) {
   const CutId cut = record.base_cut;
   // A restore of the cut that the live space descends from discards no cut that the operator has not discarded.
-  FLOE_CHECK(cut >= last_reported_cut_ || open_restores_.contains(cut) || cut == record_.base_cut,
-             "cut {} is restored, but cut {} had completed", cut, last_reported_cut_);
+  const auto base_cuts = std::views::values(base_cut_by_generation_);
+  if (!open_restores_.contains(cut) && cut != record_.base_cut && std::ranges::count(base_cuts, cut) == 0) {
+    FLOE_CHECK(cut >= last_reported_cut_, "cut {} is restored, but cut {} had completed", cut, last_reported_cut_);
+    FLOE_CHECK(cut == kNoCut || get_cut_instant(cut).generation >= last_written_generation_,
+               "cut {} is restored, but generation {} had abandoned it", cut, last_written_generation_);
+  }
   FLOE_CHECK(cut == kNoCut || !failed_cuts_.contains(cut), "cut {} is restored, but it was reported as failed", cut);
-  cuts_.erase(cuts_.upper_bound(get_last_cut(record)), cuts_.end());
+  cuts_.erase(cuts_.upper_bound(get_newest_cut(record)), cuts_.end());
   if (safely_halted_generation_ == live_generation_ && live_generation_ != kAnyGeneration && open_restores_.empty()) {
     const Instant& saved = get_cut_instant(cut);
     const Instant last = memory_.get_instant(live_generation_);
@@ -116,6 +123,7 @@ void CutOracle::check_cut_reply(wire::CutKind kind, const Instant& start, const 
              "cut {} lacks a store that preceded its request", reply.cut);
   FLOE_CHECK(kind != wire::CutKind::kFreeze || cut->second.is_freeze, "checkpoint {} answered a freeze", reply.cut);
   last_reported_cut_ = std::max(last_reported_cut_, reply.cut);
+  std::erase_if(base_cut_by_generation_, [&](const auto& entry) { return entry.first <= instant.generation; });
 }
 
 void CutOracle::begin_thaw() {
@@ -130,7 +138,9 @@ void CutOracle::record_recovery() {
   silenced_nodes_.clear();
 }
 
-void CutOracle::check_store(NodeId node, Generation generation, bool is_plain) const {
+void CutOracle::check_store(NodeId node, Generation generation, bool is_plain) {
+  last_written_generation_ = std::max(last_written_generation_, generation);
+  std::erase_if(base_cut_by_generation_, [&](const auto& entry) { return entry.first < generation; });
   FLOE_CHECK(generation != frozen_generation_, "node {} stored while the space is frozen", node);
   FLOE_CHECK(!is_plain || generation != rolled_back_generation_ || is_loss_allowed_,
              "a plain client of node {} stored while generation {} is being rolled back automatically", node,

@@ -15,6 +15,7 @@ namespace floe::sim {
 ///  - the cluster thaws by itself, although the freeze is the operator's or its outage continues;
 ///  - a restore discards a store, although every node said that its machine could halt;
 ///  - a restore chooses a cut older than the last one reported completed, unless the operator named it;
+///  - a restore chooses a cut that an earlier restore abandoned, unless the operator named it;
 ///  - a rollback that neither the operator nor a total loss of memory caused discards a plain client's store;
 ///  - such a rollback happens although no node was lost.
 /// It starts each generation of the MemoryOracle from the instant of its cut, so loads check the restored contents.
@@ -34,7 +35,7 @@ class CutOracle {
   /// A node has just captured its pages. The first capture of an epoch is the instant that its cut must restore.
   void record_capture(Generation generation, Epoch epoch);
   void handle_commit(ClusterRecord record);
-  void check_store(NodeId node, Generation generation, bool is_plain) const;
+  void check_store(NodeId node, Generation generation, bool is_plain);
   /// `start` is the instant of the request.
   void check_cut_reply(wire::CutKind kind, const Instant& start, const wire::CutReplyT& reply);
 
@@ -80,6 +81,9 @@ class CutOracle {
   std::map<CutId, Cut> cuts_;
   std::set<CutId> failed_cuts_;
   CutId last_reported_cut_ = kNoCut;
+  /// Of the generations that a power-on may continue: none has a reported cut, and no later one has a store.
+  std::map<Generation, CutId> base_cut_by_generation_;
+  Generation last_written_generation_ = kAnyGeneration;
   std::multiset<CutId> open_restores_;
   size_t open_thaw_count_ = 0;
   bool has_lost_node_ = false;

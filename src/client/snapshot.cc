@@ -26,7 +26,7 @@ Result<uint64_t> resolve_cut(NodeConnection& connection, uint64_t cut_id) {
   if (reply->cuts.empty()) {
     return Error{ErrorCode::kNotFound, "there is no completed cut"};
   }
-  return reply->cuts.back()->id;
+  return reply->last_cut;
 }
 
 Result<> open_image(floe_snapshot& snapshot, const char* name, uint64_t cut_id) {

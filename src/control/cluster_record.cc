@@ -41,7 +41,11 @@ wire::MemberT& find_or_add_member(ClusterRecord& record, NodeId node) {
                                  std::make_unique<wire::MemberT>(wire::MemberT{.id = node}));
 }
 
-CutId get_last_cut(const ClusterRecord& record) { return record.cuts.empty() ? kNoCut : record.cuts.back()->id; }
+CutId get_last_cut(const ClusterRecord& record) {
+  return record.previous_base_cut != kNoCut ? record.previous_base_cut : record.base_cut;
+}
+
+CutId get_newest_cut(const ClusterRecord& record) { return record.cuts.empty() ? kNoCut : record.cuts.back()->id; }
 
 Result<wire::StoredCutT> select_cut(const ClusterRecord& record, CutId cut) {
   if (const wire::StoredCutT* stored = find_cut(record, cut == kNoCut ? get_last_cut(record) : cut)) {
@@ -120,6 +124,11 @@ std::vector<NodeId> choose_controllers(std::vector<NodeId> candidates) {
   candidates.resize(count % 2 == 0 && count > 0 ? count - 1 : count);
   std::ranges::sort(candidates);
   return candidates;
+}
+
+std::vector<NodeId> subtract_nodes(std::vector<NodeId> nodes, const std::vector<NodeId>& removed_nodes) {
+  std::erase_if(nodes, [&](NodeId node) { return contains_node(removed_nodes, node); });
+  return nodes;
 }
 
 std::string describe_nodes(const std::vector<NodeId>& nodes) {

@@ -31,8 +31,11 @@ inline bool has_left(const wire::MemberT& member) {
   return member.state == wire::MemberState::kDetached && member.process_id != 0;
 }
 
+/// The cut that was last saved or restored, and that a power-on restores.
 CutId get_last_cut(const ClusterRecord& record);
-/// Returns the retained cut `cut`, or the last completed one for kNoCut, or an error that lists the retained cuts.
+/// The completed cut with the highest id, which a restore of an older cut may have abandoned.
+CutId get_newest_cut(const ClusterRecord& record);
+/// Returns the retained cut `cut`, or the last cut for kNoCut, or an error that lists the retained cuts.
 Result<wire::StoredCutT> select_cut(const ClusterRecord& record, CutId cut);
 
 /// Whether the base cut lacks what was written after the stop point of `epoch`. An `epoch` of 0 stands for no write.
@@ -74,6 +77,8 @@ std::vector<NodeId> choose_controllers(std::vector<NodeId> candidates);
 inline bool contains_node(const std::vector<NodeId>& nodes, NodeId node) {
   return std::ranges::find(nodes, node) != nodes.end();
 }
+
+std::vector<NodeId> subtract_nodes(std::vector<NodeId> nodes, const std::vector<NodeId>& removed_nodes);
 
 /// Returns "node 3" or "nodes 3, 7", abbreviating a long list.
 std::string describe_nodes(const std::vector<NodeId>& nodes);

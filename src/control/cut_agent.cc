@@ -148,13 +148,14 @@ Future<wire::VerifyManifestsReplyT> CutAgent::verify_manifests(wire::VerifyManif
   }
 
   Store& store = participant_.get_store();
-  const std::vector<NodeId> present_nodes = list_participants(replica_.get_record());
+  const std::vector<NodeId> present_nodes =
+      subtract_nodes(list_participants(replica_.get_record()), request.absent_nodes);
   std::deque<Future<StripeHealth>> checks;
   for (size_t next = 0; next < stripes.size() || !checks.empty();) {
     if (next < stripes.size() && checks.size() < kMaxConcurrentVerifyCount) {
       const wire::Location& stripe = stripes[next++];
       checks.push_back(request.is_index_only ? store.check_stripe_presence(stripe, present_nodes)
-                                             : store.verify_stripe(stripe));
+                                             : store.verify_stripe(stripe, request.absent_nodes));
       continue;
     }
     const Result<StripeHealth> health = co_await checks.front().as_result();

@@ -139,6 +139,9 @@ void Participant::handle_heartbeat(const wire::HeartbeatT& heartbeat, Duration d
   report.owned_count = space_.get_owned_count();
   report.resident_count = space_.get_resident_count();
   report.has_damaged_fragments = store_.has_damaged_fragments();
+  const MigrationProgress migration = store_.get_migration_progress();
+  report.migration_stripe_count = migration.stripe_count;
+  report.migrated_stripe_count = migration.done_count;
   report.task_count = jobs_.get_task_count();
   if (heartbeat.include_jobs) {
     for (wire::JobSummaryT& job : jobs_.list_jobs()) {

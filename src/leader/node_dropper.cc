@@ -12,11 +12,6 @@
 namespace floe {
 namespace {
 
-std::vector<NodeId> subtract_nodes(std::vector<NodeId> nodes, const std::vector<NodeId>& removed_nodes) {
-  std::erase_if(nodes, [&](NodeId node) { return contains_node(removed_nodes, node); });
-  return nodes;
-}
-
 /// Returns the jobs of the base cut whose home is one of `nodes`.
 std::vector<wire::JobSummaryT> list_saved_jobs(const ClusterRecord& record, const std::vector<NodeId>& nodes) {
   std::vector<wire::JobSummaryT> jobs;

@@ -141,7 +141,8 @@ Future<> Restore::begin_generation() {
     ++record.generation;
     record.epoch += kEpochGap;
     record.mode = wire::Mode::kRestoring;
-    record.base_cut = cut == kNoCut ? get_last_cut(record) : cut;
+    record.previous_base_cut = get_last_cut(record);
+    record.base_cut = cut == kNoCut ? record.previous_base_cut : cut;
     record.preparing_cut = kNoCut;
     record.plain_write_epoch = record.directory_epoch = 0;
     record.job_writes.clear();
@@ -276,6 +277,7 @@ Future<> Restore::commit(wire::CutRootT root) {
                                        {.holders = record.homes, .lost_nodes = lost_disks, .racks = get_racks(record)});
     record.regions = std::move(root.regions);
     record.mode = wire::Mode::kRunning;
+    record.previous_base_cut = kNoCut;
     return Ok{};
   });
 }

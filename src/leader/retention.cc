@@ -19,11 +19,12 @@ bool can_resume(const wire::JobSummaryT& job) {
 }  // namespace
 
 void expire_cuts(ClusterRecord& record, size_t recent_count) {
-  if (record.cuts.empty()) {
+  const wire::StoredCutT* last_cut = find_cut(record, get_last_cut(record));
+  if (last_cut == nullptr) {
     return;
   }
   absl::flat_hash_set<uint64_t> broken_jobs;
-  for (const auto& job : record.cuts.back()->jobs) {
+  for (const auto& job : last_cut->jobs) {
     if (needs_earlier_cut(*job)) {
       broken_jobs.insert(job->id);
     }

@@ -73,6 +73,7 @@ void add_reports(const LeaderContext& context, const PageCounts& added_credit, w
 
 wire::ListCutsReplyT list_cuts(const ClusterRecord& record) {
   wire::ListCutsReplyT reply;
+  reply.last_cut = get_last_cut(record);
   for (const auto& stored : record.cuts) {
     wire::CutSummaryT& cut = *reply.cuts.emplace_back(std::make_unique<wire::CutSummaryT>());
     cut.id = stored->id;

@@ -57,7 +57,7 @@ Future<wire::CutReplyT> AdminService::save_cut(wire::CutRequestT request) {
     co_return make_error(ErrorCode::kUnavailable, "node {} is not serving a generation", options_.id);
   }
   const TimePoint start_time = clock_.now();
-  const CutId last_cut = get_last_cut(replica_.get_record());
+  const CutId newest_cut = get_newest_cut(replica_.get_record());
   Future<wire::CutReplyT> call = leader_.call_with<wire::CutReplyT>(
       with_remaining_deadline(request), replica_.get_record().generation, get_timeout(request.deadline_seconds));
   const Result<wire::CutReplyT> result = co_await call.as_result();
@@ -68,7 +68,7 @@ Future<wire::CutReplyT> AdminService::save_cut(wire::CutRequestT request) {
     // A restore may have come just after the commit, and then restores this very cut.
     const bool may_have_committed =
         result.has_error(ErrorCode::kTimeout) ||
-        (result.has_error(ErrorCode::kRolledBack) && get_last_cut(replica_.get_record()) != last_cut);
+        (result.has_error(ErrorCode::kRolledBack) && get_newest_cut(replica_.get_record()) != newest_cut);
     reply.outcome = may_have_committed ? wire::CutOutcome::kUnknown : wire::CutOutcome::kFailed;
     reply.reason = result.error().message;
   }

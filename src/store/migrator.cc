@@ -46,7 +46,7 @@ Result<> Migrator::check_layout_version(uint32_t set_index, uint64_t layout_vers
 
 Result<> Migrator::check_current(const MigrationPointer& migration) const {
   const MigrationStep& step = migration->step;
-  if (latest_migration_by_set_.at(step.set_index).lock() != migration) {
+  if (latest_migration_by_set_.at(step.set_index) != migration) {
     return make_error(ErrorCode::kConflict, "node {} has begun another step in set {}", client_.get_self(),
                       step.set_index);
   }
@@ -90,6 +90,7 @@ Future<> Migrator::migrate_fragments(MigrationStep step) {
   const auto migration = std::make_shared<Migration>(Migration{.step = std::move(step)});
   latest_migration_by_set_[migration->step.set_index] = migration;
   co_await collect_stripes(migration);
+  migration->progress.stripe_count = migration->stripes.size();
   std::vector<Future<>> workers;
   workers.reserve(kWorkerCount);
   for (size_t index = 0; index < kWorkerCount; ++index) {
@@ -98,6 +99,18 @@ Future<> Migrator::migrate_fragments(MigrationStep step) {
   co_await wait_for_all(std::move(workers));
   co_await check_current(migration);
   co_return migration->data_loss ? Result<>(*migration->data_loss) : Result<>(Ok{});
+}
+
+MigrationProgress Migrator::get_progress() const {
+  MigrationProgress total;
+  for (const auto& [set_index, migration] : latest_migration_by_set_) {
+    if (const HolderSet& set = placement_.sets[set_index];
+        set.size() > 1 && set.back().version == migration->step.layout_version) {
+      total.stripe_count += migration->progress.stripe_count;
+      total.done_count += migration->progress.done_count;
+    }
+  }
+  return total;
 }
 
 Future<> Migrator::collect_stripes(MigrationPointer migration) {
@@ -178,6 +191,7 @@ Future<> Migrator::run_worker(MigrationPointer migration, bool is_first_worker) 
       migration->stripes.clear();
       co_return result;
     }
+    ++migration->progress.done_count;
     if (is_first_worker) {
       co_await yield_to_foreground(clock.now() - start);
     }

@@ -24,6 +24,7 @@ class Migrator : public AsyncScope {
 
   /// See Store::migrate_fragments.
   Future<> migrate_fragments(MigrationStep step);
+  MigrationProgress get_progress() const;
   void set_urgent(bool is_urgent) { is_urgent_ = is_urgent; }
   /// Does nothing if the target layout gives this node no fragment of `stripe`, or if it has a good one.
   Future<> ensure_fragment(wire::Location stripe, bool is_damage_suspected);
@@ -37,6 +38,7 @@ class Migrator : public AsyncScope {
     absl::btree_map<StripeId, wire::Location> stripes;
     /// The first error of a stripe that is beyond repair.
     std::optional<Error> data_loss;
+    MigrationProgress progress;
   };
   using MigrationPointer = std::shared_ptr<Migration>;
 
@@ -65,7 +67,7 @@ class Migrator : public AsyncScope {
   Generation generation_;
   bool is_urgent_ = false;
   TimePoint foreground_end_time_;
-  absl::btree_map<uint32_t, std::weak_ptr<Migration>> latest_migration_by_set_;
+  absl::btree_map<uint32_t, MigrationPointer> latest_migration_by_set_;
   /// A step that replaces another waits for the copies that are in progress, and does not repeat them.
   absl::btree_set<FragmentKey> copying_fragments_;
   Condition copy_ended_;

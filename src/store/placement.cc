@@ -275,11 +275,22 @@ bool depends_on_node(const wire::PlacementMapT& map, NodeId node) {
                              [node](const HolderSet& set) { return store::list_set_holders(set).contains(node); });
 }
 
-uint32_t get_redundancy(const wire::PlacementMapT& map) {
-  const Placement placement = *Placement::decode(map);
-  uint32_t redundancy = placement.sets.empty() ? 0 : store::kMaxParityCount;
-  for (const HolderSet& set : placement.sets) {
-    redundancy = std::min<uint32_t>(redundancy, std::max(0, store::count_spare_parities(set)));
+uint32_t get_redundancy(const wire::PlacementMapT& map) { return std::max(0, predict_redundancy(map, {})); }
+
+int predict_redundancy(const wire::PlacementMapT& map, const std::vector<NodeId>& missing_nodes,
+                       const std::vector<NodeId>& returned_nodes) {
+  Placement placement = *Placement::decode(map);
+  int redundancy = placement.sets.empty() ? 0 : store::kMaxParityCount;
+  for (HolderSet& set : placement.sets) {
+    for (Layout& layout : set) {
+      for (const NodeId node : returned_nodes) {
+        if (const auto slot = layout.find_slot(node)) {
+          layout.lost_slots &= ~store::to_mask(*slot);
+        }
+      }
+      store::mark_lost_slots(layout, missing_nodes);
+    }
+    redundancy = std::min(redundancy, store::count_spare_parities(set));
   }
   return redundancy;
 }

@@ -32,6 +32,12 @@ struct MigrationStep {
   bool operator==(const MigrationStep&) const = default;
 };
 
+/// One node's share of the pending migrations.
+struct MigrationProgress {
+  uint64_t stripe_count = 0;
+  uint64_t done_count = 0;
+};
+
 struct PendingMigration {
   /// The step that completes it.
   MigrationStep step;
@@ -67,6 +73,10 @@ bool depends_on_node(const wire::PlacementMapT& map, NodeId node);
 
 /// How many more disks every stripe can lose, given the lost fragments that `map` records.
 uint32_t get_redundancy(const wire::PlacementMapT& map);
+/// The same without the disks of `missing_nodes`, and with those of `returned_nodes` even if `map` records them as
+/// lost. It is negative if a stripe may be unreadable.
+int predict_redundancy(const wire::PlacementMapT& map, const std::vector<NodeId>& missing_nodes,
+                       const std::vector<NodeId>& returned_nodes = {});
 
 /// For each set, the nodes that get its new stripes.
 std::vector<std::vector<NodeId>> list_writable_sets(const wire::PlacementMapT& map);

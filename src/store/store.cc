@@ -213,9 +213,9 @@ Future<Buffer> Store::read_blob(wire::BlobT blob) {
   co_return store::concatenate_buffers(parts).slice(0, blob.size);
 }
 
-Future<StripeHealth> Store::verify_stripe(wire::Location stripe) {
+Future<StripeHealth> Store::verify_stripe(wire::Location stripe, std::vector<NodeId> absent_nodes) {
   co_await wait_for_placement();
-  const auto inspections = co_await components_->reader.inspect_stripe(stripe);
+  const auto inspections = co_await components_->reader.inspect_stripe(stripe, std::move(absent_nodes));
   co_return summarize_best_inspection(inspections);
 }
 
@@ -256,6 +256,8 @@ Future<> Store::sweep_stripes(Epoch epoch) {
 void Store::set_departed_nodes(std::vector<NodeId> nodes) { components_->client.set_departed_nodes(std::move(nodes)); }
 
 void Store::set_migration_urgent(bool is_urgent) { components_->migrator.set_urgent(is_urgent); }
+
+MigrationProgress Store::get_migration_progress() const { return components_->migrator.get_progress(); }
 
 Future<> Store::migrate_fragments(MigrationStep step) {
   co_await wait_for_placement();

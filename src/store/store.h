@@ -56,8 +56,9 @@ class Store : public PageStore, public AsyncScope {
   /// The result is aligned to 8 bytes.
   Future<Buffer> read_blob(wire::BlobT blob);
 
-  /// Checks every fragment of the stripe against its checksums, reading from the disks.
-  Future<StripeHealth> verify_stripe(wire::Location stripe);
+  /// Checks every fragment of the stripe against its checksums, reading from the disks. The fragments of
+  /// `absent_nodes`, which is sorted, count as missing.
+  Future<StripeHealth> verify_stripe(wire::Location stripe, std::vector<NodeId> absent_nodes = {});
   /// Checks that the holders' indexes have the fragments of the stripe, reading no disk. A holder that is not among
   /// `present_nodes`, which is sorted, lacks its fragment; any other that does not answer is assumed to have it.
   Future<StripeHealth> check_stripe_presence(wire::Location stripe, std::vector<NodeId> present_nodes);
@@ -95,6 +96,7 @@ class Store : public PageStore, public AsyncScope {
   Future<> migrate_fragments(MigrationStep step);
   /// An urgent migration shares the disks and links with flushes instead of yielding them.
   void set_migration_urgent(bool is_urgent);
+  MigrationProgress get_migration_progress() const;
 
  private:
   struct Components;

@@ -20,6 +20,10 @@ bool is_permanent(ErrorCode code) { return code == ErrorCode::kNotFound || code 
 /// The causes are in the Attempt.
 Error make_unreadable_error() { return {ErrorCode::kDataLoss, "too few fragments are readable"}; }
 
+Error make_absence_error(const wire::FragmentId& id) {
+  return make_error(ErrorCode::kNotFound, "the node is absent, with {}", describe_fragment(id));
+}
+
 bool has_recently_departed_holder(const HolderClient& client, const std::vector<StripePlacement>& placements) {
   return std::ranges::any_of(placements, [&](const StripePlacement& placement) {
     return std::ranges::any_of(placement.holders,
@@ -331,9 +335,15 @@ Future<Buffer> StripeReader::fetch_blocks(NodeId holder, wire::FragmentId id, Bl
   co_return result.error();
 }
 
-Future<std::vector<StripeReader::Inspection>> StripeReader::inspect_stripe(wire::Location stripe) {
-  return check_fragments(stripe,
-                         [this](NodeId holder, const wire::FragmentId& id) { return verify_fragment(holder, id); });
+Future<std::vector<StripeReader::Inspection>> StripeReader::inspect_stripe(wire::Location stripe,
+                                                                           std::vector<NodeId> absent_nodes) {
+  return check_fragments(
+      stripe, [this, absent_nodes = std::move(absent_nodes)](NodeId holder, const wire::FragmentId& id) -> Future<> {
+        if (std::ranges::binary_search(absent_nodes, holder)) {
+          return make_absence_error(id);
+        }
+        return verify_fragment(holder, id);
+      });
 }
 
 // One late ping makes a busy holder suspected, so only a longer silence counts as damage.
@@ -355,7 +365,7 @@ Future<std::vector<StripeReader::Inspection>> StripeReader::inspect_indexes(wire
   return check_fragments(
       stripe, [this, present_nodes = std::move(present_nodes)](NodeId holder, const wire::FragmentId& id) -> Future<> {
         if (!std::ranges::binary_search(present_nodes, holder)) {
-          return make_error(ErrorCode::kNotFound, "the node is absent, with {}", describe_fragment(id));
+          return make_absence_error(id);
         }
         return check_index(holder, id);
       });

@@ -39,8 +39,8 @@ class StripeReader : public AsyncScope {
   /// Returns the valid fragment `id`: a copy if one exists, and otherwise rebuilt or re-coded from others. The reads
   /// for a rebuild that is not urgent yield the disks to other reads.
   Future<Buffer> obtain_fragment(wire::FragmentId id, bool is_urgent);
-  /// Has every holder in every layout, the target first, verify its fragment of `stripe`.
-  Future<std::vector<Inspection>> inspect_stripe(wire::Location stripe);
+  /// Has every holder in every layout, the target first, verify its fragment of `stripe`. See Store::verify_stripe.
+  Future<std::vector<Inspection>> inspect_stripe(wire::Location stripe, std::vector<NodeId> absent_nodes);
   /// See Store::check_stripe_presence.
   Future<std::vector<Inspection>> inspect_indexes(wire::Location stripe, std::vector<NodeId> present_nodes);
 
