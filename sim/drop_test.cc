@@ -362,7 +362,7 @@ TEST_F(RestoreRaceTest, RestoreOnThreeNodesGoesOnWithoutOneThatDies) {
 }
 
 // The second restore names a cut that the commit in flight expires.
-TEST_F(RestoreRaceTest, RestoreOfAnExpiredCutLetsTheSupersededOneEnd) {
+TEST_F(RestoreRaceTest, RestoreOfAnExpiredCutDiscardsNothingWhileAnotherIsChecked) {
   start_cluster();
   const CutId oldest_cut = expect_completed(start_cut());
   store(kNode1, first_page, 1);
@@ -372,6 +372,29 @@ TEST_F(RestoreRaceTest, RestoreOfAnExpiredCutLetsTheSupersededOneEnd) {
   Future<wire::CutReplyT> cut = start_cut();
   ASSERT_TRUE(wait_for_probe("control.commit_begun", 3));
   Future<wire::RestoreReplyT> first_restore = cluster_operator->restore();
+  run_for(20ms);
+  EXPECT_TRUE(cluster->run(cluster_operator->restore({.cut = oldest_cut})).has_error(ErrorCode::kNotFound));
+  EXPECT_TRUE(cluster->run(std::move(first_restore)).has_error(ErrorCode::kConflict));
+  EXPECT_EQ(cluster->get_record().generation, 1);
+  store(kNode1, first_page, 3);
+  EXPECT_EQ(load(kNode1, first_page), 3);
+}
+
+TEST_F(RestoreRaceTest, RestoreOfAnExpiredCutLetsTheSupersededOneEnd) {
+  start_cluster();
+  const CutId oldest_cut = expect_completed(start_cut());
+  ASSERT_TRUE(cluster->run(cluster_operator->call(wire::PinCutRequestT{.cut = oldest_cut, .is_pinned = true})));
+  store(kNode1, first_page, 1);
+  expect_completed(start_cut());
+  store(kNode1, first_page, 2);
+  expect_completed(cluster_operator->save_cut({.kind = wire::CutKind::kFreeze}));
+  cluster->crash(kNode1);
+  cluster_operator->start(kNode1);
+  run_for(10s);
+  cluster->get_world().metadata_service.get_options().latency = 1s;
+  Future<> unpin = cluster_operator->call(wire::PinCutRequestT{.cut = oldest_cut});
+  run_for(20ms);
+  Future<> thaw = cluster_operator->thaw();  // It restores the freeze, with no check that waits for the unpin.
   run_for(20ms);
   EXPECT_TRUE(cluster->run(cluster_operator->restore({.cut = oldest_cut})).has_error(ErrorCode::kNotFound));
   EXPECT_EQ(get_probe_count("control.superseded_restore_resumed"), 1);

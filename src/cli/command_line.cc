@@ -12,6 +12,7 @@
 #include "cli/machine_deployment.h"
 #include "cli/node_command.h"
 #include "cli/region_commands.h"
+#include "cli/restore_command.h"
 #include "cli/status_command.h"
 #include "cli/top_command.h"
 #include "cli/wait_safe_command.h"
@@ -199,11 +200,13 @@ class CommandLine : public CommandParser {
     freeze->add_flag("--alarm", freeze_.is_alarm, "On failure, stay stopped and retry");
     add_cluster_command("thaw", "Admit writes again", thaw_cluster);
 
-    CLI::App* restore = add_cluster_command("restore", "Roll the space and every job back to a cut",
-                                            [this](const auto& cluster) { return restore_cut(cluster, restore_); });
-    add_cut_id(restore, "--cut", restore_.cut, "The cut (default: the last completed one)");
+    CLI::App* restore = add_cluster_command(
+        "restore", "Roll the space and every job back to a cut",
+        [this](const auto& cluster) { return restore_cut(cluster, restore_, is_restore_confirmed_); });
+    add_cut_id(restore, "--cut", restore_.cut, "The cut (default: the last one saved or restored)");
     add_node_list(restore, "--without", restore_.absent_nodes, "Nodes that never come back");
     restore->add_flag("--paused", restore_.is_paused, "Leave the jobs paused");
+    restore->add_flag("-y,--yes", is_restore_confirmed_, "Do not ask on a terminal");
 
     add_cluster_command("cuts", "List the retained cuts", list_cuts);
     for (const bool is_pinned : {true, false}) {
@@ -214,7 +217,7 @@ class CommandLine : public CommandParser {
     }
     CLI::App* verify = add_cluster_command("verify", "Check the checksums, redundancy and ownership of a cut",
                                            [this](const auto& cluster) { return verify_cut(cluster, cut_); });
-    add_cut_id(verify, "--cut", cut_, "The cut (default: the last completed one)");
+    add_cut_id(verify, "--cut", cut_, "The cut (default: the last one saved or restored)");
   }
 
   void add_region_commands() {
@@ -287,6 +290,7 @@ class CommandLine : public CommandParser {
   wire::CutRequestT checkpoint_{.kind = wire::CutKind::kCheckpoint};
   wire::CutRequestT freeze_{.kind = wire::CutKind::kFreeze};
   wire::RestoreRequestT restore_;
+  bool is_restore_confirmed_ = false;
   wire::DetachRequestT detach_;
 };
 

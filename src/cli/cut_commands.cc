@@ -67,30 +67,17 @@ Result<Report> thaw_cluster(const ClusterDirectory& cluster) {
   return reply ? Report{.text = "thawed\n", .json = {{"result", "thawed"}}} : report_call_error(reply.error());
 }
 
-Result<Report> restore_cut(const ClusterDirectory& cluster, const wire::RestoreRequestT& request) {
-  FLOE_RETURN_IF_ERROR(cluster.check_nodes_exist(request.absent_nodes));
-  const Result<wire::RestoreReplyT> reply =
-      ClusterClient(cluster, request.absent_nodes)
-          .call<wire::RestoreReplyT>(request, {.activity = "restoring", .reply_timeout = kForever});
-  if (!reply) {
-    return report_call_error(reply.error());
-  }
-  FLOE_RETURN_IF_ERROR(cluster.set_absent(request.absent_nodes, true));
-  return Report{.text = fmt::format("restored {} as generation {}\n",
-                                    reply->cut == kNoCut ? "the empty space" : fmt::format("cut {}", reply->cut),
-                                    reply->generation),
-                .json = {{"cut", convert_cut_to_json(reply->cut)}, {"generation", reply->generation}}};
-}
-
 Result<Report> list_cuts(const ClusterDirectory& cluster) {
   const Result<wire::ListCutsReplyT> reply = ClusterClient(cluster).call<wire::ListCutsReplyT>(
       wire::ListCutsRequestT{}, {.activity = "listing the cuts", .is_idempotent = true});
   FLOE_RETURN_IF_ERROR(reply);
   Report report{.text = fmt::format("{} retained\n", format_count(reply->cuts.size(), "cut")),
-                .json = {{"cuts", convert_to_json_array(reply->cuts, convert_summary_to_json)}}};
+                .json = {{"cuts", convert_to_json_array(reply->cuts, convert_summary_to_json)},
+                         {"last_cut", convert_cut_to_json(reply->last_cut)}}};
   for (const auto& cut : reply->cuts) {
-    report.text += fmt::format("cut {}: {} of generation {}, {}{}\n", cut->id, get_name(cut->kind), cut->generation,
-                               format_size(cut->stored_bytes), cut->is_pinned ? ", pinned" : "");
+    report.text += fmt::format("cut {}: {} of generation {}, {}{}{}\n", cut->id, get_name(cut->kind), cut->generation,
+                               format_size(cut->stored_bytes), cut->is_pinned ? ", pinned" : "",
+                               cut->id > reply->last_cut ? ", abandoned by a restore" : "");
     for (const auto& job : cut->jobs) {
       report.text += fmt::format("  {}\n", describe_job(*job));
     }

@@ -1,4 +1,4 @@
-// The commands that save, restore and inspect cuts. A `cut` of kNoCut means the last completed one.
+// The commands that save and inspect cuts. A `cut` of kNoCut means the last cut.
 #pragma once
 
 #include "cli/cluster_directory.h"
@@ -10,7 +10,6 @@ namespace floe::cli {
 /// `floe freeze` and `floe checkpoint`. Returns by the deadline, whatever has failed.
 Report save_cut(const ClusterDirectory& cluster, wire::CutRequestT request);
 Result<Report> thaw_cluster(const ClusterDirectory& cluster);
-Result<Report> restore_cut(const ClusterDirectory& cluster, const wire::RestoreRequestT& request);
 Result<Report> list_cuts(const ClusterDirectory& cluster);
 Result<Report> set_cut_pinned(const ClusterDirectory& cluster, CutId cut, bool is_pinned);
 Result<Report> verify_cut(const ClusterDirectory& cluster, CutId cut);

@@ -17,7 +17,12 @@ constexpr size_t kMaxProgressNodeCount = 8;
 std::string describe_remaining_work(const wire::StatusReplyT& status, const std::vector<NodeId>& nodes) {
   std::vector<std::string> parts;
   for (const auto& node : status.nodes) {
-    if (node->state != wire::NodeState::kDetached && std::ranges::count(nodes, node->id) != 0) {
+    if (std::ranges::count(nodes, node->id) == 0) {
+      continue;
+    }
+    if (node->is_disk_needed) {
+      parts.push_back(fmt::format("node {}: dropped, and its fragments are being rebuilt", node->id));
+    } else if (node->state != wire::NodeState::kDetached) {
       parts.push_back(fmt::format("node {}: {} dirty, {} owned, {} on disk, {}", node->id,
                                   format_size(node->dirty_bytes), format_size(node->owned_pages * kPageSize),
                                   format_size(node->disk_used_bytes), format_count(node->task_count, "task")));

@@ -48,6 +48,9 @@ std::string format_cluster_metrics(const wire::StatusReplyT& status) {
   for (const wire::ClusterState state : wire::EnumValuesClusterState()) {
     text += fmt::format("floe_state{{state=\"{}\"}} {:d}\n", get_name(state), state == status.state);
   }
+  if (status.cut_health) {
+    text += format_metric("redundancy", "How many more disks the last cut can lose.", status.cut_health->redundancy);
+  }
   return text + format_metric("protected", "1 if an outage now would lose no write.", describe_risk(status).empty()) +
          format_metric("generation", "Increases at every restore.", status.generation) +
          format_metric("last_cut", "The id of the last completed cut, or 0.", status.last_cut) +

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/pages.h"
 #include "base/units.h"
@@ -21,9 +22,11 @@ std::string convert_enumerator_name(const char* name) {
   return *name == '\0' ? "unknown" : absl::AsciiStrToLower(name + 1);
 }
 
+// The JSON has no state for a dropped node, and "detached" promises that its disk may be wiped.
 Json convert_node_to_json(const wire::NodeStatusT& node) {
   return {{"id", to_index(node.id)},
-          {"state", get_name(node.state)},
+          {"state", get_name(node.is_disk_needed ? wire::NodeState::kUnreachable : node.state)},
+          {"dropped", node.is_dropped},
           {"address", node.address},
           {"controller", node.is_controller},
           {"dirty_bytes", node.dirty_bytes},
@@ -41,15 +44,26 @@ Json convert_node_to_json(const wire::NodeStatusT& node) {
 Json convert_region_to_json(const wire::RegionT& region) {
   return {{"name", region.name},
           {"address", fmt::format("{:#x}", kSpaceAddress + region.first_page * kPageSize)},
-          {"size", region.size}};
+          {"size", region.size},
+          {"incomplete", region.is_incomplete}};
+}
+
+std::string format_node_state(const wire::NodeStatusT& node) {
+  return node.is_dropped ? "dropped" : get_name(node.state);
 }
 
 std::string format_inactive_nodes(const wire::StatusReplyT& status) {
-  std::string text;
-  for (const auto state : {wire::NodeState::kUnreachable, wire::NodeState::kLeaving, wire::NodeState::kDetached}) {
-    if (const std::vector<NodeId> nodes = select_nodes(status, state); !nodes.empty()) {
-      text += fmt::format("{}: node {}\n", get_name(state), format_node_list(nodes));
+  std::map<std::string, std::vector<NodeId>> nodes_by_label;
+  for (const auto& node : status.nodes) {
+    if (node->state != wire::NodeState::kActive) {
+      nodes_by_label[format_node_state(*node) +
+                     (node->is_disk_needed ? ", but the disk is needed until the rebuild ends" : "")]
+          .push_back(node->id);
     }
+  }
+  std::string text;
+  for (const auto& [label, nodes] : nodes_by_label) {
+    text += fmt::format("{}: node {}\n", label, format_node_list(nodes));
   }
   return text;
 }
@@ -80,7 +94,9 @@ std::string format_regions(const wire::StatusReplyT& status) {
   std::vector<std::string> rows;
   rows.reserve(status.regions.size());
   for (const auto& region : status.regions) {
-    rows.push_back(fmt::format("region {} has {}", make_printable(region->name), format_size(region->size)));
+    rows.push_back(fmt::format(
+        "region {} {}", make_printable(region->name),
+        region->is_incomplete ? "is incomplete: its import has not finished" : "has " + format_size(region->size)));
   }
   return join_rows(rows);
 }
@@ -125,7 +141,7 @@ std::string format_node_table(const wire::StatusReplyT& status, size_t max_row_c
   for (const wire::NodeStatusT* node : nodes) {
     std::string role = node->id == status.leader ? "  leader" : node->is_controller ? "  controller" : "";
     role += node->battery_charge < 0 ? "" : fmt::format("  battery {:.0f}%", 100 * node->battery_charge);
-    text += fmt::format(kRow, node->id, get_name(node->state), make_printable(node->address),
+    text += fmt::format(kRow, node->id, format_node_state(*node), make_printable(node->address),
                         format_size(node->dirty_bytes), format_size(node->dirty_peak_bytes),
                         format_size(node->dirty_limit_bytes), format_size(node->owned_pages * kPageSize),
                         format_size(node->disk_used_bytes), node->task_count, role);
@@ -138,7 +154,8 @@ std::string format_node_table(const wire::StatusReplyT& status, size_t max_row_c
 }
 
 std::string format_overview(const wire::StatusReplyT& status) {
-  std::string text = format_protection(status) + format_verdict(status) + format_inactive_nodes(status);
+  std::string text =
+      format_protection(status) + format_verdict(status) + format_inactive_nodes(status) + format_redundancy(status);
   text += fmt::format("{} dirty; writers have stalled {:.1f} s\n", format_size(status.dirty_bytes),
                       status.write_stall_seconds);
   return text + format_jobs(status);

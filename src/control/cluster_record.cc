@@ -2,6 +2,8 @@
 
 #include <span>
 
+#include "store/placement.h"
+
 namespace floe {
 namespace {
 
@@ -39,6 +41,11 @@ wire::MemberT& find_or_add_member(ClusterRecord& record, NodeId node) {
   }
   return **record.members.insert(find_member_position(record, node),
                                  std::make_unique<wire::MemberT>(wire::MemberT{.id = node}));
+}
+
+bool is_awaiting_rebuild(const ClusterRecord& record, const wire::MemberT& member) {
+  return member.state == wire::MemberState::kDetached && record.placement &&
+         depends_on_node(*record.placement, member.id);
 }
 
 CutId get_last_cut(const ClusterRecord& record) {

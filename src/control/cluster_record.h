@@ -31,6 +31,9 @@ inline bool has_left(const wire::MemberT& member) {
   return member.state == wire::MemberState::kDetached && member.process_id != 0;
 }
 
+/// Whether `member` has been dropped, and the fragments on its disk have not all been rebuilt on other disks.
+bool is_awaiting_rebuild(const ClusterRecord& record, const wire::MemberT& member);
+
 /// The cut that was last saved or restored, and that a power-on restores.
 CutId get_last_cut(const ClusterRecord& record);
 /// The completed cut with the highest id, which a restore of an older cut may have abandoned.

@@ -26,7 +26,7 @@ Result<uint64_t> check_single_ownership(const std::vector<wire::OwnershipSummary
 }
 
 Future<wire::VerifyReplyT> verify_cut(AsyncScope& /*scope*/, const LeaderContext& context, Store& store,
-                                      wire::StoredCutT cut, VerifyDepth depth) {
+                                      wire::StoredCutT cut, VerifyDepth depth, std::vector<NodeId> absent_nodes) {
   wire::VerifyReplyT verdict{.cut = cut.id};
   const bool was_migrating = has_pending_migration(*context.get_record().placement);
   const Result<wire::CutRootT> root = co_await read_cut_root(store, *cut.root).as_result();
@@ -35,7 +35,8 @@ Future<wire::VerifyReplyT> verify_cut(AsyncScope& /*scope*/, const LeaderContext
     co_return std::move(verdict);
   }
 
-  std::vector<NodeId> nodes = list_participants(context.get_record());
+  const std::vector<NodeId> present_nodes = subtract_nodes(list_participants(context.get_record()), absent_nodes);
+  std::vector<NodeId> nodes = present_nodes;
   std::erase_if(
       nodes, [&](NodeId node) { return !context.monitor.is_reachable(node) || context.monitor.has_restarted(node); });
   if (nodes.empty()) {
@@ -45,15 +46,15 @@ Future<wire::VerifyReplyT> verify_cut(AsyncScope& /*scope*/, const LeaderContext
   assign_manifests(*root, nodes, requests);
   for (auto& [node, request] : requests) {
     request.is_index_only = depth == VerifyDepth::kIndexes;
+    request.absent_nodes = absent_nodes;
   }
   auto replies = co_await context.broadcaster.supervise(
       nodes, context.options.node_timeout,
       context.broadcaster.call_each<wire::VerifyManifestsReplyT>(requests, kForever));
 
   for (const wire::Location& stripe : cut.root->stripes) {
-    Future<StripeHealth> check = depth == VerifyDepth::kIndexes
-                                     ? store.check_stripe_presence(stripe, list_participants(context.get_record()))
-                                     : store.verify_stripe(stripe);
+    Future<StripeHealth> check = depth == VerifyDepth::kIndexes ? store.check_stripe_presence(stripe, present_nodes)
+                                                                : store.verify_stripe(stripe, absent_nodes);
     const StripeHealth health = co_await std::move(check);
     wire::VerifyManifestsReplyT& reply = replies.emplace_back();
     reply.ownership = std::make_unique<wire::OwnershipSummaryT>();

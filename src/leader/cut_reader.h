@@ -27,8 +27,10 @@ enum class VerifyDepth : uint8_t {
   kChecksums,  ///< Reads every fragment.
 };
 
-/// Checks `cut` on all reachable nodes. `scope` must not outlive `context` or `store`.
+/// Checks `cut` on all reachable nodes, as if `absent_nodes`, which is sorted, and their disks were gone.
+/// `scope` must not outlive `context` or `store`.
 Future<wire::VerifyReplyT> verify_cut(AsyncScope& scope, const LeaderContext& context, Store& store,
-                                      wire::StoredCutT cut, VerifyDepth depth = VerifyDepth::kChecksums);
+                                      wire::StoredCutT cut, VerifyDepth depth = VerifyDepth::kChecksums,
+                                      std::vector<NodeId> absent_nodes = {});
 
 }  // namespace floe

@@ -34,6 +34,16 @@ double estimate_migrated_bytes(const LeaderContext& context, const std::vector<N
   return used_bytes - sum_reports(context, holders, &wire::NodeReportT::disk_used_bytes);
 }
 
+/// A rebuild reads the other fragments of each stripe, which are most of what the holders of its set have.
+Duration predict_rebuild_time(const LeaderContext& context, const std::vector<NodeId>& holders) {
+  double seconds = 0;
+  for (const NodeId holder : holders) {
+    const wire::NodeReportT& report = context.monitor.get_report(holder);
+    seconds = std::max(seconds, static_cast<double>(report.disk_used_bytes) / std::max(report.disk_rate, 1.0));
+  }
+  return from_seconds(seconds);
+}
+
 Result<> check_disk_space(const LeaderContext& context, const std::vector<NodeId>& holders) {
   const std::vector<NodeId> nodes = list_participants(context.get_record());
   const double amplification = get_amplification(holders);
@@ -122,6 +132,9 @@ Duration predict_detach_time(const LeaderContext& context, const DetachPlan& pla
   constexpr Duration kProtocolTime = 200ms;
   constexpr Duration kControllerHandoverTime = 1s;
   const ClusterRecord& record = context.get_record();
+  if (is_awaiting_rebuild(record, *find_member(record, node))) {
+    return predict_rebuild_time(context, plan.holders) + kProtocolTime;
+  }
   if (find_member(record, node)->state == wire::MemberState::kDetached) {
     return 0s;
   }

@@ -4,7 +4,7 @@
 
 #include "base/probe.h"
 #include "control/timing.h"
-#include "leader/restore.h"
+#include "leader/restore_check.h"
 #include "store/placement.h"
 
 namespace floe {
@@ -114,7 +114,10 @@ std::string FailurePolicy::describe_degradation() const {
   const std::string drop_obstacle = nodes.empty() ? "" : dropper_.find_obstacle(nodes);
   const std::string rollback_obstacle = drop_obstacle.empty() ? "" : find_rollback_obstacle(nodes);
   if (rollback_obstacle.empty()) {
-    return "";
+    return drop_obstacle.empty() || base_cut_problem_.empty()
+               ? ""
+               : fmt::format("the pages that need {} are unavailable, and {}", describe_nodes(nodes),
+                             base_cut_problem_);
   }
   const bool can_return = context_.monitor.select_restarted(nodes).empty();
   const CutId cut = get_last_cut(context_.get_record());
@@ -126,9 +129,10 @@ std::string FailurePolicy::describe_degradation() const {
                     : fmt::format("run `floe restore`, which discards every write since cut {}", cut));
 }
 
-FailurePolicy::FailurePolicy(const LeaderContext& context, StopController& stops, LeaseGranter& leases,
+FailurePolicy::FailurePolicy(const LeaderContext& context, Store& store, StopController& stops, LeaseGranter& leases,
                              const NodeDropper& dropper, Callback roll_back)
     : context_(context),
+      store_(store),
       stops_(stops),
       leases_(leases),
       dropper_(dropper),
@@ -146,6 +150,7 @@ Future<> FailurePolicy::run() {
     std::ranges::set_union(list_lost_nodes(context_), list_readers_blocking_detach(context_),
                            std::back_inserter(nodes));
     if (nodes.empty() || stops_.is_frozen() || context_.get_record().is_alarmed) {
+      base_cut_problem_.clear();
       continue;
     }
     std::erase_if(nodes, [this](NodeId node) { return !may_be_reader(context_, node); });
@@ -229,6 +234,19 @@ Future<> FailurePolicy::drop_readers(std::vector<NodeId> nodes) {
   co_return Ok{};
 }
 
+// A silent node may return with its memory, so a rollback that cannot succeed must not discard that of the others.
+Future<> FailurePolicy::check_base_cut() {
+  const wire::StoredCutT* cut = find_cut(context_.get_record(), context_.get_record().base_cut);
+  if (cut == nullptr || (!base_cut_problem_.empty() && context_.clock.now() < next_check_time_)) {
+    co_return Ok{};
+  }
+  Future<> check = check_restorable(*this, context_, store_, *cut, {}, VerifyDepth::kIndexes);
+  const Result<> result = co_await check.as_result();
+  base_cut_problem_ = result.has_error(ErrorCode::kDataLoss) ? result.error().message : "";
+  next_check_time_ = context_.clock.now() + context_.options.node_timeout;
+  co_return Ok{};
+}
+
 Future<> FailurePolicy::roll_back_if_safe() {
   const auto is_safe = [this] {
     const std::vector<NodeId> nodes = list_lost_nodes(context_);
@@ -237,6 +255,11 @@ Future<> FailurePolicy::roll_back_if_safe() {
            !context_.get_record().is_alarmed;
   };
   if (!is_safe()) {
+    base_cut_problem_.clear();
+    co_return Ok{};
+  }
+  co_await check_base_cut();
+  if (!base_cut_problem_.empty()) {
     co_return Ok{};
   }
   // A write that is being recorded now may be granted, so the decision waits for it.

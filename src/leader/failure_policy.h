@@ -16,8 +16,8 @@ namespace floe {
 class FailurePolicy : public AsyncScope {
  public:
   /// `roll_back` restores the base cut, and destroys this object.
-  FailurePolicy(const LeaderContext& context, StopController& stops, LeaseGranter& leases, const NodeDropper& dropper,
-                Callback roll_back);
+  FailurePolicy(const LeaderContext& context, Store& store, StopController& stops, LeaseGranter& leases,
+                const NodeDropper& dropper, Callback roll_back);
 
   /// Never completes.
   Future<> run();
@@ -37,8 +37,11 @@ class FailurePolicy : public AsyncScope {
   /// Does nothing unless every one of `nodes` is known to have had no page, directory entry, fragment or task.
   Future<> drop_readers(std::vector<NodeId> nodes);
   Future<> roll_back_if_safe();
+  /// Updates `base_cut_problem_`.
+  Future<> check_base_cut();
 
   const LeaderContext& context_;
+  Store& store_;
   StopController& stops_;
   LeaseGranter& leases_;
   const NodeDropper& dropper_;
@@ -49,6 +52,9 @@ class FailurePolicy : public AsyncScope {
   /// began.
   std::map<uint64_t, std::pair<Epoch, TimePoint>> write_time_by_job_;
   bool is_rolling_back_ = false;
+  /// Why the base cut was found unreadable, and when it is checked again.
+  std::string base_cut_problem_;
+  TimePoint next_check_time_;
   /// The base cut of the last plain write that this leader sealed.
   std::optional<CutId> sealed_plain_write_cut_;
 };

@@ -22,7 +22,7 @@ GenerationLeader::GenerationLeader(const LeaderContext& context, Store& store, L
       shutdowns_(context, stops_, cuts_, membership_),
       controllers_(context, stops_, cuts_),
       dropper_(context, store, stops_, leases, cuts_, reclaimer_),
-      failures_(context, stops_, leases, dropper_, std::move(roll_back)),
+      failures_(context, store, stops_, leases, dropper_, std::move(roll_back)),
       messenger_(context.router, context.get_record().generation) {}
 
 Future<> GenerationLeader::start() {

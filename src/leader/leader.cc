@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "control/term.h"
 #include "control/timing.h"
+#include "leader/restore_check.h"
 #include "leader/status.h"
 
 namespace floe {
@@ -74,7 +75,7 @@ Future<> Leader::run(std::vector<NodeId> absent_nodes, bool has_formed) {
   const Duration known_silence = has_formed ? context_.options.node_timeout : 0s;
   wire::RestoreRequestT request{.absent_nodes = std::move(absent_nodes)};
   if (is_powering_on()) {
-    co_await restore(std::move(request), known_silence, true);
+    co_await restore(std::move(request), known_silence, Restore::Precondition::kNoMemory);
   } else if (context_.get_record().mode == wire::Mode::kRestoring) {
     request.cut = context_.get_record().base_cut;
     co_await restore(std::move(request), known_silence);
@@ -164,12 +165,24 @@ Future<wire::RestoreReplyT> Leader::handle_restore(wire::RestoreRequestT request
                         node);
     }
   }
-  rollback_notice_.clear();
-  return restore(std::move(request), 0s);
+  // Otherwise no live space could continue after a refusal, and this node has no store to check the cut with.
+  const bool has_live_space = record.mode != wire::Mode::kRestoring && replica_.find_own_member() != nullptr;
+  if (!request.is_dry_run) {
+    rollback_notice_.clear();
+    return restore(std::move(request), 0s,
+                   has_live_space ? Restore::Precondition::kReadableCut : Restore::Precondition::kNone);
+  }
+  if (generation_) {
+    return validate_restore(*generation_, context_, hooks_.get_store(), std::move(request));
+  }
+  if (has_live_space && !restore_) {
+    return make_error(ErrorCode::kUnavailable, "the cluster is starting");
+  }
+  return wire::RestoreReplyT{.cut = select_cut(record, request.cut)->id};
 }
 
 Future<wire::RestoreReplyT> Leader::restore(wire::RestoreRequestT request, Duration known_silence,
-                                            bool must_keep_memory) {
+                                            Restore::Precondition precondition) {
   const bool is_power_on = is_powering_on();
   const bool was_paused = restore_ && restore_->get_request().is_paused;
   generation_.reset();
@@ -182,7 +195,7 @@ Future<wire::RestoreReplyT> Leader::restore(wire::RestoreRequestT request, Durat
         context_, leases_, [this]() -> Store& { return hooks_.get_store(); }, request);
     const std::weak_ptr<Restore> attempt = restore_;
     const Result<wire::RestoreReplyT> reply =
-        co_await restore_->run(known_silence, is_power_on, must_keep_memory).as_result();
+        co_await restore_->run(known_silence, is_power_on, precondition).as_result();
     if (attempt.expired()) {
       co_return make_error(ErrorCode::kConflict, "a later restore has taken over");
     }

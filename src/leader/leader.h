@@ -39,7 +39,7 @@ class Leader : public AsyncScope {
 
   Future<wire::RestoreReplyT> handle_restore(wire::RestoreRequestT request);
   Future<wire::RestoreReplyT> restore(wire::RestoreRequestT request, Duration known_silence,
-                                      bool must_keep_memory = false);
+                                      Restore::Precondition precondition = Restore::Precondition::kNone);
   Future<> lead_generation();
   void roll_back();
   Future<> thaw();

@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kShortWaitTime = 250ms;
 /// Stands for a process that no leader has heard from. The id of every real process is odd.
 constexpr uint64_t kUnknownProcessId = 2;
+constexpr std::string_view kRestartReason = "it has restarted, and joins again; repeat the detach";
 
 wire::MemberState get_state(const ClusterRecord& record, NodeId node) { return find_member(record, node)->state; }
 
@@ -128,7 +129,7 @@ Future<wire::DetachReplyT> Membership::detach(wire::DetachRequestT request) {
     if (result.is_detached && !request.is_dry_run && !request.is_admission_only &&
         !has_left(*find_member(context_.get_record(), result.id))) {
       result.is_detached = false;
-      result.reason = "it has restarted, and joins again; repeat the detach";
+      result.reason = kRestartReason;
     }
     reply.nodes.push_back(std::make_unique<wire::DetachResultT>(std::move(result)));
   }
@@ -285,14 +286,28 @@ Future<wire::DetachResultT> Membership::wait_for_detach(NodeId node, TimePoint s
       cuts_.restart_checkpoint();
     }
   }
+  // Until the fragments of a dropped node are rebuilt, its disk is what saves the cuts if others fail.
+  const auto is_disk_needed = [&] {
+    return is_awaiting_rebuild(context_.get_record(), *find_member(context_.get_record(), node));
+  };
+  const bool was_dropped = is_disk_needed();
+  while (is_disk_needed() && context_.clock.now() < deadline) {
+    co_await with_timeout(context_.clock, context_.writer.wait_for_change(), deadline - context_.clock.now())
+        .as_result();
+  }
   wire::DetachResultT result{.id = node};
   if (get_state(context_.get_record(), node) != wire::MemberState::kDetached) {
-    result.reason = fmt::format("the deadline passed: {}", rebalancer_.describe_obstacle(node));
+    result.reason = was_dropped ? std::string(kRestartReason)
+                                : fmt::format("the deadline passed: {}", rebalancer_.describe_obstacle(node));
     if (deadline_by_node_[node] <= deadline) {
       co_await withdraw(node);
     }
   }
-  if (get_state(context_.get_record(), node) == wire::MemberState::kDetached) {
+  if (is_disk_needed()) {
+    result.reason =
+        fmt::format("the deadline passed: it was dropped, and its disk is needed until the rebuild ends; {}",
+                    rebalancer_.describe_obstacle(node));
+  } else if (get_state(context_.get_record(), node) == wire::MemberState::kDetached) {
     co_await announce_detach(node);
     result = {.id = node, .is_detached = true};
   }

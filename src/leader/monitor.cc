@@ -49,6 +49,11 @@ bool Monitor::has_restarted(NodeId node) const {
   return health.report && health.report->process_id != find_member(writer_.get_record(), node)->process_id;
 }
 
+bool Monitor::has_new_disk(NodeId node) const {
+  const NodeHealth& health = get_health(node);
+  return health.report && health.report->disk_id != find_member(writer_.get_record(), node)->disk_id;
+}
+
 std::vector<NodeId> Monitor::select_unreachable(std::vector<NodeId> nodes) const {
   std::erase_if(nodes, [this](NodeId node) { return is_reachable(node); });
   return nodes;

@@ -44,9 +44,13 @@ class Monitor : public AsyncScope {
   const wire::NodeReportT& get_report(NodeId node) const;
   /// True until a heartbeat has gone unanswered.
   bool is_reachable(NodeId node) const { return !get_health(node).silence_start_time; }
+  /// Also false for a node that died before the election, and that this leader has not yet timed out.
+  bool is_answering(NodeId node) const { return get_health(node).report && is_reachable(node); }
   Duration get_silence(NodeId node) const;
   /// Whether the node's process has been replaced, so that the memory of this generation is gone.
   bool has_restarted(NodeId node) const;
+  /// Whether the node has reported a disk other than the one that holds its fragments.
+  bool has_new_disk(NodeId node) const;
 
   /// Returns those of `nodes` that are not reachable, or that have restarted.
   std::vector<NodeId> select_unreachable(std::vector<NodeId> nodes) const;

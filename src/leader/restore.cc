@@ -2,12 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include <ranges>
-
 #include "base/probe.h"
 #include "control/cut_format.h"
 #include "control/timing.h"
-#include "leader/cut_reader.h"
+#include "leader/restore_check.h"
 #include "store/placement.h"
 
 namespace floe {
@@ -17,17 +15,17 @@ Restore::Restore(const LeaderContext& context, LeaseGranter& leases, Function<St
     : context_(context), leases_(leases), get_store_(std::move(get_store)), request_(std::move(request)) {}
 
 // A step may wait forever for a node that a later restore has dropped, so the reply is not the coroutine's own.
-Future<wire::RestoreReplyT> Restore::run(Duration known_silence, bool is_power_on, bool must_keep_memory) {
-  run_steps(known_silence, is_power_on, must_keep_memory).then(guard([this](Result<wire::RestoreReplyT> reply) {
+Future<wire::RestoreReplyT> Restore::run(Duration known_silence, bool is_power_on, Precondition precondition) {
+  run_steps(known_silence, is_power_on, precondition).then(guard([this](Result<wire::RestoreReplyT> reply) {
     reply_.set(std::move(reply));
   }));
   return reply_.get_future();
 }
 
-Future<wire::RestoreReplyT> Restore::run_steps(Duration known_silence, bool is_power_on, bool must_keep_memory) {
+Future<wire::RestoreReplyT> Restore::run_steps(Duration known_silence, bool is_power_on, Precondition precondition) {
   co_await find_present_nodes(known_silence);
   for (const auto& [node, report] : reports_) {
-    if (must_keep_memory && context_.get_record().mode == wire::Mode::kRunning &&
+    if (precondition == Precondition::kNoMemory && context_.get_record().mode == wire::Mode::kRunning &&
         !context_.monitor.has_restarted(node)) {
       co_return make_error(ErrorCode::kConflict,
                            "node {} has its memory, but the others lost theirs, so run `floe restore`, which discards "
@@ -39,6 +37,9 @@ Future<wire::RestoreReplyT> Restore::run_steps(Duration known_silence, bool is_p
   if (!is_power_on) {
     progress_ = "waiting for the leases of lost nodes to end";
     co_await sleep_for(context_.clock, get_remaining_lease_time());
+  }
+  if (precondition == Precondition::kReadableCut) {
+    co_await check_cut();
   }
   co_await begin_generation();
   co_await publish_record();
@@ -115,6 +116,20 @@ Duration Restore::get_remaining_lease_time() const {
   return remaining_time;
 }
 
+// The dry run may have seen other nodes, or an earlier cut. Now the generation's leader is gone, so the cuts are final.
+Future<> Restore::check_cut() {
+  co_await context_.writer.wait_for_queued_updates();
+  if (context_.get_record().mode == wire::Mode::kRestoring) {
+    co_return Ok{};  // An earlier attempt has discarded the live space.
+  }
+  const wire::StoredCutT cut = co_await select_cut(context_.get_record(), request_.cut);
+  progress_ = fmt::format("checking cut {}", cut.id);
+  std::vector<NodeId> absent_nodes = request_.absent_nodes;
+  std::ranges::copy_if(list_attached_nodes(context_.get_record()), std::back_inserter(absent_nodes),
+                       [this](NodeId node) { return !reports_.contains(node); });
+  co_return co_await check_restorable(*this, context_, get_store_(), cut, absent_nodes, VerifyDepth::kIndexes);
+}
+
 Future<> Restore::begin_generation() {
   progress_ = "starting a generation";
   return context_.writer.update([reports = reports_, cut = request_.cut](ClusterRecord& record) -> Result<> {
@@ -181,12 +196,10 @@ Future<wire::CutRootT> Restore::load_cut(wire::StoredCutT cut) {
   const VerifyDepth depth = lost_disks.size() > get_redundancy(*context_.get_record().placement)
                                 ? VerifyDepth::kChecksums
                                 : VerifyDepth::kIndexes;
-  const wire::VerifyReplyT verdict = co_await verify_cut(*this, context_, get_store_(), cut, depth);
+  Future<wire::VerifyReplyT> verification = verify_cut(*this, context_, get_store_(), cut, depth);
+  const wire::VerifyReplyT verdict = co_await std::move(verification);
   if (!verdict.is_restorable) {
-    co_return make_error(
-        ErrorCode::kDataLoss, "{}{}",
-        lost_disks.empty() ? "" : fmt::format("the disks of {} are missing or empty; ", describe_nodes(lost_disks)),
-        verdict.problems.empty() ? "" : verdict.problems.front());
+    co_return make_error(ErrorCode::kDataLoss, "{}", describe_unreadable_cut(verdict, lost_disks));
   }
 
   progress_ = fmt::format("loading cut {}", cut.id);
@@ -209,23 +222,10 @@ Future<wire::CutRootT> Restore::load_cut(wire::StoredCutT cut) {
 }
 
 Future<std::vector<NodeId>> Restore::readmit_former_holders() {
-  const std::vector<NodeId> former_holders = list_members(context_.get_record(), [this](const wire::MemberT& member) {
-    return member.state == wire::MemberState::kDetached && !contains_node(request_.absent_nodes, member.id) &&
-           depends_on_node(*context_.get_record().placement, member.id);
-  });
-  wire::Messenger messenger(context_.router, kAnyGeneration);
-  const wire::ProbeRequestT probe;
-  std::vector<NodeId> nodes;
-  for (const NodeId node : former_holders) {
-    const Result<wire::ProbeReplyT> reply =
-        co_await messenger.call<wire::ProbeReplyT>(node, probe, kAnswerTimeout).as_result();
-    if (reply && reply->disk_id == find_member(context_.get_record(), node)->disk_id) {
-      count_probe<"control.former_holder_readmitted">();
-      nodes.push_back(node);
-    }
-  }
+  std::vector<NodeId> nodes = co_await find_former_holders(*this, context_, request_.absent_nodes);
   RecordWriter::Mutation attach = [nodes](ClusterRecord& record) -> Result<> {
     for (const NodeId node : nodes) {
+      count_probe<"control.former_holder_readmitted">();
       wire::MemberT& member = *find_member(record, node);
       member.state = wire::MemberState::kActive;
       member.process_id = member.dropped_process_id = 0;
@@ -249,18 +249,7 @@ Future<> Restore::fail_for_unreadable_cut(CutId cut, Error cause) {
     co_return make_error(ErrorCode::kUnavailable, "cut {} needs the disks of {}, which had been dropped", cut,
                          describe_nodes(readmitted_nodes));
   }
-  std::string advice = "no older cut is whole";
-  const ClusterRecord record = context_.get_record();
-  for (const auto& older : std::views::reverse(record.cuts)) {
-    if (older->id < cut) {
-      const Result<wire::VerifyReplyT> verdict = co_await verify_cut(*this, context_, get_store_(), *older).as_result();
-      if (verdict && verdict->is_restorable) {
-        advice = fmt::format("the older cut {} is whole", older->id);
-        break;
-      }
-    }
-  }
-  co_return make_error(ErrorCode::kDataLoss, "cut {} cannot be restored: {}; {}", cut, cause.message, advice);
+  co_return co_await report_unreadable_cut(*this, context_, get_store_(), cut, cause.message, std::vector<NodeId>());
 }
 
 Future<> Restore::commit(wire::CutRootT root) {

@@ -14,22 +14,29 @@ namespace floe {
 /// A failed attempt therefore changes nothing that a later one needs.
 class Restore : public AsyncScope {
  public:
+  /// What must hold before the live space is discarded.
+  enum class Precondition : uint8_t {
+    kNone,
+    kNoMemory,     ///< No node that answers has unsaved writes; otherwise kConflict.
+    kReadableCut,  ///< The running generation, in which this node takes part, can read the cut; otherwise kDataLoss.
+  };
+
   /// `get_store` returns this node's store in the current generation.
   Restore(const LeaderContext& context, LeaseGranter& leases, Function<Store&()> get_store,
           wire::RestoreRequestT request);
 
   /// Fails with kDataLoss, saying what is missing, if the cut cannot be read. Nodes that are silent for the node
   /// timeout are left out; `known_silence` is how long the caller has already waited for them.
-  /// If `must_keep_memory`, it fails with kConflict instead of discarding what a node that answers has written.
-  Future<wire::RestoreReplyT> run(Duration known_silence, bool is_power_on, bool must_keep_memory);
+  Future<wire::RestoreReplyT> run(Duration known_silence, bool is_power_on, Precondition precondition);
 
   const wire::RestoreRequestT& get_request() const { return request_; }
   const std::string& get_progress() const { return progress_; }
 
  private:
-  Future<wire::RestoreReplyT> run_steps(Duration known_silence, bool is_power_on, bool must_keep_memory);
+  Future<wire::RestoreReplyT> run_steps(Duration known_silence, bool is_power_on, Precondition precondition);
   /// Fills `reports_`.
   Future<> find_present_nodes(Duration known_silence);
+  Future<> check_cut();
   Future<> begin_generation();
   Future<> publish_record();
   /// The time until no client of a lost node can access the previous generation.

@@ -2,6 +2,8 @@
 
 #include "base/pages.h"
 #include "leader/power_supervisor.h"
+#include "store/layout.h"
+#include "store/placement.h"
 
 namespace floe {
 namespace {
@@ -17,6 +19,58 @@ wire::NodeState get_node_state(wire::MemberState state) {
   }
 }
 
+int get_cut_redundancy(const ClusterRecord& record, const wire::StoredCutT& cut,
+                       const std::vector<NodeId>& missing_disks) {
+  const int redundancy = predict_redundancy(*record.placement, missing_disks);
+  return redundancy < 0 ? redundancy : std::max(0, redundancy - static_cast<int>(cut.nonlocal_disk_count));
+}
+
+wire::CutHealthT describe_cut_health(const ClusterRecord& record, const wire::StoredCutT& cut) {
+  wire::CutHealthT health;
+  health.redundancy = health.redundancy_with_silent_nodes = get_cut_redundancy(record, cut, {});
+  health.target_redundancy =
+      std::min<int>(store::kMaxParityCount, static_cast<int>(list_infrastructure_nodes(record).size()) - 1);
+  if (std::ranges::any_of(list_pending_migrations(*record.placement), &PendingMigration::is_rebuild)) {
+    health.rebuilt_fraction = 0;
+  }
+  for (const auto& job : cut.jobs) {
+    if (job->state == wire::JobState::kInterrupted) {
+      health.interrupted_jobs.push_back(job->name);
+    }
+  }
+  return health;
+}
+
+void add_disk_reports(const LeaderContext& context, const wire::StoredCutT& cut, wire::CutHealthT& health) {
+  std::vector<NodeId> faulty_disks;
+  std::vector<NodeId> faulty_or_silent_disks;
+  MigrationProgress progress;
+  for (const NodeId node : list_attached_nodes(context.get_record())) {
+    const wire::NodeReportT& report = context.monitor.get_report(node);
+    const bool is_faulty = context.monitor.has_new_disk(node) || report.has_damaged_fragments;
+    if (is_faulty) {
+      faulty_disks.push_back(node);
+    }
+    if (is_faulty || !context.monitor.is_answering(node)) {
+      faulty_or_silent_disks.push_back(node);
+    }
+    progress.stripe_count += report.migration_stripe_count;
+    progress.done_count += report.migrated_stripe_count;
+  }
+  health.redundancy = get_cut_redundancy(context.get_record(), cut, faulty_or_silent_disks);
+  health.redundancy_with_silent_nodes = get_cut_redundancy(context.get_record(), cut, faulty_disks);
+  if (health.rebuilt_fraction >= 0 && progress.stripe_count > 0) {
+    health.rebuilt_fraction = static_cast<double>(progress.done_count) / static_cast<double>(progress.stripe_count);
+  }
+}
+
+bool are_files_synced(const LeaderContext& context, const wire::StoredCutT& cut) {
+  return cut.generation == context.get_record().generation &&
+         std::ranges::all_of(cut.unsynced_file_nodes, [&](NodeId node) {
+           return context.monitor.get_report(node).file_sync_epoch >= cut.epoch;
+         });
+}
+
 }  // namespace
 
 wire::StatusReplyT describe_record(const ClusterRecord& record, const NodeOptions& options) {
@@ -30,7 +84,13 @@ wire::StatusReplyT describe_record(const ClusterRecord& record, const NodeOption
         wire::NodeStatusT{.id = member->id,
                           .state = get_node_state(member->state),
                           .address = member->address,
-                          .is_controller = contains_node(record.controllers, member->id)}));
+                          .is_controller = contains_node(record.controllers, member->id),
+                          .is_dropped = member->state == wire::MemberState::kDetached && is_dropped(*member),
+                          .is_disk_needed = is_awaiting_rebuild(record, *member)}));
+  }
+  if (const wire::StoredCutT* cut = find_cut(record, status.last_cut)) {
+    status.cut_health = std::make_unique<wire::CutHealthT>(describe_cut_health(record, *cut));
+    status.unsynced_files = cut->unsynced_files;
   }
   for (const auto& region : record.regions) {
     status.regions.push_back(std::make_unique<wire::RegionT>(*region));
@@ -46,9 +106,7 @@ void add_reports(const LeaderContext& context, const PageCounts& added_credit, w
     if (node->state == wire::NodeState::kDetached) {
       continue;
     }
-    // A new leader has not yet timed out a node that died before the election, but has never heard from it either.
-    if (!context.monitor.get_health(node->id).report || !context.monitor.is_reachable(node->id) ||
-        context.monitor.has_restarted(node->id)) {
+    if (!context.monitor.is_answering(node->id) || context.monitor.has_restarted(node->id)) {
       node->state = wire::NodeState::kUnreachable;
     }
     node->has_restarted = context.monitor.is_reachable(node->id) && context.monitor.has_restarted(node->id);
@@ -61,10 +119,17 @@ void add_reports(const LeaderContext& context, const PageCounts& added_credit, w
     node->owned_pages = report.owned_count;
     node->resident_bytes = report.resident_count * kPageSize;
     node->disk_used_bytes = report.disk_used_bytes;
+    node->disk_problem = report.disk_problem;
     node->task_count = report.task_count;
     node->battery_charge = report.power ? report.power->battery_charge : -1;
     status.dirty_bytes += node->dirty_bytes;
     status.write_stall_seconds += report.stall_seconds;
+  }
+  if (const wire::StoredCutT* cut = find_cut(context.get_record(), status.last_cut)) {
+    add_disk_reports(context, *cut, *status.cut_health);
+    if (are_files_synced(context, *cut)) {
+      status.unsynced_files.clear();
+    }
   }
   if (context.get_record().mode == wire::Mode::kRunning) {
     status.predicted_freeze_seconds = to_seconds(predict_freeze_time(context, added_credit));

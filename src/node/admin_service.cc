@@ -89,19 +89,18 @@ Future<wire::StatusReplyT> AdminService::get_status() {
     }
   }
 
-  wire::StatusReplyT status = describe_record(replica_.get_record(), options_);
-  if (replica_.find_own_member() == nullptr) {
-    status.state = wire::ClusterState::kRestoring;
-    status.reason = bootstrap_.get_progress();
-    co_return std::move(status);
-  }
+  const bool is_starting = replica_.find_own_member() == nullptr;
   const std::vector<NodeId> live_nodes = co_await bootstrap_.list_live_nodes(kAnswerTimeout / 4);
+  wire::StatusReplyT status = describe_record(replica_.get_record(), options_);
   for (const auto& node : status.nodes) {
     if (node->state != wire::NodeState::kDetached && !contains_node(live_nodes, node->id)) {
       node->state = wire::NodeState::kUnreachable;
     }
   }
-  if (status.state != wire::ClusterState::kFrozen) {
+  if (is_starting) {
+    status.state = wire::ClusterState::kRestoring;
+    status.reason = bootstrap_.get_progress();
+  } else if (status.state != wire::ClusterState::kFrozen) {
     status.state = wire::ClusterState::kDegraded;
     status.reason = fmt::format(
         "the cluster has no leader, since too few of the controllers ({}) answer; bring them back, or run `floe "

@@ -116,13 +116,20 @@ class GenerationChecker:
             self._check_cut_state(restore, state, older)
 
     def _check_cut_choice(self, restore: Event) -> None:
+        restores = self._history.list_events("restore")
+        requests = [other for other in restores if other.is_cut_requested and other.generation]
+        earlier = max((other for other in requests if other.end < restore.start), key=lambda e: e.end, default=None)
         for report in self._reports:
             if restore.cut is None or report.cut is None:
                 continue
             if report.result == "failed" and report.cut == restore.cut:
                 self._add_violation("failed-cut-restored", f"{restore} uses {report}")
-            is_newer = report.result == "completed" and report.cut > restore.cut and report.end < restore.start
-            if is_newer and not restore.is_cut_requested:
+            if restore.is_cut_requested or report.result != "completed":
+                continue
+            if earlier and report.end < earlier.start and report.cut != earlier.cut:
+                if report.cut == restore.cut:
+                    self._add_violation("abandoned-cut-restored", f"{restore} undoes {earlier}")
+            elif report.cut > restore.cut and report.end < restore.start:
                 self._add_violation("old-cut-restored", f"{restore} ignores {report}")
 
     def _list_cut_intervals(self, use: Event) -> list[tuple[int, int]]:

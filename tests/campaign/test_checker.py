@@ -115,6 +115,15 @@ PLANTED_VIOLATIONS = [
     ("silent-loss", [*CUT, *make_restored_reads(3, 4)]),
     ("old-cut-restored", [*CUT, Event("freeze", 50, 60, "completed", cut=8), RESTORE]),
     ("old-cut-restored", [*CUT, make_operation(Kind.CHECKPOINT, 50, 60, observed=8), RESTORE]),
+    (
+        "abandoned-cut-restored",
+        [
+            *CUT,
+            Event("freeze", 50, 60, "completed", cut=8),
+            Event("restore", 110, 120, cut=7, is_cut_requested=True, generation=2),
+            Event("restore", 210, 220, cut=8, generation=3),
+        ],
+    ),
     ("failed-cut-restored", [Event("freeze", 50, 60, "failed", cut=7), RESTORE]),
     ("cut-outcome", [FREEZE, Event("freeze", 21, 29, "failed", cut=1)]),
     ("cut-order", [*CUT, Event("checkpoint", 50, 60, "completed", cut=6)]),

@@ -1,0 +1,92 @@
+#include "cli/restore_command.h"
+
+#include <absl/strings/ascii.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <iostream>
+
+#include "base/units.h"
+#include "cli/cluster_client.h"
+#include "cli/status_command.h"
+
+namespace floe::cli {
+namespace {
+
+/// Returns an empty string if `cut` holds all the progress of `job`.
+std::string describe_discarded_progress(const wire::JobSummaryT& job, const wire::CutSummaryT& cut) {
+  const auto saved = std::ranges::find(cut.jobs, job.id, [](const auto& other) { return other->id; });
+  if (saved == cut.jobs.end()) {
+    return fmt::format("  {}, and is not in the cut\n", describe_job(job));
+  }
+  return **saved == job ? ""
+                        : fmt::format("  {}; in the cut it is {} at step {}\n", describe_job(job),
+                                      get_name((*saved)->state), (*saved)->step_index);
+}
+
+std::string describe_discarded_work(const wire::StatusReplyT& status, const wire::ListCutsReplyT& cuts, CutId cut_id) {
+  std::string text = fmt::format("Restoring cut {} discards every write since then", cut_id);
+  text += cut_id == status.last_cut && status.power
+              ? fmt::format(": {:.0f} s of work.\n", status.power->unsaved_seconds)
+              : ".\n";
+  for (const auto& cut : cuts.cuts) {
+    if (cut->id == cut_id) {
+      for (const auto& job : status.jobs) {
+        text += describe_discarded_progress(*job, *cut);
+      }
+    } else if (cut->id > cut_id && !cut->is_pinned) {
+      text += fmt::format("  the later cut {0} will expire, unless `floe pin {0}` keeps it\n", cut->id);
+    }
+  }
+  return text;
+}
+
+Result<> ask_for_confirmation(ClusterClient& client, CutId cut, const std::vector<NodeId>& absent_nodes) {
+  const Result<wire::StatusReplyT> status = client.get_status();
+  FLOE_RETURN_IF_ERROR(status);
+  const Result<wire::ListCutsReplyT> cuts =
+      client.call<wire::ListCutsReplyT>(wire::ListCutsRequestT{}, {.is_idempotent = true});
+  FLOE_RETURN_IF_ERROR(cuts);
+  clear_progress();
+  std::cerr << describe_discarded_work(*status, *cuts, cut)
+            << (absent_nodes.empty() ? "" : fmt::format("  node {} is left out\n", format_node_list(absent_nodes)))
+            << "Restore? [y/N] ";
+  std::string line;
+  std::getline(std::cin, line);
+  const std::string answer = absl::AsciiStrToLower(absl::StripAsciiWhitespace(line));
+  if (answer != "y" && answer != "yes") {
+    return make_error(ErrorCode::kConflict, "the restore was not confirmed");
+  }
+  return Ok{};
+}
+
+Result<> prepare_restore(ClusterClient& client, wire::RestoreRequestT request, bool is_confirmed) {
+  request.is_dry_run = true;
+  const Result<wire::RestoreReplyT> reply = client.call<wire::RestoreReplyT>(
+      request, {.activity = "checking the cut", .is_idempotent = true, .reply_timeout = kForever});
+  FLOE_RETURN_IF_ERROR(reply);
+  if (is_confirmed || ::isatty(STDIN_FILENO) == 0 || ::isatty(STDERR_FILENO) == 0) {
+    return Ok{};
+  }
+  return ask_for_confirmation(client, reply->cut, request.absent_nodes);
+}
+
+}  // namespace
+
+Result<Report> restore_cut(const ClusterDirectory& cluster, const wire::RestoreRequestT& request, bool is_confirmed) {
+  FLOE_RETURN_IF_ERROR(cluster.check_nodes_exist(request.absent_nodes));
+  ClusterClient client(cluster, request.absent_nodes);
+  if (const Result<> result = prepare_restore(client, request, is_confirmed); !result) {
+    return make_error_report(ExitCode::kFailure, result.error().message + "; nothing was discarded");
+  }
+  const Result<wire::RestoreReplyT> reply =
+      client.call<wire::RestoreReplyT>(request, {.activity = "restoring", .reply_timeout = kForever});
+  if (!reply) {
+    return report_call_error(reply.error());
+  }
+  FLOE_RETURN_IF_ERROR(cluster.set_absent(request.absent_nodes, true));
+  return Report{.text = fmt::format("restored cut {} as generation {}\n", reply->cut, reply->generation),
+                .json = {{"cut", reply->cut}, {"generation", reply->generation}}};
+}
+
+}  // namespace floe::cli

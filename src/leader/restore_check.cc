@@ -1,0 +1,122 @@
+#include "leader/restore_check.h"
+
+#include <ranges>
+
+#include "control/timing.h"
+#include "store/placement.h"
+
+namespace floe {
+namespace {
+
+std::vector<NodeId> list_silent_nodes(const LeaderContext& context) {
+  std::vector<NodeId> nodes = list_attached_nodes(context.get_record());
+  std::erase_if(nodes, [&](NodeId node) { return context.monitor.is_answering(node); });
+  return nodes;
+}
+
+}  // namespace
+
+Future<> check_restorable(AsyncScope& scope, const LeaderContext& context, Store& store, wire::StoredCutT cut,
+                          std::vector<NodeId> absent_nodes, VerifyDepth depth) {
+  std::vector<NodeId> lost_disks;
+  std::vector<NodeId> unreadable_disks;
+  for (const NodeId node : list_attached_nodes(context.get_record())) {
+    const bool is_lost =
+        contains_node(absent_nodes, node) || !context.monitor.is_answering(node) || context.monitor.has_new_disk(node);
+    if (is_lost) {
+      lost_disks.push_back(node);
+    }
+    if (is_lost || context.monitor.has_restarted(node)) {
+      unreadable_disks.push_back(node);
+    }
+  }
+  wire::VerifyReplyT verdict;
+  if (unreadable_disks == lost_disks || predict_redundancy(*context.get_record().placement, unreadable_disks) >= 0) {
+    verdict = co_await verify_cut(scope, context, store, cut, depth, unreadable_disks);
+    if (verdict.is_restorable) {
+      co_return Ok{};
+    }
+  }
+  // A restarted or dropped node serves its disk only in the next generation, so the placement map must decide.
+  const std::vector<NodeId> former_holders = co_await find_former_holders(scope, context, absent_nodes);
+  if ((unreadable_disks != lost_disks || !former_holders.empty()) &&
+      predict_redundancy(*context.get_record().placement, lost_disks, former_holders) >= 0) {
+    co_return Ok{};
+  }
+  co_await select_cut(context.get_record(), cut.id);  // It may have expired and been swept meanwhile.
+  co_return co_await report_unreadable_cut(scope, context, store, cut.id, describe_unreadable_cut(verdict, lost_disks),
+                                           unreadable_disks);
+}
+
+Future<wire::RestoreReplyT> validate_restore(AsyncScope& scope, const LeaderContext& context, Store& store,
+                                             wire::RestoreRequestT request) {
+  // A node that has just returned is noticed only by a periodic heartbeat.
+  const TimePoint deadline = context.clock.now() + kAnswerTimeout;
+  co_await context.monitor.poll(kAnswerTimeout);
+  std::vector<NodeId> silent_nodes = subtract_nodes(list_silent_nodes(context), request.absent_nodes);
+  while (!silent_nodes.empty() && context.clock.now() < deadline) {
+    co_await context.monitor.wait_for_reports();
+    silent_nodes = subtract_nodes(list_silent_nodes(context), request.absent_nodes);
+  }
+  if (silent_nodes.size() > kMaxSilentCount) {
+    co_return make_error(ErrorCode::kConflict,
+                         "{} do not answer; bring them back, or name those that will not come back in --without",
+                         describe_nodes(silent_nodes));
+  }
+  const wire::StoredCutT cut = co_await select_cut(context.get_record(), request.cut);
+  const Result<> result =
+      co_await check_restorable(scope, context, store, cut, request.absent_nodes, VerifyDepth::kChecksums).as_result();
+  // Checkpoints may replace the last cut faster than it can be read. The restore checks the indexes of the one it uses.
+  if (request.cut != kNoCut || !result.has_error(ErrorCode::kNotFound)) {
+    co_await result;
+  }
+  co_return wire::RestoreReplyT{.cut = request.cut == kNoCut ? get_last_cut(context.get_record()) : request.cut};
+}
+
+Future<std::vector<NodeId>> find_former_holders(AsyncScope& /*scope*/, const LeaderContext& context,
+                                                std::vector<NodeId> absent_nodes) {
+  const std::vector<NodeId> dropped_nodes = list_members(context.get_record(), [&](const wire::MemberT& member) {
+    return is_awaiting_rebuild(context.get_record(), member) && !contains_node(absent_nodes, member.id);
+  });
+  wire::Messenger messenger(context.router, kAnyGeneration);
+  const wire::ProbeRequestT probe;
+  std::vector<NodeId> nodes;
+  for (const NodeId node : dropped_nodes) {
+    const Result<wire::ProbeReplyT> reply =
+        co_await messenger.call<wire::ProbeReplyT>(node, probe, kAnswerTimeout).as_result();
+    if (reply && reply->disk_id == find_member(context.get_record(), node)->disk_id) {
+      nodes.push_back(node);
+    }
+  }
+  co_return std::move(nodes);
+}
+
+std::string describe_unreadable_cut(const wire::VerifyReplyT& verdict, const std::vector<NodeId>& lost_disks) {
+  std::vector<std::string> causes;
+  if (!lost_disks.empty()) {
+    causes.push_back(fmt::format("the disks of {} are missing or empty", describe_nodes(lost_disks)));
+  }
+  if (!verdict.problems.empty()) {
+    causes.push_back(verdict.problems.front());
+  }
+  return fmt::to_string(fmt::join(causes, "; "));
+}
+
+Future<> report_unreadable_cut(AsyncScope& scope, const LeaderContext& context, Store& store, CutId cut,
+                               std::string cause, std::vector<NodeId> absent_nodes) {
+  std::string advice = "no older cut is whole";
+  const ClusterRecord record = context.get_record();
+  for (const auto& older : std::views::reverse(record.cuts)) {
+    if (older->id < cut) {
+      const Result<wire::VerifyReplyT> verdict =
+          co_await verify_cut(scope, context, store, *older, VerifyDepth::kChecksums, absent_nodes).as_result();
+      if (verdict && verdict->is_restorable) {
+        advice = fmt::format("the older cut {} is whole", older->id);
+        break;
+      }
+    }
+  }
+  co_return make_error(ErrorCode::kDataLoss, "cut {} cannot be restored: {}; {}", cut, cause, advice);
+}
+
+}  // namespace floe

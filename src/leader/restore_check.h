@@ -1,0 +1,30 @@
+// Whether a cut can be restored, found out before the live space is discarded.
+#pragma once
+
+#include "leader/cut_reader.h"
+
+namespace floe {
+
+// `scope` must not outlive `context` or `store`.
+
+/// Fails with kDataLoss, saying what is missing, unless `cut` can be read from the disks of the nodes that answer and
+/// are not in `absent_nodes`. It changes nothing. `store` is that of the running generation.
+Future<> check_restorable(AsyncScope& scope, const LeaderContext& context, Store& store, wire::StoredCutT cut,
+                          std::vector<NodeId> absent_nodes, VerifyDepth depth);
+
+/// Answers a RestoreRequest with `is_dry_run`.
+Future<wire::RestoreReplyT> validate_restore(AsyncScope& scope, const LeaderContext& context, Store& store,
+                                             wire::RestoreRequestT request);
+
+/// Returns the dropped nodes, but for `absent_nodes`, that answer with a disk whose fragments have not been rebuilt.
+Future<std::vector<NodeId>> find_former_holders(AsyncScope& scope, const LeaderContext& context,
+                                                std::vector<NodeId> absent_nodes);
+
+/// Returns why `verdict` is negative.
+std::string describe_unreadable_cut(const wire::VerifyReplyT& verdict, const std::vector<NodeId>& lost_disks);
+
+/// Fails with the kDataLoss error for `cut`, which names the newest older cut that is whole without `absent_nodes`.
+Future<> report_unreadable_cut(AsyncScope& scope, const LeaderContext& context, Store& store, CutId cut,
+                               std::string cause, std::vector<NodeId> absent_nodes);
+
+}  // namespace floe
