@@ -2,12 +2,14 @@
 
 import contextlib
 import errno
+import json
 import mmap
 import os
 import resource
 import select
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -28,6 +30,9 @@ MLOCK_ONFAULT = 1
 MPOL_LOCAL = 4
 MREMAP_MAYMOVE, MREMAP_FIXED = 1, 2
 MS_SYNC = 4
+SHM_REMAP = 0o40000
+SPACE_ADDRESS = 0x2000_0000_0000
+LEASE_ADDRESS = 0x4000_0000_0000
 
 
 class MemoryClient:
@@ -64,6 +69,12 @@ class MemoryClient:
 
     def _access_pages(self, name, value, pages):
         return self.run_command(name, self.address + pages.start * PAGE_SIZE, len(pages), pages.step * PAGE_SIZE, value)
+
+
+def is_frame_file(descriptor_path):
+    with contextlib.suppress(FileNotFoundError):
+        return "floe-frames" in os.readlink(descriptor_path)
+    return False
 
 
 def start_clients(cluster):
@@ -149,13 +160,65 @@ def test_munmap_of_a_part_affects_only_that_part_of_that_process(cluster):
     check_coherence(client, peer, range(301, PAGE_COUNT))
 
 
-def test_frame_removed_through_io_uring_fails_only_accesses_to_that_page(cluster):
+@pytest.mark.parametrize(
+    "call",
+    [
+        pytest.param(("madvise", mmap.MADV_REMOVE), id="remove"),
+        pytest.param(("madvise", mmap.MADV_DOFORK), id="dofork"),
+        pytest.param(("madvise", MADV_COLLAPSE), id="collapse"),
+        pytest.param(("madvise", MADV_GUARD_INSTALL), id="guard"),
+        pytest.param(("mremap", 2 * REGION_SIZE, MREMAP_MAYMOVE), id="mremap"),
+        pytest.param(("remap_file_pages", 0, 1), id="remap_file_pages"),
+        pytest.param(("mmap", PROT_READ_WRITE, MAP_FIXED_ANONYMOUS, -1), id="mmap"),
+        pytest.param(("mseal",), id="mseal"),
+    ],
+)
+def test_call_that_would_bypass_the_node_is_refused(cluster, call):
+    client, peer = start_clients(cluster)
+    client.store_value(1)
+    assert client.call_on_pages(call[0], range(PAGE_COUNT), *call[1:]) == -errno.EINVAL
+    assert client.count_value(1) == peer.count_value(1) == PAGE_COUNT
+    check_coherence(client, peer)
+
+
+def test_calls_on_other_memory_are_refused_only_if_they_reach_the_space(cluster):
+    client, _ = start_clients(cluster)
+    client.store_value(1)
+    address = client.run_command("mmap", 0, PAGE_SIZE, PROT_READ_WRITE, mmap.MAP_SHARED | mmap.MAP_ANONYMOUS, -1)
+    assert client.run_command("madvise", address, PAGE_SIZE, mmap.MADV_REMOVE) == 0
+    assert client.run_command("mmap", address, PAGE_SIZE, PROT_READ_WRITE, MAP_FIXED_ANONYMOUS, -1) == address
+    address = client.run_command("mremap", address, PAGE_SIZE, CHUNK_SIZE, MREMAP_MAYMOVE)
+    assert address > 0
+
+    flags = MREMAP_MAYMOVE | MREMAP_FIXED
+    assert client.run_command("mremap", address, PAGE_SIZE, PAGE_SIZE, flags, client.address) == -errno.EINVAL
+    segment_id = client.run_command("shmget", 0, PAGE_SIZE, 0o600)
+    attach_result = client.run_command("shmat", segment_id, client.address, SHM_REMAP)
+    assert client.run_command("shmctl", segment_id, 0) == 0  # IPC_RMID
+    assert attach_result == -errno.EINVAL
+    for offset, iovec_field in ((0, client.address), (8, REGION_SIZE)):
+        client.run_command("store", address + offset, 1, 0, iovec_field)
+    descriptor = client.run_command("pidfd_open", client.process.pid)
+    assert client.run_command("process_madvise", descriptor, address, 1, mmap.MADV_REMOVE) == -errno.EINVAL
+    assert client.count_value(1) == PAGE_COUNT
+
+
+def test_removal_through_io_uring_is_refused(cluster):
     client, peer = start_clients(cluster)
     client.store_value(1)
     result = client.call_on_pages("ring_madvise", range(1), mmap.MADV_REMOVE)
     if result in (-errno.ENOSYS, -errno.EPERM):
         pytest.skip("io_uring is not available")
-    assert result == 0
+    assert result < 0
+    assert client.count_value(1) == peer.count_value(1) == PAGE_COUNT
+
+
+def test_removal_that_bypasses_the_library_fails_only_accesses_to_that_page(cluster):
+    client, peer = start_clients(cluster)
+    client.store_value(1)
+    (path,) = filter(is_frame_file, Path(f"/proc/{cluster.get_process_group(0)}/fd").iterdir())
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), PAGE_SIZE, offset=client.address - SPACE_ADDRESS) as page:
+        page.madvise(mmap.MADV_REMOVE)
     assert client.count_value(1) == -signal.SIGBUS
     assert peer.count_value(1) == PAGE_COUNT - 1
     peer.store_value(2)
@@ -184,15 +247,29 @@ def test_client_of_a_dropped_node_reads_no_stale_page(cluster, call):
     assert reader.read_reply() == -signal.SIGBUS
 
 
+def test_client_that_cannot_be_fenced_is_killed(cluster):
+    cluster.create(1, node_timeout="3s")
+    client = MemoryClient(cluster, 0)
+    client.store_value(1)
+    assert client.run_command("deny_madvise") == 0
+    cluster.pause_nodes(0)
+    assert client.process.wait(REPLY_TIMEOUT_SECONDS) == -signal.SIGKILL
+
+
+def test_client_cannot_change_the_lease(cluster):
+    client, _ = start_clients(cluster)
+    assert client.run_command("mprotect", LEASE_ADDRESS, PAGE_SIZE, PROT_READ_WRITE) == -errno.EACCES
+    assert client.run_command("madvise", LEASE_ADDRESS, PAGE_SIZE, mmap.MADV_REMOVE) == -errno.EACCES
+
+
 def test_locked_page_is_accessible_once_its_region_exists(cluster, tmp_path):
     client, _ = start_clients(cluster)
-    next_pages = range(PAGE_COUNT, PAGE_COUNT + 2 * 512 + 1, 512)  # One of these is in the next region.
-    assert client.call_on_pages("mlock2", range(next_pages.start, next_pages.stop), MLOCK_ONFAULT) == 0
-    last_page = next_pages[-1:]
-    assert client.count_value(0, last_page) == -signal.SIGBUS
+    pages = range(2 * PAGE_COUNT, 2 * PAGE_COUNT + 1)  # In the next region that is created.
+    assert client.call_on_pages("mlock2", pages, MLOCK_ONFAULT) == 0
+    assert client.count_value(0, pages) == -signal.SIGBUS
     (tmp_path / "data").write_bytes(b"\xff" * 2 * REGION_SIZE)
     cluster.run("import", "next", tmp_path / "data")
-    wait_until(lambda: client.count_value(-1, last_page) == 1, "the poison is cleared", REPLY_TIMEOUT_SECONDS)
+    wait_until(lambda: client.count_value(-1, pages) == 1, "the poison is cleared", REPLY_TIMEOUT_SECONDS)
 
 
 def test_access_ends_with_the_node_if_the_space_cannot_be_replaced(cluster):
@@ -276,3 +353,5 @@ def test_strict_overcommit_is_refused_at_the_start(cluster, tmp_path):
             return result
 
         assert "sysctl vm.overcommit_memory=0" in run_in_namespace("up", "--nodes", "1").stderr
+        checks = json.loads(run_in_namespace("doctor", "--json").stdout)["checks"]
+        assert [check["result"] for check in checks if "overcommit_memory" in check["detail"]] == ["error"]

@@ -15,6 +15,7 @@
 #include "cli/program_search.h"
 #include "cli/waiting.h"
 #include "ipc/userfault.h"
+#include "linux/memory_limit.h"
 #include "linux/sysfs_battery.h"
 #include "linux/system_power_supply.h"
 #include "linux/tls_connection.h"
@@ -41,6 +42,9 @@ Finding check_kernel() {
   if (const Result<FileDescriptor> userfault = ipc::open_userfault(); !userfault) {
     return {"kernel", Severity::kError, userfault.error().message,
             "install a newer kernel (Debian 12: linux-image-6.12-amd64); in a container, permit the userfaultfd call"};
+  }
+  if (const Result<> policy = check_overcommit_policy(); !policy) {
+    return {"kernel", Severity::kError, policy.error().message, "add vm.overcommit_memory=0 to /etc/sysctl.d"};
   }
   return {"kernel", Severity::kOk, fmt::format("Linux {} has every userfaultfd feature needed", &system.release[0])};
 }

@@ -1,10 +1,13 @@
 #include "client/system_calls.h"
 
+#include <sys/mman.h>
+
 #include <atomic>
 #include <cerrno>
 
 #include "client/asynchronous_io.h"
 #include "client/inline_call_trap.h"
+#include "client/memory_calls.h"
 #include "client/synchronous_io.h"
 #include "ipc/userfault.h"
 
@@ -17,6 +20,9 @@ std::atomic<bool> is_intercepting = false;
 std::atomic<bool> can_kernel_fault = false;
 
 long dispatch_call(const SystemCall& call) {
+  if (is_forbidden_memory_call(call)) {
+    return -EINVAL;
+  }
   switch (call.number) {
     case SYS_io_submit:
       return submit_aio_requests(call, can_kernel_fault);
@@ -59,6 +65,12 @@ long forward_with_flags(long descriptor, long segments, long segment_count, long
   return forward_call<Number>(descriptor, segments, segment_count, offset, 0, flags);
 }
 
+/// The last parameter is variadic, and the kernel also reads it with MREMAP_DONTUNMAP.
+long forward_mremap(long address, long size, long new_size, int flags, long new_address) {
+  return run_library_call(
+      {SYS_mremap, {address, size, new_size, flags, (flags & MREMAP_FIXED) != 0 ? new_address : 0}});
+}
+
 long forward_numbered_call(long number, long first, long second, long third, long fourth, long fifth, long sixth) {
   return run_library_call({number, {first, second, third, fourth, fifth, sixth}});
 }
@@ -98,6 +110,12 @@ Result<> redirect_io_functions() {
       {"vmsplice", &forward_call<SYS_vmsplice>},
       {"process_vm_readv", &forward_call<SYS_process_vm_readv, false>},
       {"process_vm_writev", &forward_call<SYS_process_vm_writev, false>},
+      {"madvise", &forward_call<SYS_madvise, false>},
+      {"process_madvise", &forward_call<SYS_process_madvise, false>},
+      {"mmap", &forward_call<SYS_mmap, false>},
+      {"remap_file_pages", &forward_call<SYS_remap_file_pages, false>},
+      {"shmat", &forward_call<SYS_shmat, false>},
+      {"mremap", &forward_mremap},
       {"syscall", &forward_numbered_call},
   };
   for (const Redirection& redirection : redirections) {

@@ -21,7 +21,7 @@ Result<> check_overcommit_policy() {
     return Error{
         ErrorCode::kSystem,
         "vm.overcommit_memory is 2, so any process that reaches the commit limit would crash the node and lose "
-        "its dirty pages: run `sysctl vm.overcommit_memory=0`, and set it in /etc/sysctl.d"};
+        "its dirty pages: run `sysctl vm.overcommit_memory=0`"};
   }
   return Ok{};
 }

@@ -3,11 +3,16 @@
 //   store ADDRESS COUNT STRIDE VALUE   stores VALUE in COUNT words that are STRIDE bytes apart, and prints COUNT
 //   count ADDRESS COUNT STRIDE VALUE   prints how many of those words equal VALUE
 //   ring_madvise ADDRESS SIZE ADVICE   madvise through io_uring
+//   deny_madvise                       installs a seccomp filter
 //   SYSTEM_CALL ARGUMENTS...           prints the result, or the negated errno
 // An access that raises SIGBUS or SIGSEGV prints the negated signal number.
+#include <dlfcn.h>
 #include <floe/floe.h>
+#include <linux/filter.h>
 #include <linux/io_uring.h>
+#include <linux/seccomp.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -19,6 +24,7 @@
 #include <map>
 #include <sstream>
 #include <string>
+#include <tuple>
 
 namespace {
 
@@ -70,6 +76,29 @@ long submit_madvise(const Arguments& arguments) {
   return reinterpret_cast<io_uring_cqe*>(queues + parameters.cq_off.cqes)->res;
 }
 
+/// Makes madvise fail in every thread, as a program's own sandbox might.
+long deny_madvise() {
+  std::array<sock_filter, 4> filter{{{BPF_LD | BPF_ABS, 0, 0, offsetof(seccomp_data, nr)},
+                                     {BPF_JMP | BPF_JEQ, 0, 1, SYS_madvise},
+                                     {BPF_RET, 0, 0, SECCOMP_RET_ERRNO | EPERM},
+                                     {BPF_RET, 0, 0, SECCOMP_RET_ALLOW}}};
+  const sock_fprog program{filter.size(), filter.data()};
+  ::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+  return ::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &program);
+}
+
+/// Calls the C library's function `name`, or `syscall` for the system calls that it does not wrap.
+long call_library(const std::string& name, const Arguments& arguments) {
+  const std::map<std::string, long> numbers{{"mbind", SYS_mbind}, {"mseal", 462}};
+  if (numbers.contains(name)) {
+    return std::apply([&](auto... values) { return ::syscall(numbers.at(name), values...); }, arguments);
+  }
+  using Function = long (*)(long, long, long, long, long, long);
+  const long result = std::apply(reinterpret_cast<Function>(::dlsym(RTLD_DEFAULT, name.c_str())), arguments);
+  const bool returns_address = name == "mmap" || name == "mremap" || name == "shmat";
+  return returns_address ? result : static_cast<int>(result);
+}
+
 long run_command(const std::string& name, const Arguments& arguments) {
   if (name == "store" || name == "count") {
     return access_words(name == "store", arguments);
@@ -77,22 +106,7 @@ long run_command(const std::string& name, const Arguments& arguments) {
   if (name == "ring_madvise") {
     return submit_madvise(arguments);
   }
-  const std::map<std::string, long> numbers{{"madvise", SYS_madvise},
-                                            {"mbind", SYS_mbind},
-                                            {"mlock", SYS_mlock},
-                                            {"mlock2", SYS_mlock2},
-                                            {"mlockall", SYS_mlockall},
-                                            {"mmap", SYS_mmap},
-                                            {"mprotect", SYS_mprotect},
-                                            {"mremap", SYS_mremap},
-                                            {"mseal", 462},
-                                            {"msync", SYS_msync},
-                                            {"munmap", SYS_munmap},
-                                            {"process_madvise", SYS_process_madvise},
-                                            {"remap_file_pages", SYS_remap_file_pages},
-                                            {"pidfd_open", SYS_pidfd_open}};
-  const long result =
-      ::syscall(numbers.at(name), arguments[0], arguments[1], arguments[2], arguments[3], arguments[4], arguments[5]);
+  const long result = name == "deny_madvise" ? deny_madvise() : call_library(name, arguments);
   return result == -1 ? -errno : result;
 }
 
