@@ -49,7 +49,6 @@ constexpr auto kScriptedProbes = std::to_array<std::string_view>({
     "jobs.awaited_program",
     "jobs.hand_over_awaited_assignment",
     "jobs.move_timeout",
-    "jobs.output_dropped_at_host",
     "jobs.report_redirected",
     "jobs.retired_process_killed",
     "power.detach_overdue",

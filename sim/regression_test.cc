@@ -361,7 +361,7 @@ TEST_F(RareExecution, TaskKeepsStoringWhileAFreezeWaitsForItsBoundary) {
   EXPECT_EQ(load(kNode2, first_page), 2000);
 }
 
-TEST_F(RareExecution, TaskPrintsMoreThanItsHostCanQueue) {
+TEST_F(RareExecution, BurstOfOutputReachesTheHomeWhole) {
   step = [](SimulatedProcess& process, auto& /*task*/, auto& /*machine*/) -> Future<wire::StepResult> {
     for (int count = 0; count < 200; ++count) {
       process.print(std::string(100'000, 'x') + "\n");
@@ -371,7 +371,8 @@ TEST_F(RareExecution, TaskPrintsMoreThanItsHostCanQueue) {
   start_cluster();
   run_job({kNode1, kNode2});
   EXPECT_EQ(wait_for_job(), wire::JobState::kDone);
-  EXPECT_GT(get_probe_count("jobs.output_dropped_at_host"), 0);
+  const wire::WatchJobRequestT request{.name = "job", .cursor = UINT64_MAX};
+  EXPECT_EQ(call<wire::WatchJobReplyT>(request).next_cursor, 2 * 200 * 100'001);
 }
 
 }  // namespace

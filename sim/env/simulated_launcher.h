@@ -68,14 +68,14 @@ class SimulatedLauncher : public TaskLauncher, public AsyncScope {
   /// If true, output stays in its pipe until `drain_output` or the exit: the slowest delivery that is allowed.
   void set_output_delayed(bool is_delayed) { is_output_delayed_ = is_delayed; }
 
-  /// What `digest_files` reports for every file, or the error with which it fails.
+  /// What `inspect_files` reports for every file, or the error with which it fails.
   void set_file_digest(Result<std::string> digest) { file_digest_ = std::move(digest); }
 
   /// The processes that have not ended.
   size_t get_process_count() const { return process_count_; }
 
   Result<std::unique_ptr<TaskProcess>> launch(const TaskCommand& command, TaskCallbacks callbacks) override;
-  Future<std::vector<std::string>> digest_files(std::string working_directory, std::vector<std::string> paths) override;
+  Future<JobFiles> inspect_files(std::string working_directory, std::vector<std::string> paths) override;
 
  private:
   friend class SimulatedProcess;

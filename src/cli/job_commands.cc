@@ -1,11 +1,16 @@
 #include "cli/job_commands.h"
 
+#include <sys/resource.h>
+#include <sys/stat.h>
+
 #include <iostream>
 #include <ranges>
 
+#include "base/system_error.h"
 #include "cli/child_process.h"
 #include "cli/program_search.h"
 #include "cli/status_command.h"
+#include "linux/directory_identity.h"
 
 namespace floe::cli {
 namespace {
@@ -26,6 +31,24 @@ void resolve_program_files(wire::RunJobRequestT& request) {
   for (std::string& path : request.program_files) {
     path = std::filesystem::absolute(path);
   }
+}
+
+/// Copies to `request` what a child of this process would inherit.
+Result<> copy_process_attributes(wire::RunJobRequestT& request) {
+  request.environment = get_environment();
+  request.working_directory = std::filesystem::current_path();
+  const Result<DirectoryIdentity> directory = identify_directory(request.working_directory);
+  FLOE_RETURN_IF_ERROR(directory);
+  request.mount_point = directory->mount_point;
+  request.directory_inode = directory->inode;
+  for (int resource = 0; resource < RLIMIT_NLIMITS; ++resource) {
+    if (rlimit limit{}; ::getrlimit(resource, &limit) == 0) {
+      request.resource_limits.emplace_back(resource, limit.rlim_cur, limit.rlim_max);
+    }
+  }
+  request.umask = static_cast<int32_t>(::umask(S_IRWXG | S_IRWXO));
+  ::umask(request.umask);
+  return Ok{};
 }
 
 void print_chunk(const wire::OutputChunkT& chunk, std::ostream& standard_output) {
@@ -86,8 +109,11 @@ Report report_job_end(const ClusterDirectory& cluster, const wire::JobSummaryT& 
 Result<wire::JobSummaryT> watch_job(const ClusterDirectory& cluster, const std::string& name,
                                     const WatchOptions& options) {
   ClusterClient client(cluster);
-  wire::WatchJobRequestT request{.name = name, .include_output = options.consume_output != nullptr};
-  std::optional<uint64_t> job_id;
+  std::optional<uint64_t> job_id = options.attached_job_id;
+  wire::WatchJobRequestT request{.name = name,
+                                 .include_output = options.consume_output != nullptr,
+                                 .is_attached = job_id.has_value(),
+                                 .job_id = job_id.value_or(0)};
   while (true) {
     const Result<wire::WatchJobReplyT> reply = client.call<wire::WatchJobReplyT>(
         request, {.is_idempotent = true, .retry_timeout = options.retry_timeout, .reply_timeout = kWatchReplyTimeout});
@@ -102,7 +128,11 @@ Result<wire::JobSummaryT> watch_job(const ClusterDirectory& cluster, const std::
     for (const auto& chunk : reply->output) {
       options.consume_output(*chunk);
     }
+    if (options.check_reply) {
+      FLOE_RETURN_IF_ERROR(options.check_reply(*reply));
+    }
     request.cursor = reply->next_cursor;
+    request.generation = reply->generation;
     request.wait_seconds = to_seconds(kWatchInterval);
     if (request.include_output && reply->has_more_output) {
       continue;
@@ -126,8 +156,8 @@ Result<Report> run_job(const ClusterDirectory& cluster, RunOptions options) {
   FLOE_RETURN_IF_ERROR(program);
   request.program = *program;
   resolve_program_files(request);
-  request.environment = get_environment();
-  request.working_directory = std::filesystem::current_path();
+  FLOE_RETURN_IF_ERROR(copy_process_attributes(request));
+  request.is_attached = !options.is_background;
   const Result<wire::JobSummaryT> started = ClusterClient(cluster).call<wire::JobSummaryT>(
       request, {.activity = "starting the job", .reply_timeout = kForever});
   if (!started) {
@@ -137,10 +167,31 @@ Result<Report> run_job(const ClusterDirectory& cluster, RunOptions options) {
     return report_job(*started);
   }
   std::ostream& standard_output = options.is_json ? std::cerr : std::cout;
-  const Result<wire::JobSummaryT> job = watch_job(
-      cluster, request.name, {.consume_output = [&](const auto& chunk) { print_chunk(chunk, standard_output); }});
+  uint64_t lost_byte_count = 0;
+  const auto check_reply = [&](const wire::WatchJobReplyT& reply) -> Result<> {
+    lost_byte_count += reply.dropped_byte_count;
+    if (!standard_output) {
+      return make_system_error("cannot write the output of job {}, which is not cancelled", request.name);
+    }
+    return Ok{};
+  };
+  const Result<wire::JobSummaryT> job = watch_job(cluster, request.name,
+                                                  {.consume_output =
+                                                       [&](const auto& chunk) {
+                                                         print_chunk(chunk, standard_output);
+                                                         lost_byte_count +=
+                                                             chunk.is_stderr && !std::cerr ? chunk.text.size() : 0;
+                                                       },
+                                                   .check_reply = check_reply,
+                                                   .attached_job_id = started->id});
   FLOE_RETURN_IF_ERROR(job);
-  return report_job_end(cluster, *job);
+  Report report = report_job_end(cluster, *job);
+  report.json["lost_output_bytes"] = lost_byte_count;
+  if (lost_byte_count > 0 && report.exit_code == ExitCode::kSuccess) {
+    report.exit_code = ExitCode::kFailure;
+    report.error = fmt::format("job {} is done, but {} bytes of its output were lost", job->name, lost_byte_count);
+  }
+  return report;
 }
 
 Result<Report> wait_for_job(const ClusterDirectory& cluster, const std::string& name) {

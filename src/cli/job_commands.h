@@ -22,6 +22,10 @@ Result<Report> control_job(const ClusterDirectory& cluster, const wire::ControlJ
 struct WatchOptions {
   /// If null, no output is fetched.
   std::function<void(const wire::OutputChunkT&)> consume_output;
+  /// Called for each reply, after `consume_output`. An error ends the watch.
+  std::function<Result<>(const wire::WatchJobReplyT&)> check_reply;
+  /// If set, the job with this id waits for `consume_output`.
+  std::optional<uint64_t> attached_job_id;
   /// Called once all output so far is consumed. True ends the watch before the job has ended.
   std::function<bool(const wire::JobSummaryT&)> should_stop;
   /// The limit on each period in which nodes run but none answers, as during a restore.

@@ -119,7 +119,7 @@ Result<> run_on_linux(const NodeConfiguration& configuration, const Path& config
   FLOE_RETURN_IF_ERROR(network);
   RateReloader rate_reloader(loop, configuration_path, **disk, **network);
   EtcdMetadataStore metadata(loop, options.id, configuration.disk_directory / "etcd", credentials);
-  ProcessLauncher launcher(loop, configuration.socket);
+  ProcessLauncher launcher(loop, configuration.socket, (*mapping)->get_lease());
   SystemPowerSupply power(loop, configuration.power_supply_directory, configuration.uses_logind);
   const Environment environment{loop, random, **network, **disk, **mapping, metadata, launcher, &power};
 

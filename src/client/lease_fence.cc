@@ -12,6 +12,7 @@
 
 #include "base/pages.h"
 #include "base/system_error.h"
+#include "client/task_suspension.h"
 
 namespace floe {
 namespace {
@@ -60,6 +61,7 @@ const ipc::SharedLease& get_lease() { return *reinterpret_cast<const ipc::Shared
 [[gnu::no_sanitize_thread]] void handle_signal(int signal, siginfo_t* information, void* context) {
   if (information->si_code == SI_TIMER) {
     drop_entries_if_lapsed();
+    suspend_task_until_renewal(get_lease());
   } else {
     library_handler(signal, information, context);
   }

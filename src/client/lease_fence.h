@@ -17,10 +17,10 @@ void drop_entries(PageRun run);
 /// Drops this process's page table entries for the space when its node's lease lapses.
 ///
 /// Every access then faults, and the node serves no fault until its lease is renewed. The rest of the process keeps
-/// running. A thread that wakes from a stop or a suspend handles a pending signal before its next instruction, so each
-/// must find one, and then cannot use a stale page first. A known thread has its own timer. A thread that began since
-/// the last `update` takes the signal of a spare timer, which is aimed at the whole process. No thread takes a second
-/// signal before it has dropped the entries.
+/// running, unless it is a task (see task_suspension.h). A thread that wakes from a stop or a suspend handles a pending
+/// signal before its next instruction, so each must find one, and then cannot use a stale page first. A known thread
+/// has its own timer. A thread that began since the last `update` takes the signal of a spare timer, which is aimed at
+/// the whole process. No thread takes a second signal before it has dropped the entries.
 ///
 /// The signal is one that the C library keeps for itself and removes from every signal mask, so no thread can block it.
 /// The timers fire only if the lease lapses or the process has been stopped.

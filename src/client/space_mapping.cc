@@ -10,6 +10,7 @@
 
 #include "base/signal_blocker.h"
 #include "base/system_error.h"
+#include "client/task_suspension.h"
 #include "ipc/userfault.h"
 #include "wire/client.fbs.h"
 
@@ -44,11 +45,13 @@ Result<std::unique_ptr<SpaceMapping>> SpaceMapping::open(NodeConnection& connect
   mapping->fence_ = *std::move(fence);
   FLOE_RETURN_IF_ERROR(mapping->register_with_node());
   connection.set_disconnect_handler([self = mapping.get()] { self->revoke_access(); });
+  enable_task_suspension(connection.get_socket());
   mapping->start_watchdog();
   return mapping;
 }
 
 SpaceMapping::~SpaceMapping() {
+  disable_task_suspension();
   connection_.set_disconnect_handler(nullptr);
   connection_.shut_down();
   if (watchdog_.joinable()) {
@@ -71,6 +74,7 @@ void SpaceMapping::apply_discard_notices() {
 }
 
 void SpaceMapping::close_after_fork() {
+  disable_task_suspension();
   userfault_.reset();
   empty_file_.reset();
   notice_socket_.reset();

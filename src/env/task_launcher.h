@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -11,6 +12,13 @@
 
 namespace floe {
 
+/// The arguments of setrlimit.
+struct ResourceLimit {
+  int resource = 0;
+  uint64_t soft_limit = 0;
+  uint64_t hard_limit = 0;
+};
+
 struct TaskCommand {
   /// An absolute path.
   std::string program;
@@ -19,6 +27,24 @@ struct TaskCommand {
   /// NAME=VALUE entries: the whole environment, except that the launcher sets FLOE_SOCKET.
   std::vector<std::string> environment;
   std::string working_directory;
+  /// The process has the node's values for those that are absent, and no limit above the node's hard limit.
+  std::vector<ResourceLimit> resource_limits;
+  std::optional<uint32_t> umask;
+};
+
+/// Distinguishes a directory on a mounted file system from the directory that has its path before the mount.
+struct DirectoryIdentity {
+  /// Where the file system that holds the directory is mounted.
+  std::string mount_point;
+  uint64_t inode = 0;
+  bool is_empty = false;
+};
+
+/// A job's files as one machine sees them.
+struct JobFiles {
+  DirectoryIdentity directory;
+  /// The SHA-256 of each file in hexadecimal.
+  std::vector<std::string> digests;
 };
 
 struct ExitStatus {
@@ -36,6 +62,9 @@ struct TaskCallbacks {
   Function<void(bool is_stderr, std::string_view text)> on_output;
   /// Called once and last, after all the output that the process wrote. May destroy the TaskProcess.
   Function<void(ExitStatus status)> on_exit;
+  /// Called after `on_output`. Until it completes, only `drain_output` and the exit need read that stream, so that a
+  /// process that keeps writing blocks.
+  Function<Future<>()> wait_for_capacity = []() -> Future<> { return Ok{}; };
 };
 
 /// A started process, whose stdin is empty. The destructor kills it, if it is still running, and does not block.
@@ -57,10 +86,9 @@ class TaskLauncher {
 
   /// Fails, naming the path, if the program cannot be executed or the working directory cannot be entered.
   virtual Result<std::unique_ptr<TaskProcess>> launch(const TaskCommand& command, TaskCallbacks callbacks) = 0;
-  /// Returns the SHA-256 of each file in hexadecimal. Fails, naming the path, if a file cannot be read or
-  /// `working_directory` cannot be entered. May never complete, as on a network file system whose server is down.
-  virtual Future<std::vector<std::string>> digest_files(std::string working_directory,
-                                                        std::vector<std::string> paths) = 0;
+  /// Fails, naming the path, if a file of `paths` cannot be read or `working_directory` cannot be entered. May never
+  /// complete, as on a network file system whose server is down.
+  virtual Future<JobFiles> inspect_files(std::string working_directory, std::vector<std::string> paths) = 0;
 };
 
 }  // namespace floe

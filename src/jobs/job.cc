@@ -17,10 +17,12 @@ Job::Job(wire::Messenger& messenger, Clock& clock, JobCluster& cluster, HomeStat
       home_(home),
       record_(std::move(record)),
       runtime_(std::move(runtime)),
+      reader_timer_(clock),
       yield_schedule_(clock, [this](bool should_yield) { send_yield_request(should_yield); }) {
   if (const auto stored = std::move(record_.output)) {
     output_ = OutputLog(std::move(*stored));
   }
+  set_reader_connected(true);
   if (record_.state != JobState::kRunning && record_.state != JobState::kPaused) {
     output_.flush_all_tasks();
   }
@@ -37,6 +39,7 @@ Job::Job(wire::Messenger& messenger, Clock& clock, JobCluster& cluster, HomeStat
 }
 
 void Job::advance_job() {
+  notify_if_output_unblocked();
   if (is_awaiting_program() && !is_polling_program_) {
     wait_for_program().detach();
   }
@@ -76,6 +79,9 @@ void Job::advance_stopped_job() {
       }));
     }));
   }
+  if (is_starting_tasks_) {
+    return;
+  }
   if (runtime_.is_pause_requested && !runtime_.is_yielded) {
     runtime_.next_state = JobState::kPaused;
     advance_job();
@@ -83,7 +89,11 @@ void Job::advance_stopped_job() {
     place_job();
   } else if (!hosts_.empty() && !home_.is_holding_job(record_.request->name) && !runtime_.needs_checkpoint &&
              !(home_.is_locked && runtime_.needs_launch)) {
-    release_stopped_job();
+    if (!record_.is_moving) {
+      release_stopped_job();
+    } else {
+      start_moved_tasks().detach();
+    }
   }
 }
 
@@ -135,9 +145,6 @@ void Job::handle_report(NodeId host, const wire::TaskReportT& report) {
     return;
   }
   found->second = report.sequence;
-  if (report.dropped_byte_count > 0) {
-    output_.append_drop_notice(report.dropped_byte_count);
-  }
   for (const auto& event : report.events) {
     if (event->task_index < record_.tasks.size()) {
       handle_event(*event);
@@ -153,6 +160,12 @@ void Job::handle_event(const wire::TaskEventT& event) {
     case wire::TaskEventKind::kStdout:
     case wire::TaskEventKind::kStderr:
       output_.append_output(event.task_index, event.kind == wire::TaskEventKind::kStderr, event.text);
+      break;
+    case wire::TaskEventKind::kStarted:
+      if (!has_task_started(record_, event.task_index)) {
+        record_.started_tasks.insert(std::ranges::lower_bound(record_.started_tasks, event.task_index),
+                                     event.task_index);
+      }
       break;
     case wire::TaskEventKind::kDone:
     case wire::TaskEventKind::kExited:
@@ -179,14 +192,14 @@ bool Job::has_task_with(TaskProgress progress) const {
   return std::ranges::find(record_.tasks, progress, &wire::TaskRecord::progress) != record_.tasks.end();
 }
 
-wire::JobRecordT Job::copy_record() const {
+wire::JobRecordT Job::copy_record(size_t max_output_size) const {
   wire::JobRecordT record = record_;
-  record.output = std::make_unique<wire::StoredOutputT>(output_.to_stored());
+  record.output = std::make_unique<wire::StoredOutputT>(output_.to_stored(max_output_size));
   return record;
 }
 
 wire::JobRecordT Job::capture_record() const {
-  wire::JobRecordT record = copy_record();
+  wire::JobRecordT record = copy_record(OutputLog::kMaxRetainedSize);
   if (is_ending()) {
     record.state = runtime_.next_state;
   } else if (!runtime_.is_stopped) {
@@ -199,7 +212,7 @@ wire::AdoptJobRequestT Job::export_job() {
   FLOE_CHECK(!is_assigning_);
   yield_schedule_.cancel_schedule();
   wire::AdoptJobRequestT request;
-  request.record = std::make_unique<wire::JobRecordT>(copy_record());
+  request.record = std::make_unique<wire::JobRecordT>(copy_record(OutputLog::kMaxSpoolSize));
   request.runtime = std::make_unique<wire::JobRuntimeT>(runtime_);
   for (const auto& [host, last_report_sequence] : hosts_) {
     request.runtime->hosts.emplace_back(last_report_sequence, host);

@@ -29,13 +29,15 @@ struct HomeState {
 
 /// One job at its home: its record and output, and the root of its barrier tree.
 ///
-/// The job is *stopped* when no task runs or can run until this object sends a release. That happens at a step
+/// The job is *stopped* when no task runs or can run a step until this object sends a release. That happens at a step
 /// boundary, by withholding the release, or once every host has answered one YieldRequest. Invariants:
 /// - While the job is stopped, the record and the output are exact, and no task is between FLOE_STEP_DONE and its exit.
 /// - Tasks are assigned to hosts only while the job is stopped, or to kill them. One assignment runs at a time.
 /// - `runtime_` holds every pending intention, so another home can take the job over between assignments.
 class Job : public AsyncScope {
  public:
+  static constexpr Duration kReaderHeartbeatInterval = 1s;
+
   /// `record` is valid. The job does nothing until `advance_job`.
   Job(wire::Messenger& messenger, Clock& clock, JobCluster& cluster, HomeState& home, wire::JobRecordT record,
       wire::JobRuntimeT runtime);
@@ -43,7 +45,7 @@ class Job : public AsyncScope {
   const wire::JobRecordT& get_record() const { return record_; }
   const OutputLog& get_output() const { return output_; }
   /// Whether a cut can save the job as it is.
-  bool is_stopped() const { return runtime_.is_stopped; }
+  bool is_stopped() const { return runtime_.is_stopped && !is_starting_tasks_; }
   bool is_assigning() const { return is_assigning_; }
   /// The nodes that may have a process of the job, in ascending order.
   std::vector<NodeId> get_hosts() const;
@@ -68,6 +70,13 @@ class Job : public AsyncScope {
   void handle_tasks_yielded(NodeId host, const wire::TasksYieldedT& message);
   void handle_report(NodeId host, const wire::TaskReportT& report);
 
+  /// Records that the attached reader is connected, and has consumed the output before `cursor`.
+  void advance_reader(uint64_t cursor);
+  void set_reader_connected(bool is_connected);
+  /// Completes once the tasks need not wait for the attached reader. The reply to a TaskReport waits for this.
+  Future<> wait_for_reader();
+  uint64_t get_restored_output_offset() const { return runtime_.restored_output_offset; }
+
   /// Returns the record from which a restore continues.
   wire::JobRecordT capture_record() const;
   /// Returns the job for its next home. Requires `!is_assigning()`. The caller then destroys this object.
@@ -81,7 +90,11 @@ class Job : public AsyncScope {
   void enter_next_state();
   void handle_event(const wire::TaskEventT& event);
   bool has_task_with(wire::TaskProgress progress) const;
-  wire::JobRecordT copy_record() const;
+  wire::JobRecordT copy_record(size_t max_output_size) const;
+
+  // job_reader.cc: backpressure from the attached reader.
+  bool is_output_blocked() const;
+  void notify_if_output_unblocked();
 
   // job_barrier.cc: rounds and yields.
   void start_round();
@@ -100,11 +113,15 @@ class Job : public AsyncScope {
   void place_job();
   /// Sends the placement in the record to the old and the new hosts. An ending job has no new hosts.
   Future<> assign_hosts();
+  /// Starts the new processes of moved tasks while the job stays stopped, so that a failure to start loses no work.
+  Future<> start_moved_tasks();
+  /// Places the tasks again, without the excluded nodes, or else pauses the job with `reason`.
+  void retry_placement(const std::string& reason);
 
   // job_program.cc: the check that a new process runs the program that the job has run so far.
-  /// Returns "SHA256 PATH" for each program file that `node` sees.
-  Future<std::vector<std::string>> read_program_files(NodeId node);
-  Result<> check_files_accepted(NodeId node, const std::vector<std::string>& files) const;
+  /// Returns what `node` sees, with each digest as "SHA256 PATH".
+  Future<wire::InspectFilesReplyT> inspect_files(NodeId node);
+  Result<> check_files_accepted(NodeId node, const wire::InspectFilesReplyT& files) const;
   /// Starts to pause the job if a node of `hosts` cannot reach the program or has another. Never fails.
   Future<> check_program(std::vector<NodeId> hosts);
   Future<> wait_for_program();
@@ -121,6 +138,12 @@ class Job : public AsyncScope {
   /// The sequence of the last TaskReport from each host.
   absl::btree_map<NodeId, uint64_t> hosts_;
   bool is_assigning_ = false;
+  uint64_t assignment_count_ = 0;
+  /// Whether `start_moved_tasks` runs for the latest assignment.
+  bool is_starting_tasks_ = false;
+  bool is_reader_connected_ = false;
+  Timer reader_timer_;
+  Condition output_unblocked_;
   bool is_checkpoint_started_ = false;
   bool is_polling_program_ = false;
   /// A task that was done in the current step, which no collective of this step may wait for.

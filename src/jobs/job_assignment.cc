@@ -1,4 +1,6 @@
 // How a job's home places its tasks and tells the hosts.
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -9,6 +11,9 @@
 
 namespace floe {
 namespace {
+
+/// The placements that one move tries before the job pauses.
+constexpr uint32_t kMaxPlacementCount = 3;
 
 using Assignments = absl::btree_map<NodeId, wire::AssignTasksRequestT>;
 
@@ -22,7 +27,8 @@ Assignments build_assignments(const wire::JobRecordT& record) {
   Assignments assignments;
   for (uint32_t index = 0; index < record.tasks.size(); ++index) {
     if (const wire::TaskRecord& task = record.tasks[index]; !is_task_done(task)) {
-      assignments[task.node()].tasks.emplace_back(index, task.progress() == wire::TaskProgress::kFinishedStep);
+      assignments[task.node()].tasks.emplace_back(index, task.progress() == wire::TaskProgress::kFinishedStep,
+                                                  has_task_started(record, index));
     }
   }
   const std::vector<NodeId> hosts = list_keys(assignments);
@@ -64,8 +70,13 @@ Result<std::vector<wire::TaskRecord>> Job::plan_placement() const {
       current.push_back(task.node());
     }
   }
-  const Result<std::vector<NodeId>> nodes = place_tasks(
-      std::move(current), {cluster_.get_task_hosts(), cluster_.get_default_task_hosts(), record_.request->nodes});
+  const auto remove_excluded = [this](std::vector<NodeId> hosts) {
+    std::erase_if(hosts, [this](NodeId host) { return std::ranges::binary_search(runtime_.excluded_nodes, host); });
+    return hosts;
+  };
+  const Result<std::vector<NodeId>> nodes =
+      place_tasks(std::move(current), {remove_excluded(cluster_.get_task_hosts()),
+                                       remove_excluded(cluster_.get_default_task_hosts()), record_.request->nodes});
   FLOE_RETURN_IF_ERROR(nodes);
   std::vector<wire::TaskRecord> tasks = record_.tasks;
   auto node = nodes->begin();
@@ -81,15 +92,22 @@ void Job::request_rebalance() {
   if (hosts_.empty() || is_ending()) {
     return;
   }
+  const std::vector<NodeId> task_hosts = cluster_.get_task_hosts();
+  std::erase_if(runtime_.excluded_nodes, [&](NodeId node) { return !std::ranges::binary_search(task_hosts, node); });
+  if (!runtime_.excluded_nodes.empty() && !plan_placement()) {
+    runtime_.excluded_nodes.clear();  // All other nodes are leaving.
+  }
   const Result<std::vector<wire::TaskRecord>> tasks = plan_placement();
-  runtime_.is_rebalance_requested = tasks && (*tasks != record_.tasks || has_host_outside(cluster_.get_task_hosts()));
+  runtime_.is_rebalance_requested = tasks && (*tasks != record_.tasks || has_host_outside(task_hosts));
   advance_job();
 }
 
 void Job::place_job() {
   runtime_.is_rebalance_requested = false;
   if (Result<std::vector<wire::TaskRecord>> tasks = plan_placement()) {
-    runtime_.needs_launch = runtime_.needs_launch || hosts_.empty() || *tasks != record_.tasks;
+    const bool has_processes = !runtime_.needs_launch && !hosts_.empty();
+    runtime_.needs_launch = !has_processes || *tasks != record_.tasks;
+    record_.is_moving = record_.is_moving || (has_processes && *tasks != record_.tasks);
     record_.tasks = *std::move(tasks);
     assign_hosts().detach();
   } else if (hosts_.empty()) {
@@ -101,6 +119,9 @@ void Job::place_job() {
 
 Future<> Job::assign_hosts() {
   is_assigning_ = true;
+  ++assignment_count_;
+  is_starting_tasks_ = false;
+  notify_if_output_unblocked();
   Assignments assignments = is_ending() ? Assignments() : build_assignments(record_);
   const std::vector<NodeId> new_hosts = list_keys(assignments);
   for (const NodeId host : new_hosts) {
@@ -127,6 +148,51 @@ Future<> Job::assign_hosts() {
   }
   advance_job();
   co_return Ok{};
+}
+
+Future<> Job::start_moved_tasks() {
+  is_starting_tasks_ = true;
+  const uint64_t assignment_count = assignment_count_;
+  const std::vector<NodeId> hosts = get_hosts();
+  const wire::StartTasksRequestT request{.job_id = record_.id};
+  std::vector<Future<>> replies;
+  replies.reserve(hosts.size());
+  for (const NodeId host : hosts) {
+    replies.push_back(call_until_served(*this, messenger_, clock_, host, request));
+  }
+  std::string failure_reason;
+  for (size_t index = 0; index < hosts.size(); ++index) {
+    const Result<> result = co_await replies[index].as_result();
+    if (assignment_count != assignment_count_) {
+      co_return Ok{};
+    }
+    if (!result) {
+      failure_reason = result.error().message;
+      runtime_.excluded_nodes.insert(std::ranges::lower_bound(runtime_.excluded_nodes, hosts[index]), hosts[index]);
+    }
+  }
+  is_starting_tasks_ = false;
+  home_.changed.notify_all();
+  if (failure_reason.empty()) {
+    record_.is_moving = false;
+    runtime_.needs_launch = false;
+    runtime_.failed_placement_count = 0;
+  } else {
+    retry_placement(failure_reason);
+  }
+  advance_job();
+  co_return Ok{};
+}
+
+void Job::retry_placement(const std::string& reason) {
+  spdlog::warn("job {}: after a move, {}", record_.request->name, reason);
+  if (++runtime_.failed_placement_count < kMaxPlacementCount && plan_placement()) {
+    runtime_.is_rebalance_requested = true;
+  } else {
+    record_.reason = fmt::format("after a move, {0}: see `floe logs {1}`, fix the cause and run `floe resume {1}`",
+                                 reason, record_.request->name);
+    runtime_.next_state = wire::JobState::kPaused;
+  }
 }
 
 }  // namespace floe

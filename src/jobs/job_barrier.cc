@@ -73,6 +73,7 @@ void Job::complete_round() {
 
 void Job::complete_step() {
   ++record_.step_index;
+  record_.started_tasks.clear();
   task_done_in_step_.reset();
   const bool must_stop =
       home_.is_holding_job(record_.request->name) || runtime_.is_pause_requested || runtime_.is_rebalance_requested;

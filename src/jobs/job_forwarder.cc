@@ -35,6 +35,27 @@ Future<Reply> JobForwarder::forward_request(ClientId client, std::string name, R
   co_return make_error(ErrorCode::kDisconnected, "client {} has disconnected", client);
 }
 
+void JobForwarder::handle_client_closed(ClientId client) {
+  clients_.erase(client);
+  if (const auto reader = readers_.extract(client)) {
+    send_reader_heartbeat(reader.mapped(), false);
+  }
+}
+
+// A reader that is stopped, or blocked on its own output, sends no request.
+Future<> JobForwarder::send_reader_heartbeats(ClientId client) {
+  while (readers_.contains(client)) {
+    send_reader_heartbeat(readers_.at(client), true);
+    co_await sleep_for(clock_, Job::kReaderHeartbeatInterval);
+  }
+  co_return Ok{};
+}
+
+void JobForwarder::send_reader_heartbeat(const wire::WatchJobRequestT& request, bool is_connected) {
+  messenger_.send(cluster_.get_job_home(request.name),
+                  wire::ReaderHeartbeatT{.job_id = request.job_id, .is_connected = is_connected});
+}
+
 JobForwarder::JobForwarder(wire::Router& router, wire::ClientDispatcher& clients, Random& random, JobCluster& cluster,
                            Generation generation)
     : messenger_(router, generation),
@@ -54,6 +75,9 @@ JobForwarder::JobForwarder(wire::Router& router, wire::ClientDispatcher& clients
   });
   client_handlers_.serve<wire::WatchJobRequestT>([this](ClientId client, auto request) {
     request.wait_seconds = std::min(std::max(0.0, request.wait_seconds), kMaxWatchSeconds);
+    if (request.is_attached && readers_.insert_or_assign(client, request).second) {
+      send_reader_heartbeats(client).detach();
+    }
     return forward_request<wire::WatchJobReplyT>(client, request.name, request, from_seconds(request.wait_seconds));
   });
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include <string>
@@ -19,12 +20,14 @@ class JobForwarder : public AsyncScope {
   JobForwarder(wire::Router& router, wire::ClientDispatcher& clients, Random& random, JobCluster& cluster,
                Generation generation);
 
-  void handle_client_closed(ClientId client) { clients_.erase(client); }
+  void handle_client_closed(ClientId client);
 
  private:
   /// `wait` is how long the home may hold the request.
   template <typename Reply, typename Request>
   Future<Reply> forward_request(ClientId client, std::string name, Request request, Duration wait);
+  Future<> send_reader_heartbeats(ClientId client);
+  void send_reader_heartbeat(const wire::WatchJobRequestT& request, bool is_connected);
 
   wire::Messenger messenger_;
   wire::ClientHandlers client_handlers_;
@@ -32,6 +35,8 @@ class JobForwarder : public AsyncScope {
   JobCluster& cluster_;
   /// The connected clients that have made a job request.
   absl::btree_set<ClientId> clients_;
+  /// The last request of each connected client that is a job's attached reader.
+  absl::btree_map<ClientId, wire::WatchJobRequestT> readers_;
 };
 
 }  // namespace floe

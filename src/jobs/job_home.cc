@@ -31,7 +31,12 @@ JobHome::JobHome(wire::Router& router, JobCluster& cluster, Generation generatio
                         report.job_id);
     }
     job->handle_report(host, report);
-    return Ok{};
+    return job->wait_for_reader();
+  });
+  messenger_.receive<wire::ReaderHeartbeatT>([this](NodeId /*sender*/, const auto& message) {
+    if (Job* job = find_job_by_id(message.job_id)) {
+      job->set_reader_connected(message.is_connected);
+    }
   });
   messenger_.receive<wire::TasksYieldedT>([this](NodeId host, const auto& message) {
     if (Job* job = find_job_by_id(message.job_id)) {
@@ -152,8 +157,9 @@ Future<> JobHome::restore_jobs(Buffer snapshot, bool is_paused, std::optional<st
     }
     const NodeId home = cluster_.get_job_home(record.request->name);
     wire::AdoptJobRequestT request;
-    request.record = std::make_unique<wire::JobRecordT>(std::move(record));
     request.runtime = std::make_unique<wire::JobRuntimeT>();
+    request.runtime->restored_output_offset = record.output ? OutputLog(*record.output).get_end_offset() : 0;
+    request.record = std::make_unique<wire::JobRecordT>(std::move(record));
     adoptions.push_back(call_until_served(*this, messenger_, clock_, home, std::move(request), Lane::kBulk));
   }
   co_await wait_for_all(std::move(adoptions));

@@ -130,7 +130,7 @@ Future<wire::JobSummaryT> JobHome::control_job(wire::ControlJobRequestT request)
 Future<wire::WatchJobReplyT> JobHome::watch_job(wire::WatchJobRequestT request) {
   const TimePoint deadline = clock_.now() + from_seconds(std::max(0.0, request.wait_seconds));
   while (true) {
-    const Job* job = find_job(request.name);
+    Job* job = find_job(request.name);
     if (job == nullptr) {
       if (cluster_.get_job_home(request.name) != messenger_.get_self() || clock_.now() < adoption_deadline_) {
         co_return make_error(ErrorCode::kUnavailable, "job '{}' may be moving between homes", request.name);
@@ -138,12 +138,19 @@ Future<wire::WatchJobReplyT> JobHome::watch_job(wire::WatchJobRequestT request) 
       co_return make_not_found_error(request.name);
     }
     const OutputLog& output = job->get_output();
-    request.cursor = std::min(request.cursor, output.get_end_offset());
+    const bool is_rolled_back =
+        request.generation != kAnyGeneration && request.generation != messenger_.get_generation();
+    request.cursor =
+        std::min(request.cursor, is_rolled_back ? job->get_restored_output_offset() : output.get_end_offset());
+    if (std::exchange(request.is_attached, false) && request.job_id == job->get_record().id) {
+      job->advance_reader(request.cursor);
+    }
     const bool has_output = request.include_output && request.cursor < output.get_end_offset();
     if (has_output || job->get_record().state != JobState::kRunning || clock_.now() >= deadline) {
       wire::WatchJobReplyT reply;
       reply.job = std::make_unique<wire::JobSummaryT>(summarize_record(job->get_record()));
       reply.next_cursor = request.cursor;
+      reply.generation = messenger_.get_generation();
       if (has_output) {
         output.read_output(request.cursor, reply);
       }

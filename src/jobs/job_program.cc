@@ -1,7 +1,8 @@
-// How a job's home checks, before any process starts, that every host has the program that the job has run so far.
+// How a job's home checks, before any process starts, that every host has the job's program and directory.
 #include <algorithm>
 
 #include "base/probe.h"
+#include "jobs/directory_check.h"
 #include "jobs/job.h"
 #include "jobs/retry.h"
 
@@ -14,27 +15,26 @@ constexpr Duration kProgramPollTimeout = 30s;
 
 }  // namespace
 
-Future<std::vector<std::string>> Job::read_program_files(NodeId node) {
-  wire::DigestFilesRequestT request;
+Future<wire::InspectFilesReplyT> Job::inspect_files(NodeId node) {
+  wire::InspectFilesRequestT request;
   request.working_directory = record_.request->working_directory;
   request.paths = record_.request->program_files;
   request.paths.insert(request.paths.begin(), record_.request->program);
-  const Result<wire::DigestFilesReplyT> reply =
-      co_await call_until_served<wire::DigestFilesReplyT>(*this, messenger_, clock_, node, request).as_result();
+  Result<wire::InspectFilesReplyT> reply =
+      co_await call_until_served<wire::InspectFilesReplyT>(*this, messenger_, clock_, node, request).as_result();
   if (!reply || reply->digests.size() != request.paths.size()) {
     co_return make_error(ErrorCode::kNotFound, "waiting until node {} can reach program {} ({})", node,
                          record_.request->program, reply ? "the reply is malformed" : reply.error().message);
   }
-  std::vector<std::string> files;
-  files.reserve(request.paths.size());
   for (size_t index = 0; index < request.paths.size(); ++index) {
-    files.push_back(fmt::format("{} {}", reply->digests[index], request.paths[index]));
+    reply->digests[index] += " " + request.paths[index];
   }
-  co_return files;
+  co_return std::move(reply);
 }
 
-Result<> Job::check_files_accepted(NodeId node, const std::vector<std::string>& files) const {
-  for (const std::string& file : files) {
+Result<> Job::check_files_accepted(NodeId node, const wire::InspectFilesReplyT& files) const {
+  FLOE_RETURN_IF_ERROR(check_directory_mounted(record_, *files.directory, files.is_directory_empty));
+  for (const std::string& file : files.digests) {
     if (!record_.accepted_files.empty() && std::ranges::count(record_.accepted_files, file) == 0) {
       return make_error(ErrorCode::kConflict,
                         "program file {} has changed on node {}: put the original back, or run "
@@ -46,14 +46,15 @@ Result<> Job::check_files_accepted(NodeId node, const std::vector<std::string>& 
 }
 
 Future<> Job::check_program(std::vector<NodeId> hosts) {
-  std::vector<Future<std::vector<std::string>>> replies;
+  std::vector<Future<wire::InspectFilesReplyT>> replies;
   replies.reserve(hosts.size());
   for (const NodeId host : hosts) {
-    replies.push_back(read_program_files(host));
+    replies.push_back(inspect_files(host));
   }
   absl::btree_set<std::string> present_files;
+  std::vector<wire::DirectoryRecordT> directories;
   for (size_t index = 0; index < hosts.size(); ++index) {
-    const Result<std::vector<std::string>> files = co_await replies[index].as_result();
+    const Result<wire::InspectFilesReplyT> files = co_await replies[index].as_result();
     if (is_ending()) {
       co_return Ok{};
     }
@@ -70,14 +71,17 @@ Future<> Job::check_program(std::vector<NodeId> hosts) {
       runtime_.next_state = wire::JobState::kPaused;
       co_return Ok{};
     }
-    present_files.insert(files->begin(), files->end());
+    present_files.insert(files->digests.begin(), files->digests.end());
+    directories.push_back(*files->directory);
     if (record_.accepted_files.empty()) {
-      record_.accepted_files = *files;
+      record_.accepted_files = files->digests;
     }
   }
   if (std::exchange(record_.must_accept_program, false)) {
     record_.accepted_files.assign(present_files.begin(), present_files.end());
+    record_.directories.clear();
   }
+  record_directories(record_, directories);
   co_return Ok{};
 }
 
@@ -89,8 +93,8 @@ Future<> Job::wait_for_program() {
     const NodeId node = record_.blocking_node;
     Result<> check = Ok{};
     if (std::ranges::binary_search(cluster_.get_task_hosts(), node)) {
-      const Result<std::vector<std::string>> files =
-          co_await with_timeout(clock_, read_program_files(node), kProgramPollTimeout).as_result();
+      const Result<wire::InspectFilesReplyT> files =
+          co_await with_timeout(clock_, inspect_files(node), kProgramPollTimeout).as_result();
       check = files ? check_files_accepted(node, *files) : Result<>(files.error());
     }
     if (!is_awaiting_program() || record_.blocking_node != node || check.has_error(ErrorCode::kTimeout)) {

@@ -29,7 +29,7 @@ Result<> validate_command(const wire::RunJobRequestT& request) {
     return make_error(ErrorCode::kInvalidArgument, "program '{}' must be an absolute path, with an argument 0",
                       request.program);
   }
-  std::vector<std::string_view> strings{request.program, request.working_directory};
+  std::vector<std::string_view> strings{request.program, request.working_directory, request.mount_point};
   strings.insert(strings.end(), request.arguments.begin(), request.arguments.end());
   strings.insert(strings.end(), request.environment.begin(), request.environment.end());
   strings.insert(strings.end(), request.program_files.begin(), request.program_files.end());
@@ -115,6 +115,14 @@ wire::JobRecordT create_record(uint64_t id, uint64_t creation_index, wire::RunJo
   record.id = id;
   record.creation_index = creation_index;
   record.tasks.assign(request.task_count, {0, NodeId::kNone, wire::TaskProgress::kPending});
+  if (!request.mount_point.empty()) {
+    record.directories.push_back(std::make_unique<wire::DirectoryRecordT>(
+        wire::DirectoryRecordT{.mount_point = request.mount_point, .inode = request.directory_inode}));
+  }
+  if (request.is_attached) {
+    record.output = std::make_unique<wire::StoredOutputT>();
+    record.output->reader_cursor = 0;
+  }
   record.request = std::make_unique<wire::RunJobRequestT>(std::move(request));
   return record;
 }
@@ -133,6 +141,10 @@ void set_task_progress(wire::TaskRecord& task, wire::TaskProgress progress) {
 }
 
 bool is_task_done(const wire::TaskRecord& task) { return task.progress() >= wire::TaskProgress::kExiting; }
+
+bool has_task_started(const wire::JobRecordT& record, uint32_t task_index) {
+  return record.step_index > 0 || std::ranges::binary_search(record.started_tasks, task_index);
+}
 
 void interrupt_step(wire::JobRecordT& record) {
   const auto exiting = std::ranges::find_if(record.tasks, [&](const wire::TaskRecord& task) {

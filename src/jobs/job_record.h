@@ -30,6 +30,8 @@ wire::JobRecordT create_record(uint64_t id, uint64_t creation_index, wire::RunJo
 wire::JobSummaryT summarize_record(const wire::JobRecordT& record);
 void set_task_progress(wire::TaskRecord& task, wire::TaskProgress progress);
 bool is_task_done(const wire::TaskRecord& task);
+/// Whether a process of the task, which is not done, has called floe_run_task.
+bool has_task_started(const wire::JobRecordT& record, uint32_t task_index);
 
 /// Turns the record of a job whose tasks are running into one that a restore can use: all the tasks of the current
 /// step repeat it if the job is restartable, and otherwise the job is interrupted.

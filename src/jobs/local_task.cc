@@ -28,6 +28,12 @@ std::string describe_exit(ExitStatus status) {
 bool LocalTask::launch_process(TaskLauncher& launcher, uint64_t job_id, const wire::RunJobRequestT& request,
                                Callback on_exit) {
   TaskCommand command{request.program, request.arguments, request.environment, request.working_directory};
+  for (const wire::ResourceLimit& limit : request.resource_limits) {
+    command.resource_limits.push_back({limit.resource(), limit.soft_limit(), limit.hard_limit()});
+  }
+  if (request.umask >= 0) {
+    command.umask = request.umask;
+  }
   set_variable(command.environment, kJobNameVariable, request.name);
   set_variable(command.environment, kJobIdVariable, job_id);
   set_variable(command.environment, kTaskIndexVariable, index_);
@@ -41,6 +47,7 @@ bool LocalTask::launch_process(TaskLauncher& launcher, uint64_t job_id, const wi
     report_exit(status);
     std::exchange(on_exit, nullptr)();
   };
+  callbacks.wait_for_capacity = [this] { return reports_.wait_for_capacity(); };
   Result<std::unique_ptr<TaskProcess>> process = launcher.launch(command, std::move(callbacks));
   if (!process) {
     report_failure(fmt::format("could not be started ({})", process.error().message));
@@ -48,6 +55,10 @@ bool LocalTask::launch_process(TaskLauncher& launcher, uint64_t job_id, const wi
   }
   process_ = *std::move(process);
   return true;
+}
+
+Future<> LocalTask::wait_for_start() {
+  return phase_ == Phase::kStarting ? start_reply_.emplace().get_future() : Future<>(Ok{});
 }
 
 void LocalTask::drain_output() {
@@ -85,15 +96,21 @@ void LocalTask::report_exit(ExitStatus status) {
     report_failure(describe_exit(status));
   } else if (phase_ == Phase::kStepping) {
     report_failure("exited with status 0 without returning FLOE_STEP_DONE");
+  } else if (phase_ == Phase::kStarting && has_started_) {
+    report_failure("exited with status 0 before floe_run_task could resume it");
   } else {
     reports_.push_event(index_, wire::TaskEventKind::kExited);
   }
 }
 
 void LocalTask::report_failure(std::string_view cause) {
-  reports_.push_event(index_, wire::TaskEventKind::kFailed,
-                      fmt::format("task {} on node {} {} {} step {}", index_, node_, cause,
-                                  phase_ == Phase::kDone ? "after its last step," : "in", step_index_));
+  const std::string reason = fmt::format("task {} on node {} {} {} step {}", index_, node_, cause,
+                                         phase_ == Phase::kDone ? "after its last step," : "in", step_index_);
+  if (start_reply_) {
+    std::exchange(start_reply_, {})->set(Error{ErrorCode::kConflict, reason});
+  } else {
+    reports_.push_event(index_, wire::TaskEventKind::kFailed, reason);
+  }
   leave_steps(Phase::kFailed);
 }
 
@@ -111,13 +128,20 @@ Result<> LocalTask::check_inside_step(std::string_view function_name) const {
 Future<wire::StepReplyT> LocalTask::handle_step_request(wire::StepResult result) {
   if (result != wire::StepResult::kStart) {
     FLOE_RETURN_IF_ERROR(check_inside_step("floe_run_task"));
+  } else if (phase_ == Phase::kRetired) {
+    return wire::StepReplyT{.must_stop = true};
   } else if (phase_ != Phase::kStarting) {
     return make_error(ErrorCode::kInvalidArgument, "floe_run_task was already called for task {}", index_);
   }
   switch (result) {
     case wire::StepResult::kStart:
       phase_ = Phase::kStepping;
-      if (!has_finished_step_) {
+      if (!std::exchange(has_started_, true)) {
+        reports_.push_event(index_, wire::TaskEventKind::kStarted);
+      }
+      if (start_reply_) {
+        std::exchange(start_reply_, {})->set(Ok{});
+      } else if (!has_finished_step_) {
         return wire::StepReplyT{.step_index = step_index_};
       }
       break;

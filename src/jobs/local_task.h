@@ -16,8 +16,13 @@ class LocalTask {
   static constexpr Duration kExitTimeout = 2s;
 
   /// `token` identifies the process in its requests. `reports` outlives this object.
-  LocalTask(Clock& clock, ReportQueue& reports, NodeId node, uint32_t index, uint64_t token)
-      : reports_(reports), kill_timer_(clock), node_(node), index_(index), token_(token) {}
+  LocalTask(Clock& clock, ReportQueue& reports, NodeId node, const wire::AssignedTask& task, uint64_t token)
+      : reports_(reports),
+        kill_timer_(clock),
+        node_(node),
+        index_(task.index()),
+        token_(token),
+        has_started_(task.has_started()) {}
 
   uint32_t get_index() const { return index_; }
   uint64_t get_token() const { return token_; }
@@ -25,7 +30,12 @@ class LocalTask {
   /// Starts the process. `on_exit` runs once it has exited and that is reported, and may destroy this object.
   /// Returns false, after reporting the failure, if it cannot be started.
   bool launch_process(TaskLauncher& launcher, uint64_t job_id, const wire::RunJobRequestT& request, Callback on_exit);
+  /// Completes once the process has called floe_run_task, where it then waits for `run_step`. If it fails before that,
+  /// so does the future, with kConflict, and the home gets no report. Call it before `launch_process`.
+  Future<> wait_for_start();
   bool is_launched() const { return process_ != nullptr; }
+  /// Whether the process is inside floe_run_task.
+  bool is_stepping() const { return phase_ == Phase::kStepping; }
   void drain_output();
   /// Ends the process because the task leaves this node. Its exit status is ignored.
   void retire_process(bool must_kill);
@@ -68,10 +78,13 @@ class LocalTask {
   NodeId node_;
   uint32_t index_;
   uint64_t token_;
+  /// Whether any process of the task has called floe_run_task.
+  bool has_started_;
   Phase phase_ = Phase::kStarting;
   uint64_t step_index_ = 0;
   bool has_finished_step_ = false;
   bool should_yield_ = false;
+  std::optional<Promise<>> start_reply_;
   std::optional<Promise<wire::StepReplyT>> step_reply_;
   std::optional<PendingCollective> collective_;
   std::optional<Promise<wire::YieldFlagT>> yield_reply_;

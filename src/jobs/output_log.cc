@@ -10,12 +10,10 @@ namespace {
 constexpr size_t kTargetChunkSize = size_t{16} << 10;
 /// Charged for each chunk, which bounds their number when stdout and stderr alternate.
 constexpr size_t kChunkOverhead = 64;
+/// FlatBuffers verifies at most 1,000,000 tables in a message.
+constexpr size_t kMaxChunkCount = 900'000;
 constexpr size_t kMaxPartialByteCount = size_t{1} << 20;
 constexpr size_t kTargetReplySize = size_t{64} << 10;
-
-std::string format_drop_notice(uint64_t byte_count) {
-  return fmt::format("[floe: {} bytes of output were dropped here]\n", byte_count);
-}
 
 std::unique_ptr<wire::OutputChunkT> make_chunk(bool is_stderr, std::string text) {
   return std::make_unique<wire::OutputChunkT>(wire::OutputChunkT{.is_stderr = is_stderr, .text = std::move(text)});
@@ -24,6 +22,9 @@ std::unique_ptr<wire::OutputChunkT> make_chunk(bool is_stderr, std::string text)
 }  // namespace
 
 OutputLog::OutputLog(wire::StoredOutputT stored) : end_offset_(stored.dropped_byte_count) {
+  if (stored.reader_cursor >= 0) {
+    reader_cursor_ = stored.reader_cursor;
+  }
   for (const auto& chunk : stored.chunks) {
     append_bytes(chunk->is_stderr, chunk->text);
   }
@@ -34,11 +35,16 @@ OutputLog::OutputLog(wire::StoredOutputT stored) : end_offset_(stored.dropped_by
   }
 }
 
-wire::StoredOutputT OutputLog::to_stored() const {
+wire::StoredOutputT OutputLog::to_stored(size_t max_size) const {
   wire::StoredOutputT stored;
   stored.dropped_byte_count = get_start_offset();
-  for (const Chunk& chunk : chunks_) {
-    stored.chunks.push_back(make_chunk(chunk.is_stderr, chunk.text));
+  stored.reader_cursor = reader_cursor_ ? static_cast<int64_t>(*reader_cursor_) : -1;
+  for (size_t index = 0; index < chunks_.size(); ++index) {
+    if (get_charged_size(index) > max_size) {
+      stored.dropped_byte_count += chunks_[index].text.size();
+    } else {
+      stored.chunks.push_back(make_chunk(chunks_[index].is_stderr, chunks_[index].text));
+    }
   }
   for (const auto& [stream, text] : partial_lines_) {
     stored.partial_lines.push_back(std::make_unique<wire::PartialLineT>(
@@ -67,9 +73,9 @@ void OutputLog::append_output(uint32_t task_index, bool is_stderr, std::string_v
   }
 }
 
-void OutputLog::append_drop_notice(uint64_t byte_count) {
-  flush_all_tasks();
-  append_text(kNoTask, true, format_drop_notice(byte_count));
+void OutputLog::set_reader_cursor(std::optional<uint64_t> cursor) {
+  reader_cursor_ = cursor;
+  drop_old_chunks();
 }
 
 void OutputLog::flush_task(uint32_t task_index) {
@@ -105,14 +111,28 @@ void OutputLog::append_bytes(bool is_stderr, std::string_view text) {
   }
   chunks_.back().text += text;
   end_offset_ += text.size();
-  while (end_offset_ - get_start_offset() + chunks_.size() * kChunkOverhead > kMaxRetainedSize) {
+  drop_old_chunks();
+}
+
+uint64_t OutputLog::get_charged_size(size_t chunk_index) const {
+  return end_offset_ - chunks_[chunk_index].offset + (chunks_.size() - chunk_index) * kChunkOverhead;
+}
+
+void OutputLog::drop_old_chunks() {
+  while (!chunks_.empty()) {
+    const bool is_unread = reader_cursor_ && *reader_cursor_ < get_start_offset() + chunks_.front().text.size();
+    if (get_charged_size(0) <= (is_unread ? kMaxSpoolSize : kMaxRetainedSize) && chunks_.size() <= kMaxChunkCount) {
+      return;
+    }
     chunks_.pop_front();
   }
 }
 
 void OutputLog::read_output(uint64_t cursor, wire::WatchJobReplyT& reply) const {
   if (cursor < get_start_offset()) {
-    reply.output.push_back(make_chunk(true, format_drop_notice(get_start_offset() - cursor)));
+    reply.dropped_byte_count = get_start_offset() - cursor;
+    reply.output.push_back(
+        make_chunk(true, fmt::format("[floe: {} bytes of output were dropped here]\n", reply.dropped_byte_count)));
   }
   cursor = std::clamp(cursor, get_start_offset(), end_offset_);
   const uint64_t limit = std::min(cursor + kTargetReplySize, end_offset_);

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <deque>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -11,24 +12,30 @@
 
 namespace floe {
 
-/// The newest output of a job, addressed by byte offset. It assembles each task's bytes into lines, so that no line
-/// holds the text of two tasks.
+/// The newest output of a job and all that its attached reader has not consumed, addressed by byte offset. It assembles
+/// each task's bytes into lines, so that no line holds the text of two tasks.
 class OutputLog {
  public:
   static constexpr size_t kMaxRetainedSize = size_t{4} << 20;
+  /// Replaces kMaxRetainedSize for output that the reader has not consumed. A hand-over sends it in one packet.
+  static constexpr size_t kMaxSpoolSize = size_t{128} << 20;
   /// A longer line is appended in pieces, and is broken if another task prints between them.
   static constexpr size_t kMaxLineSize = size_t{64} << 10;
 
   OutputLog() = default;
   explicit OutputLog(wire::StoredOutputT stored);
-  wire::StoredOutputT to_stored() const;
+  /// Returns at most the newest `max_size` bytes.
+  wire::StoredOutputT to_stored(size_t max_size = kMaxRetainedSize) const;
 
   void append_output(uint32_t task_index, bool is_stderr, std::string_view text);
-  /// Appends a line that says that `byte_count` bytes were lost on the way here.
-  void append_drop_notice(uint64_t byte_count);
   /// Appends the unterminated lines of one task, or of all.
   void flush_task(uint32_t task_index);
   void flush_all_tasks();
+
+  /// Sets the offset up to which the attached reader has consumed the output. Without one there is no reader.
+  void set_reader_cursor(std::optional<uint64_t> cursor);
+  bool has_reader() const { return reader_cursor_.has_value(); }
+  uint64_t get_unread_size() const { return end_offset_ - std::min(reader_cursor_.value_or(end_offset_), end_offset_); }
 
   uint64_t get_end_offset() const { return end_offset_; }
   /// Sets the output and cursor fields of `reply` to a bounded amount of output from offset `cursor`.
@@ -48,10 +55,14 @@ class OutputLog {
   void flush_stream(Stream stream);
   void append_text(int32_t task_index, bool is_stderr, std::string_view text);
   void append_bytes(bool is_stderr, std::string_view text);
+  void drop_old_chunks();
+  /// The memory that the chunks from `chunk_index` on are charged for.
+  uint64_t get_charged_size(size_t chunk_index) const;
   uint64_t get_start_offset() const { return chunks_.empty() ? end_offset_ : chunks_.front().offset; }
 
   std::deque<Chunk> chunks_;
   uint64_t end_offset_ = 0;
+  std::optional<uint64_t> reader_cursor_;
   absl::btree_map<Stream, std::string> partial_lines_;
   size_t partial_byte_count_ = 0;
   /// For stdout and stderr, the task whose unterminated line ends `chunks_`.

@@ -1,7 +1,5 @@
 #include "jobs/report_queue.h"
 
-#include <algorithm>
-
 #include "base/probe.h"
 #include "jobs/retry.h"
 
@@ -10,6 +8,7 @@ namespace {
 
 /// Reports use the control lane, because a barrier waits for them, so they are small.
 constexpr size_t kTargetReportSize = size_t{64} << 10;
+constexpr size_t kTargetQueuedSize = size_t{1} << 20;
 constexpr size_t kEventOverhead = 64;
 
 bool is_output(wire::TaskEventKind kind) {
@@ -37,22 +36,10 @@ void ReportQueue::push_event(uint32_t task_index, wire::TaskEventKind kind, std:
     events_.push_back({next_serial_++, {.task_index = task_index, .kind = kind, .text = std::string(text)}});
     queued_size_ += get_charged_size(events_.back().event);
   }
-  drop_oldest_output();
   start_next_report();
 }
 
-void ReportQueue::drop_oldest_output() {
-  while (queued_size_ > kMaxQueuedSize) {
-    const auto oldest = std::ranges::find_if(events_, [](const auto& queued) { return is_output(queued.event.kind); });
-    if (oldest == events_.end()) {
-      return;
-    }
-    count_probe<"jobs.output_dropped_at_host">();
-    dropped_byte_count_ += oldest->event.text.size();
-    queued_size_ -= get_charged_size(oldest->event);
-    events_.erase(oldest);
-  }
-}
+Future<> ReportQueue::wait_for_capacity() { return queued_size_ < kTargetQueuedSize ? Future<>(Ok{}) : flush_events(); }
 
 void ReportQueue::start_next_report() {
   if (report_ || events_.empty()) {
@@ -61,7 +48,6 @@ void ReportQueue::start_next_report() {
   report_.emplace();
   report_->job_id = job_id_;
   report_->sequence = events_.front().serial;
-  report_->dropped_byte_count = std::exchange(dropped_byte_count_, 0);
   size_t report_size = 0;
   for (; !events_.empty() && report_size < kTargetReportSize; events_.pop_front()) {
     report_size += get_charged_size(events_.front().event);

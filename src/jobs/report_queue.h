@@ -10,11 +10,9 @@
 namespace floe {
 
 /// Delivers the output and the exits of one job's local tasks to the job's home, in order and exactly once, also while
-/// the home changes. Beyond kMaxQueuedSize it drops the oldest output, and never another event.
+/// the home changes. It drops nothing: producers bound it with `wait_for_capacity`.
 class ReportQueue : public AsyncScope {
  public:
-  static constexpr size_t kMaxQueuedSize = size_t{8} << 20;
-
   ReportQueue(wire::Messenger& messenger, Clock& clock, uint64_t job_id, NodeId home)
       : messenger_(messenger), retry_timer_(clock), job_id_(job_id), home_(home) {}
 
@@ -22,8 +20,10 @@ class ReportQueue : public AsyncScope {
   void set_home(NodeId home);
 
   void push_event(uint32_t task_index, wire::TaskEventKind kind, std::string_view text = {});
-  /// Completes once the home has every event that was pushed before the call and not dropped.
+  /// Completes once the home has every event that was pushed before the call.
   Future<> flush_events();
+  /// Completes at once if the queue is short, and otherwise as `flush_events` does.
+  Future<> wait_for_capacity();
 
  private:
   struct QueuedEvent {
@@ -31,7 +31,6 @@ class ReportQueue : public AsyncScope {
     wire::TaskEventT event;
   };
 
-  void drop_oldest_output();
   void start_next_report();
   void send_report();
   /// The serial of the oldest event that the home may lack.
@@ -43,7 +42,6 @@ class ReportQueue : public AsyncScope {
   NodeId home_;
   std::deque<QueuedEvent> events_;
   size_t queued_size_ = 0;
-  uint64_t dropped_byte_count_ = 0;
   uint64_t next_serial_ = 1;
   /// The report in flight. Its sequence is the serial of its first event.
   std::optional<wire::TaskReportT> report_;

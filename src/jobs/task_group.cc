@@ -31,6 +31,7 @@ TaskGroup::TaskGroup(wire::Messenger& messenger, Clock& clock, Random& random, T
 Future<> TaskGroup::assign_tasks(NodeId home, wire::AssignTasksRequestT assignment) {
   reports_.set_home(home);
   round_.reset();
+  start_.reset();
   delayed_release_.reset();
   parent_ = assignment.parent;
   children_ = std::move(assignment.children);
@@ -40,10 +41,13 @@ Future<> TaskGroup::assign_tasks(NodeId home, wire::AssignTasksRequestT assignme
   }
   Tasks previous_tasks = std::exchange(tasks_, {});
   for (const wire::AssignedTask& assigned : assignment.tasks) {
-    auto previous = previous_tasks.extract(assigned.index());
+    // A process that an earlier StartTasksRequest still waits for is replaced, since nobody would learn of its failure.
+    const auto found = previous_tasks.find(assigned.index());
+    auto previous = found != previous_tasks.end() && found->second->is_stepping() ? previous_tasks.extract(found)
+                                                                                  : Tasks::node_type();
     std::unique_ptr<LocalTask>& task = tasks_[assigned.index()];
     task = previous ? std::move(previous.mapped())
-                    : std::make_unique<LocalTask>(clock_, reports_, messenger_.get_self(), assigned.index(), random_());
+                    : std::make_unique<LocalTask>(clock_, reports_, messenger_.get_self(), assigned, random_());
     task->set_progress(step_index_, assigned.has_finished_step());
   }
   for (auto& [index, task] : previous_tasks) {
@@ -57,6 +61,28 @@ Future<> TaskGroup::assign_tasks(NodeId home, wire::AssignTasksRequestT assignme
     co_await task_exited_.wait();
   }
   co_return co_await reports_.flush_events();
+}
+
+Future<> TaskGroup::start_tasks(NodeId home) {
+  if (home != reports_.get_home()) {
+    co_return make_error(ErrorCode::kUnavailable, "node {} is not known as the home of job {}", home, job_id_);
+  }
+  if (!start_) {
+    start_ = std::make_unique<TaskStart>();
+    std::vector<Future<>> starts;
+    for (const auto& [index, task] : tasks_) {
+      starts.push_back(task->wait_for_start());
+    }
+    wait_for_all(std::move(starts)).then(start_->guard([this](const Result<std::vector<Ok>>& result) {
+      start_->result = result ? Result<>(Ok{}) : Result<>(result.error());
+      start_->completed.notify_all();
+    }));
+    launch_tasks();
+  }
+  while (start_ && !start_->result) {
+    co_await start_->completed.wait();
+  }
+  co_return start_ ? *start_->result : Result<>(Ok{});
 }
 
 void TaskGroup::redirect_to_home(NodeId home) {
@@ -73,7 +99,7 @@ void TaskGroup::set_launch_allowed(bool is_allowed) {
 }
 
 void TaskGroup::launch_tasks() {
-  if (!is_launch_allowed_ || !round_) {
+  if (!is_launch_allowed_ || (!round_ && !start_)) {
     return;
   }
   for (const auto& [index, task] : tasks_) {
@@ -93,8 +119,13 @@ void TaskGroup::handle_task_exit(uint32_t task_index) {
 }
 
 LocalTask* TaskGroup::find_task(uint64_t token) const {
-  const auto found = std::ranges::find(tasks_, token, [](const auto& entry) { return entry.second->get_token(); });
-  return found == tasks_.end() ? nullptr : found->second.get();
+  for (const Tasks* tasks : {&tasks_, &retired_tasks_}) {
+    const auto found = std::ranges::find(*tasks, token, [](const auto& entry) { return entry.second->get_token(); });
+    if (found != tasks->end()) {
+      return found->second.get();
+    }
+  }
+  return nullptr;
 }
 
 Future<> TaskGroup::flush_output() {

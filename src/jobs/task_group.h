@@ -24,6 +24,8 @@ class TaskGroup : public AsyncScope {
 
   /// Completes once the processes of the tasks that `assignment` omits have exited, and the home has their output.
   Future<> assign_tasks(NodeId home, wire::AssignTasksRequestT assignment);
+  /// Serves a StartTasksRequest, which a new home may repeat.
+  Future<> start_tasks(NodeId home);
   void redirect_to_home(NodeId home);
   /// Starts the round once the moves that `release` announces have arrived, or after a timeout.
   void handle_release(wire::BarrierReleaseT release);
@@ -55,6 +57,11 @@ class TaskGroup : public AsyncScope {
     std::optional<wire::BarrierArrivalT> sent_arrival;
   };
 
+  struct TaskStart : AsyncScope {
+    std::optional<Result<>> result;
+    Condition completed;
+  };
+
   void launch_tasks();
   void handle_task_exit(uint32_t task_index);
   Future<> flush_output();
@@ -83,6 +90,8 @@ class TaskGroup : public AsyncScope {
   Tasks retired_tasks_;
   Condition task_exited_;
   bool is_launch_allowed_ = false;
+  /// Exists from a StartTasksRequest to the next assignment.
+  std::unique_ptr<TaskStart> start_;
 
   NodeId parent_ = NodeId::kNone;
   std::vector<NodeId> children_;

@@ -8,7 +8,7 @@ namespace floe {
 namespace {
 
 /// A file system that takes longer counts as unreachable.
-constexpr Duration kDigestTimeout = 20s;
+constexpr Duration kInspectionTimeout = 20s;
 
 }  // namespace
 
@@ -44,8 +44,13 @@ TaskHost::TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random
       observer_(observer) {
   messenger_.serve<wire::AssignTasksRequestT>(
       [this](NodeId home, auto assignment) { return assign_tasks(home, std::move(assignment)); });
-  messenger_.serve<wire::DigestFilesRequestT>(
-      [this](NodeId /*home*/, auto request) { return digest_files(std::move(request)); });
+  messenger_.serve<wire::StartTasksRequestT>([this](NodeId home, const auto& request) {
+    Future<> reply = Ok{};
+    visit_group(request.job_id, [&](TaskGroup& group) { reply = group.start_tasks(home); });
+    return reply;
+  });
+  messenger_.serve<wire::InspectFilesRequestT>(
+      [this](NodeId /*home*/, auto request) { return inspect_files(std::move(request)); });
   messenger_.serve<wire::RedirectJobRequestT>([this](NodeId /*sender*/, const auto& request) -> Future<> {
     visit_group(request.job_id, [&](TaskGroup& group) { group.redirect_to_home(request.home); });
     return Ok{};
@@ -79,11 +84,14 @@ Future<> TaskHost::assign_tasks(NodeId home, wire::AssignTasksRequestT assignmen
   co_return Ok{};
 }
 
-Future<wire::DigestFilesReplyT> TaskHost::digest_files(wire::DigestFilesRequestT request) {
-  Future<std::vector<std::string>> reading =
-      with_timeout(clock_, launcher_.digest_files(request.working_directory, request.paths), kDigestTimeout);
-  wire::DigestFilesReplyT reply;
-  reply.digests = co_await std::move(reading);
+Future<wire::InspectFilesReplyT> TaskHost::inspect_files(wire::InspectFilesRequestT request) {
+  const JobFiles files = co_await with_timeout(
+      clock_, launcher_.inspect_files(request.working_directory, request.paths), kInspectionTimeout);
+  wire::InspectFilesReplyT reply;
+  reply.digests = files.digests;
+  reply.directory = std::make_unique<wire::DirectoryRecordT>(wire::DirectoryRecordT{
+      .node = messenger_.get_self(), .mount_point = files.directory.mount_point, .inode = files.directory.inode});
+  reply.is_directory_empty = files.directory.is_empty;
   co_return std::move(reply);
 }
 

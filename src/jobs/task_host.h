@@ -25,7 +25,7 @@ class TaskHost : public AsyncScope {
 
  private:
   Future<> assign_tasks(NodeId home, wire::AssignTasksRequestT assignment);
-  Future<wire::DigestFilesReplyT> digest_files(wire::DigestFilesRequestT request);
+  Future<wire::InspectFilesReplyT> inspect_files(wire::InspectFilesRequestT request);
   /// Calls `void visit(TaskGroup&)` if this node hosts the job.
   void visit_group(uint64_t job_id, auto visit);
   /// Serves `Request` with `Future<Reply> handle(LocalTask&, Request)`.

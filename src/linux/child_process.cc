@@ -3,6 +3,9 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <array>
@@ -12,10 +15,13 @@
 #include "base/pointer_array.h"
 #include "base/signal_blocker.h"
 #include "base/system_error.h"
-#include "linux/process_tree.h"
+#include "ipc/process_tree.h"
 
 namespace floe {
 namespace {
+
+/// The ids of the running processes that have a ChildProcess.
+thread_local std::set<pid_t> owned_process_ids;
 
 /// Everything that the child needs between vfork and execve, where it shares the node's memory and must not allocate.
 struct ExecutionPlan {
@@ -62,13 +68,27 @@ void reset_signals() {
   ::sigprocmask(SIG_SETMASK, &no_signals, nullptr);
 }
 
+bool set_resource_limit(const ResourceLimit& limit) {
+  rlimit value{};
+  if (::getrlimit(limit.resource, &value) != 0) {
+    return false;
+  }
+  value.rlim_max = std::min<rlim_t>(limit.hard_limit, value.rlim_max);
+  value.rlim_cur = std::min<rlim_t>(limit.soft_limit, value.rlim_max);
+  return ::setrlimit(limit.resource, &value) == 0;
+}
+
 /// Runs in the child. Returns only on failure, with its errno.
 [[gnu::noinline]] int execute_plan(ExecutionPlan& plan) {
   // The node may have died before the parent-death signal was set.
   if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != plan.parent_id ||
       ::prctl(PR_SET_CHILD_SUBREAPER, plan.options.kills_descendants ? 1 : 0) != 0 ||
-      !install_standard_streams(plan.standard_streams)) {
+      !install_standard_streams(plan.standard_streams) ||
+      !std::ranges::all_of(plan.options.resource_limits, set_resource_limit)) {
     return errno;
+  }
+  if (plan.options.umask) {
+    ::umask(*plan.options.umask);
   }
   plan.step = ExecutionPlan::Step::kChangeDirectory;
   if (!plan.options.working_directory.empty() && ::chdir(plan.options.working_directory.c_str()) != 0) {
@@ -122,12 +142,11 @@ std::optional<ExitStatus> reap_process(pid_t process_id, int flags = 0) {
   return WIFSIGNALED(status) ? ExitStatus{.signal = WTERMSIG(status)} : ExitStatus{.exit_code = WEXITSTATUS(status)};
 }
 
-void run_in_background(Callback function) {
-  const SignalBlocker signal_blocker;
-  std::thread(std::move(function)).detach();
-}
-
 }  // namespace
+
+FileDescriptor open_process(pid_t process_id) {
+  return FileDescriptor(static_cast<int>(::syscall(SYS_pidfd_open, process_id, 0)));
+}
 
 Result<std::unique_ptr<ChildProcess>> ChildProcess::spawn(EventLoop& loop, const Options& options) {
   if (options.program.empty()) {
@@ -163,10 +182,26 @@ Result<std::unique_ptr<ChildProcess>> ChildProcess::spawn(EventLoop& loop, const
       new ChildProcess(loop, process_id, process.release(), options.kills_descendants));
 }
 
+std::set<pid_t> ChildProcess::list_unowned_children() {
+  std::set<pid_t> child_ids;
+  ipc::visit_thread_children(::getpid(), [&](pid_t child_id) {
+    if (!owned_process_ids.contains(child_id)) {
+      child_ids.insert(child_id);
+    }
+  });
+  return child_ids;
+}
+
+std::unique_ptr<ChildProcess> ChildProcess::adopt(EventLoop& loop, pid_t process_id) {
+  FileDescriptor process = open_process(process_id);
+  return std::unique_ptr<ChildProcess>(process ? new ChildProcess(loop, process_id, process.release(), true) : nullptr);
+}
+
 ChildProcess::ChildProcess(EventLoop& loop, pid_t process_id, int process_descriptor, bool kills_descendants)
     : process_id_(process_id),
       kills_descendants_(kills_descendants),
       process_descriptor_(loop.get_context(), process_descriptor) {
+  owned_process_ids.insert(process_id);
   watch_for_exit();
 }
 
@@ -174,6 +209,7 @@ void ChildProcess::watch_for_exit() {
   process_descriptor_.async_wait(asio::posix::descriptor_base::wait_read, guard([this](std::error_code /*error*/) {
                                    exit_status_ = reap_process(process_id_, WNOHANG);
                                    if (exit_status_) {
+                                     owned_process_ids.erase(process_id_);
                                      exited_.notify_all();
                                    } else {
                                      watch_for_exit();
@@ -184,7 +220,9 @@ void ChildProcess::watch_for_exit() {
 ChildProcess::~ChildProcess() {
   if (is_running()) {
     kill();
-    run_in_background([process_id = process_id_] { reap_process(process_id); });
+    owned_process_ids.erase(process_id_);
+    const SignalBlocker signal_blocker;
+    std::thread([process_id = process_id_] { reap_process(process_id); }).detach();
   }
 }
 
@@ -196,15 +234,15 @@ Future<ExitStatus> ChildProcess::wait_for_exit() {
 }
 
 void ChildProcess::kill() {
-  if (!is_running() || std::exchange(is_killed_, true)) {
+  if (!is_running()) {
     return;
   }
-  FileDescriptor root = kills_descendants_ ? open_process(process_id_) : FileDescriptor();
-  // The child stops at once, whereas finding its descendants takes a scan of /proc.
-  send_signal(process_descriptor_.native_handle(), root ? SIGSTOP : SIGKILL);
-  if (root) {
-    run_in_background([root_id = process_id_, root = std::move(root)] { kill_process_tree(root_id, root); });
+  if (kills_descendants_) {
+    // Otherwise a shell would run its next command when its child is killed.
+    ipc::signal_process_tree(process_id_, SIGSTOP);
+    ipc::signal_descendants(process_id_, SIGKILL);
   }
+  ::kill(process_id_, SIGKILL);
 }
 
 }  // namespace floe

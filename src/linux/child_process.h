@@ -6,14 +6,19 @@
 #include <filesystem>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
+#include "base/file_descriptor.h"
 #include "base/future.h"
 #include "env/task_launcher.h"
 #include "linux/event_loop.h"
 
 namespace floe {
+
+/// Returns a pidfd, which is empty on failure. Unlike a process id, it can never refer to another process later.
+FileDescriptor open_process(pid_t process_id);
 
 /// A program that the node runs. It is in the node's process group, starts with default signal dispositions and only
 /// its three standard streams, and receives SIGKILL when the event loop's thread ends. For the event loop's thread.
@@ -30,10 +35,17 @@ class ChildProcess : public AsyncScope {
     int error_descriptor = -1;
     /// Makes `kill` end the processes that the child started, too. The child adopts its orphaned descendants.
     bool kills_descendants = false;
+    /// Each is lowered to the node's hard limit.
+    std::vector<ResourceLimit> resource_limits;
+    std::optional<mode_t> umask;
   };
 
   /// Returns once the program is executing. A missing program or working directory is kNotFound.
   static Result<std::unique_ptr<ChildProcess>> spawn(EventLoop& loop, const Options& options);
+  /// Returns the children of the main thread that have no ChildProcess, such as the orphans of a child subreaper.
+  static std::set<pid_t> list_unowned_children();
+  /// Takes over such a child, with `kills_descendants`. Returns null if it no longer exists.
+  static std::unique_ptr<ChildProcess> adopt(EventLoop& loop, pid_t process_id);
   /// Kills the process, and reaps it in the background.
   ~ChildProcess();
 
@@ -52,7 +64,6 @@ class ChildProcess : public AsyncScope {
   const pid_t process_id_;
   const bool kills_descendants_;
   asio::posix::stream_descriptor process_descriptor_;
-  bool is_killed_ = false;
   std::optional<ExitStatus> exit_status_;
   Condition exited_;
 };

@@ -7,6 +7,7 @@
 #include "base/pipe.h"
 #include "base/system_error.h"
 #include "linux/child_process.h"
+#include "linux/directory_identity.h"
 #include "linux/file_digest.h"
 
 namespace floe {
@@ -14,11 +15,11 @@ namespace {
 
 constexpr std::string_view kSocketVariablePrefix = "FLOE_SOCKET=";
 
-/// Passes the bytes of a pipe to a callback. It never has a read in flight, so `drain` cannot reorder them.
+/// Passes the bytes of a pipe to `on_output`. It never has a read in flight, so `drain` cannot reorder them.
 class PipeReader : public AsyncScope {
  public:
-  PipeReader(EventLoop& loop, FileDescriptor read_end, Function<void(std::string_view)> on_text)
-      : pipe_(loop.get_context(), read_end.release()), on_text_(std::move(on_text)) {
+  PipeReader(EventLoop& loop, FileDescriptor read_end, bool is_stderr, TaskCallbacks& callbacks)
+      : pipe_(loop.get_context(), read_end.release()), is_stderr_(is_stderr), callbacks_(callbacks) {
     ::fcntl(pipe_.native_handle(), F_SETFL, O_NONBLOCK);
     wait_for_text();
   }
@@ -31,7 +32,7 @@ class PipeReader : public AsyncScope {
     }
     std::string text(byte_count, '\0');
     text.resize(std::max<ssize_t>(0, ::read(pipe_.native_handle(), text.data(), text.size())));
-    on_text_(text);
+    callbacks_.on_output(is_stderr_, text);
     return text.size();
   }
 
@@ -47,27 +48,32 @@ class PipeReader : public AsyncScope {
   }
 
   void wait_for_text() {
-    pipe_.async_wait(asio::posix::descriptor_base::wait_read, guard([this](std::error_code /*error*/) {
-                       if (pipe_.is_open() && (drain() > 0 || !is_at_end())) {
-                         wait_for_text();
-                       }
-                     }));
+    pipe_.async_wait(
+        asio::posix::descriptor_base::wait_read, guard([this](std::error_code /*error*/) {
+          if (pipe_.is_open() && (drain() > 0 || !is_at_end())) {
+            callbacks_.wait_for_capacity().then(guard([this](const Result<>& /*result*/) { wait_for_text(); }));
+          }
+        }));
   }
 
   asio::posix::stream_descriptor pipe_;
-  Function<void(std::string_view)> on_text_;
+  bool is_stderr_;
+  TaskCallbacks& callbacks_;
 };
 
 class LaunchedProcess final : public TaskProcess, public AsyncScope {
  public:
-  LaunchedProcess(EventLoop& loop, std::unique_ptr<ChildProcess> process, FileDescriptor output, FileDescriptor errors,
+  LaunchedProcess(EventLoop& loop, std::shared_ptr<ChildProcess> process, FileDescriptor output, FileDescriptor errors,
                   TaskCallbacks callbacks)
       : callbacks_(std::move(callbacks)),
-        output_(loop, std::move(output), [this](std::string_view text) { callbacks_.on_output(false, text); }),
-        errors_(loop, std::move(errors), [this](std::string_view text) { callbacks_.on_output(true, text); }),
+        output_(loop, std::move(output), false, callbacks_),
+        errors_(loop, std::move(errors), true, callbacks_),
         process_(std::move(process)) {
     process_->wait_for_exit().then(guard([this](Result<ExitStatus> status) { report_exit(*status); }));
   }
+
+  // Before the pipes close: SIGPIPE must not end the process before its descendants.
+  ~LaunchedProcess() override { process_->kill(); }
 
   void drain_output() override {
     output_.drain();
@@ -86,37 +92,34 @@ class LaunchedProcess final : public TaskProcess, public AsyncScope {
   TaskCallbacks callbacks_;
   PipeReader output_;
   PipeReader errors_;
-  std::unique_ptr<ChildProcess> process_;  // Destroyed first: SIGPIPE must not end it before its descendants.
+  std::shared_ptr<ChildProcess> process_;
 };
 
-Result<std::vector<std::string>> read_digests(const std::string& working_directory,
-                                              const std::vector<std::string>& paths) {
-  if (!working_directory.empty() && ::access(working_directory.c_str(), X_OK) != 0) {
-    return make_system_error("entering the working directory {}", working_directory);
-  }
-  std::vector<std::string> digests;
+Result<JobFiles> read_job_files(const std::string& working_directory, const std::vector<std::string>& paths) {
+  const Result<DirectoryIdentity> directory = identify_directory(working_directory);
+  FLOE_RETURN_IF_ERROR(directory);
+  JobFiles files{.directory = *directory};
   for (const std::string& path : paths) {
     Result<std::string> digest = digest_file(path);
     FLOE_RETURN_IF_ERROR(digest);
-    digests.push_back(*std::move(digest));
+    files.digests.push_back(*std::move(digest));
   }
-  return digests;
+  return files;
 }
 
 }  // namespace
 
-Future<std::vector<std::string>> ProcessLauncher::digest_files(std::string working_directory,
-                                                               std::vector<std::string> paths) {
+Future<JobFiles> ProcessLauncher::inspect_files(std::string working_directory, std::vector<std::string> paths) {
   if (pending_digest_count_ >= kMaxPendingDigestCount) {
     co_return make_error(ErrorCode::kTimeout, "{} earlier reads of program files have not ended",
                          pending_digest_count_);
   }
   ++pending_digest_count_;
-  Future<std::vector<std::string>> reading = workers_.run<std::vector<std::string>>(
-      [working_directory, paths] { return read_digests(working_directory, paths); });
-  Result<std::vector<std::string>> digests = co_await reading.as_result();
+  Future<JobFiles> reading =
+      workers_.run<JobFiles>([working_directory, paths] { return read_job_files(working_directory, paths); });
+  Result<JobFiles> files = co_await reading.as_result();
   --pending_digest_count_;
-  co_return digests;
+  co_return files;
 }
 
 Result<std::unique_ptr<TaskProcess>> ProcessLauncher::launch(const TaskCommand& command, TaskCallbacks callbacks) {
@@ -130,16 +133,20 @@ Result<std::unique_ptr<TaskProcess>> ProcessLauncher::launch(const TaskCommand& 
                                 .working_directory = command.working_directory,
                                 .output_descriptor = output->write_end.get(),
                                 .error_descriptor = errors->write_end.get(),
-                                .kills_descendants = true};
+                                .kills_descendants = true,
+                                .resource_limits = command.resource_limits,
+                                .umask = command.umask};
   std::erase_if(options.environment, [](const std::string& entry) { return entry.starts_with(kSocketVariablePrefix); });
   options.environment.push_back(fmt::format("{}{}", kSocketVariablePrefix, socket_path_.native()));
-  auto process = ChildProcess::spawn(loop_, options);
-  FLOE_RETURN_IF_ERROR(process);
+  auto spawned = ChildProcess::spawn(loop_, options);
+  FLOE_RETURN_IF_ERROR(spawned);
+  const std::shared_ptr<ChildProcess> process = *std::move(spawned);
+  supervisor_.add_process(process);
   if (launch_observer_) {
-    launch_observer_((*process)->get_process_id(), command.working_directory);
+    launch_observer_(process->get_process_id(), command.working_directory);
   }
-  return std::make_unique<LaunchedProcess>(loop_, *std::move(process), std::move(output->read_end),
-                                           std::move(errors->read_end), std::move(callbacks));
+  return std::make_unique<LaunchedProcess>(loop_, process, std::move(output->read_end), std::move(errors->read_end),
+                                           std::move(callbacks));
 }
 
 }  // namespace floe

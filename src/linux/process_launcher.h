@@ -4,24 +4,28 @@
 
 #include "env/task_launcher.h"
 #include "linux/event_loop.h"
+#include "linux/process_supervisor.h"
 #include "linux/worker_pool.h"
 
 namespace floe {
 
 /// The TaskLauncher of a real node. A task is a ChildProcess whose stdout and stderr are pipes to the node.
-/// Killing a task also kills the processes that it started; those that outlive its own exit are left running.
+/// Killing a task also kills the processes that it started. All are suspended while the node's lease has lapsed.
 class ProcessLauncher final : public TaskLauncher, public AsyncScope {
  public:
-  /// Tasks find `socket_path` in FLOE_SOCKET, as an absolute path.
-  ProcessLauncher(EventLoop& loop, std::filesystem::path socket_path)
-      : loop_(loop), socket_path_(std::filesystem::absolute(socket_path)), workers_(loop, kDigestThreadCount) {}
+  /// Tasks find `socket_path` in FLOE_SOCKET, as an absolute path. `lease` outlives this object.
+  ProcessLauncher(EventLoop& loop, std::filesystem::path socket_path, const MappingLease& lease)
+      : loop_(loop),
+        socket_path_(std::filesystem::absolute(socket_path)),
+        workers_(loop, kDigestThreadCount),
+        supervisor_(loop, lease) {}
 
   using LaunchObserver = Function<void(pid_t process_id, const std::string& working_directory)>;
   /// `observer` is called for each task that has started.
   void set_launch_observer(LaunchObserver observer) { launch_observer_ = std::move(observer); }
 
   Result<std::unique_ptr<TaskProcess>> launch(const TaskCommand& command, TaskCallbacks callbacks) override;
-  Future<std::vector<std::string>> digest_files(std::string working_directory, std::vector<std::string> paths) override;
+  Future<JobFiles> inspect_files(std::string working_directory, std::vector<std::string> paths) override;
 
  private:
   static constexpr size_t kDigestThreadCount = 8;
@@ -30,6 +34,7 @@ class ProcessLauncher final : public TaskLauncher, public AsyncScope {
   EventLoop& loop_;
   const std::filesystem::path socket_path_;
   WorkerPool workers_;
+  ProcessSupervisor supervisor_;
   LaunchObserver launch_observer_;
   size_t pending_digest_count_ = 0;
 };

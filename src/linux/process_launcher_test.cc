@@ -1,4 +1,4 @@
-// These tests also cover ChildProcess and kill_process_tree.
+// These tests also cover ChildProcess and ProcessSupervisor.
 #include "linux/process_launcher.h"
 
 #include <fcntl.h>
@@ -11,7 +11,6 @@
 
 #include "base/signal_blocker.h"
 #include "linux/child_process.h"
-#include "linux/process_tree.h"
 
 namespace floe {
 namespace {
@@ -25,6 +24,8 @@ bool wait_for_process_exit(const FileDescriptor& process) {
 
 class ProcessLauncherTest : public testing::Test {
  protected:
+  ProcessLauncherTest() { lease->set_expiry(kForever); }
+
   Result<> launch(const TaskCommand& command) {
     TaskCallbacks callbacks{[this](bool is_stderr, std::string_view text) { (is_stderr ? errors : output) += text; },
                             [this](ExitStatus status) {
@@ -56,7 +57,8 @@ class ProcessLauncherTest : public testing::Test {
   }
 
   EventLoop loop;
-  ProcessLauncher launcher{loop, "/run/floe/socket"};
+  std::unique_ptr<MappingLease> lease = *MappingLease::open();
+  ProcessLauncher launcher{loop, "/run/floe/socket", *lease};
   std::string output;
   std::string errors;
   Promise<ExitStatus> exit;
@@ -105,11 +107,29 @@ TEST_F(ProcessLauncherTest, KillEndsDescendantsAndOrphans) {
   EXPECT_TRUE(std::ranges::all_of(descendants, wait_for_process_exit));
 }
 
+TEST_F(ProcessLauncherTest, OrphanOfASuccessfulProcessKeepsRunning) {
+  launch_script("sleep 600 & echo $!");
+  const std::vector<FileDescriptor> orphans = open_printed_processes(1);
+  EXPECT_TRUE(wait_for_exit().is_success());
+  pollfd request{orphans[0].get(), POLLIN};
+  EXPECT_EQ(::poll(&request, 1, 200), 0);
+}
+
+TEST_F(ProcessLauncherTest, ProcessThatStartsWithoutALeaseWaitsForIt) {
+  lease->set_expiry({});
+  launch_script("sleep 1; echo finished");
+  ASSERT_TRUE(loop.run_until_ready(sleep_for(loop, 1500ms)));
+  EXPECT_EQ(output, "");
+  lease->set_expiry(kForever);
+  EXPECT_TRUE(wait_for_exit().is_success());
+  EXPECT_EQ(output, "finished\n");
+}
+
 TEST_F(ProcessLauncherTest, DestructorKillsAndReaps) {
   launch_script("echo $$; exec sleep 600");
-  const std::vector<FileDescriptor> processes = open_printed_processes(1);
+  open_printed_processes(1);
   process.reset();
-  while (send_signal(processes[0].get(), 0)) {  // Succeeds for a zombie.
+  while (::kill(std::stoi(output), 0) == 0) {  // Succeeds for a zombie.
     ASSERT_TRUE(loop.run_until_ready(sleep_for(loop, 1ms)));
   }
   EXPECT_TRUE(exit.is_pending());

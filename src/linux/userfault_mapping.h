@@ -44,6 +44,7 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
 
   // For ClientServer.
 
+  const MappingLease& get_lease() const { return *lease_; }
   /// Returns descriptors of the memfd and of the lease. Fails with kUnavailable unless `generation` is the current one.
   Result<ipc::Descriptors> share_frames(Generation generation) const;
   /// `handler` runs at the end of every `reset`, and with the error of every `disconnect_clients`.

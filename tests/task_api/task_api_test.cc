@@ -30,6 +30,7 @@ class TaskApiTest : public testing::Test, public JobCluster {
  protected:
   TaskApiTest() {
     mapping_->reset(kGeneration);
+    mapping_->extend_lease(kForever);
     handlers_.serve<wire::AttachRequestT>([](ClientId, const auto&) -> Future<wire::AttachReplyT> {
       return wire::AttachReplyT{.generation = kGeneration};
     });
@@ -93,7 +94,7 @@ class TaskApiTest : public testing::Test, public JobCluster {
   wire::ClientHandlers handlers_{clients_, kAnyGeneration};
   std::unique_ptr<UserfaultMapping> mapping_ = *UserfaultMapping::open(loop_);
   std::unique_ptr<ClientServer> server_;
-  ProcessLauncher launcher_{loop_, socket_path_};
+  ProcessLauncher launcher_{loop_, socket_path_, mapping_->get_lease()};
   JobService service_{router_, clients_, random_, launcher_, *this, kGeneration};
 };
 

@@ -1,0 +1,18 @@
+// Recognizes a working directory that exists only because its file system is not mounted yet.
+#pragma once
+
+#include <vector>
+
+#include "base/result.h"
+#include "wire/job_protocol.fbs.h"
+
+namespace floe {
+
+/// Fails, with the reason for a pause, if `directory` seems not to be the one that the job of `record` has used.
+Result<> check_directory_mounted(const wire::JobRecordT& record, const wire::DirectoryRecordT& directory,
+                                 bool is_empty);
+
+/// Adds `directories` to `record`, in place of earlier entries for their nodes.
+void record_directories(wire::JobRecordT& record, const std::vector<wire::DirectoryRecordT>& directories);
+
+}  // namespace floe
