@@ -39,7 +39,7 @@ def write_record(path: Path, surface: Field) -> None:
     """Replaces `path` atomically and durably, so a repeated step writes the same file and a later cut implies it."""
     temporary_path = path.with_suffix(".partial")
     with open(temporary_path, "wb") as file:
-        np.save(file, surface.copy())  # A system call on a region needs kernel-mode faults; on a copy it does not.
+        np.save(file, surface)
         file.flush()
         os.fsync(file.fileno())
     temporary_path.replace(path)

@@ -1,8 +1,6 @@
 #include "client/synchronous_io.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
-#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
@@ -10,6 +8,7 @@
 #include <climits>
 #include <cstring>
 
+#include "client/bounce_buffer.h"
 #include "client/space_pointers.h"
 
 namespace floe {
@@ -17,8 +16,6 @@ namespace {
 
 /// The kernel's MAX_RW_COUNT, to which it truncates every transfer.
 constexpr size_t kMaxCallSize = INT_MAX / kPageSize * kPageSize;
-/// The size of the bounce buffer of a call that can be split.
-constexpr size_t kBouncePieceSize = size_t{1} << 20;
 
 /// Copies between a bounce buffer and consecutive bytes of the caller's segments.
 class SegmentCursor {
@@ -56,14 +53,21 @@ bool has_file_offset(const SystemCall& call) {
   return std::ranges::count(kNumbers, call.number) != 0 && call.arguments[3] != -1;
 }
 
+/// Returns the MSG_* flags of `call`, or 0 if it takes none.
+long get_socket_flags(const SystemCall& call) {
+  if (call.number == SYS_sendto || call.number == SYS_recvfrom) {
+    return call.arguments[3];
+  }
+  return call.number == SYS_sendmsg || call.number == SYS_recvmsg ? call.arguments[2] : 0;
+}
+
 /// Whether consecutive smaller calls that reuse one buffer have the effect of `call`. That excludes a datagram, an
 /// atomic append, and input from a stream, where a further call could block.
 bool can_split_call(const SystemCall& call, bool is_input) {
   constexpr long kWholeCallFlags = MSG_ZEROCOPY | MSG_OOB | MSG_FASTOPEN;
   if (call.number == SYS_getrandom || call.number == SYS_process_vm_readv || call.number == SYS_process_vm_writev ||
-      (call.number == SYS_sendto && (call.arguments[3] & kWholeCallFlags) != 0) ||
-      (call.number == SYS_sendmsg &&
-       ((call.arguments[2] & kWholeCallFlags) != 0 || call.get_pointer<msghdr>(1)->msg_controllen != 0))) {
+      (get_socket_flags(call) & kWholeCallFlags) != 0 ||
+      (call.number == SYS_sendmsg && call.get_pointer<msghdr>(1)->msg_controllen != 0)) {
     return false;
   }
   const int descriptor = static_cast<int>(call.arguments[0]);
@@ -115,15 +119,16 @@ long transfer_segments(SystemCall call, const IoSignature& signature, std::span<
     }
     total_size = std::min(total_size + segment.iov_len, kMaxCallSize);
   }
-  const bool is_split = total_size > kBouncePieceSize && can_split_call(call, signature.is_input);
-  const size_t buffer_size = is_split ? kBouncePieceSize : std::max<size_t>(total_size, 1);
-  // mmap, unlike malloc, is safe in a signal handler, and aligns the buffer for O_DIRECT.
-  auto* const buffer = static_cast<std::byte*>(
-      ::mmap(nullptr, buffer_size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
-  if (buffer == MAP_FAILED) {
+  const bool is_split = total_size > BounceBuffer::kPooledSize && can_split_call(call, signature.is_input);
+  const size_t buffer_size = is_split ? BounceBuffer::kPooledSize : std::max<size_t>(total_size, 1);
+  const BounceBuffer bounce_buffer(buffer_size, (get_socket_flags(call) & MSG_ZEROCOPY) == 0);
+  std::byte* const buffer = bounce_buffer.get_data();
+  if (buffer == nullptr) {
     return -ENOMEM;
   }
-  const absl::Cleanup unmap_buffer = [&] { ::munmap(buffer, buffer_size); };
+  if ((get_socket_flags(call) & MSG_TRUNC) != 0) {  // TCP then counts bytes that it does not store.
+    SegmentCursor(segments, false).copy_next({buffer, std::min(buffer_size, total_size)});
+  }
 
   SegmentCursor cursor(segments, signature.is_input);
   for (long done_size = 0;;) {
