@@ -79,6 +79,7 @@ static long run_aio_read(int flags, int opcode, void* buffer, size_t size) {
 }
 
 static void read_aio_buffered(void) {
+  take_checkpoint();
   copy[0] = 1; /* Without kernel-mode faults, the read would stop after the pages that this maps. */
   report_result(run_aio_read(0, IOCB_CMD_PREAD, copy, kSize));
 }
@@ -106,7 +107,6 @@ static void check_uninspectable_calls(void) {
   struct io_uring new_ring;
   EXPECT(io_uring_queue_init(8, &new_ring, IORING_SETUP_SQPOLL) == -EPERM);
   int channel[2];
-  copy[0] = 1;
   EXPECT(pipe(channel) == 0 && vmsplice(channel[1], &(struct iovec){copy, 1}, 1, 0) == -1 && errno == EFAULT);
   floe_disconnect(client);
   EXPECT(io_uring_queue_init(8, &new_ring, IORING_SETUP_SQPOLL) == 0);
@@ -135,5 +135,5 @@ int main(int argument_count, char** arguments) {
                             TEST_CASE(check_uninspectable_calls),
                             TEST_CASE(check_executed_program),
                             {NULL, NULL}};
-  return run_case(cases, arguments);
+  return run_case(cases, arguments, 1);
 }

@@ -67,13 +67,16 @@ static inline void block_all_signals(void) {
   EXPECT(sigprocmask(SIG_BLOCK, &signals, NULL) == 0);
 }
 
-/* `cases` ends with a null name. */
-static inline int run_case(const TestCase* cases, char** arguments) {
+/* `cases` ends with a null name. With `must_map_copy`, the kernel can pin `copy` with no fault. */
+static inline int run_case(const TestCase* cases, char** arguments, int must_map_copy) {
   for (; cases->name != NULL && strcmp(cases->name, arguments[1]) != 0; ++cases) {
   }
   EXPECT(cases->name != NULL && floe_connect(NULL, &client) == FLOE_OK);
   source = open_bytes(arguments[2]);
   copy = open_bytes(arguments[3]);
+  if (must_map_copy) {
+    memset(copy, 0, kSize);
+  }
   cases->run();
   floe_disconnect(client);
   return EXIT_SUCCESS;

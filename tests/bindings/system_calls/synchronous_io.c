@@ -185,5 +185,5 @@ int main(int argument_count, char** arguments) {
                             TEST_CASE(check_interruption),
                             TEST_CASE(read_direct_on_request),
                             {NULL, NULL}};
-  return run_case(cases, arguments);
+  return run_case(cases, arguments, 0);
 }
