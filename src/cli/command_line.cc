@@ -228,7 +228,8 @@ class CommandLine : public CommandParser {
         add_cluster_command("export", "Copy a region, as of one instant, into a file",
                             [this](const auto& cluster) { return export_region(cluster, name_, file_, cut_); });
     CLI::App* delete_command = add_cluster_command(
-        "delete", "Delete a region", [this](const auto& cluster) { return delete_region(cluster, name_); });
+        "delete", "Delete a region", [this](const auto& cluster) { return delete_region(cluster, name_, is_forced_); });
+    delete_command->add_flag("--force", is_forced_, "Delete it even if a running or paused job uses it");
     for (CLI::App* command : {import_command, export_command, delete_command}) {
       command->add_option("region", name_, "The region's name")->required();
     }

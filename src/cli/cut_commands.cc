@@ -4,6 +4,7 @@
 
 #include "base/units.h"
 #include "cli/cluster_client.h"
+#include "cli/quoting.h"
 #include "cli/status_command.h"
 
 namespace floe::cli {
@@ -18,6 +19,7 @@ Report report_cut(wire::CutKind kind, const wire::CutReplyT& reply) {
                          {"flushed_bytes", reply.flushed_bytes},
                          {"redundancy", reply.redundancy},
                          {"interrupted_jobs", reply.interrupted_jobs},
+                         {"unsynced_files", reply.unsynced_files},
                          {"reason", reply.reason}}};
   if (reply.outcome == wire::CutOutcome::kCompleted) {
     report.text =
@@ -31,6 +33,10 @@ Report report_cut(wire::CutKind kind, const wire::CutReplyT& reply) {
   }
   for (const std::string& job : reply.interrupted_jobs) {
     report.text += fmt::format("job {} was cut in the middle of a step\n", job);
+  }
+  for (const std::string& path : reply.unsynced_files) {
+    report.text += fmt::format("not synced, so an outage may lose what tasks wrote: {}{}\n",
+                               path.ends_with('/') ? "files under " : "", make_printable(path));
   }
   return report;
 }

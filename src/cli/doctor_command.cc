@@ -1,10 +1,8 @@
 #include "cli/doctor_command.h"
 
 #include <fcntl.h>
-#include <linux/magic.h>
 #include <sys/syscall.h>
 #include <sys/utsname.h>
-#include <sys/vfs.h>
 
 #include <algorithm>
 #include <array>
@@ -16,6 +14,7 @@
 #include "cli/waiting.h"
 #include "ipc/userfault.h"
 #include "linux/memory_limit.h"
+#include "linux/mount_table.h"
 #include "linux/sysfs_battery.h"
 #include "linux/system_power_supply.h"
 #include "linux/tls_connection.h"
@@ -92,14 +91,11 @@ Finding check_disk(Path directory) {
     directory = directory.parent_path();
   }
   const Result<double> rate = measure_write_rate(directory);
+  if (const Result<std::string> problem = describe_nonlocal_directory(directory); !problem || !problem->empty()) {
+    return {"disk", rate ? Severity::kWarning : Severity::kError, problem ? *problem : problem.error().message, fix};
+  }
   if (!rate) {
     return {"disk", Severity::kError, rate.error().message, fix};
-  }
-  struct statfs file_system {};
-  ::statfs(directory.c_str(), &file_system);
-  if (file_system.f_type == TMPFS_MAGIC) {
-    return {"disk", Severity::kWarning, fmt::format("{} is in memory, and an outage erases it", directory.native()),
-            fix};
   }
   return {"disk", Severity::kOk,
           fmt::format("{} has {} free, and syncs {:.0f} MB/s", directory.native(),

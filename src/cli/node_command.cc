@@ -24,6 +24,7 @@
 #include "linux/process_launcher.h"
 #include "linux/revocation_list.h"
 #include "linux/system_power_supply.h"
+#include "linux/task_file_syncer.h"
 #include "linux/tls_network.h"
 #include "linux/userfault_mapping.h"
 #include "node/node.h"
@@ -119,9 +120,11 @@ Result<> run_on_linux(const NodeConfiguration& configuration, const Path& config
   FLOE_RETURN_IF_ERROR(network);
   RateReloader rate_reloader(loop, configuration_path, **disk, **network);
   EtcdMetadataStore metadata(loop, options.id, configuration.disk_directory / "etcd", credentials);
+  TaskFileSyncer task_files(loop);
   ProcessLauncher launcher(loop, configuration.socket, (*mapping)->get_lease());
+  launcher.set_launch_observer(std::bind_front(&TaskFileSyncer::add_task, &task_files));
   SystemPowerSupply power(loop, configuration.power_supply_directory, configuration.uses_logind);
-  const Environment environment{loop, random, **network, **disk, **mapping, metadata, launcher, &power};
+  const Environment environment{loop, random, **network, **disk, **mapping, metadata, launcher, &power, &task_files};
 
   Node node(environment, options);
   const auto server = ClientServer::open(

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <random>
+
 #include "base/system_error.h"
 
 namespace floe::cli {
@@ -21,7 +23,8 @@ Result<OutputFile> OutputFile::open(const Path& path) {
     file.descriptor_.reset(::open(path.c_str(), O_WRONLY | O_CLOEXEC));
   } else {
     file.path_ = std::filesystem::weakly_canonical(path);  // A symbolic link stays, and its target is replaced.
-    file.temporary_path_ = file.path_.parent_path() / fmt::format(".floe-export-{}", ::getpid());
+    // Random, because a killed export leaves its file, and process ids repeat after a boot.
+    file.temporary_path_ = file.path_.parent_path() / fmt::format(".floe-export-{:08x}", std::random_device()());
     const mode_t mode = exists ? target.st_mode & ACCESSPERMS : DEFFILEMODE;
     file.descriptor_.reset(::open(file.temporary_path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
   }
@@ -45,9 +48,16 @@ Result<> OutputFile::truncate() {
 }
 
 Result<> OutputFile::commit() {
-  if (!temporary_path_.empty() &&
-      (::fsync(descriptor_.get()) != 0 || ::rename(temporary_path_.c_str(), path_.c_str()) != 0)) {
+  if (::fsync(descriptor_.get()) != 0 && errno != EINVAL) {  // EINVAL: a pipe or a terminal.
     return make_system_error("write {}", path_.native());
+  }
+  if (!temporary_path_.empty()) {
+    const FileDescriptor directory(::open((temporary_path_.parent_path() / ".").c_str(), O_RDONLY | O_CLOEXEC));
+    // A directory without read permission cannot be opened for fsync.
+    if (::rename(temporary_path_.c_str(), path_.c_str()) != 0 ||
+        (directory ? ::fsync(directory.get()) : ::syncfs(descriptor_.get())) != 0) {
+      return make_system_error("write {}", path_.native());
+    }
   }
   descriptor_.reset();
   return Ok{};

@@ -78,16 +78,33 @@ Result<> write_region(ClusterClient& client, const wire::RegionT& region, int de
   return transfer_blocks<Ok>("importing", region.size, start, [](Ok, size_t) { return Result<>(Ok{}); });
 }
 
+/// Fails if the file has been written since it had the status `original`, as by a copy that was still running.
+Result<> check_unmodified(int descriptor, const struct stat& original, const Path& path) {
+  struct stat current {};
+  if (::fstat(descriptor, &current) != 0) {
+    return make_system_error("read {}", path.native());
+  }
+  if (current.st_size != original.st_size || current.st_mtim.tv_sec != original.st_mtim.tv_sec ||
+      current.st_mtim.tv_nsec != original.st_mtim.tv_nsec) {
+    return make_error(ErrorCode::kConflict, "{} was modified during the import", path.native());
+  }
+  return Ok{};
+}
+
 /// Returns `cause`, and what became of the region.
-Error delete_partial_region(const ClusterDirectory& cluster, const std::string& name, const Error& cause) {
+Error delete_partial_region(const ClusterDirectory& cluster, const wire::RegionT& region, const Error& cause) {
+  const std::string& name = region.name;
   clear_interrupt();
-  const Result<> deleted = ClusterClient(cluster).call(
-      wire::DeleteRegionRequestT{.name = name}, {.activity = "deleting the partial region", .is_idempotent = true});
+  const Result<> deleted =
+      ClusterClient(cluster).call(wire::DeleteRegionRequestT{.name = name, .import_id = region.creation_id},
+                                  {.activity = "deleting the partial region", .is_idempotent = true});
   if (deleted || deleted.has_error(ErrorCode::kNotFound)) {
     return make_error(cause.code, "region {} was not imported: {}", name, cause.message);
   }
-  return make_error(cause.code, "region {} is incomplete: {}; it could not be deleted, so run `floe delete` later: {}",
-                    name, cause.message, deleted.error().message);
+  return make_error(
+      cause.code,
+      "region {} is incomplete: {}; it could not be deleted, so run `floe import` again or `floe delete` later: {}",
+      name, cause.message, deleted.error().message);
 }
 
 Result<> append_block(OutputFile& file, const Block& block, size_t size) {
@@ -176,9 +193,19 @@ Result<Report> import_region(const ClusterDirectory& cluster, const std::string&
   if (!region) {
     return report_call_error(region.error());
   }
-  if (const Result<> written = write_region(client, *region, file.get(), path); !written) {
+  Result<> written = write_region(client, *region, file.get(), path);
+  if (written) {
+    written = check_unmodified(file.get(), information, path);
+  }
+  if (!written) {
     client.disconnect();
-    return delete_partial_region(cluster, name, written.error());
+    return delete_partial_region(cluster, *region, written.error());
+  }
+  // On the connection that wrote the region: after a restore, a new one would complete a region without those writes.
+  const wire::CompleteImportRequestT completion{.name = name, .creation_id = region->creation_id};
+  if (const Result<> completed = wait_for_result(client.start_call(completion, kForever), check_interrupt);
+      !completed) {
+    return report_call_error(completed.error());
   }
   return report_transfer(fmt::format("imported {} into region {}\n", format_size(region->size), make_printable(name)),
                          name, path, region->size);
@@ -196,7 +223,7 @@ Result<Report> export_region(const ClusterDirectory& cluster, const std::string&
   return report_transfer(file->is_standard_output() ? "" : text, name, path, *size);
 }
 
-Result<Report> delete_region(const ClusterDirectory& cluster, const std::string& name) {
+Result<Report> delete_region(const ClusterDirectory& cluster, const std::string& name, bool is_forced) {
   ClusterClient client(cluster);
   const Result<wire::StatusReplyT> status = client.get_status();
   FLOE_RETURN_IF_ERROR(status);
@@ -204,7 +231,7 @@ Result<Report> delete_region(const ClusterDirectory& cluster, const std::string&
   if (status->state == wire::ClusterState::kFrozen) {
     return make_error(ErrorCode::kConflict, "the cluster is frozen; `floe thaw` admits writes again");
   }
-  const Result<> deleted = client.call(wire::DeleteRegionRequestT{.name = name},
+  const Result<> deleted = client.call(wire::DeleteRegionRequestT{.name = name, .must_be_unused = !is_forced},
                                        {.activity = "deleting the region", .reply_timeout = kForever});
   if (!deleted) {
     return report_call_error(deleted.error());

@@ -36,19 +36,18 @@ void add_health(wire::VerifyManifestsReplyT& reply, const Result<StripeHealth>& 
 
 }  // namespace
 
-CutAgent::CutAgent(wire::Router& router, const Replica& replica, Participant& participant)
-    : messenger_(router, participant.get_generation()), replica_(replica), participant_(participant) {
+CutAgent::CutAgent(wire::Router& router, const Replica& replica, Participant& participant, const Disk& disk,
+                   FileSyncAgent& files)
+    : messenger_(router, participant.get_generation()),
+      replica_(replica),
+      participant_(participant),
+      disk_(disk),
+      files_(files) {
   messenger_.serve<wire::CheckOwnershipRequestT>(
       [this](NodeId /*leader*/, auto /*request*/) -> Future<wire::OwnershipSummaryT> { return summarize_ownership(); });
   messenger_.serve<wire::CaptureRequestT>(
       [this](NodeId /*leader*/, auto request) -> Future<wire::OwnershipSummaryT> { return capture(request); });
-  messenger_.serve<wire::FlushRequestT>([this](NodeId /*leader*/, auto request) -> Future<wire::FlushReplyT> {
-    if (!flush_ || flush_->epoch != request.epoch) {
-      return make_error(ErrorCode::kConflict, "node {} has no capture of epoch {}", messenger_.get_self(),
-                        request.epoch);
-    }
-    return std::move(std::exchange(flush_, std::nullopt)->reply);
-  });
+  messenger_.serve<wire::FlushRequestT>([this](NodeId /*leader*/, auto request) { return finish_flush(request); });
   messenger_.serve<wire::LoadManifestsRequestT>(
       [this](NodeId /*leader*/, auto request) { return load_manifests(std::move(request)); });
   messenger_.serve<wire::VerifyManifestsRequestT>(
@@ -112,6 +111,24 @@ Future<wire::FlushReplyT> CutAgent::flush(Future<FlushedPages> pages, std::vecto
     reply.manifest = std::make_unique<wire::BlobT>(std::move(blob));
   }
   reply.has_damaged_fragments = participant_.get_store().has_damaged_fragments();
+  co_return std::move(reply);
+}
+
+// The file sync starts here, after every node's capture, so it covers each step that any job's home has captured.
+Future<wire::FlushReplyT> CutAgent::finish_flush(wire::FlushRequestT request) {
+  if (!flush_ || flush_->epoch != request.epoch) {
+    co_return make_error(ErrorCode::kConflict, "node {} has no capture of epoch {}", messenger_.get_self(),
+                         request.epoch);
+  }
+  Future<wire::FlushReplyT> flushing = std::move(std::exchange(flush_, std::nullopt)->reply);
+  Future<> syncing = Ok{};
+  if (request.file_sync_seconds > 0) {
+    syncing = files_.sync_for_cut(request.epoch, from_seconds(request.file_sync_seconds));
+  }
+  wire::FlushReplyT reply = co_await std::move(flushing);
+  co_await std::move(syncing);
+  reply.unsynced_files = files_.list_unsynced_files();
+  reply.has_nonlocal_disk = !disk_.describe_durability_problem().empty();
   co_return std::move(reply);
 }
 

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "control/file_sync_agent.h"
 #include "control/participant.h"
 
 namespace floe {
@@ -9,7 +10,8 @@ namespace floe {
 /// This node's share of saving, restoring and verifying a cut, at the leader's request.
 class CutAgent : public AsyncScope {
  public:
-  CutAgent(wire::Router& router, const Replica& replica, Participant& participant);
+  CutAgent(wire::Router& router, const Replica& replica, Participant& participant, const Disk& disk,
+           FileSyncAgent& files);
 
  private:
   struct Flush {
@@ -21,12 +23,15 @@ class CutAgent : public AsyncScope {
   Result<wire::OwnershipSummaryT> capture(const wire::CaptureRequestT& request);
   Future<wire::FlushReplyT> flush(Future<FlushedPages> pages, std::vector<wire::DirectoryExtent> directory,
                                   JobCapture jobs, bool keeps_changing);
+  Future<wire::FlushReplyT> finish_flush(wire::FlushRequestT request);
   Future<> load_manifests(wire::LoadManifestsRequestT request);
   Future<wire::VerifyManifestsReplyT> verify_manifests(wire::VerifyManifestsRequestT request);
 
   wire::Messenger messenger_;
   const Replica& replica_;
   Participant& participant_;
+  const Disk& disk_;
+  FileSyncAgent& files_;
   std::optional<Flush> flush_;
 };
 

@@ -5,8 +5,11 @@
 
 namespace floe {
 
-MaintenanceAgent::MaintenanceAgent(wire::Router& router, Participant& participant)
-    : messenger_(router, participant.get_generation()), clock_(router.get_clock()), participant_(participant) {
+MaintenanceAgent::MaintenanceAgent(wire::Router& router, Participant& participant, FileSyncAgent& files)
+    : messenger_(router, participant.get_generation()),
+      clock_(router.get_clock()),
+      participant_(participant),
+      files_(files) {
   messenger_.serve<wire::MeasureRatesRequestT>(
       [this](NodeId /*leader*/, auto /*request*/) { return participant_.measure_link(); });
   messenger_.serve<wire::ListRootsRequestT>(
@@ -61,9 +64,10 @@ Future<> MaintenanceAgent::sweep(wire::SweepRequestT request) {
 
 Future<> MaintenanceAgent::drain(NodeId leader, wire::DrainRequestT request) {
   co_await participant_.obey(leader, *request.directive);
+  Future<> syncing = files_.sync_for_detach();
   co_await participant_.get_space().get_access().wait_until_stopped();
   co_await participant_.get_space().get_writeback().flush_all();
-  co_return Ok{};
+  co_return co_await std::move(syncing);
 }
 
 Future<> MaintenanceAgent::migrate(NodeId leader, wire::MigrateRequestT request) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "control/file_sync_agent.h"
 #include "control/participant.h"
 
 namespace floe {
@@ -7,7 +8,7 @@ namespace floe {
 /// This node's share of reclaiming disk space and of changing the membership, at the leader's request.
 class MaintenanceAgent : public AsyncScope {
  public:
-  MaintenanceAgent(wire::Router& router, Participant& participant);
+  MaintenanceAgent(wire::Router& router, Participant& participant, FileSyncAgent& files);
 
  private:
   Result<> list_roots(Epoch epoch);
@@ -22,6 +23,7 @@ class MaintenanceAgent : public AsyncScope {
   wire::Messenger messenger_;
   Clock& clock_;
   Participant& participant_;
+  FileSyncAgent& files_;
   Epoch root_epoch_ = 0;
   std::vector<wire::Location> root_stripes_;
   bool is_compacting_ = false;

@@ -21,6 +21,7 @@ class WriteRecorder : public AsyncScope {
   /// `job_id` is 0 for a plain client.
   void add_client(ClientId client, uint64_t job_id) { job_by_client_[client] = job_id; }
   void remove_client(ClientId client) { job_by_client_.erase(client); }
+  uint64_t get_job_id(ClientId client) const;
   /// The epoch of the last stop point that stopped writes, and that may therefore be a cut.
   void set_cut_epoch(Epoch epoch) { cut_epoch_ = std::max(cut_epoch_, epoch); }
   /// Called at the capture of a cut. Returns whether this node must count as changed after that cut too.
@@ -34,7 +35,6 @@ class WriteRecorder : public AsyncScope {
   Future<> record_region_change(ClientId client);
 
  private:
-  uint64_t get_job_id(ClientId client) const;
   wire::RecordWriteRequestT describe_write(uint64_t job_id, bool changes_node) const;
   bool ensure_recorded(wire::RecordWriteRequestT write);
   Future<> record_write(wire::RecordWriteRequestT write);

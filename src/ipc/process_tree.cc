@@ -54,10 +54,12 @@ void visit_thread_children(pid_t thread_id, absl::FunctionRef<void(pid_t)> visit
   }
 }
 
+void visit_children(pid_t process_id, absl::FunctionRef<void(pid_t)> visit) {
+  visit_threads(process_id, [visit](pid_t thread_id) { visit_thread_children(thread_id, visit); });
+}
+
 void signal_descendants(pid_t root_id, int signal) {
-  visit_threads(root_id, [signal](pid_t thread_id) {
-    visit_thread_children(thread_id, [signal](pid_t child_id) { signal_process_tree(child_id, signal); });
-  });
+  visit_children(root_id, [signal](pid_t child_id) { signal_process_tree(child_id, signal); });
 }
 
 void signal_process_tree(pid_t root_id, int signal) {

@@ -9,6 +9,8 @@ namespace floe::ipc {
 
 /// Calls `visit` for each child of the thread `thread_id`. Orphans become children of their reaper's main thread.
 void visit_thread_children(pid_t thread_id, absl::FunctionRef<void(pid_t)> visit);
+/// The same for every thread of `process_id`.
+void visit_children(pid_t process_id, absl::FunctionRef<void(pid_t)> visit);
 
 /// Sends `signal` to the descendants of `root_id`. SIGSTOP reaches a parent before its children, and any other signal
 /// after them, so that no parent runs while its child is stopped.

@@ -2,9 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "base/probe.h"
 #include "coherence/region_map.h"
 #include "control/cut_format.h"
+#include "control/file_sync_agent.h"
 #include "control/timing.h"
 #include "leader/capacity.h"
 #include "leader/cut_reader.h"
@@ -37,9 +40,11 @@ constexpr Duration kMaxResumeTime = 50ms;
 wire::CutReplyT describe_last_cut(const ClusterRecord& record) {
   const wire::StoredCutT& cut = *record.cuts.back();
   const uint32_t redundancy = get_redundancy(*record.placement);
-  wire::CutReplyT reply{.outcome = wire::CutOutcome::kCompleted,
-                        .cut = cut.id,
-                        .redundancy = redundancy - std::min(redundancy, cut.damaged_disk_count)};
+  wire::CutReplyT reply{
+      .outcome = wire::CutOutcome::kCompleted,
+      .cut = cut.id,
+      .redundancy = redundancy - std::min(redundancy, cut.damaged_disk_count + cut.nonlocal_disk_count),
+      .unsynced_files = cut.unsynced_files};
   for (const auto& job : cut.jobs) {
     if (job->state == wire::JobState::kInterrupted) {
       reply.interrupted_jobs.push_back(job->name);
@@ -85,7 +90,9 @@ Future<wire::CutReplyT> CutAttempt::save_cut(wire::CutKind kind, bool is_alarm) 
     stops_.resume();
     co_await with_timeout(context_.clock, stops_.send_directive(), kMaxResumeTime).as_result();
   }
-  wire::StoredCutT cut = co_await flush(std::move(root));
+  // The other half of the time is for the root and the commit, which may share a disk with the files.
+  const Duration file_sync_timeout = std::max<Duration>((wait_deadline_ - context_.clock.now()) / 2, 1ms);
+  wire::StoredCutT cut = co_await flush(std::move(root), file_sync_timeout);
   cut.id = *cut_;
   cut.is_freeze = kind == wire::CutKind::kFreeze;
   co_await commit(std::move(cut));
@@ -97,7 +104,7 @@ Future<wire::CutReplyT> CutAttempt::save_cut(wire::CutKind kind, bool is_alarm) 
 Future<wire::BlobT> CutAttempt::save_image(wire::RegionT region, wire::ExportLeaseT lease) {
   wire::CutRootT root = co_await stop_and_capture(get_region_chunks(region.first_page, region.size));
   stops_.resume();
-  const wire::StoredCutT image = co_await flush(std::move(root));
+  const wire::StoredCutT image = co_await flush(std::move(root), 0s);
   lease.root = std::make_unique<wire::BlobT>(*image.root);
   RecordWriter::Mutation add_lease = [lease = std::move(lease)](ClusterRecord& record) -> Result<> {
     record.exports.push_back(std::make_unique<wire::ExportLeaseT>(lease));
@@ -230,13 +237,14 @@ Future<wire::CutRootT> CutAttempt::stop_and_capture(PageRun range) {
   co_return std::move(root);
 }
 
-Future<wire::StoredCutT> CutAttempt::flush(wire::CutRootT root) {
+Future<wire::StoredCutT> CutAttempt::flush(wire::CutRootT root, Duration file_sync_timeout) {
   begin_phase("flushing");
-  const wire::FlushRequestT request{.epoch = epoch_};
+  const wire::FlushRequestT request{.epoch = epoch_, .file_sync_seconds = to_seconds(file_sync_timeout)};
   auto replies = co_await context_.broadcaster.gather<wire::FlushReplyT>(nodes_, request, get_remaining_time());
   wire::StoredCutT cut;
   cut.generation = context_.get_record().generation;
   cut.epoch = epoch_;
+  std::set<std::string> unsynced_files;
   for (size_t index = 0; index < nodes_.size(); ++index) {
     wire::FlushReplyT& reply = replies[index];
     flushed_bytes_ += reply.flushed_bytes;
@@ -245,6 +253,13 @@ Future<wire::StoredCutT> CutAttempt::flush(wire::CutRootT root) {
     }
     cut.stored_bytes += reply.stored_bytes;
     cut.damaged_disk_count += reply.has_damaged_fragments ? 1 : 0;
+    if (reply.has_nonlocal_disk && depends_on_node(*context_.get_record().placement, nodes_[index])) {
+      ++cut.nonlocal_disk_count;
+    }
+    if (!reply.unsynced_files.empty()) {
+      cut.unsynced_file_nodes.push_back(nodes_[index]);
+      unsynced_files.insert(reply.unsynced_files.begin(), reply.unsynced_files.end());
+    }
     std::ranges::move(reply.jobs, std::back_inserter(cut.jobs));
     if (reply.is_manifest_packed) {
       root.format_version = kPackedCutFormatVersion;
@@ -255,6 +270,8 @@ Future<wire::StoredCutT> CutAttempt::flush(wire::CutRootT root) {
       reference.blob = std::move(reply.manifest);
     }
   }
+  std::copy_n(unsynced_files.begin(), std::min(unsynced_files.size(), kMaxUnsyncedFileCount),
+              std::back_inserter(cut.unsynced_files));
   begin_phase("writing the root");
   wire::BlobT root_blob = co_await store_.write_blob(wire::serialize(root));
   cut.root = std::make_unique<wire::BlobT>(std::move(root_blob));

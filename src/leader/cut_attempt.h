@@ -61,8 +61,8 @@ class CutAttempt : public AsyncScope {
   Future<> hold_jobs_for_checkpoint();
   /// Returns the root, without its manifests.
   Future<wire::CutRootT> stop_and_capture(PageRun range);
-  /// Returns the cut, without its id and kind, once all of it is durable.
-  Future<wire::StoredCutT> flush(wire::CutRootT root);
+  /// Returns the cut, without its id and kind, once all of it is durable. A `file_sync_timeout` of 0 syncs no files.
+  Future<wire::StoredCutT> flush(wire::CutRootT root, Duration file_sync_timeout);
   Future<> commit(wire::StoredCutT cut);
 
   const LeaderContext& context_;

@@ -79,9 +79,11 @@ void GenerationLeader::serve_requests() {
       [this](NodeId /*sender*/, auto /*request*/) { return credit_.revise_grants(); });
   messenger_.serve<wire::OpenRegionRequestT>(
       [this](NodeId /*sender*/, auto request) { return regions_.open_region(std::move(request)); });
+  messenger_.serve<wire::CompleteImportRequestT>(
+      [this](NodeId /*sender*/, auto request) { return regions_.complete_import(std::move(request)); });
   messenger_.serve<wire::DeleteRegionRequestT>([this](NodeId /*sender*/, auto request) {
     reclaimer_.request_sweep();
-    return regions_.delete_region(std::move(request.name));
+    return regions_.delete_region(std::move(request));
   });
   messenger_.serve<wire::PinCutRequestT>([this](NodeId /*sender*/, auto request) { return pin_cut(request); });
   messenger_.serve<wire::VerifyRequestT>([this](NodeId /*sender*/, auto request) -> Future<wire::VerifyReplyT> {

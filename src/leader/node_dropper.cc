@@ -280,7 +280,8 @@ Future<> NodeDropper::adopt_from_base_cut(std::vector<NodeId> survivors, Epoch e
   wire::AdoptUnownedRequestT common;
   common.epoch = epoch;
   for (const auto& region : root.regions) {
-    if (const wire::RegionT* live = find_region(record.regions, region->name); live != nullptr && *live == *region) {
+    if (const wire::RegionT* live = find_region(record.regions, region->name);
+        live != nullptr && live->creation_id == region->creation_id && live->first_page == region->first_page) {
       common.regions.push_back(std::make_unique<wire::RegionT>(*region));
     }
   }

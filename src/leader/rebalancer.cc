@@ -83,7 +83,9 @@ std::string Rebalancer::describe_obstacle(NodeId node) const {
     return "its tasks have not reached a step boundary";
   }
   if (contains_node(departures_.list_nodes(Stage::kAwaitingFlush), node)) {
-    return "its dirty pages are still being written";
+    const std::vector<std::string>& paths = context_.monitor.get_report(node).unsynced_files;
+    return paths.empty() ? "its dirty pages are still being written"
+                         : fmt::format("files that its tasks wrote are not synced: {}", fmt::join(paths, ", "));
   }
   if (depends_on_node(*record.placement, node)) {
     return "its fragments are still being copied";

@@ -2,6 +2,7 @@
 
 #include "base/units.h"
 #include "coherence/region_map.h"
+#include "control/timing.h"
 #include "leader/capacity.h"
 #include "store/placement.h"
 
@@ -12,6 +13,8 @@ constexpr size_t kMaxRegionCount = 4096;
 constexpr size_t kMaxNameSize = 255;
 /// The last cut, the one before it and the live space may share no page.
 constexpr uint64_t kReservedCopyCount = 3;
+/// With more than this in `Region.job_ids`, the jobs that have ended are removed.
+constexpr size_t kJobCountThreshold = 8;
 
 // Addresses are taken in rotation, with an unused chunk after each region, so that a stale or overrunning pointer
 // faults instead of reaching another region.
@@ -58,41 +61,99 @@ Result<> add_region(ClusterRecord& record, const wire::OpenRegionRequestT& reque
   }
   const Result<PageIndex> first_page = find_free_pages(record, request.size);
   FLOE_RETURN_IF_ERROR(first_page);
-  record.regions.push_back(std::make_unique<wire::RegionT>(wire::RegionT{
-      .name = request.name, .first_page = *first_page, .size = request.size, .creation_id = request.request_id}));
+  record.regions.push_back(std::make_unique<wire::RegionT>(wire::RegionT{.name = request.name,
+                                                                         .first_page = *first_page,
+                                                                         .size = request.size,
+                                                                         .creation_id = request.request_id,
+                                                                         .is_incomplete = request.must_create}));
+  if (request.job_id != 0) {
+    record.regions.back()->job_ids = {request.job_id};
+  }
   record.region_version = record.version + 1;
   record.next_region_page = get_region_chunks(*first_page, request.size).end();
   return Ok{};
 }
 
+wire::RegionT* find_created_region(ClusterRecord& record, const std::string& name, uint64_t creation_id) {
+  const auto found = std::ranges::find_if(
+      record.regions, [&](const auto& region) { return region->name == name && region->creation_id == creation_id; });
+  return found == record.regions.end() ? nullptr : found->get();
+}
+
+Result<wire::RegionT> select_region(const ClusterRecord& record, const std::string& name) {
+  if (name.empty() || name.size() > kMaxNameSize) {
+    return make_error(ErrorCode::kInvalidArgument, "a region name has 1 to {} bytes, not {}", kMaxNameSize,
+                      name.size());
+  }
+  const wire::RegionT* region = find_region(record.regions, name);
+  if (region == nullptr) {
+    return make_error(ErrorCode::kNotFound, "there is no region named \"{}\"", name);
+  }
+  return *region;
+}
+
+Result<wire::RegionT> select_region_to_delete(const ClusterRecord& record, const wire::DeleteRegionRequestT& request) {
+  Result<wire::RegionT> region = select_region(record, request.name);
+  if (region && request.import_id != 0 && (!region->is_incomplete || region->creation_id != request.import_id)) {
+    return make_error(ErrorCode::kNotFound, "region \"{}\" is not the incomplete region of import {}", request.name,
+                      request.import_id);
+  }
+  return region;
+}
+
 }  // namespace
 
+Result<> check_complete(const wire::RegionT& region) {
+  if (region.is_incomplete) {
+    return make_error(ErrorCode::kConflict,
+                      "region \"{}\" is incomplete: its `floe import` is still running, or was interrupted and must be "
+                      "run again",
+                      region.name);
+  }
+  return Ok{};
+}
+
+bool is_job_recorded(const wire::RegionT& region, uint64_t job_id) {
+  return job_id == 0 || std::ranges::count(region.job_ids, job_id) != 0;
+}
+
 Result<wire::RegionT> open_existing_region(const ClusterRecord& record, const wire::OpenRegionRequestT& request) {
-  if (request.name.empty() || request.name.size() > kMaxNameSize) {
-    return make_error(ErrorCode::kInvalidArgument, "a region name has 1 to {} bytes, not {}", kMaxNameSize,
-                      request.name.size());
-  }
-  const wire::RegionT* region = find_region(record.regions, request.name);
-  if (region == nullptr) {
-    return make_error(ErrorCode::kNotFound, "there is no region named \"{}\"", request.name);
-  }
-  if (request.must_create && request.request_id != region->creation_id) {
+  Result<wire::RegionT> region = select_region(record, request.name);
+  FLOE_RETURN_IF_ERROR(region);
+  if (!request.must_create) {
+    FLOE_RETURN_IF_ERROR(check_complete(*region));
+  } else if (request.request_id != region->creation_id) {
     return make_error(ErrorCode::kConflict, "region \"{}\" already exists", request.name);
   }
   if (request.size != 0 && request.size != region->size) {
     return make_error(ErrorCode::kInvalidArgument, "region \"{}\" exists with a size of {} bytes, not {}", request.name,
                       region->size, request.size);
   }
-  return *region;
+  return region;
 }
 
 Future<wire::RegionT> RegionRegistry::open_region(wire::OpenRegionRequestT request) {
-  if (Result<wire::RegionT> existing = open_existing_region(context_.get_record(), request);
-      !existing.has_error(ErrorCode::kNotFound) || request.size == 0) {
-    co_return existing;
+  const Result<wire::RegionT> existing = select_region(context_.get_record(), request.name);
+  const bool replaces_import =
+      request.must_create && existing && existing->is_incomplete && existing->creation_id != request.request_id;
+  if (request.size != 0 && (replaces_import || existing.has_error(ErrorCode::kNotFound))) {
+    co_await create_region(request, replaces_import ? existing->creation_id : 0);
   }
+  co_await record_job(request);
+  co_return open_existing_region(context_.get_record(), request);
+}
+
+Future<> RegionRegistry::create_region(wire::OpenRegionRequestT request, uint64_t replaced_import_id) {
   if (request.must_create && stops_.is_frozen()) {
     co_return make_error(ErrorCode::kConflict, "the cluster is frozen; `floe thaw` admits writes again");
+  }
+  if (replaced_import_id != 0) {
+    const wire::DeleteRegionRequestT deletion{
+        .name = request.name, .must_be_unused = true, .import_id = replaced_import_id};
+    const Result<> deleted = co_await delete_region(deletion).as_result();
+    if (!deleted.has_error(ErrorCode::kNotFound)) {
+      co_await deleted;
+    }
   }
   co_await wait_until_writable();
   const uint64_t disk_bytes = measure_disk_space(context_).configured_bytes;
@@ -102,17 +163,108 @@ Future<wire::RegionT> RegionRegistry::open_region(wire::OpenRegionRequestT reque
   co_await context_.writer.update(std::move(create));
   // A node that has not yet heard of the region asks the leader before it refuses an address.
   context_.broadcaster.publish().detach();
-  co_return open_existing_region(context_.get_record(), request);
+  co_return Ok{};
 }
 
-Future<> RegionRegistry::delete_region(std::string name) {
-  const wire::OpenRegionRequestT lookup{.name = name};
-  co_await open_existing_region(context_.get_record(), lookup);
+Future<> RegionRegistry::record_job(wire::OpenRegionRequestT request) {
+  if (request.job_id == 0) {
+    co_return Ok{};
+  }
+  const AsyncMutex::Lock lock = co_await job_mutex_.lock();
+  const wire::RegionT region = co_await open_existing_region(context_.get_record(), request);
+  if (is_job_recorded(region, request.job_id)) {
+    co_return Ok{};
+  }
+  RecordWriter::Mutation add_job = [region, job_id = request.job_id](ClusterRecord& record) -> Result<> {
+    if (wire::RegionT* live = find_created_region(record, region.name, region.creation_id)) {
+      live->job_ids.push_back(job_id);
+    }
+    return Ok{};
+  };
+  co_await context_.writer.update(std::move(add_job));
+  context_.broadcaster.publish().detach();
+  if (region.job_ids.size() >= kJobCountThreshold) {
+    remove_ended_jobs(region).detach();
+  }
+  co_return Ok{};
+}
+
+Future<> RegionRegistry::remove_ended_jobs(wire::RegionT region) {
+  StopController::Permit permit = co_await stops_.acquire();
+  const wire::FindRegionUsersReplyT users = co_await with_timeout(context_.clock, find_users(region), kAnswerTimeout);
+  permit.reset();
+  for (const auto& job : users.jobs) {
+    std::erase(region.job_ids, job->id);
+  }
+  RecordWriter::Mutation remove_jobs = [region](ClusterRecord& record) -> Result<> {
+    if (wire::RegionT* live = find_created_region(record, region.name, region.creation_id)) {
+      std::erase_if(live->job_ids, [&](uint64_t job_id) { return is_job_recorded(region, job_id); });
+    }
+    return Ok{};
+  };
+  co_return co_await context_.writer.update(std::move(remove_jobs));
+}
+
+Future<wire::FindRegionUsersReplyT> RegionRegistry::find_users(wire::RegionT region) {
+  const wire::FindRegionUsersRequestT request{.creation_id = region.creation_id};
+  auto replies = co_await context_.broadcaster.gather<wire::FindRegionUsersReplyT>(request, kMaxStopTime);
+  wire::FindRegionUsersReplyT users;
+  for (wire::FindRegionUsersReplyT& reply : replies) {
+    users.is_importing = users.is_importing || (region.is_incomplete && reply.is_importing);
+    std::erase_if(reply.jobs, [&](const auto& job) { return !is_job_recorded(region, job->id); });
+    std::ranges::move(reply.jobs, std::back_inserter(users.jobs));
+  }
+  co_return std::move(users);
+}
+
+Future<> RegionRegistry::check_unused(wire::RegionT region) {
+  const wire::FindRegionUsersReplyT users = co_await find_users(region);
+  if (users.is_importing) {
+    co_return make_error(ErrorCode::kConflict,
+                         "region \"{}\" is being imported; `floe delete --force` deletes it anyway", region.name);
+  }
+  if (!users.jobs.empty()) {
+    std::vector<std::string> jobs;
+    jobs.reserve(users.jobs.size());
+    for (const auto& job : users.jobs) {
+      jobs.push_back(fmt::format("{} job {}", job->state == wire::JobState::kPaused ? "paused" : "running", job->name));
+    }
+    co_return make_error(ErrorCode::kConflict,
+                         "region \"{}\" is used by {}; run `floe cancel` first, or `floe delete --force`", region.name,
+                         fmt::join(jobs, " and "));
+  }
+  co_return Ok{};
+}
+
+// A cut that captures the region as complete has all its pages, since they were written before this request.
+Future<> RegionRegistry::complete_import(wire::CompleteImportRequestT request) {
+  RecordWriter::Mutation complete = [request](ClusterRecord& record) -> Result<> {
+    wire::RegionT* region = find_created_region(record, request.name, request.creation_id);
+    if (region == nullptr) {
+      return make_error(ErrorCode::kNotFound, "region \"{}\" was deleted during the import", request.name);
+    }
+    region->is_incomplete = false;
+    record.region_version = record.version + 1;
+    return Ok{};
+  };
+  co_await wait_until_writable();
+  co_await context_.writer.update(std::move(complete));
+  context_.broadcaster.publish().detach();
+  // A freeze that began meanwhile may hold the region as incomplete, so the import must not report success during it.
+  co_return co_await wait_until_writable();
+}
+
+Future<> RegionRegistry::delete_region(wire::DeleteRegionRequestT request) {
+  co_await select_region_to_delete(context_.get_record(), request);
   StopController::Permit permit;
   while (!permit || stops_.is_frozen()) {
     permit.reset();
     co_await wait_until_writable();
     permit = co_await stops_.acquire();
+  }
+  const wire::RegionT checked = co_await select_region_to_delete(context_.get_record(), request);
+  if (request.must_be_unused) {
+    co_await check_unused(checked);
   }
   // A home that saw neither the creation nor the deletion would keep its directory entries of the region.
   co_await context_.broadcaster.publish();
@@ -122,9 +274,14 @@ Future<> RegionRegistry::delete_region(std::string name) {
     co_return Error{ErrorCode::kUnavailable, stopped.error().message};
   }
   co_await stopped;
-  RecordWriter::Mutation remove = [lookup](ClusterRecord& record) -> Result<> {
-    FLOE_RETURN_IF_ERROR(open_existing_region(record, lookup));
-    std::erase_if(record.regions, [&](const auto& region) { return region->name == lookup.name; });
+  RecordWriter::Mutation remove = [request, checked](ClusterRecord& record) -> Result<> {
+    const Result<wire::RegionT> live = select_region_to_delete(record, request);
+    FLOE_RETURN_IF_ERROR(live);
+    const auto is_checked = [&](uint64_t job_id) { return is_job_recorded(checked, job_id); };
+    if (request.must_be_unused && !std::ranges::all_of(live->job_ids, is_checked)) {
+      return make_error(ErrorCode::kConflict, "a job opened region \"{}\" during the deletion", request.name);
+    }
+    std::erase_if(record.regions, [&](const auto& region) { return region->name == request.name; });
     return Ok{};
   };
   co_await context_.broadcaster.commit_and_publish(std::move(remove));

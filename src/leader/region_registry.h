@@ -1,24 +1,40 @@
 #pragma once
 
+#include "base/async_mutex.h"
 #include "leader/stop_controller.h"
 
 namespace floe {
 
-/// Creates and deletes regions.
+/// Creates and deletes regions, and records which jobs have opened each and whether its import has finished.
 class RegionRegistry : public AsyncScope {
  public:
   RegionRegistry(const LeaderContext& context, StopController& stops) : context_(context), stops_(stops) {}
 
   Future<wire::RegionT> open_region(wire::OpenRegionRequestT request);
+  Future<> complete_import(wire::CompleteImportRequestT request);
   /// Deletes at a stop point, so that no message about the region's pages is in flight.
-  Future<> delete_region(std::string name);
+  Future<> delete_region(wire::DeleteRegionRequestT request);
 
  private:
+  /// Unless `replaced_import_id` is 0, first deletes the incomplete region that this import has left.
+  Future<> create_region(wire::OpenRegionRequestT request, uint64_t replaced_import_id);
+  Future<> record_job(wire::OpenRegionRequestT request);
+  Future<> remove_ended_jobs(wire::RegionT region);
+  // These two need the stop permit, under which no job moves between homes.
+  Future<wire::FindRegionUsersReplyT> find_users(wire::RegionT region);
+  Future<> check_unused(wire::RegionT region);
   Future<> wait_until_writable();
 
   const LeaderContext& context_;
   StopController& stops_;
+  AsyncMutex job_mutex_;  ///< All tasks of a job open a region at once, and only the first updates the record.
 };
+
+/// Fails with kConflict if the import of `region` has not finished.
+Result<> check_complete(const wire::RegionT& region);
+
+/// Returns whether `job_id` is 0 or is recorded as having opened `region`.
+bool is_job_recorded(const wire::RegionT& region, uint64_t job_id);
 
 /// Returns the existing region that `request` opens, or kNotFound.
 Result<wire::RegionT> open_existing_region(const ClusterRecord& record, const wire::OpenRegionRequestT& request);

@@ -9,6 +9,7 @@
 
 #include "base/pages.h"
 #include "base/system_error.h"
+#include "linux/mount_table.h"
 
 namespace floe {
 namespace {
@@ -99,7 +100,9 @@ Result<std::unique_ptr<DiskDirectory>> DiskDirectory::open(const std::filesystem
                                              "the data directory {} is in use by another node process", path.native())
                                 : make_system_error("locking the data directory {}", path.native());
   }
-  auto directory = std::make_unique<DiskDirectory>(path, std::move(descriptor));
+  const Result<std::string> durability_problem = describe_nonlocal_directory(path);
+  FLOE_RETURN_IF_ERROR(durability_problem);
+  auto directory = std::make_unique<DiskDirectory>(path, std::move(descriptor), *durability_problem);
   // A killed predecessor may have renamed a file without syncing: what this process reads must be durable.
   FLOE_RETURN_IF_ERROR(directory->sync_directory());
   return directory;

@@ -21,8 +21,10 @@ class DiskDirectory {
 
   /// Creates `path` if it is absent, and locks it until destruction.
   static Result<std::unique_ptr<DiskDirectory>> open(const std::filesystem::path& path);
-  DiskDirectory(std::filesystem::path path, FileDescriptor descriptor)
-      : path_(std::move(path)), descriptor_(std::move(descriptor)) {}
+  DiskDirectory(std::filesystem::path path, FileDescriptor descriptor, std::string durability_problem)
+      : path_(std::move(path)),
+        descriptor_(std::move(descriptor)),
+        durability_problem_(std::move(durability_problem)) {}
 
   Result<std::vector<FileInfo>> list_files() const;
   Result<> write(const std::string& name, uint64_t offset, const std::vector<Buffer>& parts);
@@ -33,6 +35,7 @@ class DiskDirectory {
   Result<> replace_file(const std::string& name, const Buffer& contents);
   Result<Buffer> read_file(const std::string& name) const;
   uint64_t get_free_bytes() const;
+  const std::string& get_durability_problem() const { return durability_problem_; }
 
  private:
   struct OpenFile {
@@ -49,6 +52,7 @@ class DiskDirectory {
 
   const std::filesystem::path path_;
   const FileDescriptor descriptor_;
+  const std::string durability_problem_;
 
   std::mutex mutex_;  // Guards the next two members.
   /// Most recently used first.

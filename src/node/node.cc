@@ -105,13 +105,16 @@ class Node::Components : public AsyncScope {
     explicit GenerationComponents(Components& node)
         : participant(node.environment_, node.options_, node.router_, node.clients_, node.storage_, node.replica_,
                       [&node] { return node.request_checkpoint(); }),
-          cuts(node.router_, node.replica_, participant),
-          maintenance(node.router_, participant),
+          files(node.environment_.clock, node.environment_.task_files),
+          cuts(node.router_, node.replica_, participant, node.environment_.disk, files),
+          maintenance(node.router_, participant, files),
           rebuilder(node.router_, node.replica_, participant),
-          regions(node.clients_, node.environment_.random, node.replica_, participant, node.leader_client_),
+          regions(node.router_, node.clients_, node.environment_.random, node.replica_, participant,
+                  node.leader_client_),
           watcher(node.router_, node.tree_, node.clients_, node.environment_.random, node.replica_, participant) {}
 
     Participant participant;
+    FileSyncAgent files;
     CutAgent cuts;
     MaintenanceAgent maintenance;
     DirectoryRebuilder rebuilder;
@@ -223,6 +226,7 @@ class Node::Components : public AsyncScope {
           generation_->participant.obey(leader, *heartbeat.directive).detach();
         }
         generation_->participant.handle_heartbeat(heartbeat, get_deadline(heartbeat), report);
+        generation_->files.add_to_report(report);
       }
     }
     report.process_id = replica_.get_process_id();
@@ -235,6 +239,7 @@ class Node::Components : public AsyncScope {
     report.disk_capacity_bytes = storage_.get_capacity_bytes();
     report.disk_size_bytes = options_.disk_size != 0 ? options_.disk_size : report.disk_capacity_bytes;
     report.disk_rate = storage_.get_write_rate();
+    report.disk_problem = environment_.disk.describe_durability_problem();
     report.rack = options_.rack;
     add_power_report(report);
     return report;

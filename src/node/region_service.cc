@@ -6,9 +6,10 @@
 
 namespace floe {
 
-RegionService::RegionService(wire::ClientDispatcher& clients, Random& random, Replica& replica,
+RegionService::RegionService(wire::Router& router, wire::ClientDispatcher& clients, Random& random, Replica& replica,
                              Participant& participant, LeaderClient& leader)
     : handlers_(clients, participant.get_generation()),
+      messenger_(router, participant.get_generation()),
       random_(random),
       replica_(replica),
       participant_(participant),
@@ -22,6 +23,12 @@ RegionService::RegionService(wire::ClientDispatcher& clients, Random& random, Re
   });
   handlers_.serve<wire::OpenRegionRequestT>(
       [this](ClientId client, auto request) { return open_region(client, std::move(request)); });
+  handlers_.serve<wire::CompleteImportRequestT>(
+      [this](ClientId client, auto request) { return complete_import(client, std::move(request)); });
+  messenger_.serve<wire::FindRegionUsersRequestT>(
+      [this](NodeId /*leader*/, auto request) -> Future<wire::FindRegionUsersReplyT> {
+        return find_users(request.creation_id);
+      });
   handlers_.serve<wire::DeleteRegionRequestT>(
       [this](ClientId client, auto request) { return delete_region(client, std::move(request)); });
   handlers_.serve<wire::OpenExportRequestT>(
@@ -31,6 +38,7 @@ RegionService::RegionService(wire::ClientDispatcher& clients, Random& random, Re
 }
 
 void RegionService::handle_client_closed(ClientId client) {
+  import_id_by_client_.erase(client);
   if (const auto closed = exports_.extract(client)) {
     const wire::ReleaseExportRequestT request{.lease_id = closed.mapped()->lease_id};
     leader_.call(request, participant_.get_generation(), kForever).detach();
@@ -41,12 +49,16 @@ void RegionService::handle_client_closed(ClientId client) {
 // But a controller adopts a creation before the leader knows that a majority has it, and until then it can be lost.
 Future<wire::RegionT> RegionService::open_region(ClientId client, wire::OpenRegionRequestT request) {
   request.request_id = random_() | 1;
+  request.job_id = participant_.get_write_recorder().get_job_id(client);
+  if (request.must_create) {
+    import_id_by_client_[client] = request.request_id;
+  }
   const bool is_stopped = participant_.get_directive().stop_level >= static_cast<uint8_t>(StopLevel::kAllStopped);
   const ClusterRecord& record = replica_.get_record();
   const bool may_be_lost =
       record.version == record.region_version && contains_node(record.controllers, replica_.get_node());
   if (Result<wire::RegionT> region = open_existing_region(record, request);
-      !is_stopped && !may_be_lost && !region.has_error(ErrorCode::kNotFound)) {
+      !is_stopped && !may_be_lost && region && is_job_recorded(*region, request.job_id)) {
     co_return region;
   }
   wire::RegionT region = co_await leader_.call<wire::RegionT>(request, participant_.get_generation(), kForever);
@@ -54,6 +66,23 @@ Future<wire::RegionT> RegionService::open_region(ClientId client, wire::OpenRegi
     co_await participant_.get_write_recorder().record_region_change(client);
   }
   co_return std::move(region);
+}
+
+Future<> RegionService::complete_import(ClientId client, wire::CompleteImportRequestT request) {
+  co_await leader_.call(request, participant_.get_generation(), kForever);
+  co_return co_await participant_.get_write_recorder().record_region_change(client);
+}
+
+wire::FindRegionUsersReplyT RegionService::find_users(uint64_t creation_id) {
+  wire::FindRegionUsersReplyT reply;
+  reply.is_importing =
+      std::ranges::any_of(import_id_by_client_, [&](const auto& entry) { return entry.second == creation_id; });
+  for (wire::JobSummaryT& job : participant_.get_jobs().list_jobs()) {
+    if (job.state == wire::JobState::kRunning || job.state == wire::JobState::kPaused) {
+      reply.jobs.push_back(std::make_unique<wire::JobSummaryT>(std::move(job)));
+    }
+  }
+  return reply;
 }
 
 // A deletion, like a creation, may wait behind a cut. So it is recorded as a write once it has happened, and before it
@@ -83,6 +112,7 @@ Future<wire::OpenExportReplyT> RegionService::open_export(ClientId client, wire:
     co_return make_error(ErrorCode::kNotFound, "{} no region named \"{}\"",
                          request.cut == kNoCut ? "there is" : fmt::format("cut {} has", request.cut), request.region);
   }
+  co_await check_complete(*region);
   const PageRun pages{region->first_page, count_pages(region->size)};
   std::vector<Future<wire::ManifestT>> manifests;
   manifests.reserve(root.manifests.size());

@@ -8,11 +8,11 @@
 
 namespace floe {
 
-/// Serves the client requests of one generation that attach to the space and open, delete and export regions.
+/// Serves the client requests of one generation that attach to the space and open, import, delete and export regions.
 class RegionService : public AsyncScope {
  public:
-  RegionService(wire::ClientDispatcher& clients, Random& random, Replica& replica, Participant& participant,
-                LeaderClient& leader);
+  RegionService(wire::Router& router, wire::ClientDispatcher& clients, Random& random, Replica& replica,
+                Participant& participant, LeaderClient& leader);
 
   void handle_client_closed(ClientId client);
 
@@ -24,16 +24,21 @@ class RegionService : public AsyncScope {
   };
 
   Future<wire::RegionT> open_region(ClientId client, wire::OpenRegionRequestT request);
+  Future<> complete_import(ClientId client, wire::CompleteImportRequestT request);
+  wire::FindRegionUsersReplyT find_users(uint64_t creation_id);
   Future<> delete_region(ClientId client, wire::DeleteRegionRequestT request);
   Future<wire::OpenExportReplyT> open_export(ClientId client, wire::OpenExportRequestT request);
   Future<wire::WithPayload<wire::AcknowledgementT>> read_export(ClientId client, wire::ReadExportRequestT request);
 
   wire::ClientHandlers handlers_;
+  wire::Messenger messenger_;
   Random& random_;
   Replica& replica_;
   Participant& participant_;
   LeaderClient& leader_;
   std::map<ClientId, std::shared_ptr<Export>> exports_;
+  /// The `creation_id` of the region that each client has last asked to create for an import.
+  std::map<ClientId, uint64_t> import_id_by_client_;
 };
 
 }  // namespace floe

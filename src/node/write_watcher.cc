@@ -1,5 +1,7 @@
 #include "node/write_watcher.h"
 
+#include "leader/region_registry.h"
+
 namespace floe {
 namespace {
 
@@ -37,6 +39,7 @@ Future<wire::WriteWatchT> WriteWatcher::watch_region(std::string name) {
   if (region == nullptr) {
     co_return make_error(ErrorCode::kNotFound, "there is no region named \"{}\"", name);
   }
+  co_await check_complete(*region);
   const wire::WriteWatchT watch{
       .id = random_(), .record_version = record.version, .first_page = region->first_page, .size = region->size};
   const wire::StartLocalWatchRequestT request{.id = watch.id, .first_page = watch.first_page, .size = watch.size};

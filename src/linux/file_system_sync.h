@@ -1,0 +1,41 @@
+// The blocking system calls behind TaskFileSyncer.
+#pragma once
+
+#include <sys/types.h>
+
+#include <future>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace floe {
+
+/// What to sync on one file system.
+struct SyncPlan {
+  std::string mount_point;  ///< Ends in a slash.
+  bool is_remote = false;
+  /// A task has, or had, its working directory or an open file here.
+  bool is_used = false;
+  /// Paths on the file system. Any one that can be opened serves for syncfs.
+  std::set<std::string> directories;
+  /// The files that are open for writing, each with its link in /proc, which survives a rename.
+  std::map<std::string, std::string> link_by_path;
+};
+
+/// By a key that identifies the file system.
+using SyncPlans = std::map<std::string, SyncPlan>;
+
+/// Returns a plan for every writable file system that is not in memory, since a closed file may be on any of them.
+/// Reads only /proc, for `process_ids` and their descendants, so a hung file server cannot block it.
+Result<SyncPlans> plan_syncs(const std::vector<pid_t>& process_ids, std::set<std::string> used_directories);
+
+/// Runs `plan` on a thread that nothing joins, since it may never end. The result is the paths whose sync failed.
+std::future<std::map<std::string, Error>> start_sync(SyncPlan plan);
+
+/// Returns the bytes of this machine's page cache that are dirty or being written.
+uint64_t read_unwritten_byte_count();
+
+}  // namespace floe

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace floe {
+
+enum class FileSystemKind : uint8_t {
+  kLocalDisk,
+  kMemory,  ///< Also the kernel's own file systems, such as proc.
+  kRemote,  ///< Served by another machine, or by a process through FUSE.
+};
+
+struct Mount {
+  std::string source;
+  std::filesystem::path directory;
+  std::string type;
+  FileSystemKind kind = FileSystemKind::kLocalDisk;
+  bool is_read_only = false;
+};
+
+/// Returns the mounts in the file `table_path`. It accesses none of them, so a hung file server cannot block it.
+Result<std::vector<Mount>> read_mount_table(const std::filesystem::path& table_path = "/proc/self/mounts");
+
+/// Returns the mount that holds the canonical `path`, or null.
+const Mount* find_mount(const std::vector<Mount>& mounts, const std::filesystem::path& path);
+
+/// Returns why an outage may lose synced writes under the existing `directory`, or "" if it is on a local disk.
+Result<std::string> describe_nonlocal_directory(const std::filesystem::path& directory);
+
+}  // namespace floe

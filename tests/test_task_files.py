@@ -1,0 +1,166 @@
+"""Cuts and detaches make the files of tasks durable, and a disk directory must be on a local disk."""
+
+import ctypes
+import os
+import shlex
+import signal
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from harness import LocalCluster, get_program, wait_until
+from harness.file_server import run_file_server
+from harness.workload import make_workload_command, run_workload
+
+SYS_CACHESTAT = 451
+WRITE_COMMAND = "head -c 1M /dev/urandom"
+TASK_COMMAND = shlex.join(
+    map(str, make_workload_command("dirty", size="1MiB", count=1, steps=10**6, step_seconds=0.02))
+)
+
+
+@pytest.fixture
+def server(tmp_path, cluster):
+    """Ends before `cluster`, whose processes cannot exit while it stalls them."""
+    with run_file_server(tmp_path) as file_server:
+        yield file_server
+
+
+def count_unwritten_pages(path):
+    whole_file = (ctypes.c_uint64 * 2)()
+    counts = (ctypes.c_uint64 * 5)()
+    with open(path, "rb") as file:
+        assert ctypes.CDLL(None).syscall(SYS_CACHESTAT, file.fileno(), whole_file, counts, 0) == 0
+    cached_count, dirty_count, writeback_count = counts[:3]
+    assert cached_count > 0
+    return dirty_count + writeback_count
+
+
+def start_shell_job(cluster, script, node=0):
+    """Runs `script` and then, in the same process, a task that never finishes."""
+    script += f"\nexec {TASK_COMMAND}"
+    cluster.run("run", "--name", "job", "--tasks", 1, "--on", node, "--background", "--", "/bin/sh", "-c", script)
+    cluster.wait_for_step("job", 2)
+
+
+def create_beside_server(cluster, server, node_count):
+    command = [get_program("floe"), "up", "--cluster", cluster.directory, f"--nodes={node_count}"]
+    subprocess.run([*server.command_prefix, *command, "--checkpoint-interval=off"], check=True)
+
+
+def start_job_on_server(cluster, server, node=0):
+    path = server.mount_point / "history"
+    start_shell_job(cluster, f"exec 7>>{shlex.quote(str(path))}; echo record >&7", node)
+    return str(path)
+
+
+@pytest.mark.parametrize("command", ["checkpoint", "freeze"])
+def test_cut_syncs_open_files_and_those_that_children_have_closed(cluster, tmp_path, command):
+    cluster.create(2, checkpoint_interval="off")
+    start_shell_job(cluster, f"exec 7>{tmp_path}/open; {WRITE_COMMAND} >&7; {WRITE_COMMAND} >{tmp_path}/closed")
+    report = cluster.run_json(command)
+    assert [count_unwritten_pages(tmp_path / name) for name in ("open", "closed")] == [0, 0]
+    assert report["unsynced_files"] == []
+
+
+def test_cut_syncs_the_files_of_a_finished_job(cluster, tmp_path):
+    cluster.create(2, checkpoint_interval="off")
+    task = shlex.join(map(str, make_workload_command("fill", size="1MiB", steps=1)))
+    script = f"{task} && {WRITE_COMMAND} >{tmp_path}/result"
+    cluster.run("run", "--name", "job", "--tasks", 1, "--", "/bin/sh", "-c", script)
+    cluster.run("freeze")
+    assert count_unwritten_pages(tmp_path / "result") == 0
+
+
+def test_detach_syncs_the_files_of_the_tasks_that_it_moves(cluster, tmp_path):
+    cluster.create(4, checkpoint_interval="off")
+    start_shell_job(cluster, f"test -e {tmp_path}/output || {WRITE_COMMAND} >{tmp_path}/output", node=3)
+    cluster.run("detach", 3)
+    assert count_unwritten_pages(tmp_path / "output") == 0
+
+
+def test_hung_file_server_delays_no_cut_and_its_files_are_named(cluster, server):
+    create_beside_server(cluster, server, 2)
+    path = start_job_on_server(cluster, server)
+    assert cluster.run_json("checkpoint")["unsynced_files"] == []
+    assert server.sync_log.read_text() == "/history\n"
+
+    server.stall_file.touch()
+    for command in ("checkpoint", "freeze"):
+        # A cut that waited for a fraction of this deadline would exceed the command's timeout.
+        assert cluster.run_json(command, "--deadline=10h")["unsynced_files"] == [f"{server.mount_point}/", path]
+    assert path in cluster.run("freeze").stdout
+    assert path in cluster.get_status()["unsynced_files"]
+    status_text = cluster.run("status").stdout
+    assert path in status_text and "lose nothing" not in status_text
+
+    server.stall_file.unlink()
+    wait_until(lambda: cluster.get_status()["unsynced_files"] == [], "the status names no file")
+    assert server.sync_log.read_text() == "/history\n" * 3
+
+
+def test_hung_file_server_that_no_task_uses_is_not_named(cluster, server):
+    create_beside_server(cluster, server, 4)
+    start_shell_job(cluster, "", node=3)
+    os.kill(server.process_id, signal.SIGSTOP)
+    assert cluster.run_json("checkpoint", "--deadline=10h")["unsynced_files"] == []
+    cluster.run("detach", 3)
+
+
+def test_failed_sync_stays_named_after_a_later_one_succeeds(cluster, server):
+    create_beside_server(cluster, server, 1)
+    path = start_job_on_server(cluster, server)
+    server.fail_file.touch()
+    assert cluster.run_json("checkpoint")["unsynced_files"] == [path]
+    server.fail_file.unlink()
+    assert cluster.run_json("freeze")["unsynced_files"] == [path]
+
+
+def test_node_is_not_detached_until_its_files_are_synced(cluster, server):
+    create_beside_server(cluster, server, 4)
+    path = start_job_on_server(cluster, server, node=3)
+    server.stall_file.touch()
+    cluster.run("checkpoint")
+    assert path in cluster.run_json("detach", 3, "--deadline=15s", exit_code=1)["nodes"][0]["reason"]
+    server.stall_file.unlink()
+    cluster.run("detach", 3)
+
+
+def assert_unprotected(cluster, reason):
+    status = cluster.get_status()
+    assert not status["protected"] and reason in status["unprotected_reason"]
+    status_text = cluster.run("status").stdout
+    assert "UNPROTECTED" in status_text and "SAFE" not in status_text
+
+
+def test_disk_directories_on_tmpfs_protect_nothing():
+    with LocalCluster(Path("/dev/shm")) as cluster:
+        cluster.create(3, checkpoint_interval="off")
+        run_workload(cluster, 0, "fill", size="1MiB")
+        assert_unprotected(cluster, "tmpfs")
+        assert cluster.run_json("freeze")["redundancy"] == 0
+        assert_unprotected(cluster, "tmpfs")
+
+
+def test_one_disk_directory_on_tmpfs_costs_one_disk_of_redundancy(cluster):
+    cluster.create(4, checkpoint_interval="off")
+    run_workload(cluster, 0, "fill", size="1MiB")
+    assert cluster.run_json("down")["redundancy"] == 2
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as memory_directory:
+        subprocess.run(["mv", cluster.get_disk_directory(2), memory_directory], check=True)
+        cluster.get_disk_directory(2).symlink_to(f"{memory_directory}/disk")
+        cluster.power_on()
+        assert cluster.run_json("freeze")["redundancy"] == 1
+        assert_unprotected(cluster, memory_directory)
+
+
+def test_doctor_names_a_disk_directory_on_a_file_server(cluster, server):
+    cluster.create(1)
+    cluster.run("down")
+    cluster.wipe_disks(0)
+    cluster.get_disk_directory(0).symlink_to(server.mount_point)
+    command = [get_program("floe"), "doctor", "--config", cluster.get_node_directory(0) / "node.toml"]
+    result = subprocess.run([*server.command_prefix, *command], capture_output=True, text=True)
+    assert "network or FUSE file system" in result.stdout
