@@ -1,7 +1,6 @@
 #include "cli/doctor_command.h"
 
 #include <fcntl.h>
-#include <sys/syscall.h>
 #include <sys/utsname.h>
 
 #include <algorithm>
@@ -49,13 +48,10 @@ Finding check_kernel() {
 }
 
 Finding check_kernel_mode_faults() {
-  if (FileDescriptor(static_cast<int>(::syscall(SYS_userfaultfd, O_CLOEXEC))) ||
-      FileDescriptor(::open("/dev/userfaultfd", O_RDWR | O_CLOEXEC))) {
-    return {"userfaultfd", Severity::kOk, "kernel-mode faults are permitted, so system calls accept region pointers"};
-  }
-  return {"userfaultfd", Severity::kWarning,
-          "kernel-mode faults are not permitted, so read and write on a region pointer can fail with EFAULT",
-          "give this account access to /dev/userfaultfd: install 70-floe.rules and join the group floe"};
+  return {"userfaultfd", Severity::kOk,
+          ipc::are_kernel_faults_permitted()
+              ? "kernel-mode faults are permitted, so buffered io_uring and AIO requests accept region pointers too"
+              : "synchronous I/O accepts region pointers; io_uring and AIO would need access to /dev/userfaultfd"};
 }
 
 Finding check_etcd() {

@@ -16,10 +16,7 @@ DROP_PRIVILEGES = (
     '[ ! -e /dev/userfaultfd ] || mount --bind /dev/null /dev/userfaultfd\n'
     'exec setpriv --bounding-set=-all --inh-caps=-all "$@"', "sh",
 )
-# Succeeds if the process may handle kernel-mode faults.
-KERNEL_FAULT_CHECK = """setpriv --dump --dump | grep -q '^Effective.*sys_ptrace' ||
-    grep -q 1 /proc/sys/vm/unprivileged_userfaultfd ||
-    { [ -w /dev/userfaultfd ] && ! [ /dev/userfaultfd -ef /dev/null ]; }"""
+KERNEL_FAULTS_PERMITTED = "kernel-mode faults are permitted"
 
 
 @pytest.fixture(params=["privileged", "unprivileged"])
@@ -118,7 +115,7 @@ def test_asynchronous_read_that_pins_frames_is_refused(run_on_regions, asynchron
 @pytest.mark.parametrize("case", ["ring", "aio"])
 def test_asynchronous_buffered_read_needs_kernel_faults(run_on_regions, installation, launcher, asynchronous_io, case):
     output, contents = run_on_regions(asynchronous_io, f"read_{case}_buffered")
-    if installation.run(*launcher, "sh", "-c", KERNEL_FAULT_CHECK, exit_code=None).returncode == 0:
+    if KERNEL_FAULTS_PERMITTED in installation.run(*launcher, "floe", "doctor", exit_code=None).stdout:
         assert output == "completed\n" and contents == CONTENTS
     else:
         assert output == "refused\n" and not any(contents[1:])
