@@ -38,8 +38,8 @@ LEASE_ADDRESS = 0x4000_0000_0000
 class MemoryClient:
     """Controls tests/programs/memory_calls.cc."""
 
-    def __init__(self, cluster, node, size=REGION_SIZE):
-        self.process = cluster.start_client(node, get_program("floe-memory-calls"), size)
+    def __init__(self, cluster, node, size=REGION_SIZE, *lock_flags):
+        self.process = cluster.start_client(node, get_program("floe-memory-calls"), size, *lock_flags)
         self.address = self.read_reply()
 
     def has_reply(self, timeout):
@@ -245,6 +245,15 @@ def test_client_of_a_dropped_node_reads_no_stale_page(cluster, call):
     assert not reader.has_reply(timeout=1)
     cluster.kill_nodes(3)
     assert reader.read_reply() == -signal.SIGBUS
+
+
+def test_connection_after_mlockall_works_or_names_the_limit(cluster):
+    probe, peer = start_clients(cluster)
+    if probe.run_command("mlockall", MCL_CURRENT | MCL_ONFAULT) == 0:
+        check_coherence(MemoryClient(cluster, 0, REGION_SIZE, MCL_CURRENT | MCL_FUTURE), peer)
+    else:
+        process = cluster.start_client(0, get_program("floe-memory-calls"), REGION_SIZE, MCL_FUTURE)
+        assert "`ulimit -l` must be unlimited" in process.communicate(timeout=REPLY_TIMEOUT_SECONDS)[1]
 
 
 def test_client_that_cannot_be_fenced_is_killed(cluster):

@@ -6,6 +6,7 @@
 //   deny_madvise                       installs a seccomp filter
 //   SYSTEM_CALL ARGUMENTS...           prints the result, or the negated errno
 // An access that raises SIGBUS or SIGSEGV prints the negated signal number.
+// With argv[2], it calls mlockall with those flags before it connects.
 #include <dlfcn.h>
 #include <floe/floe.h>
 #include <linux/filter.h>
@@ -20,6 +21,7 @@
 #include <cerrno>
 #include <csetjmp>
 #include <csignal>
+#include <cstdio>
 #include <iostream>
 #include <map>
 #include <sstream>
@@ -113,9 +115,13 @@ long run_command(const std::string& name, const Arguments& arguments) {
 }  // namespace
 
 int main(int argument_count, char** argument_values) {
+  if (argument_count > 2 && ::mlockall(std::stoi(argument_values[2])) != 0) {
+    std::perror("mlockall");
+    return 1;
+  }
   floe_client* client = nullptr;
   floe_region region{};
-  if (argument_count != 2 || floe_connect(nullptr, &client) != FLOE_OK ||
+  if (argument_count < 2 || floe_connect(nullptr, &client) != FLOE_OK ||
       floe_open_region(client, "memory", std::stoul(argument_values[1]), &region) != FLOE_OK) {
     std::cerr << floe_get_last_error() << '\n';
     return 1;
