@@ -9,7 +9,7 @@ The protocol controls access through page table entries. The kernel escapes that
 - `O_DIRECT` and io_uring fixed buffers pin frames, and write to them after the node has protected and copied them. Another node
   keeps a stale copy, or a cut keeps old pages. Privilege does not help.
 
-With the previous libfloe, 41 of the 70 cases of `tests/bindings/test_system_calls.py` failed, among them every unprivileged
+With the previous libfloe, 41 of the first 70 cases of `tests/bindings/test_system_calls.py` failed, among them every unprivileged
 copy, and the direct read under a scanning node with and without privilege.
 
 ## Options

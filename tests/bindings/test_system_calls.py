@@ -1,6 +1,7 @@
 """System calls with region pointers give the right result or are refused, with and without kernel-mode faults."""
 
 import ctypes
+import platform
 import random
 import string
 import uuid
@@ -119,6 +120,11 @@ def test_asynchronous_buffered_read_needs_kernel_faults(run_on_regions, installa
         assert output == "completed\n" and contents == CONTENTS
     else:
         assert output == "refused\n" and not any(contents[1:])
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="uses x86-64 assembly")
+def test_filter_traps_an_inline_read(run_on_regions, asynchronous_io):
+    assert run_on_regions(asynchronous_io, "read_with_inline_call")[1] == CONTENTS
 
 
 @pytest.mark.parametrize("case", ["private_buffers", "uninspectable_calls", "executed_program"])

@@ -90,6 +90,16 @@ static void read_aio_direct_vectored(void) {
   report_result(run_aio_read(O_DIRECT, IOCB_CMD_PREADV, &(struct iovec){copy, kSize}, 1));
 }
 
+static void read_with_inline_call(void) {
+#ifdef __x86_64__
+  const long file = create_source_file(0);
+  long result = SYS_read;
+  take_checkpoint();
+  __asm__ volatile("syscall" : "+a"(result) : "D"(file), "S"(copy), "d"((size_t)kSize) : "rcx", "r11", "memory");
+  report_result(result);
+#endif
+}
+
 static void check_private_buffers(void) {
   block_all_signals();
   struct io_uring new_ring;
@@ -131,6 +141,7 @@ int main(int argument_count, char** arguments) {
                             TEST_CASE(read_aio_buffered),
                             TEST_CASE(read_aio_direct),
                             TEST_CASE(read_aio_direct_vectored),
+                            TEST_CASE(read_with_inline_call),
                             TEST_CASE(check_private_buffers),
                             TEST_CASE(check_uninspectable_calls),
                             TEST_CASE(check_executed_program),
