@@ -107,3 +107,34 @@ it counted the lease of a node that had handed over its pages as surviving memor
 On the code after that, one of 102,400 with the default mix failed (14025482): the operator's restore began 0.5 ms before a node said that
 it was safe to halt, and the new generation took writes while the machine halted. The oracle excuses a thaw at that moment, but not a
 restore. Neither it nor the node has been changed.
+
+## Creating a cluster once
+
+**Problem.** Outside checks of f58a96d lost whole runs on real processes. "No seed has a record" meant "create the cluster", and an
+empty, an unmounted and an unreadable disk all looked like no record. The empty cluster then admitted the real disks and swept them.
+The simulator missed it because its operator rewrote the seeds at each start.
+
+**Prior work.** CockroachDB's `init`, Kafka's `storage format` and etcd's `--initial-cluster-state` make creation an explicit act.
+PostgreSQL's system identifier and timeline history are the model for the lineage id and the ancestry.
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| When is the token consumed? | After a record with a generation is sealed. | At the first seal: that record has no disk ids, so one old copy of it and empty disks would make a quorum. Before the seal: a power cut would leave neither token nor record. For the same reason a node names its lineage to peers only once it is sealed. |
+| Whose tokens? | Every founder's. | The coordinator's alone: one reinstalled machine and unmounted disks elsewhere would create a cluster. |
+| Which of two lineages stops? | The one without cuts, else the later one. | Counters: unrelated. Disk ids of the founders: symmetric. The wall clock alone: a reinstalled machine with a wrong clock would stop the real cluster. |
+| What happens to its disk? | Reset if it has no cut and no fragment. Otherwise the node exits. | Ignoring foreign segments and joining: the space would be lost silently, and the user might not learn that work went into the wrong cluster. |
+| Where is the lineage of fragments? | In the name of an empty file. | In the seal only: a damaged seal would give them to any leader. In each segment: a new store format. |
+| The lineage of an upgraded cluster | 0, for good. It has no tokens, so no second one arises. | Drawing an id at the upgrade: a laptop that missed it would look foreign. |
+| An unreadable seal | `EACCES` stops the node. Other errors count like silence. | Exiting on every error: two disks with I/O errors would fail `floe up`, which has to survive them. |
+| Three emptied disks, and cuts | The formation proceeds and the restore fails by name. | Waiting: the operator would not learn which older cut is whole. |
+
+These were reasoned, not measured. Found on the way:
+
+- `is_fork` compared the last formation's first version only, so a fork passed after its second power-on.
+- The published version was sealed only with the next record. None follows a freeze, so the last cut was the unprotected one.
+- A segment that could not be read at start-up counted as empty, and the next sweep deleted it.
+- A founder with an old disk blocked the power-on just as a wiped one did. A node that probes it with a newer record is now a seed.
+
+**Limits.** Two histories that f58a96d had already made of one cluster are both lineage 0, and only their last formations can be
+compared. A fork more than 64 formations old is not recognized. Probes, heartbeats and records carry the lineage, but page and
+store messages do not: two running lineages with the same generation number can exchange those until the first heartbeat arrives.

@@ -400,5 +400,78 @@ TEST_F(Formation, NodeWithALaterRecordKeepsItsDiskFromALeaderWithAnOldOne) {
   EXPECT_FALSE(contains_node(list_attached_nodes(cluster->get_record()), kNode1));
 }
 
+TEST_F(Formation, LateNodeKeepsACutThatTwoOldDisksLack) {
+  start_cluster();
+  const CutId old_cut = save_value(kNode0, 1);
+  store(kNode0, first_page, 2);
+  run_for(5s);
+  std::map<NodeId, SimulatedDisk::Snapshot> old_disks;
+  for (const NodeId node : {kNode0, kNode1}) {
+    old_disks[node] = cluster->get_machine(node).disk.take_snapshot();
+  }
+  const CutId cut = expect_completed(start_cut());
+  run_for(1s);
+  const ClusterRecord record = cluster->get_replica(kNode2).get_record();
+  cut_all_power();
+  cluster->get_cut_oracle().begin_restore(old_cut);  // No disk that has `cut` answers in time.
+  for (const auto& [node, old_disk] : old_disks) {
+    cluster->get_machine(node).disk.restore_snapshot(old_disk);
+  }
+  // The second formation begins above every version that node 2 has seen.
+  for (int count = 0; count < 2; ++count) {
+    cut_all_power();
+    cluster->start(kNode0);
+    cluster->start(kNode1);
+    ASSERT_TRUE(wait_until([this] { return cluster->is_serving(kNode0); }));
+    run_for(5s);
+  }
+  ASSERT_GT(cluster->get_replica(kNode0).get_record().formation_version, record.version);
+  cluster->start(kNode2);
+  ASSERT_TRUE(wait_for_probe("control.older_leader_refused"));
+  run_for(2 * kNodeTimeout);
+  EXPECT_EQ(cluster->get_replica(kNode2).get_record().term, record.term);
+  EXPECT_EQ(get_last_cut(cluster->get_replica(kNode2).get_record()), cut);
+}
+
+TEST(Creation, PowerCutAtAnyInstantLeavesAClusterThatStarts) {
+  bool has_served = false;
+  for (Duration delay = 0ms; !has_served; delay += 4ms) {
+    ASSERT_LT(delay, 30s);
+    SimulatedCluster cluster({.node_count = 4});
+    cluster.start_all();
+    cluster.get_world().scheduler.run_for(delay);
+    has_served = cluster.get_replica(NodeId::kFirst).get_record().mode == wire::Mode::kRunning;
+    for (const NodeId node : cluster.get_world().get_node_ids()) {
+      EXPECT_FALSE(has_served && cluster.get_machine(node).creation_token.is_present());
+    }
+    cluster.cut_all_power();
+    cluster.start_all();
+    ASSERT_TRUE(cluster.wait_until_running()) << "after a power cut at " << to_seconds(delay) << " s";
+  }
+}
+
+TEST(Creation, ReinstalledFounderAbandonsItsEmptyCluster) {
+  SimulatedCluster cluster({.node_count = 1});
+  cluster.add_node();
+  cluster.add_node();
+  cluster.start_all();
+  ASSERT_TRUE(cluster.wait_until_running());
+  const auto get_lineage_id = [&] { return cluster.get_replica(NodeId::kFirst).get_record().lineage_id; };
+  const uint64_t lineage_id = get_lineage_id();
+  cluster.get_world().scheduler.run_for(5s);
+  cluster.cut_all_power();
+  cluster.wipe_disk(NodeId::kFirst);
+  cluster.get_machine(NodeId::kFirst).creation_token.install();
+  cluster.start(NodeId::kFirst);
+  ASSERT_TRUE(cluster.wait_until_running());
+  ASSERT_NE(get_lineage_id(), lineage_id);
+
+  const uint64_t probe_count = get_probe_counts().at("control.lineage_superseded");
+  cluster.start_all();
+  ASSERT_TRUE(cluster.wait_until_running());
+  EXPECT_EQ(get_probe_counts().at("control.lineage_superseded"), probe_count + 1);
+  EXPECT_EQ(get_lineage_id(), lineage_id);
+}
+
 }  // namespace
 }  // namespace floe::sim

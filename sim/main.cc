@@ -39,6 +39,7 @@ constexpr auto kScriptedProbes = std::to_array<std::string_view>({
     "control.freeze_waits_for_rebuild",
     "control.leader_dropped_itself",
     "control.leaving_node_dropped",
+    "control.lineage_superseded",
     "control.old_record_replaced",
     "control.older_leader_refused",
     "control.reassignment_abandoned",

@@ -17,8 +17,8 @@ class SimulatedCluster::NodeProcess : public AsyncScope {
  public:
   NodeProcess(SimulatedMachine& machine, const NodeOptions& options, const std::map<std::string, Program>& programs)
       : machine_(machine),
-        node_({machine.clock, machine.random, machine.network, machine.disk, machine.mapping, machine.metadata,
-               launcher_, &machine.power},
+        node_({machine.clock, machine.random, machine.network, machine.disk, machine.creation_token, machine.mapping,
+               machine.metadata, launcher_, &machine.power},
               options) {
     for (const auto& [path, program] : programs) {
       launcher_.register_program(
@@ -72,7 +72,7 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
     node_template_.seeds.push_back({to_node_id(index), make_address(to_node_id(index))});
   }
   for (size_t index = 0; index < options.node_count; ++index) {
-    add_node();
+    get_machine(add_node()).creation_token.install();
   }
 }
 

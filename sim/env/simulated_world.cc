@@ -8,6 +8,7 @@ SimulatedMachine::SimulatedMachine(SimulatedWorld& world, NodeId node)
       random(world.random()),
       network(world.fabric.add_node(node, clock)),
       disk(clock, world.random(), world.options.disk),
+      creation_token(world.scheduler),
       mapping(clock, world.random(), world.options.mapping),
       metadata(world.metadata_service, node, clock),
       power(clock, world.ups) {}

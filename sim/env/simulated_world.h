@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "sim/env/scheduler.h"
+#include "sim/env/simulated_creation_token.h"
 #include "sim/env/simulated_disk.h"
 #include "sim/env/simulated_mapping.h"
 #include "sim/env/simulated_metadata_store.h"
@@ -47,6 +48,7 @@ class SimulatedMachine {
   Random random;
   SimulatedNetwork& network;
   SimulatedDisk disk;
+  SimulatedCreationToken creation_token;
   SimulatedMapping mapping;
   SimulatedMetadataStore metadata;
   SimulatedPowerSupply power;

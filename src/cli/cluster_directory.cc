@@ -12,6 +12,7 @@
 #include "cli/loopback_range.h"
 #include "cli/progress.h"
 #include "cli/waiting.h"
+#include "linux/creation_token_file.h"
 #include "linux/revocation_list.h"
 
 namespace floe::cli {
@@ -130,6 +131,11 @@ Result<> ClusterDirectory::write_node(const NodeConfiguration& configuration) co
   FLOE_RETURN_IF_ERROR(create_private_directory(get_node_directory(node)));
   FLOE_RETURN_IF_ERROR(issue_node_credentials(get_authority_directory(), node, get_host(configuration.node.address),
                                               get_node_directory(node) / configuration.credentials_directory));
+  if (!has_cluster()) {
+    FLOE_RETURN_IF_ERROR(write_text_file(
+        get_node_directory(node) / kCreationTokenFileName,
+        "This file lets the node create an empty cluster. The node removes it once the cluster exists.\n"));
+  }
   return write_node_configuration(get_configuration_path(node), configuration);
 }
 

@@ -50,7 +50,8 @@ class ClusterDirectory {
   Result<NodeConfiguration> read_defaults() const;
   /// Writes the credentials and the configuration of a new node, which `update_seeds` makes known to the others.
   Result<> add_node(NodeConfiguration configuration, NodeId node) const;
-  /// The same, with the id and the address that `configuration` has.
+  /// The same, with the id and the address that `configuration` has. Before `commit_creation`, either also gives the
+  /// node a creation token.
   Result<> write_node(const NodeConfiguration& configuration) const;
   /// Lists all nodes in the seeds file, and makes the configuration of the cluster durable.
   Result<> update_seeds() const;

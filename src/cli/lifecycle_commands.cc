@@ -14,8 +14,8 @@
 #include "cli/quoting.h"
 #include "cli/readiness.h"
 #include "cli/status_command.h"
+#include "cli/stored_seals.h"
 #include "control/cluster_record.h"
-#include "control/cut_format.h"
 
 namespace floe::cli {
 namespace {
@@ -141,36 +141,6 @@ Result<> check_is_owner(const ClusterDirectory& cluster) {
                       cluster.get_path().native(), information.st_uid, ::geteuid());
   }
   return Ok{};
-}
-
-/// Nodes that all have empty disks would form a new, empty cluster instead of restoring this one.
-Result<> check_stored_state_exists(const ClusterDirectory& cluster, const std::vector<NodeId>& nodes) {
-  const auto has_seal = [&](NodeId node) {
-    std::error_code error;  // An unreadable seal is damage, which the node reports.
-    return std::filesystem::exists(cluster.get_disk_directory(node) / kSealFileName, error) || error;
-  };
-  if (std::ranges::none_of(nodes, has_seal)) {
-    return make_error(ErrorCode::kDataLoss,
-                      "nothing can be restored: the disks of node {} are all missing or empty; for an empty cluster, "
-                      "delete {} and run `floe up --nodes N`",
-                      format_node_list(nodes), cluster.get_path().native());
-  }
-  return Ok{};
-}
-
-/// Returns the nodes that left cleanly according to the newest seal on the cluster's disks. A node may have left on
-/// SIGTERM or on a low battery, with no command to record that.
-std::vector<NodeId> list_sealed_detached_nodes(const ClusterDirectory& cluster) {
-  ClusterRecord newest;
-  for (const NodeId node : cluster.list_nodes()) {
-    const Result<std::string> bytes = read_text_file(cluster.get_disk_directory(node) / kSealFileName);
-    Result<wire::SealT> seal = bytes ? decode_seal(Buffer::copy_from(std::as_bytes(std::span(*bytes)))) : bytes.error();
-    if (seal && seal->record &&
-        std::pair(seal->record->term, seal->record->version) > std::pair(newest.term, newest.version)) {
-      newest = std::move(*seal->record);
-    }
-  }
-  return list_members(newest, has_left);
 }
 
 }  // namespace

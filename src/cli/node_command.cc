@@ -18,6 +18,7 @@
 #include "cli/node_launcher.h"
 #include "cli/rate_reloader.h"
 #include "linux/client_server.h"
+#include "linux/creation_token_file.h"
 #include "linux/direct_disk.h"
 #include "linux/etcd_metadata_store.h"
 #include "linux/memory_limit.h"
@@ -113,6 +114,9 @@ Result<> run_on_linux(const NodeConfiguration& configuration, const Path& config
   // The disk's lock comes before the metadata store, whose construction deletes files.
   const auto disk = DirectDisk::open(loop, configuration.disk_directory, configuration.disk_rate);
   FLOE_RETURN_IF_ERROR(disk);
+  Result<CreationTokenFile> creation_token =
+      CreationTokenFile::open(std::filesystem::absolute(configuration_path).parent_path());
+  FLOE_RETURN_IF_ERROR(creation_token);
   const auto network = TlsNetwork::open(loop, {.self = options.id,
                                                .address = options.address,
                                                .credentials = credentials,
@@ -124,7 +128,8 @@ Result<> run_on_linux(const NodeConfiguration& configuration, const Path& config
   ProcessLauncher launcher(loop, configuration.socket, (*mapping)->get_lease());
   launcher.set_launch_observer(std::bind_front(&TaskFileSyncer::add_task, &task_files));
   SystemPowerSupply power(loop, configuration.power_supply_directory, configuration.uses_logind);
-  const Environment environment{loop, random, **network, **disk, **mapping, metadata, launcher, &power, &task_files};
+  const Environment environment{loop,      random,   **network, **disk, *creation_token,
+                                **mapping, metadata, launcher,  &power, &task_files};
 
   Node node(environment, options);
   const auto server = ClientServer::open(

@@ -4,6 +4,8 @@
 
 #include "base/probe.h"
 #include "control/cut_format.h"
+#include "control/disk_identity.h"
+#include "control/lineage.h"
 #include "control/record_validation.h"
 #include "control/term.h"
 
@@ -12,14 +14,18 @@ namespace {
 
 constexpr Duration kFetchTimeout = 2s;
 constexpr Duration kFetchRetryDelay = 100ms;
+constexpr Duration kSealRetryDelay = 1s;
 
 }  // namespace
 
-Replica::Replica(wire::Router& router, Random& random, Disk& disk, const NodeOptions& options, Callback on_change)
+Replica::Replica(wire::Router& router, Random& random, Disk& disk, CreationToken& creation_token,
+                 const NodeOptions& options, Callback on_change)
     : messenger_(router, kAnyGeneration),
       clock_(router.get_clock()),
       network_(router.get_network()),
       disk_(disk),
+      creation_token_(creation_token),
+      options_(options),
       on_change_(std::move(on_change)),
       process_id_(random() | 1) {
   seal_.cluster_id = options.cluster_id;
@@ -36,6 +42,10 @@ Future<> Replica::adopt_from_leader(NodeId sender, Request request) {
   }
   const uint64_t term = request.record->term;
   const uint64_t version = request.record->version;
+  // A leader that is still creating the cluster must not destroy tokens, so only an unrelated lineage counts here.
+  if (const wire::Lineage lineage = get_lineage(*request.record); are_unrelated(get_own_lineage(), lineage)) {
+    co_return check_peer_lineage(lineage);
+  }
   co_await record_leader_contact(sender, term);
   if (!adopt_update(std::move(*request.record), request.delta.get())) {
     count_probe<"control.record_delta_missed">();
@@ -45,26 +55,24 @@ Future<> Replica::adopt_from_leader(NodeId sender, Request request) {
 }
 
 Future<> Replica::open() {
-  const Result<Buffer> bytes = co_await disk_.read_file(kSealFileName).as_result();
-  Result<wire::SealT> stored = bytes ? decode_seal(*bytes) : bytes.error();
-  if (stored.has_error(ErrorCode::kInvalidArgument)) {
-    co_return stored.error();
+  DiskIdentity identity = co_await load_disk_identity(*this, disk_, options_);
+  marked_lineage_id_ = identity.lineage_id;
+  had_fragments_at_start_ = identity.has_fragments;
+  has_seal_read_failed_ = identity.is_seal_unreadable;
+  if (marked_lineage_id_) {
+    co_await creation_token_.destroy();
   }
-  if (!stored) {
-    spdlog::log(stored.has_error(ErrorCode::kNotFound) ? spdlog::level::info : spdlog::level::warn,
-                "starting as with an empty disk: {}", stored.error().message);
-  } else if (stored->cluster_id != seal_.cluster_id || stored->node != seal_.node) {
-    co_return make_error(ErrorCode::kInvalidArgument,
-                         "the disk belongs to node {} of cluster {}, but this is node {} of cluster {}", stored->node,
-                         stored->cluster_id, seal_.node, seal_.cluster_id);
-  } else {
-    seal_.disk_id = stored->disk_id;
-    seal_.promised_term = stored->promised_term;
-    seal_.published_version = stored->published_version;
-    if (stored->record) {
-      adopt(std::move(*stored->record));
+  if (identity.seal) {
+    seal_.disk_id = identity.seal->disk_id;
+    seal_.promised_term = identity.seal->promised_term;
+    seal_.published_version = identity.seal->published_version;
+    if (ClusterRecord* record = identity.seal->record.get()) {
+      has_sealed_creation_ = is_created(*record);
+      add_implicit_ancestry(*record);
+      adopt(std::move(*record));
     }
   }
+  restart_when_seal_is_readable().detach();
 
   messenger_.serve<wire::FetchRecordRequestT>(
       [this](NodeId /*sender*/, auto request) -> Future<wire::FetchRecordReplyT> {
@@ -87,23 +95,77 @@ bool Replica::has_detached() const {
   return member != nullptr && member->state == wire::MemberState::kDetached;
 }
 
-bool Replica::is_fork(uint64_t term, uint64_t formation_version) const {
-  if (formation_version == 0 || get_record().version == 0 || is_of_later_formation(get_record().term, term)) {
-    return false;
+Future<> Replica::restart_when_seal_is_readable() {
+  while (is_seal_unreadable()) {
+    const Result<Buffer> bytes = co_await disk_.read_file(kSealFileName).as_result();
+    if ((bytes || bytes.has_error(ErrorCode::kNotFound)) && is_seal_unreadable()) {
+      restart_.set(Ok{});
+    }
+    co_await sleep_for(clock_, kSealRetryDelay);
   }
-  // Two formations that know nothing of each other can also choose the same term.
-  return is_of_later_formation(term, get_record().term) ? formation_version <= seal_.published_version
-                                                        : formation_version < get_record().formation_version;
+  co_return Ok{};
+}
+
+bool Replica::can_create_cluster() const {
+  return creation_token_.is_present() && get_own_lineage().rank() <= wire::LineageRank::kProvisional &&
+         !had_fragments_at_start_ && !is_seal_unreadable();
+}
+
+wire::Lineage Replica::get_own_lineage() const {
+  return marked_lineage_id_ && !is_created(get_record())
+             ? wire::Lineage(*marked_lineage_id_, wire::LineageRank::kMarker)
+             : get_lineage(get_record());
+}
+
+wire::Lineage Replica::get_sealed_lineage() const {
+  const wire::Lineage lineage = get_own_lineage();
+  return has_sealed_creation_ || marked_lineage_id_
+             ? lineage
+             : wire::Lineage(lineage.id(), std::min(lineage.rank(), wire::LineageRank::kProvisional));
+}
+
+Result<> Replica::check_peer_lineage(const wire::Lineage& lineage) {
+  if (lineage.rank() > wire::LineageRank::kProvisional) {
+    if (const Result<> result = creation_token_.destroy(); !result) {
+      restart_.set(result);
+    }
+  }
+  const wire::Lineage own_lineage = get_own_lineage();
+  if (!are_unrelated(own_lineage, lineage)) {
+    return Ok{};
+  }
+  if (is_superseded_by(own_lineage, lineage) && !std::exchange(is_superseded_, true)) {
+    count_probe<"control.lineage_superseded">();
+    spdlog::error("stopping: the cluster was created twice, and lineage {:016x} supersedes this node's lineage {:016x}",
+                  lineage.id(), own_lineage.id());
+    write_superseded_marker(disk_, lineage.id()).then(guard([this](Result<> result) {
+      restart_.set(std::move(result));
+    }));
+  }
+  return make_error(ErrorCode::kConflict, "node {} is of lineage {:016x}, not {:016x}", seal_.node, own_lineage.id(),
+                    lineage.id());
+}
+
+bool Replica::is_fork(uint64_t term, std::span<const wire::Ancestor> ancestry) const {
+  return seal_.published_version != 0 && !is_of_later_formation(get_record().term, term) &&
+         have_diverged(get_record().ancestry, ancestry, seal_.published_version);
 }
 
 void Replica::record_publication(uint64_t term, uint64_t version) {
-  if (term == get_record().term) {
-    seal_.published_version = std::max(seal_.published_version, std::min(version, get_record().version));
+  if (term != get_record().term) {
+    return;
+  }
+  seal_.published_version = std::max(seal_.published_version, std::min(version, get_record().version));
+  // No record follows a freeze, so no other write would seal its publication.
+  if (unpublished_cut_version_ != 0 && seal_.published_version >= unpublished_cut_version_) {
+    unpublished_cut_version_ = 0;
+    ++change_count_;
+    write_seal().detach();
   }
 }
 
 Result<> Replica::adopt_update(ClusterRecord record, const wire::RecordDeltaT* delta) {
-  if (is_fork(record.term, record.formation_version)) {
+  if (is_fork(record.term, record.ancestry)) {
     return make_error(ErrorCode::kConflict, "node {} has cuts that the record of node {} lacks", seal_.node,
                       record.leader);
   }
@@ -123,7 +185,7 @@ Future<> Replica::handle_publish(NodeId sender, wire::PublishRequestT request) {
 }
 
 void Replica::adopt(ClusterRecord record) {
-  if (!is_behind(record.term, record.version)) {
+  if (are_unrelated(get_own_lineage(), get_lineage(record)) || !is_behind(record.term, record.version)) {
     return;
   }
   if (const Result<> validity = validate_record(record); !validity) {
@@ -142,6 +204,9 @@ void Replica::adopt(ClusterRecord record) {
     }
   }
   seal_.promised_term = std::max(seal_.promised_term, record.term);
+  if (get_last_cut(record) != get_last_cut(get_record())) {
+    unpublished_cut_version_ = record.version;
+  }
   history_.record_change(get_record(), record);
   *seal_.record = std::move(record);
   ++change_count_;
@@ -155,7 +220,17 @@ Future<> Replica::write_seal() {
   const AsyncMutex::Lock lock = co_await seal_mutex_.lock();
   if (sealed_change_count_ < required_count) {
     const uint64_t written_count = change_count_;
+    const wire::Lineage lineage = get_lineage(get_record());
     co_await disk_.replace_file(kSealFileName, encode_seal(seal_));
+    // In this order, a power cut leaves the node with its token or with a record.
+    if (lineage.rank() >= wire::LineageRank::kRecord) {
+      has_sealed_creation_ = true;
+      co_await creation_token_.destroy();
+      if (!marked_lineage_id_) {
+        co_await write_lineage_marker(disk_, lineage.id());
+        marked_lineage_id_ = lineage.id();
+      }
+    }
     sealed_change_count_ = written_count;
   }
   co_return Ok{};

@@ -7,6 +7,7 @@
 #include "control/cluster_record.h"
 #include "control/node_options.h"
 #include "control/record_delta.h"
+#include "env/creation_token.h"
 #include "env/disk.h"
 #include "wire/control.fbs.h"
 #include "wire/router.h"
@@ -20,10 +21,14 @@ namespace floe {
 class Replica : public AsyncScope {
  public:
   /// `on_change` is called, synchronously, after each newer record is adopted.
-  Replica(wire::Router& router, Random& random, Disk& disk, const NodeOptions& options, Callback on_change);
+  Replica(wire::Router& router, Random& random, Disk& disk, CreationToken& creation_token, const NodeOptions& options,
+          Callback on_change);
 
-  /// Loads the seal. Fails if the disk belongs to another node or cluster, or to another format version.
+  /// Loads the seal. Fails as `load_disk_identity` does.
   Future<> open();
+  /// Completes once the node must stop and open its disk again: another lineage has superseded its own, or its seal has
+  /// become readable.
+  Future<> wait_for_restart() { return restart_.get_future(); }
 
   /// Empty, with version 0, on a node that has never had one. The reference is valid until the next `adopt`.
   const ClusterRecord& get_record() const { return *seal_.record; }
@@ -34,10 +39,25 @@ class Replica : public AsyncScope {
   /// This process's entry in the record, or null if the record names none or another process.
   const wire::MemberT* find_own_member() const;
   bool has_detached() const;
+  /// Whether this process takes part in the record's generation, and so holds a part of its memory.
+  bool is_generation_member() const { return find_own_member() != nullptr && !has_detached(); }
+  bool is_behind(uint64_t term, uint64_t version) const {
+    return std::pair(get_record().term, get_record().version) < std::pair(term, version);
+  }
 
-  /// Whether a record of `term` and `formation_version` is of a formation that did not know what this node has seen
+  /// Whether the node has its creation token, and its disk has no trace of a created cluster.
+  bool can_create_cluster() const;
+  /// Whether the disk has a seal that this node could neither read nor has yet replaced.
+  bool is_seal_unreadable() const { return has_seal_read_failed_ && change_count_ == 0; }
+  /// What this node tells its peers. It is provisional until a seal is durable, since it destroys their tokens.
+  wire::Lineage get_sealed_lineage() const;
+  /// Destroys the creation token if a peer's `lineage` shows that the cluster exists. Fails with kConflict if `lineage`
+  /// is unrelated to this node's, and then also completes `wait_for_restart` if it supersedes it.
+  Result<> check_peer_lineage(const wire::Lineage& lineage);
+
+  /// Whether a record of `term` and `ancestry` is of a formation that did not know what this node has seen
   /// published. Adopting it would discard cuts, so it is refused although its term is higher.
-  bool is_fork(uint64_t term, uint64_t formation_version) const;
+  bool is_fork(uint64_t term, std::span<const wire::Ancestor> ancestry) const;
   /// The leader of `term` has published `version`.
   void record_publication(uint64_t term, uint64_t version);
 
@@ -54,7 +74,7 @@ class Replica : public AsyncScope {
   /// A version that nearly every node has, according to the last leader that knew one. Otherwise 0.
   uint64_t get_common_version() const { return common_version_; }
   void set_common_version(uint64_t version) { common_version_ = version; }
-  /// Completes once the current record and promise are durable.
+  /// Completes once the current record and promise are durable, and a created cluster has consumed the creation token.
   Future<> write_seal();
   /// Completes once the record has at least `version`, fetching it from `leader` if necessary.
   Future<> wait_for_version(NodeId leader, uint64_t term, uint64_t version);
@@ -84,19 +104,30 @@ class Replica : public AsyncScope {
   Future<> adopt_from_leader(NodeId sender, Request request);
   Future<> handle_publish(NodeId sender, wire::PublishRequestT request);
   Future<> fetch_record(NodeId leader);
-  bool is_behind(uint64_t term, uint64_t version) const {
-    return std::pair(get_record().term, get_record().version) < std::pair(term, version);
-  }
+  wire::Lineage get_own_lineage() const;
+  Future<> restart_when_seal_is_readable();
 
   wire::Messenger messenger_;
   Clock& clock_;
   Network& network_;
   Disk& disk_;
+  CreationToken& creation_token_;
+  const NodeOptions& options_;
   Callback on_change_;
   uint64_t process_id_;
   wire::SealT seal_;
   RecordHistory history_;
   uint64_t common_version_ = 0;
+
+  /// The lineage that the disk's marker names.
+  std::optional<uint64_t> marked_lineage_id_;
+  bool has_sealed_creation_ = false;
+  bool had_fragments_at_start_ = false;
+  bool has_seal_read_failed_ = false;
+  bool is_superseded_ = false;
+  Promise<> restart_;
+  /// The version that brought the last cut, until this node learns of its publication. Otherwise 0.
+  uint64_t unpublished_cut_version_ = 0;
 
   AsyncMutex seal_mutex_;
   uint64_t join_count_ = 0;

@@ -15,6 +15,10 @@ constexpr uint64_t make_formation_term(uint64_t highest_term, uint64_t round_cou
 
 constexpr NodeId get_forming_node(uint64_t term) { return static_cast<NodeId>((term >> 24) & 0xfff); }
 
-constexpr bool is_of_later_formation(uint64_t term, uint64_t other_term) { return term >> 24 > other_term >> 24; }
+constexpr uint64_t get_formation_number(uint64_t term) { return term >> 24; }
+
+constexpr bool is_of_later_formation(uint64_t term, uint64_t other_term) {
+  return get_formation_number(term) > get_formation_number(other_term);
+}
 
 }  // namespace floe

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "env/clock.h"
+#include "env/creation_token.h"
 #include "env/disk.h"
 #include "env/metadata_store.h"
 #include "env/network.h"
@@ -19,6 +20,7 @@ struct Environment {
   Random& random;
   Network& network;
   Disk& disk;
+  CreationToken& creation_token;
   PageMapping& mapping;
   MetadataStore& metadata;
   TaskLauncher& launcher;

@@ -102,6 +102,7 @@ PowerSupervisor::Operations Leader::make_power_operations() {
 
 void Leader::prepare_heartbeat(wire::HeartbeatT& heartbeat) {
   heartbeat.deadline_seconds = to_seconds(get_cluster_deadline(context_));
+  heartbeat.lineage = replica_.get_sealed_lineage();
   heartbeat.record_version = broadcaster_.get_published_version();
   if (generation_) {
     generation_->prepare_heartbeat(heartbeat);
@@ -111,8 +112,8 @@ void Leader::prepare_heartbeat(wire::HeartbeatT& heartbeat) {
 // Heartbeats keep the nodes from forming a new ensemble, so a leader whose ensemble has no majority must stop them.
 Future<> Leader::resign_when_obsolete() {
   const uint64_t term = context_.get_record().term;
-  while (ensembles_.is_member_running() && ensembles_.get_outage_time() < kLeaderlessTimeout &&
-         hears_most_controllers() && get_highest_promised_term() <= term) {
+  while (ensembles_.is_member_running() && ensembles_.get_outage_time() < kLeaderlessTimeout && has_quorum_contact() &&
+         get_highest_promised_term() <= term) {
     co_await monitor_.wait_for_reports();
   }
   // Only a still later formation can tell whether that one finished, and none starts while this ensemble elects
@@ -138,7 +139,7 @@ uint64_t Leader::get_highest_promised_term() const {
 }
 
 // The others do not elect a leader while they hear this one, even if it cannot hear them.
-bool Leader::hears_most_controllers() const {
+bool Leader::has_quorum_contact() const {
   const std::vector<NodeId>& controllers = context_.get_record().controllers;
   const size_t silent_count = std::ranges::count_if(
       controllers, [this](NodeId node) { return monitor_.get_silence(node) > kLeaderlessTimeout + kAnswerTimeout; });

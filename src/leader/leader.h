@@ -34,7 +34,7 @@ class Leader : public AsyncScope {
   void prepare_heartbeat(wire::HeartbeatT& heartbeat);
   Future<> resign_when_obsolete();
   uint64_t get_highest_promised_term() const;
-  bool hears_most_controllers() const;
+  bool has_quorum_contact() const;
   bool is_powering_on() const;
 
   Future<wire::RestoreReplyT> handle_restore(wire::RestoreRequestT request);

@@ -54,7 +54,7 @@ Future<ClusterRecord> Membership::join(NodeId node, wire::JoinRequestT request) 
     co_return context_.get_record();
   }
   // A node must see that it was dropped, and discard its stale copies, before it is admitted again.
-  if (request.has_memory) {
+  if (request.is_generation_member) {
     count_probe<"control.dropped_node_told">();
     co_return context_.get_record();
   }

@@ -105,7 +105,22 @@ Result<std::unique_ptr<DiskDirectory>> DiskDirectory::open(const std::filesystem
   auto directory = std::make_unique<DiskDirectory>(path, std::move(descriptor), *durability_problem);
   // A killed predecessor may have renamed a file without syncing: what this process reads must be durable.
   FLOE_RETURN_IF_ERROR(directory->sync_directory());
+  FLOE_RETURN_IF_ERROR(directory->check_permissions());
   return directory;
+}
+
+// Such a file is intact, so it must not be treated as damaged and replaced.
+Result<> DiskDirectory::check_permissions() const {
+  const Result<std::vector<FileInfo>> files = list_files();
+  FLOE_RETURN_IF_ERROR(files);
+  for (const FileInfo& file : *files) {
+    if (::faccessat(descriptor_.get(), file.name.c_str(), R_OK | W_OK, AT_EACCESS) != 0 && errno == EACCES) {
+      return make_error(ErrorCode::kSystem,
+                        "opening {}: Permission denied; give the data directory and its files to user id {}",
+                        get_path(file.name), ::geteuid());
+    }
+  }
+  return Ok{};
 }
 
 Result<std::vector<FileInfo>> DiskDirectory::list_files() const {

@@ -19,7 +19,7 @@ class DiskDirectory {
  public:
   static constexpr size_t kMaxCachedFileCount = 64;
 
-  /// Creates `path` if it is absent, and locks it until destruction.
+  /// Creates `path` if it is absent, and locks it until destruction. Fails if a file denies this account access.
   static Result<std::unique_ptr<DiskDirectory>> open(const std::filesystem::path& path);
   DiskDirectory(std::filesystem::path path, FileDescriptor descriptor, std::string durability_problem)
       : path_(std::move(path)),
@@ -45,6 +45,7 @@ class DiskDirectory {
   };
 
   std::string get_path(const std::string& name) const { return path_ / name; }
+  Result<> check_permissions() const;
   Result<FileDescriptor> open_file(const std::string& name, int flags) const;
   Result<std::shared_ptr<OpenFile>> get_cached_file(const std::string& name, int creation_flags = 0);
   void forget_file(const std::string& name);

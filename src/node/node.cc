@@ -32,11 +32,12 @@ class Node::Components : public AsyncScope {
         router_(options_.id, environment.clock, environment.network, environment.random),
         tree_(router_, environment.random),
         storage_(environment.clock, environment.disk, options_.disk_size),
-        replica_(router_, environment.random, environment.disk, options_, [this] { handle_record_change(); }),
+        replica_(router_, environment.random, environment.disk, environment.creation_token, options_,
+                 [this] { handle_record_change(); }),
         ensembles_(router_, environment.random, environment.metadata, replica_),
         bootstrap_(
-            router_, options_, replica_, ensembles_, [this] { return get_highest_epoch(); },
-            [this](StoredRecord stored) { lead(std::move(stored), true); }),
+            router_, environment.random, options_, environment.creation_token, replica_, ensembles_,
+            [this] { return get_highest_epoch(); }, [this](StoredRecord stored) { lead(std::move(stored), true); }),
         election_(router_, replica_, ensembles_, [this](StoredRecord stored) { lead(std::move(stored), false); }),
         leader_client_(router_, replica_),
         admin_(options_, environment.clock, clients_, replica_, bootstrap_, leader_client_),
@@ -52,9 +53,11 @@ class Node::Components : public AsyncScope {
   }
 
   Future<> run() {
+    replica_.wait_for_restart().then(guard([this](Result<> result) { rejoin_.set(std::move(result)); }));
     co_await replica_.open();
     co_await storage_.open();
     messenger_.serve<wire::HeartbeatT>([this](NodeId leader, const auto& heartbeat) -> Future<wire::NodeReportT> {
+      FLOE_RETURN_IF_ERROR(replica_.check_peer_lineage(heartbeat.lineage));
       return handle_heartbeat(leader, heartbeat);
     });
     election_.run().detach();
@@ -173,7 +176,7 @@ class Node::Components : public AsyncScope {
     if (record.leader != options_.id) {
       leader_.reset();
     }
-    const bool is_participant = replica_.find_own_member() != nullptr && !replica_.has_detached();
+    const bool is_participant = replica_.is_generation_member();
     if (generation_ && (!is_participant || generation_->participant.get_generation() != record.generation)) {
       spdlog::info("leaving generation {}", generation_->participant.get_generation());
       if (replica_.has_detached()) {

@@ -56,12 +56,13 @@ Future<> FragmentStorage::open() {
 Future<> FragmentStorage::recover_segment(SegmentNumber segment, uint64_t size, uint64_t index_size) {
   store::SegmentContents contents = co_await store::load_segment(*this, disk_, segment, size);
   add_file_bytes(segment, size);
+  segments_.at(segment).has_read_error = contents.has_read_error;
   if (contents.has_index) {
     add_file_bytes(segment, index_size);
   } else if (!contents.fragments.empty()) {
     // If only the process died, the last batch is readable but may not be durable.
     const Result<> synced = co_await disk_.sync(store::get_segment_name(segment)).as_result();
-    if (synced) {
+    if (synced && !contents.has_read_error) {
       co_await write_index(segment, contents.fragments);
     }
   }
@@ -283,7 +284,7 @@ bool FragmentStorage::is_reclaimable(const Segment& segment) const {
   const uint64_t tolerance_divisor = used_bytes_ > capacity_bytes / 6 * 5 ? 64
                                      : used_bytes_ > capacity_bytes / 2   ? 8
                                                                           : 2;
-  return garbage_bytes * tolerance_divisor >= segment.fragment_bytes;
+  return !segment.has_read_error && garbage_bytes * tolerance_divisor >= segment.fragment_bytes;
 }
 
 Future<> FragmentStorage::reclaim_segments() {

@@ -74,6 +74,8 @@ class FragmentStorage : public AsyncScope {
     /// Of all the fragments that were written to it, and of those that the index still names.
     uint64_t fragment_bytes = 0;
     uint64_t live_bytes = 0;
+    /// It could not be listed completely, so it is kept for the next start.
+    bool has_read_error = false;
   };
   struct Append {
     wire::FragmentId id;

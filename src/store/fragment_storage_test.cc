@@ -61,6 +61,16 @@ TEST_F(FragmentStorageTest, IndexLoadsWithoutReadingTheData) {
   EXPECT_EQ(storage->get_highest_epoch(), 5);
 }
 
+TEST_F(FragmentStorageTest, SweepKeepsSegmentsThatCouldNotBeReadAtStartUp) {
+  ASSERT_TRUE(append_fragments(0, 20));
+  disk.get_options().read_failure_probability = 1;
+  ASSERT_TRUE(reopen_storage());
+  disk.get_options().read_failure_probability = 0;
+  ASSERT_TRUE(scheduler.run_until_ready(delete_odd_fragments()));
+  ASSERT_TRUE(reopen_storage());
+  EXPECT_EQ(count_intact_fragments(20), 20);
+}
+
 TEST_F(FragmentStorageTest, PowerCutsKeepSyncedFragmentsAndIndexNoTornOne) {
   std::vector<uint32_t> synced;
   for (uint32_t round = 0; round < 40; ++round) {

@@ -123,11 +123,13 @@ Future<Batch> read_batch_header(const AsyncScope& /*scope*/, Disk& disk, Segment
   co_return std::move(batch);
 }
 
-/// Returns the offset of the first page from `offset` on that may begin a batch, or at least `file_size`.
+/// Returns the offset of the first page from `offset` on that may begin a batch, or at least `file_size`. Sets
+/// `has_read_error` if it skips unreadable pages.
 Future<uint64_t> find_batch_header(const AsyncScope& /*scope*/, Disk& disk, SegmentNumber segment, uint64_t offset,
-                                   uint64_t file_size) {
+                                   uint64_t file_size, bool& has_read_error) {
   for (; offset < file_size; offset += kSearchSize) {
     const Result<Buffer> bytes = co_await disk.read(get_segment_name(segment), offset, kSearchSize).as_result();
+    has_read_error |= bytes.has_error(ErrorCode::kSystem);
     for (size_t position = 0; bytes && position < bytes->size(); position += kPageSize) {
       if (read_prefix(bytes->span().subspan(position))) {
         co_return offset + position;
@@ -137,7 +139,8 @@ Future<uint64_t> find_batch_header(const AsyncScope& /*scope*/, Disk& disk, Segm
   co_return offset;
 }
 
-Future<StoredFragments> scan_segment(const AsyncScope& scope, Disk& disk, SegmentNumber segment, uint64_t size) {
+Future<StoredFragments> scan_segment(const AsyncScope& scope, Disk& disk, SegmentNumber segment, uint64_t size,
+                                     bool& has_read_error) {
   StoredFragments fragments;
   StoredFragments last_batch;
   for (uint64_t offset = 0; offset < size;) {
@@ -146,8 +149,9 @@ Future<StoredFragments> scan_segment(const AsyncScope& scope, Disk& disk, Segmen
       co_return batch.error();
     }
     if (!batch) {
+      has_read_error |= batch.has_error(ErrorCode::kSystem);
       count_probe<"store.damaged_batch_header">();
-      offset = co_await find_batch_header(scope, disk, segment, offset + kPageSize, size);
+      offset = co_await find_batch_header(scope, disk, segment, offset + kPageSize, size, has_read_error);
       continue;
     }
     std::ranges::move(last_batch, std::back_inserter(fragments));
@@ -161,6 +165,7 @@ Future<StoredFragments> scan_segment(const AsyncScope& scope, Disk& disk, Segmen
     if (bytes && verify_blocks(fragment.id, get_all_blocks(fragment.id), {*bytes, fragment.checksums})) {
       fragments.push_back(std::move(fragment));
     } else {
+      has_read_error |= bytes.has_error(ErrorCode::kSystem);
       count_probe<"store.torn_fragment">();
     }
   }
@@ -204,7 +209,7 @@ Future<SegmentContents> load_segment(const AsyncScope& scope, Disk& disk, Segmen
   Result<StoredFragments> fragments = co_await read_index(scope, disk, segment).as_result();
   SegmentContents contents{.has_index = static_cast<bool>(fragments)};
   if (!fragments && !fragments.has_error(ErrorCode::kInvalidArgument)) {
-    fragments = co_await scan_segment(scope, disk, segment, size).as_result();
+    fragments = co_await scan_segment(scope, disk, segment, size, contents.has_read_error).as_result();
   }
   contents.fragments = co_await std::move(fragments);
   std::erase_if(contents.fragments, [size](const wire::StoredFragmentT& fragment) {

@@ -32,6 +32,8 @@ struct SegmentContents {
   StoredFragments fragments;
   /// False if the index file is missing or corrupt, so that `fragments` comes from the batch headers.
   bool has_index = false;
+  /// A read failed, so the file may hold intact fragments that `fragments` lacks.
+  bool has_read_error = false;
 };
 
 /// Lists the fragments of a segment file of `size` bytes, omitting those that are cut off or that a power cut has torn.

@@ -1,0 +1,56 @@
+#include "cli/stored_seals.h"
+
+#include "base/units.h"
+#include "control/cluster_record.h"
+#include "control/cut_format.h"
+#include "control/timing.h"
+
+namespace floe::cli {
+namespace {
+
+Result<wire::SealT> read_seal(const ClusterDirectory& cluster, NodeId node) {
+  const Result<std::string> bytes = read_text_file(cluster.get_disk_directory(node) / kSealFileName);
+  return bytes ? decode_seal(Buffer::copy_from(std::as_bytes(std::span(*bytes)))) : bytes.error();
+}
+
+}  // namespace
+
+Result<> check_stored_state_exists(const ClusterDirectory& cluster, const std::vector<NodeId>& nodes) {
+  size_t lost_count = 0;
+  std::vector<NodeId> unreadable_nodes;
+  std::string cause;
+  for (const NodeId node : nodes) {
+    const Result<wire::SealT> seal = read_seal(cluster, node);
+    if (seal.has_error(ErrorCode::kSystem)) {
+      unreadable_nodes.push_back(node);
+      cause = seal.error().message;
+    } else if (seal.has_error(ErrorCode::kNotFound) || seal.has_error(ErrorCode::kDataLoss)) {
+      ++lost_count;
+    }
+  }
+  if (lost_count == nodes.size()) {
+    return make_error(ErrorCode::kDataLoss,
+                      "nothing can be restored: the disks of node {} are all missing or empty, or their seals damaged; "
+                      "for an empty cluster, delete {} and run `floe up --nodes N`",
+                      format_node_list(nodes), cluster.get_path().native());
+  }
+  if (unreadable_nodes.size() >= std::min(kMinSealCount, nodes.size() - lost_count)) {
+    return make_error(ErrorCode::kSystem, "the seals of node {} are unreadable: {}", format_node_list(unreadable_nodes),
+                      cause);
+  }
+  return Ok{};
+}
+
+std::vector<NodeId> list_sealed_detached_nodes(const ClusterDirectory& cluster) {
+  ClusterRecord newest;
+  for (const NodeId node : cluster.list_nodes()) {
+    Result<wire::SealT> seal = read_seal(cluster, node);
+    if (seal && seal->record &&
+        std::pair(seal->record->term, seal->record->version) > std::pair(newest.term, newest.version)) {
+      newest = std::move(*seal->record);
+    }
+  }
+  return list_members(newest, has_left);
+}
+
+}  // namespace floe::cli

@@ -1,0 +1,15 @@
+// What `floe up` reads from the seals of a local cluster before it starts any node.
+#pragma once
+
+#include "cli/cluster_directory.h"
+
+namespace floe::cli {
+
+/// Fails if a power-on of `nodes` would wait indefinitely, because their seals are all lost or too many are unreadable.
+Result<> check_stored_state_exists(const ClusterDirectory& cluster, const std::vector<NodeId>& nodes);
+
+/// Returns the nodes that left cleanly according to the newest seal on the cluster's disks. A node may have left on
+/// SIGTERM or on a low battery, with no command to record that.
+std::vector<NodeId> list_sealed_detached_nodes(const ClusterDirectory& cluster);
+
+}  // namespace floe::cli

@@ -1,0 +1,289 @@
+#include "control/formation.h"
+
+#include <ranges>
+
+#include "base/probe.h"
+#include "control/lineage.h"
+#include "control/term.h"
+#include "control/timing.h"
+
+namespace floe {
+namespace {
+
+constexpr Duration kPromiseTimeout = 10s;
+/// A formation that excludes members cannot know their promises, so it skips more rounds than they can have used.
+constexpr uint64_t kExclusionRoundCount = 256;
+
+/// A member has no disk id until its first restore commits.
+bool has_recorded_disk(const wire::MemberT& member, const wire::ProbeReplyT& reply) {
+  return member.disk_id == 0 || member.disk_id == reply.disk_id;
+}
+
+}  // namespace
+
+Formation::Formation(wire::Router& router, Random& random, const NodeOptions& options,
+                     const CreationToken& creation_token, Replica& replica, EnsembleHost& ensembles,
+                     Discovery& discovery)
+    : clock_(router.get_clock()),
+      network_(router.get_network()),
+      random_(random),
+      options_(options),
+      creation_token_(creation_token),
+      replica_(replica),
+      ensembles_(ensembles),
+      discovery_(discovery) {}
+
+bool Formation::is_leaderless() const { return replica_.get_leader_silence() >= kLeaderlessTimeout; }
+
+bool Formation::can_promise() const {
+  return clock_.now() - promise_start_time_.value_or(clock_.now()) < kPromiseTimeout;
+}
+
+Future<> Formation::promise_term(uint64_t term) {
+  if (term <= replica_.get_promised_term() || !is_leaderless()) {
+    co_return make_error(ErrorCode::kConflict, "node {} has a leader, or has promised a higher term", options_.id);
+  }
+  if (get_forming_node(term) != options_.id) {
+    backoff_end_time_ = clock_.now() + kLeaderlessTimeout;
+  }
+  ensembles_.stop_members();
+  promise_start_time_ = promise_start_time_.value_or(clock_.now());
+  co_await replica_.promise_term(term);
+  promise_start_time_.reset();
+  co_return Ok{};
+}
+
+bool Formation::is_candidate() const {
+  return (is_created(replica_.get_record()) || replica_.can_create_cluster()) && !is_excluded_ &&
+         !replica_.has_detached() && can_promise();
+}
+
+void Formation::reset_search() {
+  is_excluded_ = false;
+  quorum_start_time_.reset();
+  promise_start_time_.reset();
+}
+
+Future<StoredRecord> Formation::form_leader(ProbeReplies replies, Callback on_quorum) {
+  co_await adopt_newest_record(replies);
+  const std::vector<NodeId> silent_seeds = co_await probe_other_seeds();
+  co_await check_quorum(replies, silent_seeds);
+  if (clock_.now() < backoff_end_time_) {
+    co_return make_error(ErrorCode::kUnavailable, "waiting for node {} to start the cluster",
+                         get_forming_node(replica_.get_promised_term()));
+  }
+  const uint64_t term = choose_term(replies);
+  std::vector<NodeId> voters;
+  std::ranges::copy(std::views::keys(replies), std::back_inserter(voters));
+  on_quorum();
+  replies = co_await discovery_.probe_nodes(std::move(voters), term, kPromiseTimeout);
+  co_await adopt_newest_record(replies);
+  co_await check_quorum(replies, silent_seeds);
+  if (replica_.get_record().term >= term) {
+    co_return make_error(ErrorCode::kConflict, "node {} has started the cluster", replica_.get_record().leader);
+  }
+
+  ClusterRecord record = make_first_record(replies, term);
+  voters = list_attached_nodes(record);
+  std::erase_if(voters, [&](NodeId node) { return !replies.contains(node); });
+  std::ranges::stable_sort(
+      voters, {}, [&](NodeId node) { return std::pair(node != options_.id, find_member(record, node)->is_battery); });
+  record = co_await ensembles_.form_ensemble(std::move(record), choose_controllers(voters));
+  const size_t required_count = std::min(voters.size(), kMinSealCount);
+  voters.resize(std::max(required_count, record.controllers.size()));
+  co_await ensembles_.replicate_record(record, voters, required_count, Replication::kSeal);
+  const uint64_t revision = co_await ensembles_.write_record(record.ensemble_id, 0, record);
+  count_probe<"control.formation">();
+  co_return StoredRecord{std::move(record), revision};
+}
+
+Future<> Formation::adopt_newest_record(ProbeReplies replies) {
+  const auto get_order = [](const auto& entry) {
+    return std::pair(entry.second.record_term, entry.second.record_version);
+  };
+  absl::erase_if(
+      replies, [this](const auto& entry) { return replica_.is_fork(entry.second.record_term, entry.second.ancestry); });
+  if (const auto newest = std::ranges::max_element(replies, {}, get_order); newest != replies.end()) {
+    co_await replica_.wait_for_version(newest->first, newest->second.record_term, newest->second.record_version);
+  }
+  for (const auto& [node, reply] : replies) {
+    if (node != options_.id) {
+      network_.set_address(node, reply.address);
+    }
+  }
+  const ClusterRecord& record = replica_.get_record();
+  if (!is_created(record) && !replica_.can_create_cluster()) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "waiting for a node with the cluster's record: this node has none, and {}; are the data disks "
+                         "mounted and readable?",
+                         creation_token_.is_present() ? "its disk is not empty" : "no creation token");
+  }
+  is_excluded_ = record.version == 0 ? std::ranges::count(options_.seeds, options_.id, &NodeAddress::id) == 0
+                                     : !contains_node(list_attached_nodes(record), options_.id);
+  if (is_excluded_) {
+    co_return make_error(ErrorCode::kUnavailable, "waiting for the cluster to start, in order to join it");
+  }
+  co_return Ok{};
+}
+
+// Two disks may be old copies, and a node that was dropped while it was off does not know that. So the members of a
+// record can all agree on it, although the cluster has since moved to other nodes.
+Future<std::vector<NodeId>> Formation::probe_other_seeds() {
+  const std::vector<NodeId> members = list_attached_nodes(replica_.get_record());
+  std::vector<NodeId> silent_seeds;
+  if (members.empty() || replica_.is_generation_member()) {
+    co_return std::move(silent_seeds);
+  }
+  std::ranges::set_difference(discovery_.list_seeds(), members, std::back_inserter(silent_seeds));
+  const ProbeReplies replies = co_await discovery_.probe_nodes(silent_seeds, 0, kFirstProbeTimeout);
+  co_await adopt_newest_record(replies);
+  if (list_attached_nodes(replica_.get_record()) != members) {
+    count_probe<"control.old_record_replaced">();
+    co_return make_error(ErrorCode::kUnavailable, "a newer cluster record has other members");
+  }
+  std::erase_if(silent_seeds, [&](NodeId node) { return replies.contains(node); });
+  co_return std::move(silent_seeds);
+}
+
+size_t Formation::count_intact_disks(const ProbeReplies& replies) const {
+  return std::ranges::count_if(replies, [this](const auto& entry) {
+    const wire::MemberT* member = find_member(replica_.get_record(), entry.first);
+    return member != nullptr && member->state != wire::MemberState::kDetached &&
+           has_recorded_disk(*member, entry.second);
+  });
+}
+
+std::vector<NodeId> Formation::list_expected_voters() const {
+  if (replica_.get_record().version == 0) {
+    return discovery_.list_known_nodes();
+  }
+  std::vector<NodeId> nodes = list_attached_nodes(replica_.get_record());
+  std::erase_if(nodes, [this](NodeId node) { return contains_node(discovery_.get_absent_nodes(), node); });
+  return nodes;
+}
+
+Result<> Formation::check_disks(const ProbeReplies& replies) const {
+  const ClusterRecord& record = replica_.get_record();
+  const std::vector<NodeId> voters = list_expected_voters();
+  const auto select_voters = [&](auto predicate) {
+    std::vector<NodeId> nodes = voters;
+    std::erase_if(nodes, [&](NodeId node) { return !replies.contains(node) || !predicate(node, replies.at(node)); });
+    return nodes;
+  };
+  if (!is_created(record)) {
+    const std::vector<NodeId> nodes =
+        select_voters([](NodeId /*node*/, const auto& reply) { return !reply.can_create_cluster; });
+    if (!nodes.empty()) {
+      return make_error(ErrorCode::kUnavailable,
+                        "waiting for a node with the cluster's record, since {} cannot create the cluster again; are "
+                        "the data disks mounted?",
+                        describe_nodes(nodes));
+    }
+    return Ok{};
+  }
+
+  const size_t intact_count = count_intact_disks(replies);
+  const bool may_miss_record = intact_count + std::min(kMinSealCount, voters.size()) <= voters.size();
+  // Without a cut to restore, nothing later would notice that the lost disks are needed.
+  const std::vector<NodeId> nodes = select_voters([&](NodeId node, const auto& reply) {
+    return reply.is_seal_unreadable || (record.cuts.empty() && !has_recorded_disk(*find_member(record, node), reply));
+  });
+  if (may_miss_record && !nodes.empty()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "waiting for the disks of {}, which are empty or unreadable and may have newer cuts; name nodes "
+                      "whose disks will not come back in --without",
+                      describe_nodes(nodes));
+  }
+  return Ok{};
+}
+
+Result<> Formation::check_quorum(const ProbeReplies& replies, const std::vector<NodeId>& silent_seeds) {
+  FLOE_RETURN_IF_ERROR(check_disks(replies));
+  const ClusterRecord& record = replica_.get_record();
+  const std::vector<NodeId> expected_nodes = list_expected_voters();
+  std::vector<NodeId> silent_nodes;
+  for (const NodeId node : expected_nodes) {
+    const auto reply = replies.find(node);
+    if (reply == replies.end()) {
+      silent_nodes.push_back(node);
+    } else if (!reply->second.is_leaderless) {
+      return make_error(ErrorCode::kUnavailable, "waiting for the election of a leader");
+    }
+  }
+  // With at most 2 intact disks, every seal may be stale, so wait for the remaining seeds.
+  if (silent_nodes.empty() && (silent_seeds.empty() || count_intact_disks(replies) > kMaxSilentCount)) {
+    return Ok{};
+  }
+
+  const size_t silent_controller_count =
+      std::ranges::count_if(record.controllers, [&](NodeId node) { return contains_node(silent_nodes, node); });
+  const bool can_proceed_without =
+      silent_nodes.empty() ||
+      (is_created(record) && silent_nodes.size() <= kMaxSilentCount &&
+       2 * count_intact_disks(replies) > expected_nodes.size() &&
+       2 * silent_controller_count <= record.controllers.size() && replies.contains(options_.id));
+  // The silence of a node means nothing while this one may have been the first to start, or cut off itself.
+  quorum_start_time_ = can_proceed_without ? std::optional(quorum_start_time_.value_or(clock_.now())) : std::nullopt;
+  if (quorum_start_time_ && clock_.now() - *quorum_start_time_ >= options_.node_timeout) {
+    return Ok{};
+  }
+  if (silent_nodes.empty()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "waiting, for at most the node timeout, for {}, which may have newer cuts",
+                      describe_nodes(silent_seeds));
+  }
+  const std::string cause = network_.get_last_error(silent_nodes.front());
+  return make_error(ErrorCode::kUnavailable, "waiting for {}{}{}", describe_nodes(silent_nodes),
+                    cause.empty() ? "" : fmt::format(" ({})", cause),
+                    can_proceed_without ? "" : "; name nodes that will not come back in --without");
+}
+
+uint64_t Formation::choose_term(const ProbeReplies& replies) const {
+  uint64_t highest_term = replica_.get_promised_term();
+  for (const auto& [node, reply] : replies) {
+    highest_term = std::max(highest_term, reply.promised_term);
+  }
+  const bool excludes_members = std::ranges::any_of(list_attached_nodes(replica_.get_record()), [this](NodeId node) {
+    return contains_node(discovery_.get_absent_nodes(), node);
+  });
+  return make_formation_term(highest_term, excludes_members ? kExclusionRoundCount : 1, options_.id);
+}
+
+ClusterRecord Formation::make_first_record(const ProbeReplies& promises, uint64_t term) {
+  ClusterRecord record = replica_.get_record();
+  if (record.version == 0) {
+    record.lineage_id = draw_lineage_id(creation_token_.get_unix_time(), random_);
+    for (const NodeAddress& seed : options_.seeds) {
+      find_or_add_member(record, seed.id).address = seed.address;
+    }
+  }
+  record.term = term;
+  record.leader = options_.id;
+  append_formation(record, random_);
+  // Only the first plain write of a generation is sealed before it is granted, so a later one may be missing here.
+  record.plain_write_epoch = record.plain_write_epoch == 0 ? 0 : std::max(record.plain_write_epoch, record.epoch);
+  for (const auto& member : record.members) {
+    member->change_epoch = std::max(member->change_epoch, record.epoch);  // These are not sealed at all.
+  }
+  // A majority of the controllers kept each commit in memory. If the record may lack some, the directory may have moved
+  // meanwhile, so the space stays stopped until a reassignment has checked it or a restore has replaced it.
+  const size_t witness_count = std::ranges::count_if(record.controllers, [&](NodeId node) {
+    return promises.contains(node) && promises.at(node).is_generation_member;
+  });
+  if (2 * witness_count < record.controllers.size() && record.mode == wire::Mode::kRunning && !record.is_reassigning) {
+    record.is_reassigning = true;
+    record.next_homes = record.homes;
+  }
+  for (const auto& [node, promise] : promises) {
+    if (wire::MemberT* member = find_member(record, node)) {
+      member->address = promise.address;
+    }
+    // The epoch of a stop point is not replicated either.
+    if (promise.is_generation_member) {
+      record.epoch = std::max(record.epoch, std::max(replica_.get_record().epoch, promise.highest_epoch) + kEpochGap);
+    }
+  }
+  return record;
+}
+
+}  // namespace floe

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <optional>
+
+#include "control/discovery.h"
+#include "control/ensemble_host.h"
+
+namespace floe {
+
+/// Forms the first leader after a creation, a power-on or the loss of the ensemble, by a round of Paxos.
+///
+/// The coordinator collects durable promises for a new term from every member but those declared absent (after the node
+/// timeout, from all but two and a majority), and takes the newest record that any of them has. A node that promises
+/// stops its etcd members, so the old ensemble can never commit again. The new ensemble gets the record only once three
+/// of the voters, or all if there are fewer, have sealed it, so a later formation either preempts this one or learns of
+/// it. If no voter has a record, every founder must answer with its creation token.
+class Formation : public AsyncScope {
+ public:
+  Formation(wire::Router& router, Random& random, const NodeOptions& options, const CreationToken& creation_token,
+            Replica& replica, EnsembleHost& ensembles, Discovery& discovery);
+
+  // The voter's part.
+
+  bool is_leaderless() const;
+  /// False if the disk has not taken a promise in time. Another node then coordinates.
+  bool can_promise() const;
+  /// Completes once the promise is durable. Fails with kConflict if this node has a leader or a higher promise.
+  Future<> promise_term(uint64_t term);
+
+  // The coordinator's part.
+
+  /// Whether other nodes may leave the coordination to this one.
+  bool is_candidate() const;
+  /// `replies` are those of all known nodes. Calls `on_quorum` if they suffice, and otherwise fails with what is
+  /// awaited.
+  Future<StoredRecord> form_leader(ProbeReplies replies, Callback on_quorum);
+  /// Ends the current search, because this node has a leader.
+  void reset_search();
+
+ private:
+  Future<> adopt_newest_record(ProbeReplies replies);
+  /// Returns the silent ones among the seeds that are no attached members. Fails if one has a record with other
+  /// members.
+  Future<std::vector<NodeId>> probe_other_seeds();
+  /// Counts the attached members that answered with the disk that the record names. Any other disk has lost the
+  /// member's promises and its record.
+  size_t count_intact_disks(const ProbeReplies& replies) const;
+  /// Returns the nodes whose promises a formation asks for.
+  std::vector<NodeId> list_expected_voters() const;
+  /// Fails if proceeding could replace cuts that only missing or unreadable seals know of.
+  Result<> check_disks(const ProbeReplies& replies) const;
+  Result<> check_quorum(const ProbeReplies& replies, const std::vector<NodeId>& silent_seeds);
+  uint64_t choose_term(const ProbeReplies& replies) const;
+  ClusterRecord make_first_record(const ProbeReplies& promises, uint64_t term);
+
+  Clock& clock_;
+  Network& network_;
+  Random& random_;
+  const NodeOptions& options_;
+  const CreationToken& creation_token_;
+  Replica& replica_;
+  EnsembleHost& ensembles_;
+  Discovery& discovery_;
+  /// The newest record of all the nodes that answered does not have this node as an attached member.
+  bool is_excluded_ = false;
+  /// Since when the nodes that answer have been enough to proceed without the others.
+  std::optional<TimePoint> quorum_start_time_;
+  /// Since when no promise has become durable, although one was requested.
+  std::optional<TimePoint> promise_start_time_;
+  /// Until then this node starts no formation, which would preempt the one to which it last gave its promise.
+  TimePoint backoff_end_time_;
+};
+
+}  // namespace floe
