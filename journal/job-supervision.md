@@ -17,7 +17,8 @@ the job, which had finished elsewhere.
 | A cgroup freezer | Needs delegation, and somebody who runs to set it. |
 | ptrace, seccomp notification or `LD_PRELOAD` for all descendants | Would close the race for a shell's children too, but excludes debuggers, setuid programs or static programs. |
 
-A race remains for a process without libfloe on a machine that wakes as a whole.
+A race remains for a process without libfloe on a machine that wakes as a whole. A shell loop that appends a line every
+10 ms, as a grandchild of a task, appended one more line in 1 of 6 continuations of a dropped node, and none in the others.
 
 Children of a task that crashed were reparented to init and ran on. The node is now a child subreaper, and kills them. That
 also replaced the background scans of all of `/proc` by one walk of `/proc/PID/task/TID/children`: whatever the walk misses
@@ -27,6 +28,8 @@ is adopted when its parent has exited.
 
 Hosts dropped output beyond 8 MiB and the home beyond 4 MiB, whoever was reading. Now the home withholds its reply to a report
 while the attached reader is behind, and the host then stops reading the pipes.
+
+Three tasks that printed 507 MB into `floe run | wc` then delivered every line, in 5 s on a loaded machine.
 
 - A reader that is blocked in `write` cannot send heartbeats, so its node sends them for as long as the connection is open.
 - A blocked task reaches no boundary, so the home spools while anything waits for one. The spool is in memory: on disk it

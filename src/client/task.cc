@@ -6,6 +6,7 @@
 #include <atomic>
 #include <cstdio>
 #include <cstdlib>
+#include <iostream>
 
 #include "client/client.h"
 #include "client/termination_filter.h"
@@ -60,6 +61,8 @@ Result<Number> read_variable(const char* name) {
 
 /// The node collects a task's output when it reaches a barrier. With empty buffers this makes no system call.
 void flush_standard_streams() {
+  std::cout.flush();  // These two have their own buffers after sync_with_stdio(false).
+  std::clog.flush();
   std::fflush(stdout);
   std::fflush(stderr);
 }

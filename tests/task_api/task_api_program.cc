@@ -4,6 +4,7 @@
 #include <chrono>
 #include <csignal>
 #include <cstdio>
+#include <iostream>
 #include <map>
 #include <numeric>
 #include <string>
@@ -17,6 +18,15 @@ floe_step_result print_steps(const floe_task* task, void* /*user_data*/) {
     std::printf("%lu\n", task->step_index);
   }
   return task->step_index == 199 ? FLOE_STEP_DONE : FLOE_STEP_NEXT;
+}
+
+floe_step_result print_then_crash(const floe_task* task, void* /*user_data*/) {
+  if (task->step_index == 1) {
+    std::raise(SIGKILL);
+  }
+  std::ios::sync_with_stdio(false);
+  std::cout << "step 0\n";
+  return FLOE_STEP_NEXT;
 }
 
 floe_step_result reduce_long_array(const floe_task* task, void* /*user_data*/) {
@@ -59,6 +69,7 @@ floe_step_result raise_signal(const floe_task* task, void* /*user_data*/) {
 
 int main(int argument_count, char** arguments) {
   const std::map<std::string, floe_step_function> steps{{"print_steps", print_steps},
+                                                        {"print_then_crash", print_then_crash},
                                                         {"reduce_long_array", reduce_long_array},
                                                         {"wait_to_yield", wait_to_yield},
                                                         {"poll_yield_flag", poll_yield_flag},

@@ -98,6 +98,12 @@ class TaskApiTest : public testing::Test, public JobCluster {
   JobService service_{router_, clients_, random_, launcher_, *this, kGeneration};
 };
 
+TEST_F(TaskApiTest, UnsynchronizedIostreamIsFlushedAtTheBarrier) {
+  start_job("print_then_crash", 1);
+  EXPECT_EQ(wait_for_job().state, JobState::kFailed);
+  EXPECT_EQ(read_output(), "step 0\n");
+}
+
 TEST_F(TaskApiTest, BufferedOutputIsInStepOrder) {
   start_job("print_steps", 3);
   EXPECT_EQ(wait_for_job().state, JobState::kDone);
