@@ -7,6 +7,7 @@ import time
 import pytest
 
 from harness.cluster import LocalCluster
+from harness.membership import list_nodes
 from harness.processes import wait_until
 from harness.workload import run_workload, start_workload, start_workload_job
 
@@ -63,7 +64,8 @@ def test_killed_nodes_roll_a_job_back(cluster, nodes):
     check_job_result(cluster, 3)
     status = cluster.get_status()
     assert status["generation"] == 2
-    assert [node["id"] for node in status["nodes"] if node["state"] == "detached"] == list(nodes)
+    assert [node["id"] for node in status["nodes"] if node["dropped"]] == list(nodes)
+    wait_until(lambda: list_nodes(cluster, "detached") == list(nodes), "their fragments are rebuilt")
 
     def has_five_controllers() -> bool:
         return sum(node["controller"] and node["state"] == "active" for node in cluster.get_status()["nodes"]) == 5

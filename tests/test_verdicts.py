@@ -63,6 +63,18 @@ def test_status_follows_the_rebuild_of_dropped_nodes(cluster):
         assert "\ndropped: node 6-7\n" in cluster.run("status").stdout
 
 
+def test_power_on_uses_the_disks_of_dropped_nodes(cluster):
+    drop_two_holders(cluster)
+    cluster.run("detach", 7, "--deadline", "1s", exit_code=None)
+    cluster.run("down")
+    cluster.wipe_disks(4, 5)
+    for node in range(6):
+        path = cluster.get_node_directory(node) / "node.toml"
+        path.write_text(path.read_text().replace("200kB/s", "100MB/s"))
+    cluster.power_on()
+    run_workload(cluster, 0, "verify")
+
+
 def test_freeze_that_interrupts_a_job_is_not_safe(cluster):
     cluster.create(3)
     start_workload_job(cluster, "slow", 3, "dirty", size="1MiB", steps=2, step_seconds=600)
@@ -79,6 +91,18 @@ def test_freeze_that_interrupts_a_job_is_not_safe(cluster):
     assert cluster.run("status").stdout.startswith("SAFE")  # The job has nothing more to lose.
 
 
+def test_step_that_outlasts_the_wait_of_a_freeze_is_not_protected(cluster):
+    cluster.create(3, deadline="20s", checkpoint_interval="off")
+    start_workload_job(cluster, "slow", 3, "dirty", size="12KiB", steps=2, step_seconds=600)
+
+    def get_freeze_risk():
+        reason = cluster.get_status()["unprotected_reason"]
+        return reason if reason.startswith(("a freeze could", "a freeze would")) else None
+
+    # The expected wait grows with the running step. A freeze waits for at most four fifths of the deadline.
+    assert "the end of a job's step" in wait_until(get_freeze_risk, "the step is too long")
+
+
 def test_freeze_whose_disks_were_wiped_is_not_safe(cluster):
     cluster.create(8)
     run_workload(cluster, 0, "fill", size="8MiB")
@@ -89,6 +113,7 @@ def test_freeze_whose_disks_were_wiped_is_not_safe(cluster):
     cluster.wipe_disks(5, 6, 7)
     cluster.run("up", "--node", "5-7")
     assert cluster.run("status").stdout.startswith("UNPROTECTED: more disks are lost")
+    assert cluster.run_json("freeze")["redundancy"] == 0
 
 
 @pytest.mark.parametrize("is_frozen", [False, True])
@@ -99,5 +124,6 @@ def test_nodes_that_are_not_powered_on_are_not_active(cluster, is_frozen):
         cluster.start("node", "--config", cluster.get_node_directory(node) / "node.toml")
     wait_until(lambda: cluster.run("status", exit_code=None).returncode == 0, "a node answers")
     assert set(list_nodes(cluster, "unreachable")) >= {2, 3, 4, 5}
+    wait_until(lambda: list_nodes(cluster, "active") == [0, 1], "both nodes answer")
     assert cluster.run("status").stdout.startswith("UNKNOWN")
     assert not cluster.get_status()["protected"]

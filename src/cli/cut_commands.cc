@@ -32,7 +32,7 @@ Report report_cut(wire::CutKind kind, const wire::CutReplyT& reply) {
                               reply.seconds, reply.reason);
   }
   for (const std::string& job : reply.interrupted_jobs) {
-    report.text += fmt::format("job {} was cut in the middle of a step\n", job);
+    report.text += fmt::format("job {} was cut in the middle of a step, and cannot resume from this cut\n", job);
   }
   for (const std::string& path : reply.unsynced_files) {
     report.text += fmt::format("not synced, so an outage may lose what tasks wrote: {}{}\n",

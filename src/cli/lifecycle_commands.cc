@@ -113,13 +113,18 @@ Report report_started_nodes(const NodeLauncher& launcher, const wire::StatusRepl
   return report;
 }
 
-/// Makes a later power-on start exactly the nodes that are members now. Without a status, the records stay as they are.
+/// Makes a later power-on start exactly the members, and the dropped nodes whose disks are needed.
+/// Without a status, the records stay as they are.
 Result<> record_membership(const ClusterDirectory& cluster) {
   const Result<wire::StatusReplyT> status = ClusterClient(cluster).get_status(1s);
   if (!status) {
     return Ok{};
   }
-  FLOE_RETURN_IF_ERROR(cluster.set_absent(select_nodes(*status, wire::NodeState::kDetached), true));
+  for (const auto& node : status->nodes) {
+    if (node->state == wire::NodeState::kDetached && !node->is_disk_needed) {
+      FLOE_RETURN_IF_ERROR(cluster.set_absent({node->id}, true));
+    }
+  }
   return cluster.set_absent(find_running_nodes(cluster, select_nodes(*status, wire::NodeState::kActive)), false);
 }
 

@@ -13,7 +13,7 @@ struct UpOptions {
   size_t node_count = 0;            ///< Nonzero: create a cluster.
   std::vector<NodeId> named_nodes;  ///< Not empty: start these in a running cluster.
   std::vector<NodeId> absent_nodes;
-  CutId cut = kNoCut;  ///< The cut that a power-on restores. kNoCut: the last completed one.
+  CutId cut = kNoCut;  ///< The cut that a power-on restores. kNoCut: the last cut.
   /// At creation, the defaults of all nodes. For `named_nodes`, only nonzero disk limits and `is_battery` apply.
   NodeConfiguration configuration;
   Duration timeout = 10min;

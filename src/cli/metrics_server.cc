@@ -53,7 +53,7 @@ std::string format_cluster_metrics(const wire::StatusReplyT& status) {
   }
   return text + format_metric("protected", "1 if an outage now would lose no write.", describe_risk(status).empty()) +
          format_metric("generation", "Increases at every restore.", status.generation) +
-         format_metric("last_cut", "The id of the last completed cut, or 0.", status.last_cut) +
+         format_metric("last_cut", "The cut that a power-on would restore, or 0.", status.last_cut) +
          format_metric("unsaved_seconds", "The work that a crash would lose.", power.unsaved_seconds) +
          format_metric("dirty_bytes", "Bytes with no durable copy.", status.dirty_bytes) +
          format_metric("predicted_freeze_seconds", "The time of a freeze now.", status.predicted_freeze_seconds) +

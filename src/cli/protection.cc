@@ -62,6 +62,9 @@ std::string describe_freeze_risk(const wire::StatusReplyT& status) {
   if (status.predicted_freeze_seconds > status.deadline_seconds) {
     return "a freeze would take longer than the power lasts";
   }
+  if (status.may_cut_mid_step) {
+    return "a freeze could not wait for the end of a job's step";
+  }
   if (std::string risk = describe_missing_protection(get_power_summary(status));
       !risk.empty() && status.state != wire::ClusterState::kFreezing) {
     return risk;

@@ -50,7 +50,8 @@ std::vector<NodeId> list_sealed_detached_nodes(const ClusterDirectory& cluster) 
       newest = std::move(*seal->record);
     }
   }
-  return list_members(newest, has_left);
+  return list_members(newest,
+                      [&](const auto& member) { return has_left(member) && !is_awaiting_rebuild(newest, member); });
 }
 
 }  // namespace floe::cli

@@ -141,11 +141,19 @@ Duration predict_flush_time(const LeaderContext& context, const PageCounts& adde
 }
 
 Duration predict_freeze_time(const LeaderContext& context, const PageCounts& added_credit) {
+  return kRequestTime + predict_boundary_wait(context) + predict_flush_time(context, added_credit);
+}
+
+Duration get_freeze_reserve(const LeaderContext& context, Duration total_time) {
+  return std::min(predict_flush_time(context) + total_time / 5, total_time / 10 * 9);
+}
+
+Duration predict_boundary_wait(const LeaderContext& context) {
   double wait_seconds = 0;
   for (const NodeId node : list_participants(context.get_record())) {
     wait_seconds = std::max(wait_seconds, context.monitor.get_report(node).boundary_wait_seconds);
   }
-  return kRequestTime + from_seconds(wait_seconds) + predict_flush_time(context, added_credit);
+  return from_seconds(wait_seconds);
 }
 
 Duration get_boundary_delay(const LeaderContext& context) {

@@ -39,6 +39,10 @@ double get_cluster_drain_rate(const LeaderContext& context, const std::vector<No
 Duration predict_flush_time(const LeaderContext& context, const PageCounts& added_credit = {});
 /// The same from the request of a freeze, which first waits for a step boundary.
 Duration predict_freeze_time(const LeaderContext& context, const PageCounts& added_credit);
+/// The part of its `total_time` in which a freeze no longer waits for a step boundary.
+Duration get_freeze_reserve(const LeaderContext& context, Duration total_time);
+/// The time until every job has reached a step boundary, for a freeze that is requested now.
+Duration predict_boundary_wait(const LeaderContext& context);
 /// The longest time that a task has recently taken to reach a step boundary.
 Duration get_boundary_delay(const LeaderContext& context);
 

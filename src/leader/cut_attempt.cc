@@ -147,9 +147,7 @@ Duration CutAttempt::get_remaining_wait_time(wire::CutKind kind) const {
     return 0s;  // Writes are already stopped, so no job can get any further.
   }
   const Duration reserved_time =
-      kind == wire::CutKind::kFreeze
-          ? std::min(predict_flush_time(context_) + total_wait_time_ / 5, total_wait_time_ / 10 * 9)
-          : total_wait_time_ / 2;
+      kind == wire::CutKind::kFreeze ? get_freeze_reserve(context_, total_wait_time_) : total_wait_time_ / 2;
   return std::max<Duration>(wait_deadline_ - context_.clock.now() - reserved_time, 0s);
 }
 

@@ -4,6 +4,7 @@
 #include "leader/cut_reader.h"
 #include "leader/power_supervisor.h"
 #include "leader/retention.h"
+#include "leader/status.h"
 
 namespace floe {
 
@@ -70,7 +71,9 @@ Future<wire::CutReplyT> GenerationLeader::handle_cut_request(wire::CutRequestT r
   if (request.kind == wire::CutKind::kFreeze && !joins_freeze && context_.get_record().is_power_freeze) {
     set_power_freeze(context_.writer, false).detach();  // The freeze is now the operator's to end.
   }
-  co_return co_await cuts_.save_cut(request);
+  wire::CutReplyT reply = co_await cuts_.save_cut(request);
+  limit_redundancy(context_, reply);
+  co_return std::move(reply);
 }
 
 void GenerationLeader::serve_requests() {

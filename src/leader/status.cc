@@ -1,6 +1,7 @@
 #include "leader/status.h"
 
 #include "base/pages.h"
+#include "control/timing.h"
 #include "leader/power_supervisor.h"
 #include "store/layout.h"
 #include "store/placement.h"
@@ -41,17 +42,21 @@ wire::CutHealthT describe_cut_health(const ClusterRecord& record, const wire::St
   return health;
 }
 
+std::vector<NodeId> list_faulty_disks(const LeaderContext& context) {
+  std::vector<NodeId> nodes = list_attached_nodes(context.get_record());
+  std::erase_if(nodes, [&](NodeId node) {
+    return !context.monitor.has_new_disk(node) && !context.monitor.get_report(node).has_damaged_fragments;
+  });
+  return nodes;
+}
+
 void add_disk_reports(const LeaderContext& context, const wire::StoredCutT& cut, wire::CutHealthT& health) {
-  std::vector<NodeId> faulty_disks;
-  std::vector<NodeId> faulty_or_silent_disks;
+  const std::vector<NodeId> faulty_disks = list_faulty_disks(context);
+  std::vector<NodeId> faulty_or_silent_disks = faulty_disks;
   MigrationProgress progress;
   for (const NodeId node : list_attached_nodes(context.get_record())) {
     const wire::NodeReportT& report = context.monitor.get_report(node);
-    const bool is_faulty = context.monitor.has_new_disk(node) || report.has_damaged_fragments;
-    if (is_faulty) {
-      faulty_disks.push_back(node);
-    }
-    if (is_faulty || !context.monitor.is_answering(node)) {
+    if (!context.monitor.is_answering(node)) {
       faulty_or_silent_disks.push_back(node);
     }
     progress.stripe_count += report.migration_stripe_count;
@@ -133,6 +138,16 @@ void add_reports(const LeaderContext& context, const PageCounts& added_credit, w
   }
   if (context.get_record().mode == wire::Mode::kRunning) {
     status.predicted_freeze_seconds = to_seconds(predict_freeze_time(context, added_credit));
+    const Duration deadline = get_cluster_deadline(context);
+    const Duration total_time = deadline - get_report_margin(deadline);
+    status.may_cut_mid_step = predict_boundary_wait(context) + get_freeze_reserve(context, total_time) > total_time;
+  }
+}
+
+void limit_redundancy(const LeaderContext& context, wire::CutReplyT& reply) {
+  if (const wire::StoredCutT* cut = find_cut(context.get_record(), reply.cut)) {
+    const int redundancy = get_cut_redundancy(context.get_record(), *cut, list_faulty_disks(context));
+    reply.redundancy = std::min<uint32_t>(reply.redundancy, std::max(redundancy, 0));
   }
 }
 
