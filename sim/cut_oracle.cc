@@ -126,11 +126,6 @@ void CutOracle::check_cut_reply(wire::CutKind kind, const Instant& start, const 
   std::erase_if(base_cut_by_generation_, [&](const auto& entry) { return entry.first <= instant.generation; });
 }
 
-void CutOracle::begin_thaw() {
-  ++open_thaw_count_;
-  are_halts_safe_ = false;
-}
-
 void CutOracle::record_recovery() {
   open_restores_.clear();
   open_thaw_count_ = 0;
@@ -142,6 +137,13 @@ void CutOracle::check_store(NodeId node, Generation generation, bool is_plain) {
   last_written_generation_ = std::max(last_written_generation_, generation);
   std::erase_if(base_cut_by_generation_, [&](const auto& entry) { return entry.first < generation; });
   FLOE_CHECK(generation != frozen_generation_, "node {} stored while the space is frozen", node);
+  if (!halting_process_ids_.empty() && generation == record_.generation) {
+    for (const auto& member : record_.members) {
+      FLOE_CHECK(!halting_process_ids_.contains(member->process_id) ||
+                     (member->id != node && !contains_node(record_.homes, member->id)),
+                 "node {} stored although node {} may halt", node, member->id);
+    }
+  }
   FLOE_CHECK(!is_plain || generation != rolled_back_generation_ || is_loss_allowed_,
              "a plain client of node {} stored while generation {} is being rolled back automatically", node,
              generation);

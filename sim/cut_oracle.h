@@ -13,6 +13,7 @@ namespace floe::sim {
 ///  - a cut lacks a store that preceded its request, or is both committed and reported as failed;
 ///  - a store takes effect between a freeze's cut and its thaw, or a reported freeze ends with no thaw;
 ///  - the cluster thaws by itself, although the freeze is the operator's or its outage continues;
+///  - a store takes effect on a node whose process has a halt permit, or while such a process is a home;
 ///  - a restore discards a store, although every node said that its machine could halt;
 ///  - a restore chooses a cut older than the last one reported completed, unless the operator named it;
 ///  - a restore chooses a cut that an earlier restore abandoned, unless the operator named it;
@@ -42,16 +43,18 @@ class CutOracle {
   /// A request may take effect from its `begin` until its `end`, which is not called if its outcome is unknown.
   void begin_restore(CutId cut) { open_restores_.insert(cut); }
   void end_restore(CutId cut) { open_restores_.extract(cut); }
-  void begin_thaw();
+  void begin_thaw() { ++open_thaw_count_; }
   void end_thaw() { open_thaw_count_ -= std::min<size_t>(open_thaw_count_, 1); }
   /// A node has lost its memory, or may be silent for the node timeout.
   void record_node_loss() { has_lost_node_ = true; }
   /// `node` is being paused or cut off, possibly for the node timeout.
   void record_silence(NodeId node) { silenced_nodes_.insert(node); }
   bool has_lost_node() const { return has_lost_node_; }
-  /// Machines begin to halt, each when its node permits that. If `end_halts` follows with no thaw between them, and no
-  /// node had been lost, the next restore must have every store.
-  void begin_halts() { are_halts_safe_ = !has_lost_node_ && open_thaw_count_ == 0; }
+  /// The process `process_id` has said that its machine may halt, and the machine will.
+  void record_halt_permit(uint64_t process_id) { halting_process_ids_.insert(process_id); }
+  /// Machines begin to halt, each when its node permits that. If `end_halts` follows, and no node had been lost, the
+  /// next restore must have every store.
+  void begin_halts() { are_halts_safe_ = !has_lost_node_; }
   /// Every machine has halted.
   void end_halts() { safely_halted_generation_ = are_halts_safe_ ? record_.generation : safely_halted_generation_; }
   /// Every fault has ended, every request has been answered or lost, and all nodes serve.
@@ -89,6 +92,7 @@ class CutOracle {
   bool has_lost_node_ = false;
   std::set<NodeId> silenced_nodes_;
   bool are_halts_safe_ = false;
+  std::set<uint64_t> halting_process_ids_;
   /// The live generation may lose the stores of plain clients.
   bool is_loss_allowed_ = false;
   /// The generation in which no plain client may store, because it is being rolled back automatically.

@@ -372,12 +372,14 @@ TEST_F(Formation, DeposedLeaderDoesNotAnswerFromAFreezeThatItsSuccessorThawed) {
   expect_completed(start_cut(wire::CutKind::kFreeze));
   get_fabric().isolate(kNode0);
   ASSERT_TRUE(wait_for_probe("control.election"));
+  const wire::CutRequestT freeze{.kind = wire::CutKind::kFreeze, .deadline_seconds = 1};
+  cluster->get_cut_oracle().record_node_loss();
   cluster_operator->set_entry_node(kNode1);
-  wait_for(cluster_operator->thaw());
+  Future<> thaw = cluster_operator->thaw();  // It waits for the node timeout, since node 0 may have halted.
   cluster_operator->set_entry_node(kNode0);
-  const wire::CutReplyT reply =
-      wait_for(cluster_operator->save_cut({.kind = wire::CutKind::kFreeze, .deadline_seconds = 1}));
-  EXPECT_NE(reply.outcome, wire::CutOutcome::kCompleted);
+  EXPECT_NE(wait_for(cluster_operator->save_cut(freeze)).outcome, wire::CutOutcome::kCompleted);
+  wait_for(std::move(thaw));
+  EXPECT_NE(wait_for(cluster_operator->save_cut(freeze)).outcome, wire::CutOutcome::kCompleted);
 }
 
 TEST_F(Formation, NodeWithALaterRecordKeepsItsDiskFromALeaderWithAnOldOne) {

@@ -88,6 +88,9 @@ Future<> PowerEvents::halt_when_safe(NodeId node, std::shared_ptr<const bool> is
     const Result<wire::SafetyReplyT> reply = co_await cluster_.call<wire::SafetyReplyT>(node, request).as_result();
     if (reply && reply->is_safe) {
       spdlog::info("sim: node {} is safe: {}", node, reply->reason);
+      if (start_count == cluster_.get_start_count(node) && cluster_.is_running(node)) {
+        cluster_.get_cut_oracle().record_halt_permit(cluster_.get_replica(node).get_process_id());
+      }
       // A machine that has begun to halt does so even if the mains returns, and is then started again.
       const Duration halt_time = draw_duration(random_, max_halt_time);
       faults_.schedule_repair(halt_time, [this, node, start_count, is_cancelled] {

@@ -125,7 +125,9 @@ class CommandLine : public CommandParser {
                                       [this] { return wait_until_safe(get_cluster_path(), wait_safe_); });
     add_parsed(wait_safe, "--timeout", "TIME", wait_safe_.timeout, parse_duration,
                "Exit 1 after this (default: never)");
-    wait_safe->add_flag("--halt", wait_safe_.will_halt, "The machine then halts: no automatic thaw until it is back");
+    wait_safe->add_flag("--halt", wait_safe_.will_halt, "The machine then halts: no thaw or restore until it is back");
+    wait_safe->add_flag("--cancel", wait_safe_.cancels_halt, "Withdraw an earlier --halt: the machine stays up")
+        ->excludes("--halt");
 
     CLI::App* detach = add_cluster_command("detach", "Move everything off nodes, so that they can be powered off",
                                            [this](const auto& cluster) { return detach_nodes(cluster, detach_); });

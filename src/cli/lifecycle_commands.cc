@@ -15,7 +15,9 @@
 #include "cli/readiness.h"
 #include "cli/status_command.h"
 #include "cli/stored_seals.h"
+#include "cli/wait_safe_command.h"
 #include "control/cluster_record.h"
+#include "control/timing.h"
 
 namespace floe::cli {
 namespace {
@@ -128,6 +130,47 @@ Result<> record_membership(const ClusterDirectory& cluster) {
   return cluster.set_absent(find_running_nodes(cluster, select_nodes(*status, wire::NodeState::kActive)), false);
 }
 
+/// Freezes until the leader has taken a halt permit, after which no thaw can admit a write that a kill would lose.
+/// Returns the report of the last freeze, which may be one of failure.
+Result<Report> freeze_for_halt(const ClusterDirectory& cluster, const std::vector<Path>& sockets) {
+  Report report = save_cut(cluster, {.kind = wire::CutKind::kFreeze});
+  const TimePoint deadline = get_time() + kRequestTimeout;
+  while (report.exit_code == ExitCode::kSuccess) {
+    FLOE_RETURN_IF_ERROR(record_membership(cluster));
+    const auto replies = query_safety(sockets, {.will_halt = true}, get_time() + kAnswerTimeout);
+    FLOE_RETURN_IF_ERROR(replies);
+    const bool has_permit =
+        std::ranges::any_of(*replies, [](const auto& reply) { return reply && reply->is_leader && reply->is_safe; });
+    if (has_permit) {
+      break;
+    }
+    if (get_time() >= deadline) {
+      return make_error(ErrorCode::kConflict,
+                        "the leader did not become safe to power off within {}, so the cluster keeps running; see "
+                        "`floe wait-safe`",
+                        format_exact_duration(kRequestTimeout));
+    }
+    FLOE_RETURN_IF_ERROR(sleep_for(kPollInterval));
+    Report next = save_cut(cluster, {.kind = wire::CutKind::kFreeze});
+    if (next.exit_code != ExitCode::kSuccess || next.json["cut"] != report.json["cut"]) {
+      report = std::move(next);
+    }
+  }
+  return report;
+}
+
+/// Like `freeze_for_halt`, but leaves no halt permit behind unless it succeeds.
+Result<Report> prepare_halt(const ClusterDirectory& cluster, const std::vector<NodeId>& nodes) {
+  std::vector<Path> sockets;
+  std::ranges::transform(nodes, std::back_inserter(sockets),
+                         [&](NodeId node) { return cluster.get_socket_path(node); });
+  Result<Report> report = freeze_for_halt(cluster, sockets);
+  if (!report || report->exit_code != ExitCode::kSuccess) {
+    static_cast<void>(query_safety(sockets, {.cancels_halt = true}, get_time()));  // A thaw names any that remains.
+  }
+  return report;
+}
+
 Result<> check_is_local(const ClusterDirectory& cluster) {
   if (cluster.read_defaults() && !cluster.is_local()) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -229,7 +272,9 @@ Result<Report> bring_cluster_down(const ClusterDirectory& cluster, bool is_force
   const std::vector<NodeId> running = find_running_nodes(cluster, cluster.list_nodes());
   Report report;
   if (!is_forced && !running.empty()) {
-    report = save_cut(cluster, {.kind = wire::CutKind::kFreeze});
+    Result<Report> freeze = prepare_halt(cluster, running);
+    FLOE_RETURN_IF_ERROR(freeze);
+    report = *std::move(freeze);
     if (report.exit_code != ExitCode::kSuccess) {
       report.exit_code = ExitCode::kFailure;
       report.error =
@@ -237,7 +282,6 @@ Result<Report> bring_cluster_down(const ClusterDirectory& cluster, bool is_force
           "loses every write since the last cut";
       return report;
     }
-    FLOE_RETURN_IF_ERROR(record_membership(cluster));
   }
   FLOE_RETURN_IF_ERROR(kill_nodes(cluster, cluster.list_nodes()));
   report.text += running.empty() ? "the cluster is not running\n"

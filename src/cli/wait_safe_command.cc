@@ -1,7 +1,6 @@
 #include "cli/wait_safe_command.h"
 
 #include "cli/cluster_client.h"
-#include "wire/power.fbs.h"
 
 namespace floe::cli {
 namespace {
@@ -27,33 +26,51 @@ Result<std::vector<Path>> list_sockets(const std::optional<std::string>& cluster
   return sockets;
 }
 
-/// Returns the first reply that is not safe, or else the last one. Fails if no node runs.
+/// Returns the first reply that is not safe, or else the last one.
 Result<wire::SafetyReplyT> ask_nodes(const std::vector<Path>& sockets, bool will_halt, TimePoint deadline) {
-  Result<wire::SafetyReplyT> reply = make_error(ErrorCode::kUnavailable, "no node is running on this machine");
-  for (const Path& socket : sockets) {
-    const Result<std::unique_ptr<NodeConnection>> connection = NodeConnection::open(socket);
-    if (!connection) {
-      if (sockets.size() == 1) {
-        return connection.error();
-      }
-      continue;
-    }
-    reply = (*connection)
-                ->call<wire::SafetyReplyT>(wire::SafetyRequestT{.will_halt = will_halt},
-                                           std::max(deadline - get_time(), kMinReplyTimeout));
-    if (!reply || !reply->is_safe) {
-      break;
-    }
+  const auto replies = query_safety(sockets, {.will_halt = will_halt}, deadline);
+  FLOE_RETURN_IF_ERROR(replies);
+  const auto unsafe = std::ranges::find_if(*replies, [](const auto& reply) { return !reply || !reply->is_safe; });
+  return unsafe != replies->end() ? *unsafe : replies->back();
+}
+
+Result<Report> cancel_halt(const std::vector<Path>& sockets, TimePoint deadline) {
+  const auto replies = query_safety(sockets, {.cancels_halt = true}, std::min(deadline, get_time() + kRequestTimeout));
+  FLOE_RETURN_IF_ERROR(replies);
+  for (const Result<wire::SafetyReplyT>& reply : *replies) {
+    FLOE_RETURN_IF_ERROR(reply);
   }
-  return reply;
+  const std::string reason = "the halt is cancelled";
+  return Report{.text = reason + ": keep this machine powered on\n", .json = {{"safe", false}, {"reason", reason}}};
 }
 
 }  // namespace
+
+Result<std::vector<Result<wire::SafetyReplyT>>> query_safety(const std::vector<Path>& sockets,
+                                                             const wire::SafetyRequestT& request, TimePoint deadline) {
+  std::vector<Result<wire::SafetyReplyT>> replies;
+  for (const Path& socket : sockets) {
+    const Result<std::unique_ptr<NodeConnection>> connection = NodeConnection::open(socket);
+    if (connection) {
+      const Duration timeout = std::max(deadline - get_time(), kMinReplyTimeout);
+      replies.push_back((*connection)->call<wire::SafetyReplyT>(request, timeout));
+    } else if (sockets.size() == 1) {
+      return connection.error();
+    }
+  }
+  if (replies.empty()) {
+    return make_error(ErrorCode::kUnavailable, "no node is running on this machine");
+  }
+  return replies;
+}
 
 Result<Report> wait_until_safe(const std::optional<std::string>& cluster_path, const WaitSafeOptions& options) {
   const TimePoint deadline = get_time() + options.timeout;
   const Result<std::vector<Path>> sockets = list_sockets(cluster_path);
   FLOE_RETURN_IF_ERROR(sockets);
+  if (options.cancels_halt) {
+    return cancel_halt(*sockets, deadline);
+  }
   while (true) {
     const Result<wire::SafetyReplyT> reply = ask_nodes(*sockets, options.will_halt, deadline);
     if (!reply || reply->is_safe || get_time() >= deadline) {

@@ -21,6 +21,7 @@ class Bootstrap : public AsyncScope {
   Future<> run();
   /// For a process that is about to exit. Completes once no request to join is open, and none will be sent.
   Future<> stop_joining();
+  void resume_joining() { may_join_ = true; }
 
   /// Adds nodes that formation does not wait for, and makes this node attempt it whatever its id.
   void declare_absent(const std::vector<NodeId>& nodes);

@@ -46,7 +46,8 @@ Participant::Participant(const Environment& environment, const NodeOptions& opti
       directive_{.epoch = replica.get_record().epoch, .stop_level = static_cast<uint8_t>(StopLevel::kAllStopped)} {
   mapping_.reset(generation_);
   space_.reset_directory(replica.get_record().directory_epoch, {});
-  space_.get_access().set_write_gate([this](ClientId client) { return write_recorder_.may_write(client); });
+  space_.get_access().set_write_gate(
+      [this](ClientId client) { return !is_halting_ && write_recorder_.may_write(client); });
   store_.set_epoch(directive_.epoch);
   if (options.memory_limit != 0) {
     store_.set_buffer_limit(get_store_buffer_size(options.memory_limit));
@@ -215,6 +216,12 @@ void Participant::apply_directive(wire::DirectiveT directive) {
   storage_.set_flush_urgent(is_locked);
   if (is_locked != (get_stop_level(previous) >= StopLevel::kWritesStopped)) {
     is_locked ? jobs_.lock_jobs() : jobs_.unlock_jobs();
+  }
+}
+
+void Participant::set_halting(bool is_halting) {
+  if (std::exchange(is_halting_, is_halting) && !is_halting) {
+    space_.get_access().retry_stopped_requests();
   }
 }
 

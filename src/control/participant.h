@@ -50,6 +50,9 @@ class Participant : public AsyncScope, private JobCluster {
   /// The stripes that were being written when the current epoch began.
   const std::vector<wire::Location>& get_inherited_stripes() const { return inherited_stripes_; }
 
+  /// While the machine may halt, no page becomes writable on it, whatever the directive says.
+  void set_halting(bool is_halting);
+
   /// Until the stop ends, places no task on `nodes`.
   void exclude_task_hosts(std::vector<NodeId> nodes) { excluded_hosts_ = std::move(nodes); }
 
@@ -87,6 +90,7 @@ class Participant : public AsyncScope, private JobCluster {
   wire::Messenger messenger_;
   CreditAccount credit_;
 
+  bool is_halting_ = false;
   bool is_measuring_link_ = false;
   bool has_measured_link_ = false;
   wire::DirectiveT directive_;

@@ -92,23 +92,19 @@ Error Broadcaster::describe_failures(const Failures& failures) const {
   return make_error(ErrorCode::kTimeout, "{} did not finish in time", describe_nodes(late_nodes));
 }
 
-Future<> Broadcaster::wait_for_node_failure(std::vector<NodeId> nodes, Duration silence_limit,
-                                            Function<bool()> is_finished) {
-  while (!is_finished()) {
-    for (const NodeId node : nodes) {
-      if (find_member(writer_.get_record(), node)->state == wire::MemberState::kDetached) {
-        co_return make_error(ErrorCode::kConflict, "node {} has detached", node);
-      }
-      if (monitor_.has_restarted(node)) {
-        co_return make_error(ErrorCode::kUnavailable, "node {} has restarted", node);
-      }
-      if (monitor_.get_silence(node) > silence_limit) {
-        co_return make_error(ErrorCode::kUnavailable, "node {} did not answer", node);
-      }
+Result<> Broadcaster::check_nodes_alive(const std::vector<NodeId>& nodes, Duration silence_limit) const {
+  for (const NodeId node : nodes) {
+    if (find_member(writer_.get_record(), node)->state == wire::MemberState::kDetached) {
+      return make_error(ErrorCode::kConflict, "node {} has detached", node);
     }
-    co_await monitor_.wait_for_reports();
+    if (monitor_.has_restarted(node)) {
+      return make_error(ErrorCode::kUnavailable, "node {} has restarted", node);
+    }
+    if (monitor_.get_silence(node) > silence_limit) {
+      return make_error(ErrorCode::kUnavailable, "node {} did not answer", node);
+    }
   }
-  co_return Ok{};
+  return Ok{};
 }
 
 }  // namespace floe

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "base/async_background.h"
+#include "base/async_select.h"
 #include "leader/monitor.h"
 
 namespace floe {
@@ -12,6 +14,7 @@ class Broadcaster : public AsyncScope {
 
   /// Completes once the current record is sealed on every attached node that answers, and on at least three.
   Future<> publish();
+  void start_publication() { run_in_background("publishing the cluster record", publish()); }
   /// Completes once each of `nodes` has adopted the current record, or fails if one does not.
   Future<> sync_record(std::vector<NodeId> nodes, Duration timeout);
   /// Sends the current record to `nodes`, which it names as detached and which therefore get no further publication.
@@ -54,16 +57,10 @@ class Broadcaster : public AsyncScope {
   /// For work whose duration depends on the amount of data.
   template <typename T>
   Future<T> supervise(std::vector<NodeId> nodes, Duration silence_limit, Future<T> future) {
-    auto promise = std::make_shared<Promise<T>>();
-    future.then([promise](Result<T> result) { promise->set(std::move(result)); });
-    wait_for_node_failure(std::move(nodes), silence_limit, [promise] {
-      return !promise->is_pending();
-    }).then([promise](const Result<>& failure) {
-      if (!failure) {
-        promise->set(failure.error());
-      }
+    return supervise_future(*this, std::move(future), [this, nodes = std::move(nodes), silence_limit]() -> Future<> {
+      FLOE_RETURN_IF_ERROR(check_nodes_alive(nodes, silence_limit));
+      return monitor_.wait_for_reports();
     });
-    return promise->get_future();
   }
 
  private:
@@ -99,7 +96,7 @@ class Broadcaster : public AsyncScope {
   }
 
   Error describe_failures(const Failures& failures) const;
-  Future<> wait_for_node_failure(std::vector<NodeId> nodes, Duration silence_limit, Function<bool()> is_finished);
+  Result<> check_nodes_alive(const std::vector<NodeId>& nodes, Duration silence_limit) const;
 
   wire::Router& router_;
   wire::FanoutTree& tree_;

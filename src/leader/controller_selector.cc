@@ -72,7 +72,7 @@ Future<> ControllerSelector::adjust_controllers() {
       if (!cuts_.is_busy() && (!stops_.is_frozen() || contains_node(list_leaving_nodes(context_.get_record()), self))) {
         count_probe<"control.leadership_transfer">();
         const wire::CampaignRequestT request;
-        co_await messenger_.call(successor, request, 2 * kMetadataTimeout);
+        co_await permit->make_preemptible(messenger_.call(successor, request, 2 * kMetadataTimeout));
         co_await sleep_for(context_.clock, kAnswerTimeout);  // Its first heartbeat ends this leadership.
       }
       co_return Ok{};

@@ -103,7 +103,7 @@ PageCounts CreditGranter::forecast_credit() const {
 Future<> CreditGranter::revise_grants() {
   Future<> revised = revision_waiters_.emplace_back().get_future();
   if (!is_revising_) {
-    run_revisions().detach();
+    run_in_background("revising the dirty credit", run_revisions());
   }
   return revised;
 }

@@ -77,6 +77,7 @@ Future<wire::CutReplyT> CutAttempt::save_cut(wire::CutKind kind, bool is_alarm) 
     begin_phase("preparing");
     co_return make_error(ErrorCode::kUnavailable, "{} restarted and lost its memory", describe_nodes(restarted_nodes));
   }
+  priority_ = kind == wire::CutKind::kFreeze ? OperationPriority::kFreeze : OperationPriority::kRoutine;
   Future<> prepared = prepare(is_alarm);
   begin_phase("waiting for a step boundary");
   Future<> held = kind == wire::CutKind::kFreeze ? hold_jobs_for_freeze() : hold_jobs_for_checkpoint();
@@ -217,9 +218,20 @@ Future<> CutAttempt::hold_jobs_for_checkpoint() {
   }
 }
 
+Future<> CutAttempt::abandon_on_preemption() {
+  co_await permit_->wait_for_preemption();
+  if (!has_begun_commit_) {
+    is_preempted_ = true;
+    abandon();
+  }
+  co_return Ok{};
+}
+
 Future<wire::CutRootT> CutAttempt::stop_and_capture(PageRun range) {
   begin_phase("waiting for another stop point");
-  permit_ = co_await stops_.acquire();
+  permit_ = stops_.enqueue(priority_);
+  co_await stops_.wait_for_turn(permit_);
+  abandon_on_preemption().detach();
   begin_phase("stopping the nodes");
   nodes_ = list_needed_nodes();
   epoch_ = co_await stops_.stop(nodes_, StopLevel::kWritesStopped, get_remaining_time());
@@ -279,6 +291,9 @@ Future<wire::StoredCutT> CutAttempt::flush(wire::CutRootT root, Duration file_sy
 Future<> CutAttempt::commit(wire::StoredCutT cut) {
   if (get_remaining_time() <= 0s) {
     co_return make_error(ErrorCode::kTimeout, "the deadline has passed");
+  }
+  if (is_preempted_) {
+    co_return make_error(ErrorCode::kConflict, "the cut was preempted");
   }
   begin_phase("committing");
   has_begun_commit_ = true;

@@ -30,12 +30,8 @@ class CutAttempt : public AsyncScope {
   /// Completes as `future` does, or with an error as soon as the attempt is abandoned or destroyed.
   template <typename T>
   Future<T> make_abandonable(Future<T> future) {
-    auto promise = std::make_shared<Promise<T>>();
-    future.then([promise](Result<T> result) { promise->set(std::move(result)); });
-    abandoned_.wait().then([promise](const Result<>& /*result*/) {
-      promise->set(make_error(ErrorCode::kConflict, "the cut was abandoned"));
-    });
-    return promise->get_future();
+    return fail_on_signal(std::move(future), abandoned_.wait(),
+                          make_error(ErrorCode::kConflict, "the cut was abandoned"));
   }
   void abandon() { abandoned_.notify_all(); }
   /// Stops the nodes early enough to complete by `deadline`, mid-step if necessary. The attempt may still take longer.
@@ -44,7 +40,9 @@ class CutAttempt : public AsyncScope {
   CutId get_cut() const { return *cut_; }
   /// Until this is true, the cut can never be committed once the attempt is destroyed.
   bool has_begun_commit() const { return has_begun_commit_; }
-  bool has_permit() const { return permit_ != nullptr; }
+  bool has_permit() const { return permit_ && permit_->has_turn(); }
+  /// Whether the attempt has abandoned itself for an operation of a higher priority.
+  bool is_preempted() const { return is_preempted_; }
   /// Names what the attempt is waiting for.
   std::string_view get_phase() const { return phase_; }
 
@@ -59,6 +57,7 @@ class CutAttempt : public AsyncScope {
   Future<std::vector<std::string>> poll_unheld_jobs(wire::CutKind kind);
   Future<> hold_jobs_for_freeze();
   Future<> hold_jobs_for_checkpoint();
+  Future<> abandon_on_preemption();
   /// Returns the root, without its manifests.
   Future<wire::CutRootT> stop_and_capture(PageRun range);
   /// Returns the cut, without its id and kind, once all of it is durable. A `file_sync_timeout` of 0 syncs no files.
@@ -79,6 +78,8 @@ class CutAttempt : public AsyncScope {
   Epoch epoch_ = 0;
   uint64_t flushed_bytes_ = 0;
   std::string_view phase_;
+  OperationPriority priority_ = OperationPriority::kRoutine;
+  bool is_preempted_ = false;
   bool has_begun_commit_ = false;
   Condition abandoned_;
 };

@@ -25,6 +25,12 @@ bool is_rebuilding(const LeaderContext& context) {
 
 bool is_frozen(const ClusterRecord& record) { return record.mode == wire::Mode::kFrozen; }
 
+FreezeEvent get_freeze_event(wire::CutOutcome outcome) {
+  return outcome == wire::CutOutcome::kCompleted ? FreezeEvent::kCutCompleted
+         : outcome == wire::CutOutcome::kFailed  ? FreezeEvent::kCutFailed
+                                                 : FreezeEvent::kCutOutcomeUnknown;
+}
+
 std::vector<NodeId> list_full_disks(const LeaderContext& context) {
   std::vector<NodeId> nodes = list_participants(context.get_record());
   std::erase_if(nodes, [&](NodeId node) {
@@ -36,12 +42,15 @@ std::vector<NodeId> list_full_disks(const LeaderContext& context) {
 
 }  // namespace
 
+Result<> check_thaw_cause(const ClusterRecord& record, ThawCause cause) {
+  if (cause == ThawCause::kMainsReturned && !record.is_power_freeze) {
+    return make_error(ErrorCode::kConflict, "the operator has taken over the freeze");
+  }
+  return Ok{};
+}
+
 CutScheduler::CutScheduler(const LeaderContext& context, StopController& stops, Store& store, Reclaimer& reclaimer)
-    : context_(context),
-      stops_(stops),
-      store_(store),
-      reclaimer_(reclaimer),
-      is_alarmed_(context.get_record().is_alarmed) {}
+    : context_(context), stops_(stops), store_(store), reclaimer_(reclaimer) {}
 
 // No sweep can begin while a freeze holds the stop point, so a freeze that the garbage has blocked starts again after
 // one.
@@ -49,24 +58,22 @@ Future<> CutScheduler::watch_freeze_space() {
   double previous_dirty_bytes = 0;
   while (true) {
     co_await sleep_for(context_.clock, kBlockedFlushTime);
-    const bool is_flushing = is_freezing_ && attempt_ && attempt_->has_permit() && !attempt_->has_begun_commit();
+    const bool is_flushing = is_freezing() && attempt_ && attempt_->has_permit() && !attempt_->has_begun_commit();
     const double dirty_bytes = is_flushing ? sum_dirty_bytes(context_, list_participants(context_.get_record())) : 0;
     const bool is_blocked = dirty_bytes > 0 && dirty_bytes == previous_dirty_bytes;
     previous_dirty_bytes = dirty_bytes;
     if (is_blocked && reclaimer_.lacks_room_for_flush()) {
-      needs_room_ = true;
       previous_dirty_bytes = 0;
-      release_stop_point();
+      attempt_.reset();
+      space_sweep_ = reclaimer_.make_room_for_flush();
     }
   }
 }
 
 Future<> CutScheduler::run() {
-  watch_freeze_space().detach();
+  run_in_background("watching the disk space of freezes", watch_freeze_space());
+  run_in_background("resuming the alarm", resume_inherited_alarm());
   const NodeOptions& options = context_.options;
-  if (is_alarmed_) {
-    freeze(context_.clock.now() + options.deadline, true).detach();
-  }
   TimePoint last_attempt_time = context_.clock.now();
   while (options.checkpoint_interval > 0s) {
     const TimePoint due_time = std::max(last_attempt_time, last_completed_start_time_) + options.checkpoint_interval;
@@ -88,15 +95,17 @@ Future<wire::CutReplyT> CutScheduler::save_cut(wire::CutRequestT request) {
       request.kind == wire::CutKind::kFreeze ? freeze(deadline, request.is_alarm) : checkpoint(deadline);
   const Result<wire::CutReplyT> reply = co_await with_timeout(context_.clock, std::move(pending), timeout).as_result();
   if (reply.has_error(ErrorCode::kTimeout) && request.kind == wire::CutKind::kCheckpoint && !is_committing()) {
-    co_return wire::CutReplyT{.outcome = wire::CutOutcome::kFailed,
-                              .reason = is_freezing_ ? "a freeze is still running" : "an earlier cut is still running"};
+    co_return wire::CutReplyT{
+        .outcome = wire::CutOutcome::kFailed,
+        .reason = is_freezing() ? "a freeze is still running" : "an earlier cut is still running"};
   }
   if (reply.has_error(ErrorCode::kTimeout)) {
     co_return wire::CutReplyT{.outcome = wire::CutOutcome::kUnknown,
                               .cut = context_.get_record().preparing_cut,
                               .reason = "an earlier cut, with a later deadline, is still running"};
   }
-  if (reply && reply->outcome == wire::CutOutcome::kCompleted && request.kind == wire::CutKind::kFreeze) {
+  if (reply && reply->outcome == wire::CutOutcome::kCompleted && request.kind == wire::CutKind::kFreeze &&
+      !request.is_alarm) {
     co_return co_await wait_for_short_rebuild(*reply, deadline - get_report_margin(timeout));
   }
   co_return reply;
@@ -104,7 +113,7 @@ Future<wire::CutReplyT> CutScheduler::save_cut(wire::CutRequestT request) {
 
 Future<wire::CutReplyT> CutScheduler::wait_for_short_rebuild(wire::CutReplyT reply, TimePoint deadline) {
   deadline = std::min(deadline, context_.clock.now() + kMaxRebuildWaitTime);
-  while (!is_alarmed_ && is_rebuilding(context_) && context_.clock.now() < deadline) {
+  while (!context_.get_record().is_alarmed && is_rebuilding(context_) && context_.clock.now() < deadline) {
     count_probe<"control.freeze_waits_for_rebuild">();
     const Duration timeout = std::min(deadline - context_.clock.now(), kRetryDelay);
     co_await with_timeout(context_.clock, context_.writer.wait_for_change(), timeout).as_result();
@@ -121,9 +130,7 @@ Future<wire::CutReplyT> CutScheduler::checkpoint(TimePoint deadline) {
   while (true) {
     co_await wait_for_freeze_to_end();
     if (is_frozen(context_.get_record()) && stops_.is_frozen()) {
-      const wire::CutReplyT freeze = describe_last_cut(context_.get_record());
-      co_await context_.broadcaster.publish();  // The outcome of the freeze may have been unknown.
-      co_return freeze;
+      co_return co_await report_committed_freeze();
     }
     if (last_completed_start_time_ > request_time) {
       co_return last_completed_;
@@ -135,72 +142,98 @@ Future<wire::CutReplyT> CutScheduler::checkpoint(TimePoint deadline) {
     if (reply) {
       co_return reply;
     }
-    count_probe<"control.freeze_overtakes_checkpoint">();
+    is_freezing() ? count_probe<"control.freeze_overtakes_checkpoint">()
+                  : count_probe<"control.checkpoint_restarted">();
   }
 }
 
 Future<wire::CutReplyT> CutScheduler::freeze(TimePoint deadline, bool is_alarm) {
-  AsyncMutex::Lock lock = co_await thaw_mutex_.lock();
-  is_alarmed_ = is_alarmed_ || is_alarm;
-  Future<wire::CutReplyT> pending = freeze_waiters_.emplace_back().get_future();
-  if (!is_freezing_) {
-    run_freeze(deadline).detach();
-  } else if (attempt_) {
-    attempt_->shorten_waits(deadline - get_report_margin(std::max<Duration>(deadline - context_.clock.now(), 0s)));
-  }
-  lock.reset();
-  wire::CutReplyT reply = co_await std::move(pending);
-  co_return std::move(reply);
+  AsyncMutex::Lock lock = co_await request_mutex_.lock();
+  co_return co_await join_freeze(std::move(lock), deadline, is_alarm);
 }
 
-Future<> CutScheduler::run_freeze(TimePoint deadline) {
-  is_freezing_ = true;
-  attempt_.reset();
-  while (true) {
-    wire::CutReplyT reply;
-    if (is_frozen(context_.get_record())) {
-      co_await context_.broadcaster.publish();  // An earlier leader may have died before the seal.
-      reply = describe_last_cut(context_.get_record());
-    } else {
-      if (std::exchange(needs_room_, false)) {
-        co_await with_timeout(context_.clock, reclaimer_.make_room_for_flush(), (deadline - context_.clock.now()) / 4)
-            .as_result();
-      }
-      const Result<wire::CutReplyT> result = co_await run_attempt(wire::CutKind::kFreeze, deadline).as_result();
-      if (!result) {
-        continue;  // It has released its stop point.
-      }
-      reply = *result;
-    }
-    for (Promise<wire::CutReplyT>& waiter : std::exchange(freeze_waiters_, {})) {
-      waiter.set(reply);
-    }
-    if (reply.outcome == wire::CutOutcome::kCompleted || !is_alarmed_) {
-      break;
-    }
-    count_probe<"control.alarm_retry">();
-    co_await sleep_for(context_.clock, kRetryDelay);
-    if (!is_alarmed_ && freeze_waiters_.empty()) {
-      break;
-    }
-    deadline = context_.clock.now() + context_.options.deadline;
+Future<> CutScheduler::resume_inherited_alarm() {
+  AsyncMutex::Lock lock = co_await request_mutex_.lock();
+  if (context_.get_record().is_alarmed) {
+    co_await join_freeze(std::move(lock), context_.clock.now() + context_.options.deadline, true);
   }
-  is_freezing_ = false;
-  freeze_ended_.notify_all();
   co_return Ok{};
 }
 
-Future<wire::CutReplyT> CutScheduler::run_attempt(wire::CutKind kind, TimePoint deadline) {
+Future<wire::CutReplyT> CutScheduler::join_freeze(AsyncMutex::Lock request_lock, TimePoint deadline, bool is_alarm) {
+  const bool was_freezing = is_freezing();
+  stops_.apply_freeze_event(is_alarm ? FreezeEvent::kAlarmRaised : FreezeEvent::kFreezeRequested);
+  if (stops_.get_freeze_state() == FreezeState::kFrozen) {
+    co_return co_await report_committed_freeze();
+  }
+  Future<wire::CutReplyT> reply = freeze_waiters_.emplace_back().get_future();
+  if (!was_freezing) {
+    run_in_background("the freeze", run_freeze(deadline));
+  } else if (attempt_) {
+    attempt_->shorten_waits(deadline - get_report_margin(std::max<Duration>(deadline - context_.clock.now(), 0s)));
+  }
+  request_lock.reset();
+  co_return co_await std::move(reply);
+}
+
+Future<wire::CutReplyT> CutScheduler::report_committed_freeze() {
+  const wire::CutReplyT reply = describe_last_cut(context_.get_record());
+  co_await context_.broadcaster.publish();  // Its outcome may have been unknown, or its leader may have died.
+  co_return reply;
+}
+
+Future<> CutScheduler::run_freeze(TimePoint deadline) {
+  attempt_.reset();
+  while (true) {
+    std::vector<Promise<wire::CutReplyT>> waiters;
+    bool must_retry = false;
+    // Unless `must_retry`, the next request starts another run_freeze, even while this one still seals a failure.
+    const auto apply_outcome = [&](wire::CutOutcome outcome) {
+      stops_.apply_freeze_event(get_freeze_event(outcome));
+      waiters = std::exchange(freeze_waiters_, {});
+      must_retry = is_freezing();
+    };
+    Result<wire::CutReplyT> reply = wire::CutReplyT();
+    if (is_frozen(context_.get_record())) {
+      reply = co_await report_committed_freeze();
+      apply_outcome(reply->outcome);
+    } else {
+      Future<> sweep = std::exchange(space_sweep_, Future<>(Ok{}));
+      co_await with_timeout(context_.clock, std::move(sweep), (deadline - context_.clock.now()) / 4).as_result();
+      Future<wire::CutReplyT> attempt = run_attempt(wire::CutKind::kFreeze, deadline, apply_outcome);
+      reply = co_await attempt.as_result();
+    }
+    if (!reply) {
+      continue;  // It was preempted.
+    }
+    for (Promise<wire::CutReplyT>& waiter : waiters) {
+      waiter.set(reply);
+    }
+    if (!must_retry) {
+      co_return Ok{};
+    }
+    count_probe<"control.alarm_retry">();
+    co_await sleep_for(context_.clock, kRetryDelay);
+    if (!is_alarmed() && freeze_waiters_.empty()) {
+      stops_.apply_freeze_event(FreezeEvent::kCutFailed);
+      co_return Ok{};
+    }
+    deadline = context_.clock.now() + context_.options.deadline;
+  }
+}
+
+Future<wire::CutReplyT> CutScheduler::run_attempt(wire::CutKind kind, TimePoint deadline,
+                                                  Function<void(wire::CutOutcome)> on_outcome) {
   const TimePoint start_time = context_.clock.now();
   const Duration margin = get_report_margin(std::max<Duration>(deadline - start_time, 0s));
   const bool is_freeze = kind == wire::CutKind::kFreeze;
   attempt_ = std::make_shared<CutAttempt>(context_, stops_, store_, deadline - margin);
   const std::weak_ptr<CutAttempt> attempt = attempt_;
-  Future<wire::CutReplyT> pending = attempt_->make_abandonable(attempt_->save_cut(kind, is_freeze && is_alarmed_));
+  Future<wire::CutReplyT> pending = attempt_->make_abandonable(attempt_->save_cut(kind, is_freeze && is_alarmed()));
   const Result<wire::CutReplyT> result =
       co_await with_timeout(context_.clock, std::move(pending), deadline - margin / 2 - start_time).as_result();
-  if (attempt.expired()) {
-    co_return make_error(ErrorCode::kConflict, "a freeze has taken over");
+  if (discard_if_preempted(attempt)) {
+    co_return make_error(ErrorCode::kConflict, "the cut was preempted");
   }
 
   wire::CutReplyT reply{.cut = attempt_->get_cut()};
@@ -217,16 +250,14 @@ Future<wire::CutReplyT> CutScheduler::run_attempt(wire::CutKind kind, TimePoint 
     }
     spdlog::warn("cut {} did not complete {}", reply.cut, reply.reason);
   }
-  // A commit that has begun will take effect unless this node is deposed, so writes stay stopped. Only a thaw
-  // admits them again, since an earlier freeze whose outcome was unknown may have been committed meanwhile.
-  if (is_freeze && (reply.outcome != wire::CutOutcome::kFailed || is_alarmed_)) {
-    stops_.set_frozen(true);
+  if (on_outcome) {
+    on_outcome(reply.outcome);
   }
   attempt_.reset();
   if (reply.outcome == wire::CutOutcome::kFailed) {
-    RecordWriter::Mutation fail_cut = [is_alarmed = is_freeze && is_alarmed_](ClusterRecord& record) -> Result<> {
+    RecordWriter::Mutation fail_cut = [keeps_alarm = is_freeze && is_alarmed()](ClusterRecord& record) -> Result<> {
       record.preparing_cut = kNoCut;
-      record.is_alarmed = is_alarmed;
+      record.is_alarmed = keeps_alarm;
       return Ok{};
     };
     // A power cut could make the id of an unsealed cut available again, so such an id is not reported.
@@ -236,40 +267,51 @@ Future<wire::CutReplyT> CutScheduler::run_attempt(wire::CutKind kind, TimePoint 
             .as_result();
     reply.cut = sealed ? reply.cut : kNoCut;
   } else {
-    context_.broadcaster.publish().detach();
+    context_.broadcaster.start_publication();
     reclaimer_.request_sweep();
   }
   co_return std::move(reply);
 }
 
+bool CutScheduler::discard_if_preempted(const std::weak_ptr<CutAttempt>& attempt) {
+  if (!attempt.expired() && attempt_->is_preempted()) {
+    attempt_.reset();
+  }
+  return attempt.expired();
+}
+
 void CutScheduler::restart_checkpoint() {
-  if (attempt_ && !is_freezing_ && attempt_->has_permit() && !attempt_->has_begun_commit()) {
-    count_probe<"control.checkpoint_restarted">();
+  if (attempt_ && !is_freezing() && attempt_->has_permit() && !attempt_->has_begun_commit()) {
     attempt_.reset();
   }
 }
 
-void CutScheduler::release_stop_point() {
-  if (attempt_ && attempt_->has_permit() && !attempt_->has_begun_commit()) {
-    attempt_.reset();
-  }
-}
-
-Future<> CutScheduler::thaw() {
-  const AsyncMutex::Lock lock = co_await thaw_mutex_.lock();
-  if (std::exchange(is_alarmed_, false) && is_freezing_ && attempt_ && !attempt_->has_begun_commit()) {
-    attempt_->abandon();
+Future<> CutScheduler::thaw(ThawCause cause) {
+  const AsyncMutex::Lock lock = co_await request_mutex_.lock();
+  co_await check_thaw_cause(context_.get_record(), cause);
+  if (is_alarmed()) {
+    stops_.apply_freeze_event(FreezeEvent::kAlarmWithdrawn);
+    if (attempt_ && !attempt_->has_begun_commit()) {
+      attempt_->abandon();
+    }
   }
   co_await wait_for_freeze_to_end();
-  RecordWriter::Mutation end_freeze = [](ClusterRecord& record) -> Result<> {
+  HaltGate::Closure closure;
+  if (is_frozen(context_.get_record())) {
+    co_await context_.halt_gate.check_nodes_answer();
+    closure = co_await context_.halt_gate.close_and_confirm();
+    co_await context_.halt_gate.check_nodes_answer();
+  }
+  RecordWriter::Mutation end_freeze = [cause](ClusterRecord& record) -> Result<> {
+    FLOE_RETURN_IF_ERROR(check_thaw_cause(record, cause));
     record.mode = wire::Mode::kRunning;
     record.is_alarmed = false;
     return Ok{};
   };
   co_await context_.writer.update(std::move(end_freeze));
-  is_alarmed_ = false;
-  stops_.set_frozen(false);
-  context_.broadcaster.publish().detach();
+  closure.reset();
+  stops_.apply_freeze_event(FreezeEvent::kThawCommitted);
+  context_.broadcaster.start_publication();
   co_await stops_.send_directive();
   co_return Ok{};
 }
@@ -293,7 +335,7 @@ Future<wire::LeaseExportReplyT> CutScheduler::lease_export(NodeId node, wire::Le
     const std::weak_ptr<CutAttempt> attempt = attempt_;
     const Result<wire::BlobT> root =
         co_await context_.supervise(attempt_->make_abandonable(attempt_->save_image(*region, lease))).as_result();
-    if (!attempt.expired()) {
+    if (!discard_if_preempted(attempt)) {
       attempt_.reset();
       wire::BlobT blob = co_await root;
       reply.root = std::make_unique<wire::BlobT>(std::move(blob));
@@ -315,13 +357,13 @@ Future<wire::LeaseExportReplyT> CutScheduler::lease_export(NodeId node, wire::Le
 
 Future<> CutScheduler::wait_for_freeze_to_end() {
   do {
-    while (is_freezing_) {
-      co_await freeze_ended_.wait();
+    while (is_freezing()) {
+      co_await stops_.wait_for_change();
     }
     if (stops_.is_frozen()) {
       co_await context_.writer.wait_for_queued_updates();  // The commit of a freeze may outlast its deadline.
     }
-  } while (is_freezing_);
+  } while (is_freezing());
   co_return Ok{};
 }
 

@@ -5,6 +5,11 @@
 
 namespace floe {
 
+enum class ThawCause : uint8_t { kOperator, kMainsReturned };
+
+/// Fails if `cause` may not end the freeze of `record`: only the operator ends a freeze that no outage caused.
+Result<> check_thaw_cause(const ClusterRecord& record, ThawCause cause);
+
 /// Decides which cut runs, and reports each by its deadline.
 ///
 /// Checkpoints and export images run one at a time. A freeze abandons whichever is running, and a second freeze joins
@@ -17,26 +22,33 @@ class CutScheduler : public AsyncScope {
   Future<> run();
 
   Future<wire::CutReplyT> save_cut(wire::CutRequestT request);
-  Future<> thaw();
+  /// Fails with kConflict if a machine may halt, and with kUnavailable while a silent one may have halted.
+  Future<> thaw(ThawCause cause);
   Future<wire::LeaseExportReplyT> lease_export(NodeId node, wire::LeaseExportRequestT request);
 
-  /// Makes a checkpoint or an export image that keeps other stop points waiting start again, after them.
+  /// Makes a checkpoint or an export image that has stopped the cluster start again.
   void restart_checkpoint();
-  /// The same, and fails a freeze that keeps them waiting.
-  void release_stop_point();
 
-  bool is_freezing() const { return is_freezing_; }
-  bool is_busy() const { return attempt_ != nullptr || is_freezing_; }
+  bool is_freezing() const { return awaits_cut(stops_.get_freeze_state()); }
+  bool is_busy() const { return attempt_ != nullptr || is_freezing(); }
 
  private:
   Future<wire::CutReplyT> checkpoint(TimePoint deadline);
   Future<wire::CutReplyT> freeze(TimePoint deadline, bool is_alarm);
+  Future<wire::CutReplyT> join_freeze(AsyncMutex::Lock request_lock, TimePoint deadline, bool is_alarm);
+  Future<> resume_inherited_alarm();
   /// Delays only the report of a completed freeze, and briefly, so that a small rebuild can restore the redundancy.
   Future<wire::CutReplyT> wait_for_short_rebuild(wire::CutReplyT reply, TimePoint deadline);
+  /// Runs for as long as the freeze state awaits a cut.
   Future<> run_freeze(TimePoint deadline);
   Future<> watch_freeze_space();
-  /// Fails only if a freeze abandons the attempt.
-  Future<wire::CutReplyT> run_attempt(wire::CutKind kind, TimePoint deadline);
+  /// Fails only if the attempt is preempted. Otherwise it calls `on_outcome` just before the stop point ends.
+  Future<wire::CutReplyT> run_attempt(wire::CutKind kind, TimePoint deadline,
+                                      Function<void(wire::CutOutcome)> on_outcome = nullptr);
+  Future<wire::CutReplyT> report_committed_freeze();
+  bool is_alarmed() const { return is_alarm_state(stops_.get_freeze_state()); }
+  /// Returns whether `attempt` has been preempted, in which case it no longer exists.
+  bool discard_if_preempted(const std::weak_ptr<CutAttempt>& attempt);
   Future<> wait_for_freeze_to_end();
   bool is_committing() const { return attempt_ && attempt_->has_begun_commit(); }
 
@@ -47,13 +59,11 @@ class CutScheduler : public AsyncScope {
 
   std::shared_ptr<CutAttempt> attempt_;
   AsyncMutex checkpoint_mutex_;
-  AsyncMutex thaw_mutex_;
-  bool is_freezing_ = false;
-  /// The next attempt of the freeze follows a sweep.
-  bool needs_room_ = false;
-  bool is_alarmed_;
+  /// Orders the requests to freeze and to thaw.
+  AsyncMutex request_mutex_;
+  /// The sweep that the next attempt of the freeze waits for.
+  Future<> space_sweep_ = Ok{};
   std::vector<Promise<wire::CutReplyT>> freeze_waiters_;
-  Condition freeze_ended_;
 
   wire::CutReplyT last_completed_;
   TimePoint last_completed_start_time_;

@@ -91,7 +91,7 @@ Future<> Departures::move_tasks() {
         std::ranges::none_of(replies, is_used)) {
       departure->stage = Stage::kAwaitingFlush;
       update_closed_nodes();
-      drain_node(node, departure->leave_version).detach();
+      run_in_background("draining a leaving node", drain_node(node, departure->leave_version));
     }
   }
   update_priorities();

@@ -27,8 +27,8 @@ GenerationLeader::GenerationLeader(const LeaderContext& context, Store& store, L
       messenger_(context.router, context.get_record().generation) {}
 
 Future<> GenerationLeader::start() {
-  failures_.run().detach();
-  dropper_.run().detach();
+  run_in_background("handling node failures", failures_.run());
+  run_in_background("dropping lost nodes", dropper_.run());
   RecordWriter::Mutation fail_open_cut = [](ClusterRecord& record) -> Result<> {
     record.preparing_cut = kNoCut;
     return Ok{};
@@ -43,12 +43,12 @@ Future<> GenerationLeader::start() {
 
   serve_requests();
   is_serving_ = true;
-  cuts_.run().detach();
-  link_probes_.run().detach();
-  reclaimer_.run().detach();
+  run_in_background("scheduling checkpoints", cuts_.run());
+  run_in_background("probing the links", link_probes_.run());
+  run_in_background("reclaiming disk space", reclaimer_.run());
   rebalancer_.start();
-  membership_.run().detach();
-  controllers_.run().detach();
+  run_in_background("enforcing detach deadlines", membership_.run());
+  run_in_background("selecting the controllers", controllers_.run());
   co_return Ok{};
 }
 
@@ -67,9 +67,10 @@ Future<wire::CutReplyT> GenerationLeader::handle_cut_request(wire::CutRequestT r
     co_await leases_.confirm_leadership();
   }
   // The mark of an outage outlasts its thaw for a moment, so an alarm that starts a new freeze must clear it too.
-  const bool joins_freeze = request.is_alarm && (cuts_.is_freezing() || stops_.is_frozen());
+  const bool joins_freeze = request.is_alarm && stops_.get_freeze_state() != FreezeState::kRunning;
   if (request.kind == wire::CutKind::kFreeze && !joins_freeze && context_.get_record().is_power_freeze) {
-    set_power_freeze(context_.writer, false).detach();  // The freeze is now the operator's to end.
+    run_in_background("recording the cause of the freeze",
+                      set_power_freeze(context_.writer, false));  // The freeze is now the operator's to end.
   }
   wire::CutReplyT reply = co_await cuts_.save_cut(request);
   limit_redundancy(context_, reply);

@@ -22,6 +22,15 @@ std::string describe_memoryless_leader(const LeaderContext& context, const Repli
       context.options.id, get_last_cut(context.get_record()));
 }
 
+/// Whether the cluster is frozen, and a node has restarted or a needed one has been silent for the node timeout.
+bool has_freeze_lost_memory(const LeaderContext& context) {
+  const ClusterRecord& record = context.get_record();
+  return record.mode == wire::Mode::kFrozen &&
+         (!context.monitor.select_restarted(list_participants(record)).empty() ||
+          (!context.halt_gate.list_unconfirmed_nodes().empty() &&
+           context.halt_gate.can_omit_unconfirmed_nodes(context.options.node_timeout)));
+}
+
 }  // namespace
 
 Leader::Leader(const NodeOptions& options, wire::Router& router, wire::FanoutTree& tree, Replica& replica,
@@ -32,7 +41,8 @@ Leader::Leader(const NodeOptions& options, wire::Router& router, wire::FanoutTre
       writer_(replica, ensembles, revision, [this] { hooks_.on_deposed(); }),
       monitor_(router, tree, writer_, [this](wire::HeartbeatT& heartbeat) { prepare_heartbeat(heartbeat); }),
       broadcaster_(router, tree, replica, writer_, monitor_),
-      context_{options, router.get_clock(), router, writer_, monitor_, broadcaster_},
+      halt_gate_(writer_, monitor_),
+      context_{options, router.get_clock(), router, writer_, monitor_, broadcaster_, halt_gate_},
       leases_(context_, ensembles),
       power_(context_, make_power_operations()),
       messenger_(router, kAnyGeneration) {
@@ -48,19 +58,19 @@ Leader::Leader(const NodeOptions& options, wire::Router& router, wire::FanoutTre
     });
   });
   messenger_.serve<wire::RestoreRequestT>(
-      [this](NodeId /*sender*/, auto request) { return handle_restore(std::move(request)); });
+      [this](NodeId /*sender*/, auto request) { return restore_unless_halting(std::move(request)); });
   messenger_.serve<wire::ThawRequestT>([this](NodeId /*sender*/, auto /*request*/) -> Future<> {
     FLOE_RETURN_IF_ERROR(power_.permit_operator_thaw());
-    return thaw();
+    return thaw(ThawCause::kOperator);
   });
 }
 
 Future<> Leader::run(std::vector<NodeId> absent_nodes, bool has_formed) {
   spdlog::info("leading in term {:#x}", context_.get_record().term);
   monitor_.mark_unreachable(absent_nodes);
-  monitor_.run().detach();
-  resign_when_obsolete().detach();
-  power_.run().detach();
+  run_in_background("sending heartbeats", monitor_.run());
+  run_in_background("watching the leadership", resign_when_obsolete());
+  run_in_background("supervising the power", power_.run());
   co_await monitor_.poll(kAnswerTimeout);
   // A leader without memory can only restore, which it does by itself once no other node has memory either.
   while (replica_.find_own_member() == nullptr && !is_powering_on() &&
@@ -86,23 +96,21 @@ Future<> Leader::run(std::vector<NodeId> absent_nodes, bool has_formed) {
 }
 
 PowerSupervisor::Operations Leader::make_power_operations() {
-  return {
-      .save_cut = [this](wire::CutRequestT request) -> Future<wire::CutReplyT> {
-        if (!generation_ || !generation_->is_serving()) {
-          return make_error(ErrorCode::kUnavailable, "the cluster is starting");
-        }
-        return generation_->save_cut(request);
-      },
-      .is_freezing = [this] { return generation_ && generation_->is_freezing(); },
-      .is_restoring = [this] { return restore_ != nullptr; },
-      .thaw = [this] { return thaw(); },
-      .restore =
-          [this](wire::RestoreRequestT request) { return restore(std::move(request), context_.options.node_timeout); }};
+  return {.save_cut = [this](wire::CutRequestT request) -> Future<wire::CutReplyT> {
+            if (!generation_ || !generation_->is_serving()) {
+              return make_error(ErrorCode::kUnavailable, "the cluster is starting");
+            }
+            return generation_->save_cut(request);
+          },
+          .is_freezing = [this] { return generation_ && generation_->is_freezing(); },
+          .is_restoring = [this] { return restore_ != nullptr; },
+          .thaw = [this] { return thaw(ThawCause::kMainsReturned); }};
 }
 
 void Leader::prepare_heartbeat(wire::HeartbeatT& heartbeat) {
   heartbeat.deadline_seconds = to_seconds(get_cluster_deadline(context_));
   heartbeat.lineage = replica_.get_sealed_lineage();
+  heartbeat.min_halt_cut = halt_gate_.get_min_halt_cut();
   heartbeat.record_version = broadcaster_.get_published_version();
   if (generation_) {
     generation_->prepare_heartbeat(heartbeat);
@@ -236,6 +244,17 @@ Future<wire::RestoreReplyT> Leader::restore(wire::RestoreRequestT request, Durat
   }
 }
 
+// Any restore waits for a halting node. That of an operator is refused instead, so that the freeze stays in force.
+Future<wire::RestoreReplyT> Leader::restore_unless_halting(wire::RestoreRequestT request) {
+  HaltGate::Closure closure;
+  if (context_.get_record().mode == wire::Mode::kFrozen && !request.is_dry_run) {
+    closure = co_await halt_gate_.close_and_confirm();
+  }
+  Future<wire::RestoreReplyT> reply = handle_restore(std::move(request));
+  closure.reset();  // The Restore has its own.
+  co_return co_await std::move(reply);
+}
+
 Future<> Leader::lead_generation() {
   return generation_.emplace(context_, hooks_.get_store(), leases_, [this] { roll_back(); }).start();
 }
@@ -248,19 +267,22 @@ void Leader::roll_back() {
   restore({.cut = cut}, 0s).detach();
 }
 
-Future<> Leader::thaw() {
-  const ClusterRecord& record = context_.get_record();
+Future<> Leader::thaw(ThawCause cause) {
   // Nothing has been written since the freeze, so restoring it is the thaw of nodes that were powered off.
-  if (record.mode == wire::Mode::kFrozen && !monitor_.select_restarted(list_participants(record)).empty()) {
-    const wire::RestoreRequestT request{.cut = record.base_cut};
-    co_await restore(request, 0s);
-    co_return Ok{};
+  if (has_freeze_lost_memory(context_)) {
+    HaltGate::Closure closure = co_await halt_gate_.close_and_confirm();
+    co_await check_thaw_cause(context_.get_record(), cause);
+    if (has_freeze_lost_memory(context_)) {
+      Future<wire::RestoreReplyT> reply = restore({.cut = context_.get_record().base_cut}, 0s);
+      closure.reset();  // The Restore has its own.
+      co_await std::move(reply);
+      co_return Ok{};
+    }
   }
   if (!generation_ || !generation_->can_thaw()) {
     co_return make_error(ErrorCode::kUnavailable, "the cluster is starting");
   }
-  co_await generation_->thaw();
-  co_return Ok{};
+  co_return co_await generation_->thaw(cause);
 }
 
 Future<wire::StatusReplyT> Leader::get_status() {

@@ -37,12 +37,13 @@ class Leader : public AsyncScope {
   bool has_quorum_contact() const;
   bool is_powering_on() const;
 
+  Future<wire::RestoreReplyT> restore_unless_halting(wire::RestoreRequestT request);
   Future<wire::RestoreReplyT> handle_restore(wire::RestoreRequestT request);
   Future<wire::RestoreReplyT> restore(wire::RestoreRequestT request, Duration known_silence,
                                       Restore::Precondition precondition = Restore::Precondition::kNone);
   Future<> lead_generation();
   void roll_back();
-  Future<> thaw();
+  Future<> thaw(ThawCause cause);
   Future<wire::StatusReplyT> get_status();
 
   Hooks hooks_;
@@ -51,6 +52,7 @@ class Leader : public AsyncScope {
   RecordWriter writer_;
   Monitor monitor_;
   Broadcaster broadcaster_;
+  HaltGate halt_gate_;
   LeaderContext context_;
   LeaseGranter leases_;
   PowerSupervisor power_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "leader/broadcaster.h"
+#include "leader/halt_gate.h"
 
 namespace floe {
 
@@ -12,6 +13,7 @@ struct LeaderContext {
   RecordWriter& writer;
   Monitor& monitor;
   Broadcaster& broadcaster;
+  HaltGate& halt_gate;
 
   /// The reference is valid until the next suspension.
   const ClusterRecord& get_record() const { return writer.get_record(); }

@@ -283,7 +283,7 @@ Future<wire::DetachResultT> Membership::wait_for_detach(NodeId node, TimePoint s
     if (!change && was_waiting && rebalancer_.is_awaiting_stop_point(node) &&
         (find_member(context_.get_record(), node)->is_battery ||
          remaining_time < 2 * predict_flush_time(context_) + 1s)) {
-      cuts_.restart_checkpoint();
+      rebalancer_.expedite_reassignment();
     }
   }
   // Until the fragments of a dropped node are rebuilt, its disk is what saves the cuts if others fail.
@@ -332,7 +332,7 @@ Future<> Membership::withdraw(NodeId node) {
     return Ok{};
   };
   co_await context_.writer.update(std::move(reactivate));
-  context_.broadcaster.publish().detach();
+  context_.broadcaster.start_publication();
   co_return Ok{};
 }
 

@@ -35,7 +35,7 @@ void MigrationScheduler::update_steps() {
       run->migration = std::move(migration);  // An evacuation may have removed holders.
     } else {
       run = std::make_shared<Run>(Run{.migration = std::move(migration)});
-      run_step(run).detach();
+      run_in_background("a migration step", run_step(run));
     }
   }
   if (previous_runs.empty()) {

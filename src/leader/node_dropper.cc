@@ -115,7 +115,7 @@ Future<> NodeDropper::notify_dropped_nodes() {
 }
 
 Future<> NodeDropper::run() {
-  notify_dropped_nodes().detach();
+  run_in_background("notifying dropped nodes", notify_dropped_nodes());
   while (true) {
     if (!select_nodes().empty()) {
       co_await stop_and_drop().as_result();
@@ -161,24 +161,28 @@ Future<> NodeDropper::wait_for_leases(std::vector<NodeId> nodes) {
 }
 
 template <typename T>
-Future<T> NodeDropper::preempt_holders(Future<T> future) {
-  while (!future.is_ready()) {
-    const std::vector<NodeId> nodes = select_nodes();
-    context_.broadcaster.set_excused_nodes(nodes);
-    if (!nodes.empty()) {
-      cuts_.release_stop_point();
-    }
-    co_await sleep_for(context_.clock, kRetryDelay / 10);
-  }
+Future<T> NodeDropper::excuse_lost_nodes(Future<T> future) {
+  Future<T> supervised = supervise_future(*this, std::move(future), [this] {
+    context_.broadcaster.set_excused_nodes(select_nodes());
+    return context_.monitor.wait_for_reports();
+  });
+  Result<T> result = co_await supervised.as_result();
   context_.broadcaster.set_excused_nodes({});
-  co_return future.take_result();
+  co_return std::move(result);
 }
 
 Future<> NodeDropper::stop_and_drop() {
+  const auto is_drop_needed = [this] {
+    return !select_nodes().empty() || !context_.get_record().dropping_nodes.empty();
+  };
   co_await wait_for_leases(select_nodes());  // This keeps the stop short.
-  const AsyncMutex::Lock placement_lock = co_await preempt_holders(reclaimer_.get_placement_mutex().lock());
-  const StopController::Permit permit = co_await preempt_holders(stops_.acquire());
-  if (select_nodes().empty() && context_.get_record().dropping_nodes.empty()) {
+  if (!is_drop_needed()) {
+    co_return Ok{};
+  }
+  const StopController::Permit permit =
+      co_await excuse_lost_nodes(stops_.acquire(OperationPriority::kFreezePrerequisite));
+  const AsyncMutex::Lock placement_lock = co_await excuse_lost_nodes(reclaimer_.get_placement_mutex().lock());
+  if (!is_drop_needed()) {
     co_return Ok{};
   }
   stops_.stop(list_survivors(list_lost_nodes(context_)), StopLevel::kAllStopped, kMaxStopTime, true).detach();
@@ -209,7 +213,7 @@ Future<> NodeDropper::drop_nodes(std::vector<NodeId> nodes) {
   co_await context_.broadcaster.supervise(survivors, context_.options.node_timeout,
                                           rebuild_directory(survivors, epoch));
   co_await wait_for_leases(nodes);
-  co_await preempt_holders(commit_drop(epoch));  // A second loss may leave too few nodes to seal it.
+  co_await excuse_lost_nodes(commit_drop(epoch));  // A second loss may leave too few nodes to seal it.
   spdlog::warn("dropped {}, with no change since cut {}, in a stop of {:.3f} s", describe_nodes(nodes),
                context_.get_record().base_cut, to_seconds(context_.clock.now() - stops_.get_stop_time()));
   count_probe<"control.unchanged_node_dropped">();

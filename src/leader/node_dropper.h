@@ -44,9 +44,9 @@ class NodeDropper : public AsyncScope {
   std::vector<NodeId> select_nodes() const;
   std::vector<NodeId> list_survivors(const std::vector<NodeId>& nodes) const;
   Future<> wait_for_leases(std::vector<NodeId> nodes);
-  /// Waits for a lock, and meanwhile ends the cuts and publications that hold it while they wait for a lost node.
+  /// Completes as `future` does. Until then, no publication waits for the seals of the nodes to drop.
   template <typename T>
-  Future<T> preempt_holders(Future<T> future);
+  Future<T> excuse_lost_nodes(Future<T> future);
 
   Future<> stop_and_drop();
   Future<> drop_nodes(std::vector<NodeId> nodes);

@@ -52,7 +52,12 @@ Future<> PowerSupervisor::run() {
     } else if (summary.is_power_freeze && !is_ending_freeze_ && describe_thaw_obstacle(summary).empty() &&
                context_.clock.now() - last_outage_time_ > 2 * kAnswerTimeout) {  // The reports postdate every alarm.
       is_ending_freeze_ = true;
-      end_freeze().then(guard([this](const Result<>& /*result*/) { is_ending_freeze_ = false; }));
+      end_freeze().then(guard([this](const Result<>& result) {
+        is_ending_freeze_ = false;
+        if (!result && !result.has_error(ErrorCode::kUnavailable)) {
+          spdlog::warn("the automatic thaw failed: {}", result.error().message);
+        }
+      }));
     }
     watch_protection(summary);
   }
@@ -74,7 +79,7 @@ void PowerSupervisor::handle_outage(double remaining_seconds) {
   last_outage_time_ = now;
   if (context_.get_record().mode == wire::Mode::kRunning &&
       (!freeze_deadline_ || now + timeout + kDeadlineTolerance < *freeze_deadline_)) {
-    freeze(timeout).detach();
+    run_in_background("the freeze for an outage", freeze(timeout));
   }
 }
 
@@ -85,7 +90,7 @@ Future<> PowerSupervisor::freeze(Duration timeout) {
   if (!operations_.is_freezing() && !context_.get_record().is_power_freeze) {
     spdlog::warn("a UPS is on battery: freezing within {:.1f} s", to_seconds(timeout));
     count_probe<"power.freeze">();
-    set_power_freeze(context_.writer, true).detach();
+    run_in_background("recording the cause of the freeze", set_power_freeze(context_.writer, true));
   }
   const wire::CutRequestT request{
       .kind = wire::CutKind::kFreeze, .deadline_seconds = to_seconds(timeout), .is_alarm = true};
@@ -114,18 +119,10 @@ Future<> PowerSupervisor::end_freeze() {
     co_return Ok{};
   }
   // A machine that halted has lost its memory, so its return leads to a restore, and so does its timeout.
-  const std::vector<NodeId> silent_nodes = context_.monitor.select_unreachable(list_participants(record));
-  const auto has_timed_out = [this](NodeId node) {
-    return context_.monitor.get_silence(node) >= context_.options.node_timeout;
-  };
-  if (!is_frozen || silent_nodes.empty()) {
+  if (!is_frozen || context_.halt_gate.can_omit_unconfirmed_nodes(context_.options.node_timeout)) {
     spdlog::info("the mains is back: thawing");
     count_probe<"power.thaw">();
     co_await operations_.thaw();
-  } else if (std::ranges::all_of(silent_nodes, has_timed_out)) {
-    spdlog::warn("the mains is back, but not {}: restoring the freeze", describe_nodes(silent_nodes));
-    const wire::RestoreRequestT request{.cut = record.base_cut};
-    co_await operations_.restore(request);
   }
   co_return Ok{};
 }
@@ -137,7 +134,7 @@ void PowerSupervisor::watch_protection(const wire::PowerSummaryT& summary) {
   if (was_protected && is_any_silent) {
     spdlog::warn("the cluster is unprotected: {}", describe_missing_protection(summary));
     if (context_.options.checkpoint_interval > 0s) {
-      operations_.save_cut({.kind = wire::CutKind::kCheckpoint}).detach();
+      run_in_background("the checkpoint for a silent UPS", operations_.save_cut({.kind = wire::CutKind::kCheckpoint}));
     }
   }
 }

@@ -19,7 +19,6 @@ class PowerSupervisor : public AsyncScope {
     Function<bool()> is_freezing;
     Function<bool()> is_restoring;
     Function<Future<>()> thaw;
-    Function<Future<wire::RestoreReplyT>(wire::RestoreRequestT)> restore;
   };
 
   PowerSupervisor(const LeaderContext& context, Operations operations);

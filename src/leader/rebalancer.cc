@@ -44,7 +44,7 @@ Result<> commit_reassignment(ClusterRecord& record) {
 Future<> Rebalancer::recover() {
   if (context_.get_record().is_reassigning) {
     count_probe<"control.reassignment_recovered">();
-    const StopController::Permit permit = co_await stops_.acquire();
+    const StopController::Permit permit = co_await stops_.acquire(OperationPriority::kFreezePrerequisite);
     stops_.set_departing_nodes(context_.get_record().departing_nodes);
     stops_.stop(list_participants(context_.get_record()), StopLevel::kAllStopped, kMaxStopTime).detach();
     co_await finish_reassignment(false);
@@ -54,10 +54,10 @@ Future<> Rebalancer::recover() {
 }
 
 void Rebalancer::start() {
-  watch_record().detach();
-  watch_reports().detach();
-  run_loop(&Rebalancer::plan_stripes).detach();
-  run_loop(&Rebalancer::move_pages_and_tasks).detach();
+  run_in_background("watching the cluster record", watch_record());
+  run_in_background("watching the node reports", watch_reports());
+  run_in_background("planning the placement", run_loop(&Rebalancer::plan_stripes));
+  run_in_background("moving pages and tasks", run_loop(&Rebalancer::move_pages_and_tasks));
 }
 
 void Rebalancer::set_deadline(const std::vector<NodeId>& nodes, TimePoint deadline) {
@@ -65,6 +65,12 @@ void Rebalancer::set_deadline(const std::vector<NodeId>& nodes, TimePoint deadli
     departures_.set_deadline(node, deadline);
   }
   migrations_.update_steps();
+}
+
+void Rebalancer::expedite_reassignment() {
+  if (const StopController::Permit permit = reassignment_permit_.lock()) {
+    permit->set_priority(OperationPriority::kUrgentDetach);
+  }
 }
 
 std::string Rebalancer::describe_obstacle(NodeId node) const {
@@ -195,9 +201,11 @@ Future<> Rebalancer::reassign(std::vector<NodeId> departing_nodes) {
   const uint64_t ready_version = context_.get_record().version;
   co_await sync_record();
   nodes_awaiting_stop_point_ = departing_nodes;
-  const StopController::Permit permit = co_await stops_.acquire();
+  const StopController::Permit permit = stops_.enqueue(OperationPriority::kRoutine);
+  reassignment_permit_ = permit;
+  co_await stops_.wait_for_turn(permit);
   nodes_awaiting_stop_point_.clear();
-  co_await prepare_reassignment(departing_nodes);
+  co_await permit->make_preemptible(prepare_reassignment(departing_nodes));
 
   RecordWriter::Mutation begin = [departing_nodes, ready_version](ClusterRecord& record) -> Result<> {
     if (!std::ranges::includes(list_leaving_nodes(record), departing_nodes)) {
@@ -217,9 +225,9 @@ Future<> Rebalancer::reassign(std::vector<NodeId> departing_nodes) {
   };
   co_await context_.writer.update(std::move(begin));
 
-  const Result<Epoch> epoch =
-      co_await stops_.stop(list_participants(context_.get_record()), StopLevel::kAllStopped, kMaxStopTime, true)
-          .as_result();
+  Future<Epoch> stop =
+      stops_.stop(list_participants(context_.get_record()), StopLevel::kAllStopped, kMaxStopTime, true);
+  const Result<Epoch> epoch = co_await permit->make_preemptible(std::move(stop)).as_result();
   if (!epoch) {
     count_probe<"control.reassignment_abandoned">();
     stops_.resume();
@@ -285,7 +293,7 @@ Future<> Rebalancer::finish_reassignment(bool is_stopped) {
   count_probe<"control.reassignment">();
   // A detached node gets no further directive, so it stays stopped until it learns of its state.
   context_.broadcaster.announce_detach(departing_nodes);
-  context_.broadcaster.publish().detach();
+  context_.broadcaster.start_publication();
   co_return Ok{};
 }
 

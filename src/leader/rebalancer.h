@@ -32,6 +32,8 @@ class Rebalancer : public AsyncScope {
   std::string describe_obstacle(NodeId node) const;
   /// Whether nothing but another stop point delays the detach of `node`.
   bool is_awaiting_stop_point(NodeId node) const { return contains_node(nodes_awaiting_stop_point_, node); }
+  /// Lets the reassignment that awaits a stop point preempt routine operations.
+  void expedite_reassignment();
 
  private:
   Future<> watch_record();
@@ -63,6 +65,7 @@ class Rebalancer : public AsyncScope {
   /// The task hosts for which the tasks were last rebalanced.
   std::vector<NodeId> balanced_hosts_;
   std::vector<NodeId> nodes_awaiting_stop_point_;
+  StopController::Permit::weak_type reassignment_permit_;
   std::string last_error_;
   uint64_t wakeup_count_ = 0;
   Condition wakeup_;

@@ -53,9 +53,9 @@ Future<> Reclaimer::run() {
     if ((result || result.has_error(ErrorCode::kDataLoss)) && is_short_of_space()) {
       co_await expire_previous_cut();
     }
-    if (!result) {
+    is_requested_ |= !result;
+    if (!result && !result.has_error(ErrorCode::kConflict)) {
       spdlog::warn("could not reclaim disk space: {}", result.error().message);
-      is_requested_ = true;
       co_await sleep_for(context_.clock, kRetryAfterFailure);
     }
   }
@@ -85,15 +85,16 @@ bool Reclaimer::is_sweep_due() const {
   return is_requested_ || is_first_sweep_due || new_bytes > space.writable_bytes / 2;
 }
 
-Future<> Reclaimer::sweep() {
+Future<> Reclaimer::sweep(OperationPriority priority) {
   const AsyncMutex::Lock placement_lock = co_await placement_mutex_.lock();
-  StopController::Permit permit = co_await stops_.acquire();
+  StopController::Permit permit = stops_.enqueue(priority);
+  co_await permit->make_preemptible(stops_.wait_for_turn(permit));  // A drop needs `placement_lock` in its turn.
   is_requested_ = false;
   has_begun_sweep_ = true;
   const std::vector<NodeId> nodes = list_participants(context_.get_record());
-  const Epoch epoch = co_await stops_.stop(nodes, StopLevel::kTransfersStopped, kMaxStopTime);
+  const Epoch epoch = co_await permit->make_preemptible(stops_.stop(nodes, StopLevel::kTransfersStopped, kMaxStopTime));
   const wire::ListRootsRequestT list_roots{.epoch = epoch};
-  co_await context_.broadcaster.gather(nodes, list_roots, kMaxStopTime);
+  co_await permit->make_preemptible(context_.broadcaster.gather(nodes, list_roots, kMaxStopTime));
   std::vector<wire::BlobT> roots;
   for (const auto& cut : context_.get_record().cuts) {
     roots.push_back(*cut->root);
@@ -140,7 +141,7 @@ bool Reclaimer::lacks_room_for_flush() const {
 Future<> Reclaimer::make_room_for_flush() {
   spdlog::warn("the dirty pages do not fit the disks: sweeping before the freeze");
   co_await expire_previous_cut();
-  co_return co_await sweep();
+  co_return co_await sweep(OperationPriority::kFreeze);
 }
 
 Future<> Reclaimer::expire_previous_cut() {

@@ -17,7 +17,8 @@ class Reclaimer : public AsyncScope {
   /// Never completes.
   Future<> run();
   void request_sweep() { is_requested_ = true; }
-  Future<> sweep();
+  /// Fails with kConflict if it is preempted before the roots are listed.
+  Future<> sweep(OperationPriority priority = OperationPriority::kRoutine);
   /// Whether the dirty pages no longer fit the disks, as after a migration or many rewritten stripes, and every node
   /// could sweep.
   bool lacks_room_for_flush() const;

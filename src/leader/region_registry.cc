@@ -162,7 +162,7 @@ Future<> RegionRegistry::create_region(wire::OpenRegionRequestT request, uint64_
   };
   co_await context_.writer.update(std::move(create));
   // A node that has not yet heard of the region asks the leader before it refuses an address.
-  context_.broadcaster.publish().detach();
+  context_.broadcaster.start_publication();
   co_return Ok{};
 }
 
@@ -182,16 +182,17 @@ Future<> RegionRegistry::record_job(wire::OpenRegionRequestT request) {
     return Ok{};
   };
   co_await context_.writer.update(std::move(add_job));
-  context_.broadcaster.publish().detach();
+  context_.broadcaster.start_publication();
   if (region.job_ids.size() >= kJobCountThreshold) {
-    remove_ended_jobs(region).detach();
+    run_in_background("removing the ended jobs of a region", remove_ended_jobs(region));
   }
   co_return Ok{};
 }
 
 Future<> RegionRegistry::remove_ended_jobs(wire::RegionT region) {
   StopController::Permit permit = co_await stops_.acquire();
-  const wire::FindRegionUsersReplyT users = co_await with_timeout(context_.clock, find_users(region), kAnswerTimeout);
+  const wire::FindRegionUsersReplyT users =
+      co_await permit->make_preemptible(with_timeout(context_.clock, find_users(region), kAnswerTimeout));
   permit.reset();
   for (const auto& job : users.jobs) {
     std::erase(region.job_ids, job->id);
@@ -249,7 +250,7 @@ Future<> RegionRegistry::complete_import(wire::CompleteImportRequestT request) {
   };
   co_await wait_until_writable();
   co_await context_.writer.update(std::move(complete));
-  context_.broadcaster.publish().detach();
+  context_.broadcaster.start_publication();
   // A freeze that began meanwhile may hold the region as incomplete, so the import must not report success during it.
   co_return co_await wait_until_writable();
 }
@@ -264,13 +265,13 @@ Future<> RegionRegistry::delete_region(wire::DeleteRegionRequestT request) {
   }
   const wire::RegionT checked = co_await select_region_to_delete(context_.get_record(), request);
   if (request.must_be_unused) {
-    co_await check_unused(checked);
+    co_await permit->make_preemptible(check_unused(checked), ErrorCode::kUnavailable);
   }
   // A home that saw neither the creation nor the deletion would keep its directory entries of the region.
-  co_await context_.broadcaster.publish();
-  const Result<Epoch> stopped =
-      co_await stops_.stop(list_participants(context_.get_record()), StopLevel::kAllStopped, kMaxStopTime).as_result();
-  if (stopped.has_error(ErrorCode::kConflict)) {  // A node obeys a newer leader, to which the caller must turn.
+  co_await permit->make_preemptible(context_.broadcaster.publish(), ErrorCode::kUnavailable);
+  Future<Epoch> stop = stops_.stop(list_participants(context_.get_record()), StopLevel::kAllStopped, kMaxStopTime);
+  const Result<Epoch> stopped = co_await permit->make_preemptible(std::move(stop)).as_result();
+  if (stopped.has_error(ErrorCode::kConflict)) {  // It was preempted, or there is a newer leader. The caller retries.
     co_return Error{ErrorCode::kUnavailable, stopped.error().message};
   }
   co_await stopped;

@@ -95,6 +95,11 @@ Future<> Restore::find_present_nodes(Duration known_silence) {
         have_timed_out = have_timed_out && silence >= context_.options.node_timeout;
       }
     }
+    if (const Result<> no_permit = context_.halt_gate.check_no_permit(); !no_permit) {
+      progress_ = no_permit.error().message;
+      co_await context_.monitor.wait_for_reports();
+      continue;
+    }
     const bool needs_operator = silent_nodes.size() > kMaxSilentCount;
     if (have_timed_out && !needs_operator && reports_.contains(context_.options.id)) {
       context_.monitor.mark_unreachable(silent_nodes);

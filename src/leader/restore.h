@@ -56,6 +56,7 @@ class Restore : public AsyncScope {
   std::map<NodeId, wire::NodeReportT> reports_;  ///< Of the nodes that take part.
   std::string progress_;
   Promise<wire::RestoreReplyT> reply_;
+  HaltGate::Closure halt_gate_closure_ = context_.halt_gate.close();
 };
 
 }  // namespace floe

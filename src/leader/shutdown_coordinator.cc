@@ -10,7 +10,6 @@ namespace {
 /// A detach begins once no other node has announced its exit for this long, or after kMaxCollectionTime.
 constexpr Duration kQuietTime = 300ms;
 constexpr Duration kMaxCollectionTime = 3s;
-constexpr Duration kPollPeriod = 20ms;
 
 }  // namespace
 
@@ -21,10 +20,15 @@ Future<> ShutdownCoordinator::prepare_exit(NodeId node) {
   }
   process_id_by_node_[node] = member->process_id;
   last_request_time_ = context_.clock.now();
-  const bool is_detached = co_await try_detach(node);
-  if (is_detached) {
+  Future<> detach = supervise_future(*this, detach_node(node), [this]() -> Future<> {
+    FLOE_RETURN_IF_ERROR(check_no_freeze_needed());
+    return when_any(stops_.wait_for_change(), context_.writer.wait_for_change());
+  });
+  const Result<> result = co_await detach.as_result();
+  if (result) {
     co_return Ok{};
   }
+  spdlog::info("freezing, because node {} is exiting and cannot detach: {}", node, result.error().message);
 
   count_probe<"control.shutdown_freeze">();
   const wire::CutRequestT request{.kind = wire::CutKind::kFreeze, .is_alarm = true};
@@ -35,38 +39,37 @@ Future<> ShutdownCoordinator::prepare_exit(NodeId node) {
   co_return Ok{};
 }
 
-bool ShutdownCoordinator::must_freeze() const {
+Result<> ShutdownCoordinator::check_no_freeze_needed() const {
   const ClusterRecord& record = context_.get_record();
   const size_t exiting_count = std::ranges::count_if(process_id_by_node_, [&](const auto& entry) {
     const wire::MemberT& member = *find_member(record, entry.first);
     return member.state != wire::MemberState::kDetached && member.process_id == entry.second;
   });
-  return stops_.is_frozen() || cuts_.is_freezing() || 2 * exiting_count > list_participants(record).size();
+  if (2 * exiting_count > list_participants(record).size()) {
+    return make_error(ErrorCode::kConflict, "most nodes are exiting");
+  }
+  if (stops_.get_freeze_state() != FreezeState::kRunning) {
+    return make_error(ErrorCode::kConflict, "a freeze has begun");
+  }
+  return Ok{};
 }
 
-Future<bool> ShutdownCoordinator::try_detach(NodeId node) {
+Future<> ShutdownCoordinator::detach_node(NodeId node) {
   const TimePoint latest_start_time = context_.clock.now() + kMaxCollectionTime;
-  while (!must_freeze() && context_.clock.now() < std::min(last_request_time_ + kQuietTime, latest_start_time)) {
-    co_await sleep_for(context_.clock, kPollPeriod);
+  const auto get_remaining_time = [&] {
+    return std::min(last_request_time_ + kQuietTime, latest_start_time) - context_.clock.now();
+  };
+  while (get_remaining_time() > 0s) {
+    co_await sleep_for(context_.clock, get_remaining_time());
   }
-  if (must_freeze()) {
-    co_return false;
-  }
+  co_await check_no_freeze_needed();
   // The other half of the deadline is for the freeze.
-  Future<wire::DetachReplyT> pending =
-      membership_.detach({.nodes = {node}, .deadline_seconds = to_seconds(context_.options.deadline) / 2});
-  while (!pending.is_ready()) {
-    if (must_freeze()) {
-      co_return false;
-    }
-    co_await sleep_for(context_.clock, kPollPeriod);
+  const wire::DetachRequestT request{.nodes = {node}, .deadline_seconds = to_seconds(context_.options.deadline) / 2};
+  const wire::DetachReplyT reply = co_await membership_.detach(request);
+  if (const wire::DetachResultT& result = *reply.nodes.front(); !result.is_detached) {
+    co_return Error{ErrorCode::kConflict, result.reason};
   }
-  const wire::DetachReplyT reply = co_await std::move(pending);
-  const wire::DetachResultT& result = *reply.nodes.front();
-  if (!result.is_detached) {
-    spdlog::warn("freezing, because node {} is exiting and cannot detach: {}", node, result.reason);
-  }
-  co_return result.is_detached;
+  co_return Ok{};
 }
 
 }  // namespace floe

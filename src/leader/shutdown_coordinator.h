@@ -10,20 +10,18 @@ namespace floe {
 /// if the detach fails, since the node would otherwise take acknowledged writes with it.
 class ShutdownCoordinator : public AsyncScope {
  public:
-  ShutdownCoordinator(const LeaderContext& context, const StopController& stops, CutScheduler& cuts,
-                      Membership& membership)
+  ShutdownCoordinator(const LeaderContext& context, StopController& stops, CutScheduler& cuts, Membership& membership)
       : context_(context), stops_(stops), cuts_(cuts), membership_(membership) {}
 
   /// Completes once `node` may exit, and fails if neither a detach nor a freeze completed.
   Future<> prepare_exit(NodeId node);
 
  private:
-  bool must_freeze() const;
-  /// Returns false as soon as a freeze is needed.
-  Future<bool> try_detach(NodeId node);
+  Result<> check_no_freeze_needed() const;
+  Future<> detach_node(NodeId node);
 
   const LeaderContext& context_;
-  const StopController& stops_;
+  StopController& stops_;
   CutScheduler& cuts_;
   Membership& membership_;
   /// The exiting process of each node.

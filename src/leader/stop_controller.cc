@@ -7,7 +7,9 @@ namespace floe {
 StopController::StopController(const LeaderContext& context)
     : context_(context),
       epoch_(context.get_record().epoch),
-      is_frozen_(context.get_record().mode == wire::Mode::kFrozen || context.get_record().is_alarmed) {}
+      freeze_state_(context.get_record().mode == wire::Mode::kFrozen ? FreezeState::kFrozen
+                    : context.get_record().is_alarmed                ? FreezeState::kUnresolved
+                                                                     : FreezeState::kRunning) {}
 
 Future<> StopController::activate() {
   is_active_ = true;
@@ -23,15 +25,15 @@ std::unique_ptr<wire::DirectiveT> StopController::get_directive() const {
                        .record_version = context_.broadcaster.get_published_version(),
                        .epoch = epoch_,
                        .stop_level = static_cast<uint8_t>(get_level()),
-                       .must_hold_jobs = is_holding_jobs_ || is_frozen_,
+                       .must_hold_jobs = is_holding_jobs_ || is_frozen(),
                        .must_flush_eagerly = is_flushing_eagerly_,
                        .capture_epoch = capture_epoch_,
                        .closed_nodes = closed_nodes_,
                        .cut_epoch = cut_epoch_,
                        .suspected_nodes = std::move(deferred_nodes),
                        .departing_nodes = departing_nodes_,
-                       .keeps_write_access = keeps_write_access_ && !is_frozen_,
-                       .hold_scope = is_frozen_ ? std::vector<std::string>() : hold_scope_,
+                       .keeps_write_access = keeps_write_access_ && !is_frozen(),
+                       .hold_scope = is_frozen() ? std::vector<std::string>() : hold_scope_,
                        .yielding_nodes = yielding_nodes_});
 }
 
@@ -40,8 +42,14 @@ std::unique_ptr<wire::DirectiveT> StopController::take_directive() {
   return get_directive();
 }
 
-Future<StopController::Permit> StopController::acquire() {
-  const AsyncMutex::Lock lock = co_await mutex_.lock();
+Future<StopController::Permit> StopController::acquire(OperationPriority priority) {
+  Permit permit = enqueue(priority);
+  co_await wait_for_turn(permit);
+  co_return std::move(permit);
+}
+
+Future<> StopController::commit_unused_epoch(Future<> turn) {
+  co_await std::move(turn);
   if (context_.get_record().epoch <= epoch_) {
     RecordWriter::Mutation begin_epoch = [](ClusterRecord& record) -> Result<> {
       ++record.epoch;
@@ -49,11 +57,12 @@ Future<StopController::Permit> StopController::acquire() {
     };
     co_await context_.writer.update_unreplicated(std::move(begin_epoch));
   }
-  auto release = guard([this] {
-    change(capture_epoch_, Epoch{0});
-    resume();
-  });
-  co_return Permit(this, [lock, release](void* /*controller*/) mutable { release(); });
+  co_return Ok{};
+}
+
+void StopController::end_turn() {
+  change(capture_epoch_, Epoch{0});
+  resume();
 }
 
 Future<Epoch> StopController::stop(std::vector<NodeId> nodes, StopLevel level, Duration timeout,
@@ -80,7 +89,18 @@ Future<Epoch> StopController::stop(std::vector<NodeId> nodes, StopLevel level, D
 }
 
 void StopController::resume() { change(level_, StopLevel::kRunning); }
-void StopController::set_frozen(bool is_frozen) { change(is_frozen_, is_frozen); }
+
+void StopController::apply_freeze_event(FreezeEvent event) {
+  const std::optional<FreezeState> next_state = find_next_state(freeze_state_, event);
+  FLOE_CHECK(next_state.has_value(), "freeze event {} cannot occur in state {}", static_cast<int>(event),
+             static_cast<int>(freeze_state_));
+  if (keeps_writes_stopped(*next_state) != is_frozen()) {
+    change(freeze_state_, *next_state);
+  } else if (std::exchange(freeze_state_, *next_state) != *next_state) {
+    changed_.notify_all();
+  }
+}
+
 void StopController::set_holding_jobs(bool is_holding_jobs, std::vector<std::string> scope) {
   change(is_holding_jobs_, is_holding_jobs);
   change(hold_scope_, std::move(scope));
@@ -111,7 +131,7 @@ Future<> StopController::send_directive() {
 }
 
 StopLevel StopController::get_level() const {
-  return is_frozen_ ? std::max(level_, StopLevel::kWritesStopped) : level_;
+  return is_frozen() ? std::max(level_, StopLevel::kWritesStopped) : level_;
 }
 
 // Changes that are made together are sent together.

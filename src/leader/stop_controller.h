@@ -1,18 +1,20 @@
 #pragma once
 
 #include "coherence/page_access.h"
+#include "leader/freeze_state.h"
 #include "leader/leader_context.h"
+#include "leader/operation_scheduler.h"
 
 namespace floe {
 
 /// A stop point that is not a cut gives up after this long, since it stalls every writer.
 inline constexpr Duration kMaxStopTime = 5s;
 
-/// Owns the directive that every node obeys, and runs one stop point at a time.
+/// Owns the directive that every node obeys and the freeze state that it follows, and runs one stop point at a time.
 class StopController : public AsyncScope {
  public:
-  /// The right to stop the cluster. Destroying it resumes the cluster, unless it is frozen.
-  using Permit = std::shared_ptr<void>;
+  /// The right to stop the cluster, once it has its turn. Destroying it then resumes the cluster, unless it is frozen.
+  using Permit = std::shared_ptr<OperationScheduler::Operation>;
 
   /// Nodes keep their previous directive until `activate`.
   explicit StopController(const LeaderContext& context);
@@ -24,8 +26,11 @@ class StopController : public AsyncScope {
   /// The same for a caller that broadcasts it now, so that a change is not also sent separately.
   std::unique_ptr<wire::DirectiveT> take_directive();
 
-  /// Waits for any other stop point to end, and commits an unused epoch.
-  Future<Permit> acquire();
+  Permit enqueue(OperationPriority priority) { return operations_.submit(priority); }
+  /// Completes once `permit` has its turn and an unused epoch is committed.
+  Future<> wait_for_turn(const Permit& permit) { return commit_unused_epoch(permit->wait_for_turn()); }
+  /// Does both.
+  Future<Permit> acquire(OperationPriority priority = OperationPriority::kRoutine);
   /// Begins that epoch, and completes once all of `nodes` are stopped at `level`. Call it once for each Permit.
   /// Nodes keep a capture of this epoch until the Permit is destroyed.
   /// With `keeps_write_access`, pages that are already writable stay so, and only faults wait.
@@ -37,11 +42,14 @@ class StopController : public AsyncScope {
 
   /// Whether writes are stopped now, by a stop point or a freeze.
   bool are_writes_stopped() const { return get_level() >= StopLevel::kWritesStopped; }
-  bool is_frozen() const { return is_frozen_; }
+  bool is_frozen() const { return keeps_writes_stopped(freeze_state_); }
+  FreezeState get_freeze_state() const { return freeze_state_; }
+  /// Completes after the next change of the directive or of the freeze state.
   Future<> wait_for_change() { return changed_.wait(); }
 
   // Each of these changes the directive and sends it.
-  void set_frozen(bool is_frozen);
+  /// Aborts if `event` cannot occur in the current freeze state.
+  void apply_freeze_event(FreezeEvent event);
   /// A `scope` that is not empty names the only jobs to hold.
   void set_holding_jobs(bool is_holding_jobs, std::vector<std::string> scope = {});
   void set_flushing_eagerly(bool is_flushing_eagerly);
@@ -56,12 +64,14 @@ class StopController : public AsyncScope {
   Future<> send_directive();
 
  private:
+  Future<> commit_unused_epoch(Future<> turn);
+  void end_turn();
   StopLevel get_level() const;
   template <typename Value>
   void change(Value& field, Value value);
 
   const LeaderContext& context_;
-  AsyncMutex mutex_;
+  OperationScheduler operations_{[this] { end_turn(); }};
   Condition changed_;
   bool is_active_ = false;
   /// Starts from the clock, and so above that of any earlier controller of the same term.
@@ -71,7 +81,7 @@ class StopController : public AsyncScope {
   Epoch cut_epoch_ = epoch_;
   Epoch capture_epoch_ = 0;
   StopLevel level_ = StopLevel::kRunning;
-  bool is_frozen_;
+  FreezeState freeze_state_;
   bool is_holding_jobs_ = false;
   std::vector<std::string> hold_scope_;
   bool is_flushing_eagerly_ = false;

@@ -95,7 +95,7 @@ Result<UpsReading> query_nut(Stream& stream, const std::string& ups_name) {
     if (stream && parts.size() == 3 && parts.front().starts_with("VAR ")) {
       variables.emplace(name, parts[1]);
     } else if (name == kNames.front()) {  // The others are optional.
-      return stream ? make_error(ErrorCode::kUnavailable, "the server answered {:?}", buffer.data())
+      return stream ? make_error(ErrorCode::kUnavailable, "the server answered {:?}", std::string_view(buffer.data()))
                     : make_stream_error(stream);
     }
   }

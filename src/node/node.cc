@@ -41,7 +41,7 @@ class Node::Components : public AsyncScope {
         election_(router_, replica_, ensembles_, [this](StoredRecord stored) { lead(std::move(stored), false); }),
         leader_client_(router_, replica_),
         admin_(options_, environment.clock, clients_, replica_, bootstrap_, leader_client_),
-        safety_(environment.clock, clients_, options_, replica_),
+        safety_(environment.clock, clients_, options_, replica_, bootstrap_, [this] { apply_halt_permit(); }),
         messenger_(router_, kAnyGeneration),
         handlers_(clients_, kAnyGeneration) {
     handlers_.serve<wire::PingRequestT>([this](ClientId /*client*/, auto /*request*/) -> Future<> {
@@ -67,9 +67,8 @@ class Node::Components : public AsyncScope {
   }
 
   Future<> prepare_exit() {
-    safety_.record_halt();
-    co_await bootstrap_.stop_joining();
-    co_return co_await floe::prepare_exit(*this, options_, environment_.clock, replica_, leader_client_);
+    co_await safety_.begin_exit();
+    co_return co_await floe::prepare_exit(*this, options_, environment_.clock, replica_, safety_, leader_client_);
   }
 
   Future<> wait_for_rejoin() { return rejoin_.get_future(); }
@@ -168,6 +167,12 @@ class Node::Components : public AsyncScope {
     }
   }
 
+  void apply_halt_permit() {
+    if (generation_) {
+      generation_->participant.set_halting(safety_.has_halt_permit());
+    }
+  }
+
   // The record alone decides which roles this node has.
   void handle_record_change() {
     const ClusterRecord& record = replica_.get_record();
@@ -191,6 +196,7 @@ class Node::Components : public AsyncScope {
     if (is_participant) {
       if (!generation_) {
         generation_ = std::make_unique<GenerationComponents>(*this);
+        apply_halt_permit();
       }
       generation_->participant.handle_record_change();
     }

@@ -2,46 +2,56 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/async_select.h"
 #include "control/timing.h"
 
 namespace floe {
 namespace {
 
-/// Whether the node holds nothing that a restore would not bring back, and no leader is left to confirm that.
-bool can_exit_unasked(const Replica& replica) {
-  const ClusterRecord& record = replica.get_record();
-  return replica.find_own_member() == nullptr || replica.has_detached() || record.mode == wire::Mode::kRestoring ||
-         (record.mode == wire::Mode::kFrozen &&
-          replica.get_leader_silence() > get_election_timeout(record.members.size()));
+/// Whether the node holds nothing that a restore would not bring back.
+bool can_exit(const Replica& replica, const SafetyService& safety) {
+  return replica.find_own_member() == nullptr || replica.get_record().mode == wire::Mode::kRestoring ||
+         safety.is_safe();
+}
+
+Future<> wait_until_can_exit(const AsyncScope& /*scope*/, const Replica& replica, SafetyService& safety) {
+  while (!can_exit(replica, safety)) {
+    co_await safety.wait_for_change();
+  }
+  co_return Ok{};
+}
+
+/// Asks the leader for a detach or a freeze until `can_exit` holds: a thaw may end the freeze before it does.
+Future<> request_exit(const AsyncScope& /*scope*/, Clock& clock, Replica& replica, SafetyService& safety,
+                      LeaderClient& leader, TimePoint deadline) {
+  const wire::PrepareExitRequestT request;
+  while (!can_exit(replica, safety)) {
+    spdlog::info("exiting once this node is detached or the cluster is frozen");
+    co_await leader.call(request, kAnyGeneration, deadline - clock.now());
+    co_await when_any(replica.refresh(), sleep_for(clock, kAnswerTimeout));  // A detached node gets no heartbeat.
+    co_await safety.wait_for_change();
+  }
+  co_return Ok{};
 }
 
 }  // namespace
 
 Future<> prepare_exit(const AsyncScope& scope, const NodeOptions& options, Clock& clock, Replica& replica,
-                      LeaderClient& leader) {
-  if (can_exit_unasked(replica)) {
-    co_return Ok{};
-  }
-  spdlog::info("exiting once this node is detached or the cluster is frozen");
-  const wire::PrepareExitRequestT request;
-  Future<> permission = leader.call(request, kAnyGeneration, 2 * options.deadline);
-  while (!permission.is_ready() && !can_exit_unasked(replica)) {
-    co_await sleep_for(clock, kRetryDelay / 5);
-  }
-  const bool is_permitted = !can_exit_unasked(replica);
-  if (is_permitted) {
-    if (const Result<> result = permission.take_result(); !result) {
+                      SafetyService& safety, LeaderClient& leader) {
+  const TimePoint deadline = clock.now() + 2 * options.deadline;
+  const wire::SafetyRequestT permit_request{.will_halt = true};
+  do {
+    const Result<> result = co_await when_any(wait_until_can_exit(scope, replica, safety),
+                                              request_exit(scope, clock, replica, safety, leader, deadline))
+                                .as_result();
+    if (!result && !can_exit(replica, safety)) {
       co_return make_error(result.error().code, "exiting without a detach or a freeze: {}", result.error().message);
     }
-  }
-  co_await replica.write_seal();
-  // Replies to other nodes and to clients may still be queued.
-  co_await sleep_for(clock, kRetryDelay);
-  if (is_permitted) {
-    co_return Ok{};
-  }
-  // A restore may have ended meanwhile, and clients may have written since.
-  co_return co_await prepare_exit(scope, options, clock, replica, leader);
+    co_await safety.answer(permit_request);
+    co_await replica.write_seal();
+    co_await sleep_for(clock, kRetryDelay);  // Replies to other nodes and to clients may still be queued.
+  } while (!can_exit(replica, safety) || (safety.is_safe() && !safety.has_halt_permit()));
+  co_return Ok{};
 }
 
 }  // namespace floe

@@ -1,5 +1,9 @@
 #include "node/safety_service.h"
 
+#include <spdlog/spdlog.h>
+
+#include "base/async_select.h"
+
 namespace floe {
 namespace {
 
@@ -9,11 +13,13 @@ constexpr Duration kLeaderHaltTimeout = 5s;
 }  // namespace
 
 SafetyService::SafetyService(Clock& clock, wire::ClientDispatcher& clients, const NodeOptions& options,
-                             Replica& replica)
+                             Replica& replica, Bootstrap& bootstrap, Callback on_permit_change)
     : clock_(clock),
       handlers_(clients, kAnyGeneration),
       options_(options),
       replica_(replica),
+      bootstrap_(bootstrap),
+      on_permit_change_(std::move(on_permit_change)),
       start_time_(clock.now()) {
   handlers_.serve<wire::SafetyRequestT>([this](ClientId /*client*/, auto request) { return answer(request); });
 }
@@ -30,20 +36,70 @@ void SafetyService::handle_record_change() {
     preparing_cut_ = record.preparing_cut;
     preparation_time_ = clock_.now();
   }
+  changed_.notify_all();
+}
+
+void SafetyService::handle_heartbeat(const wire::HeartbeatT& heartbeat) {
+  if (const std::pair sequence(heartbeat.term, heartbeat.round); sequence > heartbeat_sequence_) {
+    heartbeat_sequence_ = sequence;
+    min_halt_cut_ = heartbeat.min_halt_cut;
+    // A leader that was elected while the machines halt may have too few nodes left to publish anything.
+    published_version_ = heartbeat.record_version != 0 ? heartbeat.record_version : published_version_;
+    changed_.notify_all();
+  }
+}
+
+Future<> SafetyService::wait_for_change() {
+  const Duration remaining_time = kLeaderHaltTimeout - replica_.get_leader_silence();
+  return when_any(changed_.wait(), sleep_for(clock_, remaining_time > 0s ? remaining_time : kLeaderHaltTimeout));
+}
+
+void SafetyService::set_halt_permit(bool has_halt_permit) {
+  if (std::exchange(has_halt_permit_, has_halt_permit) != has_halt_permit) {
+    spdlog::info(has_halt_permit ? "this machine may halt" : "the halt of this machine is cancelled");
+    on_permit_change_();
+  }
+  if (!has_halt_permit && !is_exiting_) {
+    bootstrap_.resume_joining();
+  }
+}
+
+Future<> SafetyService::begin_exit() {
+  is_exiting_ = true;
+  return stop_joining();
+}
+
+// A node that is safe because it is no member must not become one. A member does not wait for its request to join,
+// whose reply may have been lost.
+Future<> SafetyService::stop_joining() { return when_any(bootstrap_.stop_joining(), wait_for_membership()); }
+
+Future<> SafetyService::wait_for_membership() {
+  while (replica_.find_own_member() == nullptr || replica_.has_detached()) {
+    co_await replica_.wait_for_change();
+  }
+  co_return Ok{};
 }
 
 void SafetyService::add_to_report(wire::PowerReportT& report) const {
-  report.is_halting = is_halting_;
+  report.is_halting = has_halt_permit_;
   report.unsaved_seconds = mode_ == wire::Mode::kRunning ? to_seconds(clock_.now() - saved_time_) : 0;
 }
 
 Future<wire::SafetyReplyT> SafetyService::answer(wire::SafetyRequestT request) {
-  if (assess().is_safe) {
+  if (request.cancels_halt) {
+    set_halt_permit(false);
+  }
+  if (is_safe()) {
     co_await replica_.write_seal();
+    if (request.will_halt) {
+      co_await stop_joining();
+    }
   }
   wire::SafetyReplyT reply = assess();
   reply.is_leader = replica_.get_leader() == options_.id && replica_.get_record().leader == options_.id;
-  is_halting_ = is_halting_ || (reply.is_safe && request.will_halt);
+  if (request.will_halt) {
+    set_halt_permit(has_halt_permit_ || reply.is_safe);
+  }
   co_return std::move(reply);
 }
 
@@ -57,9 +113,11 @@ wire::SafetyReplyT SafetyService::assess() const {
     return {.is_safe = true, .reason = "the node holds no memory, and no cluster is running"};
   }
   if (record.mode == wire::Mode::kFrozen) {
-    // A published version that this node lacks may be that of a thaw.
-    const bool is_sealed =
-        !has_leader || (published_version_ >= change_version_ && published_version_ <= record.version);
+    // A thaw or a restore fails on a permit that it finds.
+    if (record.base_cut < min_halt_cut_ && !has_halt_permit_) {
+      return {.reason = fmt::format("freeze {} is being thawed or restored", record.base_cut)};
+    }
+    const bool is_sealed = !has_leader || has_halt_permit_ || published_version_ >= change_version_;
     return {.is_safe = is_sealed,
             .reason = fmt::format("freeze {} is {}", record.base_cut, is_sealed ? "complete" : "being sealed")};
   }

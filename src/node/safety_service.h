@@ -1,34 +1,54 @@
 #pragma once
 
-#include "control/replica.h"
+#include "control/bootstrap.h"
 
 namespace floe {
 
-/// Answers, from this node's own state, whether its machine may be powered off.
+/// Answers, from this node's own state, whether its machine may be powered off, and holds the machine's halt permit.
 ///
 /// Its own seal of a freeze is not enough: the leader may still need this node in order to seal the freeze on the
 /// others. A heartbeat says when that is done. If the leader has halted first, its silence says that nothing is left.
+///
+/// A halt permit is an answer of "safe" that stays true. It lasts until it is cancelled or this process ends, and
+/// meanwhile no leader thaws or restores with this node: see leader/halt_gate.h.
 class SafetyService : public AsyncScope {
  public:
-  SafetyService(Clock& clock, wire::ClientDispatcher& clients, const NodeOptions& options, Replica& replica);
+  /// `on_permit_change` is called, synchronously, when `has_halt_permit` changes.
+  SafetyService(Clock& clock, wire::ClientDispatcher& clients, const NodeOptions& options, Replica& replica,
+                Bootstrap& bootstrap, Callback on_permit_change);
+
+  bool is_safe() const { return assess().is_safe; }
+  bool has_halt_permit() const { return has_halt_permit_; }
+  Future<wire::SafetyReplyT> answer(wire::SafetyRequestT request);
+  /// The process is about to exit. Completes once it can no longer join a cluster.
+  Future<> begin_exit();
+  /// Completes when `is_safe` or the record may have changed.
+  Future<> wait_for_change();
 
   void handle_record_change();
-  /// The process is about to exit, so no automatic thaw may follow.
-  void record_halt() { is_halting_ = true; }
-  void handle_heartbeat(const wire::HeartbeatT& heartbeat) { published_version_ = heartbeat.record_version; }
+  void handle_heartbeat(const wire::HeartbeatT& heartbeat);
   void add_to_report(wire::PowerReportT& report) const;
 
  private:
-  Future<wire::SafetyReplyT> answer(wire::SafetyRequestT request);
   wire::SafetyReplyT assess() const;
+  Future<> stop_joining();
+  Future<> wait_for_membership();
+  void set_halt_permit(bool has_halt_permit);
 
   Clock& clock_;
   wire::ClientHandlers handlers_;
   const NodeOptions& options_;
   Replica& replica_;
+  Bootstrap& bootstrap_;
+  Callback on_permit_change_;
   TimePoint start_time_;
-  bool is_halting_ = false;
+  bool has_halt_permit_ = false;
+  bool is_exiting_ = false;
+  Condition changed_;
 
+  /// The term and round of the newest heartbeat, and its `min_halt_cut`. Heartbeats may arrive out of order.
+  std::pair<uint64_t, uint64_t> heartbeat_sequence_;
+  CutId min_halt_cut_ = kNoCut;
   uint64_t published_version_ = 0;
   /// The version of the first record in which this node saw the current mode and base cut.
   uint64_t change_version_ = 0;
