@@ -1,0 +1,26 @@
+# The leader's scheduler and freeze state
+
+**Problem.** Eight callers shared a first-come mutex for stop points. A freeze could wait 5 s behind each sweep, reassignment
+or deletion that waited for a silent node. A drop polled every 10 ms to destroy whichever cut held the mutex. Flags in two
+classes held the freeze state, and which of their combinations were legal was written nowhere.
+
+**Cancellation.** Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| Destroy the preempted coroutine | A frame is destroyed only when the future that it awaits completes, so its locks stay held. It could also end in mid-commit. |
+| A cancellation token in every future | Every page fault would pay for it. |
+| The operation marks the waits that it can abandon | Chosen. It unwinds through the error path that a timeout already takes. |
+
+Preemption is a state, not an event: an operation is preempted for as long as one of a higher priority is queued or running.
+An event would miss a sweep that takes the placement lock during a drop's turn, and the two would deadlock.
+
+A freeze does not preempt a drop or an inherited reassignment, since it cannot complete without them. They preempt it, and it
+starts again with the same deadline. A drop during an alarm can use that priority. Writes then resume between the two attempts
+unless the state is `kAlarmRetrying`, so that will need one more event in the transition table.
+
+**Not preemptible:** commits, the publication of a join, a reassignment once a node may have changed its homes, and the 2 s
+after a successor has accepted the leadership.
+
+**Size.** The aim was less code, and it was missed: the table and the scheduler are longer than the flags and loops that they
+replace. No time was measured.
