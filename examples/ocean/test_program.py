@@ -130,6 +130,8 @@ def test_encoding_does_not_change_the_result(tmp_path: Path, expected_digest: st
     {"relief": InputFile({"z": np.where(HEIGHTS > 0, -20000, HEIGHTS * 2)},
                          {"scale_factor": 0.5, "valid_range": [-5000.0, 0.0]}, data_type="i2")},
     {"relief": InputFile({"depth": HEIGHTS}, {}), "relief_positive": "up"},
+    {"winds": WINDS.map_values(lambda values: (values + 128).astype("u1").view("i1"), data_type="i1",
+                               attributes={"add_offset": -128.0, "valid_range": np.array([0, 254], "i2")})},
     {"winds": WINDS.map_values(lambda values: values * 100, attributes={"units": "cm/s"})},
     {"winds": replace(WINDS, extra_dimensions=(("time", 2),))},
     {"winds": replace(WINDS, variables=dict(zip("ab", WINDS.variables.values()))),
@@ -166,6 +168,7 @@ def test_regional_relief_across_the_prime_meridian_is_closed(tmp_path: Path) -> 
     ({"relief": InputFile({"depth": -HEIGHTS}, {}).select_columns(COLUMNS[:9], LONGITUDES[:9])}, 1, "is ambiguous"),
     ({"relief": replace(RELIEF, attributes={"scale_factor": "half"})}, 1, "scale_factor of variable elevation"),
     ({"relief": replace(RELIEF, attributes={"valid_range": 1})}, 1, "has 1 values; expected 2"),
+    ({"winds": InputFile(dict(zip(["taux", "tauy"], WINDS.variables.values())), {})}, 1, "taux is a stress"),
     ({"relief": replace(RELIEF, attributes={"units": "K"})}, 1, "has units 'k'"),
     ({"relief": replace(RELIEF, longitude_units="m")}, 1, "dimension x of variable elevation"),
     ({"relief": replace(RELIEF, latitudes=90 * np.sin(np.radians(LATITUDES)))}, 1, "not equally spaced"),
@@ -210,6 +213,12 @@ def test_classic_file_without_its_last_byte_is_refused(tmp_path, expected_digest
     path.write_bytes(path.read_bytes()[:-1])
     result = run_program(tmp_path, "--reference")
     assert result.returncode == 1 and "truncated" in result.stderr
+
+
+def test_upward_stress_has_the_opposite_sign(tmp_path):
+    downward = WINDS.map_values(lambda values: (values + 0.5) / 64, attributes={"units": "Pa"})
+    upward = downward.map_values(np.negative, attributes={"units": "Pa", "positive": "up"})
+    assert get_digest(run_model(tmp_path, winds=upward)) == get_digest(run_model(tmp_path, winds=downward))
 
 
 def test_job_outside_floe_run_is_refused(tmp_path: Path) -> None:

@@ -115,16 +115,24 @@ std::vector<HostLine> split_host_lines(std::string_view text) {
 /// A title such as "Lab machines" has the syntax of a host and its rack. It is recognized by a word that titles and
 /// column headings use or, on the first line, by a second word, if no other line has one or has its capital letter.
 bool is_title(const HostLine& line, const std::vector<HostLine>& lines) {
-  static const std::set<std::string> kTitleWords = {"address",  "addresses", "cluster", "computers", "host", "hostfile",
-                                                    "hostname", "hostnames", "hosts",   "inventory", "ip",   "list",
-                                                    "machine",  "machines",  "name",    "names",     "node", "nodes",
-                                                    "rack",     "servers",   "total"};
-  const std::string& first_word = line.words.front();
-  if (!absl::c_all_of(first_word, absl::ascii_isalpha) || !absl::c_all_of(line.words, is_valid_name)) {
+  static const std::set<std::string> kTitleWords = {
+      "address", "addresses", "cluster", "computers", "host",    "hostfile",     "hostname", "hostnames",
+      "hosts",   "inventory", "ip",      "list",      "machine", "machines",     "name",     "names",
+      "node",    "nodes",     "rack",    "servers",   "total",   "workstations", "fqdn"};
+  if (!absl::c_all_of(line.words, is_valid_name)) {
     return false;
   }
-  if (absl::c_any_of(line.words,
-                     [](const std::string& word) { return kTitleWords.contains(absl::AsciiStrToLower(word)); })) {
+  const auto is_heading = [](const std::string& word) {
+    const std::set<std::string> parts = absl::StrSplit(absl::AsciiStrToLower(word), absl::ByAnyChar("-_"));
+    return absl::c_includes(kTitleWords, parts);
+  };
+  if (is_heading(line.words.front())) {
+    return true;
+  }
+  if (!absl::c_all_of(line.words.front(), absl::ascii_isalpha)) {
+    return false;
+  }
+  if (absl::c_any_of(line.words, is_heading)) {
     return true;
   }
   const auto is_unique = [&](const auto& predicate) {
@@ -191,7 +199,8 @@ Result<std::vector<Host>> parse_host_file(std::string_view text, std::string_vie
       return make_line_error(line_hosts.error().message);
     }
     for (const Host& host : *line_hosts) {
-      const auto [entry, is_new] = line_number_by_address.emplace(std::pair(host.name, host.port), line.number);
+      const auto [entry, is_new] =
+          line_number_by_address.emplace(std::pair(absl::AsciiStrToLower(host.name), host.port), line.number);
       if (!is_new) {
         return make_line_error(fmt::format("{} is already listed on line {}", host.name, entry->second));
       }

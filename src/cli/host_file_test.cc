@@ -36,7 +36,8 @@ TEST(HostFileTest, NamesTheLineAndTheValueOfAnError) {
 }
 
 TEST(HostFileTest, RefusesTitles) {
-  for (const std::string title : {"Hosts", "hostname rack", "Ocean lab", "lab machines", "Exported 2027-01-08"}) {
+  for (const std::string title : {"Hosts", "hostname rack", "Ocean lab", "lab machines", "Exported 2027-01-08",
+                                  "Workstations", "host_name", "IP-Address"}) {
     EXPECT_THAT(get_error(title + "\nnode1\nnode2"), HasSubstr("hosts:1: \"" + title + "\" looks like a title"));
   }
   EXPECT_THAT(get_error("Ocean lab\nnode1 a"), HasSubstr("looks like a title"));
@@ -44,6 +45,10 @@ TEST(HostFileTest, RefusesTitles) {
   for (const std::string line : {"master", "node:7400", "host rack=a", "laptop battery"}) {
     EXPECT_EQ(parse_host_file(line + "\nnode1", "hosts")->size(), 2) << line;
   }
+}
+
+TEST(HostFileTest, RefusesANameThatDiffersOnlyInCase) {
+  EXPECT_THAT(get_error("node1\nNODE1"), HasSubstr("already listed on line 1"));
 }
 
 TEST(HostFileTest, RefusesOversizedNames) {

@@ -144,6 +144,16 @@ Result<ValueEncoding> InputFile::read_encoding(const VariableInfo& variable) con
   if (get_text_attribute(variable, "_Unsigned") == "true" && !is_floating_point(variable.type)) {
     encoding.unsigned_modulus = std::pow(256.0, nctypelen(variable.type));
   }
+  // The classic formats have no unsigned byte, and mark one by a valid range beyond that of a signed byte.
+  for (const char* name : {"valid_max", "valid_range"}) {
+    if (nc_type type = NC_NAT; variable.type == NC_BYTE && nc_inq_atttype(id_, variable.id, name, &type) == NC_NOERR &&
+                               !is_floating_point(type)) {
+      const Result<std::vector<double>> bounds = read_numeric_attribute(variable, name);
+      if (bounds && !bounds->empty() && bounds->front() >= 0 && bounds->back() > NC_MAX_BYTE) {
+        encoding.unsigned_modulus = NC_MAX_UBYTE + 1;
+      }
+    }
+  }
   // The default fill value of a signed type is in the middle of the unsigned range.
   double fill_value = encoding.unsigned_modulus == 0 ? get_default_fill_value(variable.type) : NAN;
   for (const auto& [name, destination] :

@@ -1,5 +1,7 @@
 #include "ocean/io/winds.h"
 
+#include <absl/strings/match.h>
+
 #include <cmath>
 #include <complex>
 
@@ -35,6 +37,11 @@ struct WindUnit {
 
 double get_magnitude(Vector vector) { return std::sqrt(vector.real() * vector.real() + vector.imag() * vector.imag()); }
 
+bool is_named_as_stress(const GriddedVariable& variable) {
+  return absl::StartsWithIgnoreCase(variable.get_name(), "tau") ||
+         absl::StrContains(variable.get_text_attribute("standard_name"), "_stress");
+}
+
 Result<WindUnit> get_wind_unit(const InputFile& file, const GriddedVariable& variable) {
   const Unit velocity_units[] = {{{"", "m/s", "ms-1", "m/sec", "meter/second", "meters/second", "metres/second",
                                    "meterspersecond", "metrespersecond", "metersecond-1"},
@@ -45,10 +52,15 @@ Result<WindUnit> get_wind_unit(const InputFile& file, const GriddedVariable& var
   const Unit stress_units[] = {{{"pa", "pascal", "n/m2", "nm-2"}, 1},
                                {{"dyn/cm2", "dyne/cm2", "dynes/cm2", "dyncm-2"}, 0.1}};
   if (const std::optional<double> factor = variable.find_unit_factor(velocity_units)) {
+    if (is_named_as_stress(variable)) {
+      return file.make_file_error("variable {} is a stress, but has units '{}'; expected Pa, N/m2 or dyn/cm2",
+                                  variable.get_name(), variable.get_text_attribute("units"));
+    }
     return WindUnit{*factor, false};
   }
   if (const std::optional<double> factor = variable.find_unit_factor(stress_units)) {
-    return WindUnit{*factor, true};
+    // An upward stress is that of the sea on the air.
+    return WindUnit{variable.get_text_attribute("positive") == "up" ? -*factor : *factor, true};
   }
   return file.make_file_error("variable {} has units '{}'; expected m/s, cm/s, km/h, knots, Pa, N/m2 or dyn/cm2",
                               variable.get_name(), variable.get_text_attribute("units"));
