@@ -130,6 +130,22 @@ def test_restore_asks_on_a_terminal(cluster):
     assert read_counter(cluster) == 15
 
 
+def test_checkpoint_during_the_question_does_not_replace_the_confirmed_cut(cluster):
+    save_cut_and_write(cluster, 3)
+    controller, terminal = pty.openpty()
+    command = [get_program("floe"), "--cluster", cluster.directory, "restore"]
+    with subprocess.Popen(command, stdin=terminal, stderr=terminal) as process, open(controller, "r+b", 0) as screen:
+        os.close(terminal)
+        output = b""
+        while b"[y/N]" not in output:
+            output += screen.read(4096)
+        assert b"Restoring cut 1" in output
+        cluster.run("checkpoint")
+        screen.write(b"y\n")
+        assert process.wait() == 0
+    assert read_counter(cluster) == 10
+
+
 def test_power_cut_does_not_undo_the_restore_of_an_older_cut(cluster):
     save_cut_and_write(cluster, 3)
     cluster.run("checkpoint")

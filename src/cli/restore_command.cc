@@ -60,25 +60,29 @@ Result<> ask_for_confirmation(ClusterClient& client, CutId cut, const std::vecto
   return Ok{};
 }
 
-Result<> prepare_restore(ClusterClient& client, wire::RestoreRequestT request, bool is_confirmed) {
+/// Returns the cut to request. The operator confirms one cut, which a checkpoint must not replace during the question.
+Result<CutId> prepare_restore(ClusterClient& client, wire::RestoreRequestT request, bool is_confirmed) {
   request.is_dry_run = true;
   const Result<wire::RestoreReplyT> reply = client.call<wire::RestoreReplyT>(
       request, {.activity = "checking the cut", .is_idempotent = true, .reply_timeout = kForever});
   FLOE_RETURN_IF_ERROR(reply);
   if (is_confirmed || ::isatty(STDIN_FILENO) == 0 || ::isatty(STDERR_FILENO) == 0) {
-    return Ok{};
+    return request.cut;
   }
-  return ask_for_confirmation(client, reply->cut, request.absent_nodes);
+  FLOE_RETURN_IF_ERROR(ask_for_confirmation(client, reply->cut, request.absent_nodes));
+  return reply->cut;
 }
 
 }  // namespace
 
-Result<Report> restore_cut(const ClusterDirectory& cluster, const wire::RestoreRequestT& request, bool is_confirmed) {
+Result<Report> restore_cut(const ClusterDirectory& cluster, wire::RestoreRequestT request, bool is_confirmed) {
   FLOE_RETURN_IF_ERROR(cluster.check_nodes_exist(request.absent_nodes));
   ClusterClient client(cluster, request.absent_nodes);
-  if (const Result<> result = prepare_restore(client, request, is_confirmed); !result) {
-    return make_error_report(ExitCode::kFailure, result.error().message + "; nothing was discarded");
+  const Result<CutId> cut = prepare_restore(client, request, is_confirmed);
+  if (!cut) {
+    return make_error_report(ExitCode::kFailure, cut.error().message + "; nothing was discarded");
   }
+  request.cut = *cut;
   const Result<wire::RestoreReplyT> reply =
       client.call<wire::RestoreReplyT>(request, {.activity = "restoring", .reply_timeout = kForever});
   if (!reply) {
