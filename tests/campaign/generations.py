@@ -119,6 +119,9 @@ class GenerationChecker:
         restores = self._history.list_events("restore")
         requests = [other for other in restores if other.is_cut_requested and other.generation]
         earlier = max((other for other in requests if other.end < restore.start), key=lambda e: e.end, default=None)
+        if earlier and earlier.cut and restore.cut and restore.cut < earlier.cut and not restore.is_cut_requested:
+            if not any(other.is_cut_requested and earlier.start < other.start < restore.end for other in restores):
+                self._add_violation("old-cut-restored", f"{restore} is older than {earlier}")
         for report in self._reports:
             if restore.cut is None or report.cut is None:
                 continue

@@ -124,6 +124,13 @@ PLANTED_VIOLATIONS = [
             Event("restore", 210, 220, cut=8, generation=3),
         ],
     ),
+    (
+        "old-cut-restored",
+        [
+            Event("restore", 110, 120, cut=7, is_cut_requested=True, generation=2),
+            Event("restore", 210, 220, cut=6, generation=3),
+        ],
+    ),
     ("failed-cut-restored", [Event("freeze", 50, 60, "failed", cut=7), RESTORE]),
     ("cut-outcome", [FREEZE, Event("freeze", 21, 29, "failed", cut=1)]),
     ("cut-order", [*CUT, Event("checkpoint", 50, 60, "completed", cut=6)]),
