@@ -31,5 +31,9 @@ files are synced first because FUSE does not pass syncfs to its server, and beca
   close waits for the server, with the event loop suspended.
 - A hung server that no task is known to use is not named, and blocks no detach. NFS, SMB and FUSE flush on close.
 - A detach has no stored result that could name files, and the machine then leaves. So it waits, and fails at its deadline.
+- A `fprintf` or Fortran `write` leaves its record in the process, where no sync reaches it. libfloe flushes C streams and
+  gfortran units after each step, since a task does not know which boundary becomes a cut. `fflush(NULL)` would wait for a
+  thread that is blocked reading a stream, so it walks glibc's list instead. Python has no list of files: a search of all
+  objects took 1.3 ms with only NumPy loaded, so it runs only when the open descriptors have changed, a check of 12 µs.
 
 Not done: the predicted freeze time does not include the files' dirty bytes.

@@ -9,6 +9,7 @@
 #include <iostream>
 
 #include "client/client.h"
+#include "client/file_buffers.h"
 #include "client/termination_filter.h"
 #include "client/yield_watcher.h"
 #include "wire/task_protocol.h"
@@ -79,6 +80,10 @@ Result<> run_steps(floe_task task, uint64_t token, floe_step_function step, void
     task.step_index = reply->step_index;
     const auto result = static_cast<unsigned>(step(&task, user_data));
     request.result = static_cast<wire::StepResult>(std::min<unsigned>(result, FLOE_STEP_FAILED));
+    if (const Result<> flushed = flush_file_buffers(); !flushed) {
+      fmt::print(stderr, "floe: {}\n", flushed.error().message);
+      request.result = wire::StepResult::kFailed;
+    }
   }
 }
 

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from floe._arrays import Array, get_address
 from floe._errors import InvalidArgumentError
+from floe._file_buffers import FileBuffers
 from floe._library import TaskStruct, check_status, library
 
 
@@ -93,6 +94,7 @@ class StepRunner:
 
     def __init__(self, step: Callable[[Task], Step]) -> None:
         self._step = step
+        self._file_buffers = FileBuffers()
         self.result: Optional[Step] = None
         self.exception: Optional[BaseException] = None
 
@@ -103,6 +105,7 @@ class StepRunner:
             if not isinstance(self.result, Step):
                 raise TypeError(f"the step function returned {self.result!r}, not a floe.Step")
             _flush_streams()
+            self._file_buffers.flush_files()
             return self.result
         except BaseException as exception:
             self.exception = exception
