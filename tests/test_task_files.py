@@ -141,6 +141,7 @@ def test_disk_directories_on_tmpfs_protect_nothing():
         run_workload(cluster, 0, "fill", size="1MiB")
         assert_unprotected(cluster, "tmpfs")
         assert cluster.run_json("freeze")["redundancy"] == 0
+        assert cluster.run_json("verify")["redundancy"] == 0
         assert_unprotected(cluster, "tmpfs")
 
 
@@ -154,6 +155,21 @@ def test_one_disk_directory_on_tmpfs_costs_one_disk_of_redundancy(cluster):
         cluster.power_on()
         assert cluster.run_json("freeze")["redundancy"] == 1
         assert_unprotected(cluster, memory_directory)
+
+
+@pytest.mark.parametrize("cause", ["deleted", "moved"])
+def test_disk_that_vanishes_under_a_running_node_costs_redundancy(cluster, cause):
+    cluster.create(4, checkpoint_interval="off")
+    run_workload(cluster, 0, "fill", size="8MiB")
+    cluster.run("checkpoint")
+    directory = cluster.get_disk_directory(3)
+    if cause == "moved":
+        directory.rename(directory.with_name("elsewhere"))
+    for path in directory.glob("fragments-*"):
+        path.unlink()
+    wait_until(lambda: cluster.get_status()["redundancy"] == 1, "the status counts the disk as lost", 20)
+    assert cluster.run_json("verify")["redundancy"] == cluster.run_json("freeze")["redundancy"] == 1
+    assert_unprotected(cluster, cause)
 
 
 def test_doctor_names_a_disk_directory_on_a_file_server(cluster, server):

@@ -25,6 +25,11 @@ Result<uint64_t> check_single_ownership(const std::vector<wire::OwnershipSummary
   return total.owned_count;
 }
 
+uint32_t count_volatile_disks(const LeaderContext& context, const wire::StoredCutT& cut) {
+  const auto is_volatile = [&](NodeId node) { return !context.monitor.get_report(node).disk_problem.empty(); };
+  return std::max<uint32_t>(cut.nonlocal_disk_count, std::ranges::count_if(context.get_record().homes, is_volatile));
+}
+
 Future<wire::VerifyReplyT> verify_cut(AsyncScope& /*scope*/, const LeaderContext& context, Store& store,
                                       wire::StoredCutT cut, VerifyDepth depth, std::vector<NodeId> absent_nodes) {
   wire::VerifyReplyT verdict{.cut = cut.id};
@@ -80,7 +85,7 @@ Future<wire::VerifyReplyT> verify_cut(AsyncScope& /*scope*/, const LeaderContext
                              ? static_cast<int>(get_redundancy(*context.get_record().placement))
                              : replies.front().redundancy;
   verdict.page_count = root->page_count;
-  verdict.redundancy = std::max(redundancy, 0);
+  verdict.redundancy = std::max(redundancy - static_cast<int>(count_volatile_disks(context, cut)), 0);
   verdict.is_restorable = redundancy >= 0;
   if (const Result<uint64_t> page_count = check_single_ownership(summaries); verdict.is_restorable && !page_count) {
     verdict.is_restorable = false;

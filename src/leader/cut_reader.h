@@ -22,6 +22,9 @@ void assign_manifests(const wire::CutRootT& root, const std::vector<NodeId>& nod
   }
 }
 
+/// Returns how many disks of `cut` an outage may erase, as known at its flush or now.
+uint32_t count_volatile_disks(const LeaderContext& context, const wire::StoredCutT& cut);
+
 enum class VerifyDepth : uint8_t {
   kIndexes,    ///< Reads the manifests, and looks every fragment up in its holder's index.
   kChecksums,  ///< Reads every fragment.

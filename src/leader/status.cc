@@ -2,6 +2,7 @@
 
 #include "base/pages.h"
 #include "control/timing.h"
+#include "leader/cut_reader.h"
 #include "leader/power_supervisor.h"
 #include "store/layout.h"
 #include "store/placement.h"
@@ -20,15 +21,15 @@ wire::NodeState get_node_state(wire::MemberState state) {
   }
 }
 
-int get_cut_redundancy(const ClusterRecord& record, const wire::StoredCutT& cut,
+int get_cut_redundancy(const ClusterRecord& record, uint32_t volatile_disk_count,
                        const std::vector<NodeId>& missing_disks) {
   const int redundancy = predict_redundancy(*record.placement, missing_disks);
-  return redundancy < 0 ? redundancy : std::max(0, redundancy - static_cast<int>(cut.nonlocal_disk_count));
+  return redundancy < 0 ? redundancy : std::max(0, redundancy - static_cast<int>(volatile_disk_count));
 }
 
 wire::CutHealthT describe_cut_health(const ClusterRecord& record, const wire::StoredCutT& cut) {
   wire::CutHealthT health;
-  health.redundancy = health.redundancy_with_silent_nodes = get_cut_redundancy(record, cut, {});
+  health.redundancy = health.redundancy_with_silent_nodes = get_cut_redundancy(record, cut.nonlocal_disk_count, {});
   health.target_redundancy =
       std::min<int>(store::kMaxParityCount, static_cast<int>(list_infrastructure_nodes(record).size()) - 1);
   if (std::ranges::any_of(list_pending_migrations(*record.placement), &PendingMigration::is_rebuild)) {
@@ -62,8 +63,10 @@ void add_disk_reports(const LeaderContext& context, const wire::StoredCutT& cut,
     progress.stripe_count += report.migration_stripe_count;
     progress.done_count += report.migrated_stripe_count;
   }
-  health.redundancy = get_cut_redundancy(context.get_record(), cut, faulty_or_silent_disks);
-  health.redundancy_with_silent_nodes = get_cut_redundancy(context.get_record(), cut, faulty_disks);
+  health.redundancy =
+      get_cut_redundancy(context.get_record(), count_volatile_disks(context, cut), faulty_or_silent_disks);
+  health.redundancy_with_silent_nodes =
+      get_cut_redundancy(context.get_record(), count_volatile_disks(context, cut), faulty_disks);
   if (health.rebuilt_fraction >= 0 && progress.stripe_count > 0) {
     health.rebuilt_fraction = static_cast<double>(progress.done_count) / static_cast<double>(progress.stripe_count);
   }
@@ -146,7 +149,8 @@ void add_reports(const LeaderContext& context, const PageCounts& added_credit, w
 
 void limit_redundancy(const LeaderContext& context, wire::CutReplyT& reply) {
   if (const wire::StoredCutT* cut = find_cut(context.get_record(), reply.cut)) {
-    const int redundancy = get_cut_redundancy(context.get_record(), *cut, list_faulty_disks(context));
+    const int redundancy =
+        get_cut_redundancy(context.get_record(), count_volatile_disks(context, *cut), list_faulty_disks(context));
     reply.redundancy = std::min<uint32_t>(reply.redundancy, std::max(redundancy, 0));
   }
 }

@@ -38,7 +38,7 @@ class DirectDisk final : public Disk, public AsyncScope {
   Future<> replace_file(std::string name, Buffer contents) override;
   Future<Buffer> read_file(std::string name) override;
   uint64_t get_free_bytes() override { return directory_->get_free_bytes(); }
-  std::string describe_durability_problem() const override { return directory_->get_durability_problem(); }
+  std::string describe_durability_problem() const override { return directory_->describe_durability_problem(); }
 
  private:
   struct Operation {

@@ -184,14 +184,16 @@ Result<> DiskDirectory::punch_hole(const std::string& name, uint64_t offset, uin
 }
 
 Result<> DiskDirectory::remove_file(const std::string& name) {
+  close_file(name);
   if (::unlinkat(descriptor_.get(), name.c_str(), 0) != 0) {
     return make_system_error("removing {}", get_path(name));
   }
-  forget_file(name);
+  clear_sync_error(name);
   return sync_directory();
 }
 
 Result<> DiskDirectory::replace_file(const std::string& name, const Buffer& contents) {
+  close_file(name);
   const std::string temporary_name = "." + name;
   const auto file = open_file(temporary_name, O_WRONLY | O_CREAT | O_TRUNC);
   FLOE_RETURN_IF_ERROR(file);
@@ -204,7 +206,7 @@ Result<> DiskDirectory::replace_file(const std::string& name, const Buffer& cont
     ::unlinkat(descriptor_.get(), temporary_name.c_str(), 0);
     return result;
   }
-  forget_file(name);
+  clear_sync_error(name);
   return sync_directory();
 }
 
@@ -217,6 +219,28 @@ Result<Buffer> DiskDirectory::read_file(const std::string& name) const {
 uint64_t DiskDirectory::get_free_bytes() const {
   struct statvfs status {};
   return ::fstatvfs(descriptor_.get(), &status) == 0 ? status.f_bavail * status.f_frsize : 0;
+}
+
+// These inodes are open and on a local disk, so no call waits for I/O.
+std::string DiskDirectory::describe_durability_problem() {
+  const std::scoped_lock lock(mutex_);
+  if (!durability_problem_.empty()) {
+    return durability_problem_;
+  }
+  for (const std::shared_ptr<OpenFile>& file : cached_files_) {
+    if (struct stat status{}; ::fstat(file->descriptor.get(), &status) == 0 && status.st_nlink == 0) {
+      durability_problem_ =
+          fmt::format("{} was deleted while the node ran; detach the node before it stops", get_path(file->name));
+      return durability_problem_;
+    }
+  }
+  struct stat opened {};
+  struct stat named {};
+  if (::fstat(descriptor_.get(), &opened) != 0 || ::stat(canonical_path_.c_str(), &named) != 0 ||
+      named.st_dev != opened.st_dev || named.st_ino != opened.st_ino) {
+    return fmt::format("{} was moved, unmounted or hidden by a mount while the node ran", path_.native());
+  }
+  return "";
 }
 
 Result<FileDescriptor> DiskDirectory::open_file(const std::string& name, int flags) const {
@@ -249,7 +273,7 @@ Result<std::shared_ptr<DiskDirectory::OpenFile>> DiskDirectory::get_cached_file(
   return file;
 }
 
-void DiskDirectory::forget_file(const std::string& name) {
+void DiskDirectory::close_file(const std::string& name) {
   // The last close of an unlinked file frees its blocks, which is too slow to do under the lock.
   std::vector<std::shared_ptr<OpenFile>> closed_after_unlock;
   const std::scoped_lock lock(mutex_);
@@ -259,6 +283,10 @@ void DiskDirectory::forget_file(const std::string& name) {
     }
     return file->name == name;
   });
+}
+
+void DiskDirectory::clear_sync_error(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
   sync_errors_.erase(name);
 }
 

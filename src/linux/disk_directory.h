@@ -23,6 +23,7 @@ class DiskDirectory {
   static Result<std::unique_ptr<DiskDirectory>> open(const std::filesystem::path& path);
   DiskDirectory(std::filesystem::path path, FileDescriptor descriptor, std::string durability_problem)
       : path_(std::move(path)),
+        canonical_path_(std::filesystem::weakly_canonical(path_)),
         descriptor_(std::move(descriptor)),
         durability_problem_(std::move(durability_problem)) {}
 
@@ -35,7 +36,9 @@ class DiskDirectory {
   Result<> replace_file(const std::string& name, const Buffer& contents);
   Result<Buffer> read_file(const std::string& name) const;
   uint64_t get_free_bytes() const;
-  const std::string& get_durability_problem() const { return durability_problem_; }
+  /// Also notices that another process has deleted an open file, or moved or hidden the directory. Its descriptors
+  /// keep working then, but the next process would not find the files.
+  std::string describe_durability_problem();
 
  private:
   struct OpenFile {
@@ -48,14 +51,16 @@ class DiskDirectory {
   Result<> check_permissions() const;
   Result<FileDescriptor> open_file(const std::string& name, int flags) const;
   Result<std::shared_ptr<OpenFile>> get_cached_file(const std::string& name, int creation_flags = 0);
-  void forget_file(const std::string& name);
+  void close_file(const std::string& name);
+  void clear_sync_error(const std::string& name);
   Result<> sync_directory();
 
   const std::filesystem::path path_;
+  const std::filesystem::path canonical_path_;  ///< A symbolic link in `path_` may be on a file server.
   const FileDescriptor descriptor_;
-  const std::string durability_problem_;
 
-  std::mutex mutex_;  // Guards the next two members.
+  std::mutex mutex_;  // Guards the next three members.
+  std::string durability_problem_;
   /// Most recently used first.
   std::list<std::shared_ptr<OpenFile>> cached_files_;
   /// Linux reports a writeback error once, and a second sync would succeed without the data.
