@@ -222,6 +222,32 @@ def test_job_waits_for_a_late_mount_of_its_directory(cluster, write_model, tmp_p
     assert not (directory / "result").exists()
 
 
+@pytest.mark.parametrize("reference", ["argument", "link", "subdirectory"])
+def test_job_waits_for_a_late_mount_of_its_output_directory(cluster, write_model, tmp_path, reference):
+    directory = tmp_path / ("run/output" if reference == "subdirectory" else "scratch space")
+    directory.mkdir()
+    (tmp_path / "share").mkdir()
+    arguments = write_model(statement=f"Path('{directory}', str(task.step_index)).touch()")
+    if reference == "argument":
+        arguments.append(f"--output={directory}/history.nc")
+    elif reference == "link":
+        Path("output").symlink_to(directory)
+    floe = [get_program("floe"), "--cluster", cluster.directory]
+    with create_mount_namespace() as run_command:
+        run_command("mount", "--bind", tmp_path / "share", directory)
+        run_command(*floe, "up", "--nodes=2")
+        run_command(*floe, "run", "--background", *arguments)
+        wait_for_tasks(tmp_path)
+        run_command(*floe, "down")
+        run_command("umount", directory)
+        (tmp_path / "continue").touch()
+        run_command(*floe, "up")
+        assert f"{directory} is mounted" in wait_for_pause(cluster)
+        run_command("mount", "--bind", tmp_path / "share", directory)
+        finish_model(cluster, tmp_path)
+    assert len(list((tmp_path / "share").iterdir())) == 10
+
+
 def test_replaced_empty_directory_is_used_once_it_is_accepted(cluster, write_model, tmp_path):
     cluster.create(3)
     cluster.run("run", "--background", *write_model())

@@ -109,7 +109,8 @@ Result<std::unique_ptr<TaskProcess>> SimulatedLauncher::launch(const TaskCommand
   return std::make_unique<ProcessHandle>(*this, found->second, command, std::move(callbacks));
 }
 
-Future<JobFiles> SimulatedLauncher::inspect_files(std::string /*working_directory*/, std::vector<std::string> paths) {
+Future<JobFiles> SimulatedLauncher::inspect_files(std::string /*working_directory*/, std::vector<std::string> paths,
+                                                  std::vector<std::string> /*used_paths*/) {
   FLOE_RETURN_IF_ERROR(file_digest_);
   return JobFiles{.digests = std::vector<std::string>(paths.size(), *file_digest_)};
 }

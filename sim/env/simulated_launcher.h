@@ -75,7 +75,8 @@ class SimulatedLauncher : public TaskLauncher, public AsyncScope {
   size_t get_process_count() const { return process_count_; }
 
   Result<std::unique_ptr<TaskProcess>> launch(const TaskCommand& command, TaskCallbacks callbacks) override;
-  Future<JobFiles> inspect_files(std::string working_directory, std::vector<std::string> paths) override;
+  Future<JobFiles> inspect_files(std::string working_directory, std::vector<std::string> paths,
+                                 std::vector<std::string> used_paths) override;
 
  private:
   friend class SimulatedProcess;

@@ -45,6 +45,8 @@ struct JobFiles {
   DirectoryIdentity directory;
   /// The SHA-256 of each file in hexadecimal.
   std::vector<std::string> digests;
+  /// Where the file systems are mounted that hold `used_paths` and the entries of the directory.
+  std::vector<std::string> used_mount_points;
 };
 
 struct ExitStatus {
@@ -88,7 +90,8 @@ class TaskLauncher {
   virtual Result<std::unique_ptr<TaskProcess>> launch(const TaskCommand& command, TaskCallbacks callbacks) = 0;
   /// Fails, naming the path, if a file of `paths` cannot be read or `working_directory` cannot be entered. May never
   /// complete, as on a network file system whose server is down.
-  virtual Future<JobFiles> inspect_files(std::string working_directory, std::vector<std::string> paths) = 0;
+  virtual Future<JobFiles> inspect_files(std::string working_directory, std::vector<std::string> paths,
+                                         std::vector<std::string> used_paths) = 0;
 };
 
 }  // namespace floe

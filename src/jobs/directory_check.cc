@@ -1,35 +1,66 @@
 #include "jobs/directory_check.h"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
+#include <set>
 
 #include "base/ids.h"
 
 namespace floe {
 namespace {
 
+/// Each costs a host several lookups, perhaps on a file server.
+constexpr size_t kMaxArgumentPathCount = 256;
+
 bool is_ancestor_path(const std::string& ancestor, const std::string& path) {
   return path != ancestor && path.starts_with(ancestor == "/" ? ancestor : ancestor + "/");
 }
 
-Error make_wait_error(const wire::JobRecordT& record, NodeId node, const std::string& cause) {
+Error make_wait_error(const wire::JobRecordT& record, NodeId node, const std::string& path, const std::string& cause) {
   return make_error(ErrorCode::kConflict,
                     "waiting until directory {} is mounted on node {} ({}); to use it as it is, run "
                     "`floe resume --accept-program {}`",
-                    record.request->working_directory, node, cause, record.request->name);
+                    path, node, cause, record.request->name);
 }
 
 }  // namespace
 
+std::vector<std::string> list_used_paths(const wire::JobRecordT& record, NodeId node) {
+  std::set<std::string> paths;
+  for (const std::string& argument : record.request->arguments) {
+    // A path is an argument, the value of an option, or a word of a shell command.
+    for (const char* separators : {"=", "=,;<>'\" \t\n"}) {
+      for (const auto word : absl::StrSplit(argument, absl::ByAnyChar(separators))) {
+        if (std::ranges::count(word, '/') != 0 && paths.size() < kMaxArgumentPathCount) {
+          paths.emplace(word);
+        }
+      }
+    }
+  }
+  const auto earlier = std::ranges::find(record.directories, node, &wire::DirectoryRecordT::node);
+  if (earlier != record.directories.end()) {
+    paths.insert((*earlier)->used_mount_points.begin(), (*earlier)->used_mount_points.end());
+  }
+  return {paths.begin(), paths.end()};
+}
+
 Result<> check_directory_mounted(const wire::JobRecordT& record, const wire::DirectoryRecordT& directory,
                                  bool is_empty) {
+  const std::string& path = record.request->working_directory;
   const auto& entries = record.directories;
   const auto earlier = std::ranges::find(entries, directory.node, &wire::DirectoryRecordT::node);
   if (earlier != entries.end()) {
     if (is_ancestor_path(directory.mount_point, (*earlier)->mount_point)) {
-      return make_wait_error(record, directory.node, (*earlier)->mount_point + " is no longer a mount point");
+      return make_wait_error(record, directory.node, path, (*earlier)->mount_point + " is no longer a mount point");
     }
     if (is_empty && directory.inode != (*earlier)->inode) {
-      return make_wait_error(record, directory.node, "an empty directory has replaced it");
+      return make_wait_error(record, directory.node, path, "an empty directory has replaced it");
+    }
+    for (const std::string& mount_point : (*earlier)->used_mount_points) {
+      if (std::ranges::count(directory.used_mount_points, mount_point) == 0) {
+        return make_wait_error(record, directory.node, mount_point, "it is no longer a mount point");
+      }
     }
     return Ok{};
   }
@@ -45,9 +76,8 @@ Result<> check_directory_mounted(const wire::JobRecordT& record, const wire::Dir
   const wire::DirectoryRecordT& mounted = **found;
   const bool is_mounted_elsewhere = std::ranges::all_of(
       entries, [&](const auto& entry) { return has_missing_mount(entry) || entry->inode == mounted.inode; });
-  if (is_mounted_elsewhere && directory.inode != mounted.inode &&
-      (is_empty || mounted.mount_point == record.request->working_directory)) {
-    return make_wait_error(record, directory.node, mounted.mount_point + " is a mount point on other machines");
+  if (is_mounted_elsewhere && directory.inode != mounted.inode && (is_empty || mounted.mount_point == path)) {
+    return make_wait_error(record, directory.node, path, mounted.mount_point + " is a mount point on other machines");
   }
   return Ok{};
 }

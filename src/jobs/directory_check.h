@@ -1,4 +1,4 @@
-// Recognizes a working directory that exists only because its file system is not mounted yet.
+// Recognizes a job's directory that exists only because its file system is not mounted yet.
 #pragma once
 
 #include <vector>
@@ -7,6 +7,9 @@
 #include "wire/job_protocol.fbs.h"
 
 namespace floe {
+
+/// Returns the paths in the job's arguments, and the mount points that the job has used on `node`.
+std::vector<std::string> list_used_paths(const wire::JobRecordT& record, NodeId node);
 
 /// Fails, with the reason for a pause, if `directory` seems not to be the one that the job of `record` has used.
 Result<> check_directory_mounted(const wire::JobRecordT& record, const wire::DirectoryRecordT& directory,

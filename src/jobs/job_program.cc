@@ -20,6 +20,7 @@ Future<wire::InspectFilesReplyT> Job::inspect_files(NodeId node) {
   request.working_directory = record_.request->working_directory;
   request.paths = record_.request->program_files;
   request.paths.insert(request.paths.begin(), record_.request->program);
+  request.used_paths = list_used_paths(record_, node);
   Result<wire::InspectFilesReplyT> reply =
       co_await call_until_served<wire::InspectFilesReplyT>(*this, messenger_, clock_, node, request).as_result();
   if (!reply || reply->digests.size() != request.paths.size()) {

@@ -86,11 +86,15 @@ Future<> TaskHost::assign_tasks(NodeId home, wire::AssignTasksRequestT assignmen
 
 Future<wire::InspectFilesReplyT> TaskHost::inspect_files(wire::InspectFilesRequestT request) {
   const JobFiles files = co_await with_timeout(
-      clock_, launcher_.inspect_files(request.working_directory, request.paths), kInspectionTimeout);
+      clock_, launcher_.inspect_files(request.working_directory, request.paths, request.used_paths),
+      kInspectionTimeout);
   wire::InspectFilesReplyT reply;
   reply.digests = files.digests;
-  reply.directory = std::make_unique<wire::DirectoryRecordT>(wire::DirectoryRecordT{
-      .node = messenger_.get_self(), .mount_point = files.directory.mount_point, .inode = files.directory.inode});
+  reply.directory =
+      std::make_unique<wire::DirectoryRecordT>(wire::DirectoryRecordT{.node = messenger_.get_self(),
+                                                                      .mount_point = files.directory.mount_point,
+                                                                      .inode = files.directory.inode,
+                                                                      .used_mount_points = files.used_mount_points});
   reply.is_directory_empty = files.directory.is_empty;
   co_return std::move(reply);
 }

@@ -9,4 +9,9 @@ namespace floe {
 /// Fails, naming `path`, if the directory cannot be entered. Blocks while its file system does not answer.
 Result<DirectoryIdentity> identify_directory(const std::string& path);
 
+/// Returns the mount points that hold `paths`, which may be relative to `working_directory`, and that directory's
+/// entries. A job may not use the entries, so their file systems are not accessed, and those of FUSE are left out.
+Result<std::vector<std::string>> list_used_mount_points(const std::string& working_directory,
+                                                        const std::vector<std::string>& paths);
+
 }  // namespace floe

@@ -14,6 +14,9 @@ namespace floe {
 namespace {
 
 constexpr std::string_view kSocketVariablePrefix = "FLOE_SOCKET=";
+/// How long the descendants of a process that has succeeded may keep writing, not counting the time that they block.
+constexpr Duration kOutputEndTimeout = 1s;
+constexpr Duration kOutputPollInterval = 5ms;
 
 /// Passes the bytes of a pipe to `on_output`. It never has a read in flight, so `drain` cannot reorder them.
 class PipeReader : public AsyncScope {
@@ -34,6 +37,11 @@ class PipeReader : public AsyncScope {
     text.resize(std::max<ssize_t>(0, ::read(pipe_.native_handle(), text.data(), text.size())));
     callbacks_.on_output(is_stderr_, text);
     return text.size();
+  }
+
+  bool has_writer() {
+    pollfd request{.fd = pipe_.native_handle()};
+    return pipe_.is_open() && ::poll(&request, 1, 0) == 0;
   }
 
   void drain_and_close() {
@@ -69,7 +77,10 @@ class LaunchedProcess final : public TaskProcess, public AsyncScope {
         output_(loop, std::move(output), false, callbacks_),
         errors_(loop, std::move(errors), true, callbacks_),
         process_(std::move(process)) {
-    process_->wait_for_exit().then(guard([this](Result<ExitStatus> status) { report_exit(*status); }));
+    process_->wait_for_exit().then(guard([this, &loop](Result<ExitStatus> status) {
+      Future<> output_end = status->is_success() ? wait_for_output_end(loop) : Future<>(Ok{});
+      std::move(output_end).then(guard([this, status](const Result<>& /*result*/) { report_exit(*status); }));
+    }));
   }
 
   // Before the pipes close: SIGPIPE must not end the process before its descendants.
@@ -82,6 +93,16 @@ class LaunchedProcess final : public TaskProcess, public AsyncScope {
   void kill() override { process_->kill(); }
 
  private:
+  // A filter, as in `exec > >(tee log)`, still holds output when the process exits.
+  Future<> wait_for_output_end(Clock& clock) {
+    for (Duration time = 0s; time < kOutputEndTimeout && (output_.has_writer() || errors_.has_writer());
+         time += kOutputPollInterval) {
+      co_await callbacks_.wait_for_capacity();
+      co_await sleep_for(clock, kOutputPollInterval);
+    }
+    co_return Ok{};
+  }
+
   void report_exit(ExitStatus status) {
     // A descendant may keep the pipes open, so this does not wait for their end.
     output_.drain_and_close();
@@ -95,10 +116,13 @@ class LaunchedProcess final : public TaskProcess, public AsyncScope {
   std::shared_ptr<ChildProcess> process_;
 };
 
-Result<JobFiles> read_job_files(const std::string& working_directory, const std::vector<std::string>& paths) {
+Result<JobFiles> read_job_files(const std::string& working_directory, const std::vector<std::string>& paths,
+                                const std::vector<std::string>& used_paths) {
   const Result<DirectoryIdentity> directory = identify_directory(working_directory);
   FLOE_RETURN_IF_ERROR(directory);
-  JobFiles files{.directory = *directory};
+  const Result<std::vector<std::string>> mount_points = list_used_mount_points(working_directory, used_paths);
+  FLOE_RETURN_IF_ERROR(mount_points);
+  JobFiles files{.directory = *directory, .used_mount_points = *mount_points};
   for (const std::string& path : paths) {
     Result<std::string> digest = digest_file(path);
     FLOE_RETURN_IF_ERROR(digest);
@@ -109,14 +133,15 @@ Result<JobFiles> read_job_files(const std::string& working_directory, const std:
 
 }  // namespace
 
-Future<JobFiles> ProcessLauncher::inspect_files(std::string working_directory, std::vector<std::string> paths) {
+Future<JobFiles> ProcessLauncher::inspect_files(std::string working_directory, std::vector<std::string> paths,
+                                                std::vector<std::string> used_paths) {
   if (pending_digest_count_ >= kMaxPendingDigestCount) {
     co_return make_error(ErrorCode::kTimeout, "{} earlier reads of program files have not ended",
                          pending_digest_count_);
   }
   ++pending_digest_count_;
-  Future<JobFiles> reading =
-      workers_.run<JobFiles>([working_directory, paths] { return read_job_files(working_directory, paths); });
+  Future<JobFiles> reading = workers_.run<JobFiles>(
+      [working_directory, paths, used_paths] { return read_job_files(working_directory, paths, used_paths); });
   Result<JobFiles> files = co_await reading.as_result();
   --pending_digest_count_;
   co_return files;

@@ -25,7 +25,8 @@ class ProcessLauncher final : public TaskLauncher, public AsyncScope {
   void set_launch_observer(LaunchObserver observer) { launch_observer_ = std::move(observer); }
 
   Result<std::unique_ptr<TaskProcess>> launch(const TaskCommand& command, TaskCallbacks callbacks) override;
-  Future<JobFiles> inspect_files(std::string working_directory, std::vector<std::string> paths) override;
+  Future<JobFiles> inspect_files(std::string working_directory, std::vector<std::string> paths,
+                                 std::vector<std::string> used_paths) override;
 
  private:
   static constexpr size_t kDigestThreadCount = 8;

@@ -78,6 +78,12 @@ TEST_F(ProcessLauncherTest, DeliversAllOutputBeforeExit) {
   EXPECT_EQ(output.size(), 10'000'000);
 }
 
+TEST_F(ProcessLauncherTest, DeliversTheOutputOfAFilterThatOutlivesTheProcess) {
+  launch_script("(while kill -0 $$; do sleep 0.01; done; echo last) &");
+  EXPECT_TRUE(wait_for_exit().is_success());
+  EXPECT_EQ(output, "last\n");
+}
+
 TEST_F(ProcessLauncherTest, InheritsNoDescriptor) {
   const FileDescriptor inheritable(::open("/dev/null", O_RDONLY));
   launch_script("ls /proc/$$/fd; true");
