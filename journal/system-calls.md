@@ -49,6 +49,20 @@ Microseconds a call on a cached file, as the range of three alternating runs, ea
 
 The wrong guess was that an `mmap` for each call would be cheap. Its page faults cost 25 times the read.
 
+## Cases that a review found
+
+- **Futexes.** A thread that waited for a semaphore in a region never woke when another node posted it. Patching glibc's futex
+  calls was rejected after reading its code: they are inline, and at 33 sites the load of the call's number is not next to the
+  `syscall` instruction. A filter for every client would need `no_new_privs`. So the watchdog reads `/proc/self/task/*/syscall`,
+  and a signal ends each such wait spuriously. `FUTEX_WAKE` would not do, since it needs the page, and the watchdog must not stall.
+  That leaves the EFAULT on which glibc aborts, for which a filter is installed only in programs that import the functions that
+  create such locks.
+- **Breakpoints.** After `break write` and `run`, the jump overwrote gdb's `int3`. The breakpoint never fired, and gdb later
+  restored the old first byte, which gave SIGILL. The jump now follows the first instruction if that is a known harmless one.
+  Otherwise the function stays as it is.
+- **Path names and `stat` results** failed with EFAULT for an ordinary account, depending on where the page was.
+- **`posix_madvise`** makes its own system call and accepts MADV_REMOVE, which destroyed a page.
+
 ## Remaining risks
 
 - A thread that is preempted inside the first five bytes of a function while they are overwritten resumes in the middle of the

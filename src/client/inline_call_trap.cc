@@ -19,6 +19,7 @@
 #include "base/system_error.h"
 #include "client/synchronous_io.h"
 #include "client/system_calls.h"
+#include "ipc/userfault.h"
 
 namespace floe {
 namespace {
@@ -46,7 +47,9 @@ struct CodeSegment {
 struct SegmentSearch {
   const std::set<CodeSegment>& known_segments;
   std::vector<CodeSegment> new_segments;
-  bool has_ring_calls = false;  ///< In `new_segments`.
+  bool has_ring_calls = false;    ///< In `new_segments`.
+  bool has_shared_locks = false;  ///< `imports_shared_locks` holds for an object of `new_segments`.
+  std::vector<CodeSegment> c_library_segments;
 };
 
 struct sigaction previous_trap_action {};
@@ -100,17 +103,41 @@ Result<> keep_trap_signal_unblocked() {
   return redirect_function("pthread_sigmask", reinterpret_cast<uintptr_t>(&set_mask_without_trap_signal));
 }
 
+/// Whether `object` calls Floe and can create a process-shared lock or a semaphore.
+bool imports_shared_locks(const dl_phdr_info& object) {
+  const std::span headers(object.dlpi_phdr, object.dlpi_phnum);
+  const auto header = std::ranges::find(headers, ElfW(Word){PT_DYNAMIC}, &ElfW(Phdr)::p_type);
+  if (header == headers.end()) {
+    return false;
+  }
+  uintptr_t address = 0;
+  size_t size = 0;
+  for (const auto* entry = reinterpret_cast<const ElfW(Dyn)*>(object.dlpi_addr + header->p_vaddr);
+       entry->d_tag != DT_NULL; ++entry) {
+    address = entry->d_tag == DT_STRTAB ? entry->d_un.d_ptr : address;
+    size = entry->d_tag == DT_STRSZ ? entry->d_un.d_val : size;
+  }
+  address += address < object.dlpi_addr ? object.dlpi_addr : 0;  // A read-only dynamic section is not relocated.
+  const std::string_view names(reinterpret_cast<const char*>(address), size);
+  const auto has_name = [&](std::string_view name) { return names.find(name) != std::string_view::npos; };
+  return has_name("floe_open_region") && (has_name("attr_setpshared") || has_name("sem_init"));
+}
+
 /// A callback of dl_iterate_phdr, during which no object is unloaded.
 int collect_new_segments(dl_phdr_info* object, size_t /*size*/, void* context) {
   SegmentSearch& search = *static_cast<SegmentSearch*>(context);
   const std::string_view name = object->dlpi_name;
   for (const ElfW(Phdr) & header : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
     const CodeSegment segment{object->dlpi_addr + header.p_vaddr, header.p_memsz, !name.empty()};
-    if (header.p_type != PT_LOAD || (header.p_flags & PF_X) == 0 || name.ends_with(LIBC_SO) ||
-        search.known_segments.contains(segment)) {
+    if (header.p_type != PT_LOAD || (header.p_flags & PF_X) == 0 || search.known_segments.contains(segment)) {
+      continue;
+    }
+    if (name.ends_with(LIBC_SO)) {
+      search.c_library_segments.push_back(segment);
       continue;
     }
     search.new_segments.push_back(segment);
+    search.has_shared_locks |= imports_shared_locks(*object);
     if ((header.p_flags & PF_R) != 0 && (!segment.is_library || segment.size <= kMaxSearchedLibrarySize)) {
       search.has_ring_calls |=
           has_inline_call({reinterpret_cast<const char*>(segment.start), segment.size}, SYS_io_uring_enter);
@@ -119,8 +146,10 @@ int collect_new_segments(dl_phdr_info* object, size_t /*size*/, void* context) {
   return 0;
 }
 
+enum class TrappedCalls : uint8_t { kIo, kFutex };
+
 // libseccomp cannot match the instruction pointer. Both architectures are little-endian.
-std::vector<sock_filter> build_filter(std::span<const CodeSegment> segments) {
+std::vector<sock_filter> build_filter(std::span<const CodeSegment> segments, TrappedCalls calls) {
   constexpr uint32_t kPointerLow = offsetof(seccomp_data, instruction_pointer);
   constexpr uint32_t kPointerHigh = kPointerLow + 4;
   std::vector<sock_filter> filter;
@@ -137,16 +166,23 @@ std::vector<sock_filter> build_filter(std::span<const CodeSegment> segments) {
 
   std::vector<size_t> match_indexes;  // The jumps that lead to the test of the instruction pointer if true.
   add_load(offsetof(seccomp_data, nr));
-  for (const int number : {SYS_io_submit, SYS_io_uring_setup, SYS_io_uring_enter, SYS_io_uring_register}) {
-    match_indexes.push_back(add_jump(BPF_JEQ, number, 0, 0));
-  }
-  for (const IoSignature& signature : kIoSignatures) {
-    if (signature.layout == BufferLayout::kContiguous) {
-      add_jump(BPF_JEQ, signature.number, 0, 4);
-      add_load(offsetof(seccomp_data, args) + signature.pointer_index * sizeof(uint64_t) + 4);
-      add_jump(BPF_JGE, get_high_word(kSpaceAddress + kSpaceSize), 1, 0);
-      match_indexes.push_back(add_jump(BPF_JGE, get_high_word(kSpaceAddress), 0, 0));
-      add_return(SECCOMP_RET_ALLOW);
+  const auto add_pointer_match = [&](uint32_t number, uint32_t pointer_index) {
+    add_jump(BPF_JEQ, number, 0, 4);
+    add_load(offsetof(seccomp_data, args) + pointer_index * sizeof(uint64_t) + 4);
+    add_jump(BPF_JGE, get_high_word(kSpaceAddress + kSpaceSize), 1, 0);
+    match_indexes.push_back(add_jump(BPF_JGE, get_high_word(kSpaceAddress), 0, 0));
+    add_return(SECCOMP_RET_ALLOW);
+  };
+  if (calls == TrappedCalls::kFutex) {
+    add_pointer_match(SYS_futex, 0);
+  } else {
+    for (const int number : {SYS_io_submit, SYS_io_uring_setup, SYS_io_uring_enter, SYS_io_uring_register}) {
+      match_indexes.push_back(add_jump(BPF_JEQ, number, 0, 0));
+    }
+    for (const IoSignature& signature : kIoSignatures) {
+      if (signature.layout == BufferLayout::kContiguous) {
+        add_pointer_match(signature.number, signature.pointer_index);
+      }
     }
   }
   add_return(SECCOMP_RET_ALLOW);
@@ -175,11 +211,11 @@ std::vector<sock_filter> build_filter(std::span<const CodeSegment> segments) {
 }
 
 /// Applies to every thread. Returns false, and sets errno, on failure.
-bool install_filters(std::span<const CodeSegment> segments) {
+bool install_filters(std::span<const CodeSegment> segments, TrappedCalls calls) {
   constexpr long kFlags = SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_TSYNC_ESRCH | SECCOMP_FILTER_FLAG_SPEC_ALLOW;
   while (!segments.empty()) {
     const size_t segment_count = std::min(segments.size(), kMaxFilterSegmentCount);
-    std::vector<sock_filter> filter = build_filter(segments.first(segment_count));
+    std::vector<sock_filter> filter = build_filter(segments.first(segment_count), calls);
     const sock_fprog program{static_cast<uint16_t>(filter.size()), filter.data()};
     if (::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, kFlags, &program) != 0) {
       return false;
@@ -187,6 +223,12 @@ bool install_filters(std::span<const CodeSegment> segments) {
     segments = segments.subspan(segment_count);
   }
   return true;
+}
+
+/// Sets no_new_privs if the process lacks the privilege to install a filter otherwise.
+bool install_required_filters(std::span<const CodeSegment> segments, TrappedCalls calls) {
+  return install_filters(segments, calls) ||
+         (::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 && install_filters(segments, calls));
 }
 
 }  // namespace
@@ -204,11 +246,17 @@ Result<> trap_inline_calls() {
     return Ok{};
   }
   install_trap_handler();
-  if (!install_filters(search.new_segments) && search.has_ring_calls &&
-      (::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) != 0 || !install_filters(search.new_segments))) {
+  if (!search.has_ring_calls) {
+    install_filters(search.new_segments, TrappedCalls::kIo);
+  } else if (!install_required_filters(search.new_segments, TrappedCalls::kIo)) {
     return make_system_error("cannot install the seccomp filter that checks this program's io_uring requests");
   }
-  if (search.has_ring_calls) {
+  // glibc's futex calls are inline, and it aborts if a wait fails with EFAULT.
+  const bool must_trap_futexes = search.has_shared_locks && !ipc::are_kernel_faults_permitted();
+  if (must_trap_futexes && !install_required_filters(search.c_library_segments, TrappedCalls::kFutex)) {
+    return make_system_error("cannot install the seccomp filter for this program's process-shared locks");
+  }
+  if (search.has_ring_calls || must_trap_futexes) {
     FLOE_RETURN_IF_ERROR(keep_trap_signal_unblocked());
   }
   known_segments.insert(search.new_segments.begin(), search.new_segments.end());

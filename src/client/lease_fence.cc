@@ -12,6 +12,7 @@
 
 #include "base/pages.h"
 #include "base/system_error.h"
+#include "client/futex_waiters.h"
 #include "client/task_suspension.h"
 
 namespace floe {
@@ -23,6 +24,9 @@ constexpr uintptr_t kLeaseAddress = kSpaceAddress + kSpaceSize;
 constexpr Duration kMinUpdatePeriod = 20ms;
 /// The longest that a new thread has no timer.
 constexpr Duration kMaxUpdatePeriod = 100ms;
+/// The period while threads wait for futexes in the space, and for how long after the last wait it applies.
+constexpr Duration kFutexPollPeriod = 2ms;
+constexpr Duration kFutexPollDuration = 1s;
 /// A timer that has fired repeats, so it also guards a lease that was renewed just before a stop.
 constexpr Duration kRepeatPeriod = 250ms;
 
@@ -62,6 +66,8 @@ const ipc::SharedLease& get_lease() { return *reinterpret_cast<const ipc::Shared
   if (information->si_code == SI_TIMER) {
     drop_entries_if_lapsed();
     suspend_task_until_renewal(get_lease());
+  } else if (information->si_code == SI_QUEUE) {
+    end_futex_wait(*information, *static_cast<ucontext_t*>(context));
   } else {
     library_handler(signal, information, context);
   }
@@ -131,7 +137,12 @@ Duration LeaseFence::update() {
       timer->set(expiry, kRepeatPeriod);
     }
   }
-  return std::clamp((expiry - now) / 3, kMinUpdatePeriod, kMaxUpdatePeriod);
+  for (const auto& [thread_id, timer] : timers_) {
+    if (signal_futex_waiter(thread_id, kFenceSignal)) {
+      futex_poll_end_ = now + kFutexPollDuration;
+    }
+  }
+  return now < futex_poll_end_ ? kFutexPollPeriod : std::clamp((expiry - now) / 3, kMinUpdatePeriod, kMaxUpdatePeriod);
 }
 
 Result<> LeaseFence::add_new_threads() {

@@ -37,6 +37,7 @@ class LeaseFence {
 
   std::map<pid_t, std::unique_ptr<ipc::SignalTimer>> timers_;
   std::vector<std::unique_ptr<ipc::SignalTimer>> spare_timers_;
+  Duration futex_poll_end_{};  ///< `update` also wakes futex waiters (futex_waiters.h), often until this time.
   Duration armed_expiry_{};
 };
 

@@ -6,7 +6,9 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <cstdio>
 #include <cstring>
+#include <optional>
 
 #include "base/pages.h"
 #include "base/system_error.h"
@@ -61,6 +63,26 @@ bool is_number_load(uint64_t code, uint16_t number) {
   return opcode >= 0xb8 && opcode <= 0xc0 && opcode != 0xbf && static_cast<uint32_t>(code >> 8) == number;
 }
 
+/// Returns the offset in `code` at which a jump can go. A debugger's breakpoint replaces the first byte, which the
+/// debugger later restores, so the jump must then follow the first instruction. Returns nothing unless that instruction
+/// is known to preserve the arguments and the stack pointer.
+std::optional<size_t> find_jump_offset(std::string_view code) {
+  using std::string_view_literals::operator""sv;
+  if (!code.starts_with('\xcc')) {
+    return 0;
+  }
+  if (code[1] == '\x3d' && code[6] == 0) {  // cmpb $0, __libc_single_threaded(%rip)
+    return 7;
+  }
+  if (code.substr(1, 2) == "\x89\xca") {  // mov %rcx, %r10
+    return 3;
+  }
+  if (code.substr(3, 4) == "\0\0\x0f\x05"sv) {  // mov $number, %eax; syscall
+    return 5;
+  }
+  return std::nullopt;
+}
+
 /// The jump takes 5 bytes, so it ends before the `syscall` instruction in which another thread may be blocked.
 CodeWord encode_jump(uintptr_t source, uintptr_t target) {
   CodeWord original = 0;
@@ -74,6 +96,12 @@ std::array<long, 6> get_arguments(const mcontext_t& context) {
 }
 
 void set_result(mcontext_t& context, long result) { context.gregs[REG_RAX] = result; }
+long get_result(const mcontext_t& context) { return context.gregs[REG_RAX]; }
+long get_call_number(const mcontext_t& context) { return context.gregs[REG_RAX]; }
+uintptr_t get_instruction_pointer(const mcontext_t& context) { return context.gregs[REG_RIP]; }
+void set_instruction_pointer(mcontext_t& context, uintptr_t address) {
+  context.gregs[REG_RIP] = static_cast<greg_t>(address);
+}
 
 #else
 
@@ -106,6 +134,11 @@ constexpr std::string_view kSystemCallInstruction("\x01\x00\x00\xd4", 4);
 /// Whether `code` starts with a movz of `number`.
 bool is_number_load(uint64_t code, uint16_t number) { return (code & 0x7fffffe0) == (0x52800000U | (number << 5)); }
 
+/// Returns nothing if `code` starts with a debugger's breakpoint (brk), because the debugger would remove the jump.
+std::optional<size_t> find_jump_offset(std::string_view code) {
+  return code.substr(2, 2) == "\x20\xd4" ? std::nullopt : std::optional<size_t>(0);
+}
+
 CodeWord encode_jump(uintptr_t source, uintptr_t target) { return 0x14000000 | (((target - source) >> 2) & 0x3ffffff); }
 
 std::array<long, 6> get_arguments(const mcontext_t& context) {
@@ -115,6 +148,10 @@ std::array<long, 6> get_arguments(const mcontext_t& context) {
 }
 
 void set_result(mcontext_t& context, long result) { context.regs[0] = result; }
+long get_result(const mcontext_t& context) { return static_cast<long>(context.regs[0]); }
+long get_call_number(const mcontext_t& context) { return static_cast<long>(context.regs[8]); }
+uintptr_t get_instruction_pointer(const mcontext_t& context) { return context.pc; }
+void set_instruction_pointer(mcontext_t& context, uintptr_t address) { context.pc = address; }
 
 #endif
 
@@ -188,6 +225,18 @@ void complete_trapped_call(long number, ucontext_t& context, long (*run_call)(co
   set_result(context.uc_mcontext, run_call({number, get_arguments(context.uc_mcontext)}));
 }
 
+void complete_interrupted_call(uintptr_t return_address, ucontext_t& context,
+                               bool (*is_expected_call)(const SystemCall&)) {
+  mcontext_t& registers = context.uc_mcontext;
+  const uintptr_t address = get_instruction_pointer(registers);
+  const bool is_restarting = address + kSystemCallInstruction.size() == return_address &&
+                             is_expected_call({get_call_number(registers), get_arguments(registers)});
+  if (is_restarting || (address == return_address && get_result(registers) == -EINTR)) {
+    set_instruction_pointer(registers, return_address);
+    set_result(registers, 0);
+  }
+}
+
 Result<> redirect_function(const char* name, uintptr_t replacement) {
   // The library's own handle skips the wrappers of sanitizers and of LD_PRELOAD, which then still see every call.
   static void* const library = ::dlopen(LIBC_SO, RTLD_LAZY | RTLD_NOLOAD);
@@ -196,7 +245,16 @@ Result<> redirect_function(const char* name, uintptr_t replacement) {
     return make_error(ErrorCode::kSystem, "{} has no function {}: Floe needs glibc", LIBC_SO, name);
   }
   const bool has_landing_pad = std::memcmp(function, &kLandingPad, sizeof(kLandingPad)) == 0;
-  const uintptr_t source = reinterpret_cast<uintptr_t>(function) + (has_landing_pad ? sizeof(kLandingPad) : 0);
+  const char* const code = static_cast<const char*>(function) + (has_landing_pad ? sizeof(kLandingPad) : 0);
+  const std::optional<size_t> jump_offset = find_jump_offset({code, sizeof(uint64_t)});
+  if (!jump_offset) {
+    std::fprintf(stderr,
+                 "libfloe: %s has a breakpoint, so its region pointers reach the kernel unchanged; set the breakpoint "
+                 "after libfloe is loaded\n",
+                 name);
+    return Ok{};
+  }
+  const auto source = reinterpret_cast<uintptr_t>(code + *jump_offset);
   const Result<uintptr_t> trampoline = allocate_trampoline(source);
   FLOE_RETURN_IF_ERROR(trampoline);
   FLOE_RETURN_IF_ERROR(write_code(*trampoline, Trampoline{kTrampolineCode, replacement}));

@@ -1,13 +1,18 @@
 #include "client/system_calls.h"
 
+#include <fcntl.h>
+#include <linux/futex.h>
 #include <sys/mman.h>
 
 #include <atomic>
 #include <cerrno>
 
 #include "client/asynchronous_io.h"
+#include "client/futex_waiters.h"
 #include "client/inline_call_trap.h"
 #include "client/memory_calls.h"
+#include "client/path_calls.h"
+#include "client/space_pointers.h"
 #include "client/synchronous_io.h"
 #include "ipc/userfault.h"
 
@@ -19,11 +24,29 @@ constexpr long kMaxErrorNumber = 4095;
 std::atomic<bool> is_intercepting = false;
 std::atomic<bool> can_kernel_fault = false;
 
+/// The node can take the word's page away between the caller's load and the kernel's. After EAGAIN the caller loads it
+/// again. The waiters that a failed wake misses are woken by their watchdogs.
+long run_futex_call(const SystemCall& call) {
+  const long result = enter_kernel(call);
+  if (result != -EFAULT || !is_in_space(call.get_pointer<void>(0))) {
+    return result;
+  }
+  if (is_futex_wait(call.arguments[1])) {
+    return -EAGAIN;
+  }
+  return (static_cast<int>(call.arguments[1]) & FUTEX_CMD_MASK) == FUTEX_WAKE ? 0 : result;
+}
+
 long dispatch_call(const SystemCall& call) {
   if (is_forbidden_memory_call(call)) {
     return -EINVAL;
   }
+  if (const std::optional<long> result = run_path_call(call)) {
+    return *result;
+  }
   switch (call.number) {
+    case SYS_futex:
+      return run_futex_call(call);
     case SYS_io_submit:
       return submit_aio_requests(call, can_kernel_fault);
     case SYS_io_uring_enter:
@@ -63,6 +86,37 @@ long forward_without_address(long socket, long buffer, long size, long flags) {
 template <long Number>
 long forward_with_flags(long descriptor, long segments, long segment_count, long offset, long flags) {
   return forward_call<Number>(descriptor, segments, segment_count, offset, 0, flags);
+}
+
+/// Replaces a function that lacks only the directory parameter of its system call.
+template <long Number, bool IsCancellationPoint = false>
+long forward_in_working_directory(long path, long second, long third) {
+  return run_library_call({Number, {AT_FDCWD, path, second, third}, IsCancellationPoint});
+}
+
+template <long Flags>
+long forward_stat(long path, long status) {
+  return run_library_call({SYS_newfstatat, {AT_FDCWD, path, status, Flags}});
+}
+
+/// A negative `descriptor` must fail with EBADF, even AT_FDCWD.
+long forward_fstat(int descriptor, long status) {
+  return run_library_call(
+      {SYS_newfstatat, {std::max(descriptor, -1), reinterpret_cast<long>(""), status, AT_EMPTY_PATH}});
+}
+
+template <long Flags>
+long forward_unlink(long path) {
+  return run_library_call({SYS_unlinkat, {AT_FDCWD, path, Flags}});
+}
+
+long forward_rename(long old_path, long new_path) {
+  return run_library_call({SYS_renameat, {AT_FDCWD, old_path, AT_FDCWD, new_path}});
+}
+
+/// Like glibc's, it ignores POSIX_MADV_DONTNEED, passes any other advice to the kernel, and returns an error number.
+long forward_posix_madvise(long address, long size, int advice) {
+  return advice == POSIX_MADV_DONTNEED ? 0 : -run_system_call({SYS_madvise, {address, size, advice}});
 }
 
 /// The last parameter is variadic, and the kernel also reads it with MREMAP_DONTUNMAP.
@@ -110,7 +164,21 @@ Result<> redirect_io_functions() {
       {"vmsplice", &forward_call<SYS_vmsplice>},
       {"process_vm_readv", &forward_call<SYS_process_vm_readv, false>},
       {"process_vm_writev", &forward_call<SYS_process_vm_writev, false>},
+      {"open", &forward_in_working_directory<SYS_openat, true>},
+      {"__open_nocancel", &forward_in_working_directory<SYS_openat>},
+      {"openat", &forward_call<SYS_openat>},
+      {"access", &forward_in_working_directory<SYS_faccessat>},
+      {"mkdir", &forward_in_working_directory<SYS_mkdirat>},
+      {"stat", &forward_stat<0>},
+      {"lstat", &forward_stat<AT_SYMLINK_NOFOLLOW>},
+      {"fstat", &forward_fstat},
+      {"fstatat", &forward_call<SYS_newfstatat, false>},
+      {"statx", &forward_call<SYS_statx, false>},
+      {"unlink", &forward_unlink<0>},
+      {"rmdir", &forward_unlink<AT_REMOVEDIR>},
+      {"rename", &forward_rename},
       {"madvise", &forward_call<SYS_madvise, false>},
+      {"posix_madvise", &forward_posix_madvise},
       {"process_madvise", &forward_call<SYS_process_madvise, false>},
       {"mmap", &forward_call<SYS_mmap, false>},
       {"remap_file_pages", &forward_call<SYS_remap_file_pages, false>},

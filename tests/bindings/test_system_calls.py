@@ -3,6 +3,7 @@
 import ctypes
 import platform
 import random
+import shutil
 import string
 import uuid
 from pathlib import Path
@@ -60,10 +61,21 @@ def run_on_regions(installation, shared_cluster, launcher, tmp_path):
 @pytest.mark.parametrize("case", [
     "buffered", "direct", "appended", "with_stdio", "at_offset", "vectored", "vectored_at_offset",
     "vectored_with_flags", "with_posix_aio", "through_pipe", "through_stream_socket", "through_datagrams",
-    "with_signals_taken_over", "after_reconnecting",
+    "with_signals_taken_over", "after_reconnecting", "before_posix_madvise",
 ])
 def test_c_io_copies_a_region(run_on_regions, synchronous_io, case):
     assert run_on_regions(synchronous_io, f"copy_{case}")[1] == CONTENTS
+
+
+@pytest.mark.skipif(not shutil.which("gdb"), reason="needs gdb")
+@pytest.mark.parametrize("function", ["read", "write", "open64", "madvise"])
+def test_breakpoint_that_precedes_the_redirection(run_on_regions, synchronous_io, function):
+    commands = ["set breakpoint pending on", f"break {function}", "break main", "ignore 1 1000", "run"]
+    commands += ["ignore 1 0", "continue", "delete", "continue"]
+    options = [f"--eval-command={command}" for command in commands]
+    output, contents = run_on_regions("gdb", "--nx", "--batch", *options, "--args", synchronous_io, "copy_buffered")
+    assert "Breakpoint 1" in output.split("Breakpoint 2, ")[1] and "exited normally" in output
+    assert contents == CONTENTS
 
 
 def test_fortran_stream_io_copies_a_region(run_on_regions, installation):
@@ -75,9 +87,21 @@ def test_python_io_copies_a_region(run_on_regions, installation, case):
     assert run_on_regions(installation.python, DIRECTORY / "io_test_program.py", f"copy_{case}")[1] == CONTENTS
 
 
-@pytest.mark.parametrize("case", ["partial_transfers", "interruption"])
+@pytest.mark.parametrize("case", ["partial_transfers", "interruption", "path_names"])
 def test_calls_keep_their_semantics(run_on_regions, synchronous_io, case):
     run_on_regions(synchronous_io, f"check_{case}")
+
+
+@pytest.mark.parametrize("lock", ["mutex", "condition", "barrier", "semaphore"])
+def test_lock_in_a_region_synchronizes_nodes(installation, shared_cluster, launcher, lock):
+    command = [installation.compile_program(DIRECTORY / "shared_locks.c", "-D_GNU_SOURCE"), f"increment_with_{lock}"]
+    name = uuid.uuid4().hex
+    processes = [shared_cluster.start_client(rank, *launcher, *command, name, str(rank)) for rank in range(2)]
+    try:
+        assert [process.wait(timeout=60) for process in processes] == [0, 0]
+    finally:
+        for process in processes:
+            process.kill()
 
 
 def test_direct_read_leaves_no_stale_page_on_a_scanning_node(installation, shared_cluster, launcher, synchronous_io):

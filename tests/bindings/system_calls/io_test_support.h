@@ -67,17 +67,23 @@ static inline void block_all_signals(void) {
   EXPECT(sigprocmask(SIG_BLOCK, &signals, NULL) == 0);
 }
 
-/* `cases` ends with a null name. With `must_map_copy`, the kernel can pin `copy` with no fault. */
-static inline int run_case(const TestCase* cases, char** arguments, int must_map_copy) {
-  for (; cases->name != NULL && strcmp(cases->name, arguments[1]) != 0; ++cases) {
+/* `cases` ends with a null name. */
+static inline const TestCase* find_case(const TestCase* cases, const char* name) {
+  for (; cases->name != NULL && strcmp(cases->name, name) != 0; ++cases) {
   }
-  EXPECT(cases->name != NULL && floe_connect(NULL, &client) == FLOE_OK);
+  EXPECT(cases->name != NULL);
+  return cases;
+}
+
+/* With `must_map_copy`, the kernel can pin `copy` with no fault. */
+static inline int run_case(const TestCase* cases, char** arguments, int must_map_copy) {
+  EXPECT(floe_connect(NULL, &client) == FLOE_OK);
   source = open_bytes(arguments[2]);
   copy = open_bytes(arguments[3]);
   if (must_map_copy) {
     memset(copy, 0, kSize);
   }
-  cases->run();
+  find_case(cases, arguments[1])->run();
   floe_disconnect(client);
   return EXIT_SUCCESS;
 }

@@ -1,7 +1,10 @@
 /* Each copy_* case copies one region to another through the kernel. Each check_* case asserts a behaviour. */
 #include <aio.h>
+#include <dirent.h>
+#include <sys/mman.h>
 #include <sys/random.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 
 #include "io_test_support.h"
 
@@ -154,6 +157,40 @@ static void check_interruption(void) {
   ualarm(0, 0);
 }
 
+static void copy_before_posix_madvise(void) {
+  memcpy(copy, source, kSize);
+  EXPECT(posix_madvise(copy, kSize, POSIX_MADV_RANDOM) == 0 && posix_madvise(copy, kSize, MADV_REMOVE) == EINVAL);
+}
+
+/* Drops the page table entries of `copy`, as a write on another node does, and returns it. */
+static void* unmap_copy_pages(void) {
+  EXPECT(madvise(copy, kSize, MADV_DONTNEED) == 0);
+  return copy;
+}
+
+static void check_path_names(void) {
+  char* const new_path = copy + kPageSize - 3;
+  struct stat* const status = (struct stat*)(copy + kSize - kPageSize);
+  sprintf(copy, "old-%d", getpid());
+  sprintf(new_path, "new-%d", getpid());
+  EXPECT(mkdir(unmap_copy_pages(), 0700) == 0);
+  DIR* const directory = opendir(unmap_copy_pages());
+  EXPECT(directory != NULL && closedir(directory) == 0 && rmdir(unmap_copy_pages()) == 0);
+  FILE* const file = fopen(unmap_copy_pages(), "w");
+  EXPECT(file != NULL && access(unmap_copy_pages(), W_OK) == 0);
+  EXPECT(ftruncate(fileno(file), 1) == 0 && stat(unmap_copy_pages(), status) == 0 && status->st_size == 1);
+  EXPECT(ftruncate(fileno(file), 2) == 0 && lstat(unmap_copy_pages(), status) == 0 && status->st_size == 2);
+  take_checkpoint();
+  EXPECT(ftruncate(fileno(file), 3) == 0 && fstat(fileno(file), status) == 0 && status->st_size == 3);
+  EXPECT(fstat(AT_FDCWD, status) == -1 && errno == EBADF);
+  EXPECT(fclose(file) == 0 && rename(unmap_copy_pages(), new_path) == 0);
+  EXPECT(stat(unmap_copy_pages(), status) == -1 && errno == ENOENT && status->st_size == 3);
+  unmap_copy_pages();
+  EXPECT(remove(new_path) == 0);
+  memset(copy, 'x', kSize);
+  EXPECT(open(unmap_copy_pages(), O_RDONLY) == -1 && errno == ENAMETOOLONG);
+}
+
 /* For each input line, fills `copy` with the line's first byte by a direct read, then echoes the line. */
 static void read_direct_on_request(void) {
   const int file = create_file(O_DIRECT);
@@ -181,8 +218,10 @@ int main(int argument_count, char** arguments) {
                             TEST_CASE(copy_through_datagrams),
                             TEST_CASE(copy_with_signals_taken_over),
                             TEST_CASE(copy_after_reconnecting),
+                            TEST_CASE(copy_before_posix_madvise),
                             TEST_CASE(check_partial_transfers),
                             TEST_CASE(check_interruption),
+                            TEST_CASE(check_path_names),
                             TEST_CASE(read_direct_on_request),
                             {NULL, NULL}};
   return run_case(cases, arguments, 0);
