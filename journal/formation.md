@@ -133,6 +133,8 @@ These were reasoned, not measured. Found on the way:
 - `is_fork` compared the last formation's first version only, so a fork passed after its second power-on.
 - The published version was sealed only with the next record. None follows a freeze, so the last cut was the unprotected one.
 - A segment that could not be read at start-up counted as empty, and the next sweep deleted it.
+- With disks mounted 2 s apart, the first restore failed for lack of the others, and nothing retried it (3 of 3 runs). The first
+  test hid that with a final power cycle. The leader now retries when a node restarts.
 - A founder with an old disk blocked the power-on just as a wiped one did. A node that probes it with a newer record is now a seed.
 
 **Limits.** Two histories that f58a96d had already made of one cluster are both lineage 0, and only their last formations can be

@@ -67,7 +67,7 @@ class Installation(Machines):
             shutil.copytree(self.authority_directory / "hosts" / self.get_host(node), self.get_directory(node))
 
     @contextlib.contextmanager
-    def unmount_disks(self, *nodes):
+    def unmount_disks(self, *nodes, after_first_mount=lambda: None):
         for node in nodes:
             self.get_disk(node).rename(self.directory / f"disk{node}")
         yield
@@ -77,6 +77,8 @@ class Installation(Machines):
             (self.directory / f"disk{node}").rename(self.get_disk(node))
             self.start(node)
             wait_until(lambda: self.get_node_status(node).get("last_cut"), f"node {node} reports its cut")
+            if node == nodes[0]:
+                after_first_mount()
 
     def check_nodes_wait_for_disks(self, *nodes):
         def is_waiting(node):
@@ -118,13 +120,15 @@ def test_founders_with_wiped_disks_wait_for_the_invited_nodes(installation):
     installation.check_region("data")
 
 
-def test_boot_without_the_data_disks_loses_nothing(installation):
-    installation.create(4, 4)
+@pytest.mark.parametrize("mount_order", [range(6), range(5, -1, -1)], ids=["ascending", "descending"])
+def test_boot_without_the_data_disks_loses_nothing(installation, mount_order):
+    def wait_for_failed_restore():
+        wait_until(lambda: "cannot be restored" in installation.get_status().get("reason", ""), "the restore fails")
+
+    installation.create(6, 6)
     installation.save_and_cut_power()
-    with installation.unmount_disks(3, 2, 1, 0):
-        installation.check_nodes_wait_for_disks(0, 1, 2, 3)
-    installation.cut_power()
-    installation.start_nodes(0, 1, 2, 3)
+    with installation.unmount_disks(*mount_order, after_first_mount=wait_for_failed_restore):
+        installation.check_nodes_wait_for_disks(*mount_order)
     installation.check_region("data")
 
 
@@ -223,8 +227,10 @@ def test_cluster_of_an_earlier_release_is_not_replaced(installation, is_reinstal
             (installation.get_directory(node) / "creation_token").unlink(missing_ok=True)
     with installation.unmount_disks(2, 1, 0):
         if is_reinstalled:
-            installation.start_nodes(0, 1, 2)
-            installation.wait_for_active_nodes(3)
+            for _ in range(3):  # The empty cluster's term overtakes that of the stored one.
+                installation.cut_power()
+                installation.start_nodes(0, 1, 2)
+                installation.wait_for_active_nodes(3)
         else:
             installation.check_nodes_wait_for_disks(0, 1, 2)
     installation.cut_power()

@@ -146,6 +146,22 @@ uint64_t Leader::get_highest_promised_term() const {
   return promised_term;
 }
 
+// A node that restarts may bring a disk that was not mounted when the restore failed.
+Future<> Leader::retry_restore_after_restart(wire::RestoreRequestT request) {
+  const Generation generation = context_.get_record().generation;
+  co_await monitor_.wait_for_reports();
+  while (restore_error_ && context_.get_record().mode == wire::Mode::kRestoring &&
+         context_.get_record().generation == generation) {
+    if (!monitor_.select_restarted(list_participants(context_.get_record())).empty()) {
+      request.cut = context_.get_record().base_cut;
+      co_await restore(std::move(request), 0s);
+      break;
+    }
+    co_await monitor_.wait_for_reports();
+  }
+  co_return Ok{};
+}
+
 // The others do not elect a leader while they hear this one, even if it cannot hear them.
 bool Leader::has_quorum_contact() const {
   const std::vector<NodeId>& controllers = context_.get_record().controllers;
@@ -235,6 +251,7 @@ Future<wire::RestoreReplyT> Leader::restore(wire::RestoreRequestT request, Durat
         co_return reply;
       }
       restore_error_ = reply.error();
+      retry_restore_after_restart(std::move(request)).detach();
       co_return reply;
     }
     co_await sleep_for(context_.clock, kRetryDelay);

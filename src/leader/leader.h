@@ -35,6 +35,7 @@ class Leader : public AsyncScope {
   Future<> resign_when_obsolete();
   uint64_t get_highest_promised_term() const;
   bool has_quorum_contact() const;
+  Future<> retry_restore_after_restart(wire::RestoreRequestT request);
   bool is_powering_on() const;
 
   Future<wire::RestoreReplyT> restore_unless_halting(wire::RestoreRequestT request);

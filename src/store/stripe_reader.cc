@@ -192,12 +192,14 @@ Future<Buffer> StripeReader::read_whole_stripe(AttemptPointer attempt, const Cod
 
 // A fragment that has a lost holder may not have been rebuilt yet. Parity costs decoding, so it must save a whole read.
 std::vector<uint32_t> StripeReader::rank_fragments(const Coding& coding, uint32_t block_count) {
-  const auto is_doubtful = [this](const Source& source) { return source.is_lost || client_.is_suspected(source.node); };
+  const auto is_lost_or_suspected = [this](const Source& source) {
+    return source.is_lost || client_.is_suspected(source.node);
+  };
   std::vector<std::pair<uint64_t, uint32_t>> costs;
   for (uint32_t index = 0; index < coding.sources.size(); ++index) {
     const std::vector<Source>& sources = coding.sources[index];
     const uint64_t decoding_cost = index < coding.shape.data_count ? 0 : block_count - 1;
-    const bool is_last_resort = sources.empty() || std::ranges::any_of(sources, is_doubtful);
+    const bool is_last_resort = sources.empty() || std::ranges::any_of(sources, is_lost_or_suspected);
     costs.emplace_back(is_last_resort ? UINT64_MAX : open_block_count_by_holder_[sources.front().node] + decoding_cost,
                        index);
   }
