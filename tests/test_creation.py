@@ -216,6 +216,9 @@ def test_founder_whose_cofounders_have_left_does_not_block_the_power_on(installa
 
 @pytest.mark.parametrize("is_reinstalled", [False, True], ids=["without tokens", "with tokens"])
 def test_cluster_of_an_earlier_release_is_not_replaced(installation, is_reinstalled):
+    def wait_for_stored_record():
+        wait_until(lambda: installation.get_status().get("last_cut") == 2, "node 0 has the record of node 2")
+
     installation.initialize(3, checkpoint_interval="off")
     with tarfile.open(Path(__file__).parent / "fixtures/format-1.tar.gz") as archive:
         archive.extractall(installation.directory)
@@ -225,7 +228,7 @@ def test_cluster_of_an_earlier_release_is_not_replaced(installation, is_reinstal
         path.write_text(re.sub(r"(?m)^cluster_id = .*$", 'cluster_id = "format-fixture"', path.read_text()))
         if not is_reinstalled:
             (installation.get_directory(node) / "creation_token").unlink(missing_ok=True)
-    with installation.unmount_disks(2, 1, 0):
+    with installation.unmount_disks(2, 1, 0, after_first_mount=wait_for_stored_record):
         if is_reinstalled:
             for _ in range(3):  # The empty cluster's term overtakes that of the stored one.
                 installation.cut_power()
