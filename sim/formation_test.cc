@@ -317,6 +317,7 @@ TEST_F(Formation, TwoOldDisksWaitForTheirSeedsAndCannotOverwriteThem) {
   for (const auto& [node, old_disk] : old_disks) {
     run_for(2 * kNodeTimeout);
     cluster->get_machine(node).disk.restore_snapshot(old_disk);
+    cluster->get_machine(node).member_file.remove_file();
     cluster->set_seeds(node, cluster->get_world().get_node_ids());
     cluster->start(node);
   }
@@ -327,6 +328,43 @@ TEST_F(Formation, TwoOldDisksWaitForTheirSeedsAndCannotOverwriteThem) {
   run_for(2 * kNodeTimeout);
   EXPECT_EQ(get_last_cut(cluster->get_replica(kNode2).get_record()), cut);
   EXPECT_EQ(list_attached_nodes(cluster->get_record()).size(), 2);
+}
+
+TEST_F(Formation, OldDiskWaitsForLaterMembersBeyondTheNodeTimeout) {
+  const SimulatedDisk::Snapshot old_disk = copy_disk_of_sole_member();
+  save_value(kNode0, 2);
+  cut_all_power();
+  cluster->get_machine(kNode0).disk.restore_snapshot(old_disk);
+  cluster->start(kNode0);
+  run_for(3 * kNodeTimeout);
+  EXPECT_EQ(get_probe_count("control.formation"), 0);
+  recover();
+  EXPECT_EQ(load(kNode0, first_page), 2);
+}
+
+TEST_F(Formation, DroppedNodeDoesNotRestoreItsOldCutWhileTheDisksOfTheMembersAreUnmounted) {
+  start_cluster();
+  save_value(kNode0, 1);
+  cluster->get_cut_oracle().record_node_loss();
+  cluster->cut_power(kNode2);
+  wait_for(cluster_operator->restore({.absent_nodes = {kNode2}}));
+  run_for(1s);
+  save_value(kNode0, 2);
+  cut_all_power();
+  std::map<NodeId, SimulatedDisk::Snapshot> disks;
+  for (const NodeId node : {kNode0, kNode1}) {
+    disks[node] = cluster->get_machine(node).disk.take_snapshot();
+    cluster->wipe_disk(node);
+  }
+  cluster->start_all();
+  run_for(3 * kNodeTimeout);
+  EXPECT_EQ(get_probe_count("control.formation"), 0);
+  cut_all_power();
+  for (const auto& [node, disk] : disks) {
+    cluster->get_machine(node).disk.restore_snapshot(disk);
+  }
+  recover();
+  EXPECT_EQ(load(kNode0, first_page), 2);
 }
 
 TEST_F(Formation, LowestNodeWhoseDiskTakesNoPromiseLetsAnotherCoordinate) {
@@ -392,6 +430,7 @@ TEST_F(Formation, NodeWithALaterRecordKeepsItsDiskFromALeaderWithAnOldOne) {
   const CutId cut = save_value(kNode0, 2);
   cut_all_power();
   cluster->get_machine(kNode0).disk.restore_snapshot(old_disk);
+  cluster->get_machine(kNode0).member_file.remove_file();
   cluster->get_cut_oracle().begin_restore(old_cut);  // Neither disk that has `cut` answers in time.
   cluster->start(kNode0);
   run_for(2 * kNodeTimeout);
@@ -464,6 +503,7 @@ TEST(Creation, ReinstalledFounderAbandonsItsEmptyCluster) {
   cluster.cut_all_power();
   cluster.wipe_disk(NodeId::kFirst);
   cluster.get_machine(NodeId::kFirst).creation_token.install();
+  cluster.get_machine(NodeId::kFirst).member_file.remove_file();
   cluster.start(NodeId::kFirst);
   ASSERT_TRUE(cluster.wait_until_running());
   ASSERT_NE(get_lineage_id(), lineage_id);

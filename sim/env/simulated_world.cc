@@ -23,6 +23,7 @@ void SimulatedMachine::crash() {
   router_.reset();
   network.stop_process();
   disk.abandon_operations();
+  member_file.abandon_writes();
   mapping.set_fault_handler(nullptr);
   mapping.reset(kAnyGeneration);
   metadata.stop_all_members();

@@ -8,6 +8,7 @@
 #include "sim/env/simulated_creation_token.h"
 #include "sim/env/simulated_disk.h"
 #include "sim/env/simulated_mapping.h"
+#include "sim/env/simulated_member_file.h"
 #include "sim/env/simulated_metadata_store.h"
 #include "sim/env/simulated_network.h"
 #include "sim/env/simulated_power_supply.h"
@@ -49,6 +50,7 @@ class SimulatedMachine {
   SimulatedNetwork& network;
   SimulatedDisk disk;
   SimulatedCreationToken creation_token;
+  SimulatedMemberFile member_file{clock};
   SimulatedMapping mapping;
   SimulatedMetadataStore metadata;
   SimulatedPowerSupply power;

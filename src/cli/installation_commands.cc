@@ -109,6 +109,46 @@ Result<ClusterDirectory> find_running_cluster(const ClusterDirectory& cluster, c
   return make_error(ErrorCode::kNotFound, "no node of the cluster runs on this machine");
 }
 
+/// Returns the seeds of an invitation: the nodes with valid credentials, except those that a running node on this
+/// machine reports as detached.
+Result<std::vector<NodeAddress>> list_invitation_seeds(const ClusterDirectory& cluster, const std::string& cluster_id) {
+  const Result<std::vector<NodeAddress>> configured_seeds = read_seeds(cluster.get_seeds_path());
+  FLOE_RETURN_IF_ERROR(configured_seeds);
+  std::map<NodeId, std::string> addresses;
+  for (const auto& [node, address] : *configured_seeds) {
+    addresses[node] = address;
+  }
+  for (const NodeId node : cluster.list_nodes()) {
+    if (const Path path = cluster.get_configuration_path(node); !addresses.contains(node) && fs::exists(path)) {
+      const Result<NodeConfiguration> configuration = read_node_configuration(path);
+      FLOE_RETURN_IF_ERROR(configuration);
+      addresses[node] = configuration->node.address;
+    }
+  }
+  const Result<ClusterDirectory> running_cluster = find_running_cluster(cluster, cluster_id);
+  const Result<wire::StatusReplyT> status =
+      running_cluster ? ClusterClient(*running_cluster).get_status(1s) : running_cluster.error();
+  if (status) {
+    for (const auto& node : status->nodes) {
+      if (node->state == wire::NodeState::kDetached) {
+        addresses.erase(node->id);
+      } else if (!node->address.empty()) {
+        addresses[node->id] = node->address;
+      }
+    }
+  }
+  std::vector<NodeAddress> seeds;
+  for (const auto& [node, address] : addresses) {
+    if (!cluster.is_revoked(node)) {
+      seeds.push_back({node, address});
+    }
+  }
+  if (seeds.empty()) {
+    return make_error(ErrorCode::kConflict, "every node of the cluster is revoked or detached");
+  }
+  return seeds;
+}
+
 Result<> detach_if_active(const ClusterDirectory& cluster, NodeId node) {
   const Result<wire::StatusReplyT> status = ClusterClient(cluster, {node}).get_status();
   FLOE_RETURN_IF_ERROR(status);
@@ -191,7 +231,7 @@ Result<Report> invite_machine(const ClusterDirectory& cluster, const InviteOptio
   FLOE_RETURN_IF_ERROR(defaults);
   const Result<Host> host = choose_invited_host(cluster, *defaults, node, options);
   FLOE_RETURN_IF_ERROR(host);
-  Result<std::vector<NodeAddress>> seeds = read_seeds(cluster.get_seeds_path());
+  Result<std::vector<NodeAddress>> seeds = list_invitation_seeds(cluster, defaults->node.cluster_id);
   FLOE_RETURN_IF_ERROR(seeds);
 
   NodeConfiguration configuration = configure_machine(*defaults, node, *host);

@@ -13,6 +13,7 @@
 #include <fstream>
 
 #include "base/system_error.h"
+#include "cli/json_member_file.h"
 #include "cli/metrics_server.h"
 #include "cli/node_configuration.h"
 #include "cli/node_launcher.h"
@@ -128,8 +129,9 @@ Result<> run_on_linux(const NodeConfiguration& configuration, const Path& config
   ProcessLauncher launcher(loop, configuration.socket, (*mapping)->get_lease());
   launcher.set_launch_observer(std::bind_front(&TaskFileSyncer::add_task, &task_files));
   SystemPowerSupply power(loop, configuration.power_supply_directory, configuration.uses_logind);
-  const Environment environment{loop,      random,   **network, **disk, *creation_token,
-                                **mapping, metadata, launcher,  &power, &task_files};
+  JsonMemberFile member_file(loop, configuration_path, options.cluster_id);
+  const Environment environment{loop,     random,   **network,   **disk, *creation_token, **mapping,
+                                metadata, launcher, member_file, &power, &task_files};
 
   Node node(environment, options);
   const auto server = ClientServer::open(

@@ -14,12 +14,14 @@ constexpr Duration kJoinTimeout = 30s;
 }  // namespace
 
 Bootstrap::Bootstrap(wire::Router& router, Random& random, const NodeOptions& options,
-                     const CreationToken& creation_token, Replica& replica, EnsembleHost& ensembles,
-                     Function<Epoch()> get_highest_epoch, Function<void(StoredRecord)> on_formed)
+                     const CreationToken& creation_token, const SeedList& seeds, Replica& replica,
+                     EnsembleHost& ensembles, Function<Epoch()> get_highest_epoch,
+                     Function<void(StoredRecord)> on_formed)
     : messenger_(router, kAnyGeneration),
       clock_(router.get_clock()),
       network_(router.get_network()),
       options_(options),
+      seeds_(seeds),
       replica_(replica),
       discovery_(router, options, replica),
       formation_(router, random, options, creation_token, replica, ensembles, discovery_),
@@ -94,6 +96,7 @@ Future<wire::ProbeReplyT> Bootstrap::answer_probe(NodeId sender, wire::ProbeRequ
                           .ancestry = record.ancestry,
                           .can_create_cluster = replica_.can_create_cluster(),
                           .is_seal_unreadable = replica_.is_seal_unreadable()};
+  reply.later_members = seeds_.list_later_members(request.lineage.id(), request.record_term, request.record_version);
   const wire::MemberT* leader = find_member(record, replica_.get_leader());
   if (leader != nullptr && replica_.get_leader_silence() < get_election_timeout(record.members.size())) {
     reply.leader = leader->id;
@@ -116,6 +119,10 @@ Future<std::vector<NodeId>> Bootstrap::list_live_nodes(Duration timeout) {
 // Only a member of the running generation can lead it, and only a node with a record knows whom to wait for.
 bool Bootstrap::has_precedence(NodeId node, const wire::ProbeReplyT& reply) const {
   if (must_coordinate_ || !reply.is_candidate || node == options_.id) {
+    return false;
+  }
+  // A node with an old record may not know the members that have the newest one.
+  if (!seeds_.list_later_members(reply.lineage.id(), reply.record_term, reply.record_version).empty()) {
     return false;
   }
   const auto get_order = [](bool is_generation_member, const wire::Lineage& lineage, NodeId id) {

@@ -4,6 +4,7 @@
 
 #include "base/async_mutex.h"
 #include "control/formation.h"
+#include "control/seed_list.h"
 
 namespace floe {
 
@@ -14,7 +15,7 @@ namespace floe {
 class Bootstrap : public AsyncScope {
  public:
   Bootstrap(wire::Router& router, Random& random, const NodeOptions& options, const CreationToken& creation_token,
-            Replica& replica, EnsembleHost& ensembles, Function<Epoch()> get_highest_epoch,
+            const SeedList& seeds, Replica& replica, EnsembleHost& ensembles, Function<Epoch()> get_highest_epoch,
             Function<void(StoredRecord)> on_formed);
 
   /// Never completes.
@@ -46,6 +47,7 @@ class Bootstrap : public AsyncScope {
   Clock& clock_;
   Network& network_;
   const NodeOptions& options_;
+  const SeedList& seeds_;
   Replica& replica_;
   Discovery discovery_;
   Formation formation_;

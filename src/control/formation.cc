@@ -197,8 +197,28 @@ Result<> Formation::check_disks(const ProbeReplies& replies) const {
   return Ok{};
 }
 
+Result<> Formation::check_later_members(const ProbeReplies& replies) const {
+  for (const wire::ProbeReplyT& reply : std::views::values(replies)) {
+    std::vector<NodeId> nodes = reply.later_members;
+    std::erase_if(nodes, [&](NodeId node) {
+      const wire::MemberT* member = find_member(replica_.get_record(), node);
+      return contains_node(discovery_.get_absent_nodes(), node) ||
+             (member != nullptr && replies.contains(node) && has_recorded_disk(*member, replies.at(node)));
+    });
+    const bool is_any_silent = std::ranges::any_of(nodes, [&](NodeId node) { return !replies.contains(node); });
+    if (is_any_silent || (!nodes.empty() && nodes.size() >= std::min(kMinSealCount, reply.later_members.size()))) {
+      return make_error(ErrorCode::kUnavailable,
+                        "waiting for the disks of {}, which may have newer cuts than the old disks that answer; name "
+                        "nodes whose disks will not come back in --without",
+                        describe_nodes(nodes));
+    }
+  }
+  return Ok{};
+}
+
 Result<> Formation::check_quorum(const ProbeReplies& replies, const std::vector<NodeId>& silent_seeds) {
   FLOE_RETURN_IF_ERROR(check_disks(replies));
+  FLOE_RETURN_IF_ERROR(check_later_members(replies));
   const ClusterRecord& record = replica_.get_record();
   const std::vector<NodeId> expected_nodes = list_expected_voters();
   std::vector<NodeId> silent_nodes;

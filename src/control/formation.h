@@ -49,6 +49,8 @@ class Formation : public AsyncScope {
   std::vector<NodeId> list_expected_voters() const;
   /// Fails if proceeding could replace cuts that only missing or unreadable seals know of.
   Result<> check_disks(const ProbeReplies& replies) const;
+  /// Fails if a voter knows the members of a later record, and their silent or replaced disks may hold it.
+  Result<> check_later_members(const ProbeReplies& replies) const;
   Result<> check_quorum(const ProbeReplies& replies, const std::vector<NodeId>& silent_seeds);
   uint64_t choose_term(const ProbeReplies& replies) const;
   ClusterRecord make_first_record(const ProbeReplies& promises, uint64_t term);

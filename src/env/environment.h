@@ -3,6 +3,7 @@
 #include "env/clock.h"
 #include "env/creation_token.h"
 #include "env/disk.h"
+#include "env/member_file.h"
 #include "env/metadata_store.h"
 #include "env/network.h"
 #include "env/page_mapping.h"
@@ -24,6 +25,7 @@ struct Environment {
   PageMapping& mapping;
   MetadataStore& metadata;
   TaskLauncher& launcher;
+  MemberFile& member_file;
   PowerSupply* power = nullptr;     ///< Null on a machine with no power signals.
   TaskFiles* task_files = nullptr;  ///< Null on a machine whose tasks have no file system.
 };

@@ -6,6 +6,7 @@
 #include "control/directory_rebuilder.h"
 #include "control/election.h"
 #include "control/maintenance_agent.h"
+#include "control/seed_list.h"
 #include "control/timing.h"
 #include "leader/leader.h"
 #include "node/admin_service.h"
@@ -28,7 +29,8 @@ class Node::Components : public AsyncScope {
  public:
   Components(const Environment& environment, NodeOptions options)
       : environment_(environment),
-        options_(std::move(options)),
+        seeds_(environment.member_file),
+        options_(seeds_.add_stored_seeds(std::move(options))),
         router_(options_.id, environment.clock, environment.network, environment.random),
         tree_(router_, environment.random),
         storage_(environment.clock, environment.disk, options_.disk_size),
@@ -36,7 +38,7 @@ class Node::Components : public AsyncScope {
                  [this] { handle_record_change(); }),
         ensembles_(router_, environment.random, environment.metadata, replica_),
         bootstrap_(
-            router_, environment.random, options_, environment.creation_token, replica_, ensembles_,
+            router_, environment.random, options_, environment.creation_token, seeds_, replica_, ensembles_,
             [this] { return get_highest_epoch(); }, [this](StoredRecord stored) { lead(std::move(stored), true); }),
         election_(router_, replica_, ensembles_, [this](StoredRecord stored) { lead(std::move(stored), false); }),
         leader_client_(router_, replica_),
@@ -178,6 +180,9 @@ class Node::Components : public AsyncScope {
     const ClusterRecord& record = replica_.get_record();
     ensembles_.handle_record_change();
     safety_.handle_record_change();
+    if (replica_.find_own_member() != nullptr) {
+      seeds_.update_members(record);
+    }
     if (record.leader != options_.id) {
       leader_.reset();
     }
@@ -226,6 +231,9 @@ class Node::Components : public AsyncScope {
     if (replica_.record_leader_contact(leader, heartbeat.term)) {
       safety_.handle_heartbeat(heartbeat);
       replica_.record_publication(heartbeat.term, heartbeat.record_version);
+      if (heartbeat.term == replica_.get_record().term) {
+        seeds_.record_publication(heartbeat.record_version);
+      }
       if (heartbeat.record_version > 0) {
         replica_.set_common_version(heartbeat.record_version);
         replica_.wait_for_version(leader, heartbeat.term, heartbeat.record_version).detach();
@@ -261,6 +269,7 @@ class Node::Components : public AsyncScope {
   }
 
   Environment environment_;
+  SeedList seeds_;
   NodeOptions options_;
   wire::Router router_;
   wire::FanoutTree tree_;

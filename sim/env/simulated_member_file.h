@@ -1,0 +1,35 @@
+#pragma once
+
+#include "env/clock.h"
+#include "env/member_file.h"
+
+namespace floe::sim {
+
+/// A MemberFile whose writes take time, and are lost if the process ends first.
+class SimulatedMemberFile : public MemberFile, public AsyncScope {
+ public:
+  explicit SimulatedMemberFile(Clock& clock) : clock_(clock) {}
+
+  Result<MemberList> read_members() override { return members_; }
+  Future<> write_members(MemberList members) override {
+    const uint64_t abandon_count = abandon_count_;
+    co_await sleep_for(clock_, kSyncLatency);
+    if (abandon_count == abandon_count_) {
+      members_ = std::move(members);
+    }
+    co_return Ok{};
+  }
+
+  void abandon_writes() { ++abandon_count_; }
+  /// Models the reinstallation of the machine.
+  void remove_file() { members_ = {}; }
+
+ private:
+  static constexpr Duration kSyncLatency = 8ms;
+
+  Clock& clock_;
+  MemberList members_;
+  uint64_t abandon_count_ = 0;
+};
+
+}  // namespace floe::sim

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "control/cluster_record.h"
+#include "control/node_options.h"
+#include "env/member_file.h"
+
+namespace floe {
+
+/// Makes a node's seeds follow the membership. A node that starts with an empty or an old data disk therefore contacts
+/// the present members, even if every configured seed has left.
+class SeedList : public AsyncScope {
+ public:
+  /// A file that cannot be read is logged, and later replaced.
+  explicit SeedList(MemberFile& file);
+
+  /// Returns `options` with the other stored members added to `seeds`. A configured address takes precedence.
+  NodeOptions add_stored_seeds(NodeOptions options) const;
+
+  /// Returns the stored members if they are from a later record than the given one, which is therefore old.
+  std::vector<NodeId> list_later_members(uint64_t lineage_id, uint64_t term, uint64_t version) const;
+
+  /// Notes the attached members of `record`, which is from a running leader: that of a seal may be old.
+  void update_members(const ClusterRecord& record);
+  /// The leader of the last such record has published `version`. Stores the members if that covers their last change,
+  /// so the file never names a record that a power cut can lose.
+  void record_publication(uint64_t version);
+
+ private:
+  bool is_later_than(uint64_t term, uint64_t version) const;
+
+  MemberFile& file_;
+  MemberList members_;
+  bool must_write_ = false;
+  bool has_write_failed_ = false;
+};
+
+}  // namespace floe

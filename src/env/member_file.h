@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "base/future.h"
+#include "base/ids.h"
+
+namespace floe {
+
+/// The attached members of one version of the cluster record.
+struct MemberList {
+  uint64_t lineage_id = 0;
+  uint64_t record_term = 0;
+  uint64_t record_version = 0;
+  std::map<NodeId, std::string> addresses;  ///< HOST:PORT.
+};
+
+/// The members that this machine last knew. The file is outside the data disk, so it outlasts the loss of that disk.
+class MemberFile {
+ public:
+  virtual ~MemberFile() = default;
+
+  /// Returns no members if the file is absent or belongs to another cluster. May block, so it is for start-up only.
+  virtual Result<MemberList> read_members() = 0;
+  /// Atomically and durably replaces the file. Calls take effect in order.
+  virtual Future<> write_members(MemberList members) = 0;
+};
+
+}  // namespace floe
