@@ -1,6 +1,7 @@
 #include "sim/checked_cluster.h"
 
 #include "control/participant.h"
+#include "wire/codec.h"
 
 namespace floe::sim {
 
@@ -9,6 +10,10 @@ CheckedCluster::CheckedCluster(const ClusterOptions& options)
       memory_(get_world()),
       cuts_(get_world(), memory_),
       ownership_(*this, cuts_.get_record()) {
+  get_world().metadata_service.set_observer([this](const Buffer& value) {
+    cuts_.handle_commit(*wire::deserialize<ClusterRecord>(Buffer::copy_from(value.span()).span()));
+    lost_disks_.handle_commit(get_record());
+  });
   memory_.set_store_observer([this](NodeId node, Generation generation, bool is_plain) {
     detect_capture(node);  // A cluster of one node captures, resumes and stores in one event.
     cuts_.check_store(node, generation, is_plain);

@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "sim/cut_oracle.h"
+#include "sim/lost_disk_counter.h"
 #include "sim/memory_oracle.h"
 #include "sim/ownership_checker.h"
 #include "sim/simulated_cluster.h"
@@ -17,6 +18,7 @@ class CheckedCluster : public SimulatedCluster {
   Scheduler& get_scheduler() { return get_world().scheduler; }
   MemoryOracle& get_memory_oracle() { return memory_; }
   CutOracle& get_cut_oracle() { return cuts_; }
+  LostDiskCounter& get_lost_disk_counter() { return lost_disks_; }
   const ClusterRecord& get_record() const { return cuts_.get_record(); }
 
   /// Adds a machine, without starting it.
@@ -43,6 +45,7 @@ class CheckedCluster : public SimulatedCluster {
 
   MemoryOracle memory_;
   CutOracle cuts_;
+  LostDiskCounter lost_disks_;
   OwnershipChecker ownership_;
   ProbeWatcher captures_{"control.capture"};
   ProbeWatcher ownership_gains_{"coherence.ownership_taken"};

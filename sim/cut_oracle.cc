@@ -3,15 +3,11 @@
 #include <ranges>
 
 #include "base/probe.h"
-#include "wire/codec.h"
 
 namespace floe::sim {
 
 CutOracle::CutOracle(SimulatedWorld& world, MemoryOracle& memory) : world_(world), memory_(memory) {
   cuts_[kNoCut] = {};
-  world.metadata_service.set_observer([this](const Buffer& value) {
-    handle_commit(*wire::deserialize<ClusterRecord>(Buffer::copy_from(value.span()).span()));
-  });
 }
 
 void CutOracle::record_capture(Generation generation, Epoch epoch) {
@@ -23,6 +19,7 @@ void CutOracle::record_capture(Generation generation, Epoch epoch) {
 
 // A commit that no node has sealed is lost with its ensemble, so a record may be older than the previous one.
 void CutOracle::handle_commit(ClusterRecord record) {
+  check_reported_cuts(record);
   if (record.preparing_cut != record_.preparing_cut && record.last_cut_id > record_.last_cut_id) {
     failed_cuts_.erase(record.preparing_cut);
   }
@@ -51,6 +48,21 @@ void CutOracle::handle_commit(ClusterRecord record) {
     power_freeze_time_ = world_.scheduler.now();
   }
   record_ = std::move(record);
+}
+
+void CutOracle::check_reported_cuts(const ClusterRecord& record) {
+  FLOE_CHECK(last_reported_cut_ == kNoCut || !record.cuts.empty(), "a record without cuts replaces completed cut {}",
+             last_reported_cut_);
+  // Only a running leader lets a cut expire. A formation may begin at an older cut only if the operator has named it.
+  const bool may_lack_cuts =
+      record.version != record.formation_version || open_restores_.contains(get_last_cut(record));
+  std::erase_if(retained_roots_, [&](const auto& entry) {
+    const wire::StoredCutT* stored = find_cut(record, entry.first);
+    const bool is_missing = stored == nullptr || *stored->root != entry.second;
+    FLOE_CHECK(!is_missing || may_lack_cuts, "node {} forms a cluster that lacks completed cut {}", record.leader,
+               entry.first);
+    return is_missing;
+  });
 }
 
 void CutOracle::check_thaw(const ClusterRecord& record) const {
@@ -124,6 +136,9 @@ void CutOracle::check_cut_reply(wire::CutKind kind, const Instant& start, const 
   FLOE_CHECK(kind != wire::CutKind::kFreeze || cut->second.is_freeze, "checkpoint {} answered a freeze", reply.cut);
   last_reported_cut_ = std::max(last_reported_cut_, reply.cut);
   std::erase_if(base_cut_by_generation_, [&](const auto& entry) { return entry.first <= instant.generation; });
+  if (find_cut(record_, reply.cut) != nullptr) {
+    retained_roots_[reply.cut] = cut->second.root;
+  }
 }
 
 void CutOracle::record_recovery() {

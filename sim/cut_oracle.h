@@ -15,6 +15,7 @@ namespace floe::sim {
 ///  - the cluster thaws by itself, although the freeze is the operator's or its outage continues;
 ///  - a store takes effect on a node whose process has a halt permit, or while such a process is a home;
 ///  - a restore discards a store, although every node said that its machine could halt;
+///  - a formation lacks a retained cut that was reported completed;
 ///  - a restore chooses a cut older than the last one reported completed, unless the operator named it;
 ///  - a restore chooses a cut that an earlier restore abandoned, unless the operator named it;
 ///  - a rollback that neither the operator nor a total loss of memory caused discards a plain client's store;
@@ -68,6 +69,7 @@ class CutOracle {
   };
 
   void add_cut(const wire::StoredCutT& stored);
+  void check_reported_cuts(const ClusterRecord& record);
   void check_restore(const ClusterRecord& record);
   void check_thaw(const ClusterRecord& record) const;
 
@@ -87,6 +89,8 @@ class CutOracle {
   /// Of the generations that a power-on may continue: none has a reported cut, and no later one has a store.
   std::map<Generation, CutId> base_cut_by_generation_;
   Generation last_written_generation_ = kAnyGeneration;
+  /// Of the cuts that were reported completed and have not expired.
+  std::map<CutId, wire::BlobT> retained_roots_;
   std::multiset<CutId> open_restores_;
   size_t open_thaw_count_ = 0;
   bool has_lost_node_ = false;

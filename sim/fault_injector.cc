@@ -2,11 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include <ranges>
-
 #include "base/probe.h"
 #include "sim/env/sampling.h"
-#include "store/placement.h"
 
 namespace floe::sim {
 
@@ -14,7 +11,9 @@ FaultInjector::FaultInjector(CheckedCluster& cluster, Operator& cluster_operator
     : cluster_(cluster),
       operator_(cluster_operator),
       world_(cluster.get_world()),
+      lost_disks_(cluster.get_lost_disk_counter()),
       random_(world_.random()),
+      power_on_random_(~world_.options.seed),
       expendable_nodes_(std::move(expendable_nodes)) {}
 
 void FaultInjector::pause_node(bool is_long) {
@@ -129,7 +128,7 @@ void FaultInjector::fill_disk() {
 
 void FaultInjector::damage_disk() {
   const std::optional<NodeId> node = draw_node(true);
-  if (!node || has_isolated_sole_controller_ || may_have_only_copy(*node)) {
+  if (!node || has_isolated_sole_controller_ || !may_lose_disk(*node)) {
     return;
   }
   SimulatedDisk& disk = cluster_.get_machine(*node).disk;
@@ -172,16 +171,77 @@ void FaultInjector::cycle_power() {
   heal();
   cluster_.get_cut_oracle().record_node_loss();
   cluster_.cut_all_power();
-  // Stripes that were narrowed to two holders have one parity until they are coded again.
-  const int64_t redundancy = get_redundancy(*cluster_.get_record().placement);
-  for (const NodeId node : std::views::take(expendable_nodes_, std::max<int64_t>(redundancy, 1))) {
+  for (const NodeId node : expendable_nodes_) {
     replace_disk(node);
   }
+  if (const std::vector<NodeId> late_nodes = draw_late_disks(); late_nodes.empty()) {
+    power_on();
+  } else if (draw_chance(power_on_random_, 0.5)) {
+    power_on_with_late_nodes(late_nodes);
+  } else {
+    power_on_with_unmounted_disks(late_nodes);
+  }
+}
+
+void FaultInjector::power_on() { start_nodes(operator_.list_installed_nodes()); }
+
+std::vector<NodeId> FaultInjector::draw_late_disks() {
+  const double probability = draw_one_of(power_on_random_, {0.0, 0.0, 0.0, 0.0, 0.0, 0.2, 0.6, 1.0});
+  std::vector<NodeId> late_nodes;
+  for (const NodeId node : operator_.list_installed_nodes()) {
+    // An old disk looks intact, so together with one a late disk counts against the limit on lost disks.
+    const bool may_be_late = !has_old_disk_ || may_lose_disk(node);
+    if (may_be_late && draw_chance(power_on_random_, probability)) {
+      late_nodes.push_back(node);
+      std::swap(late_nodes[draw_below(power_on_random_, late_nodes.size())], late_nodes.back());
+      lost_disks_.record_replacement(node);  // The cluster may go on without it.
+    }
+  }
+  return late_nodes;
+}
+
+void FaultInjector::power_on_with_late_nodes(const std::vector<NodeId>& late_nodes) {
+  spdlog::info("sim: nodes [{}] start late", fmt::join(late_nodes, ","));
+  count_probe<"sim.late_disk">();
+  std::vector<NodeId> nodes = operator_.list_installed_nodes();
+  std::erase_if(nodes, [&](NodeId node) { return contains_node(late_nodes, node); });
+  start_nodes(std::move(nodes));
+  world_.scheduler.run_for(draw_disk_delay());
   power_on();
 }
 
-void FaultInjector::power_on() {
-  std::vector<NodeId> nodes = operator_.list_installed_nodes();
+void FaultInjector::power_on_with_unmounted_disks(const std::vector<NodeId>& late_nodes) {
+  spdlog::info("sim: nodes [{}] start with their disks unmounted", fmt::join(late_nodes, ","));
+  count_probe<"sim.unmounted_disk">();
+  std::map<NodeId, SimulatedDisk::Snapshot> disks;
+  for (const NodeId node : late_nodes) {
+    disks[node] = cluster_.get_machine(node).disk.take_snapshot();
+    cluster_.wipe_disk(node);
+  }
+  power_on();
+  world_.scheduler.run_for(draw_disk_delay());
+  for (const NodeId node : late_nodes) {
+    // Once a restore has accepted the empty directory, the mount would hide what was stored there: a lost disk.
+    const wire::MemberT* member = find_member(cluster_.get_record(), node);
+    if (member != nullptr && cluster_.is_running(node) && member->disk_id == cluster_.get_replica(node).get_disk_id() &&
+        !may_lose_disk(node)) {
+      continue;
+    }
+    spdlog::info("sim: restarting node {} with its disk mounted", node);
+    cluster_.cut_power(node);
+    cluster_.get_machine(node).disk.restore_snapshot(disks.at(node));
+    cluster_.start(node);
+    world_.scheduler.run_for(draw_disk_delay() / late_nodes.size());
+  }
+  has_old_disk_ = true;  // If the cluster went on without them.
+}
+
+Duration FaultInjector::draw_disk_delay() {
+  const Duration node_timeout = cluster_.get_node_options(NodeId{0}).node_timeout;
+  return draw_duration(power_on_random_, draw_one_of<Duration>(power_on_random_, {1s, 3 * node_timeout}));
+}
+
+void FaultInjector::start_nodes(std::vector<NodeId> nodes) {
   std::erase_if(nodes, [this](NodeId node) { return cluster_.is_running(node); });
   const Duration max_stagger = draw_one_of<Duration>(random_, {0s, 10ms, 2s}) / std::max<size_t>(nodes.size(), 1);
   while (!nodes.empty()) {
@@ -202,7 +262,8 @@ void FaultInjector::heal() {
 
 void FaultInjector::record_recovery() {
   has_disk_errors_ = false;
-  replaced_disks_.clear();
+  has_old_disk_ = false;
+  lost_disks_.record_recovery(cluster_.get_record());
   has_isolated_sole_controller_ = false;
 }
 
@@ -252,31 +313,37 @@ void FaultInjector::change_disk(NodeId node, Function<void(DiskOptions&)> change
   schedule_repair(draw_duration(random_, 10s), [this, &options] { options = world_.options.disk; });
 }
 
-bool FaultInjector::may_have_only_copy(NodeId node) const {
-  const wire::PlacementMapT* placement = cluster_.get_record().placement.get();
-  if (placement == nullptr || !depends_on_node(*placement, node)) {
-    return false;
+bool FaultInjector::may_lose_disk(NodeId node) const {
+  return contains_node(expendable_nodes_, node) && lost_disks_.can_lose_disk(node);
+}
+
+void FaultInjector::reinstall_machine(NodeId node) {
+  spdlog::info("sim: reinstalling node {}", node);
+  count_probe<"sim.machine_reinstalled">();
+  cluster_.get_machine(node).member_file.remove_file();
+  if (to_index(node) < founder_count_) {
+    cluster_.get_machine(node).creation_token.install();
   }
-  // The map learns of a replaced disk only at the next restore or drop.
-  std::vector<NodeId> lost_nodes = replaced_disks_;
-  lost_nodes.push_back(node);
-  return get_redundancy(*placement) == 0 || !can_lose_disks(*placement, lost_nodes);
 }
 
 void FaultInjector::replace_disk(NodeId node) {
-  if (may_have_only_copy(node)) {
+  if (!may_lose_disk(node)) {
     return;
   }
   if (const uint64_t choice = draw_below(random_, 3); choice == 0) {
     spdlog::info("sim: wiping the disk of node {}", node);
     count_probe<"sim.disk_wiped">();
     cluster_.wipe_disk(node);
-    replaced_disks_.push_back(node);
+    if (draw_chance(power_on_random_, 0.3)) {
+      reinstall_machine(node);
+    }
+    lost_disks_.record_replacement(node);
   } else if (choice == 1 && old_disks_.contains(node)) {
     spdlog::info("sim: giving node {} an old copy of its disk", node);
     count_probe<"sim.old_disk">();
     cluster_.get_machine(node).disk.restore_snapshot(old_disks_.at(node));
-    replaced_disks_.push_back(node);
+    has_old_disk_ = true;
+    lost_disks_.record_replacement(node);
   }
 }
 

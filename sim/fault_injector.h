@@ -24,7 +24,8 @@ class FaultInjector : public AsyncScope {
   void damage_disk();
   /// Times out requests to etcd, which may still be applied.
   void delay_metadata();
-  /// Ends every fault, cuts the power of every machine and starts them again.
+  /// Ends every fault, cuts the power of every machine and starts them again. Disks may be empty, old, late or
+  /// at first unmounted.
   void cycle_power();
   /// Starts every installed node that has no process, in random order.
   void power_on();
@@ -46,15 +47,27 @@ class FaultInjector : public AsyncScope {
   /// Returns a node that has a process and no fault of its process, or none. The leader is likelier than others.
   std::optional<NodeId> draw_node(bool must_be_expendable);
   void change_disk(NodeId node, Function<void(DiskOptions&)> change);
-  /// True only for a holder whose peers have left, are leaving or were dropped.
-  bool may_have_only_copy(NodeId node) const;
+  bool may_lose_disk(NodeId node) const;
+  /// Gives `node`, which has no process, an empty disk, an old one, or neither.
   void replace_disk(NodeId node);
+  void reinstall_machine(NodeId node);
+  /// Starts those of `nodes` that are installed and have no process, in random order.
+  void start_nodes(std::vector<NodeId> nodes);
+  /// Returns the nodes whose disks are missing at a power-on, and return intact.
+  std::vector<NodeId> draw_late_disks();
+  /// Both may run the cluster without the disks of `late_nodes` for longer than the node timeout.
+  void power_on_with_late_nodes(const std::vector<NodeId>& late_nodes);
+  void power_on_with_unmounted_disks(const std::vector<NodeId>& late_nodes);
+  Duration draw_disk_delay();
 
   CheckedCluster& cluster_;
   Operator& operator_;
   SimulatedWorld& world_;
+  LostDiskCounter& lost_disks_;
   Random random_;
+  Random power_on_random_;
   std::vector<NodeId> expendable_nodes_;
+  const size_t founder_count_ = world_.get_machine_count();
   std::map<NodeId, SimulatedDisk::Snapshot> old_disks_;
   std::map<uint64_t, Callback> repairs_;
   uint64_t fault_count_ = 0;
@@ -64,7 +77,7 @@ class FaultInjector : public AsyncScope {
   bool has_corrupt_disk_ = false;
   bool has_isolated_sole_controller_ = false;
   /// Since the last recovery.
-  std::vector<NodeId> replaced_disks_;
+  bool has_old_disk_ = false;
   /// Overlapping short faults all end by this time, so that together they are short too.
   TimePoint silence_end_time_;
 };

@@ -111,6 +111,7 @@ Future<wire::DetachReplyT> Operator::detach(wire::DetachRequestT request) {
       count_probe<"sim.detached_node_wiped">();
       cluster_.cut_power(result->id);
       cluster_.wipe_disk(result->id);
+      cluster_.get_lost_disk_counter().record_detach(result->id);
       removed_nodes_.insert(result->id);
     }
   }
@@ -187,20 +188,18 @@ Future<> Operator::read_export(Connection connection, wire::RegionT region, CutI
 }
 
 NodeId Operator::join(bool is_battery, bool may_reuse_id) {
-  const NodeId node = may_reuse_id && !removed_nodes_.empty() ? removed_nodes_.extract(removed_nodes_.begin()).value()
-                                                              : cluster_.add_checked_node();
+  const bool is_new = !may_reuse_id || removed_nodes_.empty();
+  const NodeId node = is_new ? cluster_.add_checked_node() : removed_nodes_.extract(removed_nodes_.begin()).value();
+  if (is_new) {
+    invite_node(node);
+  }
   spdlog::info("sim: adding node {}, with battery {}", node, is_battery);
   cluster_.get_node_options(node).is_battery = is_battery;
   start(node);
   return node;
 }
 
-void Operator::start(NodeId node) {
-  if (cuts_.get_record().version > 0) {
-    cluster_.set_seeds(node, list_attached_nodes(cuts_.get_record()));
-  }
-  cluster_.start(node);
-}
+void Operator::invite_node(NodeId node) { cluster_.set_seeds(node, list_attached_nodes(cuts_.get_record())); }
 
 std::vector<NodeId> Operator::list_installed_nodes() const {
   std::vector<NodeId> nodes = cluster_.get_world().get_node_ids();

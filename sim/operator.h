@@ -31,8 +31,9 @@ class Operator : public AsyncScope {
 
   /// Starts a node that was powered off after its detach, or else a new one.
   NodeId join(bool is_battery, bool may_reuse_id);
-  /// Starts `node` with the current members as its seeds.
-  void start(NodeId node);
+  /// Configures the present members as the seeds of `node`, which is not one of them, as `floe invite` does.
+  void invite_node(NodeId node);
+  void start(NodeId node) { cluster_.start(node); }
   /// The nodes that have not been powered off after a detach.
   std::vector<NodeId> list_installed_nodes() const;
 

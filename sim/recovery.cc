@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "control/seed_list.h"
 #include "store/placement.h"
 
 namespace floe::sim {
@@ -38,8 +39,11 @@ class Recovery {
     if (!record.dropping_nodes.empty()) {
       return "a drop has not ended";
     }
-    // The fault injector relies on the placement map for how many disks it may destroy.
     const size_t holder_count = list_writable_sets(*record.placement).front().size();
+    // The fault injector destroys fewer disks while the holders are fewer than three.
+    if (holder_count < std::min<size_t>(list_active_nodes(record).size(), 3)) {
+      return fmt::format("only {} nodes are holders", holder_count);
+    }
     FLOE_CHECK(has_pending_migration(*record.placement) ||
                    get_redundancy(*record.placement) == std::min<size_t>(holder_count - 1, 2),
                "{} holders have a redundancy of {}", holder_count, get_redundancy(*record.placement));
@@ -57,6 +61,7 @@ class Recovery {
       if (cluster_.is_running(node) && scheduler_.now() - start_time_ > kJoinTimeout && has_lost_its_seeds(node)) {
         spdlog::info("sim: giving node {} new seeds", node);
         cluster_.crash(node);
+        operator_.invite_node(node);
       }
       if (!cluster_.is_running(node)) {
         operator_.start(node);
@@ -64,11 +69,13 @@ class Recovery {
     }
   }
 
-  /// Whether `node` is waiting to join, and every node that its configuration names has left.
+  /// Whether `node` is no member, and every node in its configuration and its member file has left since it was one.
   bool has_lost_its_seeds(NodeId node) {
     const std::vector<NodeId> members = list_attached_nodes(cluster_.get_record());
+    const NodeOptions options =
+        SeedList(cluster_.get_machine(node).member_file).add_stored_seeds(cluster_.get_node_options(node));
     return !contains_node(members, node) && cluster_.find_participant(node) == nullptr &&
-           std::ranges::none_of(cluster_.get_node_options(node).seeds,
+           std::ranges::none_of(options.seeds,
                                 [&](const NodeAddress& seed) { return contains_node(members, seed.id); });
   }
 
