@@ -31,7 +31,9 @@ Future<> check_restorable(AsyncScope& scope, const LeaderContext& context, Store
     }
   }
   wire::VerifyReplyT verdict;
-  if (unreadable_disks == lost_disks || predict_redundancy(*context.get_record().placement, unreadable_disks) >= 0) {
+  // A small cut can be whole although the placement map has lost too many disks, so only its fragments can refuse it.
+  if (predict_redundancy(*context.get_record().placement, unreadable_disks) >= 0 ||
+      predict_redundancy(*context.get_record().placement, lost_disks) < 0) {
     verdict = co_await verify_cut(scope, context, store, cut, depth, unreadable_disks);
     if (verdict.is_restorable) {
       co_return Ok{};
