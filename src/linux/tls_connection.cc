@@ -29,7 +29,8 @@ Result<NodeId> get_certificate_node(const X509* certificate) {
   if (const auto node = parse_node_common_name(name.data())) {
     return *node;
   }
-  return make_error(ErrorCode::kInvalidArgument, "the certificate of {:?} names no node", name.data());
+  return make_error(ErrorCode::kInvalidArgument, "the certificate of {:?} names no node",
+                    std::string_view(name.data()));
 }
 
 }  // namespace
