@@ -130,10 +130,9 @@ Result<> record_membership(const ClusterDirectory& cluster) {
   return cluster.set_absent(find_running_nodes(cluster, select_nodes(*status, wire::NodeState::kActive)), false);
 }
 
-/// Freezes until the leader has taken a halt permit, after which no thaw can admit a write that a kill would lose.
+/// Repeats the freeze of `report` until the leader has a halt permit, after which no thaw can admit a write.
 /// Returns the report of the last freeze, which may be one of failure.
-Result<Report> freeze_for_halt(const ClusterDirectory& cluster, const std::vector<Path>& sockets) {
-  Report report = save_cut(cluster, {.kind = wire::CutKind::kFreeze});
+Result<Report> take_halt_permits(const ClusterDirectory& cluster, const std::vector<Path>& sockets, Report report) {
   const TimePoint deadline = get_time() + kRequestTimeout;
   while (report.exit_code == ExitCode::kSuccess) {
     FLOE_RETURN_IF_ERROR(record_membership(cluster));
@@ -159,12 +158,16 @@ Result<Report> freeze_for_halt(const ClusterDirectory& cluster, const std::vecto
   return report;
 }
 
-/// Like `freeze_for_halt`, but leaves no halt permit behind unless it succeeds.
+/// Freezes and takes the halt permits of `nodes`. Cancels them if it then fails.
 Result<Report> prepare_halt(const ClusterDirectory& cluster, const std::vector<NodeId>& nodes) {
+  Report freeze = save_cut(cluster, {.kind = wire::CutKind::kFreeze});
+  if (freeze.exit_code != ExitCode::kSuccess) {
+    return freeze;
+  }
   std::vector<Path> sockets;
   std::ranges::transform(nodes, std::back_inserter(sockets),
                          [&](NodeId node) { return cluster.get_socket_path(node); });
-  Result<Report> report = freeze_for_halt(cluster, sockets);
+  Result<Report> report = take_halt_permits(cluster, sockets, std::move(freeze));
   if (!report || report->exit_code != ExitCode::kSuccess) {
     static_cast<void>(query_safety(sockets, {.cancels_halt = true}, get_time()));  // A thaw names any that remains.
   }
