@@ -32,3 +32,6 @@ that still makes a machine safe. An abandoned thaw therefore needs no abort mess
 - A permit first waited for any request to join that was in flight. Seed 473 had a member whose request had lost its reply: it
   was not safe before a battery of 15 s ended. A member no longer waits.
 - The poll of a thaw can be the first to find a restarted node. The thaw must then start again, as a restore.
+- Permits did not cover SIGTERM before its freeze had completed. A thaw abandoned the attempt, and the nodes took that for
+  a failed freeze and exited without 74,090 acknowledged writes. A thaw is now refused while an exit waits for a freeze.
+- The automatic thaw of a power-on waited for its poll, and then superseded the restore that had begun meanwhile.

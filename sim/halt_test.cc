@@ -127,6 +127,34 @@ TEST_F(Halt, SilentLaptopDelaysNoThawAndItsPermitStopsItsOwnWrites) {
   EXPECT_EQ(cluster->get_record().generation, generation);
 }
 
+TEST_F(Halt, ThawDoesNotAbandonTheFreezeOfExitingNodes) {
+  start_cluster();
+  store(kNode1, first_page, 1);
+  std::vector<Future<>> exits;
+  for (const NodeId node : cluster->get_world().get_node_ids()) {
+    exits.push_back(cluster->prepare_exit(node));
+  }
+  ASSERT_TRUE(wait_until([this] { return cluster->get_record().is_alarmed; }));
+  EXPECT_TRUE(cluster->run(cluster_operator->thaw(), 5min).has_error(ErrorCode::kConflict));
+  EXPECT_TRUE(cluster->run(wait_for_all(std::move(exits)), 5min));
+  cycle_power();
+  EXPECT_EQ(load(kNode2, first_page), 1);
+}
+
+TEST_F(Halt, AutomaticThawDoesNotRestartTheRestoreOfAPowerOn) {
+  options.node.ups_urls = {"nut://simulated/ups"};
+  options.world.metadata.latency = 100ms;
+  start_cluster();
+  cluster->get_world().ups.begin_outage();
+  ASSERT_TRUE(wait_until([this] { return is_frozen(); }));
+  run_for(1s);
+  cluster->cut_all_power();
+  cluster->get_world().ups.end_outage();
+  run_for(1min);
+  recover();
+  EXPECT_EQ(cluster->get_record().generation, 2);
+}
+
 TEST_F(Halt, ThawRacesTheExitOfEveryNode) {
   for (Duration delay = 1ms; delay < 1s; delay = delay * 3 / 2) {
     start_cluster();

@@ -61,6 +61,11 @@ void GenerationLeader::prepare_heartbeat(wire::HeartbeatT& heartbeat) {
   }
 }
 
+Future<> GenerationLeader::thaw(ThawCause cause) {
+  FLOE_RETURN_IF_ERROR(shutdowns_.check_thaw_allowed());
+  return cuts_.thaw(cause);
+}
+
 Future<wire::CutReplyT> GenerationLeader::handle_cut_request(wire::CutRequestT request) {
   // An existing freeze answers the request with no commit, and a successor may have thawed it.
   if (context_.get_record().mode == wire::Mode::kFrozen) {

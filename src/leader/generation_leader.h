@@ -31,7 +31,7 @@ class GenerationLeader : public AsyncScope {
   void prepare_heartbeat(wire::HeartbeatT& heartbeat);
   PageCounts forecast_credit() const { return credit_.forecast_credit(); }
   Future<wire::CutReplyT> save_cut(wire::CutRequestT request) { return cuts_.save_cut(request); }
-  Future<> thaw(ThawCause cause) { return cuts_.thaw(cause); }
+  Future<> thaw(ThawCause cause);
 
  private:
   void serve_requests();

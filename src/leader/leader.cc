@@ -289,7 +289,7 @@ Future<> Leader::thaw(ThawCause cause) {
   if (has_freeze_lost_memory(context_)) {
     HaltGate::Closure closure = co_await halt_gate_.close_and_confirm();
     co_await check_thaw_cause(context_.get_record(), cause);
-    if (has_freeze_lost_memory(context_)) {
+    if (has_freeze_lost_memory(context_) && !restore_) {
       Future<wire::RestoreReplyT> reply = restore({.cut = context_.get_record().base_cut}, 0s);
       closure.reset();  // The Restore has its own.
       co_await std::move(reply);

@@ -32,11 +32,21 @@ Future<> ShutdownCoordinator::prepare_exit(NodeId node) {
 
   count_probe<"control.shutdown_freeze">();
   const wire::CutRequestT request{.kind = wire::CutKind::kFreeze, .is_alarm = true};
-  const wire::CutReplyT reply = co_await cuts_.save_cut(request);
+  ++freeze_waiter_count_;
+  const Result<wire::CutReplyT> freeze = co_await cuts_.save_cut(request).as_result();
+  --freeze_waiter_count_;
+  const wire::CutReplyT reply = co_await freeze;
   if (reply.outcome != wire::CutOutcome::kCompleted) {
     co_return make_error(ErrorCode::kTimeout, "the freeze did not complete: {}", reply.reason);
   }
   co_return Ok{};
+}
+
+Result<> ShutdownCoordinator::check_thaw_allowed() const {
+  if (freeze_waiter_count_ > 0) {
+    return make_error(ErrorCode::kConflict, "nodes that got SIGTERM need this freeze; thaw once they have restarted");
+  }
+  return Ok{};
 }
 
 Result<> ShutdownCoordinator::check_no_freeze_needed() const {

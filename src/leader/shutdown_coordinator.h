@@ -15,6 +15,8 @@ class ShutdownCoordinator : public AsyncScope {
 
   /// Completes once `node` may exit, and fails if neither a detach nor a freeze completed.
   Future<> prepare_exit(NodeId node);
+  /// Fails with kConflict while an exiting node waits for a freeze, which a thaw would make it exit without.
+  Result<> check_thaw_allowed() const;
 
  private:
   Result<> check_no_freeze_needed() const;
@@ -27,6 +29,7 @@ class ShutdownCoordinator : public AsyncScope {
   /// The exiting process of each node.
   std::map<NodeId, uint64_t> process_id_by_node_;
   TimePoint last_request_time_;
+  size_t freeze_waiter_count_ = 0;
 };
 
 }  // namespace floe
