@@ -138,5 +138,6 @@ These were reasoned, not measured. Found on the way:
 - A founder with an old disk blocked the power-on just as a wiped one did. A node that probes it with a newer record is now a seed.
 
 **Limits.** Two histories that f58a96d had already made of one cluster are both lineage 0, and only their last formations can be
-compared. A fork more than 64 formations old is not recognized. Probes, heartbeats and records carry the lineage, but page and
-store messages do not: two running lineages with the same generation number can exchange those until the first heartbeat arrives.
+compared. A fork more than 64 formations old is not recognized. Probes, heartbeats and records carry the lineage. At first page
+and store messages did not, so two running lineages with the same generation number could exchange them. The router now stamps and
+checks each one as it arrives.

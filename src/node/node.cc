@@ -5,6 +5,7 @@
 #include "control/cut_agent.h"
 #include "control/directory_rebuilder.h"
 #include "control/election.h"
+#include "control/lineage.h"
 #include "control/maintenance_agent.h"
 #include "control/seed_list.h"
 #include "control/timing.h"
@@ -197,9 +198,11 @@ class Node::Components : public AsyncScope {
         leader_client_.handle_drop();
       }
       generation_.reset();
+      router_.set_lineage_id(wire::kAnyLineage);
     }
     if (is_participant) {
       if (!generation_) {
+        router_.set_lineage_id(get_lineage(record).id());
         generation_ = std::make_unique<GenerationComponents>(*this);
         apply_halt_permit();
       }

@@ -7,7 +7,7 @@
 namespace floe::wire {
 
 static_assert(std::endian::native == std::endian::little, "the envelope is sent in host byte order");
-static_assert(sizeof(Envelope) == 24);
+static_assert(sizeof(Envelope) == 32);
 
 Buffer release_buffer(flatbuffers::FlatBufferBuilder& builder) {
   auto owner = std::make_shared<flatbuffers::DetachedBuffer>(builder.Release());
@@ -28,8 +28,8 @@ Result<Envelope> read_envelope(const Packet& packet) {
   return envelope;
 }
 
-void set_envelope(Packet& packet, MessageKind kind, uint64_t request_id, Generation generation) {
-  const Envelope envelope{read_envelope(packet)->type, kind, request_id, generation};
+void set_envelope(Packet& packet, MessageKind kind, uint64_t request_id, Generation generation, uint64_t lineage_id) {
+  const Envelope envelope{read_envelope(packet)->type, kind, request_id, generation, lineage_id};
   std::memcpy(packet.header.data(), &envelope, sizeof(envelope));
 }
 

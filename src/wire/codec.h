@@ -64,17 +64,21 @@ consteval TypeId get_type_id() {
 /// The reply to a kRequest returns on the lane of the request, and that to a kUpload on the control lane.
 enum class MessageKind : uint32_t { kOneWay, kRequest, kReply, kUpload };
 
+inline constexpr uint64_t kAnyLineage = UINT64_MAX;
+
 /// The start of every packet header, on peer links and client sockets. The FlatBuffer follows it.
 struct Envelope {
   TypeId type = 0;
   MessageKind kind = MessageKind::kOneWay;
   uint64_t request_id = 0;
   Generation generation = kAnyGeneration;
+  uint64_t lineage_id = kAnyLineage;
 };
 
 Result<Envelope> read_envelope(const Packet& packet);
 /// Sets the envelope of a packet that `encode` returned and that is not yet shared.
-void set_envelope(Packet& packet, MessageKind kind, uint64_t request_id, Generation generation);
+void set_envelope(Packet& packet, MessageKind kind, uint64_t request_id, Generation generation,
+                  uint64_t lineage_id = kAnyLineage);
 
 template <typename Message>
 Packet encode(const Message& message) {

@@ -93,8 +93,7 @@ Result<std::shared_ptr<FanoutRelay::Dispatch>> FanoutRelay::dispatch_once(const 
     dispatch->waiter.set(Ok{});
   };
   // An error reaches the origin through `store_reply`.
-  std::ignore = router_.get_dispatcher().dispatch(delivery.origin, {copy_to_buffer(delivery.request_header), payload},
-                                                  store_reply);
+  std::ignore = router_.dispatch(delivery.origin, {copy_to_buffer(delivery.request_header), payload}, store_reply);
   return dispatch;
 }
 

@@ -102,7 +102,8 @@ Future<std::vector<NodeReply<Packet>>> FanoutTree::gather_packets(std::vector<No
   }
   const bool is_flat = nodes.size() <= kFanout;
   const auto broadcast = std::make_shared<Broadcast>(router_.get_clock(), std::move(nodes), quorum);
-  set_envelope(request, MessageKind::kRequest, 0, generation);
+  set_envelope(request, MessageKind::kRequest, 0, generation,
+               router_.get_message_lineage_id(generation, Lane::kControl));
   broadcast->sequence = next_sequence_++;
   broadcast->request = std::move(request);
   broadcast->generation = generation;

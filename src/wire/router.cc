@@ -14,7 +14,7 @@ Router::Router(NodeId self, Clock& clock, Network& network, Random& random)
 Router::~Router() { network_.set_receiver(nullptr); }
 
 void Router::send(NodeId peer, Lane lane, Packet packet, Generation generation) {
-  set_envelope(packet, MessageKind::kOneWay, 0, generation);
+  set_envelope(packet, MessageKind::kOneWay, 0, generation, get_message_lineage_id(generation, lane));
   transmit(peer, lane, std::move(packet), kForever);
 }
 
@@ -31,7 +31,7 @@ Future<Packet> Router::call(NodeId peer, Lane lane, Packet request, Generation g
               make_error(ErrorCode::kTimeout, "node {} did not answer within {:.3g} s", peer, to_seconds(timeout)));
         }));
   }
-  set_envelope(request, kind, request_id, generation);
+  set_envelope(request, kind, request_id, generation, get_message_lineage_id(generation, lane));
   transmit(peer, lane, std::move(request), timeout);
   return call.reply.get_future();
 }
@@ -61,11 +61,26 @@ void Router::receive_packet(NodeId sender, Lane lane, Packet packet) {
       transmit(sender, request.kind == MessageKind::kUpload ? Lane::kControl : lane, std::move(reply), kForever);
     });
   }
-  if (const Result<> result = dispatcher_.dispatch(sender, packet, std::move(sink)); !result) {
+  if (const Result<> result = dispatch(sender, packet, std::move(sink)); !result) {
     // A message of another generation is expected after a restore.
     spdlog::log(result.has_error(ErrorCode::kInvalidArgument) ? spdlog::level::warn : spdlog::level::debug,
                 "refused a message from node {}: {}", sender, result.error().message);
   }
+}
+
+Result<> Router::dispatch(NodeId sender, const Packet& packet, Dispatcher<NodeId>::ReplySink sink) {
+  const Result<Envelope> envelope = read_envelope(packet);
+  if (!envelope || envelope->lineage_id == lineage_id_ || envelope->lineage_id == kAnyLineage ||
+      lineage_id_ == kAnyLineage) {
+    return dispatcher_.dispatch(sender, packet, std::move(sink));
+  }
+  const Error error =
+      make_error(ErrorCode::kUnavailable, "the request is for lineage {:x}, but node {} serves lineage {:x}",
+                 envelope->lineage_id, self_, lineage_id_);
+  if (sink) {
+    sink(encode_error(error));
+  }
+  return error;
 }
 
 void Router::complete_call(uint64_t request_id, NodeId peer, Result<Packet> reply) {

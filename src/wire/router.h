@@ -21,6 +21,16 @@ class Router : public AsyncScope {
   Network& get_network() const { return network_; }
   Dispatcher<NodeId>& get_dispatcher() { return dispatcher_; }
 
+  /// Sets the lineage that the node serves, or kAnyLineage while it serves none. Two lineages reuse generations and
+  /// stripe ids, so they refuse each other's messages, except those of kAnyGeneration on the control lane.
+  void set_lineage_id(uint64_t lineage_id) { lineage_id_ = lineage_id; }
+  /// Returns the `lineage_id` for the envelope of an outgoing message.
+  uint64_t get_message_lineage_id(Generation generation, Lane lane) const {
+    return generation == kAnyGeneration && lane == Lane::kControl ? kAnyLineage : lineage_id_;
+  }
+  /// Like `Dispatcher::dispatch`, but fails with kUnavailable for a message of another lineage.
+  Result<> dispatch(NodeId sender, const Packet& packet, Dispatcher<NodeId>::ReplySink sink);
+
   /// `packet` comes from `encode` and is not shared.
   void send(NodeId peer, Lane lane, Packet packet, Generation generation);
   /// Fails with kTimeout after `timeout`, and the request may still run. The reply returns on the same lane or,
@@ -45,6 +55,7 @@ class Router : public AsyncScope {
   Dispatcher<NodeId> dispatcher_;
   absl::btree_map<uint64_t, PendingCall> pending_calls_;
   uint64_t next_request_id_;
+  uint64_t lineage_id_ = kAnyLineage;
 };
 
 /// A component's typed endpoint in one generation, or in kAnyGeneration.

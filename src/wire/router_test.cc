@@ -45,6 +45,16 @@ TEST_F(RouterTest, RefusesOtherGenerations) {
   EXPECT_TRUE(held_replies.empty());
 }
 
+TEST_F(RouterTest, RefusesTheSameGenerationOfAnotherLineage) {
+  world.get_machine(0).get_router().set_lineage_id(0);
+  world.get_machine(kServer).get_router().set_lineage_id(7);
+  EXPECT_THAT(world.scheduler.run_until_ready(call()).error().message, testing::HasSubstr("serves lineage 7"));
+  EXPECT_TRUE(held_replies.empty());
+  call(kAnyGeneration).detach();
+  world.scheduler.run_for(100ms);
+  EXPECT_EQ(held_replies.size(), 1);
+}
+
 TEST_F(RouterTest, TimesOutAndDiscardsAnUntransmittedRequest) {
   world.fabric.isolate(kServer);
   EXPECT_EQ(world.scheduler.run_until_ready(call()).error().message, "node 1 did not answer within 1 s");
