@@ -81,6 +81,22 @@ typedef enum floe_reduction { FLOE_SUM, FLOE_MIN, FLOE_MAX } floe_reduction;
 floe_status floe_barrier(const floe_task* task);
 floe_status floe_allreduce(const floe_task* task, double* values, size_t count, floe_reduction reduction);
 
+/* For a task's process, before floe_run_task. */
+floe_status floe_get_task_identity(const floe_client* client, uint32_t* task_index, uint32_t* task_count);
+
+/* For a task's process, before floe_run_task.
+   Replaces the barrier between steps: a task starts step s + 1 once it and its neighbours have ended step s. Two tasks
+   are neighbours if either names the other; count may be 0. Every task of the job calls it, or none. Tasks that are
+   done are not awaited. Collectives stay global: every task calls floe_barrier before an access to a non-neighbour's
+   pages, and again before those pages are rewritten. A cut or move at a boundary finds all tasks at the same step, and
+   one at yields records each task's step. A mid-step cut across different steps leaves the job interrupted, even with
+   --restartable. */
+floe_status floe_set_neighbors(floe_client* client, const uint32_t* task_indexes, size_t count);
+
+/* Inside a step: returns once each neighbour has made the same call. The job fails if a neighbour ends its step
+   instead. */
+floe_status floe_neighbor_barrier(const floe_task* task);
+
 #ifdef __cplusplus
 }
 #endif
