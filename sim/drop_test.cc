@@ -389,7 +389,7 @@ TEST_F(RestoreRaceTest, RestoreOfAnExpiredCutLetsTheSupersededOneEnd) {
   store(kNode1, first_page, 2);
   expect_completed(cluster_operator->save_cut({.kind = wire::CutKind::kFreeze}));
   cluster->crash(kNode1);
-  cluster_operator->start(kNode1);
+  cluster->start(kNode1);
   run_for(10s);
   cluster->get_world().metadata_service.get_options().latency = 1s;
   Future<> unpin = cluster_operator->call(wire::PinCutRequestT{.cut = oldest_cut});

@@ -103,7 +103,7 @@ void FaultInjector::crash_node(bool is_long) {
   schedule_repair(duration, [this, node = *node] {
     if (!cluster_.is_running(node) && contains_node(operator_.list_installed_nodes(), node)) {
       spdlog::info("sim: restarting node {}", node);
-      operator_.start(node);
+      cluster_.start(node);
     }
   });
 }
@@ -247,7 +247,7 @@ void FaultInjector::start_nodes(std::vector<NodeId> nodes) {
   while (!nodes.empty()) {
     std::swap(nodes[draw_below(random_, nodes.size())], nodes.back());
     if (!cluster_.is_running(nodes.back()) && contains_node(operator_.list_installed_nodes(), nodes.back())) {
-      operator_.start(nodes.back());
+      cluster_.start(nodes.back());
     }
     nodes.pop_back();
     world_.scheduler.run_for(draw_duration(random_, max_stagger));

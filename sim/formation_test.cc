@@ -290,8 +290,8 @@ TEST_F(Formation, OneOldAndTwoEmptyDisksWaitForTheirSeeds) {
   cluster->wipe_disk(kNode1);
   cluster->get_machine(kNode2).disk.restore_snapshot(old_disk);
   cluster_operator->join(false, true);
-  cluster_operator->start(kNode1);
-  cluster_operator->start(kNode2);
+  cluster->start(kNode1);
+  cluster->start(kNode2);
   run_for(kNodeTimeout / 2);
   EXPECT_EQ(get_probe_count("control.formation"), 0);
   recover();

@@ -195,7 +195,7 @@ NodeId Operator::join(bool is_battery, bool may_reuse_id) {
   }
   spdlog::info("sim: adding node {}, with battery {}", node, is_battery);
   cluster_.get_node_options(node).is_battery = is_battery;
-  start(node);
+  cluster_.start(node);
   return node;
 }
 

@@ -33,7 +33,6 @@ class Operator : public AsyncScope {
   NodeId join(bool is_battery, bool may_reuse_id);
   /// Configures the present members as the seeds of `node`, which is not one of them, as `floe invite` does.
   void invite_node(NodeId node);
-  void start(NodeId node) { cluster_.start(node); }
   /// The nodes that have not been powered off after a detach.
   std::vector<NodeId> list_installed_nodes() const;
 

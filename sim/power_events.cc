@@ -97,7 +97,7 @@ Future<> PowerEvents::halt_when_safe(NodeId node, std::shared_ptr<const bool> is
         if (start_count == cluster_.get_start_count(node) && cluster_.is_running(node)) {
           halt(node);
           if (*is_cancelled) {
-            operator_.start(node);
+            cluster_.start(node);
           }
         }
       });
@@ -135,7 +135,7 @@ void PowerEvents::drain_battery(NodeId node) {
     if (cluster_.has_detached(node) && draw_chance(random_, 0.5)) {
       spdlog::info("sim: the battery of node {} has ended", node);
       cluster_.cut_power(node);
-      operator_.start(node);
+      cluster_.start(node);
     }
   });
   faults_.schedule_repair(duration + kRejoinTime, [] {});

@@ -64,7 +64,7 @@ class Recovery {
         operator_.invite_node(node);
       }
       if (!cluster_.is_running(node)) {
-        operator_.start(node);
+        cluster_.start(node);
       }
     }
   }
