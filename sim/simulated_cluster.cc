@@ -17,8 +17,8 @@ class SimulatedCluster::NodeProcess : public AsyncScope {
  public:
   NodeProcess(SimulatedMachine& machine, const NodeOptions& options, const std::map<std::string, Program>& programs)
       : machine_(machine),
-        node_({machine.clock, machine.random, machine.network, machine.disk, machine.creation_token, machine.mapping,
-               machine.metadata, launcher_, machine.member_file, &machine.power},
+        node_({machine.clock, machine.random, machine.compute, machine.network, machine.disk, machine.creation_token,
+               machine.mapping, machine.metadata, launcher_, machine.member_file, &machine.power},
               options) {
     for (const auto& [path, program] : programs) {
       launcher_.register_program(

@@ -62,6 +62,25 @@ void SimulatedMapping::read_frames(uint64_t offset, std::span<std::byte> destina
   }
 }
 
+Future<> SimulatedMapping::copy_frames(std::vector<PageRun> runs, Buffer destination) {
+  const Buffer contents = Buffer::allocate(destination.size());
+  size_t size = 0;
+  for (const PageRun run : runs) {
+    for (const PageIndex page : run.get_pages()) {
+      FLOE_CHECK(get_access(page) != Access::kWrite, "page {} is writable", page);
+    }
+    read_frames(run.first * kPageSize, contents.slice(size, run.get_byte_count()).span());
+    size += run.get_byte_count();
+  }
+  co_await sleep_for(clock_, draw_duration(random_, options_.copy_delay));
+  std::copy_n(contents.data(), size, destination.data());
+  co_return Ok{};
+}
+
+Future<> SimulatedMapping::wait_for_frames(PageRun /*run*/) {
+  return draw_chance(random_, 0.5) ? sleep_for(clock_, draw_duration(random_, options_.copy_delay)) : Future<>(Ok{});
+}
+
 void SimulatedMapping::allocate_frames(PageRun run) {
   FLOE_CHECK(run.end() <= kSpacePageCount, "page {} is outside the space", run.end() - 1);
   for (const PageIndex page : run.get_pages()) {

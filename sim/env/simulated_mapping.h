@@ -19,6 +19,7 @@ struct MappingOptions {
   double long_wake_delay_probability = 0.02;
   Duration long_wake_delay = 3ms;
   double duplicate_fault_probability = 0.05;
+  Duration copy_delay = 200us;  ///< A copy off the event loop takes up to this long.
 };
 
 /// A thread of a client. It executes one instruction at a time.
@@ -61,6 +62,9 @@ class SimulatedMapping : public PageMapping, public AsyncScope {
   bool has_lease() const override { return read_lease_clock() < lease_expiry_; }
   void write_frames(uint64_t offset, const Buffer& source) override;
   void read_frames(uint64_t offset, std::span<std::byte> destination) override;
+  /// `destination` is filled only when the result becomes ready.
+  Future<> copy_frames(std::vector<PageRun> runs, Buffer destination) override;
+  Future<> wait_for_frames(PageRun run) override;
   void allocate_frames(PageRun run) override;
   void free_frames(PageRun run) override;
   void map(ClientId client, PageRun run, Access access) override;

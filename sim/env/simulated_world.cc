@@ -6,6 +6,7 @@ SimulatedMachine::SimulatedMachine(SimulatedWorld& world, NodeId node)
     : id(node),
       clock(world.scheduler.create_machine_clock()),
       random(world.random()),
+      compute(clock, Random(random)(), world.options.compute),
       network(world.fabric.add_node(node, clock)),
       disk(clock, world.random(), world.options.disk),
       creation_token(world.scheduler),

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "sim/env/scheduler.h"
+#include "sim/env/simulated_compute_pool.h"
 #include "sim/env/simulated_creation_token.h"
 #include "sim/env/simulated_disk.h"
 #include "sim/env/simulated_mapping.h"
@@ -23,6 +24,7 @@ struct WorldOptions {
   MappingOptions mapping;
   MetadataOptions metadata;
   UpsOptions ups;
+  ComputeOptions compute;
 };
 
 class SimulatedWorld;
@@ -47,6 +49,7 @@ class SimulatedMachine {
   const NodeId id;
   MachineClock& clock;
   Random random;
+  SimulatedComputePool compute;
   SimulatedNetwork& network;
   SimulatedDisk disk;
   SimulatedCreationToken creation_token;

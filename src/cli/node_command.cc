@@ -29,6 +29,7 @@
 #include "linux/task_file_syncer.h"
 #include "linux/tls_network.h"
 #include "linux/userfault_mapping.h"
+#include "linux/worker_pool.h"
 #include "node/node.h"
 #include "wire/task_protocol.h"
 
@@ -110,7 +111,8 @@ Result<> run_on_linux(const NodeConfiguration& configuration, const Path& config
   std::random_device entropy;
   std::seed_seq seed{entropy(), entropy(), entropy(), entropy()};
   Random random(seed);
-  const auto mapping = UserfaultMapping::open(loop);
+  WorkerPool compute(loop, get_compute_thread_limit());
+  const auto mapping = UserfaultMapping::open(loop, compute);
   FLOE_RETURN_IF_ERROR(mapping);
   // The disk's lock comes before the metadata store, whose construction deletes files.
   const auto disk = DirectDisk::open(loop, configuration.disk_directory, configuration.disk_rate);
@@ -130,8 +132,8 @@ Result<> run_on_linux(const NodeConfiguration& configuration, const Path& config
   launcher.set_launch_observer(std::bind_front(&TaskFileSyncer::add_task, &task_files));
   SystemPowerSupply power(loop, configuration.power_supply_directory, configuration.uses_logind);
   JsonMemberFile member_file(loop, configuration_path, options.cluster_id);
-  const Environment environment{loop,     random,   **network,   **disk, *creation_token, **mapping,
-                                metadata, launcher, member_file, &power, &task_files};
+  const Environment environment{loop,      random,   compute,  **network,   **disk, *creation_token,
+                                **mapping, metadata, launcher, member_file, &power, &task_files};
 
   Node node(environment, options);
   const auto server = ClientServer::open(

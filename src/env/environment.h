@@ -1,6 +1,7 @@
 #pragma once
 
 #include "env/clock.h"
+#include "env/compute_pool.h"
 #include "env/creation_token.h"
 #include "env/disk.h"
 #include "env/member_file.h"
@@ -15,10 +16,11 @@
 namespace floe {
 
 /// The seam between node code and its machine, real or simulated. Only Node takes all of it; each component takes
-/// the parts that it uses. Everything runs on one event loop thread.
+/// the parts that it uses. Everything runs on one event loop thread, except the functions given to `compute`.
 struct Environment {
   Clock& clock;
   Random& random;
+  ComputePool& compute;
   Network& network;
   Disk& disk;
   CreationToken& creation_token;

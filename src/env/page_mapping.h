@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "base/buffer.h"
 #include "base/duration.h"
@@ -52,6 +53,12 @@ class PageMapping {
   virtual void write_frames(uint64_t offset, const Buffer& source) = 0;
   /// Copies out of allocated frames at byte `offset` of the space.
   virtual void read_frames(uint64_t offset, std::span<std::byte> destination) = 0;
+  /// Copies the frames of `runs`, which no client can write, into `destination`, off the event loop. The copy has
+  /// their contents at this call: a later call that changes or frees them, or maps them writable, blocks until it is
+  /// made.
+  virtual Future<> copy_frames(std::vector<PageRun> runs, Buffer destination) = 0;
+  /// Completes once `map` would not block for the earlier `write_frames` of `run`.
+  virtual Future<> wait_for_frames(PageRun run) = 0;
   /// Allocates zero-filled frames for `run`, which has none.
   virtual void allocate_frames(PageRun run) = 0;
   /// Unmaps `run` from every client and frees its frames.

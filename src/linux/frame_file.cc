@@ -1,16 +1,17 @@
 #include "linux/frame_file.h"
 
 #include <fcntl.h>
-#include <pthread.h>
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <atomic>
+#include <mutex>
+#include <thread>
 #include <utility>
 
 #include "base/duration.h"
-#include "base/signal_blocker.h"
 #include "base/system_error.h"
 
 namespace floe {
@@ -18,8 +19,8 @@ namespace {
 
 /// A smaller operation takes less time than waking a thread.
 constexpr uint64_t kMinQueuedPageCount = 64;
-/// Bounds the memory of the queue, and one wait for it to a few milliseconds.
-constexpr uint64_t kMaxQueuedPageCount = 1024;
+/// Bounds the memory of the pending writes.
+constexpr uint64_t kMaxQueuedPageCount = 4096;
 
 constexpr Duration kAllocationRetryDelay = 50ms;
 
@@ -84,128 +85,156 @@ int populate_small_pages(int file, PageRun run) {
   return is_populated ? 0 : -1;
 }
 
+void write_frames(int file, PageRun run, uint64_t offset, const Buffer& source) {
+  // A huge page would take up to 512 times the memory that the node accounts for.
+  if (run.count > 0 && uses_huge_pages(file)) {
+    const bool is_done = retry_while_out_of_memory([&] { return populate_small_pages(file, run); }) == 0;
+    FLOE_CHECK(is_done, "{}", make_system_error("cannot populate {} pages", run.count).message);
+  } else if (source.empty()) {
+    call_fallocate(file, 0, run);
+  }
+  copy_frames(::pwrite, file, offset, source.span());
+}
+
 }  // namespace
 
-Result<std::unique_ptr<FrameFile>> FrameFile::create() {
+/// An `access` to `runs`, which the first thread that calls `complete` executes.
+class FrameFile::Operation {
+ public:
+  Operation(std::vector<PageRun> runs, Access access, Callback function)
+      : runs_(std::move(runs)), access_(access), function_(std::move(function)) {
+    std::ranges::sort(runs_, {}, &PageRun::first);
+  }
+
+  bool is_complete() const { return is_complete_; }
+  uint64_t get_written_page_count() const { return access_ == Access::kWrite ? runs_.front().count : 0; }
+
+  bool conflicts_with(PageRun run, Access access) const {
+    if (access == Access::kRead && access_ == Access::kRead) {
+      return false;
+    }
+    const auto next = std::ranges::upper_bound(runs_, run.first, {}, &PageRun::end);
+    return next != runs_.end() && next->first < run.end();
+  }
+
+  void complete() {
+    const std::scoped_lock lock(mutex_);
+    if (!is_complete_) {
+      std::exchange(function_, nullptr)();
+      is_complete_ = true;
+    }
+  }
+
+  /// For the event loop. Notified once the compute pool has completed the operation.
+  Condition completed;
+
+ private:
+  std::vector<PageRun> runs_;
+  const Access access_;
+  std::mutex mutex_;
+  Callback function_;
+  std::atomic<bool> is_complete_ = false;
+};
+
+Result<std::unique_ptr<FrameFile>> FrameFile::create(ComputePool& compute) {
   FileDescriptor file(::memfd_create("floe-frames", MFD_CLOEXEC));
   if (!file || ::ftruncate(file.get(), kSpaceSize) != 0) {
     return make_system_error("cannot create a sparse memfd of {} bytes", kSpaceSize);
   }
-  return std::make_unique<FrameFile>(std::move(file));
+  return std::make_unique<FrameFile>(std::move(file), compute);
 }
 
-FrameFile::~FrameFile() { stop_thread(); }
+FrameFile::~FrameFile() { complete_operations({0, kSpacePageCount}, Access::kWrite); }
 
-void FrameFile::allocate(PageRun run) { submit({.pages = run}); }
+void FrameFile::allocate(PageRun run) { submit_write(run, 0, {}); }
 
 void FrameFile::write(uint64_t offset, Buffer source) {
-  if (!source.empty()) {
-    submit({get_covering_run(offset, source.size()), offset, std::move(source)});
+  if (const PageRun run = get_covering_run(offset, source.size()); !source.empty()) {
+    submit_write(run, offset, std::move(source));
   }
 }
 
 void FrameFile::read(uint64_t offset, std::span<std::byte> destination) {
-  complete_operations(get_covering_run(offset, destination.size()));
+  complete_operations(get_covering_run(offset, destination.size()), Access::kRead);
   copy_frames(::pread, file_.get(), offset, destination);
 }
 
+Future<> FrameFile::copy(std::vector<PageRun> runs, Buffer destination) {
+  for (const PageRun run : runs) {
+    complete_operations(run, Access::kRead);
+  }
+  auto copy_runs = [file = file_.get(), runs, destination = std::move(destination)] {
+    size_t offset = 0;
+    for (const PageRun run : runs) {
+      copy_frames(::pread, file, run.first * kPageSize, destination.slice(offset, run.get_byte_count()).span());
+      offset += run.get_byte_count();
+    }
+  };
+  return submit(std::make_shared<Operation>(std::move(runs), Access::kRead, std::move(copy_runs)));
+}
+
 void FrameFile::punch_hole(PageRun run) {
-  complete_operations(run);
+  complete_operations(run, Access::kWrite);
   call_fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, run);
 }
 
 void FrameFile::truncate() {
-  stop_thread();  // A later write would extend the file again.
+  complete_operations({0, kSpacePageCount}, Access::kWrite);
   const bool is_truncated = ::ftruncate(file_.get(), 0) == 0;
   FLOE_CHECK(is_truncated, "{}", make_system_error("cannot truncate the frames").message);
 }
 
-void FrameFile::complete_operations(PageRun run) {
-  const auto overlaps = [run](const Operation& operation) {
-    return operation.pages.first < run.end() && run.first < operation.pages.end();
-  };
-  std::unique_lock lock(mutex_);
-  while (std::ranges::any_of(operations_, overlaps)) {
-    complete_oldest_operation(lock);
-  }
-  if (!operations_.empty() && !is_executing_) {
-    has_work_.notify_one();
-  }
+void FrameFile::complete_operations(PageRun run, Access access) {
+  std::erase_if(operations_, [&](const std::shared_ptr<Operation>& operation) {
+    if (operation->conflicts_with(run, access)) {
+      operation->complete();
+    }
+    return operation->is_complete();
+  });
 }
 
-void FrameFile::submit(Operation operation) {
+Future<> FrameFile::wait_for_writes(PageRun run) {
+  std::vector<Future<>> writes;
+  for (const std::shared_ptr<Operation>& operation : operations_) {
+    if (operation->conflicts_with(run, Access::kRead) && !operation->is_complete()) {
+      writes.push_back(operation->completed.wait());
+    }
+  }
+  co_await wait_for_all(std::move(writes));
+  co_return Ok{};
+}
+
+void FrameFile::submit_write(PageRun run, uint64_t offset, Buffer source) {
+  complete_operations(run, Access::kWrite);
   // An allocation is queued only between writes, as in an import. In a first touch the caller has nothing else to do,
   // and maps frames faster if they are in the cache of its own core.
-  const bool is_write = !operation.source.empty();
+  const bool is_write = !source.empty();
   const bool follows_write = std::exchange(was_last_operation_write_, is_write);
-  if (operation.pages.count < kMinQueuedPageCount || !(is_write || follows_write)) {
-    complete_operations(operation.pages);
-    return execute(operation);
+  if (run.count < kMinQueuedPageCount || !(is_write || follows_write)) {
+    return write_frames(file_.get(), run, offset, source);
   }
-  if (!thread_.joinable()) {
-    const SignalBlocker signal_blocker;  // The new thread inherits the mask.
-    thread_ = std::thread(&FrameFile::run_operations, this);
-    ::pthread_setname_np(thread_.native_handle(), "floe-frames");
-  }
-  std::unique_lock lock(mutex_);
-  while (queued_page_count_ >= kMaxQueuedPageCount) {
-    complete_oldest_operation(lock);
-  }
-  queued_page_count_ += operation.pages.count;
-  operations_.push_back(std::move(operation));
-  lock.unlock();
-  has_work_.notify_one();
-}
-
-void FrameFile::execute(const Operation& operation) const {
-  // A huge page would take up to 512 times the memory that the node accounts for.
-  if (operation.pages.count > 0 && uses_huge_pages(file_.get())) {
-    const bool is_done =
-        retry_while_out_of_memory([&] { return populate_small_pages(file_.get(), operation.pages); }) == 0;
-    FLOE_CHECK(is_done, "{}", make_system_error("cannot populate {} pages", operation.pages.count).message);
-  } else if (operation.source.empty()) {
-    call_fallocate(file_.get(), 0, operation.pages);
-  }
-  copy_frames(::pwrite, file_.get(), operation.offset, operation.source.span());
-}
-
-void FrameFile::complete_oldest_operation(std::unique_lock<std::mutex>& lock) {
-  if (is_executing_) {
-    return has_completed_.wait(lock, [this, count = completed_count_] { return completed_count_ != count; });
-  }
-  is_executing_ = true;
-  const Operation& operation = operations_.front();  // Appending to a deque moves no element.
-  lock.unlock();
-  execute(operation);
-  lock.lock();
-  queued_page_count_ -= operation.pages.count;
-  operations_.pop_front();
-  is_executing_ = false;
-  ++completed_count_;
-  has_completed_.notify_one();
-}
-
-void FrameFile::run_operations() {
-  std::unique_lock lock(mutex_);
-  while (true) {
-    has_work_.wait(lock, [this] { return is_stopping_ || (!operations_.empty() && !is_executing_); });
-    if (is_stopping_) {
-      return;
+  uint64_t queued_page_count = 0;
+  for (auto operation = operations_.rbegin(); operation != operations_.rend(); ++operation) {
+    queued_page_count += (*operation)->get_written_page_count();
+    if (queued_page_count >= kMaxQueuedPageCount) {
+      (*operation)->complete();
     }
-    complete_oldest_operation(lock);
   }
+  auto write_run = [file = file_.get(), run, offset, source = std::move(source)] {
+    write_frames(file, run, offset, source);
+  };
+  submit(std::make_shared<Operation>(std::vector{run}, Access::kWrite, std::move(write_run))).detach();
 }
 
-void FrameFile::stop_thread() {
-  if (!thread_.joinable()) {
-    return;
-  }
-  {
-    const std::scoped_lock lock(mutex_);
-    is_stopping_ = true;
-  }
-  has_work_.notify_one();
-  thread_.join();
+Future<> FrameFile::submit(std::shared_ptr<Operation> operation) {
+  operations_.push_back(operation);
+  auto complete = [operation]() -> Result<> {
+    operation->complete();
+    return Ok{};
+  };
+  co_await compute_.run<Ok>(std::move(complete));
+  operation->completed.notify_all();
+  co_return Ok{};
 }
 
 }  // namespace floe

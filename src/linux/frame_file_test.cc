@@ -7,6 +7,8 @@
 #include <random>
 #include <vector>
 
+#include "linux/worker_pool.h"
+
 namespace floe {
 namespace {
 
@@ -22,10 +24,33 @@ struct stat get_status(const FrameFile& file) {
   return status;
 }
 
-TEST(FrameFileTest, OverlappingOperationsTakeEffectInOrder) {
+struct FrameFileTest : testing::Test {
+  EventLoop loop;
+  WorkerPool compute{loop, 4};
+  const std::unique_ptr<FrameFile> file = *FrameFile::create(compute);
+};
+
+TEST_F(FrameFileTest, CopyHasTheContentsAtItsCall) {
+  constexpr size_t kSize = 256 * kPageSize;
+  std::vector<Buffer> copies;
+  std::vector<Future<>> completions;
+  for (int index = 0; index < 100; ++index) {
+    file->write(0, make_buffer(kSize, static_cast<std::byte>(index)));
+    completions.push_back(file->copy({{128, 128}, {0, 128}}, copies.emplace_back(Buffer::allocate(kSize))));
+    if (index % 2 == 0) {
+      file->punch_hole({127, 1});
+    }
+  }
+  file->truncate();
+  ASSERT_TRUE(loop.run_until_ready(wait_for_all(std::move(completions))));
+  for (size_t index = 0; index < copies.size(); ++index) {
+    EXPECT_EQ(std::ranges::count(copies[index].span(), static_cast<std::byte>(index)), kSize) << "copy " << index;
+  }
+}
+
+TEST_F(FrameFileTest, OverlappingOperationsTakeEffectInOrder) {
   constexpr uint64_t kPageCount = 2048;
   constexpr uint64_t kMaxPageCount = 256;
-  const std::unique_ptr<FrameFile> file = *FrameFile::create();
   std::vector<std::byte> contents(kPageCount * kPageSize);
   std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   for (int index = 0; index < 2000; ++index) {
@@ -49,20 +74,18 @@ TEST(FrameFileTest, OverlappingOperationsTakeEffectInOrder) {
   }
 }
 
-TEST(FrameFileTest, CompletedOperationsAreVisibleThroughTheDescriptor) {
-  const std::unique_ptr<FrameFile> file = *FrameFile::create();
+TEST_F(FrameFileTest, CompletedOperationsAreVisibleThroughTheDescriptor) {
   file->write(0, make_buffer(kPageSize, std::byte{1}));
   file->allocate({1, 4095});
   file->write(4096 * kPageSize, make_buffer(128 * kPageSize, std::byte{7}));
-  file->complete_operations({4096 + 127, 1});
+  file->complete_operations({4096 + 127, 1}, Access::kRead);
   EXPECT_GE(get_status(*file).st_blocks * 512, (4096 + 128) * kPageSize);
   std::byte last_byte{};
   ASSERT_EQ(::pread(file->get_descriptor(), &last_byte, 1, (4096 + 128) * kPageSize - 1), 1);
   EXPECT_EQ(last_byte, std::byte{7});
 }
 
-TEST(FrameFileTest, NoQueuedWriteFollowsTruncation) {
-  const std::unique_ptr<FrameFile> file = *FrameFile::create();
+TEST_F(FrameFileTest, NoQueuedWriteFollowsTruncation) {
   const Buffer block = make_buffer(128 * kPageSize, std::byte{1});
   for (uint64_t index = 0; index < 64; ++index) {
     file->write(index * block.size(), block);

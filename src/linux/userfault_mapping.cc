@@ -11,29 +11,29 @@
 
 namespace floe {
 
-Result<std::unique_ptr<UserfaultMapping>> UserfaultMapping::open(EventLoop& loop) {
+Result<std::unique_ptr<UserfaultMapping>> UserfaultMapping::open(EventLoop& loop, ComputePool& compute) {
   if (const long page_size = ::sysconf(_SC_PAGESIZE); page_size != kPageSize) {
     return make_error(ErrorCode::kSystem, "this kernel's page size is {} bytes: Floe needs {}", page_size, kPageSize);
   }
   FLOE_RETURN_IF_ERROR(ipc::open_userfault());
   FLOE_RETURN_IF_ERROR(check_overcommit_policy());
-  Result<std::unique_ptr<FrameFile>> frames = FrameFile::create();
+  Result<std::unique_ptr<FrameFile>> frames = FrameFile::create(compute);
   FLOE_RETURN_IF_ERROR(frames);
   Result<std::unique_ptr<MappingLease>> lease = MappingLease::open();
   FLOE_RETURN_IF_ERROR(lease);
-  return std::make_unique<UserfaultMapping>(loop, *std::move(frames), *std::move(lease));
+  return std::make_unique<UserfaultMapping>(loop, compute, *std::move(frames), *std::move(lease));
 }
 
-UserfaultMapping::UserfaultMapping(EventLoop& loop, std::unique_ptr<FrameFile> frames,
+UserfaultMapping::UserfaultMapping(EventLoop& loop, ComputePool& compute, std::unique_ptr<FrameFile> frames,
                                    std::unique_ptr<MappingLease> lease)
-    : loop_(loop), frames_(std::move(frames)), lease_(std::move(lease)) {}
+    : loop_(loop), compute_(compute), frames_(std::move(frames)), lease_(std::move(lease)) {}
 
 UserfaultMapping::~UserfaultMapping() = default;
 
 void UserfaultMapping::reset(Generation generation) {
   frames_->truncate();
   frames_.reset();
-  frames_ = *FrameFile::create();
+  frames_ = *FrameFile::create(compute_);
   generation_ = generation;
   lease_->set_expiry({});
   for (const auto& [client, page_table] : page_tables_) {
@@ -67,12 +67,16 @@ void UserfaultMapping::write_frames(uint64_t offset, const Buffer& source) {
   frames_->write(offset, source);
   const PageRun run = get_covering_run(offset, source.size());
   if (std::ranges::any_of(page_tables_, [run](const auto& entry) { return entry.second->maps_any_page(run); })) {
-    frames_->complete_operations(run);
+    frames_->complete_operations(run, Access::kRead);
   }
 }
 
 void UserfaultMapping::read_frames(uint64_t offset, std::span<std::byte> destination) {
   frames_->read(offset, destination);
+}
+
+Future<> UserfaultMapping::copy_frames(std::vector<PageRun> runs, Buffer destination) {
+  return frames_->copy(std::move(runs), std::move(destination));
 }
 
 void UserfaultMapping::allocate_frames(PageRun run) { frames_->allocate(run); }
@@ -86,7 +90,7 @@ void UserfaultMapping::free_frames(PageRun run) {
 
 void UserfaultMapping::map(ClientId client, PageRun run, Access access) {
   if (ClientPageTable* page_table = find_page_table(client)) {
-    frames_->complete_operations(run);
+    frames_->complete_operations(run, access);
     page_table->map(run, access);
   }
 }

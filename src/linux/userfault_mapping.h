@@ -22,9 +22,10 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
  public:
   /// Fails, naming the cause, if the kernel lacks a feature or has an unsafe setting. No client can attach before the
   /// first `reset`.
-  static Result<std::unique_ptr<UserfaultMapping>> open(EventLoop& loop);
+  static Result<std::unique_ptr<UserfaultMapping>> open(EventLoop& loop, ComputePool& compute);
 
-  UserfaultMapping(EventLoop& loop, std::unique_ptr<FrameFile> frames, std::unique_ptr<MappingLease> lease);
+  UserfaultMapping(EventLoop& loop, ComputePool& compute, std::unique_ptr<FrameFile> frames,
+                   std::unique_ptr<MappingLease> lease);
   ~UserfaultMapping() override;
 
   void set_fault_handler(FaultHandler handler) override { fault_handler_ = std::move(handler); }
@@ -35,6 +36,8 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   void disconnect_clients(const Error& error) override;
   void write_frames(uint64_t offset, const Buffer& source) override;
   void read_frames(uint64_t offset, std::span<std::byte> destination) override;
+  Future<> copy_frames(std::vector<PageRun> runs, Buffer destination) override;
+  Future<> wait_for_frames(PageRun run) override { return frames_->wait_for_writes(run); }
   void allocate_frames(PageRun run) override;
   void free_frames(PageRun run) override;
   void map(ClientId client, PageRun run, Access access) override;
@@ -63,6 +66,7 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   void unmap_page(PageIndex page);
 
   EventLoop& loop_;
+  ComputePool& compute_;
   std::unique_ptr<FrameFile> frames_;
   std::unique_ptr<MappingLease> lease_;
   Generation generation_ = kAnyGeneration;

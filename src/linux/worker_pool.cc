@@ -1,8 +1,20 @@
 #include "linux/worker_pool.h"
 
+#include <sched.h>
+
+#include <algorithm>
+
 #include "base/signal_blocker.h"
 
 namespace floe {
+
+size_t get_compute_thread_limit() {
+  constexpr int kMaxThreadCount = 8;
+  cpu_set_t cores;
+  // The call fails only on a machine with more cores than `cores` has bits.
+  const int core_count = ::sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : kMaxThreadCount;
+  return static_cast<size_t>(std::min(core_count, kMaxThreadCount));
+}
 
 WorkerPool::~WorkerPool() {
   {

@@ -6,35 +6,26 @@
 #include <thread>
 #include <vector>
 
-#include "base/future.h"
+#include "env/compute_pool.h"
 #include "linux/event_loop.h"
 
 namespace floe {
 
-/// Runs blocking calls off the event loop, in the order of their submission. A thread starts only when all others are
-/// busy, and blocks every signal. The methods are for the event loop's thread. Callers bound the queue.
-class WorkerPool {
+/// Returns the thread limit of the node's compute pool: the cores that this process may use, up to 8.
+size_t get_compute_thread_limit();
+
+/// A ComputePool of threads, which also serves for blocking calls. Functions start in the order of their submission. A
+/// thread starts only when all others are busy, and blocks every signal.
+class WorkerPool : public ComputePool {
  public:
   WorkerPool(EventLoop& loop, size_t thread_limit) : loop_(loop), thread_limit_(thread_limit) {}
   /// Waits for running functions and discards queued ones, whose futures complete with kDisconnected.
-  ~WorkerPool();
+  ~WorkerPool() override;
 
-  /// Calls `function` on a worker thread and destroys it there.
-  template <typename T = Ok>
-  Future<T> run(Function<Result<T>()> function) {
-    Promise<T> promise;
-    Future<T> future = promise.get_future();
-    submit([function = std::move(function), promise = std::move(promise)]() mutable -> Callback {
-      return [result = function(), promise = std::move(promise)]() mutable { promise.set(std::move(result)); };
-    });
-    return future;
-  }
+  size_t get_thread_limit() const override { return thread_limit_; }
 
  private:
-  /// Runs on a worker thread and returns its completion, which runs on the event loop.
-  using Job = Function<Callback()>;
-
-  void submit(Job job);
+  void submit(Job job) override;
   void run_jobs();
 
   EventLoop& loop_;

@@ -1,5 +1,6 @@
 #include "fake_node.h"
 
+#include "linux/worker_pool.h"
 #include "wire/client.fbs.h"
 
 namespace floe {
@@ -21,7 +22,8 @@ FakeNode::FakeNode(const std::string& socket_path) {
   std::future<EventLoop*> started_loop = started.get_future();
   thread_ = std::thread([this, socket_path, started = std::move(started)]() mutable {
     EventLoop loop;
-    state_.mapping = *UserfaultMapping::open(loop);
+    WorkerPool compute(loop, get_compute_thread_limit());
+    state_.mapping = *UserfaultMapping::open(loop, compute);
     state_.mapping->reset(state_.generation);
     state_.mapping->extend_lease(kForever);
     state_.mapping->set_fault_handler([this](PageFault fault) { handle_fault(fault); });

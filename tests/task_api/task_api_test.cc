@@ -5,6 +5,7 @@
 #include "linux/client_server.h"
 #include "linux/process_launcher.h"
 #include "linux/temporary_directory.h"
+#include "linux/worker_pool.h"
 #include "wire/client.fbs.h"
 
 namespace floe {
@@ -92,7 +93,8 @@ class TaskApiTest : public testing::Test, public JobCluster {
   wire::Router router_{kSelf, loop_, network_, random_};
   wire::ClientDispatcher clients_;
   wire::ClientHandlers handlers_{clients_, kAnyGeneration};
-  std::unique_ptr<UserfaultMapping> mapping_ = *UserfaultMapping::open(loop_);
+  WorkerPool compute_{loop_, 1};
+  std::unique_ptr<UserfaultMapping> mapping_ = *UserfaultMapping::open(loop_, compute_);
   std::unique_ptr<ClientServer> server_;
   ProcessLauncher launcher_{loop_, socket_path_, mapping_->get_lease()};
   JobService service_{router_, clients_, random_, launcher_, *this, kGeneration};
