@@ -190,6 +190,7 @@ TEST_F(DropTest, NodeThatRestartsJustAfterJoiningJoinsAgain) {
   for (uint64_t count = 1; count <= 3; ++count) {
     cluster->get_cut_oracle().record_node_loss();
     cluster->crash(kNode3);
+    cluster->wipe_disk(kNode3);  // With its disk, it would be readmitted instead.
     cluster->start(kNode3);
     ASSERT_TRUE(wait_for_probe("control.join", count));
     run_for(5s);

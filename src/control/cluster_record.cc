@@ -14,6 +14,17 @@ auto find_member_position(const ClusterRecord& record, NodeId node) {
   return std::ranges::lower_bound(record.members, node, {}, [](const auto& member) { return member->id; });
 }
 
+/// A rack, or else a range of ids: consecutive nodes tend to share a switch and a circuit.
+using FailureDomain = std::pair<std::string_view, size_t>;
+
+// An eighth of the members, with consecutive ids, then has at most two of five controllers.
+FailureDomain get_failure_domain(const ClusterRecord& record, NodeId node) {
+  const size_t range_size = (record.members.size() + 7) / 8;
+  const auto member = find_member_position(record, node);
+  const auto index = static_cast<size_t>(member - record.members.begin());
+  return {(*member)->rack, !(*member)->rack.empty() ? 0 : range_size <= 2 ? index : index / range_size};
+}
+
 bool is_active(const wire::MemberT& member) {
   return member.state == wire::MemberState::kActive && member.process_id != 0;
 }
@@ -41,6 +52,10 @@ wire::MemberT& find_or_add_member(ClusterRecord& record, NodeId node) {
   }
   return **record.members.insert(find_member_position(record, node),
                                  std::make_unique<wire::MemberT>(wire::MemberT{.id = node}));
+}
+
+bool is_being_readmitted(const ClusterRecord& record, NodeId node) {
+  return contains_node(record.dropping_nodes, node) && find_member(record, node)->readmission_epoch != 0;
 }
 
 bool is_awaiting_rebuild(const ClusterRecord& record, const wire::MemberT& member) {
@@ -126,9 +141,20 @@ std::map<NodeId, std::string> get_racks(const ClusterRecord& record) {
   return racks;
 }
 
-std::vector<NodeId> choose_controllers(std::vector<NodeId> candidates) {
-  const size_t count = std::min<size_t>(candidates.size(), 5);
-  candidates.resize(count % 2 == 0 && count > 0 ? count - 1 : count);
+std::vector<NodeId> choose_controllers(const ClusterRecord& record, std::vector<NodeId> candidates) {
+  const size_t max_count = std::min<size_t>(candidates.size(), 5);
+  const size_t count = max_count % 2 == 0 && max_count > 0 ? max_count - 1 : max_count;
+  std::map<FailureDomain, size_t> count_by_domain;
+  const auto get_cost = [&](NodeId node) {
+    return std::pair(find_member(record, node)->is_battery, count_by_domain[get_failure_domain(record, node)]);
+  };
+  for (size_t index = 0; index < count; ++index) {
+    const std::span<NodeId> rest = std::span(candidates).subspan(index);
+    const auto best = index == 0 ? rest.begin() : std::ranges::min_element(rest, {}, get_cost);
+    ++count_by_domain[get_failure_domain(record, *best)];
+    std::rotate(rest.begin(), best, best + 1);
+  }
+  candidates.resize(count);
   std::ranges::sort(candidates);
   return candidates;
 }

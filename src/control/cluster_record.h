@@ -31,6 +31,9 @@ inline bool has_left(const wire::MemberT& member) {
   return member.state == wire::MemberState::kDetached && member.process_id != 0;
 }
 
+/// Whether the drop in progress discards the memory of the member `node`, but keeps its new process as a holder.
+bool is_being_readmitted(const ClusterRecord& record, NodeId node);
+
 /// Whether `member` has been dropped, and the fragments on its disk have not all been rebuilt on other disks.
 bool is_awaiting_rebuild(const ClusterRecord& record, const wire::MemberT& member);
 
@@ -74,8 +77,9 @@ std::vector<NodeId> list_infrastructure_nodes(const ClusterRecord& record);
 /// Returns the rack of each member that has one.
 std::map<NodeId, std::string> get_racks(const ClusterRecord& record);
 
-/// Returns 5, 3 or 1 of `candidates`, in ascending order, preferring those that come first.
-std::vector<NodeId> choose_controllers(std::vector<NodeId> candidates);
+/// Returns 5, 3 or 1 of the members `candidates`, in ascending order. It prefers mains nodes, then nodes whose rack has
+/// the fewest controllers, then those that come first. The first candidate is always chosen.
+std::vector<NodeId> choose_controllers(const ClusterRecord& record, std::vector<NodeId> candidates);
 
 inline bool contains_node(const std::vector<NodeId>& nodes, NodeId node) {
   return std::ranges::find(nodes, node) != nodes.end();

@@ -34,15 +34,19 @@ Result<> DirectoryRebuilder::check_attempt(Epoch epoch, bool is_reset) const {
 
 Future<wire::ListTaskHostsReplyT> DirectoryRebuilder::list_task_hosts(NodeId leader,
                                                                       wire::ListTaskHostsRequestT request) {
-  co_await participant_.obey(leader, *request.directive);
+  co_await participant_.accept_directive(leader, *request.directive);
   co_await participant_.check_stopped(request.directive->epoch, StopLevel::kAllStopped);
   participant_.exclude_task_hosts(std::move(request.excluded_nodes));
-  co_return wire::ListTaskHostsReplyT{.nodes = participant_.get_jobs().list_hosts()};
+  wire::ListTaskHostsReplyT reply;
+  reply.nodes = participant_.get_jobs().list_hosts();
+  co_return std::move(reply);
 }
 
 Future<> DirectoryRebuilder::suspend_transfers(NodeId leader, wire::SuspendTransfersRequestT request) {
-  co_await participant_.obey(leader, *request.directive);
+  co_await participant_.accept_directive(leader, *request.directive);
   co_await check_attempt(request.epoch, false);
+  // Otherwise the reads of the base cut's manifests would first wait for those nodes.
+  participant_.get_store().suspect_holders(subtract_nodes(replica_.get_record().dropping_nodes, request.nodes));
   std::vector<Future<>> flushes;
   for (const NodeId node : participant_.get_space().suspend_transfers(std::move(request.nodes))) {
     flushes.push_back(messenger_.call(node, wire::FlushLinkRequestT{}, kForever, Lane::kControl));

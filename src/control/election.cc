@@ -79,7 +79,7 @@ Future<> Election::campaign() {
     co_return make_error(ErrorCode::kConflict, "this node was left out of generation {}", stored.record.generation);
   }
   if (replica_.get_promised_term() > stored.record.term) {
-    co_return make_error(ErrorCode::kConflict, "this node obeys a later term");
+    co_return make_error(ErrorCode::kConflict, "this node has promised a later term");
   }
   ++stored.record.term;
   stored.record.leader = messenger_.get_self();

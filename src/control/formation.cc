@@ -88,7 +88,9 @@ Future<StoredRecord> Formation::form_leader(ProbeReplies replies, Callback on_qu
   std::erase_if(voters, [&](NodeId node) { return !replies.contains(node); });
   std::ranges::stable_sort(
       voters, {}, [&](NodeId node) { return std::pair(node != options_.id, find_member(record, node)->is_battery); });
-  record = co_await ensembles_.form_ensemble(std::move(record), choose_controllers(voters));
+  std::vector<NodeId> controllers = choose_controllers(record, voters);
+  std::ranges::stable_partition(voters, [&](NodeId node) { return contains_node(controllers, node); });
+  record = co_await ensembles_.form_ensemble(std::move(record), std::move(controllers));
   const size_t required_count = std::min(voters.size(), kMinSealCount);
   voters.resize(std::max(required_count, record.controllers.size()));
   co_await ensembles_.replicate_record(record, voters, required_count, Replication::kSeal);

@@ -63,7 +63,7 @@ Future<> MaintenanceAgent::sweep(wire::SweepRequestT request) {
 }
 
 Future<> MaintenanceAgent::drain(NodeId leader, wire::DrainRequestT request) {
-  co_await participant_.obey(leader, *request.directive);
+  co_await participant_.accept_directive(leader, *request.directive);
   Future<> syncing = files_.sync_for_detach();
   co_await participant_.get_space().get_access().wait_until_stopped();
   co_await participant_.get_space().get_writeback().flush_all();
@@ -71,7 +71,7 @@ Future<> MaintenanceAgent::drain(NodeId leader, wire::DrainRequestT request) {
 }
 
 Future<> MaintenanceAgent::migrate(NodeId leader, wire::MigrateRequestT request) {
-  co_await participant_.obey(leader, *request.directive);
+  co_await participant_.accept_directive(leader, *request.directive);
   const MigrationStep step{request.set_index, request.layout_version, std::move(request.nodes_to_evacuate)};
   co_return co_await participant_.get_store().migrate_fragments(step);
 }
@@ -89,7 +89,7 @@ Future<wire::RebalanceTasksReplyT> MaintenanceAgent::rebalance_tasks() {
 
 Future<> MaintenanceAgent::prepare_reassignment(NodeId leader, wire::PrepareReassignmentRequestT request) {
   co_await validate_homes(request.homes);
-  co_await participant_.obey(leader, *request.directive);
+  co_await participant_.accept_directive(leader, *request.directive);
   const bool is_departing = contains_node(participant_.get_directive().departing_nodes, messenger_.get_self());
   co_await participant_.get_space().get_reassignment().prepare(std::move(request.homes), is_departing);
   co_return Ok{};

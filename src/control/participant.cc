@@ -45,7 +45,10 @@ Participant::Participant(const Environment& environment, const NodeOptions& opti
               }),
       directive_{.epoch = replica.get_record().epoch, .stop_level = static_cast<uint8_t>(StopLevel::kAllStopped)} {
   mapping_.reset(generation_);
-  space_.reset_directory(replica.get_record().directory_epoch, {});
+  // A readmitted process must refuse the coherence messages that were meant for its predecessor.
+  const bool is_readmitted = is_being_readmitted(replica.get_record(), options.id);
+  space_.reset_directory(
+      is_readmitted ? replica.find_own_member()->readmission_epoch : replica.get_record().directory_epoch, {});
   space_.get_access().set_write_gate(
       [this](ClientId client) { return !is_halting_ && write_recorder_.may_write(client); });
   store_.set_epoch(directive_.epoch);
@@ -53,7 +56,7 @@ Participant::Participant(const Environment& environment, const NodeOptions& opti
     store_.set_buffer_limit(get_store_buffer_size(options.memory_limit));
   }
   messenger_.serve<wire::DirectiveRequestT>(
-      [this](NodeId leader, auto request) { return obey(leader, *request.directive); });
+      [this](NodeId leader, auto request) { return accept_directive(leader, *request.directive); });
   messenger_.serve<wire::StopRequestT>(
       [this](NodeId leader, auto request) { return stop(leader, *request.directive); });
   messenger_.serve<wire::FindOwnersRequestT>(
@@ -162,7 +165,7 @@ Future<> Participant::measure_link() {
   co_return result;
 }
 
-Future<> Participant::obey(NodeId leader, wire::DirectiveT directive) {
+Future<> Participant::accept_directive(NodeId leader, wire::DirectiveT directive) {
   if (directive.epoch > store::kMaxEpoch) {
     co_return make_error(ErrorCode::kInvalidArgument, "epoch {} exceeds {}", directive.epoch, store::kMaxEpoch);
   }
@@ -233,14 +236,14 @@ Result<> Participant::check_stopped(Epoch epoch, StopLevel level) const {
 }
 
 Future<> Participant::stop(NodeId leader, wire::DirectiveT directive) {
-  co_await obey(leader, directive);
+  co_await accept_directive(leader, directive);
   co_await check_stopped(directive.epoch, get_stop_level(directive));
   co_await space_.get_access().wait_until_stopped();
   co_return check_stopped(directive.epoch, get_stop_level(directive));
 }
 
 Future<wire::HoldJobsReplyT> Participant::hold_jobs(NodeId leader, wire::HoldJobsRequestT request) {
-  co_await obey(leader, *request.directive);
+  co_await accept_directive(leader, *request.directive);
   if (!directive_.must_hold_jobs) {
     co_return make_error(ErrorCode::kConflict, "node {} has already released its jobs", options_.id);
   }
@@ -250,7 +253,7 @@ Future<wire::HoldJobsReplyT> Participant::hold_jobs(NodeId leader, wire::HoldJob
 }
 
 Future<wire::FindOwnersReplyT> Participant::find_owners(NodeId leader, wire::DirectiveT directive) {
-  co_await obey(leader, directive);
+  co_await accept_directive(leader, directive);
   if (directive_.suspected_nodes != directive.suspected_nodes) {
     co_return make_error(ErrorCode::kConflict, "node {} has a newer list of suspected nodes", options_.id);
   }

@@ -43,8 +43,8 @@ class Participant : public AsyncScope, private JobCluster {
   /// Later calls refine the measurement.
   Future<> measure_link();
 
-  /// Obeys `directive` unless a newer one has arrived.
-  Future<> obey(NodeId leader, wire::DirectiveT directive);
+  /// Fetches the record that `directive` needs, and applies it unless a newer one has arrived.
+  Future<> accept_directive(NodeId leader, wire::DirectiveT directive);
   /// Fails unless the node is still stopped in `epoch`, at `level` or above.
   Result<> check_stopped(Epoch epoch, StopLevel level) const;
   /// The stripes that were being written when the current epoch began.

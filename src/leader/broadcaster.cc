@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/probe.h"
 #include "control/timing.h"
 
 namespace floe {
@@ -21,26 +22,26 @@ Future<> Broadcaster::publish() {
   const auto request = make_record_request<wire::PublishRequestT>();
   std::vector<NodeId> unsealed_nodes = list_attached_nodes(writer_.get_record());
   const std::vector<NodeId> participants = list_participants(writer_.get_record());
+  const size_t max_stalled_count = std::max(kMaxSilentCount, participants.size() / 8);
+  const auto select_stalled = [this](std::vector<NodeId> nodes) {
+    std::erase_if(nodes,
+                  [this](NodeId node) { return !stalled_nodes_.contains(node) || !monitor_.is_reachable(node); });
+    return nodes;
+  };
   size_t sealed_count = 0;
-
-  while (published_version_ < request.record->version) {
-    std::vector<NodeId> nodes = unsealed_nodes;
-    std::erase_if(nodes, [this](NodeId node) { return !monitor_.is_reachable(node); });
-    const auto replies = co_await tree_.gather(std::move(nodes), request, kAnyGeneration, kAnswerTimeout);
-    bool is_any_slow = false;
-    for (const auto& [node, result] : replies) {
-      if (result) {
-        std::erase(unsealed_nodes, node);
-        ++sealed_count;
-      } else if (result.has_error(ErrorCode::kTimeout)) {
-        is_any_slow = is_any_slow || monitor_.is_reachable(node);
-      } else {
-        spdlog::warn("node {} did not seal the cluster record: {}", node, result.error().message);
-      }
+  for (bool is_first_round = true; published_version_ < request.record->version; is_first_round = false) {
+    std::vector<NodeId> nodes = subtract_nodes(unsealed_nodes, monitor_.select_unreachable(unsealed_nodes));
+    if (const std::vector<NodeId> stalled_nodes = select_stalled(nodes); is_first_round && !stalled_nodes.empty()) {
+      count_probe<"control.stalled_disk_bypassed">();
+      nodes = subtract_nodes(std::move(nodes), stalled_nodes);
+      request_seals(stalled_nodes, request).detach();
     }
-    const size_t participant_count =
-        std::ranges::count_if(participants, [this](NodeId node) { return !contains_node(excused_nodes_, node); });
-    if (sealed_count >= std::clamp<size_t>(participant_count, 1, kMinSealCount) && !is_any_slow) {
+    const std::vector<NodeId> sealed_nodes = co_await request_seals(std::move(nodes), request);
+    unsealed_nodes = subtract_nodes(std::move(unsealed_nodes), sealed_nodes);
+    sealed_count += sealed_nodes.size();
+    const size_t required_count =
+        std::clamp<size_t>(subtract_nodes(participants, bypassed_nodes_).size(), 1, kMinSealCount);
+    if (sealed_count >= required_count && select_stalled(unsealed_nodes).size() <= max_stalled_count) {
       published_version_ = std::max(published_version_, request.record->version);
       publish_time_ = std::min(publish_time_.value_or(kForever), router_.get_clock().now() - start_time);
       published_.notify_all();
@@ -49,6 +50,23 @@ Future<> Broadcaster::publish() {
     }
   }
   co_return Ok{};
+}
+
+Future<std::vector<NodeId>> Broadcaster::request_seals(std::vector<NodeId> nodes,
+                                                       const wire::PublishRequestT& request) {
+  const auto replies = co_await tree_.gather(std::move(nodes), request, kAnyGeneration, kAnswerTimeout);
+  std::vector<NodeId> sealed_nodes;
+  for (const auto& [node, result] : replies) {
+    stalled_nodes_.erase(node);
+    if (result) {
+      sealed_nodes.push_back(node);
+    } else if (!result.has_error(ErrorCode::kTimeout)) {
+      spdlog::warn("node {} did not seal the cluster record: {}", node, result.error().message);
+    } else if (monitor_.is_reachable(node)) {
+      stalled_nodes_.insert(node);
+    }
+  }
+  co_return std::move(sealed_nodes);
 }
 
 Future<> Broadcaster::sync_record(std::vector<NodeId> nodes, Duration timeout) {
@@ -100,7 +118,7 @@ Result<> Broadcaster::check_nodes_alive(const std::vector<NodeId>& nodes, Durati
     if (monitor_.has_restarted(node)) {
       return make_error(ErrorCode::kUnavailable, "node {} has restarted", node);
     }
-    if (monitor_.get_silence(node) > silence_limit) {
+    if (monitor_.get_silence(node) > silence_limit || contains_node(bypassed_nodes_, node)) {
       return make_error(ErrorCode::kUnavailable, "node {} did not answer", node);
     }
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/async_background.h"
 #include "base/async_select.h"
 #include "leader/monitor.h"
@@ -12,15 +14,17 @@ class Broadcaster : public AsyncScope {
   Broadcaster(wire::Router& router, wire::FanoutTree& tree, Replica& replica, RecordWriter& writer, Monitor& monitor)
       : router_(router), tree_(tree), replica_(replica), writer_(writer), monitor_(monitor) {}
 
-  /// Completes once the current record is sealed on every attached node that answers, and on at least three.
+  /// Completes once the current record is sealed on at least three nodes, and on every attached node that answers,
+  /// except for a few whose disks take longer than kAnswerTimeout.
   Future<> publish();
   void start_publication() { run_in_background("publishing the cluster record", publish()); }
   /// Completes once each of `nodes` has adopted the current record, or fails if one does not.
   Future<> sync_record(std::vector<NodeId> nodes, Duration timeout);
   /// Sends the current record to `nodes`, which it names as detached and which therefore get no further publication.
   void announce_detach(std::vector<NodeId> nodes);
-  /// Until the next call, a cluster that has too few other nodes does not need the seals of `nodes`.
-  void set_excused_nodes(std::vector<NodeId> nodes) { excused_nodes_ = std::move(nodes); }
+  /// `nodes` are about to be dropped. Until the next call, a cluster that has too few other nodes does not need their
+  /// seals, and supervised work that needs one of them fails.
+  void set_bypassed_nodes(std::vector<NodeId> nodes) { bypassed_nodes_ = std::move(nodes); }
   /// Commits `mutation`, then publishes.
   Future<> commit_and_publish(RecordWriter::Mutation mutation);
   /// The duration of the faster of the last two commits, so that one that waited for a dead node does not count.
@@ -95,6 +99,8 @@ class Broadcaster : public AsyncScope {
     co_return std::move(values);
   }
 
+  /// Returns those of `nodes` that have sealed the record, and updates `stalled_nodes_`.
+  Future<std::vector<NodeId>> request_seals(std::vector<NodeId> nodes, const wire::PublishRequestT& request);
   Error describe_failures(const Failures& failures) const;
   Result<> check_nodes_alive(const std::vector<NodeId>& nodes, Duration silence_limit) const;
 
@@ -108,7 +114,9 @@ class Broadcaster : public AsyncScope {
   std::optional<Duration> commit_time_;
   Duration previous_commit_time_ = kForever;
   uint64_t started_version_ = 0;
-  std::vector<NodeId> excused_nodes_;
+  std::vector<NodeId> bypassed_nodes_;
+  /// The reachable nodes whose last seal timed out. A publication does not wait for them if it has enough others.
+  std::set<NodeId> stalled_nodes_;
   Condition published_;
 };
 

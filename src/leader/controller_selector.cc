@@ -41,6 +41,10 @@ Future<> ControllerSelector::adjust_controllers() {
   if (2 * context_.monitor.select_unreachable(record.controllers).size() > record.controllers.size()) {
     co_return Ok{};
   }
+  // A new ensemble delays commits, and its members must resolve each other's names.
+  if (stops_.get_freeze_state() == FreezeState::kAlarmFreezing) {
+    co_return Ok{};
+  }
   std::vector<NodeId> candidates = list_infrastructure_nodes(record);
   std::erase_if(candidates, [&](NodeId node) {
     // A controller that is silent for a short time keeps its role.
@@ -50,7 +54,7 @@ Future<> ControllerSelector::adjust_controllers() {
   });
   std::ranges::stable_sort(candidates, {},
                            [&](NodeId node) { return std::pair(node != self, !has_working_member(node)); });
-  std::vector<NodeId> controllers = choose_controllers(candidates);
+  std::vector<NodeId> controllers = choose_controllers(record, candidates);
   const bool needs_renewal =
       context_.writer.get_written_bytes() > kMaxEnsembleWrittenBytes && !cuts_.is_freezing() && !stops_.is_frozen();
   if (controllers.empty() ||

@@ -11,6 +11,7 @@
 #include "control/timing.h"
 #include "leader/capacity.h"
 #include "leader/cut_reader.h"
+#include "leader/drop_policy.h"
 #include "leader/retention.h"
 #include "store/placement.h"
 
@@ -63,7 +64,7 @@ CutAttempt::CutAttempt(const LeaderContext& context, StopController& stops, Stor
 
 CutAttempt::~CutAttempt() {
   stops_.set_holding_jobs(false);
-  stops_.set_flushing_eagerly(false);
+  stops_.set_early_flush(EarlyFlush::kOff);
 }
 
 void CutAttempt::begin_phase(std::string_view phase) {
@@ -72,8 +73,61 @@ void CutAttempt::begin_phase(std::string_view phase) {
 }
 
 Future<wire::CutReplyT> CutAttempt::save_cut(wire::CutKind kind, bool is_alarm) {
+  if (kind != wire::CutKind::kFreeze) {
+    co_return co_await run_phases(kind, is_alarm);
+  }
+  const std::vector<NodeId> initial_nodes = list_needed_nodes();
+  const Epoch initial_directory_epoch = context_.get_record().directory_epoch;
+  run_in_background("supervising the freeze", supervise_freeze());
+  Result<wire::CutReplyT> reply = co_await run_phases(kind, is_alarm).as_result();
+  if (!reply && !has_begun_commit_ && get_remaining_time() > kRetryDelay) {
+    Future<bool> drop = wait_for_drop(initial_nodes, initial_directory_epoch);
+    const Result<bool> must_restart =
+        co_await with_timeout(context_.clock, std::move(drop), get_remaining_time()).as_result();
+    is_preempted_ = is_preempted_ || (must_restart && *must_restart);
+  }
+  co_return std::move(reply);
+}
+
+Future<bool> CutAttempt::wait_for_drop(std::vector<NodeId> initial_nodes, Epoch initial_directory_epoch) {
+  co_await context_.monitor.poll(kAnswerTimeout);  // A refusal may be the first sign of a restart.
+  while (is_drop_expected(context_)) {
+    co_await when_any(context_.monitor.wait_for_reports(), context_.writer.wait_for_change());
+  }
+  co_return list_needed_nodes() != (nodes_.empty() ? initial_nodes : nodes_) ||
+      context_.get_record().directory_epoch != initial_directory_epoch;
+}
+
+Future<> CutAttempt::supervise_freeze() {
+  // A healthy cluster usually stops sooner, and its flush then writes each page once.
+  if (list_unavailable_nodes(context_).empty()) {
+    co_await sleep_for(context_.clock, kHoldPollPeriod);
+  }
+  while (!has_begun_commit_) {
+    if (is_alarm_state(stops_.get_freeze_state()) && !context_.get_record().is_alarmed) {
+      context_.monitor.note_unrecorded_alarm();  // It has joined a freeze that began without one.
+    }
+    if (epoch_ == 0) {
+      // Only a job needs to write until the stop point, and a failed alarm stops writes too.
+      const bool has_tasks = std::ranges::any_of(list_participants(context_.get_record()), [this](NodeId node) {
+        return context_.monitor.get_health(node).last_task_count > 0;
+      });
+      stops_.set_early_flush(has_tasks || !is_alarm_state(stops_.get_freeze_state()) ? EarlyFlush::kWithWritesRunning
+                                                                                     : EarlyFlush::kWithWritesStopped);
+    }
+    if (!std::ranges::includes(list_needed_nodes(), nodes_)) {
+      count_probe<"control.freeze_restarted_without_node">();
+      is_preempted_ = true;
+      abandon();
+    }
+    co_await sleep_for(context_.clock, kHoldPollPeriod);
+  }
+  co_return Ok{};
+}
+
+Future<wire::CutReplyT> CutAttempt::run_phases(wire::CutKind kind, bool is_alarm) {
   const std::vector<NodeId> restarted_nodes = context_.monitor.select_restarted(list_needed_nodes());
-  if (!restarted_nodes.empty()) {
+  if (!restarted_nodes.empty() && (kind != wire::CutKind::kFreeze || !is_drop_expected(context_))) {
     begin_phase("preparing");
     co_return make_error(ErrorCode::kUnavailable, "{} restarted and lost its memory", describe_nodes(restarted_nodes));
   }
@@ -127,12 +181,15 @@ std::vector<NodeId> CutAttempt::list_needed_nodes() const {
 }
 
 Future<> CutAttempt::prepare(bool is_alarm) {
-  return context_.writer.update_unreplicated([cut = cut_, is_alarm](ClusterRecord& record) -> Result<> {
-    *cut = record.preparing_cut = ++record.last_cut_id;
-    record.is_alarmed = is_alarm;
-    ++record.epoch;
-    return Ok{};
-  });
+  const bool is_first_attempt = !stops_.is_frozen();
+  return context_.writer.update_unreplicated(
+      [cut = cut_, is_alarm, is_first_attempt](ClusterRecord& record) -> Result<> {
+        *cut = record.preparing_cut = ++record.last_cut_id;
+        record.is_alarmed = is_alarm;
+        record.is_first_attempt = is_first_attempt;
+        ++record.epoch;
+        return Ok{};
+      });
 }
 
 void CutAttempt::shorten_waits(TimePoint deadline) {
@@ -154,6 +211,11 @@ Duration CutAttempt::get_remaining_wait_time(wire::CutKind kind) const {
 
 Future<std::vector<std::string>> CutAttempt::poll_unheld_jobs(wire::CutKind kind) {
   while (true) {
+    // A request to a dead node would outlast its drop by up to kAnswerTimeout.
+    while (kind == wire::CutKind::kFreeze && get_remaining_time() > kAnswerTimeout && is_drop_expected(context_) &&
+           subtract_nodes(list_needed_nodes(), list_unavailable_nodes(context_)) != list_needed_nodes()) {
+      co_await when_any(sleep_for(context_.clock, kRetryDelay), context_.writer.wait_for_change());
+    }
     const Duration wait_time = std::min(get_remaining_wait_time(kind), kHoldPollPeriod);
     wire::HoldJobsRequestT request;
     request.directive = stops_.take_directive();
@@ -190,7 +252,6 @@ Future<> CutAttempt::hold_jobs_for_freeze() {
       count_probe<"control.mid_step_cut">();
       co_return Ok{};
     }
-    stops_.set_flushing_eagerly(true);
   }
 }
 

@@ -41,7 +41,8 @@ class CutAttempt : public AsyncScope {
   /// Until this is true, the cut can never be committed once the attempt is destroyed.
   bool has_begun_commit() const { return has_begun_commit_; }
   bool has_permit() const { return permit_ && permit_->has_turn(); }
-  /// Whether the attempt has abandoned itself for an operation of a higher priority.
+  /// Whether the attempt has abandoned itself for an operation of a higher priority, or because a new attempt needs
+  /// fewer nodes.
   bool is_preempted() const { return is_preempted_; }
   /// Names what the attempt is waiting for.
   std::string_view get_phase() const { return phase_; }
@@ -53,6 +54,11 @@ class CutAttempt : public AsyncScope {
   std::vector<NodeId> list_needed_nodes() const;
   void begin_phase(std::string_view phase);
 
+  Future<wire::CutReplyT> run_phases(wire::CutKind kind, bool is_alarm);
+  /// After a failure: waits for an expected drop, and returns whether a new attempt would differ from this one.
+  Future<bool> wait_for_drop(std::vector<NodeId> initial_nodes, Epoch initial_directory_epoch);
+  /// Keeps the disks busy until the stop point, and then restarts the attempt if it waits for a node in vain.
+  Future<> supervise_freeze();
   Future<> prepare(bool is_alarm);
   Future<std::vector<std::string>> poll_unheld_jobs(wire::CutKind kind);
   Future<> hold_jobs_for_freeze();
@@ -73,7 +79,7 @@ class CutAttempt : public AsyncScope {
   StopController::Permit permit_;
   std::shared_ptr<CutId> cut_ = std::make_shared<CutId>(kNoCut);  ///< Shared with the mutation that assigns it.
   std::vector<NodeId> nodes_;
-  /// Those of `nodes_` that have it recorded before they next differ from this cut.
+  /// Those of `nodes_` that send a RecordWriteRequest before their next write. The commit marks them as unchanged.
   std::vector<NodeId> saved_nodes_;
   Epoch epoch_ = 0;
   uint64_t flushed_bytes_ = 0;

@@ -92,10 +92,10 @@ std::string FailurePolicy::describe_irreplaceable_write() const {
   return "";
 }
 
-std::string FailurePolicy::find_rollback_obstacle(const std::vector<NodeId>& lost_nodes) const {
+Result<> FailurePolicy::check_rollback(const std::vector<NodeId>& lost_nodes) const {
   const ClusterRecord& record = context_.get_record();
   if (std::string write = describe_irreplaceable_write(); !write.empty()) {
-    return write;
+    return Error{ErrorCode::kConflict, std::move(write)};
   }
   const std::vector<NodeId> silent_nodes = context_.monitor.select_unreachable(list_participants(record));
   std::vector<NodeId> lost_disks = silent_nodes;
@@ -104,26 +104,28 @@ std::string FailurePolicy::find_rollback_obstacle(const std::vector<NodeId>& los
   });
   if (silent_nodes.size() > kMaxSilentCount ||
       (!record.cuts.empty() && !can_lose_disks(*record.placement, lost_disks))) {
-    return "the last cut may need the disks that are missing";
+    return make_error(ErrorCode::kConflict, "the last cut may need the disks that are missing");
   }
-  return "";
+  return Ok{};
 }
 
 std::string FailurePolicy::describe_degradation() const {
   const std::vector<NodeId> nodes = list_lost_nodes(context_);
-  const std::string drop_obstacle = nodes.empty() ? "" : dropper_.find_obstacle(nodes);
-  const std::string rollback_obstacle = drop_obstacle.empty() ? "" : find_rollback_obstacle(nodes);
-  if (rollback_obstacle.empty()) {
-    return drop_obstacle.empty() || base_cut_problem_.empty()
-               ? ""
-               : fmt::format("the pages that need {} are unavailable, and {}", describe_nodes(nodes),
-                             base_cut_problem_);
+  const Result<> drop = nodes.empty() ? Ok{} : dropper_.check_drop(nodes);
+  if (drop) {
+    return "";
+  }
+  const Result<> rollback = check_rollback(nodes);
+  if (rollback) {
+    return base_cut_problem_.empty() ? ""
+                                     : fmt::format("the pages that need {} are unavailable, and {}",
+                                                   describe_nodes(nodes), base_cut_problem_);
   }
   const bool can_return = context_.monitor.select_restarted(nodes).empty();
   const CutId cut = get_last_cut(context_.get_record());
   return fmt::format(
       "the pages that need {} are unavailable, because {}; there is no automatic rollback because {}; {}{}",
-      describe_nodes(nodes), drop_obstacle, rollback_obstacle,
+      describe_nodes(nodes), drop.error().message, rollback.error().message,
       can_return ? "bring the nodes back with their memory, or " : "their memory was lost in a restart, so ",
       cut == kNoCut ? "start again with `floe down --force` and `floe up`, since there is no cut"
                     : fmt::format("run `floe restore`, which discards every write since cut {}", cut));
@@ -147,9 +149,9 @@ Future<> FailurePolicy::run() {
     co_await context_.monitor.wait_for_reports();
     stops_.admit_returned_nodes();
     std::vector<NodeId> nodes;
-    std::ranges::set_union(list_lost_nodes(context_), list_readers_blocking_detach(context_),
+    std::ranges::set_union(list_drop_candidates(context_), list_readers_blocking_detach(context_),
                            std::back_inserter(nodes));
-    if (nodes.empty() || stops_.is_frozen() || context_.get_record().is_alarmed) {
+    if (nodes.empty() || context_.get_record().mode != wire::Mode::kRunning) {
       base_cut_problem_.clear();
       continue;
     }
@@ -160,7 +162,7 @@ Future<> FailurePolicy::run() {
       const Result<> result = co_await drop_readers(std::move(nodes)).as_result();
       leases_.set_refused_nodes({});
       stops_.set_suspected_nodes({});
-      if (!result && list_lost_nodes(context_).size() == 1) {
+      if (!result && list_drop_candidates(context_).size() == 1) {
         continue;  // Some other node is slow, so it is not yet known what this one held.
       }
     }
@@ -250,9 +252,8 @@ Future<> FailurePolicy::check_base_cut() {
 Future<> FailurePolicy::roll_back_if_safe() {
   const auto is_safe = [this] {
     const std::vector<NodeId> nodes = list_lost_nodes(context_);
-    return !nodes.empty() && !dropper_.find_obstacle(nodes).empty() && find_rollback_obstacle(nodes).empty() &&
-           !stops_.is_frozen() && context_.get_record().mode == wire::Mode::kRunning &&
-           !context_.get_record().is_alarmed;
+    return !nodes.empty() && !dropper_.check_drop(nodes) && check_rollback(nodes) && !stops_.is_frozen() &&
+           context_.get_record().mode == wire::Mode::kRunning && !context_.get_record().is_alarmed;
   };
   if (!is_safe()) {
     base_cut_problem_.clear();

@@ -11,8 +11,8 @@ namespace floe {
 ///
 /// A node that held only read copies is dropped at once, and one that has changed nothing since the last cut is left to
 /// the NodeDropper. Otherwise, if only jobs have written since the last cut, the space is rolled back to it. Otherwise
-/// nothing is done, and the cluster is degraded until the node returns or the operator restores. Nothing is done while
-/// the space is frozen or alarmed either, since machines are then expected to vanish.
+/// nothing is done, and the cluster is degraded until the node returns or the operator restores. There is no rollback
+/// during an alarm, and no drop either once the space is frozen, since machines are then expected to vanish.
 class FailurePolicy : public AsyncScope {
  public:
   /// `roll_back` restores the base cut, and destroys this object.
@@ -30,9 +30,8 @@ class FailurePolicy : public AsyncScope {
 
   /// Names a write since the base cut that cannot be recomputed, or returns an empty string.
   std::string describe_irreplaceable_write() const;
-  /// Returns why the space is not rolled back automatically after the loss of `lost_nodes`, or an empty string.
-  std::string find_rollback_obstacle(const std::vector<NodeId>& lost_nodes) const;
-
+  /// Fails with the reason why the space is not rolled back automatically after the loss of `lost_nodes`.
+  Result<> check_rollback(const std::vector<NodeId>& lost_nodes) const;
   Future<> record_write(NodeId node, wire::RecordWriteRequestT request);
   /// Does nothing unless every one of `nodes` is known to have had no page, directory entry, fragment or task.
   Future<> drop_readers(std::vector<NodeId> nodes);

@@ -30,6 +30,10 @@ std::optional<FreezeState> find_next_state(FreezeState state, FreezeEvent event)
       {kAlarmFreezing, kCutFailed, kAlarmRetrying},
       {kAlarmFreezing, kCutOutcomeUnknown, kAlarmRetrying},
 
+      {kAlarmInherited, kFreezeRequested, kAlarmFreezing},
+      {kAlarmInherited, kAlarmRaised, kAlarmFreezing},
+      {kAlarmInherited, kThawCommitted, kRunning},
+
       {kAlarmRetrying, kFreezeRequested, kAlarmRetrying},
       {kAlarmRetrying, kAlarmRaised, kAlarmRetrying},
       {kAlarmRetrying, kAlarmWithdrawn, kResolving},

@@ -12,10 +12,12 @@ enum class FreezeState : uint8_t {
   kFreezing,
   /// The first attempt of an alarm runs, so jobs may still reach a step boundary.
   kAlarmFreezing,
+  /// The previous leader was in kAlarmFreezing. Jobs stay held, and may still reach a step boundary.
+  kAlarmInherited,
   /// An attempt of an alarm has not completed. Writes stay stopped, and attempts repeat.
   kAlarmRetrying,
   /// Writes are stopped and no attempt runs, but no freeze is known to be sealed: a commit has outlasted its deadline,
-  /// or an alarm was inherited or withdrawn.
+  /// or an alarm that had failed was inherited or withdrawn.
   kUnresolved,
   /// A request in kUnresolved waits for the seals of that commit, or makes one more attempt.
   kResolving,
@@ -37,12 +39,14 @@ std::optional<FreezeState> find_next_state(FreezeState state, FreezeEvent event)
 
 /// Whether writes are stopped in `state` even when no stop point is in force.
 constexpr bool keeps_writes_stopped(FreezeState state) {
-  return state != FreezeState::kRunning && state != FreezeState::kFreezing && state != FreezeState::kAlarmFreezing;
+  return state != FreezeState::kRunning && state != FreezeState::kFreezing && state != FreezeState::kAlarmFreezing &&
+         state != FreezeState::kAlarmInherited;
 }
 
 /// Whether `state` awaits the outcome of an attempt.
 constexpr bool awaits_cut(FreezeState state) {
-  return state != FreezeState::kRunning && state != FreezeState::kUnresolved && state != FreezeState::kFrozen;
+  return state != FreezeState::kRunning && state != FreezeState::kAlarmInherited && state != FreezeState::kUnresolved &&
+         state != FreezeState::kFrozen;
 }
 
 constexpr bool is_alarm_state(FreezeState state) {

@@ -24,7 +24,11 @@ GenerationLeader::GenerationLeader(const LeaderContext& context, Store& store, L
       controllers_(context, stops_, cuts_),
       dropper_(context, store, stops_, leases, cuts_, reclaimer_),
       failures_(context, store, stops_, leases, dropper_, std::move(roll_back)),
-      messenger_(context.router, context.get_record().generation) {}
+      messenger_(context.router, context.get_record().generation) {
+  messenger_.serve<wire::CutRequestT>([this](NodeId /*sender*/, auto request) {
+    return is_serving_ ? handle_cut_request(request) : save_cut(request);
+  });
+}
 
 Future<> GenerationLeader::start() {
   run_in_background("handling node failures", failures_.run());
@@ -61,6 +65,17 @@ void GenerationLeader::prepare_heartbeat(wire::HeartbeatT& heartbeat) {
   }
 }
 
+// `start` may be waiting for a silent node, which an alarm lets the leader drop early.
+Future<wire::CutReplyT> GenerationLeader::save_cut(wire::CutRequestT request) {
+  if (is_serving_) {
+    return cuts_.save_cut(request);
+  }
+  if (request.is_alarm) {
+    context_.monitor.note_unrecorded_alarm();
+  }
+  return make_error(ErrorCode::kUnavailable, "the leader is starting");
+}
+
 Future<> GenerationLeader::thaw(ThawCause cause) {
   FLOE_RETURN_IF_ERROR(shutdowns_.check_thaw_allowed());
   return cuts_.thaw(cause);
@@ -83,7 +98,6 @@ Future<wire::CutReplyT> GenerationLeader::handle_cut_request(wire::CutRequestT r
 }
 
 void GenerationLeader::serve_requests() {
-  messenger_.serve<wire::CutRequestT>([this](NodeId /*sender*/, auto request) { return handle_cut_request(request); });
   messenger_.serve<wire::CreditRequestT>(
       [this](NodeId /*sender*/, auto /*request*/) { return credit_.revise_grants(); });
   messenger_.serve<wire::OpenRegionRequestT>(

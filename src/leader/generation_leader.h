@@ -30,7 +30,7 @@ class GenerationLeader : public AsyncScope {
   /// Adds the directive and the dirty credit.
   void prepare_heartbeat(wire::HeartbeatT& heartbeat);
   PageCounts forecast_credit() const { return credit_.forecast_credit(); }
-  Future<wire::CutReplyT> save_cut(wire::CutRequestT request) { return cuts_.save_cut(request); }
+  Future<wire::CutReplyT> save_cut(wire::CutRequestT request);
   Future<> thaw(ThawCause cause);
 
  private:

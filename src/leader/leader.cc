@@ -97,7 +97,7 @@ Future<> Leader::run(std::vector<NodeId> absent_nodes, bool has_formed) {
 
 PowerSupervisor::Operations Leader::make_power_operations() {
   return {.save_cut = [this](wire::CutRequestT request) -> Future<wire::CutReplyT> {
-            if (!generation_ || !generation_->is_serving()) {
+            if (!generation_) {
               return make_error(ErrorCode::kUnavailable, "the cluster is starting");
             }
             return generation_->save_cut(request);
@@ -132,8 +132,8 @@ Future<> Leader::resign_when_obsolete() {
   }
   count_probe<"control.leader_resigned">();
   spdlog::warn(
-      "no longer the leader: the local etcd member has stopped, most controllers are silent, or a node obeys a later "
-      "term");
+      "no longer the leader: the local etcd member has stopped, most controllers are silent, or a node has promised a "
+      "later term");
   hooks_.on_deposed();
   co_return Ok{};
 }
@@ -251,7 +251,7 @@ Future<wire::RestoreReplyT> Leader::restore(wire::RestoreRequestT request, Durat
         co_return reply;
       }
       restore_error_ = reply.error();
-      retry_restore_after_restart(std::move(request)).detach();
+      run_in_background("retrying the restore", retry_restore_after_restart(std::move(request)));
       co_return reply;
     }
     co_await sleep_for(context_.clock, kRetryDelay);

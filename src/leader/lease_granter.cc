@@ -9,8 +9,8 @@ Duration get_lease_time(const LeaderContext& context) {
   return floe::get_lease_time(context.options.node_timeout, context.get_record().members.size());
 }
 
-/// The holder's clock may be this much slower than the leader's.
-Duration add_skew_margin(Duration lease_time) { return lease_time + lease_time / 10; }
+/// Allows for clocks that are each off by 10%: the holder's slow and the leader's fast.
+Duration add_skew_margin(Duration lease_time) { return lease_time / 9 * 11; }
 
 }  // namespace
 

@@ -75,6 +75,10 @@ bool MigrationScheduler::is_current(const RunPointer& run) const {
 
 Future<> MigrationScheduler::run_step(RunPointer run) {
   const PendingMigration& migration = run->migration;
+  // No repair competes with the flush of an alarm.
+  while (migration.is_rebuild && stops_.get_freeze_state() == FreezeState::kAlarmFreezing) {
+    co_await stops_.wait_for_change();
+  }
   if (migration.is_rebuild && migration.step.nodes_to_evacuate.empty()) {
     co_await sweep_before_rebuild();
   }

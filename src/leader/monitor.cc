@@ -17,6 +17,10 @@ Monitor::Monitor(wire::Router& router, wire::FanoutTree& tree, RecordWriter& wri
 // Rounds overlap, so that a silent node does not delay the heartbeats of the others.
 Future<> Monitor::run() {
   while (true) {
+    const std::vector<NodeId>& controllers = writer_.get_record().controllers;
+    if (2 * select_unreachable(controllers).size() > controllers.size()) {
+      quorum_loss_time_ = clock_.now();
+    }
     send_heartbeat(kAnswerTimeout, false, true).detach();
     co_await sleep_for(clock_, get_heartbeat_period(writer_.get_record().members.size()));
   }
@@ -32,6 +36,12 @@ void Monitor::mark_unreachable(const std::vector<NodeId>& nodes, Duration silenc
       health_[node].silence_start_time = clock_.now() - std::min(silence, kLeaderlessTimeout);
     }
   }
+}
+
+bool Monitor::is_alarmed() const {
+  const ClusterRecord& record = writer_.get_record();
+  return record.mode == wire::Mode::kRunning &&
+         (record.is_alarmed || (unrecorded_alarm_time_ && clock_.now() - *unrecorded_alarm_time_ < 2 * kAnswerTimeout));
 }
 
 const wire::NodeReportT& Monitor::get_report(NodeId node) const {

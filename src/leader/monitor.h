@@ -39,6 +39,13 @@ class Monitor : public AsyncScope {
   /// Spares every later heartbeat and broadcast the wait for `nodes`, until they answer.
   void mark_unreachable(const std::vector<NodeId>& nodes, Duration silence = 0s);
 
+  /// Notes an alarm that the record does not show. The caller repeats this while the alarm lasts.
+  void note_unrecorded_alarm() { unrecorded_alarm_time_ = clock_.now(); }
+  /// Whether an alarm, recorded or not, awaits the commit of its freeze.
+  bool is_alarmed() const;
+  /// The time since most controllers were last unreachable, or kForever.
+  Duration get_quorum_contact_time() const { return quorum_loss_time_ ? clock_.now() - *quorum_loss_time_ : kForever; }
+
   const NodeHealth& get_health(NodeId node) const { return health_[node]; }
   /// The node's newest report, or an empty one.
   const wire::NodeReportT& get_report(NodeId node) const;
@@ -68,6 +75,8 @@ class Monitor : public AsyncScope {
   Function<void(wire::HeartbeatT&)> prepare_heartbeat_;
   mutable std::map<NodeId, NodeHealth> health_;
   uint64_t round_ = 0;
+  std::optional<TimePoint> unrecorded_alarm_time_;
+  std::optional<TimePoint> quorum_loss_time_;
   Condition reported_;
 };
 

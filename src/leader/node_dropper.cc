@@ -3,106 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
-#include "coherence/home_map.h"
 #include "control/cut_format.h"
 #include "control/timing.h"
 #include "leader/cut_reader.h"
 #include "store/placement.h"
 
 namespace floe {
-namespace {
-
-/// Returns the jobs of the base cut whose home is one of `nodes`.
-std::vector<wire::JobSummaryT> list_saved_jobs(const ClusterRecord& record, const std::vector<NodeId>& nodes) {
-  std::vector<wire::JobSummaryT> jobs;
-  if (const wire::StoredCutT* cut = find_cut(record, record.base_cut); cut != nullptr && !cut->jobs.empty()) {
-    HomeMap homes;
-    homes.set_homes(record.homes);
-    for (const auto& job : cut->jobs) {
-      if (contains_node(nodes, homes.get_job_home(job->name))) {
-        jobs.push_back(*job);
-      }
-    }
-  }
-  return jobs;
-}
-
-uint32_t count_damaged_disks(const LeaderContext& context, const std::vector<NodeId>& lost_nodes) {
-  return std::ranges::count_if(subtract_nodes(list_participants(context.get_record()), lost_nodes),
-                               [&](NodeId node) { return context.monitor.get_report(node).has_damaged_fragments; });
-}
-
-Result<> check_droppable(const ClusterRecord& record, const std::vector<NodeId>& nodes, uint32_t damaged_disk_count) {
-  const std::vector<NodeId> new_nodes = subtract_nodes(nodes, record.dropping_nodes);
-  if (new_nodes.empty()) {
-    return Ok{};
-  }
-  for (const NodeId node : new_nodes) {
-    if (has_changed_since_base_cut(record, node)) {
-      return make_error(ErrorCode::kConflict, "node {} may hold pages or jobs that are newer than the last cut", node);
-    }
-  }
-  for (const wire::JobSummaryT& job : list_saved_jobs(record, new_nodes)) {
-    if (job.state != wire::JobState::kDone && job.state != wire::JobState::kFailed) {
-      return make_error(ErrorCode::kConflict, "the progress of job {} was kept there", job.name);
-    }
-  }
-  const wire::StoredCutT* cut = find_cut(record, record.base_cut);
-  if (subtract_nodes(record.homes, nodes).empty() ||
-      !can_lose_disks(*record.placement, nodes,
-                      std::max(damaged_disk_count, cut == nullptr ? 0 : cut->damaged_disk_count))) {
-    return make_error(ErrorCode::kConflict, "stored pages may need the disks that are missing");
-  }
-  if (record.is_reassigning || record.mode != wire::Mode::kRunning || record.is_alarmed) {
-    return make_error(ErrorCode::kConflict, "pages were being reassigned or frozen");
-  }
-  return Ok{};
-}
-
-/// `process_id` is the last known process of `node`, which differs from that in `record` after a restart.
-void drop_member(ClusterRecord& record, NodeId node, uint64_t process_id) {
-  wire::MemberT& member = *find_member(record, node);
-  if (member.state == wire::MemberState::kLeaving && member.process_id == process_id) {
-    count_probe<"control.leaving_node_dropped">();
-  } else {
-    member.process_id = 0;
-  }
-  member.state = wire::MemberState::kDetached;
-  member.dropped_process_id = process_id;
-  std::erase_if(record.exports, [node](const auto& lease) { return lease->node == node; });
-}
-
-}  // namespace
-
-std::vector<NodeId> list_lost_nodes(const LeaderContext& context) {
-  std::vector<NodeId> nodes = list_participants(context.get_record());
-  std::erase_if(nodes, [&](NodeId node) {
-    return !context.monitor.has_restarted(node) && context.monitor.get_silence(node) < context.options.node_timeout &&
-           !contains_node(context.get_record().dropping_nodes, node);
-  });
-  return nodes;
-}
-
-RecordWriter::Mutation make_drop_mutation(const LeaderContext& context, const std::vector<NodeId>& nodes) {
-  std::map<NodeId, uint64_t> process_id_by_node;
-  for (const NodeId node : nodes) {
-    process_id_by_node[node] = context.monitor.has_restarted(node)
-                                   ? context.monitor.get_report(node).process_id
-                                   : find_member(context.get_record(), node)->process_id;
-  }
-  return [process_id_by_node](ClusterRecord& record) -> Result<> {
-    for (const auto& [node, process_id] : process_id_by_node) {
-      drop_member(record, node, process_id);
-    }
-    // The detaches that relied on the last active node are withdrawn.
-    if (list_active_nodes(record).empty()) {
-      for (const NodeId leaving_node : list_leaving_nodes(record)) {
-        find_member(record, leaving_node)->state = wire::MemberState::kActive;
-      }
-    }
-    return Ok{};
-  };
-}
 
 // A dropped node looks for the leader only among the nodes that it knows, and they may all have left.
 Future<> NodeDropper::notify_dropped_nodes() {
@@ -133,16 +39,14 @@ Future<> NodeDropper::wait_for_recovery() {
   co_return Ok{};
 }
 
-std::string NodeDropper::find_obstacle(const std::vector<NodeId>& lost_nodes) const {
-  const Result<> result = check_droppable(context_.get_record(), lost_nodes, count_damaged_disks(context_, lost_nodes));
-  return result ? data_loss_ : result.error().message;
+Result<> NodeDropper::check_drop(std::vector<NodeId> lost_nodes) const {
+  FLOE_RETURN_IF_ERROR(check_droppable(context_.get_record(), plan_drop(context_, std::move(lost_nodes))));
+  return data_loss_.empty() ? Result<>(Ok{}) : Error{ErrorCode::kDataLoss, data_loss_};
 }
 
 std::vector<NodeId> NodeDropper::select_nodes() const {
-  const ClusterRecord& record = context_.get_record();
-  std::vector<NodeId> nodes = list_lost_nodes(context_);
-  if (nodes.empty() || (record.dropping_nodes.empty() && stops_.is_frozen()) ||
-      !check_droppable(record, nodes, count_damaged_disks(context_, nodes)) ||
+  std::vector<NodeId> nodes = list_drop_candidates(context_);
+  if (nodes.empty() || !check_droppable(context_.get_record(), plan_drop(context_, nodes)) ||
       !context_.monitor.select_unreachable(list_survivors(nodes)).empty()) {
     return {};
   }
@@ -161,13 +65,13 @@ Future<> NodeDropper::wait_for_leases(std::vector<NodeId> nodes) {
 }
 
 template <typename T>
-Future<T> NodeDropper::excuse_lost_nodes(Future<T> future) {
+Future<T> NodeDropper::bypass_selected_nodes(Future<T> future) {
   Future<T> supervised = supervise_future(*this, std::move(future), [this] {
-    context_.broadcaster.set_excused_nodes(select_nodes());
+    context_.broadcaster.set_bypassed_nodes(select_nodes());
     return context_.monitor.wait_for_reports();
   });
   Result<T> result = co_await supervised.as_result();
-  context_.broadcaster.set_excused_nodes({});
+  context_.broadcaster.set_bypassed_nodes({});
   co_return std::move(result);
 }
 
@@ -180,12 +84,12 @@ Future<> NodeDropper::stop_and_drop() {
     co_return Ok{};
   }
   const StopController::Permit permit =
-      co_await excuse_lost_nodes(stops_.acquire(OperationPriority::kFreezePrerequisite));
-  const AsyncMutex::Lock placement_lock = co_await excuse_lost_nodes(reclaimer_.get_placement_mutex().lock());
+      co_await bypass_selected_nodes(stops_.acquire(OperationPriority::kFreezePrerequisite));
+  const AsyncMutex::Lock placement_lock = co_await bypass_selected_nodes(reclaimer_.get_placement_mutex().lock());
   if (!is_drop_needed()) {
     co_return Ok{};
   }
-  stops_.stop(list_survivors(list_lost_nodes(context_)), StopLevel::kAllStopped, kMaxStopTime, true).detach();
+  stops_.stop(list_survivors(list_drop_candidates(context_)), StopLevel::kAllStopped, kMaxStopTime, true).detach();
   const TimePoint start_time = context_.clock.now();
   while (true) {
     if (const std::vector<NodeId> nodes = select_nodes(); !nodes.empty()) {
@@ -207,22 +111,31 @@ Future<> NodeDropper::stop_and_drop() {
 }
 
 Future<> NodeDropper::drop_nodes(std::vector<NodeId> nodes) {
-  co_await begin_drop(nodes);
+  const DropPlan plan = plan_drop(context_, nodes);
+  const std::vector<NodeId> removed_nodes = plan.list_removed_nodes();
+  co_await begin_drop(plan);
   const Epoch epoch = context_.get_record().epoch;
-  const std::vector<NodeId> survivors = list_survivors(nodes);
+  const std::vector<NodeId> survivors = list_survivors(removed_nodes);
   co_await context_.broadcaster.supervise(survivors, context_.options.node_timeout,
                                           rebuild_directory(survivors, epoch));
   co_await wait_for_leases(nodes);
-  co_await excuse_lost_nodes(commit_drop(epoch));  // A second loss may leave too few nodes to seal it.
+  // A second loss may leave too few nodes to seal it.
+  co_await bypass_selected_nodes(commit_drop(removed_nodes, epoch));
   spdlog::warn("dropped {}, with no change since cut {}, in a stop of {:.3f} s", describe_nodes(nodes),
                context_.get_record().base_cut, to_seconds(context_.clock.now() - stops_.get_stop_time()));
   count_probe<"control.unchanged_node_dropped">();
-  context_.broadcaster.announce_detach(std::move(nodes));
+  if (removed_nodes != nodes) {
+    spdlog::info("readmitted {} with intact disks", describe_nodes(subtract_nodes(nodes, removed_nodes)));
+    count_probe<"control.restarted_node_readmitted">();
+    reclaimer_.request_sweep();  // Its marks find any fragment that a disk has lost.
+  }
+  context_.broadcaster.announce_detach(removed_nodes);
   co_return Ok{};
 }
 
 // A task that has not yet written is known only to its job's home, which places no further one during the stop.
-Future<> NodeDropper::begin_drop(std::vector<NodeId> nodes) {
+Future<> NodeDropper::begin_drop(DropPlan plan) {
+  const std::vector<NodeId>& nodes = plan.nodes;
   wire::ListTaskHostsRequestT request;
   request.excluded_nodes = nodes;
   request.directive = stops_.get_directive();
@@ -239,13 +152,20 @@ Future<> NodeDropper::begin_drop(std::vector<NodeId> nodes) {
     return Ok{};
   };
   co_await context_.writer.update(std::move(mark_hosts));
-  RecordWriter::Mutation begin = [nodes, damaged_disk_count =
-                                             count_damaged_disks(context_, nodes)](ClusterRecord& record) -> Result<> {
-    if (!subtract_nodes(nodes, list_participants(record)).empty()) {
+  RecordWriter::Mutation begin = [plan](ClusterRecord& record) -> Result<> {
+    if (!subtract_nodes(plan.nodes, list_participants(record)).empty()) {
       return make_error(ErrorCode::kConflict, "a node has meanwhile been dropped as a reader");
     }
-    FLOE_RETURN_IF_ERROR(check_droppable(record, nodes, damaged_disk_count));
-    record.dropping_nodes = nodes;
+    FLOE_RETURN_IF_ERROR(check_droppable(record, plan));
+    record.dropping_nodes = plan.nodes;
+    for (const NodeId node : plan.list_removed_nodes()) {
+      find_member(record, node)->readmission_epoch = 0;
+    }
+    for (const auto& [node, process_id] : plan.readmitted_process_ids) {
+      wire::MemberT& member = *find_member(record, node);
+      member.process_id = process_id;
+      member.readmission_epoch = ++record.epoch;
+    }
     ++record.epoch;
     return Ok{};
   };
@@ -301,19 +221,20 @@ Future<> NodeDropper::adopt_from_base_cut(std::vector<NodeId> survivors, Epoch e
   co_return Ok{};
 }
 
-Future<> NodeDropper::commit_drop(Epoch epoch) {
-  RecordWriter::Mutation drop = make_drop_mutation(context_, context_.get_record().dropping_nodes);
-  return context_.broadcaster.commit_and_publish([epoch,
-                                                  drop = std::move(drop)](ClusterRecord& record) mutable -> Result<> {
+Future<> NodeDropper::commit_drop(std::vector<NodeId> removed_nodes, Epoch epoch) {
+  RecordWriter::Mutation commit = [removed_nodes, epoch, drop = make_drop_mutation(context_, removed_nodes)](
+                                      ClusterRecord& record) mutable -> Result<> {
     const std::vector<NodeId> nodes = std::exchange(record.dropping_nodes, {});
     FLOE_RETURN_IF_ERROR(drop(record));
+    std::erase_if(record.exports, [&](const auto& lease) { return contains_node(nodes, lease->node); });
     record.homes = subtract_nodes(record.homes, nodes);
     record.directory_epoch = epoch;
-    *record.placement =
-        plan_placement(*record.placement,
-                       {.holders = list_infrastructure_nodes(record), .lost_nodes = nodes, .racks = get_racks(record)});
+    *record.placement = plan_placement(
+        *record.placement,
+        {.holders = list_infrastructure_nodes(record), .lost_nodes = removed_nodes, .racks = get_racks(record)});
     return Ok{};
-  });
+  };
+  return context_.broadcaster.commit_and_publish(std::move(commit));
 }
 
 }  // namespace floe

@@ -1,17 +1,11 @@
 #pragma once
 
 #include "leader/cut_scheduler.h"
+#include "leader/drop_policy.h"
 #include "leader/lease_granter.h"
 #include "leader/reclaimer.h"
 
 namespace floe {
-
-/// The participants that have restarted, have been silent for the node timeout, or are being dropped.
-std::vector<NodeId> list_lost_nodes(const LeaderContext& context);
-
-/// Returns a mutation that takes the lost `nodes` out of the generation. A process that still runs joins again with no
-/// memory, unless it was leaving.
-RecordWriter::Mutation make_drop_mutation(const LeaderContext& context, const std::vector<NodeId>& nodes);
 
 /// Lets a generation go on without lost nodes that have changed nothing since the base cut, whatever their roles.
 ///
@@ -23,7 +17,8 @@ RecordWriter::Mutation make_drop_mutation(const LeaderContext& context, const st
 /// 4. The homes adopt each page of the base cut that has no owner.
 ///
 /// Before step 1 the record names the nodes. From then on the space stays stopped, and any leader repeats the steps,
-/// until one commit detaches the nodes and starts to rebuild their fragments, or until a restore.
+/// until one commit detaches the nodes and starts to rebuild their fragments, or until a restore. A node that has
+/// restarted with its fragments is readmitted instead: its new process serves them from step 1 on, but is no home.
 class NodeDropper : public AsyncScope {
  public:
   NodeDropper(const LeaderContext& context, Store& store, StopController& stops, LeaseGranter& leases,
@@ -35,8 +30,8 @@ class NodeDropper : public AsyncScope {
   /// Completes once no drop that an earlier leader began is unfinished.
   Future<> wait_for_recovery();
 
-  /// Returns why `lost_nodes` are not dropped, or an empty string if they will be once all other nodes answer.
-  std::string find_obstacle(const std::vector<NodeId>& lost_nodes) const;
+  /// Fails with the reason why `lost_nodes` are not dropped. Otherwise they will be once all other nodes answer.
+  Result<> check_drop(std::vector<NodeId> lost_nodes) const;
 
  private:
   Future<> notify_dropped_nodes();
@@ -44,16 +39,16 @@ class NodeDropper : public AsyncScope {
   std::vector<NodeId> select_nodes() const;
   std::vector<NodeId> list_survivors(const std::vector<NodeId>& nodes) const;
   Future<> wait_for_leases(std::vector<NodeId> nodes);
-  /// Completes as `future` does. Until then, no publication waits for the seals of the nodes to drop.
+  /// Completes as `future` does. Until then, no publication or supervised request waits for the nodes to drop.
   template <typename T>
-  Future<T> excuse_lost_nodes(Future<T> future);
+  Future<T> bypass_selected_nodes(Future<T> future);
 
   Future<> stop_and_drop();
   Future<> drop_nodes(std::vector<NodeId> nodes);
-  Future<> begin_drop(std::vector<NodeId> nodes);
+  Future<> begin_drop(DropPlan plan);
   Future<> rebuild_directory(std::vector<NodeId> survivors, Epoch epoch);
   Future<> adopt_from_base_cut(std::vector<NodeId> survivors, Epoch epoch);
-  Future<> commit_drop(Epoch epoch);
+  Future<> commit_drop(std::vector<NodeId> removed_nodes, Epoch epoch);
 
   const LeaderContext& context_;
   Store& store_;

@@ -3,13 +3,23 @@
 #include "control/timing.h"
 
 namespace floe {
+namespace {
+
+FreezeState get_inherited_state(const ClusterRecord& record) {
+  if (record.mode == wire::Mode::kFrozen) {
+    return FreezeState::kFrozen;
+  }
+  if (!record.is_alarmed) {
+    return FreezeState::kRunning;
+  }
+  return record.preparing_cut != kNoCut && record.is_first_attempt ? FreezeState::kAlarmInherited
+                                                                   : FreezeState::kUnresolved;
+}
+
+}  // namespace
 
 StopController::StopController(const LeaderContext& context)
-    : context_(context),
-      epoch_(context.get_record().epoch),
-      freeze_state_(context.get_record().mode == wire::Mode::kFrozen ? FreezeState::kFrozen
-                    : context.get_record().is_alarmed                ? FreezeState::kUnresolved
-                                                                     : FreezeState::kRunning) {}
+    : context_(context), epoch_(context.get_record().epoch), freeze_state_(get_inherited_state(context.get_record())) {}
 
 Future<> StopController::activate() {
   is_active_ = true;
@@ -19,22 +29,23 @@ Future<> StopController::activate() {
 std::unique_ptr<wire::DirectiveT> StopController::get_directive() const {
   std::vector<NodeId> deferred_nodes;
   std::ranges::set_union(suspected_nodes_, omitted_nodes_, std::back_inserter(deferred_nodes));
-  return std::make_unique<wire::DirectiveT>(
-      wire::DirectiveT{.term = context_.get_record().term,
-                       .sequence = sequence_,
-                       .record_version = context_.broadcaster.get_published_version(),
-                       .epoch = epoch_,
-                       .stop_level = static_cast<uint8_t>(get_level()),
-                       .must_hold_jobs = is_holding_jobs_ || is_frozen(),
-                       .must_flush_eagerly = is_flushing_eagerly_,
-                       .capture_epoch = capture_epoch_,
-                       .closed_nodes = closed_nodes_,
-                       .cut_epoch = cut_epoch_,
-                       .suspected_nodes = std::move(deferred_nodes),
-                       .departing_nodes = departing_nodes_,
-                       .keeps_write_access = keeps_write_access_ && !is_frozen(),
-                       .hold_scope = is_frozen() ? std::vector<std::string>() : hold_scope_,
-                       .yielding_nodes = yielding_nodes_});
+  const bool holds_all_jobs = freeze_state_ != FreezeState::kRunning;
+  return std::make_unique<wire::DirectiveT>(wire::DirectiveT{
+      .term = context_.get_record().term,
+      .sequence = sequence_,
+      .record_version = context_.broadcaster.get_published_version(),
+      .epoch = epoch_,
+      .stop_level = static_cast<uint8_t>(get_level()),
+      .must_hold_jobs = is_holding_jobs_ || holds_all_jobs,
+      .must_flush_eagerly = early_flush_ != EarlyFlush::kOff,
+      .capture_epoch = capture_epoch_,
+      .closed_nodes = closed_nodes_,
+      .cut_epoch = cut_epoch_,
+      .suspected_nodes = std::move(deferred_nodes),
+      .departing_nodes = departing_nodes_,
+      .keeps_write_access = keeps_write_access_ && !is_frozen() && early_flush_ != EarlyFlush::kWithWritesStopped,
+      .hold_scope = holds_all_jobs ? std::vector<std::string>() : hold_scope_,
+      .yielding_nodes = yielding_nodes_});
 }
 
 std::unique_ptr<wire::DirectiveT> StopController::take_directive() {
@@ -94,7 +105,8 @@ void StopController::apply_freeze_event(FreezeEvent event) {
   const std::optional<FreezeState> next_state = find_next_state(freeze_state_, event);
   FLOE_CHECK(next_state.has_value(), "freeze event {} cannot occur in state {}", static_cast<int>(event),
              static_cast<int>(freeze_state_));
-  if (keeps_writes_stopped(*next_state) != is_frozen()) {
+  if (keeps_writes_stopped(*next_state) != is_frozen() ||
+      (*next_state == FreezeState::kRunning) != (freeze_state_ == FreezeState::kRunning)) {
     change(freeze_state_, *next_state);
   } else if (std::exchange(freeze_state_, *next_state) != *next_state) {
     changed_.notify_all();
@@ -105,9 +117,8 @@ void StopController::set_holding_jobs(bool is_holding_jobs, std::vector<std::str
   change(is_holding_jobs_, is_holding_jobs);
   change(hold_scope_, std::move(scope));
 }
-void StopController::set_flushing_eagerly(bool is_flushing_eagerly) {
-  change(is_flushing_eagerly_, is_flushing_eagerly);
-}
+void StopController::set_early_flush(EarlyFlush early_flush) { change(early_flush_, early_flush); }
+
 void StopController::admit_returned_nodes() {
   std::vector<NodeId> nodes = omitted_nodes_;
   std::erase_if(nodes, [this](NodeId node) { return context_.monitor.get_health(node).last_round > omission_round_; });
@@ -131,7 +142,8 @@ Future<> StopController::send_directive() {
 }
 
 StopLevel StopController::get_level() const {
-  return is_frozen() ? std::max(level_, StopLevel::kWritesStopped) : level_;
+  return is_frozen() || early_flush_ == EarlyFlush::kWithWritesStopped ? std::max(level_, StopLevel::kWritesStopped)
+                                                                       : level_;
 }
 
 // Changes that are made together are sent together.

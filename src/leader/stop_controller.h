@@ -10,7 +10,10 @@ namespace floe {
 /// A stop point that is not a cut gives up after this long, since it stalls every writer.
 inline constexpr Duration kMaxStopTime = 5s;
 
-/// Owns the directive that every node obeys and the freeze state that it follows, and runs one stop point at a time.
+/// Whether the nodes write their dirty pages back before the stop point of a freeze.
+enum class EarlyFlush : uint8_t { kOff, kWithWritesRunning, kWithWritesStopped };
+
+/// Owns the directive that every node applies and the freeze state that it follows, and runs one stop point at a time.
 class StopController : public AsyncScope {
  public:
   /// The right to stop the cluster, once it has its turn. Destroying it then resumes the cluster, unless it is frozen.
@@ -52,7 +55,7 @@ class StopController : public AsyncScope {
   void apply_freeze_event(FreezeEvent event);
   /// A `scope` that is not empty names the only jobs to hold.
   void set_holding_jobs(bool is_holding_jobs, std::vector<std::string> scope = {});
-  void set_flushing_eagerly(bool is_flushing_eagerly);
+  void set_early_flush(EarlyFlush early_flush);
   void set_closed_nodes(std::vector<NodeId> nodes);
   void set_yielding_nodes(std::vector<NodeId> nodes);
   void set_suspected_nodes(std::vector<NodeId> nodes);
@@ -84,7 +87,7 @@ class StopController : public AsyncScope {
   FreezeState freeze_state_;
   bool is_holding_jobs_ = false;
   std::vector<std::string> hold_scope_;
-  bool is_flushing_eagerly_ = false;
+  EarlyFlush early_flush_ = EarlyFlush::kOff;
   bool keeps_write_access_ = false;
   TimePoint stop_time_;
   std::vector<NodeId> closed_nodes_;

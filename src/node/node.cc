@@ -58,6 +58,8 @@ class Node::Components : public AsyncScope {
   Future<> run() {
     replica_.wait_for_restart().then(guard([this](Result<> result) { rejoin_.set(std::move(result)); }));
     co_await replica_.open();
+    initial_generation_ = replica_.get_record().generation;
+    initial_base_cut_ = replica_.get_record().base_cut;
     co_await storage_.open();
     messenger_.serve<wire::HeartbeatT>([this](NodeId leader, const auto& heartbeat) -> Future<wire::NodeReportT> {
       FLOE_RETURN_IF_ERROR(replica_.check_peer_lineage(heartbeat.lineage));
@@ -243,7 +245,7 @@ class Node::Components : public AsyncScope {
       }
       if (generation_ && generation_->participant.get_generation() == heartbeat.generation) {
         if (heartbeat.directive) {
-          generation_->participant.obey(leader, *heartbeat.directive).detach();
+          generation_->participant.accept_directive(leader, *heartbeat.directive).detach();
         }
         generation_->participant.handle_heartbeat(heartbeat, get_deadline(heartbeat), report);
         generation_->files.add_to_report(report);
@@ -261,6 +263,11 @@ class Node::Components : public AsyncScope {
     report.disk_rate = storage_.get_write_rate();
     report.disk_problem = environment_.disk.describe_durability_problem();
     report.rack = options_.rack;
+    report.initial_generation = initial_generation_;
+    report.initial_base_cut = initial_base_cut_;
+    const wire::MemberT* member = find_member(replica_.get_record(), options_.id);
+    report.is_reconfigured = member == nullptr || member->address != options_.address ||
+                             member->rack != options_.rack || member->is_battery != options_.is_battery;
     add_power_report(report);
     return report;
   }
@@ -287,6 +294,9 @@ class Node::Components : public AsyncScope {
   SafetyService safety_;
   std::optional<UpsWatcher> ups_;
   std::optional<BatteryAgent> battery_;
+  /// Of the seal with which this process started.
+  Generation initial_generation_ = kAnyGeneration;
+  CutId initial_base_cut_ = kNoCut;
   Promise<> rejoin_;
   wire::Messenger messenger_;
   wire::ClientHandlers handlers_;

@@ -255,6 +255,12 @@ Future<> Store::sweep_stripes(Epoch epoch) {
 
 void Store::set_departed_nodes(std::vector<NodeId> nodes) { components_->client.set_departed_nodes(std::move(nodes)); }
 
+void Store::suspect_holders(const std::vector<NodeId>& holders) {
+  for (const NodeId holder : holders) {
+    components_->client.suspect_holder(holder);
+  }
+}
+
 void Store::set_migration_urgent(bool is_urgent) { components_->migrator.set_urgent(is_urgent); }
 
 MigrationProgress Store::get_migration_progress() const { return components_->migrator.get_progress(); }

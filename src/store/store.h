@@ -44,6 +44,8 @@ class Store : public PageStore, public AsyncScope {
   void set_writes_paused(bool is_paused);
   /// Calls to `nodes`, which are sorted and take no part in the generation, fail at once instead of timing out.
   void set_departed_nodes(std::vector<NodeId> nodes);
+  /// Reads and writes avoid `holders` until they answer a ping.
+  void suspect_holders(const std::vector<NodeId>& holders);
 
   uint32_t get_stripe_capacity() const override;
   void set_pending_page_count(uint64_t page_count) override;

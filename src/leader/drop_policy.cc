@@ -1,0 +1,156 @@
+#include "leader/drop_policy.h"
+
+#include "base/probe.h"
+#include "coherence/home_map.h"
+#include "control/timing.h"
+#include "store/placement.h"
+
+namespace floe {
+namespace {
+
+template <typename Predicate>
+std::vector<NodeId> list_failed_nodes(const LeaderContext& context, Predicate is_silent) {
+  std::vector<NodeId> nodes = list_participants(context.get_record());
+  std::erase_if(nodes, [&](NodeId node) {
+    return !context.monitor.has_restarted(node) && !is_silent(node) &&
+           !contains_node(context.get_record().dropping_nodes, node);
+  });
+  return nodes;
+}
+
+// A cut is sealed after its fragments are synced, so a disk whose seal names the base cut has all of them.
+bool can_readmit(const LeaderContext& context, NodeId node) {
+  const ClusterRecord& record = context.get_record();
+  const wire::NodeReportT& report = context.monitor.get_report(node);
+  return (context.monitor.has_restarted(node) || is_being_readmitted(record, node)) &&
+         context.monitor.is_answering(node) && !context.monitor.has_new_disk(node) &&
+         report.initial_generation == record.generation && report.initial_base_cut == record.base_cut &&
+         !report.is_reconfigured && !has_halt_permit(report) &&
+         find_member(record, node)->state == wire::MemberState::kActive && depends_on_node(*record.placement, node);
+}
+
+/// `process_id` is the last known process of `node`, which differs from that in `record` after a restart.
+void drop_member(ClusterRecord& record, NodeId node, uint64_t process_id) {
+  wire::MemberT& member = *find_member(record, node);
+  if (member.state == wire::MemberState::kLeaving && member.process_id == process_id) {
+    count_probe<"control.leaving_node_dropped">();
+  } else {
+    member.process_id = 0;
+  }
+  member.state = wire::MemberState::kDetached;
+  member.dropped_process_id = process_id;
+  std::erase_if(record.exports, [node](const auto& lease) { return lease->node == node; });
+}
+
+}  // namespace
+
+std::vector<NodeId> list_lost_nodes(const LeaderContext& context) {
+  return list_failed_nodes(
+      context, [&](NodeId node) { return context.monitor.get_silence(node) >= context.options.node_timeout; });
+}
+
+std::vector<NodeId> list_drop_candidates(const LeaderContext& context) {
+  const Duration lease_time = get_lease_time(context.options.node_timeout, context.get_record().members.size());
+  // After a failure of the whole network, the nodes reconnect one by one, and the last of them are not dead.
+  if (!context.monitor.is_alarmed() || context.monitor.get_quorum_contact_time() < lease_time) {
+    return list_lost_nodes(context);
+  }
+  return list_failed_nodes(context, [&](NodeId node) { return context.monitor.get_silence(node) >= lease_time; });
+}
+
+std::vector<NodeId> list_unavailable_nodes(const LeaderContext& context) {
+  return list_failed_nodes(context, [&](NodeId node) { return !context.monitor.is_reachable(node); });
+}
+
+std::vector<wire::JobSummaryT> list_saved_jobs(const ClusterRecord& record, const std::vector<NodeId>& nodes) {
+  std::vector<wire::JobSummaryT> jobs;
+  if (const wire::StoredCutT* cut = find_cut(record, record.base_cut); cut != nullptr && !cut->jobs.empty()) {
+    HomeMap homes;
+    homes.set_homes(record.homes);
+    for (const auto& job : cut->jobs) {
+      if (contains_node(nodes, homes.get_job_home(job->name))) {
+        jobs.push_back(*job);
+      }
+    }
+  }
+  return jobs;
+}
+
+std::vector<NodeId> DropPlan::list_removed_nodes() const {
+  std::vector<NodeId> removed_nodes = nodes;
+  std::erase_if(removed_nodes, [this](NodeId node) { return readmitted_process_ids.contains(node); });
+  return removed_nodes;
+}
+
+DropPlan plan_drop(const LeaderContext& context, std::vector<NodeId> nodes) {
+  DropPlan plan{.nodes = std::move(nodes)};
+  for (const NodeId node : list_participants(context.get_record())) {
+    const wire::NodeReportT& report = context.monitor.get_report(node);
+    if (!contains_node(plan.nodes, node)) {
+      plan.damaged_disk_count += report.has_damaged_fragments ? 1 : 0;
+    } else if (can_readmit(context, node)) {
+      plan.readmitted_process_ids.emplace(node, report.process_id);
+    }
+  }
+  return plan;
+}
+
+Result<> check_droppable(const ClusterRecord& record, const DropPlan& plan) {
+  const std::vector<NodeId> new_nodes = subtract_nodes(plan.nodes, record.dropping_nodes);
+  for (const NodeId node : new_nodes) {
+    if (has_changed_since_base_cut(record, node)) {
+      return make_error(ErrorCode::kConflict, "node {} may hold pages or jobs that are newer than the last cut", node);
+    }
+  }
+  for (const wire::JobSummaryT& job : list_saved_jobs(record, new_nodes)) {
+    if (job.state != wire::JobState::kDone && job.state != wire::JobState::kFailed) {
+      return make_error(ErrorCode::kConflict, "the progress of job {} was kept there", job.name);
+    }
+  }
+  const std::vector<NodeId> removed_nodes = plan.list_removed_nodes();
+  if (new_nodes.empty() &&
+      std::ranges::none_of(removed_nodes, [&](NodeId node) { return is_being_readmitted(record, node); })) {
+    return Ok{};
+  }
+  const wire::StoredCutT* cut = find_cut(record, record.base_cut);
+  if (subtract_nodes(record.homes, plan.nodes).empty() ||
+      !can_lose_disks(*record.placement, removed_nodes,
+                      std::max(plan.damaged_disk_count, cut == nullptr ? 0 : cut->damaged_disk_count))) {
+    return make_error(ErrorCode::kConflict, "stored pages may need the disks that are missing");
+  }
+  if (record.is_reassigning || record.mode != wire::Mode::kRunning) {
+    return make_error(ErrorCode::kConflict, "pages were being reassigned or frozen");
+  }
+  return Ok{};
+}
+
+bool is_drop_expected(const LeaderContext& context) {
+  DropPlan plan = plan_drop(context, list_unavailable_nodes(context));
+  for (const NodeId node : subtract_nodes(plan.nodes, list_lost_nodes(context))) {
+    plan.readmitted_process_ids.emplace(node, 0);
+  }
+  return !plan.nodes.empty() && check_droppable(context.get_record(), plan);
+}
+
+RecordWriter::Mutation make_drop_mutation(const LeaderContext& context, const std::vector<NodeId>& nodes) {
+  std::map<NodeId, uint64_t> process_id_by_node;
+  for (const NodeId node : nodes) {
+    process_id_by_node[node] = context.monitor.has_restarted(node)
+                                   ? context.monitor.get_report(node).process_id
+                                   : find_member(context.get_record(), node)->process_id;
+  }
+  return [process_id_by_node](ClusterRecord& record) -> Result<> {
+    for (const auto& [node, process_id] : process_id_by_node) {
+      drop_member(record, node, process_id);
+    }
+    // The detaches that relied on the last active node are withdrawn.
+    if (list_active_nodes(record).empty()) {
+      for (const NodeId leaving_node : list_leaving_nodes(record)) {
+        find_member(record, leaving_node)->state = wire::MemberState::kActive;
+      }
+    }
+    return Ok{};
+  };
+}
+
+}  // namespace floe

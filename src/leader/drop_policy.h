@@ -1,0 +1,43 @@
+// Which nodes the leader treats as lost, and whether a generation can go on without them.
+#pragma once
+
+#include "leader/leader_context.h"
+
+namespace floe {
+
+/// The participants that have restarted, have been silent for the node timeout, or are being dropped.
+std::vector<NodeId> list_lost_nodes(const LeaderContext& context);
+/// The lost nodes and, from an alarm until its freeze has committed, the nodes that have been silent for a lease time.
+std::vector<NodeId> list_drop_candidates(const LeaderContext& context);
+/// The participants that have restarted or are unreachable, however briefly, or are being dropped.
+std::vector<NodeId> list_unavailable_nodes(const LeaderContext& context);
+
+/// Returns the jobs of the base cut whose home is one of `nodes`.
+std::vector<wire::JobSummaryT> list_saved_jobs(const ClusterRecord& record, const std::vector<NodeId>& nodes);
+
+/// What the reports say about a drop. It is a value, so that a mutation of the record can check it again.
+struct DropPlan {
+  /// The nodes whose memory is discarded.
+  std::vector<NodeId> nodes;
+  /// Those of `nodes` that have restarted with their fragments. Their new processes stay members and holders.
+  std::map<NodeId, uint64_t> readmitted_process_ids;
+  /// Among the other participants.
+  uint32_t damaged_disk_count = 0;
+
+  /// The nodes that the drop detaches, and whose fragments are rebuilt.
+  std::vector<NodeId> list_removed_nodes() const;
+};
+DropPlan plan_drop(const LeaderContext& context, std::vector<NodeId> nodes);
+
+/// Fails with kConflict and the cause if `plan` could lose a write, a job's progress or a stripe.
+Result<> check_droppable(const ClusterRecord& record, const DropPlan& plan);
+
+/// Whether some nodes are unavailable, and a drop can remove them all if those that are not yet lost return with their
+/// disks.
+bool is_drop_expected(const LeaderContext& context);
+
+/// Returns a mutation that takes the lost `nodes` out of the generation. A process that still runs joins again with no
+/// memory, unless it was leaving.
+RecordWriter::Mutation make_drop_mutation(const LeaderContext& context, const std::vector<NodeId>& nodes);
+
+}  // namespace floe
