@@ -21,6 +21,17 @@ void MemoryModel::store(uint64_t offset, uint64_t value) {
   stores_.push_back({offset, value});
 }
 
+std::vector<uint64_t> MemoryModel::find_nonzero_words(PageRun run) const {
+  std::vector<uint64_t> offsets;
+  const auto end = store_indexes_by_offset_.lower_bound(run.end() * kPageSize);
+  for (auto word = store_indexes_by_offset_.lower_bound(run.first * kPageSize); word != end; ++word) {
+    if (stores_[word->second.back()].value != 0) {
+      offsets.push_back(word->first);
+    }
+  }
+  return offsets;
+}
+
 MemoryModel MemoryModel::fork(Version version) const {
   MemoryModel model;
   for (const auto& [offset, indexes] : store_indexes_by_offset_) {

@@ -29,6 +29,8 @@ class MemoryModel {
   Version get_version() const { return stores_.size(); }
   uint64_t get_value(uint64_t offset, Version version) const;
   void store(uint64_t offset, uint64_t value);
+  /// Returns the offsets of the words of `run` that are not zero now.
+  std::vector<uint64_t> find_nonzero_words(PageRun run) const;
   /// Returns a model that begins with the contents of this one at `version`.
   MemoryModel fork(Version version) const;
 

@@ -22,6 +22,7 @@ void MemoryOracle::observe_machine(NodeId node) {
       .on_access = [this, node](const WordAccess& access) { handle_access(node, access); },
       .on_map = [this, node](PageRun run, Access access) { check_exclusive(node, run, access); },
       .on_write_frames = [this, node](uint64_t offset, auto bytes) { handle_frame_write(node, offset, bytes); },
+      .on_zero_frames = [this, node](PageRun run) { handle_zeroing(node, run); },
   });
 }
 
@@ -39,6 +40,16 @@ size_t MemoryOracle::end_write(const Words& words) {
     applied_count -= pending_writes_.erase(word);
   }
   return applied_count;
+}
+
+uint64_t MemoryOracle::begin_discard(Generation generation, PageRun run, bool is_plain) {
+  pending_discards_[++discard_count_] = {generation, run, is_plain, begin_read(generation)};
+  return discard_count_;
+}
+
+void MemoryOracle::end_discard(uint64_t discard_id) {
+  const PendingDiscard discard = pending_discards_.extract(discard_id).mapped();
+  check_read(discard.run.first * kPageSize, std::vector<std::byte>(discard.run.get_byte_count()), discard.start);
 }
 
 std::optional<Instant> MemoryOracle::begin_read(Generation generation) {
@@ -88,6 +99,24 @@ void MemoryOracle::handle_frame_write(NodeId node, uint64_t offset, std::span<co
       write = pending_writes_.erase(write);
     } else {
       ++write;
+    }
+  }
+}
+
+void MemoryOracle::handle_zeroing(NodeId node, PageRun run) {
+  const auto discard = std::ranges::find_if(pending_discards_, [&](const auto& entry) {
+    const PendingDiscard& pending = entry.second;
+    return pending.generation == get_generation(node) && pending.run.contains(run.first) &&
+           run.end() <= pending.run.end();
+  });
+  FLOE_CHECK(discard != pending_discards_.end(), "node {} zeroed page {}, which no client discards", node, run.first);
+  check_exclusive(node, run, Access::kWrite);
+  MemoryModel& model = histories_[get_generation(node)].model;
+  for (const uint64_t offset : model.find_nonzero_words(run)) {
+    if (world_.get_machine(node).mapping.has_lease()) {
+      apply_store(node, offset, 0, discard->second.is_plain);
+    } else {
+      model.store(offset, 0);  // A late grant. No client of this node can observe it without a new lease.
     }
   }
 }

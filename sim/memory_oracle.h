@@ -46,6 +46,10 @@ class MemoryOracle {
   void begin_write(const Words& words);
   /// Returns how many of `words` have taken effect. The others must never do so.
   size_t end_write(const Words& words);
+  /// Announces a DiscardMemoryRequest of `run`, and returns its id. Each page takes effect when a node zeroes it.
+  uint64_t begin_discard(Generation generation, PageRun run, bool is_plain);
+  /// Checks that each page of the acknowledged request has been zero. One that failed may still take effect.
+  void end_discard(uint64_t discard_id);
   /// Returns the instant at which a ReadMemoryRequest begins, with no version if `generation` is already stale.
   std::optional<Instant> begin_read(Generation generation);
   /// Checks that each page of the request's result is as of one instant since `start`.
@@ -61,9 +65,17 @@ class MemoryOracle {
     uint64_t last_plain_store = 0;
   };
 
+  struct PendingDiscard {
+    Generation generation;
+    PageRun run;
+    bool is_plain;
+    std::optional<Instant> start;
+  };
+
   Generation get_generation(NodeId node) const { return world_.get_machine(node).mapping.get_generation(); }
   void handle_access(NodeId node, const WordAccess& access);
   void handle_frame_write(NodeId node, uint64_t offset, std::span<const std::byte> bytes);
+  void handle_zeroing(NodeId node, PageRun run);
   void apply_store(NodeId node, uint64_t offset, uint64_t value, bool is_plain);
   void check_current(NodeId node) const;
   void check_exclusive(NodeId node, PageRun run, Access access);
@@ -74,6 +86,8 @@ class MemoryOracle {
   std::map<Generation, History> histories_;
   Generation last_written_generation_ = kAnyGeneration;
   std::set<std::pair<uint64_t, uint64_t>> pending_writes_;  ///< Offsets and values.
+  std::map<uint64_t, PendingDiscard> pending_discards_;
+  uint64_t discard_count_ = 0;
   uint64_t plain_store_count_ = 0;
   uint64_t unique_value_count_ = 0;
   uint64_t trace_hash_ = 0;

@@ -95,6 +95,9 @@ Future<> Workload::sweep_pages() {
 
 Future<> Workload::transfer_words() {
   const uint64_t offset = draw_hot_offset();
+  if (may_write() && draw_chance(random_, 0.1)) {
+    co_return co_await discard_pages(offset / kPageSize);
+  }
   const uint64_t max_word_count = std::min((options_.region.end() * kPageSize - offset) / kWordSize,
                                            draw_chance(random_, 0.05) ? 3 * kPageSize / kWordSize : 4);
   const size_t word_count = 1 + draw_below(random_, max_word_count);
@@ -133,6 +136,18 @@ Future<> Workload::write_words(uint64_t offset, size_t word_count, double timeou
   FLOE_CHECK(!result || applied_count == word_count, "{} of the {} words of an acknowledged write at {} took effect",
              applied_count, word_count, offset);
   co_return result;
+}
+
+Future<> Workload::discard_pages(PageIndex first_page) {
+  const uint64_t max_page_count = draw_chance(random_, 0.1) ? 200 : 3;
+  const PageRun run{first_page, 1 + draw_below(random_, std::min(options_.region.end() - first_page, max_page_count))};
+  const wire::DiscardMemoryRequestT request{.offset = run.first * kPageSize, .size = run.get_byte_count()};
+  const uint64_t discard_id = oracle_.begin_discard(connection_.generation, run, true);
+  const Result<> result = co_await cluster_.call(connection_, request).as_result();
+  if (result) {
+    oracle_.end_discard(discard_id);
+  }
+  co_return result.has_error(ErrorCode::kUnavailable) ? Result<>(Ok{}) : result;
 }
 
 template <typename Reply, typename Request>

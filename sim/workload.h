@@ -12,7 +12,7 @@ enum class WorkloadKind : uint8_t {
   kContention,   ///< Loads, stores and fetch-adds on the hot pages.
   kSweep,        ///< Loads or stores on consecutive pages.
   kTwoPages,     ///< Copies between hot pages, each of which needs two pages at once.
-  kTransfer,     ///< ReadMemoryRequests and WriteMemoryRequests, some with a short timeout.
+  kTransfer,     ///< ReadMemoryRequests and WriteMemoryRequests, some with a short timeout, and discards.
   kRegionChurn,  ///< Creates, fills and deletes a region of its own.
 };
 
@@ -47,6 +47,7 @@ class Workload : public AsyncScope {
   Future<> sweep_pages();
   Future<> transfer_words();
   Future<> write_words(uint64_t offset, size_t word_count, double timeout_seconds);
+  Future<> discard_pages(PageIndex first_page);
   Future<> churn_region();
   /// Repeats `request` while it is refused, times out or finds the disks full.
   template <typename Reply, typename Request>

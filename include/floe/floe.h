@@ -41,6 +41,12 @@ floe_status floe_delete_region(floe_client* client, const char* name);
 floe_status floe_read(floe_client* client, const void* shared_source, void* destination, size_t size, int timeout_ms);
 floe_status floe_write(floe_client* client, void* shared_destination, const void* source, size_t size, int timeout_ms);
 
+#define FLOE_PAGE_SIZE 4096
+
+/* Writes zeros to whole pages, which then need no flush. shared_address and size are multiples of FLOE_PAGE_SIZE. It is
+   a write like any other, but waits for no credit or disk space, and preserves a running checkpoint's image. */
+floe_status floe_discard(floe_client* client, void* shared_address, size_t size);
+
 /* Returns FLOE_OK once a cut that holds every earlier acknowledged write is durable. For plain clients. */
 floe_status floe_checkpoint(floe_client* client, uint64_t* cut_id);
 
@@ -92,6 +98,13 @@ floe_status floe_get_task_identity(const floe_client* client, uint32_t* task_ind
    one at yields records each task's step. A mid-step cut across different steps leaves the job interrupted, even with
    --restartable. */
 floe_status floe_set_neighbors(floe_client* client, const uint32_t* task_indexes, size_t count);
+
+/* For a task's process, before floe_run_task.
+   callback runs when all tasks have stopped at a step boundary for a cut or a move, before anything is saved.
+   task->step_index is the next step. It may only call floe_discard. It may be skipped, repeated or cut short, and
+   the job must resume correctly regardless, so it is no place to save private state. */
+typedef void (*floe_cut_callback)(const floe_task* task, void* user_data);
+floe_status floe_set_cut_callback(floe_client* client, floe_cut_callback callback, void* user_data);
 
 /* Inside a step: returns once each neighbour has made the same call. The job fails if a neighbour ends its step
    instead. */

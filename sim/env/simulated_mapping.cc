@@ -90,6 +90,16 @@ void SimulatedMapping::allocate_frames(PageRun run) {
   }
 }
 
+void SimulatedMapping::zero_frames(PageRun run) {
+  for (auto frame = frames_.lower_bound(run.first); frame != frames_.end() && frame->first < run.end(); ++frame) {
+    FLOE_CHECK(get_access(frame->first) != Access::kWrite, "page {} is zeroed while it is writable", frame->first);
+    std::ranges::fill(frame->second.span(), std::byte{0});
+  }
+  if (observers_.on_zero_frames) {
+    observers_.on_zero_frames(run);
+  }
+}
+
 void SimulatedMapping::free_frames(PageRun run) {
   frames_.erase(frames_.lower_bound(run.first), frames_.lower_bound(run.end()));
   for (auto& [id, client] : clients_) {

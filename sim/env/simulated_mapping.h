@@ -43,6 +43,7 @@ struct MappingObservers {
   Function<void(const WordAccess& access)> on_access;
   Function<void(PageRun run, Access access)> on_map;
   Function<void(uint64_t offset, std::span<const std::byte> bytes)> on_write_frames;
+  Function<void(PageRun run)> on_zero_frames;
 };
 
 /// Sparse frames, the page tables of clients, and the instructions of their threads. It aborts on any call that
@@ -66,6 +67,7 @@ class SimulatedMapping : public PageMapping, public AsyncScope {
   Future<> copy_frames(std::vector<PageRun> runs, Buffer destination) override;
   Future<> wait_for_frames(PageRun run) override;
   void allocate_frames(PageRun run) override;
+  void zero_frames(PageRun run) override;
   void free_frames(PageRun run) override;
   void map(ClientId client, PageRun run, Access access) override;
   void write_protect(PageRun run) override;

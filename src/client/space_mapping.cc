@@ -73,6 +73,13 @@ void SpaceMapping::apply_discard_notices() {
   }
 }
 
+Result<> SpaceMapping::unmap_pages(PageRun run) {
+  const std::scoped_lock lock(unmap_mutex_);
+  FLOE_RETURN_IF_ERROR(connection_.call(wire::BeginUnmapRequestT{.first_page = run.first, .page_count = run.count}));
+  drop_entries(run);
+  return connection_.call(wire::EndUnmapRequestT{});
+}
+
 void SpaceMapping::close_after_fork() {
   disable_task_suspension();
   userfault_.reset();

@@ -27,6 +27,8 @@ class SpaceMapping {
 
   /// Applies the node's discard notices now, without the watchdog's delay. Thread-safe.
   void apply_discard_notices();
+  /// Drops the page table entries of `run`, and lets the node know which of them stay absent. Thread-safe.
+  Result<> unmap_pages(PageRun run);
 
   /// In the child of a fork, which has neither the mapping nor the thread, and must not destroy this object.
   void close_after_fork();
@@ -46,6 +48,7 @@ class SpaceMapping {
   bool is_mapped_ = false;
   std::unique_ptr<LeaseFence> fence_;
   std::mutex notice_mutex_;
+  std::mutex unmap_mutex_;
   std::once_flag revocation_;
   std::thread watchdog_;
 };

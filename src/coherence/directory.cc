@@ -155,7 +155,8 @@ void Directory::start_transfer(NodeId requester, const wire::OwnershipRequestT& 
                                                 .page_count = static_cast<uint32_t>(run.count),
                                                 .requester = requester,
                                                 .has_copies = request.has_copies,
-                                                .is_prefetch = request.is_prefetch});
+                                                .is_prefetch = request.is_prefetch,
+                                                .is_discard = request.is_discard});
 }
 
 Result<> Directory::commit_transfer(NodeId requester, const wire::CommitTransferT& commit) {

@@ -83,6 +83,22 @@ Blocker Owner::make_writable(PageRun window) {
   return Blocker::kNone;
 }
 
+PageRun Owner::make_exclusive(PageRun window) {
+  bool has_readers = false;
+  const PageRun run = pages_.table.take_while(window, [&](PageIndex page, const PageEntry& entry) {
+    if (!entry.is_owned() || !entry.is_idle()) {
+      return false;
+    }
+    remove_departed_readers(pages_, page);
+    has_readers = has_readers || entry.has_readers();
+    return true;
+  });
+  if (has_readers) {
+    invalidate_readers(run, NodeId::kNone, [](const auto& /*has_copy*/) {});
+  }
+  return {run.first, has_readers ? 0 : run.count};
+}
+
 Future<> Owner::wait_for_invalidations() {
   while (!invalidations_.empty()) {
     co_await invalidation_completed_.wait();
@@ -184,7 +200,7 @@ void Owner::grant_ownership(PageRun run, const wire::TransferRequestT& request, 
   std::vector<wire::GrantedExtent>& extents = grant.message.extents;
   size_t payload_size = 0;
   for (const PageIndex page : run.get_pages()) {
-    const PageEntry& entry = pages_.table[page];
+    const PageEntry entry = request.is_discard ? PageEntry() : pages_.table[page];
     const bool is_dirty = entry.storage == Storage::kDirty || entry.storage == Storage::kFlushing;
     const bool has_data = entry.is_resident && entry.storage != Storage::kZero && !has_copy[page - run.first];
     const wire::Location location = is_dirty ? wire::Location() : entry.location;

@@ -23,6 +23,9 @@ class Owner : public AsyncScope {
   /// Makes a prefix of `window` writable, or starts to invalidate its readers. Its first page is owned, idle and
   /// resident. If this returns kNone, that page is writable.
   Blocker make_writable(PageRun window);
+  /// Returns the owned, idle prefix of `window`, which is not empty, if it has no readers. Otherwise starts to
+  /// invalidate them and returns an empty run.
+  PageRun make_exclusive(PageRun window);
 
   /// Stops waiting for the acknowledgements of `departed_nodes`.
   void forget_departed_readers();

@@ -118,6 +118,14 @@ void PageAccess::retry_stopped_requests() {
   for (std::shared_ptr<AccessRequest>& request : std::exchange(stopped_requests_, {})) {
     acquire(std::move(request));
   }
+  for (Callback& retry : std::exchange(admission_waiters_, {})) {
+    retry();
+  }
+}
+
+bool PageAccess::admits_write(ClientId client, bool needs_ownership) {
+  return level_ < (needs_ownership ? StopLevel::kTransfersStopped : StopLevel::kWritesStopped) &&
+         pages_.mapping.has_lease() && may_write_(client);
 }
 
 void PageAccess::add_stopped_request(std::shared_ptr<AccessRequest> request) {

@@ -50,6 +50,10 @@ class PageAccess : public AsyncScope {
   void set_write_gate(Function<bool(ClientId)> may_write) { may_write_ = std::move(may_write); }
   /// Retries the requests that wait for a stop to end, for the lease or for the write gate.
   void retry_stopped_requests();
+  /// For a write that bypasses `acquire`: whether the stop level, the lease and the write gate allow it now.
+  bool admits_write(ClientId client, bool needs_ownership);
+  /// Runs `retry` once `admits_write` may have changed.
+  void wait_for_admission(Callback retry) { admission_waiters_.push_back(std::move(retry)); }
 
   /// With `keeps_write_access`, pages that are already writable stay so at any level.
   void set_stop_level(StopLevel level, bool keeps_write_access = false);
@@ -70,6 +74,7 @@ class PageAccess : public AsyncScope {
   StopLevel level_ = StopLevel::kAllStopped;
   bool is_write_protected_ = true;
   std::vector<std::shared_ptr<AccessRequest>> stopped_requests_;
+  std::vector<Callback> admission_waiters_;
 };
 
 }  // namespace floe

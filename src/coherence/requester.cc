@@ -172,6 +172,16 @@ Blocker Requester::request_ownership(PageRun window, Urgency urgency) {
   return Blocker::kPage;
 }
 
+// `has_copies` is false, so the owner invalidates this node's copies too.
+void Requester::request_zeroed_pages(PageRun window, std::function<void(PageRun)> on_granted) {
+  const PageRun run = pages_.table.take_while(
+      window, [](PageIndex /*page*/, const PageEntry& entry) { return !entry.is_owned() && entry.is_idle(); });
+  open_request({.run = run, .on_granted = std::move(on_granted)}, Awaiting::kOwnershipGrant);
+  messenger_.send(homes_.get_page_home(run.first),
+                  wire::OwnershipRequestT{
+                      .first_page = run.first, .page_count = static_cast<uint32_t>(run.count), .is_discard = true});
+}
+
 void Requester::open_request(const OpenRequest& request, Awaiting awaiting) {
   pages_.frames.charge(request.frame_count);
   pages_.dirty.charge(request.credit_count);
@@ -224,7 +234,8 @@ void Requester::install_copies(NodeId owner, const wire::WithPayload<wire::ReadG
 }
 
 void Requester::install_ownership(const wire::WithPayload<wire::OwnershipGrantT>& grant) {
-  const PageRun requested_run = close_request(grant.message.first_page, Awaiting::kOwnershipGrant).run;
+  const OpenRequest request = close_request(grant.message.first_page, Awaiting::kOwnershipGrant);
+  const PageRun requested_run = request.run;
   PageRun run{requested_run.first, 0};
   size_t payload_offset = 0;
   for (const wire::GrantedExtent& extent : grant.message.extents) {
@@ -243,6 +254,9 @@ void Requester::install_ownership(const wire::WithPayload<wire::OwnershipGrantT>
         writeback_.mark_dirty(page);
       }
     }
+  }
+  if (request.on_granted) {
+    request.on_granted(run);
   }
 
   if (grant.message.needs_commit) {

@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <functional>
+
 #include "coherence/directory.h"
 #include "coherence/frame_cache.h"
 #include "coherence/home_map.h"
@@ -23,6 +25,9 @@ class Requester : public AsyncScope {
   /// Requests a prefix of `window`, whose first page is idle, not owned, and does not allow `access`.
   /// Returns kNone if that page has instead become owned.
   Blocker request(PageRun window, Access access, Urgency urgency);
+  /// Requests ownership of a prefix of `window`, whose first page is idle and not owned, without its contents.
+  /// `on_granted` is called before the waiters of the pages run, unless the request is abandoned.
+  void request_zeroed_pages(PageRun window, std::function<void(PageRun)> on_granted);
 
   /// `observer` is called before the copies of an invalidated run are dropped.
   void set_invalidation_observer(Function<void(PageRun)> observer) { on_invalidation_ = std::move(observer); }
@@ -45,6 +50,7 @@ class Requester : public AsyncScope {
     bool is_prefetch = false;
     /// An invalidation may have overtaken the grant, whose data is then stale.
     bool is_invalidated = false;
+    std::function<void(PageRun)> on_granted;
   };
 
   Blocker request_copies(PageRun window, Urgency urgency);

@@ -27,6 +27,8 @@ Space::Space(wire::Router& router, wire::ClientDispatcher& clients, PageMapping&
       predictor_(router, generation, pages_, cache_, access_),
       faults_(pages_, cache_, access_, predictor_),
       memory_(router.get_clock(), clients, generation, mapping, access_),
+      discards_(router.get_clock(), clients, generation, regions_, pages_, cache_, writeback_, owner_, requester_,
+                access_),
       reassignment_(router, generation, homes_, pages_, cache_, directory_) {
   pages_.refresh_record = std::move(refresh_record);
   requester_.set_invalidation_observer([this](PageRun run) { predictor_.record_invalidation(run); });
@@ -43,6 +45,7 @@ uint64_t Space::protect_resident_pages(PageRun range) {
 
 void Space::handle_client_closed(ClientId client) {
   faults_.forget_client(client);
+  discards_.forget_client(client);
   predictor_.remove_client(client);
 }
 

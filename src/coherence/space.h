@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coherence/discard_service.h"
 #include "coherence/fault_handler.h"
 #include "coherence/memory_service.h"
 #include "coherence/reassignment.h"
@@ -73,6 +74,7 @@ class Space : public AsyncScope {
   BarrierPredictor predictor_;
   FaultHandler faults_;
   MemoryService memory_;
+  DiscardService discards_;
   Reassignment reassignment_;
 };
 

@@ -61,6 +61,8 @@ class PageMapping {
   virtual Future<> wait_for_frames(PageRun run) = 0;
   /// Allocates zero-filled frames for `run`, which has none.
   virtual void allocate_frames(PageRun run) = 0;
+  /// Fills the frames that `run` has with zeros. No client can write them. Cheap for those that no client maps.
+  virtual void zero_frames(PageRun run) = 0;
   /// Unmaps `run` from every client and frees its frames.
   virtual void free_frames(PageRun run) = 0;
 

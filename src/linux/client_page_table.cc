@@ -109,6 +109,19 @@ void ClientPageTable::record_unmap(PageRun run) {
   }
 }
 
+void ClientPageTable::begin_unmap(PageRun run) {
+  unmapping_ = {};
+  for (const PageRun mapped_run : mapped_.find_runs(run)) {
+    unmapping_.insert(mapped_run);
+  }
+}
+
+void ClientPageTable::end_unmap() {
+  for (const PageRun run : unmapping_.erase(ipc::kAllPages)) {
+    record_unmap(run);
+  }
+}
+
 void ClientPageTable::poison(PageIndex page) {
   const PageRun run{page, 1};
   // Poison with no notice would be permanent. While the client's queue is full, the thread faults again instead.
@@ -133,6 +146,7 @@ void ClientPageTable::retire() {
 }
 
 void ClientPageTable::install_entries(PageRun run, Access access) {
+  unmapping_.erase(run);
   // One call may not span two of the kernel's virtual memory areas, and mbind, madvise, mlock and mprotect split the
   // client's mapping into several. The length is halved at each ENOENT, and doubled at each success.
   uint64_t max_page_count = run.count;

@@ -25,6 +25,7 @@ class ClientPageTable {
   asio::posix::stream_descriptor& get_userfault() { return userfault_; }
   bool allows(PageIndex page, Access access) const;
   bool maps_any_page(PageRun run) const { return !mapped_.find_runs(run).empty(); }
+  std::vector<PageRun> find_mapped_runs(PageRun run) const { return mapped_.find_runs(run); }
 
   /// Returns a bounded batch of the pending faults, without blocking.
   std::vector<PageFault> read_faults();
@@ -36,6 +37,10 @@ class ClientPageTable {
   void restore(PageIndex page);
   /// Records that a hole punch has removed the entries of `run`.
   void record_unmap(PageRun run);
+  /// Between these two calls the client drops its entries of `run`. The second records the removal of those that were
+  /// not installed again meanwhile.
+  void begin_unmap(PageRun run);
+  void end_unmap();
   /// Makes accesses to `page`, which has no entry, raise SIGBUS until the client has discarded the entry.
   void poison(PageIndex page);
   void wake(PageRun run);
@@ -58,7 +63,8 @@ class ClientPageTable {
   asio::posix::stream_descriptor userfault_;
   FileDescriptor notice_socket_;
   PageSet mapped_;
-  PageSet writable_;  ///< A subset of `mapped_`.
+  PageSet writable_;   ///< A subset of `mapped_`.
+  PageSet unmapping_;  ///< The pages of `begin_unmap` that have not been installed since.
   /// Chunks with no mapped page, for each of which the kernel still keeps a page table.
   absl::btree_set<uint64_t> empty_chunks_;
 };

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
+#include "linux/client_page_table.h"
 #include "wire/admin.fbs.h"
 #include "wire/client.fbs.h"
 #include "wire/task_protocol.h"
@@ -148,6 +149,10 @@ Result<> ClientSession::handle_request(const Packet& request) {
     complete_call(call_id, wire::encode_error(*end_error_));
   } else if (envelope->type == wire::get_type_id<wire::RegisterMappingRequestT>()) {
     complete_call(call_id, wire::encode_result(register_mapping()));
+  } else if (envelope->type == wire::get_type_id<wire::BeginUnmapRequestT>()) {
+    complete_call(call_id, wire::encode_result(begin_unmap(request)));
+  } else if (envelope->type == wire::get_type_id<wire::EndUnmapRequestT>()) {
+    complete_call(call_id, wire::encode_result(end_unmap()));
   } else {
     request_handler_(client_, request, PendingReply(*this, call_id));
   }
@@ -162,6 +167,26 @@ Result<> ClientSession::register_mapping() {
                       descriptors.size());
   }
   return mapping_.add_client(client_, std::move(descriptors[0]), std::move(descriptors[1]));
+}
+
+Result<> ClientSession::begin_unmap(const Packet& packet) {
+  const Result<wire::BeginUnmapRequestT> request = wire::decode<wire::BeginUnmapRequestT>(packet);
+  FLOE_RETURN_IF_ERROR(request);
+  if (request->first_page >= kSpacePageCount || request->page_count > kSpacePageCount - request->first_page) {
+    return make_error(ErrorCode::kInvalidArgument, "{} pages from page {} are outside the space", request->page_count,
+                      request->first_page);
+  }
+  if (ClientPageTable* page_table = mapping_.find_page_table(client_)) {
+    page_table->begin_unmap({request->first_page, request->page_count});
+  }
+  return Ok{};
+}
+
+Result<> ClientSession::end_unmap() {
+  if (ClientPageTable* page_table = mapping_.find_page_table(client_)) {
+    page_table->end_unmap();
+  }
+  return Ok{};
 }
 
 void ClientSession::complete_call(uint64_t call_id, Packet reply) {

@@ -37,6 +37,8 @@ class ClientSession : public AsyncScope {
   void resume_receiving_if_possible();
   Result<> handle_request(const Packet& request);
   Result<> register_mapping();
+  Result<> begin_unmap(const Packet& packet);
+  Result<> end_unmap();
   /// Does nothing if the call has already ended.
   void complete_call(uint64_t call_id, Packet reply);
   Result<ipc::Descriptors> accept_attach(const Packet& reply);

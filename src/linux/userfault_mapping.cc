@@ -34,6 +34,7 @@ void UserfaultMapping::reset(Generation generation) {
   frames_->truncate();
   frames_.reset();
   frames_ = *FrameFile::create(compute_);
+  stale_pages_ = {};
   generation_ = generation;
   lease_->set_expiry({});
   for (const auto& [client, page_table] : page_tables_) {
@@ -64,24 +65,53 @@ void UserfaultMapping::extend_lease(Duration expiry) {
 }
 
 void UserfaultMapping::write_frames(uint64_t offset, const Buffer& source) {
-  frames_->write(offset, source);
   const PageRun run = get_covering_run(offset, source.size());
+  clear_stale_frames(run);
+  frames_->write(offset, source);
   if (std::ranges::any_of(page_tables_, [run](const auto& entry) { return entry.second->maps_any_page(run); })) {
     frames_->complete_operations(run, Access::kRead);
   }
 }
 
 void UserfaultMapping::read_frames(uint64_t offset, std::span<std::byte> destination) {
+  clear_stale_frames(get_covering_run(offset, destination.size()));
   frames_->read(offset, destination);
 }
 
 Future<> UserfaultMapping::copy_frames(std::vector<PageRun> runs, Buffer destination) {
+  for (const PageRun run : runs) {
+    clear_stale_frames(run);
+  }
   return frames_->copy(std::move(runs), std::move(destination));
 }
 
-void UserfaultMapping::allocate_frames(PageRun run) { frames_->allocate(run); }
+void UserfaultMapping::allocate_frames(PageRun run) {
+  stale_pages_.erase(run);
+  frames_->allocate(run);
+}
+
+void UserfaultMapping::zero_frames(PageRun run) {
+  stale_pages_.insert(run);
+  for (const auto& [client, page_table] : page_tables_) {
+    for (const PageRun mapped_run : page_table->find_mapped_runs(run)) {
+      clear_stale_frames(mapped_run);
+    }
+  }
+}
+
+void UserfaultMapping::clear_stale_frames(PageRun run) {
+  constexpr size_t kZeroBufferSize = 32 * kPageSize;
+  static const Buffer zeros = Buffer::copy_from(std::string(kZeroBufferSize, '\0'));
+  for (const PageRun stale_run : stale_pages_.erase(run)) {
+    const uint64_t end_offset = stale_run.end() * kPageSize;
+    for (uint64_t offset = stale_run.first * kPageSize; offset < end_offset; offset += kZeroBufferSize) {
+      write_frames(offset, zeros.slice(0, std::min(kZeroBufferSize, end_offset - offset)));
+    }
+  }
+}
 
 void UserfaultMapping::free_frames(PageRun run) {
+  stale_pages_.erase(run);
   frames_->punch_hole(run);
   for (const auto& [client, page_table] : page_tables_) {
     page_table->record_unmap(run);
@@ -90,6 +120,7 @@ void UserfaultMapping::free_frames(PageRun run) {
 
 void UserfaultMapping::map(ClientId client, PageRun run, Access access) {
   if (ClientPageTable* page_table = find_page_table(client)) {
+    clear_stale_frames(run);
     frames_->complete_operations(run, access);
     page_table->map(run, access);
   }

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/file_descriptor.h"
+#include "base/page_set.h"
 #include "env/page_mapping.h"
 #include "ipc/frame.h"
 #include "linux/event_loop.h"
@@ -39,6 +40,7 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   Future<> copy_frames(std::vector<PageRun> runs, Buffer destination) override;
   Future<> wait_for_frames(PageRun run) override { return frames_->wait_for_writes(run); }
   void allocate_frames(PageRun run) override;
+  void zero_frames(PageRun run) override;
   void free_frames(PageRun run) override;
   void map(ClientId client, PageRun run, Access access) override;
   void write_protect(PageRun run) override;
@@ -56,18 +58,22 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   Result<> add_client(ClientId client, FileDescriptor userfault, FileDescriptor notice_socket);
   /// Withdraws the write access of `client`, whose process may still run, and forgets it.
   void remove_client(ClientId client);
-
- private:
   /// Returns null unless `client` belongs to the current generation.
   ClientPageTable* find_page_table(ClientId client);
+
+ private:
   void wait_for_faults(ClientId client);
   void handle_faults(ClientId client);
   /// Removes `page` from the page tables of all clients, and preserves its frame.
   void unmap_page(PageIndex page);
+  /// Precedes every use of the frames of `run`.
+  void clear_stale_frames(PageRun run);
 
   EventLoop& loop_;
   ComputePool& compute_;
   std::unique_ptr<FrameFile> frames_;
+  /// Pages that count as zero, but whose frames, if any, still hold older bytes. No client maps them.
+  PageSet stale_pages_;
   std::unique_ptr<MappingLease> lease_;
   Generation generation_ = kAnyGeneration;
   FaultHandler fault_handler_;
