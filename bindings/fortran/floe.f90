@@ -10,13 +10,14 @@ module floe
   private
 
   public :: floe_connect, floe_disconnect, floe_get_generation, floe_get_last_error
-  public :: floe_open_array, floe_open_region, floe_delete_region, floe_read, floe_write, floe_checkpoint
+  public :: floe_open_array, floe_open_region, floe_delete_region, floe_read, floe_write, floe_discard, floe_checkpoint
   public :: floe_step_function, floe_run_task, floe_should_yield, floe_barrier, floe_allreduce
 
   integer, parameter, public :: FLOE_OK = 0, FLOE_INVALID_ARGUMENT = 1, FLOE_NOT_FOUND = 2, FLOE_NO_SPACE = 3, &
                                 FLOE_UNAVAILABLE = 4, FLOE_ROLLED_BACK = 5, FLOE_DISCONNECTED = 6
   integer, parameter, public :: FLOE_STEP_NEXT = 0, FLOE_STEP_DONE = 1, FLOE_STEP_YIELD = 2, FLOE_STEP_FAILED = 3
   integer, parameter, public :: FLOE_SUM = 0, FLOE_MIN = 1, FLOE_MAX = 2
+  integer, parameter, public :: FLOE_PAGE_SIZE = 4096
 
   type, public :: floe_client
     type(c_ptr) :: handle = c_null_ptr
@@ -94,6 +95,11 @@ module floe
       type(c_ptr), value :: client, destination, source
       integer(c_size_t), value :: size
       integer(c_int), value :: timeout_ms
+    end function
+    integer(c_int) function c_discard(client, address, size) bind(c, name='floe_discard')
+      import
+      type(c_ptr), value :: client, address
+      integer(c_size_t), value :: size
     end function
     integer(c_int) function c_checkpoint(client, cut_id) bind(c, name='floe_checkpoint')
       import
@@ -193,6 +199,14 @@ contains
     integer, intent(in) :: timeout_ms
     integer, intent(out), optional :: status
     call report_status(c_write(client%handle, shared_destination, source, size, int(timeout_ms, c_int)), status)
+  end subroutine
+
+  subroutine floe_discard(client, shared_address, size, status)
+    type(floe_client), intent(in) :: client
+    type(c_ptr), value :: shared_address
+    integer(c_size_t), intent(in) :: size
+    integer, intent(out), optional :: status
+    call report_status(c_discard(client%handle, shared_address, size), status)
   end subroutine
 
   subroutine floe_checkpoint(client, cut_id, status)

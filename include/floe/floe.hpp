@@ -130,6 +130,11 @@ class Client {
     detail::check_status(floe_write(client_.get(), shared_destination.data(), source.data(), source.size_bytes(),
                                     detail::to_milliseconds(timeout)));
   }
+  /// `shared_pages` starts and ends on page boundaries.
+  template <Shareable T>
+  void discard(std::span<T> shared_pages) const {
+    detail::check_status(floe_discard(client_.get(), shared_pages.data(), shared_pages.size_bytes()));
+  }
 
   /// Returns the id of the cut.
   uint64_t checkpoint() const {  // NOLINT(modernize-use-nodiscard)

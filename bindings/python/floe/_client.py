@@ -30,9 +30,13 @@ def _convert_timeout(timeout: Optional[float]) -> int:
     return -1 if timeout is None or timeout > _MAX_TIMEOUT_SECONDS else max(math.ceil(timeout * 1000), 0)
 
 
-def _get_order(shared: Array) -> Literal["C", "F"]:
+def _check_contiguous(shared: Array) -> None:
     if not shared.flags.forc:
         raise InvalidArgumentError(f"the shared array, of shape {shared.shape}, is not contiguous")
+
+
+def _get_order(shared: Array) -> Literal["C", "F"]:
+    _check_contiguous(shared)
     return "C" if shared.flags.c_contiguous else "F"
 
 
@@ -122,6 +126,12 @@ class Client:
                 mapping.handle, get_address(shared), get_address(source), source.nbytes, _convert_timeout(timeout)
             )
         )
+
+    def discard(self, shared: Array) -> None:
+        """Writes zeros to a contiguous part of a region, of whole 4 KiB pages, which then need no flush."""
+        mapping = self._get_mapping()
+        _check_contiguous(shared)
+        mapping.check_status(library.floe_discard(mapping.handle, get_address(shared), shared.nbytes))
 
     def checkpoint(self) -> int:
         """Returns the id of a durable cut that holds every earlier write. Not for the tasks of a job."""

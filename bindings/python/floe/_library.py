@@ -36,6 +36,7 @@ _SIGNATURES: dict[str, list[Any]] = {
     "floe_delete_region": [c_int, c_void_p, c_char_p],
     "floe_read": [c_int, c_void_p, c_void_p, c_void_p, c_size_t, c_int],
     "floe_write": [c_int, c_void_p, c_void_p, c_void_p, c_size_t, c_int],
+    "floe_discard": [c_int, c_void_p, c_void_p, c_size_t],
     "floe_checkpoint": [c_int, c_void_p, c_void_p],
     "floe_open_snapshot": [c_int, c_char_p, c_char_p, c_uint64, c_void_p],
     "floe_close_snapshot": [None, c_void_p],
