@@ -107,6 +107,7 @@ void Solver::run_conjugate_gradient_iteration(Communicator& communicator, double
 
 // Jacobi's result is an exact checksum. That of conjugate gradients depends on the order of the reductions.
 void Solver::print_result(Communicator& communicator, double* values) const {
+  communicator.sum_values({});  // Rank 0 may be many steps ahead of the slowest rank.
   const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time_;
   double result = 0;
   for (const double value : get_band(communicator, values, is_jacobi_ ? iteration_count_ % 2 : size_t{kSolution})) {

@@ -8,7 +8,7 @@
 
 namespace floe::bench {
 
-/// What differs between a solver's Floe version and its MPI version.
+/// What differs between a solver's Floe version and its MPI and TCP versions.
 class Communicator {
  public:
   virtual ~Communicator() = default;

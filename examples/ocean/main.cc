@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 #include <charconv>
 #include <iostream>
+#include <limits>
 
 #include "ocean/io/output.h"
 #include "ocean/ocean_task.h"
@@ -12,25 +13,34 @@ constexpr int kFailureExitCode = 1;
 constexpr int kUsageExitCode = 2;
 
 /// CLI11's own conversion reads 010 as octal and wraps -1 around.
-uint64_t parse_step_count(const std::string& text) {
-  int64_t value = 0;
+template <typename Integer>
+Integer parse_integer(const std::string& option, const std::string& text, Integer min_value) {
+  Integer value = 0;
   const char* end = text.data() + text.size();
   if (const auto result = std::from_chars(text.data(), end, value);
-      result.ec != std::errc() || result.ptr != end || value < 0) {
-    throw CLI::ValidationError("--steps", fmt::format("'{}' is not a non-negative 63-bit integer", text));
+      result.ec != std::errc() || result.ptr != end || value < min_value) {
+    throw CLI::ValidationError(option, fmt::format("'{}' is not an integer from {} to {}", text, min_value,
+                                                   std::numeric_limits<Integer>::max()));
   }
   return value;
 }
 
 void add_options(CLI::App& app, RunOptions& options) {
   app.add_option("--relief", options.relief.path, "NetCDF relief, such as ETOPO; it sets the grid")->required();
-  app.add_option("--winds", options.winds.path, "NetCDF surface winds or wind stress, such as COADS")->required();
+  app.add_option("--winds", options.winds.paths,
+                 "NetCDF surface winds or wind stress, such as COADS; repeat it if each component has its own file")
+      ->expected(1, 2)
+      ->required();
   app.add_option_function<std::string>(
-         "--steps", [&](const std::string& text) { options.step_count = parse_step_count(text); },
+         "--steps", [&](const std::string& text) { options.step_count = parse_integer<int64_t>("--steps", text, 0); },
          "Number of time steps")
       ->type_name("UINT")
       ->required();
   app.add_option("--output", options.output_path, "NetCDF file to write; a .png is written beside it")->required();
+  app.add_option_function<std::string>(
+         "--refine", [&](const std::string& text) { options.refinement = parse_integer("--refine", text, 1); },
+         "Divide each cell of the relief into K x K cells")
+      ->type_name("K");
   app.add_option("--relief-variable", options.relief.variable_name, "Name of the relief variable");
   app.add_option("--relief-positive", options.relief.positive, "Direction in which the relief is positive")
       ->check(CLI::IsMember({"up", "down"}));
@@ -46,7 +56,8 @@ void validate_output_path(const RunOptions& options) {
   if (!output_path.has_filename() || output_path == get_picture_path(output_path)) {
     throw CLI::ValidationError("--output", fmt::format("'{}' is not a NetCDF file name", output_path.string()));
   }
-  for (const std::filesystem::path& input_path : {options.relief.path, options.winds.path}) {
+  for (const std::filesystem::path& input_path :
+       {options.relief.path, options.winds.paths.front(), options.winds.paths.back()}) {
     if (std::error_code error; std::filesystem::equivalent(output_path, input_path, error)) {
       throw CLI::ValidationError("--output", fmt::format("'{}' is an input file", output_path.string()));
     }

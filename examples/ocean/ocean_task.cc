@@ -3,15 +3,14 @@
 #include <cstdlib>
 #include <utility>
 
-#include "base/pages.h"
 #include "ocean/model/kernel.h"
 
 namespace floe::ocean {
 namespace {
 
 constexpr uint64_t kCreateStep = 0;
-constexpr uint64_t kInitializeStep = 1;
 constexpr uint64_t kFirstTimeStep = 2;
+constexpr std::chrono::milliseconds kYieldPollInterval(10);
 
 Error make_api_error(std::string_view operation) {
   return make_error(ErrorCode::kSystem, "{}: {}", operation, floe_get_last_error());
@@ -19,106 +18,179 @@ Error make_api_error(std::string_view operation) {
 
 }  // namespace
 
-/// The start of the region. The model's arrays follow it.
-struct OceanTask::RegionHeader {
-  Grid grid;
-  double time_step;
-
-  /// The time steps that one process of task 0 saw from start to end, barrier included, and their total duration. Time
-  /// without a process, such as a power cut, is therefore not counted. Task 0 writes these in every step, so they have
-  /// a page that no other task reads.
-  alignas(kPageSize) uint64_t timed_step_count;
-  double timed_seconds;
-};
-
 OceanTask::OceanTask(RunOptions options, std::string region_name, Console console)
     : options_(std::move(options)), region_name_(std::move(region_name)), console_(console) {}
 
 Result<floe_step_result> OceanTask::run_step(const floe_task& task) {
-  const uint64_t output_step = kFirstTimeStep + options_.step_count;
-  if (task.step_index == kInitializeStep) {
-    FLOE_RETURN_IF_ERROR(initialize_band(task));
-  } else if (task.step_index >= kFirstTimeStep && task.step_index < output_step) {
-    FLOE_RETURN_IF_ERROR(advance_band(task));
-  } else if (task.task_index == 0) {
-    FLOE_RETURN_IF_ERROR(task.step_index == kCreateStep   ? create_region(task)
-                         : task.step_index == output_step ? write_results(task)
-                                                          : delete_region(task));
+  if (step_start_time_) {
+    record_step_time();
   }
-  return task.step_index > output_step ? FLOE_STEP_DONE : FLOE_STEP_NEXT;
+  const Phase phase = get_phase(task.step_index);
+  StepResult result = phase == nullptr ? FLOE_STEP_NEXT : (this->*phase)(task);
+  // Every task reads the header that task 0 writes, and task 0 reads the results of every task.
+  const bool needs_barrier = task.step_index == kCreateStep || task.step_index + 1 == get_output_step();
+  if (needs_barrier && result && *result == FLOE_STEP_NEXT && floe_barrier(&task) != FLOE_OK) {
+    return make_api_error("barrier");
+  }
+  return result;
 }
 
-Result<> OceanTask::create_region(const floe_task& task) {
+// A task cannot yield while others wait in a barrier, so the one after the summary has a step of its own.
+uint64_t OceanTask::get_output_step() const {
+  return kFirstTimeStep + options_.step_count + (options_.refinement > 1 ? 2 : 0);
+}
+
+OceanTask::Phase OceanTask::get_phase(uint64_t step_index) const {
+  const uint64_t end_time_step = kFirstTimeStep + options_.step_count;
+  if (step_index < kFirstTimeStep) {
+    return step_index == kCreateStep ? &OceanTask::create_region : &OceanTask::initialize_band;
+  }
+  if (step_index < end_time_step) {
+    return &OceanTask::advance_band;
+  }
+  if (step_index < get_output_step()) {
+    return step_index == end_time_step ? &OceanTask::summarize_band : nullptr;
+  }
+  return step_index == get_output_step() ? &OceanTask::write_results : &OceanTask::delete_region;
+}
+
+OceanTask::StepResult OceanTask::create_region(const floe_task& task) {
+  if (task.task_index != 0) {
+    return FLOE_STEP_NEXT;
+  }
   const Result<Basin> basin = prepare_run(options_, console_);
   FLOE_RETURN_IF_ERROR(basin);
-  FLOE_RETURN_IF_ERROR(open_region(task, sizeof(RegionHeader) + ModelView::get_byte_count(basin->grid)));
-  header_->grid = basin->grid;
-  header_->time_step = compute_time_step(*basin);
-  return Ok{};
+  const Result<RegionHeader*> header =
+      open_header(task, OceanRegion::get_byte_count(basin->grid, options_.refinement, task.task_count));
+  FLOE_RETURN_IF_ERROR(header);
+  (*header)->grid = basin->get_model_grid();
+  (*header)->time_step = compute_time_step(*basin);
+  (*header)->relief_grid = basin->grid;
+  return FLOE_STEP_NEXT;
 }
 
-Result<> OceanTask::initialize_band(const floe_task& task) {
+OceanTask::StepResult OceanTask::initialize_band(const floe_task& task) {
   FLOE_RETURN_IF_ERROR(open_region(task));
-  const Result<Inputs> inputs = read_inputs(options_);
-  FLOE_RETURN_IF_ERROR(inputs);
-  if (inputs->basin.grid != header_->grid || compute_time_step(inputs->basin) != header_->time_step) {
-    return make_error(ErrorCode::kInvalidArgument, "{}: task {} read a different relief than task 0",
-                      options_.relief.path.string(), task.task_index);
+  const ModelView& model = region_->get_model();
+  if (!basin_) {
+    Result<Inputs> inputs = read_inputs(options_);
+    FLOE_RETURN_IF_ERROR(inputs);
+    if (inputs->basin.get_model_grid() != model.get_grid() ||
+        compute_time_step(inputs->basin) != region_->get_time_step()) {
+      return make_error(ErrorCode::kInvalidArgument, "{}: task {} read a different relief than task 0",
+                        options_.relief.path.string(), task.task_index);
+    }
+    basin_ = std::move(inputs->basin);
   }
-  initialize_rows(inputs->basin, header_->time_step, get_band(header_->grid, task.task_index, task.task_count),
-                  get_model());
-  return Ok{};
+  StepResult result = process_band(task, &TaskProgress::initialized_row_count, [&](int row) -> Result<> {
+    initialize_rows(*basin_, region_->get_time_step(), {row, row + 1}, model);
+    return Ok{};
+  });
+  if (result && *result == FLOE_STEP_NEXT) {
+    basin_.reset();
+  }
+  return result;
 }
 
-Result<> OceanTask::advance_band(const floe_task& task) {
+OceanTask::StepResult OceanTask::advance_band(const floe_task& task) {
   FLOE_RETURN_IF_ERROR(open_region(task));
   const uint64_t step_count = task.step_index - kFirstTimeStep;
   if (task.task_index == 0) {
-    record_step_time();
+    step_start_time_ = std::chrono::steady_clock::now();
     report_progress(options_, step_count + 1, console_);
   }
-  advance_rows(get_model(), get_band(header_->grid, task.task_index, task.task_count), step_count, header_->time_step);
-  return Ok{};
+  advance_rows(region_->get_model(), get_rows(task), step_count, region_->get_time_step());
+  return FLOE_STEP_NEXT;
 }
 
-Result<> OceanTask::write_results(const floe_task& task) {
+OceanTask::StepResult OceanTask::summarize_band(const floe_task& task) {
   FLOE_RETURN_IF_ERROR(open_region(task));
-  record_step_time();
-  const double steps_per_second =
-      header_->timed_seconds > 0 ? static_cast<double>(header_->timed_step_count) / header_->timed_seconds : 0;
-  return finish_run(options_, take_snapshot(get_model(), options_.step_count, header_->time_step), steps_per_second,
-                    console_);
+  const Summary summary = region_->get_summary();
+  return process_band(task, &TaskProgress::summarized_row_count,
+                      [&](int row) { return summary.add_row(region_->get_model(), options_.step_count, row); });
 }
 
-Result<> OceanTask::delete_region(const floe_task& task) {
-  header_ = nullptr;
+OceanTask::StepResult OceanTask::write_results(const floe_task& task) {
+  if (task.task_index != 0) {
+    return FLOE_STEP_NEXT;
+  }
+  FLOE_RETURN_IF_ERROR(open_region(task));
+  if (!written_digest_.valid()) {
+    const bool is_refined = options_.refinement > 1;
+    const ModelView fields = is_refined ? region_->get_summary().get_sample() : region_->get_model();
+    if (!snapshot_) {
+      snapshot_ = make_empty_snapshot(fields.get_grid(), options_.step_count, region_->get_time_step());
+    }
+    while (append_next_row(fields, *snapshot_)) {
+      if (floe_should_yield(&task) != 0) {
+        return FLOE_STEP_YIELD;
+      }
+    }
+    // The thread accesses only private memory, so it may run on while the task yields.
+    written_digest_ = std::async(std::launch::async, write_files, options_, *std::exchange(snapshot_, std::nullopt),
+                                 is_refined ? std::optional(region_->get_summary().compute_digest()) : std::nullopt);
+  }
+  while (written_digest_.wait_for(kYieldPollInterval) != std::future_status::ready) {
+    if (floe_should_yield(&task) != 0) {
+      return FLOE_STEP_YIELD;
+    }
+  }
+  const Result<std::string> digest = written_digest_.get();
+  FLOE_RETURN_IF_ERROR(digest);
+  const RegionHeader& header = region_->get_header();
+  FLOE_RETURN_IF_ERROR(print_result(*digest, header.timed_step_count, header.timed_seconds, console_));
+  return FLOE_STEP_NEXT;
+}
+
+OceanTask::StepResult OceanTask::delete_region(const floe_task& task) {
+  region_.reset();
   // The region is already absent if this step is repeated.
-  const floe_status status = floe_delete_region(task.client, region_name_.c_str());
+  const floe_status status = task.task_index == 0 ? floe_delete_region(task.client, region_name_.c_str()) : FLOE_OK;
   if (status != FLOE_OK && status != FLOE_NOT_FOUND) {
     return make_api_error("delete region " + region_name_);
   }
-  return Ok{};
+  return FLOE_STEP_DONE;
 }
 
-Result<> OceanTask::open_region(const floe_task& task, size_t size) {
-  if (header_ == nullptr) {
-    floe_region region{};
-    if (floe_open_region(task.client, region_name_.c_str(), size, &region) != FLOE_OK) {
-      return make_api_error("open region " + region_name_);
+OceanTask::StepResult OceanTask::process_band(const floe_task& task, int TaskProgress::*row_counter,
+                                              const std::function<Result<>(int row)>& process_row) const {
+  const RowRange rows = get_rows(task);
+  int* const saved_count = options_.refinement > 1 ? &(region_->get_progress(task.task_index).*row_counter) : nullptr;
+  for (int row = rows.begin + (saved_count != nullptr ? *saved_count : 0); row < rows.end; ++row) {
+    FLOE_RETURN_IF_ERROR(process_row(row));
+    if (saved_count != nullptr && floe_should_yield(&task) != 0) {
+      *saved_count = row + 1 - rows.begin;
+      return FLOE_STEP_YIELD;
     }
-    header_ = static_cast<RegionHeader*>(region.address);
+  }
+  return FLOE_STEP_NEXT;
+}
+
+Result<RegionHeader*> OceanTask::open_header(const floe_task& task, size_t size) const {
+  floe_region region{};
+  if (floe_open_region(task.client, region_name_.c_str(), size, &region) != FLOE_OK) {
+    return make_api_error("open region " + region_name_);
+  }
+  return static_cast<RegionHeader*>(region.address);
+}
+
+Result<> OceanTask::open_region(const floe_task& task) {
+  if (!region_) {
+    const Result<RegionHeader*> header = open_header(task, 0);
+    FLOE_RETURN_IF_ERROR(header);
+    region_.emplace(**header, options_.refinement);
   }
   return Ok{};
 }
 
-ModelView OceanTask::get_model() const { return {header_->grid, header_ + 1}; }
+RowRange OceanTask::get_rows(const floe_task& task) const {
+  return get_band(region_->get_model().get_grid(), task.task_index, task.task_count);
+}
 
 void OceanTask::record_step_time() {
-  const auto now = std::chrono::steady_clock::now();
-  if (const auto start_time = std::exchange(step_start_time_, now)) {
-    header_->timed_seconds += std::chrono::duration<double>(now - *start_time).count();
-    header_->timed_step_count += 1;
-  }
+  const auto duration = std::chrono::steady_clock::now() - *std::exchange(step_start_time_, std::nullopt);
+  region_->get_header().timed_seconds += std::chrono::duration<double>(duration).count();
+  region_->get_header().timed_step_count += 1;
 }
 
 Result<> run_job_task(const RunOptions& options, const Console& console) {

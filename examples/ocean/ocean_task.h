@@ -3,23 +3,20 @@
 #include <floe/floe.h>
 
 #include <chrono>
+#include <functional>
+#include <future>
 #include <optional>
 #include <string>
 
+#include "ocean/ocean_region.h"
 #include "ocean/run.h"
 
 namespace floe::ocean {
 
-/// One process's part in the ocean job. For a run of N time steps, the job's steps are:
+/// One process's part in the ocean job. docs/ocean.md lists the job's steps.
 ///
-///     0           Task 0 validates the inputs, creates the region and writes its header.
-///     1           Each task reads the inputs and initializes its band of rows, and so becomes their owner.
-///     2 to N + 1  Each task advances its band by one time step.
-///     N + 2       Task 0 writes the output files and prints the digest.
-///     N + 3       Task 0 deletes the region.
-///
-/// Everything that a later step needs is in the region, so a new process can take over at any step. No step overwrites
-/// what it reads, so each may be interrupted and repeated.
+/// Everything that a later step needs is in the region, so a new process can take over at any step or yield. No step
+/// overwrites what it reads, so each may be interrupted and repeated.
 class OceanTask {
  public:
   /// `region_name` is unique to the job and the same in all of its processes.
@@ -28,25 +25,41 @@ class OceanTask {
   Result<floe_step_result> run_step(const floe_task& task);
 
  private:
-  struct RegionHeader;
+  using StepResult = Result<floe_step_result>;
+  using Phase = StepResult (OceanTask::*)(const floe_task&);
 
-  Result<> create_region(const floe_task& task);
-  Result<> initialize_band(const floe_task& task);
-  Result<> advance_band(const floe_task& task);
-  Result<> write_results(const floe_task& task);
-  Result<> delete_region(const floe_task& task);
+  Phase get_phase(uint64_t step_index) const;
+  uint64_t get_output_step() const;
 
-  /// Sets `header_` unless it is set. A `size` of 0 opens the existing region.
-  Result<> open_region(const floe_task& task, size_t size = 0);
-  ModelView get_model() const;
-  /// Called by task 0 at the start of each time step, and after the last one.
+  StepResult create_region(const floe_task& task);
+  StepResult initialize_band(const floe_task& task);
+  StepResult advance_band(const floe_task& task);
+  StepResult summarize_band(const floe_task& task);
+  StepResult write_results(const floe_task& task);
+  StepResult delete_region(const floe_task& task);
+
+  /// Calls `process_row` for the rows of the task's band. A refined run yields between rows, and continues after the
+  /// count that it saved in `row_counter`.
+  StepResult process_band(const floe_task& task, int TaskProgress::*row_counter,
+                          const std::function<Result<>(int row)>& process_row) const;
+  /// A `size` of 0 opens the existing region.
+  Result<RegionHeader*> open_header(const floe_task& task, size_t size) const;
+  /// Sets `region_` unless it is set.
+  Result<> open_region(const floe_task& task);
+  RowRange get_rows(const floe_task& task) const;
+  /// Called by task 0 at the start of each step that follows a time step.
   void record_step_time();
 
   RunOptions options_;
   std::string region_name_;
   Console console_;
-  RegionHeader* header_ = nullptr;
+  std::optional<OceanRegion> region_;
   std::optional<std::chrono::steady_clock::time_point> step_start_time_;
+
+  // Work that outlasts a yield, and that a new process repeats.
+  std::optional<Basin> basin_;
+  std::optional<Snapshot> snapshot_;
+  std::future<Result<std::string>> written_digest_;
 };
 
 /// Runs this process as a task of the job that `floe run` started, until the task is done or has moved.

@@ -20,6 +20,7 @@ struct floe_client {  // NOLINT(readability-identifier-naming)
     bool operator==(const Page&) const = default;
   };
   std::map<std::string, std::vector<Page>> regions;
+  bool should_yield = false;
 };
 
 namespace {
@@ -47,6 +48,10 @@ floe_status floe_open_region(floe_client* client, const char* name, size_t size,
 floe_status floe_delete_region(floe_client* client, const char* name) {
   return client->regions.erase(name) > 0 ? FLOE_OK : FLOE_NOT_FOUND;
 }
+
+floe_status floe_barrier(const floe_task*) { return FLOE_OK; }
+
+int floe_should_yield(const floe_task* task) { return task->client->should_yield ? 1 : 0; }
 
 floe_status floe_run_task(floe_client* client, floe_step_function step, void* user_data) {
   for (floe_task task{client, 0, 1, 0}; step(&task, user_data) == FLOE_STEP_NEXT;) {
@@ -110,7 +115,7 @@ class OceanTaskTest : public testing::Test {
 
   const std::filesystem::path directory_ = fmt::format("{}/ocean_task_test.{}", testing::TempDir(), ::getpid());
   RunOptions options_{.relief = {"/usr/share/ferret-vis/data/etopo120.cdf"},
-                      .winds = {"/usr/share/ferret-vis/data/coads_climatology.cdf"},
+                      .winds = {{"/usr/share/ferret-vis/data/coads_climatology.cdf"}},
                       .step_count = kStepCount,
                       .output_path = directory_ / "ocean.nc"};
   std::ostringstream results_;
@@ -128,6 +133,31 @@ TEST_F(OceanTaskTest, DigestEqualsTheReferenceForAnyTaskCount) {
     run_steps(0, kJobStepCount);
     EXPECT_EQ(take_digest(), reference_digest_) << task_count << " tasks";
     EXPECT_TRUE(client_.regions.empty());
+  }
+}
+
+TEST_F(OceanTaskTest, RefinedJobThatYieldsAtEveryRowEqualsTheReference) {
+  options_.refinement = 3;
+  options_.step_count = 21;
+  ASSERT_TRUE(run_reference(options_, console_));
+  const std::string expected_digest = take_digest();
+  client_.should_yield = true;
+  for (const uint32_t task_count : {1, 7}) {
+    start_processes(task_count);
+    std::map<uint64_t, int> yield_count_by_step;
+    floe_step_result result = FLOE_STEP_NEXT;
+    for (uint64_t step_index = 0; result != FLOE_STEP_DONE; ++step_index) {
+      for (uint32_t index = 0; index < task_count; ++index) {
+        while ((result = *tasks_[index].run_step({&client_, index, task_count, step_index})) == FLOE_STEP_YIELD) {
+          if (const int count = ++yield_count_by_step[step_index]; count == 5 || count == 50) {
+            start_processes(task_count);
+          }
+        }
+      }
+    }
+    EXPECT_EQ(take_digest(), expected_digest) << task_count << " tasks";
+    EXPECT_THAT(yield_count_by_step,
+                testing::ElementsAre(testing::Pair(1, 3 * 76), testing::Pair(23, 3 * 76), testing::Key(25)));
   }
 }
 
@@ -153,7 +183,7 @@ TEST_F(OceanTaskTest, ResumesFromACutWithoutTheInputFiles) {
   EXPECT_EQ(take_digest(), reference_digest_);
 
   client_ = cut;
-  options_.relief.path = options_.winds.path = directory_ / "absent.nc";
+  options_.relief.path = options_.winds.paths.front() = directory_ / "absent.nc";
   start_processes(4);
   run_steps(kOutputStep - 1, kOutputStep);
   start_processes(4);
@@ -197,7 +227,7 @@ TEST_F(OceanTaskTest, JobIgnoresTheRegionOfAnEarlierJobWithItsName) {
   EXPECT_EQ(take_digest(), reference_digest_);
   EXPECT_THAT(connected_client.regions, testing::ElementsAre(testing::Key("ocean-pacific-1")));
 
-  options_.winds.path = directory_ / "absent.nc";
+  options_.winds.paths.front() = directory_ / "absent.nc";
   EXPECT_THAT(run_job_task(options_, console_).error().message, HasSubstr("task 0 failed in step 0"));
   EXPECT_THAT(progress_.str(), HasSubstr("absent.nc: No such file or directory"));
 }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <ostream>
 
 #include "base/result.h"
@@ -17,6 +18,7 @@ struct RunOptions {
   WindOptions winds;
   uint64_t step_count = 0;
   std::filesystem::path output_path;
+  int refinement = 1;  ///< See Basin.
 };
 
 struct Console {
@@ -37,9 +39,12 @@ Result<Basin> prepare_run(const RunOptions& options, const Console& console);
 /// Prints a line after each tenth of the steps.
 void report_progress(const RunOptions& options, uint64_t completed_step_count, const Console& console);
 
-/// Writes the output files, then prints the digest line. Fails if the state is not finite.
-Result<> finish_run(const RunOptions& options, const Snapshot& snapshot, double steps_per_second,
-                    const Console& console);
+/// Writes the output files, and returns `summary_digest` or else that of `snapshot`. Fails if the state is not finite.
+Result<std::string> write_files(const RunOptions& options, const Snapshot& snapshot,
+                                const std::optional<std::string>& summary_digest);
+
+/// Prints the digest, and the rate of `step_count` steps in `seconds`.
+Result<> print_result(const std::string& digest, uint64_t step_count, double seconds, const Console& console);
 
 /// Runs the model in this process, with no cluster.
 Result<> run_reference(const RunOptions& options, const Console& console);

@@ -147,6 +147,44 @@ def test_stress_gives_the_result_of_the_equivalent_wind(tmp_path: Path, expected
     assert get_digest(run_model(tmp_path, winds=stress)) == expected_digest
 
 
+def test_wind_components_in_two_files(tmp_path, expected_digest):
+    RELIEF.write_file(tmp_path / "relief.nc")
+    for name, values in WINDS.variables.items():
+        replace(WINDS, variables={name: values}).write_file(tmp_path / f"{name}.nc")
+
+    def run_with_winds(*names):
+        return run_program(tmp_path, "--reference", *(f"--winds={name}.nc" for name in names), winds=None)
+
+    assert get_digest(run_with_winds("u10", "v10")) == get_digest(run_with_winds("v10", "u10")) == expected_digest
+    assert "both of the --winds files" in run_with_winds("u10", "u10").stderr
+    assert "neither of the --winds files has a variable for --northward" in run_with_winds("u10", "relief").stderr
+    assert run_with_winds("u10", "v10", "v10").returncode == 2
+
+
+def test_digest_is_that_of_earlier_releases(tmp_path):
+    for refinement in (None, 1):
+        result = run_program(tmp_path, "--reference", relief=DATA_DIRECTORY / "etopo120.cdf",
+                             winds=DATA_DIRECTORY / "coads_climatology.cdf", refine=refinement)
+        assert get_digest(result) == "270c041b7a0fbfa736ffeceab15137a251e3f33e9ddf6299be0f0701c46dc125"
+
+
+@pytest.mark.parametrize("refinement", [2, 3])
+def test_refined_run_approximates_the_same_flow(tmp_path, refinement):
+    latitudes, longitudes = np.meshgrid(np.radians(LATITUDES), np.radians(LONGITUDES), indexing="ij")
+    relief = InputFile({"elevation": np.where(longitudes < 0.3, 100, 300 * np.cos(longitudes) - 4000)}, {})
+    winds = InputFile({"u10": 8 * np.cos(2 * latitudes), "v10": 5 * np.sin(longitudes)}, {})
+    fields = []
+    for factor in (1, refinement):
+        get_digest(run_model(tmp_path, relief, winds, refine=factor, steps=0))
+        with netCDF4.Dataset(tmp_path / "out.nc") as dataset:
+            step_count = round(86400 / dataset.time_step_seconds)
+        get_digest(run_model(tmp_path, relief, winds, refine=factor, steps=step_count))
+        with netCDF4.Dataset(tmp_path / "out.nc") as dataset:
+            fields.append({name: dataset[name][:].filled(0) for name in ("depth", "eta", "u", "v", "psi")})
+    for name, expected in fields[0].items():
+        assert np.linalg.norm(fields[1][name] - expected) < 0.3 * np.linalg.norm(expected), name
+
+
 def test_regional_relief_across_the_prime_meridian_is_closed(tmp_path: Path) -> None:
     relief = RELIEF.select_columns(np.arange(-6, 6), np.arange(-27.5, 30, 5))
     get_digest(run_model(tmp_path, relief=relief))
@@ -183,6 +221,11 @@ def test_regional_relief_across_the_prime_meridian_is_closed(tmp_path: Path) -> 
     ({"steps": None}, 2, "--steps is required"),
     ({"steps": -1}, 2, "--steps"),
     ({"steps": "1e3"}, 2, "--steps"),
+    ({"refine": 0}, 2, "--refine"),
+    ({"refine": 1.5}, 2, "--refine"),
+    ({"refine": 10000}, 1, "but this machine has"),
+    ({"refine": 100000}, 1, "but the space has"),
+    ({"refine": 2**31 - 1}, 1, "rows or columns"),
     ({"max_latitude": 91}, 2, "--max-latitude"),
 ])
 def test_bad_input_is_named(tmp_path: Path, options: dict[str, Any], exit_code: int, message: str) -> None:

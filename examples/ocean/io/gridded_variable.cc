@@ -122,6 +122,10 @@ Result<GriddedVariable> GriddedVariable::open(const InputFile& file, const Varia
   return variable;
 }
 
+bool GriddedVariable::is_in_file(const InputFile& file, const VariableQuery& query) {
+  return static_cast<bool>(find_variable(file, query));
+}
+
 Result<> GriddedVariable::load_dimensions() {
   size_t record_length = 1;
   for (size_t position = 0; position < info_->dimensions.size(); ++position) {

@@ -30,7 +30,9 @@ struct Unit {
 class GriddedVariable {
  public:
   static Result<GriddedVariable> open(const InputFile& file, const VariableQuery& query);
+  static bool is_in_file(const InputFile& file, const VariableQuery& query);
 
+  const InputFile& get_file() const { return *file_; }
   const std::string& get_name() const { return info_->name; }
   std::string get_text_attribute(const char* name) const { return file_->get_text_attribute(*info_, name); }
   const Axis& get_longitudes() const { return longitudes_; }

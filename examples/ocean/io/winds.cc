@@ -42,7 +42,8 @@ bool is_named_as_stress(const GriddedVariable& variable) {
          absl::StrContains(variable.get_text_attribute("standard_name"), "_stress");
 }
 
-Result<WindUnit> get_wind_unit(const InputFile& file, const GriddedVariable& variable) {
+Result<WindUnit> get_wind_unit(const GriddedVariable& variable) {
+  const InputFile& file = variable.get_file();
   const Unit velocity_units[] = {{{"", "m/s", "ms-1", "m/sec", "meter/second", "meters/second", "metres/second",
                                    "meterspersecond", "metrespersecond", "metersecond-1"},
                                   1},
@@ -79,9 +80,9 @@ Result<> check_same_grid(const InputFile& file, const GriddedVariable& eastward,
 /// Stress is quadratic in the wind, so each record is converted before the mean is taken.
 Result<std::vector<VectorMean>> compute_mean_stress(const InputFile& file, const GriddedVariable& eastward,
                                                     const GriddedVariable& northward) {
-  const Result<WindUnit> eastward_unit = get_wind_unit(file, eastward);
+  const Result<WindUnit> eastward_unit = get_wind_unit(eastward);
   FLOE_RETURN_IF_ERROR(eastward_unit);
-  const Result<WindUnit> northward_unit = get_wind_unit(file, northward);
+  const Result<WindUnit> northward_unit = get_wind_unit(northward);
   FLOE_RETURN_IF_ERROR(northward_unit);
   if (eastward_unit->is_stress != northward_unit->is_stress) {
     return file.make_file_error("one of variables {} and {} is a velocity and the other a stress", eastward.get_name(),
@@ -155,22 +156,36 @@ double regrid_stress(const std::vector<VectorMean>& stress, const Axis& longitud
   return covered_cell_count > 0 ? covered_cell_count / ocean_cell_count : 0;
 }
 
+Result<GriddedVariable> open_component(const std::vector<std::unique_ptr<InputFile>>& files,
+                                       const VariableQuery& query) {
+  const bool is_in_second_file = files.size() > 1 && GriddedVariable::is_in_file(*files.back(), query);
+  if (files.size() > 1 && is_in_second_file == GriddedVariable::is_in_file(*files.front(), query)) {
+    return make_error(ErrorCode::kInvalidArgument, "{} of the --winds files {} a variable for {}; exactly one must",
+                      is_in_second_file ? "both" : "neither", is_in_second_file ? "have" : "has", query.option);
+  }
+  return GriddedVariable::open(is_in_second_file ? *files.back() : *files.front(), query);
+}
+
 }  // namespace
 
 Result<double> read_winds(const WindOptions& options, Basin& basin) {
-  const Result<std::unique_ptr<InputFile>> opened_file = InputFile::open(options.path);
-  FLOE_RETURN_IF_ERROR(opened_file);
-  const InputFile& file = **opened_file;
-  const Result<GriddedVariable> eastward = GriddedVariable::open(
-      file, {options.eastward_variable_name,
-             {"uwnd", "u10", "uas", "eastward_wind", "u", "taux", "tauu", "surface_downward_eastward_stress"},
-             "--eastward-wind-variable"});
+  std::vector<std::unique_ptr<InputFile>> files;
+  for (const std::filesystem::path& path : options.paths) {
+    Result<std::unique_ptr<InputFile>> opened_file = InputFile::open(path);
+    FLOE_RETURN_IF_ERROR(opened_file);
+    files.push_back(*std::move(opened_file));
+  }
+  const Result<GriddedVariable> eastward = open_component(
+      files, {options.eastward_variable_name,
+              {"uwnd", "u10", "uas", "eastward_wind", "u", "taux", "tauu", "surface_downward_eastward_stress"},
+              "--eastward-wind-variable"});
   FLOE_RETURN_IF_ERROR(eastward);
-  const Result<GriddedVariable> northward = GriddedVariable::open(
-      file, {options.northward_variable_name,
-             {"vwnd", "v10", "vas", "northward_wind", "v", "tauy", "tauv", "surface_downward_northward_stress"},
-             "--northward-wind-variable"});
+  const Result<GriddedVariable> northward = open_component(
+      files, {options.northward_variable_name,
+              {"vwnd", "v10", "vas", "northward_wind", "v", "tauy", "tauv", "surface_downward_northward_stress"},
+              "--northward-wind-variable"});
   FLOE_RETURN_IF_ERROR(northward);
+  const InputFile& file = eastward->get_file();
   FLOE_RETURN_IF_ERROR(check_same_grid(file, *eastward, *northward));
   const Result<std::vector<VectorMean>> stress = compute_mean_stress(file, *eastward, *northward);
   FLOE_RETURN_IF_ERROR(stress);

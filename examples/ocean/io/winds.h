@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "ocean/model/basin.h"
@@ -9,12 +10,13 @@
 namespace floe::ocean {
 
 struct WindOptions {
-  std::filesystem::path path;
+  /// One file with both components, or two files, in either order, with one each.
+  std::vector<std::filesystem::path> paths;
   std::string eastward_variable_name;   ///< Empty: a conventional name.
   std::string northward_variable_name;  ///< Empty: a conventional name.
 };
 
-/// Sets the stress arrays of `basin` to the time mean of the file's wind stress, interpolated bilinearly. The variables
+/// Sets the stress arrays of `basin` to the time mean of the files' wind stress, interpolated bilinearly. The variables
 /// are velocities or stresses, as their units say. Cells with no wind data nearby get no stress.
 ///
 /// Returns the fraction of ocean cells that have wind data, and fails if none has.

@@ -62,27 +62,85 @@ RowMetrics compute_row_metrics(const Grid& grid, int row, double time_step) {
           .v_viscosity = compute_viscosity_weights(grid, row + 0.5, time_step)};
 }
 
+/// The position of a model cell along one axis of the basin's grid.
+struct AxisPosition {
+  AxisPosition(int model_index, int refinement, int cell_count, bool is_periodic) : index(model_index / refinement) {
+    const int offset = 2 * (model_index % refinement) + 1 - refinement;
+    adjacent_weight = std::abs(offset) / (2.0 * refinement);
+    const int unbounded_index = index + std::clamp(offset, -1, 1);
+    adjacent_index =
+        is_periodic ? (unbounded_index + cell_count) % cell_count : std::clamp(unbounded_index, 0, cell_count - 1);
+  }
+
+  int index;           ///< Of the cell that contains it.
+  int adjacent_index;  ///< Of the next nearest cell, or `index` if it is at the centre.
+  double adjacent_weight;
+};
+
+struct CellInputs {
+  float depth = 0;
+  float eastward_stress = 0;
+  float northward_stress = 0;
+};
+
+CellInputs interpolate_cell(const Basin& basin, const AxisPosition& x, const AxisPosition& y) {
+  const size_t nearest = basin.grid.get_cell_index(x.index, y.index);
+  if (basin.refinement == 1 || basin.depth[nearest] == 0) {
+    return {basin.depth[nearest], basin.eastward_stress[nearest], basin.northward_stress[nearest]};
+  }
+  double depth = 0;
+  double eastward_stress = 0;
+  double northward_stress = 0;
+  double total_weight = 0;
+  const auto add_cell = [&](int column, int row, double weight) {
+    if (const size_t cell = basin.grid.get_cell_index(column, row); basin.depth[cell] > 0) {
+      depth += weight * basin.depth[cell];
+      eastward_stress += weight * basin.eastward_stress[cell];
+      northward_stress += weight * basin.northward_stress[cell];
+      total_weight += weight;
+    }
+  };
+  add_cell(x.index, y.index, (1 - x.adjacent_weight) * (1 - y.adjacent_weight));
+  add_cell(x.adjacent_index, y.index, x.adjacent_weight * (1 - y.adjacent_weight));
+  add_cell(x.index, y.adjacent_index, (1 - x.adjacent_weight) * y.adjacent_weight);
+  add_cell(x.adjacent_index, y.adjacent_index, x.adjacent_weight * y.adjacent_weight);
+  return {static_cast<float>(depth / total_weight), static_cast<float>(eastward_stress / total_weight),
+          static_cast<float>(northward_stress / total_weight)};
+}
+
+/// Returns the cells of a model row and the cell to its east. Those beyond a wall are land.
+std::vector<CellInputs> interpolate_row(const Basin& basin, const Grid& grid, int row) {
+  std::vector<CellInputs> cells(grid.column_count + 1);
+  if (row < grid.row_count) {
+    const AxisPosition y(row, basin.refinement, basin.grid.row_count, false);
+    for (int column = 0; column < grid.column_count; ++column) {
+      cells[column] = interpolate_cell(basin, {column, basin.refinement, basin.grid.column_count, grid.is_periodic}, y);
+    }
+    cells.back() = grid.is_periodic ? cells.front() : CellInputs{};
+  }
+  return cells;
+}
+
 void initialize_coefficients(const Basin& basin, double time_step, int row, const CoefficientRow& output) {
-  const Grid& grid = basin.grid;
+  const Grid grid = basin.get_model_grid();
+  const std::vector<CellInputs> cells = interpolate_row(basin, grid, row);
+  const std::vector<CellInputs> northern_cells = interpolate_row(basin, grid, row + 1);
   *output.metrics = compute_row_metrics(grid, row, time_step);
   for (int column = 0; column < grid.column_count; ++column) {
-    const size_t cell = grid.get_cell_index(column, row);
-    const auto initialize_face = [&](const FaceCoefficients& face, const std::vector<float>& stress, size_t neighbour) {
-      const double depth = std::min(basin.depth[cell], basin.depth[neighbour]);
+    const CellInputs& cell = cells[column];
+    const auto initialize_face = [&](const FaceCoefficients& face, float CellInputs::*stress,
+                                     const CellInputs& neighbour) {
+      const double depth = std::min(cell.depth, neighbour.depth);
       if (depth > 0) {
-        const double mean_stress = (double{stress[cell]} + stress[neighbour]) / 2;
+        const double mean_stress = (double{cell.*stress} + neighbour.*stress) / 2;
         face.root_depth[column] = static_cast<float>(std::sqrt(depth));
         face.wind_increment[column] = static_cast<float>(time_step * mean_stress / (kWaterDensity * std::sqrt(depth)));
         face.drag_factor[column] = static_cast<float>(1 / (1 + time_step * kBottomDragVelocity / depth));
       }
     };
-    output.depth[column] = basin.depth[cell];
-    if (grid.is_periodic || column + 1 < grid.column_count) {
-      initialize_face(output.u, basin.eastward_stress, grid.get_cell_index((column + 1) % grid.column_count, row));
-    }
-    if (row + 1 < grid.row_count) {
-      initialize_face(output.v, basin.northward_stress, grid.get_cell_index(column, row + 1));
-    }
+    output.depth[column] = cell.depth;
+    initialize_face(output.u, &CellInputs::eastward_stress, cells[column + 1]);
+    initialize_face(output.v, &CellInputs::northward_stress, northern_cells[column]);
   }
   output.u.root_depth[-1] = output.u.root_depth[grid.column_count - 1];
 }
@@ -90,12 +148,16 @@ void initialize_coefficients(const Basin& basin, double time_step, int row, cons
 }  // namespace
 
 double compute_time_step(const Basin& basin) {
-  const Grid& grid = basin.grid;
+  std::vector<float> max_depths;
+  for (auto row = basin.depth.begin(); row != basin.depth.end(); row += basin.grid.column_count) {
+    max_depths.push_back(*std::max_element(row, row + basin.grid.column_count));
+  }
+  const Grid grid = basin.get_model_grid();
   const double height = get_cell_height(grid);
   double max_rate = 0;
   for (int row = 0; row < grid.row_count; ++row) {
-    const float* depths = &basin.depth[grid.get_cell_index(0, row)];
-    const double wave_speed = std::sqrt(kGravity * *std::max_element(depths, depths + grid.column_count));
+    const AxisPosition y(row, basin.refinement, basin.grid.row_count, false);
+    const double wave_speed = std::sqrt(kGravity * std::max(max_depths[y.index], max_depths[y.adjacent_index]));
     const Parallel parallel(grid, row);
     const double squared_wavenumber = 1 / (parallel.cell_width * parallel.cell_width) + 1 / (height * height);
     max_rate = std::max(max_rate, wave_speed * std::sqrt(squared_wavenumber) + std::abs(parallel.coriolis_parameter) +
@@ -109,7 +171,7 @@ void initialize_rows(const Basin& basin, double time_step, RowRange rows, const 
     initialize_coefficients(basin, time_step, row, model.get_coefficient_row(row));
     for (const StateRow& state : {model.get_state_row(0, row), model.get_state_row(1, row)}) {
       for (double* field : {state.elevation, state.u, state.v}) {
-        std::fill_n(field - 1, basin.grid.column_count + 2, 0.0);
+        std::fill_n(field - 1, model.get_grid().column_count + 2, 0.0);
       }
     }
   }

@@ -15,6 +15,11 @@ struct Basin {
   std::vector<float> depth;             ///< In m. Zero on land.
   std::vector<float> eastward_stress;   ///< Of the wind, in Pa.
   std::vector<float> northward_stress;  ///< Of the wind, in Pa.
+  /// The model has this many cells across each cell of `grid`. They keep the coastline of `grid`, and interpolate the
+  /// arrays bilinearly between its ocean cells.
+  int refinement = 1;
+
+  Grid get_model_grid() const { return refine_grid(grid, refinement); }
 };
 
 /// Returns a time step, in seconds, that satisfies the stability limits of gravity waves, rotation and viscosity in

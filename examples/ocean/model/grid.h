@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <numbers>
@@ -33,6 +34,17 @@ struct Grid {
   bool operator==(const Grid&) const = default;
 };
 
+/// Divides each cell into `factor` by `factor` cells.
+inline Grid refine_grid(Grid grid, int factor) {
+  grid.column_count *= factor;
+  grid.row_count *= factor;
+  grid.longitude_spacing /= factor;
+  grid.latitude_spacing /= factor;
+  grid.first_longitude = grid.get_longitude((1 - factor) / 2.0);
+  grid.first_latitude = grid.get_latitude((1 - factor) / 2.0);
+  return grid;
+}
+
 /// The rows from `begin` up to, but excluding, `end`.
 struct RowRange {
   int begin = 0;
@@ -40,9 +52,13 @@ struct RowRange {
 };
 
 /// The rows of one task. Every row costs the same, since the kernel masks land instead of skipping it, so band sizes
-/// differ by at most one row. With more tasks than rows, some bands are empty.
+/// differ by at most one row. With more tasks than rows, the last bands are empty, so adjacent rows always belong to
+/// adjacent tasks.
 inline RowRange get_band(const Grid& grid, uint32_t task_index, uint32_t task_count) {
-  const auto get_boundary = [&](int64_t index) { return static_cast<int>(index * grid.row_count / task_count); };
+  const int64_t band_count = std::min<int64_t>(task_count, grid.row_count);
+  const auto get_boundary = [&](int64_t index) {
+    return static_cast<int>(std::min(index, band_count) * grid.row_count / band_count);
+  };
   return {get_boundary(task_index), get_boundary(int64_t{task_index} + 1)};
 }
 

@@ -15,9 +15,9 @@ class LocalModel {
  public:
   explicit LocalModel(const Basin& basin)
       : time_step_(compute_time_step(basin)),
-        memory_(ModelView::get_byte_count(basin.grid)),
-        view_(basin.grid, memory_.data()) {
-    initialize_rows(basin, time_step_, {0, basin.grid.row_count}, view_);
+        memory_(ModelView::get_byte_count(basin.get_model_grid())),
+        view_(basin.get_model_grid(), memory_.data()) {
+    initialize_rows(basin, time_step_, {0, view_.get_grid().row_count}, view_);
   }
   LocalModel(const LocalModel&) = delete;
   LocalModel& operator=(const LocalModel&) = delete;
@@ -25,6 +25,7 @@ class LocalModel {
   void advance_step() { advance_rows(view_, {0, view_.get_grid().row_count}, step_count_++, time_step_); }
 
   double get_time_step() const { return time_step_; }
+  const ModelView& get_view() const { return view_; }
   StateRow get_state_row(int row) { return view_.get_state_row(step_count_, row); }
   Snapshot get_snapshot() const { return take_snapshot(view_, step_count_, time_step_); }
 

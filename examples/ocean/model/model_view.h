@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 
 #include "ocean/model/grid.h"
 
@@ -68,6 +69,10 @@ class ModelView {
   const Grid& get_grid() const { return grid_; }
   /// The state after `step_count` time steps. It shares memory with that after `step_count + 2`.
   StateRow get_state_row(uint64_t step_count, int row) const;
+  /// The whole pages that hold that state for `rows`.
+  std::span<double> get_state_pages(uint64_t step_count, RowRange rows) const {
+    return {get_state_row(step_count, rows.begin).elevation - 1, get_state_row(step_count, rows.end).elevation - 1};
+  }
   CoefficientRow get_coefficient_row(int row) const;
 
  private:

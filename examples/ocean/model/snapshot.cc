@@ -1,50 +1,61 @@
 #include "ocean/model/snapshot.h"
 
-#include <fmt/format.h>
-#include <openssl/evp.h>
-#include <openssl/sha.h>
+#include <algorithm>
+#include <cmath>
 
-#include <array>
-#include <memory>
-
-#include "base/check.h"
+#include "ocean/model/sha256.h"
 
 namespace floe::ocean {
 
 Snapshot take_snapshot(const ModelView& model, uint64_t step_count, double time_step) {
-  const Grid& grid = model.get_grid();
-  const std::vector<double> zeros(grid.get_cell_count());
-  Snapshot snapshot{grid, step_count, time_step, zeros, zeros, zeros, zeros, zeros};
-  const auto get_velocity = [](double scaled_velocity, float root_depth) {
-    return root_depth > 0 ? scaled_velocity / root_depth : 0;
-  };
-  std::vector<double> streamfunction(grid.column_count);
-  for (int row = 0; row < grid.row_count; ++row) {
-    const StateRow state = model.get_state_row(step_count, row);
-    const CoefficientRow coefficients = model.get_coefficient_row(row);
-    for (int column = 0; column < grid.column_count; ++column) {
-      const size_t cell = grid.get_cell_index(column, row);
-      snapshot.depth[cell] = coefficients.depth[column];
-      snapshot.elevation[cell] = state.elevation[column];
-      snapshot.u[cell] = get_velocity(state.u[column], coefficients.u.root_depth[column]);
-      snapshot.v[cell] = get_velocity(state.v[column], coefficients.v.root_depth[column]);
-      streamfunction[column] -=
-          state.u[column] * coefficients.u.root_depth[column] * grid.latitude_spacing * kMetresPerDegree;
-      snapshot.streamfunction[cell] = streamfunction[column];
-    }
+  Snapshot snapshot = make_empty_snapshot(model.get_grid(), step_count, time_step);
+  while (append_next_row(model, snapshot)) {
   }
   return snapshot;
 }
 
-std::string compute_digest(const Snapshot& snapshot) {
-  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
-  FLOE_CHECK(context && EVP_DigestInit_ex(context.get(), EVP_sha256(), nullptr));
-  for (const std::vector<double>* field : {&snapshot.elevation, &snapshot.u, &snapshot.v}) {
-    FLOE_CHECK(EVP_DigestUpdate(context.get(), field->data(), field->size() * sizeof(double)));
+Snapshot make_empty_snapshot(const Grid& grid, uint64_t step_count, double time_step) {
+  Snapshot snapshot{grid, step_count, time_step};
+  for (std::vector<double>* field :
+       {&snapshot.depth, &snapshot.elevation, &snapshot.u, &snapshot.v, &snapshot.streamfunction}) {
+    field->reserve(grid.get_cell_count());
   }
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
-  FLOE_CHECK(EVP_DigestFinal_ex(context.get(), digest.data(), nullptr));
-  return fmt::format("{:02x}", fmt::join(digest, ""));
+  return snapshot;
+}
+
+bool append_next_row(const ModelView& model, Snapshot& snapshot) {
+  const Grid& grid = model.get_grid();
+  const auto row = static_cast<int>(snapshot.depth.size() / grid.column_count);
+  const auto get_velocity = [](double scaled_velocity, float root_depth) {
+    return root_depth > 0 ? scaled_velocity / root_depth : 0;
+  };
+  const StateRow state = model.get_state_row(snapshot.step_count, row);
+  const CoefficientRow coefficients = model.get_coefficient_row(row);
+  for (int column = 0; column < grid.column_count; ++column) {
+    snapshot.depth.push_back(coefficients.depth[column]);
+    snapshot.elevation.push_back(state.elevation[column]);
+    snapshot.u.push_back(get_velocity(state.u[column], coefficients.u.root_depth[column]));
+    snapshot.v.push_back(get_velocity(state.v[column], coefficients.v.root_depth[column]));
+    const double southern_value = row == 0 ? 0 : snapshot.streamfunction[grid.get_cell_index(column, row - 1)];
+    const double transport =
+        state.u[column] * coefficients.u.root_depth[column] * grid.latitude_spacing * kMetresPerDegree;
+    snapshot.streamfunction.push_back(southern_value - transport);
+  }
+  return row + 1 < grid.row_count;
+}
+
+Result<> check_finite(std::initializer_list<std::span<const double>> fields, uint64_t step_count) {
+  for (const std::span<const double> field : fields) {
+    if (!std::ranges::all_of(field, [](double value) { return std::isfinite(value); })) {
+      return make_error(ErrorCode::kDataLoss, "the state is not finite after {} steps", step_count);
+    }
+  }
+  return Ok{};
+}
+
+std::string compute_digest(const Snapshot& snapshot) {
+  return format_sha256(compute_sha256({std::as_bytes(std::span(snapshot.elevation)),
+                                       std::as_bytes(std::span(snapshot.u)), std::as_bytes(std::span(snapshot.v))}));
 }
 
 }  // namespace floe::ocean

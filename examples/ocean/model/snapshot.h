@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/result.h"
 #include "ocean/model/model_view.h"
 
 namespace floe::ocean {
@@ -25,6 +26,13 @@ struct Snapshot {
 /// Copies the state after `step_count` steps. The streamfunction is zero on the southern wall, and the flow is
 /// clockwise around its maxima.
 Snapshot take_snapshot(const ModelView& model, uint64_t step_count, double time_step);
+
+/// These two take a snapshot row by row. The second returns whether more rows remain.
+Snapshot make_empty_snapshot(const Grid& grid, uint64_t step_count, double time_step);
+bool append_next_row(const ModelView& model, Snapshot& snapshot);
+
+/// Fails if a value of `fields`, the state after `step_count` steps, is infinite or NaN.
+Result<> check_finite(std::initializer_list<std::span<const double>> fields, uint64_t step_count);
 
 /// Returns the SHA-256, in hexadecimal, of the bytes of `elevation`, `u` and `v`, in that order.
 std::string compute_digest(const Snapshot& snapshot);

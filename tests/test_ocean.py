@@ -1,0 +1,57 @@
+"""floe-ocean as a job, and its message-passing peer, against --reference."""
+
+import re
+import socket
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import get_program
+
+RELIEF = Path("/usr/share/ferret-vis/data/etopo120.cdf")
+WINDS = RELIEF.with_name("coads_climatology.cdf")
+
+
+def make_command(output_path, refinement, step_count):
+    return [get_program("floe-ocean"), f"--relief={RELIEF}", f"--winds={WINDS}", f"--steps={step_count}",
+            f"--refine={refinement}", f"--output={output_path}"]
+
+
+def parse_digest(output):
+    (digest,) = re.findall(r"sha256=(\w+)", output)
+    return digest
+
+
+def run_reference(*arguments):
+    return parse_digest(subprocess.check_output([*make_command(*arguments), "--reference"], text=True))
+
+
+@pytest.mark.parametrize("refinement, step_count", [(1, 5001), (5, 1500), (2, 0)])
+def test_job_equals_the_reference_after_cuts_and_a_detach(cluster, tmp_path, refinement, step_count):
+    cluster.create(4)
+    command = make_command(tmp_path / "job.nc", refinement, step_count)
+    cluster.run("run", "--name=ocean", "--tasks=7", "--background", "--", *command)
+    cluster.run("checkpoint")
+    cluster.wait_for_step("ocean", step_count // 20)
+    cluster.run("checkpoint")
+    cluster.run("detach", 3)
+    cluster.run("freeze")
+    cluster.cut_power()
+    cluster.power_on()
+    cluster.run("checkpoint")
+    expected_digest = run_reference(tmp_path / "reference.nc", refinement, step_count)
+    cluster.run("wait", "ocean")
+    assert parse_digest(cluster.run("logs", "ocean").stdout) == expected_digest
+    assert (tmp_path / "job.nc").read_bytes() == (tmp_path / "reference.nc").read_bytes()
+
+
+@pytest.mark.parametrize("refinement", [1, 3])
+def test_tcp_peer_equals_the_reference(tmp_path, refinement):
+    with socket.create_server(("127.0.0.1", 0)) as reservation:
+        command = [get_program("tcp_peer"), f"--hosts=127.0.{refinement}.2,127.0.{refinement}.3", "--ranks-per-host=2",
+                   f"--first-port={reservation.getsockname()[1]}"]
+        peers = [subprocess.Popen([*command, f"--host-index={index}", "ocean", RELIEF, WINDS, "31", str(refinement)],
+                                  stdout=subprocess.PIPE, text=True) for index in (1, 0)]
+        output = "".join(peer.communicate()[0] for peer in peers)
+    assert parse_digest(output) == run_reference(tmp_path / "reference.nc", refinement, 31)
