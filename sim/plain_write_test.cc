@@ -74,19 +74,28 @@ TEST_F(PlainWrite, DeletionOfARegionWaitsBehindACut) {
   EXPECT_FALSE(is_node_loss_rolled_back());
 }
 
+struct ConstantPhases : PhaseSource {
+  uint64_t get_min_phase() const override { return 1; }
+  uint64_t get_client_phase(ClientId /*client*/) const override { return 1; }
+  PeerPhase get_peer_phase(NodeId /*peer*/) const override { return {1, false}; }
+};
+
 TEST_F(PlainWrite, PredictedReleaseNamesAPageOfAClosedTask) {
   start_writing_job();
   const uint64_t job_id = cluster->get_record().cuts.back()->jobs.at(0)->id;
   constexpr ClientId kClosedTask{999};
   BarrierPredictor& predictor = get_space(kNode1).get_predictor();
+  static const ConstantPhases phases;
+  predictor.set_phase_source(job_id, &phases);  // A job with one host has none.
   predictor.add_task_client(kClosedTask, job_id);
   predictor.record_fault(kClosedTask, {first_page, 1}, Access::kWrite);
   predictor.remove_client(kClosedTask);
 
-  send_message(
-      kNode2, kNode1,
-      wire::PredictedMovesT{
-          .epoch = cluster->get_record().epoch, .job_id = job_id, .releases = {wire::ReleasedRun(first_page, 1, 0)}});
+  wire::PredictedMovesT moves;
+  moves.epoch = cluster->get_record().epoch;
+  moves.job_id = job_id;
+  moves.releases.emplace_back(first_page, 1, 0);
+  send_message(kNode2, kNode1, moves);
   run_for(1s);
   EXPECT_TRUE(is_node_loss_rolled_back());
 }

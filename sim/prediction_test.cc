@@ -21,7 +21,7 @@ class PredictionTest : public ScriptedCluster {
     };
     start_cluster();
     run_job(cluster->get_world().get_node_ids());
-    run_steps(10);
+    run_steps(warm_up_step_count);
   }
 
   void run_steps(uint64_t count) {
@@ -58,6 +58,7 @@ class PredictionTest : public ScriptedCluster {
     return counts;
   }
 
+  uint64_t warm_up_step_count = 10;
   uint64_t step_index = 0;  ///< The highest that a task has started.
 
  private:
@@ -86,6 +87,12 @@ constexpr double kMaxMeanMessageCount = 4.2;
 TEST_F(PredictionTest, FlatBarrierNeedsFourMessagesANode) { EXPECT_LT(count_messages(8).mean, kMaxMeanMessageCount); }
 
 TEST_F(PredictionTest, TreeBarrierNeedsFourMessagesANode) { EXPECT_LT(count_messages(40).mean, kMaxMeanMessageCount); }
+
+TEST_F(PredictionTest, NeighborsNeedTwoMessagesANode) {
+  has_ring_neighbors = true;
+  warm_up_step_count = 500;  // Until the step window is open.
+  EXPECT_LT(count_messages(8).mean, 2.2);
+}
 
 TEST_F(PredictionTest, RoundStartsWithoutMovesThatAreHeldUp) {
   start_stencil(8);

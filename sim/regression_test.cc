@@ -251,8 +251,9 @@ TEST_F(RareExecution, CheckpointIsRequestedWhileTheCommitOfAFreezeIsPending) {
 TEST_F(RareExecution, PredictedMovesArriveAfterTheDeletionOfARegion) {
   start_cluster();
   get_fabric().block(kNode1, kNode2);
-  const wire::PredictedMovesT moves{.epoch = cluster->find_participant(kNode1)->get_directive().epoch,
-                                    .pushes = {wire::PushedRun(first_page, 1)}};
+  wire::PredictedMovesT moves;
+  moves.epoch = cluster->find_participant(kNode1)->get_directive().epoch;
+  moves.pushes.emplace_back(first_page, 1);
   const Buffer page = Buffer::copy_from(std::string(kPageSize, 'x'));
   send_message(kNode1, kNode2, wire::WithPayload<wire::PredictedMovesT>{moves, page});
   call(wire::DeleteRegionRequestT{.name = "shared"});

@@ -37,7 +37,11 @@ Future<int> RingJob::run_program(SimulatedProcess& process, RingJob& job, Simula
   const StepFunction step = [&job, memory](SimulatedProcess& self, SimulatedTask& task) {
     return run_step(self, job, task, memory);
   };
-  const int exit_code = co_await run_task(process, step);
+  TaskOptions task_options;
+  if (job.options_.has_neighbors) {
+    task_options.neighbors.emplace().push_back((process.get_number(kTaskIndexVariable) + 1) % job.options_.task_count);
+  }
+  const int exit_code = co_await run_task(process, step, task_options);
   co_await sleep_for(machine.clock, job.options_.exit_delay);
   co_return exit_code;
 }

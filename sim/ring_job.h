@@ -18,6 +18,8 @@ struct RingJobOptions {
   /// moves them. It also loads random words with no synchronization, and each must be at least its last completed
   /// store.
   uint32_t buffer_page_count = 0;
+  /// Whether the tasks declare the ring as their neighbours, and so drift apart.
+  bool has_neighbors = false;
   /// Whether a wrong value aborts the simulation.
   bool checks_values = true;
 };

@@ -135,6 +135,7 @@ Scenario draw_scenario(uint64_t seed, const ScenarioLimits& limits) {
   draw_events(random, limits, scenario);
   scenario.job.buffer_page_count = draw_one_of<uint32_t>(random, {0, 1, 3, 7});
   draw_ups(random, scenario);
+  scenario.job.has_neighbors = draw_chance(random, 0.5);
   return scenario;
 }
 

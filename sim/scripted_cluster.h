@@ -43,7 +43,7 @@ class ScriptedCluster : public testing::Test {
     cluster_operator.emplace(*cluster);
     cluster_operator->set_entry_node(kNode0);
     cluster->register_program("/step", [this](SimulatedProcess& process, NodeId node) {
-      return run_program(process, cluster->get_machine(node), step);
+      return run_program(process, cluster->get_machine(node), step, has_ring_neighbors);
     });
     for (const NodeId node : battery_nodes) {
       cluster->get_node_options(node).is_battery = true;
@@ -163,19 +163,27 @@ class ScriptedCluster : public testing::Test {
   ClusterOptions options;
   std::vector<NodeId> battery_nodes;
   Step step;
+  /// Whether each task declares the next as its neighbour.
+  bool has_ring_neighbors = false;
   std::optional<CheckedCluster> cluster;
   std::optional<Operator> cluster_operator;
   PageIndex first_page = 0;
 
  private:
-  static Future<int> run_program(SimulatedProcess& process, SimulatedMachine& machine, const Step& step) {
+  static Future<int> run_program(SimulatedProcess& process, SimulatedMachine& machine, const Step& step,
+                                 bool has_ring_neighbors) {
     const wire::AttachRequestT request{.job_id = process.get_number(kJobIdVariable)};
     co_await process.call<wire::AttachReplyT>(request);
     co_await machine.mapping.attach_client(process.get_client());
     const StepFunction run_step = [&](SimulatedProcess& self, SimulatedTask& task) {
       return step(self, task, machine);
     };
-    co_return co_await run_task(process, run_step);
+    TaskOptions task_options;
+    if (has_ring_neighbors) {
+      task_options.neighbors.emplace().push_back((process.get_number(kTaskIndexVariable) + 1) %
+                                                 process.get_number(kTaskCountVariable));
+    }
+    co_return co_await run_task(process, run_step, task_options);
   }
 
   std::map<NodeId, ClientId> clients_;

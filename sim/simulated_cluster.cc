@@ -61,7 +61,7 @@ class SimulatedCluster::NodeProcess : public AsyncScope {
   SimulatedMachine& machine_;
   uint64_t last_request_id_ = 0;
   std::map<uint64_t, Promise<Packet>> pending_calls_;
-  SimulatedLauncher launcher_;
+  SimulatedLauncher launcher_{machine_.clock};
   Node node_;
 };
 

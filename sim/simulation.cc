@@ -244,6 +244,10 @@ std::string Simulation::describe_job() {
     return fmt::format("the job does not answer: {}", reply.error().message);
   }
   const wire::JobSummaryT& job = *reply->job;
+  if (scenario_.job.has_neighbors && job.state == wire::JobState::kInterrupted &&
+      job.reason.find("inside different steps") != std::string::npos) {
+    return "";  // A freeze has run out of time.
+  }
   FLOE_CHECK(job.state == wire::JobState::kRunning || job.state == wire::JobState::kDone, "the job is {}: {}",
              EnumNameJobState(job.state), job.reason);
   return job.state == wire::JobState::kDone ? "" : fmt::format("the job is in step {}", job.step_index);

@@ -7,11 +7,13 @@
 namespace floe::sim {
 
 SimulatedProcess::SimulatedProcess(SimulatedLauncher& launcher, TaskCommand command,
-                                   Function<void(bool is_stderr, std::string text)> write_output)
+                                   Function<void(bool is_stderr, std::string text)> write_output,
+                                   std::function<bool()> has_unread_output)
     : launcher_(launcher),
       command_(std::move(command)),
       client_(static_cast<ClientId>(launcher.next_client_id_++)),
-      write_output_(std::move(write_output)) {
+      write_output_(std::move(write_output)),
+      has_unread_output_(std::move(has_unread_output)) {
   ++launcher_.process_count_;
 }
 
@@ -32,6 +34,12 @@ uint64_t SimulatedProcess::get_number(std::string_view variable) const {
   return std::stoull(found->substr(prefix.size()));
 }
 
+Clock& SimulatedProcess::get_clock() const { return launcher_.clock_; }
+
+std::shared_ptr<SimulatedSharedMemory> SimulatedProcess::find_shared_memory(uint64_t memory_id) const {
+  return launcher_.memories_.at(memory_id).lock();
+}
+
 Future<Packet> SimulatedProcess::call_packet(Packet request) {
   Promise<Packet> reply;
   Future<Packet> future = reply.get_future();
@@ -48,8 +56,9 @@ class SimulatedLauncher::ProcessHandle : public TaskProcess, public AsyncScope {
  public:
   ProcessHandle(SimulatedLauncher& launcher, Program program, const TaskCommand& command, TaskCallbacks callbacks)
       : launcher_(launcher), program_(std::move(program)), callbacks_(std::move(callbacks)) {
-    process_.emplace(launcher, command,
-                     [this](bool is_stderr, std::string text) { write_output(is_stderr, std::move(text)); });
+    process_.emplace(
+        launcher, command, [this](bool is_stderr, std::string text) { write_output(is_stderr, std::move(text)); },
+        [this] { return !pipe_.empty(); });
     post(process_->guard([this] { run_program(); }));
   }
 
@@ -107,6 +116,12 @@ Result<std::unique_ptr<TaskProcess>> SimulatedLauncher::launch(const TaskCommand
     return make_error(ErrorCode::kNotFound, "execute {}: no such program is registered", command.program);
   }
   return std::make_unique<ProcessHandle>(*this, found->second, command, std::move(callbacks));
+}
+
+Result<std::shared_ptr<SharedMemory>> SimulatedLauncher::create_shared_memory(size_t size, Callback on_notification) {
+  const auto memory = std::make_shared<SimulatedSharedMemory>(memories_.size(), size, std::move(on_notification));
+  memories_.push_back(memory);
+  return std::shared_ptr<SharedMemory>(memory);
 }
 
 Future<JobFiles> SimulatedLauncher::inspect_files(std::string /*working_directory*/, std::vector<std::string> paths,

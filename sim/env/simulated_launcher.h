@@ -5,7 +5,9 @@
 #include <string>
 #include <vector>
 
+#include "env/clock.h"
 #include "env/task_launcher.h"
+#include "sim/env/simulated_shared_memory.h"
 #include "wire/dispatcher.h"
 
 namespace floe::sim {
@@ -17,7 +19,8 @@ class SimulatedLauncher;
 class SimulatedProcess : public AsyncScope {
  public:
   SimulatedProcess(SimulatedLauncher& launcher, TaskCommand command,
-                   Function<void(bool is_stderr, std::string text)> write_output);
+                   Function<void(bool is_stderr, std::string text)> write_output,
+                   std::function<bool()> has_unread_output);
   ~SimulatedProcess();
 
   const TaskCommand& get_command() const { return command_; }
@@ -27,6 +30,11 @@ class SimulatedProcess : public AsyncScope {
 
   void print(std::string text) { write_output_(false, std::move(text)); }
   void print_error(std::string text) { write_output_(true, std::move(text)); }
+  bool has_unread_output() const { return has_unread_output_(); }
+
+  Clock& get_clock() const;
+  /// Returns null if the node has destroyed it.
+  std::shared_ptr<SimulatedSharedMemory> find_shared_memory(uint64_t memory_id) const;
 
   /// Sends `request` on the process's connection to its node.
   template <typename Reply = Ok, typename Request>
@@ -47,6 +55,7 @@ class SimulatedProcess : public AsyncScope {
   TaskCommand command_;
   ClientId client_;
   Function<void(bool is_stderr, std::string text)> write_output_;
+  std::function<bool()> has_unread_output_;
 };
 
 /// Runs coroutines in place of processes, for one machine.
@@ -58,6 +67,8 @@ class SimulatedLauncher : public TaskLauncher, public AsyncScope {
 
   /// The ids of processes' connections start here, clear of those that a test gives to plain clients.
   static constexpr uint64_t kFirstClientId = uint64_t{1} << 40;
+
+  explicit SimulatedLauncher(Clock& clock) : clock_(clock) {}
 
   void register_program(std::string path, Program program) { programs_[std::move(path)] = std::move(program); }
 
@@ -75,6 +86,7 @@ class SimulatedLauncher : public TaskLauncher, public AsyncScope {
   size_t get_process_count() const { return process_count_; }
 
   Result<std::unique_ptr<TaskProcess>> launch(const TaskCommand& command, TaskCallbacks callbacks) override;
+  Result<std::shared_ptr<SharedMemory>> create_shared_memory(size_t size, Callback on_notification) override;
   Future<JobFiles> inspect_files(std::string working_directory, std::vector<std::string> paths,
                                  std::vector<std::string> used_paths) override;
 
@@ -82,6 +94,9 @@ class SimulatedLauncher : public TaskLauncher, public AsyncScope {
   friend class SimulatedProcess;
   class ProcessHandle;
 
+  Clock& clock_;
+  /// By id.
+  std::vector<std::weak_ptr<SimulatedSharedMemory>> memories_;
   std::map<std::string, Program> programs_;
   Result<std::string> file_digest_ = std::string("0");
   RequestHandler on_request_;

@@ -2,9 +2,28 @@
 
 namespace floe::sim {
 
-SimulatedTask::SimulatedTask(SimulatedProcess& process)
-    : process_(process), token_(process.get_number(kTaskTokenVariable)) {
-  watch_yield_flag().detach();
+using Status = TaskSynchronizer::Status;
+
+Future<Status> SimulatedTask::wait_for_status(SimulatedProcess& process, SimulatedTask& task,
+                                              std::function<Status(TaskSynchronizer&)> poll) {
+  while (true) {
+    std::ignore = task.synchronizer_->prepare_sleep();
+    if (const Status status = poll(*task.synchronizer_); status != Status::kPending) {
+      task.compute_start_time_ = process.get_clock().now();
+      co_return status;
+    }
+    co_await task.memory_->wait_for_wake(task.synchronizer_->get_wake_mask());
+  }
+}
+
+void SimulatedTask::add_compute_time() {
+  const Duration time = process_.get_clock().now() - compute_start_time_;
+  synchronizer_->add_compute_time(time, time);
+}
+
+Future<> SimulatedTask::drain_output() {
+  const bool must_drain = synchronizer_->is_only_host() && process_.has_unread_output();
+  return must_drain ? process_.call(wire::DrainOutputRequestT{.token = token_}) : Future<>(Ok{});
 }
 
 Future<> SimulatedTask::wait_at_barrier() {
@@ -14,39 +33,81 @@ Future<> SimulatedTask::wait_at_barrier() {
 }
 
 Future<std::vector<double>> SimulatedTask::reduce_values(std::vector<double> values, wire::CollectiveKind kind) {
-  const wire::CollectiveRequestT request{.token = token_, .signature = {values.size(), kind}, .values = values};
-  wire::CollectiveReplyT reply = co_await process_.call<wire::CollectiveReplyT>(request);
-  co_return std::move(reply.values);
+  add_compute_time();
+  return run_collective(process_, *this, std::move(values), kind);
 }
 
-Future<bool> SimulatedTask::wait_for_step(wire::StepResult result) {
-  const wire::StepRequestT request{.token = token_, .result = result};
-  const wire::StepReplyT reply = co_await process_.call<wire::StepReplyT>(request);
-  step_index_ = reply.step_index;
-  co_return !reply.must_stop;
+Future<std::vector<double>> SimulatedTask::run_collective(SimulatedProcess& process, SimulatedTask& task,
+                                                          std::vector<double> values, wire::CollectiveKind kind) {
+  co_await task.drain_output();
+  task.synchronizer_->enter_collective(kind, values.size(), values);
+  co_await wait_for_status(process, task, &TaskSynchronizer::poll_collective);
+  const std::span<const double> result = task.synchronizer_->get_segment().get_result();
+  co_return std::vector<double>(result.begin(), result.end());
 }
 
-Future<> SimulatedTask::watch_yield_flag() {
-  // This object lives in a suspended coroutine, which may outlast the process.
-  const std::weak_ptr<void> process_lifetime = process_.get_lifetime();
-  while (!process_lifetime.expired()) {
-    const wire::WatchYieldRequestT request{.token = token_, .should_yield = should_yield_};
-    const wire::YieldFlagT flag = co_await process_.call<wire::YieldFlagT>(request);
-    should_yield_ = flag.should_yield;
+Future<> SimulatedTask::run_neighbor_barrier(SimulatedProcess& process, SimulatedTask& task) {
+  task.add_compute_time();
+  task.synchronizer_->enter_neighbor_barrier();
+  const Status status = co_await wait_for_status(process, task, &TaskSynchronizer::poll_neighbor_barrier);
+  if (status != Status::kReady) {
+    co_await task.end_task(task.synchronizer_->describe_mismatch());
   }
   co_return Ok{};
 }
 
-Future<int> run_task(SimulatedProcess& process, StepFunction step) {
-  SimulatedTask task(process);
-  wire::StepResult result = wire::StepResult::kStart;
+Future<> SimulatedTask::end_task(std::string failure_cause) {
+  return process_.call(wire::EndTaskRequestT{.token = token_, .failure_cause = std::move(failure_cause)});
+}
+
+Future<bool> SimulatedTask::run_steps(SimulatedProcess& process, SimulatedTask& task, const StepFunction& step,
+                                      const TaskOptions& options) {
   while (true) {
-    const bool must_run = co_await task.wait_for_step(result);
-    if (!must_run) {
-      co_return 0;
+    const Status status = co_await wait_for_status(process, task, &TaskSynchronizer::poll_step);
+    if (status == Status::kClosed) {
+      co_return false;
     }
-    result = co_await step(process, task);
+    if (status == Status::kMustRunCallback) {
+      co_await options.cut_callback(process, task);
+      const wire::EndCutCallbackRequestT request{.token = task.token_};
+      co_await process.call(request);
+      continue;
+    }
+    const wire::StepResult result = co_await step(process, task);
+    task.add_compute_time();
+    if (result == wire::StepResult::kNext) {
+      if (!options.neighbors) {
+        co_await task.drain_output();
+      }
+      task.synchronizer_->end_step();
+    } else if (result == wire::StepResult::kYield) {
+      task.synchronizer_->yield_step();
+    } else {
+      const std::string cause = result == wire::StepResult::kDone ? "" : "returned FLOE_STEP_FAILED";
+      co_await task.end_task(cause);
+      co_return true;
+    }
   }
+}
+
+Future<int> run_task(SimulatedProcess& process, StepFunction step, TaskOptions options) {
+  SimulatedTask task(process);
+  wire::JoinGroupRequestT request{.token = task.token_,
+                                  .has_neighbors = options.neighbors.has_value(),
+                                  .neighbors = options.neighbors.value_or(std::vector<uint32_t>()),
+                                  .has_cut_callback = options.cut_callback != nullptr};
+  for (bool is_done = false; !is_done; request.is_rejoining = true) {
+    const wire::JoinGroupReplyT reply = co_await process.call<wire::JoinGroupReplyT>(request);
+    if (reply.must_stop) {
+      break;
+    }
+    task.memory_ = process.find_shared_memory(reply.memory_id);
+    if (task.memory_) {
+      task.synchronizer_.emplace(task.memory_, task.get_index(), reply);
+      is_done = co_await SimulatedTask::run_steps(process, task, step, options);
+    }
+  }
+  co_return 0;
 }
 
 }  // namespace floe::sim

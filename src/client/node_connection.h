@@ -40,6 +40,7 @@ class NodeConnection {
 
   /// For polling only.
   int get_socket() const { return socket_.get(); }
+  const std::string& get_socket_path() const { return socket_path_; }
   Generation get_generation() const { return generation_; }
 
   // The remaining functions require that no call is in progress.

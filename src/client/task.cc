@@ -4,14 +4,12 @@
 
 #include <algorithm>
 #include <atomic>
-#include <cstdio>
 #include <cstdlib>
-#include <iostream>
+#include <mutex>
 
 #include "client/client.h"
-#include "client/file_buffers.h"
+#include "client/task_runner.h"
 #include "client/termination_filter.h"
-#include "client/yield_watcher.h"
 #include "wire/task_protocol.h"
 
 namespace floe {
@@ -27,119 +25,150 @@ static_assert(static_cast<int>(wire::CollectiveKind::kSum) == FLOE_SUM &&
 
 /// A process runs one task, once. This is not reached through floe_task, which callers and bindings may copy.
 struct TaskState {
-  /// 0 outside floe_run_task.
-  std::atomic<uint64_t> token = 0;
-  YieldWatcher yield_watcher;
+  std::atomic<bool> is_running = false;
+  std::mutex mutex;  ///< Guards `has_run` and `program`.
+  bool has_run = false;
+  TaskRunner::Program program;
+  TaskRunner runner;
 };
 
 TaskState& get_task_state() {
-  // Never destroyed: a step function may call `exit` while the watcher's thread runs.
+  // Never destroyed: a step function may call `exit` while another thread waits in a collective.
   static auto* const state = new TaskState();
   return *state;
 }
 
-/// Returns null outside floe_run_task, and if the watcher's thread cannot start.
+/// Returns null outside floe_run_task.
 const std::atomic<bool>* find_yield_flag(const floe_task* task) {
-  TaskState& state = get_task_state();
-  try {
-    return task != nullptr && state.token != 0 ? &state.yield_watcher.get_flag() : nullptr;
-  } catch (const std::exception& exception) {
-    report_error({ErrorCode::kSystem, exception.what()});
-    return nullptr;
-  }
+  const TaskState& state = get_task_state();
+  return task != nullptr && state.is_running ? state.runner.find_yield_flag() : nullptr;
 }
 
 template <typename Number>
-Result<Number> read_variable(const char* name) {
+Result<Number> read_variable(std::string_view function_name, const char* name) {
   const char* text = std::getenv(name);
   Number value = 0;
   if (text == nullptr || !absl::SimpleAtoi(text, &value)) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "floe_run_task is for a program started by `floe run`, but ${} is not set to a number", name);
+                      "{} is for a program started by `floe run`, but ${} is not set to a number", function_name, name);
   }
   return value;
 }
 
-/// The node collects a task's output when it reaches a barrier. With empty buffers this makes no system call.
-void flush_standard_streams() {
-  std::cout.flush();  // These two have their own buffers after sync_with_stdio(false).
-  std::clog.flush();
-  std::fflush(stdout);
-  std::fflush(stderr);
+/// Returns this process's task, without a client.
+Result<floe_task> read_task_identity(std::string_view function_name, const floe_client* client) {
+  FLOE_RETURN_IF_ERROR(check_not_null(client, "client"));
+  const Result<uint32_t> task_index = read_variable<uint32_t>(function_name, kTaskIndexVariable);
+  const Result<uint32_t> task_count = read_variable<uint32_t>(function_name, kTaskCountVariable);
+  FLOE_RETURN_IF_ERROR(read_variable<uint64_t>(function_name, kTaskTokenVariable));
+  FLOE_RETURN_IF_ERROR(task_index);
+  FLOE_RETURN_IF_ERROR(task_count);
+  return floe_task{nullptr, *task_index, *task_count, 0};
 }
 
-Result<> run_steps(floe_task task, uint64_t token, floe_step_function step, void* user_data) {
-  wire::StepRequestT request{.token = token, .result = wire::StepResult::kStart};
-  while (true) {
-    flush_standard_streams();
-    const Result<wire::StepReplyT> reply = task.client->connection->call<wire::StepReplyT>(request);
-    FLOE_RETURN_IF_ERROR(reply);
-    if (reply->must_stop) {
-      return Ok{};
-    }
-    task.step_index = reply->step_index;
-    const auto result = static_cast<unsigned>(step(&task, user_data));
-    request.result = static_cast<wire::StepResult>(std::min<unsigned>(result, FLOE_STEP_FAILED));
-    if (const Result<> flushed = flush_file_buffers(); !flushed) {
-      fmt::print(stderr, "floe: {}\n", flushed.error().message);
-      request.result = wire::StepResult::kFailed;
-    }
+/// Calls `void change(TaskRunner::Program&)`, unless floe_run_task has been called.
+Result<> change_program(std::string_view function_name, auto change) {
+  TaskState& state = get_task_state();
+  const std::scoped_lock lock(state.mutex);
+  if (state.has_run) {
+    return make_error(ErrorCode::kInvalidArgument, "{} must be called before floe_run_task", function_name);
   }
+  change(state.program);
+  return Ok{};
+}
+
+Result<> set_neighbors(const floe_client* client, const uint32_t* task_indexes, size_t count) {
+  const Result<floe_task> task = read_task_identity("floe_set_neighbors", client);
+  FLOE_RETURN_IF_ERROR(task);
+  if (count > 0) {
+    FLOE_RETURN_IF_ERROR(check_not_null(task_indexes, "task_indexes"));
+  }
+  std::vector<uint32_t> neighbors(task_indexes, task_indexes + count);
+  std::ranges::sort(neighbors);
+  neighbors.erase(std::unique(neighbors.begin(), neighbors.end()), neighbors.end());
+  if (!neighbors.empty() && neighbors.back() >= task->task_count) {
+    return make_error(ErrorCode::kInvalidArgument, "task_indexes names task {}, but the job's tasks are 0 to {}",
+                      neighbors.back(), task->task_count - 1);
+  }
+  return change_program("floe_set_neighbors", [&](auto& program) { program.neighbors = std::move(neighbors); });
 }
 
 Result<> run_task(floe_client* client, floe_step_function step, void* user_data) {
   FLOE_RETURN_IF_ERROR(check_not_null(client, "client"));
   FLOE_RETURN_IF_ERROR(check_not_null(reinterpret_cast<const void*>(step), "step"));
-  const Result<uint64_t> token = read_variable<uint64_t>(kTaskTokenVariable);
-  const Result<uint32_t> task_index = read_variable<uint32_t>(kTaskIndexVariable);
-  const Result<uint32_t> task_count = read_variable<uint32_t>(kTaskCountVariable);
-  FLOE_RETURN_IF_ERROR(token);
-  FLOE_RETURN_IF_ERROR(task_index);
-  FLOE_RETURN_IF_ERROR(task_count);
+  const Result<floe_task> task = read_task_identity("floe_run_task", client);
+  FLOE_RETURN_IF_ERROR(task);
   TaskState& state = get_task_state();
-  if (state.token.exchange(*token) != 0) {
-    return make_error(ErrorCode::kInvalidArgument, "floe_run_task is already running in this process");
+  std::unique_lock lock(state.mutex);
+  if (std::exchange(state.has_run, true)) {
+    return make_error(ErrorCode::kInvalidArgument, "floe_run_task {} in this process",
+                      state.is_running ? "is already running" : "was already called");
   }
+  state.program.step = step;
+  state.program.step_data = user_data;
+  lock.unlock();
+  state.is_running = true;
+  const absl::Cleanup end_task = [&state] { state.is_running = false; };
   install_termination_filter();
-  state.yield_watcher.set_token(*token);
-  const absl::Cleanup end_task = [&state] {
-    state.yield_watcher.stop_watching();
-    state.token = 0;
-  };
-  return run_steps({client, *task_index, *task_count, 0}, *token, step, user_data);
+  return state.runner.run_task({client, task->task_index, task->task_count, 0},
+                               *read_variable<uint64_t>("floe_run_task", kTaskTokenVariable), state.program);
+}
+
+Result<> check_task_running(const floe_task* task) {
+  FLOE_RETURN_IF_ERROR(check_not_null(task, "task"));
+  FLOE_RETURN_IF_ERROR(check_not_null(task->client, "task->client"));
+  if (find_yield_flag(task) == nullptr) {
+    return make_error(ErrorCode::kInvalidArgument, "a collective may be called only inside a step of floe_run_task");
+  }
+  return Ok{};
 }
 
 Result<> run_collective(const floe_task* task, std::span<double> values, wire::CollectiveKind kind) {
-  FLOE_RETURN_IF_ERROR(check_not_null(task, "task"));
-  FLOE_RETURN_IF_ERROR(check_not_null(task->client, "task->client"));
-  wire::CollectiveRequestT request{.token = get_task_state().token, .signature = {values.size(), kind}};
-  if (request.token == 0) {
-    return make_error(ErrorCode::kInvalidArgument, "a collective may be called only inside a step of floe_run_task");
-  }
-  flush_standard_streams();
-  do {
-    const std::span<double> part = values.first(std::min(values.size(), kMaxCollectiveValueCount));
-    request.values.assign(part.begin(), part.end());
-    const Result<wire::CollectiveReplyT> reply = task->client->connection->call<wire::CollectiveReplyT>(request);
-    FLOE_RETURN_IF_ERROR(reply);
-    if (reply->values.size() != part.size()) {
-      return make_error(ErrorCode::kSystem, "the node returned {} values for a reduction of {}", reply->values.size(),
-                        part.size());
-    }
-    std::ranges::copy(reply->values, part.begin());
-    values = values.subspan(part.size());
-  } while (!values.empty());
-  return Ok{};
+  FLOE_RETURN_IF_ERROR(check_task_running(task));
+  return get_task_state().runner.run_collective(kind, values);
 }
 
 }  // namespace
 
-bool is_task_running() { return get_task_state().token != 0; }
+bool is_task_running() { return get_task_state().is_running; }
 
 }  // namespace floe
 
 floe_status floe_run_task(floe_client* client, floe_step_function step, void* user_data) {
   return floe::run_api_call([&] { return floe::run_task(client, step, user_data); });
+}
+
+floe_status floe_get_task_identity(const floe_client* client, uint32_t* task_index, uint32_t* task_count) {
+  return floe::run_api_call([&]() -> floe::Result<> {
+    FLOE_RETURN_IF_ERROR(floe::check_not_null(task_index, "task_index"));
+    FLOE_RETURN_IF_ERROR(floe::check_not_null(task_count, "task_count"));
+    const floe::Result<floe_task> task = floe::read_task_identity("floe_get_task_identity", client);
+    FLOE_RETURN_IF_ERROR(task);
+    *task_index = task->task_index;
+    *task_count = task->task_count;
+    return floe::Ok{};
+  });
+}
+
+floe_status floe_set_neighbors(floe_client* client, const uint32_t* task_indexes, size_t count) {
+  return floe::run_api_call([&] { return floe::set_neighbors(client, task_indexes, count); });
+}
+
+floe_status floe_set_cut_callback(floe_client* client, floe_cut_callback callback, void* user_data) {
+  return floe::run_api_call([&]() -> floe::Result<> {
+    FLOE_RETURN_IF_ERROR(floe::read_task_identity("floe_set_cut_callback", client));
+    return floe::change_program("floe_set_cut_callback", [&](auto& program) {
+      program.cut_callback = callback;
+      program.cut_callback_data = user_data;
+    });
+  });
+}
+
+floe_status floe_neighbor_barrier(const floe_task* task) {
+  return floe::run_api_call([&]() -> floe::Result<> {
+    FLOE_RETURN_IF_ERROR(floe::check_task_running(task));
+    return floe::get_task_state().runner.run_neighbor_barrier();
+  });
 }
 
 int floe_should_yield(const floe_task* task) {

@@ -25,121 +25,160 @@ Result<> validate_moves(const wire::WithPayload<wire::PredictedMovesT>& moves) {
 
 BarrierPredictor::BarrierPredictor(wire::Router& router, Generation generation, LocalPages& pages, FrameCache& cache,
                                    PageAccess& access)
-    : messenger_(router, generation), pages_(pages), cache_(cache), access_(access) {
+    : router_(router), messenger_(router, generation), pages_(pages), cache_(cache), access_(access) {
   messenger_.receive<Moves>([this](NodeId sender, const Moves& moves) { receive_moves(sender, moves); });
 }
 
-void BarrierPredictor::add_task_client(ClientId client, uint64_t job_id) {
-  if (job_by_client_.emplace(client, job_id).second) {
-    ++jobs_[job_id].client_count;
-  }
-}
+void BarrierPredictor::add_task_client(ClientId client, uint64_t job_id) { job_by_client_.emplace(client, job_id); }
 
-void BarrierPredictor::remove_client(ClientId client) {
-  if (const auto removed = job_by_client_.extract(client); removed && --jobs_[removed.mapped()].client_count == 0) {
-    jobs_.erase(removed.mapped());
-  }
-}
+void BarrierPredictor::remove_client(ClientId client) { job_by_client_.erase(client); }
 
 void BarrierPredictor::set_epoch(Epoch epoch, bool can_send) {
   epoch_ = epoch;
   can_send_ = can_send;
 }
 
-void BarrierPredictor::handle_round_start(uint64_t job_id, uint64_t round) {
-  if (const auto job = jobs_.find(job_id); job != jobs_.end()) {
-    job->second.round = round;
-    job->second.has_arrived = false;
+void BarrierPredictor::set_phase_source(uint64_t job_id, const PhaseSource* source) {
+  jobs_.erase(job_id);
+  if (source != nullptr) {
+    jobs_[job_id].phases = source;
   }
+}
+
+BarrierPredictor::Job* BarrierPredictor::find_job(uint64_t job_id) {
+  const auto found = jobs_.find(job_id);
+  return found == jobs_.end() ? nullptr : &found->second;
 }
 
 void BarrierPredictor::record_fault(ClientId client, PageRun run, Access access) {
   const auto job_id = job_by_client_.find(client);
-  if (job_id == job_by_client_.end()) {
+  Job* const job = job_id == job_by_client_.end() ? nullptr : find_job(job_id->second);
+  if (job == nullptr) {
     return;
   }
-  Job& job = jobs_.at(job_id->second);
+  job->patterns.forget_stale_patterns(job->phases->get_min_phase());
+  const uint64_t phase = job->phases->get_client_phase(client);
   for (const PageIndex page : run.get_pages()) {
     if (access == Access::kWrite) {
-      job.writer_by_block[PageTable::get_block(page)] = client;
-      job.patterns.record_invalidation(page, job.round, false);  // A copy also ends by becoming an owned page.
+      job->writer_by_block[PageTable::get_block(page)] = client;
+      job->patterns.record_invalidation(page, phase, false);  // A copy also ends by becoming an owned page.
     } else if (pages_.table[page].role == Role::kReader) {
-      job.patterns.record_fetch(page, client, job.round);
+      job->patterns.record_fetch(page, client, phase);
     }
   }
 }
 
 void BarrierPredictor::record_invalidation(PageRun run) {
   for (auto& [job_id, job] : jobs_) {
+    const PhaseSource::PeerPhase writer = job.phases->get_peer_phase(pages_.table[run.first].peer);
     for (const PageIndex page : run.get_pages()) {
-      job.patterns.record_invalidation(page, job.round, job.has_arrived);
+      job.patterns.record_invalidation(page, writer.phase, writer.has_arrived);
     }
   }
 }
 
-std::vector<NodeId> BarrierPredictor::plan_moves(uint64_t job_id, uint64_t round) {
-  const auto found = jobs_.find(job_id);
-  if (found == jobs_.end()) {
+std::vector<PageRun> BarrierPredictor::take_pushes(Job& job, NodeId reader, uint64_t phase) {
+  auto& pushes_by_phase = job.requested_pushes[reader];
+  auto due = pushes_by_phase.extract(phase);
+  pushes_by_phase.erase(pushes_by_phase.begin(), pushes_by_phase.lower_bound(phase));
+  return due ? std::move(due.mapped()) : std::vector<PageRun>();
+}
+
+std::vector<NodeId> BarrierPredictor::plan_moves(uint64_t job_id, uint64_t round, uint64_t phase) {
+  Job* const job = find_job(job_id);
+  if (job == nullptr) {
     return {};
   }
-  Job& job = found->second;
-  job.round = round;
-  job.has_arrived = true;
-  job.due_plans = std::move(job.plans_by_round[round]);
-  job.plans_by_round.erase(job.plans_by_round.begin(), job.plans_by_round.upper_bound(round));
-  for (const CopyPatterns::Release& release : job.patterns.take_releases(round)) {
-    if (const PageEntry& entry = pages_.table[release.page]; entry.role == Role::kReader) {
-      job.due_plans[entry.peer].releases.push_back(release);
+  job->due_round = round;
+  job->due_phase = phase;
+  job->due_plans.clear();
+  for (const NodeId reader : std::views::keys(job->requested_pushes)) {
+    if (std::vector<PageRun> pushes = take_pushes(*job, reader, phase); !pushes.empty()) {
+      job->due_plans[reader].pushes = std::move(pushes);
     }
   }
-  std::erase_if(job.due_plans,
-                [this](const auto& plan) { return !can_send_ || pages_.departed_nodes.contains(plan.first); });
-  const auto targets = std::views::keys(job.due_plans);
+  for (const CopyPatterns::Release& release :
+       job->patterns.take_releases(phase, [](PageIndex /*page*/) { return true; })) {
+    if (const PageEntry& entry = pages_.table[release.page]; entry.role == Role::kReader) {
+      job->due_plans[entry.peer].releases.push_back(release);
+    }
+  }
+  std::erase_if(job->due_plans, [this](const auto& plan) { return !can_send_to(plan.first); });
+  const auto targets = std::views::keys(job->due_plans);
   return {targets.begin(), targets.end()};
 }
 
 // Every planned node gets a message, even an empty one, since its next round waits for it.
 void BarrierPredictor::send_moves(uint64_t job_id) {
-  const auto found = jobs_.find(job_id);
-  if (found == jobs_.end() || !can_send_) {
+  Job* const job = find_job(job_id);
+  if (job == nullptr) {
     return;
   }
-  Job& job = found->second;
   std::map<NodeId, wire::PredictedMovesT> moves_by_node;
-  for (const auto& [node, plan] : std::exchange(job.due_plans, {})) {
-    if (!pages_.departed_nodes.contains(node)) {
-      moves_by_node[node] = {.epoch = epoch_,
-                             .job_id = job_id,
-                             .round = job.round,
-                             .releases = release_copies(node, plan.releases),
-                             .pushes = add_reader(node, plan.pushes)};
+  std::vector<wire::PushedRun> pushes;
+  for (const auto& [node, plan] : std::exchange(job->due_plans, {})) {
+    if (can_send_to(node)) {
+      wire::PredictedMovesT& moves = moves_by_node[node] = apply_plan(node, plan, job_id, job->due_phase);
+      moves.round = job->due_round;
+      pushes.insert(pushes.end(), moves.pushes.begin(), moves.pushes.end());
     }
   }
-  protect_pushed_pages(moves_by_node);
+  protect_pushed_pages(std::move(pushes));
   for (auto& [node, moves] : moves_by_node) {
     send_in_parts(node, std::move(moves));
   }
 }
 
 Future<> BarrierPredictor::wait_for_moves(uint64_t job_id, uint64_t round, size_t sender_count) {
-  const auto job = jobs_.find(job_id);
-  return job == jobs_.end() ? Ok{} : job->second.received_moves.wait_for_senders(round, sender_count);
+  Job* const job = find_job(job_id);
+  return job == nullptr ? Ok{} : job->received_moves.wait_for_senders(round, sender_count);
+}
+
+bool BarrierPredictor::send_moves_with_signal(NodeId peer, const wire::NeighborSignalT& signal) {
+  Job* const job = find_job(signal.job_id);
+  if (job == nullptr) {
+    return false;
+  }
+  const uint64_t phase = signal.phase - 1;
+  const auto is_from_peer = [&](PageIndex page) {
+    const PageEntry& entry = pages_.table[page];
+    return entry.role != Role::kReader || entry.peer == peer;
+  };
+  const Plan plan{take_pushes(*job, peer, phase), job->patterns.take_releases(phase, is_from_peer)};
+  if (!can_send_to(peer) || (plan.pushes.empty() && plan.releases.empty())) {
+    return false;
+  }
+  wire::PredictedMovesT moves = apply_plan(peer, plan, signal.job_id, phase);
+  moves.signal = std::make_unique<wire::NeighborSignalT>(signal);
+  protect_pushed_pages(moves.pushes);
+  send_in_parts(peer, std::move(moves));
+  return true;
+}
+
+wire::PredictedMovesT BarrierPredictor::apply_plan(NodeId node, const Plan& plan, uint64_t job_id, uint64_t phase) {
+  wire::PredictedMovesT moves;
+  moves.epoch = epoch_;
+  moves.job_id = job_id;
+  moves.phase = phase;
+  moves.releases = release_copies(node, plan.releases);
+  moves.pushes = add_reader(node, plan.pushes);
+  return moves;
 }
 
 std::vector<wire::ReleasedRun> BarrierPredictor::release_copies(NodeId owner,
                                                                 std::span<const CopyPatterns::Release> releases) {
   std::vector<wire::ReleasedRun> runs;
-  for (const auto [page, push_round] : releases) {
+  for (const auto [page, push_phase] : releases) {
     PageEntry& entry = pages_.table[page];
     if (entry.role != Role::kReader || entry.peer != owner || !entry.is_idle()) {
       continue;
     }
     entry.must_ask_peer = true;
     if (!runs.empty() && get_run(runs.back()).end() == page && page % kChunkPageCount != 0 &&
-        runs.back().push_round() == push_round) {
-      runs.back() = {runs.back().first_page(), runs.back().page_count() + 1, push_round};
+        runs.back().push_phase() == push_phase) {
+      runs.back() = {runs.back().first_page(), runs.back().page_count() + 1, push_phase};
     } else {
-      runs.emplace_back(page, 1, push_round);
+      runs.emplace_back(page, 1, push_phase);
     }
   }
   drop_copies(runs);
@@ -181,18 +220,12 @@ std::vector<wire::PushedRun> BarrierPredictor::add_reader(NodeId reader, std::sp
 }
 
 // Each call costs a TLB shootdown, so adjacent runs share one even if they go to different readers.
-void BarrierPredictor::protect_pushed_pages(const std::map<NodeId, wire::PredictedMovesT>& moves_by_node) {
-  std::vector<PageRun> runs;
-  for (const auto& [node, moves] : moves_by_node) {
-    for (const wire::PushedRun& push : moves.pushes) {
-      runs.push_back(get_run(push));
-    }
-  }
-  std::ranges::sort(runs, {}, &PageRun::first);
-  for (auto next = runs.begin(); next != runs.end();) {
-    PageRun merged = *next;
-    for (; next != runs.end() && next->first <= merged.end(); ++next) {
-      merged.count = std::max(merged.end(), next->end()) - merged.first;
+void BarrierPredictor::protect_pushed_pages(std::vector<wire::PushedRun> pushes) {
+  std::ranges::sort(pushes, {}, &wire::PushedRun::first_page);
+  for (auto next = pushes.begin(); next != pushes.end();) {
+    PageRun merged = get_run(*next);
+    for (; next != pushes.end() && next->first_page() <= merged.end(); ++next) {
+      merged.count = std::max(merged.end(), get_run(*next).end()) - merged.first;
     }
     pages_.write_protect(merged);
   }
@@ -209,7 +242,10 @@ void BarrierPredictor::send_in_parts(NodeId node, wire::PredictedMovesT moves) {
       part.message.pushes.push_back(*next);
       page_count += next->page_count();
     }
-    part.message.has_more = next != pushes.end();
+    if (next != pushes.end()) {
+      part.message.round = 0;
+      part.message.signal.reset();
+    }
     part.payload = Buffer::allocate(page_count * kPageSize);
     std::span<std::byte> unfilled = part.payload.span();
     for (const wire::PushedRun& push : part.message.pushes) {
@@ -226,18 +262,24 @@ void BarrierPredictor::receive_moves(NodeId sender, const Moves& moves) {
     spdlog::warn("dropped a message from node {}: {}", sender, validity.error().message);
     return;
   }
-  const auto found = jobs_.find(moves.message.job_id);
-  Job* const job = found == jobs_.end() ? nullptr : &found->second;
-  if (job != nullptr && !moves.message.has_more) {
-    job->received_moves.record_sender(moves.message.round);  // The waiter runs after this function.
-  }
+  Job* const job = find_job(moves.message.job_id);
   if (moves.message.epoch < min_epoch_ || pages_.departed_nodes.contains(sender)) {
     count_probe<"coherence.stale_predicted_moves">();
-    return;
+  } else {
+    apply_moves(sender, job, moves);
   }
+  if (job != nullptr && moves.message.round != 0) {
+    job->received_moves.record_sender(moves.message.round);
+  }
+  if (moves.message.signal) {
+    std::ignore = router_.dispatch(sender, wire::encode(*moves.message.signal), nullptr);
+  }
+}
+
+void BarrierPredictor::apply_moves(NodeId sender, Job* job, const Moves& moves) {
   size_t offset = 0;
   for (const wire::PushedRun& push : moves.message.pushes) {
-    install_push(sender, job, moves.message.round + 1, get_run(push),
+    install_push(sender, job, moves.message.phase + 1, get_run(push),
                  moves.payload.slice(offset, get_run(push).get_byte_count()));
     offset += get_run(push).get_byte_count();
   }
@@ -248,7 +290,7 @@ void BarrierPredictor::receive_moves(NodeId sender, const Moves& moves) {
 
 // A push that is ignored is like a copy that was evicted. One for a page whose ownership is awaited must be kept,
 // since the grant may then come without data.
-void BarrierPredictor::install_push(NodeId owner, Job* job, uint64_t round, PageRun run, const Buffer& data) {
+void BarrierPredictor::install_push(NodeId owner, Job* job, uint64_t phase, PageRun run, const Buffer& data) {
   const bool can_cache = job != nullptr && pages_.frames.get_available() >= run.count;
   const auto must_install = [can_cache](PageIndex /*page*/, const PageEntry& entry) {
     return entry.role == Role::kNone && (entry.is_idle() ? can_cache : entry.awaiting == Awaiting::kOwnershipGrant);
@@ -262,15 +304,15 @@ void BarrierPredictor::install_push(NodeId owner, Job* job, uint64_t round, Page
       entry.must_ask_peer = false;
     }
     if (job != nullptr) {
-      map_pushed_copies(*job, round, part);
+      map_pushed_copies(*job, phase, part);
     }
   }
 }
 
-void BarrierPredictor::map_pushed_copies(Job& job, uint64_t round, PageRun run) {
+void BarrierPredictor::map_pushed_copies(Job& job, uint64_t phase, PageRun run) {
   std::vector<std::pair<ClientId, PageRun>> mappings;
   for (const PageIndex page : run.get_pages()) {
-    const std::optional<ClientId> reader = job.patterns.record_push(page, round);
+    const std::optional<ClientId> reader = job.patterns.record_push(page, phase);
     if (!reader) {
       continue;
     }
@@ -294,8 +336,8 @@ void BarrierPredictor::apply_release(NodeId reader, Job* job, const wire::Releas
   if (job == nullptr) {
     return;
   }
-  if (release.push_round() >= job->round) {
-    job->plans_by_round[release.push_round()][reader].pushes.push_back(run);
+  if (release.push_phase() != 0) {
+    job->requested_pushes[reader][release.push_phase()].push_back(run);
   }
   const auto is_free_to_write = [](PageIndex /*page*/, const PageEntry& entry) {
     return entry.is_owned() && entry.is_idle() && !entry.has_readers() && !Writeback::needs_credit(entry);

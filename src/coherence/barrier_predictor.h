@@ -8,19 +8,20 @@
 #include "coherence/copy_patterns.h"
 #include "coherence/move_counter.h"
 #include "coherence/page_access.h"
+#include "sync/barrier_observer.h"
 
 namespace floe {
 
-/// Replaces a periodic job's page faults with one message to each neighbour at each barrier.
+/// Replaces a periodic job's page faults with one message to each neighbour in each phase.
 ///
-/// When its tasks have ended a round, a node releases the copies that their owners are about to rewrite, and says when
+/// When its tasks have ended a phase, a node releases the copies that their owners are about to rewrite, and says when
 /// it will want them back. It also pushes the pages that others asked for in this way. An owner that gets a release
 /// makes the pages writable again. Each of these is a legal move of the protocol, so a wrong guess costs only time.
 ///
 /// A release is not acknowledged. It could remove a reader from a copy set after a later grant, if a request overtook
 /// it. So the next request for a released page goes to the same owner, on the same ordered link, and an owner pushes a
 /// page only to a node that is not in its copy set.
-class BarrierPredictor : public AsyncScope {
+class BarrierPredictor : public BarrierObserver, public AsyncScope {
  public:
   BarrierPredictor(wire::Router& router, Generation generation, LocalPages& pages, FrameCache& cache,
                    PageAccess& access);
@@ -28,11 +29,11 @@ class BarrierPredictor : public AsyncScope {
   void add_task_client(ClientId client, uint64_t job_id);
   void remove_client(ClientId client);
 
-  // As in BarrierObserver.
-  void handle_round_start(uint64_t job_id, uint64_t round);
-  std::vector<NodeId> plan_moves(uint64_t job_id, uint64_t round);
-  void send_moves(uint64_t job_id);
-  Future<> wait_for_moves(uint64_t job_id, uint64_t round, size_t sender_count);
+  void set_phase_source(uint64_t job_id, const PhaseSource* source) override;
+  std::vector<NodeId> plan_moves(uint64_t job_id, uint64_t round, uint64_t phase) override;
+  void send_moves(uint64_t job_id) override;
+  Future<> wait_for_moves(uint64_t job_id, uint64_t round, size_t sender_count) override;
+  bool send_moves_with_signal(NodeId peer, const wire::NeighborSignalT& signal) override;
 
   /// A fault of `client` was resolved with `run`.
   void record_fault(ClientId client, PageRun run, Access access);
@@ -47,7 +48,7 @@ class BarrierPredictor : public AsyncScope {
  private:
   using Moves = wire::WithPayload<wire::PredictedMovesT>;
 
-  /// What one node is due at the end of a round. The state of a page may still rule its move out.
+  /// What one node is due at the end of a phase. The state of a page may still rule its move out.
   struct Plan {
     std::vector<PageRun> pushes;
     std::vector<CopyPatterns::Release> releases;
@@ -55,32 +56,40 @@ class BarrierPredictor : public AsyncScope {
   using Plans = std::map<NodeId, Plan>;
 
   struct Job {
-    uint32_t client_count = 0;
-    uint64_t round = 0;
-    bool has_arrived = false;
+    const PhaseSource* phases = nullptr;
     CopyPatterns patterns;
-    /// The pushes that readers have asked for.
-    absl::btree_map<uint64_t, Plans> plans_by_round;
+    /// The pushes that each reader has asked for, by phase.
+    std::map<NodeId, absl::btree_map<uint64_t, std::vector<PageRun>>> requested_pushes;
     /// From `plan_moves` to `send_moves`.
     Plans due_plans;
+    uint64_t due_round = 0;
+    uint64_t due_phase = 0;
     MoveCounter received_moves;
     /// The task that last faulted to write in each block.
     absl::flat_hash_map<uint64_t, ClientId> writer_by_block;
   };
 
+  Job* find_job(uint64_t job_id);
+  bool can_send_to(NodeId node) const { return can_send_ && !pages_.departed_nodes.contains(node); }
+  /// Returns the pushes that `reader` has asked for at the end of `phase`, and forgets those of earlier phases.
+  static std::vector<PageRun> take_pushes(Job& job, NodeId reader, uint64_t phase);
+  /// Drops the released copies and adds the reader of the pushed pages.
+  wire::PredictedMovesT apply_plan(NodeId node, const Plan& plan, uint64_t job_id, uint64_t phase);
   std::vector<wire::ReleasedRun> release_copies(NodeId owner, std::span<const CopyPatterns::Release> releases);
   void drop_copies(std::span<const wire::ReleasedRun> runs);
   /// Returns the parts of `runs` that can be pushed, and makes `reader` a reader of them.
   std::vector<wire::PushedRun> add_reader(NodeId reader, std::span<const PageRun> runs);
-  void protect_pushed_pages(const std::map<NodeId, wire::PredictedMovesT>& moves_by_node);
+  void protect_pushed_pages(std::vector<wire::PushedRun> pushes);
   void send_in_parts(NodeId node, wire::PredictedMovesT moves);
 
   void receive_moves(NodeId sender, const Moves& moves);
-  void install_push(NodeId owner, Job* job, uint64_t round, PageRun run, const Buffer& data);
-  void map_pushed_copies(Job& job, uint64_t round, PageRun run);
+  void apply_moves(NodeId sender, Job* job, const Moves& moves);
+  void install_push(NodeId owner, Job* job, uint64_t phase, PageRun run, const Buffer& data);
+  void map_pushed_copies(Job& job, uint64_t phase, PageRun run);
   void apply_release(NodeId reader, Job* job, const wire::ReleasedRun& release);
   void restore_write_access(const Job& job, PageRun run);
 
+  wire::Router& router_;
   wire::Messenger messenger_;
   LocalPages& pages_;
   FrameCache& cache_;

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <optional>
@@ -22,27 +23,30 @@ class CopyPatterns {
  public:
   struct Release {
     PageIndex page;
-    /// The round at whose end the page should come back, or 0 for none.
-    uint64_t push_round;
+    /// The phase at whose end the page should come back, or 0 for none.
+    uint64_t push_phase;
   };
 
   /// A task of `client` faulted, and got a copy of `page`.
-  void record_fetch(PageIndex page, ClientId client, uint64_t round);
-  /// A pushed copy of `page` has arrived for `round`. Returns the client for which to map it, if any.
-  std::optional<ClientId> record_push(PageIndex page, uint64_t round);
+  void record_fetch(PageIndex page, ClientId client, uint64_t phase);
+  /// A pushed copy of `page` has arrived for `phase`. Returns the client for which to map it, if any.
+  std::optional<ClientId> record_push(PageIndex page, uint64_t phase);
   /// The copy of `page` has ended, because it is being written. `has_arrived` tells whether this node's tasks have
-  /// ended `round`.
-  void record_invalidation(PageIndex page, uint64_t round, bool has_arrived);
+  /// ended `phase`.
+  void record_invalidation(PageIndex page, uint64_t phase, bool has_arrived);
 
-  /// Returns, in ascending order, the pages whose owners are expected to write them in the round after `round`.
-  std::vector<Release> take_releases(uint64_t round);
+  /// Returns, in ascending order, the pages whose owners are expected to write them in the phase after `phase`.
+  /// Pages that `is_selected` rejects stay due.
+  std::vector<Release> take_releases(uint64_t phase, absl::FunctionRef<bool(PageIndex)> is_selected);
+  /// No local task is before `min_phase`.
+  void forget_stale_patterns(uint64_t min_phase);
 
  private:
   struct Pattern {
     ClientId client{};
-    uint64_t fetch_round = 0;
+    uint64_t fetch_phase = 0;
     uint16_t period = 0;
-    /// The rounds from a fetch until the owner's write, or 0 if unknown.
+    /// The phases from a fetch until the owner's write, or 0 if unknown.
     uint16_t lifetime = 0;
     uint16_t remaining_count = 0;  ///< The pushes that are still predicted.
     uint16_t granted_count = 0;    ///< The length of the last prediction.
@@ -51,12 +55,11 @@ class CopyPatterns {
   };
 
   static void extend_prediction(Pattern& pattern);
-  void start_period(PageIndex page, Pattern& pattern, uint64_t round);
-  void forget_stale_patterns(uint64_t round);
+  void start_period(PageIndex page, Pattern& pattern, uint64_t phase);
 
   absl::flat_hash_map<PageIndex, Pattern> patterns_;
-  absl::btree_map<uint64_t, std::vector<PageIndex>> pages_by_release_round_;
-  uint64_t purge_round_ = 0;
+  absl::btree_map<uint64_t, std::vector<PageIndex>> pages_by_release_phase_;
+  uint64_t purge_phase_ = 0;
 };
 
 }  // namespace floe

@@ -11,42 +11,43 @@ constexpr ClientId kClient{3};
 /// Plays the protocol for one page, and counts the messages that a task would have waited for.
 class CopyPatternsTest : public testing::Test {
  protected:
-  void run_round(bool is_read, bool is_written) {
+  void run_phase(bool is_read, bool is_written) {
     if (is_written && std::exchange(has_copy_, false)) {
       ++invalidation_count_;
-      patterns_.record_invalidation(kPage, round_, is_writer_slower_);
+      patterns_.record_invalidation(kPage, phase_, is_writer_slower_);
     }
     if (is_read && !std::exchange(has_copy_, true)) {
       ++fault_count_;
       is_mapped_ = true;
-      patterns_.record_fetch(kPage, kClient, round_);
+      patterns_.record_fetch(kPage, kClient, phase_);
     }
     if (is_read && !std::exchange(is_mapped_, true)) {
       ++local_fault_count_;
-      patterns_.record_fetch(kPage, kClient, round_);
+      patterns_.record_fetch(kPage, kClient, phase_);
     }
-    for (const CopyPatterns::Release& release : patterns_.take_releases(round_)) {
+    patterns_.forget_stale_patterns(phase_);
+    for (const CopyPatterns::Release& release : patterns_.take_releases(phase_, [](PageIndex) { return true; })) {
       EXPECT_EQ(release.page, kPage);
-      EXPECT_TRUE(is_mapped_ ? release.push_round > round_ : release.push_round == 0);
+      EXPECT_TRUE(is_mapped_ ? release.push_phase > phase_ : release.push_phase == 0);
       has_copy_ = false;
-      push_round_ = release.push_round;
+      push_phase_ = release.push_phase;
     }
-    if (push_round_ == round_++ && !std::exchange(has_copy_, true)) {
+    if (push_phase_ == phase_++ && !std::exchange(has_copy_, true)) {
       ++push_count_;
-      is_mapped_ = patterns_.record_push(kPage, round_) == kClient;
+      is_mapped_ = patterns_.record_push(kPage, phase_) == kClient;
     }
   }
 
-  /// The page is written in the last round of each period, and read in the first if `is_read`.
+  /// The page is written in the last phase of each period, and read in the first if `is_read`.
   void run_periods(int period_count, int period, bool is_read = true) {
     for (int index = 0; index < period_count * period; ++index) {
-      run_round(is_read && index % period == 0, index % period == period - 1);
+      run_phase(is_read && index % period == 0, index % period == period - 1);
     }
   }
 
   CopyPatterns patterns_;
-  uint64_t round_ = 100;
-  uint64_t push_round_ = 0;
+  uint64_t phase_ = 100;
+  uint64_t push_phase_ = 0;
   bool has_copy_ = false;
   bool is_writer_slower_ = false;
   bool is_mapped_ = false;
@@ -93,7 +94,7 @@ TEST_F(CopyPatternsTest, PredictsNothingForIrregularReads) {
 
 TEST_F(CopyPatternsTest, KeepsACopyThatIsNeverWritten) {
   for (int index = 0; index < 200; ++index) {
-    run_round(true, false);
+    run_phase(true, false);
   }
   EXPECT_EQ(fault_count_, 1);
   EXPECT_EQ(push_count_, 0);

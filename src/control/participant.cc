@@ -35,7 +35,7 @@ Participant::Participant(const Environment& environment, const NodeOptions& opti
       store_(router, environment.random, storage, generation_),
       space_(router, clients, mapping_, store_, generation_, options.memory_limit,
              [this] { return replica_.refresh(); }),
-      jobs_(router, clients, environment.random, environment.launcher, *this, generation_),
+      jobs_(router, clients, environment.random, environment.launcher, *this, space_.get_predictor(), generation_),
       lease_(options, router, generation_, mapping_, replica, [this] { space_.get_access().retry_stopped_requests(); }),
       write_recorder_(router, generation_, replica, [this] { space_.get_access().retry_stopped_requests(); }),
       messenger_(router, generation_),
@@ -280,20 +280,6 @@ std::vector<NodeId> Participant::get_default_task_hosts() const {
   std::vector<NodeId> hosts = get_task_hosts();
   std::erase_if(hosts, [this](NodeId node) { return find_member(replica_.get_record(), node)->is_battery; });
   return hosts.empty() ? get_task_hosts() : hosts;
-}
-
-void Participant::handle_round_start(uint64_t job_id, uint64_t round) {
-  space_.get_predictor().handle_round_start(job_id, round);
-}
-
-std::vector<NodeId> Participant::plan_moves(uint64_t job_id, uint64_t round) {
-  return space_.get_predictor().plan_moves(job_id, round);
-}
-
-void Participant::send_moves(uint64_t job_id) { space_.get_predictor().send_moves(job_id); }
-
-Future<> Participant::wait_for_moves(uint64_t job_id, uint64_t round, size_t sender_count) {
-  return space_.get_predictor().wait_for_moves(job_id, round, sender_count);
 }
 
 Future<> Participant::checkpoint_new_job() {

@@ -63,10 +63,6 @@ class Participant : public AsyncScope, private JobCluster {
   bool may_add_job() override;
   bool is_cluster_frozen() const override { return replica_.get_record().mode == wire::Mode::kFrozen; }
   Future<> checkpoint_new_job() override;
-  void handle_round_start(uint64_t job_id, uint64_t round) override;
-  std::vector<NodeId> plan_moves(uint64_t job_id, uint64_t round) override;
-  void send_moves(uint64_t job_id) override;
-  Future<> wait_for_moves(uint64_t job_id, uint64_t round, size_t sender_count) override;
 
   void apply_directive(wire::DirectiveT directive);
   Future<> stop(NodeId leader, wire::DirectiveT directive);

@@ -9,6 +9,7 @@
 #include "base/executor.h"
 #include "base/future.h"
 #include "base/result.h"
+#include "env/shared_memory.h"
 
 namespace floe {
 
@@ -88,6 +89,9 @@ class TaskLauncher {
 
   /// Fails, naming the path, if the program cannot be executed or the working directory cannot be entered.
   virtual Result<std::unique_ptr<TaskProcess>> launch(const TaskCommand& command, TaskCallbacks callbacks) = 0;
+  /// Returns memory that this machine's tasks can map. `on_notification` runs on the event loop after their calls of
+  /// `notify_node`.
+  virtual Result<std::shared_ptr<SharedMemory>> create_shared_memory(size_t size, Callback on_notification) = 0;
   /// Fails, naming the path, if a file of `paths` cannot be read or `working_directory` cannot be entered. May never
   /// complete, as on a network file system whose server is down.
   virtual Future<JobFiles> inspect_files(std::string working_directory, std::vector<std::string> paths,

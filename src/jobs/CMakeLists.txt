@@ -1,1 +1,1 @@
-floe_add_library(floe_jobs floe_store)
+floe_add_library(floe_jobs floe_store floe_sync)

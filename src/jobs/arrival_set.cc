@@ -3,14 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 namespace floe {
 namespace {
-
-/// A block of this level holds every task index.
-constexpr uint8_t kRootLevel = 31;
 
 std::string describe_collective(wire::CollectiveSignature signature) {
   switch (signature.kind()) {
@@ -20,22 +16,12 @@ std::string describe_collective(wire::CollectiveSignature signature) {
       return fmt::format("floe_allreduce(count={}, FLOE_MIN)", signature.count());
     case wire::CollectiveKind::kMax:
       return fmt::format("floe_allreduce(count={}, FLOE_MAX)", signature.count());
+    case wire::CollectiveKind::kSetNeighbors:
+      return "floe_set_neighbors";
     default:
       return "floe_barrier";
   }
 }
-
-/// A NaN operand gives NaN for every kind.
-double combine_values(wire::CollectiveKind kind, double left, double right) {
-  if (kind == wire::CollectiveKind::kSum) {
-    return left + right;
-  }
-  const bool is_right_chosen = kind == wire::CollectiveKind::kMin ? right < left : right > left;
-  return is_right_chosen || std::isnan(right) ? right : left;
-}
-
-/// Returns the first task of the parent of the block of `level` that starts at `first_task`.
-uint32_t get_parent_start(uint8_t level, uint32_t first_task) { return first_task & ~(uint32_t{1} << level); }
 
 }  // namespace
 
@@ -54,6 +40,12 @@ void ArrivalSet::add_move_targets(std::span<const NodeId> targets) {
   move_targets_.insert(move_targets_.end(), targets.begin(), targets.end());
 }
 
+void ArrivalSet::add_neighbors(uint32_t task_index, std::span<const uint32_t> neighbors) {
+  for (const uint32_t neighbor : neighbors) {
+    neighbor_pairs_.emplace_back(task_index, neighbor);
+  }
+}
+
 std::vector<NodeId> ArrivalSet::take_move_targets() {
   std::ranges::sort(move_targets_);
   return std::exchange(move_targets_, {});
@@ -61,6 +53,7 @@ std::vector<NodeId> ArrivalSet::take_move_targets() {
 
 void ArrivalSet::add_arrival(wire::BarrierArrivalT arrival) {
   add_move_targets(arrival.move_targets);
+  neighbor_pairs_.insert(neighbor_pairs_.end(), arrival.neighbor_pairs.begin(), arrival.neighbor_pairs.end());
   if (mismatch_.empty()) {
     mismatch_ = std::move(arrival.mismatch);
   }
@@ -76,6 +69,14 @@ void ArrivalSet::add_arrival(wire::BarrierArrivalT arrival) {
 }
 
 void ArrivalSet::add_signature(int32_t task_index, wire::CollectiveSignature signature) {
+  if (has_collective_task() && signature.step_index() != signature_.step_index()) {
+    // The task in the later step has ended the earlier one without its collective.
+    if (signature.step_index() < signature_.step_index()) {
+      std::swap(task_index, collective_task_);
+      signature_ = signature;
+    }
+    return add_finished_task(static_cast<uint32_t>(task_index));
+  }
   if (has_collective_task() && signature != signature_ && mismatch_.empty()) {
     mismatch_ = fmt::format("task {} called {}, but task {} called {}", collective_task_,
                             describe_collective(signature_), task_index, describe_collective(signature));
@@ -86,30 +87,16 @@ void ArrivalSet::add_signature(int32_t task_index, wire::CollectiveSignature sig
   }
 }
 
-void ArrivalSet::add_block(Block block, std::vector<double> values) {
-  if (values.empty() || !mismatch_.empty()) {
-    return;
+void ArrivalSet::add_block(ReductionTree::Block block, std::vector<double> values) {
+  if (!values.empty() && mismatch_.empty() && !reduction_.add_block(signature_.kind(), block, std::move(values))) {
+    mismatch_ = "tasks sent different numbers of values to one reduction";
   }
-  for (auto& [level, first_task] = block; level < kRootLevel; first_task = get_parent_start(level++, first_task)) {
-    auto sibling = blocks_.extract({level, first_task ^ (uint32_t{1} << level)});
-    if (!sibling) {
-      break;
-    }
-    const std::vector<double>& other = sibling.mapped();
-    if (other.size() != values.size()) {
-      mismatch_ = fmt::format("tasks sent {} and {} values to one reduction", other.size(), values.size());
-      return;
-    }
-    const bool is_left = first_task < sibling.key().second;
-    for (size_t index = 0; index < values.size(); ++index) {
-      values[index] = is_left ? combine_values(signature_.kind(), values[index], other[index])
-                              : combine_values(signature_.kind(), other[index], values[index]);
-    }
-  }
-  blocks_.emplace(block, std::move(values));
 }
 
 std::string ArrivalSet::describe_mismatch() const {
+  if (has_finished_task() && is_setting_neighbors()) {
+    return fmt::format("task {} called floe_set_neighbors, but task {} did not", collective_task_, finished_task_);
+  }
   if (mismatch_.empty() && has_finished_task() && has_collective_task()) {
     return fmt::format("task {} ended its step while task {} waits in {}", finished_task_, collective_task_,
                        describe_collective(signature_));
@@ -124,22 +111,15 @@ wire::BarrierArrivalT ArrivalSet::take_arrival() && {
   arrival.signature = signature_;
   arrival.mismatch = std::move(mismatch_);
   arrival.move_targets = std::move(move_targets_);
-  for (auto& [block, values] : blocks_) {
+  arrival.neighbor_pairs = std::move(neighbor_pairs_);
+  for (auto& [block, values] : std::move(reduction_).take_blocks()) {
     arrival.partials.push_back(std::make_unique<wire::PartialReductionT>(
         wire::PartialReductionT{.first_task = block.second, .level = block.first, .values = std::move(values)}));
   }
   return arrival;
 }
 
-std::vector<double> ArrivalSet::take_reduction() && {
-  // The sibling of a block of the lowest level holds only tasks that are done or do not exist.
-  while (blocks_.size() > 1 && blocks_.begin()->first.first < kRootLevel) {
-    auto lowest = blocks_.extract(blocks_.begin());
-    const auto [level, first_task] = lowest.key();
-    add_block({level + 1, get_parent_start(level, first_task)}, std::move(lowest.mapped()));
-  }
-  return blocks_.empty() ? std::vector<double>() : std::move(blocks_.begin()->second);
-}
+std::vector<double> ArrivalSet::take_reduction() && { return std::move(reduction_).take_result(signature_.kind()); }
 
 std::vector<NodeId> select_move_targets(std::span<const NodeId> targets, NodeId first, NodeId last) {
   const auto begin = std::ranges::lower_bound(targets, first);

@@ -1,20 +1,15 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <span>
 #include <string>
 #include <vector>
 
+#include "sync/reduction_tree.h"
 #include "wire/job_protocol.fbs.h"
 
 namespace floe {
 
 /// What the tasks of one subtree of the barrier tree brought to one round.
-///
-/// Reductions follow one binary tree over task indexes: two blocks of 2^k tasks combine only if they are siblings in
-/// it. The result is therefore bit-identical for every placement and order of arrival, and contiguous tasks combine
-/// into a logarithmic number of blocks before they leave their node.
 class ArrivalSet {
  public:
   /// Adds a task that has ended its step.
@@ -22,11 +17,18 @@ class ArrivalSet {
   /// Adds a task that waits in a collective.
   void add_collective_task(uint32_t task_index, wire::CollectiveSignature signature, std::vector<double> values);
   void add_move_targets(std::span<const NodeId> targets);
+  void add_neighbors(uint32_t task_index, std::span<const uint32_t> neighbors);
   /// Adds a subtree.
   void add_arrival(wire::BarrierArrivalT arrival);
 
   bool has_finished_task() const { return finished_task_ != kNoTask; }
   bool has_collective_task() const { return collective_task_ != kNoTask; }
+  /// Requires `has_collective_task`.
+  wire::CollectiveSignature get_signature() const { return signature_; }
+  bool is_setting_neighbors() const {
+    return has_collective_task() && signature_.kind() == wire::CollectiveKind::kSetNeighbors;
+  }
+  std::span<const wire::NeighborPair> get_neighbor_pairs() const { return neighbor_pairs_; }
   /// Returns why the tasks cannot be released together, or an empty string.
   std::string describe_mismatch() const;
 
@@ -39,18 +41,17 @@ class ArrivalSet {
 
  private:
   static constexpr int32_t kNoTask = -1;
-  /// The level and the first task of a block.
-  using Block = std::pair<uint8_t, uint32_t>;
 
   void add_signature(int32_t task_index, wire::CollectiveSignature signature);
-  void add_block(Block block, std::vector<double> values);
+  void add_block(ReductionTree::Block block, std::vector<double> values);
 
   int32_t finished_task_ = kNoTask;
   int32_t collective_task_ = kNoTask;
   wire::CollectiveSignature signature_;
-  absl::btree_map<Block, std::vector<double>> blocks_;
+  ReductionTree reduction_;
   std::string mismatch_;
   std::vector<NodeId> move_targets_;
+  std::vector<wire::NeighborPair> neighbor_pairs_;
 };
 
 /// Returns those of the ascending `targets` that are from `first` to `last`, inclusive.

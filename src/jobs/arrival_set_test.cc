@@ -36,7 +36,7 @@ TEST(ArrivalSetTest, SumDependsOnlyOnTaskIndexes) {
     for (const uint32_t task : order) {
       if (task == order.front() || random() % 5 != 0) {
         terms[task] = std::ldexp(std::uniform_real_distribution(-1.0, 1.0)(random), static_cast<int>(random() % 40));
-        hosts[random() % hosts.size()].add_collective_task(task, {1, wire::CollectiveKind::kSum}, {*terms[task]});
+        hosts[random() % hosts.size()].add_collective_task(task, {1, wire::CollectiveKind::kSum, 0}, {*terms[task]});
       }
     }
     ArrivalSet root;
@@ -50,8 +50,8 @@ TEST(ArrivalSetTest, SumDependsOnlyOnTaskIndexes) {
 TEST(ArrivalSetTest, MinimumAndMaximumPropagateNan) {
   for (const wire::CollectiveKind kind : {wire::CollectiveKind::kMin, wire::CollectiveKind::kMax}) {
     ArrivalSet arrivals;
-    arrivals.add_collective_task(0, {3, kind}, {1, NAN, 0});
-    arrivals.add_collective_task(1, {3, kind}, {2, 0, NAN});
+    arrivals.add_collective_task(0, {3, kind, 0}, {1, NAN, 0});
+    arrivals.add_collective_task(1, {3, kind, 0}, {2, 0, NAN});
     const std::vector<double> result = std::move(arrivals).take_reduction();
     EXPECT_EQ(result.at(0), kind == wire::CollectiveKind::kMin ? 1 : 2);
     EXPECT_TRUE(std::isnan(result.at(1)) && std::isnan(result.at(2)));
@@ -61,7 +61,7 @@ TEST(ArrivalSetTest, MinimumAndMaximumPropagateNan) {
 TEST(ArrivalSetTest, ContiguousTasksLeaveTheirHostAsFewBlocks) {
   ArrivalSet arrivals;
   for (uint32_t task = 60; task < 130; ++task) {
-    arrivals.add_collective_task(task, {1, wire::CollectiveKind::kSum}, {1});
+    arrivals.add_collective_task(task, {1, wire::CollectiveKind::kSum, 0}, {1});
   }
   EXPECT_EQ(std::move(arrivals).take_arrival().partials.size(), 3);
 }

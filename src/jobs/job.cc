@@ -3,8 +3,15 @@
 #include <algorithm>
 
 #include "jobs/job_record.h"
+#include "jobs/retry.h"
 
 namespace floe {
+namespace {
+
+/// How long a cut waits for the cut callbacks. Steps and moves always wait, since a late discard destroys live data.
+constexpr Duration kCutCallbackTimeout = 1s;
+
+}  // namespace
 
 using wire::JobState;
 using wire::TaskProgress;
@@ -18,7 +25,8 @@ Job::Job(wire::Messenger& messenger, Clock& clock, JobCluster& cluster, HomeStat
       record_(std::move(record)),
       runtime_(std::move(runtime)),
       reader_timer_(clock),
-      yield_schedule_(clock, [this](bool should_yield) { send_yield_request(should_yield); }) {
+      yield_schedule_(clock, [this](bool should_yield) { send_yield_request(should_yield); }),
+      task_times_(record_.tasks.size()) {
   if (const auto stored = std::move(record_.output)) {
     output_ = OutputLog(std::move(*stored));
   }
@@ -32,9 +40,16 @@ Job::Job(wire::Messenger& messenger, Clock& clock, JobCluster& cluster, HomeStat
   set_hosts(get_hosts());
   start_round();
   for (uint32_t index = 0; index < record_.tasks.size(); ++index) {
-    if (is_task_done(record_.tasks[index]) && record_.tasks[index].last_step_index() == record_.step_index) {
-      task_done_in_step_ = index;
+    if (is_task_done(record_.tasks[index])) {
+      record_done_task(index);
     }
+  }
+}
+
+void Job::record_done_task(uint32_t task_index) {
+  if (!last_done_task_ ||
+      record_.tasks[task_index].last_step_index() >= record_.tasks[*last_done_task_].last_step_index()) {
+    last_done_task_ = task_index;
   }
 }
 
@@ -60,7 +75,17 @@ void Job::advance_job() {
   }
 }
 
+bool Job::must_stop() const {
+  return home_.is_holding_job(record_.request->name) || runtime_.is_pause_requested || runtime_.is_rebalance_requested;
+}
+
 void Job::advance_running_job() {
+  if (has_step_limit()) {
+    update_step_limit();
+    if (runtime_.is_stopped || is_ending()) {
+      return;
+    }
+  }
   if (home_.is_holding_job(record_.request->name) || runtime_.is_rebalance_requested) {
     yield_schedule_.start_schedule();
     stop_if_yielded();
@@ -69,7 +94,43 @@ void Job::advance_running_job() {
   }
 }
 
+void Job::stop_job(bool is_yielded) {
+  runtime_.is_stopped = true;
+  runtime_.is_yielded = is_yielded;
+  yield_schedule_.reset_schedule();
+  if (runtime_.has_cut_callback && !is_yielded &&
+      (home_.is_holding_job(record_.request->name) || runtime_.is_rebalance_requested)) {
+    run_cut_callbacks(true).detach();
+  }
+  home_.changed.notify_all();
+  advance_job();
+}
+
+Future<> Job::run_cut_callbacks(bool must_start) {
+  runtime_.are_callbacks_running = is_awaiting_callbacks_ = true;
+  const auto handle_change = [this] {
+    home_.changed.notify_all();
+    advance_job();
+  };
+  if (must_start) {
+    callback_timer_.start(kCutCallbackTimeout, handle_change);
+  }
+  const wire::RunCutCallbacksRequestT request{.job_id = record_.id, .must_start = must_start};
+  std::vector<Future<>> replies;
+  for (const NodeId host : get_hosts()) {
+    replies.push_back(call_until_served(*this, messenger_, clock_, host, request));
+  }
+  std::ignore = co_await wait_for_all(std::move(replies)).as_result();
+  runtime_.are_callbacks_running = is_awaiting_callbacks_ = false;
+  callback_timer_.cancel();
+  handle_change();
+  co_return Ok{};
+}
+
 void Job::advance_stopped_job() {
+  if (runtime_.are_callbacks_running && !is_awaiting_callbacks_) {
+    run_cut_callbacks(false).detach();
+  }
   if (runtime_.needs_checkpoint && !std::exchange(is_checkpoint_started_, true)) {
     // Posted, because the checkpoint calls back into this home.
     post(guard([this] {
@@ -79,7 +140,7 @@ void Job::advance_stopped_job() {
       }));
     }));
   }
-  if (is_starting_tasks_) {
+  if (is_starting_tasks_ || runtime_.are_callbacks_running) {
     return;
   }
   if (runtime_.is_pause_requested && !runtime_.is_yielded) {
@@ -99,7 +160,8 @@ void Job::advance_stopped_job() {
 
 void Job::enter_next_state() {
   record_.state = runtime_.next_state;
-  runtime_ = {.round = runtime_.round, .yield_sequence = runtime_.yield_sequence};
+  runtime_ = {
+      .round = runtime_.round, .yield_sequence = runtime_.yield_sequence, .limit_sequence = runtime_.limit_sequence};
   if (record_.state != JobState::kPaused) {
     output_.flush_all_tasks();
   }
@@ -167,11 +229,19 @@ void Job::handle_event(const wire::TaskEventT& event) {
                                      event.task_index);
       }
       break;
+    case wire::TaskEventKind::kHasCutCallback:
+      runtime_.has_cut_callback = true;
+      break;
     case wire::TaskEventKind::kDone:
     case wire::TaskEventKind::kExited:
       if (!is_task_done(task)) {
-        task = {record_.step_index, task.node(), TaskProgress::kExiting};
-        task_done_in_step_ = event.task_index;
+        task = {event.step_index, task.node(), TaskProgress::kExiting};
+        record_done_task(event.task_index);
+        if (!runtime_.has_neighbors) {
+          advance_step_index(event.step_index);
+        } else if (std::ranges::all_of(record_.tasks, is_task_done)) {
+          advance_step_index(get_end_step_index(record_) - 1);
+        }
       }
       if (event.kind == wire::TaskEventKind::kExited) {
         set_task_progress(task, TaskProgress::kExited);
@@ -184,6 +254,9 @@ void Job::handle_event(const wire::TaskEventT& event) {
       }
       break;
     default:
+      if (!is_ending()) {
+        advance_step_index(event.step_index);
+      }
       fail_job(event.text);
   }
 }
@@ -203,7 +276,8 @@ wire::JobRecordT Job::capture_record() const {
   if (is_ending()) {
     record.state = runtime_.next_state;
   } else if (!runtime_.is_stopped) {
-    interrupt_step(record);
+    const bool are_all_done = std::ranges::all_of(record.tasks, is_task_done);
+    interrupt_step(record, std::max(get_end_step_index(record), are_all_done ? 0 : runtime_.end_step_index));
   }
   return record;
 }

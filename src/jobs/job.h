@@ -8,6 +8,8 @@
 #include "jobs/arrival_set.h"
 #include "jobs/job_cluster.h"
 #include "jobs/output_log.h"
+#include "jobs/progress_table.h"
+#include "jobs/step_window.h"
 #include "jobs/yield_schedule.h"
 #include "wire/router.h"
 
@@ -29,8 +31,12 @@ struct HomeState {
 
 /// One job at its home: its record and output, and the root of its barrier tree.
 ///
+/// The home releases each step, unless the job has neighbours or only one host. The tasks of such a job run by
+/// themselves up to a *step limit*, which the home keeps ahead of them, and the record's `step_index` is a lower bound.
+///
 /// The job is *stopped* when no task runs or can run a step until this object sends a release. That happens at a step
-/// boundary, by withholding the release, or once every host has answered one YieldRequest. Invariants:
+/// boundary, by withholding the release or fixing the step limit, or when all tasks have yielded or wait for one that
+/// has. Invariants:
 /// - While the job is stopped, the record and the output are exact, and no task is between FLOE_STEP_DONE and its exit.
 /// - Tasks are assigned to hosts only while the job is stopped, or to kill them. One assignment runs at a time.
 /// - `runtime_` holds every pending intention, so another home can take the job over between assignments.
@@ -45,8 +51,10 @@ class Job : public AsyncScope {
   const wire::JobRecordT& get_record() const { return record_; }
   const OutputLog& get_output() const { return output_; }
   /// Whether a cut can save the job as it is.
-  bool is_stopped() const { return runtime_.is_stopped && !is_starting_tasks_; }
+  bool is_stopped() const { return runtime_.is_stopped && !is_starting_tasks_ && !callback_timer_.is_pending(); }
   bool is_assigning() const { return is_assigning_; }
+  /// By task index. The hosts update them at least four times a second while steps end. An assignment resets them.
+  const std::vector<wire::TaskTimes>& get_task_times() const { return task_times_; }
   /// The nodes that may have a process of the job, in ascending order.
   std::vector<NodeId> get_hosts() const;
   /// Whether the job has a host that is not among the ascending `nodes`.
@@ -67,7 +75,7 @@ class Job : public AsyncScope {
   void request_rebalance();
 
   void handle_arrival(NodeId host, wire::BarrierArrivalT arrival);
-  void handle_tasks_yielded(NodeId host, const wire::TasksYieldedT& message);
+  void handle_progress(NodeId host, wire::ProgressReportT report);
   void handle_report(NodeId host, const wire::TaskReportT& report);
 
   /// Records that the attached reader is connected, and has consumed the output before `cursor`.
@@ -83,8 +91,21 @@ class Job : public AsyncScope {
   wire::AdoptJobRequestT export_job();
 
  private:
+  enum class LimitState : uint8_t {
+    kUnsent,    ///< This home has sent no limit since the last stop.
+    kRunning,   ///< The limit follows the slowest task.
+    kProbing,   ///< No task may begin a step, until every host has reported which steps have begun.
+    kStopping,  ///< The limit is the step at which the job will stop.
+  };
+
   // job.cc: the life cycle.
   bool is_ending() const { return runtime_.next_state != wire::JobState::kRunning; }
+  bool must_stop() const;
+  /// A process that is exiting can be neither saved nor moved, and it may be waiting for the other tasks.
+  bool can_stop() const { return !has_task_with(wire::TaskProgress::kExiting); }
+  void stop_job(bool is_yielded);
+  Future<> run_cut_callbacks(bool must_start);
+  void record_done_task(uint32_t task_index);
   void advance_running_job();
   void advance_stopped_job();
   void enter_next_state();
@@ -96,15 +117,23 @@ class Job : public AsyncScope {
   bool is_output_blocked() const;
   void notify_if_output_unblocked();
 
-  // job_barrier.cc: rounds and yields.
+  // job_barrier.cc: rounds.
   void start_round();
-  void release_round(bool is_collective);
+  void release_round(bool is_collective, std::span<const wire::NeighborEdge> neighbor_edges = {});
   void release_stopped_job();
+  /// Returns whether it failed the job.
+  bool fail_if_mismatched(const ArrivalSet& arrivals);
   void complete_round();
   void complete_step();
+
+  // job_steps.cc: the step limit and yields.
+  bool has_step_limit() const { return runtime_.has_neighbors || hosts_.size() == 1; }
+  void advance_step_index(uint64_t step_index);
+  void update_step_limit();
+  void stop_at_common_step(const std::optional<ProgressTable::Summary>& summary);
+  void send_step_limit(LimitState state, uint64_t step_limit);
   void send_yield_request(bool should_yield);
   void stop_if_yielded();
-  void stop_job(bool is_yielded);
 
   // job_assignment.cc: placement.
   void set_hosts(const std::vector<NodeId>& hosts);
@@ -146,8 +175,11 @@ class Job : public AsyncScope {
   Condition output_unblocked_;
   bool is_checkpoint_started_ = false;
   bool is_polling_program_ = false;
-  /// A task that was done in the current step, which no collective of this step may wait for.
-  std::optional<uint32_t> task_done_in_step_;
+  /// The task that was done in the highest step. No collective of that step may wait for it.
+  std::optional<uint32_t> last_done_task_;
+  bool is_awaiting_callbacks_ = false;
+  /// Pending while a cut waits for the cut callbacks.
+  Timer callback_timer_{clock_};
 
   /// The last host of each child's subtree, which is a range of the ascending hosts.
   absl::btree_map<NodeId, NodeId> last_host_by_child_;
@@ -157,8 +189,11 @@ class Job : public AsyncScope {
   ArrivalSet arrivals_;
 
   YieldSchedule yield_schedule_;
-  absl::btree_set<NodeId> yielded_hosts_;
-  absl::btree_set<uint32_t> tasks_finished_at_yield_;
+  ProgressTable progress_;
+  std::vector<wire::TaskTimes> task_times_;
+  StepWindow step_window_;
+  LimitState limit_state_ = LimitState::kUnsent;
+  uint64_t step_limit_ = 0;
 };
 
 }  // namespace floe

@@ -27,7 +27,8 @@ Assignments build_assignments(const wire::JobRecordT& record) {
   Assignments assignments;
   for (uint32_t index = 0; index < record.tasks.size(); ++index) {
     if (const wire::TaskRecord& task = record.tasks[index]; !is_task_done(task)) {
-      assignments[task.node()].tasks.emplace_back(index, task.progress() == wire::TaskProgress::kFinishedStep,
+      assignments[task.node()].tasks.emplace_back(get_task_step_index(record, task), index,
+                                                  task.progress() == wire::TaskProgress::kFinishedStep,
                                                   has_task_started(record, index));
     }
   }
@@ -121,6 +122,8 @@ Future<> Job::assign_hosts() {
   is_assigning_ = true;
   ++assignment_count_;
   is_starting_tasks_ = false;
+  runtime_.has_neighbors = false;
+  task_times_.assign(record_.tasks.size(), {});
   notify_if_output_unblocked();
   Assignments assignments = is_ending() ? Assignments() : build_assignments(record_);
   const std::vector<NodeId> new_hosts = list_keys(assignments);
@@ -131,6 +134,8 @@ Future<> Job::assign_hosts() {
   for (const NodeId host : get_hosts()) {
     wire::AssignTasksRequestT& assignment = assignments[host];
     assignment.job_id = record_.id;
+    assignment.round = runtime_.round;
+    assignment.host_count = static_cast<uint32_t>(new_hosts.size());
     assignment.must_kill = runtime_.next_state == wire::JobState::kFailed;
     replies.push_back(call_until_served(*this, messenger_, clock_, host, std::move(assignment)));
   }

@@ -1,9 +1,9 @@
-// The root of a job's barrier tree, where the decision to stop is made.
+// The root of a job's barrier tree.
 #include <ranges>
 
-#include "base/probe.h"
 #include "jobs/job.h"
 #include "jobs/job_record.h"
+#include "jobs/neighbor_graph.h"
 
 namespace floe {
 
@@ -14,18 +14,20 @@ void Job::start_round() {
   arrivals_ = {};
 }
 
-void Job::release_round(bool is_collective) {
+void Job::release_round(bool is_collective, std::span<const wire::NeighborEdge> neighbor_edges) {
   const std::vector<NodeId> move_targets = arrivals_.take_move_targets();
   wire::BarrierReleaseT release{.job_id = record_.id,
                                 .round = ++runtime_.round,
                                 .step_index = record_.step_index,
-                                .is_collective = is_collective};
+                                .is_collective = is_collective,
+                                .has_neighbors = arrivals_.is_setting_neighbors()};
   if (is_collective) {
     release.values = std::move(arrivals_).take_reduction();
   }
   // The last child to arrive is the likeliest to delay the next round too.
   for (const NodeId child : std::views::reverse(children_)) {
     release.move_targets = select_move_targets(move_targets, child, last_host_by_child_.at(child));
+    release.neighbor_edges = select_neighbor_edges(neighbor_edges, child, last_host_by_child_.at(child));
     messenger_.send(child, release);
   }
   start_round();
@@ -35,6 +37,10 @@ void Job::release_stopped_job() {
   runtime_.is_stopped = false;
   runtime_.is_yielded = false;
   runtime_.needs_launch = false;
+  runtime_.stop_round = runtime_.round;
+  runtime_.end_step_index = 0;
+  limit_state_ = LimitState::kUnsent;
+  progress_ = {};
   arrivals_ = {};  // Their moves are long past, and their targets may have new tasks.
   // Until the next stop, only the hosts know which tasks have finished the step.
   for (wire::TaskRecord& task : record_.tasks) {
@@ -43,6 +49,7 @@ void Job::release_stopped_job() {
     }
   }
   release_round(false);
+  advance_running_job();
 }
 
 void Job::handle_arrival(NodeId host, wire::BarrierArrivalT arrival) {
@@ -52,18 +59,34 @@ void Job::handle_arrival(NodeId host, wire::BarrierArrivalT arrival) {
   std::erase(children_, host);
   children_.push_back(host);
   arrivals_.add_arrival(std::move(arrival));
-  if (arrivals_.has_collective_task() && task_done_in_step_) {
-    arrivals_.add_finished_task(*task_done_in_step_);
+  if (arrivals_.has_collective_task() && !arrivals_.is_setting_neighbors() && last_done_task_ &&
+      record_.tasks[*last_done_task_].last_step_index() >= arrivals_.get_signature().step_index()) {
+    arrivals_.add_finished_task(*last_done_task_);
   }
-  if (const std::string mismatch = arrivals_.describe_mismatch(); !mismatch.empty()) {
-    fail_job(fmt::format("in step {}, {}", record_.step_index, mismatch));
-  } else if (awaited_children_.empty()) {
+  if (!fail_if_mismatched(arrivals_) && awaited_children_.empty()) {
     complete_round();
   }
 }
 
+bool Job::fail_if_mismatched(const ArrivalSet& arrivals) {
+  const std::string mismatch = arrivals.describe_mismatch();
+  if (!mismatch.empty()) {
+    advance_step_index(arrivals.get_signature().step_index());
+    fail_job(fmt::format("in step {}, {}", record_.step_index, mismatch));
+  }
+  return !mismatch.empty();
+}
+
 void Job::complete_round() {
-  if (arrivals_.has_collective_task()) {
+  if (arrivals_.is_setting_neighbors()) {
+    const auto edges = build_neighbor_edges(arrivals_.get_neighbor_pairs(), record_.tasks);
+    if (!edges) {
+      return fail_job(edges.error().message);
+    }
+    runtime_.has_neighbors = true;
+    release_round(true, *edges);
+    advance_job();
+  } else if (arrivals_.has_collective_task()) {
     release_round(true);
   } else if (arrivals_.has_finished_task()) {
     complete_step();
@@ -72,68 +95,13 @@ void Job::complete_round() {
 }
 
 void Job::complete_step() {
-  ++record_.step_index;
-  record_.started_tasks.clear();
-  task_done_in_step_.reset();
-  const bool must_stop =
-      home_.is_holding_job(record_.request->name) || runtime_.is_pause_requested || runtime_.is_rebalance_requested;
-  // A process that is exiting can be neither saved nor moved, and it may be waiting for the other tasks.
-  if (must_stop && !has_task_with(TaskProgress::kExiting)) {
+  advance_step_index(record_.step_index + 1);
+  if (must_stop() && can_stop()) {
     stop_job(false);
     return;
   }
   release_round(false);
   yield_schedule_.reset_schedule();
-  advance_job();
-}
-
-void Job::send_yield_request(bool should_yield) {
-  if (!should_yield) {
-    count_probe<"jobs.yield_withdrawn">();
-  }
-  yielded_hosts_.clear();
-  tasks_finished_at_yield_.clear();
-  const wire::YieldRequestT request{.job_id = record_.id,
-                                    .round = runtime_.round,
-                                    .sequence = ++runtime_.yield_sequence,
-                                    .should_yield = should_yield};
-  for (const auto& [host, last_report_sequence] : hosts_) {
-    messenger_.send(host, request);
-  }
-}
-
-void Job::handle_tasks_yielded(NodeId host, const wire::TasksYieldedT& message) {
-  if (yield_schedule_.is_window_open() && message.sequence == runtime_.yield_sequence && hosts_.contains(host)) {
-    yielded_hosts_.insert(host);
-    tasks_finished_at_yield_.insert(message.finished_tasks.begin(), message.finished_tasks.end());
-    advance_job();
-  }
-}
-
-void Job::stop_if_yielded() {
-  if (!yield_schedule_.is_window_open() || yielded_hosts_.size() < hosts_.size() ||
-      has_task_with(TaskProgress::kExiting)) {
-    return;
-  }
-  std::vector<wire::TaskRecord> tasks = record_.tasks;
-  for (const uint32_t index : tasks_finished_at_yield_) {
-    if (index < tasks.size() && !is_task_done(tasks[index])) {
-      set_task_progress(tasks[index], TaskProgress::kFinishedStep);
-    }
-  }
-  // If no task has yielded, the arrivals that complete the step are on their way.
-  if (std::ranges::find(tasks, TaskProgress::kPending, &wire::TaskRecord::progress) != tasks.end()) {
-    count_probe<"jobs.stopped_at_yield">();
-    record_.tasks = std::move(tasks);
-    stop_job(true);
-  }
-}
-
-void Job::stop_job(bool is_yielded) {
-  runtime_.is_stopped = true;
-  runtime_.is_yielded = is_yielded;
-  yield_schedule_.reset_schedule();
-  home_.changed.notify_all();
   advance_job();
 }
 

@@ -6,14 +6,16 @@
 #include "base/buffer.h"
 #include "base/future.h"
 #include "base/ids.h"
-#include "jobs/barrier_observer.h"
+#include "sync/barrier_observer.h"
 #include "wire/jobs.fbs.h"
 
 namespace floe {
 
 /// What jobs need to know of the cluster.
-class JobCluster : public BarrierObserver {
+class JobCluster {
  public:
+  virtual ~JobCluster() = default;
+
   /// The node that holds the record, progress and output of the job. It changes only while jobs are locked.
   virtual NodeId get_job_home(const std::string& name) const = 0;
   /// The nodes that may be given tasks, in ascending order: active, and not leaving.

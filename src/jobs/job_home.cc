@@ -38,9 +38,9 @@ JobHome::JobHome(wire::Router& router, JobCluster& cluster, Generation generatio
       job->set_reader_connected(message.is_connected);
     }
   });
-  messenger_.receive<wire::TasksYieldedT>([this](NodeId host, const auto& message) {
-    if (Job* job = find_job_by_id(message.job_id)) {
-      job->handle_tasks_yielded(host, message);
+  messenger_.receive<wire::ProgressReportT>([this](NodeId host, wire::ProgressReportT report) {
+    if (Job* job = find_job_by_id(report.job_id)) {
+      job->handle_progress(host, std::move(report));
     }
   });
 }

@@ -27,8 +27,8 @@ struct TaskMemory {
 /// A task that repeats or skips a step fails. Its phases spin on a neighbour, reduce, and leave a line unterminated.
 class Model {
  public:
-  Model(TestCluster& cluster, uint32_t task_count, uint64_t seed)
-      : memory(task_count), cluster_(cluster), random_(seed) {
+  Model(TestCluster& cluster, uint32_t task_count, uint64_t seed, bool has_neighbors)
+      : memory(task_count), cluster_(cluster), random_(seed), has_neighbors_(has_neighbors) {
     cluster.set_program([this](sim::SimulatedProcess& process) { return run_program(process, *this); });
   }
 
@@ -48,9 +48,20 @@ class Model {
     const sim::StepFunction step = [&model](sim::SimulatedProcess& step_process, sim::SimulatedTask& task) {
       return run_step(step_process, task, model);
     };
-    co_await sim::run_task(process, step);
-    co_await model.sleep_randomly();
     const auto index = static_cast<uint32_t>(process.get_number(kTaskIndexVariable));
+    sim::TaskOptions options;
+    if (model.has_neighbors_) {
+      options.neighbors.emplace(1, index / 2);
+      options.cut_callback = [&model](sim::SimulatedProcess&, sim::SimulatedTask& task) {
+        for (uint32_t other = 0; other < task.get_count(); ++other) {
+          EXPECT_EQ(model.memory[other].phase_count,
+                    std::min(task.get_step_index(), get_step_count(other)) * kPhaseCount);
+        }
+        return model.sleep_randomly();
+      };
+    }
+    co_await sim::run_task(process, step, options);
+    co_await model.sleep_randomly();
     if (model.memory[index].phase_count != get_step_count(index) * kPhaseCount) {
       co_return 3;  // The task has moved or is paused, so the status must be ignored.
     }
@@ -62,7 +73,8 @@ class Model {
     const uint32_t index = task.get_index();
     const uint64_t step = task.get_step_index();
     TaskMemory& own = model.memory[index];
-    if (own.phase_count / kPhaseCount != step) {
+    if (own.phase_count / kPhaseCount != step ||
+        model.memory[index / 2].phase_count / kPhaseCount < std::min(step, get_step_count(index / 2))) {
       co_return StepResult::kFailed;
     }
     for (uint64_t phase = own.phase_count % kPhaseCount; phase < kPhaseCount; ++phase, ++own.phase_count) {
@@ -76,7 +88,9 @@ class Model {
         while (model.memory[0].phase_count < own.phase_count) {
           co_await sleep_for(model.cluster_.world.scheduler, 2ms);
         }
-      } else if (phase == 2 && step % 2 == 0) {
+      } else if (phase == 1 && step % 3 == 1 && model.has_neighbors_) {
+        co_await task.wait_for_neighbors();
+      } else if (phase == 2 && step % (model.has_neighbors_ ? 5 : 2) == 0) {
         const std::vector<double> terms(1, own.value + 1.0 / static_cast<double>(index + step + 3));
         const std::vector<double> sum = co_await task.reduce_values(terms, wire::CollectiveKind::kSum);
         own.value = sum.at(0) / (index + 7);
@@ -89,6 +103,7 @@ class Model {
 
   TestCluster& cluster_;
   Random random_;
+  bool has_neighbors_;
 };
 
 class FaultDriver {
@@ -202,13 +217,14 @@ class FaultDriver {
   std::optional<Future<wire::JobSummaryT>> pause_;
 };
 
-/// Returns the sorted lines of the output, after checking that they were in the order of their steps.
-std::vector<std::string> run_model(size_t node_count, uint32_t task_count, uint64_t seed, int action_count) {
+/// Returns the sorted lines of the output, after checking that a barrier kept them in the order of their steps.
+std::vector<std::string> run_model(size_t node_count, uint32_t task_count, uint64_t seed, int action_count,
+                                   bool has_neighbors) {
   TestCluster cluster(node_count, {.seed = seed, .network = {.long_delay_probability = 0.05, .long_delay = 30ms}});
   for (TestCluster::Node& node : cluster.nodes) {
     node.launcher.set_output_delayed(cluster.world.random() % 2 == 0);
   }
-  Model model(cluster, task_count, seed);
+  Model model(cluster, task_count, seed, has_neighbors);
   EXPECT_TRUE(cluster.run_job(task_count));
   FaultDriver driver(cluster, model);
   for (int action = 0; action < action_count && !testing::Test::HasFailure(); ++action) {
@@ -225,17 +241,17 @@ std::vector<std::string> run_model(size_t node_count, uint32_t task_count, uint6
   for (const std::string& line : step_lines) {
     steps.push_back(line.substr(0, line.find(" of")));
   }
-  EXPECT_TRUE(std::ranges::is_sorted(steps));
+  EXPECT_TRUE(has_neighbors || std::ranges::is_sorted(steps));
   std::ranges::sort(lines);
   return lines;
 }
 
-void check_seeds(size_t max_node_count, uint32_t task_count, uint64_t seed_count) {
-  const std::vector<std::string> expected = run_model(1, task_count, 1, 0);
+void check_seeds(size_t max_node_count, uint32_t task_count, uint64_t seed_count, bool has_neighbors = false) {
+  const std::vector<std::string> expected = run_model(1, task_count, 1, 0, has_neighbors);
   ASSERT_GT(expected.size(), task_count * kStepCount / 2);
   for (uint64_t seed = 1; seed <= seed_count && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    EXPECT_EQ(run_model(max_node_count - seed % 5, task_count, seed, 40), expected);
+    EXPECT_EQ(run_model(max_node_count - seed % 5, task_count, seed, 40, has_neighbors), expected);
   }
 }
 
@@ -249,6 +265,15 @@ TEST(JobInterleavingTest, FlatBarrierGivesTheUninterruptedResult) {
 }
 
 TEST(JobInterleavingTest, TreeBarrierGivesTheUninterruptedResult) { check_seeds(48, 61, 30); }
+
+TEST(JobInterleavingTest, NeighborsGiveTheUninterruptedResult) {
+  check_seeds(5, 7, 400, true);
+  check_seeds(48, 61, 20, true);
+  for (const char* probe :
+       {"jobs.stop_waits_for_drift", "jobs.stopped_at_different_steps", "jobs.signal_delay_expired"}) {
+    EXPECT_GT(get_probe_counts().at(probe), 0) << probe;
+  }
+}
 
 }  // namespace
 }  // namespace floe

@@ -146,7 +146,15 @@ bool has_task_started(const wire::JobRecordT& record, uint32_t task_index) {
   return record.step_index > 0 || std::ranges::binary_search(record.started_tasks, task_index);
 }
 
-void interrupt_step(wire::JobRecordT& record) {
+uint64_t get_task_step_index(const wire::JobRecordT& record, const wire::TaskRecord& task) {
+  return std::max(record.step_index, task.last_step_index());
+}
+
+uint64_t get_end_step_index(const wire::JobRecordT& record) {
+  return get_task_step_index(record, std::ranges::max(record.tasks, {}, &wire::TaskRecord::last_step_index)) + 1;
+}
+
+void interrupt_step(wire::JobRecordT& record, uint64_t end_step_index) {
   const auto exiting = std::ranges::find_if(record.tasks, [&](const wire::TaskRecord& task) {
     return task.progress() == wire::TaskProgress::kExiting &&
            (!record.request->is_restartable || task.last_step_index() < record.step_index);
@@ -158,6 +166,12 @@ void interrupt_step(wire::JobRecordT& record) {
   } else if (!record.request->is_restartable) {
     record.state = wire::JobState::kInterrupted;
     record.reason = fmt::format("the cut is inside step {}, and the job is not restartable", record.step_index);
+  } else if (end_step_index > record.step_index + 1) {
+    count_probe<"jobs.interrupted_across_steps">();
+    record.state = wire::JobState::kInterrupted;
+    record.reason =
+        fmt::format("at the cut, the tasks were inside different steps from {} to {}, which cannot be repeated",
+                    record.step_index, end_step_index - 1);
   } else {
     count_probe<"jobs.step_restarted">();
     for (wire::TaskRecord& task : record.tasks) {

@@ -33,9 +33,14 @@ bool is_task_done(const wire::TaskRecord& task);
 /// Whether a process of the task, which is not done, has called floe_run_task.
 bool has_task_started(const wire::JobRecordT& record, uint32_t task_index);
 
-/// Turns the record of a job whose tasks are running into one that a restore can use: all the tasks of the current
-/// step repeat it if the job is restartable, and otherwise the job is interrupted.
-void interrupt_step(wire::JobRecordT& record);
+/// The current step of `task`, which is not done.
+uint64_t get_task_step_index(const wire::JobRecordT& record, const wire::TaskRecord& task);
+/// The step after the highest that `record` gives to any task.
+uint64_t get_end_step_index(const wire::JobRecordT& record);
+
+/// Turns the record of a job whose tasks are running, and have not begun `end_step_index`, into one that a restore can
+/// use. If the job is restartable and all tasks are in the same step, they repeat it. Otherwise the job is interrupted.
+void interrupt_step(wire::JobRecordT& record, uint64_t end_step_index);
 
 Buffer serialize_snapshot(const std::vector<wire::JobRecordT>& records);
 /// Returns valid records, or kDataLoss. An empty `snapshot` has none.

@@ -7,9 +7,9 @@
 namespace floe {
 
 JobService::JobService(wire::Router& router, wire::ClientDispatcher& clients, Random& random, TaskLauncher& launcher,
-                       JobCluster& cluster, Generation generation)
+                       JobCluster& cluster, BarrierObserver& observer, Generation generation)
     : home_(std::make_unique<JobHome>(router, cluster, generation)),
-      host_(std::make_unique<TaskHost>(router, clients, random, launcher, cluster, generation)),
+      host_(std::make_unique<TaskHost>(router, clients, random, launcher, observer, generation)),
       forwarder_(std::make_unique<JobForwarder>(router, clients, random, cluster, generation)),
       messenger_(router, generation) {
   // One node may be both the root of a job's barrier tree and a relay in it.

@@ -20,7 +20,7 @@ class TaskHost;
 class JobService : public AsyncScope {
  public:
   JobService(wire::Router& router, wire::ClientDispatcher& clients, Random& random, TaskLauncher& launcher,
-             JobCluster& cluster, Generation generation);
+             JobCluster& cluster, BarrierObserver& observer, Generation generation);
   ~JobService();
 
   /// Stops each job whose home is this node at a step boundary, or where all its tasks have yielded, and keeps it

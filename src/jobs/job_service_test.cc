@@ -200,7 +200,7 @@ TEST_F(JobServiceTest, InvalidRequestsAreRefused) {
   }
   EXPECT_TRUE(control_job(JobAction::kCancel).has_error(ErrorCode::kNotFound));
   EXPECT_TRUE(cluster_.wait_for(cluster_.watch_job(0, true, 1)).has_error(ErrorCode::kNotFound));
-  EXPECT_TRUE(cluster_.wait_for(cluster_.send_request<wire::StepReplyT>(wire::StepRequestT{.token = 1}))
+  EXPECT_TRUE(cluster_.wait_for(cluster_.send_request<wire::JoinGroupReplyT>(wire::JoinGroupRequestT{.token = 1}))
                   .has_error(ErrorCode::kNotFound));
 }
 

@@ -23,6 +23,12 @@ std::string describe_exit(ExitStatus status) {
                                  : fmt::format("was killed by signal {} (SIG{})", status.signal, abbreviation);
 }
 
+wire::JoinGroupReplyT make_stop_reply() {
+  wire::JoinGroupReplyT reply;
+  reply.must_stop = true;
+  return reply;
+}
+
 }  // namespace
 
 bool LocalTask::launch_process(TaskLauncher& launcher, uint64_t job_id, const wire::RunJobRequestT& request,
@@ -58,7 +64,7 @@ bool LocalTask::launch_process(TaskLauncher& launcher, uint64_t job_id, const wi
 }
 
 Future<> LocalTask::wait_for_start() {
-  return phase_ == Phase::kStarting ? start_reply_.emplace().get_future() : Future<>(Ok{});
+  return stage_ == Stage::kStarting ? start_reply_.emplace().get_future() : Future<>(Ok{});
 }
 
 void LocalTask::drain_output() {
@@ -69,7 +75,7 @@ void LocalTask::drain_output() {
 
 void LocalTask::retire_process(bool must_kill) {
   // A task that returned FLOE_STEP_FAILED may still be printing why.
-  if (must_kill && phase_ != Phase::kFailed) {
+  if (must_kill && stage_ != Stage::kFailed) {
     process_->kill();
   } else {
     kill_timer_.start(kExitTimeout, [this] {
@@ -77,142 +83,134 @@ void LocalTask::retire_process(bool must_kill) {
       process_->kill();
     });
   }
-  leave_steps(Phase::kRetired);
-  if (step_reply_ && !must_kill) {
-    std::exchange(step_reply_, {})->set(wire::StepReplyT{.must_stop = true});
+  stage_ = Stage::kRetired;
+  if (join_ && !must_kill) {
+    std::exchange(join_, {})->reply.set(make_stop_reply());
   }
 }
 
-void LocalTask::leave_steps(Phase phase) {
-  phase_ = phase;
-  yield_reply_.reset();
-}
-
 void LocalTask::report_exit(ExitStatus status) {
-  if (phase_ == Phase::kRetired || phase_ == Phase::kFailed) {
+  if (stage_ == Stage::kRetired || stage_ == Stage::kFailed) {
     return;
   }
   if (!status.is_success()) {
     report_failure(describe_exit(status));
-  } else if (phase_ == Phase::kStepping) {
+  } else if (stage_ == Stage::kStepping) {
     report_failure("exited with status 0 without returning FLOE_STEP_DONE");
-  } else if (phase_ == Phase::kStarting && has_started_) {
+  } else if (stage_ == Stage::kStarting && has_started_) {
     report_failure("exited with status 0 before floe_run_task could resume it");
   } else {
-    reports_.push_event(index_, wire::TaskEventKind::kExited);
+    reports_.push_event(index_, wire::TaskEventKind::kExited, {}, get_step_index());
+    if (stage_ == Stage::kStarting) {
+      mark_done();
+    }
   }
 }
 
 void LocalTask::report_failure(std::string_view cause) {
   const std::string reason = fmt::format("task {} on node {} {} {} step {}", index_, node_, cause,
-                                         phase_ == Phase::kDone ? "after its last step," : "in", step_index_);
+                                         stage_ == Stage::kDone ? "after its last step," : "in", get_step_index());
   if (start_reply_) {
     std::exchange(start_reply_, {})->set(Error{ErrorCode::kConflict, reason});
   } else {
-    reports_.push_event(index_, wire::TaskEventKind::kFailed, reason);
+    reports_.push_event(index_, wire::TaskEventKind::kFailed, reason, get_step_index());
   }
-  leave_steps(Phase::kFailed);
+  stage_ = Stage::kFailed;
 }
 
-Result<> LocalTask::check_inside_step(std::string_view function_name) const {
-  if (phase_ != Phase::kStepping || step_reply_) {
-    return make_error(ErrorCode::kInvalidArgument, "{}: task {} is not inside a step", function_name, index_);
+uint64_t LocalTask::get_step_index() const {
+  const wire::TaskPosition position = segment_->load_position(index_);
+  const bool has_ended_step =
+      position.state() == wire::TaskState::kWaiting || position.state() == wire::TaskState::kDone;
+  return std::max(position.step_index(), assignment_.step_index() + (has_ended_step ? 1 : 0)) -
+         (has_ended_step ? 1 : 0);
+}
+
+void LocalTask::mark_done() {
+  segment_->store_position(advance_step(segment_->load_position(index_), wire::TaskState::kDone));
+  segment_->wake_tasks();
+}
+
+void LocalTask::assign_slot(std::shared_ptr<const TaskSegment> segment, const wire::AssignedTask& task) {
+  segment_ = std::move(segment);
+  assignment_ = task;
+  // Neighbours that were stopped in different steps have nothing but the end of a step between them.
+  segment_->get_slot(index_).phase = task.step_index() + (task.has_finished_step() ? 2 : 1);
+  segment_->store_position({task.step_index(), index_, wire::TaskState::kJoining, 0});
+  if (join_) {
+    mark_joined();
   }
-  if (collective_) {
-    return make_error(ErrorCode::kInvalidArgument, "{}: another thread of task {} waits in a collective", function_name,
-                      index_);
+}
+
+void LocalTask::mark_joined() {
+  if (join_->request.has_neighbors) {
+    segment_->enter_collective(index_, wire::CollectiveKind::kSetNeighbors, 0, {});
   }
+  const wire::TaskPosition running(assignment_.step_index(), index_, wire::TaskState::kRunning, 0);
+  segment_->store_position(assignment_.has_finished_step() ? advance_step(running, wire::TaskState::kWaiting)
+                                                           : running);
+}
+
+Future<wire::JoinGroupReplyT> LocalTask::handle_join_request(ClientId client, wire::JoinGroupRequestT request) {
+  if (stage_ == Stage::kRetired) {
+    return make_stop_reply();
+  }
+  if (stage_ != (request.is_rejoining ? Stage::kStepping : Stage::kStarting) || join_ ||
+      segment_->load_position(index_).state() != wire::TaskState::kJoining) {
+    return make_error(ErrorCode::kInvalidArgument, "floe_run_task was already called for task {}", index_);
+  }
+  stage_ = Stage::kStepping;
+  client_ = client;
+  if (!std::exchange(has_started_, true)) {
+    reports_.push_event(index_, wire::TaskEventKind::kStarted);
+  }
+  if (request.has_cut_callback && !std::exchange(has_cut_callback_, true)) {
+    reports_.push_event(index_, wire::TaskEventKind::kHasCutCallback);
+  }
+  if (start_reply_) {
+    std::exchange(start_reply_, {})->set(Ok{});
+  }
+  join_.emplace(PendingJoin{std::move(request), {}});
+  mark_joined();
+  return join_->reply.get_future();
+}
+
+void LocalTask::admit_process(std::span<const uint32_t> neighbors, bool has_remote_neighbor) {
+  wire::JoinGroupReplyT reply;
+  reply.memory_id = segment_->get_memory().get_id();
+  reply.layout = std::make_unique<wire::SegmentLayoutT>(segment_->get_layout());
+  reply.neighbors.assign(neighbors.begin(), neighbors.end());
+  reply.has_remote_neighbor = has_remote_neighbor;
+  std::exchange(join_, {})->reply.set(std::move(reply));
+}
+
+Future<> LocalTask::handle_end_request(const std::string& failure_cause) {
+  if (stage_ != Stage::kStepping || join_) {
+    return make_error(ErrorCode::kInvalidArgument, "floe_run_task: task {} is not inside a step", index_);
+  }
+  if (!failure_cause.empty()) {
+    report_failure(failure_cause);
+    return make_error(ErrorCode::kInvalidArgument, "the step function of task {} failed: it {} in step {}", index_,
+                      failure_cause, get_step_index());
+  }
+  drain_output();
+  reports_.push_event(index_, wire::TaskEventKind::kDone, {}, get_step_index());
+  stage_ = Stage::kDone;
+  mark_done();
   return Ok{};
 }
 
-Future<wire::StepReplyT> LocalTask::handle_step_request(wire::StepResult result) {
-  if (result != wire::StepResult::kStart) {
-    FLOE_RETURN_IF_ERROR(check_inside_step("floe_run_task"));
-  } else if (phase_ == Phase::kRetired) {
-    return wire::StepReplyT{.must_stop = true};
-  } else if (phase_ != Phase::kStarting) {
-    return make_error(ErrorCode::kInvalidArgument, "floe_run_task was already called for task {}", index_);
-  }
-  switch (result) {
-    case wire::StepResult::kStart:
-      phase_ = Phase::kStepping;
-      if (!std::exchange(has_started_, true)) {
-        reports_.push_event(index_, wire::TaskEventKind::kStarted);
-      }
-      if (start_reply_) {
-        std::exchange(start_reply_, {})->set(Ok{});
-      } else if (!has_finished_step_) {
-        return wire::StepReplyT{.step_index = step_index_};
-      }
-      break;
-    case wire::StepResult::kNext:
-      has_finished_step_ = true;
-      break;
-    case wire::StepResult::kYield:
-      break;
-    case wire::StepResult::kDone:
-      reports_.push_event(index_, wire::TaskEventKind::kDone);
-      leave_steps(Phase::kDone);
-      return wire::StepReplyT{.must_stop = true};
-    default:
-      report_failure("returned FLOE_STEP_FAILED");
-      return make_error(ErrorCode::kInvalidArgument, "the step function of task {} failed in step {}", index_,
-                        step_index_);
-  }
-  return step_reply_.emplace().get_future();
+Future<> LocalTask::handle_drain_request() {
+  drain_output();
+  return reports_.wait_for_capacity();
 }
 
-Future<wire::CollectiveReplyT> LocalTask::handle_collective_request(wire::CollectiveRequestT request) {
-  const bool is_barrier = request.signature.kind() == wire::CollectiveKind::kBarrier;
-  FLOE_RETURN_IF_ERROR(check_inside_step(is_barrier ? "floe_barrier" : "floe_allreduce"));
-  if (request.signature.kind() > wire::CollectiveKind::kBarrier || request.values.size() > kMaxCollectiveValueCount) {
-    return make_error(ErrorCode::kInvalidArgument, "malformed collective of kind {} with {} values",
-                      static_cast<int>(request.signature.kind()), request.values.size());
-  }
-  collective_.emplace(PendingCollective{std::move(request), {}});
-  return collective_->reply.get_future();
-}
-
-Future<wire::YieldFlagT> LocalTask::watch_yield_flag(bool known_value) {
-  if (!is_active()) {
-    return make_error(ErrorCode::kNotFound, "task {} runs no more steps", index_);
-  }
-  if (known_value != should_yield_) {
-    return wire::YieldFlagT{.should_yield = should_yield_};
-  }
-  return yield_reply_.emplace().get_future();
-}
-
-void LocalTask::set_progress(uint64_t step_index, bool has_finished_step) {
-  if (is_active()) {
-    step_index_ = step_index;
-    has_finished_step_ = has_finished_step;
-  }
-}
-
-void LocalTask::contribute_to(ArrivalSet& arrivals) {
-  if (collective_) {
-    arrivals.add_collective_task(index_, collective_->request.signature, std::move(collective_->request.values));
-  } else if (has_finished_step_) {
-    arrivals.add_finished_task(index_);
-  }
-}
-
-void LocalTask::run_step() {
-  if (is_runnable()) {
-    std::exchange(step_reply_, {})->set(wire::StepReplyT{.step_index = step_index_});
-  }
-}
-
-void LocalTask::complete_collective(const std::vector<double>& values) {
-  if (collective_) {
-    std::exchange(collective_, {})->reply.set(wire::CollectiveReplyT{.values = values});
-  }
-}
-
-void LocalTask::set_yield_flag(bool should_yield) {
-  if (std::exchange(should_yield_, should_yield) != should_yield && yield_reply_) {
-    std::exchange(yield_reply_, {})->set(wire::YieldFlagT{.should_yield = should_yield});
+void LocalTask::start_cut_callback() {
+  if (has_cut_callback_ && stage_ == Stage::kStepping && !join_ &&
+      segment_->load_position(index_).state() != wire::TaskState::kJoining &&
+      !std::exchange(is_in_cut_callback_, true)) {
+    segment_->get_slot(index_).must_run_callback = true;
+    segment_->wake_tasks(TaskSegment::get_wake_mask(index_));
   }
 }
 

@@ -4,12 +4,12 @@
 #include <optional>
 
 #include "env/task_launcher.h"
-#include "jobs/arrival_set.h"
 #include "jobs/report_queue.h"
+#include "sync/task_segment.h"
 
 namespace floe {
 
-/// One task on its host: its process, and the request in which that process waits.
+/// One task on its host: its process, and the requests of that process.
 class LocalTask {
  public:
   /// How long a process that was told to stop may take to exit before it is killed.
@@ -30,46 +30,47 @@ class LocalTask {
   /// Starts the process. `on_exit` runs once it has exited and that is reported, and may destroy this object.
   /// Returns false, after reporting the failure, if it cannot be started.
   bool launch_process(TaskLauncher& launcher, uint64_t job_id, const wire::RunJobRequestT& request, Callback on_exit);
-  /// Completes once the process has called floe_run_task, where it then waits for `run_step`. If it fails before that,
-  /// so does the future, with kConflict, and the home gets no report. Call it before `launch_process`.
+  /// Completes once the process has called floe_run_task, where it then waits for `admit_process`. If it fails before
+  /// that, so does the future, with kConflict, and the home gets no report. Call it before `launch_process`.
   Future<> wait_for_start();
   bool is_launched() const { return process_ != nullptr; }
   /// Whether the process is inside floe_run_task.
-  bool is_stepping() const { return phase_ == Phase::kStepping; }
+  bool is_stepping() const { return stage_ == Stage::kStepping; }
   void drain_output();
   /// Ends the process because the task leaves this node. Its exit status is ignored.
   void retire_process(bool must_kill);
 
-  Future<wire::StepReplyT> handle_step_request(wire::StepResult result);
-  Future<wire::CollectiveReplyT> handle_collective_request(wire::CollectiveRequestT request);
-  Future<wire::YieldFlagT> watch_yield_flag(bool known_value);
+  /// Gives the task its slot in the segment of a new assignment.
+  void assign_slot(std::shared_ptr<const TaskSegment> segment, const wire::AssignedTask& task);
+  Future<wire::JoinGroupReplyT> handle_join_request(ClientId client, wire::JoinGroupRequestT request);
+  /// The request whose reply the process waits for, or null.
+  const wire::JoinGroupRequestT* find_join_request() const { return join_ ? &join_->request : nullptr; }
+  /// Replies to that request, which lets the process run.
+  void admit_process(std::span<const uint32_t> neighbors, bool has_remote_neighbor);
+  /// The connection on which the process has joined.
+  std::optional<ClientId> get_client() const { return client_; }
+  Future<> handle_end_request(const std::string& failure_cause);
+  Future<> handle_drain_request();
 
-  void set_progress(uint64_t step_index, bool has_finished_step);
-  bool has_finished_step() const { return has_finished_step_; }
-  /// Whether the task waits for a step, or will run none again.
-  bool is_idle() const { return step_reply_ || !is_active(); }
-  /// Whether the task waits for the step that it has not finished: it has yielded, or has not begun.
-  bool is_runnable() const { return step_reply_ && !has_finished_step_; }
-  /// Whether the barrier need not wait for the task.
-  bool has_arrived() const { return collective_ || (is_idle() && !is_runnable()); }
-  /// Requires `has_arrived`. Call once in a round.
-  void contribute_to(ArrivalSet& arrivals);
+  /// Does nothing if the process has set no cut callback.
+  void start_cut_callback();
+  void end_cut_callback() { is_in_cut_callback_ = false; }
+  bool is_in_cut_callback() const { return is_in_cut_callback_; }
 
-  /// Each does nothing unless the task waits for it.
-  void run_step();
-  void complete_collective(const std::vector<double>& values);
-  void set_yield_flag(bool should_yield);
+  /// Whether the task may run another step.
+  bool is_active() const { return stage_ == Stage::kStarting || stage_ == Stage::kStepping; }
 
  private:
-  enum class Phase : uint8_t { kStarting, kStepping, kDone, kFailed, kRetired };
-  struct PendingCollective {
-    wire::CollectiveRequestT request;
-    Promise<wire::CollectiveReplyT> reply;
+  enum class Stage : uint8_t { kStarting, kStepping, kDone, kFailed, kRetired };
+  struct PendingJoin {
+    wire::JoinGroupRequestT request;
+    Promise<wire::JoinGroupReplyT> reply;
   };
 
-  bool is_active() const { return phase_ == Phase::kStarting || phase_ == Phase::kStepping; }
-  Result<> check_inside_step(std::string_view function_name) const;
-  void leave_steps(Phase phase);
+  /// The last step that the task has begun, or its assigned step.
+  uint64_t get_step_index() const;
+  void mark_joined();
+  void mark_done();
   void report_exit(ExitStatus status);
   void report_failure(std::string_view cause);
 
@@ -80,14 +81,14 @@ class LocalTask {
   uint64_t token_;
   /// Whether any process of the task has called floe_run_task.
   bool has_started_;
-  Phase phase_ = Phase::kStarting;
-  uint64_t step_index_ = 0;
-  bool has_finished_step_ = false;
-  bool should_yield_ = false;
+  Stage stage_ = Stage::kStarting;
+  std::shared_ptr<const TaskSegment> segment_;
+  wire::AssignedTask assignment_;
+  std::optional<ClientId> client_;
+  bool has_cut_callback_ = false;
+  bool is_in_cut_callback_ = false;
   std::optional<Promise<>> start_reply_;
-  std::optional<Promise<wire::StepReplyT>> step_reply_;
-  std::optional<PendingCollective> collective_;
-  std::optional<Promise<wire::YieldFlagT>> yield_reply_;
+  std::optional<PendingJoin> join_;
   std::unique_ptr<TaskProcess> process_;
 };
 

@@ -26,14 +26,16 @@ void ReportQueue::set_home(NodeId home) {
   }
 }
 
-void ReportQueue::push_event(uint32_t task_index, wire::TaskEventKind kind, std::string_view text) {
+void ReportQueue::push_event(uint32_t task_index, wire::TaskEventKind kind, std::string_view text,
+                             uint64_t step_index) {
   wire::TaskEventT* last = events_.empty() ? nullptr : &events_.back().event;
   if (last != nullptr && is_output(kind) && last->kind == kind && last->task_index == task_index &&
       last->text.size() < kTargetReportSize) {
     last->text += text;
     queued_size_ += text.size();
   } else {
-    events_.push_back({next_serial_++, {.task_index = task_index, .kind = kind, .text = std::string(text)}});
+    events_.push_back({next_serial_++,
+                       {.task_index = task_index, .kind = kind, .text = std::string(text), .step_index = step_index}});
     queued_size_ += get_charged_size(events_.back().event);
   }
   start_next_report();

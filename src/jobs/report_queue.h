@@ -19,7 +19,7 @@ class ReportQueue : public AsyncScope {
   NodeId get_home() const { return home_; }
   void set_home(NodeId home);
 
-  void push_event(uint32_t task_index, wire::TaskEventKind kind, std::string_view text = {});
+  void push_event(uint32_t task_index, wire::TaskEventKind kind, std::string_view text = {}, uint64_t step_index = 0);
   /// Completes once the home has every event that was pushed before the call.
   Future<> flush_events();
   /// Completes at once if the queue is short, and otherwise as `flush_events` does.

@@ -1,20 +1,17 @@
 #include "jobs/task_group.h"
 
 #include <algorithm>
-#include <functional>
 
 #include "base/probe.h"
+#include "jobs/job_record.h"
+#include "jobs/neighbor_graph.h"
+#include "jobs/step_window.h"
 
 namespace floe {
 namespace {
 
 /// Moves that take longer were lost with their sender, or are so large that faults behind them add little.
 constexpr Duration kMoveTimeout = 100ms;
-
-template <typename Predicate>
-bool do_all_satisfy(const auto& tasks, Predicate predicate) {
-  return std::ranges::all_of(tasks, [&](const auto& entry) { return std::invoke(predicate, *entry.second); });
-}
 
 }  // namespace
 
@@ -28,6 +25,30 @@ TaskGroup::TaskGroup(wire::Messenger& messenger, Clock& clock, Random& random, T
       job_id_(job_id),
       reports_(messenger, clock, job_id, home) {}
 
+TaskGroup::~TaskGroup() { observer_.set_phase_source(job_id_, nullptr); }
+
+Result<> TaskGroup::create_segment(const wire::AssignTasksRequestT& assignment) {
+  wire::SegmentLayoutT layout{.task_count = request_.task_count, .is_only_host = assignment.host_count == 1};
+  for (const wire::AssignedTask& task : assignment.tasks) {
+    layout.local_tasks.push_back(task.index());
+  }
+  std::ranges::sort(layout.local_tasks);
+  if (layout.local_tasks.back() >= layout.task_count || layout.task_count > kMaxTaskCount) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot assign task {} of {}", layout.local_tasks.back(),
+                      layout.task_count);
+  }
+  Result<std::shared_ptr<SharedMemory>> memory =
+      launcher_.create_shared_memory(TaskSegment::compute_size(layout), guard([this] { advance_round(); }));
+  FLOE_RETURN_IF_ERROR(memory);
+  segment_ = std::make_shared<TaskSegment>(*std::move(memory), layout);
+  segment_->get_header().released_step = assignment.step_index;
+  segment_->get_header().step_limit = layout.is_only_host ? 0 : TaskSegment::kNoLimit;
+  reporter_.emplace(clock_, *segment_, estimator_, assignment.host_count,
+                    [this](wire::ProgressReportT report) { return send_report(std::move(report)); });
+  observer_.set_phase_source(job_id_, layout.is_only_host ? nullptr : this);
+  return Ok{};
+}
+
 Future<> TaskGroup::assign_tasks(NodeId home, wire::AssignTasksRequestT assignment) {
   reports_.set_home(home);
   round_.reset();
@@ -35,9 +56,18 @@ Future<> TaskGroup::assign_tasks(NodeId home, wire::AssignTasksRequestT assignme
   delayed_release_.reset();
   parent_ = assignment.parent;
   children_ = std::move(assignment.children);
-  step_index_ = assignment.step_index;
+  assignment_round_ = assignment.round;
   if (assignment.request) {
     request_ = std::move(*assignment.request);
+  }
+  observer_.set_phase_source(job_id_, nullptr);
+  reporter_.reset();
+  links_.reset();
+  conditions_ = {.limit_sequence = step_limit_.sequence};
+  const std::shared_ptr<const TaskSegment> previous_segment = std::exchange(segment_, nullptr);
+  const Result<> creation = assignment.tasks.empty() ? Ok{} : create_segment(assignment);
+  if (!creation) {
+    assignment.tasks.clear();
   }
   Tasks previous_tasks = std::exchange(tasks_, {});
   for (const wire::AssignedTask& assigned : assignment.tasks) {
@@ -48,7 +78,7 @@ Future<> TaskGroup::assign_tasks(NodeId home, wire::AssignTasksRequestT assignme
     std::unique_ptr<LocalTask>& task = tasks_[assigned.index()];
     task = previous ? std::move(previous.mapped())
                     : std::make_unique<LocalTask>(clock_, reports_, messenger_.get_self(), assigned, random_());
-    task->set_progress(step_index_, assigned.has_finished_step());
+    task->assign_slot(segment_, assigned);
   }
   for (auto& [index, task] : previous_tasks) {
     if (task->is_launched()) {
@@ -57,10 +87,16 @@ Future<> TaskGroup::assign_tasks(NodeId home, wire::AssignTasksRequestT assignme
     }
   }
   previous_tasks.clear();
-  while (!retired_tasks_.empty()) {
-    co_await task_exited_.wait();
+  // A process that is being killed must not see its floe_run_task return.
+  if (previous_segment && !assignment.must_kill) {
+    previous_segment->get_header().is_closed = true;
+    previous_segment->wake_tasks();
   }
-  co_return co_await reports_.flush_events();
+  while (!retired_tasks_.empty()) {
+    co_await task_changed_.wait();
+  }
+  co_await reports_.flush_events();
+  co_return creation;
 }
 
 Future<> TaskGroup::start_tasks(NodeId home) {
@@ -85,8 +121,23 @@ Future<> TaskGroup::start_tasks(NodeId home) {
   co_return start_ ? *start_->result : Result<>(Ok{});
 }
 
+Future<> TaskGroup::run_cut_callbacks(bool must_start) {
+  for (const auto& [index, task] : tasks_) {
+    if (must_start) {
+      task->start_cut_callback();
+    }
+  }
+  while (std::ranges::any_of(tasks_, [](const auto& entry) { return entry.second->is_in_cut_callback(); })) {
+    co_await task_changed_.wait();
+  }
+  co_return Ok{};
+}
+
 void TaskGroup::redirect_to_home(NodeId home) {
   reports_.set_home(home);
+  if (round_) {
+    reporter_->repeat_report();
+  }
   if (round_ && round_->sent_arrival && parent_ == NodeId::kNone) {
     count_probe<"jobs.arrival_redirected">();
     send_arrival();
@@ -103,7 +154,7 @@ void TaskGroup::launch_tasks() {
     return;
   }
   for (const auto& [index, task] : tasks_) {
-    if (!task->is_launched() && !task->is_idle() &&
+    if (!task->is_launched() && task->is_active() &&
         !task->launch_process(launcher_, job_id_, request_, [this, index = index] { handle_task_exit(index); })) {
       return;
     }
@@ -114,8 +165,53 @@ void TaskGroup::handle_task_exit(uint32_t task_index) {
   if (retired_tasks_.erase(task_index) == 0) {
     tasks_.erase(task_index);
   }
-  task_exited_.notify_all();
+  handle_task_change();
+}
+
+void TaskGroup::handle_task_change() {
+  task_changed_.notify_all();
+  admit_processes();
   advance_round();
+}
+
+void TaskGroup::admit_processes() {
+  for (const auto& [index, task] : tasks_) {
+    const wire::JoinGroupRequestT* request = round_ ? task->find_join_request() : nullptr;
+    if (request != nullptr && links_) {
+      task->admit_process(links_->get_neighbors(index), links_->has_remote_neighbor(index));
+    } else if (request != nullptr && !request->has_neighbors) {
+      task->admit_process({}, false);
+    }
+  }
+}
+
+uint64_t TaskGroup::get_min_phase() const {
+  std::optional<uint64_t> min_phase;
+  for (const auto& [index, task] : tasks_) {
+    if (task->is_active()) {
+      const uint64_t phase = segment_->get_slot(index).phase;
+      min_phase = std::min(min_phase.value_or(phase), phase);
+    }
+  }
+  return min_phase.value_or(1);
+}
+
+uint64_t TaskGroup::get_client_phase(ClientId client) const {
+  const auto found =
+      std::ranges::find_if(tasks_, [&](const auto& entry) { return entry.second->get_client() == client; });
+  return found == tasks_.end() ? get_min_phase() : segment_->get_slot(found->first).phase.load();
+}
+
+PhaseSource::PeerPhase TaskGroup::get_peer_phase(NodeId peer) const {
+  const bool has_arrived = round_ && round_->have_local_tasks_arrived;
+  if (const std::optional<PeerPhase> linked = links_ ? links_->find_peer_phase(peer) : std::nullopt) {
+    return {linked->phase, linked->has_arrived || has_arrived};
+  }
+  return {get_min_phase() - (has_arrived ? 1 : 0), has_arrived};
+}
+
+Duration TaskGroup::get_drift_delay() const {
+  return links_ ? StepWindow::kDuration + estimator_.get_delay(clock_.now()) : Duration();
 }
 
 LocalTask* TaskGroup::find_task(uint64_t token) const {
@@ -136,7 +232,7 @@ Future<> TaskGroup::flush_output() {
 }
 
 void TaskGroup::handle_release(wire::BarrierReleaseT release) {
-  if (release.round <= (delayed_release_ ? delayed_release_->round : round_number_)) {
+  if (!segment_ || release.round <= (delayed_release_ ? delayed_release_->round : round_number_)) {
     return;
   }
   delayed_release_.reset();
@@ -157,63 +253,81 @@ void TaskGroup::handle_release(wire::BarrierReleaseT release) {
   }));
 }
 
-// The one point on a host at which the barrier is released. No local task runs until this returns.
+// Whatever lets a task run is stored last.
 void TaskGroup::start_round(wire::BarrierReleaseT release) {
   const std::vector<NodeId> move_targets = std::move(release.move_targets);
+  const std::vector<wire::NeighborEdge> neighbor_edges = std::move(release.neighbor_edges);
   for (const NodeId child : children_) {
     release.move_targets = select_move_targets(move_targets, child, child);
+    release.neighbor_edges = select_neighbor_edges(neighbor_edges, child, child);
     messenger_.send(child, release);
   }
   round_number_ = release.round;
-  observer_.handle_round_start(job_id_, round_number_);
   round_.emplace(Round{.awaited_children = {children_.begin(), children_.end()}});
   if (!release.is_collective) {
     step_round_number_ = round_number_;
     if (yield_request_ && yield_request_->round < round_number_) {
       yield_request_.reset();
     }
-    estimator_.record_step_start(clock_.now());
+    reporter_->record_release();
   }
-  update_yield_flags();
-  const bool is_new_step = std::exchange(step_index_, release.step_index) != release.step_index;
-  for (const auto& [index, task] : tasks_) {
-    if (release.is_collective) {
-      task->complete_collective(release.values);
-    } else {
-      task->set_progress(step_index_, !is_new_step && task->has_finished_step());
-      task->run_step();
-    }
+  apply_conditions();
+  if (release.is_collective) {
+    end_collective(release, select_neighbor_edges(neighbor_edges, messenger_.get_self(), messenger_.get_self()));
+  } else if (!links_ && !segment_->get_layout().is_only_host) {
+    segment_->get_header().released_step = release.step_index;
   }
+  segment_->wake_tasks();
   launch_tasks();
+  admit_processes();
   advance_round();
 }
 
+void TaskGroup::end_collective(const wire::BarrierReleaseT& release,
+                               std::span<const wire::NeighborEdge> neighbor_edges) {
+  if (links_) {
+    links_->skip_to_phase(get_min_phase());
+  } else if (release.has_neighbors) {
+    links_.emplace(messenger_, clock_, observer_, *segment_, job_id_, assignment_round_, neighbor_edges);
+    reporter_->set_neighbor_links(*links_);
+    TaskSegment::Header& header = segment_->get_header();
+    if (header.step_limit == TaskSegment::kNoLimit) {
+      header.step_limit = 0;  // The first StepLimit is on its way.
+    }
+    header.released_step = TaskSegment::kNoLimit;
+  }
+  segment_->publish_result(release.values);
+}
+
 void TaskGroup::advance_round() {
-  if (!round_ || is_yield_request_early()) {
+  if (!round_) {
     return;
   }
-  if (!must_yield()) {
-    for (const auto& [index, task] : tasks_) {
-      task->run_step();
-    }
-  } else if (!is_yield_reported_ && do_all_satisfy(tasks_, &LocalTask::is_idle)) {
-    report_yield().detach();
+  if (links_) {
+    links_->send_signals();
   }
-  if (!round_->have_local_tasks_arrived && do_all_satisfy(tasks_, &LocalTask::has_arrived)) {
+  if (!round_->have_local_tasks_arrived && segment_->complete_round_if_arrived()) {
     handle_local_arrival().detach();
     post(guard([this] { observer_.send_moves(job_id_); }));  // After the arrival, which has farther to go.
   }
+  reporter_->report_if_due();
 }
 
 // The one point on a host at which all its tasks have arrived. None runs again until `start_round`.
 Future<> TaskGroup::handle_local_arrival() {
   round_->have_local_tasks_arrived = true;
-  round_->arrivals.add_move_targets(observer_.plan_moves(job_id_, round_number_));
+  ArrivalSet& arrivals = round_->arrivals;
+  arrivals.add_move_targets(observer_.plan_moves(job_id_, round_number_, get_min_phase() - 1));
   for (const auto& [index, task] : tasks_) {
-    task->contribute_to(round_->arrivals);
-  }
-  if (!round_->arrivals.has_collective_task()) {
-    estimator_.record_step_end(clock_.now());
+    if (const auto signature = segment_->find_collective(index, segment_->get_header().completed_count)) {
+      const std::span<const double> values = segment_->get_contribution(index);
+      arrivals.add_collective_task(index, *signature, {values.begin(), values.end()});
+    } else if (task->is_active()) {
+      arrivals.add_finished_task(index);
+    }
+    if (const wire::JoinGroupRequestT* request = task->find_join_request()) {
+      arrivals.add_neighbors(index, request->neighbors);
+    }
   }
   const uint64_t round_number = round_number_;
   co_await flush_output();
@@ -256,31 +370,67 @@ void TaskGroup::handle_yield_request(wire::YieldRequestT request) {
   }
   yield_sequence_ = request.sequence;
   yield_request_ = request;
-  yield_request_time_ = clock_.now();
-  is_yield_reported_ = false;
-  update_yield_flags();
+  apply_conditions();
   advance_round();
 }
 
-void TaskGroup::update_yield_flags() {
-  for (const auto& [index, task] : tasks_) {
-    task->set_yield_flag(must_yield());
+void TaskGroup::handle_step_limit(const wire::StepLimitT& limit) {
+  if (limit.sequence > step_limit_.sequence && limit.round > assignment_round_) {
+    step_limit_ = limit;
+    apply_conditions();
+    advance_round();
   }
 }
 
-Future<> TaskGroup::report_yield() {
-  is_yield_reported_ = true;
-  wire::TasksYieldedT message{.job_id = job_id_, .sequence = yield_sequence_};
-  for (const auto& [index, task] : tasks_) {
-    if (task->has_finished_step()) {
-      message.finished_tasks.push_back(index);
+void TaskGroup::apply_conditions() {
+  if (!round_) {
+    return;
+  }
+  TaskSegment::Header& header = segment_->get_header();
+  conditions_.round = round_number_;
+  bool must_wake = false;
+  if (!yield_request_ || yield_request_->round <= round_number_) {
+    const bool should_yield = yield_request_ && yield_request_->should_yield;
+    conditions_.yield_sequence = should_yield ? yield_sequence_ : 0;
+    must_wake = header.should_yield != should_yield;
+    if (must_wake) {
+      header.should_yield = should_yield;
     }
   }
-  if (!do_all_satisfy(tasks_, &LocalTask::has_arrived)) {
-    estimator_.record_yield(clock_.now() - yield_request_time_);
+  if (step_limit_.sequence > conditions_.limit_sequence && step_limit_.round <= round_number_) {
+    conditions_.limit_sequence = step_limit_.sequence;
+    conditions_.is_stopping = step_limit_.is_stopping;
+    header.step_limit = step_limit_.step_limit;
+    must_wake = true;
   }
+  reporter_->set_conditions(conditions_);
+  if (must_wake) {
+    segment_->wake_tasks();
+  }
+}
+
+// A signal may arrive before the release that creates `links_`.
+void TaskGroup::handle_signal(NodeId peer, const wire::NeighborSignalT& signal) {
+  if (!segment_ || signal.assignment_round != assignment_round_) {
+    return;
+  }
+  const wire::SegmentLayoutT& layout = segment_->get_layout();
+  for (const wire::TaskPosition& position : signal.positions) {
+    if (position.task_index() < layout.task_count &&
+        !std::ranges::binary_search(layout.local_tasks, position.task_index())) {
+      segment_->store_position(position);
+    }
+  }
+  if (links_) {
+    links_->handle_signal(peer, signal);
+    advance_round();
+  }
+}
+
+Future<> TaskGroup::send_report(wire::ProgressReportT report) {
+  report.job_id = job_id_;
   co_await flush_output();
-  messenger_.send(reports_.get_home(), message);
+  messenger_.send(reports_.get_home(), report);
   co_return Ok{};
 }
 

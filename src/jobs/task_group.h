@@ -6,9 +6,9 @@
 #include <memory>
 #include <optional>
 
-#include "jobs/barrier_observer.h"
-#include "jobs/boundary_estimator.h"
+#include "jobs/arrival_set.h"
 #include "jobs/local_task.h"
+#include "jobs/progress_reporter.h"
 
 namespace floe {
 
@@ -16,33 +16,42 @@ namespace floe {
 ///
 /// The job advances in rounds. A BarrierRelease from the parent starts one. Once every local task has ended its step,
 /// waits in a collective or is done, and every child has arrived, the group sends one BarrierArrival to the parent.
-/// It tells the home of an arrival or a yield only after the home has all the earlier output and exits of its tasks.
-class TaskGroup : public AsyncScope {
+/// It tells the home of an arrival or a position only after the home has all the earlier output and exits of its tasks.
+///
+/// In a job with neighbours only collectives end a round, and on a job's only host nothing does: there the tasks
+/// synchronize in their TaskSegment, within the home's StepLimit.
+class TaskGroup : public AsyncScope, private PhaseSource {
  public:
   TaskGroup(wire::Messenger& messenger, Clock& clock, Random& random, TaskLauncher& launcher, BarrierObserver& observer,
             uint64_t job_id, NodeId home);
+  ~TaskGroup() override;
 
   /// Completes once the processes of the tasks that `assignment` omits have exited, and the home has their output.
   Future<> assign_tasks(NodeId home, wire::AssignTasksRequestT assignment);
   /// Serves a StartTasksRequest, which a new home may repeat.
   Future<> start_tasks(NodeId home);
+  /// Serves a RunCutCallbacksRequest.
+  Future<> run_cut_callbacks(bool must_start);
   void redirect_to_home(NodeId home);
   /// Starts the round once the moves that `release` announces have arrived, or after a timeout.
   void handle_release(wire::BarrierReleaseT release);
   void handle_child_arrival(NodeId child, wire::BarrierArrivalT arrival);
   void handle_yield_request(wire::YieldRequestT request);
+  void handle_step_limit(const wire::StepLimitT& limit);
+  void handle_signal(NodeId peer, const wire::NeighborSignalT& signal);
 
   /// While not allowed, released tasks wait to be launched.
   void set_launch_allowed(bool is_allowed);
 
-  /// Returns null if no local task has `token`. After passing a request to the task, call `advance_round`.
+  /// Returns null if no local task has `token`. After passing a request to the task, call `handle_task_change`.
   LocalTask* find_task(uint64_t token) const;
-  /// Acts on the present state of the tasks.
-  void advance_round();
+  void handle_task_change();
 
   uint32_t get_task_count() const { return static_cast<uint32_t>(tasks_.size() + retired_tasks_.size()); }
-  Duration get_boundary_delay() const { return estimator_.get_delay(clock_.now()); }
-  Duration predict_boundary_wait(Duration lead_time) const { return estimator_.predict_wait(clock_.now(), lead_time); }
+  Duration get_boundary_delay() const { return estimator_.get_delay(clock_.now()) + get_drift_delay(); }
+  Duration predict_boundary_wait(Duration lead_time) const {
+    return estimator_.predict_wait(clock_.now(), lead_time) + get_drift_delay();
+  }
 
  private:
   /// By task index.
@@ -62,20 +71,29 @@ class TaskGroup : public AsyncScope {
     Condition completed;
   };
 
+  uint64_t get_min_phase() const override;
+  uint64_t get_client_phase(ClientId client) const override;
+  PeerPhase get_peer_phase(NodeId peer) const override;
+  /// The time that the slowest task may need to reach the step of the fastest.
+  Duration get_drift_delay() const;
+
+  Result<> create_segment(const wire::AssignTasksRequestT& assignment);
   void launch_tasks();
+  void admit_processes();
   void handle_task_exit(uint32_t task_index);
   Future<> flush_output();
 
   void start_round(wire::BarrierReleaseT release);
+  void end_collective(const wire::BarrierReleaseT& release, std::span<const wire::NeighborEdge> neighbor_edges);
+  /// Acts on the present state of the segment.
+  void advance_round();
   Future<> handle_local_arrival();
   void send_arrival_if_complete();
   void send_arrival();
 
-  /// Whether the YieldRequest is for a round that has not reached this node yet.
-  bool is_yield_request_early() const { return yield_request_ && yield_request_->round > round_number_; }
-  bool must_yield() const { return yield_request_ && yield_request_->should_yield && !is_yield_request_early(); }
-  void update_yield_flags();
-  Future<> report_yield();
+  /// Puts the YieldRequest and the StepLimit in force, unless they are for a round that has not reached this node yet.
+  void apply_conditions();
+  Future<> send_report(wire::ProgressReportT report);
 
   wire::Messenger& messenger_;
   Clock& clock_;
@@ -88,14 +106,15 @@ class TaskGroup : public AsyncScope {
   Tasks tasks_;
   /// Tasks that have left this node, until their processes exit.
   Tasks retired_tasks_;
-  Condition task_exited_;
+  /// Notified when a task has exited or has made a request.
+  Condition task_changed_;
   bool is_launch_allowed_ = false;
   /// Exists from a StartTasksRequest to the next assignment.
   std::unique_ptr<TaskStart> start_;
 
   NodeId parent_ = NodeId::kNone;
   std::vector<NodeId> children_;
-  uint64_t step_index_ = 0;
+  uint64_t assignment_round_ = 0;
   uint64_t round_number_ = 0;
   /// The last round that a release started other than by ending a collective.
   uint64_t step_round_number_ = 0;
@@ -106,9 +125,16 @@ class TaskGroup : public AsyncScope {
 
   std::optional<wire::YieldRequestT> yield_request_;
   uint64_t yield_sequence_ = 0;
-  bool is_yield_reported_ = false;
-  TimePoint yield_request_time_;
+  wire::StepLimitT step_limit_;
+  ProgressReporter::Conditions conditions_;
   BoundaryEstimator estimator_;
+
+  /// Null if the assignment has no tasks.
+  std::shared_ptr<const TaskSegment> segment_;
+  /// Exists once the tasks have exchanged their declarations.
+  std::optional<NeighborLinks> links_;
+  /// Exists with `segment_`.
+  std::optional<ProgressReporter> reporter_;
 };
 
 }  // namespace floe

@@ -20,12 +20,12 @@ void TaskHost::visit_group(uint64_t job_id, auto visit) {
 
 template <typename Request>
 void TaskHost::serve_task_request(auto handle) {
-  using Reply = std::invoke_result_t<decltype(handle), LocalTask&, Request>;
-  client_handlers_.serve<Request>([this, handle](ClientId /*client*/, Request request) -> Reply {
+  using Reply = std::invoke_result_t<decltype(handle), LocalTask&, ClientId, Request>;
+  client_handlers_.serve<Request>([this, handle](ClientId client, Request request) -> Reply {
     for (const auto& [job_id, group] : groups_) {
       if (LocalTask* task = group->find_task(request.token)) {
-        Reply reply = handle(*task, std::move(request));
-        group->advance_round();
+        Reply reply = handle(*task, client, std::move(request));
+        group->handle_task_change();
         return reply;
       }
     }
@@ -61,12 +61,34 @@ TaskHost::TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random
   messenger_.receive<wire::YieldRequestT>([this](NodeId /*sender*/, const auto& request) {
     visit_group(request.job_id, [&](TaskGroup& group) { group.handle_yield_request(request); });
   });
-  serve_task_request<wire::StepRequestT>(
-      [](LocalTask& task, const auto& request) { return task.handle_step_request(request.result); });
-  serve_task_request<wire::CollectiveRequestT>(
-      [](LocalTask& task, auto request) { return task.handle_collective_request(std::move(request)); });
-  serve_task_request<wire::WatchYieldRequestT>(
-      [](LocalTask& task, const auto& request) { return task.watch_yield_flag(request.should_yield); });
+  messenger_.receive<wire::StepLimitT>([this](NodeId /*sender*/, const auto& limit) {
+    visit_group(limit.job_id, [&](TaskGroup& group) { group.handle_step_limit(limit); });
+  });
+  messenger_.receive<wire::NeighborSignalT>([this](NodeId peer, const auto& signal) {
+    visit_group(signal.job_id, [&](TaskGroup& group) { group.handle_signal(peer, signal); });
+  });
+  messenger_.serve<wire::RunCutCallbacksRequestT>([this](NodeId /*home*/, const auto& request) {
+    Future<> reply = Ok{};
+    visit_group(request.job_id, [&](TaskGroup& group) { reply = group.run_cut_callbacks(request.must_start); });
+    return reply;
+  });
+  serve_task_requests();
+}
+
+void TaskHost::serve_task_requests() {
+  serve_task_request<wire::JoinGroupRequestT>([](LocalTask& task, ClientId client, auto request) {
+    return task.handle_join_request(client, std::move(request));
+  });
+  serve_task_request<wire::EndTaskRequestT>([](LocalTask& task, ClientId /*client*/, const auto& request) {
+    return task.handle_end_request(request.failure_cause);
+  });
+  serve_task_request<wire::DrainOutputRequestT>(
+      [](LocalTask& task, ClientId /*client*/, const auto& /*request*/) { return task.handle_drain_request(); });
+  serve_task_request<wire::EndCutCallbackRequestT>(
+      [](LocalTask& task, ClientId /*client*/, const auto& /*request*/) -> Future<> {
+        task.end_cut_callback();
+        return Ok{};
+      });
 }
 
 Future<> TaskHost::assign_tasks(NodeId home, wire::AssignTasksRequestT assignment) {

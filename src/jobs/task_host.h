@@ -28,7 +28,8 @@ class TaskHost : public AsyncScope {
   Future<wire::InspectFilesReplyT> inspect_files(wire::InspectFilesRequestT request);
   /// Calls `void visit(TaskGroup&)` if this node hosts the job.
   void visit_group(uint64_t job_id, auto visit);
-  /// Serves `Request` with `Future<Reply> handle(LocalTask&, Request)`.
+  void serve_task_requests();
+  /// Serves `Request` with `Future<Reply> handle(LocalTask&, ClientId, Request)`.
   template <typename Request>
   void serve_task_request(auto handle);
 

@@ -17,14 +17,17 @@ class TestCluster : public JobCluster {
   static constexpr const char* kProgramPath = "/bin/model";
 
   struct Node {
+    explicit Node(Clock& clock) : launcher(clock) {}
+
     sim::SimulatedLauncher launcher;
     wire::ClientDispatcher clients;
     std::optional<JobService> service;
   };
 
   explicit TestCluster(size_t node_count, const sim::WorldOptions& options = {})
-      : world(node_count, options), nodes(node_count), task_hosts(world.get_node_ids()) {
-    for (Node& node : nodes) {
+      : world(node_count, options), task_hosts(world.get_node_ids()) {
+    while (nodes.size() < node_count) {
+      Node& node = nodes.emplace_back(world.scheduler);
       node.launcher.connect_node(
           [&node](ClientId client, const Packet& request, auto sink) {
             std::ignore = node.clients.dispatch(client, request, std::move(sink));
@@ -129,7 +132,7 @@ class TestCluster : public JobCluster {
     for (size_t index = 0; index < nodes.size(); ++index) {
       sim::SimulatedMachine& machine = world.get_machine(index);
       nodes[index].service.emplace(machine.get_router(), nodes[index].clients, machine.random, nodes[index].launcher,
-                                   *this, generation_);
+                                   *this, observer_, generation_);
     }
   }
   Result<> restore_jobs(const Buffer& snapshot, bool is_paused = false) {
@@ -152,6 +155,7 @@ class TestCluster : public JobCluster {
     }
   }
 
+  BarrierObserver observer_;
   Generation generation_ = 0;
 };
 

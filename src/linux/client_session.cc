@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include "linux/client_page_table.h"
+#include "linux/shared_memory_registry.h"
 #include "wire/admin.fbs.h"
 #include "wire/client.fbs.h"
 #include "wire/task_protocol.h"
@@ -153,6 +154,12 @@ Result<> ClientSession::handle_request(const Packet& request) {
     complete_call(call_id, wire::encode_result(begin_unmap(request)));
   } else if (envelope->type == wire::get_type_id<wire::EndUnmapRequestT>()) {
     complete_call(call_id, wire::encode_result(end_unmap()));
+  } else if (envelope->type == wire::get_type_id<wire::OpenSharedMemoryRequestT>()) {
+    if (Result<ipc::Descriptors> descriptors = share_memory(request)) {
+      complete_call(call_id, wire::encode(Ok{}), *std::move(descriptors));
+    } else {
+      complete_call(call_id, wire::encode_error(descriptors.error()));
+    }
   } else {
     request_handler_(client_, request, PendingReply(*this, call_id));
   }
@@ -189,13 +196,18 @@ Result<> ClientSession::end_unmap() {
   return Ok{};
 }
 
-void ClientSession::complete_call(uint64_t call_id, Packet reply) {
+Result<ipc::Descriptors> ClientSession::share_memory(const Packet& request) {
+  const auto decoded = wire::decode<wire::OpenSharedMemoryRequestT>(request);
+  FLOE_RETURN_IF_ERROR(decoded);
+  return asio::use_service<SharedMemoryRegistry>(loop_.get_context()).share_memory(decoded->memory_id);
+}
+
+void ClientSession::complete_call(uint64_t call_id, Packet reply, ipc::Descriptors descriptors) {
   const auto entry = calls_.extract(call_id);
   if (!entry || is_closed_) {
     return;
   }
   const Call& call = entry.mapped();
-  ipc::Descriptors descriptors;
   if (const Result<> size_check = ipc::check_frame_size(ipc::get_frame_size(reply)); !size_check) {
     reply = wire::encode_error(size_check.error());
   } else if (call.type == wire::get_type_id<wire::AttachRequestT>()) {
@@ -204,9 +216,6 @@ void ClientSession::complete_call(uint64_t call_id, Packet reply) {
     } else {
       reply = wire::encode_error(frames.error());
     }
-  } else if (call.type == wire::get_type_id<wire::StepRequestT>() ||
-             call.type == wire::get_type_id<wire::CollectiveRequestT>()) {
-    loop_.record_round_start();
   }
   reply.header = Buffer::copy_from(reply.header.span());  // The handler may give one packet to several sinks.
   wire::set_envelope(reply, wire::MessageKind::kReply, call.request_id, generation_);

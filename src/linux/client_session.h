@@ -39,8 +39,9 @@ class ClientSession : public AsyncScope {
   Result<> register_mapping();
   Result<> begin_unmap(const Packet& packet);
   Result<> end_unmap();
+  Result<ipc::Descriptors> share_memory(const Packet& request);
   /// Does nothing if the call has already ended.
-  void complete_call(uint64_t call_id, Packet reply);
+  void complete_call(uint64_t call_id, Packet reply, ipc::Descriptors descriptors = {});
   Result<ipc::Descriptors> accept_attach(const Packet& reply);
   Error make_rollback_error() const;
   void send_replies();

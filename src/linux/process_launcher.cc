@@ -9,6 +9,7 @@
 #include "linux/child_process.h"
 #include "linux/directory_identity.h"
 #include "linux/file_digest.h"
+#include "linux/shared_memory_registry.h"
 
 namespace floe {
 namespace {
@@ -145,6 +146,15 @@ Future<JobFiles> ProcessLauncher::inspect_files(std::string working_directory, s
   Result<JobFiles> files = co_await reading.as_result();
   --pending_digest_count_;
   co_return files;
+}
+
+Result<std::shared_ptr<SharedMemory>> ProcessLauncher::create_shared_memory(size_t size, Callback on_notification) {
+  auto handle_notification = [&loop = loop_, on_notification = std::move(on_notification)]() mutable {
+    loop.record_round_start();
+    on_notification();
+  };
+  return asio::use_service<SharedMemoryRegistry>(loop_.get_context())
+      .create_memory(size, std::move(handle_notification));
 }
 
 Result<std::unique_ptr<TaskProcess>> ProcessLauncher::launch(const TaskCommand& command, TaskCallbacks callbacks) {

@@ -25,6 +25,7 @@ class ProcessLauncher final : public TaskLauncher, public AsyncScope {
   void set_launch_observer(LaunchObserver observer) { launch_observer_ = std::move(observer); }
 
   Result<std::unique_ptr<TaskProcess>> launch(const TaskCommand& command, TaskCallbacks callbacks) override;
+  Result<std::shared_ptr<SharedMemory>> create_shared_memory(size_t size, Callback on_notification) override;
   Future<JobFiles> inspect_files(std::string working_directory, std::vector<std::string> paths,
                                  std::vector<std::string> used_paths) override;
 

@@ -3,6 +3,8 @@ find_package(nlohmann_json REQUIRED)
 
 add_executable(floe-workload workload.cc)
 target_link_libraries(floe-workload PRIVATE floe floe_base CLI11::CLI11 nlohmann_json::nlohmann_json)
+add_executable(floe-neighbor-job neighbor_job.cc)
+target_link_libraries(floe-neighbor-job PRIVATE floe CLI11::CLI11)
 add_executable(floe-memory-calls memory_calls.cc)
 target_link_libraries(floe-memory-calls PRIVATE floe)
 add_library(failing_sync MODULE failing_sync.cc)

@@ -97,7 +97,8 @@ class TaskApiTest : public testing::Test, public JobCluster {
   std::unique_ptr<UserfaultMapping> mapping_ = *UserfaultMapping::open(loop_, compute_);
   std::unique_ptr<ClientServer> server_;
   ProcessLauncher launcher_{loop_, socket_path_, mapping_->get_lease()};
-  JobService service_{router_, clients_, random_, launcher_, *this, kGeneration};
+  BarrierObserver observer_;
+  JobService service_{router_, clients_, random_, launcher_, *this, observer_, kGeneration};
 };
 
 TEST_F(TaskApiTest, UnsynchronizedIostreamIsFlushedAtTheBarrier) {

@@ -50,10 +50,9 @@ std::vector<Packet> make_samples() {
       ControlJobRequestT{.name = "job", .action = JobAction::kPause},
       ControlJobRequestT{.name = sim::RingJob::kName, .action = JobAction::kPause},
       WatchJobRequestT{.name = sim::RingJob::kName, .cursor = 1, .include_output = true, .wait_seconds = 1},
-      StepRequestT{.token = token, .result = StepResult::kStart},
-      StepRequestT{.token = token, .result = StepResult::kNext},
-      CollectiveRequestT{.token = token, .signature = {1, CollectiveKind::kMax}, .values = {1}},
-      WatchYieldRequestT{.token = token, .should_yield = true});
+      JoinGroupRequestT{.token = token},
+      JoinGroupRequestT{.token = token, .has_neighbors = true, .neighbors = {1}, .has_cut_callback = true},
+      DrainOutputRequestT{.token = token}, EndCutCallbackRequestT{.token = token}, EndTaskRequestT{.token = token});
 }
 
 const std::vector<Packet>& get_samples() {

@@ -1,0 +1,247 @@
+#include "client/task_runner.h"
+
+#include <poll.h>
+#include <pthread.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <iostream>
+
+#include "base/system_error.h"
+#include "client/file_buffers.h"
+#include "ipc/mapped_memory.h"
+
+namespace floe {
+namespace {
+
+/// How often a sleeping task checks that its node is alive.
+constexpr Duration kNodeCheckInterval = 250ms;
+/// The polls of a wait before its first system call, which take a few microseconds.
+constexpr int kSpinCount = 512;
+
+/// With empty buffers this makes no system call.
+void flush_standard_streams() {
+  std::cout.flush();  // These two have their own buffers after sync_with_stdio(false).
+  std::clog.flush();
+  std::fflush(stdout);
+  std::fflush(stderr);
+}
+
+/// FIONREAD also works on the write end of a pipe.
+bool has_unread_bytes(int descriptor) {
+  int byte_count = 0;
+  return ::ioctl(descriptor, FIONREAD, &byte_count) == 0 && byte_count > 0;
+}
+
+}  // namespace
+
+Result<> TaskRunner::run_task(floe_task task, uint64_t token, Program program) {
+  task_ = task;
+  token_ = token;
+  program_ = std::move(program);
+  ::pthread_getcpuclockid(::pthread_self(), &cpu_clock_);
+  wire::JoinGroupRequestT request{.token = token,
+                                  .has_neighbors = program_.neighbors.has_value(),
+                                  .neighbors = program_.neighbors.value_or(std::vector<uint32_t>()),
+                                  .has_cut_callback = program_.cut_callback != nullptr};
+  for (flush_standard_streams();; request.is_rejoining = true) {
+    const Result<wire::JoinGroupReplyT> reply = task_.client->connection->call<wire::JoinGroupReplyT>(request);
+    FLOE_RETURN_IF_ERROR(reply);
+    if (reply->must_stop) {
+      return Ok{};
+    }
+    const Result<> opening = open_segment(*reply);
+    if (opening.has_error(ErrorCode::kNotFound)) {
+      continue;  // The task had ended its step, and the job has been stopped and assigned again.
+    }
+    FLOE_RETURN_IF_ERROR(opening);
+    const Result<bool> is_done = run_steps();
+    FLOE_RETURN_IF_ERROR(is_done);
+    if (*is_done) {
+      return Ok{};
+    }
+  }
+}
+
+Result<> TaskRunner::open_segment(const wire::JoinGroupReplyT& reply) {
+  // Descriptors can be taken only from a connection that no other thread uses.
+  const auto connection = NodeConnection::open(task_.client->connection->get_socket_path());
+  FLOE_RETURN_IF_ERROR(connection);
+  FLOE_RETURN_IF_ERROR((*connection)->call(wire::OpenSharedMemoryRequestT{.memory_id = reply.memory_id}));
+  auto memory = ipc::MappedMemory::open(reply.memory_id, TaskSegment::compute_size(*reply.layout),
+                                        (*connection)->take_descriptors());
+  FLOE_RETURN_IF_ERROR(memory);
+  void* const header =
+      ::mmap(header_address_, sizeof(TaskSegment::Header), PROT_READ,
+             MAP_SHARED | (header_address_ == nullptr ? 0 : MAP_FIXED), (*memory)->get_file().get(), 0);
+  if (header == MAP_FAILED) {
+    return make_system_error("cannot map the flag of floe_should_yield");
+  }
+  header_address_ = header;
+  yield_flag_ = &static_cast<const TaskSegment::Header*>(header)->should_yield;
+  synchronizer_.emplace(*std::move(memory), task_.task_index, reply);
+  return Ok{};
+}
+
+Result<TaskRunner::Status> TaskRunner::wait_for_status(auto poll) {
+  Status status = Status::kPending;
+  const auto is_over = [&] {
+    status = poll();
+    return status != Status::kPending;
+  };
+  for (int count = 0; count < kSpinCount; ++count) {
+    if (is_over()) {
+      return status;
+    }
+  }
+  poller_.wait(is_over, [&] {
+    pollfd node{.fd = task_.client->connection->get_socket(), .events = POLLRDHUP};
+    do {
+      const uint32_t wake_count = synchronizer_->prepare_sleep();
+      if (is_over()) {
+        return;
+      }
+      ipc::MappedMemory::wait_for_wake(synchronizer_->get_segment().get_header().wake_count, wake_count,
+                                       synchronizer_->get_wake_mask(), kNodeCheckInterval);
+    } while (!is_over() && ::poll(&node, 1, 0) != 1);
+  });
+  if (status == Status::kPending) {
+    return make_error(ErrorCode::kDisconnected, "lost the node at {}", task_.client->connection->get_socket_path());
+  }
+  return status;
+}
+
+Result<bool> TaskRunner::run_steps() {
+  while (true) {
+    const Result<Status> status = wait_for_status([this] { return synchronizer_->poll_step(); });
+    FLOE_RETURN_IF_ERROR(status);
+    task_.step_index = synchronizer_->get_step_index();
+    if (*status == Status::kClosed) {
+      return false;
+    }
+    if (*status == Status::kMustRunCallback) {
+      FLOE_RETURN_IF_ERROR(run_cut_callback());
+      continue;
+    }
+    const Result<wire::StepResult> result = run_step();
+    FLOE_RETURN_IF_ERROR(result);
+    if (*result == wire::StepResult::kNext) {
+      if (!program_.neighbors) {
+        FLOE_RETURN_IF_ERROR(drain_output());
+      }
+      synchronizer_->end_step();
+    } else if (*result == wire::StepResult::kYield) {
+      synchronizer_->yield_step();
+    } else {
+      const char* cause = *result == wire::StepResult::kDone ? "" : "returned FLOE_STEP_FAILED";
+      FLOE_RETURN_IF_ERROR(
+          task_.client->connection->call(wire::EndTaskRequestT{.token = token_, .failure_cause = cause}));
+      return true;
+    }
+  }
+}
+
+Result<wire::StepResult> TaskRunner::run_step() {
+  compute_start_ = read_clocks();
+  activity_ = Activity::kInStep;
+  const auto result = static_cast<unsigned>(program_.step(&task_, program_.step_data));
+  if (Activity expected = Activity::kInStep; !activity_.compare_exchange_strong(expected, Activity::kOutsideStep)) {
+    return make_error(ErrorCode::kInvalidArgument, "floe_run_task: another thread of task {} waits in a collective",
+                      task_.task_index);
+  }
+  add_compute_time();
+  const Result<> flushed = flush_file_buffers();
+  if (!flushed) {
+    fmt::print(stderr, "floe: {}\n", flushed.error().message);
+  }
+  flush_standard_streams();
+  if (failure_) {
+    return *failure_;
+  }
+  return flushed ? static_cast<wire::StepResult>(std::min<unsigned>(result, FLOE_STEP_FAILED))
+                 : wire::StepResult::kFailed;
+}
+
+Result<> TaskRunner::run_cut_callback() {
+  program_.cut_callback(&task_, program_.cut_callback_data);
+  return task_.client->connection->call(wire::EndCutCallbackRequestT{.token = token_});
+}
+
+Result<> TaskRunner::wait_inside_step(std::string_view function_name, auto wait) {
+  if (task_.client->connection->get_socket() < 0) {
+    return make_error(ErrorCode::kDisconnected, "{}: the task belongs to the parent process", function_name);
+  }
+  if (Activity expected = Activity::kInStep; !activity_.compare_exchange_strong(expected, Activity::kInCollective)) {
+    return expected == Activity::kOutsideStep
+               ? make_error(ErrorCode::kInvalidArgument, "{}: task {} is not inside a step", function_name,
+                            task_.task_index)
+               : make_error(ErrorCode::kInvalidArgument, "{}: another thread of task {} waits in a collective",
+                            function_name, task_.task_index);
+  }
+  add_compute_time();
+  Result<> result = failure_ ? Result<>(*failure_) : wait();
+  compute_start_ = read_clocks();
+  activity_ = Activity::kInStep;
+  return result;
+}
+
+Result<> TaskRunner::run_collective(wire::CollectiveKind kind, std::span<double> values) {
+  return wait_inside_step(
+      kind == wire::CollectiveKind::kBarrier ? "floe_barrier" : "floe_allreduce", [&]() -> Result<> {
+        flush_standard_streams();
+        FLOE_RETURN_IF_ERROR(drain_output());
+        const size_t value_count = values.size();
+        do {
+          const std::span<double> part = values.first(std::min(values.size(), kMaxCollectiveValueCount));
+          synchronizer_->enter_collective(kind, value_count, part);
+          const Result<Status> status = wait_for_status([this] { return synchronizer_->poll_collective(); });
+          FLOE_RETURN_IF_ERROR(status);
+          const std::span<const double> result = synchronizer_->get_segment().get_result();
+          if (*status != Status::kReady || result.size() != part.size()) {
+            return make_error(ErrorCode::kSystem, "a reduction of {} values ended without its result", part.size());
+          }
+          std::ranges::copy(result, part.begin());
+          values = values.subspan(part.size());
+        } while (!values.empty());
+        return Ok{};
+      });
+}
+
+Result<> TaskRunner::run_neighbor_barrier() {
+  return wait_inside_step("floe_neighbor_barrier", [this]() -> Result<> {
+    if (!program_.neighbors) {
+      return Error{ErrorCode::kInvalidArgument, "floe_neighbor_barrier needs floe_set_neighbors before floe_run_task"};
+    }
+    synchronizer_->enter_neighbor_barrier();
+    const Result<Status> status = wait_for_status([this] { return synchronizer_->poll_neighbor_barrier(); });
+    FLOE_RETURN_IF_ERROR(status);
+    if (*status == Status::kReady) {
+      return Ok{};
+    }
+    const wire::EndTaskRequestT request{.token = token_, .failure_cause = synchronizer_->describe_mismatch()};
+    return failure_.emplace(task_.client->connection->call(request).error());
+  });
+}
+
+Result<> TaskRunner::drain_output() {
+  if (synchronizer_->is_only_host() && (has_unread_bytes(STDOUT_FILENO) || has_unread_bytes(STDERR_FILENO))) {
+    return task_.client->connection->call(wire::DrainOutputRequestT{.token = token_});
+  }
+  return Ok{};
+}
+
+TaskRunner::ClockReading TaskRunner::read_clocks() const {
+  timespec cpu_time{};
+  ::clock_gettime(cpu_clock_, &cpu_time);
+  return {std::chrono::steady_clock::now(), std::chrono::seconds(cpu_time.tv_sec) + Duration(cpu_time.tv_nsec)};
+}
+
+void TaskRunner::add_compute_time() {
+  const ClockReading end = read_clocks();
+  synchronizer_->add_compute_time(end.time - compute_start_.time, end.cpu_time - compute_start_.cpu_time);
+}
+
+}  // namespace floe

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+
+#include "client/client.h"
+#include "ipc/poller.h"
+#include "sync/task_synchronizer.h"
+
+namespace floe {
+
+/// Runs the steps of this process's task, and blocks in their waits. The collectives may be called by any one thread
+/// at a time while a step runs.
+class TaskRunner {
+ public:
+  struct Program {
+    floe_step_function step = nullptr;
+    void* step_data = nullptr;
+    floe_cut_callback cut_callback = nullptr;
+    void* cut_callback_data = nullptr;
+    /// Absent unless the process has called floe_set_neighbors.
+    std::optional<std::vector<uint32_t>> neighbors;
+  };
+
+  /// Returns when the task is done, has moved or has failed. `task` has no step index yet.
+  Result<> run_task(floe_task task, uint64_t token, Program program);
+
+  /// `values` is replaced by the result.
+  Result<> run_collective(wire::CollectiveKind kind, std::span<double> values);
+  Result<> run_neighbor_barrier();
+
+  /// Null before the first step. The address then stays valid until the process exits.
+  const std::atomic<bool>* find_yield_flag() const { return yield_flag_.load(std::memory_order_acquire); }
+
+ private:
+  using Status = TaskSynchronizer::Status;
+  enum class Activity : uint8_t { kOutsideStep, kInStep, kInCollective };
+
+  struct ClockReading {
+    TimePoint time;
+    Duration cpu_time{};
+  };
+
+  Result<> open_segment(const wire::JoinGroupReplyT& reply);
+  /// Returns false if the segment was closed, and true if the task is done.
+  Result<bool> run_steps();
+  Result<wire::StepResult> run_step();
+  Result<> run_cut_callback();
+  /// Runs `Result<> wait()` as the API function `function_name`.
+  Result<> wait_inside_step(std::string_view function_name, auto wait);
+  /// Repeats `Status poll()` until it is not kPending. Fails if the node is gone.
+  Result<Status> wait_for_status(auto poll);
+  /// Keeps the output from before a barrier ahead of all output from after it, if the node does not.
+  Result<> drain_output();
+  ClockReading read_clocks() const;
+  void add_compute_time();
+
+  floe_task task_{};
+  uint64_t token_ = 0;
+  Program program_;
+  std::optional<TaskSynchronizer> synchronizer_;
+  /// It outlasts the wait for a slower task, so that a task keeps its core between steps.
+  ipc::Poller poller_{10ms, 20ms};
+  std::atomic<Activity> activity_ = Activity::kOutsideStep;
+  /// Set once the node has been told that the task has failed.
+  std::optional<Error> failure_;
+  /// The CPU clock of the thread that runs the steps.
+  clockid_t cpu_clock_{};
+  ClockReading compute_start_;
+  /// A second mapping of the segment's header, which each new segment replaces.
+  void* header_address_ = nullptr;
+  std::atomic<const std::atomic<bool>*> yield_flag_ = nullptr;
+};
+
+}  // namespace floe

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/duration.h"
+#include "sync/task_segment.h"
+
+namespace floe {
+
+/// One task's side of a TaskSegment. It never blocks: after each `end_`, `yield_` or `enter_` call, the caller repeats
+/// the matching `poll_` until that returns something other than kPending. For one thread at a time.
+class TaskSynchronizer {
+ public:
+  enum class Status : uint8_t {
+    kPending,
+    kReady,
+    kClosed,           ///< The segment is no longer used.
+    kMustRunCallback,  ///< Run the cut callback, send an EndCutCallbackRequest, and poll again.
+    kMismatch          ///< Fail the task with `describe_mismatch`.
+  };
+
+  /// `reply` has a layout that includes `task_index`.
+  TaskSynchronizer(std::shared_ptr<SharedMemory> memory, uint32_t task_index, const wire::JoinGroupReplyT& reply);
+
+  const TaskSegment& get_segment() const { return segment_; }
+  uint64_t get_step_index() const { return position_.step_index(); }
+  uint32_t get_wake_mask() const { return TaskSegment::get_wake_mask(position_.task_index()); }
+  /// Whether barriers and collectives complete without the node, which therefore does not read the output before them.
+  bool is_only_host() const { return segment_.get_layout().is_only_host; }
+
+  /// Adds the time since the last poll that returned kReady.
+  void add_compute_time(Duration elapsed_time, Duration cpu_time) const;
+
+  void end_step();
+  void yield_step();
+  /// kReady: run step `get_step_index`. Also the first call after the construction.
+  Status poll_step();
+
+  void enter_neighbor_barrier();
+  Status poll_neighbor_barrier();
+  std::string describe_mismatch() const;
+
+  /// `values` has at most kMaxCollectiveValueCount of the collective's `value_count` values.
+  void enter_collective(wire::CollectiveKind kind, uint64_t value_count, std::span<const double> values);
+  /// kReady: the segment's `get_result` is valid until the next collective.
+  Status poll_collective() const;
+
+  /// Returns the value of the header's `wake_count`. The caller polls once more, and may then sleep until it changes.
+  uint32_t prepare_sleep() const;
+
+ private:
+  Status get_waiting_status() const { return segment_.get_header().is_closed ? Status::kClosed : Status::kPending; }
+  bool is_step_allowed() const;
+  void publish_position(wire::TaskPosition position);
+  void notify_node_if(bool is_needed) const;
+
+  TaskSegment segment_;
+  TaskSegment::Slot& slot_;
+  wire::TaskPosition position_;
+  std::vector<uint32_t> neighbors_;
+  uint32_t local_neighbor_mask_ = 0;
+  bool has_remote_neighbor_;
+  uint32_t mismatched_neighbor_ = 0;
+};
+
+}  // namespace floe
