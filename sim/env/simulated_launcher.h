@@ -89,6 +89,9 @@ class SimulatedLauncher : public TaskLauncher, public AsyncScope {
   Result<std::shared_ptr<SharedMemory>> create_shared_memory(size_t size, Callback on_notification) override;
   Future<JobFiles> inspect_files(std::string working_directory, std::vector<std::string> paths,
                                  std::vector<std::string> used_paths) override;
+  std::vector<uint32_t> list_cores() const override { return {0}; }
+  /// A coroutine has no process id.
+  std::vector<TaskProcessStatus> list_processes(uint64_t /*job_id*/) const override { return {}; }
 
  private:
   friend class SimulatedProcess;

@@ -10,6 +10,7 @@
 #include "base/system_error.h"
 #include "base/units.h"
 #include "cli/loopback_range.h"
+#include "cli/node_cores.h"
 #include "cli/progress.h"
 #include "cli/waiting.h"
 #include "linux/creation_token_file.h"
@@ -123,6 +124,11 @@ Result<> ClusterDirectory::add_node(NodeConfiguration configuration, NodeId node
   FLOE_RETURN_IF_ERROR(address);
   configuration.node.id = node;
   configuration.node.address = *address;
+  if (!configuration.cores.empty()) {
+    const Result<CoreList> cores = select_node_cores(*this, configuration.cores.size());
+    FLOE_RETURN_IF_ERROR(cores);
+    configuration.cores = *cores;
+  }
   return write_node(configuration);
 }
 

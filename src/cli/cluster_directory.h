@@ -49,6 +49,7 @@ class ClusterDirectory {
   /// Returns the configuration that was given at creation.
   Result<NodeConfiguration> read_defaults() const;
   /// Writes the credentials and the configuration of a new node, which `update_seeds` makes known to the others.
+  /// The node gets as many free cores as `configuration` has `cores`.
   Result<> add_node(NodeConfiguration configuration, NodeId node) const;
   /// The same, with the id and the address that `configuration` has. Before `commit_creation`, either also gives the
   /// node a creation token.

@@ -91,6 +91,9 @@ class CommandLine : public CommandParser {
     for (CLI::Option* option : add_creation_options(up, configuration)) {
       option->needs(nodes);
     }
+    add_parsed(up, "--cores-per-node", "C", up_.cores_per_node, make_count_parser(kMaxCoreCount),
+               "Confine each node and its tasks to C cores of their own")
+        ->needs(nodes);
     const std::vector<CLI::Option*> disk_options = {
         add_parsed(up, "--disk-size", "SIZE", node.disk_size, parse_capacity, "Disk space limit of each node"),
         add_parsed(up, "--disk-rate", "RATE", configuration.disk_rate, parse_rate, "Disk rate limit of each node")};

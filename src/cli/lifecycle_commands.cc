@@ -10,6 +10,7 @@
 #include "cli/cut_commands.h"
 #include "cli/detach_command.h"
 #include "cli/files.h"
+#include "cli/node_cores.h"
 #include "cli/process_groups.h"
 #include "cli/quoting.h"
 #include "cli/readiness.h"
@@ -36,6 +37,9 @@ Result<> configure_node(const ClusterDirectory& cluster, NodeId node, const Node
   }
   configuration->node.is_battery |= overrides.node.is_battery;
   if (is_new) {
+    if (!configuration->cores.empty()) {  // A refusal must leave no directory of the node.
+      FLOE_RETURN_IF_ERROR(select_node_cores(cluster, configuration->cores.size()));
+    }
     configuration->is_founder = false;
     // Until it has joined, a power-on must not start it.
     FLOE_RETURN_IF_ERROR(cluster.set_absent({node}, true));
@@ -203,7 +207,10 @@ Result<wire::StatusReplyT> create_cluster(NodeLauncher& launcher, const UpOption
                       "a cluster already exists in {}; `floe up` without --nodes powers it on with its options",
                       cluster.get_path().native());
   }
-  FLOE_RETURN_IF_ERROR(cluster.create(options.configuration, options.node_count));
+  FLOE_RETURN_IF_ERROR(select_free_cores(options.node_count, options.cores_per_node));
+  NodeConfiguration defaults = options.configuration;
+  defaults.cores = *select_free_cores(1, options.cores_per_node);
+  FLOE_RETURN_IF_ERROR(cluster.create(defaults, options.node_count));
   FLOE_RETURN_IF_ERROR(launcher.start_nodes(cluster.list_nodes(), {}));
   Result<wire::StatusReplyT> status = wait_until_serving(launcher, {.timeout = options.timeout});
   FLOE_RETURN_IF_ERROR(status);

@@ -13,7 +13,8 @@ struct UpOptions {
   size_t node_count = 0;            ///< Nonzero: create a cluster.
   std::vector<NodeId> named_nodes;  ///< Not empty: start these in a running cluster.
   std::vector<NodeId> absent_nodes;
-  CutId cut = kNoCut;  ///< The cut that a power-on restores. kNoCut: the last cut.
+  size_t cores_per_node = 0;  ///< At creation. 0: the nodes share the caller's cores.
+  CutId cut = kNoCut;         ///< The cut that a power-on restores. kNoCut: the last cut.
   /// At creation, the defaults of all nodes. For `named_nodes`, only nonzero disk limits and `is_battery` apply.
   NodeConfiguration configuration;
   Duration timeout = 10min;

@@ -16,6 +16,7 @@
 #include "cli/json_member_file.h"
 #include "cli/metrics_server.h"
 #include "cli/node_configuration.h"
+#include "cli/node_cores.h"
 #include "cli/node_launcher.h"
 #include "cli/rate_reloader.h"
 #include "linux/client_server.h"
@@ -66,7 +67,7 @@ Result<NodeConfiguration> load_configuration(const NodeCommandOptions& options) 
     std::erase_if(node.seeds, [&](const NodeAddress& seed) { return seed.id == node.id; });
   }
   if (node.memory_limit == 0) {
-    const auto is_local = [](const NodeAddress& seed) { return seed.address.starts_with("127."); };
+    const auto is_local = [](const NodeAddress& seed) { return get_machine_name(seed.address) == kLocalMachineName; };
     node.memory_limit = get_default_memory_limit(get_usable_memory(), std::ranges::count_if(node.seeds, is_local));
   }
   node.absent_nodes = options.absent_nodes;
@@ -130,6 +131,7 @@ Result<> run_on_linux(const NodeConfiguration& configuration, const Path& config
   TaskFileSyncer task_files(loop);
   ProcessLauncher launcher(loop, configuration.socket, (*mapping)->get_lease());
   launcher.set_launch_observer(std::bind_front(&TaskFileSyncer::add_task, &task_files));
+  launcher.get_binder().set_binding_condition([&configuration] { return has_own_cores(configuration); });
   SystemPowerSupply power(loop, configuration.power_supply_directory, configuration.uses_logind);
   JsonMemberFile member_file(loop, configuration_path, options.cluster_id);
   const Environment environment{loop,      random,   compute,  **network,   **disk, *creation_token,
@@ -175,8 +177,13 @@ Result<Report> run_node(const NodeCommandOptions& options) {
     watch_launcher(options.launcher_descriptor);
   }
   FLOE_RETURN_IF_ERROR(prepare_process());
-  const Result<NodeConfiguration> configuration = load_configuration(options);
+  Result<NodeConfiguration> configuration = load_configuration(options);
   FLOE_RETURN_IF_ERROR(configuration);
+  if (!configuration->cores.empty() && !set_allowed_cores(0, configuration->cores)) {
+    // The cuts must stay restorable on a machine with other cores.
+    spdlog::error("{}", make_system_error("cannot run on cores {}", fmt::join(configuration->cores, ",")).message);
+    configuration->cores.clear();
+  }
   if (!configuration->metrics_address.empty()) {
     // Protection matters more than its metrics.
     if (const Result<> result = start_metrics_server(configuration->metrics_address, configuration->socket); !result) {

@@ -115,6 +115,17 @@ Result<> read_ups_urls(const toml::node& value, std::vector<std::string>& urls) 
   return Ok{};
 }
 
+Result<> read_cores(const toml::node& value, CoreList& cores) {
+  if (!value.is_array()) {
+    return make_error(ErrorCode::kInvalidArgument, "expected an array of core numbers, such as [0, 1]");
+  }
+  const auto parse_core = [](int64_t core) { return parse_integer(std::to_string(core), 0, kMaxCoreCount - 1); };
+  for (const toml::node& element : *value.as_array()) {
+    FLOE_RETURN_IF_ERROR(make_reader<int64_t>(cores.emplace_back(), parse_core)(element));
+  }
+  return Ok{};
+}
+
 Result<> read_seed(std::string_view key, const toml::node& value, std::vector<NodeAddress>& seeds) {
   const Result<NodeId> id = parse_node_id(key);
   FLOE_RETURN_IF_ERROR(id);
@@ -168,6 +179,7 @@ std::map<std::string_view, ValueReader> make_readers(NodeConfiguration& configur
       {"credentials_directory", make_reader(configuration.credentials_directory, parse_nonempty_text)},
       {"seeds", make_table_reader(node.seeds, read_seed)},
       {"credentials", make_table_reader(configuration.credential_files, read_credential_file)},
+      {"cores", [&configuration](const toml::node& value) { return read_cores(value, configuration.cores); }},
       {"rack", make_reader(node.rack, parse_nonempty_text)},
       {"ups", [&node](const toml::node& value) { return read_ups_urls(value, node.ups_urls); }},
       {"metrics_address", make_reader(configuration.metrics_address, parse_metrics_address)},
@@ -252,6 +264,9 @@ Result<> write_node_configuration(const Path& path, const NodeConfiguration& con
   insert_limit("disk_rate", configuration.disk_rate, "/s");
   insert_limit("network_rate", configuration.network_rate, "/s");
   table["ups"].as_array()->insert(table["ups"].as_array()->cend(), node.ups_urls.begin(), node.ups_urls.end());
+  for (const uint32_t core : configuration.cores) {
+    table.emplace<toml::array>("cores").first->second.as_array()->push_back(int64_t{core});
+  }
   if (!node.rack.empty()) {
     table.insert("rack", node.rack);
   }

@@ -5,6 +5,7 @@
 
 #include "cli/files.h"
 #include "control/node_options.h"
+#include "linux/cores.h"
 
 namespace floe::cli {
 
@@ -26,6 +27,7 @@ struct NodeConfiguration {
   std::map<std::string, std::string> credential_files;
   std::string metrics_address;  ///< HOST:PORT. Empty: no metrics are served.
   Path power_supply_directory = "/sys/class/power_supply";
+  CoreList cores;  ///< The node and its tasks run only on these. Empty: on those that the node inherits.
   bool is_polling_enabled = true;
   bool uses_logind = true;    ///< Applies to a battery node.
   uint64_t disk_rate = 0;     ///< Bytes per second. 0: unlimited.

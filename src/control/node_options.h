@@ -14,6 +14,13 @@ struct NodeAddress {
   std::string address;  ///< HOST:PORT.
 };
 
+inline constexpr std::string_view kLocalMachineName = "localhost";
+
+/// Returns the host of a HOST:PORT `address`, or kLocalMachineName for every loopback address.
+inline std::string_view get_machine_name(std::string_view address) {
+  return address.starts_with("127.") ? kLocalMachineName : address.substr(0, address.rfind(':'));
+}
+
 struct NodeOptions {
   NodeId id = NodeId::kNone;
   std::string address;  ///< HOST:PORT.

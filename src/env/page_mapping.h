@@ -7,6 +7,7 @@
 #include "base/buffer.h"
 #include "base/duration.h"
 #include "base/executor.h"
+#include "base/future.h"
 #include "base/ids.h"
 #include "base/pages.h"
 #include "base/result.h"

@@ -31,6 +31,20 @@ struct TaskCommand {
   /// The process has the node's values for those that are absent, and no limit above the node's hard limit.
   std::vector<ResourceLimit> resource_limits;
   std::optional<uint32_t> umask;
+  uint64_t job_id = 0;
+  uint32_t task_index = 0;
+  /// The tasks of the job on this node, including those that have not started.
+  uint32_t local_task_count = 1;
+};
+
+/// Returns the outermost level of OMP_NUM_THREADS in the NAME=VALUE entries of `environment`, or else 1.
+uint32_t get_thread_count(const std::vector<std::string>& environment);
+
+struct TaskProcessStatus {
+  uint32_t task_index = 0;
+  int32_t process_id = 0;
+  /// The CPU time of its threads divided by its age.
+  double used_core_count = 0;
 };
 
 /// Distinguishes a directory on a mounted file system from the directory that has its path before the mount.
@@ -96,6 +110,11 @@ class TaskLauncher {
   /// complete, as on a network file system whose server is down.
   virtual Future<JobFiles> inspect_files(std::string working_directory, std::vector<std::string> paths,
                                          std::vector<std::string> used_paths) = 0;
+
+  /// The numbers of this machine's cores on which tasks may run, in ascending order.
+  virtual std::vector<uint32_t> list_cores() const = 0;
+  /// The processes of the job that have not exited, by ascending task index.
+  virtual std::vector<TaskProcessStatus> list_processes(uint64_t job_id) const = 0;
 };
 
 }  // namespace floe

@@ -21,6 +21,8 @@ FileDescriptor open_process_file(fmt::format_string<pid_t&> pattern, pid_t proce
   return FileDescriptor(::open(path.data(), O_RDONLY | O_CLOEXEC));
 }
 
+}  // namespace
+
 // opendir allocates, which a signal handler must not.
 void visit_threads(pid_t process_id, absl::FunctionRef<void(pid_t)> visit) {
   const FileDescriptor directory = open_process_file("/proc/{0}/task", process_id);
@@ -35,8 +37,6 @@ void visit_threads(pid_t process_id, absl::FunctionRef<void(pid_t)> visit) {
     }
   }
 }
-
-}  // namespace
 
 void visit_thread_children(pid_t thread_id, absl::FunctionRef<void(pid_t)> visit) {
   // The file has decimal ids, each followed by a space.

@@ -7,6 +7,7 @@
 
 namespace floe::ipc {
 
+void visit_threads(pid_t process_id, absl::FunctionRef<void(pid_t)> visit);
 /// Calls `visit` for each child of the thread `thread_id`. Orphans become children of their reaper's main thread.
 void visit_thread_children(pid_t thread_id, absl::FunctionRef<void(pid_t)> visit);
 /// The same for every thread of `process_id`.

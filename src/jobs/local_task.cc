@@ -32,8 +32,11 @@ wire::JoinGroupReplyT make_stop_reply() {
 }  // namespace
 
 bool LocalTask::launch_process(TaskLauncher& launcher, uint64_t job_id, const wire::RunJobRequestT& request,
-                               Callback on_exit) {
+                               uint32_t local_task_count, Callback on_exit) {
   TaskCommand command{request.program, request.arguments, request.environment, request.working_directory};
+  command.job_id = job_id;
+  command.task_index = index_;
+  command.local_task_count = local_task_count;
   for (const wire::ResourceLimit& limit : request.resource_limits) {
     command.resource_limits.push_back({limit.resource(), limit.soft_limit(), limit.hard_limit()});
   }

@@ -29,7 +29,8 @@ class LocalTask {
 
   /// Starts the process. `on_exit` runs once it has exited and that is reported, and may destroy this object.
   /// Returns false, after reporting the failure, if it cannot be started.
-  bool launch_process(TaskLauncher& launcher, uint64_t job_id, const wire::RunJobRequestT& request, Callback on_exit);
+  bool launch_process(TaskLauncher& launcher, uint64_t job_id, const wire::RunJobRequestT& request,
+                      uint32_t local_task_count, Callback on_exit);
   /// Completes once the process has called floe_run_task, where it then waits for `admit_process`. If it fails before
   /// that, so does the future, with kConflict, and the home gets no report. Call it before `launch_process`.
   Future<> wait_for_start();

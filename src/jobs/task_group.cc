@@ -155,7 +155,8 @@ void TaskGroup::launch_tasks() {
   }
   for (const auto& [index, task] : tasks_) {
     if (!task->is_launched() && task->is_active() &&
-        !task->launch_process(launcher_, job_id_, request_, [this, index = index] { handle_task_exit(index); })) {
+        !task->launch_process(launcher_, job_id_, request_, static_cast<uint32_t>(tasks_.size()),
+                              [this, index = index] { handle_task_exit(index); })) {
       return;
     }
   }

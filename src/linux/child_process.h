@@ -13,6 +13,7 @@
 #include "base/file_descriptor.h"
 #include "base/future.h"
 #include "env/task_launcher.h"
+#include "linux/cores.h"
 #include "linux/event_loop.h"
 
 namespace floe {
@@ -38,6 +39,7 @@ class ChildProcess : public AsyncScope {
     /// Each is lowered to the node's hard limit.
     std::vector<ResourceLimit> resource_limits;
     std::optional<mode_t> umask;
+    CoreList cores;  ///< If empty, the node's.
   };
 
   /// Returns once the program is executing. A missing program or working directory is kNotFound.

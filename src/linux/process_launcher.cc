@@ -73,19 +73,24 @@ class PipeReader : public AsyncScope {
 class LaunchedProcess final : public TaskProcess, public AsyncScope {
  public:
   LaunchedProcess(EventLoop& loop, std::shared_ptr<ChildProcess> process, FileDescriptor output, FileDescriptor errors,
-                  TaskCallbacks callbacks)
-      : callbacks_(std::move(callbacks)),
+                  TaskCallbacks callbacks, CoreBinder& binder)
+      : binder_(binder),
+        callbacks_(std::move(callbacks)),
         output_(loop, std::move(output), false, callbacks_),
         errors_(loop, std::move(errors), true, callbacks_),
         process_(std::move(process)) {
     process_->wait_for_exit().then(guard([this, &loop](Result<ExitStatus> status) {
+      binder_.remove_process(process_->get_process_id());
       Future<> output_end = status->is_success() ? wait_for_output_end(loop) : Future<>(Ok{});
       std::move(output_end).then(guard([this, status](const Result<>& /*result*/) { report_exit(*status); }));
     }));
   }
 
   // Before the pipes close: SIGPIPE must not end the process before its descendants.
-  ~LaunchedProcess() override { process_->kill(); }
+  ~LaunchedProcess() override {
+    binder_.remove_process(process_->get_process_id());
+    process_->kill();
+  }
 
   void drain_output() override {
     output_.drain();
@@ -111,6 +116,7 @@ class LaunchedProcess final : public TaskProcess, public AsyncScope {
     std::exchange(callbacks_.on_exit, nullptr)(status);
   }
 
+  CoreBinder& binder_;
   TaskCallbacks callbacks_;
   PipeReader output_;
   PipeReader errors_;
@@ -170,18 +176,20 @@ Result<std::unique_ptr<TaskProcess>> ProcessLauncher::launch(const TaskCommand& 
                                 .error_descriptor = errors->write_end.get(),
                                 .kills_descendants = true,
                                 .resource_limits = command.resource_limits,
-                                .umask = command.umask};
+                                .umask = command.umask,
+                                .cores = binder_.choose_cores(command)};
   std::erase_if(options.environment, [](const std::string& entry) { return entry.starts_with(kSocketVariablePrefix); });
   options.environment.push_back(fmt::format("{}{}", kSocketVariablePrefix, socket_path_.native()));
   auto spawned = ChildProcess::spawn(loop_, options);
   FLOE_RETURN_IF_ERROR(spawned);
   const std::shared_ptr<ChildProcess> process = *std::move(spawned);
   supervisor_.add_process(process);
+  binder_.add_process(command, process->get_process_id(), options.cores);
   if (launch_observer_) {
     launch_observer_(process->get_process_id(), command.working_directory);
   }
   return std::make_unique<LaunchedProcess>(loop_, process, std::move(output->read_end), std::move(errors->read_end),
-                                           std::move(callbacks));
+                                           std::move(callbacks), binder_);
 }
 
 }  // namespace floe
