@@ -27,6 +27,7 @@ struct Scenario {
   bool has_slow_disk = false;
   /// Whether the dirty bytes of a writer are inversely proportional to its rank, rather than equal.
   bool is_zipf = false;
+  Duration sync_latency = 8ms;
 };
 
 /// The writers of a real cut start within about this time of each other.
@@ -57,6 +58,7 @@ void run_scenario(const Scenario& scenario) {
   sim::WorldOptions options;
   options.disk.bytes_per_second = scenario.disk_megabytes_per_second * kMegabyte;
   options.network.bytes_per_second = scenario.link_megabytes_per_second * kMegabyte;
+  options.disk.sync_latency = scenario.sync_latency;
   SimulatedCluster cluster(scenario.node_count, options);
   FLOE_CHECK(cluster.probe_drain_rates());
   cluster.world.scheduler.run_for(10s);
@@ -83,8 +85,10 @@ void run_scenario(const Scenario& scenario) {
   }
   FLOE_CHECK(cluster.run(wait_for_all(std::move(flushes))));
   const double seconds = to_seconds(cluster.world.scheduler.now() - start);
+  const StripeShape shape = StripeShape::fit(kMaxStripePageCount, static_cast<uint32_t>(scenario.node_count));
+  const double amplification = static_cast<double>(shape.get_width()) / shape.data_count;
   const double roofline =
-      std::max(1.25 * dirty_bytes / static_cast<double>(scenario.node_count * options.disk.bytes_per_second),
+      std::max(amplification * dirty_bytes / static_cast<double>(scenario.node_count * options.disk.bytes_per_second),
                hot_bytes / static_cast<double>(options.network.bytes_per_second));
   fmt::print("{:<16} {:>8.2f} {:>10.2f} {:>6.3f} {:>13.3f} {:>8} {:>13.1f} {:>11.1f} {:>10.1f}\n", scenario.name,
              seconds, roofline, seconds / roofline,
@@ -126,6 +130,10 @@ int main(int argc, char** argv) {
       {"1gbe-zipf", 16, 150, 125, 1500, 16, 1, false, true},
       {"10gbe-hot1", 64, 150, 1250, 3000, 1},
       {"10gbe-even", 16, 150, 1250, 3750, 16},
+      {"3gbe-even", 16, 150, 340, 12500, 16},
+      {"3gbe-4-even", 4, 150, 340, 3000, 4},
+      // A disk that is limited to 250 operations a second, of which a sync takes 10.
+      {"3gbe-slow-sync", 16, 135, 340, 12500, 16, 1, false, false, std::chrono::milliseconds(40)},
   };
   fmt::print(
       "scenario          seconds roofline_s  ratio amplification rewrites achieved_MB/s probed_MB/s final_MB/s\n");

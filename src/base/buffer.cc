@@ -21,7 +21,7 @@ Buffer Buffer::allocate_aligned(size_t size) {
 
 Buffer Buffer::copy_from(std::span<const std::byte> bytes) {
   Buffer buffer = allocate(bytes.size());
-  std::ranges::copy(bytes, buffer.data());
+  std::copy_n(bytes.data(), bytes.size(), buffer.data());
   return buffer;
 }
 

@@ -4,8 +4,10 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/uio.h>
 
 #include <algorithm>
+#include <climits>
 
 #include "base/pages.h"
 #include "base/system_error.h"
@@ -14,27 +16,60 @@
 namespace floe {
 namespace {
 
-/// Returns the concatenation of `parts` at an address that O_DIRECT accepts.
 Buffer gather_aligned(const std::vector<Buffer>& parts) {
-  if (parts.size() == 1 && reinterpret_cast<uintptr_t>(parts[0].data()) % kPageSize == 0) {
-    return parts[0];
-  }
   Buffer buffer = Buffer::allocate_aligned(count_bytes(parts));
   std::byte* destination = buffer.data();
   for (const Buffer& part : parts) {
-    destination = std::ranges::copy(part.span(), destination).out;
+    destination = std::copy_n(part.data(), part.size(), destination);
   }
   return buffer;
 }
 
-Result<> write_fully(const FileDescriptor& file, const std::string& path, uint64_t offset, const Buffer& buffer) {
-  for (size_t total = 0; total < buffer.size();) {
-    const ssize_t count =
-        ::pwrite(file.get(), buffer.data() + total, buffer.size() - total, static_cast<off_t>(offset + total));
-    if (count < 0) {
-      return make_system_error("writing {} bytes at offset {} of {}", buffer.size(), offset, path);
+/// Returns the bytes of `parts` as whole aligned pages, which O_DIRECT needs. It copies only the parts that are not.
+std::vector<Buffer> align_parts(const std::vector<Buffer>& parts) {
+  std::vector<Buffer> aligned_parts;
+  std::vector<Buffer> unaligned_parts;
+  size_t offset = 0;
+  for (const Buffer& part : parts) {
+    if ((offset | part.size() | reinterpret_cast<uintptr_t>(part.data())) % kPageSize != 0) {
+      unaligned_parts.push_back(part);
+    } else {
+      if (!unaligned_parts.empty()) {
+        aligned_parts.push_back(gather_aligned(std::exchange(unaligned_parts, {})));
+      }
+      aligned_parts.push_back(part);
     }
-    total += count;
+    offset += part.size();
+  }
+  if (!unaligned_parts.empty()) {
+    aligned_parts.push_back(gather_aligned(unaligned_parts));
+  }
+  return aligned_parts;
+}
+
+Result<> write_fully(const FileDescriptor& file, const std::string& path, uint64_t offset,
+                     const std::vector<Buffer>& parts) {
+  std::vector<iovec> vectors;
+  vectors.reserve(parts.size());
+  for (const Buffer& part : parts) {
+    vectors.push_back({part.data(), part.size()});
+  }
+  for (std::span<iovec> unwritten = vectors; !unwritten.empty();) {
+    const ssize_t count =
+        ::pwritev(file.get(), unwritten.data(), static_cast<int>(std::min<size_t>(unwritten.size(), IOV_MAX)),
+                  static_cast<off_t>(offset));
+    if (count < 0) {
+      return make_system_error("writing {} bytes at offset {} of {}", count_bytes(parts), offset, path);
+    }
+    auto size = static_cast<size_t>(count);
+    offset += size;
+    for (; !unwritten.empty() && size >= unwritten.front().iov_len; unwritten = unwritten.subspan(1)) {
+      size -= unwritten.front().iov_len;
+    }
+    if (size > 0) {
+      unwritten.front() = {static_cast<std::byte*>(unwritten.front().iov_base) + size,
+                           unwritten.front().iov_len - size};
+    }
   }
   return Ok{};
 }
@@ -145,7 +180,7 @@ Result<std::vector<FileInfo>> DiskDirectory::list_files() const {
 Result<> DiskDirectory::write(const std::string& name, uint64_t offset, const std::vector<Buffer>& parts) {
   const auto file = get_cached_file(name, O_CREAT);
   FLOE_RETURN_IF_ERROR(file);
-  return write_fully((*file)->descriptor, get_path(name), offset, gather_aligned(parts));
+  return write_fully((*file)->descriptor, get_path(name), offset, align_parts(parts));
 }
 
 Result<> DiskDirectory::sync(const std::string& name) {
@@ -197,7 +232,7 @@ Result<> DiskDirectory::replace_file(const std::string& name, const Buffer& cont
   const std::string temporary_name = "." + name;
   const auto file = open_file(temporary_name, O_WRONLY | O_CREAT | O_TRUNC);
   FLOE_RETURN_IF_ERROR(file);
-  Result<> result = write_fully(*file, get_path(temporary_name), 0, contents);
+  Result<> result = write_fully(*file, get_path(temporary_name), 0, {contents});
   if (result && (::fdatasync(file->get()) != 0 ||
                  ::renameat(descriptor_.get(), temporary_name.c_str(), descriptor_.get(), name.c_str()) != 0)) {
     result = make_system_error("replacing {}", get_path(name));

@@ -19,7 +19,11 @@ void write_packet_range(const Packet& packet, size_t begin, size_t end, Outgoing
   }
 }
 
-Buffer allocate_part(size_t size) { return size == 0 ? Buffer() : Buffer::allocate(size); }
+/// A large part may be a fragment, which the disk then takes without a copy.
+Buffer allocate_part(size_t size) {
+  constexpr size_t kMinAlignedSize = 64 << 10;
+  return size == 0 ? Buffer() : size < kMinAlignedSize ? Buffer::allocate(size) : Buffer::allocate_aligned(size);
+}
 
 }  // namespace
 

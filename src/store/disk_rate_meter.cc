@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/hash.h"
 #include "base/pages.h"
@@ -18,8 +19,13 @@ constexpr Duration kProbeDuration = 200ms;
 constexpr Duration kProbeGap = 3ms;
 
 constexpr double kBatchSeconds = 0.1;
+/// A batch is longer, up to kMaxBatchSeconds, if its sync would take more than this fraction of it.
+constexpr double kMaxSyncFraction = 1.0 / 12;
+constexpr double kMaxBatchSeconds = 0.5;
+/// The weight of a sync in the moving average, and the most that a stalled one counts.
+constexpr double kSyncWeight = 0.25;
+constexpr double kMaxSyncSeconds = 0.1;
 constexpr double kMinBatchSize = 128 << 10;
-constexpr double kMaxBatchSize = 8 << 20;
 /// A batch with less than this much transfer time measures only the latency.
 constexpr double kMinSampleSeconds = 0.005;
 /// Each sample covers at least `kBatchSeconds` of writing.
@@ -56,6 +62,7 @@ Future<double> DiskRateMeter::time_write(Disk& disk, uint64_t offset, uint64_t s
   co_await sleep_for(clock_, kProbeGap);
   const TimePoint start = clock_.now();
   co_await disk.write(kProbeFileName, offset, std::move(pages));
+  begin_sync();
   co_await disk.sync(kProbeFileName);
   co_return std::max(kMinSeconds, to_seconds(clock_.now() - start));
 }
@@ -67,15 +74,20 @@ Future<> DiskRateMeter::time_growing_writes(Disk& disk, uint64_t size_limit) {
     co_return Ok{};
   }
   const double creation_seconds = co_await time_write(disk, 0, kPageSize);
-  const TimePoint deadline = clock_.now() + kProbeDuration;
+  TimePoint deadline = clock_.now() + kProbeDuration;
   const double append_seconds = co_await time_write(disk, kPageSize, kPageSize);
   latency_seconds_ = std::min(creation_seconds, append_seconds);
+  sync_seconds_ = std::min({latency_seconds_, get_sync_seconds(), kMaxSyncSeconds});
   uint64_t offset = 2 * kPageSize;
   uint64_t size = kMinProbeWriteSize;
   double previous_sample = 0;
   while (true) {
     const double seconds = co_await time_write(disk, offset, size);
-    const double sample = static_cast<double>(size) / seconds;
+    // A write is charged only its share of the sync of a full batch.
+    const double excess_seconds =
+        std::min(sync_seconds_, get_sync_seconds()) * std::max(0.0, 1 - seconds / get_batch_seconds());
+    deadline += from_seconds(excess_seconds);
+    const double sample = static_cast<double>(size) / std::max(seconds / 2, seconds - excess_seconds);
     rate_ = std::max(sample, std::exchange(previous_sample, sample));
     offset += size;
     const double remaining_seconds = std::clamp(to_seconds(deadline - clock_.now()), 0.0, kBatchSeconds);
@@ -99,6 +111,9 @@ void DiskRateMeter::end_batch(bool has_succeeded) {
   const bool follows_idle_time = start - std::exchange(previous_batch_end_, clock_.now()) > 1ms;
   const double elapsed = std::max(kMinSeconds, to_seconds(clock_.now() - start));
   const auto bytes = static_cast<double>(batch_bytes_);
+  if (has_succeeded) {
+    sync_seconds_ = std::lerp(sync_seconds_, std::min(kMaxSyncSeconds, get_sync_seconds()), kSyncWeight);
+  }
   if (follows_idle_time) {
     busy_bytes_ = 0;
     unconfirmed_ = {};
@@ -153,8 +168,12 @@ double DiskRateMeter::get_rate() const {
   return std::min(rate_, (static_cast<double>(batch_bytes_) + rate_ * kBatchSeconds) / elapsed);
 }
 
+double DiskRateMeter::get_batch_seconds() const {
+  return std::clamp(sync_seconds_ / kMaxSyncFraction, kBatchSeconds, kMaxBatchSeconds);
+}
+
 uint64_t DiskRateMeter::get_batch_size_limit() const {
-  return static_cast<uint64_t>(std::clamp(rate_ * kBatchSeconds, kMinBatchSize, kMaxBatchSize));
+  return static_cast<uint64_t>(std::clamp<double>(rate_ * get_batch_seconds(), kMinBatchSize, kMaxBatchSize));
 }
 
 }  // namespace floe::store

@@ -9,6 +9,8 @@
 
 namespace floe::store {
 
+inline constexpr uint64_t kMaxBatchSize = uint64_t{64} << 20;
+
 /// Estimates the rate at which a disk writes and syncs full batches, from a probe and from every batch since.
 ///
 /// It is the median of the recent samples, weighted by their duration, so that a short stall of the disk or of this
@@ -23,6 +25,7 @@ class DiskRateMeter : public AsyncScope {
 
   /// One batch runs at a time.
   void begin_batch(uint64_t byte_count);
+  void begin_sync() { sync_start_ = clock_.now(); }
   void end_batch(bool has_succeeded);
   /// One such read runs at a time. A batch that overlaps it is no sample, because compaction yields to a freeze.
   void begin_compaction_read() { is_compaction_reading_ = has_batch_overlapped_compaction_ = true; }
@@ -30,7 +33,8 @@ class DiskRateMeter : public AsyncScope {
 
   /// Bytes per second, lowered while the current batch is overdue.
   double get_rate() const;
-  /// Large enough to amortize a sync, and small enough not to delay other users of the disk for long.
+  /// Long enough to amortize a sync, and short enough not to delay other users of the disk for long.
+  double get_batch_seconds() const;
   uint64_t get_batch_size_limit() const;
 
  private:
@@ -44,6 +48,8 @@ class DiskRateMeter : public AsyncScope {
 
   Future<double> time_write(Disk& disk, uint64_t offset, uint64_t size);
   Future<> time_growing_writes(Disk& disk, uint64_t size_limit);
+  /// The time since `begin_sync`.
+  double get_sync_seconds() const { return to_seconds(clock_.now() - sync_start_); }
   void add_batches(const Sample& batches);
   double compute_median_rate() const;
 
@@ -52,8 +58,11 @@ class DiskRateMeter : public AsyncScope {
   double probed_rate_ = 1e6;
   /// The time to write and sync one page.
   double latency_seconds_ = 0;
+  /// A moving average of the syncs of batches. It is long on a disk that limits its operations a second.
+  double sync_seconds_ = 0;
 
   std::optional<TimePoint> batch_start_;
+  TimePoint sync_start_;
   uint64_t batch_bytes_ = 0;
   TimePoint previous_batch_end_;
   bool is_compaction_reading_ = false;

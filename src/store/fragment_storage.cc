@@ -15,8 +15,8 @@ using store::SegmentNumber;
 namespace {
 
 constexpr uint64_t kSegmentsPerDisk = 32;
-constexpr uint64_t kMaxSegmentSize = uint64_t{64} << 20;
-constexpr uint64_t kReservedSegmentCount = 2;
+/// Closing a segment costs the disk three syncs.
+constexpr uint64_t kMaxSegmentSize = uint64_t{512} << 20;
 /// The backlog may reach the larger of these.
 constexpr double kMaxBacklogBytes = 32 << 20;
 constexpr double kMaxBacklogSeconds = 2;
@@ -25,9 +25,6 @@ constexpr Duration kFlushIdleTime = 1s;
 constexpr Duration kFlushPollPeriod = 100ms;
 
 uint64_t get_size(const FragmentStorage::Entry& entry) { return entry.stored.checksums.size() * kPageSize; }
-uint64_t get_segment_size_limit(uint64_t total_bytes) {
-  return std::min(total_bytes / kSegmentsPerDisk, kMaxSegmentSize);
-}
 uint64_t subtract_saturating(uint64_t minuend, uint64_t subtrahend) { return minuend - std::min(minuend, subtrahend); }
 
 }  // namespace
@@ -49,7 +46,7 @@ Future<> FragmentStorage::open() {
   for (const auto& segment : sizes) {
     co_await recover_segment(segment.first, segment.second.first, segment.second.second);
   }
-  segment_size_limit_ = get_segment_size_limit(get_total_bytes());
+  update_max_batch_size();
   co_return co_await rate_meter_.probe_disk(disk_, subtract_saturating(get_total_bytes(), used_bytes_));
 }
 
@@ -84,8 +81,20 @@ uint64_t FragmentStorage::get_total_bytes() const {
   return std::min(size_limit_, used_bytes_ + std::min(disk_.get_free_bytes(), UINT64_MAX - used_bytes_));
 }
 
+// The file system may have been nearly full when this storage was opened.
+void FragmentStorage::update_max_batch_size() {
+  max_batch_size_ = std::clamp(get_total_bytes() / kSegmentsPerDisk, max_batch_size_, store::kMaxBatchSize);
+}
+
+uint64_t FragmentStorage::get_segment_size_limit(uint64_t total_bytes) const {
+  return std::clamp(total_bytes / kSegmentsPerDisk, max_batch_size_, kMaxSegmentSize);
+}
+
+// Compaction needs room for a copy of any segment, whose last batch may pass the limit.
 uint64_t FragmentStorage::get_capacity_bytes() const {
-  return subtract_saturating(get_total_bytes(), kReservedSegmentCount * segment_size_limit_);
+  const uint64_t total_bytes = get_total_bytes();
+  return subtract_saturating(total_bytes,
+                             std::max(get_segment_size_limit(total_bytes) + max_batch_size_, largest_segment_size_));
 }
 
 uint64_t FragmentStorage::get_free_bytes() const {
@@ -96,6 +105,9 @@ uint64_t FragmentStorage::get_free_bytes() const {
 void FragmentStorage::add_file_bytes(SegmentNumber segment, uint64_t byte_count) {
   segments_[segment].file_bytes += byte_count;
   used_bytes_ += byte_count;
+  if (segments_[segment].file_bytes > store::kMaxBatchSize) {
+    largest_segment_size_ = std::max(largest_segment_size_, segments_[segment].file_bytes);
+  }
 }
 
 void FragmentStorage::add_entry(Entry entry) {
@@ -140,9 +152,8 @@ Future<> FragmentStorage::write_queued_batches() {
       co_await close_segment();
       continue;
     }
-    // The file system may have been nearly full when this storage was opened.
-    segment_size_limit_ = std::max(segment_size_limit_, get_segment_size_limit(get_total_bytes()));
-    const uint64_t size_limit = std::min(rate_meter_.get_batch_size_limit(), segment_size_limit_);
+    update_max_batch_size();
+    const uint64_t size_limit = std::min(rate_meter_.get_batch_size_limit(), max_batch_size_);
     std::vector<Append> batch;
     for (uint64_t size = 0; !queue_.empty() && size <= size_limit; queue_.pop_front()) {
       size += queue_.front().blocks.bytes.size();
@@ -173,6 +184,7 @@ Future<> FragmentStorage::write_batch(std::vector<Append> batch) {
   const std::string name = store::get_segment_name(open_segment_);
   Result<> result = co_await disk_.write(name, offset, std::move(parts)).as_result();
   if (result) {
+    rate_meter_.begin_sync();
     result = co_await disk_.sync(name).as_result();
   }
   rate_meter_.end_batch(static_cast<bool>(result));
@@ -191,7 +203,7 @@ Future<> FragmentStorage::write_batch(std::vector<Append> batch) {
     spdlog::warn("cannot append {} bytes to {}: {}", data_size, name, result.error().message);
   }
   // After an error the state of the file's tail is unknown, so nothing more is appended to it.
-  is_close_requested_ |= !result || offset + header_size + data_size >= segment_size_limit_;
+  is_close_requested_ |= !result || offset + header_size + data_size >= get_segment_size_limit(get_total_bytes());
   co_return Ok{};
 }
 

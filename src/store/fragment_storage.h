@@ -41,13 +41,14 @@ class FragmentStorage : public AsyncScope {
   Epoch get_highest_epoch() const { return highest_epoch_; }
   uint64_t get_used_bytes() const { return used_bytes_; }
   /// The bytes that fragments may occupy in all: the quota, or less if the file system is nearly full. It excludes a
-  /// reserve for compaction of 1/16, at most 128 MiB.
+  /// reserve for compaction of 1/16 of a small disk, and at most 576 MiB.
   uint64_t get_capacity_bytes() const;
   /// Bytes per second of synced writes. It falls at once when the disk slows.
   double get_write_rate() const { return rate_meter_.get_rate(); }
 
   // The rest is for the Store.
 
+  Duration get_batch_duration() const { return from_seconds(rate_meter_.get_batch_seconds()); }
   /// The bytes that are accepted but not yet synced.
   uint64_t get_backlog_bytes() const { return backlog_bytes_; }
   uint64_t get_free_bytes() const;
@@ -85,6 +86,8 @@ class FragmentStorage : public AsyncScope {
   };
 
   uint64_t get_total_bytes() const;
+  void update_max_batch_size();
+  uint64_t get_segment_size_limit(uint64_t total_bytes) const;
   void add_file_bytes(store::SegmentNumber segment, uint64_t byte_count);
   void add_entry(Entry entry);
   Future<> recover_segment(store::SegmentNumber segment, uint64_t size, uint64_t index_size);
@@ -108,7 +111,9 @@ class FragmentStorage : public AsyncScope {
 
   Index index_;
   absl::btree_map<store::SegmentNumber, Segment> segments_;
-  uint64_t segment_size_limit_ = 0;
+  uint64_t max_batch_size_ = 0;
+  /// Of those above kMaxBatchSize, which exceed the limit once other files have filled the file system.
+  uint64_t largest_segment_size_ = 0;
   uint64_t used_bytes_ = 0;
   Epoch highest_epoch_ = 0;
 
