@@ -55,6 +55,7 @@ constexpr auto kScriptedProbes = std::to_array<std::string_view>({
     "power.detach_overdue",
     "store.busy_set_skipped",
     "store.damaged_batch_header",
+    "store.zero_stripe",
 });
 
 struct Options {

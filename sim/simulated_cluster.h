@@ -19,7 +19,9 @@ struct ClusterOptions {
   size_t node_count = 3;
   WorldOptions world{.network = {.requires_addresses = true}};
   /// The template of every node's options. `id`, `address`, `cluster_id` and `seeds` are filled in.
-  NodeOptions node;
+  /// Simulated clients write a few words of a page, so only without compression do pages load the disks as real ones
+  /// do.
+  NodeOptions node{.is_compression_enabled = false};
 };
 
 /// One connection to a node's client socket.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "store/unit_codec.h"
 
 namespace floe {
 namespace {
@@ -23,16 +24,23 @@ bool needs_frame(const PageEntry& entry, Storage storage) {
   return entry.is_owned() && entry.is_idle() && !entry.is_resident && entry.storage == storage;
 }
 
+/// A gap within the units of a compressed stripe does not count, since it is read and decoded anyway.
+bool are_adjacent(const wire::OwnedExtent& previous, const wire::OwnedExtent& next) {
+  const uint64_t gap =
+      uint64_t{next.location().page_offset()} - previous.location().page_offset() - previous.page_count();
+  return next.location().stripe() == previous.location().stripe() &&
+         gap < (is_compressed(next.location()) ? store::kUnitPageCount : 1);
+}
+
 /// Divides `extents` into sequences that are adjacent in a stripe, ordered by their first page.
 std::vector<std::vector<wire::OwnedExtent>> group_by_location(std::vector<wire::OwnedExtent> extents) {
   std::ranges::sort(extents, {}, [](const wire::OwnedExtent& extent) {
     return std::pair(extent.location().stripe(), extent.location().page_offset());
   });
   std::vector<std::vector<wire::OwnedExtent>> groups;
-  wire::Location next_location;
   for (const wire::OwnedExtent& extent : extents) {
-    (extent.location() == next_location ? groups.back() : groups.emplace_back()).push_back(extent);
-    next_location = advance_location(extent.location(), extent.page_count());
+    (!groups.empty() && are_adjacent(groups.back().back(), extent) ? groups.back() : groups.emplace_back())
+        .push_back(extent);
   }
   std::ranges::sort(groups, {}, [](const auto& group) { return group.front().first_page(); });
   return groups;

@@ -201,9 +201,9 @@ Future<> Writeback::submit_batches() {
     co_await store_.wait_for_write_capacity();
     fill_batch();
     if (const auto found = batches_.find(first_unsubmitted_slot_); found != batches_.end()) {
-      const auto& [first_slot, batch] = *found;
+      auto& [first_slot, batch] = *found;
       first_unsubmitted_slot_ += batch.slots.size();
-      store_.write_stripe(batch.data.slice(0, batch.slots.size() * kPageSize))
+      store_.write_stripe(std::exchange(batch.data, {}).slice(0, batch.slots.size() * kPageSize))
           .then(guard([this, first_slot = first_slot](Result<wire::Location> location) {
             complete_batch(first_slot, *location);
           }));
@@ -306,7 +306,7 @@ void Writeback::complete_batch(uint64_t first_slot, const wire::Location& locati
     }
     PageEntry& entry = pages_.table[page];
     if (entry.storage == Storage::kFlushing && entry.location.stripe() == first_slot + index) {
-      entry.storage = Storage::kClean;
+      entry.storage = location.stripe() == 0 ? Storage::kZero : Storage::kClean;
       entry.location = advance_location(location, index);
       on_clean_(page);
     } else {

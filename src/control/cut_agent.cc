@@ -104,7 +104,6 @@ Future<wire::FlushReplyT> CutAgent::flush(Future<FlushedPages> pages, std::vecto
   if (is_fragmented(manifest)) {
     count_probe<"control.manifest_packed">();
     pack_extents(manifest);
-    reply.is_manifest_packed = true;
   }
   if (manifest != wire::ManifestT()) {
     wire::BlobT blob = co_await participant_.get_store().write_blob(wire::serialize(manifest));

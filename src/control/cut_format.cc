@@ -17,7 +17,7 @@ constexpr std::array<char, 8> kSealMagic = {'F', 'L', 'O', 'E', 'S', 'E', 'A', '
 
 struct SealHeader {
   std::array<char, 8> magic = kSealMagic;
-  uint32_t format_version = kCutFormatVersion;
+  uint32_t format_version = kSealFormatVersion;
   uint32_t checksum = 0;  ///< The CRC32C of the rest of the file, starting from the format version as its seed.
 };
 
@@ -34,7 +34,7 @@ Error make_version_error(std::string_view what, uint32_t format_version, uint32_
 
 Buffer encode_seal(const wire::SealT& seal) {
   const Buffer body = wire::serialize(seal);
-  const SealHeader header{.checksum = compute_checksum(kCutFormatVersion, body.span())};
+  const SealHeader header{.checksum = compute_checksum(kSealFormatVersion, body.span())};
   Buffer bytes = Buffer::allocate(sizeof(header) + body.size());
   std::memcpy(bytes.data(), &header, sizeof(header));
   std::ranges::copy(body.span(), bytes.data() + sizeof(header));
@@ -51,8 +51,8 @@ Result<wire::SealT> decode_seal(const Buffer& bytes) {
   if (header.magic != kSealMagic || header.checksum != compute_checksum(header.format_version, body)) {
     return make_error(ErrorCode::kDataLoss, "the seal does not match its checksum");
   }
-  if (header.format_version != kCutFormatVersion) {
-    return make_version_error("seal", header.format_version, kCutFormatVersion);
+  if (header.format_version != kSealFormatVersion) {
+    return make_version_error("seal", header.format_version, kSealFormatVersion);
   }
   Result<wire::SealT> seal = wire::deserialize<wire::SealT>(body);
   if (seal && seal->record) {
@@ -67,8 +67,8 @@ Future<wire::CutRootT> read_cut_root(Store& store, wire::BlobT blob) {
     co_return make_error(bytes.error().code, "its root is unreadable: {}", bytes.error().message);
   }
   wire::CutRootT root = co_await wire::deserialize<wire::CutRootT>(bytes->span());
-  if (root.format_version != kCutFormatVersion && root.format_version != kPackedCutFormatVersion) {
-    co_return make_version_error("cut", root.format_version, kPackedCutFormatVersion);
+  if (root.format_version == 0 || root.format_version > kCutFormatVersion) {
+    co_return make_version_error("cut", root.format_version, kCutFormatVersion);
   }
   co_await validate_regions(root.regions);
   co_return std::move(root);

@@ -9,10 +9,9 @@
 
 namespace floe {
 
-/// The version of seals, cut roots and manifests.
-inline constexpr uint32_t kCutFormatVersion = 1;
-/// The version of a cut with a packed manifest, which a reader of version 1 would take to be empty.
-inline constexpr uint32_t kPackedCutFormatVersion = 2;
+inline constexpr uint32_t kSealFormatVersion = 1;
+/// The version of new cuts. Version 2 added packed manifests, and version 3 compressed stripes.
+inline constexpr uint32_t kCutFormatVersion = 3;
 
 inline constexpr const char* kSealFileName = "seal";
 

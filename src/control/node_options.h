@@ -37,8 +37,9 @@ struct NodeOptions {
   std::vector<std::string> ups_urls;
   bool is_battery = false;
   bool is_prediction_enabled = true;  ///< Whether BarrierPredictor learns from the tasks on this node.
-  uint64_t memory_limit = 0;          ///< Bytes of page frames. 0: unlimited.
-  uint64_t disk_size = 0;             ///< Bytes of the store's files. 0: limited by the file system only.
+  bool is_compression_enabled = true;
+  uint64_t memory_limit = 0;  ///< Bytes of page frames. 0: unlimited.
+  uint64_t disk_size = 0;     ///< Bytes of the store's files. 0: limited by the file system only.
 
   Duration deadline = 4min;
   Duration checkpoint_interval = 5min;  ///< 0: no checkpoint is taken unless it is requested.

@@ -32,7 +32,7 @@ Participant::Participant(const Environment& environment, const NodeOptions& opti
       replica_(replica),
       request_checkpoint_(std::move(request_checkpoint)),
       generation_(replica.get_record().generation),
-      store_(router, environment.random, storage, generation_),
+      store_(router, environment.random, environment.compute, storage, generation_),
       space_(router, clients, mapping_, store_, generation_, options.memory_limit,
              [this] { return replica_.refresh(); }),
       jobs_(router, clients, environment.random, environment.launcher, *this, space_.get_predictor(), generation_),
@@ -52,6 +52,7 @@ Participant::Participant(const Environment& environment, const NodeOptions& opti
   space_.get_access().set_write_gate(
       [this](ClientId client) { return !is_halting_ && write_recorder_.may_write(client); });
   store_.set_epoch(directive_.epoch);
+  store_.set_compression_enabled(options.is_compression_enabled);
   if (options.memory_limit != 0) {
     store_.set_buffer_limit(get_store_buffer_size(options.memory_limit));
   }

@@ -332,9 +332,6 @@ Future<wire::StoredCutT> CutAttempt::flush(wire::CutRootT root, Duration file_sy
       unsynced_files.insert(reply.unsynced_files.begin(), reply.unsynced_files.end());
     }
     std::ranges::move(reply.jobs, std::back_inserter(cut.jobs));
-    if (reply.is_manifest_packed) {
-      root.format_version = kPackedCutFormatVersion;
-    }
     if (reply.manifest) {
       wire::ManifestReferenceT& reference = *root.manifests.emplace_back(std::make_unique<wire::ManifestReferenceT>());
       reference.node = nodes_[index];

@@ -1,2 +1,3 @@
 pkg_check_modules(ISAL REQUIRED IMPORTED_TARGET libisal)
-floe_add_library(floe_store floe_wire PkgConfig::ISAL)
+pkg_check_modules(ZSTD REQUIRED IMPORTED_TARGET libzstd)
+floe_add_library(floe_store floe_wire PkgConfig::ISAL PkgConfig::ZSTD)

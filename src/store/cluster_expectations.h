@@ -23,7 +23,7 @@ inline void write_stripes(SimulatedCluster& cluster, size_t writer, size_t count
 /// Reads each stripe whole, and a random range of it.
 inline void expect_readable(SimulatedCluster& cluster, size_t reader, const std::vector<WrittenStripe>& stripes) {
   for (const WrittenStripe& stripe : stripes) {
-    const uint32_t page_count = stripe.location.stripe_page_count();
+    const auto page_count = static_cast<uint32_t>(stripe.pages.size() / kPageSize);
     const uint32_t first = cluster.world.random() % page_count;
     for (const PageRun run :
          {PageRun{0, page_count}, PageRun{first, 1 + cluster.world.random() % (page_count - first)}}) {

@@ -50,10 +50,10 @@ std::vector<CodedBytes> split_stripe(const StripeShape& shape, const Buffer& pag
 
 std::vector<Buffer> compute_fragments(std::span<const CodedBytes> inputs, std::span<const uint32_t> output_indexes,
                                       size_t size) {
-  FLOE_CHECK(!inputs.empty() && inputs.size() <= kMaxDataCount && output_indexes.size() <= kMaxParityCount);
   if (output_indexes.empty()) {
     return {};
   }
+  FLOE_CHECK(!inputs.empty() && inputs.size() <= kMaxDataCount && output_indexes.size() <= kMaxParityCount);
   std::array<Buffer, kMaxDataCount> sources;
   std::array<uint8_t*, kMaxDataCount> source_pointers{};
   for (size_t index = 0; index < inputs.size(); ++index) {
@@ -63,7 +63,7 @@ std::vector<Buffer> compute_fragments(std::span<const CodedBytes> inputs, std::s
   std::vector<Buffer> outputs(output_indexes.size());
   std::array<uint8_t*, kMaxParityCount> output_pointers{};
   for (size_t index = 0; index < outputs.size(); ++index) {
-    outputs[index] = Buffer::allocate(size);
+    outputs[index] = Buffer::allocate_aligned(size);
     output_pointers[index] = reinterpret_cast<uint8_t*>(outputs[index].data());
   }
   const auto input_count = static_cast<int>(inputs.size());

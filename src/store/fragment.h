@@ -10,6 +10,7 @@
 #include "base/buffer.h"
 #include "base/pages.h"
 #include "base/result.h"
+#include "store/location.h"
 #include "store/stripe_id.h"
 #include "wire/store_format.fbs.h"
 
@@ -18,7 +19,6 @@ namespace floe::store {
 inline constexpr uint32_t kMaxDataCount = 8;
 inline constexpr uint32_t kMaxParityCount = 2;
 inline constexpr uint32_t kMaxStripeWidth = kMaxDataCount + kMaxParityCount;
-inline constexpr uint32_t kMaxStripePageCount = 2048;
 
 /// How the pages of a stripe are divided. Data fragments hold consecutive pages, and the last may be short: it is
 /// extended with zeros for coding but not on the disk. A block is one page of a fragment.

@@ -13,9 +13,10 @@ constexpr double kLoadSeconds = 0.25;
 
 }  // namespace
 
-HolderService::HolderService(wire::Messenger& messenger, HolderClient& client, const Placement& placement,
-                             FragmentStorage& storage, const WriteWindow& window)
+HolderService::HolderService(wire::Messenger& messenger, HolderClient& client, ComputePool& compute,
+                             const Placement& placement, FragmentStorage& storage, const WriteWindow& window)
     : client_(client),
+      compute_(compute),
       placement_(placement),
       storage_(storage),
       window_(window),
@@ -44,7 +45,8 @@ wire::HolderReplyT HolderService::make_reply(NodeId writer, Duration disk_latenc
   return {.status = {storage_.get_write_rate(), backlog_bytes - own_bytes, storage_.get_free_bytes(),
                      storage_.get_capacity_bytes(), window_.get_in_flight_bytes() != 0,
                      static_cast<uint16_t>(std::min<double>(100 * load, UINT16_MAX)),
-                     static_cast<uint32_t>(std::min<uint64_t>(window_.get_pending_bytes() / kPageSize, UINT32_MAX))},
+                     static_cast<uint32_t>(std::min<uint64_t>(window_.get_pending_bytes() / kPageSize, UINT32_MAX)),
+                     static_cast<uint16_t>(storage_.get_batch_duration() / 1ms)},
           .disk_seconds = to_seconds(disk_latency)};
 }
 
@@ -66,7 +68,8 @@ Future<wire::HolderReplyT> HolderService::write_fragment(wire::WithPayload<wire:
   const uint64_t layout_version = request.message.layout_version;
   Blocks blocks{std::move(request.payload), std::move(request.message.checksums)};
   co_await validate_fragment_id(id);
-  co_await verify_blocks(id, get_all_blocks(id), blocks);
+  auto verify = [id, blocks] { return verify_blocks(id, get_all_blocks(id), blocks); };
+  co_await compute_.run_if_large<Ok>(blocks.bytes.size(), std::move(verify));
   co_await check_layout(id.stripe(), layout_version);
 
   const NodeId writer = get_writer(id.stripe().stripe());
@@ -86,17 +89,22 @@ Future<wire::HolderReplyT> HolderService::write_fragment(wire::WithPayload<wire:
 }
 
 Future<wire::ScatterReportT> HolderService::relay_stripe(ScatterRequest request) {
-  co_await validate_scatter_request(request);
   if (relayed_bytes_ >= kMaxRelayedBytes) {
     co_return make_error(ErrorCode::kUnavailable, "node {} is relaying {} bytes", client_.get_self(), relayed_bytes_);
   }
   const uint64_t size = request.payload.size();
-  Future<wire::ScatterReportT> scatter = scatter_stripe(client_, generation_, request);
-  request.payload = Buffer();
   relayed_bytes_ += size;
-  Result<wire::ScatterReportT> report = co_await scatter.as_result();
+  Result<wire::ScatterReportT> report = co_await encode_and_scatter(std::move(request)).as_result();
   relayed_bytes_ -= size;
   co_return std::move(report);
+}
+
+Future<wire::ScatterReportT> HolderService::encode_and_scatter(ScatterRequest request) {
+  const wire::ScatterStripeRequestT message = request.message;
+  const uint64_t size = request.payload.size();
+  auto encode = [request = std::move(request)] { return encode_relayed_stripe(request); };
+  std::vector<Blocks> fragments = co_await compute_.run_if_large<std::vector<Blocks>>(size, std::move(encode));
+  co_return co_await scatter_stripe(client_, generation_, message, std::move(fragments));
 }
 
 Result<> HolderService::check_presence(const wire::ReadFragmentRequestT& request) const {

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "env/compute_pool.h"
 #include "store/fragment_storage.h"
 #include "store/layout.h"
 #include "store/read_scheduler.h"
@@ -17,8 +18,8 @@ namespace floe::store {
 class HolderService : public AsyncScope {
  public:
   /// `window` belongs to this node's writer.
-  HolderService(wire::Messenger& messenger, HolderClient& client, const Placement& placement, FragmentStorage& storage,
-                const WriteWindow& window);
+  HolderService(wire::Messenger& messenger, HolderClient& client, ComputePool& compute, const Placement& placement,
+                FragmentStorage& storage, const WriteWindow& window);
 
   /// Whether fragments of a flush are queued at this node's link or disk.
   bool is_flush_active() const { return !backlog_by_writer_.empty() || window_.get_in_flight_bytes() != 0; }
@@ -31,10 +32,12 @@ class HolderService : public AsyncScope {
   Result<> check_layout(const wire::Location& stripe, uint64_t layout_version) const;
   Future<wire::HolderReplyT> write_fragment(wire::WithPayload<wire::WriteFragmentRequestT> request);
   Future<wire::ScatterReportT> relay_stripe(ScatterRequest request);
+  Future<wire::ScatterReportT> encode_and_scatter(ScatterRequest request);
   Result<> check_presence(const wire::ReadFragmentRequestT& request) const;
   Future<wire::WithPayload<wire::ReadFragmentReplyT>> read_fragment(NodeId reader, wire::ReadFragmentRequestT request);
 
   HolderClient& client_;
+  ComputePool& compute_;
   const Placement& placement_;
   FragmentStorage& storage_;
   const WriteWindow& window_;

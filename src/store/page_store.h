@@ -4,15 +4,9 @@
 
 #include "base/buffer.h"
 #include "base/future.h"
-#include "wire/store_format.fbs.h"
+#include "store/location.h"
 
 namespace floe {
-
-/// Returns the location `page_count` pages after `location` in the same stripe.
-inline wire::Location advance_location(const wire::Location& location, uint64_t page_count) {
-  return {location.stripe(), location.group(), location.stripe_page_count(),
-          static_cast<uint16_t>(location.page_offset() + page_count)};
-}
 
 /// Durable, immutable storage of pages: the part of the Store that coherence uses.
 class PageStore {
@@ -32,6 +26,8 @@ class PageStore {
 
   /// Stores whole pages as one stripe and returns the location of the first once every fragment is synced.
   /// It does not fail: it writes elsewhere if a holder is slow, silent or full, and waits while no group accepts it.
+  /// The result may be stripe 0 if all the pages are zero. The caller keeps no reference to `pages`, so that their
+  /// memory is free once they are compressed.
   virtual Future<wire::Location> write_stripe(Buffer pages) = 0;
 
   /// Returns `page_count` checksum-verified pages of one stripe, reading around bad and silent holders. Fails with

@@ -187,7 +187,8 @@ class SimulatedCluster : public AsyncScope {
     Node& node = nodes_[to_index(machine.id)];
     node.storage = std::make_unique<FragmentStorage>(machine.clock, machine.disk, quota_);
     co_await node.storage->open();
-    node.store = std::make_unique<Store>(machine.get_router(), machine.random, *node.storage, generation_);
+    node.store =
+        std::make_unique<Store>(machine.get_router(), machine.random, machine.compute, *node.storage, generation_);
     node.store->set_placement(map);
     node.store->set_epoch(epoch);
     co_return Ok{};

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "store/page_reader.h"
 #include "store/scrubber.h"
 #include "store/stripe_writer.h"
 
@@ -48,13 +49,15 @@ StripeHealth summarize_best_inspection(const std::vector<store::StripeReader::In
 }  // namespace
 
 struct Store::Components {
-  Components(wire::Router& router, Random& random, FragmentStorage& storage, Generation generation)
+  Components(wire::Router& router, Random& random, ComputePool& compute, FragmentStorage& storage,
+             Generation generation)
       : network(router.get_network()),
         messenger(router, generation),
         client(router),
-        writer(client, random, placement, storage, generation),
-        reader(router, client, placement),
-        service(messenger, client, placement, storage, writer.get_window()),
+        writer(client, random, compute, placement, storage, generation),
+        reader(router, client, compute, placement),
+        page_reader(compute, reader),
+        service(messenger, client, compute, placement, storage, writer.get_window()),
         collector(messenger, client, placement, storage),
         migrator(messenger, client, placement, storage, reader, collector, service),
         scrubber(messenger, client, placement, storage, collector, migrator, service) {}
@@ -65,14 +68,16 @@ struct Store::Components {
   store::HolderClient client;
   store::StripeWriter writer;
   store::StripeReader reader;
+  store::PageReader page_reader;
   store::HolderService service;
   store::GarbageCollector collector;
   store::Migrator migrator;
   store::Scrubber scrubber;
 };
 
-Store::Store(wire::Router& router, Random& random, FragmentStorage& storage, Generation generation)
-    : components_(std::make_unique<Components>(router, random, storage, generation)) {}
+Store::Store(wire::Router& router, Random& random, ComputePool& compute, FragmentStorage& storage,
+             Generation generation)
+    : components_(std::make_unique<Components>(router, random, compute, storage, generation)) {}
 
 Store::~Store() = default;
 
@@ -110,6 +115,8 @@ void Store::set_epoch(Epoch epoch) {
 
 void Store::set_buffer_limit(uint64_t byte_count) { components_->writer.get_window().set_size_limit(byte_count); }
 
+void Store::set_compression_enabled(bool is_enabled) { components_->writer.set_compression_enabled(is_enabled); }
+
 uint32_t Store::get_stripe_capacity() const { return components_->writer.get_stripe_capacity(); }
 
 void Store::set_pending_page_count(uint64_t page_count) { components_->writer.set_pending_page_count(page_count); }
@@ -142,7 +149,7 @@ void Store::close_stripes_later(std::vector<wire::Location> stripes) {
 Future<wire::Location> Store::write_stripe(Buffer pages) {
   Promise<wire::Location> promise;
   Future<wire::Location> future = promise.get_future();
-  components_->writer.write_stripe(std::move(pages))
+  components_->writer.write_pages(std::move(pages))
       .then(guard([this, promise = std::move(promise)](Result<wire::Location> stripe) mutable {
         promise.set(stripe);
         close_stripes_later(stripe ? std::vector{*stripe} : std::vector<wire::Location>());
@@ -152,7 +159,7 @@ Future<wire::Location> Store::write_stripe(Buffer pages) {
 
 Future<Buffer> Store::read_pages(wire::Location first, uint32_t page_count) {
   co_await wait_for_placement();
-  co_return co_await components_->reader.read_pages(first, page_count);
+  co_return co_await components_->page_reader.read_pages(first, page_count);
 }
 
 void Store::expedite_reads(uint64_t stripe_id) { components_->reader.expedite_reads(stripe_id); }
@@ -179,8 +186,9 @@ Future<wire::BlobT> Store::write_blob_stripes(Buffer bytes) {
   std::vector<Future<wire::Location>> writes;
   for (size_t offset = 0; offset < bytes.size();) {
     co_await wait_for_write_capacity();
-    const Buffer part = bytes.slice(offset, std::min(bytes.size() - offset, get_stripe_capacity() * kPageSize));
-    writes.push_back(components_->writer.write_stripe(pad_to_pages(part)));
+    const Buffer part =
+        bytes.slice(offset, std::min(bytes.size() - offset, components_->writer.get_full_stripe_size()));
+    writes.push_back(components_->writer.write_blocks(pad_to_pages(part)));
     offset += part.size();
   }
   blob.stripes = co_await wait_for_all(std::move(writes));

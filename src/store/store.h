@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "env/compute_pool.h"
 #include "store/fragment_storage.h"
 #include "store/page_store.h"
 #include "store/placement.h"
@@ -29,7 +30,7 @@ struct FlushProgress {
 /// This node's part of the store in one generation: writer, reader, and server of its FragmentStorage.
 class Store : public PageStore, public AsyncScope {
  public:
-  Store(wire::Router& router, Random& random, FragmentStorage& storage, Generation generation);
+  Store(wire::Router& router, Random& random, ComputePool& compute, FragmentStorage& storage, Generation generation);
   ~Store() override;
 
   /// Adopts `map` if it is newer, opens the links that a flush needs, and refuses writes under older layouts from
@@ -37,9 +38,11 @@ class Store : public PageStore, public AsyncScope {
   void set_placement(const wire::PlacementMapT& map);
   /// Stripes begun from now on carry `epoch`. It is set before the first write, and only increases.
   void set_epoch(Epoch epoch);
-  /// Limits the page bytes that `wait_for_write_capacity` admits in flight, and a stripe to an eighth of that. The
+  /// Limits the stored bytes that `wait_for_write_capacity` admits in flight, and a stripe to an eighth of that. The
   /// default, 64 MiB, fills a 10 GbE link; 4 MiB fills a link of 25 MB/s.
   void set_buffer_limit(uint64_t byte_count);
+  /// Whether `write_stripe` may compress, as it does by default. Blobs are never compressed.
+  void set_compression_enabled(bool is_enabled);
   /// While paused, `wait_for_write_capacity` does not complete.
   void set_writes_paused(bool is_paused);
   /// Calls to `nodes`, which are sorted and take no part in the generation, fail at once instead of timing out.
@@ -69,8 +72,8 @@ class Store : public PageStore, public AsyncScope {
 
   /// It is empty while the first stripes of a flush may be waiting for busy disks.
   FlushProgress estimate_flush_progress() const;
-  /// Page bytes per second that this node can make durable while no other node writes: the limit of its link and of
-  /// the disks that it writes to, parity included. From a probe and every write since; it falls at once.
+  /// Incompressible page bytes per second that this node can make durable while no other node writes: the limit of its
+  /// link and of the disks that it writes to, parity included. From a probe and every write since; it falls at once.
   double get_drain_rate() const;
   /// The same while so many nodes write that none relays, and this node's link carries the parity too.
   double get_shared_drain_rate() const;

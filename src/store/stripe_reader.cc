@@ -172,22 +172,45 @@ Future<Buffer> StripeReader::copy_or_compute_fragment(AttemptPointer attempt, wi
 Future<Buffer> StripeReader::read_whole_stripe(AttemptPointer attempt, const Coding& coding) {
   const StripeShape shape = coding.shape;
   const BlockRange range{0, shape.get_full_block_count()};
-  const std::vector<CodedBytes> inputs = co_await read_decoder_inputs(attempt, coding, std::vector<Part>(), range);
-  std::vector<Buffer> fragments(shape.data_count);
-  std::vector<uint32_t> missing_indexes;
-  for (uint32_t index = 0; index < shape.data_count; ++index) {
-    if (const auto input = std::ranges::find(inputs, index, &CodedBytes::fragment_index); input != inputs.end()) {
-      fragments[index] = input->bytes;
+  std::vector<CodedBytes> inputs = co_await read_decoder_inputs(attempt, coding, std::vector<Part>(), range);
+  std::vector<Part> parts = list_parts(shape, 0, shape.page_count);
+  for (Part& part : parts) {
+    if (const auto input = std::ranges::find(inputs, part.index, &CodedBytes::fragment_index); input != inputs.end()) {
+      part.bytes = input->bytes;
     } else {
       count_probe<"store.stripe_read_from_parity">();
-      missing_indexes.push_back(index);
     }
   }
-  const std::vector<Buffer> decoded = compute_fragments(inputs, missing_indexes, range.count * kPageSize);
-  for (size_t position = 0; const uint32_t index : missing_indexes) {
-    fragments[index] = decoded[position++].slice(0, shape.get_block_count(index) * kPageSize);
+  co_return co_await assemble_parts(std::move(parts), std::move(inputs), range);
+}
+
+Future<Buffer> StripeReader::assemble_parts(std::vector<Part> parts, std::vector<CodedBytes> inputs,
+                                            BlockRange input_range) {
+  if (parts.size() == 1 && parts.front().bytes) {
+    return *parts.front().bytes;
   }
-  co_return concatenate_buffers(fragments);
+  uint64_t byte_count = 0;
+  std::vector<uint32_t> missing_indexes;
+  for (const Part& part : parts) {
+    byte_count += part.range.count * kPageSize;
+    if (!part.bytes) {
+      missing_indexes.push_back(part.index);
+    }
+  }
+  return compute_.run_if_large<Buffer>(
+      byte_count,
+      [parts = std::move(parts), inputs = std::move(inputs), input_range, missing_indexes]() -> Result<Buffer> {
+        const std::vector<Buffer> decoded = compute_fragments(inputs, missing_indexes, input_range.count * kPageSize);
+        std::vector<Buffer> buffers;
+        buffers.reserve(parts.size());
+        for (size_t decoded_index = 0; const Part& part : parts) {
+          buffers.push_back(part.bytes
+                                ? *part.bytes
+                                : decoded[decoded_index++].slice((part.range.first - input_range.first) * kPageSize,
+                                                                 part.range.count * kPageSize));
+        }
+        return concatenate_buffers(buffers);
+      });
 }
 
 // A fragment that has a lost holder may not have been rebuilt yet. Parity costs decoding, so it must save a whole read.
@@ -216,7 +239,6 @@ Future<Buffer> StripeReader::read_or_reconstruct(AttemptPointer attempt, const C
   for (const Part& part : parts) {
     reads.push_back(read_blocks(attempt, coding, part.index, part.range, false));
   }
-  std::vector<uint32_t> missing_indexes;
   uint32_t first_block = UINT32_MAX;
   uint32_t end_block = 0;
   for (size_t position = 0; position < parts.size(); ++position) {
@@ -225,26 +247,18 @@ Future<Buffer> StripeReader::read_or_reconstruct(AttemptPointer attempt, const C
     if (bytes) {
       part.bytes = *bytes;
     } else {
-      missing_indexes.push_back(part.index);
       first_block = std::min(first_block, part.range.first);
       end_block = std::max(end_block, part.range.first + part.range.count);
     }
   }
-  std::vector<Buffer> decoded;
-  if (!missing_indexes.empty()) {
-    const BlockRange range{first_block, end_block - first_block};
-    const std::vector<CodedBytes> inputs = co_await read_decoder_inputs(attempt, coding, parts, range);
+  std::vector<CodedBytes> inputs;
+  BlockRange range;
+  if (first_block < end_block) {
+    range = {first_block, end_block - first_block};
+    inputs = co_await read_decoder_inputs(attempt, coding, parts, range);
     count_probe<"store.degraded_read">();
-    decoded = compute_fragments(inputs, missing_indexes, range.count * kPageSize);
   }
-  std::vector<Buffer> buffers;
-  buffers.reserve(parts.size());
-  for (size_t decoded_index = 0; const Part& part : parts) {
-    buffers.push_back(part.bytes ? *part.bytes
-                                 : decoded[decoded_index++].slice((part.range.first - first_block) * kPageSize,
-                                                                  part.range.count * kPageSize));
-  }
-  co_return concatenate_buffers(buffers);
+  co_return co_await assemble_parts(std::move(parts), std::move(inputs), range);
 }
 
 Future<std::vector<CodedBytes>> StripeReader::read_decoder_inputs(AttemptPointer attempt, const Coding& coding,
@@ -324,8 +338,12 @@ Future<Buffer> StripeReader::fetch_blocks(NodeId holder, wire::FragmentId id, Bl
   Result<Reply> reply = co_await client_.call<Reply>(holder, request, kAnyGeneration, kReadTimeout).as_result();
   open_block_count_by_holder_[holder] -= range.count;
   expeditable_reads_.erase({id.stripe().stripe(), holder});
+  auto verify = [id, range, reply]() -> Result<> {
+    FLOE_RETURN_IF_ERROR(reply);
+    return verify_blocks(id, range, {reply->payload, reply->message.checksums});
+  };
   const Result<> result =
-      reply ? verify_blocks(id, range, {reply->payload, std::move(reply->message.checksums)}) : Result<>(reply.error());
+      co_await compute_.run_if_large<Ok>(reply ? reply->payload.size() : 0, std::move(verify)).as_result();
   if (result) {
     co_return reply->payload;
   }

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "env/compute_pool.h"
 #include "store/erasure_code.h"
 #include "store/holder_client.h"
 #include "store/layout.h"
@@ -29,9 +30,10 @@ class StripeReader : public AsyncScope {
     uint32_t migrating_fragments = 0;
   };
 
-  StripeReader(wire::Router& router, HolderClient& client, const Placement& placement)
-      : router_(router), client_(client), placement_(placement) {}
+  StripeReader(wire::Router& router, HolderClient& client, ComputePool& compute, const Placement& placement)
+      : router_(router), client_(client), compute_(compute), placement_(placement) {}
 
+  /// Returns stored blocks, which PageReader decompresses.
   Future<Buffer> read_pages(wire::Location first, uint32_t page_count);
   /// See PageStore::expedite_reads.
   void expedite_reads(StripeId stripe_id);
@@ -88,6 +90,8 @@ class StripeReader : public AsyncScope {
   // `coding` belongs to `attempt`, which keeps it alive.
   /// Returns the concatenation of `parts`, which are of distinct fragments.
   Future<Buffer> read_or_reconstruct(AttemptPointer attempt, const Coding& coding, std::vector<Part> parts);
+  /// Returns the concatenation of `parts`. Those without bytes are decoded from `inputs`, which cover `input_range`.
+  Future<Buffer> assemble_parts(std::vector<Part> parts, std::vector<CodedBytes> inputs, BlockRange input_range);
   Future<Buffer> read_whole_stripe(AttemptPointer attempt, const Coding& coding);
   /// Returns all fragment indexes, those that are expected to be read soonest first.
   std::vector<uint32_t> rank_fragments(const Coding& coding, uint32_t block_count);
@@ -100,6 +104,7 @@ class StripeReader : public AsyncScope {
 
   wire::Router& router_;
   HolderClient& client_;
+  ComputePool& compute_;
   const Placement& placement_;
   size_t page_read_count_ = 0;
   /// The blocks that this node has requested and not yet received.

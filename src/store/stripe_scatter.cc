@@ -17,30 +17,6 @@ StripeShape get_shape(const wire::ScatterStripeRequestT& request) {
           static_cast<uint32_t>(request.holders.size()) - request.data_count};
 }
 
-std::vector<Blocks> list_data_fragments(const ScatterRequest& request) {
-  std::vector<Blocks> fragments;
-  auto checksums = request.message.checksums.begin();
-  for (const CodedBytes& data : split_stripe(get_shape(request.message), request.payload)) {
-    const auto block_count = static_cast<ptrdiff_t>(data.bytes.size() / kPageSize);
-    fragments.push_back({data.bytes, {checksums, checksums + block_count}});
-    checksums += block_count;
-  }
-  return fragments;
-}
-
-std::vector<Blocks> encode_stripe(const ScatterRequest& request) {
-  const StripeShape shape = get_shape(request.message);
-  std::vector<Blocks> fragments = list_data_fragments(request);
-  std::vector<uint32_t> parity_indexes(shape.parity_count);
-  std::iota(parity_indexes.begin(), parity_indexes.end(), shape.data_count);
-  for (Buffer& parity : compute_fragments(split_stripe(shape, request.payload), parity_indexes,
-                                          shape.get_full_block_count() * kPageSize)) {
-    const auto index = static_cast<uint32_t>(fragments.size());
-    fragments.push_back(add_checksums(make_fragment_id(request.message.stripe, shape.data_count, index), parity));
-  }
-  return fragments;
-}
-
 /// Collects the holders' replies. The continuations of the calls own it.
 class ReplyCollector : public std::enable_shared_from_this<ReplyCollector> {
  public:
@@ -98,16 +74,36 @@ class ReplyCollector : public std::enable_shared_from_this<ReplyCollector> {
 
 }  // namespace
 
-void add_page_checksums(ScatterRequest& request) {
-  wire::ScatterStripeRequestT& message = request.message;
+std::vector<Blocks> make_data_fragments(const ScatterRequest& request) {
+  const wire::ScatterStripeRequestT& message = request.message;
+  std::vector<Blocks> fragments;
   for (const CodedBytes& data : split_stripe(get_shape(message), request.payload)) {
-    const Blocks blocks =
-        add_checksums(make_fragment_id(message.stripe, message.data_count, data.fragment_index), data.bytes);
-    message.checksums.insert(message.checksums.end(), blocks.checksums.begin(), blocks.checksums.end());
+    fragments.push_back(
+        add_checksums(make_fragment_id(message.stripe, message.data_count, data.fragment_index), data.bytes));
+  }
+  return fragments;
+}
+
+void add_parity_fragments(const ScatterRequest& request, std::vector<Blocks>& fragments) {
+  const StripeShape shape = get_shape(request.message);
+  std::vector<uint32_t> parity_indexes(shape.parity_count);
+  std::iota(parity_indexes.begin(), parity_indexes.end(), shape.data_count);
+  for (Buffer& parity : compute_fragments(split_stripe(shape, request.payload), parity_indexes,
+                                          shape.get_full_block_count() * kPageSize)) {
+    const auto index = static_cast<uint32_t>(fragments.size());
+    fragments.push_back(add_checksums(make_fragment_id(request.message.stripe, shape.data_count, index), parity));
   }
 }
 
-Result<> validate_scatter_request(const ScatterRequest& request) {
+std::vector<uint32_t> list_checksums(const std::vector<Blocks>& fragments) {
+  std::vector<uint32_t> checksums;
+  for (const Blocks& fragment : fragments) {
+    checksums.insert(checksums.end(), fragment.checksums.begin(), fragment.checksums.end());
+  }
+  return checksums;
+}
+
+Result<std::vector<Blocks>> encode_relayed_stripe(const ScatterRequest& request) {
   const wire::ScatterStripeRequestT& message = request.message;
   FLOE_RETURN_IF_ERROR(validate_fragment_id(make_fragment_id(message.stripe, message.data_count, 0)));
   const StripeShape shape = get_shape(message);
@@ -117,19 +113,18 @@ Result<> validate_scatter_request(const ScatterRequest& request) {
     return make_error(ErrorCode::kInvalidArgument, "malformed request for stripe {:#x}: {} pages, {} bytes, {} holders",
                       message.stripe.stripe(), shape.page_count, request.payload.size(), message.holders.size());
   }
-  const std::vector<Blocks> fragments = list_data_fragments(request);
-  for (uint32_t index = 0; index < fragments.size(); ++index) {
-    const wire::FragmentId id = make_fragment_id(message.stripe, shape.data_count, index);
-    FLOE_RETURN_IF_ERROR(verify_blocks(id, get_all_blocks(id), fragments[index]));
+  std::vector<Blocks> fragments = make_data_fragments(request);
+  if (list_checksums(fragments) != message.checksums) {
+    return make_error(ErrorCode::kDataLoss, "stripe {:#x} is corrupt: a block does not match its checksum",
+                      message.stripe.stripe());
   }
-  return Ok{};
+  add_parity_fragments(request, fragments);
+  return fragments;
 }
 
 Future<wire::ScatterReportT> scatter_stripe(HolderClient& client, Generation generation,
-                                            const ScatterRequest& request) {
-  const wire::ScatterStripeRequestT& message = request.message;
+                                            const wire::ScatterStripeRequestT& message, std::vector<Blocks> fragments) {
   const auto collector = std::make_shared<ReplyCollector>(client.get_clock(), message);
-  std::vector<Blocks> fragments = encode_stripe(request);
   for (uint32_t index = 0; index < fragments.size(); ++index) {
     wire::WithPayload<wire::WriteFragmentRequestT> write{.payload = fragments[index].bytes};
     write.message.id = make_fragment_id(message.stripe, message.data_count, index);

@@ -2,6 +2,7 @@
 // on a relay.
 #pragma once
 
+#include "store/fragment.h"
 #include "store/holder_client.h"
 
 namespace floe::store {
@@ -10,13 +11,18 @@ using ScatterRequest = wire::WithPayload<wire::ScatterStripeRequestT>;
 
 inline constexpr Duration kWriteTimeout = 60s;
 
-/// Sets the checksums of `request` from its payload.
-void add_page_checksums(ScatterRequest& request);
-/// Checks a request that came from another node, including its payload against its checksums.
-Result<> validate_scatter_request(const ScatterRequest& request);
+// These four are for any thread.
 
-/// Adds the parity and sends each fragment to its holder. Completes when all have synced, one has failed, or the last
+/// Splits the payload of `request`, and computes the checksums.
+std::vector<Blocks> make_data_fragments(const ScatterRequest& request);
+void add_parity_fragments(const ScatterRequest& request, std::vector<Blocks>& fragments);
+std::vector<uint32_t> list_checksums(const std::vector<Blocks>& fragments);
+/// Checks a request that came from another node, including its payload against its checksums. Returns all fragments.
+Result<std::vector<Blocks>> encode_relayed_stripe(const ScatterRequest& request);
+
+/// Sends each fragment to its holder. Completes when all have synced, one has failed, or the last
 /// ones are stragglers: slower than the others by a wide margin, which does not happen when all are equally busy.
-Future<wire::ScatterReportT> scatter_stripe(HolderClient& client, Generation generation, const ScatterRequest& request);
+Future<wire::ScatterReportT> scatter_stripe(HolderClient& client, Generation generation,
+                                            const wire::ScatterStripeRequestT& message, std::vector<Blocks> fragments);
 
 }  // namespace floe::store

@@ -14,6 +14,8 @@ constexpr double kStripeSeconds = 0.022;
 constexpr uint64_t kMinStripesPerWindow = 8;
 constexpr uint32_t kMinFragmentBlockCount = 4;
 constexpr uint32_t kMaxFragmentBlockCount = 128;
+/// A stripe takes more pages while they compress. If the next ones do not, it is at most this many times too large.
+constexpr double kMaxCapacityFactor = 2;
 
 constexpr uint64_t kLongFlushStripeCount = 16;
 /// The nodes start the flush of a cut within about this time of each other.
@@ -31,18 +33,26 @@ constexpr double kQueueingProgressFraction = 0.125;
 
 constexpr size_t kProbePeerCount = 4;
 
+uint32_t count_stripe_pages(const Buffer& pages) {
+  FLOE_CHECK(pages.size() % kPageSize == 0 && !pages.empty() && pages.size() <= kMaxStripePageCount * kPageSize,
+             "{} bytes", pages.size());
+  return static_cast<uint32_t>(pages.size() / kPageSize);
+}
+
 }  // namespace
 
-StripeWriter::StripeWriter(HolderClient& client, Random& random, const Placement& placement,
+StripeWriter::StripeWriter(HolderClient& client, Random& random, ComputePool& compute, const Placement& placement,
                            const FragmentStorage& storage, Generation generation)
     : client_(client),
       clock_(client.get_clock()),
       random_(random),
+      compute_(compute),
       placement_(placement),
       generation_(generation),
       selector_(client, random, placement, storage),
       window_(clock_),
-      prober_(client, window_) {}
+      prober_(client, window_),
+      compressor_(clock_, compute) {}
 
 std::vector<NodeId> StripeWriter::update_placement() {
   selector_.update_set_order();
@@ -79,28 +89,57 @@ Future<> StripeWriter::ping_own_holders() {
   co_return Ok{};
 }
 
-uint32_t StripeWriter::get_stripe_capacity() const {
+uint64_t StripeWriter::get_full_stripe_size() const {
   const uint32_t data_count = selector_.get_data_count();
   const double disk_size = selector_.get_mean_disk_rate() * kFragmentSeconds * data_count;
   const double size = std::min({disk_size, window_.get_path_rate().value_or(get_disk_rate()) * kStripeSeconds,
                                 static_cast<double>(window_.get_size_limit()) / kMinStripesPerWindow});
   const double block_count =
       std::clamp<double>(size / kPageSize / data_count, kMinFragmentBlockCount, kMaxFragmentBlockCount);
-  return static_cast<uint32_t>(block_count) * data_count;
+  return static_cast<uint64_t>(block_count) * data_count * kPageSize;
 }
 
-Future<wire::Location> StripeWriter::write_stripe(Buffer pages) {
-  const auto page_count = static_cast<uint32_t>(pages.size() / kPageSize);
-  FLOE_CHECK(pages.size() % kPageSize == 0 && page_count > 0 && page_count <= kMaxStripePageCount, "{} bytes",
-             pages.size());
-  window_.add_stripe(pages.size(), get_stripe_capacity() * kPageSize);
+uint32_t StripeWriter::get_stripe_capacity() const {
+  const uint64_t full_size = get_full_stripe_size();
+  const auto scaled_size =
+      static_cast<uint64_t>(static_cast<double>(full_size) * std::min(compressor_.get_ratio(), kMaxCapacityFactor));
+  return static_cast<uint32_t>(
+      std::max(full_size, std::min(scaled_size, window_.get_size_limit() / kMinStripesPerWindow)) / kPageSize);
+}
+
+Future<wire::Location> StripeWriter::write_pages(Buffer pages) {
+  const uint64_t page_count = count_stripe_pages(pages);
+  if (!is_compression_enabled_) {
+    co_return co_await write_blocks(std::move(pages));
+  }
+  const uint64_t full_size = get_full_stripe_size();
+  const uint64_t expected_size = page_count * full_size / get_stripe_capacity();
+  const StripeCompressor::Path path{get_drain_rate(), window_.get_in_flight_bytes()};
+  window_.add_reservation(expected_size, full_size);
+  const std::optional<Buffer> blocks = co_await compressor_.compress_pages(pages, path);
+  window_.remove_reservation(expected_size);
+  if (!blocks) {
+    co_return co_await write_blocks(std::move(pages));
+  }
+  pages = Buffer();
+  if (blocks->empty()) {
+    count_probe<"store.zero_stripe">();
+    co_return wire::Location();
+  }
+  const wire::Location stripe = co_await write_blocks(*blocks);
+  co_return advance_location(stripe, compute_density(stripe.stripe_page_count(), page_count) * kMaxStripePageCount);
+}
+
+Future<wire::Location> StripeWriter::write_blocks(Buffer blocks) {
+  const uint32_t page_count = count_stripe_pages(blocks);
+  window_.add_stripe(blocks.size(), get_full_stripe_size());
   for (uint32_t attempt_index = 0;;) {
     const std::optional<wire::Location> stripe = open_stripe(page_count);
     if (!stripe) {
       co_await sleep_for(clock_, kRetryDelay);
       continue;
     }
-    const auto completion = co_await attempt_write(*stripe, pages, attempt_index).as_result();
+    const auto completion = co_await attempt_write(*stripe, blocks, attempt_index).as_result();
     if (completion) {
       has_waited_for_link_ = completion->latency > 2 * completion->disk_latency;
       selector_.record_disk_latency(completion->disk_latency);
@@ -137,7 +176,6 @@ Future<WriteWindow::Completion> StripeWriter::attempt_write(wire::Location strip
   request.message.layout_version = layout.version;
   request.message.data_count = static_cast<uint8_t>(target.shape.data_count);
   request.message.holders = target.holders;
-  add_page_checksums(request);
 
   const TimePoint start = clock_.now();
   const std::optional<NodeId> relay = attempt_index == 0 ? choose_relay(request) : std::nullopt;
@@ -145,8 +183,23 @@ Future<WriteWindow::Completion> StripeWriter::attempt_write(wire::Location strip
   if (std::popcount(layout.writable_slots) > static_cast<int>(kMaxParityCount + 1)) {
     request.message.straggler_seconds = get_straggler_seconds(relay.has_value()) * (1 << attempt_index);
   }
+  auto encode = [request, is_relayed = relay.has_value()]() -> Result<std::vector<Blocks>> {
+    std::vector<Blocks> fragments = make_data_fragments(request);
+    if (!is_relayed) {
+      add_parity_fragments(request, fragments);
+    }
+    return fragments;
+  };
+  // Meanwhile the next stripes choose their holders.
+  selector_.add_load(relay.value_or(client_.get_self()), target);
+  std::vector<Blocks> fragments = co_await compute_.run_if_large<std::vector<Blocks>>(pages.size(), std::move(encode));
+  selector_.remove_load(relay.value_or(client_.get_self()), target);
+  if (relay) {
+    request.message.checksums = list_checksums(fragments);
+  }
   Future<wire::ScatterReportT> pending =
-      relay ? relay_stripe(*relay, target, std::move(request)) : scatter_stripe(client_, generation_, request);
+      relay ? relay_stripe(*relay, target, std::move(request))
+            : scatter_stripe(client_, generation_, request.message, std::move(fragments));
   const auto report = co_await pending.as_result();
   if (!report) {
     co_return report.error();
@@ -157,6 +210,8 @@ Future<WriteWindow::Completion> StripeWriter::attempt_write(wire::Location strip
   for (const wire::FragmentOutcome& outcome : report->outcomes) {
     if (outcome.error_code() == 0) {
       std::erase(unsynced_holders, outcome.holder());
+      completion.batch_duration +=
+          std::chrono::milliseconds(outcome.status().batch_milliseconds()) / std::ssize(target.holders);
       completion.is_contended |= outcome.status().backlog_bytes() != 0;
     } else if (target.find_fragment_index(outcome.holder())) {
       selector_.record_failure(outcome);

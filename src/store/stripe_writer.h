@@ -7,6 +7,7 @@
 #include "store/holder_selector.h"
 #include "store/link_prober.h"
 #include "store/store.h"
+#include "store/stripe_compressor.h"
 #include "store/stripe_scatter.h"
 #include "store/write_window.h"
 
@@ -16,8 +17,8 @@ namespace floe::store {
 /// garbage for the next sweep.
 class StripeWriter : public AsyncScope {
  public:
-  StripeWriter(HolderClient& client, Random& random, const Placement& placement, const FragmentStorage& storage,
-               Generation generation);
+  StripeWriter(HolderClient& client, Random& random, ComputePool& compute, const Placement& placement,
+               const FragmentStorage& storage, Generation generation);
 
   /// Call after each change of the placement. Returns the nodes that a flush writes to first.
   std::vector<NodeId> update_placement();
@@ -25,9 +26,15 @@ class StripeWriter : public AsyncScope {
   WriteWindow& get_window() { return window_; }
 
   void set_pending_page_count(uint64_t page_count);
+  void set_compression_enabled(bool is_enabled) { is_compression_enabled_ = is_enabled; }
+  /// In stored bytes.
+  uint64_t get_full_stripe_size() const;
+  /// The pages that are expected to make a full stripe.
   uint32_t get_stripe_capacity() const;
-  /// The stripe stays open until `close_stripe`.
-  Future<wire::Location> write_stripe(Buffer pages);
+  /// Stores `blocks` as they are. The stripe stays open until `close_stripe`.
+  Future<wire::Location> write_blocks(Buffer blocks);
+  /// The same, but compresses `pages` first.
+  Future<wire::Location> write_pages(Buffer pages);
   void close_stripe(const wire::Location& stripe) { open_stripes_.erase(stripe.stripe()); }
   std::vector<wire::Location> get_open_stripes() const;
 
@@ -51,11 +58,14 @@ class StripeWriter : public AsyncScope {
   HolderClient& client_;
   Clock& clock_;
   Random& random_;
+  ComputePool& compute_;
   const Placement& placement_;
   Generation generation_;
   HolderSelector selector_;
   WriteWindow window_;
   LinkProber prober_;
+  StripeCompressor compressor_;
+  bool is_compression_enabled_ = true;
   /// The best result of any probe, and that of the probe that all nodes ran at once.
   std::optional<double> probed_link_rate_;
   std::optional<double> shared_link_rate_;

@@ -8,6 +8,8 @@ namespace floe::store {
 namespace {
 
 constexpr Duration kTargetLatency = 400ms;
+/// A disk's batches are full only if a stripe may wait for the batch before its own, and for its own.
+constexpr int kTargetBatchCount = 2;
 /// One stripe for each stage: the writer's link, the relay's link and the disks.
 constexpr double kPipelineStripeCount = 3;
 /// The stripes that are sent before any holder has reported. Those that meet a slow disk are written twice.
@@ -49,18 +51,33 @@ uint64_t WriteWindow::get_size() const {
 }
 
 Future<> WriteWindow::wait_for_capacity() {
-  while (in_flight_bytes_ != 0 && in_flight_bytes_ >= get_size()) {
+  while (in_flight_bytes_ + reserved_bytes_ >= std::max<uint64_t>(1, get_size())) {
     co_await capacity_.wait();
   }
   co_return Ok{};
 }
 
-void WriteWindow::add_stripe(uint64_t byte_count, uint64_t stripe_size) {
+void WriteWindow::reset_if_idle() {
   if (in_flight_bytes_ == 0 && (stripe_count_ == 0 || clock_.now() - last_completion_time_ > kIdleResetDelay)) {
     stripe_count_ = kInitialStripeCount;
     min_stripe_count_ = 0;
     reset_time_ = clock_.now();
   }
+}
+
+void WriteWindow::add_reservation(uint64_t byte_count, uint64_t stripe_size) {
+  reset_if_idle();
+  stripe_size_ = stripe_size;
+  reserved_bytes_ += byte_count;
+}
+
+void WriteWindow::remove_reservation(uint64_t byte_count) {
+  reserved_bytes_ -= byte_count;
+  capacity_.notify_all();
+}
+
+void WriteWindow::add_stripe(uint64_t byte_count, uint64_t stripe_size) {
+  reset_if_idle();
   if (in_flight_bytes_ == 0 && clock_.now() - last_completion_time_ > 1ms) {
     sample_.reset();
   }
@@ -71,15 +88,17 @@ void WriteWindow::add_stripe(uint64_t byte_count, uint64_t stripe_size) {
 void WriteWindow::complete_stripe(const Completion& completion) {
   const bool is_window_full = capacity_.has_waiters() || in_flight_bytes_ >= get_size();
   const double step = std::min(1.0, static_cast<double>(completion.byte_count) / static_cast<double>(stripe_size_));
-  if (completion.latency > kTargetLatency) {
+  const Duration target_latency = std::max(kTargetLatency, kTargetBatchCount * completion.batch_duration);
+  if (completion.latency > target_latency) {
     stripe_count_ = std::max(kInitialStripeCount, stripe_count_ - step / 2);
   } else if (is_window_full && get_size() < size_limit_) {
-    stripe_count_ += completion.latency < kTargetLatency * 3 / 4 ? step : step / stripe_count_;
+    stripe_count_ += completion.latency < target_latency * 3 / 4 ? step : step / stripe_count_;
   }
   in_flight_bytes_ -= completion.byte_count;
   last_completion_time_ = clock_.now();
   // Stripes that complete together find the window full only once, before the writer has refilled it.
-  measure_path(completion, is_window_full || 2 * (in_flight_bytes_ + completion.byte_count) > get_size());
+  measure_path(completion, (is_window_full && reserved_bytes_ <= in_flight_bytes_) ||
+                               2 * (in_flight_bytes_ + completion.byte_count) > get_size());
   capacity_.notify_all();
 }
 

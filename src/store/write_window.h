@@ -20,6 +20,8 @@ class WriteWindow : public AsyncScope {
     Duration latency{};
     /// The part of `latency` that the stripe waited for a disk.
     Duration disk_latency{};
+    /// The mean time that its holders need for a full batch.
+    Duration batch_duration{};
     /// Whether its holders had fragments of other writers queued.
     bool is_contended = false;
   };
@@ -46,9 +48,12 @@ class WriteWindow : public AsyncScope {
   Future<> wait_for_capacity();
   /// `stripe_size` is the size of a full stripe at present.
   void add_stripe(uint64_t byte_count, uint64_t stripe_size);
+  /// Occupies the window for a stripe that is being compressed. That is not in flight, and measures no rate.
+  void add_reservation(uint64_t byte_count, uint64_t stripe_size);
+  void remove_reservation(uint64_t byte_count);
   void complete_stripe(const Completion& completion);
 
-  /// The page bytes per second that the link, the processors and the window allow. Competition for the disks does not
+  /// The stored bytes per second that the link, the processors and the window allow. Competition for the disks does not
   /// lower it, and neither does light traffic.
   std::optional<double> get_path_rate() const { return path_rate_; }
   void set_path_rate(double bytes_per_second) { path_rate_ = bytes_per_second; }
@@ -66,6 +71,7 @@ class WriteWindow : public AsyncScope {
     Completion total;
   };
 
+  void reset_if_idle();
   uint64_t get_size() const;
   double get_sample_rate() const;
   void measure_path(const Completion& completion, bool is_window_full);
@@ -76,6 +82,7 @@ class WriteWindow : public AsyncScope {
   double stripe_count_ = 0;
   double min_stripe_count_ = 0;
   uint64_t in_flight_bytes_ = 0;
+  uint64_t reserved_bytes_ = 0;
   uint64_t pending_bytes_ = 0;
   TimePoint reset_time_;
   TimePoint last_completion_time_;

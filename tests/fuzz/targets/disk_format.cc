@@ -1,5 +1,11 @@
-// Changes one file of a saved disk, powers the node on, reads its region and saves a cut.
+// Changes one file of a saved disk, powers the node on, reads its region and saves a cut. Or changes a
+// compressed stripe and decodes it.
+#include <cmath>
+
+#include "base/hash.h"
 #include "control/cut_format.h"
+#include "store/compressed_stripe.h"
+#include "store/erasure_code.h"
 #include "store/segment_file.h"
 #include "tests/fuzz/fuzz_support.h"
 #include "wire/job_protocol.fbs.h"
@@ -19,6 +25,7 @@ enum class Sample : uint8_t {
   kSealFile,
   kIndexFile,
   kSegmentFile,
+  kCompressedStripe,
   kCount
 };
 
@@ -100,15 +107,44 @@ Result<> change_file(sim::SimulatedCluster& cluster, Sample sample, InputReader&
   return cluster.run(disk.replace_file(name, *contents));
 }
 
+/// Returns a stripe with a unit of each encoding and word size, each of one nonzero page.
+Buffer make_compressed_stripe() {
+  constexpr size_t kUnitSize = store::kUnitPageCount * kPageSize;
+  const Buffer pages = store::extend_with_zeros({}, 4 * kUnitSize);
+  for (size_t index = 0; index < kPageSize / sizeof(double); ++index) {
+    const double value = index < 40 ? std::sqrt(100 + index) : 0;
+    reinterpret_cast<double*>(pages.data())[index] = value;
+    reinterpret_cast<float*>(pages.data() + kUnitSize)[index] = static_cast<float>(value);
+    reinterpret_cast<uint64_t*>(pages.data() + 2 * kUnitSize)[index] = mix_bits(index % 16);
+    reinterpret_cast<uint64_t*>(pages.data() + 3 * kUnitSize + kPageSize)[index] = mix_bits(index);
+  }
+  return *store::compress_stripe(pages, store::CompressionEffort::kThorough);
+}
+
+/// On a disk the checksums of the blocks would hide the decoder from the fuzzer.
+void decode_mutated_stripe(InputReader& input) {
+  static const Buffer original = make_compressed_stripe();
+  const Buffer blocks = store::extend_with_zeros(mutate_bytes(original.span(), input), original.size());
+  const auto table = store::UnitTable::parse(blocks.span(), static_cast<uint32_t>(original.size() / kPageSize));
+  for (uint32_t page = 0; table && page < table->get_page_count(); page += store::kUnitPageCount) {
+    const store::BlockRange range = table->find_blocks({page, 1});
+    static_cast<void>(table->decode_pages({page, 1}, blocks.slice(range.first * kPageSize, range.count * kPageSize)));
+  }
+}
+
 }  // namespace
 
 size_t get_sample_count() { return static_cast<size_t>(Sample::kCount); }
 
 void run_input(InputReader& input) {
+  const auto sample = static_cast<Sample>(input.read_choice(get_sample_count()));
+  if (sample == Sample::kCompressedStripe) {
+    return decode_mutated_stripe(input);
+  }
   Fixture fixture(1);
   sim::SimulatedCluster& cluster = fixture.cluster;
   cluster.cut_power(kNode);
-  if (!change_file(cluster, static_cast<Sample>(input.read_choice(get_sample_count())), input)) {
+  if (!change_file(cluster, sample, input)) {
     return;
   }
   cluster.start(kNode);

@@ -1,0 +1,207 @@
+#include "store/compressed_stripe.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstring>
+
+#include "store/location.h"
+
+namespace floe::store {
+namespace {
+
+using Entry = UnitTable::Entry;
+
+constexpr uint32_t kMagic = 0x315a'4c46;  // "FLZ1"
+constexpr size_t kUnitSize = kUnitPageCount * kPageSize;
+/// Both encodings are tried on one unit in this many, and the others get the one that was smaller.
+constexpr size_t kTrialPeriod = 32;
+/// After each incompressible unit in a row, twice as many are stored raw without an attempt, up to this many.
+constexpr size_t kMaxSkippedUnitCount = 15;
+
+struct TablePrefix {
+  uint32_t magic = kMagic;
+  uint32_t page_count = 0;
+};
+
+constexpr size_t get_table_size(size_t unit_count) { return sizeof(TablePrefix) + unit_count * sizeof(Entry); }
+static_assert(sizeof(Entry) == 8 && get_table_size(kMaxStripePageCount / kUnitPageCount) <= kPageSize);
+
+bool has_page(uint8_t mask, size_t page_index) { return (mask >> page_index & 1) != 0; }
+
+uint8_t find_nonzero_pages(std::span<const std::byte> unit) {
+  static constexpr std::array<std::byte, kPageSize> kZeroPage{};
+  unsigned mask = 0;
+  for (size_t index = 0; index < unit.size() / kPageSize; ++index) {
+    mask |= std::memcmp(&unit[index * kPageSize], kZeroPage.data(), kPageSize) != 0 ? 1U << index : 0;
+  }
+  return static_cast<uint8_t>(mask);
+}
+
+void gather_pages(const std::byte* unit, uint8_t mask, std::byte* output) {
+  for (size_t index = 0; index < kUnitPageCount; ++index) {
+    if (has_page(mask, index)) {
+      output = std::copy_n(unit + index * kPageSize, kPageSize, output);
+    }
+  }
+}
+
+/// Encodes the successive units of one stripe. It neither copies nor checksums raw units, so that an incompressible
+/// stripe costs only a few attempts.
+class UnitEncoder {
+ public:
+  UnitEncoder(CompressionEffort effort, size_t stripe_size) : effort_(effort), output_(Buffer::allocate(stripe_size)) {}
+
+  /// The concatenation of the units that are not raw.
+  const std::byte* get_output() const { return output_.data(); }
+
+  Entry add_unit(std::span<const std::byte> unit) {
+    Entry entry{.nonzero_pages = find_nonzero_pages(unit)};
+    entry.size = static_cast<uint16_t>(std::popcount(entry.nonzero_pages) * kPageSize);
+    if (entry.size == 0 || effort_ == CompressionEffort::kZeroPagesOnly) {
+      return entry;
+    }
+    if (remaining_skip_count_ > 0) {
+      --remaining_skip_count_;
+      return entry;
+    }
+    if (entry.size < unit.size()) {
+      gather_pages(unit.data(), entry.nonzero_pages, gathered_.data());
+      unit = gathered_.span().first(entry.size);
+    }
+    const bool is_trial = attempt_count_++ % kTrialPeriod == 0;
+    try_encoding(preferred_encoding_, unit, entry);
+    if (is_trial || entry.encoding == UnitEncoding::kRaw) {
+      try_encoding(preferred_encoding_ == UnitEncoding::kZstd ? UnitEncoding::kFiltered : UnitEncoding::kZstd, unit,
+                   entry);
+    }
+    if (entry.encoding == UnitEncoding::kRaw) {
+      remaining_skip_count_ = std::exchange(next_skip_count_, std::min(2 * next_skip_count_ + 1, kMaxSkippedUnitCount));
+      return entry;
+    }
+    preferred_encoding_ = is_trial ? entry.encoding : preferred_encoding_;
+    next_skip_count_ = 0;
+    output_size_ += entry.size;
+    entry.checksum = compute_crc32c(unit, 0);
+    return entry;
+  }
+
+ private:
+  /// Replaces the encoding of `entry` if `encoding` is smaller by enough to repay the decoding.
+  void try_encoding(UnitEncoding encoding, std::span<const std::byte> pages, Entry& entry) {
+    const std::optional<size_t> size = encode_unit(encoding, effort_, pages, candidate_.span());
+    if (size && *size < entry.size - entry.size / kDensityScale) {
+      std::memcpy(output_.data() + output_size_, candidate_.data(), *size);
+      entry.size = static_cast<uint16_t>(*size);
+      entry.encoding = encoding;
+    }
+  }
+
+  const CompressionEffort effort_;
+  const Buffer output_;
+  const Buffer gathered_ = Buffer::allocate(kUnitSize);
+  const Buffer candidate_ = Buffer::allocate(kUnitSize);
+  size_t output_size_ = 0;
+  UnitEncoding preferred_encoding_ = UnitEncoding::kFiltered;
+  size_t attempt_count_ = 0;
+  size_t remaining_skip_count_ = 0;
+  size_t next_skip_count_ = 0;
+};
+
+}  // namespace
+
+std::optional<Buffer> compress_stripe(const Buffer& pages, CompressionEffort effort) {
+  const TablePrefix prefix{.page_count = static_cast<uint32_t>(pages.size() / kPageSize)};
+  UnitEncoder encoder(effort, pages.size());
+  std::vector<Entry> entries;
+  size_t data_size = 0;
+  for (size_t offset = 0; offset < pages.size(); offset += kUnitSize) {
+    entries.push_back(encoder.add_unit(pages.span().subspan(offset, std::min(kUnitSize, pages.size() - offset))));
+    data_size += entries.back().size;
+  }
+  if (data_size == 0) {
+    return Buffer();
+  }
+  const uint64_t block_count = count_pages(get_table_size(entries.size()) + data_size);
+  if (compute_density(block_count, prefix.page_count) >= kDensityScale) {
+    return std::nullopt;
+  }
+  Buffer blocks = Buffer::allocate_aligned(block_count * kPageSize);
+  std::byte* output = blocks.data() + get_table_size(entries.size());
+  const std::byte* encoded = encoder.get_output();
+  for (size_t index = 0; index < entries.size(); output += entries[index++].size) {
+    Entry& entry = entries[index];
+    if (entry.encoding == UnitEncoding::kRaw) {
+      gather_pages(pages.data() + index * kUnitSize, entry.nonzero_pages, output);
+      entry.checksum = compute_crc32c({output, entry.size}, 0);
+    } else {
+      std::memcpy(output, encoded, entry.size);
+      encoded += entry.size;
+    }
+  }
+  std::fill(output, blocks.data() + blocks.size(), std::byte{0});
+  std::memcpy(blocks.data(), &prefix, sizeof(prefix));
+  std::memcpy(blocks.data() + sizeof(prefix), entries.data(), entries.size() * sizeof(Entry));
+  return blocks;
+}
+
+Result<UnitTable> UnitTable::parse(std::span<const std::byte> first_block, uint32_t block_count) {
+  FLOE_CHECK(first_block.size() >= kPageSize);
+  TablePrefix prefix;
+  std::memcpy(&prefix, first_block.data(), sizeof(prefix));
+  if (prefix.magic != kMagic || prefix.page_count == 0 || prefix.page_count > kMaxStripePageCount) {
+    return make_error(ErrorCode::kDataLoss, "the unit table has magic number {:#x} and {} pages", prefix.magic,
+                      prefix.page_count);
+  }
+  UnitTable table;
+  table.page_count_ = prefix.page_count;
+  table.entries_.resize(divide_rounding_up(prefix.page_count, kUnitPageCount));
+  std::memcpy(table.entries_.data(), &first_block[sizeof(prefix)], table.entries_.size() * sizeof(Entry));
+  table.offsets_.reserve(table.entries_.size() + 1);
+  table.offsets_.push_back(static_cast<uint32_t>(get_table_size(table.entries_.size())));
+  for (const Entry& entry : table.entries_) {
+    table.offsets_.push_back(table.offsets_.back() + entry.size);
+  }
+  if (count_pages(table.offsets_.back()) != block_count) {
+    return make_error(ErrorCode::kDataLoss, "the unit table lists {} bytes for {} blocks", table.offsets_.back(),
+                      block_count);
+  }
+  return table;
+}
+
+BlockRange UnitTable::find_blocks(PageRun run) const {
+  const uint32_t begin = offsets_[run.first / kUnitPageCount];
+  const uint32_t end = offsets_[divide_rounding_up(run.end(), kUnitPageCount)];
+  const auto first = static_cast<uint32_t>(begin / kPageSize);
+  return {first, begin == end ? 0 : static_cast<uint32_t>(count_pages(end)) - first};
+}
+
+Result<Buffer> UnitTable::decode_pages(PageRun run, const Buffer& blocks) const {
+  const size_t first_unit = run.first / kUnitPageCount;
+  const size_t end_unit = divide_rounding_up(run.end(), kUnitPageCount);
+  const size_t base_offset = find_blocks(run).first * kPageSize;
+  const Buffer pages = Buffer::allocate((end_unit - first_unit) * kUnitSize);
+  for (size_t index = first_unit; index < end_unit; ++index) {
+    const Entry& entry = entries_[index];
+    std::byte* const unit = pages.data() + (index - first_unit) * kUnitSize;
+    size_t nonzero_count = std::popcount(entry.nonzero_pages);
+    if (const std::span output(unit, nonzero_count * kPageSize);
+        nonzero_count > 0 &&
+        (entry.size == 0 ||
+         !decode_unit(entry.encoding, blocks.slice(offsets_[index] - base_offset, entry.size).span(), output) ||
+         compute_crc32c(output, 0) != entry.checksum)) {
+      return make_error(ErrorCode::kDataLoss, "unit {} does not decode to its checksum", index);
+    }
+    // Moves the nonzero pages to their positions, from the last.
+    for (size_t page_index = kUnitPageCount; page_index-- > nonzero_count;) {
+      if (has_page(entry.nonzero_pages, page_index)) {
+        std::memcpy(unit + page_index * kPageSize, unit + --nonzero_count * kPageSize, kPageSize);
+      } else {
+        std::memset(unit + page_index * kPageSize, 0, kPageSize);
+      }
+    }
+  }
+  return pages.slice(run.first % kUnitPageCount * kPageSize, run.get_byte_count());
+}
+
+}  // namespace floe::store

@@ -1,0 +1,73 @@
+#include "store/stripe_compressor.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "store/compressed_stripe.h"
+
+namespace floe::store {
+namespace {
+
+/// The time of kThorough over that of kFast.
+constexpr double kThoroughCost = 1.5;
+/// kThorough saves only a few percent more, so it must leave most cores to the links and to the tasks.
+constexpr double kMaxThoroughThreadFraction = 0.5;
+/// The weight of a stripe in the moving averages. A stripe below kFullWeightSize has less, in proportion.
+constexpr double kStripeWeight = 0.25;
+constexpr double kFullWeightSize = 128 << 10;
+
+double get_cost(CompressionEffort effort) {
+  return effort == CompressionEffort::kThorough ? kThoroughCost : effort == CompressionEffort::kFast ? 1 : 0;
+}
+
+}  // namespace
+
+double StripeCompressor::estimate_seconds(double byte_count, CompressionEffort effort) const {
+  return byte_count * fast_seconds_per_byte_ * get_cost(effort);
+}
+
+// If the processor is the limit, the pool's queue grows while the path drains. Raw stripes then keep the path busy.
+CompressionEffort StripeCompressor::choose_effort(uint64_t byte_count, const Path& path) const {
+  const auto thread_count = static_cast<double>(compute_.get_thread_limit());
+  const auto size = static_cast<double>(byte_count);
+  const double delay_seconds = pending_seconds_ / thread_count + estimate_seconds(size, CompressionEffort::kFast);
+  const double saved_bytes = size * (1 - stored_fraction_);
+  const bool keeps_up_thoroughly =
+      estimate_seconds(path.bytes_per_second * get_ratio(), CompressionEffort::kThorough) <=
+      kMaxThoroughThreadFraction * thread_count;
+  if (keeps_up_thoroughly) {
+    return CompressionEffort::kThorough;
+  }
+  const bool has_idle_thread = pending_count_ < compute_.get_thread_limit();
+  const bool arrives_sooner =
+      delay_seconds * path.bytes_per_second <= static_cast<double>(path.in_flight_bytes) + saved_bytes;
+  return has_idle_thread || arrives_sooner ? CompressionEffort::kFast : CompressionEffort::kZeroPagesOnly;
+}
+
+Future<std::optional<Buffer>> StripeCompressor::compress_pages(Buffer pages, Path path) {
+  const uint64_t byte_count = pages.size();
+  const auto size = static_cast<double>(byte_count);
+  const CompressionEffort effort = choose_effort(byte_count, path);
+  const double estimated_seconds = estimate_seconds(size, effort);
+  pending_seconds_ += estimated_seconds;
+  const double stripes_per_thread =
+      std::max(1.0, static_cast<double>(++pending_count_) / static_cast<double>(compute_.get_thread_limit()));
+  const TimePoint start = clock_.now();
+  auto compress = [pages = std::move(pages), effort]() -> Result<std::optional<Buffer>> {
+    return compress_stripe(pages, effort);
+  };
+  std::optional<Buffer> blocks = co_await compute_.run_if_large<std::optional<Buffer>>(byte_count, std::move(compress));
+  --pending_count_;
+  pending_seconds_ -= estimated_seconds;
+
+  // Zero pages take no time and no space, which says nothing of the next stripe.
+  if (effort != CompressionEffort::kZeroPagesOnly && !(blocks && blocks->empty())) {
+    const double weight = kStripeWeight * std::min(1.0, size / kFullWeightSize);
+    const double seconds = to_seconds(clock_.now() - start) / stripes_per_thread;
+    fast_seconds_per_byte_ = std::lerp(fast_seconds_per_byte_, seconds / get_cost(effort) / size, weight);
+    stored_fraction_ = std::lerp(stored_fraction_, blocks ? static_cast<double>(blocks->size()) / size : 1, weight);
+  }
+  co_return std::move(blocks);
+}
+
+}  // namespace floe::store

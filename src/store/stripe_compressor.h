@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+
+#include "base/buffer.h"
+#include "env/clock.h"
+#include "env/compute_pool.h"
+#include "store/unit_codec.h"
+
+namespace floe::store {
+
+/// Compresses stripes on the compute pool, each with as much effort as does not delay it.
+class StripeCompressor : public AsyncScope {
+ public:
+  /// The path to the disks, in stored bytes.
+  struct Path {
+    double bytes_per_second = 0;
+    uint64_t in_flight_bytes = 0;
+  };
+
+  StripeCompressor(Clock& clock, ComputePool& compute) : clock_(clock), compute_(compute) {}
+
+  /// The page bytes for each stored byte, in recent stripes.
+  double get_ratio() const { return 1 / stored_fraction_; }
+  CompressionEffort choose_effort(uint64_t byte_count, const Path& path) const;
+  /// Returns the result of `compress_stripe`.
+  Future<std::optional<Buffer>> compress_pages(Buffer pages, Path path);
+
+ private:
+  /// The time that one thread needs.
+  double estimate_seconds(double byte_count, CompressionEffort effort) const;
+
+  Clock& clock_;
+  ComputePool& compute_;
+  // Moving averages over recent bytes.
+  double stored_fraction_ = 1;
+  double fast_seconds_per_byte_ = 1e-9;
+  // The stripes on the compute pool, and the sum of their estimated times.
+  size_t pending_count_ = 0;
+  double pending_seconds_ = 0;
+};
+
+}  // namespace floe::store
