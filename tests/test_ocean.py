@@ -46,6 +46,19 @@ def test_job_equals_the_reference_after_cuts_and_a_detach(cluster, tmp_path, ref
     assert (tmp_path / "job.nc").read_bytes() == (tmp_path / "reference.nc").read_bytes()
 
 
+def test_freeze_flushes_one_time_level(cluster, tmp_path):
+    cluster.create(3)
+    cluster.run("run", "--name=ocean", "--tasks=5", "--background", "--", *make_command(tmp_path / "job.nc", 2, 10**9))
+    cluster.wait_for_step("ocean", 10)
+    cluster.run("freeze")
+    frozen_step_index = cluster.get_job("ocean")["step_index"]
+    cluster.run("thaw")
+    cluster.wait_for_step("ocean", frozen_step_index + 10)
+    level_size = 152 * 3 * 4096  # 3 pages for each row.
+    # A sequential write fault also dirties some pages beyond the level.
+    assert level_size <= cluster.run_json("freeze")["flushed_bytes"] < 1.5 * level_size
+
+
 @pytest.mark.parametrize("refinement", [1, 3])
 def test_tcp_peer_equals_the_reference(tmp_path, refinement):
     with socket.create_server(("127.0.0.1", 0)) as reservation:

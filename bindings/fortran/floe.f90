@@ -12,6 +12,7 @@ module floe
   public :: floe_connect, floe_disconnect, floe_get_generation, floe_get_last_error
   public :: floe_open_array, floe_open_region, floe_delete_region, floe_read, floe_write, floe_discard, floe_checkpoint
   public :: floe_step_function, floe_run_task, floe_should_yield, floe_barrier, floe_allreduce
+  public :: floe_get_task_identity, floe_set_neighbors, floe_neighbor_barrier, floe_cut_callback, floe_set_cut_callback
 
   integer, parameter, public :: FLOE_OK = 0, FLOE_INVALID_ARGUMENT = 1, FLOE_NOT_FOUND = 2, FLOE_NO_SPACE = 3, &
                                 FLOE_UNAVAILABLE = 4, FLOE_ROLLED_BACK = 5, FLOE_DISCONNECTED = 6
@@ -41,6 +42,10 @@ module floe
       import :: floe_task
       type(floe_task), intent(in) :: task
     end function
+    subroutine floe_cut_callback(task)
+      import :: floe_task
+      type(floe_task), intent(in) :: task
+    end subroutine
   end interface
 
   ! Points `array`, of any rank, at region `name`, which is created with zeros if it is absent. `extents` and
@@ -54,6 +59,13 @@ module floe
     procedure(floe_step_function), pointer, nopass :: step => null()
     integer :: result = FLOE_STEP_NEXT
   end type
+
+  type :: cut_call
+    procedure(floe_cut_callback), pointer, nopass :: callback => null()
+  end type
+
+  ! A process has one client and runs one task.
+  type(cut_call), target :: cut_state
 
   interface
     integer(c_int) function c_connect(socket_path, client) bind(c, name='floe_connect')
@@ -106,6 +118,22 @@ module floe
       type(c_ptr), value :: client
       integer(c_int64_t), intent(out) :: cut_id
     end function
+    integer(c_int) function c_get_task_identity(client, task_index, task_count) bind(c, name='floe_get_task_identity')
+      import
+      type(c_ptr), value :: client
+      integer(c_int32_t), intent(out) :: task_index, task_count
+    end function
+    integer(c_int) function c_set_neighbors(client, task_indexes, count) bind(c, name='floe_set_neighbors')
+      import
+      type(c_ptr), value :: client
+      integer(c_int32_t), intent(in) :: task_indexes(*)
+      integer(c_size_t), value :: count
+    end function
+    integer(c_int) function c_set_cut_callback(client, callback, user_data) bind(c, name='floe_set_cut_callback')
+      import
+      type(c_ptr), value :: client, user_data
+      type(c_funptr), value :: callback
+    end function
     integer(c_int) function c_run_task(client, step, user_data) bind(c, name='floe_run_task')
       import
       type(c_ptr), value :: client, user_data
@@ -116,6 +144,10 @@ module floe
       type(floe_task), intent(in) :: task
     end function
     integer(c_int) function c_barrier(task) bind(c, name='floe_barrier')
+      import
+      type(floe_task), intent(in) :: task
+    end function
+    integer(c_int) function c_neighbor_barrier(task) bind(c, name='floe_neighbor_barrier')
       import
       type(floe_task), intent(in) :: task
     end function
@@ -216,6 +248,34 @@ contains
     call report_status(c_checkpoint(client%handle, cut_id), status)
   end subroutine
 
+  subroutine floe_get_task_identity(client, task_index, task_count, status)
+    type(floe_client), intent(in) :: client
+    integer, intent(out) :: task_index, task_count
+    integer, intent(out), optional :: status
+    integer(c_int32_t) :: c_index, c_count
+    call report_status(c_get_task_identity(client%handle, c_index, c_count), status)
+    task_index = c_index
+    task_count = c_count
+  end subroutine
+
+  subroutine floe_set_neighbors(client, task_indexes, status)
+    type(floe_client), intent(in) :: client
+    integer, intent(in) :: task_indexes(:)
+    integer, intent(out), optional :: status
+    call report_status(c_set_neighbors(client%handle, int(task_indexes, c_int32_t), size(task_indexes, kind=c_size_t)), &
+                       status)
+  end subroutine
+
+  subroutine floe_set_cut_callback(client, callback, status)
+    type(floe_client), intent(in) :: client
+    procedure(floe_cut_callback) :: callback
+    integer, intent(out), optional :: status
+    integer(c_int) :: result
+    result = c_set_cut_callback(client%handle, c_funloc(run_cut_callback), c_loc(cut_state))
+    if (result == FLOE_OK) cut_state%callback => callback
+    call report_status(result, status)
+  end subroutine
+
   ! `is_done` is false if the task has moved or is paused.
   subroutine floe_run_task(client, step, is_done, status)
     type(floe_client), intent(in) :: client
@@ -238,6 +298,13 @@ contains
     integer, intent(out), optional :: status
     call flush_units()
     call report_status(c_barrier(task), status)
+  end subroutine
+
+  subroutine floe_neighbor_barrier(task, status)
+    type(floe_task), intent(in) :: task
+    integer, intent(out), optional :: status
+    call flush_units()
+    call report_status(c_neighbor_barrier(task), status)
   end subroutine
 
   ! Replaces `values`, a scalar or an array of any rank, with its reduction over all tasks.
@@ -320,6 +387,14 @@ contains
     call flush_units()
     run_step = int(state%result, c_int)
   end function
+
+  subroutine run_cut_callback(task, user_data) bind(c, name='')
+    type(floe_task), intent(in) :: task
+    type(c_ptr), value :: user_data
+    type(cut_call), pointer :: state
+    call c_f_pointer(user_data, state)
+    call state%callback(task)
+  end subroutine
 
   ! The node collects a task's output when it reaches a barrier, and libfloe flushes only the buffers of C.
   subroutine flush_units()

@@ -1,5 +1,6 @@
 #include "ocean/ocean_task.h"
 
+#include <algorithm>
 #include <cstdlib>
 #include <utility>
 
@@ -14,6 +15,15 @@ constexpr std::chrono::milliseconds kYieldPollInterval(10);
 
 Error make_api_error(std::string_view operation) {
   return make_error(ErrorCode::kSystem, "{}: {}", operation, floe_get_last_error());
+}
+
+/// A band's halo rows belong to the tasks before and after it.
+floe_status declare_neighbors(floe_client* client) {
+  uint32_t task_index = 0;
+  uint32_t task_count = 0;
+  const floe_status status = floe_get_task_identity(client, &task_index, &task_count);
+  const uint32_t next_index = task_index + 1;
+  return status == FLOE_OK ? floe_set_neighbors(client, &next_index, next_index < task_count ? 1 : 0) : status;
 }
 
 }  // namespace
@@ -33,6 +43,14 @@ Result<floe_step_result> OceanTask::run_step(const floe_task& task) {
     return make_api_error("barrier");
   }
   return result;
+}
+
+void OceanTask::discard_dead_level(const floe_task& task) const {
+  if (region_ && task.step_index >= kFirstTimeStep && task.step_index <= get_output_step()) {
+    const uint64_t step_count = std::min(task.step_index - kFirstTimeStep, options_.step_count);
+    const std::span<double> pages = region_->get_model().get_state_pages(step_count + 1, get_rows(task));
+    floe_discard(task.client, pages.data(), pages.size_bytes());  // After a failure, the cut saves these pages too.
+  }
 }
 
 // A task cannot yield while others wait in a barrier, so the one after the summary has a step of its own.
@@ -220,7 +238,12 @@ Result<> run_job_task(const RunOptions& options, const Console& console) {
     }
     return result ? *result : FLOE_STEP_FAILED;
   };
-  if (floe_run_task(client, step, &context) != FLOE_OK && context.result) {
+  const floe_cut_callback on_cut = [](const floe_task* task, void* user_data) {
+    static_cast<Context*>(user_data)->task.discard_dead_level(*task);
+  };
+  if (declare_neighbors(client) != FLOE_OK || floe_set_cut_callback(client, on_cut, &context) != FLOE_OK) {
+    context.result = make_api_error("configure task");
+  } else if (floe_run_task(client, step, &context) != FLOE_OK && context.result) {
     context.result = make_api_error("run task");
   }
   floe_disconnect(client);

@@ -23,6 +23,8 @@ class OceanTask {
   OceanTask(RunOptions options, std::string region_name, Console console);
 
   Result<floe_step_result> run_step(const floe_task& task);
+  /// The cut callback: discards the task's rows of the time level that no later step reads.
+  void discard_dead_level(const floe_task& task) const;
 
  private:
   using StepResult = Result<floe_step_result>;

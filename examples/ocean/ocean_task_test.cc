@@ -49,6 +49,21 @@ floe_status floe_delete_region(floe_client* client, const char* name) {
   return client->regions.erase(name) > 0 ? FLOE_OK : FLOE_NOT_FOUND;
 }
 
+floe_status floe_discard(floe_client*, void* shared_address, size_t size) {
+  std::fill_n(static_cast<std::byte*>(shared_address), size, std::byte{0});
+  return FLOE_OK;
+}
+
+floe_status floe_get_task_identity(const floe_client*, uint32_t* task_index, uint32_t* task_count) {
+  *task_index = 0;
+  *task_count = 1;
+  return FLOE_OK;
+}
+
+floe_status floe_set_neighbors(floe_client*, const uint32_t*, size_t) { return FLOE_OK; }
+
+floe_status floe_set_cut_callback(floe_client*, floe_cut_callback, void*) { return FLOE_OK; }
+
 floe_status floe_barrier(const floe_task*) { return FLOE_OK; }
 
 int floe_should_yield(const floe_task* task) { return task->client->should_yield ? 1 : 0; }
@@ -159,6 +174,20 @@ TEST_F(OceanTaskTest, RefinedJobThatYieldsAtEveryRowEqualsTheReference) {
     EXPECT_THAT(yield_count_by_step,
                 testing::ElementsAre(testing::Pair(1, 3 * 76), testing::Pair(23, 3 * 76), testing::Key(25)));
   }
+}
+
+TEST_F(OceanTaskTest, DiscardAtEveryBoundaryZeroesOneTimeLevelAndKeepsTheDigest) {
+  start_processes(3);
+  for (uint64_t step_index = 0; step_index < kJobStepCount; ++step_index) {
+    for (uint32_t index = 0; index < 3; ++index) {
+      tasks_[index].discard_dead_level({&client_, index, 3, step_index});
+    }
+    if (step_index == kStepCount) {
+      EXPECT_GE(std::ranges::count(client_.regions.at("ocean"), floe_client::Page{}), 76 * 2);
+    }
+    run_steps(step_index, step_index + 1);
+  }
+  EXPECT_EQ(take_digest(), reference_digest_);
 }
 
 TEST_F(OceanTaskTest, NewProcessesTakeOverAndRepeatAnyStep) {

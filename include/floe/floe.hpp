@@ -7,12 +7,14 @@
 #include <climits>
 #include <cstdint>
 #include <exception>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
 #include <stdexcept>
 #include <string>
 #include <type_traits>
+#include <utility>
 #include <vector>
 
 namespace floe {
@@ -78,6 +80,7 @@ class Task {
   bool should_yield() const { return floe_should_yield(&task_) != 0; }
 
   void barrier() const { detail::check_status(floe_barrier(&task_)); }
+  void neighbor_barrier() const { detail::check_status(floe_neighbor_barrier(&task_)); }
   void allreduce(std::span<double> values, floe_reduction reduction = FLOE_SUM) const {
     detail::check_status(floe_allreduce(&task_, values.data(), values.size(), reduction));
   }
@@ -88,6 +91,11 @@ class Task {
 
  private:
   floe_task task_;
+};
+
+struct TaskIdentity {
+  uint32_t index = 0;
+  uint32_t count = 0;
 };
 
 /// The process's one client. Movable. Its destructor unmaps the space, and so invalidates every span of a region.
@@ -143,19 +151,42 @@ class Client {
     return cut_id;
   }
 
+  // These three are for a task's process, before `run_task`.
+  TaskIdentity get_task_identity() const {
+    TaskIdentity identity;
+    detail::check_status(floe_get_task_identity(client_.get(), &identity.index, &identity.count));
+    return identity;
+  }
+  void set_neighbors(const std::vector<uint32_t>& task_indexes) const {
+    detail::check_status(floe_set_neighbors(client_.get(), task_indexes.data(), task_indexes.size()));
+  }
+  /// An exception from `callback` fails this process's next step, and `run_task` rethrows it.
+  void set_cut_callback(std::function<void(const Task&)> callback) const {
+    const auto run_callback = [](const floe_task* task, void* user_data) noexcept {
+      CutCallback& state = *static_cast<CutCallback*>(user_data);
+      try {
+        state.function(Task(*task));
+      } catch (...) {
+        state.exception = std::current_exception();
+      }
+    };
+    detail::check_status(floe_set_cut_callback(client_.get(), run_callback, cut_callback_.get()));
+    cut_callback_->function = std::move(callback);
+  }
+
   /// Calls `floe_step_result step(const Task&)` for each step. Returns true if the task is done, and false if it has
   /// moved or is paused. An exception from `step` fails the job and is rethrown.
   template <typename StepFunction>
   bool run_task(StepFunction step) const {
     struct Call {
       StepFunction& step;
+      std::exception_ptr& exception;
       floe_step_result result = FLOE_STEP_NEXT;
-      std::exception_ptr exception = nullptr;
-    } call{step};
+    } call{step, cut_callback_->exception};
     const auto run_step = [](const floe_task* task, void* user_data) noexcept {
       Call& state = *static_cast<Call*>(user_data);
       try {
-        state.result = state.step(Task(*task));
+        state.result = state.exception ? FLOE_STEP_FAILED : state.step(Task(*task));
       } catch (...) {
         state.exception = std::current_exception();
         state.result = FLOE_STEP_FAILED;
@@ -164,13 +195,19 @@ class Client {
     };
     const floe_status status = floe_run_task(client_.get(), run_step, &call);
     if (call.exception) {
-      std::rethrow_exception(call.exception);
+      std::rethrow_exception(std::exchange(call.exception, nullptr));
     }
     detail::check_status(status);
     return call.result == FLOE_STEP_DONE;
   }
 
  private:
+  struct CutCallback {
+    std::function<void(const Task&)> function;
+    std::exception_ptr exception;  ///< From `function` or from a step.
+  };
+
+  std::unique_ptr<CutCallback> cut_callback_ = std::make_unique<CutCallback>();
   std::unique_ptr<floe_client, void (*)(floe_client*)> client_{nullptr, floe_disconnect};
 };
 

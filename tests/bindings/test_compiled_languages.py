@@ -29,6 +29,31 @@ def test_cpp_exception_fails_the_job_and_reaches_the_caller(installation, projec
     assert "thrown in a step" in errors and "task 1" in errors
 
 
+def start_ring(installation, project, cluster, language, *arguments):
+    """Each of 3 tasks keeps one page live and one dead, checks its neighbour's live page, and ends after a discard."""
+    script = DIRECTORY / "project" / "python_ring.py"
+    program = [installation.python, script] if language == "python" else [project / f"{language}_ring"]
+    cluster.create(2, checkpoint_interval="off")
+    installation.run_job(cluster.directory, "--name=ring", "--tasks=3", "--background", "--", *program, *arguments)
+    cluster.wait_for_step("ring", 20)
+
+
+@pytest.mark.parametrize("language", ["cpp", "fortran", "python"])
+def test_neighbors_and_cut_callback(installation, project, cluster, language):
+    start_ring(installation, project, cluster, language)
+    assert cluster.run_json("checkpoint")["flushed_bytes"] == 3 * 4096
+    cluster.run("wait", "ring")
+
+
+@pytest.mark.parametrize("language", ["cpp", "python"])
+def test_exception_in_a_cut_callback_fails_the_job(installation, project, cluster, language):
+    start_ring(installation, project, cluster, language, "misaligned")
+    cluster.run("checkpoint")
+    cluster.run("wait", "ring", exit_code=1)
+    logs = cluster.run("logs", "ring")
+    assert "multiples of the page size" in logs.stdout + logs.stderr
+
+
 def test_fortran_array_is_read_by_python(installation, project, shared_cluster):
     socket = shared_cluster.get_socket(1)
     installation.run(project / "fortran_program", "client", socket=socket)

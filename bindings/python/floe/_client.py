@@ -1,9 +1,10 @@
 """The client: regions as arrays, copies with a timeout, checkpoints and the steps of a job."""
 
 import ctypes
+import functools
 import gc
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Literal, Optional
 
 import numpy as np
@@ -12,6 +13,7 @@ from numpy.typing import ArrayLike, DTypeLike
 from floe._arrays import Array, Shape, check_dtype, count_bytes, get_address, resolve_shape
 from floe._errors import InvalidArgumentError
 from floe._library import (
+    CutCallback,
     RegionStruct,
     SocketPath,
     StepCallback,
@@ -44,6 +46,7 @@ class Client:
     """The process's one client, usable from any thread. `connect` creates it; `close` or `with` ends it."""
 
     _mapping: Optional[Mapping] = None
+    _cut_callback: Optional[Callable[[Task], object]] = None
 
     def __init__(self, socket_path: SocketPath = None) -> None:
         self._mapping = acquire_mapping(encode_socket_path(socket_path))
@@ -140,6 +143,28 @@ class Client:
         mapping.check_status(library.floe_checkpoint(mapping.handle, ctypes.byref(cut_id)))
         return cut_id.value
 
+    def get_task_identity(self) -> tuple[int, int]:
+        """Returns the index of this process's task, and the task count."""
+        mapping = self._get_mapping()
+        index, count = ctypes.c_uint32(), ctypes.c_uint32()
+        mapping.check_status(library.floe_get_task_identity(mapping.handle, ctypes.byref(index), ctypes.byref(count)))
+        return index.value, count.value
+
+    def set_neighbors(self, task_indexes: Iterable[int]) -> None:
+        """Before `run_task`: makes this task wait between steps only for these tasks, and for those that name it."""
+        mapping = self._get_mapping()
+        indexes = [check_unsigned(index, "task index", bit_count=32) for index in task_indexes]
+        array = (ctypes.c_uint32 * len(indexes))(*indexes)
+        mapping.check_status(library.floe_set_neighbors(mapping.handle, array, len(indexes)))
+
+    def set_cut_callback(self, callback: Callable[[Task], object]) -> None:
+        """Before `run_task`: `callback` runs when the job stops between steps for a cut or a move. It may only discard.
+
+        An exception from it fails this process's next step, and `run_task` raises it again.
+        """
+        self.get_task_identity()  # Raises unless this process is a task.
+        self._cut_callback = callback
+
     def run_task(self, step: Callable[[Task], Step]) -> bool:
         """In a program started by `floe run`, calls `step` for each step of this task.
 
@@ -148,6 +173,9 @@ class Client:
         """
         mapping = self._get_mapping()
         runner = StepRunner(step)
+        if self._cut_callback is not None:
+            on_cut = CutCallback(functools.partial(runner.run_cut_callback, self._cut_callback))
+            mapping.check_status(library.floe_set_cut_callback(mapping.handle, on_cut, None))
         status = library.floe_run_task(mapping.handle, StepCallback(runner.run_step), None)
         if runner.exception is not None:
             raise runner.exception

@@ -25,6 +25,7 @@ class TaskStruct(ctypes.Structure):
 
 
 StepCallback = ctypes.CFUNCTYPE(c_int, c_void_p, c_void_p)
+CutCallback = ctypes.CFUNCTYPE(None, c_void_p, c_void_p)
 
 # The result type, then the parameter types.
 _SIGNATURES: dict[str, list[Any]] = {
@@ -43,9 +44,13 @@ _SIGNATURES: dict[str, list[Any]] = {
     "floe_get_snapshot_size": [c_size_t, c_void_p],
     "floe_get_snapshot_cut": [c_uint64, c_void_p],
     "floe_read_snapshot": [c_int, c_void_p, c_size_t, c_void_p, c_size_t],
+    "floe_get_task_identity": [c_int, c_void_p, c_void_p, c_void_p],
+    "floe_set_neighbors": [c_int, c_void_p, c_void_p, c_size_t],
+    "floe_set_cut_callback": [c_int, c_void_p, CutCallback, c_void_p],
     "floe_run_task": [c_int, c_void_p, StepCallback, c_void_p],
     "floe_get_yield_flag": [c_void_p, c_void_p],
     "floe_barrier": [c_int, c_void_p],
+    "floe_neighbor_barrier": [c_int, c_void_p],
     "floe_allreduce": [c_int, c_void_p, c_void_p, c_size_t, c_int],
 }
 
@@ -102,8 +107,8 @@ def encode_socket_path(socket_path: SocketPath) -> Optional[bytes]:
     return None if path is None else encode_text(os.path.abspath(path))
 
 
-def check_unsigned(value: int, parameter_name: str) -> int:
+def check_unsigned(value: int, parameter_name: str, bit_count: int = 64) -> int:
     """ctypes would truncate a value that does not fit."""
-    if not 0 <= value < 2**64:
-        raise InvalidArgumentError(f"{parameter_name} {value} is not between 0 and 2**64 - 1")
+    if not 0 <= value < 2**bit_count:
+        raise InvalidArgumentError(f"{parameter_name} {value} is not between 0 and 2**{bit_count} - 1")
     return value

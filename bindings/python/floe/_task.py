@@ -67,6 +67,11 @@ class Task:
         _flush_streams()
         check_status(library.floe_barrier(self._get_address()))
 
+    def neighbor_barrier(self) -> None:
+        """Returns once each neighbour has made the same call."""
+        _flush_streams()
+        check_status(library.floe_neighbor_barrier(self._get_address()))
+
     @overload
     def allreduce(self, values: float, reduction: Reduction = Reduction.SUM) -> float:
         ...
@@ -90,7 +95,7 @@ class Task:
 
 
 class StepRunner:
-    """Adapts a step function to floe_step_function, across which no exception can pass."""
+    """Adapts a step function and a cut callback to C functions, across which no exception can pass."""
 
     def __init__(self, step: Callable[[Task], Step]) -> None:
         self._step = step
@@ -98,7 +103,17 @@ class StepRunner:
         self.result: Optional[Step] = None
         self.exception: Optional[BaseException] = None
 
+    def run_cut_callback(self, callback: Callable[[Task], object], task_address: int, _user_data: None) -> None:
+        task = Task(task_address)
+        task._address = None  # The callback is outside every step.
+        try:
+            callback(task)
+        except BaseException as exception:
+            self.exception = exception
+
     def run_step(self, task_address: int, _user_data: None) -> int:
+        if self.exception is not None:
+            return _STEP_FAILED
         task = Task(task_address)
         try:
             self.result = self._step(task)
