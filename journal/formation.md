@@ -141,3 +141,8 @@ These were reasoned, not measured. Found on the way:
 compared. A fork more than 64 formations old is not recognized. Probes, heartbeats and records carry the lineage. At first page
 and store messages did not, so two running lineages with the same generation number could exchange them. The router now stamps and
 checks each one as it arrives.
+
+**Unmounted disks.** With more than two disks unmounted, a small cut could still restore. Later cuts then went beneath the mount
+points, and mounting hid them; two seeds failed so. No protocol can tell an unmounted disk from a replaced one, but the machine can:
+the node records its disk's mount point outside the disk, and exits while that is absent. The simulator has no mount table, so there
+a late mount counts as a lost disk, and a test on real mounts covers the check.

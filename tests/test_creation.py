@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from harness.machines import Machines
+from harness.namespaces import create_mount_namespace
 from harness.processes import get_program, make_environment, wait_until
 
 CONTENTS = random.Random(1).randbytes(2 << 20)
@@ -283,3 +284,21 @@ def test_three_unreadable_seals_hold_the_power_on_until_they_are_readable(instal
     for seal, saved_seal in seals.items():
         saved_seal.rename(seal)
     installation.check_region("data")
+
+
+def test_node_stores_nothing_beneath_the_mount_point_of_its_disk(cluster, tmp_path):
+    cluster.create(1)
+    cluster.run("down")
+    disk = cluster.directory / "node0" / "disk"
+    shutil.move(disk, tmp_path / "device")
+    disk.mkdir()
+    floe = [get_program("floe"), "--cluster", cluster.directory]
+    with create_mount_namespace() as run_command:
+        for _ in range(2):
+            run_command("mount", "--bind", tmp_path / "device", disk)
+            run_command(*floe, "up")
+            run_command(*floe, "down")
+            run_command("umount", disk)
+            result = cluster.run("node", "--config", disk.with_name("node.toml"), exit_code=1)
+            assert "is not mounted" in result.stderr
+            assert not list(disk.iterdir())

@@ -1,9 +1,7 @@
 """A job reports success only if all its tasks ran, its output arrived and its files are where the user expects them."""
 
-import contextlib
 import os
 import signal
-import subprocess
 import sys
 import time
 from pathlib import Path
@@ -11,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness import get_build_directory, get_program, wait_until
+from harness.namespaces import create_mount_namespace
 from harness.processes import is_stopped
 
 # Each task adds 1 in each step. The job stays at step `hold_step` until the control directory has a file "continue".
@@ -189,16 +188,6 @@ def test_reader_misses_no_output_of_steps_that_are_repeated(cluster, write_model
     cluster.run("wait", "model")
     reader.send_signal(signal.SIGCONT)
     assert reader.stdout.read() == "generation 2\n" * 4 + "sum 40\n"
-
-
-@contextlib.contextmanager
-def create_mount_namespace():
-    """Yields a function that runs a command in a new mount namespace, in this process's working directory."""
-    command = ["unshare", "--map-root-user", "--mount", "sh", "-c", "echo; read _"]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
-        assert holder.stdout.readline(), "cannot create a mount namespace"
-        prefix = ["nsenter", "--preserve-credentials", "--user", "--mount", f"--target={holder.pid}"]
-        yield lambda *arguments: subprocess.run([*prefix, "env", f"--chdir={Path.cwd()}", *arguments], check=True)
 
 
 def test_job_waits_for_a_late_mount_of_its_directory(cluster, write_model, tmp_path):

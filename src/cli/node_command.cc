@@ -13,6 +13,7 @@
 #include <fstream>
 
 #include "base/system_error.h"
+#include "cli/disk_mount.h"
 #include "cli/json_member_file.h"
 #include "cli/metrics_server.h"
 #include "cli/node_configuration.h"
@@ -184,6 +185,8 @@ Result<Report> run_node(const NodeCommandOptions& options) {
     spdlog::error("{}", make_system_error("cannot run on cores {}", fmt::join(configuration->cores, ",")).message);
     configuration->cores.clear();
   }
+  FLOE_RETURN_IF_ERROR(check_disk_mount(configuration->disk_directory,
+                                        std::filesystem::absolute(options.configuration_path).parent_path()));
   if (!configuration->metrics_address.empty()) {
     // Protection matters more than its metrics.
     if (const Result<> result = start_metrics_server(configuration->metrics_address, configuration->socket); !result) {

@@ -1,9 +1,21 @@
-"""Machines in separate network namespaces on one bridge. A user namespace holds them all, so this needs no root."""
+"""Mount namespaces, and machines in network namespaces on one bridge. Neither needs root."""
 
 import contextlib
 import subprocess
+from collections.abc import Callable, Iterator
+from pathlib import Path
 
 from harness.machines import Machines
+
+
+@contextlib.contextmanager
+def create_mount_namespace() -> Iterator[Callable[..., object]]:
+    """Yields a function that runs a command in a new mount namespace, in this process's working directory."""
+    command = ["unshare", "--map-root-user", "--mount", "sh", "-c", "echo; read _"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        assert holder.stdout and holder.stdout.readline(), "cannot create a mount namespace"
+        prefix = ["nsenter", "--preserve-credentials", "--user", "--mount", f"--target={holder.pid}"]
+        yield lambda *arguments: subprocess.run([*prefix, "env", f"--chdir={Path.cwd()}", *arguments], check=True)
 
 
 class NamespacedMachines(Machines):
