@@ -66,21 +66,28 @@ Result<std::vector<Result<wire::SafetyReplyT>>> query_safety(const std::vector<P
 
 Result<Report> wait_until_safe(const std::optional<std::string>& cluster_path, const WaitSafeOptions& options) {
   const TimePoint deadline = get_time() + options.timeout;
-  const Result<std::vector<Path>> sockets = list_sockets(cluster_path);
-  FLOE_RETURN_IF_ERROR(sockets);
   if (options.cancels_halt) {
+    const Result<std::vector<Path>> sockets = list_sockets(cluster_path);
+    FLOE_RETURN_IF_ERROR(sockets);
     return cancel_halt(*sockets, deadline);
   }
+  // The caller halts on any exit code, which may switch off the UPS of the other machines during their freeze.
+  const bool must_wait_for_node = options.will_halt && options.timeout != kForever;
   while (true) {
-    const Result<wire::SafetyReplyT> reply = ask_nodes(*sockets, options.will_halt, deadline);
-    if (!reply || reply->is_safe || get_time() >= deadline) {
-      const bool is_safe = reply && reply->is_safe;
-      const std::string reason = reply ? reply->reason : reply.error().message;
+    const Result<std::vector<Path>> sockets = list_sockets(cluster_path);
+    if (!sockets && !must_wait_for_node) {
+      return sockets.error();
+    }
+    const Result<wire::SafetyReplyT> reply =
+        sockets ? ask_nodes(*sockets, options.will_halt, deadline) : sockets.error();
+    const bool is_safe = reply && reply->is_safe;
+    const std::string reason = reply ? reply->reason : reply.error().message;
+    if (is_safe || (!reply && !must_wait_for_node) || get_time() >= deadline) {
       return Report{.exit_code = is_safe ? ExitCode::kSuccess : ExitCode::kFailure,
                     .text = fmt::format("{} to power off: {}\n", is_safe ? "safe" : "not known to be safe", reason),
                     .json = {{"safe", is_safe}, {"reason", reason}}};
     }
-    show_progress("waiting: " + reply->reason);
+    show_progress("waiting: " + reason);
     FLOE_RETURN_IF_ERROR(sleep_for(kPollInterval));
   }
 }

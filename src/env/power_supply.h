@@ -11,13 +11,17 @@ namespace floe {
 struct UpsReading {
   enum class Source : uint8_t { kUnknown, kMains, kBattery };
 
-  /// kBattery also stands for a forced shutdown, which removes the power whatever the state of the mains.
   Source source = Source::kUnknown;
   bool is_battery_low = false;
+  bool is_discharging = false;
+  /// The output is about to be switched off, whatever `source` is.
+  bool is_shutdown_forced = false;
   std::string status;  ///< As the server gave it.
   std::string defect;  ///< Why the UPS might not carry the load in an outage, or empty.
   std::optional<Duration> runtime;
   std::optional<double> charge;  ///< From 0 to 1.
+  /// The server polls its UPS, and so reports an outage up to this late.
+  Duration report_delay{};
 };
 
 /// All of a machine's own batteries together.

@@ -66,8 +66,7 @@ Future<> PowerSupervisor::run() {
 Result<> PowerSupervisor::permit_operator_thaw() {
   const wire::PowerSummaryT summary = summarize_power(context_);
   if (const wire::UpsReportT* outage = find_outage(summary, false)) {
-    return make_error(ErrorCode::kConflict, "{} reports {:?}, so the cluster stays frozen until the mains is back",
-                      outage->url, outage->status);
+    return make_error(ErrorCode::kConflict, "the cluster stays frozen, because {}", describe_outage(*outage));
   }
   ignores_silent_outages_ = true;
   return Ok{};

@@ -23,12 +23,13 @@ TEST(UpsClientTest, ParsesUrls) {
 }
 
 TEST(UpsClientTest, ReadsTheNutStatusAsASetOfTokens) {
-  for (const char* status : {"OB", "OB DISCHRG LB", "ALARM OB", "FSD OL", "OL OB"}) {
+  for (const char* status : {"OB", "OB DISCHRG LB", "ALARM OB", "OL OB"}) {
     EXPECT_EQ(get_nut_source(status), Source::kBattery) << status;
   }
   for (const char* status : {"OL", "OL OFF", "OL LB RB", "CAL OL BOOST"}) {
     EXPECT_EQ(get_nut_source(status), Source::kMains) << status;
   }
+  EXPECT_TRUE(interpret_nut_variables({{"ups.status", "FSD OL"}})->is_shutdown_forced);
   EXPECT_EQ(get_nut_source("CAL"), Source::kUnknown);
   EXPECT_FALSE(interpret_nut_variables({{"ups.status", "WAIT"}}));
 }

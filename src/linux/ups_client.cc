@@ -35,6 +35,24 @@ std::optional<double> get_number(const UpsVariables& variables, std::string_view
   return is_valid && number >= 0 ? std::optional(number) : std::nullopt;
 }
 
+/// Every driver runs once in `pollinterval`, whose default of 2 s is negligible. snmp-ups reads the status only in a
+/// run that is more than `pollfreq` after its last read.
+Duration get_nut_report_delay(const UpsVariables& variables) {
+  constexpr double kDefaultPollInterval = 2;
+  constexpr double kDefaultSnmpPollPeriod = 30;
+  const double interval = get_number(variables, "driver.parameter.pollinterval").value_or(kDefaultPollInterval);
+  if (get_variable(variables, "driver.name").starts_with("snmp-ups")) {
+    return from_seconds(interval + get_number(variables, "driver.parameter.pollfreq").value_or(kDefaultSnmpPollPeriod));
+  }
+  return from_seconds(interval > kDefaultPollInterval ? interval : 0);
+}
+
+/// The drivers snmp and net poll once in POLLTIME, which the server does not report. This is its default.
+Duration get_apcupsd_report_delay(const UpsVariables& variables) {
+  const std::string driver = get_variable(variables, "DRIVER");
+  return driver.starts_with("SNMP") || driver.starts_with("NETWORK") ? 60s : 0s;
+}
+
 /// The variable names and status tokens of one kind of server.
 struct Dialect {
   std::string_view status_name;
@@ -43,15 +61,19 @@ struct Dialect {
   std::string_view charge_name;
   std::string mains_token;
   std::string low_battery_token;
-  std::vector<std::string> battery_tokens;
+  std::string battery_token;
+  std::string discharging_token;
+  std::string forced_shutdown_token;
   /// These say that the server has no current data.
   std::vector<std::string> stale_tokens;
   /// Each token with its description, the most severe first.
   std::vector<std::pair<std::string, std::string>> defects;
+  Duration (*get_report_delay)(const UpsVariables& variables);
 };
 
 Result<UpsReading> interpret_variables(const UpsVariables& variables, const Dialect& dialect) {
-  UpsReading reading{.status = get_variable(variables, dialect.status_name)};
+  UpsReading reading{.status = get_variable(variables, dialect.status_name),
+                     .report_delay = dialect.get_report_delay(variables)};
   if (const std::optional<double> runtime = get_number(variables, dialect.runtime_name)) {
     reading.runtime = from_seconds(*runtime * to_seconds(dialect.runtime_unit));
   }
@@ -60,9 +82,11 @@ Result<UpsReading> interpret_variables(const UpsVariables& variables, const Dial
   }
   const std::set<std::string> tokens = absl::StrSplit(reading.status, ' ', absl::SkipEmpty());
   const auto has_token = [&](const std::string& token) { return tokens.contains(token); };
-  if (std::ranges::any_of(dialect.battery_tokens, has_token)) {
+  reading.is_discharging = has_token(dialect.discharging_token);
+  reading.is_shutdown_forced = has_token(dialect.forced_shutdown_token);
+  if (has_token(dialect.battery_token)) {
     reading.source = Source::kBattery;
-  } else if (tokens.empty() || std::ranges::any_of(dialect.stale_tokens, has_token)) {
+  } else if (tokens.empty() || (std::ranges::any_of(dialect.stale_tokens, has_token) && !reading.is_shutdown_forced)) {
     return make_error(ErrorCode::kUnavailable, "the server has no data from its UPS (status {:?})", reading.status);
   } else if (has_token(dialect.mains_token)) {
     reading.source = Source::kMains;
@@ -81,7 +105,12 @@ Error make_stream_error(const Stream& stream) {
 }
 
 Result<UpsReading> query_nut(Stream& stream, const std::string& ups_name) {
-  constexpr std::array<std::string_view, 3> kNames = {"ups.status", "battery.runtime", "battery.charge"};
+  constexpr std::array<std::string_view, 6> kNames = {"ups.status",
+                                                      "battery.runtime",
+                                                      "battery.charge",
+                                                      "driver.name",
+                                                      "driver.parameter.pollinterval",
+                                                      "driver.parameter.pollfreq"};
   for (const std::string_view name : kNames) {
     stream << fmt::format("GET VAR {} {}\n", ups_name, name);
   }
@@ -165,11 +194,14 @@ Result<UpsReading> interpret_nut_variables(const UpsVariables& variables) {
                                          .charge_name = "battery.charge",
                                          .mains_token = "OL",
                                          .low_battery_token = "LB",
-                                         .battery_tokens = {"OB", "FSD"},
+                                         .battery_token = "OB",
+                                         .discharging_token = "DISCHRG",
+                                         .forced_shutdown_token = "FSD",
                                          .stale_tokens = {"WAIT"},
                                          .defects = {{"BYPASS", "the UPS is on bypass"},
                                                      {"OFF", "the UPS reports that its output is off"},
-                                                     {"RB", "the battery needs replacing"}}});
+                                                     {"RB", "the battery needs replacing"}},
+                                         .get_report_delay = get_nut_report_delay});
 }
 
 Result<UpsReading> interpret_apcupsd_variables(const UpsVariables& variables) {
@@ -179,11 +211,13 @@ Result<UpsReading> interpret_apcupsd_variables(const UpsVariables& variables) {
                                          .charge_name = "BCHARGE",
                                          .mains_token = "ONLINE",
                                          .low_battery_token = "LOWBATT",
-                                         .battery_tokens = {"ONBATT", "SHUTTING"},
+                                         .battery_token = "ONBATT",
+                                         .forced_shutdown_token = "SHUTTING",
                                          .stale_tokens = {"COMMLOST", "SLAVEDOWN"},
                                          .defects = {{"NOBATT", "the UPS has no battery"},
                                                      {"OVERLOAD", "the UPS is overloaded"},
-                                                     {"REPLACEBATT", "the battery needs replacing"}}});
+                                                     {"REPLACEBATT", "the battery needs replacing"}},
+                                         .get_report_delay = get_apcupsd_report_delay});
 }
 
 }  // namespace floe

@@ -44,7 +44,9 @@ class Node::Components : public AsyncScope {
         election_(router_, replica_, ensembles_, [this](StoredRecord stored) { lead(std::move(stored), false); }),
         leader_client_(router_, replica_),
         admin_(options_, environment.clock, clients_, replica_, bootstrap_, leader_client_),
-        safety_(environment.clock, clients_, options_, replica_, bootstrap_, [this] { apply_halt_permit(); }),
+        safety_(
+            router_, clients_, options_, replica_, bootstrap_, [this] { apply_halt_permit(); },
+            [this] { return ups_ ? ups_->poll_for_outage() : Future<bool>(false); }),
         messenger_(router_, kAnyGeneration),
         handlers_(clients_, kAnyGeneration) {
     handlers_.serve<wire::PingRequestT>([this](ClientId /*client*/, auto /*request*/) -> Future<> {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/async_select.h"
+#include "control/timing.h"
 
 namespace floe {
 namespace {
@@ -10,18 +11,36 @@ namespace {
 /// Long enough for the controllers that remain to elect a leader.
 constexpr Duration kLeaderHaltTimeout = 5s;
 
+/// Returns the controllers, and a sample of the seeds, since the record of a detached node may be old.
+std::vector<NodeId> choose_safety_peers(const ClusterRecord& record, const NodeOptions& options) {
+  constexpr size_t kMaxSampleSize = 16;
+  std::vector<NodeId> nodes = record.controllers;
+  for (size_t index = 0; index < options.seeds.size(); index += options.seeds.size() / kMaxSampleSize + 1) {
+    if (!contains_node(record.controllers, options.seeds[index].id)) {
+      nodes.push_back(options.seeds[index].id);
+    }
+  }
+  std::erase(nodes, options.id);
+  return nodes;
+}
+
 }  // namespace
 
-SafetyService::SafetyService(Clock& clock, wire::ClientDispatcher& clients, const NodeOptions& options,
-                             Replica& replica, Bootstrap& bootstrap, Callback on_permit_change)
-    : clock_(clock),
+SafetyService::SafetyService(wire::Router& router, wire::ClientDispatcher& clients, const NodeOptions& options,
+                             Replica& replica, Bootstrap& bootstrap, Callback on_permit_change,
+                             Function<Future<bool>()> poll_for_outage)
+    : messenger_(router, kAnyGeneration),
+      clock_(router.get_clock()),
       handlers_(clients, kAnyGeneration),
       options_(options),
       replica_(replica),
       bootstrap_(bootstrap),
       on_permit_change_(std::move(on_permit_change)),
-      start_time_(clock.now()) {
-  handlers_.serve<wire::SafetyRequestT>([this](ClientId /*client*/, auto request) { return answer(request); });
+      poll_for_outage_(std::move(poll_for_outage)),
+      start_time_(clock_.now()) {
+  messenger_.serve<wire::SafetyRequestT>(
+      [this](NodeId /*sender*/, auto /*request*/) -> Future<wire::SafetyReplyT> { return assess(); });
+  handlers_.serve<wire::SafetyRequestT>([this](ClientId /*client*/, auto request) { return answer_client(request); });
 }
 
 void SafetyService::handle_record_change() {
@@ -83,6 +102,38 @@ Future<> SafetyService::wait_for_membership() {
 void SafetyService::add_to_report(wire::PowerReportT& report) const {
   report.is_halting = has_halt_permit_;
   report.unsaved_seconds = mode_ == wire::Mode::kRunning ? to_seconds(clock_.now() - saved_time_) : 0;
+}
+
+Future<> SafetyService::check_cluster_safe() {
+  const bool has_outage = co_await poll_for_outage_();
+  if (!has_outage) {
+    co_return Ok{};
+  }
+  const wire::SafetyRequestT request;
+  std::vector<Future<wire::SafetyReplyT>> calls;
+  for (const NodeId node : choose_safety_peers(replica_.get_record(), options_)) {
+    calls.push_back(messenger_.call<wire::SafetyReplyT>(node, request, kAnswerTimeout));
+  }
+  for (Future<wire::SafetyReplyT>& call : calls) {
+    const Result<wire::SafetyReplyT> reply = co_await call.as_result();
+    if (reply && !reply->is_safe) {
+      co_return make_error(ErrorCode::kConflict, "the halt of this machine may switch the UPS off, and {}",
+                           reply->reason);
+    }
+  }
+  co_return Ok{};
+}
+
+// The upsmon primary switches the UPS off when it halts, and it need not be a member.
+Future<wire::SafetyReplyT> SafetyService::answer_client(wire::SafetyRequestT request) {
+  if (request.will_halt && !replica_.is_generation_member() && is_safe()) {
+    const Result<> result = co_await check_cluster_safe().as_result();
+    if (!result) {
+      wire::SafetyReplyT reply{.reason = result.error().message};
+      co_return std::move(reply);
+    }
+  }
+  co_return co_await answer(request);
 }
 
 Future<wire::SafetyReplyT> SafetyService::answer(wire::SafetyRequestT request) {

@@ -14,8 +14,8 @@ namespace floe {
 class SafetyService : public AsyncScope {
  public:
   /// `on_permit_change` is called, synchronously, when `has_halt_permit` changes.
-  SafetyService(Clock& clock, wire::ClientDispatcher& clients, const NodeOptions& options, Replica& replica,
-                Bootstrap& bootstrap, Callback on_permit_change);
+  SafetyService(wire::Router& router, wire::ClientDispatcher& clients, const NodeOptions& options, Replica& replica,
+                Bootstrap& bootstrap, Callback on_permit_change, Function<Future<bool>()> poll_for_outage);
 
   bool is_safe() const { return assess().is_safe; }
   bool has_halt_permit() const { return has_halt_permit_; }
@@ -30,17 +30,22 @@ class SafetyService : public AsyncScope {
   void add_to_report(wire::PowerReportT& report) const;
 
  private:
+  Future<wire::SafetyReplyT> answer_client(wire::SafetyRequestT request);
   wire::SafetyReplyT assess() const;
+  /// Fails if a UPS is on battery and another node says that it is not safe.
+  Future<> check_cluster_safe();
   Future<> stop_joining();
   Future<> wait_for_membership();
   void set_halt_permit(bool has_halt_permit);
 
+  wire::Messenger messenger_;
   Clock& clock_;
   wire::ClientHandlers handlers_;
   const NodeOptions& options_;
   Replica& replica_;
   Bootstrap& bootstrap_;
   Callback on_permit_change_;
+  Function<Future<bool>()> poll_for_outage_;
   TimePoint start_time_;
   bool has_halt_permit_ = false;
   bool is_exiting_ = false;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "power/power_summary.h"
+
 namespace floe {
 namespace {
 
@@ -12,6 +14,8 @@ constexpr Duration kPollPeriodPerNode = 10ms;
 void log_change(const wire::UpsReportT& previous, const wire::UpsReportT& current) {
   if (current.is_silent && (!previous.is_silent || current.problem != previous.problem)) {
     spdlog::warn("{} is silent: {}", current.url, current.problem);
+  } else if (!current.outage_cause.empty() && current.outage_cause != previous.outage_cause) {
+    spdlog::warn("{}", describe_outage(current));
   } else if (!current.is_silent && (previous.is_silent || current.status != previous.status)) {
     spdlog::info("{} reports {:?}, with power for {:.0f} s", current.url, current.status, current.remaining_seconds);
   }
@@ -42,6 +46,17 @@ void UpsWatcher::add_reports(wire::PowerReportT& report) const {
   for (const UpsTracker& tracker : trackers_) {
     report.ups.push_back(std::make_unique<wire::UpsReportT>(tracker.get_report(clock_.now())));
   }
+}
+
+Future<bool> UpsWatcher::poll_for_outage() {
+  for (size_t index = 0; index < trackers_.size(); ++index) {
+    const Result<UpsReading> reading = co_await power_.read_ups(options_.ups_urls[index]).as_result();
+    trackers_[index].record_reading(clock_.now(), reading);
+    if (trackers_[index].get_report(clock_.now()).is_on_battery) {
+      co_return true;
+    }
+  }
+  co_return false;
 }
 
 Future<> UpsWatcher::poll_server(size_t index) {

@@ -13,6 +13,8 @@ class UpsWatcher : public AsyncScope {
 
   void start();
   void add_reports(wire::PowerReportT& report) const;
+  /// Reads every server now, and returns whether any UPS is on battery.
+  Future<bool> poll_for_outage();
 
  private:
   Future<> poll_server(size_t index);

@@ -39,6 +39,11 @@ const wire::UpsReportT* find_outage(const wire::PowerSummaryT& summary, bool inc
   return outage;
 }
 
+std::string describe_outage(const wire::UpsReportT& ups) {
+  return ups.outage_cause.empty() ? ups.url + " is on battery"
+                                  : fmt::format("{} reports {:?}, and {}", ups.url, ups.status, ups.outage_cause);
+}
+
 Duration get_power_deadline(const wire::PowerSummaryT& summary, Duration configured_deadline) {
   Duration deadline = configured_deadline;
   for (const auto& ups : summary.ups) {
@@ -61,9 +66,9 @@ std::string describe_missing_protection(const wire::PowerSummaryT& summary) {
 
 std::string describe_thaw_obstacle(const wire::PowerSummaryT& summary) {
   if (const wire::UpsReportT* outage = find_outage(summary, true)) {
-    return fmt::format("{} {}", outage->url,
-                       outage->is_silent ? "was on battery when it fell silent; if the mains is back, run `floe thaw`"
-                                         : "is on battery");
+    return outage->is_silent
+               ? outage->url + " was on battery when it fell silent; if the mains is back, run `floe thaw`"
+               : describe_outage(*outage);
   }
   for (const auto& ups : summary.ups) {
     if (!ups->is_silent && !ups->is_recovered) {

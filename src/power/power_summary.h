@@ -17,6 +17,9 @@ void add_power_report(wire::PowerSummaryT& summary, NodeId node, const wire::Pow
 /// Returns the UPS on battery that has the least time left, or null.
 const wire::UpsReportT* find_outage(const wire::PowerSummaryT& summary, bool includes_silent);
 
+/// Says why `ups`, whose server answers, counts as being on battery.
+std::string describe_outage(const wire::UpsReportT& ups);
+
 /// The smaller of `configured_deadline` and the time that each UPS reports.
 Duration get_power_deadline(const wire::PowerSummaryT& summary, Duration configured_deadline);
 

@@ -4,22 +4,29 @@
 
 namespace floe {
 
-void UpsTracker::record_reading(TimePoint now, const Result<UpsReading>& reading) {
-  if (!reading) {
-    error_ = reading.error().message;
+namespace {
+
+constexpr const char* kForcedShutdownCause =
+    "a forced shutdown is set, which the server keeps until it restarts; if no shutdown is in progress, restart upsd "
+    "(nut-server) or apcupsd";
+
+}  // namespace
+
+void UpsTracker::record_reading(TimePoint now, const Result<UpsReading>& result) {
+  if (!result) {
+    error_ = result.error().message;
     return;
   }
-  if (reading->source != UpsReading::Source::kUnknown) {
-    change_source(now, reading->source == UpsReading::Source::kBattery);
-  }
-  if (reading->runtime != reading_.runtime) {
+  UpsReading reading = remove_placeholders(*result);
+  update_source(now, reading);
+  if (reading.runtime != reading_.runtime) {
     runtime_change_time_ = now;
   }
   if (!error_.empty() && is_recovering_ && !is_on_battery_) {
     reserve_ = get_reserve(now);
     source_change_time_ = now;  // The mains may have failed during the silence.
   }
-  reading_ = *reading;
+  reading_ = std::move(reading);
   reading_time_ = now;
   error_.clear();
   if (is_recovering_ && has_recovered(now)) {
@@ -31,12 +38,51 @@ void UpsTracker::record_reading(TimePoint now, const Result<UpsReading>& reading
   }
 }
 
-void UpsTracker::change_source(TimePoint now, bool is_on_battery) {
+// A UPS that does not measure its runtime or its charge may report a constant 0.
+UpsReading UpsTracker::remove_placeholders(UpsReading reading) {
+  constexpr double kMaxEmptyCharge = 0.2;
+  has_reported_charge_ = has_reported_charge_ || reading.charge > 0.0;
+  has_reported_runtime_ = has_reported_runtime_ || reading.runtime > 0s;
+  if (!has_reported_charge_ && !reading.is_battery_low) {
+    reading.charge.reset();
+  }
+  const bool may_be_empty =
+      reading.is_battery_low || (reading.charge ? *reading.charge <= kMaxEmptyCharge : is_recovering_);
+  if (reading.runtime == 0s && (!has_reported_runtime_ || !may_be_empty)) {
+    reading.runtime.reset();
+  }
+  return reading;
+}
+
+void UpsTracker::update_source(TimePoint now, UpsReading& reading) {
+  using Source = UpsReading::Source;
+  const std::optional<TimePoint> discharge_time = discharge_.record_reading(now, reading);
+  forced_shutdown_time_ = reading.is_shutdown_forced && reading.source == Source::kMains
+                              ? std::optional(forced_shutdown_time_.value_or(now))
+                              : std::nullopt;
+  outage_cause_.clear();
+  if (now - forced_shutdown_time_.value_or(now) >= kForcedShutdownTimeout) {
+    reading.defect = kForcedShutdownCause;
+  } else if (reading.is_shutdown_forced && reading.source != Source::kBattery) {
+    outage_cause_ = kForcedShutdownCause;
+  }
+  if (discharge_time && reading.source != Source::kBattery) {
+    outage_cause_ = "its battery is discharging";
+  }
+
+  if (reading.source == Source::kBattery || !outage_cause_.empty()) {
+    // An outage may have begun just after the previous reading. A long silence still leaves time to try a freeze.
+    const TimePoint start_time = std::min(reading_time_.value_or(now), discharge_time.value_or(now));
+    change_source(std::max({start_time, source_change_time_, now - deadline_ / 2}), true);
+  } else if (reading.source == Source::kMains) {
+    change_source(now, false);
+  }
+}
+
+void UpsTracker::change_source(TimePoint change_time, bool is_on_battery) {
   if (is_on_battery == is_on_battery_) {
     return;
   }
-  // An outage may have begun just after the previous reading. A long silence still leaves time to try a freeze.
-  const TimePoint change_time = is_on_battery ? std::max(reading_time_.value_or(now), now - deadline_ / 2) : now;
   reserve_ = get_reserve(change_time);
   source_change_time_ = change_time;
   is_on_battery_ = is_on_battery;
@@ -46,6 +92,11 @@ void UpsTracker::change_source(TimePoint now, bool is_on_battery) {
 Duration UpsTracker::get_reserve(TimePoint now) const {
   const Duration elapsed = std::max<Duration>(now - source_change_time_, 0s);
   return std::clamp<Duration>(reserve_ + (is_on_battery_ ? -elapsed : elapsed / kRechargeFactor), 0s, deadline_);
+}
+
+// It is an upper bound, so half of `available_time` remains for a freeze.
+Duration UpsTracker::get_report_delay(Duration available_time) const {
+  return std::min(reading_.report_delay, available_time / 2);
 }
 
 Duration UpsTracker::get_remaining_time(TimePoint now) const {
@@ -63,20 +114,22 @@ Duration UpsTracker::get_remaining_time(TimePoint now) const {
 
 // The dirty limit follows the remaining time, so half of the usual time carries a freeze.
 bool UpsTracker::has_recovered(TimePoint now) const {
-  return reading_.source == UpsReading::Source::kMains && !reading_.is_battery_low &&
+  return !is_on_battery_ && reading_.source == UpsReading::Source::kMains && !reading_.is_battery_low &&
          now - source_change_time_ >= kStableMainsTime &&
          get_remaining_time(now) >= std::min(deadline_, full_runtime_.value_or(deadline_)) / 2;
 }
 
 wire::UpsReportT UpsTracker::get_report(TimePoint now) const {
   const bool is_silent = !error_.empty() && (!reading_time_ || now - *reading_time_ >= kSilenceTimeout);
+  const Duration remaining_time = get_remaining_time(now);
   return {.url = url_,
           .status = reading_.status,
           .is_silent = is_silent,
           .is_on_battery = is_on_battery_,
           .is_recovered = !is_recovering_ && !reading_.is_battery_low,
-          .remaining_seconds = to_seconds(get_remaining_time(now)),
-          .problem = is_silent ? error_ : reading_.defect};
+          .remaining_seconds = to_seconds(remaining_time - get_report_delay(remaining_time)),
+          .problem = is_silent ? error_ : reading_.defect,
+          .outage_cause = outage_cause_};
 }
 
 }  // namespace floe

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "env/power_supply.h"
+#include "power/discharge_detector.h"
 #include "wire/power.fbs.h"
 
 namespace floe {
@@ -18,14 +19,20 @@ class UpsTracker {
   static constexpr Duration kStableMainsTime = 5s;
   /// Without a reported runtime, a second on battery is assumed to take this many seconds to recharge.
   static constexpr int kRechargeFactor = 10;
+  /// upsd keeps a forced shutdown until it restarts. One that has lasted this long on the mains will not take place.
+  static constexpr Duration kForcedShutdownTimeout = 15min;
 
-  UpsTracker(std::string url, Duration deadline) : url_(std::move(url)), deadline_(deadline), reserve_(deadline) {}
+  UpsTracker(std::string url, Duration deadline)
+      : url_(std::move(url)), deadline_(deadline), discharge_(deadline), reserve_(deadline) {}
 
-  void record_reading(TimePoint now, const Result<UpsReading>& reading);
+  void record_reading(TimePoint now, const Result<UpsReading>& result);
   wire::UpsReportT get_report(TimePoint now) const;
 
  private:
-  void change_source(TimePoint now, bool is_on_battery);
+  UpsReading remove_placeholders(UpsReading reading);
+  void update_source(TimePoint now, UpsReading& reading);
+  void change_source(TimePoint change_time, bool is_on_battery);
+  Duration get_report_delay(Duration available_time) const;
   Duration get_reserve(TimePoint now) const;
   Duration get_remaining_time(TimePoint now) const;
   bool has_recovered(TimePoint now) const;
@@ -36,6 +43,13 @@ class UpsTracker {
   std::optional<TimePoint> reading_time_;
   TimePoint runtime_change_time_;
   std::string error_ = "it has not been read yet";
+
+  bool has_reported_runtime_ = false;
+  bool has_reported_charge_ = false;
+  DischargeDetector discharge_;
+  /// Since when the server has shown both the mains and a forced shutdown.
+  std::optional<TimePoint> forced_shutdown_time_;
+  std::string outage_cause_;
 
   bool is_on_battery_ = false;
   bool is_recovering_ = false;

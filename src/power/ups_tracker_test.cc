@@ -85,6 +85,59 @@ TEST_F(UpsTrackerTest, RepeatedOutagesAddUpWhenTheServerReportsNothingAboutItsBa
   EXPECT_TRUE(poll(7min, UpsReading{.source = Source::kMains}).is_recovered);
 }
 
+TEST_F(UpsTrackerTest, AFallingChargeIsAnOutageThatCountsFromItsFirstDecrease) {
+  const auto make_reading = [](double charge) {
+    return UpsReading{.source = Source::kMains, .is_discharging = true, .charge = charge};
+  };
+  EXPECT_FALSE(poll(1h, make_reading(1)).is_on_battery);
+  EXPECT_FALSE(poll(30s, make_reading(0.99)).is_on_battery);
+  const wire::UpsReportT report = poll(1s, make_reading(0.98));
+  EXPECT_TRUE(report.is_on_battery);
+  EXPECT_EQ(report.remaining_seconds, 210);
+  EXPECT_TRUE(poll(3min, make_reading(0.98)).is_recovered);
+  EXPECT_TRUE(poll(1h, make_reading(0.01)).is_on_battery);
+  EXPECT_FALSE(poll(1s, UpsReading{.source = Source::kMains, .charge = 0.01}).is_on_battery);
+}
+
+TEST_F(UpsTrackerTest, SelfDischargeJitterAndARecalibrationAreNoOutage) {
+  const auto is_outage = [this](Duration duration, int percent) {
+    return poll(duration, UpsReading{.source = Source::kMains, .charge = percent / 100.0}).is_on_battery;
+  };
+  for (int percent = 100; percent > 80; --percent) {
+    EXPECT_FALSE(is_outage(1s, percent) || is_outage(1h, percent)) << percent;
+  }
+  for (const int percent : {100, 98, 97, 100, 70}) {
+    EXPECT_FALSE(is_outage(1s, percent)) << percent;
+  }
+  EXPECT_TRUE(is_outage(1s, 69));
+}
+
+TEST_F(UpsTrackerTest, AFallingRuntimeIsAnOutageOnlyWhileDischarging) {
+  for (const bool is_discharging : {false, true}) {
+    wire::UpsReportT report;
+    for (const Duration runtime : {230s, 220s, 210s}) {
+      report = poll(10s, UpsReading{.source = Source::kMains, .is_discharging = is_discharging, .runtime = runtime});
+    }
+    EXPECT_EQ(report.is_on_battery, is_discharging);
+  }
+}
+
+TEST_F(UpsTrackerTest, AZeroCountsOnlyAfterOtherValues) {
+  EXPECT_EQ(poll(1s, UpsReading{.source = Source::kMains, .runtime = 0s, .charge = 0}).remaining_seconds, 240);
+  EXPECT_EQ(poll(1s, UpsReading{.source = Source::kBattery, .runtime = 0s}).remaining_seconds, 239);
+  poll(1s, UpsReading{.source = Source::kBattery, .runtime = 5s});
+  EXPECT_EQ(poll(1s, UpsReading{.source = Source::kBattery, .runtime = 0s}).remaining_seconds, 0);
+}
+
+TEST_F(UpsTrackerTest, AForcedShutdownThatNeverTakesPlaceBecomesADefect) {
+  const UpsReading reading{.source = Source::kMains, .is_shutdown_forced = true, .charge = 1};
+  EXPECT_THAT(poll(14min, reading).outage_cause, HasSubstr("forced shutdown"));
+  const wire::UpsReportT report = poll(2min, reading);
+  EXPECT_TRUE(report.is_recovered);
+  EXPECT_THAT(report.problem, HasSubstr("restart upsd"));
+  EXPECT_TRUE(poll(1s, UpsReading{.source = Source::kBattery, .is_shutdown_forced = true}).is_on_battery);
+}
+
 wire::PowerSummaryT summarize(const std::vector<wire::UpsReportT>& reports) {
   wire::PowerSummaryT summary;
   for (const wire::UpsReportT& ups : reports) {

@@ -33,6 +33,7 @@ class NutServer:
         port = generator.randrange(12000, 16000)
         self.name = f"ups@{host}:{port}"
         self.url = f"nut://{host}:{port}/ups"
+        self._address = (host, port)
         self._command_prefix = command_prefix
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
         for name, text in {
@@ -100,21 +101,49 @@ class NutServer:
     def set_status(self, status: str) -> None:
         self.set_variable("ups.status", status)
 
+    def force_shutdown(self) -> None:
+        """Sets the flag FSD, as a primary upsmon does."""
+        with socket.create_connection(self._address) as connection:
+            connection.sendall(b"USERNAME upsmon\nPASSWORD secret\nFSD ups\n")
+            wait_until(lambda: self.get_variable("ups.status").startswith("FSD"), "upsd shows the forced shutdown")
 
-class MockApcupsd(socketserver.ThreadingTCPServer):
-    """Serves `variables` in the format of apcupsd 3.14, whose Debian package cannot be installed beside NUT's."""
+
+class MockServer(socketserver.ThreadingTCPServer):
+    """Serves on its own threads until the end of its `with` block."""
 
     daemon_threads = True
 
-    def __init__(self, host: str = "127.0.0.1") -> None:
+    def __init__(self, host: str, variables: dict[str, str]) -> None:
         super().__init__((host, 0), socketserver.BaseRequestHandler)
-        self.url = f"apcupsd://{host}:{self.server_address[1]}"
-        self.variables = {"STATUS": "ONLINE ", "BCHARGE": "100.0 Percent", "TIMELEFT": "3.0 Minutes"}
+        self.variables = variables
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def __exit__(self, *exception: object) -> None:
         self.shutdown()
         self.server_close()
+
+
+class MockUpsd(MockServer):
+    """Serves `variables` in NUT's protocol, including those of a driver, which dummy-ups cannot change."""
+
+    def __init__(self, variables: dict[str, str]) -> None:
+        super().__init__("127.0.0.1", variables)
+        self.url = f"nut://127.0.0.1:{self.server_address[1]}/ups"
+
+    def finish_request(self, request: object, client_address: object) -> None:
+        assert isinstance(request, socket.socket)
+        for line in request.makefile():
+            name = line.split()[-1]
+            reply = f'VAR ups {name} "{self.variables[name]}"' if name in self.variables else "ERR VAR-NOT-SUPPORTED"
+            request.sendall(f"{reply}\n".encode())
+
+
+class MockApcupsd(MockServer):
+    """Serves `variables` in the format of apcupsd 3.14, whose Debian package cannot be installed beside NUT's."""
+
+    def __init__(self, host: str = "127.0.0.1") -> None:
+        super().__init__(host, {"STATUS": "ONLINE ", "BCHARGE": "100.0 Percent", "TIMELEFT": "3.0 Minutes"})
+        self.url = f"apcupsd://{host}:{self.server_address[1]}"
 
     def finish_request(self, request: object, client_address: object) -> None:
         assert isinstance(request, socket.socket)
