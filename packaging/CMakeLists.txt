@@ -1,6 +1,7 @@
 install(FILES floe.service DESTINATION lib/systemd/system)
 install(FILES floe.sysusers DESTINATION lib/sysusers.d RENAME floe.conf)
 install(FILES 70-floe.rules DESTINATION lib/udev/rules.d)
+install(PROGRAMS network-manager-pre-down DESTINATION lib/NetworkManager/dispatcher.d/pre-down.d RENAME floe)
 install(FILES floe.bash DESTINATION share/bash-completion/completions RENAME floe)
 install(FILES floe.lintian-overrides DESTINATION share/lintian/overrides RENAME floe)
 install(DIRECTORY examples ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/floe)

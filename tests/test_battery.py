@@ -6,6 +6,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
 import dbus
 import pytest
@@ -16,6 +17,7 @@ from harness.processes import wait_until
 from harness.workload import PAGE_SIZE, run_workload, start_workload, start_workload_job
 
 MANAGER = "org.freedesktop.login1.Manager"
+PACKAGING_DIRECTORY = Path(__file__).parents[1] / "packaging"
 
 
 @pytest.fixture
@@ -38,6 +40,12 @@ def logind(monkeypatch, tmp_path) -> Iterator[dbus.Interface]:
         mock = dbus.Interface(manager, "org.freedesktop.DBus.Mock")
         mock.AddProperty(MANAGER, "InhibitDelayMaxUSec", dbus.UInt64(5_000_000), signature="ssv")
         yield mock
+
+
+def add_laptop_with_logind(cluster: LocalCluster, node: int) -> None:
+    defaults = cluster.directory / "cluster.toml"
+    defaults.write_text(defaults.read_text().replace("logind = false", "logind = true"))
+    cluster.run("up", "--node", node, "--battery")
 
 
 def get_dirty_limit(cluster: LocalCluster, node: int) -> int:
@@ -122,9 +130,7 @@ def test_a_suspend_waits_for_the_detach_within_the_delay_that_logind_grants(clus
         return dbus.Interface(logind.proxy_object, MANAGER).ListInhibitors()
 
     cluster.create(3, deadline="60s", network_rate="2MB/s", checkpoint_interval="off")
-    defaults = cluster.directory / "cluster.toml"
-    defaults.write_text(defaults.read_text().replace("logind = false", "logind = true"))
-    cluster.run("up", "--node", 3, "--battery")
+    add_laptop_with_logind(cluster, 3)
     # The real logind grants an ordinary account these two, but not one for both.
     assert sorted(f"{what} {mode}" for what, _, _, mode, _, _ in list_inhibitors()) == ["shutdown delay", "sleep delay"]
     writer = start_workload(cluster, 3, "dirty", size="8MiB", count=2048)
@@ -139,3 +145,38 @@ def test_a_suspend_waits_for_the_detach_within_the_delay_that_logind_grants(clus
         logind.EmitSignal(MANAGER, signal_name, "b", [False], signature="sssav")
         wait_for_node_states(cluster, [3], "active")
         assert len(list_inhibitors()) == 2
+
+
+def test_network_manager_disconnects_for_a_suspend_only_after_the_detach(cluster, logind):
+    hook = [PACKAGING_DIRECTORY / "network-manager-pre-down", "wlan0", "pre-down"]
+    for name in ("PreparingForSleep", "PreparingForShutdown"):
+        with contextlib.suppress(dbus.DBusException):  # Some versions of the mock have it.
+            logind.AddProperty(MANAGER, name, False, signature="ssv")
+    cluster.create(3, checkpoint_interval="off")
+    add_laptop_with_logind(cluster, 3)
+    run_workload(cluster, 3, "dirty", size="1MiB", count=256)
+    subprocess.run(hook, check=True, timeout=60)  # No suspend is in progress.
+
+    properties = dbus.Interface(logind.proxy_object, dbus.PROPERTIES_IFACE)
+    properties.Set(MANAGER, "PreparingForSleep", True, signature="ssv")
+    process = subprocess.Popen(hook)
+    with pytest.raises(subprocess.TimeoutExpired):
+        process.wait(2)
+    logind.EmitSignal(MANAGER, "PrepareForSleep", "b", [True], signature="sssav")
+    assert process.wait(120) == 0
+    assert cluster.get_status()["nodes"][3]["state"] == "detached"
+
+
+def test_doctor_names_a_logind_file_that_overrides_that_of_unattended_upgrades(cluster, logind, tmp_path):
+    cluster.create(1)
+    add_laptop_with_logind(cluster, 1)
+    report = cluster.run_json("doctor", "--config", cluster.get_node_directory(1) / "node.toml", exit_code=None)
+    [fix] = [check["fix"] for check in report["checks"] if check["name"] == "logind"]
+    for name, text in {
+        "usr/lib/systemd/logind.conf.d/unattended-upgrades-logind-maxdelay.conf": "[Login]\nInhibitDelayMaxSec=30\n",
+        re.search(r"etc/\S+\.conf", fix)[0]: (PACKAGING_DIRECTORY / "examples/zz-floe.conf").read_text(),
+    }.items():
+        (tmp_path / name).parent.mkdir(parents=True)
+        (tmp_path / name).write_text(text)
+    command = ["systemd-analyze", "cat-config", f"--root={tmp_path}", "systemd/logind.conf"]
+    assert re.findall(r"InhibitDelayMaxSec=(\d+)", subprocess.check_output(command, text=True)) == ["30", "60"]

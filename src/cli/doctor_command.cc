@@ -9,9 +9,9 @@
 #include "base/system_error.h"
 #include "base/units.h"
 #include "cli/cluster_directory.h"
-#include "cli/program_search.h"
 #include "cli/waiting.h"
 #include "ipc/userfault.h"
+#include "linux/etcd_program.h"
 #include "linux/memory_limit.h"
 #include "linux/mount_table.h"
 #include "linux/sysfs_battery.h"
@@ -55,11 +55,12 @@ Finding check_kernel_mode_faults() {
 }
 
 Finding check_etcd() {
-  if (const Result<Path> program = find_program("etcd")) {
-    return {"etcd", Severity::kOk, *program};
+  const Result<std::string> version = check_etcd_program();
+  if (version) {
+    return {"etcd", Severity::kOk, fmt::format("etcd {} accepts the flags of Floe's members", *version)};
   }
-  return {"etcd", Severity::kError, "there is no etcd in PATH",
-          "apt install etcd-server; systemctl disable --now etcd"};
+  return {"etcd", Severity::kError, version.error().message,
+          "install etcd 3.4.16 or later: apt install etcd-server; systemctl disable --now etcd"};
 }
 
 /// Returns the bytes per second of synced direct writes to an unnamed file.
@@ -118,10 +119,13 @@ Finding check_credentials(const NodeConfiguration& configuration) {
 }
 
 Finding check_ups(const std::string& url, Duration deadline) {
-  const Result<UpsReading> reading = query_ups(url, kUpsQueryTimeout);
+  Result<UpsReading> reading = query_ups(url, kUpsQueryTimeout);
   if (!reading) {
     return {"ups", Severity::kError, fmt::format("{}: {}", url, reading.error().message),
             "start the server and its driver, and check LISTEN in upsd.conf or NISIP in apcupsd.conf"};
+  }
+  if (reading->runtime == 0s && !reading->is_battery_low) {
+    reading->runtime.reset();
   }
   const std::string detail = fmt::format(
       "{} reports {:?} and {}", url, reading->status,
@@ -129,6 +133,12 @@ Finding check_ups(const std::string& url, Duration deadline) {
   if (!reading->defect.empty() || reading->runtime.value_or(deadline) < deadline) {
     return {"ups", Severity::kWarning, detail,
             reading->defect.empty() ? "lower the deadline to the runtime, or test the battery" : reading->defect};
+  }
+  if (reading->report_delay > deadline / 20) {
+    return {
+        "ups", Severity::kWarning,
+        fmt::format("{}, up to {:g} s late, which shortens the deadline", detail, to_seconds(reading->report_delay)),
+        "use NUT, with pollinterval = 2 and, for snmp-ups, pollfreq = 2 in ups.conf"};
   }
   return {"ups", Severity::kOk, detail};
 }
@@ -156,7 +166,9 @@ Finding check_logind() {
   }
   const Duration delay = (*inhibitor)->get_delay();
   const std::string detail = fmt::format("a suspend waits {:g} s, which bounds the dirty limit", to_seconds(delay));
-  return delay < 30s ? Finding{"logind", Severity::kWarning, detail, "set InhibitDelayMaxSec=60 in logind.conf"}
+  return delay < 60s ? Finding{"logind", Severity::kWarning, detail,
+                               "set InhibitDelayMaxSec=60 under [Login] in /etc/systemd/logind.conf.d/zz-floe.conf: "
+                               "drop-ins override logind.conf"}
                      : Finding{"logind", Severity::kOk, detail};
 }
 

@@ -33,6 +33,7 @@
 #include "linux/userfault_mapping.h"
 #include "linux/worker_pool.h"
 #include "node/node.h"
+#include "node/orderly_exit.h"
 #include "wire/task_protocol.h"
 
 namespace floe::cli {
@@ -46,7 +47,9 @@ Result<> unpack_credentials(const NodeConfiguration& configuration) {
   for (const auto& [name, contents] : configuration.credential_files) {
     const Path path = configuration.credentials_directory / name;
     FLOE_RETURN_IF_ERROR(create_private_directory(configuration.credentials_directory));
-    if (path != paths.revocation_list || !RevocationList::load(paths)) {
+    // An intact file is not written again, since the disk may be full.
+    const Result<std::string> existing = read_text_file(path);
+    if (path == paths.revocation_list ? !RevocationList::load(paths) : !existing || *existing != contents) {
       FLOE_RETURN_IF_ERROR(write_text_file(path, contents, 0600));
     }
   }
@@ -158,6 +161,8 @@ Result<> run_on_linux(const NodeConfiguration& configuration, const Path& config
   signals.async_wait([&](std::error_code error, int /*signal_number*/) {
     if (!error) {
       std::ofstream{exit_marker};  // NOLINT(bugprone-unused-raii): only creates the file.
+      const auto stop_timeout = std::chrono::duration_cast<std::chrono::microseconds>(get_exit_timeout(options) + 1min);
+      ::sd_notify(0, fmt::format("STOPPING=1\nEXTEND_TIMEOUT_USEC={}", stop_timeout.count()).c_str());
       node.prepare_exit().then(complete_exit);
     }
   });

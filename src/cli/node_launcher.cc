@@ -13,9 +13,9 @@
 #include "base/units.h"
 #include "cli/child_process.h"
 #include "cli/process_groups.h"
-#include "cli/program_search.h"
 #include "cli/progress.h"
 #include "cli/waiting.h"
+#include "linux/etcd_program.h"
 
 namespace floe::cli {
 namespace {
@@ -56,10 +56,8 @@ std::vector<NodeId> NodeLauncher::get_nodes() const {
 }
 
 Result<> NodeLauncher::start_nodes(const std::vector<NodeId>& nodes, const std::vector<NodeId>& absent_nodes) {
-  // A node without etcd keeps running and retries, so the caller would wait for its whole timeout.
-  if (!find_program("etcd")) {
-    return Error{ErrorCode::kNotFound, "etcd is not in PATH: install the package etcd-server"};
-  }
+  // A node without a usable etcd keeps running and retries, so the caller would wait for its whole timeout.
+  FLOE_RETURN_IF_ERROR(check_etcd_program());
   FLOE_RETURN_IF_ERROR(kill_nodes(cluster_, nodes));
   std::signal(SIGCHLD, SIG_DFL);  // If the caller ignores it, waitpid reports no exit.
   Result<Pipe> pipe = create_pipe();

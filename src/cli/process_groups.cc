@@ -12,6 +12,8 @@
 #include "base/units.h"
 #include "cli/progress.h"
 #include "cli/waiting.h"
+#include "linux/child_process.h"
+#include "wire/task_protocol.h"
 
 namespace floe::cli {
 namespace {
@@ -56,9 +58,19 @@ std::vector<Process> list_processes() {
   return processes;
 }
 
-bool has_environment_entry(pid_t id, const std::string& entry) {
-  const Result<std::string> environment = read_text_file(fmt::format("/proc/{}/environ", id));
-  return environment && ('\0' + *environment).find('\0' + entry + '\0') != std::string::npos;
+bool uses_node_socket(const ClusterDirectory& cluster, NodeId node, pid_t id) {
+  return read_process_variable(id, "FLOE_SOCKET") == cluster.get_socket_path(node).native();
+}
+
+bool is_node_process(const ClusterDirectory& cluster, NodeId node, pid_t id) {
+  const Result<std::string> arguments = read_text_file(fmt::format("/proc/{}/cmdline", id));
+  const std::string expected =
+      fmt::format("{0}node{0}--config{0}{1}{0}", '\0', cluster.get_configuration_path(node).native());
+  return arguments && arguments->find(expected) != std::string::npos && uses_node_socket(cluster, node, id);
+}
+
+bool is_task_process(const ClusterDirectory& cluster, NodeId node, pid_t id) {
+  return uses_node_socket(cluster, node, id) && read_process_variable(id, kTaskTokenVariable);
 }
 
 std::optional<pid_t> read_group_id(const ClusterDirectory& cluster, NodeId node) {
@@ -82,7 +94,7 @@ std::vector<NodeId> find_running_nodes(const ClusterDirectory& cluster, const st
   std::erase_if(running, [&](NodeId node) {
     const std::optional<pid_t> id = read_group_id(cluster, node);
     const std::optional<Process> leader = id ? read_process(*id) : std::nullopt;
-    return !leader || leader->is_exiting || !has_environment_entry(*id, get_process_marker(cluster, node));
+    return !leader || leader->is_exiting || !is_node_process(cluster, node, *id);
   });
   return running;
 }
@@ -112,7 +124,7 @@ Result<> kill_nodes(const ClusterDirectory& cluster, const std::vector<NodeId>& 
     for (const Process& process : list_processes()) {
       for (const NodeId node : nodes_by_group[process.group]) {
         if (!killed_groups.contains(process.group) &&
-            has_environment_entry(process.id, get_process_marker(cluster, node))) {
+            (is_node_process(cluster, node, process.id) || is_task_process(cluster, node, process.id))) {
           ::killpg(process.group, SIGKILL);
           killed_groups.insert(process.group);
         }

@@ -1,7 +1,7 @@
 // The process groups that the pid files of a local cluster name.
 //
-// A pid file may be stale and its id reused. A group counts as a node's only if it is a session, and a member has
-// FLOE_SOCKET set to the node's socket, as the node process and its tasks do.
+// A pid file may be stale and its id reused. A group counts as a node's only if it is a session, and a member is
+// the node process or one of its tasks. FLOE_SOCKET alone proves neither, since users export it in their shells.
 #pragma once
 
 #include <vector>

@@ -25,6 +25,7 @@ void handle_termination(int signal_number, siginfo_t* information, void* /*conte
   const int saved_errno = errno;
   for (int count = 0; information->si_pid != ::getpid() && count < kPollCount; ++count) {
     if (::access(exit_marker_path.data(), F_OK) == 0) {
+      std::signal(SIGPIPE, SIG_IGN);  // The same signal has ended any filter of the output, as in `program | tee log`.
       errno = saved_errno;
       return;
     }

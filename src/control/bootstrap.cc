@@ -128,7 +128,7 @@ bool Bootstrap::has_precedence(NodeId node, const wire::ProbeReplyT& reply) cons
   const auto get_order = [](bool is_generation_member, const wire::Lineage& lineage, NodeId id) {
     return std::tuple(!is_generation_member, lineage.rank() < wire::LineageRank::kRecord, id);
   };
-  return !formation_.can_promise() ||
+  return !formation_.can_coordinate() ||
          get_order(reply.is_generation_member, reply.lineage, node) <
              get_order(replica_.is_generation_member(), replica_.get_sealed_lineage(), options_.id);
 }

@@ -27,12 +27,23 @@ EnsembleHost::EnsembleHost(wire::Router& router, Random& random, MetadataStore& 
 }
 
 void EnsembleHost::handle_record_change() {
+  if (revocation_list_ != replica_.get_record().revocation_list) {
+    revocation_list_ = replica_.get_record().revocation_list;
+    if (const Result<> result = metadata_.reload_revocation_list(); !result) {
+      spdlog::error("{}", result.error().message);
+    }
+  }
   const uint64_t previous = std::exchange(current_ensemble_, replica_.get_record().ensemble_id);
   for (uint8_t slot = 0; slot < 2; ++slot) {
     if (previous != current_ensemble_ && ensemble_by_slot_[slot] == previous) {
       stop_member(slot);
     }
   }
+}
+
+bool EnsembleHost::is_any_member_running() const {
+  return std::ranges::any_of(ensemble_by_slot_,
+                             [this](uint64_t id) { return id != 0 && metadata_.is_member_running(id); });
 }
 
 void EnsembleHost::stop_members() {
@@ -50,7 +61,7 @@ Future<> EnsembleHost::start_member(const wire::StartMemberRequestT& request) {
   if (request.slot > 1 || request.nodes.size() != request.addresses.size()) {
     return make_error(ErrorCode::kInvalidArgument, "malformed ensemble in slot {}", request.slot);
   }
-  Ensemble ensemble{.id = request.ensemble_id, .slot = request.slot};
+  Ensemble ensemble{.id = request.ensemble_id, .slot = request.slot, .authority = request.authority};
   for (size_t index = 0; index < request.nodes.size(); ++index) {
     ensemble.members.push_back({request.nodes[index], request.addresses[index]});
   }
@@ -68,6 +79,7 @@ Future<ClusterRecord> EnsembleHost::form_ensemble(ClusterRecord record, std::vec
                                     .ensemble_id = record.ensemble_id,
                                     .slot = record.ensemble_slot,
                                     .nodes = record.controllers};
+  request.authority = co_await metadata_.create_authority();
   for (const NodeId node : record.controllers) {
     request.addresses.push_back(find_member(record, node)->address);
   }
@@ -76,7 +88,16 @@ Future<ClusterRecord> EnsembleHost::form_ensemble(ClusterRecord record, std::vec
   for (const NodeId node : record.controllers) {
     starts.push_back(messenger_.call(node, request, 2 * kAnswerTimeout));
   }
-  co_await wait_for_all(std::move(starts));
+  for (Future<>& start : starts) {
+    const Result<> result = co_await start.as_result();
+    // These faults of a machine, such as a full disk, count as an exit of its member: a majority suffices.
+    if (result.has_error(ErrorCode::kSystem) || result.has_error(ErrorCode::kNoSpace) ||
+        result.has_error(ErrorCode::kNotFound)) {
+      spdlog::warn("an etcd member did not start: {}", result.error().message);
+    } else {
+      co_await result;
+    }
+  }
   co_await metadata_.get(record.ensemble_id, kRecordKey, kFormationTimeout);
   co_return std::move(record);
 }

@@ -32,6 +32,9 @@ class EnsembleHost : public AsyncScope {
   void handle_record_change();
   void stop_members();
 
+  /// Also counts the member of an ensemble that is still being formed.
+  bool is_any_member_running() const;
+
   /// Names a new ensemble of `controllers`, which include this node, in `record`, and completes once it serves.
   Future<ClusterRecord> form_ensemble(ClusterRecord record, std::vector<NodeId> controllers);
 
@@ -59,6 +62,7 @@ class EnsembleHost : public AsyncScope {
   Replica& replica_;
   std::array<uint64_t, 2> ensemble_by_slot_{};
   uint64_t current_ensemble_ = 0;
+  std::string revocation_list_;
   std::optional<TimePoint> outage_start_time_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "control/lineage.h"
+#include "control/quorum.h"
 #include "control/term.h"
 #include "control/timing.h"
 
@@ -11,6 +12,8 @@ namespace floe {
 namespace {
 
 constexpr Duration kPromiseTimeout = 10s;
+/// Long enough for another node to form an ensemble, after it has waited a node timeout for silent nodes.
+constexpr Duration kMemberFailureBackoff = 1min;
 /// A formation that excludes members cannot know their promises, so it skips more rounds than they can have used.
 constexpr uint64_t kExclusionRoundCount = 256;
 
@@ -35,8 +38,10 @@ Formation::Formation(wire::Router& router, Random& random, const NodeOptions& op
 
 bool Formation::is_leaderless() const { return replica_.get_leader_silence() >= kLeaderlessTimeout; }
 
-bool Formation::can_promise() const {
-  return clock_.now() - promise_start_time_.value_or(clock_.now()) < kPromiseTimeout;
+bool Formation::can_coordinate() const {
+  return clock_.now() - promise_start_time_.value_or(clock_.now()) < kPromiseTimeout &&
+         (!member_failure_time_ ||
+          clock_.now() - *member_failure_time_ - kMemberFailureBackoff >= options_.node_timeout);
 }
 
 Future<> Formation::promise_term(uint64_t term) {
@@ -55,7 +60,7 @@ Future<> Formation::promise_term(uint64_t term) {
 
 bool Formation::is_candidate() const {
   return (is_created(replica_.get_record()) || replica_.can_create_cluster()) && !is_excluded_ &&
-         !replica_.has_detached() && can_promise();
+         !replica_.has_detached() && can_coordinate();
 }
 
 void Formation::reset_search() {
@@ -90,7 +95,13 @@ Future<StoredRecord> Formation::form_leader(ProbeReplies replies, Callback on_qu
       voters, {}, [&](NodeId node) { return std::pair(node != options_.id, find_member(record, node)->is_battery); });
   std::vector<NodeId> controllers = choose_controllers(record, voters);
   std::ranges::stable_partition(voters, [&](NodeId node) { return contains_node(controllers, node); });
-  record = co_await ensembles_.form_ensemble(std::move(record), std::move(controllers));
+  Result<ClusterRecord> formed =
+      co_await ensembles_.form_ensemble(std::move(record), std::move(controllers)).as_result();
+  // A promise to another node also stops the member.
+  if (!formed && replica_.get_promised_term() == term && !ensembles_.is_any_member_running()) {
+    member_failure_time_ = clock_.now();
+  }
+  record = co_await std::move(formed);
   const size_t required_count = std::min(voters.size(), kMinSealCount);
   voters.resize(std::max(required_count, record.controllers.size()));
   co_await ensembles_.replicate_record(record, voters, required_count, Replication::kSeal);
@@ -153,6 +164,16 @@ size_t Formation::count_intact_disks(const ProbeReplies& replies) const {
     return member != nullptr && member->state != wire::MemberState::kDetached &&
            has_recorded_disk(*member, entry.second);
   });
+}
+
+bool Formation::has_mains_quorum(const ProbeReplies& replies, const std::vector<NodeId>& silent_nodes) const {
+  const ClusterRecord& record = replica_.get_record();
+  const size_t missing_count = std::ranges::count_if(list_attached_nodes(record), [&](NodeId node) {
+    const wire::MemberT& member = *find_member(record, node);
+    return !member.is_battery && (!replies.contains(node) || !has_recorded_disk(member, replies.at(node)));
+  });
+  return missing_count < get_min_mains_seal_count(record) &&
+         count_needed_nodes(record, silent_nodes) <= kMaxSilentCount;
 }
 
 std::vector<NodeId> Formation::list_expected_voters() const {
@@ -239,10 +260,11 @@ Result<> Formation::check_quorum(const ProbeReplies& replies, const std::vector<
 
   const size_t silent_controller_count =
       std::ranges::count_if(record.controllers, [&](NodeId node) { return contains_node(silent_nodes, node); });
+  const bool has_quorum =
+      silent_nodes.size() <= kMaxSilentCount && 2 * count_intact_disks(replies) > expected_nodes.size();
   const bool can_proceed_without =
       silent_nodes.empty() ||
-      (is_created(record) && silent_nodes.size() <= kMaxSilentCount &&
-       2 * count_intact_disks(replies) > expected_nodes.size() &&
+      (is_created(record) && (has_quorum || has_mains_quorum(replies, silent_nodes)) &&
        2 * silent_controller_count <= record.controllers.size() && replies.contains(options_.id));
   // The silence of a node means nothing while this one may have been the first to start, or cut off itself.
   quorum_start_time_ = can_proceed_without ? std::optional(quorum_start_time_.value_or(clock_.now())) : std::nullopt;

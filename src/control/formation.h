@@ -10,10 +10,10 @@ namespace floe {
 /// Forms the first leader after a creation, a power-on or the loss of the ensemble, by a round of Paxos.
 ///
 /// The coordinator collects durable promises for a new term from every member but those declared absent (after the node
-/// timeout, from all but two and a majority), and takes the newest record that any of them has. A node that promises
-/// stops its etcd members, so the old ensemble can never commit again. The new ensemble gets the record only once three
-/// of the voters, or all if there are fewer, have sealed it, so a later formation either preempts this one or learns of
-/// it. If no voter has a record, every founder must answer with its creation token.
+/// timeout, from all but two and a majority, not counting battery nodes), and takes the newest record that any of them
+/// has. A node that promises stops its etcd members, so the old ensemble can never commit again. The new ensemble gets
+/// the record only once three of the voters, or all if there are fewer, have sealed it, so a later formation either
+/// preempts this one or learns of it. If no voter has a record, every founder must answer with its creation token.
 class Formation : public AsyncScope {
  public:
   Formation(wire::Router& router, Random& random, const NodeOptions& options, const CreationToken& creation_token,
@@ -22,8 +22,9 @@ class Formation : public AsyncScope {
   // The voter's part.
 
   bool is_leaderless() const;
-  /// False if the disk has not taken a promise in time. Another node then coordinates.
-  bool can_promise() const;
+  /// False if the disk has not taken a promise in time, or this node's etcd member failed in a recent formation.
+  /// Another node then coordinates.
+  bool can_coordinate() const;
   /// Completes once the promise is durable. Fails with kConflict if this node has a leader or a higher promise.
   Future<> promise_term(uint64_t term);
 
@@ -45,6 +46,8 @@ class Formation : public AsyncScope {
   /// Counts the attached members that answered with the disk that the record names. Any other disk has lost the
   /// member's promises and its record.
   size_t count_intact_disks(const ProbeReplies& replies) const;
+  /// Whether `replies` suffice although more than kMaxSilentCount nodes are silent: see control/quorum.h.
+  bool has_mains_quorum(const ProbeReplies& replies, const std::vector<NodeId>& silent_nodes) const;
   /// Returns the nodes whose promises a formation asks for.
   std::vector<NodeId> list_expected_voters() const;
   /// Fails if proceeding could replace cuts that only missing or unreadable seals know of.
@@ -71,6 +74,7 @@ class Formation : public AsyncScope {
   std::optional<TimePoint> promise_start_time_;
   /// Until then this node starts no formation, which would preempt the one to which it last gave its promise.
   TimePoint backoff_end_time_;
+  std::optional<TimePoint> member_failure_time_;
 };
 
 }  // namespace floe

@@ -22,6 +22,7 @@ struct Ensemble {
   uint64_t id = 0;   ///< Unique and nonzero.
   uint8_t slot = 0;  ///< 0 or 1: selects the ports, so that a node can be in an ensemble and in its successor.
   std::vector<Member> members;
+  std::string authority;  ///< From `MetadataStore::create_authority`. It is secret, and never stored.
 };
 
 struct VersionedValue {
@@ -33,6 +34,11 @@ struct VersionedValue {
 class MetadataStore {
  public:
   virtual ~MetadataStore() = default;
+
+  /// Returns the secret with which the members of one new ensemble authenticate each other, if the store needs one.
+  virtual Result<std::string> create_authority() { return std::string(); }
+  /// Makes the running members refuse the nodes that `Network::set_revocation_list` has revoked.
+  virtual Result<> reload_revocation_list() { return Ok{}; }
 
   /// Starts this node's member with no data, replacing any other member in the same slot. Does nothing if it is
   /// already running. The ensemble serves once a majority of its members run.

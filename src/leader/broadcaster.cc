@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "control/quorum.h"
 #include "control/timing.h"
 
 namespace floe {
@@ -39,9 +40,10 @@ Future<> Broadcaster::publish() {
     const std::vector<NodeId> sealed_nodes = co_await request_seals(std::move(nodes), request);
     unsealed_nodes = subtract_nodes(std::move(unsealed_nodes), sealed_nodes);
     sealed_count += sealed_nodes.size();
-    const size_t required_count =
-        std::clamp<size_t>(subtract_nodes(participants, bypassed_nodes_).size(), 1, kMinSealCount);
-    if (sealed_count >= required_count && select_stalled(unsealed_nodes).size() <= max_stalled_count) {
+    const std::vector<NodeId> awaited_nodes = subtract_nodes(participants, bypassed_nodes_);
+    const size_t required_count = std::clamp<size_t>(awaited_nodes.size(), 1, kMinSealCount);
+    if (sealed_count >= required_count && has_enough_mains_seals(writer_.get_record(), awaited_nodes, unsealed_nodes) &&
+        select_stalled(unsealed_nodes).size() <= max_stalled_count) {
       published_version_ = std::max(published_version_, request.record->version);
       publish_time_ = std::min(publish_time_.value_or(kForever), router_.get_clock().now() - start_time);
       published_.notify_all();

@@ -10,6 +10,8 @@ namespace {
 
 /// etcd keeps its last 5,000 writes in memory, whatever their size, so an ensemble is replaced after this many bytes.
 constexpr uint64_t kMaxEnsembleWrittenBytes = uint64_t{8} << 20;
+/// A member on a full disk exits again in each new ensemble, so the same controllers form one at most this often.
+constexpr Duration kMinRepairInterval = 10s;
 
 }  // namespace
 
@@ -86,6 +88,12 @@ Future<> ControllerSelector::adjust_controllers() {
   }
   if (!context_.monitor.select_unreachable(controllers).empty()) {
     co_return Ok{};
+  }
+  if (controllers == record.controllers && !needs_renewal) {
+    if (context_.clock.now() < next_repair_time_) {
+      co_return Ok{};
+    }
+    next_repair_time_ = context_.clock.now() + kMinRepairInterval;
   }
   co_await context_.writer.replace_ensemble(std::move(controllers));
   first_valid_round_ = std::numeric_limits<uint64_t>::max();

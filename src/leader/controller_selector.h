@@ -24,6 +24,7 @@ class ControllerSelector : public AsyncScope {
   wire::Messenger messenger_;
   /// Reports of earlier heartbeats describe an earlier ensemble.
   uint64_t first_valid_round_ = 0;
+  TimePoint next_repair_time_;
 };
 
 }  // namespace floe

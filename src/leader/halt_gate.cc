@@ -1,6 +1,7 @@
 #include "leader/halt_gate.h"
 
 #include "base/units.h"
+#include "control/quorum.h"
 #include "control/timing.h"
 
 namespace floe {
@@ -61,7 +62,7 @@ std::vector<NodeId> HaltGate::list_unconfirmed_nodes() const {
 
 bool HaltGate::can_omit_unconfirmed_nodes(Duration node_timeout) const {
   const std::vector<NodeId> nodes = list_unconfirmed_nodes();
-  return nodes.size() <= kMaxSilentCount &&
+  return count_needed_nodes(writer_.get_record(), nodes) <= kMaxSilentCount &&
          std::ranges::all_of(nodes, [&](NodeId node) { return monitor_.get_silence(node) >= node_timeout; });
 }
 

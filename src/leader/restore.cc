@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "control/cut_format.h"
+#include "control/quorum.h"
 #include "control/timing.h"
 #include "leader/restore_check.h"
 #include "store/placement.h"
@@ -100,7 +101,7 @@ Future<> Restore::find_present_nodes(Duration known_silence) {
       co_await context_.monitor.wait_for_reports();
       continue;
     }
-    const bool needs_operator = silent_nodes.size() > kMaxSilentCount;
+    const bool needs_operator = count_needed_nodes(context_.get_record(), silent_nodes) > kMaxSilentCount;
     if (have_timed_out && !needs_operator && reports_.contains(context_.options.id)) {
       context_.monitor.mark_unreachable(silent_nodes);
       co_return Ok{};

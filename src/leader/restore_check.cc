@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "control/quorum.h"
 #include "control/timing.h"
 #include "store/placement.h"
 
@@ -60,7 +61,7 @@ Future<wire::RestoreReplyT> validate_restore(AsyncScope& scope, const LeaderCont
     co_await context.monitor.wait_for_reports();
     silent_nodes = subtract_nodes(list_silent_nodes(context), request.absent_nodes);
   }
-  if (silent_nodes.size() > kMaxSilentCount) {
+  if (count_needed_nodes(context.get_record(), silent_nodes) > kMaxSilentCount) {
     co_return make_error(ErrorCode::kConflict,
                          "{} do not answer; bring them back, or name those that will not come back in --without",
                          describe_nodes(silent_nodes));

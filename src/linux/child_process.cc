@@ -10,6 +10,7 @@
 
 #include <array>
 #include <cstdlib>
+#include <fstream>
 #include <thread>
 
 #include "base/pointer_array.h"
@@ -147,6 +148,17 @@ std::optional<ExitStatus> reap_process(pid_t process_id, int flags = 0) {
 
 FileDescriptor open_process(pid_t process_id) {
   return FileDescriptor(static_cast<int>(::syscall(SYS_pidfd_open, process_id, 0)));
+}
+
+std::optional<std::string> read_process_variable(pid_t process_id, std::string_view name) {
+  const std::string prefix = fmt::format("{}=", name);
+  std::ifstream environment(fmt::format("/proc/{}/environ", process_id));
+  for (std::string entry; std::getline(environment, entry, '\0');) {
+    if (entry.starts_with(prefix)) {
+      return entry.substr(prefix.size());
+    }
+  }
+  return std::nullopt;
 }
 
 Result<std::unique_ptr<ChildProcess>> ChildProcess::spawn(EventLoop& loop, const Options& options) {

@@ -21,6 +21,9 @@ namespace floe {
 /// Returns a pidfd, which is empty on failure. Unlike a process id, it can never refer to another process later.
 FileDescriptor open_process(pid_t process_id);
 
+/// Returns a variable of the environment with which the process started, if that is readable.
+std::optional<std::string> read_process_variable(pid_t process_id, std::string_view name);
+
 /// A program that the node runs. It is in the node's process group, starts with default signal dispositions and only
 /// its three standard streams, and receives SIGKILL when the event loop's thread ends. For the event loop's thread.
 class ChildProcess : public AsyncScope {

@@ -162,16 +162,35 @@ Result<std::string> format_alternative_name(const std::string& host) {
   return "DNS:" + host;
 }
 
+Result<Identity> create_authority_identity(std::string_view kind) {
+  // With a unique name, a certificate of another cluster is reported as having an unknown issuer.
+  return create_identity(fmt::format("floe-{}-{:016x}", kind, generate_serial_number()), generate_serial_number(),
+                         {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                          {NID_key_usage, "critical,keyCertSign,cRLSign"},
+                          {NID_subject_key_identifier, "hash"}},
+                         nullptr);
+}
+
+Result<Identity> create_node_identity(const Identity& authority, NodeId node, const std::string& host) {
+  const auto alternative_name = format_alternative_name(host);
+  FLOE_RETURN_IF_ERROR(alternative_name);
+  return create_identity(fmt::format("{}{}", kNodeNamePrefix, node), get_serial_number(node),
+                         {{NID_basic_constraints, "critical,CA:FALSE"},
+                          {NID_key_usage, "critical,digitalSignature"},
+                          {NID_ext_key_usage, "serverAuth,clientAuth"},
+                          {NID_authority_key_identifier, "keyid"},
+                          {NID_subject_alt_name, *alternative_name}},
+                         &authority);
+}
+
+Certificate read_certificate(const Bio& input) {
+  return Certificate(input ? PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr) : nullptr);
+}
+
 }  // namespace
 
 Result<> create_certificate_authority(const std::filesystem::path& authority_directory) {
-  // With a unique name, a certificate of another cluster is reported as having an unknown issuer.
-  const auto authority =
-      create_identity(fmt::format("floe-cluster-{:016x}", generate_serial_number()), generate_serial_number(),
-                      {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
-                       {NID_key_usage, "critical,keyCertSign,cRLSign"},
-                       {NID_subject_key_identifier, "hash"}},
-                      nullptr);
+  const auto authority = create_authority_identity("cluster");
   FLOE_RETURN_IF_ERROR(authority);
   FLOE_RETURN_IF_ERROR(write_key(authority_directory / kAuthorityKeyName, *authority));
   const CredentialPaths paths = get_credential_paths(authority_directory);
@@ -185,17 +204,9 @@ CredentialPaths get_credential_paths(const std::filesystem::path& directory) {
 
 Result<CredentialPaths> issue_node_credentials(const std::filesystem::path& authority_directory, NodeId node,
                                                const std::string& host, const std::filesystem::path& output_directory) {
-  const auto alternative_name = format_alternative_name(host);
-  FLOE_RETURN_IF_ERROR(alternative_name);
   const auto authority = read_authority(authority_directory);
   FLOE_RETURN_IF_ERROR(authority);
-  const auto identity = create_identity(fmt::format("{}{}", kNodeNamePrefix, node), get_serial_number(node),
-                                        {{NID_basic_constraints, "critical,CA:FALSE"},
-                                         {NID_key_usage, "critical,digitalSignature"},
-                                         {NID_ext_key_usage, "serverAuth,clientAuth"},
-                                         {NID_authority_key_identifier, "keyid"},
-                                         {NID_subject_alt_name, *alternative_name}},
-                                        &*authority);
+  const auto identity = create_node_identity(*authority, node, host);
   FLOE_RETURN_IF_ERROR(identity);
 
   CredentialPaths paths = get_credential_paths(output_directory);
@@ -209,6 +220,36 @@ Result<CredentialPaths> issue_node_credentials(const std::filesystem::path& auth
   FLOE_RETURN_IF_ERROR(list);
   FLOE_RETURN_IF_ERROR(write_revocation_list(paths.revocation_list, list->get(), *authority));
   return paths;
+}
+
+Result<std::string> create_ensemble_authority() {
+  const auto authority = create_authority_identity("ensemble");
+  FLOE_RETURN_IF_ERROR(authority);
+  const Bio output(BIO_new(BIO_s_mem()));
+  FLOE_CHECK(output && PEM_write_bio_X509(output.get(), authority->certificate.get()) == 1 &&
+             PEM_write_bio_PrivateKey(output.get(), authority->key.get(), nullptr, nullptr, 0, nullptr, nullptr) == 1);
+  return get_memory_contents(*output);
+}
+
+Result<> issue_member_credentials(const std::string& ensemble_authority, const CredentialPaths& node_credentials,
+                                  NodeId node, const std::string& host, const std::filesystem::path& output_directory) {
+  const Bio input(BIO_new_mem_buf(ensemble_authority.data(), static_cast<int>(ensemble_authority.size())));
+  const Identity authority{read_certificate(input),
+                           Key(PEM_read_bio_PrivateKey(input.get(), nullptr, nullptr, nullptr))};
+  const Certificate cluster_certificate =
+      read_certificate(Bio(BIO_new_file(node_credentials.authority_certificate.c_str(), "re")));
+  if (!authority.certificate || !authority.key || !cluster_certificate) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot read the authority of the ensemble, or {}: {}",
+                      node_credentials.authority_certificate.native(), take_openssl_error());
+  }
+  const auto identity = create_node_identity(authority, node, host);
+  FLOE_RETURN_IF_ERROR(identity);
+  const CredentialPaths paths = get_credential_paths(output_directory);
+  FLOE_RETURN_IF_ERROR(write_certificate(paths.certificate, *identity));
+  FLOE_RETURN_IF_ERROR(write_key(paths.private_key, *identity));
+  return write_pem_file(paths.authority_certificate, 0644, [&](BIO* file) {
+    return PEM_write_bio_X509(file, authority.certificate.get()) & PEM_write_bio_X509(file, cluster_certificate.get());
+  });
 }
 
 Result<std::string> revoke_node_credentials(const std::filesystem::path& authority_directory, NodeId node) {

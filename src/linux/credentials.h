@@ -10,7 +10,7 @@
 
 namespace floe {
 
-/// The PEM files with which one node authenticates itself and its peers. Its etcd member uses the same files.
+/// The PEM files with which one node authenticates itself and its peers.
 struct CredentialPaths {
   std::filesystem::path authority_certificate;
   std::filesystem::path certificate;
@@ -31,6 +31,15 @@ CredentialPaths get_credential_paths(const std::filesystem::path& directory);
 /// expires. Keys have mode 0600 from their creation. The files are not synced. Thread-safe.
 Result<CredentialPaths> issue_node_credentials(const std::filesystem::path& authority_directory, NodeId node,
                                                const std::string& host, const std::filesystem::path& output_directory);
+
+/// Returns the certificate and the key of a new authority for one etcd ensemble, as PEM text.
+Result<std::string> create_ensemble_authority();
+
+/// Writes the credentials of the etcd member of `node` to `get_credential_paths(output_directory)`, except the
+/// revocation list. etcd requires a certificate to name the host, which may have changed since the node's own was
+/// issued. The member trusts both `ensemble_authority` and the authority of `node_credentials`.
+Result<> issue_member_credentials(const std::string& ensemble_authority, const CredentialPaths& node_credentials,
+                                  NodeId node, const std::string& host, const std::filesystem::path& output_directory);
 
 /// Every certificate of a node has the same serial number, so that revoking the node revokes them all.
 constexpr uint64_t get_serial_number(NodeId node) { return to_index(node) + 1; }

@@ -17,6 +17,7 @@ Result<std::unique_ptr<DirectDisk>> DirectDisk::open(EventLoop& loop, std::files
 
 DirectDisk::DirectDisk(EventLoop& loop, std::unique_ptr<DiskDirectory> directory, uint64_t bytes_per_second)
     : directory_(std::move(directory)),
+      reserve_(directory_->get_path(".reserve")),
       pacer_(loop, bytes_per_second),
       urgent_workers_(loop, 1),
       read_workers_(loop, 2),
@@ -140,8 +141,9 @@ Future<> DirectDisk::remove_file(std::string name) {
 
 Future<> DirectDisk::replace_file(std::string name, Buffer contents) {
   return run_in_order<Ok>({Operation::Kind::kUnlink, name}, [=, this] {
-    return pace_and_write(Queue::kUrgent, contents.size(),
-                          [=, this] { return directory_->replace_file(name, contents); });
+    return pace_and_write(Queue::kUrgent, contents.size(), [=, this] {
+      return reserve_.run_with_reserve(name, [&] { return directory_->replace_file(name, contents); });
+    });
   });
 }
 

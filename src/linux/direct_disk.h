@@ -7,6 +7,7 @@
 #include "env/disk.h"
 #include "linux/disk_directory.h"
 #include "linux/disk_pacer.h"
+#include "linux/space_reserve.h"
 #include "linux/worker_pool.h"
 
 namespace floe {
@@ -66,6 +67,7 @@ class DirectDisk final : public Disk, public AsyncScope {
   WorkerPool& get_workers(DiskPacer::Queue queue);
 
   const std::unique_ptr<DiskDirectory> directory_;
+  const SpaceReserve reserve_;  ///< For the one thread of `urgent_workers_`.
   DiskPacer pacer_;
   std::list<PendingOperation> pending_operations_;
   // Separate pools keep a slow kind of system call from delaying the others.

@@ -27,6 +27,7 @@ class DiskDirectory {
         descriptor_(std::move(descriptor)),
         durability_problem_(std::move(durability_problem)) {}
 
+  std::string get_path(const std::string& name) const { return path_ / name; }
   Result<std::vector<FileInfo>> list_files() const;
   Result<> write(const std::string& name, uint64_t offset, const std::vector<Buffer>& parts);
   Result<> sync(const std::string& name);
@@ -47,7 +48,6 @@ class DiskDirectory {
     bool is_directory_entry_synced = false;
   };
 
-  std::string get_path(const std::string& name) const { return path_ / name; }
   Result<> check_permissions() const;
   Result<FileDescriptor> open_file(const std::string& name, int flags) const;
   Result<std::shared_ptr<OpenFile>> get_cached_file(const std::string& name, int creation_flags = 0);

@@ -56,6 +56,8 @@ std::string EtcdEndpoint::get_url() const {
   return fmt::format("https://{}:{}", host.find(':') == std::string::npos ? host : "[" + host + "]", port);
 }
 
+std::vector<std::string> get_fixed_etcd_arguments() { return {kFixedArguments.begin(), kFixedArguments.end()}; }
+
 Result<EtcdCommand> make_etcd_command(const Ensemble& ensemble, NodeId self,
                                       const std::filesystem::path& data_directory, const CredentialPaths& credentials) {
   if (ensemble.id == 0 || ensemble.slot > 1) {
@@ -80,7 +82,7 @@ Result<EtcdCommand> make_etcd_command(const Ensemble& ensemble, NodeId self,
   const auto rank = std::ranges::find(peers, own_peer->get_url(), &EtcdEndpoint::get_url) - peers.begin();
   const EtcdEndpoint client{own_peer->host, static_cast<uint16_t>(own_peer->port + 1)};
 
-  std::vector<std::string> arguments(kFixedArguments.begin(), kFixedArguments.end());
+  std::vector<std::string> arguments = get_fixed_etcd_arguments();
   const auto add_flag = [&](std::string_view name, const std::string& value) {
     arguments.push_back(fmt::format("--{}={}", name, value));
   };

@@ -27,6 +27,9 @@ struct EtcdCommand {
   size_t rank = 0;
 };
 
+/// Returns argument 0 and the flags that are the same for all members.
+std::vector<std::string> get_fixed_etcd_arguments();
+
 /// Fails with kInvalidArgument if `self` is not a member, or if the id, the slot or an address is invalid.
 Result<EtcdCommand> make_etcd_command(const Ensemble& ensemble, NodeId self,
                                       const std::filesystem::path& data_directory, const CredentialPaths& credentials);

@@ -72,15 +72,23 @@ Result<> remove_directory(const std::filesystem::path& directory) {
   return Ok{};
 }
 
-Future<> EtcdMember::start(EtcdCommand command, CredentialPaths credentials, Future<> predecessor_stopped) {
-  (void)co_await predecessor_stopped.as_result();
+Future<> EtcdMember::prepare_and_spawn(EtcdCommand command, Function<Result<>()> write_credentials) {
+  co_await remove_directory(directory_);  // etcd must never start on old data.
+  co_await write_credentials();
   if (command.rank > 0) {
-    co_await wait_for_first_peer(command, std::move(credentials));
+    co_await wait_for_first_peer(command);
   }
+  co_return failure_ ? *failure_ : spawn_process(command);
+}
+
+Future<> EtcdMember::start(EtcdCommand command, Function<Result<>()> write_credentials, Future<> predecessor_stopped) {
+  (void)co_await predecessor_stopped.as_result();
   if (failure_) {
     co_return *failure_;
   }
-  if (Result<> spawned = spawn_process(command); !spawned) {
+  Future<> spawning = prepare_and_spawn(std::move(command), std::move(write_credentials));
+  const Result<> spawned = co_await spawning.as_result();
+  if (!spawned) {
     failure_ = spawned.error();
     co_return spawned;
   }
@@ -91,8 +99,8 @@ Future<> EtcdMember::start(EtcdCommand command, CredentialPaths credentials, Fut
 
 // A new member opens its peer port, then queries its peers in URL order, and only then answers queries itself. Members
 // that start together block each other for a timeout of 1 s per peer. Once the first one answers, none blocks.
-Future<> EtcdMember::wait_for_first_peer(EtcdCommand command, CredentialPaths credentials) {
-  const auto client = std::make_shared<EtcdClient>(command.first_peer_endpoint, std::move(credentials));
+Future<> EtcdMember::wait_for_first_peer(EtcdCommand command) {
+  const auto client = std::make_shared<EtcdClient>(command.first_peer_endpoint, get_credential_paths(directory_));
   const TimePoint deadline = loop_.now() + kFirstPeerTimeout + kStartIntervalPerRank * static_cast<int>(command.rank);
   for (Duration timeout = deadline - loop_.now(); timeout > 0s; timeout = deadline - loop_.now()) {
     Future<> answer = workers_.run<Ok>([client, timeout] { return client->check_serving(timeout); });
@@ -106,9 +114,6 @@ Future<> EtcdMember::wait_for_first_peer(EtcdCommand command, CredentialPaths cr
 }
 
 Result<> EtcdMember::spawn_process(const EtcdCommand& command) {
-  FLOE_RETURN_IF_ERROR(remove_directory(directory_));  // etcd must never start on old data.
-  std::error_code ignored;                             // open reports the consequence.
-  std::filesystem::create_directories(directory_, ignored);
   const std::string log_path = directory_ / "log";
   const FileDescriptor log(::open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
   if (!log) {

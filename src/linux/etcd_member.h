@@ -16,14 +16,16 @@ Result<> remove_directory(const std::filesystem::path& directory);
 /// The process and the files of one etcd member, from its start to its stop. It never restarts.
 class EtcdMember : public AsyncScope {
  public:
-  /// `directory` holds the member's log, and its data in `get_data_directory`. `workers` outlives the member.
+  /// `directory` holds the member's log and credentials, and its data in `get_data_directory`. `workers` outlives the
+  /// member.
   EtcdMember(EventLoop& loop, WorkerPool& workers, std::filesystem::path directory)
       : loop_(loop), workers_(workers), directory_(std::move(directory)) {}
 
   static std::filesystem::path get_data_directory(const std::filesystem::path& directory) { return directory / "data"; }
 
-  /// Spawns the process once `predecessor_stopped` is complete. Call it once.
-  Future<> start(EtcdCommand command, CredentialPaths credentials, Future<> predecessor_stopped);
+  /// Spawns the process once `predecessor_stopped` is complete. `write_credentials` fills the emptied directory.
+  /// Call it once.
+  Future<> start(EtcdCommand command, Function<Result<>()> write_credentials, Future<> predecessor_stopped);
   /// Kills the process or cancels its start, waits for its exit and deletes the directory.
   Future<> stop();
 
@@ -31,7 +33,8 @@ class EtcdMember : public AsyncScope {
   const std::optional<Error>& get_failure() const { return failure_; }
 
  private:
-  Future<> wait_for_first_peer(EtcdCommand command, CredentialPaths credentials);
+  Future<> prepare_and_spawn(EtcdCommand command, Function<Result<>()> write_credentials);
+  Future<> wait_for_first_peer(EtcdCommand command);
   Result<> spawn_process(const EtcdCommand& command);
   Future<> watch_exit();
   Future<> trim_files_periodically();

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "linux/revocation_list.h"
+
 namespace floe {
 namespace {
 
@@ -36,7 +38,8 @@ Future<> EtcdMetadataStore::start_member(Ensemble ensemble) {
     return Ok{};
   }
   const std::filesystem::path directory = get_slot_directory(ensemble.slot);
-  auto command = make_etcd_command(ensemble, self_, EtcdMember::get_data_directory(directory), credentials_);
+  const CredentialPaths member_credentials = get_credential_paths(directory);
+  auto command = make_etcd_command(ensemble, self_, EtcdMember::get_data_directory(directory), member_credentials);
   FLOE_RETURN_IF_ERROR(command);
   if (!started_ensemble_ids_.insert(ensemble.id).second) {
     const Result<size_t> slot = find_slot(ensemble.id);
@@ -45,9 +48,24 @@ Future<> EtcdMetadataStore::start_member(Ensemble ensemble) {
   stop_member(ensemble.slot);
   Slot& slot = slots_[ensemble.slot];
   slot.ensemble_id = ensemble.id;
-  slot.client = std::make_shared<EtcdClient>(command->client_endpoint, credentials_);
+  slot.client = std::make_shared<EtcdClient>(command->client_endpoint, member_credentials);
   slot.member = std::make_unique<EtcdMember>(loop_, slot.workers, directory);
-  return slot.member->start(*std::move(command), credentials_, wait_for_retirements(ensemble.slot));
+  auto write_credentials = [=, this, host = command->client_endpoint.host]() -> Result<> {
+    FLOE_RETURN_IF_ERROR(issue_member_credentials(ensemble.authority, credentials_, self_, host, directory));
+    return export_revocation_list(credentials_, member_credentials.revocation_list);
+  };
+  return slot.member->start(*std::move(command), std::move(write_credentials), wait_for_retirements(ensemble.slot));
+}
+
+// etcd reads the file at each handshake.
+Result<> EtcdMetadataStore::reload_revocation_list() {
+  for (size_t slot = 0; slot < slots_.size(); ++slot) {
+    const std::filesystem::path path = get_credential_paths(get_slot_directory(slot)).revocation_list;
+    if (std::error_code ignored; slots_[slot].member && std::filesystem::exists(path, ignored)) {
+      FLOE_RETURN_IF_ERROR(export_revocation_list(credentials_, path));
+    }
+  }
+  return Ok{};
 }
 
 void EtcdMetadataStore::stop_member(uint8_t slot) {

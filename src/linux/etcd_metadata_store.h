@@ -14,10 +14,11 @@
 
 namespace floe {
 
-/// The MetadataStore of a real node: one etcd 3.4 child process for each slot, reached through its JSON gateway.
+/// The MetadataStore of a real node: one etcd child process for each slot, reached through its JSON gateway.
 ///
 /// For a node at HOST:PORT, slot s uses PORT+1+2s for peers and PORT+2+2s for clients. Both require a certificate of
-/// the cluster's authority. Members do not sync, so a value lasts only as long as a majority of the ensemble runs.
+/// the cluster's authority or the ensemble's.
+/// Members do not sync, so a value lasts only as long as a majority of the ensemble runs.
 /// A member that has exited or was stopped has lost its votes, so `start_member` refuses its ensemble from then on.
 ///
 /// `get` and `compare_and_swap` fail with kUnavailable, having had no effect, if the local member does not run.
@@ -27,6 +28,8 @@ class EtcdMetadataStore final : public MetadataStore, public AsyncScope {
   /// so lock the data directory, by opening its DirectDisk, first.
   EtcdMetadataStore(EventLoop& loop, NodeId self, std::filesystem::path directory, CredentialPaths credentials);
 
+  Result<std::string> create_authority() override { return create_ensemble_authority(); }
+  Result<> reload_revocation_list() override;
   Future<> start_member(Ensemble ensemble) override;
   void stop_member(uint8_t slot) override;
   bool is_member_running(uint64_t ensemble_id) const override { return static_cast<bool>(find_slot(ensemble_id)); }

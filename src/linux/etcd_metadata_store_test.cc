@@ -32,7 +32,7 @@ class EtcdMetadataStoreTest : public testing::Test {
   std::filesystem::path get_directory(size_t index) const { return root.get_path() / std::to_string(index); }
 
   Ensemble make_ensemble(uint64_t id, uint8_t slot, size_t member_count) const {
-    Ensemble ensemble{id, slot};
+    Ensemble ensemble{.id = id, .slot = slot, .authority = *create_ensemble_authority()};
     for (size_t index = 0; index < member_count; ++index) {
       ensemble.members.push_back({to_node_id(index), fmt::format("{}:{}", get_host(index), kNodePort)});
     }
@@ -132,17 +132,17 @@ TEST_F(EtcdMetadataStoreTest, BothPortsRequireCertificateOfTheCluster) {
   ASSERT_TRUE(create_certificate_authority(foreign_directory));
   CredentialPaths foreign =
       *issue_node_credentials(foreign_directory, to_node_id(1), "127.0.0.1", foreign_directory / "node");
-  foreign.authority_certificate = credentials[0].authority_certificate;
   WorkerPool workers(loop, 1);  // Its thread blocks SIGPIPE.
   for (const uint16_t port : {kNodePort + 1, kNodePort + 2}) {
-    const auto connect = [&](const CredentialPaths& paths) {
+    const auto connect = [&](CredentialPaths paths) {
+      paths.authority_certificate = get_credential_paths(root.get_path() / "0/etcd0").authority_certificate;
       return loop.run_until_ready(workers.run<Ok>([&] {
         return EtcdClient({get_host(0), port}, paths).check_serving(kTimeout);
       }));
     };
     EXPECT_TRUE(connect(credentials[1]));
     EXPECT_FALSE(connect(foreign));
-    EXPECT_FALSE(connect({credentials[0].authority_certificate, "", ""}));
+    EXPECT_FALSE(connect({}));
   }
 }
 

@@ -28,4 +28,11 @@ inline std::string take_openssl_error() {
   return reason != nullptr ? reason : "unknown OpenSSL error";
 }
 
+/// Returns what has been written to a BIO of the type BIO_s_mem.
+inline std::string get_memory_contents(BIO& memory) {
+  char* bytes = nullptr;
+  const auto size = static_cast<size_t>(BIO_get_mem_data(&memory, &bytes));
+  return {bytes, size};
+}
+
 }  // namespace floe

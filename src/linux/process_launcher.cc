@@ -10,6 +10,7 @@
 #include "linux/directory_identity.h"
 #include "linux/file_digest.h"
 #include "linux/shared_memory_registry.h"
+#include "wire/task_protocol.h"
 
 namespace floe {
 namespace {
@@ -79,11 +80,26 @@ class LaunchedProcess final : public TaskProcess, public AsyncScope {
         output_(loop, std::move(output), false, callbacks_),
         errors_(loop, std::move(errors), true, callbacks_),
         process_(std::move(process)) {
-    process_->wait_for_exit().then(guard([this, &loop](Result<ExitStatus> status) {
-      binder_.remove_process(process_->get_process_id());
-      Future<> output_end = status->is_success() ? wait_for_output_end(loop) : Future<>(Ok{});
-      std::move(output_end).then(guard([this, status](const Result<>& /*result*/) { report_exit(*status); }));
+    process_->wait_for_exit().then(guard([this, process_id = process_->get_process_id()](const auto& /*status*/) {
+      binder_.remove_process(process_id);
     }));
+  }
+
+  /// Reports the exit. While the node is exiting, a task lasts until its last process ends.
+  Future<> watch_exit(Clock& clock, ProcessSupervisor& supervisor, std::string task_token) {
+    const ExitStatus status = co_await supervisor.supervise_process(process_);
+    while (std::shared_ptr<ChildProcess> survivor = supervisor.find_surviving_process(task_token)) {
+      process_ = std::move(survivor);
+      if (is_killed_) {
+        process_->kill();
+      }
+      co_await process_->wait_for_exit();
+    }
+    if (status.is_success()) {
+      (void)co_await wait_for_output_end(clock).as_result();
+    }
+    post(guard([this, status] { report_exit(status); }));  // The callback may destroy this object.
+    co_return Ok{};
   }
 
   // Before the pipes close: SIGPIPE must not end the process before its descendants.
@@ -96,7 +112,10 @@ class LaunchedProcess final : public TaskProcess, public AsyncScope {
     output_.drain();
     errors_.drain();
   }
-  void kill() override { process_->kill(); }
+  void kill() override {
+    is_killed_ = true;
+    process_->kill();
+  }
 
  private:
   // A filter, as in `exec > >(tee log)`, still holds output when the process exits.
@@ -121,7 +140,15 @@ class LaunchedProcess final : public TaskProcess, public AsyncScope {
   PipeReader output_;
   PipeReader errors_;
   std::shared_ptr<ChildProcess> process_;
+  bool is_killed_ = false;
 };
+
+std::string get_task_token(const TaskCommand& command) {
+  const std::string prefix = fmt::format("{}=", kTaskTokenVariable);
+  const auto entry =
+      std::ranges::find_if(command.environment, [&](const std::string& text) { return text.starts_with(prefix); });
+  return entry == command.environment.end() ? "" : entry->substr(prefix.size());
+}
 
 Result<JobFiles> read_job_files(const std::string& working_directory, const std::vector<std::string>& paths,
                                 const std::vector<std::string>& used_paths) {
@@ -183,13 +210,14 @@ Result<std::unique_ptr<TaskProcess>> ProcessLauncher::launch(const TaskCommand& 
   auto spawned = ChildProcess::spawn(loop_, options);
   FLOE_RETURN_IF_ERROR(spawned);
   const std::shared_ptr<ChildProcess> process = *std::move(spawned);
-  supervisor_.add_process(process);
   binder_.add_process(command, process->get_process_id(), options.cores);
   if (launch_observer_) {
     launch_observer_(process->get_process_id(), command.working_directory);
   }
-  return std::make_unique<LaunchedProcess>(loop_, process, std::move(output->read_end), std::move(errors->read_end),
-                                           std::move(callbacks), binder_);
+  auto launched = std::make_unique<LaunchedProcess>(loop_, process, std::move(output->read_end),
+                                                    std::move(errors->read_end), std::move(callbacks), binder_);
+  launched->watch_exit(loop_, supervisor_, get_task_token(command)).detach();
+  return std::unique_ptr<TaskProcess>(std::move(launched));
 }
 
 }  // namespace floe

@@ -19,7 +19,7 @@ class ProcessLauncher final : public TaskLauncher, public AsyncScope {
       : loop_(loop),
         socket_path_(std::filesystem::absolute(socket_path)),
         workers_(loop, kDigestThreadCount),
-        supervisor_(loop, lease),
+        supervisor_(loop, lease, socket_path_),
         binder_(loop) {}
 
   using LaunchObserver = Function<void(pid_t process_id, const std::string& working_directory)>;

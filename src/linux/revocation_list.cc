@@ -34,12 +34,12 @@ Result<absl::btree_set<NodeId>> read_revoked_nodes(const Bio& input, const Crede
   return nodes;
 }
 
-// The data is synced first, so that a power cut leaves the old list or the new one.
-Result<> replace_file(const std::filesystem::path& path, const std::string& text) {
+/// With `must_sync`, a power cut leaves the old list or the new one.
+Result<> replace_file(const std::filesystem::path& path, const std::string& text, bool must_sync) {
   const std::string temporary_path = path.native() + ".new";
   const FileDescriptor file(::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644));
-  if (!file || ::write(file.get(), text.data(), text.size()) != std::ssize(text) || ::fsync(file.get()) != 0 ||
-      ::rename(temporary_path.c_str(), path.c_str()) != 0) {
+  if (!file || ::write(file.get(), text.data(), text.size()) != std::ssize(text) ||
+      (must_sync && ::fsync(file.get()) != 0) || ::rename(temporary_path.c_str(), path.c_str()) != 0) {
     return make_system_error("replace {}", path.native());
   }
   return Ok{};
@@ -61,10 +61,22 @@ Result<std::vector<NodeId>> RevocationList::update(const std::string& text) {
   std::vector<NodeId> added_nodes;
   std::ranges::set_difference(*nodes, nodes_, std::back_inserter(added_nodes));
   if (!added_nodes.empty()) {
-    FLOE_RETURN_IF_ERROR(replace_file(credentials_.revocation_list, text));
+    FLOE_RETURN_IF_ERROR(replace_file(credentials_.revocation_list, text, /*must_sync=*/true));
     nodes_.insert(added_nodes.begin(), added_nodes.end());
   }
   return added_nodes;
+}
+
+Result<> export_revocation_list(const CredentialPaths& credentials, const std::filesystem::path& path) {
+  const Bio input(BIO_new_file(credentials.revocation_list.c_str(), "re"));
+  const OpenSslPointer<X509_CRL, X509_CRL_free> list(
+      input ? PEM_read_bio_X509_CRL(input.get(), nullptr, nullptr, nullptr) : nullptr);
+  const Bio output(BIO_new(BIO_s_mem()));
+  if (!list || !output || i2d_X509_CRL_bio(output.get(), list.get()) != 1) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot convert the revocation list {}: {}",
+                      credentials.revocation_list.native(), take_openssl_error());
+  }
+  return replace_file(path, get_memory_contents(*output), /*must_sync=*/false);
 }
 
 }  // namespace floe

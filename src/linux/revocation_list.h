@@ -6,7 +6,7 @@
 
 namespace floe {
 
-/// The nodes whose certificates are revoked, and the file that lists them. etcd reads the same file at each handshake.
+/// The nodes whose certificates are revoked, and the file that lists them.
 /// A node id is never issued again after its revocation, and no revocation is ever withdrawn.
 class RevocationList {
  public:
@@ -24,5 +24,8 @@ class RevocationList {
   CredentialPaths credentials_;
   absl::btree_set<NodeId> nodes_;
 };
+
+/// Replaces `path` with `credentials.revocation_list` in DER, the only encoding that every etcd from 3.4 to 3.6 parses.
+Result<> export_revocation_list(const CredentialPaths& credentials, const std::filesystem::path& path);
 
 }  // namespace floe

@@ -38,7 +38,7 @@ Future<> request_exit(const AsyncScope& /*scope*/, Clock& clock, Replica& replic
 
 Future<> prepare_exit(const AsyncScope& scope, const NodeOptions& options, Clock& clock, Replica& replica,
                       SafetyService& safety, LeaderClient& leader) {
-  const TimePoint deadline = clock.now() + 2 * options.deadline;
+  const TimePoint deadline = clock.now() + get_exit_timeout(options);
   const wire::SafetyRequestT permit_request{.will_halt = true};
   do {
     const Result<> result = co_await when_any(wait_until_can_exit(scope, replica, safety),

@@ -61,6 +61,9 @@ class Machines:
                 command, stdout=log, stderr=log, env=make_environment(environment), cwd="/", start_new_session=True
             )
 
+    def send_signal(self, node: int, signal_number: int) -> None:
+        self._processes[node].send_signal(signal_number)
+
     def cut_power(self, *nodes: int) -> None:
         """Kills every process of `nodes`, by default of all nodes."""
         processes = [self._processes.pop(node) for node in nodes or list(self._processes)]

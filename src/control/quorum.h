@@ -1,0 +1,21 @@
+// When a power-on or a restore may proceed without battery nodes, which may have left the site during an outage.
+//
+// Invariant: every published record is sealed by `get_min_mains_seal_count` attached nodes that have no battery. So if
+// fewer of those are missing, one that answers has the newest record, however many battery nodes are silent.
+#pragma once
+
+#include "control/cluster_record.h"
+
+namespace floe {
+
+/// At most kMinSealCount, and so few that kMaxSilentCount silent mains nodes do not prevent a publication.
+size_t get_min_mains_seal_count(const ClusterRecord& record);
+
+/// `awaited_nodes` are the participants that have not been given up as lost.
+bool has_enough_mains_seals(const ClusterRecord& record, const std::vector<NodeId>& awaited_nodes,
+                            const std::vector<NodeId>& unsealed_nodes);
+
+/// Counts the members among `nodes`, except battery nodes that are no home and store no fragment.
+size_t count_needed_nodes(const ClusterRecord& record, const std::vector<NodeId>& nodes);
+
+}  // namespace floe
