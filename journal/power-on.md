@@ -1,0 +1,35 @@
+# Hearing the alarm, and a power-on with no operator
+
+Each case has a test in tests/test_ups_signals.py, tests/test_power_on.py or tests/test_battery.py.
+
+## UPS readings
+
+- **`OL DISCHRG`.** Treating the token as an outage is wrong: NUT's issues 1970 and 2212 show an APC model that reports it
+  at 100% for ever, which would keep a cluster frozen. A drop from the highest charge is wrong too, since a resting battery
+  loses charge over days. The detector therefore sums decreases that are at most 2 minutes apart. Its thresholds are
+  judgement, and were not tried on hardware. A false alarm costs one freeze and about 2 minutes.
+- **A latched FSD.** A thaw is unsafe while a real shutdown is in progress, and nothing in the status distinguishes the two.
+  Only time does, so the flag expires after 15 minutes on the mains.
+- **Late servers.** The source of snmp-ups reads the status only every `pollfreq`. apcupsd does not report `POLLTIME`.
+
+## Shutdown
+
+- **Wrapper scripts.** Starting tasks with SIGTERM ignored would break `kill` and `timeout` in those scripts, and a process
+  group for each task would break the meaning of `nodeI/pid`. So the wrapper dies, and an exiting node adopts its children and
+  counts the task as running until they end. A program with its own handler that exits on SIGTERM still fails its job.
+- **logind.** The package ships no drop-in, because that would override every administrator's `logind.conf`.
+
+## Power-on
+
+- **Renumbering.** etcd checks the host in a certificate, and links between nodes do not. With nodes 1 and 2 of three renumbered
+  the power-on succeeded; with node 0 or all three it did not. Excluding such nodes from the ensemble would leave a renumbered
+  site with one controller. Each ensemble now has its own authority, and a member issues itself a certificate for its current
+  host. The cost: a controller whose memory is stolen can issue such certificates until the ensemble is replaced.
+- **A full disk.** The first guess, no free byte on one of five nodes, already worked, in 24 s: the node cannot promise, and
+  yields. With 32 KiB or 1 MiB free, it promised and kept coordinating, and nothing served in 90 s. Three nodes failed in all three
+  cases; they need every seal. A node whose etcd member fails now yields too, and seals borrow from a 256 KiB reserve.
+- **Laptops.** Counting only mains nodes toward the three seals of a publication would stop a freeze on three mains nodes when one
+  dies. A publication needs min(3, mains nodes - 2) mains seals as well, and a power-on ignores laptops if fewer mains nodes than that are missing.
+- **etcd versions.** `etcd FLAGS --version` tests the flags themselves, so no table of versions is needed. 3.4.9 lacks
+  `--unsafe-no-fsync`, and 3.4.16 has it. Go's `x509.ParseRevocationList` refuses Floe's list in PEM and accepts it in DER.
+  No etcd 3.5 or 3.6 was run.
