@@ -130,7 +130,7 @@ class Job : public AsyncScope {
   bool has_step_limit() const { return runtime_.has_neighbors || hosts_.size() == 1; }
   void advance_step_index(uint64_t step_index);
   void update_step_limit();
-  void stop_at_common_step(const std::optional<ProgressTable::Summary>& summary);
+  void stop_at_common_step(const std::optional<ProgressSummary>& summary);
   void send_step_limit(LimitState state, uint64_t step_limit);
   void send_yield_request(bool should_yield);
   void stop_if_yielded();

@@ -27,7 +27,7 @@ void Job::advance_step_index(uint64_t step_index) {
 }
 
 void Job::update_step_limit() {
-  const std::optional<ProgressTable::Summary> summary = progress_.summarize_reports(hosts_.size());
+  const std::optional<ProgressSummary> summary = progress_.summarize_reports(hosts_.size());
   if (summary && summary->min_step_index == UINT64_MAX) {
     return;  // Every task is done, and the last exit ends the job.
   }
@@ -55,7 +55,7 @@ void Job::update_step_limit() {
   }
 }
 
-void Job::stop_at_common_step(const std::optional<ProgressTable::Summary>& summary) {
+void Job::stop_at_common_step(const std::optional<ProgressSummary>& summary) {
   if (limit_state_ == LimitState::kUnsent || limit_state_ == LimitState::kRunning) {
     return send_step_limit(LimitState::kProbing, 0);
   }
@@ -111,7 +111,7 @@ void Job::stop_if_yielded() {
   if (!yield_schedule_.is_window_open() || (has_step_limit() && limit_state_ != LimitState::kStopping)) {
     return;
   }
-  const std::optional<ProgressTable::Summary> summary = progress_.summarize_reports(hosts_.size());
+  const std::optional<ProgressSummary> summary = progress_.summarize_reports(hosts_.size());
   if (!summary || summary->yield_sequence != runtime_.yield_sequence) {
     return;
   }

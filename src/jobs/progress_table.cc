@@ -7,7 +7,7 @@
 namespace floe {
 namespace {
 
-void merge_summary(ProgressTable::Summary& total, const ProgressTable::Summary& part) {
+void merge_summary(ProgressSummary& total, const ProgressSummary& part) {
   total.limit_sequence = std::min(total.limit_sequence, part.limit_sequence);
   total.yield_sequence = std::min(total.yield_sequence, part.yield_sequence);
   total.min_step_index = std::min(total.min_step_index, part.min_step_index);
@@ -18,7 +18,7 @@ void merge_summary(ProgressTable::Summary& total, const ProgressTable::Summary& 
 }  // namespace
 
 void ProgressTable::add_report(NodeId host, wire::ProgressReportT report) {
-  Summary summary{.limit_sequence = report.limit_sequence, .yield_sequence = report.yield_sequence};
+  ProgressSummary summary{.limit_sequence = report.limit_sequence, .yield_sequence = report.yield_sequence};
   for (const wire::ReportedTask& task : report.tasks) {
     const wire::TaskPosition& position = task.position();
     const bool has_begun = position.state() != wire::TaskState::kWaiting;
@@ -29,11 +29,11 @@ void ProgressTable::add_report(NodeId host, wire::ProgressReportT report) {
   hosts_[host] = {std::move(report), summary};
 }
 
-std::optional<ProgressTable::Summary> ProgressTable::summarize_reports(size_t host_count) const {
+std::optional<ProgressSummary> ProgressTable::summarize_reports(size_t host_count) const {
   if (hosts_.size() < host_count) {
     return std::nullopt;
   }
-  Summary summary;
+  ProgressSummary summary;
   for (const auto& [node, host] : hosts_) {
     merge_summary(summary, host.summary);
   }

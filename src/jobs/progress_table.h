@@ -9,25 +9,25 @@
 
 namespace floe {
 
+struct ProgressSummary {
+  /// The lowest sequences that the reports answer.
+  uint64_t limit_sequence = UINT64_MAX;
+  uint64_t yield_sequence = UINT64_MAX;
+  /// UINT64_MAX if there is no task.
+  uint64_t min_step_index = UINT64_MAX;
+  /// The first step that no task has begun.
+  uint64_t end_step_index = 0;
+  /// The task with the highest step.
+  wire::TaskPosition leading_task;
+};
+
 /// The last ProgressReport of each host of one job, at the job's home. A reported position is a lower bound.
 class ProgressTable {
  public:
   /// Of the tasks that are not done.
-  struct Summary {
-    /// The lowest sequences that the reports answer.
-    uint64_t limit_sequence = UINT64_MAX;
-    uint64_t yield_sequence = UINT64_MAX;
-    /// UINT64_MAX if there is no task.
-    uint64_t min_step_index = UINT64_MAX;
-    /// The first step that no task has begun.
-    uint64_t end_step_index = 0;
-    /// The task with the highest step.
-    wire::TaskPosition leading_task;
-  };
-
   void add_report(NodeId host, wire::ProgressReportT report);
   /// Returns nothing until `host_count` hosts have reported.
-  std::optional<Summary> summarize_reports(size_t host_count) const;
+  std::optional<ProgressSummary> summarize_reports(size_t host_count) const;
 
   /// Returns the position of every task if some have yielded, and none can run until one of those does. A task cannot
   /// begin `blocked_step` or a later step. Requires that all reports answer the same request to yield.
@@ -38,7 +38,7 @@ class ProgressTable {
  private:
   struct Host {
     wire::ProgressReportT report;
-    Summary summary;
+    ProgressSummary summary;
   };
 
   absl::btree_map<NodeId, Host> hosts_;
