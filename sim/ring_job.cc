@@ -12,7 +12,8 @@ constexpr double kUnsynchronizedLoadProbability = 0.3;
 
 }  // namespace
 
-RingJob::RingJob(SimulatedCluster& cluster, RingJobOptions options) : options_(options) {
+RingJob::RingJob(CheckedCluster& cluster, RingJobOptions options)
+    : oracle_(cluster.get_memory_oracle()), options_(options) {
   cluster.register_program(kProgramPath, [this, &cluster](SimulatedProcess& process, NodeId node) {
     return run_program(process, *this, cluster.get_machine(node));
   });
@@ -41,9 +42,26 @@ Future<int> RingJob::run_program(SimulatedProcess& process, RingJob& job, Simula
   if (job.options_.has_neighbors) {
     task_options.neighbors.emplace().push_back((process.get_number(kTaskIndexVariable) + 1) % job.options_.task_count);
   }
+  if (job.options_.has_scratch_page) {
+    task_options.cut_callback = [&job, memory](SimulatedProcess& self, SimulatedTask& task) {
+      return discard_scratch_page(self, job, task, memory);
+    };
+  }
   const int exit_code = co_await run_task(process, step, task_options);
   co_await sleep_for(machine.clock, job.options_.exit_delay);
   co_return exit_code;
+}
+
+Future<> RingJob::discard_scratch_page(SimulatedProcess& process, RingJob& job, SimulatedTask& task,
+                                       TaskMemory memory) {
+  const wire::DiscardMemoryRequestT request{.offset = memory.region_offset + job.get_scratch_offset(task.get_index()),
+                                            .size = kPageSize};
+  const uint64_t discard_id = job.oracle_.begin_discard(memory.generation, {request.offset / kPageSize, 1}, false);
+  const Result<> result = co_await process.call(request).as_result();
+  if (result) {
+    job.oracle_.end_discard(discard_id);
+  }
+  co_return Ok{};
 }
 
 // A task has words for even steps and others for odd steps, so that repeating a step is harmless.
@@ -68,7 +86,15 @@ Future<wire::StepResult> RingJob::run_step(SimulatedProcess& process, RingJob& j
     FLOE_CHECK(value == step_index || !job.options_.checks_values, "task {} read {} from its neighbour in step {}",
                task.get_index(), value, step_index);
   }
+  const uint64_t scratch_offset = memory.region_offset + job.get_scratch_offset(task.get_index());
+  if (job.options_.has_scratch_page) {
+    co_await machine.mapping.store(thread, scratch_offset, step_index + 1);
+  }
   co_await sleep_for(machine.clock, draw_duration(machine.random, job.options_.max_step_duration));
+  if (job.options_.has_scratch_page) {
+    const uint64_t value = co_await machine.mapping.load(thread, scratch_offset);
+    FLOE_CHECK(value != 0, "the scratch page of task {} was discarded during step {}", task.get_index(), step_index);
+  }
   if (job.options_.can_yield && task.should_yield() && draw_chance(machine.random, 0.7)) {
     co_return wire::StepResult::kYield;
   }

@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "sim/checked_cluster.h"
 #include "sim/env/simulated_task.h"
-#include "sim/simulated_cluster.h"
 
 namespace floe::sim {
 
@@ -20,6 +20,8 @@ struct RingJobOptions {
   uint32_t buffer_page_count = 0;
   /// Whether the tasks declare the ring as their neighbours, and so drift apart.
   bool has_neighbors = false;
+  /// Whether each task also has a page that is live only inside a step, and that its cut callback discards.
+  bool has_scratch_page = false;
   /// Whether a wrong value aborts the simulation.
   bool checks_values = true;
 };
@@ -31,12 +33,12 @@ class RingJob {
   static constexpr const char* kName = "ring";
 
   /// Registers the program, so it is constructed before the nodes start.
-  RingJob(SimulatedCluster& cluster, RingJobOptions options);
+  RingJob(CheckedCluster& cluster, RingJobOptions options);
   RingJob(const RingJob&) = delete;
   RingJob& operator=(const RingJob&) = delete;
 
   wire::RunJobRequestT make_request() const;
-  uint64_t get_region_size() const { return get_offset(options_.task_count, 0, 0); }
+  uint64_t get_region_size() const { return get_scratch_offset(options_.has_scratch_page ? options_.task_count : 0); }
   /// The steps that tasks have finished, repeated ones included.
   uint64_t get_finished_step_count() const { return finished_step_count_; }
   /// Makes the job end with the step after the highest one that any task has begun.
@@ -51,10 +53,15 @@ class RingJob {
 
   /// Returns the offset in the region of a word that the neighbour of `task_index` loads in `step_index`.
   uint64_t get_offset(uint64_t task_index, uint64_t step_index, uint64_t word_index) const;
+  uint64_t get_scratch_offset(uint64_t task_index) const {
+    return get_offset(options_.task_count, 0, 0) + task_index * kPageSize;
+  }
+  static Future<> discard_scratch_page(SimulatedProcess& process, RingJob& job, SimulatedTask& task, TaskMemory memory);
   static Future<int> run_program(SimulatedProcess& process, RingJob& job, SimulatedMachine& machine);
   static Future<wire::StepResult> run_step(SimulatedProcess& process, RingJob& job, SimulatedTask& task,
                                            TaskMemory memory);
 
+  MemoryOracle& oracle_;
   RingJobOptions options_;
   std::map<std::pair<Generation, uint64_t>, uint64_t> stored_values_;  ///< By generation and offset.
   uint64_t finished_step_count_ = 0;
