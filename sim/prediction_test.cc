@@ -58,6 +58,7 @@ class PredictionTest : public ScriptedCluster {
     return counts;
   }
 
+  uint64_t collective_period = UINT64_MAX;
   uint64_t warm_up_step_count = 10;
   uint64_t step_index = 0;  ///< The highest that a task has started.
 
@@ -77,6 +78,9 @@ class PredictionTest : public ScriptedCluster {
       EXPECT_EQ(value, index);
     }
     co_await sleep_for(machine.clock, 1ms);
+    if ((index + 1) % test.collective_period == 0) {
+      co_await task.wait_at_barrier();
+    }
     co_return wire::StepResult::kNext;
   }
 };
@@ -92,6 +96,13 @@ TEST_F(PredictionTest, NeighborsNeedTwoMessagesANode) {
   has_ring_neighbors = true;
   warm_up_step_count = 500;  // Until the step window is open.
   EXPECT_LT(count_messages(8).mean, 2.2);
+}
+
+TEST_F(PredictionTest, OccasionalCollectiveCostsOnlyItsOwnMessages) {
+  has_ring_neighbors = true;
+  warm_up_step_count = 500;
+  collective_period = 5;
+  EXPECT_LT(count_messages(8).mean, 2.2 + 2.0 / 5);
 }
 
 TEST_F(PredictionTest, RoundStartsWithoutMovesThatAreHeldUp) {

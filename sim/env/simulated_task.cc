@@ -9,16 +9,17 @@ Future<Status> SimulatedTask::wait_for_status(SimulatedProcess& process, Simulat
   while (true) {
     std::ignore = task.synchronizer_->prepare_sleep();
     if (const Status status = poll(*task.synchronizer_); status != Status::kPending) {
-      task.compute_start_time_ = process.get_clock().now();
+      const TimePoint now = process.get_clock().now();
+      task.synchronizer_->record_compute_start(now, now.time_since_epoch());
       co_return status;
     }
     co_await task.memory_->wait_for_wake(task.synchronizer_->get_wake_mask());
   }
 }
 
-void SimulatedTask::add_compute_time() {
-  const Duration time = process_.get_clock().now() - compute_start_time_;
-  synchronizer_->add_compute_time(time, time);
+void SimulatedTask::record_compute_end() {
+  const TimePoint now = process_.get_clock().now();
+  synchronizer_->record_compute_end(now, now.time_since_epoch());
 }
 
 Future<> SimulatedTask::drain_output() {
@@ -33,7 +34,7 @@ Future<> SimulatedTask::wait_at_barrier() {
 }
 
 Future<std::vector<double>> SimulatedTask::reduce_values(std::vector<double> values, wire::CollectiveKind kind) {
-  add_compute_time();
+  record_compute_end();
   return run_collective(process_, *this, std::move(values), kind);
 }
 
@@ -47,7 +48,7 @@ Future<std::vector<double>> SimulatedTask::run_collective(SimulatedProcess& proc
 }
 
 Future<> SimulatedTask::run_neighbor_barrier(SimulatedProcess& process, SimulatedTask& task) {
-  task.add_compute_time();
+  task.record_compute_end();
   task.synchronizer_->enter_neighbor_barrier();
   const Status status = co_await wait_for_status(process, task, &TaskSynchronizer::poll_neighbor_barrier);
   if (status != Status::kReady) {
@@ -74,7 +75,7 @@ Future<bool> SimulatedTask::run_steps(SimulatedProcess& process, SimulatedTask& 
       continue;
     }
     const wire::StepResult result = co_await step(process, task);
-    task.add_compute_time();
+    task.record_compute_end();
     if (result == wire::StepResult::kNext) {
       if (!options.neighbors) {
         co_await task.drain_output();

@@ -54,7 +54,7 @@ class SimulatedTask : public AsyncScope {
   static Future<> run_neighbor_barrier(SimulatedProcess& process, SimulatedTask& task);
   static Future<TaskSynchronizer::Status> wait_for_status(
       SimulatedProcess& process, SimulatedTask& task, std::function<TaskSynchronizer::Status(TaskSynchronizer&)> poll);
-  void add_compute_time();
+  void record_compute_end();
   Future<> drain_output();
   Future<> end_task(std::string failure_cause);
 
@@ -62,7 +62,6 @@ class SimulatedTask : public AsyncScope {
   uint64_t token_;
   std::shared_ptr<SimulatedSharedMemory> memory_;
   std::optional<TaskSynchronizer> synchronizer_;
-  TimePoint compute_start_time_;
 };
 
 }  // namespace floe::sim

@@ -145,14 +145,14 @@ Result<bool> TaskRunner::run_steps() {
 }
 
 Result<wire::StepResult> TaskRunner::run_step() {
-  compute_start_ = read_clocks();
+  record_compute_start();
   activity_ = Activity::kInStep;
   const auto result = static_cast<unsigned>(program_.step(&task_, program_.step_data));
   if (Activity expected = Activity::kInStep; !activity_.compare_exchange_strong(expected, Activity::kOutsideStep)) {
     return make_error(ErrorCode::kInvalidArgument, "floe_run_task: another thread of task {} waits in a collective",
                       task_.task_index);
   }
-  add_compute_time();
+  record_compute_end();
   const Result<> flushed = flush_file_buffers();
   if (!flushed) {
     fmt::print(stderr, "floe: {}\n", flushed.error().message);
@@ -181,9 +181,9 @@ Result<> TaskRunner::wait_inside_step(std::string_view function_name, auto wait)
                : make_error(ErrorCode::kInvalidArgument, "{}: another thread of task {} waits in a collective",
                             function_name, task_.task_index);
   }
-  add_compute_time();
+  record_compute_end();
   Result<> result = failure_ ? Result<>(*failure_) : wait();
-  compute_start_ = read_clocks();
+  record_compute_start();
   activity_ = Activity::kInStep;
   return result;
 }
@@ -233,15 +233,18 @@ Result<> TaskRunner::drain_output() {
   return Ok{};
 }
 
-TaskRunner::ClockReading TaskRunner::read_clocks() const {
-  timespec cpu_time{};
-  ::clock_gettime(cpu_clock_, &cpu_time);
-  return {std::chrono::steady_clock::now(), std::chrono::seconds(cpu_time.tv_sec) + Duration(cpu_time.tv_nsec)};
+Duration TaskRunner::read_cpu_clock() const {
+  timespec time{};
+  ::clock_gettime(cpu_clock_, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
-void TaskRunner::add_compute_time() {
-  const ClockReading end = read_clocks();
-  synchronizer_->add_compute_time(end.time - compute_start_.time, end.cpu_time - compute_start_.cpu_time);
+void TaskRunner::record_compute_start() {
+  synchronizer_->record_compute_start(std::chrono::steady_clock::now(), read_cpu_clock());
+}
+
+void TaskRunner::record_compute_end() {
+  synchronizer_->record_compute_end(std::chrono::steady_clock::now(), read_cpu_clock());
 }
 
 }  // namespace floe

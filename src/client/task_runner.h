@@ -37,11 +37,6 @@ class TaskRunner {
   using Status = TaskSynchronizer::Status;
   enum class Activity : uint8_t { kOutsideStep, kInStep, kInCollective };
 
-  struct ClockReading {
-    TimePoint time;
-    Duration cpu_time{};
-  };
-
   Result<> open_segment(const wire::JoinGroupReplyT& reply);
   /// Returns false if the segment was closed, and true if the task is done.
   Result<bool> run_steps();
@@ -53,8 +48,9 @@ class TaskRunner {
   Result<Status> wait_for_status(auto poll);
   /// Keeps the output from before a barrier ahead of all output from after it, if the node does not.
   Result<> drain_output();
-  ClockReading read_clocks() const;
-  void add_compute_time();
+  Duration read_cpu_clock() const;
+  void record_compute_start();
+  void record_compute_end();
 
   floe_task task_{};
   uint64_t token_ = 0;
@@ -67,7 +63,6 @@ class TaskRunner {
   std::optional<Error> failure_;
   /// The CPU clock of the thread that runs the steps.
   clockid_t cpu_clock_{};
-  ClockReading compute_start_;
   /// A second mapping of the segment's header, which each new segment replaces.
   void* header_address_ = nullptr;
   std::atomic<const std::atomic<bool>*> yield_flag_ = nullptr;

@@ -10,7 +10,7 @@
 namespace floe {
 
 /// How far the tasks of one job have come, as one of its hosts sees it. A task's *phase* increases at the end of each
-/// step, at each neighbour barrier and at each collective.
+/// step, and at each neighbour barrier and collective that is not occasional. Neighbours count alike.
 class PhaseSource {
  public:
   struct PeerPhase {

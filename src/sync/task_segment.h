@@ -49,8 +49,7 @@ class TaskSegment {
   struct alignas(SharedMemory::kAlignment) Slot {
     /// A packed TaskPosition. It is the only field of a task on another node.
     std::atomic<uint64_t> position;
-    /// Increases at the end of a step, at a neighbour barrier and at a collective. Neighbours have the same phase
-    /// between the same two of these.
+    /// As in PhaseSource.
     std::atomic<uint64_t> phase;
     /// The task waits in a collective while this exceeds `completed_count`.
     std::atomic<uint64_t> collective_number;

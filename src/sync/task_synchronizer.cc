@@ -7,6 +7,9 @@
 namespace floe {
 namespace {
 
+/// A step with more neighbour barriers and collectives is assumed to run a loop over them.
+constexpr uint64_t kMaxOccasionalWaitCount = 4;
+
 /// For a counter with one writer, which needs no locked instruction.
 void add_to_counter(std::atomic<uint64_t>& counter, uint64_t increment) {
   counter.store(counter.load(std::memory_order_relaxed) + increment, std::memory_order_release);
@@ -30,9 +33,21 @@ TaskSynchronizer::TaskSynchronizer(std::shared_ptr<SharedMemory> memory, uint32_
   }
 }
 
-void TaskSynchronizer::add_compute_time(Duration elapsed_time, Duration cpu_time) const {
-  add_to_counter(slot_.compute_nanoseconds, elapsed_time / 1ns);
-  add_to_counter(slot_.cpu_nanoseconds, cpu_time / 1ns);
+void TaskSynchronizer::record_compute_start(TimePoint now, Duration cpu_time) {
+  compute_start_time_ = now;
+  compute_start_cpu_time_ = cpu_time;
+}
+
+void TaskSynchronizer::record_compute_end(TimePoint now, Duration cpu_time) const {
+  add_to_counter(slot_.compute_nanoseconds, (now - compute_start_time_) / 1ns);
+  add_to_counter(slot_.cpu_nanoseconds, (cpu_time - compute_start_cpu_time_) / 1ns);
+}
+
+// An occasional collective, such as a convergence test in every tenth step, would break the period of every page.
+void TaskSynchronizer::advance_phase_inside_step() {
+  if (++wait_count_ <= previous_wait_count_ || wait_count_ > kMaxOccasionalWaitCount) {
+    add_to_counter(slot_.phase, 1);
+  }
 }
 
 void TaskSynchronizer::publish_position(wire::TaskPosition position) {
@@ -47,6 +62,7 @@ void TaskSynchronizer::notify_node_if(bool is_needed) const {
 }
 
 void TaskSynchronizer::end_step() {
+  previous_wait_count_ = std::exchange(wait_count_, 0);
   add_to_counter(slot_.step_count, 1);
   add_to_counter(slot_.phase, 1);
   publish_position(advance_step(position_, TaskState::kWaiting));
@@ -96,7 +112,7 @@ TaskSynchronizer::Status TaskSynchronizer::poll_step() {
 }
 
 void TaskSynchronizer::enter_neighbor_barrier() {
-  add_to_counter(slot_.phase, 1);
+  advance_phase_inside_step();
   publish_position({get_step_index(), position_.task_index(), position_.state(),
                     static_cast<uint8_t>((position_.barrier_count() + 1) % TaskSegment::kBarrierCountModulus)});
   segment_.wake_tasks(local_neighbor_mask_);
@@ -131,7 +147,7 @@ std::string TaskSynchronizer::describe_mismatch() const {
 
 void TaskSynchronizer::enter_collective(wire::CollectiveKind kind, uint64_t value_count,
                                         std::span<const double> values) {
-  add_to_counter(slot_.phase, 1);
+  advance_phase_inside_step();
   segment_.enter_collective(position_.task_index(), kind, value_count, values);
   notify_node_if(segment_.complete_round_if_arrived());
 }

@@ -29,8 +29,9 @@ class TaskSynchronizer {
   /// Whether barriers and collectives complete without the node, which therefore does not read the output before them.
   bool is_only_host() const { return segment_.get_layout().is_only_host; }
 
-  /// Adds the time since the last poll that returned kReady.
-  void add_compute_time(Duration elapsed_time, Duration cpu_time) const;
+  /// Called around the application's code. `cpu_time` is a reading of its thread's CPU clock.
+  void record_compute_start(TimePoint now, Duration cpu_time);
+  void record_compute_end(TimePoint now, Duration cpu_time) const;
 
   void end_step();
   void yield_step();
@@ -52,6 +53,7 @@ class TaskSynchronizer {
  private:
   Status get_waiting_status() const { return segment_.get_header().is_closed ? Status::kClosed : Status::kPending; }
   bool is_step_allowed() const;
+  void advance_phase_inside_step();
   void publish_position(wire::TaskPosition position);
   void notify_node_if(bool is_needed) const;
 
@@ -61,7 +63,12 @@ class TaskSynchronizer {
   std::vector<uint32_t> neighbors_;
   uint32_t local_neighbor_mask_ = 0;
   bool has_remote_neighbor_;
+  /// The neighbour barriers and collectives of the current step, and of the one before it.
+  uint64_t wait_count_ = 0;
+  uint64_t previous_wait_count_ = 0;
   uint32_t mismatched_neighbor_ = 0;
+  TimePoint compute_start_time_;
+  Duration compute_start_cpu_time_{};
 };
 
 }  // namespace floe
