@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Measures steps per second beside Open MPI over TCP, or beside Floe without prediction or checkpoints. The two
+"""Measures steps per second beside Open MPI, or beside Floe without prediction or checkpoints. The two
 versions of a case run alternately, Floe's on a new cluster each time, and their results must be equal."""
 
 import argparse
@@ -18,8 +18,7 @@ from harness.processes import Argument, get_build_directory, get_program
 
 DATA_DIRECTORY = Path("/usr/share/ferret-vis/data")
 MPIRUN = (
-    "mpirun --allow-run-as-root --oversubscribe --bind-to none --mca pml ob1 --mca btl tcp,self "
-    "--mca btl_tcp_if_include lo --mca oob_tcp_if_include lo"
+    "mpirun --allow-run-as-root --oversubscribe --mca pml ob1 --mca btl_tcp_if_include lo --mca oob_tcp_if_include lo"
 ).split()
 Figures = dict[str, str]
 
@@ -28,17 +27,31 @@ Figures = dict[str, str]
 class Case:
     node_count: int
     method: str
-    problem: str  # The grid's size, or the ocean's relief file.
+    problem: str  # The ocean's relief file, or the program's arguments between the method and the number of steps.
     step_count: int
+    tasks_per_node: int = 1
+    is_confined: bool = False  # Each node has only as many cores as tasks.
+
+    @property
+    def task_count(self) -> int:
+        return self.node_count * self.tasks_per_node
 
 
 CASES = {
     "ocean": Case(16, "ocean", "etopo5.cdf", 1000),
     "ocean-small": Case(4, "ocean", "etopo20.cdf", 2000),
     "jacobi": Case(8, "jacobi", "4096", 1000),
-    "jacobi-unaligned": Case(8, "jacobi", "4100", 1000),
+    "jacobi-unaligned": Case(8, "jacobi", "4001", 1000),
+    "jacobi-confined": Case(8, "jacobi", "4096", 1000, is_confined=True),
     "jacobi-small": Case(8, "jacobi", "1024", 5000),
+    "jacobi-small-confined": Case(8, "jacobi", "1024", 5000, is_confined=True),
+    "jacobi-one-node": Case(1, "jacobi", "1024", 50000, tasks_per_node=24),
     "cg": Case(8, "cg", "2048", 1000),
+    "allreduce": Case(4, "allreduce", "512", 20000),
+    "exchanges": Case(8, "array", "2048 1 3", 500),
+    "tiles": Case(16, "tiles", "4096 4 1", 1000),
+    "tiles-multicore": Case(4, "tiles", "4096 4 3", 300, tasks_per_node=4, is_confined=True),
+    "array-blocks": Case(4, "array", "4096 2 1", 100),
 }
 # These have no MPI version: they are compared with Floe without prediction.
 PATTERNS = {
@@ -63,8 +76,9 @@ def format_range(values: list[float]) -> str:
     return f"{statistics.median(values):.4g} ({min(values):.4g} to {max(values):.4g})"
 
 
-def create_cluster(cluster: LocalCluster, node_count: int, arguments: argparse.Namespace, *disabled_keys: str) -> None:
-    cluster.create(node_count, checkpoint_interval=arguments.checkpoint_interval)
+def create_cluster(cluster: LocalCluster, case: Case, arguments: argparse.Namespace, *disabled_keys: str) -> None:
+    options = {"cores_per_node": case.tasks_per_node} if case.is_confined else {}
+    cluster.create(case.node_count, checkpoint_interval=arguments.checkpoint_interval, **options)
     keys = "|".join([*arguments.disable, *disabled_keys])
     if keys:
         cluster.run("down")
@@ -80,8 +94,12 @@ def run_job(cluster: LocalCluster, task_count: int, program: str, *arguments: Ar
     return parse_figures(cluster.run("run", "--name", "speed", "--tasks", task_count, "--", *command).stdout)
 
 
-def run_mpi(rank_count: int, program: str, *arguments: Argument) -> Figures:
-    command = [*MPIRUN, "-n", str(rank_count), str(get_program(program)), *map(str, arguments)]
+def run_mpi(case: Case, program: str, *arguments: Argument) -> Figures:
+    """The ranks use shared memory if Floe has one node, and otherwise TCP. They are bound to cores if tasks are."""
+    transport = "vader,self" if case.node_count == 1 else "tcp,self"
+    binding = "hwthread" if case.is_confined or case.node_count == 1 else "none"
+    options = ["--mca", "btl", transport, "--bind-to", binding, "-n", str(case.task_count)]
+    command = [*MPIRUN, *options, str(get_program(program)), *map(str, arguments)]
     return parse_figures(subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout)
 
 
@@ -92,23 +110,24 @@ def get_ocean_inputs(case: Case) -> tuple[Path, Path]:
 def run_ocean(cluster: LocalCluster, case: Case) -> Figures:
     relief, winds = get_ocean_inputs(case)
     options = [f"--relief={relief}", f"--winds={winds}", f"--output={cluster.directory / 'ocean.nc'}"]
-    return run_job(cluster, case.node_count, "floe-ocean", *options, "--steps", case.step_count)
+    return run_job(cluster, case.task_count, "floe-ocean", *options, "--steps", case.step_count)
 
 
 def run_pair(case: Case, arguments: argparse.Namespace) -> tuple[float, float]:
     """Returns the steps per second of Floe and of MPI."""
-    node_count, step_count = case.node_count, case.step_count
+    program = "blocks" if case.method in ("array", "tiles") else "solver"
+    program_arguments: list[Argument] = [case.method, *case.problem.split(), case.step_count]
     with LocalCluster(arguments.directory) as cluster:
-        create_cluster(cluster, node_count, arguments)
+        create_cluster(cluster, case, arguments)
         if case.method == "ocean":
             floe = run_ocean(cluster, case)
         else:
-            floe = run_job(cluster, node_count, "floe_solver", case.method, case.problem, step_count)
+            floe = run_job(cluster, case.task_count, f"floe_{program}", *program_arguments)
     if case.method == "ocean":
-        mpi = run_mpi(node_count, "mpi_ocean", *get_ocean_inputs(case), step_count)
+        mpi = run_mpi(case, "mpi_ocean", *get_ocean_inputs(case), case.step_count)
         assert floe["sha256"] == mpi["sha256"], f"Floe computed {floe}, and MPI {mpi}"
     else:
-        mpi = run_mpi(node_count, "mpi_solver", case.method, case.problem, step_count)
+        mpi = run_mpi(case, f"mpi_{program}", *program_arguments)
         tolerance = 1e-6 if case.method == "cg" else 0
         assert math.isclose(float(floe["result"]), float(mpi["result"]), rel_tol=tolerance), f"Floe {floe}, MPI {mpi}"
     return float(floe["steps_per_second"]), float(mpi["steps_per_second"])
@@ -117,7 +136,7 @@ def run_pair(case: Case, arguments: argparse.Namespace) -> tuple[float, float]:
 def run_pattern(case: Case, arguments: argparse.Namespace, *disabled_keys: str) -> float:
     """Returns the steps per second. The program checks its own result."""
     with LocalCluster(arguments.directory) as cluster:
-        create_cluster(cluster, case.node_count, arguments, *disabled_keys)
+        create_cluster(cluster, case, arguments, *disabled_keys)
         figures = run_job(cluster, case.node_count, "floe_patterns", case.method, case.problem, case.step_count)
     return float(figures["steps_per_second"])
 
@@ -162,7 +181,7 @@ def compare_case(name: str, arguments: argparse.Namespace) -> None:
         pairs = [run_pair(case, arguments) for _ in runs]
     floe, rival = [pair[0] for pair in pairs], [pair[1] for pair in pairs]
     ratio = statistics.median(floe) / statistics.median(rival)
-    print(f"{name:17} {ratio:.2f}x  steps/s: Floe {format_range(floe)}, {rival_name} {format_range(rival)}", flush=True)
+    print(f"{name:21} {ratio:.2f}x  steps/s: Floe {format_range(floe)}, {rival_name} {format_range(rival)}", flush=True)
 
 
 def main() -> None:

@@ -46,10 +46,11 @@ void combine_vectors(std::span<double> target, double target_weight, std::span<c
 
 Solver::Solver(std::span<char*> arguments) {
   const std::string method = arguments.size() == 3 ? arguments[0] : "";
-  if (method != "jacobi" && method != "cg") {
-    throw std::invalid_argument("expected the arguments jacobi|cg SIZE ITERATION_COUNT");
+  if (method != "jacobi" && method != "cg" && method != "allreduce") {
+    throw std::invalid_argument("expected the arguments jacobi|cg|allreduce SIZE ITERATION_COUNT");
   }
   is_jacobi_ = method == "jacobi";
+  is_reduction_only_ = method == "allreduce";
   size_ = std::stoul(arguments[1]);
   iteration_count_ = std::stoul(arguments[2]);
 }
@@ -76,6 +77,9 @@ bool Solver::run_step(Communicator& communicator, double* values, uint64_t step_
     start_time_ = std::chrono::steady_clock::now();
   } else if (step_index > iteration_count_) {
     print_result(communicator, values);
+  } else if (is_reduction_only_) {
+    double value = 1;
+    communicator.sum_values({&value, 1});
   } else if (is_jacobi_) {
     run_jacobi_iteration(communicator, values, step_index - 1);
   } else {

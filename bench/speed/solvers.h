@@ -24,7 +24,8 @@ class Communicator {
 /// write to one page unless the size is a multiple of 512. The clock is private, so a rank must not move during a run.
 class Solver {
  public:
-  /// Parses `jacobi|cg SIZE ITERATION_COUNT`, and throws std::invalid_argument otherwise.
+  /// Parses `jacobi|cg|allreduce SIZE ITERATION_COUNT`, and throws std::invalid_argument otherwise. An iteration of
+  /// `allreduce` only sums one value.
   explicit Solver(std::span<char*> arguments);
 
   size_t get_value_count() const;
@@ -39,6 +40,7 @@ class Solver {
   void print_result(Communicator& communicator, double* values) const;
 
   bool is_jacobi_ = false;
+  bool is_reduction_only_ = false;
   size_t size_ = 0;
   uint64_t iteration_count_ = 0;
   std::chrono::steady_clock::time_point start_time_;
