@@ -220,6 +220,7 @@ TEST_P(NeighborJobTest, HomeLearnsComputeTimesWithoutWaits) {
     for (const auto& [index, task_times] : times) {
       EXPECT_NEAR(static_cast<double>(task_times.compute_nanoseconds()) / static_cast<double>(task_times.step_count()),
                   (index + 1) * 1e6, 1e5);
+      EXPECT_NEAR(task_times.host_busy_nanoseconds(), task_times.compute_nanoseconds(), 2e7);
     }
     ASSERT_TRUE(cluster_.wait_for(cluster_.control_job(wire::JobAction::kCancel)));
   }

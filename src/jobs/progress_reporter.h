@@ -37,6 +37,8 @@ class ProgressReporter : public AsyncScope {
   void set_conditions(const Conditions& conditions);
   /// The home has released a step, or the tasks that had yielded in it.
   void record_release();
+  /// Called before a message from another node may end a wait.
+  void update_busy_time();
   /// Acts on the present state of the segment.
   void report_if_due();
   /// For a new home.
@@ -64,6 +66,9 @@ class ProgressReporter : public AsyncScope {
   uint64_t reported_step_index_ = 0;
   bool is_sending_ = false;
   Timer interval_timer_;
+
+  Duration busy_time_{};
+  TimePoint busy_update_time_ = clock_.now();
 
   /// The step whose start the estimator knows.
   std::optional<uint64_t> timed_step_index_;

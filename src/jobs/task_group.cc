@@ -387,6 +387,7 @@ void TaskGroup::apply_conditions() {
   if (!round_) {
     return;
   }
+  reporter_->update_busy_time();
   TaskSegment::Header& header = segment_->get_header();
   conditions_.round = round_number_;
   bool must_wake = false;
@@ -415,6 +416,7 @@ void TaskGroup::handle_signal(NodeId peer, const wire::NeighborSignalT& signal) 
   if (!segment_ || signal.assignment_round != assignment_round_) {
     return;
   }
+  reporter_->update_busy_time();
   const wire::SegmentLayoutT& layout = segment_->get_layout();
   for (const wire::TaskPosition& position : signal.positions) {
     if (position.task_index() < layout.task_count &&

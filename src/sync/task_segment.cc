@@ -15,7 +15,7 @@ constexpr int kStateShift = 2;
 constexpr int kStepShift = 5;
 constexpr uint64_t kStateMask = 7;
 static_assert(TaskSegment::kBarrierCountModulus == 1 << kStateShift);
-static_assert(std::atomic<uint64_t>::is_always_lock_free);
+static_assert(std::atomic<uint64_t>::is_always_lock_free && std::atomic<TimePoint>::is_always_lock_free);
 
 }  // namespace
 

@@ -6,6 +6,7 @@
 #include <optional>
 #include <span>
 
+#include "base/duration.h"
 #include "env/shared_memory.h"
 #include "wire/task_protocol.h"
 
@@ -62,6 +63,8 @@ class TaskSegment {
     alignas(SharedMemory::kAlignment) std::atomic<uint64_t> step_count;
     std::atomic<uint64_t> compute_nanoseconds;
     std::atomic<uint64_t> cpu_nanoseconds;
+    /// The epoch while the task computes.
+    std::atomic<TimePoint> wait_start_time;
   };
 
   static size_t compute_size(const wire::SegmentLayoutT& layout);

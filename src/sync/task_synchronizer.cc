@@ -34,11 +34,13 @@ TaskSynchronizer::TaskSynchronizer(std::shared_ptr<SharedMemory> memory, uint32_
 }
 
 void TaskSynchronizer::record_compute_start(TimePoint now, Duration cpu_time) {
+  slot_.wait_start_time.store(TimePoint(), std::memory_order_release);
   compute_start_time_ = now;
   compute_start_cpu_time_ = cpu_time;
 }
 
 void TaskSynchronizer::record_compute_end(TimePoint now, Duration cpu_time) const {
+  slot_.wait_start_time.store(now, std::memory_order_release);
   add_to_counter(slot_.compute_nanoseconds, (now - compute_start_time_) / 1ns);
   add_to_counter(slot_.cpu_nanoseconds, (cpu_time - compute_start_cpu_time_) / 1ns);
 }
