@@ -14,6 +14,13 @@ class LruList {
   bool empty() const { return links_.empty(); }
   size_t size() const { return links_.size(); }
   Key get_oldest() const { return oldest_; }
+  /// Returns the key with `index` lower keys, in linear time. `index` is below `size`.
+  Key get_key_at(size_t index) const { return std::next(links_.begin(), static_cast<ptrdiff_t>(index))->first; }
+  /// Returns the lowest key that is not below `key`, or else the lowest of all. The list is not empty.
+  Key find_next_key(Key key) const {
+    const auto found = links_.lower_bound(key);
+    return (found == links_.end() ? links_.begin() : found)->first;
+  }
 
   /// Inserts `key`, or moves it, as the newest.
   void touch(Key key) {

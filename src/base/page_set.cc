@@ -24,7 +24,9 @@ bool PageSet::contains(PageIndex page) const {
 
 void PageSet::insert(PageRun run) {
   for (uint64_t index = run.first / kWordSize; run.count > 0 && index * kWordSize < run.end(); ++index) {
-    words_[index] |= get_mask(index, run);
+    uint64_t& word = words_[index];
+    size_ += std::popcount(get_mask(index, run) & ~word);
+    word |= get_mask(index, run);
   }
 }
 
@@ -32,10 +34,22 @@ std::vector<PageRun> PageSet::erase(PageRun run) {
   std::vector<PageRun> removed_runs = find_runs(run);
   auto word = words_.lower_bound(run.first / kWordSize);
   while (word != words_.end() && word->first * kWordSize < run.end()) {
+    size_ -= std::popcount(word->second & get_mask(word->first, run));
     word->second &= ~get_mask(word->first, run);
     word = word->second == 0 ? words_.erase(word) : std::next(word);
   }
   return removed_runs;
+}
+
+std::vector<PageRun> PageSet::erase_first(uint64_t max_count, PageIndex min_page) {
+  PageIndex end = min_page;
+  for (auto word = words_.lower_bound(min_page / kWordSize); word != words_.end() && max_count > 0; ++word) {
+    uint64_t bits = word->second & ~get_mask(word->first, {0, min_page});
+    for (; bits != 0 && max_count > 0; bits &= bits - 1, --max_count) {
+      end = word->first * kWordSize + std::countr_zero(bits) + 1;
+    }
+  }
+  return erase({min_page, end - min_page});
 }
 
 std::vector<PageRun> PageSet::find_runs(PageRun run) const {

@@ -11,10 +11,13 @@ namespace floe {
 /// A sparse bitmap of pages: 16 bytes for each aligned group of 64 pages that has a member.
 class PageSet {
  public:
+  uint64_t size() const { return size_; }
   bool contains(PageIndex page) const;
   void insert(PageRun run);
   /// Returns the maximal runs that were removed, in ascending order.
   std::vector<PageRun> erase(PageRun run);
+  /// The same for the lowest `max_count` members that are not below `min_page`.
+  std::vector<PageRun> erase_first(uint64_t max_count, PageIndex min_page = 0);
 
   /// These return the maximal runs of members, and of non-members, inside `run`, in ascending order.
   std::vector<PageRun> find_runs(PageRun run) const;
@@ -22,6 +25,7 @@ class PageSet {
 
  private:
   absl::btree_map<uint64_t, uint64_t> words_;  ///< By page index / 64. No word is zero.
+  uint64_t size_ = 0;
 };
 
 /// Adds `run`, which follows all of `runs`, and merges it with the last one if they are adjacent.

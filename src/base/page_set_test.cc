@@ -20,5 +20,16 @@ TEST(PageSetTest, RunsMergeAndSplitAcrossWords) {
   EXPECT_FALSE(set.contains(63));
 }
 
+TEST(PageSetTest, ErasesItsLowestMembers) {
+  PageSet pages;
+  pages.insert({10, 100});
+  pages.insert({100, 20});
+  pages.insert({300, 5});
+  EXPECT_EQ(pages.size(), 115U);
+  EXPECT_EQ(pages.erase_first(72, 50), (std::vector<PageRun>{{50, 70}, {300, 2}}));
+  EXPECT_EQ(pages.erase_first(1000), (std::vector<PageRun>{{10, 40}, {302, 3}}));
+  EXPECT_EQ(pages.size(), 0U);
+}
+
 }  // namespace
 }  // namespace floe

@@ -58,7 +58,7 @@ std::string format_cluster_metrics(const wire::StatusReplyT& status) {
          format_metric("dirty_bytes", "Bytes with no durable copy.", status.dirty_bytes) +
          format_metric("predicted_freeze_seconds", "The time of a freeze now.", status.predicted_freeze_seconds) +
          format_metric("deadline_seconds", "The time that the power would last.", status.deadline_seconds) +
-         format_metric("write_stall_seconds_total", "Time spent at dirty limits.", status.write_stall_seconds) +
+         format_metric("write_stall_seconds_total", "Time that writers stalled.", status.write_stall_seconds) +
          format_family("ups_on_battery", "1 during an outage.", power.ups, &wire::UpsReportT::is_on_battery) +
          format_family("ups_silent", "1 if the server gives no data.", power.ups, &wire::UpsReportT::is_silent) +
          format_family("job_step", "The job's step index.", status.jobs, &wire::JobSummaryT::step_index) +

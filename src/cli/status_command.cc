@@ -10,6 +10,7 @@
 #include "cli/cluster_client.h"
 #include "cli/protection.h"
 #include "cli/quoting.h"
+#include "cli/throttle_report.h"
 
 namespace floe::cli {
 namespace {
@@ -158,6 +159,7 @@ std::string format_overview(const wire::StatusReplyT& status) {
       format_protection(status) + format_verdict(status) + format_inactive_nodes(status) + format_redundancy(status);
   text += fmt::format("{} dirty; writers have stalled {:.1f} s\n", format_size(status.dirty_bytes),
                       status.write_stall_seconds);
+  text += format_throttle(status);
   return text + format_jobs(status);
 }
 
@@ -188,6 +190,7 @@ Json convert_to_json(const wire::StatusReplyT& status) {
                {"dirty_bytes", status.dirty_bytes},
                {"predicted_freeze_seconds", status.predicted_freeze_seconds},
                {"write_stall_seconds", status.write_stall_seconds},
+               {"throttle", status.throttle ? convert_throttle_to_json(*status.throttle) : Json()},
                {"nodes", convert_to_json_array(status.nodes, convert_node_to_json)},
                {"jobs", convert_to_json(status.jobs)},
                {"regions", convert_to_json_array(status.regions, convert_region_to_json)}};

@@ -91,9 +91,7 @@ void DiscardService::zero_pages(ChunkDiscard& discard, uint64_t page_count) {
   const PageRun run{discard.remaining_pages.first, page_count};
   discard.remaining_pages = {run.end(), discard.remaining_pages.count - page_count};
   pages_.write_protect(run);
-  for (const PageIndex page : run.get_pages()) {
-    writeback_.forget(page);
-  }
+  writeback_.forget(run);
   std::optional<BlockIndex> evictable_block;
   pages_.table.for_each(run, [&](PageIndex page, PageEntry& entry) {
     entry.storage = Storage::kZero;

@@ -15,6 +15,14 @@ constexpr Duration kMaxWaitingHoldTime = 20ms;
 /// Threads exit without notice, so idle ones are forgotten beyond this number.
 constexpr size_t kMaxThreadCount = 4096;
 
+/// A thread that faults again within this time spends much of it on being woken.
+constexpr Duration kRapidFaultInterval = 250us;
+/// So many rapid faults cost about as much as the copy of a chunk.
+constexpr uint32_t kChunkFaultCount = 8;
+constexpr uint64_t kLongRunPageCount = 64;
+/// The chunks on each side of a writer whose images are made ahead of it. They keep that many threads copying.
+constexpr uint64_t kPreparedChunkCount = 6;
+
 // A thread that spins on a contended page looks like one that never got to run. The ruler sequence 1, 2, 1, 4, ...
 // keeps the mean hold short for the first, and eventually reaches a hold long enough for the second.
 Duration get_hold_time(uint32_t refault_count) {
@@ -23,8 +31,14 @@ Duration get_hold_time(uint32_t refault_count) {
 
 }  // namespace
 
-FaultHandler::FaultHandler(LocalPages& pages, FrameCache& cache, PageAccess& access, BarrierPredictor& predictor)
-    : pages_(pages), cache_(cache), access_(access), barrier_predictor_(predictor) {
+FaultHandler::FaultHandler(Clock& clock, LocalPages& pages, FrameCache& cache, Writeback& writeback, PageAccess& access,
+                           BarrierPredictor& predictor)
+    : clock_(clock),
+      pages_(pages),
+      cache_(cache),
+      writeback_(writeback),
+      access_(access),
+      barrier_predictor_(predictor) {
   pages_.mapping.set_fault_handler([this](PageFault fault) { handle_fault(fault); });
 }
 
@@ -47,6 +61,14 @@ void FaultHandler::handle_fault(const PageFault& fault) {
   if (const auto& open = thread.request;
       open && open->on_ready && open->window.first == fault.page && open->access == fault.access) {
     return;  // A signal interrupted the thread, and it faulted again.
+  }
+
+  pages_.write_fault_count += fault.access == Access::kWrite ? 1 : 0;
+  thread.checkpoint_stall.reset();
+  if (fault.access == Access::kWrite && writeback_.has_capture() && pages_.table[fault.page].is_owned()) {
+    thread.checkpoint_stall = pages_.write_stalls.begin_stall();
+    const bool is_rapid = clock_.now() - thread.resolution_time < kRapidFaultInterval;
+    thread.rapid_fault_count = is_rapid ? thread.rapid_fault_count + 1 : thread.rapid_fault_count / 2;
   }
 
   keep_lower_holds(thread, fault.page);
@@ -92,14 +114,53 @@ void FaultHandler::resolve_fault(Thread& thread, const PageFault& fault, PageRun
     // This comes first, or the woken thread would fault on each page just before it is mapped.
     follow_stride(thread.strides_by_access[static_cast<size_t>(fault.access)], fault);
   }
+  PageRun mapped_run = run;
+  if (thread.checkpoint_stall && (run.count >= kLongRunPageCount || thread.rapid_fault_count >= kChunkFaultCount)) {
+    thread.rapid_fault_count = 0;
+    mapped_run = restore_chunk_access(fault, run);
+  }
   map_run(fault, run);
-  thread.predictor.record_mapped_run(run);
+  if (std::exchange(thread.checkpoint_stall, nullptr)) {
+    thread.resolution_time = clock_.now();
+  }
+  thread.predictor.record_mapped_run(mapped_run);
   thread.held_pages.push_back(fault.page);
   for (const PageIndex page : thread.held_pages) {
     pages_.holds.hold(page, get_hold_time(thread.refault_count));
   }
   access_.prefetch(thread.predictor.get_prefetch_run(access_.get_region(fault.page)), fault.access,
                    thread.predictor.get_request_page_count());
+}
+
+PageRun FaultHandler::restore_chunk_access(const PageFault& fault, PageRun run) {
+  const uint64_t chunk = get_chunk(run.first);
+  for (uint64_t distance = 0; distance <= kPreparedChunkCount; ++distance) {
+    for (const uint64_t index : {chunk + distance, chunk - std::min(chunk, distance)}) {
+      writeback_.prepare_images({index * kChunkPageCount, kChunkPageCount});
+    }
+  }
+  const auto is_free_to_write = [this](PageIndex page) {
+    const PageEntry& entry = pages_.table[page];
+    return entry.is_idle() && !entry.has_readers() && !Writeback::needs_space(entry);
+  };
+  PageIndex first = run.first;
+  while (first > chunk * kChunkPageCount && is_free_to_write(first - 1)) {
+    --first;
+  }
+  PageIndex end = run.end();
+  while (end < get_chunk_end(run.first) && is_free_to_write(end)) {
+    ++end;
+  }
+  for (PageIndex page = first; page < end;) {
+    const PageRun writable_run = access_.try_acquire({page, end - page}, Access::kWrite, fault.client);
+    if (writable_run.count == 0) {
+      return run;
+    }
+    page = writable_run.end();
+  }
+  count_probe<"coherence.chunk_access_restored">();
+  pages_.mapping.map(fault.client, {first, end - first}, Access::kWrite);
+  return {run.first, end - run.first};
 }
 
 void FaultHandler::map_run(const PageFault& fault, PageRun run) {

@@ -17,9 +17,13 @@ namespace floe {
 ///
 /// An instruction may need up to four pages at once. While a thread waits for a page it keeps only its holds on lower
 /// pages, so threads cannot wait for each other in a cycle, and the one that is furthest gets all of its pages.
+///
+/// A checkpoint write-protects every page. A thread that then rewrites long runs, or does little but fault, gets the
+/// dirty pages around its fault back a chunk at a time, while the compute pool copies the next chunks.
 class FaultHandler : public AsyncScope {
  public:
-  FaultHandler(LocalPages& pages, FrameCache& cache, PageAccess& access, BarrierPredictor& predictor);
+  FaultHandler(Clock& clock, LocalPages& pages, FrameCache& cache, Writeback& writeback, PageAccess& access,
+               BarrierPredictor& predictor);
   ~FaultHandler() {
     pages_.mapping.set_fault_handler([](PageFault /*fault*/) {});
   }
@@ -35,17 +39,26 @@ class FaultHandler : public AsyncScope {
     /// The consecutive faults on recent pages, which suggest that the instruction did not retire.
     uint32_t refault_count = 0;
     std::shared_ptr<AccessRequest> request;
+    /// Set while a write fault on a page of this node is resolved during a checkpoint.
+    StallMeter::Stall checkpoint_stall;
+    /// Rises with each such fault that closely follows `resolution_time`, and falls with each other one.
+    uint32_t rapid_fault_count = 0;
+    TimePoint resolution_time;
   };
 
   void handle_fault(const PageFault& fault);
   void keep_lower_holds(Thread& thread, PageIndex page);
   void resolve_fault(Thread& thread, const PageFault& fault, PageRun run);
+  /// Maps the dirty pages on both sides of `run`, within its chunk. Returns `run` extended by those after it.
+  PageRun restore_chunk_access(const PageFault& fault, PageRun run);
   void map_run(const PageFault& fault, PageRun run);
   /// Maps the pages after that of `fault` that have arrived, and requests more.
   void follow_stride(StridePredictor& strides, const PageFault& fault);
 
+  Clock& clock_;
   LocalPages& pages_;
   FrameCache& cache_;
+  Writeback& writeback_;
   PageAccess& access_;
   BarrierPredictor& barrier_predictor_;
   absl::btree_map<std::pair<ClientId, uint32_t>, std::shared_ptr<Thread>> threads_;

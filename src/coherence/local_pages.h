@@ -7,6 +7,7 @@
 #include "coherence/page_budget.h"
 #include "coherence/page_table.h"
 #include "coherence/page_waiters.h"
+#include "coherence/stall_meter.h"
 #include "env/page_mapping.h"
 
 namespace floe {
@@ -20,7 +21,7 @@ enum class Blocker : uint8_t { kNone, kPage, kHold, kFrames, kDirtyCredit };
 /// The per-page state that the protocol's roles on one node share.
 struct LocalPages : AsyncScope {
   LocalPages(Clock& clock, PageMapping& mapping, uint64_t frame_limit)
-      : mapping(mapping), holds(clock, waiters), frames(clock, frame_limit), dirty(clock, 0) {}
+      : mapping(mapping), holds(clock, waiters), frames(clock, frame_limit), dirty(clock, 0), write_stalls(clock) {}
 
   /// Runs `retry` once `blocker`, which is not kNone, may have gone.
   void wait(Blocker blocker, PageIndex page, Callback retry);
@@ -51,6 +52,9 @@ struct LocalPages : AsyncScope {
   PageBudget frames;
   /// Counts dirty pages, pages whose ownership was requested, and writeback slots that are not yet durable.
   PageBudget dirty;
+  /// The waits of writers for credit, frames, stop points and copy-on-write.
+  StallMeter write_stalls;
+  uint64_t write_fault_count = 0;
   /// Nodes that have left the generation, and whose leases have ended. Their copies and requests no longer count.
   absl::btree_set<NodeId> departed_nodes;
   /// The epoch of the last reset of the directory, or 0.

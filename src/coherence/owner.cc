@@ -45,13 +45,15 @@ Owner::Owner(wire::Router& router, Generation generation, const HomeMap& homes, 
 Blocker Owner::make_writable(PageRun window) {
   uint64_t credit_count = 0;
   uint64_t copy_count = 0;
+  uint64_t free_space_count = writeback_.get_free_space_count();
   bool has_readers = false;
   Blocker shortage = Blocker::kNone;
   const PageRun run = pages_.table.take_while(window, [&](PageIndex page, const PageEntry& entry) {
     if (!entry.is_owned() || !entry.is_idle() || !entry.is_resident) {
       return false;
     }
-    if (Writeback::needs_credit(entry) && credit_count == pages_.dirty.get_available()) {
+    if ((writeback_.needs_credit(entry) && credit_count == pages_.dirty.get_available()) ||
+        (Writeback::needs_space(entry) && free_space_count == 0)) {
       shortage = Blocker::kDirtyCredit;
       return false;
     }
@@ -59,7 +61,8 @@ Blocker Owner::make_writable(PageRun window) {
       shortage = Blocker::kFrames;
       return false;
     }
-    credit_count += Writeback::needs_credit(entry) ? 1 : 0;
+    credit_count += writeback_.needs_credit(entry) ? 1 : 0;
+    free_space_count -= Writeback::needs_space(entry) ? 1 : 0;
     copy_count += entry.is_captured ? 1 : 0;
     // An invalidation with no live reader would complete before the caller waits for it.
     remove_departed_readers(pages_, page);
@@ -75,9 +78,7 @@ Blocker Owner::make_writable(PageRun window) {
     invalidate_readers(run, NodeId::kNone, [this, credit_count](const auto&) { pages_.dirty.release(credit_count); });
     return Blocker::kPage;
   }
-  for (const PageIndex page : run.get_pages()) {
-    writeback_.mark_dirty(page);
-  }
+  writeback_.mark_dirty(run);
   pages_.table.set_writable(run);
   pages_.on_writable(run);
   return Blocker::kNone;
@@ -222,8 +223,8 @@ void Owner::grant_ownership(PageRun run, const wire::TransferRequestT& request, 
     }
   }
 
+  writeback_.forget(run);
   for (const PageIndex page : run.get_pages()) {
-    writeback_.forget(page);
     pages_.table.release_ownership(page, request.requester);
   }
   cache_.drop(run);

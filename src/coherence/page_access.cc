@@ -49,10 +49,15 @@ void PageAccess::acquire(std::shared_ptr<AccessRequest> request) {
     }
     if (is_stopped_for(entry, access)) {
       count_probe<"coherence.access_waits_for_stop">();
+      if (access == Access::kWrite) {
+        stop_stall_ = pages_.write_stalls.begin_stall();
+      }
       return add_stopped_request(std::move(request));
     }
     if (const Blocker blocker = advance(window, access, Urgency::kDemand); blocker != Blocker::kNone) {
-      return pages_.wait(blocker, page, [this, request = std::move(request)] { acquire(request); });
+      const bool is_stall = is_client_write && (blocker == Blocker::kDirtyCredit || blocker == Blocker::kFrames);
+      const StallMeter::Stall stall = is_stall ? pages_.write_stalls.begin_stall() : nullptr;
+      return pages_.wait(blocker, page, [this, request = std::move(request), stall] { acquire(request); });
     }
   }
   complete(*request, pages_.table.take_while(window, [access](PageIndex /*page*/, const PageEntry& candidate) {
@@ -115,6 +120,7 @@ void PageAccess::set_stop_level(StopLevel level, bool keeps_write_access) {
 }
 
 void PageAccess::retry_stopped_requests() {
+  stop_stall_.reset();
   for (std::shared_ptr<AccessRequest>& request : std::exchange(stopped_requests_, {})) {
     acquire(std::move(request));
   }

@@ -75,6 +75,7 @@ class PageAccess : public AsyncScope {
   bool is_write_protected_ = true;
   std::vector<std::shared_ptr<AccessRequest>> stopped_requests_;
   std::vector<Callback> admission_waiters_;
+  StallMeter::Stall stop_stall_;  ///< Set while a stop delays a write among `stopped_requests_`.
 };
 
 }  // namespace floe

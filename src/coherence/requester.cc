@@ -249,10 +249,10 @@ void Requester::install_ownership(const wire::WithPayload<wire::OwnershipGrantT>
     for (const PageIndex page : part.get_pages()) {
       pages_.table.take_ownership(page, location.stripe() == 0 ? Storage::kZero : Storage::kClean,
                                   get_page_location(location, page - part.first));
-      if (extent.is_dirty()) {
-        FLOE_CHECK(pages_.table[page].is_resident, "dirty page {} arrived without data", page);
-        writeback_.mark_dirty(page);
-      }
+      FLOE_CHECK(!extent.is_dirty() || pages_.table[page].is_resident, "dirty page {} arrived without data", page);
+    }
+    if (extent.is_dirty()) {
+      writeback_.mark_dirty(part);
     }
   }
   if (request.on_granted) {

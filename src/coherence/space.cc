@@ -25,7 +25,7 @@ Space::Space(wire::Router& router, wire::ClientDispatcher& clients, PageMapping&
       requester_(router, generation, homes_, pages_, cache_, writeback_, directory_),
       access_(pages_, loader_, owner_, requester_, regions_),
       predictor_(router, generation, pages_, cache_, access_),
-      faults_(pages_, cache_, access_, predictor_),
+      faults_(router.get_clock(), pages_, cache_, writeback_, access_, predictor_),
       memory_(router.get_clock(), clients, generation, mapping, access_),
       discards_(router.get_clock(), clients, generation, regions_, pages_, cache_, writeback_, owner_, requester_,
                 access_),
@@ -78,9 +78,9 @@ void Space::reset_directory(Epoch epoch, std::span<const NodeId> nodes) {
 void Space::delete_pages(PageRun range) {
   predictor_.discard_moves_in_flight();
   pages_.write_protect(range);
+  writeback_.forget(range);
   pages_.table.for_each(range, [this](PageIndex page, const PageEntry& entry) {
     if (entry.is_owned()) {
-      writeback_.forget(page);
       pages_.table.release_ownership(page, NodeId::kNone);
     }
   });

@@ -45,6 +45,7 @@ class Space : public AsyncScope {
 
   const HomeMap& get_homes() const { return homes_; }
   const PageBudget& get_dirty_budget() const { return pages_.dirty; }
+  StallMeter& get_write_stalls() { return pages_.write_stalls; }
   uint64_t get_owned_count() const { return pages_.table.get_owned_count(); }
   std::vector<PageRun> list_owned_runs() { return pages_.table.list_owned_runs(); }
   uint64_t get_resident_count() const { return cache_.get_resident_count(); }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "base/probe.h"
 
 namespace floe {
@@ -13,6 +14,18 @@ constexpr Duration kStallMemory = 250ms;
 /// Writing a page back as soon as it is dirty would protect it again before the faulting store has retired.
 constexpr Duration kEagerPeriod = 50ms;
 
+/// After this long with no writeback for lack of credit, the working set is only the dirty pages.
+constexpr Duration kWorkingSetMemory = 5s;
+
+/// A shorter stripe is narrow, and takes up to three times its size on the disks.
+constexpr uint64_t kMinColdPageCount = 32;
+/// Cold pages keep the disks' queues short, so that they delay neither reads nor a freeze.
+constexpr size_t kMaxColdBatchCount = 2;
+
+/// A copied batch takes credit twice if its pages are rewritten, so only a wide window has batches copied ahead of it.
+constexpr size_t kBatchesPerCopiedBatch = 4;
+constexpr size_t kMaxCopiedBatchCount = 4;
+
 }  // namespace
 
 Writeback::Writeback(Clock& clock, LocalPages& pages, PageStore& store, Function<void(PageIndex)> on_clean)
@@ -21,29 +34,38 @@ Writeback::Writeback(Clock& clock, LocalPages& pages, PageStore& store, Function
   submit_batches().detach();
 }
 
-void Writeback::mark_dirty(PageIndex page) {
-  PageEntry& entry = pages_.table[page];
-  if (entry.is_captured) {
-    copy_on_write(page);
+void Writeback::mark_dirty(PageRun run) {
+  uint64_t credit_count = preserve_captured_pages(run);
+  for (const PageIndex page : run.get_pages()) {
+    dirty_blocks_.touch(PageTable::get_block(page));
+    if (PageEntry& entry = pages_.table[page]; entry.storage != Storage::kDirty) {
+      entry.storage = Storage::kDirty;
+      ++unbatched_count_;
+      ++credit_count;
+    }
   }
-  dirty_blocks_.touch(PageTable::get_block(page));
-  if (entry.storage != Storage::kDirty) {
-    entry.storage = Storage::kDirty;
-    ++unbatched_count_;
-    pages_.dirty.charge(1);
+  cold_pages_.record_write(run);
+  is_thrashing_ = !evicted_pages_.erase(run).empty() || is_thrashing_;
+  if (credit_count > 0) {
+    pages_.dirty.charge(credit_count);
   }
+  update_dirty_limit();
 }
 
-void Writeback::forget(PageIndex page) {
-  const PageEntry& entry = pages_.table[page];
-  if (entry.is_captured) {
-    count_probe<"coherence.captured_page_leaves">();
-    copy_on_write(page);
-  } else if (entry.storage == Storage::kDirty) {
-    --unbatched_count_;
-    pages_.dirty.release(1);
-    batch_completed_.notify_all();
-  }
+void Writeback::forget(PageRun range) {
+  uint64_t dirty_count = 0;
+  pages_.table.for_each(range, [&dirty_count](PageIndex /*page*/, const PageEntry& entry) {
+    dirty_count += entry.storage == Storage::kDirty ? 1 : 0;
+    if (entry.is_captured) {
+      count_probe<"coherence.captured_page_leaves">();
+    }
+  });
+  unbatched_count_ -= dirty_count;
+  pages_.dirty.release(dirty_count - preserve_captured_pages(range));
+  cold_pages_.forget(range);
+  evicted_pages_.erase(range);
+  update_dirty_limit();
+  batch_completed_.notify_all();
 }
 
 void Writeback::set_limits(const DirtyLimits& limits) {
@@ -68,10 +90,18 @@ bool Writeback::make_room_for_compaction(uint64_t page_count) {
   return limits_.max_written_count > occupied_count;
 }
 
+// The disk space for the pages that hold credit.
+uint64_t Writeback::get_space_count() const {
+  return limits_.max_written_count - std::min(limits_.max_written_count, written_count_ + get_uncharged_image_count());
+}
+
+uint64_t Writeback::get_free_space_count() const {
+  return get_space_count() - std::min(get_space_count(), pages_.dirty.get_used());
+}
+
 void Writeback::set_credit_count(uint64_t credit_count) {
   credit_count_ = credit_count;
-  const uint64_t space_count = limits_.max_written_count - std::min(limits_.max_written_count, written_count_);
-  pages_.dirty.set_limit(std::min(credit_count_, space_count));
+  update_dirty_limit();
 }
 
 void Writeback::reduce_to(uint64_t page_count) {
@@ -89,59 +119,11 @@ void Writeback::set_eager(bool is_eager) {
 }
 
 Future<> Writeback::flush_all() {
-  while (unbatched_count_ > 0 || !batches_.empty()) {
+  while (unbatched_count_ > 0 || !batches_.empty() || capture_) {
     reduce_to(0);
     co_await batch_completed_.wait();
   }
   co_return Ok{};
-}
-
-Future<FlushedPages> Writeback::capture(PageRun range) {
-  abandon_capture();
-  Capture& capture = capture_.emplace(Capture());
-  const auto capture_page = [&](PageIndex page, PageEntry& entry) {
-    if (!entry.is_owned()) {
-      return false;
-    }
-    FLOE_CHECK(!entry.is_writable, "page {}", page);
-    if (entry.storage == Storage::kZero || entry.storage == Storage::kClean) {
-      append_page(capture.result.extents, page, entry.location);
-      return false;
-    }
-    ++capture.remaining_count;
-    if (entry.storage == Storage::kFlushing) {
-      count_probe<"coherence.capture_finds_flushing_page">();
-      auto& [first_slot, batch] = *std::prev(batches_.upper_bound(entry.location.stripe()));
-      batch.slots.at(entry.location.stripe() - first_slot).is_captured = true;
-      return false;
-    }
-    entry.is_captured = true;
-    return true;
-  };
-  const std::vector<PageRun> dirty_runs = pages_.table.find_runs(range, capture_page);
-  capture.uncopied_runs.assign(dirty_runs.begin(), dirty_runs.end());
-  capture.result.flushed_page_count = capture.remaining_count;
-
-  Future<FlushedPages> future = capture.promise.get_future();
-  complete_capture_if_durable();
-  handle_pressure();
-  return future;
-}
-
-void Writeback::abandon_capture() {
-  if (!capture_) {
-    return;
-  }
-  count_probe<"coherence.capture_abandoned">();
-  for (const PageRun run : capture_->uncopied_runs) {
-    pages_.table.for_each(run, [](PageIndex /*page*/, PageEntry& entry) { entry.is_captured = false; });
-  }
-  for (auto& [first_slot, batch] : batches_) {
-    for (Slot& slot : batch.slots) {
-      slot.is_captured = false;
-    }
-  }
-  capture_.reset();
 }
 
 void Writeback::handle_pressure() {
@@ -156,9 +138,11 @@ void Writeback::handle_pressure() {
 
 void Writeback::request_credit_if_needed() {
   const uint64_t dirty_count = pages_.dirty.get_used();
-  if (4 * dirty_count <= credit_count_) {
-    may_request_credit_ = true;
-  } else if (2 * dirty_count >= credit_count_ && !is_requesting_credit_ && std::exchange(may_request_credit_, false)) {
+  may_request_credit_ = may_request_credit_ || 4 * dirty_count <= credit_count_;
+  const bool starts_to_overflow = !std::exchange(was_overflowing_, is_overflowing()) && was_overflowing_;
+  const bool has_reached_half = may_request_credit_ && dirty_count > 0 && 2 * dirty_count >= credit_count_;
+  if ((starts_to_overflow || has_reached_half) && !is_requesting_credit_) {
+    may_request_credit_ = false;
     is_requesting_credit_ = true;
     credit_requester_().then(guard([this](const Result<>& /*result*/) {
       is_requesting_credit_ = false;
@@ -172,72 +156,102 @@ bool Writeback::has_stalled_recently() const {
 }
 
 // Well below the limit nothing is written back, since a hot page would only be dirtied again. A lack of disk
-// space is no reason either: writeback does not end it, and small stripes make it worse.
-uint64_t Writeback::get_excess_count() const {
-  const uint64_t limit = std::min(credit_count_, limits_.target_count);
-  uint64_t target = has_stalled_recently() ? limit / 4 : limit - limit / 16;
-  if (is_requesting_credit_) {
-    target = unbatched_count_;
+// space is no reason either: writeback does not end it, and small stripes make it worse. Nor is the stall of a working
+// set that fits: its rewritten pages would take credit twice while in flight, and cause the next stall.
+uint64_t Writeback::get_overflow_count() const {
+  if (is_requesting_credit_ || !is_overflowing()) {
+    return 0;
   }
-  return std::max(std::min(requested_count_, unbatched_count_), unbatched_count_ - std::min(unbatched_count_, target));
+  const uint64_t target = has_stalled_recently() ? get_limit_count() / 4 : get_high_watermark(get_limit_count());
+  return unbatched_count_ - std::min(unbatched_count_, target);
+}
+
+uint64_t Writeback::get_excess_count() const {
+  return std::max(std::min(requested_count_, unbatched_count_), get_overflow_count());
 }
 
 uint64_t Writeback::get_pending_count() const {
   return std::max(capture_ ? capture_->remaining_count : 0, get_excess_count());
 }
 
+bool Writeback::can_write_cold_pages() const {
+  return limits_.may_write_cold_pages && !capture_ && batches_.size() < kMaxColdBatchCount &&
+         cold_pages_.get_cold_count() >= (batches_.empty() ? kMinColdPageCount : 1);
+}
+
 bool Writeback::has_work() const {
-  return first_unsubmitted_slot_ < next_slot_ || (capture_ && !capture_->uncopied_runs.empty()) ||
-         get_excess_count() > 0;
+  return can_send_images() || (capture_ && capture_->uncopied_pages.size() > 0) || get_excess_count() > 0 ||
+         can_write_cold_pages();
 }
 
 Future<> Writeback::submit_batches() {
+  std::deque<uint64_t> first_slots;  // Of the batches that are not yet submitted.
   while (true) {
-    while (!has_work()) {
+    while (first_slots.empty() && !has_work()) {
       requested_count_ = 0;
       co_await has_work_.wait();
     }
     store_.set_pending_page_count(get_pending_count());
     co_await store_.wait_for_write_capacity();
-    fill_batch();
-    if (const auto found = batches_.find(first_unsubmitted_slot_); found != batches_.end()) {
-      auto& [first_slot, batch] = *found;
-      first_unsubmitted_slot_ += batch.slots.size();
-      store_.write_stripe(std::exchange(batch.data, {}).slice(0, batch.slots.size() * kPageSize))
-          .then(guard([this, first_slot = first_slot](Result<wire::Location> location) {
-            complete_batch(first_slot, *location);
-          }));
+    const size_t ahead_count = std::min(batches_.size() / kBatchesPerCopiedBatch, kMaxCopiedBatchCount);
+    while (first_slots.size() <= ahead_count && has_work()) {
+      first_slots.push_back(create_batch());
     }
+    if (first_slots.empty()) {
+      continue;
+    }
+    const uint64_t first_slot = first_slots.front();
+    first_slots.pop_front();
+    Buffer data = co_await batches_.at(first_slot).buffer.take_data();
+    store_.write_stripe(std::move(data)).then(guard([this, first_slot](Result<wire::Location> location) {
+      complete_batch(first_slot, *location);
+    }));
   }
 }
 
-// The slots that the next batch to be submitted can still take.
-uint64_t Writeback::get_free_slot_count() const {
-  const auto found = batches_.find(first_unsubmitted_slot_);
-  return found == batches_.end() ? store_.get_stripe_capacity()
-                                 : found->second.data.size() / kPageSize - found->second.slots.size();
+uint64_t Writeback::create_batch() {
+  const uint64_t first_slot = next_slot_;
+  Batch batch = can_send_images() ? take_image_batch() : Batch{.buffer = StripeBuffer(store_.get_stripe_capacity())};
+  const uint64_t end_slot = next_slot_ + batch.buffer.get_free_count();
+  std::vector<PageRun> runs;
+  if (capture_) {
+    runs = capture_->uncopied_pages.erase_first(end_slot - next_slot_);
+  } else if (cold_pages_.get_cold_count() > 0) {
+    count_probe<"coherence.cold_writeback">();
+    runs = cold_pages_.take_cold_runs(end_slot - next_slot_);
+  }
+  for (const PageRun run : runs) {
+    assign_slots(batch, run);
+  }
+  assign_excess_slots(batch, end_slot - next_slot_, runs);
+  batch.buffer.append_frames(pages_.mapping, std::move(runs));
+  batches_.emplace(first_slot, std::move(batch));
+  if (unbatched_count_ == 0) {
+    dirty_blocks_.clear();
+  }
+  return first_slot;
 }
 
-void Writeback::fill_batch() {
-  while (capture_ && !capture_->uncopied_runs.empty() && get_free_slot_count() > 0) {
-    PageRun& run = capture_->uncopied_runs.front();
-    const PageRun part{run.first, std::min(run.count, get_free_slot_count())};
-    run = {part.end(), run.count - part.count};
-    if (run.count == 0) {
-      capture_->uncopied_runs.pop_front();
-    }
-    const auto is_captured = [](PageIndex /*page*/, const PageEntry& entry) { return entry.is_captured; };
-    for (const PageRun captured : pages_.table.find_runs(part, is_captured)) {
-      copy_to_batches(captured);
-    }
-  }
-
-  // A whole stripe costs the disks little more than a short one, so a small excess is rounded up.
+void Writeback::assign_excess_slots(Batch& batch, uint64_t max_count, std::vector<PageRun>& runs) {
   const uint64_t excess_count = get_excess_count();
-  uint64_t remaining_count =
-      excess_count == 0 ? 0 : std::min(get_free_slot_count(), std::max(excess_count, unbatched_count_ / 4));
+  if (excess_count == 0) {
+    return;
+  }
+  const bool lacks_credit = get_overflow_count() > 0;
+  if (lacks_credit) {
+    evicted_pages_timer_.start(kWorkingSetMemory, [this] {
+      evicted_pages_ = {};
+      is_thrashing_ = false;
+    });
+  }
+  // A whole stripe costs the disks little more than a short one, so a small excess is rounded up.
+  uint64_t remaining_count = std::min(max_count, std::max(excess_count, unbatched_count_ / 4));
+  // A writer that cycles through its pages needs the oldest ones next, so that order would write all of them in every
+  // cycle. Random victims make the writes about twice the excess.
+  const bool is_random = is_thrashing_ && lacks_credit;
+  BlockIndex block = is_random ? dirty_blocks_.get_key_at(mix_bits(next_slot_) % dirty_blocks_.size()) : 0;
   while (remaining_count > 0 && unbatched_count_ > 0) {
-    const uint64_t block = dirty_blocks_.get_oldest();
+    block = is_random ? dirty_blocks_.find_next_key(block) : dirty_blocks_.get_oldest();
     const auto select_dirty = [&remaining_count](PageIndex /*page*/, const PageEntry& entry) {
       const bool is_selected = entry.storage == Storage::kDirty && remaining_count > 0;
       remaining_count -= is_selected ? 1 : 0;
@@ -245,7 +259,11 @@ void Writeback::fill_batch() {
     };
     for (const PageRun run : pages_.table.find_runs(PageTable::get_block_run(block), select_dirty)) {
       pages_.write_protect(run);
-      copy_to_batches(run);
+      assign_slots(batch, run);
+      append_run(runs, run);
+      if (lacks_credit) {
+        evicted_pages_.insert(run);
+      }
     }
     if (remaining_count > 0) {
       dirty_blocks_.erase(block);
@@ -253,85 +271,59 @@ void Writeback::fill_batch() {
   }
 }
 
-Writeback::Batch& Writeback::get_open_batch() {
-  if (first_unsubmitted_slot_ < next_slot_) {
-    Batch& last = batches_.rbegin()->second;
-    if (last.slots.size() * kPageSize < last.data.size()) {
-      return last;
-    }
-  }
-  Batch& batch = batches_[next_slot_];
-  batch.data = Buffer::allocate_aligned(store_.get_stripe_capacity() * kPageSize);
-  return batch;
-}
-
-void Writeback::copy_to_batches(PageRun run) {
+void Writeback::assign_slots(Batch& batch, PageRun run) {
   unbatched_count_ -= run.count;
   requested_count_ -= std::min(requested_count_, run.count);
-  while (run.count > 0) {
-    Batch& batch = get_open_batch();
-    const std::span<std::byte> free_bytes = batch.data.span().subspan(batch.slots.size() * kPageSize);
-    const PageRun part{run.first, std::min(run.count, free_bytes.size() / kPageSize)};
-    pages_.mapping.read_frames(part.first * kPageSize, free_bytes.first(part.get_byte_count()));
-    for (const PageIndex page : part.get_pages()) {
-      PageEntry& entry = pages_.table[page];
-      FLOE_CHECK(entry.storage == Storage::kDirty && !entry.is_writable, "page {}", page);
-      batch.slots.push_back({page, entry.is_captured});
-      entry.is_captured = false;
-      entry.storage = Storage::kFlushing;
-      entry.location = {next_slot_++, 0, 0, 0};
-    }
-    run = {part.end(), run.count - part.count};
+  batch.credit_count += run.count;
+  cold_pages_.record_flush(run);
+  if (capture_) {
+    capture_->unchanged_pages.erase(run);
   }
-  if (unbatched_count_ == 0) {
-    dirty_blocks_.clear();
+  for (const PageIndex page : run.get_pages()) {
+    PageEntry& entry = pages_.table[page];
+    FLOE_CHECK(entry.storage == Storage::kDirty && !entry.is_writable, "page {}", page);
+    batch.captured_slots.push_back(entry.is_captured);
+    entry.is_captured = false;
+    entry.storage = Storage::kFlushing;
+    entry.location = {next_slot_++, 0, 0, 0};
   }
-}
-
-void Writeback::copy_on_write(PageIndex page) {
-  count_probe<"coherence.copy_on_write">();
-  copy_to_batches({page, 1});
-  ++batches_.rbegin()->second.copy_on_write_count;
-  pages_.frames.charge(1);
-  handle_pressure();
 }
 
 void Writeback::complete_batch(uint64_t first_slot, const wire::Location& location) {
   const Batch batch = std::move(batches_.extract(first_slot).mapped());
-  for (size_t index = 0; index < batch.slots.size(); ++index) {
-    const auto [page, is_captured] = batch.slots[index];
-    if (is_captured) {
-      append_page(capture_->result.extents, page, advance_location(location, index));
-      --capture_->remaining_count;
-    }
-    PageEntry& entry = pages_.table[page];
-    if (entry.storage == Storage::kFlushing && entry.location.stripe() == first_slot + index) {
-      entry.storage = location.stripe() == 0 ? Storage::kZero : Storage::kClean;
-      entry.location = advance_location(location, index);
-      on_clean_(page);
-    } else {
-      count_probe<"coherence.stale_writeback">();
+  uint64_t index = 0;
+  for (const PageRun run : batch.buffer.get_runs()) {
+    for (const PageIndex page : run.get_pages()) {
+      const wire::Location page_location = get_page_location(location, index);
+      if (batch.captured_slots[index]) {
+        append_page(capture_->result.extents, page, page_location);
+        --capture_->remaining_count;
+      }
+      PageEntry& entry = pages_.table[page];
+      if (entry.storage == Storage::kFlushing && entry.location.stripe() == first_slot + index) {
+        entry.storage = location.stripe() == 0 ? Storage::kZero : Storage::kClean;
+        entry.location = page_location;
+        on_clean_(page);
+      } else {
+        count_probe<"coherence.stale_writeback">();
+      }
+      ++index;
     }
   }
-  written_count_ += batch.slots.size();
-  pages_.frames.release(batch.copy_on_write_count);
+  written_count_ += batch.buffer.get_page_count();
+  batched_image_count_ -= batch.image_count;
+  pages_.frames.release(batch.image_count);
   if (has_stalled_recently()) {
-    pages_.dirty.release_gradually(batch.slots.size());
+    pages_.dirty.release_gradually(batch.credit_count);
   } else {
-    pages_.dirty.release(batch.slots.size());
+    pages_.dirty.release(batch.credit_count);
   }
-  const uint64_t surplus_count = credit_count_ - std::min(credit_count_, limits_.target_count);
-  set_credit_count(credit_count_ - std::min(surplus_count, divide_rounding_up(batch.slots.size(), 2)));
+  const uint64_t surplus_count = credit_count_ - get_limit_count();
+  set_credit_count(credit_count_ - std::min(surplus_count, divide_rounding_up(batch.credit_count, 2)));
   store_.set_pending_page_count(get_pending_count());
   complete_capture_if_durable();
+  handle_pressure();
   batch_completed_.notify_all();
-}
-
-void Writeback::complete_capture_if_durable() {
-  if (capture_ && capture_->remaining_count == 0) {
-    capture_->promise.set(std::move(capture_->result));
-    capture_.reset();
-  }
 }
 
 }  // namespace floe

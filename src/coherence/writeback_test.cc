@@ -56,7 +56,7 @@ class WritebackTest : public testing::Test {
       mapping_.allocate_frames({next_page_, 1});
       pages_.table.take_ownership(next_page_, Storage::kZero, {});
       pages_.table[next_page_].is_resident = true;
-      writeback_.mark_dirty(next_page_);
+      writeback_.mark_dirty({next_page_, 1});
       last_write_time_ = scheduler_.now();
       ASSERT_LE(next_page_ + 1 - writeback_.get_written_count(), writeback_.get_credit_count());
     }
@@ -155,16 +155,121 @@ TEST_F(WritebackTest, CompactionHasRoomWhenWritersHaveNone) {
   EXPECT_FALSE(writeback_.make_room_for_compaction(8));
 }
 
-TEST_F(WritebackTest, CopyOnWriteTakesCredit) {
+TEST_F(WritebackTest, CopyOnWriteTakesCreditOnABatteryNode) {
+  writeback_.set_limits(
+      {.target_count = 1000, .max_count = 1000, .max_written_count = UINT64_MAX, .images_take_credit = true});
   write_pages(300);
   Future<FlushedPages> capture = writeback_.capture(kWholeSpace);
-  writeback_.mark_dirty(299);
+  writeback_.mark_dirty({299, 1});
   EXPECT_EQ(pages_.dirty.get_used(), 301);
   const Result<FlushedPages> flushed = scheduler_.run_until_ready(std::move(capture));
   ASSERT_TRUE(flushed);
   EXPECT_EQ(flushed->flushed_page_count, 300);
   EXPECT_EQ(pages_.dirty.get_used(), 1);
   EXPECT_EQ(pages_.table[299].storage, Storage::kDirty);
+}
+
+TEST_F(WritebackTest, ImagesTakeFramesButNoCreditUntilTheyAreSent) {
+  write_pages(800);
+  Future<FlushedPages> capture = writeback_.capture(kWholeSpace);
+  writeback_.mark_dirty({0, 800});
+  EXPECT_EQ(pages_.dirty.get_used(), 800);
+  EXPECT_EQ(pages_.frames.get_used(), 800);
+  scheduler_.run_for(kStripeTime / 2);
+  EXPECT_EQ(pages_.dirty.get_used(), 800 + kStripePageCount);
+  ASSERT_TRUE(scheduler_.run_until_ready(std::move(capture)));
+  EXPECT_EQ(writeback_.get_written_count(), 800);
+  EXPECT_EQ(pages_.dirty.get_used(), 800);
+  EXPECT_EQ(pages_.frames.get_used(), 0);
+}
+
+TEST_F(WritebackTest, ImagesTakeDiskSpace) {
+  writeback_.set_limits({.target_count = 1000, .max_count = 1000, .max_written_count = 900});
+  write_pages(800);
+  const Future<FlushedPages> capture = writeback_.capture(kWholeSpace);
+  writeback_.mark_dirty({0, 100});
+  EXPECT_EQ(writeback_.get_free_space_count(), 0);
+  EXPECT_EQ(pages_.dirty.get_available(), 0);
+}
+
+TEST_F(WritebackTest, AbandonedCaptureFreesItsUnsentImages) {
+  write_pages(800);
+  const Future<FlushedPages> capture = writeback_.capture(kWholeSpace);
+  writeback_.mark_dirty({0, 800});
+  scheduler_.run_for(kStripeTime / 2);
+  writeback_.abandon_capture();
+  EXPECT_EQ(pages_.frames.get_used(), kStripePageCount);
+  scheduler_.run_for(1min);
+  EXPECT_EQ(store_.stripe_count, 1);
+  EXPECT_EQ(pages_.dirty.get_used(), 800);
+}
+
+TEST_F(WritebackTest, CaptureCompletesAfterAllCreditIsLost) {
+  write_pages(800);
+  Future<FlushedPages> capture = writeback_.capture(kWholeSpace);
+  writeback_.mark_dirty({0, 800});
+  set_credit(0, 0);
+  ASSERT_TRUE(scheduler_.run_until_ready(std::move(capture)));
+  EXPECT_EQ(writeback_.take_peak_count(), 800);
+}
+
+TEST_F(WritebackTest, PreparedImageCleansOnlyAnUnchangedPage) {
+  write_pages(300);
+  Future<FlushedPages> capture = writeback_.capture(kWholeSpace);
+  writeback_.prepare_images({0, 300});
+  writeback_.mark_dirty({150, 1});
+  ASSERT_TRUE(scheduler_.run_until_ready(std::move(capture)));
+  EXPECT_EQ(pages_.dirty.get_used(), 1);
+  EXPECT_EQ(pages_.table[150].storage, Storage::kDirty);
+  EXPECT_EQ(pages_.table[151].location, wire::Location(2, 0, kStripePageCount, 51));
+}
+
+class ColdWritebackTest : public WritebackTest {
+ protected:
+  ColdWritebackTest() {
+    writeback_.set_limits(
+        {.target_count = 1000, .max_count = 1000, .max_written_count = UINT64_MAX, .may_write_cold_pages = true});
+    write_pages(800);
+    pages_.table.set_writable({0, 800});
+  }
+
+  /// Writes every page of `run` once in each `period`, and returns the number of write faults.
+  uint64_t rewrite_pages(PageRun run, Duration period, Duration duration) {
+    uint64_t fault_count = 0;
+    for (Duration elapsed{}; elapsed < duration; elapsed += period) {
+      for (const PageIndex page : run.get_pages()) {
+        if (!pages_.table[page].is_writable) {
+          writeback_.mark_dirty({page, 1});
+          pages_.table.set_writable({page, 1});
+          ++fault_count;
+        }
+      }
+      scheduler_.run_for(period);
+    }
+    return fault_count;
+  }
+};
+
+TEST_F(ColdWritebackTest, OnlyColdPagesAreWrittenBack) {
+  rewrite_pages({300, 200}, 1s, 20s);
+  EXPECT_EQ(writeback_.get_written_count(), 0);
+  rewrite_pages({300, 200}, 1s, 20s);
+  EXPECT_EQ(pages_.dirty.get_used(), 200);
+  rewrite_pages({300, 200}, 1s, 5min);
+  EXPECT_EQ(writeback_.get_written_count(), 600);
+}
+
+TEST_F(ColdWritebackTest, HotSetIsOnlySampledUntilItCools) {
+  EXPECT_LE(rewrite_pages({0, 800}, 1s, 5min), 160);
+  EXPECT_EQ(writeback_.get_written_count(), 0);
+  scheduler_.run_for(90s);
+  EXPECT_EQ(pages_.dirty.get_used(), 0);
+}
+
+TEST_F(ColdWritebackTest, PagesOfLongStepsAreNotCold) {
+  writeback_.set_step_time(1min);
+  rewrite_pages({0, 800}, 2min, 1h);
+  EXPECT_EQ(writeback_.get_written_count(), 0);
 }
 
 }  // namespace

@@ -13,12 +13,13 @@ constexpr Duration kWriterIdleTime = 8ms;
 constexpr int kRateDilutionFactor = 3;
 /// A stripe crosses the link of its writer, that of a relay, and the disks.
 constexpr uint64_t kPipelineStageCount = 3;
+constexpr Duration kStallWindow = 2s;
 
 }  // namespace
 
-CreditAccount::CreditAccount(Clock& clock, NodeId self, Space& space, const Store& store,
+CreditAccount::CreditAccount(Clock& clock, const NodeOptions& options, Space& space, const Store& store,
                              Function<Future<>()> request_credit)
-    : clock_(clock), self_(self), space_(space), store_(store) {
+    : clock_(clock), options_(options), space_(space), store_(store) {
   space_.get_writeback().set_credit_requester([this, request_credit = std::move(request_credit)]() mutable -> Future<> {
     if (space_.get_writeback().get_credit_count() >= get_max_count()) {
       return Ok{};
@@ -44,16 +45,17 @@ void CreditAccount::update_manifest_size() {
 void CreditAccount::apply_grant(const wire::HeartbeatT& heartbeat, Duration flush_time) {
   update_manifest_size();
   const double drain_rate = store_.get_drain_rate();
-  if (max_credit_.update(get_max_credit(drain_rate, flush_time, manifest_size_))) {
+  if (max_credit_.update(get_max_credit(drain_rate, flush_time, manifest_size_),
+                         space_.get_dirty_budget().has_waiters())) {
     spdlog::info("this node can flush {} dirty pages in time, at {:.2f} MB/s", max_credit_.get_value(),
                  drain_rate / 1e6);
   }
   const std::pair order(heartbeat.term, heartbeat.round);
-  if (order <= grant_order_ || to_index(self_) >= heartbeat.credit_grants.size()) {
+  if (order <= grant_order_ || to_index(options_.id) >= heartbeat.credit_grants.size()) {
     return;
   }
   grant_order_ = order;
-  const uint64_t granted_count = heartbeat.credit_grants[to_index(self_)];
+  const uint64_t granted_count = heartbeat.credit_grants[to_index(options_.id)];
   // The leader computed the free space from the previous reports.
   const auto space_count =
       static_cast<uint64_t>(static_cast<double>(granted_count) * std::clamp(heartbeat.space_factor, 0.0, 1e6));
@@ -63,7 +65,9 @@ void CreditAccount::apply_grant(const wire::HeartbeatT& heartbeat, Duration flus
   writeback.set_limits({.target_count = target_count,
                         .max_count = heartbeat.is_overcommitted ? target_count : max_count,
                         .max_written_count = reported_written_count_ + space_count,
-                        .max_compacted_count = reported_written_count_ + std::max(space_count, granted_count)});
+                        .max_compacted_count = reported_written_count_ + std::max(space_count, granted_count),
+                        .images_take_credit = options_.is_battery,
+                        .may_write_cold_pages = heartbeat.may_write_cold_pages});
   reported_written_count_ = writeback.get_written_count();
 }
 
@@ -111,7 +115,12 @@ void CreditAccount::fill_report(wire::NodeReportT& report, Duration boundary_wai
   report.max_credit_count = get_max_count();
   const Duration stall_time = dirty.get_stall_time();
   report.is_short_of_credit = std::exchange(reported_stall_time_, stall_time) != stall_time;
-  report.stall_seconds = to_seconds(stall_time);
+  report.stall_seconds = to_seconds(space_.get_write_stalls().get_total_time());
+  report.credit_stall_fraction =
+      stall_rate_.update(clock_.now(), stall_time.count(), kStallWindow) * to_seconds(Duration(1));
+  report.working_set_count = writeback.get_working_set_count();
+  report.image_count = writeback.get_uncharged_image_count();
+  report.is_credit_limited_by_memory = space_.get_max_dirty_count() < max_credit_.get_value();
   const uint64_t done_count = std::min(store_.estimate_flush_progress().done_count, dirty.get_used());
   report.dirty_forecast_count = forecast_dirty_count(boundary_wait, report.is_short_of_credit) - done_count;
   report.flush_latency_seconds = predict_flush_latency(report);

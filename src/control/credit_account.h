@@ -2,6 +2,7 @@
 
 #include "coherence/space.h"
 #include "control/dirty_credit.h"
+#include "control/node_options.h"
 #include "store/store.h"
 #include "wire/control.fbs.h"
 
@@ -12,7 +13,8 @@ namespace floe {
 class CreditAccount {
  public:
   /// `request_credit` asks the leader to revise the grants, and completes once it has.
-  CreditAccount(Clock& clock, NodeId self, Space& space, const Store& store, Function<Future<>()> request_credit);
+  CreditAccount(Clock& clock, const NodeOptions& options, Space& space, const Store& store,
+                Function<Future<>()> request_credit);
 
   /// Takes the grant of `heartbeat` unless a newer one has arrived. The dirty pages must flush in `flush_time`.
   void apply_grant(const wire::HeartbeatT& heartbeat, Duration flush_time);
@@ -26,7 +28,7 @@ class CreditAccount {
   double predict_flush_latency(const wire::NodeReportT& report) const;
 
   Clock& clock_;
-  NodeId self_;
+  const NodeOptions& options_;
   Space& space_;
   const Store& store_;
 
@@ -34,6 +36,7 @@ class CreditAccount {
   StableLimit max_credit_;
   DirtyPeaks peaks_;
   RecentRate dirtying_rate_;
+  RecentRate stall_rate_;  ///< Of the ticks of Duration in which a writer waited for credit.
   uint64_t manifest_size_ = 0;
   /// The written and the owned pages when `manifest_size_` was computed.
   uint64_t measured_written_count_ = 0;

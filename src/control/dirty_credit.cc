@@ -10,6 +10,7 @@ namespace floe {
 namespace {
 
 constexpr double kFlushFractionOfDeadline = 0.4;
+constexpr double kExhaustedTolerance = 1.03;
 
 // Raises `shares` toward `ceilings` by equal amounts, and returns what is left of `pool`.
 uint64_t distribute(uint64_t pool, std::vector<uint64_t>& shares, const std::vector<uint64_t>& ceilings) {
@@ -40,14 +41,24 @@ Duration get_flush_time_budget(Duration deadline, Duration boundary_delay) {
   return std::clamp<Duration>(deadline / 2 - boundary_delay, budget / 2, budget);
 }
 
+// The boundary delay is a peak that decays slowly, so the discount outlasts the stalls, until there is a new peak.
+void BoundaryDiscount::update(Duration boundary_delay, double stall_fraction, Duration deadline) {
+  const Duration estimate = from_seconds(to_seconds(boundary_delay) * (1 - std::clamp(stall_fraction, 0.0, 1.0)));
+  const bool is_new_peak = boundary_delay > std::exchange(previous_delay_, boundary_delay);
+  unthrottled_delay_ = is_new_peak ? estimate : std::min(unthrottled_delay_, estimate);
+  value_ = std::min(boundary_delay - unthrottled_delay_, deadline / 4);
+}
+
 uint64_t get_max_credit(double drain_rate, Duration flush_time, uint64_t manifest_size) {
   const auto byte_count = static_cast<uint64_t>(std::min(drain_rate * to_seconds(flush_time), double{kSpaceSize}));
   // A manifest does not shrink by writeback, so it must leave the writers some credit.
   return std::max(kMinCreditPageCount, (byte_count - std::min(manifest_size, byte_count / 2)) / kPageSize);
 }
 
-bool StableLimit::update(uint64_t estimate) {
-  const bool has_changed = value_ > estimate + estimate / 5 || estimate > value_ + value_ / 5;
+bool StableLimit::update(uint64_t estimate, bool is_exhausted) {
+  const double tolerance = is_exhausted && estimate > value_ ? kExhaustedTolerance : kTolerance;
+  const auto [low, high] = std::minmax(value_, estimate);
+  const bool has_changed = static_cast<double>(high) > tolerance * static_cast<double>(low);
   value_ = has_changed ? estimate : value_;
   return has_changed;
 }
@@ -79,6 +90,14 @@ std::vector<uint64_t> allocate_credit(std::span<const CreditDemand> demands, uin
   const uint64_t reserve_count =
       std::max(kMinCreditPageCount, total_count / (16 * std::max<size_t>(demands.size(), 1)));
   distribute_up_to([&](const CreditDemand& /*demand*/) { return reserve_count; });
+  // The working set of a writer that has just started to stall is not yet known.
+  distribute_up_to([&](const CreditDemand& demand) {
+    return std::max(get_required_credit(demand.working_set_count), demand.is_short ? 8 * reserve_count : 0);
+  });
+  distribute_up_to([](const CreditDemand& demand) {
+    const bool is_growing = demand.is_short || get_required_credit(demand.working_set_count) > demand.previous_grant;
+    return is_growing ? 2 * demand.working_set_count : 0;
+  });
   distribute_up_to([](const CreditDemand& demand) {
     const bool is_hot = demand.is_short || 2 * demand.dirty_count >= demand.previous_grant;
     return is_hot ? demand.max_credit : 3 * demand.dirty_count;

@@ -16,16 +16,33 @@ inline constexpr uint64_t kMinCreditPageCount = 64;
 /// freeze is still in time if those rates halve, and leaves `boundary_delay` for the tasks to end their step.
 Duration get_flush_time_budget(Duration deadline, Duration boundary_delay);
 
+/// Estimates the part of the boundary delay that writers spend waiting for credit. If that part lowered the credit, one
+/// slow step would throttle a job, whose slow steps would then keep it throttled for good.
+class BoundaryDiscount {
+ public:
+  /// At most a quarter of the deadline, so that a freeze can still wait for the whole delay at the measured rates.
+  Duration get_value() const { return value_; }
+  /// `stall_fraction` is the part of the recent time in which writers waited for credit.
+  void update(Duration boundary_delay, double stall_fraction, Duration deadline);
+
+ private:
+  Duration value_{};
+  Duration previous_delay_{};
+  Duration unthrottled_delay_{};
+};
+
 /// The most pages that a node can flush in `flush_time`, beside a manifest of `manifest_size` bytes.
 uint64_t get_max_credit(double drain_rate, Duration flush_time, uint64_t manifest_size);
 
 /// Follows a noisy estimate of a limit in steps, so that the limit is constant while the estimate only jitters.
-/// The value never exceeds 1.2 times the estimate.
 class StableLimit {
  public:
+  /// The value and the estimate differ by at most this factor.
+  static constexpr double kTolerance = 1.2;
+
   uint64_t get_value() const { return value_; }
-  /// Returns whether the value changed.
-  bool update(uint64_t estimate);
+  /// Returns whether the value changed. While `is_exhausted`, it also follows a small rise.
+  bool update(uint64_t estimate, bool is_exhausted = false);
 
  private:
   uint64_t value_ = 0;
@@ -67,6 +84,9 @@ class RecentRate {
   Reading newer_;
 };
 
+/// The credit under which a working set of `page_count` pages stays below the high watermark, with a little to spare.
+constexpr uint64_t get_required_credit(uint64_t page_count) { return page_count + page_count / 12; }
+
 struct CreditDemand {
   uint64_t dirty_count = 0;
   /// The credit that the node may still be using: its last grant, or an earlier one that it has not confirmed.
@@ -74,11 +94,13 @@ struct CreditDemand {
   uint64_t previous_grant = 0;
   uint64_t max_credit = 0;
   bool is_short = false;
+  /// The pages that the node would keep dirty if it had the credit.
+  uint64_t working_set_count = 0;
 };
 
-/// Returns a grant for each of `demands`. Nodes that use much of their credit get a max-min fair share of
-/// `total_count`; the others keep what is left. Credit is raised only out of what no node holds, so the dirty pages
-/// of all nodes never exceed `total_count` while it does not fall.
+/// Returns a grant for each of `demands`. `total_count` first covers the working sets, with max-min fairness if they do
+/// not all fit. Nodes that use much of their credit share the rest, and the others keep what is left. Credit is raised
+/// only out of what no node holds, so the dirty pages of all nodes never exceed `total_count` while it does not fall.
 std::vector<uint64_t> allocate_credit(std::span<const CreditDemand> demands, uint64_t total_count);
 
 /// One node's part in a flush. Rates are in page bytes per second, and positive.

@@ -29,6 +29,20 @@ TEST(DirtyCreditTest, FlushTimeLeavesRoomForHalvedRatesAndStepBoundaries) {
   EXPECT_EQ(get_flush_time_budget(100s, 1h), 20s);
 }
 
+TEST(DirtyCreditTest, OnlyStallsForCreditAreDiscountedFromTheBoundaryDelay) {
+  BoundaryDiscount discount;
+  discount.update(20s, 0, 100s);
+  EXPECT_EQ(discount.get_value(), 0s);
+  discount.update(20s, 0.75, 100s);
+  EXPECT_EQ(discount.get_value(), 15s);
+  discount.update(19s, 0, 100s);
+  EXPECT_EQ(discount.get_value(), 14s);
+  discount.update(21s, 0, 100s);
+  EXPECT_EQ(discount.get_value(), 0s);
+  discount.update(80s, 1, 100s);
+  EXPECT_EQ(discount.get_value(), 25s);
+}
+
 TEST(DirtyCreditTest, MaxCreditDeductsTheManifestAndHasAMinimum) {
   EXPECT_EQ(get_max_credit(1000 * kPageSize, 2s, 100 * kPageSize), 1900);
   EXPECT_EQ(get_max_credit(1000 * kPageSize, 2s, UINT64_MAX), 1000);
@@ -93,6 +107,22 @@ TEST(DirtyCreditTest, CreditMovesToHotNodesAndStaysWhenTheyStop) {
   EXPECT_THAT(converge_grants(demands, 8000), ElementsAre(125, 3875, 3875, 125));
 }
 
+TEST(DirtyCreditTest, UnequalWorkingSetsAreCoveredIfTheirSumFits) {
+  std::vector<CreditDemand> demands(11, {.dirty_count = 15'600, .max_credit = 200'000, .working_set_count = 15'600});
+  demands[0].working_set_count = demands[1].working_set_count = 23'400;
+  demands[0].is_short = demands[1].is_short = true;
+  const std::vector<uint64_t> grants = converge_grants(demands, 205'000);
+  for (size_t index = 0; index < demands.size(); ++index) {
+    EXPECT_GE(grants[index], get_required_credit(demands[index].working_set_count)) << index;
+  }
+}
+
+TEST(DirtyCreditTest, StreamingWriterLeavesOtherWorkingSetsCovered) {
+  std::vector<CreditDemand> demands(4, {.dirty_count = 1800, .max_credit = 8000, .working_set_count = 1800});
+  demands[0] = {.max_credit = 8000, .is_short = true, .working_set_count = 1'000'000};
+  EXPECT_THAT(converge_grants(demands, 8000), ElementsAre(2150, 1950, 1950, 1950));
+}
+
 TEST(DirtyCreditTest, NoCreditIsGrantedTwice) {
   constexpr uint64_t kTotalCount = 100'000;
   Random random(1);
@@ -109,6 +139,7 @@ TEST(DirtyCreditTest, NoCreditIsGrantedTwice) {
       demand.dirty_count = random() % (demand.held_count + 1);
       demand.max_credit = random() % kTotalCount;
       demand.is_short = random() % 4 == 0;
+      demand.working_set_count = random() % (2 * demand.dirty_count + 1);
       held_count += demand.held_count;
     }
     ASSERT_LE(held_count, kTotalCount);

@@ -39,7 +39,7 @@ Participant::Participant(const Environment& environment, const NodeOptions& opti
       lease_(options, router, generation_, mapping_, replica, [this] { space_.get_access().retry_stopped_requests(); }),
       write_recorder_(router, generation_, replica, [this] { space_.get_access().retry_stopped_requests(); }),
       messenger_(router, generation_),
-      credit_(router.get_clock(), options.id, space_, store_,
+      credit_(router.get_clock(), options, space_, store_,
               [this] {
                 return messenger_.call(replica_.get_record().leader, wire::CreditRequestT{}, kCreditRequestTimeout);
               }),
@@ -80,6 +80,7 @@ void Participant::handle_record_change() {
     regions.emplace(region->first_page, region->size);
   }
   space_.set_regions(std::move(regions));
+  space_.get_write_stalls().set_paused(record.mode == wire::Mode::kFrozen);
   forget_departed_nodes();
   update_detach_priority();
 }
@@ -136,7 +137,9 @@ void Participant::handle_heartbeat(const wire::HeartbeatT& heartbeat, Duration d
   if (is_serving() && !has_measured_link_) {
     measure_link().detach();  // The leader's request may have been lost.
   }
-  credit_.apply_grant(heartbeat, has_measured_link_ ? get_flush_time_budget(deadline, boundary_delay) : 0s);
+  const Duration discounted_delay = boundary_delay - from_seconds(heartbeat.boundary_discount_seconds);
+  credit_.apply_grant(heartbeat, has_measured_link_ ? get_flush_time_budget(deadline, discounted_delay) : 0s);
+  space_.get_writeback().set_step_time(boundary_delay);
   const Duration boundary_wait = jobs_.predict_boundary_wait(kFreezeLeadTime);
   credit_.fill_report(report, boundary_wait);
   report.boundary_wait_seconds = to_seconds(boundary_wait);
@@ -218,6 +221,8 @@ void Participant::apply_directive(wire::DirectiveT directive) {
   }
   const bool is_locked = level >= StopLevel::kWritesStopped;
   storage_.set_flush_urgent(is_locked);
+  const bool are_tasks_held = is_locked && directive_.must_hold_jobs && jobs_.get_task_count() > 0;
+  task_stall_ = are_tasks_held ? space_.get_write_stalls().begin_stall() : nullptr;
   if (is_locked != (get_stop_level(previous) >= StopLevel::kWritesStopped)) {
     is_locked ? jobs_.lock_jobs() : jobs_.unlock_jobs();
   }

@@ -92,6 +92,7 @@ class Participant : public AsyncScope, private JobCluster {
   wire::DirectiveT directive_;
   std::vector<NodeId> homes_;
   std::vector<NodeId> departed_nodes_;
+  StallMeter::Stall task_stall_;  ///< Set while the stop point of a cut holds tasks of this node.
   std::vector<NodeId> disconnected_nodes_;
   std::vector<NodeId> excluded_hosts_;
   std::vector<wire::Location> inherited_stripes_;

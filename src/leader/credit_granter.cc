@@ -6,12 +6,22 @@
 
 #include "base/pages.h"
 #include "control/timing.h"
+#include "store/placement.h"
 
 namespace floe {
 namespace {
 
 /// One heartbeat collects the demand, the next revokes unused credit, and the last grants it.
 constexpr int kRevisionRoundCount = 3;
+
+/// Whether no cut, migration or stalled writer needs the disks.
+bool are_disks_idle(const LeaderContext& context) {
+  const ClusterRecord& record = context.get_record();
+  return record.preparing_cut == kNoCut && !has_pending_migration(*record.placement) &&
+         std::ranges::none_of(list_participants(record), [&](NodeId node) {
+           return context.monitor.is_reachable(node) && context.monitor.get_report(node).is_short_of_credit;
+         });
+}
 
 }  // namespace
 
@@ -21,13 +31,15 @@ CreditDemand CreditGranter::get_demand(NodeId node, const NodeGrants& grants) co
           .held_count = std::max(report.dirty_limit_count, grants.highest_unconfirmed.count),
           .previous_grant = grants.last.count,
           .max_credit = std::min<uint64_t>(report.max_credit_count, std::numeric_limits<uint32_t>::max()),
-          .is_short = report.is_short_of_credit};
+          .is_short = report.is_short_of_credit,
+          .working_set_count = report.working_set_count};
 }
 
 double CreditGranter::get_drain_rate() const { return rate_fraction_ * get_cluster_drain_rate(context_); }
 
 uint64_t CreditGranter::estimate_time_limit(size_t node_count) const {
-  const Duration flush_time = get_flush_time_budget(deadline_, get_boundary_delay(context_));
+  const Duration flush_time =
+      get_flush_time_budget(deadline_, get_boundary_delay(context_) - boundary_discount_.get_value());
   return std::max(get_max_credit(get_drain_rate(), flush_time, 0), kMinCreditPageCount * node_count);
 }
 
@@ -40,16 +52,22 @@ void CreditGranter::add_grants(wire::HeartbeatT& heartbeat) {
   const std::vector<NodeId> nodes = list_participants(context_.get_record());
   std::vector<CreditDemand> demands;
   uint64_t held_count = 0;
+  double stall_fraction = 0;
   for (const NodeId node : nodes) {
     NodeGrants& grants = grants_[node];
     if (context_.monitor.get_health(node).last_round >= grants.highest_unconfirmed.round) {
       grants.highest_unconfirmed = grants.last;
     }
     held_count += demands.emplace_back(get_demand(node, grants)).held_count;
+    if (context_.monitor.is_reachable(node)) {
+      stall_fraction = std::max(stall_fraction, context_.monitor.get_report(node).credit_stall_fraction);
+    }
   }
 
   deadline_ = from_seconds(heartbeat.deadline_seconds);
-  if (time_limit_.update(estimate_time_limit(nodes.size()))) {
+  boundary_discount_.update(get_boundary_delay(context_), stall_fraction, deadline_);
+  heartbeat.boundary_discount_seconds = to_seconds(boundary_discount_.get_value());
+  if (time_limit_.update(estimate_time_limit(nodes.size()), std::ranges::any_of(demands, &CreditDemand::is_short))) {
     spdlog::info("the cluster can flush {} dirty pages in time, at {:.2f} MB/s", time_limit_.get_value(),
                  get_drain_rate() / 1e6);
   }
@@ -70,6 +88,7 @@ void CreditGranter::add_grants(wire::HeartbeatT& heartbeat) {
   }
   heartbeat.space_factor = static_cast<double>(space.writable_bytes) / stored_page_size / granted_count;
   heartbeat.is_overcommitted = held_count > time_limit_.get_value();
+  heartbeat.may_write_cold_pages = are_disks_idle(context_) && space.writable_bytes > space.capacity_bytes / 4;
 }
 
 // The other nodes are assumed to confirm the loss of their unused credit at once.
@@ -87,7 +106,7 @@ PageCounts CreditGranter::forecast_credit() const {
     demand.held_count = demand.is_short ? report.dirty_limit_count : report.dirty_forecast_count;
   }
   StableLimit time_limit = time_limit_;
-  time_limit.update(estimate_time_limit(nodes.size()));
+  time_limit.update(estimate_time_limit(nodes.size()), std::ranges::any_of(demands, &CreditDemand::is_short));
   const std::vector<uint64_t> counts =
       allocate_credit(demands, get_total_credit(time_limit.get_value(), measure_disk_space(context_)));
   PageCounts added_counts;

@@ -45,6 +45,7 @@ class CreditGranter : public AsyncScope {
   StableLimit time_limit_;
   /// That of the last heartbeat.
   Duration deadline_{};
+  BoundaryDiscount boundary_discount_;
   double rate_fraction_ = 1;
   std::vector<Promise<>> revision_waiters_;
   bool is_revising_ = false;
