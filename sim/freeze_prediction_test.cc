@@ -61,6 +61,22 @@ INSTANTIATE_TEST_SUITE_P(
                     Load{16, 1, 1 * kMegabyte, 8 * kMegabyte, 5000}, Load{20, 20, 1 * kMegabyte, 8 * kMegabyte, 10000},
                     Load{40, 1, 1 * kMegabyte, 25 * kMegabyte, 14000}));
 
+TEST_F(FreezePredictionTest, RecoversFromLowStartUpProbesBeforeTheFirstFreeze) {
+  options.node_count = 12;
+  options.world.disk.bytes_per_second = kMegabyte;
+  options.world.disk.sync_latency = 2ms;
+  options.world.network.bytes_per_second = kMegabyte / 3;
+  start_cluster();
+  for (const NodeId node : cluster->get_world().get_node_ids()) {
+    cluster->get_machine(node).network.set_rate(3 * kMegabyte);
+  }
+  for (size_t index = 0; index < options.node_count; ++index) {
+    store_pages(to_node_id(index), {first_page + index * 500, 500}, 1);
+  }
+  run_for(5s);
+  expect_prediction_holds();
+}
+
 TEST_F(FreezePredictionTest, CountsOnlyTheRestOfAStep) {
   step = [](SimulatedProcess& /*process*/, SimulatedTask& /*task*/, SimulatedMachine& machine) {
     return sleep_through_step(machine.clock);

@@ -9,8 +9,8 @@ namespace {
 
 /// Writers that have taken no credit for this long are assumed to have finished.
 constexpr Duration kWriterIdleTime = 8ms;
-/// The dirtying rate is a mean since a heartbeat, so it understates a writer that has just started by about this much.
-constexpr int kRateDilutionFactor = 3;
+/// The dirtying rate is a mean over a heartbeat period, so it lags behind a writer that has just started.
+constexpr Duration kForecastTime = kFreezeLeadTime + get_heartbeat_period(1);
 /// A stripe crosses the link of its writer, that of a relay, and the disks.
 constexpr uint64_t kPipelineStageCount = 3;
 constexpr Duration kStallWindow = 2s;
@@ -83,20 +83,17 @@ uint64_t CreditAccount::forecast_dirty_count(Duration boundary_wait, bool has_st
   if (has_stalled) {
     return dirty.get_used() + dirty.get_available();
   }
-  const auto growth_count =
-      static_cast<uint64_t>(rate * to_seconds(kRateDilutionFactor * kFreezeLeadTime + boundary_wait));
+  const auto growth_count = static_cast<uint64_t>(rate * to_seconds(kForecastTime + boundary_wait));
   return dirty.get_used() + std::min(dirty.get_available(), growth_count);
 }
 
-// Writeback keeps the pipeline full while writers stall, once its window has grown.
+// Writeback keeps the pipeline full while writers stall.
 double CreditAccount::predict_flush_latency(const wire::NodeReportT& report) const {
-  const uint64_t pipeline_count =
-      kPipelineStageCount * std::min<uint64_t>(store_.get_stripe_capacity(), report.dirty_forecast_count);
-  const bool has_window_grown =
-      store_.estimate_flush_progress().in_flight_count >= std::min(2 * pipeline_count, report.dirty_count / 4);
-  if (report.is_short_of_credit && has_window_grown) {
+  if (report.is_short_of_credit) {
     return 0;
   }
+  const uint64_t pipeline_count =
+      kPipelineStageCount * std::min<uint64_t>(store_.get_stripe_capacity(), report.dirty_forecast_count);
   return static_cast<double>(pipeline_count * kPageSize) / std::max(report.drain_rate, 1.0);
 }
 
@@ -121,8 +118,7 @@ void CreditAccount::fill_report(wire::NodeReportT& report, Duration boundary_wai
   report.working_set_count = writeback.get_working_set_count();
   report.image_count = writeback.get_uncharged_image_count();
   report.is_credit_limited_by_memory = space_.get_max_dirty_count() < max_credit_.get_value();
-  const uint64_t done_count = std::min(store_.estimate_flush_progress().done_count, dirty.get_used());
-  report.dirty_forecast_count = forecast_dirty_count(boundary_wait, report.is_short_of_credit) - done_count;
+  report.dirty_forecast_count = forecast_dirty_count(boundary_wait, report.is_short_of_credit);
   report.flush_latency_seconds = predict_flush_latency(report);
 }
 

@@ -9,7 +9,8 @@
 namespace floe {
 namespace {
 
-constexpr double kFlushFractionOfDeadline = 0.4;
+constexpr double kFlushFractionOfDeadline = 0.36;
+constexpr double kFlushAndBoundaryFractionOfDeadline = 0.46;
 constexpr double kExhaustedTolerance = 1.03;
 
 // Raises `shares` toward `ceilings` by equal amounts, and returns what is left of `pool`.
@@ -38,7 +39,8 @@ std::vector<uint64_t> project(std::span<const CreditDemand> demands, Projection 
 
 Duration get_flush_time_budget(Duration deadline, Duration boundary_delay) {
   const Duration budget = from_seconds(to_seconds(deadline) * kFlushFractionOfDeadline);
-  return std::clamp<Duration>(deadline / 2 - boundary_delay, budget / 2, budget);
+  const Duration total_budget = from_seconds(to_seconds(deadline) * kFlushAndBoundaryFractionOfDeadline);
+  return std::clamp<Duration>(total_budget - boundary_delay, budget / 2, budget);
 }
 
 // The boundary delay is a peak that decays slowly, so the discount outlasts the stalls, until there is a new peak.
@@ -121,9 +123,9 @@ double predict_drain_seconds(std::vector<FlushLoad> loads, double cluster_rate) 
     double seconds = loads[index].latency_seconds;
     for (size_t phase = 0; phase <= index; ++phase) {
       const size_t writer_count = loads.size() - phase;
-      const bool has_relays = 3 * writer_count <= loads.size();
-      const double rate = std::min(has_relays ? loads[index].drain_rate : loads[index].shared_drain_rate,
-                                   cluster_rate / static_cast<double>(writer_count));
+      const double rate =
+          std::min(has_relays(writer_count, loads.size()) ? loads[index].drain_rate : loads[index].shared_drain_rate,
+                   cluster_rate / static_cast<double>(writer_count));
       seconds += (loads[phase].byte_count - (phase == 0 ? 0 : loads[phase - 1].byte_count)) / rate;
     }
     longest_seconds = std::max(longest_seconds, seconds);

@@ -12,8 +12,12 @@ namespace floe {
 /// Enough for every thread of a large machine to hold the pages of one instruction.
 inline constexpr uint64_t kMinCreditPageCount = 64;
 
-/// The time that the dirty pages may take to flush at the measured rates. It is under half of `deadline`, so that a
-/// freeze is still in time if those rates halve, and leaves `boundary_delay` for the tasks to end their step.
+/// Every prediction of a flush is its time at the measured rates, times this. It covers headers, partial batches,
+/// unequal queues and the error of the measurements.
+inline constexpr double kPredictionMargin = 1.2;
+
+/// The time that the dirty pages may take to flush at the measured rates. With `boundary_delay`, in which the tasks end
+/// their step, it is under half of `deadline`, so that a freeze is still in time if those rates halve.
 Duration get_flush_time_budget(Duration deadline, Duration boundary_delay);
 
 /// Estimates the part of the boundary delay that writers spend waiting for credit. If that part lowered the credit, one
@@ -102,6 +106,9 @@ struct CreditDemand {
 /// not all fit. Nodes that use much of their credit share the rest, and the others keep what is left. Credit is raised
 /// only out of what no node holds, so the dirty pages of all nodes never exceed `total_count` while it does not fall.
 std::vector<uint64_t> allocate_credit(std::span<const CreditDemand> demands, uint64_t total_count);
+
+/// Whether enough nodes are idle to add the parity for the writers.
+constexpr bool has_relays(size_t writer_count, size_t node_count) { return 3 * writer_count <= node_count; }
 
 /// One node's part in a flush. Rates are in page bytes per second, and positive.
 struct FlushLoad {

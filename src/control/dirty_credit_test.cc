@@ -24,9 +24,9 @@ std::vector<uint64_t> converge_grants(std::vector<CreditDemand>& demands, uint64
 }
 
 TEST(DirtyCreditTest, FlushTimeLeavesRoomForHalvedRatesAndStepBoundaries) {
-  EXPECT_EQ(get_flush_time_budget(100s, 0s), 40s);
-  EXPECT_EQ(get_flush_time_budget(100s, 20s), 30s);
-  EXPECT_EQ(get_flush_time_budget(100s, 1h), 20s);
+  EXPECT_EQ(get_flush_time_budget(100s, 0s), 36s);
+  EXPECT_EQ(get_flush_time_budget(100s, 20s), 26s);
+  EXPECT_EQ(get_flush_time_budget(100s, 1h), 18s);
 }
 
 TEST(DirtyCreditTest, OnlyStallsForCreditAreDiscountedFromTheBoundaryDelay) {

@@ -11,7 +11,7 @@ MaintenanceAgent::MaintenanceAgent(wire::Router& router, Participant& participan
       participant_(participant),
       files_(files) {
   messenger_.serve<wire::MeasureRatesRequestT>(
-      [this](NodeId /*leader*/, auto /*request*/) { return participant_.measure_link(); });
+      [this](NodeId /*leader*/, auto request) { return participant_.measure_link(request.is_simultaneous); });
   messenger_.serve<wire::ListRootsRequestT>(
       [this](NodeId /*leader*/, auto request) -> Future<> { return list_roots(request.epoch); });
   messenger_.serve<wire::MarkRequestT>([this](NodeId /*leader*/, auto request) { return mark(std::move(request)); });

@@ -158,11 +158,11 @@ void Participant::handle_heartbeat(const wire::HeartbeatT& heartbeat, Duration d
   }
 }
 
-Future<> Participant::measure_link() {
+Future<> Participant::measure_link(bool is_simultaneous) {
   if (std::exchange(is_measuring_link_, true)) {
     co_return Ok{};
   }
-  Future<> probe = has_measured_link_ ? store_.refine_drain_rate() : store_.probe_drain_rate();
+  Future<> probe = has_measured_link_ ? store_.refine_drain_rate(is_simultaneous) : store_.probe_drain_rate();
   const Result<> result = co_await probe.as_result();
   is_measuring_link_ = false;
   has_measured_link_ = true;

@@ -41,7 +41,7 @@ class Participant : public AsyncScope, private JobCluster {
 
   /// Until this has completed, the node takes only the minimum credit: its link may be far slower than the disks.
   /// Later calls refine the measurement.
-  Future<> measure_link();
+  Future<> measure_link(bool is_simultaneous = false);
 
   /// Fetches the record that `directive` needs, and applies it unless a newer one has arrived.
   Future<> accept_directive(NodeId leader, wire::DirectiveT directive);

@@ -13,18 +13,12 @@ namespace {
 
 /// Up to this many holders, most stripes need the slowest of them.
 constexpr size_t kMaxLockstepHolderCount = 12;
-/// The fraction of the disks' rate that a flush attains: batches are not all full, nor queues all equal.
-constexpr double kDiskEfficiency = 0.88;
 /// The rest of a disk is slack for manifests, stragglers and uneven filling.
 constexpr double kMaxFillFraction = 0.9;
 /// Writers stall earlier, so that disks full of sparse stripes have room to compact them.
 constexpr double kMaxWriterFillFraction = 0.85;
-/// Equal flushes differ by up to this factor, and the prediction is an upper estimate.
-constexpr double kFlushTimeSpread = 1.05;
 /// For the start of a command, and for the way of its request to the leader and of the reply back.
 constexpr Duration kRequestTime = 40ms;
-/// Every round of a cut waits for the slowest node.
-constexpr Duration kRoundTimePerNode = 1ms;
 
 uint64_t to_byte_count(double size) { return static_cast<uint64_t>(std::clamp(std::round(size), 0.0, 1e19)); }
 
@@ -91,7 +85,7 @@ double get_cluster_drain_rate(const LeaderContext& context, const std::vector<No
   for (const NodeId node : holders) {
     link_rate += context.monitor.get_report(node).shared_drain_rate;
   }
-  return std::max(std::min(kDiskEfficiency * total_rate / get_amplification(holders), link_rate), 1.0);
+  return std::max(std::min(total_rate / get_amplification(holders), link_rate), 1.0);
 }
 
 DiskSpace measure_disk_space(const LeaderContext& context) {
@@ -136,8 +130,7 @@ Duration predict_flush_time(const LeaderContext& context, const PageCounts& adde
   const double seconds =
       predict_drain_seconds(std::move(loads), get_cluster_drain_rate(context) / std::max(1.0, slowdown));
   // A cut commits twice, and its broadcasts, manifests and root take about as long as a third commit.
-  return from_seconds(kFlushTimeSpread * seconds) + kRoundTimePerNode * nodes.size() +
-         3 * context.broadcaster.get_commit_time();
+  return from_seconds(kPredictionMargin * (seconds + 3 * to_seconds(context.broadcaster.get_commit_time())));
 }
 
 Duration predict_freeze_time(const LeaderContext& context, const PageCounts& added_credit) {

@@ -2,6 +2,7 @@
 
 #include "base/pages.h"
 #include "base/units.h"
+#include "control/dirty_credit.h"
 #include "leader/capacity.h"
 #include "store/placement.h"
 
@@ -139,8 +140,8 @@ Duration predict_detach_time(const LeaderContext& context, const DetachPlan& pla
     return 0s;
   }
   const wire::NodeReportT& report = context.monitor.get_report(node);
-  const double link_rate = std::max(report.drain_rate, 1.0);
-  const double disk_rate = get_cluster_drain_rate(context, plan.holders);
+  const double link_rate = std::max(report.drain_rate, 1.0) / kPredictionMargin;
+  const double disk_rate = get_cluster_drain_rate(context, plan.holders) / kPredictionMargin;
   double link_seconds = static_cast<double>(report.dirty_count * kPageSize) / link_rate;
   double disk_seconds = sum_dirty_bytes(context, nodes) / disk_rate;
   if (depends_on_node(*record.placement, node)) {

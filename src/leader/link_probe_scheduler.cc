@@ -13,34 +13,38 @@ constexpr double kHotFlushSeconds = 1;
 
 Future<> LinkProbeScheduler::run() {
   while (true) {
-    const std::optional<NodeId> node = select_node();
-    if (!node) {
+    std::vector<NodeId> nodes = list_participants(context_.get_record());
+    const std::vector<NodeId> hot_nodes = list_hot_nodes();
+    const auto is_due = [this](const Schedule& schedule) { return schedule.due_time <= context_.clock.now(); };
+    const auto due_node = std::ranges::find_if(hot_nodes, [&](NodeId node) { return is_due(schedules_[node]); });
+    const wire::MeasureRatesRequestT request{.is_simultaneous = !has_relays(hot_nodes.size(), nodes.size())};
+    if (request.is_simultaneous ? !is_due(simultaneous_schedule_) : due_node == hot_nodes.end()) {
       co_await context_.monitor.wait_for_reports();
       continue;
     }
-    const std::vector<NodeId> nodes = {*node};
-    const wire::MeasureRatesRequestT request;
+    if (!request.is_simultaneous) {
+      nodes = {*due_node};
+    }
     co_await context_.broadcaster.gather(nodes, request, kAnswerTimeout).as_result();
-    Schedule& schedule = schedules_[*node];
+    Schedule& schedule = request.is_simultaneous ? simultaneous_schedule_ : schedules_[*due_node];
     schedule.due_time = context_.clock.now() + schedule.interval;
     schedule.interval *= 2;
   }
 }
 
-std::optional<NodeId> LinkProbeScheduler::select_node() {
-  std::optional<NodeId> selected_node;
-  double longest_seconds = 0;
-  for (const NodeId node : list_participants(context_.get_record())) {
+std::vector<NodeId> LinkProbeScheduler::list_hot_nodes() const {
+  const auto get_flush_seconds = [this](NodeId node) {
     const wire::NodeReportT& report = context_.monitor.get_report(node);
-    const double seconds = static_cast<double>(report.dirty_count * kPageSize) / std::max(1.0, report.drain_rate);
-    const bool is_hot = seconds >= kHotFlushSeconds || 2 * report.dirty_count >= report.max_credit_count;
-    if (is_hot && seconds > longest_seconds && context_.monitor.is_reachable(node) &&
-        schedules_[node].due_time <= context_.clock.now()) {
-      selected_node = node;
-      longest_seconds = seconds;
-    }
-  }
-  return selected_node;
+    return static_cast<double>(report.dirty_count * kPageSize) / std::max(1.0, report.drain_rate);
+  };
+  std::vector<NodeId> nodes = list_participants(context_.get_record());
+  std::erase_if(nodes, [&](NodeId node) {
+    const wire::NodeReportT& report = context_.monitor.get_report(node);
+    const bool is_hot = get_flush_seconds(node) >= kHotFlushSeconds || 2 * report.dirty_count > report.max_credit_count;
+    return !is_hot || !context_.monitor.is_reachable(node);
+  });
+  std::ranges::stable_sort(nodes, std::greater(), get_flush_seconds);
+  return nodes;
 }
 
 }  // namespace floe

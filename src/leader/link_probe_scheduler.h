@@ -1,16 +1,16 @@
 #pragma once
 
 #include <map>
-#include <optional>
 
 #include "leader/leader_context.h"
 
 namespace floe {
 
-/// Lets the nodes with many dirty pages probe their links again, one node at a time.
+/// Lets the nodes with many dirty pages probe their links again: one at a time, or all at once if they are many.
 ///
-/// The first probes run on all nodes at once, so they measure a share of the fabric and of any common processors. That
-/// understates the rate of a hot node, which lowers its dirty limit and raises the predicted freeze time.
+/// The first probes run on all nodes at once, so they measure a share of the fabric and of any common processors, and
+/// compete with the start-up. That understates a hot node's rate, which lowers its dirty limit and raises the predicted
+/// freeze time.
 class LinkProbeScheduler : public AsyncScope {
  public:
   explicit LinkProbeScheduler(const LeaderContext& context) : context_(context) {}
@@ -25,11 +25,12 @@ class LinkProbeScheduler : public AsyncScope {
     Duration interval = 1s;
   };
 
-  /// Returns the node with the longest flush among the hot ones that are due.
-  std::optional<NodeId> select_node();
+  /// Returns the nodes with many dirty pages, the longest flush first.
+  std::vector<NodeId> list_hot_nodes() const;
 
   const LeaderContext& context_;
   std::map<NodeId, Schedule> schedules_;
+  Schedule simultaneous_schedule_;
 };
 
 }  // namespace floe

@@ -4,6 +4,7 @@
 
 #include "base/pages.h"
 #include "base/probe.h"
+#include "control/dirty_credit.h"
 #include "power/battery_policy.h"
 #include "power/power_summary.h"
 
@@ -58,7 +59,7 @@ Duration BatteryAgent::get_deadline() const {
 void BatteryAgent::handle_report(wire::NodeReportT& report) {
   if (report.drain_rate > 0) {
     const auto held_bytes = static_cast<double>(report.dirty_count * kPageSize + report.disk_used_bytes);
-    detach_time_ = from_seconds(held_bytes / report.drain_rate + report.boundary_delay_seconds);
+    detach_time_ = from_seconds(kPredictionMargin * held_bytes / report.drain_rate + report.boundary_delay_seconds);
   }
   report.power->battery_charge = battery_.charge.value_or(-1);
 }

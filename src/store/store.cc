@@ -235,8 +235,6 @@ Future<StripeHealth> Store::check_stripe_presence(wire::Location stripe, std::ve
 
 bool Store::has_damaged_fragments() const { return components_->scrubber.has_damaged_fragments(); }
 
-FlushProgress Store::estimate_flush_progress() const { return components_->writer.estimate_progress(); }
-
 double Store::get_drain_rate() const { return components_->writer.get_drain_rate(); }
 
 double Store::get_shared_drain_rate() const { return components_->writer.get_shared_drain_rate(); }
@@ -246,7 +244,9 @@ Future<> Store::probe_drain_rate() {
   co_return co_await components_->writer.probe_drain_rate();
 }
 
-Future<> Store::refine_drain_rate() { return components_->writer.refine_drain_rate(); }
+Future<> Store::refine_drain_rate(bool is_simultaneous) {
+  return components_->writer.refine_drain_rate(is_simultaneous);
+}
 
 std::vector<wire::Location> Store::get_open_stripes() const { return components_->writer.get_open_stripes(); }
 

@@ -21,12 +21,6 @@ struct StripeHealth {
   std::string problem;
 };
 
-struct FlushProgress {
-  /// The pages of the stripes in flight, and a lower estimate of how many pages' worth of their work is done.
-  uint64_t in_flight_count = 0;
-  uint64_t done_count = 0;
-};
-
 /// This node's part of the store in one generation: writer, reader, and server of its FragmentStorage.
 class Store : public PageStore, public AsyncScope {
  public:
@@ -70,8 +64,6 @@ class Store : public PageStore, public AsyncScope {
   /// Whether a live fragment of this node is known to be missing or damaged. The store repairs it in the background.
   bool has_damaged_fragments() const;
 
-  /// It is empty while the first stripes of a flush may be waiting for busy disks.
-  FlushProgress estimate_flush_progress() const;
   /// Incompressible page bytes per second that this node can make durable while no other node writes: the limit of its
   /// link and of the disks that it writes to, parity included. From a probe and every write since; it falls at once.
   double get_drain_rate() const;
@@ -79,9 +71,9 @@ class Store : public PageStore, public AsyncScope {
   double get_shared_drain_rate() const;
   /// Measures the drain rate with transfers that store nothing. Every node may call this at the same time.
   Future<> probe_drain_rate();
-  /// Probes again, while no other node does. That can only raise the drain rate, and leaves the shared one. It does
-  /// nothing while stripes are in flight, or once they have measured the rate.
-  Future<> refine_drain_rate();
+  /// Probes again, unless stripes are in flight. That can only raise the drain rate, until stripes have measured it.
+  /// It raises the shared rate only if `is_simultaneous`, which states that all nodes are probing.
+  Future<> refine_drain_rate(bool is_simultaneous = false);
 
   // Reclamation. At the stop point that begins `epoch`, each node lists its roots and calls mark_stripes. Once that has
   // succeeded on every node, each calls sweep_stripes. A node calls set_epoch before it lists its roots, and has by

@@ -73,7 +73,7 @@ TEST(StoreTest, HotWriterSendsEachByteOnceAndMeetsItsDrainRate) {
   ASSERT_TRUE(cluster.run(cluster.get_store(16).probe_drain_rate()));
   cluster.get_store(16).set_buffer_limit(4 << 20);
   const Buffer pages = make_random_bytes(48 << 20, 1);
-  const double predicted_seconds = static_cast<double>(pages.size()) / cluster.get_store(16).get_drain_rate();
+  const double predicted_seconds = static_cast<double>(pages.size()) / (0.9 * cluster.get_store(16).get_drain_rate());
   const sim::TrafficCounters& sent = cluster.world.get_machine(16).network.get_sent();
   const uint64_t initial_bytes = sent.byte_count;
   const auto stripes = cluster.run(cluster.flush_pages(16, pages), from_seconds(predicted_seconds));
@@ -84,7 +84,7 @@ TEST(StoreTest, HotWriterSendsEachByteOnceAndMeetsItsDrainRate) {
 
   cluster.world.get_machine(16).network.set_rate(10'000'000);
   ASSERT_TRUE(cluster.run(cluster.flush_pages(16, pages.slice(0, 20 << 20))));
-  EXPECT_THAT(cluster.get_store(16).get_drain_rate(), testing::AllOf(testing::Gt(8e6), testing::Lt(10e6)));
+  EXPECT_THAT(cluster.get_store(16).get_drain_rate(), testing::AllOf(testing::Gt(9e6), testing::Lt(11e6)));
 }
 
 TEST(StoreTest, SecondProbeRaisesOnlyTheRateOfALoneWriter) {
@@ -95,7 +95,7 @@ TEST(StoreTest, SecondProbeRaisesOnlyTheRateOfALoneWriter) {
   ASSERT_TRUE(cluster.probe_drain_rates());
   const double shared_rate = store.get_shared_drain_rate();
   const uint64_t written_bytes = cluster.get_written_bytes();
-  const auto is_near_link_rate = testing::AllOf(testing::Gt(0.8 * 25e6), testing::Le(0.95 * 25e6));
+  const auto is_near_link_rate = testing::AllOf(testing::Gt(0.89 * 25e6), testing::Le(1.05 * 25e6));
 
   for (const uint64_t link_rate : {25'000'000, 10'000'000}) {
     network.set_rate(link_rate);
@@ -108,7 +108,7 @@ TEST(StoreTest, SecondProbeRaisesOnlyTheRateOfALoneWriter) {
   ASSERT_TRUE(cluster.run(cluster.flush_pages(0, make_random_bytes(20 << 20, 1))));
   network.set_rate(50'000'000);
   ASSERT_TRUE(cluster.run(store.refine_drain_rate()));
-  EXPECT_LT(store.get_drain_rate(), 10e6) << "a probe overrode the rate that stripes had measured";
+  EXPECT_LT(store.get_drain_rate(), 11e6) << "a probe overrode the rate that stripes had measured";
 }
 
 TEST(StoreTest, RatesStayFiniteWithoutLimiters) {

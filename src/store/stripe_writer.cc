@@ -24,12 +24,8 @@ constexpr Duration kFlushStartSpread = 20ms;
 constexpr Duration kMinStragglerDelay = 300ms;
 constexpr Duration kRetryDelay = 20ms;
 constexpr uint32_t kMaxBackoffExponent = 5;
-/// The margin of the drain rate for headers, for the start and the tail of a flush, and for measurement noise.
-constexpr double kDrainRateMargin = 0.9;
-/// The part of the stripes in flight that counts as written. It is lower if they reach the disks together, from a link
-/// that is nearly as fast as those.
-constexpr double kProgressFraction = 0.2;
-constexpr double kQueueingProgressFraction = 0.125;
+/// A path rate below this part of the disks' rate shows that the link is the limit.
+constexpr double kLinkLimitedFraction = 0.9;
 
 constexpr size_t kProbePeerCount = 4;
 
@@ -237,7 +233,7 @@ std::optional<NodeId> StripeWriter::choose_relay(const ScatterRequest& request) 
   const double amplification = static_cast<double>(request.message.holders.size()) / request.message.data_count;
   const bool would_parity_fill_link = probed_link_rate_ && *probed_link_rate_ < amplification * get_disk_rate();
   const bool is_link_limited = has_waited_for_link_ || would_parity_fill_link ||
-                               window_.get_path_rate().value_or(0) < kDrainRateMargin * get_disk_rate();
+                               window_.get_path_rate().value_or(0) < kLinkLimitedFraction * get_disk_rate();
   if (!is_link_limited || window_.get_in_flight_bytes() <= request.payload.size() ||
       request.message.holders.size() <= kMaxParityCount) {
     return std::nullopt;
@@ -269,26 +265,13 @@ std::vector<wire::Location> StripeWriter::get_open_stripes() const {
   return stripes;
 }
 
-// Stripes that share a link progress together and are half done on average, but the last of them must still cross a
-// relay and the disks. Those in a disk's queue wait their turn.
-FlushProgress StripeWriter::estimate_progress() const {
-  if (!has_waited_for_link_ && !window_.is_warm()) {
-    return {};
-  }
-  const bool will_queue_at_disks = has_waited_for_link_ && 2 * window_.get_path_rate().value_or(0) > get_disk_rate();
-  const double fraction = will_queue_at_disks ? kQueueingProgressFraction : kProgressFraction;
-  const uint64_t page_count = window_.get_in_flight_bytes() / kPageSize;
-  return {.in_flight_count = page_count,
-          .done_count = static_cast<uint64_t>(fraction * static_cast<double>(page_count))};
-}
-
 double StripeWriter::get_disk_rate() const {
   return selector_.get_total_disk_rate(window_.get_path_rate().value_or(0));
 }
 
 double StripeWriter::get_drain_rate() const {
   // Until the link is measured, it is assumed to be no faster than one disk.
-  return kDrainRateMargin * std::min(get_disk_rate(), window_.get_path_rate().value_or(selector_.get_mean_disk_rate()));
+  return std::min(get_disk_rate(), window_.get_path_rate().value_or(selector_.get_mean_disk_rate()));
 }
 
 double StripeWriter::get_shared_drain_rate() const {
@@ -301,7 +284,7 @@ double StripeWriter::get_shared_drain_rate() const {
   const double sent_bytes_per_byte =
       static_cast<double>(shape.get_width()) / shape.data_count * (1 - 1 / static_cast<double>(holder_count));
   const double link_rate = std::max(*shared_link_rate_, window_.has_sampled_path() ? *window_.get_path_rate() : 0);
-  return std::min(get_drain_rate(), kDrainRateMargin * link_rate / sent_bytes_per_byte);
+  return std::min(get_drain_rate(), link_rate / sent_bytes_per_byte);
 }
 
 // Each node sends to its successors in the set, so simultaneous probes load every link equally.
@@ -323,13 +306,16 @@ Future<> StripeWriter::probe_drain_rate() {
 }
 
 // Stripes measure the whole path, so a probe never overrides them.
-Future<> StripeWriter::refine_drain_rate() {
-  if (window_.has_sampled_path()) {
+Future<> StripeWriter::refine_drain_rate(bool is_simultaneous) {
+  if (window_.has_sampled_path() && !is_simultaneous) {
     co_return Ok{};
   }
-  const std::optional<double> rate =
-      co_await prober_.find_higher_rate(list_probe_peers(), probed_link_rate_.value_or(0));
-  if (rate && !window_.has_sampled_path()) {
+  const double known_rate = (is_simultaneous ? shared_link_rate_ : probed_link_rate_).value_or(0);
+  const std::optional<double> rate = co_await prober_.find_higher_rate(list_probe_peers(), known_rate);
+  if (rate && is_simultaneous) {
+    shared_link_rate_ = rate;
+  }
+  if (rate > probed_link_rate_ && !window_.has_sampled_path()) {
     count_probe<"store.link_rate_raised">();
     window_.set_path_rate(*rate);
     probed_link_rate_ = rate;

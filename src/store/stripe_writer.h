@@ -38,11 +38,10 @@ class StripeWriter : public AsyncScope {
   void close_stripe(const wire::Location& stripe) { open_stripes_.erase(stripe.stripe()); }
   std::vector<wire::Location> get_open_stripes() const;
 
-  FlushProgress estimate_progress() const;
   double get_drain_rate() const;
   double get_shared_drain_rate() const;
   Future<> probe_drain_rate();
-  Future<> refine_drain_rate();
+  Future<> refine_drain_rate(bool is_simultaneous);
 
  private:
   /// Asks each holder of the own set for its status.
