@@ -8,8 +8,9 @@ constexpr Duration kRewriteStepTime = 200ms;
 
 Future<wire::StepResult> rewrite_pages(SimulatedProcess& process, SimulatedMachine& machine, PageRun run,
                                        uint64_t value, Duration step_time) {
+  const ClientThread thread{process.get_client(), 1};
   for (const PageIndex page : run.get_pages()) {
-    co_await machine.mapping.store({process.get_client(), 1}, page * kPageSize, value);
+    co_await machine.mapping.store(thread, page * kPageSize, value);
   }
   co_await sleep_for(machine.clock, step_time);
   co_return wire::StepResult::kNext;
