@@ -13,6 +13,9 @@ namespace {
 constexpr uint64_t kMinReadAheadWindow = 16;
 /// Enough windows to keep many disks busy for one reader.
 constexpr uint64_t kReadAheadWindowCount = 16;
+/// Fast disks and links need more, which a scan gets while that keeps its loads within this latency.
+constexpr uint64_t kMaxExtraWindowCount = 112;
+constexpr Duration kMaxReadAheadLatency = 50ms;
 /// So many short misses, each at most so far beyond the last, also signal a scan.
 constexpr uint64_t kMinAscendingMissCount = 8;
 constexpr uint64_t kMaxMissDistance = 32;
@@ -70,9 +73,22 @@ Blocker PageLoader::load(PageRun window) {
 }
 
 void PageLoader::read_ahead(PageRun window) {
-  if (window.count >= kMinReadAheadWindow) {
+  if (window.count == kMaxRunPageCount) {
+    // A longer read-ahead is renewed less often, since that visits all its entries.
+    const uint64_t stride = (1 + extra_window_count_ / kReadAheadWindowCount) * kMaxRunPageCount;
+    if (window.first / stride != window.end() / stride) {
+      load_ahead(window.end(), stride);
+    }
+  } else if (window.count >= kMinReadAheadWindow) {
     load_ahead(window.end(), window.count);
   }
+}
+
+void PageLoader::adapt_read_ahead(uint64_t page_count, Duration latency) {
+  const uint64_t window_count = page_count / kMaxRunPageCount;
+  extra_window_count_ = latency < kMaxReadAheadLatency
+                            ? std::min(extra_window_count_ + window_count, kMaxExtraWindowCount)
+                            : extra_window_count_ - std::min(extra_window_count_, window_count + 1);
 }
 
 void PageLoader::expedite_load(PageIndex page) {
@@ -86,7 +102,8 @@ void PageLoader::expedite_load(PageIndex page) {
 
 void PageLoader::load_ahead(PageIndex first, uint64_t window_page_count) {
   const uint64_t page_count = std::min(window_page_count * kReadAheadWindowCount, pages_.frames.get_limit() / 8);
-  load_stored_pages({first, page_count}, page_count, pages_.frames.get_available() / 2);
+  load_stored_pages({first, page_count}, std::min<uint64_t>(page_count, store::kMaxStripePageCount),
+                    pages_.frames.get_available() / 2);
 }
 
 void PageLoader::load_stored_pages(PageRun range, uint64_t overrun_count, uint64_t max_page_count) {
@@ -121,7 +138,9 @@ Future<> PageLoader::read_extents(std::vector<wire::OwnedExtent> extents) {
   };
   const auto page_count = static_cast<uint32_t>(get_page_offset(extents.back()) + extents.back().page_count());
   const auto is_awaited = [this](const wire::OwnedExtent& extent) { return !find_awaiting_runs(extent).empty(); };
+  const TimePoint start_time = clock_.now();
   Result<Buffer> data = co_await store_.read_pages(first, page_count).as_result();
+  adapt_read_ahead(page_count, clock_.now() - start_time);
   while (!data && !data.has_error(ErrorCode::kDataLoss) && std::ranges::any_of(extents, is_awaited)) {
     co_await sleep_for(clock_, kLoadRetryDelay);
     data = co_await store_.read_pages(first, page_count).as_result();
@@ -131,33 +150,49 @@ Future<> PageLoader::read_extents(std::vector<wire::OwnedExtent> extents) {
     spdlog::error("pages among {} to {} are unreadable: {}", extents.front().first_page(),
                   get_run(extents.back()).end() - 1, data.error().message);
   }
+  std::vector<std::vector<PageRun>> runs_by_extent;
+  runs_by_extent.reserve(extents.size());
   for (const wire::OwnedExtent& extent : extents) {
-    finish_load(extent,
-                data
-                    ? Result<Buffer>(data->slice(get_page_offset(extent) * kPageSize, get_run(extent).get_byte_count()))
-                    : data,
-                is_lost && page_count == 1);
+    const uint64_t offset = get_page_offset(extent) * kPageSize;
+    runs_by_extent.push_back(
+        install_extent(extent, data ? Result<Buffer>(data->slice(offset, get_run(extent).get_byte_count())) : data));
+  }
+  for (size_t index = 0; index < extents.size(); ++index) {
+    // A waiter would block the event loop until the compute pool has filled the frames.
+    if (data) {
+      co_await pages_.mapping.wait_for_frames(get_run(extents[index]));
+    }
+    wake_waiters(extents[index], runs_by_extent[index], is_lost && page_count == 1);
   }
   co_return Ok{};
 }
 
-void PageLoader::finish_load(const wire::OwnedExtent& extent, const Result<Buffer>& data, bool is_unreadable) {
+std::vector<PageRun> PageLoader::install_extent(const wire::OwnedExtent& extent, const Result<Buffer>& data) {
   pages_.frames.release(extent.page_count());
-  const std::vector<PageRun> runs = find_awaiting_runs(extent);
+  std::vector<PageRun> runs = find_awaiting_runs(extent);
+  for (const PageRun run : runs) {
+    pages_.table.set_awaiting(run, Awaiting::kNothing);
+    if (data) {
+      count_probe<"coherence.load">();
+      cache_.install(run, data->slice((run.first - extent.first_page()) * kPageSize, run.get_byte_count()));
+    }
+  }
+  return runs;
+}
+
+void PageLoader::wake_waiters(const wire::OwnedExtent& extent, const std::vector<PageRun>& runs, bool is_unreadable) {
   const auto set_unreadable = [&](bool value) {
     for (const PageRun run : runs) {
       pages_.table.for_each(run, [&](PageIndex /*page*/, PageEntry& entry) { entry.is_unreadable = value; });
     }
   };
   for (const PageRun run : runs) {
-    pages_.table.set_awaiting(run, Awaiting::kNothing);
     pages_.holds.release(run.first);
-    if (data) {
-      count_probe<"coherence.load">();
-      cache_.install(run, data->slice((run.first - extent.first_page()) * kPageSize, run.get_byte_count()));
-    }
   }
-  set_unreadable(is_unreadable);
+  if (!is_unreadable) {
+    return pages_.waiters.wake(get_run(extent));
+  }
+  set_unreadable(true);
   pages_.waiters.wake(get_run(extent));
   set_unreadable(false);
 }

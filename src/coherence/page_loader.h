@@ -32,7 +32,10 @@ class PageLoader : public AsyncScope {
   void load_stored_pages(PageRun range, uint64_t overrun_count, uint64_t max_page_count);
   /// `extents` are adjacent in one stripe.
   Future<> read_extents(std::vector<wire::OwnedExtent> extents);
-  void finish_load(const wire::OwnedExtent& extent, const Result<Buffer>& data, bool is_unreadable);
+  /// Ends the load of `extent`, with no frames if `data` is an error. Returns the pages that still awaited it.
+  std::vector<PageRun> install_extent(const wire::OwnedExtent& extent, const Result<Buffer>& data);
+  void wake_waiters(const wire::OwnedExtent& extent, const std::vector<PageRun>& runs, bool is_unreadable);
+  void adapt_read_ahead(uint64_t page_count, Duration latency);
   /// Returns the pages of `extent` that still await it. Others have left this node or were deleted.
   std::vector<PageRun> find_awaiting_runs(const wire::OwnedExtent& extent);
 
@@ -43,6 +46,8 @@ class PageLoader : public AsyncScope {
   PageIndex last_missed_page_ = 0;
   /// The number of misses in a row that each came shortly after the one before.
   uint64_t ascending_miss_count_ = 0;
+  /// The number of windows that a scan reads ahead beyond the minimum. It is 0 unless loads complete quickly.
+  uint64_t extra_window_count_ = 0;
   absl::flat_hash_set<uint64_t> damaged_stripes_;
 };
 

@@ -13,6 +13,7 @@
 
 #include "base/duration.h"
 #include "base/system_error.h"
+#include "ipc/userfault.h"
 
 namespace floe {
 namespace {
@@ -20,7 +21,10 @@ namespace {
 /// A smaller operation takes less time than waking a thread.
 constexpr uint64_t kMinQueuedPageCount = 64;
 /// Bounds the memory of the pending writes.
-constexpr uint64_t kMaxQueuedPageCount = 4096;
+constexpr uint64_t kMaxQueuedPageCount = 16384;
+/// Each window covers two such strides. Its empty page tables take up to 512 KiB.
+constexpr uint64_t kWindowStridePageCount = 32768;
+constexpr size_t kMaxWindowCount = 16;
 
 constexpr Duration kAllocationRetryDelay = 50ms;
 
@@ -107,6 +111,7 @@ class FrameFile::Operation {
   }
 
   bool is_complete() const { return is_complete_; }
+  bool is_writing(PageRun run) const { return !is_complete_ && conflicts_with(run, Access::kRead); }
   uint64_t get_written_page_count() const { return access_ == Access::kWrite ? runs_.front().count : 0; }
 
   bool conflicts_with(PageRun run, Access access) const {
@@ -141,7 +146,9 @@ Result<std::unique_ptr<FrameFile>> FrameFile::create(ComputePool& compute) {
   if (!file || ::ftruncate(file.get(), kSpaceSize) != 0) {
     return make_system_error("cannot create a sparse memfd of {} bytes", kSpaceSize);
   }
-  return std::make_unique<FrameFile>(std::move(file), compute);
+  Result<FileDescriptor> userfault = ipc::open_userfault();
+  FLOE_RETURN_IF_ERROR(userfault);
+  return std::make_unique<FrameFile>(std::move(file), *std::move(userfault), compute);
 }
 
 FrameFile::~FrameFile() { complete_operations({0, kSpacePageCount}, Access::kWrite); }
@@ -193,10 +200,14 @@ void FrameFile::complete_operations(PageRun run, Access access) {
   });
 }
 
+bool FrameFile::has_pending_writes(PageRun run) const {
+  return std::ranges::any_of(operations_, [run](const auto& operation) { return operation->is_writing(run); });
+}
+
 Future<> FrameFile::wait_for_writes(PageRun run) {
   std::vector<Future<>> writes;
   for (const std::shared_ptr<Operation>& operation : operations_) {
-    if (operation->conflicts_with(run, Access::kRead) && !operation->is_complete()) {
+    if (operation->is_writing(run)) {
       writes.push_back(operation->completed.wait());
     }
   }
@@ -220,10 +231,30 @@ void FrameFile::submit_write(PageRun run, uint64_t offset, Buffer source) {
       (*operation)->complete();
     }
   }
-  auto write_run = [file = file_.get(), run, offset, source = std::move(source)] {
-    write_frames(file, run, offset, source);
+  // A window takes a third more processor time, so it is only for writes that would wait for each other.
+  auto window = queued_page_count > 0 && source.size() == run.get_byte_count() ? obtain_window(run) : nullptr;
+  auto write_run = [file = file_.get(), run, offset, source = std::move(source), window = std::move(window)] {
+    if (!window || window->fill_frames(run.first, source.span()) < source.size()) {
+      write_frames(file, run, offset, source);
+    }
   };
   submit(std::make_shared<Operation>(std::vector{run}, Access::kWrite, std::move(write_run))).detach();
+}
+
+std::shared_ptr<const FrameWindow> FrameFile::obtain_window(PageRun run) {
+  const auto found = std::ranges::find_if(windows_, [run](const auto& window) { return window->contains(run); });
+  if (found != windows_.end()) {
+    return *found;
+  }
+  const PageRun pages{run.first - run.first % kWindowStridePageCount, 2 * kWindowStridePageCount};
+  const auto window = FrameWindow::create(file_.get(), userfault_.get(), pages);
+  if (!window || !(*window)->contains(run)) {
+    return nullptr;
+  }
+  if (windows_.size() == kMaxWindowCount) {
+    windows_.pop_front();
+  }
+  return windows_.emplace_back(*window);
 }
 
 Future<> FrameFile::submit(std::shared_ptr<Operation> operation) {

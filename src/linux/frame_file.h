@@ -10,6 +10,7 @@
 #include "base/pages.h"
 #include "base/result.h"
 #include "env/compute_pool.h"
+#include "linux/frame_window.h"
 
 namespace floe {
 
@@ -29,7 +30,8 @@ class FrameFile {
  public:
   static Result<std::unique_ptr<FrameFile>> create(ComputePool& compute);
 
-  FrameFile(FileDescriptor file, ComputePool& compute) : file_(std::move(file)), compute_(compute) {}
+  FrameFile(FileDescriptor file, FileDescriptor userfault, ComputePool& compute)
+      : file_(std::move(file)), userfault_(std::move(userfault)), compute_(compute) {}
   ~FrameFile();
 
   int get_descriptor() const { return file_.get(); }
@@ -47,6 +49,7 @@ class FrameFile {
   void truncate();
   /// Returns once no earlier operation conflicts with an `access` to `run`.
   void complete_operations(PageRun run, Access access);
+  bool has_pending_writes(PageRun run) const;
   /// Completes once every earlier write to `run` has taken effect.
   Future<> wait_for_writes(PageRun run);
 
@@ -56,9 +59,13 @@ class FrameFile {
   /// `source` is empty for an allocation.
   void submit_write(PageRun run, uint64_t offset, Buffer source);
   Future<> submit(std::shared_ptr<Operation> operation);
+  /// Returns null if there can be none.
+  std::shared_ptr<const FrameWindow> obtain_window(PageRun run);
 
   const FileDescriptor file_;
+  const FileDescriptor userfault_;  ///< Of this process, for `windows_`.
   ComputePool& compute_;
+  std::deque<std::shared_ptr<const FrameWindow>> windows_;
   bool was_last_operation_write_ = false;
   /// No two conflict. May include complete ones.
   std::deque<std::shared_ptr<Operation>> operations_;

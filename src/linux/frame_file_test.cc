@@ -74,11 +74,33 @@ TEST_F(FrameFileTest, OverlappingOperationsTakeEffectInOrder) {
   }
 }
 
+TEST_F(FrameFileTest, ConcurrentWritesFillAbsentAndPresentFramesInManyWindows) {
+  constexpr size_t kSize = 256 * kPageSize;
+  constexpr uint64_t kWriteCount = 100;
+  const auto get_offset = [](uint64_t index) { return (index + 1) * (64 << 20) - kSize / 2; };
+  std::vector<Buffer> sources;
+  for (uint64_t index = 0; index < kWriteCount; ++index) {
+    sources.push_back(make_buffer(kSize, static_cast<std::byte>(index + 1)));
+    if (index % 3 == 0) {
+      file->allocate({get_offset(index) / kPageSize + index, 1});
+    }
+  }
+  for (uint64_t index = 0; index < kWriteCount; ++index) {
+    file->write(get_offset(index), sources[index]);
+  }
+  const Buffer actual = Buffer::allocate(kSize);
+  for (uint64_t index = 0; index < kWriteCount; ++index) {
+    file->read(get_offset(index), actual.span());
+    ASSERT_TRUE(actual.as_text() == sources[index].as_text()) << "write " << index;
+  }
+  EXPECT_EQ(get_status(*file).st_blocks * 512, kWriteCount * kSize);
+}
+
 TEST_F(FrameFileTest, CompletedOperationsAreVisibleThroughTheDescriptor) {
   file->write(0, make_buffer(kPageSize, std::byte{1}));
   file->allocate({1, 4095});
   file->write(4096 * kPageSize, make_buffer(128 * kPageSize, std::byte{7}));
-  file->complete_operations({4096 + 127, 1}, Access::kRead);
+  file->complete_operations({4095, 2}, Access::kRead);
   EXPECT_GE(get_status(*file).st_blocks * 512, (4096 + 128) * kPageSize);
   std::byte last_byte{};
   ASSERT_EQ(::pread(file->get_descriptor(), &last_byte, 1, (4096 + 128) * kPageSize - 1), 1);

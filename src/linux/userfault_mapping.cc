@@ -10,12 +10,17 @@
 #include "linux/memory_limit.h"
 
 namespace floe {
+namespace {
+
+/// The most pages that the answer to one fault usually maps.
+constexpr uint64_t kFaultLookaheadPageCount = 128;
+
+}  // namespace
 
 Result<std::unique_ptr<UserfaultMapping>> UserfaultMapping::open(EventLoop& loop, ComputePool& compute) {
   if (const long page_size = ::sysconf(_SC_PAGESIZE); page_size != kPageSize) {
     return make_error(ErrorCode::kSystem, "this kernel's page size is {} bytes: Floe needs {}", page_size, kPageSize);
   }
-  FLOE_RETURN_IF_ERROR(ipc::open_userfault());
   FLOE_RETURN_IF_ERROR(check_overcommit_policy());
   Result<std::unique_ptr<FrameFile>> frames = FrameFile::create(compute);
   FLOE_RETURN_IF_ERROR(frames);
@@ -193,15 +198,28 @@ void UserfaultMapping::wait_for_faults(ClientId client) {
 }
 
 void UserfaultMapping::handle_faults(ClientId client) {
-  ClientPageTable& page_table = *page_tables_.at(client);
-  for (const PageFault& fault : page_table.read_faults()) {
-    if (page_table.is_retired()) {
-      page_table.wake({fault.page, 1});  // The fault raced with `reset`. Its retry raises SIGBUS.
-    } else if (page_table.allows(fault.page, fault.access)) {
-      page_table.restore(fault.page);
-    } else if (fault_handler_) {
-      fault_handler_(fault);
+  for (const PageFault& fault : page_tables_.at(client)->read_faults()) {
+    // Mapping frames that are still being written would block the event loop.
+    if (const PageRun run{fault.page, kFaultLookaheadPageCount}; frames_->has_pending_writes(run)) {
+      frames_->wait_for_writes(run).then(guard([this, fault](const Result<>& /*result*/) { handle_fault(fault); }));
+    } else {
+      handle_fault(fault);
     }
+  }
+}
+
+void UserfaultMapping::handle_fault(const PageFault& fault) {
+  const auto found = page_tables_.find(fault.client);
+  if (found == page_tables_.end()) {
+    return;
+  }
+  ClientPageTable& page_table = *found->second;
+  if (page_table.is_retired()) {
+    page_table.wake({fault.page, 1});  // The fault raced with `reset`. Its retry raises SIGBUS.
+  } else if (page_table.allows(fault.page, fault.access)) {
+    page_table.restore(fault.page);
+  } else if (fault_handler_) {
+    fault_handler_(fault);
   }
 }
 

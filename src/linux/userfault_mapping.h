@@ -64,6 +64,7 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
  private:
   void wait_for_faults(ClientId client);
   void handle_faults(ClientId client);
+  void handle_fault(const PageFault& fault);
   /// Removes `page` from the page tables of all clients, and preserves its frame.
   void unmap_page(PageIndex page);
   /// Precedes every use of the frames of `run`.
