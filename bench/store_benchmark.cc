@@ -28,6 +28,7 @@ struct Scenario {
   /// Whether the dirty bytes of a writer are inversely proportional to its rank, rather than equal.
   bool is_zipf = false;
   Duration sync_latency = 8ms;
+  uint64_t buffer_limit = 64 << 20;
 };
 
 /// The writers of a real cut start within about this time of each other.
@@ -81,6 +82,7 @@ void run_scenario(const Scenario& scenario) {
   for (size_t index = 0; index < scenario.writer_count; ++index) {
     const size_t writer = index * scenario.writer_stride;
     const Duration delay(mix_bits(index) % kStartSpread.count());
+    cluster.get_store(writer).set_buffer_limit(scenario.buffer_limit);
     flushes.push_back(flush_after(cluster, delay, writer, pages.slice(0, sizes[index])));
   }
   FLOE_CHECK(cluster.run(wait_for_all(std::move(flushes))));
@@ -130,10 +132,10 @@ int main(int argc, char** argv) {
       {"1gbe-zipf", 16, 150, 125, 1500, 16, 1, false, true},
       {"10gbe-hot1", 64, 150, 1250, 3000, 1},
       {"10gbe-even", 16, 150, 1250, 3750, 16},
-      {"3gbe-even", 16, 150, 340, 12500, 16},
-      {"3gbe-4-even", 4, 150, 340, 3000, 4},
+      {"3gbe-even", 16, 150, 340, 12500, 16, 1, false, false, std::chrono::milliseconds(8), 256 << 20},
+      {"3gbe-4-even", 4, 150, 340, 3000, 4, 1, false, false, std::chrono::milliseconds(8), 256 << 20},
       // A disk that is limited to 250 operations a second, of which a sync takes 10.
-      {"3gbe-slow-sync", 16, 135, 340, 12500, 16, 1, false, false, std::chrono::milliseconds(40)},
+      {"3gbe-slow-sync", 16, 135, 340, 12500, 16, 1, false, false, std::chrono::milliseconds(40), 256 << 20},
   };
   fmt::print(
       "scenario          seconds roofline_s  ratio amplification rewrites achieved_MB/s probed_MB/s final_MB/s\n");

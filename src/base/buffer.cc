@@ -1,12 +1,18 @@
 #include "base/buffer.h"
 
 #include <algorithm>
+#include <atomic>
 #include <new>
 
 #include "base/check.h"
 #include "base/pages.h"
 
 namespace floe {
+namespace {
+
+std::atomic<size_t> total_aligned_size = 0;
+
+}  // namespace
 
 Buffer Buffer::allocate(size_t size) {
   const std::shared_ptr<void> owner(operator new(size), [](void* data) { operator delete(data); });
@@ -15,9 +21,12 @@ Buffer Buffer::allocate(size_t size) {
 
 // Before version 2.38, glibc cannot reuse a freed aligned block for an equal one, and the heap grows severalfold.
 Buffer Buffer::allocate_aligned(size_t size) {
+  total_aligned_size.fetch_add(size, std::memory_order_relaxed);
   const Buffer padded = allocate(size + kPageSize - 1);
   return padded.slice(-reinterpret_cast<uintptr_t>(padded.data()) % kPageSize, size);
 }
+
+size_t Buffer::get_total_aligned_size() { return total_aligned_size; }
 
 Buffer Buffer::copy_from(std::span<const std::byte> bytes) {
   Buffer buffer = allocate(bytes.size());

@@ -20,6 +20,8 @@ class Buffer {
   static Buffer allocate(size_t size);
   /// Returns uninitialized bytes, aligned to a page for direct I/O.
   static Buffer allocate_aligned(size_t size);
+  /// The sum of the sizes of all calls of `allocate_aligned` in this process.
+  static size_t get_total_aligned_size();
   static Buffer copy_from(std::span<const std::byte> bytes);
   static Buffer copy_from(std::string_view text) { return copy_from(std::as_bytes(std::span(text))); }
 

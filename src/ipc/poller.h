@@ -16,6 +16,7 @@ class Poller {
 
   /// This thread has let a task start its next round.
   void record_round_start() { policy_.record_round_start(std::chrono::steady_clock::now()); }
+  void record_bulk_transfer() { policy_.record_bulk_transfer(std::chrono::steady_clock::now()); }
 
   /// Calls `poll` until it returns true. If polling is not worthwhile or has lasted too long, calls `block` instead.
   template <typename Poll, typename Block>

@@ -9,6 +9,8 @@ constexpr Duration kLoadCheckInterval = 1ms;
 constexpr int kAveragedWaitCount = 64;
 /// Bounds the number of short waits after which an idle thread polls again.
 constexpr Duration kMaxRecordedWait = 100ms;
+/// A bulk transfer counts as running for this long after each of its packets.
+constexpr Duration kBulkTransferTime = 20ms;
 
 /// The wake-ups of one barrier cost about 1% of a round of this length.
 constexpr Duration kMaxPolledRoundTime = 50ms;
@@ -50,6 +52,9 @@ double PollingPolicy::get_max_core_load(TimePoint now) const {
   if (round_start_time_ && now - *round_start_time_ < kMaxPolledRoundTime) {
     const bool is_computing = wait_start_time_ - *round_start_time_ < kRoundStartTime;
     return is_computing && now - wait_start_time_ > max_mean_wait_ ? kMaxLoadWhileComputing : 1;
+  }
+  if (now - bulk_transfer_time_ < kBulkTransferTime) {
+    return 0;
   }
   return mean_wait_ < max_mean_wait_ && now - wait_start_time_ < max_poll_time_ ? 1 : 0;
 }

@@ -21,6 +21,8 @@ class PollingPolicy {
       : max_mean_wait_(max_mean_wait), max_poll_time_(max_poll_time), read_core_load_(std::move(read_core_load)) {}
 
   void record_round_start(TimePoint now) { round_start_time_ = now; }
+  /// The short waits of a bulk transfer are no reason to poll: it needs the cores, and not a low latency.
+  void record_bulk_transfer(TimePoint now) { bulk_transfer_time_ = now; }
 
   void start_wait(TimePoint now);
   /// Called before each attempt of a wait, until it returns false or the attempt succeeds.
@@ -38,6 +40,7 @@ class PollingPolicy {
 
   Duration mean_wait_ = 2 * max_mean_wait_;
   std::optional<TimePoint> round_start_time_;
+  TimePoint bulk_transfer_time_;
   TimePoint wait_start_time_;
   TimePoint attempt_start_time_;
 

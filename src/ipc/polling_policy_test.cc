@@ -38,6 +38,14 @@ TEST_F(PollingPolicyTest, PollsForABoundedTimeAfterShortWaits) {
   EXPECT_EQ(run_wait(1s), 4ms);
 }
 
+TEST_F(PollingPolicyTest, PollsOnlyForRoundsDuringABulkTransfer) {
+  run_short_waits();
+  policy_.record_bulk_transfer(now_);
+  EXPECT_EQ(run_wait(100us), 0s);
+  policy_.record_round_start(now_);
+  EXPECT_EQ(run_wait(100us), 100us);
+}
+
 TEST_F(PollingPolicyTest, NeverPollsOnAnOversubscribedMachine) {
   core_load_ = 1.1;
   run_short_waits();

@@ -26,6 +26,8 @@ class EventLoop : public Executor, public Clock {
 
   /// A task has been released from a barrier. The events of the next one are worth polling for.
   void record_round_start() { poller_.record_round_start(); }
+  /// A large packet has crossed the bulk lane. The events of such a transfer are not worth polling for.
+  void record_bulk_transfer() { poller_.record_bulk_transfer(); }
 
   /// Runs callbacks until `stop`.
   void run();

@@ -15,11 +15,12 @@
 namespace floe {
 namespace {
 
-constexpr size_t kMaxWorkerCount = 4;
+constexpr size_t kMaxWorkerCount = 6;
 /// The rate limit that one worker sustains in both directions at once.
 constexpr uint64_t kBytesPerSecondPerWorker = 400'000'000;
 /// Further connections wait in the kernel's backlog.
 constexpr size_t kMaxIncomingHandshakeCount = 1024;
+constexpr size_t kMinBulkTransferSize = 64 << 10;
 constexpr Duration kAcceptRetryDelay = 100ms;
 
 /// A thread that runs the channels of lanes other than the control lane.
@@ -157,6 +158,7 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
   void send(NodeId peer, Lane lane, Packet packet, Duration time_to_live) override {
     FLOE_CHECK(std::max(packet.header.size(), packet.payload.size()) <= kMaxPacketPartSize,
                "header size {}, payload size {}", packet.header.size(), packet.payload.size());
+    record_packet(lane, packet);
     get_link(peer, lane).send(std::move(packet), time_to_live);
   }
 
@@ -201,6 +203,7 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
     if (!link) {
       asio::io_context& thread = lane == Lane::kControl ? context_.loop.get_context() : assign_worker();
       link = std::make_unique<Link>(context_, peer.shared, lane, thread, [this, peer_id, lane](Packet packet) {
+        record_packet(lane, packet);
         if (const auto receiver = receiver_;
             receiver && !revoked_nodes_.contains(peer_id)) {  // The copy lets a receiver replace itself.
           (*receiver)(peer_id, lane, std::move(packet));
@@ -208,6 +211,12 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
       });
     }
     return *link;
+  }
+
+  void record_packet(Lane lane, const Packet& packet) const {
+    if (lane == Lane::kBulk && packet.payload.size() >= kMinBulkTransferSize) {
+      context_.loop.record_bulk_transfer();
+    }
   }
 
   asio::io_context& assign_worker() {

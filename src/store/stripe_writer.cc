@@ -231,9 +231,10 @@ double StripeWriter::get_straggler_seconds(bool is_relayed) const {
 std::optional<NodeId> StripeWriter::choose_relay(const ScatterRequest& request) {
   // The path rate of a relayed flush can match the disks', although the link could not carry the parity too.
   const double amplification = static_cast<double>(request.message.holders.size()) / request.message.data_count;
-  const bool would_parity_fill_link = probed_link_rate_ && *probed_link_rate_ < amplification * get_disk_rate();
-  const bool is_link_limited = has_waited_for_link_ || would_parity_fill_link ||
-                               window_.get_path_rate().value_or(0) < kLinkLimitedFraction * get_disk_rate();
+  // Disks that share a device or a network are slower together than the sum of their rates, which only stripes show.
+  const double rate = window_.has_sampled_path() ? *window_.get_path_rate() / kLinkLimitedFraction : get_disk_rate();
+  const bool is_link_limited =
+      has_waited_for_link_ || probed_link_rate_.value_or(0) < amplification * std::min(rate, get_disk_rate());
   if (!is_link_limited || window_.get_in_flight_bytes() <= request.payload.size() ||
       request.message.holders.size() <= kMaxParityCount) {
     return std::nullopt;
