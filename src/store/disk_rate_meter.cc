@@ -112,6 +112,8 @@ void DiskRateMeter::end_batch(bool has_succeeded) {
   const double elapsed = std::max(kMinSeconds, to_seconds(clock_.now() - start));
   const auto bytes = static_cast<double>(batch_bytes_);
   if (has_succeeded) {
+    spdlog::debug("wrote a batch of {} bytes in {:.1f} ms, {:.1f} of them in the sync{}", batch_bytes_, 1e3 * elapsed,
+                  1e3 * get_sync_seconds(), follows_idle_time ? ", after idle time" : "");
     sync_seconds_ = std::lerp(sync_seconds_, std::min(kMaxSyncSeconds, get_sync_seconds()), kSyncWeight);
   }
   if (follows_idle_time) {

@@ -24,7 +24,7 @@ constexpr Duration kFlushStartSpread = 20ms;
 constexpr Duration kMinStragglerDelay = 300ms;
 constexpr Duration kRetryDelay = 20ms;
 constexpr uint32_t kMaxBackoffExponent = 5;
-/// A path rate below this part of the disks' rate shows that the link is the limit.
+/// A link counts as the limit of a flush that needs this fraction of its rate.
 constexpr double kLinkLimitedFraction = 0.9;
 
 constexpr size_t kProbePeerCount = 4;
