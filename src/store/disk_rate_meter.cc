@@ -20,8 +20,11 @@ constexpr Duration kProbeGap = 3ms;
 
 constexpr double kBatchSeconds = 0.1;
 /// A batch is longer, up to kMaxBatchSeconds, if its sync would take more than this fraction of it.
-constexpr double kMaxSyncFraction = 1.0 / 12;
+constexpr double kMaxSyncFraction = 1.0 / 24;
 constexpr double kMaxBatchSeconds = 0.5;
+/// A slower disk than this is throttled or failing, and shorter batches show a change of its rate sooner.
+constexpr double kSlowDiskRate = 50e6;
+constexpr double kMaxSlowDiskSyncFraction = 1.0 / 12;
 /// The weight of a sync in the moving average, and the most that a stalled one counts.
 constexpr double kSyncWeight = 0.25;
 constexpr double kMaxSyncSeconds = 0.1;
@@ -171,7 +174,8 @@ double DiskRateMeter::get_rate() const {
 }
 
 double DiskRateMeter::get_batch_seconds() const {
-  return std::clamp(sync_seconds_ / kMaxSyncFraction, kBatchSeconds, kMaxBatchSeconds);
+  const double sync_fraction = rate_ < kSlowDiskRate ? kMaxSlowDiskSyncFraction : kMaxSyncFraction;
+  return std::clamp(sync_seconds_ / sync_fraction, kBatchSeconds, kMaxBatchSeconds);
 }
 
 uint64_t DiskRateMeter::get_batch_size_limit() const {

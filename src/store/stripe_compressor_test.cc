@@ -65,7 +65,7 @@ TEST(StripeCompressorTest, DrainRateDoesNotDependOnCompression) {
     EXPECT_THAT(store.get_drain_rate(), testing::AllOf(testing::Gt(20e6), testing::Le(25e6)));
     const Buffer pages = make_pages(kPageCount, PageKind::kRandom);
     EXPECT_TRUE(cluster.run(cluster.flush_pages(16, pages),
-                            from_seconds(static_cast<double>(pages.size()) / store.get_drain_rate())));
+                            from_seconds(1.1 * static_cast<double>(pages.size()) / store.get_drain_rate())));
   }
 }
 

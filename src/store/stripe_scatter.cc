@@ -35,6 +35,7 @@ class ReplyCollector : public std::enable_shared_from_this<ReplyCollector> {
     std::erase(pending_holders_, holder);
     if (reply) {
       report_.outcomes.emplace_back(reply->status, holder, 0);
+      batch_duration_ = std::max<Duration>(batch_duration_, reply->status.batch_milliseconds() * 1ms);
       report_.disk_seconds = std::max(report_.disk_seconds, reply->disk_seconds);
     } else {
       add_failure(holder, reply.error().code);
@@ -43,8 +44,9 @@ class ReplyCollector : public std::enable_shared_from_this<ReplyCollector> {
       promise_.set(std::move(report_));
     } else if (pending_holders_.size() <= kMaxParityCount && min_straggler_delay_ > 0s && !has_straggler_timer_) {
       has_straggler_timer_ = true;
-      clock_.schedule(std::max(min_straggler_delay_, kStragglerFactor * (clock_.now() - start_)),
-                      [self = shared_from_this()] { self->report_stragglers(); });
+      clock_.schedule(
+          std::max(min_straggler_delay_, kStragglerFactor * std::max(batch_duration_, clock_.now() - start_)),
+          [self = shared_from_this()] { self->report_stragglers(); });
     }
   }
 
@@ -66,6 +68,8 @@ class ReplyCollector : public std::enable_shared_from_this<ReplyCollector> {
   Clock& clock_;
   TimePoint start_;
   Duration min_straggler_delay_;
+  /// The longest of the holders that have answered. A healthy holder may need two batches more than they did.
+  Duration batch_duration_{};
   std::vector<NodeId> pending_holders_;
   bool has_straggler_timer_ = false;
   wire::ScatterReportT report_;

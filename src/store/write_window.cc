@@ -9,14 +9,17 @@ namespace {
 
 constexpr Duration kTargetLatency = 400ms;
 /// A disk's batches are full only if a stripe may wait for the batch before its own, and for its own.
-constexpr int kTargetBatchCount = 2;
+constexpr double kTargetBatchCount = 2.5;
+/// A writer that is behind its competitors has a longer target, by up to this factor, so that all finish together.
+constexpr double kMaxTargetFactor = 1.2;
 /// One stripe for each stage: the writer's link, the relay's link and the disks.
 constexpr double kPipelineStripeCount = 3;
 /// The stripes that are sent before any holder has reported. Those that meet a slow disk are written twice.
 constexpr double kInitialStripeCount = 2;
 /// This many writers fill each other's pipelines.
 constexpr size_t kSaturatingWriterCount = 8;
-/// Among them, one with less than this fraction of the mean pending bytes sends one stripe at a time.
+/// Among them, one with less than this fraction of the mean pending bytes sends one stripe at a time, if its window is
+/// near the minimum.
 constexpr double kMinorWriterWeight = 0.4;
 constexpr Duration kIdleResetDelay = 1s;
 constexpr Duration kMinSampleDuration = 800ms;
@@ -36,9 +39,10 @@ void WriteWindow::set_competitors(const Competitors& competitors) {
   const size_t writer_count = competitors.writer_count + 1;
   const double weight =
       own_bytes * static_cast<double>(writer_count) / (own_bytes + static_cast<double>(competitors.pending_bytes));
+  target_factor_ = std::clamp(weight, 1 / kMaxTargetFactor, kMaxTargetFactor);
   const bool is_saturated = writer_count >= kSaturatingWriterCount;
   min_stripe_count_ = kPipelineStripeCount * std::max(1.0, weight) - (is_saturated ? 1 : 0);
-  if (is_saturated && weight < kMinorWriterWeight) {
+  if (is_saturated && weight < kMinorWriterWeight && stripe_count_ <= kPipelineStripeCount + 1) {
     stripe_count_ = min_stripe_count_ = 1;
   }
   capacity_.notify_all();
@@ -88,7 +92,8 @@ void WriteWindow::add_stripe(uint64_t byte_count, uint64_t stripe_size) {
 void WriteWindow::complete_stripe(const Completion& completion) {
   const bool is_window_full = capacity_.has_waiters() || in_flight_bytes_ >= get_size();
   const double step = std::min(1.0, static_cast<double>(completion.byte_count) / static_cast<double>(stripe_size_));
-  const Duration target_latency = std::max(kTargetLatency, kTargetBatchCount * completion.batch_duration);
+  const Duration target_latency = from_seconds(
+      target_factor_ * std::max(to_seconds(kTargetLatency), kTargetBatchCount * to_seconds(completion.batch_duration)));
   if (completion.latency > target_latency) {
     stripe_count_ = std::max(kInitialStripeCount, stripe_count_ - step / 2);
   } else if (is_window_full && get_size() < size_limit_) {
