@@ -62,7 +62,7 @@ TEST(StripeCompressorTest, DrainRateDoesNotDependOnCompression) {
     ASSERT_TRUE(cluster.run(store.probe_drain_rate()));
     ASSERT_TRUE(cluster.run(cluster.flush_pages(16, make_pages(kPageCount, kind)),
                             from_seconds(kPageCount * kPageSize / 25e6 / 2)));
-    EXPECT_THAT(store.get_drain_rate(), testing::AllOf(testing::Gt(20e6), testing::Le(25e6)));
+    EXPECT_THAT(store.get_drain_rate(), testing::AllOf(testing::Gt(23e6), testing::Le(26e6)));
     const Buffer pages = make_pages(kPageCount, PageKind::kRandom);
     EXPECT_TRUE(cluster.run(cluster.flush_pages(16, pages),
                             from_seconds(1.1 * static_cast<double>(pages.size()) / store.get_drain_rate())));
