@@ -6,7 +6,7 @@
 namespace floe {
 namespace {
 
-/// A node is hot if its dirty pages take this long to flush, or are half of what it can flush in time.
+/// A node is hot if its dirty pages take this long at its shared rate, or are half of what it can flush in time.
 constexpr double kHotFlushSeconds = 1;
 
 }  // namespace
@@ -17,8 +17,9 @@ Future<> LinkProbeScheduler::run() {
     const std::vector<NodeId> hot_nodes = list_hot_nodes();
     const auto is_due = [this](const Schedule& schedule) { return schedule.due_time <= context_.clock.now(); };
     const auto due_node = std::ranges::find_if(hot_nodes, [&](NodeId node) { return is_due(schedules_[node]); });
-    const wire::MeasureRatesRequestT request{.is_simultaneous = !has_relays(hot_nodes.size(), nodes.size())};
-    if (request.is_simultaneous ? !is_due(simultaneous_schedule_) : due_node == hot_nodes.end()) {
+    const wire::MeasureRatesRequestT request{.is_simultaneous = !has_relays(hot_nodes.size(), nodes.size()) &&
+                                                                is_due(simultaneous_schedule_)};
+    if (!request.is_simultaneous && due_node == hot_nodes.end()) {
       co_await context_.monitor.wait_for_reports();
       continue;
     }
@@ -35,7 +36,7 @@ Future<> LinkProbeScheduler::run() {
 std::vector<NodeId> LinkProbeScheduler::list_hot_nodes() const {
   const auto get_flush_seconds = [this](NodeId node) {
     const wire::NodeReportT& report = context_.monitor.get_report(node);
-    return static_cast<double>(report.dirty_count * kPageSize) / std::max(1.0, report.drain_rate);
+    return static_cast<double>(report.dirty_count * kPageSize) / std::max(1.0, report.shared_drain_rate);
   };
   std::vector<NodeId> nodes = list_participants(context_.get_record());
   std::erase_if(nodes, [&](NodeId node) {

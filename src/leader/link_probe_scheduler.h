@@ -6,7 +6,7 @@
 
 namespace floe {
 
-/// Lets the nodes with many dirty pages probe their links again: one at a time, or all at once if they are many.
+/// Lets the nodes with many dirty pages probe their links again: one at a time, and all at once if they are many.
 ///
 /// The first probes run on all nodes at once, so they measure a share of the fabric and of any common processors, and
 /// compete with the start-up. That understates a hot node's rate, which lowers its dirty limit and raises the predicted
