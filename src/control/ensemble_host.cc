@@ -17,6 +17,7 @@ constexpr Duration kFormationTimeout = 20s;
 EnsembleHost::EnsembleHost(wire::Router& router, Random& random, MetadataStore& metadata, Replica& replica)
     : messenger_(router, kAnyGeneration),
       clock_(router.get_clock()),
+      network_(router.get_network()),
       random_(random),
       metadata_(metadata),
       replica_(replica) {
@@ -81,7 +82,8 @@ Future<ClusterRecord> EnsembleHost::form_ensemble(ClusterRecord record, std::vec
                                     .nodes = record.controllers};
   request.authority = co_await metadata_.create_authority();
   for (const NodeId node : record.controllers) {
-    request.addresses.push_back(find_member(record, node)->address);
+    // etcd would resolve a name at every reconnect, also while the name server has no power.
+    request.addresses.push_back(network_.get_numeric_address(find_member(record, node)->address));
   }
   std::vector<Future<>> starts;
   starts.reserve(record.controllers.size());

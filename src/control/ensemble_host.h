@@ -57,6 +57,7 @@ class EnsembleHost : public AsyncScope {
 
   wire::Messenger messenger_;
   Clock& clock_;
+  Network& network_;
   Random& random_;
   MetadataStore& metadata_;
   Replica& replica_;

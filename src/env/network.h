@@ -49,6 +49,9 @@ class Network {
   /// Sets the HOST:PORT of `peer`. The address of a peer that connects to this node is learned from its handshake.
   virtual void set_address(NodeId peer, const std::string& address) = 0;
 
+  /// Returns the HOST:PORT `address` with the last known IP address of its host, or unchanged if none is known.
+  virtual std::string get_numeric_address(const std::string& address) { return address; }
+
   /// Queues `packet` without blocking. `peer` is not this node. A packet whose transmission has not begun within
   /// `time_to_live` is discarded, which bounds the queue to an unreachable peer.
   virtual void send(NodeId peer, Lane lane, Packet packet, Duration time_to_live) = 0;

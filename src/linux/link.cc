@@ -9,15 +9,22 @@ namespace {
 
 constexpr Duration kMinBackoff = 5ms;
 constexpr Duration kMaxBackoff = 500ms;
+/// A peer that cannot be reached is usually dead, and each attempt costs the relay a TLS handshake.
+constexpr Duration kMinRelayBackoff = 2s;
+constexpr Duration kMaxRelayBackoff = 16s;
+/// How often a relayed link tries the direct path again.
+constexpr Duration kDirectDialInterval = 10s;
 
 }  // namespace
 
-Link::Link(LinkContext& context, LinkPeer& peer, Lane lane, asio::io_context& thread, Function<void(Packet)> receiver)
+Link::Link(LinkContext& context, LinkPeer& peer, Lane lane, asio::io_context& thread, Function<void(Packet)> receiver,
+           Function<const LinkPeer*()> choose_relay)
     : context_(context),
       peer_(peer),
       lane_(lane),
       thread_(thread),
       receiver_(std::move(receiver)),
+      choose_relay_(std::move(choose_relay)),
       channel_(std::make_shared<LinkChannel>(context, thread, lane, static_cast<LinkChannel::Observer&>(*this))),
       backoff_timer_(context.loop),
       jitter_(context.incarnation + to_index(peer.id)) {}
@@ -46,6 +53,8 @@ void Link::disconnect() {
   is_kept_open_ = false;
   is_connected_ = false;
   dial_.reset();
+  relay_dial_.reset();
+  relay_time_.reset();
   backoff_timer_.cancel();
   backoff_ = {};
   run_on_channel([this] { channel_->discard_packets(); });
@@ -79,7 +88,9 @@ bool Link::adopt(EstablishedConnection established) {
   }
   if (candidate.is_dialed_by_lower_id) {
     dial_.reset();
+    relay_dial_.reset();
   }
+  relay_time_.reset();
   latest_connection_ = candidate;
   is_connected_ = true;
   backoff_timer_.cancel();
@@ -108,7 +119,8 @@ void Link::handle_connection_loss(uint64_t connection_number, Error error) {
 }
 
 void Link::dial_if_needed() {
-  if (is_connected_ || dial_ || backoff_timer_.is_pending() || !(is_kept_open_ || has_demand_)) {
+  const bool is_needed = is_connected_ ? latest_connection_.is_relayed : is_kept_open_ || has_demand_;
+  if (!is_needed || dial_ || backoff_timer_.is_pending()) {
     return;
   }
   if (peer_.address.empty()) {
@@ -118,17 +130,54 @@ void Link::dial_if_needed() {
   dial_ = std::make_shared<LinkHandshake>(
       context_, [this](Result<EstablishedConnection> result) { handle_dial_result(std::move(result)); });
   dial_->dial(peer_.id, lane_, peer_.address);
+  if (!is_connected_ && has_demand_) {
+    dial_relay_if_due();
+  }
+}
+
+void Link::dial_relay_if_due() {
+  const TimePoint now = context_.loop.now();
+  if (!relay_time_) {
+    relay_backoff_ = kMinRelayBackoff;
+    relay_time_ = peer_.relay == NodeId::kNone ? now + relay_backoff_ : now;
+  }
+  const LinkPeer* relay = now >= *relay_time_ ? choose_relay_() : nullptr;
+  if (relay == nullptr) {
+    return;
+  }
+  relay_time_ = now + relay_backoff_;
+  relay_backoff_ = std::min(2 * relay_backoff_, kMaxRelayBackoff);
+  relay_dial_ =
+      std::make_shared<LinkHandshake>(context_, [this, relay = relay->id](Result<EstablishedConnection> result) {
+        handle_relay_result(relay, std::move(result));
+      });
+  relay_dial_->dial(relay->id, lane_, relay->address, peer_.id);
+}
+
+void Link::handle_relay_result(NodeId relay, Result<EstablishedConnection> result) {
+  relay_dial_.reset();
+  if (!result || !adopt(std::move(*result))) {
+    return;
+  }
+  if (std::exchange(peer_.relay, relay) == NodeId::kNone) {
+    spdlog::warn("node {} at {} is reachable only through node {}", peer_.id, peer_.address, relay);
+  }
+  latest_connection_.is_relayed = true;
+  backoff_timer_.start(kDirectDialInterval, [this] { dial_if_needed(); });
 }
 
 void Link::handle_dial_result(Result<EstablishedConnection> result) {
   dial_.reset();
   if (result) {
+    peer_.relay = NodeId::kNone;
     adopt(std::move(*result));
   } else if (!is_connected_) {
     record_failure(result.error());
   }
   if (!is_connected_) {
     start_backoff();
+  } else if (latest_connection_.is_relayed) {
+    backoff_timer_.start(kDirectDialInterval, [this] { dial_if_needed(); });
   }
 }
 

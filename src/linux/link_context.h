@@ -50,6 +50,8 @@ struct LinkContext {
   TlsContext tls;
   LinkThrottle send_throttle;
   LinkThrottle receive_throttle;
+  /// The address of this node on its last connection, for when `source_address` is unspecified.
+  std::optional<asio::ip::address> connected_address{};
   RateLimitedLog refusal_log{spdlog::level::warn};
   RateLimitedLog outage_log{spdlog::level::info};
 };

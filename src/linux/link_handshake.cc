@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "linux/bind_weak.h"
+#include "linux/host_cache.h"
 
 namespace floe {
 namespace {
@@ -17,8 +18,9 @@ constexpr Duration kHandshakeTimeout = 10s;
 LinkHandshake::LinkHandshake(LinkContext& context, Completion completion)
     : context_(context), completion_(std::move(completion)), start_time_(context.loop.now()), timeout_(context.loop) {}
 
-void LinkHandshake::dial(NodeId peer, Lane lane, const std::string& address) {
+void LinkHandshake::dial(NodeId peer, Lane lane, const std::string& address, NodeId relay_target) {
   dialed_peer_ = peer;
+  relay_target_ = relay_target;
   lane_ = lane;
   context_.loop.post(bind_weak(this, [this, address] { resolve(address); }));
 }
@@ -33,17 +35,8 @@ void LinkHandshake::resolve(const std::string& address) {
   if (!parsed) {
     return finish(parsed.error());
   }
-  std::error_code parse_error;
-  if (const auto literal = asio::ip::make_address(parsed->host, parse_error); !parse_error) {
-    return connect({literal, parsed->port});  // Spares the resolver's thread.
-  }
-  resolver_.emplace(context_.loop.get_context());
-  resolver_->async_resolve(
-      TcpEndpoint(context_.source_address, 0).protocol(), parsed->host, std::to_string(parsed->port),
-      asio::ip::tcp::resolver::numeric_service, bind_weak(this, [this](std::error_code error, const auto& entries) {
-        error ? finish(make_error(ErrorCode::kNotFound, "cannot resolve the host: {}", error.message()))
-              : connect(entries.begin()->endpoint());
-      }));
+  const Result<TcpEndpoint> endpoint = find_endpoint(*parsed, context_.source_address);
+  endpoint ? connect(*endpoint) : finish(endpoint.error());
 }
 
 void LinkHandshake::connect(const TcpEndpoint& endpoint) {
@@ -88,9 +81,21 @@ void LinkHandshake::advance() {
     wait_for(TcpSocket::wait_write);
   } else if (!*is_exchanged) {
     wait_for(TcpSocket::wait_read);
+  } else if (relay_target_ != NodeId::kNone && validate_hello()) {
+    start_relayed_handshake();
   } else {
     finish(validate_hello());
   }
+}
+
+void LinkHandshake::start_relayed_handshake() {
+  dialed_peer_ = std::exchange(relay_target_, NodeId::kNone);
+  connection_ = std::make_unique<TlsConnection>(*context_.tls, std::move(connection_->get_socket()),
+                                                TlsConnection::Role::kDialer);
+  authenticated_peer_.reset();
+  peer_hello_size_ = 0;
+  has_peer_hello_ = false;
+  advance();
 }
 
 Result<bool> LinkHandshake::exchange_hellos() {
@@ -134,7 +139,8 @@ Result<bool> LinkHandshake::read_hello() {
 }
 
 void LinkHandshake::write_hello(NodeId destination) {
-  Hello hello{.incarnation = context_.incarnation, .destination = destination, .lane = lane_};
+  Hello hello{
+      .incarnation = context_.incarnation, .destination = destination, .relay_target = relay_target_, .lane = lane_};
   context_.listening_address.copy(hello.address.data(), hello.address.size());
   connection_->write(view_bytes(hello));
 }
@@ -161,8 +167,9 @@ Result<EstablishedConnection> LinkHandshake::validate_hello() {
   if (peer == context_.self) {
     return make_error(kRefused, "the peer has this node's own id, {}", peer);
   }
-  return EstablishedConnection{nullptr,    peer, lane_, hello.incarnation, std::move(address), dialed_peer_.has_value(),
-                               start_time_};
+  return EstablishedConnection{
+      nullptr,           peer, lane_, hello.incarnation, std::move(address), dialed_peer_.has_value(), start_time_,
+      hello.relay_target};
 }
 
 void LinkHandshake::finish(Result<EstablishedConnection> result) {
@@ -172,6 +179,7 @@ void LinkHandshake::finish(Result<EstablishedConnection> result) {
     context_.receive_throttle.charge(context_.loop.now(), connection_->get_received_size());
   }
   if (result) {
+    context_.connected_address = get_local_endpoint(connection_->get_socket()).address();
     result->connection = std::move(connection_);
   }
   connection_.reset();

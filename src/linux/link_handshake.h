@@ -17,9 +17,11 @@ struct EstablishedConnection {
   std::string peer_address;
   bool is_dialed;
   TimePoint start_time;  ///< When this node began to dial or accepted the socket.
+  /// For an accepted connection: the node to which the peer asks to be relayed, or kNone.
+  NodeId relay_target;
 };
 
-/// Establishes one connection, on the event loop: name resolution, TCP, TLS and the hellos. It must be owned by a
+/// Establishes one connection, on the event loop: TCP, TLS and the hellos. It must be owned by a
 /// shared_ptr, and is cancelled by its destruction.
 class LinkHandshake : public std::enable_shared_from_this<LinkHandshake> {
  public:
@@ -28,7 +30,8 @@ class LinkHandshake : public std::enable_shared_from_this<LinkHandshake> {
 
   LinkHandshake(LinkContext& context, Completion completion);
 
-  void dial(NodeId peer, Lane lane, const std::string& address);
+  /// With a `relay_target`, `peer` only relays, and the result is a connection to that node.
+  void dial(NodeId peer, Lane lane, const std::string& address, NodeId relay_target = NodeId::kNone);
   void accept(TcpSocket socket);
 
  private:
@@ -37,6 +40,7 @@ class LinkHandshake : public std::enable_shared_from_this<LinkHandshake> {
   void start_timeout(Duration timeout, const char* stage);
   void wait_for(TcpSocket::wait_type event);
   void advance();
+  void start_relayed_handshake();
   Result<bool> exchange_hellos();
   Result<bool> read_hello();
   void write_hello(NodeId destination);
@@ -47,9 +51,9 @@ class LinkHandshake : public std::enable_shared_from_this<LinkHandshake> {
   Completion completion_;
   const TimePoint start_time_;
   Timer timeout_;
-  std::optional<asio::ip::tcp::resolver> resolver_;
   std::unique_ptr<TlsConnection> connection_;
   std::optional<NodeId> dialed_peer_;
+  NodeId relay_target_ = NodeId::kNone;
   Lane lane_ = Lane::kControl;
   bool has_started_tls_ = false;
   std::optional<NodeId> authenticated_peer_;

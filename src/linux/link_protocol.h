@@ -19,7 +19,7 @@ namespace floe {
 static_assert(std::endian::native == std::endian::little, "the structures below are sent as they are in memory");
 
 inline constexpr uint32_t kLinkMagic = 0x454f4c46;  // "FLOE"
-inline constexpr uint32_t kLinkProtocolVersion = 4;
+inline constexpr uint32_t kLinkProtocolVersion = 5;
 
 /// The dialer sends its hello first, and the acceptor answers even if it then refuses the connection.
 /// A hello ends its TLS record.
@@ -28,8 +28,11 @@ struct Hello {
   uint32_t version = kLinkProtocolVersion;  ///< Every version begins with `magic` and `version`.
   uint64_t incarnation = 0;                 ///< Random for each process.
   NodeId destination = NodeId::kNone;       ///< The source is named by its certificate.
+  /// If set, `destination` is a relay. After the hellos it forwards the TCP stream, outside this TLS session, to this
+  /// node, with which the dialer then runs a second handshake.
+  NodeId relay_target = NodeId::kNone;
   Lane lane = Lane::kControl;
-  std::array<char, 261> address{};  ///< The source's listening HOST:PORT, padded with zeros.
+  std::array<char, 259> address{};  ///< The source's listening HOST:PORT, padded with zeros.
 };
 static_assert(sizeof(Hello) == 280);
 

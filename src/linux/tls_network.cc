@@ -10,7 +10,9 @@
 
 #include "base/signal_blocker.h"
 #include "linux/bind_weak.h"
+#include "linux/host_cache.h"
 #include "linux/link.h"
+#include "linux/socket_forwarder.h"
 
 namespace floe {
 namespace {
@@ -22,6 +24,8 @@ constexpr uint64_t kBytesPerSecondPerWorker = 400'000'000;
 constexpr size_t kMaxIncomingHandshakeCount = 1024;
 constexpr size_t kMinBulkTransferSize = 64 << 10;
 constexpr Duration kAcceptRetryDelay = 100ms;
+/// Bounds the handshakes that a node spends on relays while many of its peers are dead.
+constexpr Duration kMinRelayDialInterval = 250ms;
 
 /// A thread that runs the channels of lanes other than the control lane.
 class Worker {
@@ -151,8 +155,24 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
   void set_address(NodeId peer_id, const std::string& address) override {
     Peer& peer = get_peer(peer_id);
     if (std::exchange(peer.shared.address, address) != address) {
+      if (const Result<HostAndPort> parsed = parse_host_and_port(address)) {
+        prefetch_host_addresses(parsed->host);  // The first dial may come during an outage.
+      }
       peer.apply_to_links(&Link::handle_address_change);
     }
+  }
+
+  std::string get_numeric_address(const std::string& address) override {
+    const Result<HostAndPort> parsed = parse_host_and_port(address);
+    Result<TcpEndpoint> endpoint = parsed ? find_endpoint(*parsed, context_.source_address) : parsed.error();
+    if (parsed && address == context_.listening_address && context_.connected_address) {
+      endpoint = TcpEndpoint(*context_.connected_address, parsed->port);  // Its name may resolve to 127.0.1.1 here.
+    }
+    if (!endpoint) {
+      return address;
+    }
+    const std::string host = endpoint->address().to_string();
+    return fmt::format("{}:{}", endpoint->address().is_v4() ? host : "[" + host + "]", endpoint->port());
   }
 
   void send(NodeId peer, Lane lane, Packet packet, Duration time_to_live) override {
@@ -202,13 +222,15 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
     auto& link = peer.link_by_lane[static_cast<size_t>(lane)];
     if (!link) {
       asio::io_context& thread = lane == Lane::kControl ? context_.loop.get_context() : assign_worker();
-      link = std::make_unique<Link>(context_, peer.shared, lane, thread, [this, peer_id, lane](Packet packet) {
+      const auto receive = [this, peer_id, lane](Packet packet) {
         record_packet(lane, packet);
         if (const auto receiver = receiver_;
             receiver && !revoked_nodes_.contains(peer_id)) {  // The copy lets a receiver replace itself.
           (*receiver)(peer_id, lane, std::move(packet));
         }
-      });
+      };
+      link = std::make_unique<Link>(context_, peer.shared, lane, thread, receive,
+                                    [this, &peer] { return choose_relay(peer.shared); });
     }
     return *link;
   }
@@ -219,6 +241,36 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
     }
   }
 
+  /// Returns a random peer with a direct control connection.
+  const LinkPeer* choose_relay(const LinkPeer& target) {
+    if (target.relay == NodeId::kNone && context_.loop.now() < next_relay_time_) {
+      return nullptr;
+    }
+    next_relay_time_ = context_.loop.now() + kMinRelayDialInterval;
+    std::vector<const LinkPeer*> relays;
+    for (const auto& [id, peer] : peers_) {
+      const std::unique_ptr<Link>& link = peer.link_by_lane[static_cast<size_t>(Lane::kControl)];
+      if (id != target.id && link && link->is_connected() && peer.shared.relay == NodeId::kNone) {
+        relays.push_back(&peer.shared);
+      }
+    }
+    return relays.empty() ? nullptr : relays[random_() % relays.size()];
+  }
+
+  Result<> relay_connection(TcpSocket socket, NodeId target) {
+    const Result<HostAndPort> address = parse_host_and_port(get_peer(target).shared.address);
+    FLOE_RETURN_IF_ERROR(address);
+    const Result<TcpEndpoint> endpoint = find_endpoint(*address, context_.source_address);
+    FLOE_RETURN_IF_ERROR(endpoint);
+    asio::io_context& thread = assign_worker();
+    Result<TcpSocket> outgoing = start_connecting(thread, context_.source_address, *endpoint);
+    FLOE_RETURN_IF_ERROR(outgoing);
+    asio::post(thread, [incoming = TcpSocket(thread, socket.release()), outgoing = *std::move(outgoing)]() mutable {
+      forward_between_sockets(std::move(incoming), std::move(outgoing));
+    });
+    return Ok{};
+  }
+
   asio::io_context& assign_worker() {
     const size_t index = bulk_link_count_++ % worker_count_;
     const SignalBlocker signal_blocker;  // A new thread inherits the mask.
@@ -227,6 +279,13 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
 
   void handle_accepted(EstablishedConnection established) {
     const NodeId peer = established.peer;
+    if (const NodeId target = established.relay_target; target != NodeId::kNone) {
+      if (const Result<> result = relay_connection(std::move(established.connection->get_socket()), target); !result) {
+        context_.log_failure(make_error(ErrorCode::kUnavailable, "cannot relay from node {} to node {}: {}", peer,
+                                        target, result.error().message));
+      }
+      return;
+    }
     const std::string address = established.peer_address;
     Link& link = get_link(peer, established.lane);
     if (link.adopt(std::move(established))) {
@@ -240,6 +299,8 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
   std::shared_ptr<Receiver> receiver_;
   const size_t worker_count_;
   size_t bulk_link_count_ = 0;
+  TimePoint next_relay_time_;
+  std::minstd_rand random_{context_.incarnation};
   std::deque<Worker> workers_;  // Their contexts outlive the sockets and timers of `peers_`.
   absl::node_hash_map<NodeId, Peer> peers_;
   std::shared_ptr<Listener> listener_;

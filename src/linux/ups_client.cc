@@ -9,7 +9,7 @@
 #include <cmath>
 #include <set>
 
-#include "linux/tcp_socket.h"
+#include "linux/host_cache.h"
 
 namespace floe {
 namespace {
@@ -177,10 +177,18 @@ Result<UpsAddress> parse_ups_url(const std::string& url) {
 Result<UpsReading> query_ups(const std::string& url, Duration timeout) {
   const Result<UpsAddress> address = parse_ups_url(url);
   FLOE_RETURN_IF_ERROR(address);
+  const auto hosts = find_host_addresses(address->host, timeout);
+  FLOE_RETURN_IF_ERROR(hosts);
   Stream stream;
   stream.unsetf(std::ios::unitbuf);
   stream.expires_after(timeout);
-  stream.connect(address->host, std::to_string(address->port));
+  for (const asio::ip::address& host : *hosts) {
+    stream.clear();
+    stream.connect(TcpEndpoint(host, address->port));
+    if (stream) {
+      break;
+    }
+  }
   if (!stream) {
     return make_stream_error(stream);
   }

@@ -1,0 +1,93 @@
+"""Network faults that coincide with an alarm, on machines in their own network namespaces."""
+
+import json
+import subprocess
+import time
+
+from harness.namespaces import NamespacedMachines
+from harness.processes import get_program, make_environment
+from harness.ups import NutServer
+
+NODE_COUNT = 7
+WRITE_COUNT = 4096
+
+
+class NamedMachines(NamespacedMachines):
+    """The cluster knows its machines by name. They resolve names only through `hosts_file`."""
+
+    def __init__(self) -> None:
+        self._uses_names = False
+        super().__init__(NODE_COUNT)
+        self.hosts_file = self.directory / "etc-hosts"
+        lines = [f"{self.get_host(node)} machine{node}.test\n" for node in range(NODE_COUNT)]
+        self.hosts_file.write_text("".join(lines) + f"{self.bridge_host} ups.test\n")
+        self._uses_names = True
+
+    def get_host(self, node):
+        return f"machine{node}.test" if self._uses_names else super().get_host(node)
+
+    def get_command_prefix(self, node):
+        mount = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"', str(self.hosts_file)]
+        return [*super().get_command_prefix(node), *mount]
+
+
+def start_cluster(machines, **options):
+    machines.initialize(NODE_COUNT, deadline="100s", **options)
+    for node in range(NODE_COUNT):
+        machines.start(node)
+    machines.wait_for_active_nodes(NODE_COUNT)
+
+
+def run_client(machines, node, *arguments):
+    environment = make_environment({"FLOE_SOCKET": str(machines.get_directory(node) / "socket")})
+    return json.loads(subprocess.check_output([get_program("floe-workload"), *arguments], env=environment, timeout=90))
+
+
+def set_input_rules(machines, node, rules):
+    ruleset = f"flush ruleset\ntable inet test {{\nchain input {{\ntype filter hook input priority 0\n{rules}\n}}\n}}\n"
+    subprocess.run([*machines.get_command_prefix(node), "nft", "-f", "-"], input=ruleset, text=True, check=True)
+
+
+def cycle_power(machines):
+    machines.cut_power()
+    for node in range(NODE_COUNT):
+        machines.start(node)
+    machines.wait_for_active_nodes(NODE_COUNT)
+
+
+def test_name_resolution_is_gone_and_packets_were_lost():
+    with NamedMachines() as machines:
+        # NUT's programs cannot drop the privileges of a mapped root.
+        prefix = [*machines.bridge_prefix, "unshare", "--map-user=1", "--map-group=1"]
+        with NutServer(machines.bridge_host, prefix) as ups:
+            start_cluster(machines, ups=ups.url.replace(machines.bridge_host, "ups.test"))
+            run_client(machines, 6, "dirty", "--size=16MiB", f"--count={WRITE_COUNT}")
+            hosts = machines.hosts_file.read_text()
+            machines.hosts_file.write_text("")
+            for node in range(NODE_COUNT):
+                set_input_rules(machines, node, "iifname eth0 drop")
+            ups.set_status("OB")
+            time.sleep(5)
+            for node in range(NODE_COUNT):
+                set_input_rules(machines, node, "")
+            machines.run("wait-safe", "--timeout=60s", node=6)
+            assert json.loads(machines.run("--json", "freeze").stdout)["redundancy"] == 2
+
+            machines.hosts_file.write_text(hosts)
+            ups.set_status("OL")
+            cycle_power(machines)
+            assert run_client(machines, 0, "verify")["versions"] == [WRITE_COUNT]
+
+
+def test_the_link_between_two_writers_is_broken():
+    with NamespacedMachines(NODE_COUNT) as machines:
+        start_cluster(machines)
+        run_client(machines, 5, "dirty", "--size=16MiB", f"--count={WRITE_COUNT}")
+        set_input_rules(machines, 5, f"ip saddr {machines.get_host(6)} drop")
+        set_input_rules(machines, 6, f"ip saddr {machines.get_host(5)} drop")
+        run_client(machines, 6, "dirty", f"--count={2 * WRITE_COUNT}")  # Takes every page from node 5.
+        assert "is reachable only through" in machines.read_log(5) + machines.read_log(6)
+
+        assert json.loads(machines.run("--json", "freeze", "--alarm").stdout)["redundancy"] == 2
+        cycle_power(machines)
+        assert run_client(machines, 5, "verify")["versions"] == [2 * WRITE_COUNT]
