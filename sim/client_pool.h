@@ -13,6 +13,7 @@ class ClientPool : public AsyncScope {
   ClientPool(CheckedCluster& cluster, WorkloadOptions options, const std::vector<WorkloadKind>& kinds);
 
   void set_writing(bool is_writing) { options_.is_writing = is_writing; }
+  void set_idle_nodes(std::vector<NodeId> nodes) { options_.idle_nodes = std::move(nodes); }
   /// Starts to count the rounds that `describe_stall` requires.
   void reset_progress();
   /// Names a thread that has not run a whole round since `reset_progress`, or returns an empty string.

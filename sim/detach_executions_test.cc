@@ -126,6 +126,7 @@ TEST_F(DetachExecution, MigrationThatBeginsDuringTheCommitOfAnEvacuationOutlasts
 }
 
 TEST_F(DetachExecution, FlushesWithMoreTimePauseForABatteryNode) {
+  options.node.page_return_period = 1h;
   options.node_count = 9;
   options.node.deadline = 200s;
   options.world.disk.bytes_per_second = 1'000'000;

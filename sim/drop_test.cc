@@ -161,19 +161,29 @@ TEST_F(DropJobTest, FinishedJobOutlivesItsHome) {
   EXPECT_EQ(wait_for_job(), wire::JobState::kDone);
 }
 
-TEST_F(DropJobTest, HomeOfAJobThatNoCutHoldsIsNotDropped) {
+TEST_F(DropJobTest, JobThatNoCutHoldsOutlivesItsHome) {
   const NodeId home = start_job(wire::StepResult::kDone);
   store(host, first_page, 1);
   kill_node(home);
+  expect_dropped(home);
+  EXPECT_EQ(wait_for_job(), wire::JobState::kDone);
+}
+
+TEST_F(DropJobTest, HomeIsNotDroppedWithTheBackupOfAJobThatNoCutHolds) {
+  const NodeId home = start_job(wire::StepResult::kDone);
+  store(home == kNode1 ? kNode2 : kNode1, first_page, 1);
+  kill_node(home);
+  kill_node(host);
   expect_degraded("may hold pages or jobs");
 }
 
-TEST_F(DropJobTest, HomeOfARunningJobIsNotDropped) {
+TEST_F(DropJobTest, HomeIsNotDroppedWithTheOnlyHostOfARunningJob) {
   const NodeId home = start_job(wire::StepResult::kNext);
   expect_completed(start_cut());
-  store(host, first_page, 1);
+  store(home == kNode1 ? kNode2 : kNode1, first_page, 1);
   kill_node(home);
-  expect_degraded("job job");
+  kill_node(host);
+  expect_degraded("may hold pages or jobs");
 }
 
 TEST_F(DropJobTest, HostOfATaskThatOnlyReadsCausesARollback) {

@@ -161,6 +161,13 @@ void FaultInjector::delay_metadata() {
   schedule_repair(draw_silence(false), [this] { world_.metadata_service.get_options().timeout_probability = 0; });
 }
 
+void FaultInjector::skew_clocks() {
+  spdlog::info("sim: changing the clock rates");
+  for (const NodeId node : world_.get_node_ids()) {
+    cluster_.get_machine(node).clock.set_rate(draw_one_of(random_, {0.9, 1.0, 1.1}));
+  }
+}
+
 void FaultInjector::cycle_power() {
   spdlog::info("sim: cutting the power");
   if (cluster_.get_record().preparing_cut != kNoCut) {

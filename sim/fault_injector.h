@@ -30,6 +30,13 @@ class FaultInjector : public AsyncScope {
   /// Starts every installed node that has no process, in random order.
   void power_on();
 
+  /// Makes each clock run 10% slow, on time or 10% fast, until the next call.
+  void skew_clocks();
+
+  bool may_lose_disk(NodeId node) const;
+  /// A node may fail to seal a cut, so its disk counts as an old copy until the next recovery.
+  void record_stale_disk() { has_old_disk_ = true; }
+  bool has_corrupt_disk() const { return has_corrupt_disk_; }
   bool has_faults() const { return !repairs_.empty(); }
   /// Ends every fault now.
   void heal();
@@ -47,7 +54,6 @@ class FaultInjector : public AsyncScope {
   /// Returns a node that has a process and no fault of its process, or none. The leader is likelier than others.
   std::optional<NodeId> draw_node(bool must_be_expendable);
   void change_disk(NodeId node, Function<void(DiskOptions&)> change);
-  bool may_lose_disk(NodeId node) const;
   /// Gives `node`, which has no process, an empty disk, an old one, or neither.
   void replace_disk(NodeId node);
   void reinstall_machine(NodeId node);

@@ -36,6 +36,7 @@ constexpr auto kScriptedProbes = std::to_array<std::string_view>({
     "control.evacuation",
     "control.formation_superseded",
     "control.former_holder_readmitted",
+    "control.freeze_restarted_without_node",
     "control.freeze_waits_for_rebuild",
     "control.leader_dropped_itself",
     "control.leaving_node_dropped",

@@ -117,6 +117,111 @@ TEST_F(OutageTest, FlushDoesNotWaitForTheDrop) {
   expect_frozen(std::move(freeze));
 }
 
+constexpr uint64_t kCountedStepCount = 40;
+
+/// Counts the steps of each task in a page of its own, which shows a step that is skipped or repeated.
+Future<wire::StepResult> count_step(SimulatedProcess& process, SimulatedTask& task, SimulatedMachine& machine,
+                                    PageIndex first_page) {
+  const ClientThread thread{process.get_client(), 1};
+  const uint64_t count = co_await machine.mapping.fetch_add(thread, (first_page + task.get_index()) * kPageSize, 1);
+  EXPECT_EQ(count, task.get_step_index());
+  co_await sleep_for(machine.clock, 50ms);
+  if (task.get_index() == 0) {
+    process.print(fmt::format("{}\n", count));
+  }
+  co_return count + 1 < kCountedStepCount ? wire::StepResult::kNext : wire::StepResult::kDone;
+}
+
+/// The parameters: the number of hosts, and how many milliseconds after the alarm the home falls silent.
+class JobHomeOutageTest : public OutageTest, public testing::WithParamInterface<std::tuple<size_t, int>> {};
+INSTANTIATE_TEST_SUITE_P(, JobHomeOutageTest, testing::Combine(testing::Values(1, 3), testing::Range(0, 60, 12)));
+
+TEST_P(JobHomeOutageTest, JobIsSavedAtABoundaryWithItsOutput) {
+  const auto [host_count, delay_milliseconds] = GetParam();
+  step = [this](SimulatedProcess& process, SimulatedTask& task, SimulatedMachine& machine) {
+    return count_step(process, task, machine, first_page + 100);
+  };
+  start_with_unsaved_writes({});
+  const NodeId home = get_space(kNode0).get_homes().get_job_home("job");
+  ASSERT_NE(home, kWriter);
+  std::vector<NodeId> hosts = subtract_nodes(list_participants(cluster->get_record()), {home});
+  hosts.resize(host_count);
+  run_job(hosts);
+  run_for(1s);
+
+  Future<wire::CutReplyT> freeze = raise_alarm();
+  run_for(1ms * delay_milliseconds);
+  cluster->pause(home);
+  expect_frozen(std::move(freeze));
+  cluster->resume(home);
+  run_for(1s);
+  expect_restored({});
+  ASSERT_EQ(wait_for_job(), wire::JobState::kDone);
+  std::string output;
+  const auto reply = call<wire::WatchJobReplyT>(wire::WatchJobRequestT{.name = "job", .include_output = true});
+  for (const auto& chunk : reply.output) {
+    output += chunk->text;
+  }
+  EXPECT_EQ(output, fmt::format("{}\n", fmt::join(std::views::iota(uint64_t{0}, kCountedStepCount), "\n")));
+}
+
+class LaptopOutageTest : public OutageTest {
+ protected:
+  LaptopOutageTest() {
+    options.node_count = 35;
+    for (size_t index = 5; index < options.node_count; ++index) {
+      battery_nodes.push_back(to_node_id(index));
+    }
+  }
+};
+
+TEST_F(LaptopOutageTest, ThirtyReadersLoseTheirNetwork) {
+  start_with_unsaved_writes({});
+  for (const NodeId laptop : battery_nodes) {
+    load(laptop, first_page);
+    get_fabric().isolate(laptop);
+  }
+  start_store(kNode3, first_page, 2).detach();
+  run_for(100ms);
+  EXPECT_EQ(expect_frozen(raise_alarm()).redundancy, 2);
+  expect_restored({});
+}
+
+TEST_F(LaptopOutageTest, ReaderFallsSilentDuringTheFlush) {
+  start_with_unsaved_writes({});
+  Future<wire::CutReplyT> freeze = raise_alarm();
+  ASSERT_TRUE(wait_until([&] { return get_stop_level(battery_nodes.back()) == StopLevel::kWritesStopped; }));
+  get_fabric().isolate(battery_nodes.back());
+  expect_frozen(std::move(freeze));
+  EXPECT_EQ(get_probe_count("control.freeze_restarted_without_node"), 1);
+}
+
+TEST_F(LaptopOutageTest, LaptopThatWroteTwoSecondsAgoFallsSilentWithTheLeader) {
+  start_with_unsaved_writes({});
+  const PageRun run{first_page + 100, 300};
+  store_pages(battery_nodes.front(), run, 3);
+  run_for(2s);
+  EXPECT_EQ(get_space(battery_nodes.front()).get_owned_count(), 0);
+  cluster->cut_power(battery_nodes.front());
+  cluster->cut_power(kNode0);
+  expect_frozen(raise_alarm());
+  expect_restored({});
+  expect_pages(kWriter, run, 3);
+}
+
+TEST_F(LaptopOutageTest, LaptopWhoseGrantHasNotArrivedIsNotDropped) {
+  start_with_unsaved_writes({});
+  const NodeId laptop = battery_nodes.front();
+  const PageIndex page = find_page(kNode1) + 100;
+  store(laptop, page, 3);
+  get_fabric().block(laptop, kNode3);
+  start_store(kNode3, page, 4).detach();
+  run_for(3s);
+  ASSERT_EQ(get_space(laptop).get_owned_count(), 0);
+  cluster->cut_power(laptop);
+  EXPECT_EQ(wait_for(raise_alarm()).outcome, wire::CutOutcome::kFailed);
+}
+
 class RebootTest : public OutageTest, public testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(SecondsBeforeTheAlarm, RebootTest, testing::Values(0, 3, 20));
 

@@ -144,6 +144,7 @@ TEST_F(ReaderDropTest, FirstGrantOfARepeatedReadArrivesAfterAWrite) {
 }
 
 TEST_F(ReaderDropTest, GrantOfAPrefetchIsLostWithItsFormerOwner) {
+  options.node.page_return_period = 1h;
   start_with_laptop(5);
   const PageRun run = find_large_run();
   store_pages(laptop, run, 1);

@@ -109,6 +109,7 @@ const std::map<std::string, EventKind>& get_event_kinds() {
                                                          {"long-partition", kLongPartition},
                                                          {"short-outage", kShortOutage},
                                                          {"long-outage", kLongOutage},
+                                                         {"faulty-alarm", kFaultyAlarm},
                                                          {"ups-silence", kUpsSilence},
                                                          {"shutdown", kShutdown},
                                                          {"low-battery", kLowBattery},

@@ -35,6 +35,7 @@ enum class EventKind : uint8_t {
   kLongPartition,
   kShortOutage,
   kLongOutage,
+  kFaultyAlarm,
   kUpsSilence,
   kShutdown,
   kLowBattery,

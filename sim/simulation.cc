@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "sim/alarm_faults.h"
 #include "sim/env/sampling.h"
 #include "sim/recovery.h"
 #include "sim/virtual_time_log.h"
@@ -11,7 +12,6 @@ namespace floe::sim {
 namespace {
 
 constexpr Duration kProgressTimeout = 2min;
-constexpr double kMaxClockSkew = 0.01;
 
 template <typename T>
 T require_success(Result<T> result, std::string_view operation) {
@@ -117,7 +117,7 @@ void Simulation::run_event(EventKind kind) {
     case EventKind::kReconnect:
       return faults_.reconnect_link();
     case EventKind::kClockSkew:
-      return skew_clocks();
+      return faults_.skew_clocks();
     case EventKind::kSlowDisk:
       return faults_.slow_down_disk();
     case EventKind::kFullDisk:
@@ -133,6 +133,9 @@ void Simulation::run_event(EventKind kind) {
       return power_.start_short_outage();
     case EventKind::kLongOutage:
       return run_long_outage();
+    case EventKind::kFaultyAlarm:
+      recover();
+      return run_faulty_alarm(cluster_, operator_, faults_, *clients_);
     case EventKind::kUpsSilence:
       return power_.silence_ups();
     case EventKind::kShutdown:
@@ -214,13 +217,6 @@ void Simulation::run_long_outage() {
     recover();
   }
   power_.run_long_outage(is_healthy);
-}
-
-void Simulation::skew_clocks() {
-  spdlog::info("sim: changing the clock rates");
-  for (const NodeId node : cluster_.get_world().get_node_ids()) {
-    cluster_.get_machine(node).clock.set_rate(1 + kMaxClockSkew * draw_one_of(random_, {-1.0, 0.0, 1.0}));
-  }
 }
 
 void Simulation::recover() {

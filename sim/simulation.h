@@ -28,7 +28,6 @@ class Simulation : public AsyncScope {
   /// Returns a battery node that is running and may detach, or none.
   std::optional<NodeId> draw_battery_node();
   void run_long_outage();
-  void skew_clocks();
   /// Heals every fault, and requires progress by every client and the job.
   void recover();
   /// Requires that a cut with the configured deadline completes.

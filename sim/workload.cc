@@ -33,7 +33,8 @@ std::string Workload::describe_state() const {
 }
 
 bool Workload::may_write() const {
-  return options_.is_writing && (options_.do_batteries_write || !cluster_.get_node_options(machine_.id).is_battery);
+  return options_.is_writing && !contains_node(options_.idle_nodes, machine_.id) &&
+         (options_.do_batteries_write || !cluster_.get_node_options(machine_.id).is_battery);
 }
 
 Future<> Workload::run_rounds() {

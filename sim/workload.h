@@ -24,6 +24,7 @@ struct WorkloadOptions {
   /// While false, the rounds that begin only read. So do all rounds on battery nodes, unless `do_batteries_write`.
   bool is_writing = true;
   bool do_batteries_write = true;
+  std::vector<NodeId> idle_nodes;  ///< The rounds that begin on these only read.
 };
 
 /// One client thread. It runs rounds of operations until it is destroyed or one fails.

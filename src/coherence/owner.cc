@@ -109,6 +109,10 @@ Future<> Owner::wait_for_invalidations() {
 
 std::vector<NodeId> Owner::suspend_transfers(std::vector<NodeId> nodes) {
   are_transfers_suspended_ = true;
+  return select_grantees(std::move(nodes));
+}
+
+std::vector<NodeId> Owner::select_grantees(std::vector<NodeId> nodes) const {
   std::erase_if(nodes, [this](NodeId node) { return !grantees_.contains(node); });
   return nodes;
 }

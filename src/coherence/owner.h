@@ -33,7 +33,9 @@ class Owner : public AsyncScope {
   /// Completes when no invalidation is unacknowledged.
   Future<> wait_for_invalidations();
 
-  /// Gives no page away until `reset`. Returns those of `nodes` to which a page may be on its way.
+  /// Returns those of `nodes` to which a page may be on its way.
+  std::vector<NodeId> select_grantees(std::vector<NodeId> nodes) const;
+  /// Gives no page away until `reset`. Returns `select_grantees(nodes)`.
   std::vector<NodeId> suspend_transfers(std::vector<NodeId> nodes);
   /// Abandons all invalidations, and from now on accepts only messages of `generation`. No page becomes writable until
   /// every node has dropped its read copies.

@@ -3,6 +3,7 @@
 #include "coherence/discard_service.h"
 #include "coherence/fault_handler.h"
 #include "coherence/memory_service.h"
+#include "coherence/ownership_mover.h"
 #include "coherence/reassignment.h"
 
 namespace floe {
@@ -54,6 +55,7 @@ class Space : public AsyncScope {
   BarrierPredictor& get_predictor() { return predictor_; }
   Writeback& get_writeback() { return writeback_; }
   Reassignment& get_reassignment() { return reassignment_; }
+  OwnershipMover& get_mover() { return mover_; }
 
  private:
   void delete_pages(PageRun range);
@@ -71,6 +73,7 @@ class Space : public AsyncScope {
   Directory directory_;
   Owner owner_;
   Requester requester_;
+  OwnershipMover mover_{pages_, owner_, requester_, regions_};
   PageAccess access_;
   BarrierPredictor predictor_;
   FaultHandler faults_;

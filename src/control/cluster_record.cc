@@ -25,9 +25,7 @@ FailureDomain get_failure_domain(const ClusterRecord& record, NodeId node) {
   return {(*member)->rack, !(*member)->rack.empty() ? 0 : range_size <= 2 ? index : index / range_size};
 }
 
-bool is_active(const wire::MemberT& member) {
-  return member.state == wire::MemberState::kActive && member.process_id != 0;
-}
+bool is_active(const wire::MemberT& member) { return get_member_status(member) == MemberStatus::kActive; }
 
 }  // namespace
 
@@ -52,6 +50,28 @@ wire::MemberT& find_or_add_member(ClusterRecord& record, NodeId node) {
   }
   return **record.members.insert(find_member_position(record, node),
                                  std::make_unique<wire::MemberT>(wire::MemberT{.id = node}));
+}
+
+MemberStatus get_member_status(const wire::MemberT& member) {
+  using enum MemberStatus;
+  if (member.state == wire::MemberState::kDetached) {
+    return member.process_id == 0 ? kDropped : member.dropped_process_id != 0 ? kDroppedAndDetached : kDetached;
+  }
+  return member.process_id == 0 ? kAbsent : member.state == wire::MemberState::kLeaving ? kLeaving : kActive;
+}
+
+bool is_participant(const wire::MemberT& member) {
+  const MemberStatus status = get_member_status(member);
+  return status == MemberStatus::kActive || status == MemberStatus::kLeaving;
+}
+
+bool is_dropped(const wire::MemberT& member) {
+  return !is_participant(member) && get_member_status(member) != MemberStatus::kDetached;
+}
+
+bool has_left(const wire::MemberT& member) {
+  const MemberStatus status = get_member_status(member);
+  return status == MemberStatus::kDetached || status == MemberStatus::kDroppedAndDetached;
 }
 
 bool is_being_readmitted(const ClusterRecord& record, NodeId node) {
@@ -106,11 +126,7 @@ std::vector<NodeId> list_attached_nodes(const ClusterRecord& record) {
   return list_members(record, [](const auto& member) { return member.state != wire::MemberState::kDetached; });
 }
 
-std::vector<NodeId> list_participants(const ClusterRecord& record) {
-  return list_members(record, [](const auto& member) {
-    return member.state != wire::MemberState::kDetached && member.process_id != 0;
-  });
-}
+std::vector<NodeId> list_participants(const ClusterRecord& record) { return list_members(record, is_participant); }
 
 std::vector<NodeId> list_active_nodes(const ClusterRecord& record) { return list_members(record, is_active); }
 

@@ -24,12 +24,26 @@ wire::StoredCutT* find_cut(const ClusterRecord& record, CutId cut);
 const wire::RegionT* find_region(const std::vector<std::unique_ptr<wire::RegionT>>& regions, std::string_view name);
 wire::MemberT& find_or_add_member(ClusterRecord& record, NodeId node);
 
-/// Whether `member` was taken out of the generation, or never had a part in it, without handing over its pages.
-inline bool is_dropped(const wire::MemberT& member) { return member.process_id == 0 || member.dropped_process_id != 0; }
-/// Whether `member` is detached, and only a new process of it can join.
-inline bool has_left(const wire::MemberT& member) {
-  return member.state == wire::MemberState::kDetached && member.process_id != 0;
-}
+/// A member's relation to the generation, which the record stores as its `state` and its two process ids.
+enum class MemberStatus : uint8_t {
+  kActive,
+  kLeaving,
+  /// Attached, but no process of it takes part: a restore in progress leaves it out, or none has run yet.
+  kAbsent,
+  /// It has handed over its pages. Only a new process of it can join.
+  kDetached,
+  /// Taken out with its memory. Its process joins again if it still runs.
+  kDropped,
+  /// Dropped, and also named by a detach. Only a new process of it can join.
+  kDroppedAndDetached,
+};
+MemberStatus get_member_status(const wire::MemberT& member);
+/// kActive or kLeaving.
+bool is_participant(const wire::MemberT& member);
+/// kAbsent, kDropped or kDroppedAndDetached: it has no part in the generation, and has not handed over its pages.
+bool is_dropped(const wire::MemberT& member);
+/// kDetached or kDroppedAndDetached.
+bool has_left(const wire::MemberT& member);
 
 /// Whether the drop in progress discards the memory of the member `node`, but keeps its new process as a holder.
 bool is_being_readmitted(const ClusterRecord& record, NodeId node);

@@ -2,8 +2,21 @@
 
 #include "control/cut_format.h"
 #include "control/record_validation.h"
+#include "jobs/job_recovery.h"
 
 namespace floe {
+
+Future<> flush_links(wire::Messenger& messenger, const std::vector<NodeId>& nodes, Duration timeout) {
+  std::vector<Future<>> flushes;
+  for (const NodeId node : nodes) {
+    flushes.push_back(messenger.call(node, wire::FlushLinkRequestT{}, timeout, Lane::kControl));
+    for (const Lane lane : kPageLanes) {
+      flushes.push_back(messenger.call(node, wire::FlushLinkRequestT{}, timeout, lane));
+    }
+  }
+  co_await wait_for_all(std::move(flushes));
+  co_return Ok{};
+}
 
 DirectoryRebuilder::DirectoryRebuilder(wire::Router& router, const Replica& replica, Participant& participant)
     : messenger_(router, participant.get_generation()), replica_(replica), participant_(participant) {
@@ -36,9 +49,16 @@ Future<wire::ListTaskHostsReplyT> DirectoryRebuilder::list_task_hosts(NodeId lea
                                                                       wire::ListTaskHostsRequestT request) {
   co_await participant_.accept_directive(leader, *request.directive);
   co_await participant_.check_stopped(request.directive->epoch, StopLevel::kAllStopped);
-  participant_.exclude_task_hosts(std::move(request.excluded_nodes));
+  participant_.exclude_task_hosts(request.excluded_nodes);
   wire::ListTaskHostsReplyT reply;
   reply.nodes = participant_.get_jobs().list_hosts();
+  HomeMap homes;  // An earlier attempt may have changed those of the space.
+  homes.set_homes(replica_.get_record().homes);
+  for (wire::JobReplicaSummaryT& job : participant_.get_jobs().get_replicas().list_replicas()) {
+    if (contains_node(request.excluded_nodes, homes.get_job_home(job.name))) {
+      reply.replicas.push_back(std::make_unique<wire::JobReplicaSummaryT>(std::move(job)));
+    }
+  }
   co_return std::move(reply);
 }
 
@@ -47,14 +67,8 @@ Future<> DirectoryRebuilder::suspend_transfers(NodeId leader, wire::SuspendTrans
   co_await check_attempt(request.epoch, false);
   // Otherwise the reads of the base cut's manifests would first wait for those nodes.
   participant_.get_store().suspect_holders(subtract_nodes(replica_.get_record().dropping_nodes, request.nodes));
-  std::vector<Future<>> flushes;
-  for (const NodeId node : participant_.get_space().suspend_transfers(std::move(request.nodes))) {
-    flushes.push_back(messenger_.call(node, wire::FlushLinkRequestT{}, kForever, Lane::kControl));
-    for (const Lane lane : kPageLanes) {
-      flushes.push_back(messenger_.call(node, wire::FlushLinkRequestT{}, kForever, lane));
-    }
-  }
-  co_await wait_for_all(std::move(flushes));
+  const std::vector<NodeId> grantees = participant_.get_space().suspend_transfers(std::move(request.nodes));
+  co_await flush_links(messenger_, grantees, kForever);
   co_return Ok{};
 }
 
@@ -85,6 +99,8 @@ Future<> DirectoryRebuilder::adopt_unowned(wire::AdoptUnownedRequestT request) {
     const Buffer snapshot = Buffer::copy_from(std::as_bytes(std::span(manifest.jobs)));
     co_await participant_.get_jobs().restore_jobs(snapshot, false, request.job_names);
   }
+  co_await check_attempt(request.epoch, true);
+  co_await participant_.get_jobs().get_replicas().send_replicas_to_homes(request.replicated_job_names);
   co_return Ok{};
 }
 

@@ -4,6 +4,9 @@
 
 namespace floe {
 
+/// Completes once `nodes` have handled every coherence message that this node has sent them.
+Future<> flush_links(wire::Messenger& messenger, const std::vector<NodeId>& nodes, Duration timeout);
+
 /// This node's share of rebuilding the directory without lost nodes. The leader's NodeDropper describes the steps.
 class DirectoryRebuilder : public AsyncScope {
  public:

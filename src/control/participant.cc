@@ -1,6 +1,7 @@
 #include "control/participant.h"
 
 #include "control/timing.h"
+#include "jobs/job_recovery.h"
 #include "store/placement.h"
 #include "store/stripe_id.h"
 
@@ -82,6 +83,7 @@ void Participant::handle_record_change() {
   space_.set_regions(std::move(regions));
   space_.get_write_stalls().set_paused(record.mode == wire::Mode::kFrozen);
   forget_departed_nodes();
+  jobs_.get_replicas().discard_saved_replicas();
   update_detach_priority();
 }
 
@@ -97,9 +99,8 @@ void Participant::update_detach_priority() {
 }
 
 void Participant::forget_departed_nodes() {
-  const std::vector<NodeId> nodes = list_members(replica_.get_record(), [](const wire::MemberT& member) {
-    return member.process_id == 0 || member.state == wire::MemberState::kDetached;
-  });
+  const std::vector<NodeId> nodes =
+      list_members(replica_.get_record(), [](const wire::MemberT& member) { return !is_participant(member); });
   // What is queued for a dropped node must not reach it after it has joined again. One that a restore has left out is
   // not yet detached, and needs its replies if that restore fails.
   const std::vector<NodeId> dropped_nodes = list_members(replica_.get_record(), [](const wire::MemberT& member) {
@@ -272,7 +273,12 @@ Future<wire::FindOwnersReplyT> Participant::find_owners(NodeId leader, wire::Dir
 NodeId Participant::get_job_home(const std::string& name) const { return space_.get_homes().get_job_home(name); }
 
 // A restore adds only the jobs of the cut.
-bool Participant::may_add_job() { return !is_serving() || write_recorder_.may_change_jobs(); }
+bool Participant::may_add_job() { return !is_serving() || write_recorder_.may_change_node(); }
+
+bool Participant::is_node_dropped(NodeId node) const {
+  return contains_node(replica_.get_record().dropping_nodes, node) ||
+         std::ranges::binary_search(disconnected_nodes_, node);
+}
 
 std::vector<NodeId> Participant::get_task_hosts() const {
   std::vector<NodeId> hosts = list_active_nodes(replica_.get_record());

@@ -61,6 +61,9 @@ class Participant : public AsyncScope, private JobCluster {
   std::vector<NodeId> get_task_hosts() const override;
   std::vector<NodeId> get_default_task_hosts() const override;
   bool may_add_job() override;
+  Epoch get_epoch() const override { return directive_.epoch; }
+  bool is_epoch_saved(Epoch epoch) const override { return !is_after_base_cut(replica_.get_record(), epoch); }
+  bool is_node_dropped(NodeId node) const override;
   bool is_cluster_frozen() const override { return replica_.get_record().mode == wire::Mode::kFrozen; }
   Future<> checkpoint_new_job() override;
 

@@ -281,8 +281,8 @@ Future<> Replica::promise_term(uint64_t term) {
 
 Result<> Replica::record_leader_contact(NodeId leader, uint64_t term) {
   if (term < seal_.promised_term) {
-    return make_error(ErrorCode::kConflict, "node {} obeys term {}, not term {}", seal_.node, seal_.promised_term,
-                      term);
+    return make_error(ErrorCode::kConflict, "node {} has promised term {}, not term {}", seal_.node,
+                      seal_.promised_term, term);
   }
   seal_.promised_term = term;
   leader_contact_time_ = clock_.now();

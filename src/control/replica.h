@@ -89,7 +89,7 @@ class Replica : public AsyncScope {
   uint64_t get_promised_term() const { return seal_.promised_term; }
   Future<> promise_term(uint64_t term);
 
-  /// Notes a message from the leader of `term`. Fails with kConflict if this node obeys a higher term.
+  /// Notes a message from the leader of `term`. Fails with kConflict if this node has promised a higher term.
   Result<> record_leader_contact(NodeId leader, uint64_t term);
   /// The time since the last such message, or kForever if there has been none.
   Duration get_leader_silence() const;

@@ -33,6 +33,40 @@ Future<> WriteRecorder::record_region_change(ClientId client) {
   co_return Ok{};
 }
 
+Future<> WriteRecorder::record_node_change() {
+  while (!may_change_node()) {
+    co_await recorded_.wait();
+  }
+  co_return Ok{};
+}
+
+bool WriteRecorder::may_be_recorded_as_changed() const {
+  return keeps_changing_ || is_after_base_cut(replica_.get_record(), requested_change_epoch_);
+}
+
+Result<uint64_t> WriteRecorder::close_gate() {
+  if (is_recording_) {
+    return make_error(ErrorCode::kConflict, "a write is being recorded");
+  }
+  if (std::exchange(keeps_changing_, false)) {
+    requested_change_epoch_ = cut_epoch_;
+  }
+  recorded_change_epoch_ = 0;
+  return request_count_;
+}
+
+Future<> WriteRecorder::record_unchanged(uint64_t request_count) {
+  if (request_count != request_count_) {
+    co_return make_error(ErrorCode::kConflict, "a client has written again");
+  }
+  const wire::RecordUnchangedRequestT request{.term = replica_.get_promised_term()};
+  co_await messenger_.call(replica_.get_leader(), request, kAnswerTimeout);
+  if (request_count == request_count_) {
+    requested_change_epoch_ = 0;
+  }
+  co_return Ok{};
+}
+
 wire::RecordWriteRequestT WriteRecorder::describe_write(uint64_t job_id, bool changes_node) const {
   return {.job_id = job_id,
           .is_recomputable = job_id != 0 && can_resume_job(replica_.get_record(), job_id),
@@ -59,6 +93,8 @@ bool WriteRecorder::ensure_recorded(wire::RecordWriteRequestT write) {
 Future<> WriteRecorder::record_write(wire::RecordWriteRequestT write) {
   count_probe<"control.plain_write_recorded">();
   is_recording_ = true;
+  ++request_count_;
+  requested_change_epoch_ = write.changes_node ? write.epoch : requested_change_epoch_;
   const Result<> result = co_await messenger_.call(replica_.get_leader(), write, kAnswerTimeout).as_result();
   if (!result) {
     co_await sleep_for(clock_, kRetryDelay);

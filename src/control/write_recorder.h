@@ -29,10 +29,22 @@ class WriteRecorder : public AsyncScope {
 
   // If one of these returns false, the recording has been started.
   bool may_write(ClientId client);
-  bool may_change_jobs() { return ensure_recorded({.is_recomputable = true, .changes_node = true}); }
+  /// For a page or a job that comes to this node with no write by a client.
+  bool may_change_node() { return ensure_recorded({.is_recomputable = true, .changes_node = true}); }
 
   /// Completes once it is recorded that `client` has created or deleted a region.
   Future<> record_region_change(ClientId client);
+  /// Completes once `may_change_node` is true.
+  Future<> record_node_change();
+
+  // The withdrawal of the second fact, by a node that has given away all that it held.
+
+  bool may_be_recorded_as_changed() const;
+  /// Makes the next write wait for a new recording. Returns the number of recordings so far, or fails during one.
+  Result<uint64_t> close_gate();
+  /// Has the leader record that this node is unchanged. Fails if a recording has begun since `close_gate` returned
+  /// `request_count`.
+  Future<> record_unchanged(uint64_t request_count);
 
  private:
   wire::RecordWriteRequestT describe_write(uint64_t job_id, bool changes_node) const;
@@ -47,6 +59,9 @@ class WriteRecorder : public AsyncScope {
   Epoch cut_epoch_;
   absl::flat_hash_map<uint64_t, Epoch> recorded_epoch_by_job_;
   Epoch recorded_change_epoch_ = 0;
+  /// The highest change epoch that the record may have for this node.
+  Epoch requested_change_epoch_ = 0;
+  uint64_t request_count_ = 0;
   /// The record counts this node as changed, whichever cut is the last.
   bool keeps_changing_ = false;
   bool is_recording_ = false;

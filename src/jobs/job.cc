@@ -28,7 +28,7 @@ Job::Job(wire::Messenger& messenger, Clock& clock, JobCluster& cluster, HomeStat
       yield_schedule_(clock, [this](bool should_yield) { send_yield_request(should_yield); }),
       task_times_(record_.tasks.size()) {
   if (const auto stored = std::move(record_.output)) {
-    output_ = OutputLog(std::move(*stored));
+    output_ = OutputLog(*stored);
   }
   set_reader_connected(true);
   if (record_.state != JobState::kRunning && record_.state != JobState::kPaused) {
@@ -68,6 +68,8 @@ void Job::advance_job() {
     } else {
       assign_hosts().detach();
     }
+  } else if (runtime_.must_repeat_assignment) {
+    assign_hosts().detach();
   } else if (runtime_.is_stopped) {
     advance_stopped_job();
   } else {
@@ -165,6 +167,7 @@ void Job::enter_next_state() {
   if (record_.state != JobState::kPaused) {
     output_.flush_all_tasks();
   }
+  replicate_job().detach();
   home_.changed.notify_all();
   advance_job();
 }
@@ -216,6 +219,14 @@ void Job::handle_report(NodeId host, const wire::TaskReportT& report) {
   advance_job();
 }
 
+// A home that is its own backup hosts tasks, and so is never dropped.
+Future<> Job::settle_reports() {
+  if (replicator_.get_backup() != messenger_.get_self()) {
+    co_await replicate_job();
+  }
+  co_return co_await wait_for_reader();
+}
+
 void Job::handle_event(const wire::TaskEventT& event) {
   wire::TaskRecord& task = record_.tasks[event.task_index];
   switch (event.kind) {
@@ -265,9 +276,9 @@ bool Job::has_task_with(TaskProgress progress) const {
   return std::ranges::find(record_.tasks, progress, &wire::TaskRecord::progress) != record_.tasks.end();
 }
 
-wire::JobRecordT Job::copy_record(size_t max_output_size) const {
+wire::JobRecordT Job::copy_record(size_t max_output_size, uint64_t output_offset) const {
   wire::JobRecordT record = record_;
-  record.output = std::make_unique<wire::StoredOutputT>(output_.to_stored(max_output_size));
+  record.output = std::make_unique<wire::StoredOutputT>(output_.to_stored(max_output_size, output_offset));
   return record;
 }
 
@@ -285,9 +296,26 @@ wire::JobRecordT Job::capture_record() const {
 wire::AdoptJobRequestT Job::export_job() {
   FLOE_CHECK(!is_assigning_);
   yield_schedule_.cancel_schedule();
+  return copy_job(0);
+}
+
+std::vector<NodeId> Job::list_expected_hosts() const {
+  std::vector<NodeId> hosts = get_hosts();
+  if (hosts.empty() && record_.state == JobState::kRunning && !is_ending()) {
+    if (const Result<std::vector<wire::TaskRecord>> tasks = plan_placement()) {
+      std::ranges::transform(*tasks, std::back_inserter(hosts), &wire::TaskRecord::node);
+    }
+  }
+  return hosts;
+}
+
+wire::AdoptJobRequestT Job::copy_job(uint64_t output_offset) const {
   wire::AdoptJobRequestT request;
-  request.record = std::make_unique<wire::JobRecordT>(copy_record(OutputLog::kMaxSpoolSize));
+  request.record = std::make_unique<wire::JobRecordT>(copy_record(OutputLog::kMaxSpoolSize, output_offset));
   request.runtime = std::make_unique<wire::JobRuntimeT>(runtime_);
+  request.runtime->backup = replicator_.get_backup();
+  request.runtime->replica_version = home_.last_replica_version;
+  request.runtime->must_repeat_assignment = is_assigning_;
   for (const auto& [host, last_report_sequence] : hosts_) {
     request.runtime->hosts.emplace_back(last_report_sequence, host);
   }

@@ -7,6 +7,7 @@
 
 #include "jobs/arrival_set.h"
 #include "jobs/job_cluster.h"
+#include "jobs/job_replicator.h"
 #include "jobs/output_log.h"
 #include "jobs/progress_table.h"
 #include "jobs/step_window.h"
@@ -23,6 +24,7 @@ struct HomeState {
   std::vector<std::string> hold_scope;
   /// Notified when the output, the state or the hosts of a job change, or it stops. Not notified at each step.
   Condition changed;
+  uint64_t last_replica_version = 0;
 
   bool is_holding_job(const std::string& name) const {
     return is_holding && (hold_scope.empty() || std::ranges::find(hold_scope, name) != hold_scope.end());
@@ -89,6 +91,10 @@ class Job : public AsyncScope {
   wire::JobRecordT capture_record() const;
   /// Returns the job for its next home. Requires `!is_assigning()`. The caller then destroys this object.
   wire::AdoptJobRequestT export_job();
+  /// Completes once the job, as it is now, would survive the drop of this home.
+  Future<> replicate_job() { return replicator_.replicate_job(); }
+  /// Completes once the reports so far may be acknowledged.
+  Future<> settle_reports();
 
  private:
   enum class LimitState : uint8_t {
@@ -111,7 +117,9 @@ class Job : public AsyncScope {
   void enter_next_state();
   void handle_event(const wire::TaskEventT& event);
   bool has_task_with(wire::TaskProgress progress) const;
-  wire::JobRecordT copy_record(size_t max_output_size) const;
+  wire::JobRecordT copy_record(size_t max_output_size, uint64_t output_offset = 0) const;
+  wire::AdoptJobRequestT copy_job(uint64_t output_offset) const;
+  std::vector<NodeId> list_expected_hosts() const;
 
   // job_reader.cc: backpressure from the attached reader.
   bool is_output_blocked() const;
@@ -194,6 +202,14 @@ class Job : public AsyncScope {
   StepWindow step_window_;
   LimitState limit_state_ = LimitState::kUnsent;
   uint64_t step_limit_ = 0;
+  JobReplicator replicator_{
+      messenger_,
+      clock_,
+      cluster_,
+      home_.last_replica_version,
+      record_.request->name,
+      runtime_.backup,
+      {[this] { return list_expected_hosts(); }, [this](uint64_t output_offset) { return copy_job(output_offset); }}};
 };
 
 }  // namespace floe

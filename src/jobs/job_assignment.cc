@@ -122,7 +122,7 @@ Future<> Job::assign_hosts() {
   is_assigning_ = true;
   ++assignment_count_;
   is_starting_tasks_ = false;
-  runtime_.has_neighbors = false;
+  runtime_.has_neighbors = runtime_.must_repeat_assignment = false;
   task_times_.assign(record_.tasks.size(), {});
   notify_if_output_unblocked();
   Assignments assignments = is_ending() ? Assignments() : build_assignments(record_);
@@ -130,13 +130,15 @@ Future<> Job::assign_hosts() {
   for (const NodeId host : new_hosts) {
     hosts_.try_emplace(host, 0);
   }
+  const bool must_kill = runtime_.next_state == wire::JobState::kFailed;
+  co_await replicate_job();
   std::vector<Future<>> replies;
   for (const NodeId host : get_hosts()) {
     wire::AssignTasksRequestT& assignment = assignments[host];
     assignment.job_id = record_.id;
     assignment.round = runtime_.round;
     assignment.host_count = static_cast<uint32_t>(new_hosts.size());
-    assignment.must_kill = runtime_.next_state == wire::JobState::kFailed;
+    assignment.must_kill = must_kill;
     replies.push_back(call_until_served(*this, messenger_, clock_, host, std::move(assignment)));
   }
   if (runtime_.needs_launch && !new_hosts.empty()) {
@@ -151,6 +153,7 @@ Future<> Job::assign_hosts() {
   } else if (new_hosts.empty() && !is_ending()) {
     runtime_.next_state = wire::JobState::kDone;
   }
+  replicate_job().detach();
   advance_job();
   co_return Ok{};
 }

@@ -22,8 +22,13 @@ class JobCluster {
   virtual std::vector<NodeId> get_task_hosts() const = 0;
   /// The task hosts that get tasks without being named.
   virtual std::vector<NodeId> get_default_task_hosts() const = 0;
-  /// Whether this node may become the home of one more job now. If not, it soon may.
+  /// Whether this node may hold a job, or a replica, that is newer than the last cut. If not, it soon may.
   virtual bool may_add_job() { return true; }
+  virtual Epoch get_epoch() const { return 0; }
+  /// Whether the last cut holds all that happened in `epoch`.
+  virtual bool is_epoch_saved(Epoch /*epoch*/) const { return false; }
+  /// Whether `node` has been or is being dropped, so that its messages as a home are void.
+  virtual bool is_node_dropped(NodeId /*node*/) const { return false; }
   /// Whether a completed freeze locks the jobs until a thaw, which may never come.
   virtual bool is_cluster_frozen() const { return false; }
   /// Called at the job's home once a new job exists. Its first step waits for the result, whether or not it is an

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "jobs/job_record.h"
+#include "jobs/job_recovery.h"
 #include "jobs/retry.h"
 
 namespace floe {
@@ -24,6 +25,8 @@ JobHome::JobHome(wire::Router& router, JobCluster& cluster, Generation generatio
       [this](NodeId /*sender*/, auto request) { return watch_job(std::move(request)); });
   messenger_.serve<wire::AdoptJobRequestT>(
       [this](NodeId /*sender*/, auto request) { return adopt_job(std::move(request)); });
+  messenger_.serve<wire::RecoverJobRequestT>(
+      [this](NodeId /*backup*/, auto request) { return recover_job(std::move(*request.job)); });
   messenger_.serve<wire::TaskReportT>([this](NodeId host, const auto& report) -> Future<> {
     Job* job = find_job_by_id(report.job_id);
     if (job == nullptr) {
@@ -31,7 +34,7 @@ JobHome::JobHome(wire::Router& router, JobCluster& cluster, Generation generatio
                         report.job_id);
     }
     job->handle_report(host, report);
-    return job->wait_for_reader();
+    return job->settle_reports();
   });
   messenger_.receive<wire::ReaderHeartbeatT>([this](NodeId /*sender*/, const auto& message) {
     if (Job* job = find_job_by_id(message.job_id)) {
@@ -61,14 +64,8 @@ Job* JobHome::find_job_by_id(uint64_t job_id) const {
   return found == jobs_.end() ? nullptr : found->second.get();
 }
 
-Result<> JobHome::check_may_add_job() {
-  if (!cluster_.may_add_job()) {
-    return make_error(ErrorCode::kUnavailable, "node {} cannot take a job yet", messenger_.get_self());
-  }
-  return Ok{};
-}
-
 Job& JobHome::add_job(wire::JobRecordT record, wire::JobRuntimeT runtime) {
+  state_.last_replica_version = std::max(state_.last_replica_version, runtime.replica_version);
   std::unique_ptr<Job>& job = jobs_[record.request->name];
   job = std::make_unique<Job>(messenger_, clock_, cluster_, state_, std::move(record), std::move(runtime));
   job->advance_job();
@@ -171,9 +168,25 @@ Future<> JobHome::adopt_job(wire::AdoptJobRequestT request) {
   if (request.runtime->next_state > wire::JobState::kFailed) {
     return make_error(ErrorCode::kInvalidArgument, "job '{}' has an invalid next state", request.record->request->name);
   }
-  FLOE_RETURN_IF_ERROR(check_may_add_job());
-  add_job(std::move(*request.record), std::move(*request.runtime));
+  if (!cluster_.may_add_job()) {
+    return make_error(ErrorCode::kUnavailable, "node {} cannot take a job yet", messenger_.get_self());
+  }
+  Job& job = add_job(std::move(*request.record), std::move(*request.runtime));
+  if (!job.get_hosts().empty()) {
+    job.replicate_job().detach();  // The previous home may have been its own backup.
+  }
   return Ok{};
+}
+
+Future<> JobHome::recover_job(wire::AdoptJobRequestT replica) {
+  co_await validate_record(*replica.record);
+  const AsyncMutex::Lock lock = co_await recovery_mutex_.lock();
+  const Job* job = find_job_by_id(replica.record->id);
+  if (job == nullptr) {  // Otherwise the drop is being repeated.
+    wire::AdoptJobRequestT current = co_await reconcile_with_hosts(*this, messenger_, clock_, std::move(replica));
+    job = &add_job(std::move(*current.record), std::move(*current.runtime));
+  }
+  co_return co_await redirect_hosts(job->get_record().id, job->get_record().request->name, job->get_hosts());
 }
 
 Future<> JobHome::hand_over_jobs() {
@@ -200,16 +213,22 @@ Future<> JobHome::hand_over_job(std::string name) {
     count_probe<"jobs.hand_over_awaited_assignment">();
     co_await state_.changed.wait();
   }
-  const wire::RedirectJobRequestT redirect{.job_id = job->get_record().id, .home = cluster_.get_job_home(name)};
+  const uint64_t job_id = job->get_record().id;
+  const std::vector<NodeId> hosts = job->get_hosts();
   wire::AdoptJobRequestT request = job->export_job();
-  const std::vector<wire::HostRecord> hosts = request.runtime->hosts;
   jobs_.erase(name);
   state_.changed.notify_all();
-  co_await call_until_served(*this, messenger_, clock_, redirect.home, std::move(request), Lane::kBulk);
+
+  co_await call_until_served(*this, messenger_, clock_, cluster_.get_job_home(name), std::move(request), Lane::kBulk);
+  co_return co_await redirect_hosts(job_id, name, hosts);
+}
+
+Future<> JobHome::redirect_hosts(uint64_t job_id, std::string job_name, std::vector<NodeId> hosts) {
+  const wire::RedirectJobRequestT redirect{.job_id = job_id, .home = cluster_.get_job_home(job_name)};
   std::vector<Future<>> replies;
   replies.reserve(hosts.size());
-  for (const wire::HostRecord& host : hosts) {
-    replies.push_back(call_until_served(*this, messenger_, clock_, host.node(), redirect));
+  for (const NodeId host : hosts) {
+    replies.push_back(call_until_served(*this, messenger_, clock_, host, redirect));
   }
   co_await wait_for_all(std::move(replies));
   co_return Ok{};

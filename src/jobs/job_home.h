@@ -42,6 +42,8 @@ class JobHome : public AsyncScope {
  private:
   // job_home_requests.cc: the requests of users.
   Future<wire::JobSummaryT> create_job(wire::CreateJobRequestT request);
+  /// Returns the summary of `job` once it is replicated, or kUnavailable if the job leaves this home first.
+  Future<wire::JobSummaryT> confirm_job(Job& job);
   Result<> remove_replaced_job(const std::string& name);
   Future<wire::JobSummaryT> control_job(wire::ControlJobRequestT request);
   Future<wire::WatchJobReplyT> watch_job(wire::WatchJobRequestT request);
@@ -49,10 +51,12 @@ class JobHome : public AsyncScope {
 
   Job* find_job(const std::string& name) const;
   Job* find_job_by_id(uint64_t job_id) const;
-  Result<> check_may_add_job();
   Job& add_job(wire::JobRecordT record, wire::JobRuntimeT runtime);
   void advance_jobs();
   Future<> adopt_job(wire::AdoptJobRequestT request);
+  Future<> recover_job(wire::AdoptJobRequestT replica);
+  /// Makes `hosts` report to the present home of `job_name`.
+  Future<> redirect_hosts(uint64_t job_id, std::string job_name, std::vector<NodeId> hosts);
   Future<> hand_over_job(std::string name);
   /// Completes when a job changes, at `deadline`, or spuriously.
   Future<> wait_for_change(TimePoint deadline);
@@ -66,6 +70,7 @@ class JobHome : public AsyncScope {
   /// By name.
   absl::btree_map<std::string, std::unique_ptr<Job>> jobs_;
   AsyncMutex hand_over_mutex_;
+  AsyncMutex recovery_mutex_;
 };
 
 }  // namespace floe

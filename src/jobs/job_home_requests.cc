@@ -71,21 +71,29 @@ Result<> JobHome::check_accepting(const std::string& name) const {
 
 Future<wire::JobSummaryT> JobHome::create_job(wire::CreateJobRequestT request) {
   FLOE_RETURN_IF_ERROR(validate_run_request(*request.request));
-  if (const Job* job = find_job_by_id(request.id)) {
-    return summarize_record(job->get_record());
+  if (Job* job = find_job_by_id(request.id)) {
+    return confirm_job(*job);
   }
   FLOE_RETURN_IF_ERROR(check_accepting(request.request->name));
   FLOE_RETURN_IF_ERROR(
       validate_run_nodes(*request.request, cluster_.get_task_hosts(), cluster_.get_default_task_hosts().size()));
-  FLOE_RETURN_IF_ERROR(check_may_add_job());
   FLOE_RETURN_IF_ERROR(remove_replaced_job(request.request->name));
   uint64_t creation_index = 0;
   for (const auto& [name, job] : jobs_) {
     creation_index = std::max(creation_index, job->get_record().creation_index + 1);
   }
-  const Job& job =
+  Job& job =
       add_job(create_record(request.id, creation_index, std::move(*request.request)), {.needs_checkpoint = true});
-  return summarize_record(job.get_record());
+  return confirm_job(job);
+}
+
+Future<wire::JobSummaryT> JobHome::confirm_job(Job& job) {
+  wire::JobSummaryT summary = summarize_record(job.get_record());
+  const Result<> replication = co_await job.replicate_job().as_result();
+  if (!replication) {
+    co_return make_error(ErrorCode::kUnavailable, "job '{}' has left node {}", summary.name, messenger_.get_self());
+  }
+  co_return std::move(summary);
 }
 
 Result<> JobHome::remove_replaced_job(const std::string& name) {
@@ -120,7 +128,7 @@ Future<wire::JobSummaryT> JobHome::control_job(wire::ControlJobRequestT request)
     const bool is_started = std::exchange(job_id, job->get_record().id).has_value();
     const bool has_taken_effect = co_await apply_action(*job, request.action, is_started);
     if (has_taken_effect) {
-      co_return summarize_record(job->get_record());
+      co_return co_await confirm_job(*job);
     }
     co_await wait_for_change(deadline);
   } while (clock_.now() < deadline);

@@ -2,6 +2,7 @@
 
 #include "jobs/job_forwarder.h"
 #include "jobs/job_home.h"
+#include "jobs/job_recovery.h"
 #include "jobs/task_host.h"
 
 namespace floe {
@@ -9,8 +10,9 @@ namespace floe {
 JobService::JobService(wire::Router& router, wire::ClientDispatcher& clients, Random& random, TaskLauncher& launcher,
                        JobCluster& cluster, BarrierObserver& observer, Generation generation)
     : home_(std::make_unique<JobHome>(router, cluster, generation)),
-      host_(std::make_unique<TaskHost>(router, clients, random, launcher, observer, generation)),
+      host_(std::make_unique<TaskHost>(router, clients, random, launcher, cluster, observer, generation)),
       forwarder_(std::make_unique<JobForwarder>(router, clients, random, cluster, generation)),
+      replicas_(std::make_unique<JobReplicaStore>(router, cluster, *host_, generation)),
       messenger_(router, generation) {
   // One node may be both the root of a job's barrier tree and a relay in it.
   messenger_.receive<wire::BarrierArrivalT>([this](NodeId sender, wire::BarrierArrivalT arrival) {

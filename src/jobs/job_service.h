@@ -13,6 +13,7 @@ namespace floe {
 
 class JobForwarder;
 class JobHome;
+class JobReplicaStore;
 class TaskHost;
 
 /// This node's part in jobs for one generation: home of some jobs, host of some tasks, and server of the job and task
@@ -49,6 +50,8 @@ class JobService : public AsyncScope {
   /// Sends each job whose home is no longer this node to its new home. Every node is locked; the job may be mid-step.
   /// Until this completes, a job may be in no node's capture.
   Future<> hand_over_jobs();
+  /// The jobs whose backup is this node.
+  JobReplicaStore& get_replicas() { return *replicas_; }
 
   /// Starts to move tasks of the jobs whose home is this node, at a boundary or a yield and also while held: off nodes
   /// that are no task hosts, and evenly over the default hosts if the job named no nodes. May be repeated at any time.
@@ -74,6 +77,7 @@ class JobService : public AsyncScope {
   std::unique_ptr<JobHome> home_;
   std::unique_ptr<TaskHost> host_;
   std::unique_ptr<JobForwarder> forwarder_;
+  std::unique_ptr<JobReplicaStore> replicas_;
   wire::Messenger messenger_;
 };
 

@@ -21,10 +21,13 @@ std::unique_ptr<wire::OutputChunkT> make_chunk(bool is_stderr, std::string text)
 
 }  // namespace
 
-OutputLog::OutputLog(wire::StoredOutputT stored) : end_offset_(stored.dropped_byte_count) {
-  if (stored.reader_cursor >= 0) {
-    reader_cursor_ = stored.reader_cursor;
+void OutputLog::append_stored(const wire::StoredOutputT& stored) {
+  if (std::exchange(end_offset_, stored.dropped_byte_count) != stored.dropped_byte_count) {
+    chunks_.clear();
   }
+  partial_lines_.clear();
+  partial_byte_count_ = 0;
+  reader_cursor_ = stored.reader_cursor >= 0 ? std::optional<uint64_t>(stored.reader_cursor) : std::nullopt;
   for (const auto& chunk : stored.chunks) {
     append_bytes(chunk->is_stderr, chunk->text);
   }
@@ -35,15 +38,18 @@ OutputLog::OutputLog(wire::StoredOutputT stored) : end_offset_(stored.dropped_by
   }
 }
 
-wire::StoredOutputT OutputLog::to_stored(size_t max_size) const {
+wire::StoredOutputT OutputLog::to_stored(size_t max_size, uint64_t min_offset) const {
   wire::StoredOutputT stored;
   stored.dropped_byte_count = get_start_offset();
   stored.reader_cursor = reader_cursor_ ? static_cast<int64_t>(*reader_cursor_) : -1;
   for (size_t index = 0; index < chunks_.size(); ++index) {
-    if (get_charged_size(index) > max_size) {
-      stored.dropped_byte_count += chunks_[index].text.size();
+    const Chunk& chunk = chunks_[index];
+    const uint64_t skipped_size = std::max(min_offset, chunk.offset) - chunk.offset;
+    if (skipped_size >= chunk.text.size() || get_charged_size(index) > max_size) {
+      stored.dropped_byte_count += chunk.text.size();
     } else {
-      stored.chunks.push_back(make_chunk(chunks_[index].is_stderr, chunks_[index].text));
+      stored.dropped_byte_count += skipped_size;
+      stored.chunks.push_back(make_chunk(chunk.is_stderr, chunk.text.substr(skipped_size)));
     }
   }
   for (const auto& [stream, text] : partial_lines_) {

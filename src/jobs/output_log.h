@@ -23,9 +23,11 @@ class OutputLog {
   static constexpr size_t kMaxLineSize = size_t{64} << 10;
 
   OutputLog() = default;
-  explicit OutputLog(wire::StoredOutputT stored);
-  /// Returns at most the newest `max_size` bytes.
-  wire::StoredOutputT to_stored(size_t max_size = kMaxRetainedSize) const;
+  explicit OutputLog(const wire::StoredOutputT& stored) { append_stored(stored); }
+  /// Returns at most the newest `max_size` bytes, and none before `min_offset`.
+  wire::StoredOutputT to_stored(size_t max_size = kMaxRetainedSize, uint64_t min_offset = 0) const;
+  /// Takes the state of `stored`, but keeps the present bytes if those of `stored` continue them.
+  void append_stored(const wire::StoredOutputT& stored);
 
   void append_output(uint32_t task_index, bool is_stderr, std::string_view text);
   /// Appends the unterminated lines of one task, or of all.

@@ -127,10 +127,25 @@ Future<> TaskGroup::run_cut_callbacks(bool must_start) {
       task->start_cut_callback();
     }
   }
-  while (std::ranges::any_of(tasks_, [](const auto& entry) { return entry.second->is_in_cut_callback(); })) {
+  while (is_in_cut_callback()) {
     co_await task_changed_.wait();
   }
   co_return Ok{};
+}
+
+bool TaskGroup::is_in_cut_callback() const {
+  return std::ranges::any_of(tasks_, [](const auto& entry) { return entry.second->is_in_cut_callback(); });
+}
+
+wire::TaskGroupStateT TaskGroup::get_state() const {
+  wire::TaskGroupStateT state;
+  state.last_release = std::make_unique<wire::BarrierReleaseT>(last_release_);
+  state.step_round = last_release_.is_collective ? step_round_number_ : last_release_.round;
+  state.yield_sequence = yield_sequence_;
+  state.limit_sequence = step_limit_.sequence;
+  state.has_neighbors = links_ || (delayed_release_ && delayed_release_->has_neighbors);
+  state.is_in_cut_callback = is_in_cut_callback();
+  return state;
 }
 
 void TaskGroup::redirect_to_home(NodeId home) {
@@ -237,6 +252,12 @@ void TaskGroup::handle_release(wire::BarrierReleaseT release) {
     return;
   }
   delayed_release_.reset();
+  last_release_ = {.job_id = job_id_,
+                   .round = release.round,
+                   .step_index = release.step_index,
+                   .is_collective = release.is_collective,
+                   .values = release.values,
+                   .has_neighbors = release.has_neighbors};
   const auto sender_count = static_cast<size_t>(std::ranges::count(release.move_targets, messenger_.get_self()));
   Future<> moves = observer_.wait_for_moves(job_id_, release.round - 1, sender_count);
   if (moves.is_ready()) {

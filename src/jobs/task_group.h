@@ -33,6 +33,8 @@ class TaskGroup : public AsyncScope, private PhaseSource {
   /// Serves a RunCutCallbacksRequest.
   Future<> run_cut_callbacks(bool must_start);
   void redirect_to_home(NodeId home);
+  /// What the successor of a dropped home needs to know.
+  wire::TaskGroupStateT get_state() const;
   /// Starts the round once the moves that `release` announces have arrived, or after a timeout.
   void handle_release(wire::BarrierReleaseT release);
   void handle_child_arrival(NodeId child, wire::BarrierArrivalT arrival);
@@ -78,6 +80,7 @@ class TaskGroup : public AsyncScope, private PhaseSource {
   Duration get_drift_delay() const;
 
   Result<> create_segment(const wire::AssignTasksRequestT& assignment);
+  bool is_in_cut_callback() const;
   void launch_tasks();
   void admit_processes();
   void handle_task_exit(uint32_t task_index);
@@ -123,6 +126,8 @@ class TaskGroup : public AsyncScope, private PhaseSource {
   /// The release that waits for moves.
   std::optional<wire::BarrierReleaseT> delayed_release_;
 
+  /// The newest release that has arrived, without its moves and edges.
+  wire::BarrierReleaseT last_release_;
   std::optional<wire::YieldRequestT> yield_request_;
   uint64_t yield_sequence_ = 0;
   wire::StepLimitT step_limit_;

@@ -18,6 +18,12 @@ void TaskHost::visit_group(uint64_t job_id, auto visit) {
   }
 }
 
+void TaskHost::visit_group_for_home(NodeId sender, uint64_t job_id, auto visit) {
+  if (!cluster_.is_node_dropped(sender)) {
+    visit_group(job_id, visit);
+  }
+}
+
 template <typename Request>
 void TaskHost::serve_task_request(auto handle) {
   using Reply = std::invoke_result_t<decltype(handle), LocalTask&, ClientId, Request>;
@@ -35,12 +41,13 @@ void TaskHost::serve_task_request(auto handle) {
 }
 
 TaskHost::TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random& random, TaskLauncher& launcher,
-                   BarrierObserver& observer, Generation generation)
+                   const JobCluster& cluster, BarrierObserver& observer, Generation generation)
     : messenger_(router, generation),
       client_handlers_(clients, generation),
       clock_(router.get_clock()),
       random_(random),
       launcher_(launcher),
+      cluster_(cluster),
       observer_(observer) {
   messenger_.serve<wire::AssignTasksRequestT>(
       [this](NodeId home, auto assignment) { return assign_tasks(home, std::move(assignment)); });
@@ -55,21 +62,26 @@ TaskHost::TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random
     visit_group(request.job_id, [&](TaskGroup& group) { group.redirect_to_home(request.home); });
     return Ok{};
   });
-  messenger_.receive<wire::BarrierReleaseT>([this](NodeId /*sender*/, const auto& release) {
-    visit_group(release.job_id, [&](TaskGroup& group) { group.handle_release(release); });
+  messenger_.serve<wire::GetTaskGroupStateRequestT>(
+      [this](NodeId /*home*/, auto request) -> Future<wire::TaskGroupStateT> {
+        return has_group(request.job_id) ? groups_.at(request.job_id)->get_state() : wire::TaskGroupStateT();
+      });
+  messenger_.receive<wire::BarrierReleaseT>([this](NodeId sender, const auto& release) {
+    visit_group_for_home(sender, release.job_id, [&](TaskGroup& group) { group.handle_release(release); });
   });
-  messenger_.receive<wire::YieldRequestT>([this](NodeId /*sender*/, const auto& request) {
-    visit_group(request.job_id, [&](TaskGroup& group) { group.handle_yield_request(request); });
+  messenger_.receive<wire::YieldRequestT>([this](NodeId home, const auto& request) {
+    visit_group_for_home(home, request.job_id, [&](TaskGroup& group) { group.handle_yield_request(request); });
   });
-  messenger_.receive<wire::StepLimitT>([this](NodeId /*sender*/, const auto& limit) {
-    visit_group(limit.job_id, [&](TaskGroup& group) { group.handle_step_limit(limit); });
+  messenger_.receive<wire::StepLimitT>([this](NodeId home, const auto& limit) {
+    visit_group_for_home(home, limit.job_id, [&](TaskGroup& group) { group.handle_step_limit(limit); });
   });
   messenger_.receive<wire::NeighborSignalT>([this](NodeId peer, const auto& signal) {
     visit_group(signal.job_id, [&](TaskGroup& group) { group.handle_signal(peer, signal); });
   });
-  messenger_.serve<wire::RunCutCallbacksRequestT>([this](NodeId /*home*/, const auto& request) {
+  messenger_.serve<wire::RunCutCallbacksRequestT>([this](NodeId home, const auto& request) {
     Future<> reply = Ok{};
-    visit_group(request.job_id, [&](TaskGroup& group) { reply = group.run_cut_callbacks(request.must_start); });
+    visit_group_for_home(home, request.job_id,
+                         [&](TaskGroup& group) { reply = group.run_cut_callbacks(request.must_start); });
     return reply;
   });
   serve_task_requests();
@@ -92,6 +104,9 @@ void TaskHost::serve_task_requests() {
 }
 
 Future<> TaskHost::assign_tasks(NodeId home, wire::AssignTasksRequestT assignment) {
+  if (cluster_.is_node_dropped(home)) {
+    co_return make_error(ErrorCode::kUnavailable, "node {} has been dropped", home);
+  }
   const uint64_t job_id = assignment.job_id;
   const bool is_removal = assignment.tasks.empty();
   std::unique_ptr<TaskGroup>& group = groups_[job_id];

@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "jobs/job_cluster.h"
 #include "jobs/task_group.h"
 
 namespace floe {
@@ -13,12 +14,13 @@ namespace floe {
 class TaskHost : public AsyncScope {
  public:
   TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random& random, TaskLauncher& launcher,
-           BarrierObserver& observer, Generation generation);
+           const JobCluster& cluster, BarrierObserver& observer, Generation generation);
 
   /// No process is started before this call.
   void allow_launches();
   void handle_child_arrival(NodeId child, wire::BarrierArrivalT arrival);
 
+  bool has_group(uint64_t job_id) const { return groups_.contains(job_id); }
   uint32_t get_task_count() const;
   Duration get_boundary_delay() const;
   Duration predict_boundary_wait(Duration lead_time) const;
@@ -28,6 +30,8 @@ class TaskHost : public AsyncScope {
   Future<wire::InspectFilesReplyT> inspect_files(wire::InspectFilesRequestT request);
   /// Calls `void visit(TaskGroup&)` if this node hosts the job.
   void visit_group(uint64_t job_id, auto visit);
+  /// The same for a message from a home, unless `sender` has been dropped.
+  void visit_group_for_home(NodeId sender, uint64_t job_id, auto visit);
   void serve_task_requests();
   /// Serves `Request` with `Future<Reply> handle(LocalTask&, ClientId, Request)`.
   template <typename Request>
@@ -38,6 +42,7 @@ class TaskHost : public AsyncScope {
   Clock& clock_;
   Random& random_;
   TaskLauncher& launcher_;
+  const JobCluster& cluster_;
   BarrierObserver& observer_;
   bool is_launch_allowed_ = false;
   /// By job id.

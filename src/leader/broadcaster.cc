@@ -40,7 +40,8 @@ Future<> Broadcaster::publish() {
     const std::vector<NodeId> sealed_nodes = co_await request_seals(std::move(nodes), request);
     unsealed_nodes = subtract_nodes(std::move(unsealed_nodes), sealed_nodes);
     sealed_count += sealed_nodes.size();
-    const std::vector<NodeId> awaited_nodes = subtract_nodes(participants, bypassed_nodes_);
+    std::vector<NodeId> awaited_nodes = participants;
+    std::erase_if(awaited_nodes, [this](NodeId node) { return is_bypassed(node); });
     const size_t required_count = std::clamp<size_t>(awaited_nodes.size(), 1, kMinSealCount);
     if (sealed_count >= required_count && has_enough_mains_seals(writer_.get_record(), awaited_nodes, unsealed_nodes) &&
         select_stalled(unsealed_nodes).size() <= max_stalled_count) {
@@ -52,6 +53,14 @@ Future<> Broadcaster::publish() {
     }
   }
   co_return Ok{};
+}
+
+// No node is dropped once a freeze has committed, so one that dies just then would block the report of that freeze.
+bool Broadcaster::is_bypassed(NodeId node) const {
+  const ClusterRecord& record = writer_.get_record();
+  return contains_node(bypassed_nodes_, node) ||
+         (record.mode == wire::Mode::kFrozen && record.is_alarmed &&
+          std::min(monitor_.get_silence(node), monitor_.get_quorum_contact_time()) >= kLeaderlessTimeout);
 }
 
 Future<std::vector<NodeId>> Broadcaster::request_seals(std::vector<NodeId> nodes,

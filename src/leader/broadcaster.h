@@ -99,6 +99,7 @@ class Broadcaster : public AsyncScope {
     co_return std::move(values);
   }
 
+  bool is_bypassed(NodeId node) const;
   /// Returns those of `nodes` that have sealed the record, and updates `stalled_nodes_`.
   Future<std::vector<NodeId>> request_seals(std::vector<NodeId> nodes, const wire::PublishRequestT& request);
   Error describe_failures(const Failures& failures) const;

@@ -43,7 +43,7 @@ Future<> ControllerSelector::adjust_controllers() {
   if (2 * context_.monitor.select_unreachable(record.controllers).size() > record.controllers.size()) {
     co_return Ok{};
   }
-  // A new ensemble delays commits, and its members must resolve each other's names.
+  // A new ensemble would compete with the flush, and delay the commit.
   if (stops_.get_freeze_state() == FreezeState::kAlarmFreezing) {
     co_return Ok{};
   }

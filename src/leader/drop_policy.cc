@@ -102,11 +102,6 @@ Result<> check_droppable(const ClusterRecord& record, const DropPlan& plan) {
       return make_error(ErrorCode::kConflict, "node {} may hold pages or jobs that are newer than the last cut", node);
     }
   }
-  for (const wire::JobSummaryT& job : list_saved_jobs(record, new_nodes)) {
-    if (job.state != wire::JobState::kDone && job.state != wire::JobState::kFailed) {
-      return make_error(ErrorCode::kConflict, "the progress of job {} was kept there", job.name);
-    }
-  }
   const std::vector<NodeId> removed_nodes = plan.list_removed_nodes();
   if (new_nodes.empty() &&
       std::ranges::none_of(removed_nodes, [&](NodeId node) { return is_being_readmitted(record, node); })) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "control/quorum.h"
 #include "control/timing.h"
 #include "leader/restore_check.h"
 #include "store/placement.h"
@@ -102,7 +103,7 @@ Result<> FailurePolicy::check_rollback(const std::vector<NodeId>& lost_nodes) co
   std::ranges::copy_if(lost_nodes, std::back_inserter(lost_disks), [&](NodeId node) {
     return context_.monitor.get_report(node).disk_id != find_member(record, node)->disk_id;
   });
-  if (silent_nodes.size() > kMaxSilentCount ||
+  if (count_needed_nodes(record, silent_nodes) > kMaxSilentCount ||
       (!record.cuts.empty() && !can_lose_disks(*record.placement, lost_disks))) {
     return make_error(ErrorCode::kConflict, "the last cut may need the disks that are missing");
   }
@@ -142,6 +143,8 @@ FailurePolicy::FailurePolicy(const LeaderContext& context, Store& store, StopCon
       messenger_(context.router, context.get_record().generation) {
   messenger_.serve<wire::RecordWriteRequestT>(
       [this](NodeId node, auto request) { return record_write(node, request); });
+  messenger_.serve<wire::RecordUnchangedRequestT>(
+      [this](NodeId node, auto request) { return record_unchanged(node, request.term); });
 }
 
 Future<> FailurePolicy::run() {
@@ -206,6 +209,19 @@ Future<> FailurePolicy::record_write(NodeId node, wire::RecordWriteRequestT requ
     sealed_plain_write_cut_ = request.job_id == 0 ? base_cut : sealed_plain_write_cut_;
   }
   co_return Ok{};
+}
+
+// A later RecordWriteRequest follows this one on its link, and so in the queue of mutations.
+Future<> FailurePolicy::record_unchanged(NodeId node, uint64_t term) {
+  return context_.writer.update_unreplicated([node, term](ClusterRecord& record) -> Result<> {
+    // A reassignment gives pages to its homes without asking them.
+    if (record.term != term || find_member(record, node) == nullptr || contains_node(record.homes, node) ||
+        contains_node(record.next_homes, node)) {
+      return make_error(ErrorCode::kConflict, "node {} is a home or no member, or term {} has ended", node, term);
+    }
+    find_member(record, node)->change_epoch = 0;
+    return Ok{};
+  });
 }
 
 // The homes defer the suspects' requests for ownership, so what they report stays true.

@@ -254,7 +254,7 @@ Future<> Membership::mark_leaving(std::vector<NodeId> nodes, TimePoint deadline)
         spdlog::info("node {} is leaving", node);
         member.state = wire::MemberState::kLeaving;
         member.leave_version = record.version + 1;
-      } else if (member.state == wire::MemberState::kDetached && !has_left(member)) {
+      } else if (get_member_status(member) == MemberStatus::kDropped) {
         count_probe<"control.dropped_node_detached">();
         member.process_id = member.dropped_process_id = std::max(member.dropped_process_id, kUnknownProcessId);
       }

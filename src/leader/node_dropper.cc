@@ -15,7 +15,7 @@ Future<> NodeDropper::notify_dropped_nodes() {
   while (true) {
     co_await sleep_for(context_.clock, context_.options.node_timeout);
     context_.broadcaster.announce_detach(list_members(context_.get_record(), [](const wire::MemberT& member) {
-      return member.state == wire::MemberState::kDetached && !has_left(member);
+      return get_member_status(member) == MemberStatus::kDropped;
     }));
   }
 }
@@ -113,11 +113,12 @@ Future<> NodeDropper::stop_and_drop() {
 Future<> NodeDropper::drop_nodes(std::vector<NodeId> nodes) {
   const DropPlan plan = plan_drop(context_, nodes);
   const std::vector<NodeId> removed_nodes = plan.list_removed_nodes();
+  const JobBackups backups = co_await find_job_backups(nodes);
   co_await begin_drop(plan);
   const Epoch epoch = context_.get_record().epoch;
   const std::vector<NodeId> survivors = list_survivors(removed_nodes);
   co_await context_.broadcaster.supervise(survivors, context_.options.node_timeout,
-                                          rebuild_directory(survivors, epoch));
+                                          rebuild_directory(survivors, epoch, backups));
   co_await wait_for_leases(nodes);
   // A second loss may leave too few nodes to seal it.
   co_await bypass_selected_nodes(commit_drop(removed_nodes, epoch));
@@ -134,16 +135,33 @@ Future<> NodeDropper::drop_nodes(std::vector<NodeId> nodes) {
 }
 
 // A task that has not yet written is known only to its job's home, which places no further one during the stop.
-Future<> NodeDropper::begin_drop(DropPlan plan) {
-  const std::vector<NodeId>& nodes = plan.nodes;
+Future<NodeDropper::JobBackups> NodeDropper::find_job_backups(std::vector<NodeId> nodes) {
+  const std::vector<NodeId> survivors = list_survivors(nodes);
   wire::ListTaskHostsRequestT request;
   request.excluded_nodes = nodes;
   request.directive = stops_.get_directive();
-  const auto replies = co_await context_.broadcaster.gather<wire::ListTaskHostsReplyT>(
-      subtract_nodes(context_.get_record().homes, nodes), request, kAnswerTimeout);
+  // The nodes must agree on the homes and on the base cut.
+  co_await context_.broadcaster.sync_record(survivors, kAnswerTimeout);
+  const auto replies =
+      co_await context_.broadcaster.gather<wire::ListTaskHostsReplyT>(survivors, request, kAnswerTimeout);
   std::vector<NodeId> idle_nodes = nodes;
-  for (const wire::ListTaskHostsReplyT& reply : replies) {
-    idle_nodes = subtract_nodes(std::move(idle_nodes), reply.nodes);
+  JobBackups backups;
+  std::map<std::string, uint64_t> version_by_job;
+  for (size_t index = 0; index < replies.size(); ++index) {
+    idle_nodes = subtract_nodes(std::move(idle_nodes), replies[index].nodes);
+    for (const auto& job : replies[index].replicas) {
+      idle_nodes = subtract_nodes(std::move(idle_nodes), job->hosts);
+      if (job->version > version_by_job[job->name]) {
+        version_by_job[job->name] = job->version;
+        backups[job->name] = survivors[index];
+      }
+    }
+  }
+  const bool is_any_job_lost = std::ranges::any_of(list_saved_jobs(context_.get_record(), nodes), [&](const auto& job) {
+    return job.state == wire::JobState::kRunning && !backups.contains(job.name);
+  });
+  if (is_any_job_lost) {
+    idle_nodes.clear();
   }
   RecordWriter::Mutation mark_hosts = [hosts = subtract_nodes(nodes, idle_nodes)](ClusterRecord& record) -> Result<> {
     for (const NodeId host : hosts) {
@@ -152,6 +170,13 @@ Future<> NodeDropper::begin_drop(DropPlan plan) {
     return Ok{};
   };
   co_await context_.writer.update(std::move(mark_hosts));
+  if (is_any_job_lost) {
+    co_return make_error(ErrorCode::kDataLoss, "a running job has no replica");
+  }
+  co_return std::move(backups);
+}
+
+Future<> NodeDropper::begin_drop(DropPlan plan) {
   RecordWriter::Mutation begin = [plan](ClusterRecord& record) -> Result<> {
     if (!subtract_nodes(plan.nodes, list_participants(record)).empty()) {
       return make_error(ErrorCode::kConflict, "a node has meanwhile been dropped as a reader");
@@ -173,7 +198,7 @@ Future<> NodeDropper::begin_drop(DropPlan plan) {
   co_return Ok{};
 }
 
-Future<> NodeDropper::rebuild_directory(std::vector<NodeId> survivors, Epoch epoch) {
+Future<> NodeDropper::rebuild_directory(std::vector<NodeId> survivors, Epoch epoch, JobBackups backups) {
   Broadcaster& broadcaster = context_.broadcaster;
   const wire::ResetDirectoryRequestT reset{
       .epoch = epoch, .homes = subtract_nodes(context_.get_record().homes, context_.get_record().dropping_nodes)};
@@ -186,7 +211,7 @@ Future<> NodeDropper::rebuild_directory(std::vector<NodeId> survivors, Epoch epo
   co_await broadcaster.gather(survivors, reset, kForever);
   const wire::RegisterPagesRequestT register_pages{.epoch = epoch};
   co_await broadcaster.gather(survivors, register_pages, kForever);
-  co_await adopt_from_base_cut(survivors, epoch);
+  co_await adopt_pages_and_jobs(survivors, epoch, backups);
   const wire::CheckOwnershipRequestT check;
   const auto summaries = co_await broadcaster.gather<wire::OwnershipSummaryT>(survivors, check, kForever);
   co_await check_single_ownership(summaries);
@@ -194,13 +219,12 @@ Future<> NodeDropper::rebuild_directory(std::vector<NodeId> survivors, Epoch epo
 }
 
 // A restore or an earlier drop may have given a lost node the pages of any manifest.
-Future<> NodeDropper::adopt_from_base_cut(std::vector<NodeId> survivors, Epoch epoch) {
+Future<> NodeDropper::adopt_pages_and_jobs(std::vector<NodeId> survivors, Epoch epoch, JobBackups backups) {
   const ClusterRecord record = context_.get_record();
-  const wire::StoredCutT* cut = find_cut(record, record.base_cut);
-  if (cut == nullptr) {
-    co_return Ok{};
+  wire::CutRootT root;
+  if (const wire::StoredCutT* cut = find_cut(record, record.base_cut)) {
+    root = co_await read_cut_root(store_, *cut->root);
   }
-  const wire::CutRootT root = co_await read_cut_root(store_, *cut->root);
   wire::AdoptUnownedRequestT common;
   common.epoch = epoch;
   for (const auto& region : root.regions) {
@@ -210,11 +234,16 @@ Future<> NodeDropper::adopt_from_base_cut(std::vector<NodeId> survivors, Epoch e
     }
   }
   for (const wire::JobSummaryT& job : list_saved_jobs(record, record.dropping_nodes)) {
-    common.job_names.push_back(job.name);
+    if (!backups.contains(job.name)) {
+      common.job_names.push_back(job.name);
+    }
   }
   std::map<NodeId, wire::AdoptUnownedRequestT> requests;
   for (const NodeId node : survivors) {
     requests.emplace(node, common);
+  }
+  for (const auto& [name, backup] : backups) {
+    requests[backup].replicated_job_names.push_back(name);
   }
   assign_manifests(root, survivors, requests);
   co_await context_.broadcaster.call_each(requests, kForever);

@@ -14,7 +14,8 @@ namespace floe {
 /// 1. They give no more pages away, and wait until those on their way have arrived.
 /// 2. They discard all state of the protocol but the pages that they own.
 /// 3. They enter those pages at the homes that remain.
-/// 4. The homes adopt each page of the base cut that has no owner.
+/// 4. The homes adopt each page of the base cut that has no owner, and the lost homes' jobs, from their replicas or
+///    else from that cut.
 ///
 /// Before step 1 the record names the nodes. From then on the space stays stopped, and any leader repeats the steps,
 /// until one commit detaches the nodes and starts to rebuild their fragments, or until a restore. A node that has
@@ -34,6 +35,9 @@ class NodeDropper : public AsyncScope {
   Result<> check_drop(std::vector<NodeId> lost_nodes) const;
 
  private:
+  /// The node with the newest replica, by job name.
+  using JobBackups = std::map<std::string, NodeId>;
+
   Future<> notify_dropped_nodes();
   /// Returns the nodes to drop now, which may be none.
   std::vector<NodeId> select_nodes() const;
@@ -45,9 +49,11 @@ class NodeDropper : public AsyncScope {
 
   Future<> stop_and_drop();
   Future<> drop_nodes(std::vector<NodeId> nodes);
+  /// Also marks those of `nodes` that a job cannot do without as changed, which prevents their drop.
+  Future<JobBackups> find_job_backups(std::vector<NodeId> nodes);
   Future<> begin_drop(DropPlan plan);
-  Future<> rebuild_directory(std::vector<NodeId> survivors, Epoch epoch);
-  Future<> adopt_from_base_cut(std::vector<NodeId> survivors, Epoch epoch);
+  Future<> rebuild_directory(std::vector<NodeId> survivors, Epoch epoch, JobBackups backups);
+  Future<> adopt_pages_and_jobs(std::vector<NodeId> survivors, Epoch epoch, JobBackups backups);
   Future<> commit_drop(std::vector<NodeId> removed_nodes, Epoch epoch);
 
   const LeaderContext& context_;

@@ -1,5 +1,6 @@
 #include "node/admin_service.h"
 
+#include "base/async_select.h"
 #include "control/timing.h"
 #include "leader/status.h"
 
@@ -113,13 +114,12 @@ Future<wire::StatusReplyT> AdminService::get_status() {
 // The leader that gets the request may be about to resign for lack of the very nodes that it names.
 Future<wire::RestoreReplyT> AdminService::restore(wire::RestoreRequestT request) {
   Future<wire::RestoreReplyT> reply = leader_.call<wire::RestoreReplyT>(request, kAnyGeneration, kForever);
-  while (!reply.is_ready()) {
+  return supervise_future(*this, std::move(reply), [this, absent_nodes = std::move(request.absent_nodes)] {
     if (replica_.get_leader_silence() >= kAnswerTimeout) {
-      bootstrap_.declare_absent(request.absent_nodes);
+      bootstrap_.declare_absent(absent_nodes);
     }
-    co_await sleep_for(clock_, kRetryDelay / 10);
-  }
-  co_return co_await std::move(reply);
+    return sleep_for(clock_, kRetryDelay);
+  });
 }
 
 Future<wire::DetachReplyT> AdminService::detach(wire::DetachRequestT request) {

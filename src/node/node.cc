@@ -7,6 +7,7 @@
 #include "control/election.h"
 #include "control/lineage.h"
 #include "control/maintenance_agent.h"
+#include "control/page_returner.h"
 #include "control/seed_list.h"
 #include "control/timing.h"
 #include "leader/leader.h"
@@ -118,6 +119,7 @@ class Node::Components : public AsyncScope {
           cuts(node.router_, node.replica_, participant, node.environment_.disk, files),
           maintenance(node.router_, participant, files),
           rebuilder(node.router_, node.replica_, participant),
+          returner(node.options_, node.router_, node.replica_, participant),
           regions(node.router_, node.clients_, node.environment_.random, node.replica_, participant,
                   node.leader_client_),
           watcher(node.router_, node.tree_, node.clients_, node.environment_.random, node.replica_, participant) {}
@@ -127,6 +129,7 @@ class Node::Components : public AsyncScope {
     CutAgent cuts;
     MaintenanceAgent maintenance;
     DirectoryRebuilder rebuilder;
+    PageReturner returner;
     RegionService regions;
     WriteWatcher watcher;
   };

@@ -25,6 +25,7 @@ constexpr double kSlowDiskPenaltySeconds = 60;
 constexpr double kMaxAvoidedFraction = 0.125;
 /// How long a holder is not used after it has refused a fragment.
 constexpr Duration kExclusionDuration = 1s;
+constexpr Duration kMinHangDuration = 2s;
 constexpr Duration kStatusLifetime = 1s;
 /// Fragments that wait this long have found more than one batch ahead of them.
 constexpr Duration kSaturatedDiskLatency = 150ms;
@@ -311,6 +312,11 @@ void HolderSelector::remove_load(NodeId relay, const StripePlacement& stripe) {
 
 void HolderSelector::record_failure(const wire::FragmentOutcome& outcome) {
   const auto code = static_cast<ErrorCode>(outcome.error_code());
+  // A holder whose disk hangs still answers pings, which end a suspicion, so it is excluded for as long as it has hung.
+  if (const Duration wait = client_.get_open_writes(outcome.holder()).longest_wait;
+      code == ErrorCode::kTimeout && wait >= kMinHangDuration) {
+    loads_[outcome.holder()].excluded_until = client_.get_clock().now() + wait;
+  }
   if (code == ErrorCode::kTimeout || code == ErrorCode::kNoSpace) {
     client_.suspect_holder(outcome.holder());
   }

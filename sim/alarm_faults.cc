@@ -1,0 +1,223 @@
+#include "sim/alarm_faults.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+#include "sim/env/sampling.h"
+#include "store/placement.h"
+
+namespace floe::sim {
+namespace {
+
+constexpr Duration kSettleTimeout = 30s;
+constexpr Duration kAlarmDeadline = 1min;
+/// A real link needs this long to abandon its connection and to dial through a relay.
+constexpr Duration kRelayFailoverTime = 7s;
+
+enum class AlarmFault : uint8_t {
+  kSilentNodes,
+  kSilentRack,
+  kSilentLaptops,
+  kReboots,
+  kHungDisk,
+  kPacketLoss,
+  kBrokenLink
+};
+constexpr std::array kAlarmFaultNames{"silent nodes", "a silent rack", "silent laptops", "reboots",
+                                      "a hung disk",  "packet loss",   "a broken link"};
+
+class FaultyAlarm {
+ public:
+  FaultyAlarm(CheckedCluster& cluster, Operator& cluster_operator, FaultInjector& faults, ClientPool& clients)
+      : cluster_(cluster),
+        operator_(cluster_operator),
+        faults_(faults),
+        clients_(clients),
+        scheduler_(cluster.get_scheduler()),
+        random_(cluster.get_world().random()) {}
+
+  void run() {
+    if (faults_.has_corrupt_disk() || !scheduler_.run_until([this] { return is_settled(); }, kSettleTimeout)) {
+      return;
+    }
+    while (victims_.empty()) {
+      fault_ = static_cast<AlarmFault>(draw_below(random_, kAlarmFaultNames.size()));
+      victims_ = draw_victims();
+    }
+    if (!loses_memory() || make_victims_idle()) {
+      raise_alarm();
+      faults_.cycle_power();
+    }
+    clients_.set_idle_nodes({});
+  }
+
+ private:
+  bool loses_memory() const { return fault_ <= AlarmFault::kReboots; }
+  bool hosts_tasks(NodeId node) const { return cluster_.find_participant(node)->get_jobs().get_task_count() > 0; }
+
+  bool is_settled() const {
+    const ClusterRecord& record = cluster_.get_record();
+    return record.mode == wire::Mode::kRunning && !record.is_alarmed && !has_pending_migration(*record.placement) &&
+           !record.is_reassigning && list_leaving_nodes(record).empty() &&
+           record.homes == list_infrastructure_nodes(record) &&
+           record.controllers.size() == choose_controllers(record, record.homes).size() &&
+           std::ranges::all_of(record.homes, [&](NodeId node) { return depends_on_node(*record.placement, node); }) &&
+           std::ranges::all_of(record.controllers, [&](NodeId node) {
+             return contains_node(record.homes, node) &&
+                    cluster_.get_machine(node).metadata.is_member_running(record.ensemble_id);
+           });
+  }
+
+  /// Returns no nodes if the cluster need not survive the fault.
+  std::vector<NodeId> draw_victims() {
+    const ClusterRecord& record = cluster_.get_record();
+    const std::vector<NodeId>& holders = record.homes;
+    std::set<NodeId> victims;
+    switch (fault_) {
+      case AlarmFault::kSilentNodes:
+        std::ranges::copy_if(holders, std::inserter(victims, victims.end()),
+                             [&](NodeId node) { return faults_.may_lose_disk(node) && draw_chance(random_, 0.7); });
+        break;
+      case AlarmFault::kSilentRack:
+        // Joins may have put several nodes of a rack into one holder set.
+        if (holders.size() >= 32 && holders.size() == record.members.size() && record.generation == 1) {
+          const auto rack =
+              std::span(holders).subspan(draw_below(random_, 8) * (holders.size() / 8), holders.size() / 8);
+          if (can_lose_disks(*record.placement, {rack.begin(), rack.end()})) {
+            victims.insert(rack.begin(), rack.end());
+          }
+        }
+        break;
+      case AlarmFault::kSilentLaptops:
+        std::ranges::set_difference(list_participants(record), holders, std::inserter(victims, victims.end()));
+        break;
+      case AlarmFault::kReboots:
+        victims = {draw_element(random_, holders), draw_element(random_, holders), draw_element(random_, holders)};
+        break;
+      case AlarmFault::kHungDisk:
+        return holders.size() > 3 ? std::vector{draw_element(random_, holders)} : std::vector<NodeId>();
+      case AlarmFault::kPacketLoss:
+        return list_participants(record);
+      case AlarmFault::kBrokenLink:
+        victims = {draw_element(random_, holders), draw_element(random_, holders)};
+        victims.erase(record.leader);
+        return victims.size() == 2 ? std::vector(victims.begin(), victims.end()) : std::vector<NodeId>();
+    }
+    std::erase_if(victims, [this](NodeId node) { return hosts_tasks(node); });
+    const std::vector<NodeId> nodes(victims.begin(), victims.end());
+    return 2 * subtract_nodes(record.controllers, nodes).size() > record.controllers.size() ? nodes
+                                                                                            : std::vector<NodeId>();
+  }
+
+  /// A laptop must hand its pages back by itself. The last writes of other victims are saved by a checkpoint.
+  bool make_victims_idle() {
+    clients_.set_idle_nodes(victims_);
+    clients_.reset_progress();
+    if (!scheduler_.run_until([this] { return clients_.describe_stall().empty(); }, kSettleTimeout)) {
+      return false;
+    }
+    scheduler_.run_for(2s);
+    if (fault_ != AlarmFault::kSilentLaptops) {
+      const Result<wire::CutReplyT> checkpoint = cluster_.run(operator_.save_cut({}));
+      if (!checkpoint || checkpoint->outcome != wire::CutOutcome::kCompleted) {
+        return false;
+      }
+      scheduler_.run_for(draw_duration(random_, 2s));
+    }
+    return is_settled() && std::ranges::none_of(victims_, [this](NodeId node) { return hosts_tasks(node); });
+  }
+
+  void raise_alarm() {
+    if (draw_chance(random_, 0.5)) {
+      faults_.skew_clocks();
+    }
+    const std::vector<NodeId> nodes = list_participants(cluster_.get_record());
+    operator_.set_entry_node(draw_element(random_, loses_memory() ? subtract_nodes(nodes, victims_) : nodes));
+    const bool is_fault_first = draw_chance(random_, 0.5);
+    if (is_fault_first) {
+      start_fault();
+      scheduler_.run_for(draw_duration(random_, draw_one_of<Duration>(random_, {10ms, 1s, 8s})));
+    }
+    const wire::CutRequestT request{
+        .kind = wire::CutKind::kFreeze, .deadline_seconds = to_seconds(kAlarmDeadline), .is_alarm = true};
+    const NodeId leader = cluster_.get_record().leader;
+    Future<wire::CutReplyT> freeze = operator_.save_cut(request);
+    if (!is_fault_first) {
+      scheduler_.run_for(draw_duration(random_, draw_one_of<Duration>(random_, {1ms, 30ms, 300ms})));
+      start_fault();
+    }
+    Result<wire::CutReplyT> reply = cluster_.run(std::move(freeze));
+    // A new leader gives an inherited alarm the configured deadline, which may be shorter than a lease. It then
+    // retries.
+    if (cluster_.get_record().leader != leader && cluster_.get_node_options(leader).deadline < 10s) {
+      reply = cluster_.run(operator_.save_cut(request));
+    }
+    operator_.set_entry_node(NodeId::kNone);
+    FLOE_CHECK(reply && reply->outcome == wire::CutOutcome::kCompleted,
+               "the freeze could have completed with {}, but: {}", kAlarmFaultNames.at(static_cast<size_t>(fault_)),
+               reply ? reply->reason : reply.error().message);
+    count_probe<"sim.faulty_alarm_survived">();
+  }
+
+  void start_fault() {
+    spdlog::info("sim: {} at the alarm, on nodes [{}]", kAlarmFaultNames.at(static_cast<size_t>(fault_)),
+                 fmt::join(victims_, ","));
+    cluster_.get_cut_oracle().record_node_loss();
+    faults_.record_stale_disk();
+    const Duration loss_time = std::min<Duration>(5s, cluster_.get_node_options(victims_.front()).node_timeout / 2);
+    for (const NodeId node : victims_) {
+      if (fault_ == AlarmFault::kReboots) {
+        cluster_.cut_power(node);
+        faults_.schedule_repair(draw_duration(random_, 2s), [&cluster = cluster_, node] { cluster.start(node); });
+      } else if (fault_ == AlarmFault::kHungDisk) {
+        Duration& latency = cluster_.get_machine(node).disk.get_options().sync_latency;
+        faults_.schedule_repair(1h, [&latency, previous = std::exchange(latency, 1h)] { latency = previous; });
+      } else if (loses_memory()) {
+        silence_node(node);
+      } else {
+        block_links(node, victims_, fault_ == AlarmFault::kPacketLoss ? loss_time : kRelayFailoverTime);
+      }
+    }
+  }
+
+  void silence_node(NodeId node) {
+    cluster_.get_cut_oracle().record_silence(node);
+    if (const uint64_t choice = draw_below(random_, 3); choice == 0) {
+      cluster_.cut_power(node);
+    } else if (choice == 1) {
+      cluster_.pause(node);
+      faults_.schedule_repair(1h, [&cluster = cluster_, node] { cluster.resume(node); });
+    } else {
+      block_links(node, cluster_.get_world().get_node_ids(), 1h);
+    }
+  }
+
+  void block_links(NodeId node, const std::vector<NodeId>& peers, Duration duration) {
+    NetworkFabric& fabric = cluster_.get_world().fabric;
+    for (const NodeId peer : subtract_nodes(peers, {node})) {
+      fabric.block(node, peer);
+      fabric.block(peer, node);
+      faults_.schedule_repair(duration, [&fabric, node, peer] {
+        fabric.unblock(node, peer);
+        fabric.unblock(peer, node);
+      });
+    }
+  }
+
+  CheckedCluster& cluster_;
+  Operator& operator_;
+  FaultInjector& faults_;
+  ClientPool& clients_;
+  Scheduler& scheduler_;
+  Random random_;
+  AlarmFault fault_{};
+  std::vector<NodeId> victims_;
+};
+
+}  // namespace
+
+void run_faulty_alarm(CheckedCluster& cluster, Operator& cluster_operator, FaultInjector& faults, ClientPool& clients) {
+  FaultyAlarm(cluster, cluster_operator, faults, clients).run();
+}
+
+}  // namespace floe::sim

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "sim/client_pool.h"
+#include "sim/fault_injector.h"
+
+namespace floe::sim {
+
+/// Raises an alarm in a recovered cluster, with one fault just before or after it that loses no unsaved write. Aborts
+/// unless the freeze completes while the fault lasts. Then cuts the power, so that the oracles check the cut.
+void run_faulty_alarm(CheckedCluster& cluster, Operator& cluster_operator, FaultInjector& faults, ClientPool& clients);
+
+}  // namespace floe::sim

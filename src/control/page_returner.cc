@@ -1,0 +1,128 @@
+#include "control/page_returner.h"
+
+#include <deque>
+
+#include "base/async_background.h"
+#include "base/probe.h"
+#include "coherence/extents.h"
+#include "control/directory_rebuilder.h"
+#include "control/timing.h"
+
+namespace floe {
+namespace {
+
+constexpr uint64_t kMaxReturnedPageCount = 4096;
+/// For one request, which may wait for the receiver's dirty credit.
+constexpr Duration kReturnTimeout = 10s;
+constexpr size_t kMaxConcurrentRunCount = 32;
+
+}  // namespace
+
+PageReturner::PageReturner(const NodeOptions& options, wire::Router& router, Replica& replica, Participant& participant)
+    : clock_(router.get_clock()),
+      messenger_(router, participant.get_generation()),
+      replica_(replica),
+      participant_(participant) {
+  messenger_.serve<wire::TakePagesRequestT>(
+      [this](NodeId /*sender*/, auto request) { return take_pages(std::move(request)); });
+  if (options.is_battery) {
+    run_in_background("returning idle pages", run(options.page_return_period));
+  }
+}
+
+Future<> PageReturner::run(Duration period) {
+  while (true) {
+    co_await sleep_for(clock_, period);
+    if (should_return_pages()) {
+      const Result<> result = co_await return_idle_pages().as_result();
+      failure_count_ += result.has_error(ErrorCode::kTimeout) ? 1 : 0;
+    }
+  }
+}
+
+bool PageReturner::should_return_pages() const {
+  return participant_.get_write_recorder().may_be_recorded_as_changed() &&
+         participant_.get_directive().stop_level == static_cast<uint8_t>(StopLevel::kRunning) &&
+         participant_.get_jobs().get_task_count() == 0 &&
+         replica_.find_own_member()->state == wire::MemberState::kActive &&
+         !contains_node(replica_.get_record().homes, messenger_.get_self());
+}
+
+Future<> PageReturner::return_idle_pages() {
+  const std::vector<PageRun> runs = participant_.get_space().get_mover().protect_and_list_idle_pages();
+  if (!runs.empty()) {
+    co_await replica_.refresh();  // Publications do not follow each change mark.
+    const NodeId receiver = co_await choose_receiver();
+    for (auto run = runs.begin(); run != runs.end();) {
+      wire::TakePagesRequestT request;
+      for (uint64_t page_count = 0; run != runs.end() && page_count < kMaxReturnedPageCount; ++run) {
+        request.runs.emplace_back(run->first, run->count, messenger_.get_self());
+        page_count += run->count;
+      }
+      co_await messenger_.call(receiver, request, kReturnTimeout);
+    }
+    count_probe<"control.idle_pages_returned">();
+  }
+  if (participant_.get_space().get_owned_count() == 0) {
+    co_await record_unchanged();
+  }
+  co_return Ok{};
+}
+
+// The receiver can no longer be dropped, so it is preferably a node that already cannot, and otherwise no controller.
+Result<NodeId> PageReturner::choose_receiver() const {
+  const ClusterRecord& record = replica_.get_record();
+  std::map<std::pair<bool, bool>, std::vector<NodeId>> nodes_by_cost;
+  for (const NodeId node : list_active_nodes(record)) {
+    if (!find_member(record, node)->is_battery) {
+      nodes_by_cost[{!has_changed_since_base_cut(record, node), contains_node(record.controllers, node)}].push_back(
+          node);
+    }
+  }
+  if (nodes_by_cost.empty()) {
+    return make_error(ErrorCode::kUnavailable, "no mains node is active");
+  }
+  const std::vector<NodeId>& nodes = nodes_by_cost.begin()->second;
+  return nodes[(to_index(messenger_.get_self()) + failure_count_) % nodes.size()];
+}
+
+// A page that is on its way from or to this node would be lost with it.
+Future<> PageReturner::record_unchanged() {
+  WriteRecorder& recorder = participant_.get_write_recorder();
+  Space& space = participant_.get_space();
+  const uint64_t request_count = co_await recorder.close_gate();
+  co_await space.get_mover().wait_for_incoming_pages();
+  if (space.get_owned_count() != 0) {
+    co_return Ok{};
+  }
+  const std::vector<NodeId> grantees = space.get_mover().select_grantees(list_participants(replica_.get_record()));
+  co_await flush_links(messenger_, grantees, kAnswerTimeout);
+  if (should_return_pages()) {
+    co_await recorder.record_unchanged(request_count);
+  }
+  co_return Ok{};
+}
+
+bool PageReturner::may_take_pages() {
+  const wire::DirectiveT& directive = participant_.get_directive();
+  return directive.stop_level == static_cast<uint8_t>(StopLevel::kRunning) &&
+         !contains_node(directive.closed_nodes, messenger_.get_self()) &&
+         !contains_node(directive.departing_nodes, messenger_.get_self()) &&
+         participant_.get_write_recorder().may_change_node();
+}
+
+Future<> PageReturner::take_pages(wire::TakePagesRequestT request) {
+  co_await validate_extents(request.runs);
+  co_await participant_.get_write_recorder().record_node_change();
+  std::deque<Future<>> transfers;
+  for (auto run = request.runs.begin(); run != request.runs.end() || !transfers.empty(); transfers.pop_front()) {
+    for (; run != request.runs.end() && transfers.size() < kMaxConcurrentRunCount; ++run) {
+      transfers.push_back(
+          participant_.get_space().get_mover().acquire_pages(get_run(*run), [this] { return may_take_pages(); }));
+    }
+    co_await std::move(transfers.front());
+  }
+  co_return Ok{};
+}
+
+}  // namespace floe
