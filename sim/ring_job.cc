@@ -12,8 +12,8 @@ constexpr double kUnsynchronizedLoadProbability = 0.3;
 
 }  // namespace
 
-RingJob::RingJob(CheckedCluster& cluster, RingJobOptions options)
-    : oracle_(cluster.get_memory_oracle()), options_(options) {
+RingJob::RingJob(SimulatedCluster& cluster, RingJobOptions options, MemoryOracle* oracle)
+    : oracle_(oracle), options_(options) {
   cluster.register_program(kProgramPath, [this, &cluster](SimulatedProcess& process, NodeId node) {
     return run_program(process, *this, cluster.get_machine(node));
   });
@@ -29,7 +29,8 @@ wire::RunJobRequestT RingJob::make_request() const {
 }
 
 Future<int> RingJob::run_program(SimulatedProcess& process, RingJob& job, SimulatedMachine& machine) {
-  const wire::AttachRequestT attach_request{.job_id = process.get_number(kJobIdVariable)};
+  const wire::AttachRequestT attach_request{.job_id = process.get_number(kJobIdVariable),
+                                            .task_index = process.get_command().task_index};
   const wire::AttachReplyT attachment = co_await process.call<wire::AttachReplyT>(attach_request);
   co_await machine.mapping.attach_client(process.get_client());
   const wire::OpenRegionRequestT open_request{.name = kName, .size = job.get_region_size()};
@@ -56,10 +57,10 @@ Future<> RingJob::discard_scratch_page(SimulatedProcess& process, RingJob& job, 
                                        TaskMemory memory) {
   const wire::DiscardMemoryRequestT request{.offset = memory.region_offset + job.get_scratch_offset(task.get_index()),
                                             .size = kPageSize};
-  const uint64_t discard_id = job.oracle_.begin_discard(memory.generation, {request.offset / kPageSize, 1}, false);
+  const uint64_t discard_id = job.oracle_->begin_discard(memory.generation, {request.offset / kPageSize, 1}, false);
   const Result<> result = co_await process.call(request).as_result();
   if (result) {
-    job.oracle_.end_discard(discard_id);
+    job.oracle_->end_discard(discard_id);
   }
   co_return Ok{};
 }

@@ -2,8 +2,9 @@
 
 #include <map>
 
-#include "sim/checked_cluster.h"
 #include "sim/env/simulated_task.h"
+#include "sim/memory_oracle.h"
+#include "sim/simulated_cluster.h"
 
 namespace floe::sim {
 
@@ -33,7 +34,8 @@ class RingJob {
   static constexpr const char* kName = "ring";
 
   /// Registers the program, so it is constructed before the nodes start.
-  RingJob(CheckedCluster& cluster, RingJobOptions options);
+  /// `has_scratch_page` requires `oracle`.
+  RingJob(SimulatedCluster& cluster, RingJobOptions options, MemoryOracle* oracle = nullptr);
   RingJob(const RingJob&) = delete;
   RingJob& operator=(const RingJob&) = delete;
 
@@ -61,7 +63,7 @@ class RingJob {
   static Future<wire::StepResult> run_step(SimulatedProcess& process, RingJob& job, SimulatedTask& task,
                                            TaskMemory memory);
 
-  MemoryOracle& oracle_;
+  MemoryOracle* oracle_;
   RingJobOptions options_;
   std::map<std::pair<Generation, uint64_t>, uint64_t> stored_values_;  ///< By generation and offset.
   uint64_t finished_step_count_ = 0;

@@ -172,7 +172,8 @@ class ScriptedCluster : public testing::Test {
  private:
   static Future<int> run_program(SimulatedProcess& process, SimulatedMachine& machine, const Step& step,
                                  bool has_ring_neighbors) {
-    const wire::AttachRequestT request{.job_id = process.get_number(kJobIdVariable)};
+    const wire::AttachRequestT request{.job_id = process.get_number(kJobIdVariable),
+                                       .task_index = process.get_command().task_index};
     co_await process.call<wire::AttachReplyT>(request);
     co_await machine.mapping.attach_client(process.get_client());
     const StepFunction run_step = [&](SimulatedProcess& self, SimulatedTask& task) {

@@ -29,7 +29,7 @@ Simulation::Simulation(Scenario scenario)
       operator_(cluster_),
       faults_(cluster_, operator_, scenario_.expendable_nodes),
       power_(cluster_, operator_, faults_),
-      job_(cluster_, scenario_.job) {}
+      job_(cluster_, scenario_.job, &cluster_.get_memory_oracle()) {}
 
 uint64_t Simulation::run() {
   const VirtualTimeLog log(scheduler_);

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <bit>
+#include <cmath>
 #include <cstdio>
 #include <stdexcept>
 
@@ -26,6 +27,13 @@ void apply_stencil(const double* input, std::span<double> output, size_t row_len
   }
 }
 
+/// Stands for physics that a model computes in only a part of its domain.
+void apply_drag(std::span<double> values) {
+  for (double& value : values) {
+    value /= std::sqrt(1 + 1e-6 * value);
+  }
+}
+
 double compute_dot_product(std::span<const double> left, std::span<const double> right) {
   double sum = 0;
 #pragma omp simd reduction(+ : sum)
@@ -46,10 +54,11 @@ void combine_vectors(std::span<double> target, double target_weight, std::span<c
 
 Solver::Solver(std::span<char*> arguments) {
   const std::string method = arguments.size() == 3 ? arguments[0] : "";
-  if (method != "jacobi" && method != "cg" && method != "allreduce") {
-    throw std::invalid_argument("expected the arguments jacobi|cg|allreduce SIZE ITERATION_COUNT");
+  if (method != "jacobi" && method != "uneven" && method != "cg" && method != "allreduce") {
+    throw std::invalid_argument("expected the arguments jacobi|uneven|cg|allreduce SIZE ITERATION_COUNT");
   }
-  is_jacobi_ = method == "jacobi";
+  is_uneven_ = method == "uneven";
+  is_jacobi_ = method == "jacobi" || is_uneven_;
   is_reduction_only_ = method == "allreduce";
   size_ = std::stoul(arguments[1]);
   iteration_count_ = std::stoul(arguments[2]);
@@ -58,8 +67,12 @@ Solver::Solver(std::span<char*> arguments) {
 // Each field has a row of zeros before it and after it.
 size_t Solver::get_value_count() const { return (is_jacobi_ ? 2 : kFieldCount) * (size_ + 2) * size_; }
 
+size_t Solver::get_first_row(const Communicator& communicator) const {
+  return communicator.get_rank() * size_ / communicator.get_rank_count();
+}
+
 std::span<double> Solver::get_band(const Communicator& communicator, double* values, size_t field_index) const {
-  const size_t first_row = communicator.get_rank() * size_ / communicator.get_rank_count();
+  const size_t first_row = get_first_row(communicator);
   const size_t end_row = (communicator.get_rank() + 1) * size_ / communicator.get_rank_count();
   return {values + (field_index * (size_ + 2) + first_row + 1) * size_, (end_row - first_row) * size_};
 }
@@ -68,9 +81,10 @@ bool Solver::run_step(Communicator& communicator, double* values, uint64_t step_
   if (step_index == 0) {
     for (size_t field_index = 0; field_index < (is_jacobi_ ? 2 : kFieldCount); ++field_index) {
       const std::span<double> band = get_band(communicator, values, field_index);
+      const size_t first_index = get_first_row(communicator) * size_;
       for (size_t i = 0; i < band.size(); ++i) {
         const bool is_zero = field_index > kDirection || i % size_ == 0 || i % size_ == size_ - 1;
-        band[i] = is_zero ? 0 : static_cast<double>((i + communicator.get_rank()) * 7919 % 1009);
+        band[i] = is_zero ? 0 : static_cast<double>((first_index + i) * 7919 % 1009);
       }
     }
     communicator.sum_values({});
@@ -91,7 +105,13 @@ bool Solver::run_step(Communicator& communicator, double* values, uint64_t step_
 void Solver::run_jacobi_iteration(Communicator& communicator, double* values, uint64_t iteration) const {
   const std::span<double> input = get_band(communicator, values, iteration % 2);
   communicator.exchange_halos(input, size_);
-  apply_stencil(input.data(), get_band(communicator, values, (iteration + 1) % 2), size_, 0.2, 0.2);
+  const std::span<double> output = get_band(communicator, values, (iteration + 1) % 2);
+  apply_stencil(input.data(), output, size_, 0.2, 0.2);
+  for (size_t row = 0; is_uneven_ && row < output.size() / size_; ++row) {
+    if ((get_first_row(communicator) + row) * 4 / size_ == 1) {
+      apply_drag(output.subspan(row * size_, size_));
+    }
+  }
 }
 
 void Solver::run_conjugate_gradient_iteration(Communicator& communicator, double* values) const {

@@ -21,11 +21,11 @@ class Communicator {
 };
 
 /// Solves Poisson's equation on a square grid, with a band of rows for each rank. Rows are not padded, so neighbours
-/// write to one page unless the size is a multiple of 512. The clock is private, so a rank must not move during a run.
+/// write to one page unless the size is a multiple of 512. The clock is private, so rank 0 must not move during a run.
 class Solver {
  public:
-  /// Parses `jacobi|cg|allreduce SIZE ITERATION_COUNT`, and throws std::invalid_argument otherwise. An iteration of
-  /// `allreduce` only sums one value.
+  /// Parses `jacobi|uneven|cg|allreduce SIZE ITERATION_COUNT`, and throws std::invalid_argument otherwise. An iteration
+  /// of `allreduce` only sums one value. `uneven` is Jacobi with more work in the second quarter of the rows.
   explicit Solver(std::span<char*> arguments);
 
   size_t get_value_count() const;
@@ -34,12 +34,14 @@ class Solver {
   bool run_step(Communicator& communicator, double* values, uint64_t step_index);
 
  private:
+  size_t get_first_row(const Communicator& communicator) const;
   std::span<double> get_band(const Communicator& communicator, double* values, size_t field_index) const;
   void run_jacobi_iteration(Communicator& communicator, double* values, uint64_t iteration) const;
   void run_conjugate_gradient_iteration(Communicator& communicator, double* values) const;
   void print_result(Communicator& communicator, double* values) const;
 
   bool is_jacobi_ = false;
+  bool is_uneven_ = false;
   bool is_reduction_only_ = false;
   size_t size_ = 0;
   uint64_t iteration_count_ = 0;

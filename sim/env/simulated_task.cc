@@ -9,12 +9,16 @@ Future<Status> SimulatedTask::wait_for_status(SimulatedProcess& process, Simulat
   while (true) {
     std::ignore = task.synchronizer_->prepare_sleep();
     if (const Status status = poll(*task.synchronizer_); status != Status::kPending) {
-      const TimePoint now = process.get_clock().now();
-      task.synchronizer_->record_compute_start(now, now.time_since_epoch());
+      task.record_compute_start();
       co_return status;
     }
     co_await task.memory_->wait_for_wake(task.synchronizer_->get_wake_mask());
   }
+}
+
+void SimulatedTask::record_compute_start() {
+  const TimePoint now = process_.get_clock().now();
+  synchronizer_->record_compute_start(now, now.time_since_epoch());
 }
 
 void SimulatedTask::record_compute_end() {

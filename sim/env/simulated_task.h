@@ -40,6 +40,8 @@ class SimulatedTask : public AsyncScope {
   /// `values` has at most kMaxCollectiveValueCount elements.
   Future<std::vector<double>> reduce_values(std::vector<double> values, wire::CollectiveKind kind);
   Future<> wait_for_neighbors() { return run_neighbor_barrier(process_, *this); }
+  /// Follows each release. A step calls it again to leave a wait for a core out of the task's compute time.
+  void record_compute_start();
 
  private:
   friend Future<int> run_task(SimulatedProcess& process, StepFunction step, TaskOptions options);

@@ -14,6 +14,7 @@
 #include "cli/region_commands.h"
 #include "cli/restore_command.h"
 #include "cli/status_command.h"
+#include "cli/tasks_command.h"
 #include "cli/top_command.h"
 #include "cli/wait_safe_command.h"
 #include "linux/ups_client.h"
@@ -168,6 +169,7 @@ class CommandLine : public CommandParser {
         ->type_name("FILE")
         ->check(CLI::ExistingFile.description(""))
         ->allow_extra_args(false);
+    run->add_flag("--no-balance", run_.request.is_balancing_disabled, "Move tasks only when nodes join or leave");
     run->add_flag("--background", run_.is_background, "Return once the job has started");
 
     const auto make_control_handler = [this](wire::JobAction action) {
@@ -179,11 +181,16 @@ class CommandLine : public CommandParser {
     CLI::App* resume =
         add_cluster_command("resume", "Start a paused job again", make_control_handler(wire::JobAction::kResume));
     resume->add_flag("--accept-program", accepts_program_, "Continue although the job's program files have changed");
+    CLI::App* logs = add_cluster_command("logs", "Print the output of a job", [this](const auto& cluster) {
+      return print_job_output(cluster, name_, is_json(), is_following_);
+    });
+    logs->add_flag("-f,--follow", is_following_, "Keep printing until the job has ended");
     for (CLI::App* command : {
              add_cluster_command("wait", "Wait for a job; exit 0 if it is done",
                                  [this](const auto& cluster) { return wait_for_job(cluster, name_); }),
-             add_cluster_command("logs", "Print the output of a job",
-                                 [this](const auto& cluster) { return print_job_output(cluster, name_, is_json()); }),
+             logs,
+             add_cluster_command("tasks", "List the node, host and process of each task of a job",
+                                 [this](const auto& cluster) { return list_job_tasks(cluster, name_); }),
              add_cluster_command("cancel", "Stop a job", make_control_handler(wire::JobAction::kCancel)),
              add_cluster_command("pause", "Stop a job at a step boundary",
                                  make_control_handler(wire::JobAction::kPause)),
@@ -296,6 +303,7 @@ class CommandLine : public CommandParser {
   wire::CutRequestT checkpoint_{.kind = wire::CutKind::kCheckpoint};
   wire::CutRequestT freeze_{.kind = wire::CutKind::kFreeze};
   wire::RestoreRequestT restore_;
+  bool is_following_ = false;
   bool is_restore_confirmed_ = false;
   wire::DetachRequestT detach_;
 };

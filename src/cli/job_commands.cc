@@ -91,7 +91,7 @@ Report report_job_end(const ClusterDirectory& cluster, const wire::JobSummaryT& 
   Report report =
       job.state == wire::JobState::kDone ? Report() : make_error_report(ExitCode::kFailure, describe_job(job));
   report.json = convert_to_json(job);
-  if (job.state == wire::JobState::kDone || job.reason == "cancelled") {
+  if (job.state == wire::JobState::kDone || is_cancelled(job)) {
     return report;
   }
   if (const std::optional<RestartPoint> point = find_restart_point(cluster, job)) {
@@ -204,7 +204,8 @@ Result<Report> wait_for_job(const ClusterDirectory& cluster, const std::string& 
   return job->state == wire::JobState::kDone ? report_job(*job) : report_job_end(cluster, *job);
 }
 
-Result<Report> print_job_output(const ClusterDirectory& cluster, const std::string& name, bool is_json) {
+Result<Report> print_job_output(const ClusterDirectory& cluster, const std::string& name, bool is_json,
+                                bool is_following) {
   std::string standard_output;
   std::string standard_error;
   const auto consume_output = [&](const wire::OutputChunkT& chunk) {
@@ -216,8 +217,8 @@ Result<Report> print_job_output(const ClusterDirectory& cluster, const std::stri
   };
   const Result<wire::JobSummaryT> job = watch_job(cluster, name,
                                                   {.consume_output = consume_output,
-                                                   .should_stop = [](const auto&) { return true; },
-                                                   .retry_timeout = kRequestTimeout});
+                                                   .should_stop = [is_following](const auto&) { return !is_following; },
+                                                   .retry_timeout = is_following ? kForever : kRequestTimeout});
   FLOE_RETURN_IF_ERROR(job);
   Report report{.json = convert_to_json(*job)};
   report.json["stdout"] = standard_output;

@@ -15,8 +15,10 @@ struct RunOptions {
 
 Result<Report> run_job(const ClusterDirectory& cluster, RunOptions options);
 Result<Report> wait_for_job(const ClusterDirectory& cluster, const std::string& name);
-/// Prints the output so far. With `is_json`, returns it in the report instead.
-Result<Report> print_job_output(const ClusterDirectory& cluster, const std::string& name, bool is_json);
+/// Prints the output so far, or with `is_following` until the job has ended. With `is_json`, returns it in the report
+/// instead.
+Result<Report> print_job_output(const ClusterDirectory& cluster, const std::string& name, bool is_json,
+                                bool is_following);
 Result<Report> control_job(const ClusterDirectory& cluster, const wire::ControlJobRequestT& request);
 
 struct WatchOptions {

@@ -11,6 +11,7 @@
 #include "cli/protection.h"
 #include "cli/quoting.h"
 #include "cli/throttle_report.h"
+#include "jobs/job_record.h"
 
 namespace floe::cli {
 namespace {
@@ -163,17 +164,37 @@ std::string format_overview(const wire::StatusReplyT& status) {
   return text + format_jobs(status);
 }
 
+bool is_cancelled(const wire::JobSummaryT& job) {
+  return job.state == wire::JobState::kFailed && job.reason == kCancelledReason;
+}
+
 std::string describe_job(const wire::JobSummaryT& job) {
+  if (is_cancelled(job)) {
+    return fmt::format("job {} was cancelled at step {}", job.name, job.step_index);
+  }
+  if (const auto& task = job.slowest_task; job.steps_per_second > 0) {
+    return fmt::format("job {} is running at step {}, {:.{}f} steps/s; slowest: task {} on node {}, {:.3f} ms a step",
+                       job.name, job.step_index, job.steps_per_second, job.steps_per_second < 1 ? 4 : 1, task.index(),
+                       task.node(), 1e3 * task.compute_seconds());
+  }
   return fmt::format("job {} is {} at step {}{}{}", job.name, get_name(job.state), job.step_index,
                      job.reason.empty() ? "" : ": ", make_printable(job.reason));
 }
 
 Json convert_to_json(const wire::JobSummaryT& job) {
+  const bool is_measured = job.steps_per_second > 0;
+  const auto& task = job.slowest_task;
   return {{"name", job.name},
           {"state", get_name(job.state)},
           {"step_index", job.step_index},
           {"task_count", job.task_count},
-          {"reason", job.reason}};
+          {"reason", job.reason},
+          {"cancelled", is_cancelled(job)},
+          {"steps_per_second", is_measured ? Json(job.steps_per_second) : Json()},
+          {"slowest_task", is_measured ? Json{{"index", task.index()},
+                                              {"node", to_index(task.node())},
+                                              {"compute_seconds", task.compute_seconds()}}
+                                       : Json()}};
 }
 
 Json convert_to_json(const std::vector<std::unique_ptr<wire::JobSummaryT>>& jobs) {

@@ -25,6 +25,7 @@ std::string format_verdict(const wire::StatusReplyT& status);
 std::string format_overview(const wire::StatusReplyT& status);
 /// The nodes with the most dirty bytes, which determine the time of a freeze, come first if not all nodes fit.
 std::string format_node_table(const wire::StatusReplyT& status, size_t max_row_count, bool is_always_sorted);
+bool is_cancelled(const wire::JobSummaryT& job);
 /// Returns, for example, "job ocean is running at step 7".
 std::string describe_job(const wire::JobSummaryT& job);
 

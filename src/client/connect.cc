@@ -27,10 +27,11 @@ void close_client_in_child() {
 }
 
 /// Returns 0 unless this process is a task, or was started by one.
-uint64_t get_job_id() {
-  const char* text = std::getenv(kJobIdVariable);
-  uint64_t job_id = 0;
-  return text != nullptr && absl::SimpleAtoi(text, &job_id) ? job_id : 0;
+template <typename Number>
+Number get_task_variable(const char* name) {
+  const char* text = std::getenv(name);
+  Number value = 0;
+  return text != nullptr && absl::SimpleAtoi(text, &value) ? value : 0;
 }
 
 Result<std::unique_ptr<floe_client>> attach_client(const std::string& socket_path) {
@@ -39,7 +40,9 @@ Result<std::unique_ptr<floe_client>> attach_client(const std::string& socket_pat
   auto client = std::make_unique<floe_client>();
   client->connection = *std::move(connection);
 
-  const auto reply = client->connection->call<wire::AttachReplyT>(wire::AttachRequestT{.job_id = get_job_id()});
+  const auto reply = client->connection->call<wire::AttachReplyT>(
+      wire::AttachRequestT{.job_id = get_task_variable<uint64_t>(kJobIdVariable),
+                           .task_index = get_task_variable<uint32_t>(kTaskIndexVariable)});
   FLOE_RETURN_IF_ERROR(reply);
   ipc::Descriptors descriptors = client->connection->take_descriptors();
   if (descriptors.size() != 2) {

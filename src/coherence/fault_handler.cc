@@ -32,13 +32,14 @@ Duration get_hold_time(uint32_t refault_count) {
 }  // namespace
 
 FaultHandler::FaultHandler(Clock& clock, LocalPages& pages, FrameCache& cache, Writeback& writeback, PageAccess& access,
-                           BarrierPredictor& predictor)
+                           BarrierPredictor& predictor, WorkingSets& working_sets)
     : clock_(clock),
       pages_(pages),
       cache_(cache),
       writeback_(writeback),
       access_(access),
-      barrier_predictor_(predictor) {
+      barrier_predictor_(predictor),
+      working_sets_(working_sets) {
   pages_.mapping.set_fault_handler([this](PageFault fault) { handle_fault(fault); });
 }
 
@@ -166,6 +167,7 @@ PageRun FaultHandler::restore_chunk_access(const PageFault& fault, PageRun run) 
 void FaultHandler::map_run(const PageFault& fault, PageRun run) {
   pages_.mapping.map(fault.client, run, fault.access);
   cache_.record_use(run.first);
+  working_sets_.record_fault(fault.client, run, fault.access);
   barrier_predictor_.record_fault(fault.client, run, fault.access);
 }
 

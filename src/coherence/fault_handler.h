@@ -10,6 +10,7 @@
 #include "coherence/page_access.h"
 #include "coherence/run_predictor.h"
 #include "coherence/stride_predictor.h"
+#include "coherence/working_sets.h"
 
 namespace floe {
 
@@ -23,7 +24,7 @@ namespace floe {
 class FaultHandler : public AsyncScope {
  public:
   FaultHandler(Clock& clock, LocalPages& pages, FrameCache& cache, Writeback& writeback, PageAccess& access,
-               BarrierPredictor& predictor);
+               BarrierPredictor& predictor, WorkingSets& working_sets);
   ~FaultHandler() {
     pages_.mapping.set_fault_handler([](PageFault /*fault*/) {});
   }
@@ -61,6 +62,7 @@ class FaultHandler : public AsyncScope {
   Writeback& writeback_;
   PageAccess& access_;
   BarrierPredictor& barrier_predictor_;
+  WorkingSets& working_sets_;
   absl::btree_map<std::pair<ClientId, uint32_t>, std::shared_ptr<Thread>> threads_;
 };
 

@@ -25,7 +25,8 @@ Space::Space(wire::Router& router, wire::ClientDispatcher& clients, PageMapping&
       requester_(router, generation, homes_, pages_, cache_, writeback_, directory_),
       access_(pages_, loader_, owner_, requester_, regions_),
       predictor_(router, generation, pages_, cache_, access_),
-      faults_(router.get_clock(), pages_, cache_, writeback_, access_, predictor_),
+      streamer_(router, generation, pages_, access_, regions_, working_sets_),
+      faults_(router.get_clock(), pages_, cache_, writeback_, access_, predictor_, working_sets_),
       memory_(router.get_clock(), clients, generation, mapping, access_),
       discards_(router.get_clock(), clients, generation, regions_, pages_, cache_, writeback_, owner_, requester_,
                 access_),
@@ -47,6 +48,7 @@ void Space::handle_client_closed(ClientId client) {
   faults_.forget_client(client);
   discards_.forget_client(client);
   predictor_.remove_client(client);
+  working_sets_.remove_client(client);
 }
 
 void Space::set_regions(RegionMap regions) {

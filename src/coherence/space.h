@@ -4,6 +4,7 @@
 #include "coherence/fault_handler.h"
 #include "coherence/memory_service.h"
 #include "coherence/ownership_mover.h"
+#include "coherence/page_streamer.h"
 #include "coherence/reassignment.h"
 
 namespace floe {
@@ -53,6 +54,9 @@ class Space : public AsyncScope {
   Directory& get_directory() { return directory_; }
   PageAccess& get_access() { return access_; }
   BarrierPredictor& get_predictor() { return predictor_; }
+  WorkingSets& get_working_sets() { return working_sets_; }
+  const WorkingSets& get_working_sets() const { return working_sets_; }
+  PageStreamer& get_streamer() { return streamer_; }
   Writeback& get_writeback() { return writeback_; }
   Reassignment& get_reassignment() { return reassignment_; }
   OwnershipMover& get_mover() { return mover_; }
@@ -76,6 +80,8 @@ class Space : public AsyncScope {
   OwnershipMover mover_{pages_, owner_, requester_, regions_};
   PageAccess access_;
   BarrierPredictor predictor_;
+  WorkingSets working_sets_;
+  PageStreamer streamer_;
   FaultHandler faults_;
   MemoryService memory_;
   DiscardService discards_;

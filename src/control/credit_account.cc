@@ -44,6 +44,7 @@ void CreditAccount::update_manifest_size() {
 
 void CreditAccount::apply_grant(const wire::HeartbeatT& heartbeat, Duration flush_time) {
   update_manifest_size();
+  has_flush_time_ = has_flush_time_ || flush_time > 0s;
   const double drain_rate = store_.get_drain_rate();
   if (max_credit_.update(get_max_credit(drain_rate, flush_time, manifest_size_),
                          space_.get_dirty_budget().has_waiters())) {

@@ -20,6 +20,9 @@ class CreditAccount {
   void apply_grant(const wire::HeartbeatT& heartbeat, Duration flush_time);
   /// Call it after each `apply_grant`. A freeze would wait `boundary_wait` for this node's tasks.
   void fill_report(wire::NodeReportT& report, Duration boundary_wait);
+  /// The most dirty pages that this node could hold, whatever its grant. Until it has had a flush time, as while its
+  /// link is measured, only its memory is known to limit them.
+  uint64_t estimate_dirty_capacity() const { return has_flush_time_ ? get_max_count() : space_.get_max_dirty_count(); }
 
  private:
   uint64_t get_max_count() const { return std::min(max_credit_.get_value(), space_.get_max_dirty_count()); }
@@ -34,6 +37,7 @@ class CreditAccount {
 
   std::pair<uint64_t, uint64_t> grant_order_;  ///< (term, round).
   StableLimit max_credit_;
+  bool has_flush_time_ = false;
   DirtyPeaks peaks_;
   RecentRate dirtying_rate_;
   RecentRate stall_rate_;  ///< Of the ticks of Duration in which a writer waited for credit.

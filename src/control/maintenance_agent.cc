@@ -65,6 +65,11 @@ Future<> MaintenanceAgent::sweep(wire::SweepRequestT request) {
 Future<> MaintenanceAgent::drain(NodeId leader, wire::DrainRequestT request) {
   co_await participant_.accept_directive(leader, *request.directive);
   Future<> syncing = files_.sync_for_detach();
+  // A flush would send the same pages over the same link, while their job waits for them.
+  Future<> streaming = participant_.get_space().get_streamer().wait_for_streams();
+  std::ignore =
+      co_await with_timeout(clock_, std::move(streaming), from_seconds(std::max(0.0, request.max_stream_seconds)))
+          .as_result();
   co_await participant_.get_space().get_access().wait_until_stopped();
   co_await participant_.get_space().get_writeback().flush_all();
   co_return co_await std::move(syncing);

@@ -1,5 +1,6 @@
 #include "control/participant.h"
 
+#include "control/node_survey.h"
 #include "control/timing.h"
 #include "jobs/job_recovery.h"
 #include "store/placement.h"
@@ -52,6 +53,8 @@ Participant::Participant(const Environment& environment, const NodeOptions& opti
       is_readmitted ? replica.find_own_member()->readmission_epoch : replica.get_record().directory_epoch, {});
   space_.get_access().set_write_gate(
       [this](ClientId client) { return !is_halting_ && write_recorder_.may_write(client); });
+  space_.get_streamer().set_write_gate(
+      [this](uint64_t job_id) { return !is_halting_ && write_recorder_.may_job_write(job_id); });
   store_.set_epoch(directive_.epoch);
   store_.set_compression_enabled(options.is_compression_enabled);
   if (options.memory_limit != 0) {
@@ -120,8 +123,11 @@ void Participant::forget_departed_nodes() {
   space_.set_departed_nodes(nodes);
 }
 
-void Participant::handle_client_attached(ClientId client, uint64_t job_id) {
+void Participant::handle_client_attached(ClientId client, uint64_t job_id, uint32_t task_index) {
   write_recorder_.add_client(client, job_id);
+  if (job_id != 0) {
+    space_.get_working_sets().add_task_client(client, job_id, task_index);
+  }
   if (job_id != 0 && options_.is_prediction_enabled) {
     space_.get_predictor().add_task_client(client, job_id);
   }
@@ -271,6 +277,12 @@ Future<wire::FindOwnersReplyT> Participant::find_owners(NodeId leader, wire::Dir
 }
 
 NodeId Participant::get_job_home(const std::string& name) const { return space_.get_homes().get_job_home(name); }
+
+wire::HostSurveyT Participant::survey_node(uint64_t job_id) const {
+  wire::HostSurveyT survey = survey_pages(space_, job_id, credit_.estimate_dirty_capacity());
+  survey.machine_name = get_machine_name(options_.address);
+  return survey;
+}
 
 // A restore adds only the jobs of the cut.
 bool Participant::may_add_job() { return !is_serving() || write_recorder_.may_change_node(); }

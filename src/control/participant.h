@@ -34,7 +34,7 @@ class Participant : public AsyncScope, private JobCluster {
 
   void handle_record_change();
   /// `job_id` is 0 for a plain client.
-  void handle_client_attached(ClientId client, uint64_t job_id);
+  void handle_client_attached(ClientId client, uint64_t job_id, uint32_t task_index);
   void handle_client_closed(ClientId client);
   /// Takes as much of the credit of `heartbeat` as `deadline` permits, and fills this generation's part of `report`.
   void handle_heartbeat(const wire::HeartbeatT& heartbeat, Duration deadline, wire::NodeReportT& report);
@@ -60,6 +60,7 @@ class Participant : public AsyncScope, private JobCluster {
   NodeId get_job_home(const std::string& name) const override;
   std::vector<NodeId> get_task_hosts() const override;
   std::vector<NodeId> get_default_task_hosts() const override;
+  wire::HostSurveyT survey_node(uint64_t job_id) const override;
   bool may_add_job() override;
   Epoch get_epoch() const override { return directive_.epoch; }
   bool is_epoch_saved(Epoch epoch) const override { return !is_after_base_cut(replica_.get_record(), epoch); }

@@ -18,8 +18,8 @@ bool WriteRecorder::handle_capture() {
   return keeps_changing_;
 }
 
-bool WriteRecorder::may_write(ClientId client) {
-  const wire::RecordWriteRequestT write = describe_write(get_job_id(client), true);
+bool WriteRecorder::may_job_write(uint64_t job_id) {
+  const wire::RecordWriteRequestT write = describe_write(job_id, true);
   const bool is_recorded = ensure_recorded(write);
   keeps_changing_ = keeps_changing_ || (is_recorded && write.job_id != 0);
   return is_recorded;

@@ -28,7 +28,8 @@ class WriteRecorder : public AsyncScope {
   bool handle_capture();
 
   // If one of these returns false, the recording has been started.
-  bool may_write(ClientId client);
+  bool may_write(ClientId client) { return may_job_write(get_job_id(client)); }
+  bool may_job_write(uint64_t job_id);
   /// For a page or a job that comes to this node with no write by a client.
   bool may_change_node() { return ensure_recorded({.is_recomputable = true, .changes_node = true}); }
 

@@ -1,6 +1,7 @@
 #include "jobs/job.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "jobs/job_record.h"
 #include "jobs/retry.h"
@@ -26,7 +27,7 @@ Job::Job(wire::Messenger& messenger, Clock& clock, JobCluster& cluster, HomeStat
       runtime_(std::move(runtime)),
       reader_timer_(clock),
       yield_schedule_(clock, [this](bool should_yield) { send_yield_request(should_yield); }),
-      task_times_(record_.tasks.size()) {
+      placer_(messenger, clock, cluster, record_, runtime_, std::bind_front(&Job::request_move, this)) {
   if (const auto stored = std::move(record_.output)) {
     output_ = OutputLog(*stored);
   }
@@ -58,7 +59,7 @@ void Job::advance_job() {
   if (is_awaiting_program() && !is_polling_program_) {
     wait_for_program().detach();
   }
-  if (record_.state != JobState::kRunning || is_assigning_) {
+  if (record_.state != JobState::kRunning || is_assigning()) {
     return;
   }
   if (is_ending()) {
@@ -99,6 +100,7 @@ void Job::advance_running_job() {
 void Job::stop_job(bool is_yielded) {
   runtime_.is_stopped = true;
   runtime_.is_yielded = is_yielded;
+  placer_.handle_job_stop();
   yield_schedule_.reset_schedule();
   if (runtime_.has_cut_callback && !is_yielded &&
       (home_.is_holding_job(record_.request->name) || runtime_.is_rebalance_requested)) {
@@ -149,7 +151,7 @@ void Job::advance_stopped_job() {
     runtime_.next_state = JobState::kPaused;
     advance_job();
   } else if (hosts_.empty() ? !home_.is_locked : runtime_.is_rebalance_requested) {
-    place_job();
+    place_job().detach();
   } else if (!hosts_.empty() && !home_.is_holding_job(record_.request->name) && !runtime_.needs_checkpoint &&
              !(home_.is_locked && runtime_.needs_launch)) {
     if (!record_.is_moving) {
@@ -276,6 +278,12 @@ bool Job::has_task_with(TaskProgress progress) const {
   return std::ranges::find(record_.tasks, progress, &wire::TaskRecord::progress) != record_.tasks.end();
 }
 
+wire::JobSummaryT Job::get_summary() const {
+  wire::JobSummaryT summary = summarize_record(record_);
+  placer_.add_speed(summary);
+  return summary;
+}
+
 wire::JobRecordT Job::copy_record(size_t max_output_size, uint64_t output_offset) const {
   wire::JobRecordT record = record_;
   record.output = std::make_unique<wire::StoredOutputT>(output_.to_stored(max_output_size, output_offset));
@@ -294,7 +302,7 @@ wire::JobRecordT Job::capture_record() const {
 }
 
 wire::AdoptJobRequestT Job::export_job() {
-  FLOE_CHECK(!is_assigning_);
+  FLOE_CHECK(!is_assigning());
   yield_schedule_.cancel_schedule();
   return copy_job(0);
 }
@@ -302,7 +310,7 @@ wire::AdoptJobRequestT Job::export_job() {
 std::vector<NodeId> Job::list_expected_hosts() const {
   std::vector<NodeId> hosts = get_hosts();
   if (hosts.empty() && record_.state == JobState::kRunning && !is_ending()) {
-    if (const Result<std::vector<wire::TaskRecord>> tasks = plan_placement()) {
+    if (const Result<std::vector<wire::TaskRecord>> tasks = placer_.plan_placement()) {
       std::ranges::transform(*tasks, std::back_inserter(hosts), &wire::TaskRecord::node);
     }
   }

@@ -7,6 +7,7 @@
 
 #include "jobs/arrival_set.h"
 #include "jobs/job_cluster.h"
+#include "jobs/job_placer.h"
 #include "jobs/job_replicator.h"
 #include "jobs/output_log.h"
 #include "jobs/progress_table.h"
@@ -54,9 +55,10 @@ class Job : public AsyncScope {
   const OutputLog& get_output() const { return output_; }
   /// Whether a cut can save the job as it is.
   bool is_stopped() const { return runtime_.is_stopped && !is_starting_tasks_ && !callback_timer_.is_pending(); }
-  bool is_assigning() const { return is_assigning_; }
-  /// By task index. The hosts update them at least four times a second while steps end. An assignment resets them.
-  const std::vector<wire::TaskTimes>& get_task_times() const { return task_times_; }
+  bool is_assigning() const { return is_placing_ || is_assigning_; }
+  /// Unlike the summary of the record, it includes the measured speed.
+  wire::JobSummaryT get_summary() const;
+  Future<wire::ListTasksReplyT> list_tasks() { return placer_.list_tasks(get_hosts()); }
   /// The nodes that may have a process of the job, in ascending order.
   std::vector<NodeId> get_hosts() const;
   /// Whether the job has a host that is not among the ascending `nodes`.
@@ -145,9 +147,7 @@ class Job : public AsyncScope {
 
   // job_assignment.cc: placement.
   void set_hosts(const std::vector<NodeId>& hosts);
-  /// Returns the tasks with their new nodes.
-  Result<std::vector<wire::TaskRecord>> plan_placement() const;
-  void place_job();
+  Future<> place_job();
   /// Sends the placement in the record to the old and the new hosts. An ending job has no new hosts.
   Future<> assign_hosts();
   /// Starts the new processes of moved tasks while the job stays stopped, so that a failure to start loses no work.
@@ -162,6 +162,8 @@ class Job : public AsyncScope {
   /// Starts to pause the job if a node of `hosts` cannot reach the program or has another. Never fails.
   Future<> check_program(std::vector<NodeId> hosts);
   Future<> wait_for_program();
+  /// A JobPlacer::MoveRequester. A job whose program has been rebuilt keeps its processes, since a move would pause it.
+  Future<> request_move(std::vector<NodeId> hosts);
 
   wire::Messenger& messenger_;
   Clock& clock_;
@@ -174,6 +176,8 @@ class Job : public AsyncScope {
   wire::JobRuntimeT runtime_;
   /// The sequence of the last TaskReport from each host.
   absl::btree_map<NodeId, uint64_t> hosts_;
+  /// Whether `place_job` waits for the survey that precedes an assignment.
+  bool is_placing_ = false;
   bool is_assigning_ = false;
   uint64_t assignment_count_ = 0;
   /// Whether `start_moved_tasks` runs for the latest assignment.
@@ -198,7 +202,7 @@ class Job : public AsyncScope {
 
   YieldSchedule yield_schedule_;
   ProgressTable progress_;
-  std::vector<wire::TaskTimes> task_times_;
+  JobPlacer placer_;
   StepWindow step_window_;
   LimitState limit_state_ = LimitState::kUnsent;
   uint64_t step_limit_ = 0;

@@ -64,58 +64,44 @@ bool Job::has_host_outside(const std::vector<NodeId>& nodes) const {
   return !std::ranges::includes(nodes, get_hosts());
 }
 
-Result<std::vector<wire::TaskRecord>> Job::plan_placement() const {
-  std::vector<NodeId> current;
-  for (const wire::TaskRecord& task : record_.tasks) {
-    if (!is_task_done(task)) {
-      current.push_back(task.node());
-    }
-  }
-  const auto remove_excluded = [this](std::vector<NodeId> hosts) {
-    std::erase_if(hosts, [this](NodeId host) { return std::ranges::binary_search(runtime_.excluded_nodes, host); });
-    return hosts;
-  };
-  const Result<std::vector<NodeId>> nodes =
-      place_tasks(std::move(current), {remove_excluded(cluster_.get_task_hosts()),
-                                       remove_excluded(cluster_.get_default_task_hosts()), record_.request->nodes});
-  FLOE_RETURN_IF_ERROR(nodes);
-  std::vector<wire::TaskRecord> tasks = record_.tasks;
-  auto node = nodes->begin();
-  for (wire::TaskRecord& task : tasks) {
-    if (!is_task_done(task)) {
-      task = {task.last_step_index(), *node++, task.progress()};
-    }
-  }
-  return tasks;
-}
-
 void Job::request_rebalance() {
   if (hosts_.empty() || is_ending()) {
     return;
   }
   const std::vector<NodeId> task_hosts = cluster_.get_task_hosts();
   std::erase_if(runtime_.excluded_nodes, [&](NodeId node) { return !std::ranges::binary_search(task_hosts, node); });
-  if (!runtime_.excluded_nodes.empty() && !plan_placement()) {
+  if (!runtime_.excluded_nodes.empty() && placer_.list_destinations().empty()) {
     runtime_.excluded_nodes.clear();  // All other nodes are leaving.
   }
-  const Result<std::vector<wire::TaskRecord>> tasks = plan_placement();
-  runtime_.is_rebalance_requested = tasks && (*tasks != record_.tasks || has_host_outside(task_hosts));
+  const bool must_move = placer_.update_destinations();
+  runtime_.is_rebalance_requested = must_move || (has_host_outside(task_hosts) && !task_hosts.empty());
   advance_job();
 }
 
-void Job::place_job() {
+Future<> Job::place_job() {
+  is_placing_ = true;
+  co_await placer_.begin_placement();
+  is_placing_ = false;
   runtime_.is_rebalance_requested = false;
-  if (Result<std::vector<wire::TaskRecord>> tasks = plan_placement()) {
+  if (Result<std::vector<wire::TaskRecord>> tasks = placer_.plan_placement()) {
     const bool has_processes = !runtime_.needs_launch && !hosts_.empty();
     runtime_.needs_launch = !has_processes || *tasks != record_.tasks;
-    record_.is_moving = record_.is_moving || (has_processes && *tasks != record_.tasks);
+    if (has_processes && *tasks != record_.tasks) {
+      record_.is_moving = true;
+      placer_.stream_pages(*tasks);
+    }
     record_.tasks = *std::move(tasks);
     assign_hosts().detach();
-  } else if (hosts_.empty()) {
-    fail_job(tasks.error().message);
   } else {
-    advance_job();
+    placer_.release_lock();
+    if (hosts_.empty()) {
+      fail_job(tasks.error().message);
+    }
   }
+  placer_.end_placement();
+  home_.changed.notify_all();
+  advance_job();
+  co_return Ok{};
 }
 
 Future<> Job::assign_hosts() {
@@ -123,7 +109,6 @@ Future<> Job::assign_hosts() {
   ++assignment_count_;
   is_starting_tasks_ = false;
   runtime_.has_neighbors = runtime_.must_repeat_assignment = false;
-  task_times_.assign(record_.tasks.size(), {});
   notify_if_output_unblocked();
   Assignments assignments = is_ending() ? Assignments() : build_assignments(record_);
   const std::vector<NodeId> new_hosts = list_keys(assignments);
@@ -141,6 +126,7 @@ Future<> Job::assign_hosts() {
     assignment.must_kill = must_kill;
     replies.push_back(call_until_served(*this, messenger_, clock_, host, std::move(assignment)));
   }
+  placer_.release_lock();
   if (runtime_.needs_launch && !new_hosts.empty()) {
     replies.push_back(check_program(new_hosts));
   }
@@ -194,7 +180,7 @@ Future<> Job::start_moved_tasks() {
 
 void Job::retry_placement(const std::string& reason) {
   spdlog::warn("job {}: after a move, {}", record_.request->name, reason);
-  if (++runtime_.failed_placement_count < kMaxPlacementCount && plan_placement()) {
+  if (++runtime_.failed_placement_count < kMaxPlacementCount && !placer_.list_destinations().empty()) {
     runtime_.is_rebalance_requested = true;
   } else {
     record_.reason = fmt::format("after a move, {0}: see `floe logs {1}`, fix the cause and run `floe resume {1}`",

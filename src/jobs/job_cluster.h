@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "sync/barrier_observer.h"
 #include "wire/jobs.fbs.h"
+#include "wire/placement.fbs.h"
 
 namespace floe {
 
@@ -22,6 +23,8 @@ class JobCluster {
   virtual std::vector<NodeId> get_task_hosts() const = 0;
   /// The task hosts that get tasks without being named.
   virtual std::vector<NodeId> get_default_task_hosts() const = 0;
+  /// Returns this node's `machine_name`, and its `page_limits` and `working_sets` for the job.
+  virtual wire::HostSurveyT survey_node(uint64_t /*job_id*/) const { return {}; }
   /// Whether this node may hold a job, or a replica, that is newer than the last cut. If not, it soon may.
   virtual bool may_add_job() { return true; }
   virtual Epoch get_epoch() const { return 0; }

@@ -73,6 +73,9 @@ JobForwarder::JobForwarder(wire::Router& router, wire::ClientDispatcher& clients
   client_handlers_.serve<wire::ControlJobRequestT>([this](ClientId client, const auto& request) {
     return forward_request<wire::JobSummaryT>(client, request.name, request, JobHome::kControlWaitTimeout);
   });
+  client_handlers_.serve<wire::ListTasksRequestT>([this](ClientId client, const auto& request) {
+    return forward_request<wire::ListTasksReplyT>(client, request.name, request, 0s);
+  });
   client_handlers_.serve<wire::WatchJobRequestT>([this](ClientId client, auto request) {
     request.wait_seconds = std::min(std::max(0.0, request.wait_seconds), kMaxWatchSeconds);
     if (request.is_attached && readers_.insert_or_assign(client, request).second) {

@@ -23,6 +23,8 @@ JobHome::JobHome(wire::Router& router, JobCluster& cluster, Generation generatio
       [this](NodeId /*sender*/, auto request) { return control_job(std::move(request)); });
   messenger_.serve<wire::WatchJobRequestT>(
       [this](NodeId /*sender*/, auto request) { return watch_job(std::move(request)); });
+  messenger_.serve<wire::ListTasksRequestT>(
+      [this](NodeId /*sender*/, const auto& request) { return list_tasks(request.name); });
   messenger_.serve<wire::AdoptJobRequestT>(
       [this](NodeId /*sender*/, auto request) { return adopt_job(std::move(request)); });
   messenger_.serve<wire::RecoverJobRequestT>(
@@ -137,7 +139,7 @@ std::vector<wire::JobSummaryT> JobHome::list_jobs() const {
   std::vector<wire::JobSummaryT> summaries;
   summaries.reserve(jobs_.size());
   for (const auto& [name, job] : jobs_) {
-    summaries.push_back(summarize_record(job->get_record()));
+    summaries.push_back(job->get_summary());
   }
   return summaries;
 }

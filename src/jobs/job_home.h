@@ -47,6 +47,9 @@ class JobHome : public AsyncScope {
   Result<> remove_replaced_job(const std::string& name);
   Future<wire::JobSummaryT> control_job(wire::ControlJobRequestT request);
   Future<wire::WatchJobReplyT> watch_job(wire::WatchJobRequestT request);
+  Future<wire::ListTasksReplyT> list_tasks(const std::string& name);
+  /// For a job that this node does not have.
+  Error make_absence_error(const std::string& name) const;
   Result<> check_accepting(const std::string& name) const;
 
   Job* find_job(const std::string& name) const;

@@ -33,7 +33,7 @@ Error make_ended_error(const wire::JobRecordT& record) {
 Result<bool> apply_action(Job& job, wire::JobAction action, bool is_started) {
   const wire::JobRecordT& record = job.get_record();
   if (action == wire::JobAction::kCancel) {
-    job.fail_job("cancelled");
+    job.fail_job(kCancelledReason);
     return is_finished(job);
   }
   if (action > wire::JobAction::MAX) {
@@ -135,15 +135,27 @@ Future<wire::JobSummaryT> JobHome::control_job(wire::ControlJobRequestT request)
   co_return make_error(ErrorCode::kUnavailable, "job '{}' has not stopped yet", request.name);
 }
 
+Error JobHome::make_absence_error(const std::string& name) const {
+  if (cluster_.get_job_home(name) != messenger_.get_self() || clock_.now() < adoption_deadline_) {
+    return make_error(ErrorCode::kUnavailable, "job '{}' may be moving between homes", name);
+  }
+  return make_not_found_error(name);
+}
+
+Future<wire::ListTasksReplyT> JobHome::list_tasks(const std::string& name) {
+  Job* job = find_job(name);
+  if (job == nullptr) {
+    return make_absence_error(name);
+  }
+  return job->list_tasks();
+}
+
 Future<wire::WatchJobReplyT> JobHome::watch_job(wire::WatchJobRequestT request) {
   const TimePoint deadline = clock_.now() + from_seconds(std::max(0.0, request.wait_seconds));
   while (true) {
     Job* job = find_job(request.name);
     if (job == nullptr) {
-      if (cluster_.get_job_home(request.name) != messenger_.get_self() || clock_.now() < adoption_deadline_) {
-        co_return make_error(ErrorCode::kUnavailable, "job '{}' may be moving between homes", request.name);
-      }
-      co_return make_not_found_error(request.name);
+      co_return make_absence_error(request.name);
     }
     const OutputLog& output = job->get_output();
     const bool is_rolled_back =

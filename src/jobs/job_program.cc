@@ -86,6 +86,24 @@ Future<> Job::check_program(std::vector<NodeId> hosts) {
   co_return Ok{};
 }
 
+Future<> Job::request_move(std::vector<NodeId> hosts) {
+  const uint64_t assignment_count = assignment_count_;
+  std::vector<Future<wire::InspectFilesReplyT>> replies;
+  replies.reserve(hosts.size());
+  for (const NodeId host : hosts) {
+    replies.push_back(with_timeout(clock_, inspect_files(host), kProgramPollTimeout));
+  }
+  const std::vector<wire::InspectFilesReplyT> files = co_await wait_for_all(std::move(replies));
+  for (size_t index = 0; index < hosts.size(); ++index) {
+    co_await check_files_accepted(hosts[index], files[index]);
+  }
+  if (assignment_count == assignment_count_) {
+    runtime_.is_rebalance_requested = true;
+    advance_job();
+  }
+  co_return Ok{};
+}
+
 // Polls only the node that failed the check, so that the job's state changes only when there is progress.
 Future<> Job::wait_for_program() {
   is_polling_program_ = true;

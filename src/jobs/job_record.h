@@ -10,6 +10,9 @@
 
 namespace floe {
 
+/// The `reason` of a job that `floe cancel` has failed.
+inline constexpr const char* kCancelledReason = "cancelled";
+
 inline constexpr size_t kMaxJobNameSize = 64;
 inline constexpr uint32_t kMaxTaskCount = 16384;
 /// Applies when a job is created. A job keeps running if detaches leave it fewer nodes.

@@ -3,6 +3,7 @@
 #include "jobs/job_forwarder.h"
 #include "jobs/job_home.h"
 #include "jobs/job_recovery.h"
+#include "jobs/placement_agent.h"
 #include "jobs/task_host.h"
 
 namespace floe {
@@ -11,6 +12,7 @@ JobService::JobService(wire::Router& router, wire::ClientDispatcher& clients, Ra
                        JobCluster& cluster, BarrierObserver& observer, Generation generation)
     : home_(std::make_unique<JobHome>(router, cluster, generation)),
       host_(std::make_unique<TaskHost>(router, clients, random, launcher, cluster, observer, generation)),
+      placement_agent_(std::make_unique<PlacementAgent>(router, launcher, cluster, *host_, generation)),
       forwarder_(std::make_unique<JobForwarder>(router, clients, random, cluster, generation)),
       replicas_(std::make_unique<JobReplicaStore>(router, cluster, *host_, generation)),
       messenger_(router, generation) {

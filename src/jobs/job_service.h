@@ -14,6 +14,7 @@ namespace floe {
 class JobForwarder;
 class JobHome;
 class JobReplicaStore;
+class PlacementAgent;
 class TaskHost;
 
 /// This node's part in jobs for one generation: home of some jobs, host of some tasks, and server of the job and task
@@ -54,7 +55,7 @@ class JobService : public AsyncScope {
   JobReplicaStore& get_replicas() { return *replicas_; }
 
   /// Starts to move tasks of the jobs whose home is this node, at a boundary or a yield and also while held: off nodes
-  /// that are no task hosts, and evenly over the default hosts if the job named no nodes. May be repeated at any time.
+  /// that are no task hosts, and over the default hosts if the job named no nodes. May be repeated at any time.
   void request_rebalance();
   /// The nodes that the jobs whose home is this node use. A node may occur twice.
   std::vector<NodeId> list_hosts() const;
@@ -76,6 +77,7 @@ class JobService : public AsyncScope {
  private:
   std::unique_ptr<JobHome> home_;
   std::unique_ptr<TaskHost> host_;
+  std::unique_ptr<PlacementAgent> placement_agent_;
   std::unique_ptr<JobForwarder> forwarder_;
   std::unique_ptr<JobReplicaStore> replicas_;
   wire::Messenger messenger_;

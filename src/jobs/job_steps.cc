@@ -10,8 +10,8 @@ void Job::handle_progress(NodeId host, wire::ProgressReportT report) {
     return;
   }
   for (size_t index = 0; index < std::min(report.tasks.size(), report.times.size()); ++index) {
-    if (const uint32_t task_index = report.tasks[index].position().task_index(); task_index < task_times_.size()) {
-      task_times_[task_index] = report.times[index];
+    if (const uint32_t task_index = report.tasks[index].position().task_index(); task_index < record_.tasks.size()) {
+      placer_.record_times(task_index, report.times[index]);
     }
   }
   progress_.add_report(host, std::move(report));

@@ -22,6 +22,9 @@ class TaskHost : public AsyncScope {
 
   bool has_group(uint64_t job_id) const { return groups_.contains(job_id); }
   uint32_t get_task_count() const;
+  uint32_t get_job_task_count(uint64_t job_id) const {
+    return groups_.contains(job_id) ? groups_.at(job_id)->get_task_count() : 0;
+  }
   Duration get_boundary_delay() const;
   Duration predict_boundary_wait(Duration lead_time) const;
 

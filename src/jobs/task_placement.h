@@ -1,13 +1,18 @@
 // Which node hosts each task, and how the hosts form the barrier tree.
+//
+// Every placement gives each host a contiguous block of task indexes, in ascending order of the hosts. A block may be
+// empty.
 #pragma once
 
 #include <span>
 #include <vector>
 
 #include "base/ids.h"
-#include "base/result.h"
 
 namespace floe {
+
+/// The node of each task.
+using TaskPlacement = std::vector<NodeId>;
 
 struct PlacementConstraints {
   /// The nodes that may host tasks, in ascending order.
@@ -17,12 +22,52 @@ struct PlacementConstraints {
   std::vector<NodeId> named_nodes;
 };
 
-/// Returns a node for each task, given its `current` node or kNone.
-///
-/// A job that named no nodes is spread evenly over the default hosts. A job that did keeps every task that is on a task
-/// host; the others go to the least loaded named hosts, or to the default hosts if none is left. As few tasks move as
-/// possible, and they are dealt out in contiguous blocks. Fails with kUnavailable if there is no task host.
-Result<std::vector<NodeId>> place_tasks(std::vector<NodeId> current, const PlacementConstraints& constraints);
+/// Returns, in ascending order, the nodes among which a job's tasks are placed: the named task hosts, or else the
+/// default hosts, or else all task hosts. A job that named nodes also keeps the task hosts in `current`.
+std::vector<NodeId> select_destinations(const TaskPlacement& current, const PlacementConstraints& constraints);
+
+struct TaskLoad {
+  /// Where the task is now. It need not be one of the hosts.
+  NodeId node = NodeId::kNone;
+  /// The seconds that a step takes on a free slot of a host whose `slowness` is 1.
+  double work = 1;
+  uint64_t touched_page_count = 0;
+  uint64_t written_page_count = 0;
+};
+
+struct HostCapacity {
+  NodeId node = NodeId::kNone;
+  double slowness = 1;
+  /// How many of the job's tasks can compute at the same time.
+  size_t slot_count = 1;
+  /// The tasks of other jobs.
+  size_t other_task_count = 0;
+  uint64_t max_touched_page_count = UINT64_MAX;
+  uint64_t max_written_page_count = UINT64_MAX;
+
+  /// Returns how many times longer a step takes with `task_count` equal tasks than with one task on a free slot.
+  double get_sharing_factor(size_t task_count) const;
+};
+
+struct PlacementProblem {
+  std::vector<TaskLoad> tasks;
+  /// In ascending order, and not empty.
+  std::vector<HostCapacity> hosts;
+
+  TaskPlacement get_current_placement() const;
+  /// Returns `hosts.size()` if `node` is no host.
+  size_t find_host(NodeId node) const;
+};
+
+/// Returns the time that the slowest host computes in a step. `placement` has only hosts of `problem`.
+double predict_step_time(const PlacementProblem& problem, const TaskPlacement& placement);
+
+/// For a new job or a new set of hosts: gives every host its share of the tasks, as far as the step time stays near its
+/// minimum. Tasks keep their nodes where there is a choice. The page limits apply if all tasks fit within them.
+TaskPlacement spread_tasks(const PlacementProblem& problem);
+/// Shifts the boundaries of the current blocks only as far as the minimum step time requires. Takes no host
+/// further beyond its page limits than it is.
+TaskPlacement balance_tasks(const PlacementProblem& problem);
 
 /// The home of a job is the root of its barrier tree. Up to this many hosts are all its children.
 inline constexpr size_t kMaxFlatHostCount = 32;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 namespace floe {
 namespace {
 
@@ -14,33 +16,110 @@ std::vector<NodeId> parse_nodes(std::string_view digits) {
   return nodes;
 }
 
-Result<std::vector<NodeId>> compute_placement(std::string_view current, std::string_view task_hosts,
-                                              std::string_view default_hosts, std::string_view named_nodes = "") {
-  return place_tasks(parse_nodes(current),
-                     {parse_nodes(task_hosts), parse_nodes(default_hosts), parse_nodes(named_nodes)});
+PlacementProblem make_problem(std::string_view current, std::string_view hosts) {
+  PlacementProblem problem;
+  for (const NodeId node : parse_nodes(current)) {
+    problem.tasks.push_back({.node = node, .touched_page_count = 2, .written_page_count = 1});
+  }
+  for (const NodeId node : parse_nodes(hosts)) {
+    problem.hosts.push_back({.node = node});
+  }
+  return problem;
 }
 
-TEST(TaskPlacementTest, NewJobGetsContiguousBlocks) {
-  EXPECT_EQ(*compute_placement("-------", "0123", "012"), parse_nodes("0001122"));
-  EXPECT_EQ(*compute_placement("--", "0123", "0123"), parse_nodes("01"));
-  EXPECT_EQ(*compute_placement("-----", "0123", "01", "32"), parse_nodes("33322"));
+std::vector<NodeId> compute_destinations(std::string_view current, std::string_view task_hosts,
+                                         std::string_view default_hosts, std::string_view named_nodes = "") {
+  return select_destinations(parse_nodes(current),
+                             {parse_nodes(task_hosts), parse_nodes(default_hosts), parse_nodes(named_nodes)});
 }
 
-TEST(TaskPlacementTest, OnlyNecessaryTasksMove) {
-  EXPECT_EQ(*compute_placement("00112233", "023", "023"), parse_nodes("00022233"));
-  EXPECT_EQ(*compute_placement("000111", "012", "012"), parse_nodes("002112"));
-  EXPECT_EQ(*compute_placement("23", "0123", "0123"), parse_nodes("23"));
+TEST(TaskPlacementTest, DestinationsAreNamedOrDefaultOrAnyTaskHosts) {
+  EXPECT_EQ(compute_destinations("--", "0123", "012"), parse_nodes("012"));
+  EXPECT_EQ(compute_destinations("--", "0123", "01", "32"), parse_nodes("23"));
+  EXPECT_EQ(compute_destinations("2233", "012", "012", "23"), parse_nodes("2"));
+  EXPECT_EQ(compute_destinations("0022", "012", "012", "23"), parse_nodes("02"));
+  EXPECT_EQ(compute_destinations("0333", "01", "01", "23"), parse_nodes("01"));
+  EXPECT_EQ(compute_destinations("00", "5", ""), parse_nodes("5"));
+  EXPECT_EQ(compute_destinations("00", "", ""), parse_nodes(""));
 }
 
-TEST(TaskPlacementTest, NamedJobMovesOnlyOffDepartedNodes) {
-  EXPECT_EQ(*compute_placement("2233", "0123", "0123", "23"), parse_nodes("2233"));
-  EXPECT_EQ(*compute_placement("2233", "012", "012", "23"), parse_nodes("2222"));
-  EXPECT_EQ(*compute_placement("0333", "01", "01", "23"), parse_nodes("0011"));
+TEST(TaskPlacementTest, NewJobGetsEvenContiguousBlocks) {
+  EXPECT_EQ(spread_tasks(make_problem("-------", "012")), parse_nodes("0001122"));
+  EXPECT_EQ(spread_tasks(make_problem("--", "0123")), parse_nodes("01"));
 }
 
-TEST(TaskPlacementTest, FallsBackToAnyTaskHost) {
-  EXPECT_EQ(*compute_placement("00", "5", ""), parse_nodes("55"));
-  EXPECT_TRUE(compute_placement("00", "", "").has_error(ErrorCode::kUnavailable));
+TEST(TaskPlacementTest, BlocksStayContiguousWhenNodesLeaveAndJoin) {
+  EXPECT_EQ(spread_tasks(make_problem("00112233", "023")), parse_nodes("00022233"));
+  EXPECT_EQ(spread_tasks(make_problem("0011223344", "0123")), parse_nodes("0011222333"));
+  EXPECT_EQ(spread_tasks(make_problem("0011223344", "1234")), parse_nodes("1112223344"));
+  EXPECT_EQ(spread_tasks(make_problem("000111", "012")), parse_nodes("001122"));
+  EXPECT_EQ(spread_tasks(make_problem("23", "0123")), parse_nodes("23"));
+}
+
+TEST(TaskPlacementTest, TasksAvoidOtherJobs) {
+  for (const size_t slot_count : {1, 32}) {
+    for (const char* current : {"-", "3"}) {
+      PlacementProblem problem = make_problem(current, "012");
+      for (HostCapacity& host : problem.hosts) {
+        host.slot_count = slot_count;
+        host.other_task_count = host.node == NodeId{1} ? 1 : 2;
+      }
+      EXPECT_EQ(spread_tasks(problem), parse_nodes("1"));
+    }
+  }
+}
+
+TEST(TaskPlacementTest, SharesFollowCoresAndSpeed) {
+  PlacementProblem problem = make_problem("0011223", "012");
+  problem.hosts[0].slowness = 2;
+  problem.hosts[2].slot_count = 2;
+  EXPECT_EQ(spread_tasks(problem), parse_nodes("0112222"));
+}
+
+TEST(TaskPlacementTest, BalanceShiftsOnlyTheBoundariesThatItMust) {
+  PlacementProblem problem = make_problem("00112233", "0123");
+  problem.tasks[0].work = 3;
+  EXPECT_EQ(balance_tasks(problem), parse_nodes("01112233"));
+}
+
+TEST(TaskPlacementTest, BalanceKeepsToMemoryAndDirtyLimits) {
+  PlacementProblem problem = make_problem("00001111", "01");
+  problem.hosts[0].slowness = 7;
+  EXPECT_EQ(balance_tasks(problem), parse_nodes("01111111"));
+  problem.hosts[1].max_touched_page_count = 12;
+  EXPECT_EQ(balance_tasks(problem), parse_nodes("00111111"));
+  problem.hosts[1].max_written_page_count = 5;
+  EXPECT_EQ(balance_tasks(problem), parse_nodes("00011111"));
+  problem.hosts[1].max_written_page_count = 1;
+  EXPECT_EQ(balance_tasks(problem), parse_nodes("00001111"));
+}
+
+TEST(TaskPlacementTest, TasksOfALeavingNodeArePlacedEvenBeyondTheLimits) {
+  PlacementProblem problem = make_problem("001122", "01");
+  problem.hosts[0].max_touched_page_count = problem.hosts[1].max_touched_page_count = 4;
+  EXPECT_EQ(spread_tasks(problem), parse_nodes("000111"));
+}
+
+TEST(TaskPlacementTest, BalanceMatchesAnExhaustiveSearch) {
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): the test is repeatable.
+  std::lognormal_distribution<double> draw_factor;
+  for (int count = 0; count < 300; ++count) {
+    PlacementProblem problem = make_problem("000011112222", "012");
+    for (TaskLoad& task : problem.tasks) {
+      task.work = draw_factor(random);
+    }
+    for (HostCapacity& host : problem.hosts) {
+      host.slowness = draw_factor(random);
+    }
+    const double time = predict_step_time(problem, balance_tasks(problem));
+    for (size_t first = 0; first <= 12; ++first) {
+      for (size_t second = 0; first + second <= 12; ++second) {
+        const std::string other =
+            std::string(first, '0') + std::string(second, '1') + std::string(12 - first - second, '2');
+        ASSERT_LE(time, 1.011 * predict_step_time(problem, parse_nodes(other)));
+      }
+    }
+  }
 }
 
 }  // namespace

@@ -129,6 +129,8 @@ Future<> Departures::drain_node(NodeId node, uint64_t leave_version) {
     wire::DrainRequestT request;
     request.directive = stops_.get_directive();
     request.directive->record_version = context_.get_record().version;
+    request.max_stream_seconds =
+        to_seconds(std::min(get_deadline(node) - context_.clock.now(), context_.options.deadline)) / 3;
     const auto result =
         co_await context_.broadcaster
             .supervise(nodes, context_.options.node_timeout, context_.broadcaster.gather(nodes, request, kForever))

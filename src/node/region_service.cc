@@ -18,7 +18,7 @@ RegionService::RegionService(wire::Router& router, wire::ClientDispatcher& clien
     if (!participant_.is_serving()) {
       return make_error(ErrorCode::kUnavailable, "the cluster is restoring");
     }
-    participant_.handle_client_attached(client, request.job_id);
+    participant_.handle_client_attached(client, request.job_id, request.task_index);
     return wire::AttachReplyT{.generation = participant_.get_generation()};
   });
   handlers_.serve<wire::OpenRegionRequestT>(

@@ -1,0 +1,157 @@
+#include "coherence/page_streamer.h"
+
+#include "base/probe.h"
+
+namespace floe {
+namespace {
+
+/// 8 MiB. A batch takes five one-way messages, so this fills a link of 1 GB/s with a round trip of 3 ms. A stop point
+/// waits for the open batches.
+constexpr size_t kMaxOpenBatchCount = 16;
+constexpr Duration kBatchTimeout = 10s;
+/// How long a batch may wait for a stop point to end, or for frames or dirty credit.
+constexpr Duration kMaxBlockedTime = 1s;
+constexpr Duration kBlockedRetryDelay = 2ms;
+
+}  // namespace
+
+PageStreamer::PageStreamer(wire::Router& router, Generation generation, LocalPages& pages, PageAccess& access,
+                           const RegionMap& regions, const WorkingSets& working_sets)
+    : messenger_(router, generation),
+      clock_(router.get_clock()),
+      pages_(pages),
+      access_(access),
+      regions_(regions),
+      working_sets_(working_sets) {
+  messenger_.receive<wire::StreamTaskPagesT>([this](NodeId /*home*/, const auto& message) { start_streams(message); });
+  messenger_.serve<wire::FetchPagesRequestT>(
+      [this](NodeId /*old_host*/, auto request) { return fetch_pages(std::move(request)); });
+}
+
+Future<> PageStreamer::wait_for_streams() { return open_batch_count_ > 0 ? streams_ended_.wait() : Future<>(Ok{}); }
+
+// A moved task owns what it wrote. It also owns the pages that only moved tasks read, because the copies of a page are
+// dropped when its owner detaches.
+PageStreamer::Batches PageStreamer::plan_batches(const WorkingSets::Job& job, const wire::StreamTaskPagesT& message) {
+  Batches batches;
+  const auto add_pages = [&](NodeId destination, PageRun range, bool takes_ownership, auto is_selected) {
+    const auto is_streamed = [&](PageIndex page, const PageEntry& entry) {
+      return entry.is_resident && is_selected(page, entry);
+    };
+    std::vector<Batch>& list = batches[destination];
+    for (const PageRun run : pages_.table.find_runs(range, is_streamed)) {
+      for (PageIndex page = run.first; page < run.end();) {
+        const uint64_t count = std::min(run.end() - page, kMaxRunPageCount - page % kMaxRunPageCount);
+        if (list.empty() || list.back().page_count + count > kMaxRunPageCount) {
+          list.push_back({destination, {.job_id = message.job_id}});
+        }
+        list.back().request.runs.emplace_back(page, count, takes_ownership);
+        list.back().page_count += count;
+        page += count;
+      }
+    }
+  };
+
+  std::map<uint32_t, std::vector<PageRun>> written_runs = job.attribute_written_pages();
+  PageSet claimed_pages;
+  for (const auto& [task_index, task] : job.tasks) {
+    const bool is_moved = std::ranges::count(message.moves, task_index, &wire::TaskMove::task_index) > 0;
+    for (const PageRun run : is_moved ? written_runs[task_index] : task.touched_pages.find_runs(kWholeSpace)) {
+      claimed_pages.insert(run);
+    }
+  }
+  for (const wire::TaskMove& move : message.moves) {
+    const auto task = job.tasks.find(move.task_index());
+    if (task == job.tasks.end()) {
+      continue;
+    }
+    for (const PageRun run : written_runs[move.task_index()]) {
+      claimed_pages.erase(run);
+    }
+    const auto is_given = [&](PageIndex page, const PageEntry& entry) {
+      return entry.is_owned() && !claimed_pages.contains(page);
+    };
+    for (const PageRun run : task->second.touched_pages.find_runs(kWholeSpace)) {
+      add_pages(move.destination(), run, true, is_given);
+      add_pages(move.destination(), run, false, std::not_fn(is_given));
+      claimed_pages.insert(run);
+    }
+  }
+  return batches;
+}
+
+void PageStreamer::start_streams(const wire::StreamTaskPagesT& message) {
+  const auto job = working_sets_.get_jobs().find(message.job_id);
+  if (job == working_sets_.get_jobs().end()) {
+    return;
+  }
+  for (auto& [destination, batches] : plan_batches(job->second, message)) {
+    for (size_t index = 0; index < batches.size(); ++index) {
+      batches[index].position = static_cast<double>(index) / static_cast<double>(batches.size());
+      queued_batches_.push_back(std::move(batches[index]));
+    }
+  }
+  // All streams end together, so that a destination with several senders receives at an even rate.
+  std::ranges::stable_sort(queued_batches_, {}, &Batch::position);
+  send_batches();
+}
+
+void PageStreamer::send_batches() {
+  while (!queued_batches_.empty() && open_batch_count_ < kMaxOpenBatchCount) {
+    const Batch batch = std::move(queued_batches_.front());
+    queued_batches_.pop_front();
+    ++open_batch_count_;
+    count_probe<"coherence.task_pages_streamed">();
+    messenger_.call(batch.destination, batch.request, kBatchTimeout)
+        .then(guard([this, destination = batch.destination](const Result<>& result) {
+          if (!result) {
+            std::erase_if(queued_batches_, [&](const Batch& queued) { return queued.destination == destination; });
+          }
+          --open_batch_count_;
+          send_batches();
+        }));
+  }
+  if (open_batch_count_ == 0) {
+    streams_ended_.notify_all();
+  }
+}
+
+Future<> PageStreamer::fetch_pages(wire::FetchPagesRequestT request) {
+  co_await validate_extents(request.runs);
+  std::vector<Future<>> fetches;
+  fetches.reserve(request.runs.size());
+  for (const wire::StreamedRun& run : request.runs) {
+    fetches.push_back(fetch_run(request.job_id, get_run(run), run.takes_ownership() ? Access::kWrite : Access::kRead));
+  }
+  co_await wait_for_all(std::move(fetches));
+  co_return Ok{};
+}
+
+Future<> PageStreamer::fetch_run(uint64_t job_id, PageRun run, Access access) {
+  Duration blocked_time = 0s;
+  for (PageIndex page = run.first; page < run.end();) {
+    const uint64_t region_page_count = count_pages(get_bytes_to_region_end(regions_, page * kPageSize));
+    if (region_page_count == 0 || pages_.table[page].is_owned() || pages_.table[page].is_local_for(access)) {
+      ++page;
+      continue;
+    }
+    if (pages_.mapping.has_lease() && (access == Access::kRead || may_write_(job_id))) {
+      access_.prefetch({page, std::min({run.end() - page, region_page_count, kMaxRunPageCount})}, access);
+    }
+    if (!pages_.table[page].is_idle()) {
+      // The page is requested only once, since it may be unreadable or contended.
+      Promise<> change;
+      Future<> changed = change.get_future();
+      pages_.waiters.wait(page++, [change = std::move(change)]() mutable { change.set(Ok{}); });
+      co_await std::move(changed);
+    } else if (blocked_time < kMaxBlockedTime) {
+      blocked_time += kBlockedRetryDelay;
+      co_await sleep_for(clock_, kBlockedRetryDelay);
+    } else {
+      co_return make_error(ErrorCode::kUnavailable, "node {} cannot prefetch page {}", messenger_.get_self(), page);
+    }
+  }
+  co_return Ok{};
+}
+
+}  // namespace floe

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+
+#include "coherence/page_access.h"
+#include "coherence/working_sets.h"
+#include "wire/placement.fbs.h"
+
+namespace floe {
+
+/// Makes the working set of a moved task follow it at the rate of the link, while its new process starts.
+///
+/// The old host names the pages in batches, of which a fixed number are open, and the new host prefetches them with
+/// ordinary requests. So a stream that ends early costs only time: the task's own faults fetch the remaining pages.
+class PageStreamer : public AsyncScope {
+ public:
+  PageStreamer(wire::Router& router, Generation generation, LocalPages& pages, PageAccess& access,
+               const RegionMap& regions, const WorkingSets& working_sets);
+
+  /// Pages of a job become owned by this node only once `may_write(job_id)` returns true.
+  void set_write_gate(Function<bool(uint64_t)> may_write) { may_write_ = std::move(may_write); }
+  /// Completes when no stream leaves this node.
+  Future<> wait_for_streams();
+
+ private:
+  struct Batch {
+    NodeId destination = NodeId::kNone;
+    wire::FetchPagesRequestT request;
+    uint64_t page_count = 0;
+    /// The fraction of the destination's batches that precede this one.
+    double position = 0;
+  };
+  using Batches = std::map<NodeId, std::vector<Batch>>;
+
+  Batches plan_batches(const WorkingSets::Job& job, const wire::StreamTaskPagesT& message);
+  void start_streams(const wire::StreamTaskPagesT& message);
+  void send_batches();
+
+  Future<> fetch_pages(wire::FetchPagesRequestT request);
+  Future<> fetch_run(uint64_t job_id, PageRun run, Access access);
+
+  wire::Messenger messenger_;
+  Clock& clock_;
+  LocalPages& pages_;
+  PageAccess& access_;
+  const RegionMap& regions_;
+  const WorkingSets& working_sets_;
+  Function<bool(uint64_t)> may_write_ = [](uint64_t /*job_id*/) { return false; };
+  std::deque<Batch> queued_batches_;
+  size_t open_batch_count_ = 0;
+  Condition streams_ended_;
+};
+
+}  // namespace floe

@@ -1,0 +1,208 @@
+#include "jobs/job_placer.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "jobs/job_record.h"
+#include "jobs/placement_agent.h"
+
+namespace floe {
+namespace {
+
+constexpr Duration kPlacementLockTimeout = 1s;
+/// No job has this name, so its home is the same for all.
+constexpr const char* kPlacementLockName = "";
+
+/// An estimate serves only speed, so a bad one must not keep a stored job from running.
+double sanitize_estimate(double value) { return std::isnan(value) ? 1 : std::clamp(value, 1e-12, 1e12); }
+
+}  // namespace
+
+JobPlacer::JobPlacer(wire::Messenger& messenger, Clock& clock, const JobCluster& cluster, wire::JobRecordT& record,
+                     const wire::JobRuntimeT& runtime, MoveRequester request_move)
+    : messenger_(messenger),
+      clock_(clock),
+      cluster_(cluster),
+      record_(record),
+      runtime_(runtime),
+      request_move_(std::move(request_move)),
+      meter_(record.tasks.size()) {}
+
+std::vector<uint32_t> JobPlacer::list_active_tasks() const {
+  std::vector<uint32_t> indexes;
+  for (uint32_t index = 0; index < record_.tasks.size(); ++index) {
+    if (!is_task_done(record_.tasks[index])) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
+}
+
+std::vector<NodeId> JobPlacer::list_destinations() const {
+  const auto remove_excluded = [this](std::vector<NodeId> hosts) {
+    std::erase_if(hosts, [this](NodeId host) { return std::ranges::binary_search(runtime_.excluded_nodes, host); });
+    return hosts;
+  };
+  TaskPlacement current;
+  for (const uint32_t index : list_active_tasks()) {
+    current.push_back(record_.tasks[index].node());
+  }
+  return select_destinations(current, {remove_excluded(cluster_.get_task_hosts()),
+                                       remove_excluded(cluster_.get_default_task_hosts()), record_.request->nodes});
+}
+
+bool JobPlacer::has_new_destinations(const std::vector<NodeId>& destinations) const {
+  const auto needs_node = [&](const wire::TaskRecord& task) {
+    return !is_task_done(task) && !std::ranges::binary_search(destinations, task.node());
+  };
+  return std::ranges::any_of(record_.tasks, needs_node) ||
+         (record_.request->nodes.empty() &&
+          !std::ranges::includes(record_.host_estimates, destinations, {}, &wire::HostEstimate::node));
+}
+
+PlacementProblem JobPlacer::build_problem(const std::vector<NodeId>& destinations) const {
+  std::vector<wire::TaskEstimate> estimates = record_.task_estimates;
+  estimates.resize(record_.tasks.size(), {1, {}});
+  size_t thread_count = get_thread_count(record_.request->environment);
+  size_t max_core_count = 1;
+  for (const auto& [node, survey] : surveys_) {
+    max_core_count = std::max(max_core_count, survey.cores.size());
+    for (const wire::SurveyedProcess& process : survey.processes) {
+      thread_count = std::max<size_t>(thread_count, std::lround(process.used_core_count()));
+    }
+    for (const wire::SurveyedWorkingSet& working_set : survey.working_sets) {
+      if (const uint32_t index = working_set.task_index(); index < estimates.size()) {
+        estimates[index] = {estimates[index].work(), working_set.pages()};
+      }
+    }
+  }
+
+  PlacementProblem problem;
+  for (const uint32_t index : list_active_tasks()) {
+    const wire::TaskEstimate& estimate = estimates[index];
+    problem.tasks.push_back({record_.tasks[index].node(), sanitize_estimate(estimate.work()),
+                             estimate.pages().touched_count(), estimate.pages().written_count()});
+  }
+  for (const NodeId node : destinations) {
+    HostCapacity& host = problem.hosts.emplace_back(HostCapacity{node});
+    size_t core_count = max_core_count;
+    if (const auto found = surveys_.find(node); found != surveys_.end()) {
+      core_count = found->second.cores.size();
+      host.other_task_count = found->second.other_task_count;
+      if (const auto& limits = found->second.page_limits) {
+        host.max_touched_page_count = limits->touched_count();
+        host.max_written_page_count = limits->written_count();
+      }
+    }
+    host.slot_count = std::max<size_t>(core_count / thread_count, 1);
+  }
+  for (const wire::HostEstimate& estimate : record_.host_estimates) {
+    if (const size_t index = problem.find_host(estimate.node()); index < problem.hosts.size()) {
+      problem.hosts[index].slowness = sanitize_estimate(estimate.slowness());
+    }
+  }
+  return problem;
+}
+
+void JobPlacer::store_estimates(const PlacementProblem& problem) {
+  record_.task_estimates.assign(record_.tasks.size(), {1, {}});
+  for (auto task = problem.tasks.begin(); const uint32_t index : list_active_tasks()) {
+    record_.task_estimates[index] = {task->work, {task->touched_page_count, task->written_page_count}};
+    ++task;
+  }
+  record_.host_estimates.clear();
+  for (const HostCapacity& host : problem.hosts) {
+    record_.host_estimates.emplace_back(host.slowness, host.node);
+  }
+}
+
+Future<JobPlacer::Surveys> JobPlacer::survey_nodes(std::vector<NodeId> nodes) {
+  const wire::SurveyHostRequestT request{.job_id = record_.id};
+  std::vector<Future<wire::HostSurveyT>> replies;
+  replies.reserve(nodes.size());
+  for (const NodeId node : nodes) {
+    replies.push_back(messenger_.call<wire::HostSurveyT>(node, request, PlacementAgent::kSurveyTimeout));
+  }
+  Surveys surveys;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    Result<wire::HostSurveyT> survey = co_await replies[index].as_result();
+    if (survey) {
+      surveys.emplace(nodes[index], *std::move(survey));
+    }
+  }
+  co_return surveys;
+}
+
+bool JobPlacer::update_destinations() {
+  const std::vector<NodeId> destinations = list_destinations();
+  if (destinations.empty()) {
+    return false;
+  }
+  if ((balance_plan_ && runtime_.is_rebalance_requested) ||
+      (has_new_destinations(destinations) && *plan_placement() != record_.tasks)) {
+    return true;
+  }
+  store_estimates(build_problem(destinations));
+  return false;
+}
+
+Future<> JobPlacer::begin_placement() {
+  if (const std::vector<NodeId> destinations = list_destinations();
+      destinations.size() <= 1 || (!balance_plan_ && !has_new_destinations(destinations))) {
+    co_return Ok{};
+  }
+  lock_node_ = cluster_.get_job_home(kPlacementLockName);
+  const wire::LockPlacementRequestT request{.job_id = record_.id};
+  std::ignore = co_await messenger_.call(lock_node_, request, kPlacementLockTimeout).as_result();
+  surveys_ = co_await survey_nodes(list_destinations());
+  co_return Ok{};
+}
+
+Result<std::vector<wire::TaskRecord>> JobPlacer::plan_placement() const {
+  const std::vector<NodeId> destinations = list_destinations();
+  if (destinations.empty()) {
+    return make_error(ErrorCode::kUnavailable, "no node can host tasks: all are leaving, detached or unreachable");
+  }
+  const PlacementProblem problem = build_problem(destinations);
+  const auto is_as_assumed = [](const HostCapacity& host, const HostCapacity& assumed) {
+    return host.node == assumed.node && host.other_task_count == assumed.other_task_count;
+  };
+  TaskPlacement placement = problem.get_current_placement();
+  if (!placement.empty() && has_new_destinations(destinations)) {
+    placement = spread_tasks(problem);
+  } else if (balance_plan_ && balance_plan_->placement.size() == placement.size() &&
+             std::ranges::equal(problem.hosts, balance_plan_->hosts, is_as_assumed)) {
+    placement = balance_plan_->placement;
+  }
+  std::vector<wire::TaskRecord> tasks = record_.tasks;
+  for (auto node = placement.begin(); const uint32_t index : list_active_tasks()) {
+    tasks[index] = {tasks[index].last_step_index(), *node++, tasks[index].progress()};
+  }
+  return tasks;
+}
+
+void JobPlacer::stream_pages(const std::vector<wire::TaskRecord>& new_tasks) {
+  std::map<NodeId, std::vector<wire::TaskMove>> moves_by_source;
+  for (uint32_t index = 0; index < new_tasks.size(); ++index) {
+    if (new_tasks[index].node() != record_.tasks[index].node()) {
+      moves_by_source[record_.tasks[index].node()].emplace_back(index, new_tasks[index].node());
+      move_start_time_ = clock_.now();
+    }
+  }
+  for (const auto& [source, moves] : moves_by_source) {
+    messenger_.send(source, wire::StreamTaskPagesT{.job_id = record_.id, .moves = moves});
+  }
+}
+
+void JobPlacer::end_placement() {
+  balance_plan_.reset();
+  store_estimates(build_problem(list_destinations()));
+}
+
+void JobPlacer::release_lock() {
+  if (lock_node_ != NodeId::kNone) {
+    messenger_.send(std::exchange(lock_node_, NodeId::kNone), wire::UnlockPlacementT{.job_id = record_.id});
+  }
+}
+
+}  // namespace floe

@@ -1,0 +1,109 @@
+"""Where tasks run: across jobs, after a change of nodes, and under uneven load. floe-bands fails on any wrong word."""
+
+import collections
+import os
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+from harness import get_program, wait_until
+
+needs_cores = pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="needs 2 cores")
+UNEVEN_WORK = ("--cpu-microseconds", 500, "--heavy-tasks", 4)
+
+
+def start_bands(cluster, task_count, *arguments, run_options=(), program=None):
+    command = [program or get_program("floe-bands"), *arguments]
+    cluster.run("run", "--name", "bands", "--tasks", task_count, "--background", *run_options, "--", *command)
+    cluster.wait_for_step("bands", 1)
+
+
+def list_task_nodes(cluster, name="bands"):
+    return [task["node"] for task in cluster.run_json("tasks", name)["tasks"]]
+
+
+def run_steps(cluster, step_count):
+    cluster.wait_for_step("bands", cluster.get_job("bands")["step_index"] + step_count)
+
+
+def test_jobs_that_start_together_spread_over_the_nodes(cluster):
+    cluster.create(4, checkpoint_interval="off")
+    names = [f"job{index}" for index in range(16)]
+    commands = [cluster.start("run", "--name", name, "--tasks=1", "--background", "--", "sleep", 600) for name in names]
+    assert [command.wait(60) for command in commands] == [0] * 16
+    wait_until(lambda: sum(node["task_count"] for node in cluster.get_status()["nodes"]) == 16, "all tasks are placed")
+    assert collections.Counter(list_task_nodes(cluster, name)[0] for name in names) == {0: 4, 1: 4, 2: 4, 3: 4}
+
+
+def test_blocks_stay_contiguous_after_a_join_a_detach_and_a_crash(cluster):
+    cluster.create(4, checkpoint_interval="off")
+    start_bands(cluster, 12)
+    cluster.run("up", "--node", "4-5")
+    wait_until(lambda: list_task_nodes(cluster) == sorted([0, 1, 2, 3, 4, 5] * 2), "the tasks use the new nodes")
+    run_steps(cluster, 3)
+    cluster.run("detach", "1,4")
+    assert list_task_nodes(cluster) == sorted([0, 2, 3, 5] * 3)
+    run_steps(cluster, 3)
+    cluster.run("checkpoint")
+    cluster.cut_power()
+    cluster.power_on(without=3)
+    run_steps(cluster, 3)
+    assert list_task_nodes(cluster) == sorted([0, 2, 5] * 4)
+
+
+def test_written_and_read_only_pages_follow_their_task_without_a_flush(cluster):
+    cluster.create(3, checkpoint_interval="off")
+    start_bands(cluster, 1, "--pages", 4096, run_options=("--on", "1,2"))
+    run_steps(cluster, 2)
+    cluster.run("detach", 1)
+    run_steps(cluster, 2)
+    wait_until(lambda: cluster.get_status()["nodes"][2]["owned_pages"] == 8192, "node 2 owns both bands")
+
+
+@needs_cores
+def test_heavy_tasks_spread_and_keep_their_nodes_across_a_power_on(cluster):
+    cluster.create(2, cores_per_node=1, checkpoint_interval="off")
+    start_bands(cluster, 8, *UNEVEN_WORK)
+    wait_until(lambda: list_task_nodes(cluster).count(0) < 4, "node 0 gives up heavy tasks")
+    run_steps(cluster, 10)
+    cluster.run("pause", "bands")
+    task_nodes = list_task_nodes(cluster)
+    cluster.run("down")
+    cluster.power_on()
+    cluster.run("resume", "bands")
+    assert list_task_nodes(cluster) == task_nodes == sorted(task_nodes)
+    run_steps(cluster, 10)
+
+
+@needs_cores
+def test_tasks_leave_a_node_whose_core_another_program_uses(cluster):
+    cluster.create(2, cores_per_node=1, checkpoint_interval="off")
+    with subprocess.Popen([sys.executable, "-c", "while True: pass"], start_new_session=True) as competitor:
+        try:
+            os.sched_setaffinity(competitor.pid, os.sched_getaffinity(cluster.get_process_group(1)))
+            start_bands(cluster, 6, "--cpu-microseconds", 5000)
+            wait_until(lambda: list_task_nodes(cluster).count(1) < 3, "node 1 gives up tasks")
+        finally:
+            competitor.kill()
+    run_steps(cluster, 10)
+
+
+@needs_cores
+def test_no_balance_keeps_the_placement(cluster):
+    cluster.create(2, cores_per_node=1, checkpoint_interval="off")
+    start_bands(cluster, 8, *UNEVEN_WORK, run_options=["--no-balance"])
+    run_steps(cluster, 300)
+    assert list_task_nodes(cluster) == sorted([0, 1] * 4)
+
+
+@needs_cores
+def test_balancing_does_not_pause_a_job_whose_program_was_rebuilt(cluster, tmp_path):
+    cluster.create(2, cores_per_node=1, checkpoint_interval="off")
+    program = shutil.copy(get_program("floe-bands"), tmp_path)
+    start_bands(cluster, 8, *UNEVEN_WORK, program=program)
+    os.replace(shutil.copy("/bin/true", tmp_path), program)
+    wait_until(lambda: "its tasks stay on their nodes" in cluster.format_logs(), "the home declines a move")
+    run_steps(cluster, 10)
+    assert cluster.get_job("bands")["state"] == "running"
