@@ -1,5 +1,7 @@
 #include "base/buffer.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <atomic>
 #include <new>
@@ -27,6 +29,14 @@ Buffer Buffer::allocate_aligned(size_t size) {
 }
 
 size_t Buffer::get_total_aligned_size() { return total_aligned_size; }
+
+Buffer Buffer::allocate_huge(size_t size) {
+  void* const address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  FLOE_CHECK(address != MAP_FAILED, "cannot map {} bytes", size);
+  ::madvise(address, size, MADV_HUGEPAGE);
+  const std::shared_ptr<void> owner(address, [size](void* data) { ::munmap(data, size); });
+  return {owner, {static_cast<std::byte*>(address), size}};
+}
 
 Buffer Buffer::copy_from(std::span<const std::byte> bytes) {
   Buffer buffer = allocate(bytes.size());

@@ -22,6 +22,9 @@ class Buffer {
   static Buffer allocate_aligned(size_t size);
   /// The sum of the sizes of all calls of `allocate_aligned` in this process.
   static size_t get_total_aligned_size();
+  /// Like `allocate_aligned`, for many megabytes. Huge pages spare most page faults, and the kernel gets the memory
+  /// back afterwards.
+  static Buffer allocate_huge(size_t size);
   static Buffer copy_from(std::span<const std::byte> bytes);
   static Buffer copy_from(std::string_view text) { return copy_from(std::as_bytes(std::span(text))); }
 

@@ -10,7 +10,8 @@ namespace floe {
 /// The copies of the pages of one future stripe. The compute pool makes them.
 class StripeBuffer {
  public:
-  explicit StripeBuffer(uint64_t capacity) : data_(Buffer::allocate_aligned(capacity * kPageSize)) {}
+  /// `storage` is whole, aligned pages.
+  explicit StripeBuffer(Buffer storage) : data_(std::move(storage)) {}
 
   uint64_t get_page_count() const { return page_count_; }
   uint64_t get_free_count() const { return data_.size() / kPageSize - page_count_; }

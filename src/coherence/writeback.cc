@@ -139,10 +139,12 @@ void Writeback::handle_pressure() {
 void Writeback::request_credit_if_needed() {
   const uint64_t dirty_count = pages_.dirty.get_used();
   may_request_credit_ = may_request_credit_ || 4 * dirty_count <= credit_count_;
-  const bool starts_to_overflow = !std::exchange(was_overflowing_, is_overflowing()) && was_overflowing_;
+  has_reported_overflow_ = has_reported_overflow_ && is_overflowing();
+  const bool starts_to_overflow = is_overflowing() && !has_reported_overflow_;
   const bool has_reached_half = may_request_credit_ && dirty_count > 0 && 2 * dirty_count >= credit_count_;
   if ((starts_to_overflow || has_reached_half) && !is_requesting_credit_) {
     may_request_credit_ = false;
+    has_reported_overflow_ = is_overflowing();
     is_requesting_credit_ = true;
     credit_requester_().then(guard([this](const Result<>& /*result*/) {
       is_requesting_credit_ = false;
@@ -211,7 +213,9 @@ Future<> Writeback::submit_batches() {
 
 uint64_t Writeback::create_batch() {
   const uint64_t first_slot = next_slot_;
-  Batch batch = can_send_images() ? take_image_batch() : Batch{.buffer = StripeBuffer(store_.get_stripe_capacity())};
+  Batch batch = can_send_images()
+                    ? take_image_batch()
+                    : Batch{.buffer = StripeBuffer(Buffer::allocate_aligned(store_.get_stripe_capacity() * kPageSize))};
   const uint64_t end_slot = next_slot_ + batch.buffer.get_free_count();
   std::vector<PageRun> runs;
   if (capture_) {
