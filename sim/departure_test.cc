@@ -1,5 +1,6 @@
 // A node that leaves, is dropped or exits, although it has something that the others do not know of.
 #include "sim/scripted_cluster.h"
+#include "store/placement.h"
 
 namespace floe::sim {
 namespace {
@@ -37,6 +38,29 @@ TEST_F(Departure, RestoreReadmitsADroppedNodeThatHasTheOnlyIntactCopy) {
   run_for(5s);
   cycle_power();
   EXPECT_EQ(get_probe_count("control.former_holder_readmitted"), 1);
+  EXPECT_EQ(load(kNode0, first_page), 1);
+}
+
+TEST_F(Departure, DroppedDiskStaysNeededWhileACutLacksAFragmentOnAnotherHolder) {
+  options.node_count = 2;
+  start_cluster();
+  store(kNode0, first_page, 1);
+  const CutId old_cut = expect_completed(start_cut());
+  run_for(5s);
+  // A sweep without marks deletes the fragments of node 0, and records no damage.
+  wait_for(cluster->find_participant(kNode0)->get_store().sweep_stripes(cluster->get_record().epoch + 1));
+  store(kNode0, first_page, 2);
+  expect_completed(start_cut());
+  run_for(5s);
+  cluster->get_cut_oracle().record_node_loss();
+  cluster->cut_power(kNode1);
+  ASSERT_TRUE(wait_for_probe("control.unchanged_node_dropped"));
+  run_for(kNodeTimeout);
+  ASSERT_TRUE(call<wire::StatusReplyT>(wire::StatusRequestT{}).nodes.at(1)->is_disk_needed);
+
+  cluster->start(kNode1);
+  ASSERT_TRUE(wait_until([this] { return !has_pending_migration(*cluster->get_record().placement); }));
+  wait_for(cluster_operator->restore({.cut = old_cut}));
   EXPECT_EQ(load(kNode0, first_page), 1);
 }
 

@@ -18,7 +18,7 @@ GenerationLeader::GenerationLeader(const LeaderContext& context, Store& store, L
       reclaimer_(context, stops_, store),
       cuts_(context, stops_, store, reclaimer_),
       regions_(context, stops_),
-      rebalancer_(context, stops_, reclaimer_),
+      rebalancer_(context, stops_, store, reclaimer_),
       membership_(context, stops_, credit_, leases, cuts_, reclaimer_, rebalancer_),
       shutdowns_(context, stops_, cuts_, membership_),
       controllers_(context, stops_, cuts_),

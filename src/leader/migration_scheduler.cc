@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "control/timing.h"
 #include "leader/capacity.h"
+#include "leader/cut_reader.h"
 
 namespace floe {
 namespace {
@@ -107,6 +108,10 @@ Future<> MigrationScheduler::run_step(RunPointer run) {
 Future<> MigrationScheduler::copy_fragments(PendingMigration migration) {
   // The holders must durably refuse writes under the old layouts before any node copies them.
   co_await context_.broadcaster.publish();
+  // A node that rejoins during the copy may return too late for it, so it stays in this list.
+  const std::vector<NodeId> dropped_nodes = list_members(context_.get_record(), [this](const wire::MemberT& member) {
+    return is_awaiting_rebuild(context_.get_record(), member);
+  });
   wire::MigrateRequestT request;
   request.directive = stops_.get_directive();
   request.set_index = migration.step.set_index;
@@ -114,6 +119,24 @@ Future<> MigrationScheduler::copy_fragments(PendingMigration migration) {
   request.nodes_to_evacuate = migration.step.nodes_to_evacuate;
   co_await context_.broadcaster.supervise(migration.holders, context_.options.node_timeout,
                                           context_.broadcaster.gather(migration.holders, request, kForever));
+  if (migration.is_rebuild && migration.step.nodes_to_evacuate.empty() && !dropped_nodes.empty()) {
+    co_await verify_retained_cuts(dropped_nodes);
+  }
+  co_return Ok{};
+}
+
+// A live stripe of which one more holder lacks its fragment looks abandoned to the holders, or none of them lists it.
+Future<> MigrationScheduler::verify_retained_cuts(std::vector<NodeId> dropped_nodes) {
+  const ClusterRecord record = context_.get_record();
+  for (const auto& cut : record.cuts) {
+    const wire::VerifyReplyT verdict =
+        co_await verify_cut(*this, context_, store_, *cut, VerifyDepth::kIndexes, dropped_nodes);
+    // It may have expired and been swept meanwhile.
+    if (!verdict.is_restorable && find_cut(context_.get_record(), cut->id) != nullptr) {
+      co_return make_error(ErrorCode::kDataLoss, "cut {} is not whole without the disks of {}", cut->id,
+                           describe_nodes(dropped_nodes));
+    }
+  }
   co_return Ok{};
 }
 

@@ -12,9 +12,9 @@ namespace floe {
 /// only its own set. Within a set, the leaving nodes with the least time are evacuated before any other work.
 class MigrationScheduler : public AsyncScope {
  public:
-  MigrationScheduler(const LeaderContext& context, StopController& stops, Reclaimer& reclaimer,
+  MigrationScheduler(const LeaderContext& context, StopController& stops, Store& store, Reclaimer& reclaimer,
                      const Departures& departures)
-      : context_(context), stops_(stops), reclaimer_(reclaimer), departures_(departures) {}
+      : context_(context), stops_(stops), store_(store), reclaimer_(reclaimer), departures_(departures) {}
 
   /// Starts the step that each set needs now, in place of any other. Call it when the record or a deadline changes.
   void update_steps();
@@ -35,11 +35,14 @@ class MigrationScheduler : public AsyncScope {
   /// Repeats the step until it succeeds or is replaced.
   Future<> run_step(RunPointer run);
   Future<> copy_fragments(PendingMigration migration);
+  /// Fails with kDataLoss if a retained cut is not whole without the disks of `dropped_nodes`.
+  Future<> verify_retained_cuts(std::vector<NodeId> dropped_nodes);
   Future<> sweep_before_rebuild();
   Future<> commit_step(MigrationStep step);
 
   const LeaderContext& context_;
   StopController& stops_;
+  Store& store_;
   Reclaimer& reclaimer_;
   const Departures& departures_;
   std::map<uint32_t, RunPointer> run_by_set_;

@@ -13,12 +13,12 @@ namespace floe {
 /// refusals and changes of leader therefore need no plan that could go stale.
 class Rebalancer : public AsyncScope {
  public:
-  Rebalancer(const LeaderContext& context, StopController& stops, Reclaimer& reclaimer)
+  Rebalancer(const LeaderContext& context, StopController& stops, Store& store, Reclaimer& reclaimer)
       : context_(context),
         stops_(stops),
         reclaimer_(reclaimer),
         departures_(context, stops, [this] { wake_loops(); }),
-        migrations_(context, stops, reclaimer, departures_) {}
+        migrations_(context, stops, store, reclaimer, departures_) {}
 
   /// Completes a reassignment that an earlier leader began.
   Future<> recover();
