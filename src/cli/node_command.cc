@@ -116,6 +116,7 @@ Result<> run_on_linux(const NodeConfiguration& configuration, const Path& config
   const NodeOptions& options = configuration.node;
   const CredentialPaths credentials = get_credential_paths(configuration.credentials_directory);
   EventLoop loop;
+  loop.enable_wakeup_priority();
   loop.set_polling_enabled(configuration.is_polling_enabled);
   Timer trim_timer(loop);
   trim_heap_periodically(trim_timer);

@@ -57,7 +57,7 @@ class TaskRunner {
   Program program_;
   std::optional<TaskSynchronizer> synchronizer_;
   /// It outlasts the wait for a slower task, so that a task keeps its core between steps.
-  ipc::Poller poller_{10ms, 20ms};
+  ipc::Poller poller_{10ms, 20ms, ipc::Poller::read_task_load};
   std::atomic<Activity> activity_ = Activity::kOutsideStep;
   /// Set once the node has been told that the task has failed.
   std::optional<Error> failure_;

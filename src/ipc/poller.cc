@@ -10,17 +10,31 @@
 #include "base/file_descriptor.h"
 
 namespace floe::ipc {
+namespace {
+
+int get_online_core_count() {
+  static const auto count = static_cast<int>(::sysconf(_SC_NPROCESSORS_ONLN));
+  return count;
+}
+
+}  // namespace
 
 // The fourth field of /proc/loadavg starts with the current number of runnable threads, which includes this one.
-// It counts the whole machine, so the divisor does too, whatever cores this thread is bound to.
-double Poller::read_core_load() {
-  static const auto core_count = static_cast<double>(::sysconf(_SC_NPROCESSORS_ONLN));
+double Poller::read_machine_load() {
   const FileDescriptor file(::open("/proc/loadavg", O_RDONLY | O_CLOEXEC));
   std::array<char, 128> text{};
   int runnable_count = 0;
   const bool is_known = file && ::read(file.get(), text.data(), text.size() - 1) > 0 &&
                         std::sscanf(text.data(), "%*s %*s %*s %d", &runnable_count) == 1;  // NOLINT(cert-err34-c)
-  return is_known ? static_cast<double>(runnable_count) / core_count : std::numeric_limits<double>::infinity();
+  return is_known ? static_cast<double>(runnable_count) / get_online_core_count()
+                  : std::numeric_limits<double>::infinity();
+}
+
+double Poller::read_task_load() {
+  cpu_set_t cores;
+  const bool is_bound =
+      ::sched_getaffinity(0, sizeof(cores), &cores) == 0 && CPU_COUNT(&cores) < get_online_core_count();
+  return is_bound ? 0 : read_machine_load();
 }
 
 }  // namespace floe::ipc

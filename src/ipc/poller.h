@@ -12,9 +12,16 @@ namespace floe::ipc {
 /// core costs tens of microseconds, and a barrier or a page fault is a chain of such wake-ups.
 class Poller {
  public:
-  Poller(Duration max_mean_wait, Duration max_poll_time) : policy_(max_mean_wait, max_poll_time, read_core_load) {}
+  /// `read_load` is one of the two functions below.
+  Poller(Duration max_mean_wait, Duration max_poll_time, double (*read_load)() = read_machine_load)
+      : policy_(max_mean_wait, max_poll_time, read_load) {}
 
-  /// This thread has let a task start its next round.
+  /// Returns the runnable threads per core of the whole machine, whatever cores this thread is bound to.
+  static double read_machine_load();
+  /// The same, but 0 for a task that is bound to some cores, since the load of the others does not affect it.
+  static double read_task_load();
+
+  /// A task has ended a round, and the next one begins.
   void record_round_start() { policy_.record_round_start(std::chrono::steady_clock::now()); }
   void record_bulk_transfer() { policy_.record_bulk_transfer(std::chrono::steady_clock::now()); }
 
@@ -36,8 +43,6 @@ class Poller {
   }
 
  private:
-  static double read_core_load();
-
   PollingPolicy policy_;
 };
 

@@ -14,9 +14,6 @@ constexpr Duration kBulkTransferTime = 20ms;
 
 /// The wake-ups of one barrier cost about 1% of a round of this length.
 constexpr Duration kMaxPolledRoundTime = 50ms;
-/// A wait that starts this early in a round lasts while the tasks compute. A later one follows a fault or the arrival
-/// of some task, so more is about to happen.
-constexpr Duration kRoundStartTime = 300us;
 /// Polling beside computing tasks must leave cores free, since two hardware threads share the speed of one core.
 constexpr double kMaxLoadWhileComputing = 0.75;
 
@@ -50,8 +47,7 @@ double PollingPolicy::get_max_core_load(TimePoint now) const {
     return 0;
   }
   if (round_start_time_ && now - *round_start_time_ < kMaxPolledRoundTime) {
-    const bool is_computing = wait_start_time_ - *round_start_time_ < kRoundStartTime;
-    return is_computing && now - wait_start_time_ > max_mean_wait_ ? kMaxLoadWhileComputing : 1;
+    return now - wait_start_time_ > max_mean_wait_ ? kMaxLoadWhileComputing : 1;
   }
   if (now - bulk_transfer_time_ < kBulkTransferTime) {
     return 0;

@@ -60,11 +60,11 @@ TEST_F(PollingPolicyTest, PollsThroughAShortRoundIfCoresAreFree) {
   EXPECT_EQ(run_wait(1s), 0s);
 }
 
-TEST_F(PollingPolicyTest, PollsOnlyAtTheEndOfARoundIfCoresAreScarce) {
+TEST_F(PollingPolicyTest, PollsOnlyBrieflyIfCoresAreScarce) {
   core_load_ = 0.9;
   policy_.record_round_start(now_);
   EXPECT_LT(run_wait(10ms), 1ms);
-  EXPECT_EQ(run_wait(2ms), 2ms);
+  EXPECT_EQ(run_wait(200us), 200us);
 }
 
 TEST_F(PollingPolicyTest, BacksOffAfterRepeatedPreemption) {

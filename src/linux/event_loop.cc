@@ -16,10 +16,24 @@ EventLoop::~EventLoop() {
 void EventLoop::run() {
   const auto work = asio::make_work_guard(context_);
   context_.restart();
+  const auto poll = [this] {
+    set_polling(true);
+    return context_.poll_one() > 0 || context_.stopped();
+  };
+  const auto block = [this] {
+    set_polling(false);
+    context_.run_one();
+  };
   while (is_polling_enabled_ && !context_.stopped()) {
-    poller_.wait([this] { return context_.poll_one() > 0 || context_.stopped(); }, [this] { context_.run_one(); });
+    poller_.wait(poll, block);
   }
   context_.run();
+}
+
+void EventLoop::set_polling(bool is_polling) {
+  if (priority_) {
+    priority_->set_polling(is_polling);
+  }
 }
 
 void EventLoop::post(Callback callback) { asio::post(context_, std::move(callback)); }

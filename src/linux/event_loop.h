@@ -9,6 +9,7 @@
 
 #include "env/clock.h"
 #include "ipc/poller.h"
+#include "linux/wakeup_priority.h"
 
 namespace floe {
 
@@ -24,7 +25,9 @@ class EventLoop : public Executor, public Clock {
   /// Lets `run` poll instead of sleeping while events are frequent and cores are spare.
   void set_polling_enabled(bool is_enabled) { is_polling_enabled_ = is_enabled; }
 
-  /// A task has been released from a barrier. The events of the next one are worth polling for.
+  void enable_wakeup_priority() { priority_.emplace(); }
+
+  /// A task has notified the node. The events that follow are worth polling for.
   void record_round_start() { poller_.record_round_start(); }
   /// A large packet has crossed the bulk lane. The events of such a transfer are not worth polling for.
   void record_bulk_transfer() { poller_.record_bulk_transfer(); }
@@ -53,6 +56,7 @@ class EventLoop : public Executor, public Clock {
   void cancel(TimerId timer) override;
 
  private:
+  void set_polling(bool is_polling);
   void arm_timer();
   void run_expired_timers();
 
@@ -63,6 +67,7 @@ class EventLoop : public Executor, public Clock {
   absl::btree_map<std::pair<TimePoint, TimerId>, Callback> timers_;
   absl::flat_hash_map<TimerId, TimePoint> expiry_by_timer_;
   uint64_t timer_count_ = 0;
+  std::optional<WakeupPriority> priority_;
   bool is_polling_enabled_ = false;
   ipc::Poller poller_{300us, 4ms};  ///< Heartbeats alone are too rare to start it.
 };
