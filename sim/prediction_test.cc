@@ -1,5 +1,6 @@
 // Barrier prediction in whole clusters: what a stencil's step costs, and what the barrier waits for.
 #include "sim/scripted_cluster.h"
+#include "wire/coherence.fbs.h"
 #include "wire/job_protocol.fbs.h"
 
 namespace floe::sim {
@@ -17,7 +18,8 @@ class PredictionTest : public ScriptedCluster {
   void start_stencil(uint32_t node_count) {
     options.node_count = node_count;
     step = [this](SimulatedProcess& process, SimulatedTask& task, SimulatedMachine& machine) {
-      return run_stencil_step(*this, {process.get_client(), 0}, task, machine);
+      return (has_false_sharing ? run_unaligned_step : run_stencil_step)(*this, {process.get_client(), 0}, task,
+                                                                         machine);
     };
     start_cluster();
     run_job(cluster->get_world().get_node_ids());
@@ -59,10 +61,35 @@ class PredictionTest : public ScriptedCluster {
   }
 
   uint64_t collective_period = UINT64_MAX;
+  /// Whether neighbours both write the page between their bands, in either order.
+  bool has_false_sharing = false;
   uint64_t warm_up_step_count = 10;
   uint64_t step_index = 0;  ///< The highest that a task has started.
 
  private:
+  /// A band is the second half of a page, 7 pages, and the first half of the page that begins the next band.
+  static Future<wire::StepResult> run_unaligned_step(PredictionTest& test, ClientThread thread, SimulatedTask& task,
+                                                     SimulatedMachine& machine) {
+    const uint64_t index = task.get_step_index();
+    const auto get_offset = [&](uint64_t buffer_step, int half_page) {
+      return (test.first_page + 256 * (buffer_step % 2) + 8 * (uint64_t{task.get_index()} + 1)) * kPageSize +
+             half_page * (kPageSize / 2);
+    };
+    test.step_index = std::max(test.step_index, index);
+    for (int half_page = -2; half_page <= 19; ++half_page) {
+      if (half_page >= 1 && half_page <= 16) {
+        co_await machine.mapping.store(thread, get_offset(index + 1, half_page), index + 1);
+      } else if (index > 0 && task.get_index() != (half_page < 1 ? 0 : task.get_count() - 1)) {
+        const uint64_t value = co_await machine.mapping.load(thread, get_offset(index, half_page));
+        EXPECT_EQ(value, index);
+      }
+      if (half_page == 0) {
+        co_await sleep_for(machine.clock, std::chrono::microseconds(machine.random() % 5000));
+      }
+    }
+    co_return wire::StepResult::kNext;
+  }
+
   static Future<wire::StepResult> run_stencil_step(PredictionTest& test, ClientThread thread, SimulatedTask& task,
                                                    SimulatedMachine& machine) {
     // The pages are apart, so that no fault takes a second one.
@@ -103,6 +130,21 @@ TEST_F(PredictionTest, OccasionalCollectiveCostsOnlyItsOwnMessages) {
   warm_up_step_count = 500;
   collective_period = 5;
   EXPECT_LT(count_messages(8).mean, 2.2 + 2.0 / 5);
+}
+
+TEST_F(PredictionTest, PageWithTwoWritersIsPushedByWhicheverWroteLast) {
+  has_ring_neighbors = has_false_sharing = true;
+  warm_up_step_count = 100;
+  start_stencil(4);
+  std::map<wire::TypeId, int> counts;
+  get_fabric().set_observer([&](NodeId /*sender*/, NodeId /*receiver*/, Lane /*lane*/, const Packet& packet) {
+    ++counts[wire::read_envelope(packet)->type];
+  });
+  run_steps(200);
+  get_fabric().set_observer(nullptr);
+  EXPECT_EQ(counts[wire::get_type_id<wire::ReadRequestT>()], 0);
+  // A push that crosses the reader's OwnershipRequest is invalidated.
+  EXPECT_LT(counts[wire::get_type_id<wire::InvalidateT>()], counts[wire::get_type_id<wire::OwnershipGrantT>()] / 10);
 }
 
 TEST_F(PredictionTest, RoundStartsWithoutMovesThatAreHeldUp) {

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/page_set.h"
 #include "base/probe.h"
 
 namespace floe {
@@ -58,9 +59,11 @@ void BarrierPredictor::record_fault(ClientId client, PageRun run, Access access)
   }
   job->patterns.forget_stale_patterns(job->phases->get_min_phase());
   const uint64_t phase = job->phases->get_client_phase(client);
+  if (access == Access::kWrite) {
+    job->writes.record_fault(client, run, phase);
+  }
   for (const PageIndex page : run.get_pages()) {
     if (access == Access::kWrite) {
-      job->writer_by_block[PageTable::get_block(page)] = client;
       job->patterns.record_invalidation(page, phase, false);  // A copy also ends by becoming an owned page.
     } else if (pages_.table[page].role == Role::kReader) {
       job->patterns.record_fetch(page, client, phase);
@@ -81,7 +84,23 @@ std::vector<PageRun> BarrierPredictor::take_pushes(Job& job, NodeId reader, uint
   auto& pushes_by_phase = job.requested_pushes[reader];
   auto due = pushes_by_phase.extract(phase);
   pushes_by_phase.erase(pushes_by_phase.begin(), pushes_by_phase.lower_bound(phase));
-  return due ? std::move(due.mapped()) : std::vector<PageRun>();
+  if (!due) {
+    return {};
+  }
+  // A page at the end of a halo may hold data of both nodes. Whichever wrote it last must push it, so the reader cannot
+  // know whether to ask.
+  PageSet pages;
+  for (const PageRun run : due.mapped()) {
+    const PageIndex first = run.first - (job.writes.has_faulted(run.first - 1, phase) ? 1 : 0);
+    pages.insert({first, run.end() + (job.writes.has_faulted(run.end(), phase) ? 1 : 0) - first});
+  }
+  std::vector<PageRun> pushes;
+  for (const PageRun run : pages.find_runs(kWholeSpace)) {
+    for (PageIndex first = run.first; first < run.end(); first = pushes.back().end()) {
+      pushes.push_back({first, std::min(run.end(), get_chunk_end(first)) - first});
+    }
+  }
+  return pushes;
 }
 
 std::vector<NodeId> BarrierPredictor::plan_moves(uint64_t job_id, uint64_t round, uint64_t phase) {
@@ -310,6 +329,7 @@ void BarrierPredictor::install_push(NodeId owner, Job* job, uint64_t phase, Page
 }
 
 void BarrierPredictor::map_pushed_copies(Job& job, uint64_t phase, PageRun run) {
+  job.patterns.extend_patterns(run);
   std::vector<std::pair<ClientId, PageRun>> mappings;
   for (const PageIndex page : run.get_pages()) {
     const std::optional<ClientId> reader = job.patterns.record_push(page, phase);
@@ -348,23 +368,19 @@ void BarrierPredictor::apply_release(NodeId reader, Job* job, const wire::Releas
 }
 
 void BarrierPredictor::restore_write_access(const Job& job, PageRun run) {
-  const auto writer = job.writer_by_block.find(PageTable::get_block(run.first));
-  if (writer == job.writer_by_block.end() || !job_by_client_.contains(writer->second)) {
-    return;
-  }
-  for (uint64_t mapped_count = 1; run.count > 0 && mapped_count > 0;
-       run = {run.first + mapped_count, run.count - mapped_count}) {
-    mapped_count = 0;
-    const auto request = std::make_shared<AccessRequest>(
-        AccessRequest{.window = run, .access = Access::kWrite, .client = writer->second});
-    request->on_ready = [&](const Result<PageRun>& writable) {
-      if (writable) {
-        pages_.mapping.map(writer->second, *writable, Access::kWrite);
-        mapped_count = writable->count;
-      }
-    };
-    access_.acquire(request);
-    request->on_ready = nullptr;  // If it has to wait, the task's own fault will do as well.
+  while (run.count > 0) {
+    const std::optional<ClientId> writer = job.writes.find_writer(run.first);
+    if (!writer || !job_by_client_.contains(*writer)) {
+      return;
+    }
+    const PageRun window = pages_.table.take_while(
+        run, [&](PageIndex page, const PageEntry& /*entry*/) { return job.writes.find_writer(page) == writer; });
+    const PageRun writable = access_.try_acquire(window, Access::kWrite, *writer);
+    if (writable.count == 0) {
+      return;  // The task's own fault will wait.
+    }
+    pages_.mapping.map(*writer, writable, Access::kWrite);
+    run = {writable.end(), run.count - writable.count};
   }
 }
 

@@ -8,6 +8,7 @@
 #include "coherence/copy_patterns.h"
 #include "coherence/move_counter.h"
 #include "coherence/page_access.h"
+#include "coherence/write_history.h"
 #include "sync/barrier_observer.h"
 
 namespace floe {
@@ -65,8 +66,7 @@ class BarrierPredictor : public BarrierObserver, public AsyncScope {
     uint64_t due_round = 0;
     uint64_t due_phase = 0;
     MoveCounter received_moves;
-    /// The task that last faulted to write in each block.
-    absl::flat_hash_map<uint64_t, ClientId> writer_by_block;
+    WriteHistory writes;
   };
 
   Job* find_job(uint64_t job_id);

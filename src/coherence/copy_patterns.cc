@@ -55,6 +55,19 @@ std::optional<ClientId> CopyPatterns::record_push(PageIndex page, uint64_t phase
   return pattern.is_unmapped ? std::nullopt : std::optional(pattern.client);
 }
 
+void CopyPatterns::extend_patterns(PageRun run) {
+  const auto is_predicted = [this](PageIndex page) {
+    const auto found = patterns_.find(page);
+    return found != patterns_.end() && found->second.remaining_count > 0;
+  };
+  for (const auto& [page, model] : {std::pair(run.first, run.first + 1), std::pair(run.end() - 1, run.end() - 2)}) {
+    if (run.count > 1 && !is_predicted(page) && is_predicted(model)) {
+      const Pattern pattern = patterns_.at(model);  // The insertion may move it.
+      patterns_[page] = pattern;
+    }
+  }
+}
+
 void CopyPatterns::start_period(PageIndex page, Pattern& pattern, uint64_t phase) {
   pattern.fetch_phase = phase;
   pattern.has_copy = true;

@@ -31,6 +31,9 @@ class CopyPatterns {
   void record_fetch(PageIndex page, ClientId client, uint64_t phase);
   /// A pushed copy of `page` has arrived for `phase`. Returns the client for which to map it, if any.
   std::optional<ClientId> record_push(PageIndex page, uint64_t phase);
+  /// Called before `record_push` for the pages of `run`. A page at either end that is not predicted takes the pattern
+  /// of the page beside it.
+  void extend_patterns(PageRun run);
   /// The copy of `page` has ended, because it is being written. `has_arrived` tells whether this node's tasks have
   /// ended `phase`.
   void record_invalidation(PageIndex page, uint64_t phase, bool has_arrived);

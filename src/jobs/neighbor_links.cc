@@ -112,7 +112,13 @@ bool NeighborLinks::send_signal_if_due(NodeId peer, Link& link) {
 }
 
 void NeighborLinks::send_signal(NodeId peer, Link& link, uint64_t phase) {
-  wire::NeighborSignalT signal{.job_id = job_id_, .assignment_round = assignment_round_, .phase = phase};
+  wire::NeighborSignalT signal{.job_id = job_id_, .assignment_round = assignment_round_, .phase = link.sent_phase};
+  // A task whose neighbours are ahead can end two phases before this node runs.
+  if (phase > link.sent_phase + 1) {
+    signal.phase = phase - 1;
+    observer_.send_moves_with_signal(peer, signal);
+  }
+  signal.phase = phase;
   for (BorderTask& task : link.tasks) {
     if (std::exchange(task.is_unsent, false)) {
       signal.positions.push_back(task.position);
