@@ -139,6 +139,7 @@ class Job : public AsyncScope {
   // job_steps.cc: the step limit and yields.
   bool has_step_limit() const { return runtime_.has_neighbors || hosts_.size() == 1; }
   void advance_step_index(uint64_t step_index);
+  uint64_t get_window_size() const;
   void update_step_limit();
   void stop_at_common_step(const std::optional<ProgressSummary>& summary);
   void send_step_limit(LimitState state, uint64_t step_limit);

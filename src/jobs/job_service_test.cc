@@ -294,6 +294,20 @@ TEST_F(JobServiceTest, MidStepCaptureRepeatsTheStepOnlyIfRestartable) {
   EXPECT_THAT(control_job(JobAction::kResume).error().message, HasSubstr("not restartable"));
 }
 
+TEST_F(JobServiceTest, MidStepCaptureIsRestartableWhileTheOnlyHostIsUnreachable) {
+  set_sleeping_steps(1ms, UINT64_MAX);
+  wire::RunJobRequestT request = TestCluster::make_run_request(2);
+  request.is_restartable = true;
+  request.nodes = {to_node_id(2)};
+  ASSERT_TRUE(cluster_.run_job(request));
+  clock_.run_for(1s);
+  cluster_.world.fabric.block(to_node_id(2), cluster_.home);
+  ASSERT_FALSE(cluster_.hold_jobs(1s));
+  const wire::JobSummaryT summary = cluster_.get_home_service().capture_jobs().jobs.at(0);
+  EXPECT_EQ(summary.state, JobState::kRunning);
+  EXPECT_EQ(summary.step_index, started_steps_.back());
+}
+
 TEST_F(JobServiceTest, JobIsNeitherHeldNorDoneUntilItsProcessesExit) {
   cluster_.set_program([this](SimulatedProcess& process) {
     const auto step = [](SimulatedProcess&, SimulatedTask&) { return StepResult::kDone; };

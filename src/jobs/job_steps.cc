@@ -26,6 +26,14 @@ void Job::advance_step_index(uint64_t step_index) {
   }
 }
 
+uint64_t Job::get_window_size() const {
+  if (runtime_.has_neighbors) {
+    return step_window_.get_size() + 1;  // So they never wait for the home, however long a step is.
+  }
+  // A mid-step cut of a restartable job must know its step, even while the link to its host is down.
+  return record_.request->is_restartable && !hosts_.contains(messenger_.get_self()) ? 1 : step_window_.get_size();
+}
+
 void Job::update_step_limit() {
   const std::optional<ProgressSummary> summary = progress_.summarize_reports(hosts_.size());
   if (summary && summary->min_step_index == UINT64_MAX) {
@@ -46,8 +54,7 @@ void Job::update_step_limit() {
     stop_at_common_step(summary);
     return;
   }
-  // With one more step, neighbours never wait for the home, however long a step is.
-  const uint64_t window_size = step_window_.get_size() + (runtime_.has_neighbors ? 1 : 0);
+  const uint64_t window_size = get_window_size();
   const uint64_t step_limit = record_.step_index + window_size;
   const uint64_t change = std::max(step_limit, step_limit_) - std::min(step_limit, step_limit_);
   if (limit_state_ != LimitState::kRunning || change > window_size / 4) {
