@@ -87,7 +87,7 @@ full, with 97 and 179 MB still dirty, and `floe status` said `protected`. No swe
 | Compaction does not yield to the flush on a disk that is 75% full | No gain in the scripted case. |
 | **Kept:** a flush that has stood still for 2 s, and does not fit, releases its stop point and starts again after a sweep | The freeze completed, in under 90 s, in one run of one. |
 
-**Open.** That is a remedy and not the cause. Writers seem to narrow their stripes around full disks, which takes up to three bytes
+**Left open then, and solved in [space-reservation.md](space-reservation.md).** That is a remedy and not the cause. Writers seem to narrow their stripes around full disks, which takes up to three bytes
 of disk for each one, where the reservation assumes 1.25. With a delay of 450 ms in place of 250, the scripted test
 `FreezeWhoseReservedSpaceIsGoneExpiresThePreviousCut` still fails: three disks fill while two have room. Whether a change to the
 relays or the stragglers made this more likely was not bisected.

@@ -56,9 +56,9 @@ void CutOracle::check_reported_cuts(const ClusterRecord& record) {
   // Only a running leader lets a cut expire. A formation may begin at an older cut only if the operator has named it.
   const bool may_lack_cuts =
       record.version != record.formation_version || open_restores_.contains(get_last_cut(record));
-  std::erase_if(retained_roots_, [&](const auto& entry) {
+  std::erase_if(retained_stop_points_, [&](const auto& entry) {
     const wire::StoredCutT* stored = find_cut(record, entry.first);
-    const bool is_missing = stored == nullptr || *stored->root != entry.second;
+    const bool is_missing = stored == nullptr || StopPoint(stored->generation, stored->epoch) != entry.second;
     FLOE_CHECK(!is_missing || may_lack_cuts, "node {} forms a cluster that lacks completed cut {}", record.leader,
                entry.first);
     return is_missing;
@@ -77,7 +77,8 @@ void CutOracle::check_thaw(const ClusterRecord& record) const {
 
 void CutOracle::add_cut(const wire::StoredCutT& stored) {
   Cut& cut = cuts_[stored.id];
-  if (cut.root == *stored.root) {
+  const StopPoint stop_point(stored.generation, stored.epoch);
+  if (cut.stop_point == stop_point) {
     return;
   }
   FLOE_CHECK(stored.id > last_reported_cut_, "cut {} follows cut {}", stored.id, last_reported_cut_);
@@ -87,7 +88,7 @@ void CutOracle::add_cut(const wire::StoredCutT& stored) {
              record_.generation);
   FLOE_CHECK(!stored.is_freeze || memory_.get_instant(stored.generation).version == capture_instant_.version,
              "a store followed the capture of freeze {}", stored.id);
-  cut = {*stored.root, capture_instant_, stored.is_freeze};
+  cut = {stop_point, capture_instant_, stored.is_freeze};
 }
 
 void CutOracle::check_restore(const ClusterRecord& record) {
@@ -137,7 +138,7 @@ void CutOracle::check_cut_reply(wire::CutKind kind, const Instant& start, const 
   last_reported_cut_ = std::max(last_reported_cut_, reply.cut);
   std::erase_if(base_cut_by_generation_, [&](const auto& entry) { return entry.first <= instant.generation; });
   if (find_cut(record_, reply.cut) != nullptr) {
-    retained_roots_[reply.cut] = cut->second.root;
+    retained_stop_points_[reply.cut] = cut->second.stop_point;
   }
 }
 

@@ -62,8 +62,10 @@ class CutOracle {
   void record_recovery();
 
  private:
+  /// Tells apart the cuts that have had one id. Their roots cannot, since compaction replaces them.
+  using StopPoint = std::pair<Generation, Epoch>;
   struct Cut {
-    wire::BlobT root;
+    StopPoint stop_point;
     Instant instant;
     bool is_freeze = false;
   };
@@ -90,7 +92,7 @@ class CutOracle {
   std::map<Generation, CutId> base_cut_by_generation_;
   Generation last_written_generation_ = kAnyGeneration;
   /// Of the cuts that were reported completed and have not expired.
-  std::map<CutId, wire::BlobT> retained_roots_;
+  std::map<CutId, StopPoint> retained_stop_points_;
   std::multiset<CutId> open_restores_;
   size_t open_thaw_count_ = 0;
   bool has_lost_node_ = false;

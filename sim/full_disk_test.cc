@@ -41,7 +41,32 @@ TEST_F(FullDisk, SparseStripesAreCompactedWhileWritersHaveNoRoom) {
   }
 }
 
-TEST_F(FullDisk, FreezeWhoseReservedSpaceIsGoneExpiresThePreviousCut) {
+TEST_F(FullDisk, WritebackCannotTakeTheSpaceThatIsReservedForAFlush) {
+  start_cluster();
+  const PageRun pages{first_page, 3000};
+  store_pages(kNode1, pages, 1);
+  for (const NodeId node : cluster->get_world().get_node_ids()) {
+    cluster->get_machine(node).disk.get_options().capacity = kSegmentReserveSize + 1150 * kPageSize;
+  }
+  run_for(1s);
+  // A stripe of one page takes six blocks with its batch headers, where its reservation is under two.
+  for (uint64_t dirty_count = pages.count - 1; dirty_count > pages.count - 600; --dirty_count) {
+    get_space(kNode1).get_writeback().reduce_to(dirty_count);
+    run_for(30ms);
+  }
+  expect_completed(start_cut(wire::CutKind::kFreeze));
+  cycle_power();
+  expect_pages(kNode2, pages, 1);
+}
+
+/// The delay from the loss of the space to the freeze, which comes before, during or after the sweeps that the loss
+/// starts.
+class FullDiskAtFreeze : public ScriptedCluster, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, FullDiskAtFreeze, testing::Values(0, 100, 250, 350, 450, 600, 1000),
+                         testing::PrintToStringParamName());
+
+TEST_P(FullDiskAtFreeze, FreezeWhoseReservedSpaceIsGoneExpiresThePreviousCut) {
   start_cluster();
   const PageRun pages{first_page, 2000};
   for (const uint64_t value : {1, 2}) {
@@ -54,8 +79,13 @@ TEST_F(FullDisk, FreezeWhoseReservedSpaceIsGoneExpiresThePreviousCut) {
     SimulatedDisk& disk = cluster->get_machine(node).disk;
     disk.get_options().capacity = kSegmentReserveSize + disk.get_used_bytes() * 112 / 100;
   }
-  run_for(250ms);  // The freeze comes before the sweep that the shortage starts.
+  run_for(1ms * GetParam());
+  const uint64_t capture_count = get_probe_count("control.capture");
   expect_completed(start_cut(wire::CutKind::kFreeze));
+  EXPECT_EQ(get_probe_count("control.capture"), capture_count + options.node_count) << "the freeze was restarted";
+  if (GetParam() == 0) {
+    EXPECT_EQ(get_probe_count("control.sweep_beside_freeze"), 1);
+  }
   cycle_power();
   expect_pages(kNode2, pages, 3);
 }

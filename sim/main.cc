@@ -21,6 +21,7 @@ namespace {
 /// Probes that fewer than about 1% of the seeds reach, so that a change of the schedules could miss them. Each has a
 /// scripted test that requires it by name.
 constexpr auto kScriptedProbes = std::to_array<std::string_view>({
+    "coherence.compaction",
     "coherence.invalidation_of_dropped_reader",
     "coherence.read_of_dropped_hint_repeated",
     "coherence.read_waits_for_home_request",
@@ -28,6 +29,7 @@ constexpr auto kScriptedProbes = std::to_array<std::string_view>({
     "coherence.superseded_read_granted",
     "control.admission_yields",
     "control.checkpoint_restarted",
+    "control.cut_compacted",
     "control.detach_reduces_dirty_pages",
     "control.detach_yields",
     "control.drop_repeated",
@@ -46,6 +48,7 @@ constexpr auto kScriptedProbes = std::to_array<std::string_view>({
     "control.reassignment_abandoned",
     "control.reassignment_recovered",
     "control.superseded_restore_resumed",
+    "control.sweep_beside_freeze",
     "fanout.relay_bypassed",
     "jobs.arrival_redirected",
     "jobs.awaited_program",

@@ -51,7 +51,8 @@ std::string describe_storage_risk(const wire::StatusReplyT& status) {
   return "";
 }
 
-/// Returns why a freeze might fail, come too late or not be requested, or an empty string.
+/// Returns why a freeze might fail, come too late, not be requested or have no recent cut to fall back on, or an empty
+/// string.
 std::string describe_freeze_risk(const wire::StatusReplyT& status) {
   if (status.state == wire::ClusterState::kDegraded) {
     return "a freeze cannot complete while the cluster is degraded";
@@ -76,7 +77,7 @@ std::string describe_freeze_risk(const wire::StatusReplyT& status) {
   if (const auto& health = status.cut_health; health && health->redundancy < health->target_redundancy) {
     return describe_redundancy(status.last_cut, health->redundancy) + " until its fragments are rebuilt";
   }
-  return "";
+  return status.overdue_checkpoint_reason;
 }
 
 std::string format_crash_cost(const wire::StatusReplyT& status) {
@@ -167,6 +168,9 @@ std::string format_redundancy(const wire::StatusReplyT& status) {
 
 std::string format_protection(const wire::StatusReplyT& status) {
   std::string text = format_summary(status);
+  for (const std::string& problem : {status.overdue_checkpoint_reason, status.space_shortage}) {
+    text += problem.empty() || problem == describe_risk(status) ? "" : problem + "\n";
+  }
   for (const auto& ups : get_power_summary(status).ups) {
     text += fmt::format(
         "UPS {}: {}, power for {:.0f} s\n", ups->url,
@@ -187,6 +191,8 @@ void add_protection_to_json(const wire::StatusReplyT& status, Json& json) {
       health == nullptr || health->rebuilt_fraction < 0 ? Json() : Json(health->rebuilt_fraction);
   json["unsynced_files"] = status.unsynced_files;
   json["unsaved_seconds"] = power.unsaved_seconds;
+  json["overdue_checkpoint_reason"] = status.overdue_checkpoint_reason;
+  json["space_shortage"] = status.space_shortage;
   json["power_freeze"] = power.is_power_freeze;
   json["ups"] = convert_to_json_array(power.ups, [](const wire::UpsReportT& ups) -> Json {
     return {{"url", ups.url},          {"source", get_source_name(ups)}, {"status", ups.status},

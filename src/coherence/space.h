@@ -4,6 +4,7 @@
 #include "coherence/fault_handler.h"
 #include "coherence/memory_service.h"
 #include "coherence/ownership_mover.h"
+#include "coherence/page_relocator.h"
 #include "coherence/page_streamer.h"
 #include "coherence/reassignment.h"
 
@@ -34,10 +35,6 @@ class Space : public AsyncScope {
   /// Dirty pages cannot be evicted, so they must leave some frames for reads.
   uint64_t get_max_dirty_count() const { return pages_.frames.get_limit() - pages_.frames.get_limit() / 8; }
 
-  /// Rewrites this node's pages in the stripes of which it owns less than `min_live_fraction`, if its stripes are that
-  /// sparse overall, so that a sweep can free them.
-  Future<> compact_stripes(double min_live_fraction);
-
   /// `observer` is called for every run that becomes writable on this node.
   void set_write_observer(Function<void(PageRun)> observer) { pages_.on_writable = std::move(observer); }
   /// Withdraws write access to `range`, and returns how many of its pages this node owns and has in memory.
@@ -58,22 +55,21 @@ class Space : public AsyncScope {
   const WorkingSets& get_working_sets() const { return working_sets_; }
   PageStreamer& get_streamer() { return streamer_; }
   Writeback& get_writeback() { return writeback_; }
+  PageRelocator& get_relocator() { return relocator_; }
   Reassignment& get_reassignment() { return reassignment_; }
   OwnershipMover& get_mover() { return mover_; }
 
  private:
   void delete_pages(PageRun range);
-  /// Dirties a prefix of `run` if it is still stored at `location`, and returns its length: 0 after a wait in vain.
-  Future<uint64_t> rewrite_prefix(PageRun run, wire::Location location);
 
   Generation generation_;
   HomeMap homes_;
   RegionMap regions_;
-  Clock& clock_;
   LocalPages pages_;
   FrameCache cache_;
   Writeback writeback_;
   PageLoader loader_;
+  PageRelocator relocator_;
   Directory directory_;
   Owner owner_;
   Requester requester_;

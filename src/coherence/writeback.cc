@@ -79,17 +79,6 @@ void Writeback::set_limits(const DirtyLimits& limits) {
   set_credit_count(std::min(std::max(std::min(credit_count_, occupied_count), limits.target_count), limits.max_count));
 }
 
-bool Writeback::make_room_for_compaction(uint64_t page_count) {
-  const uint64_t occupied_count = written_count_ + pages_.dirty.get_used() + pages_.dirty.get_withheld();
-  const uint64_t allowed_count =
-      std::min({occupied_count + page_count, written_count_ + credit_count_, limits_.max_compacted_count});
-  if (allowed_count > std::max(occupied_count, limits_.max_written_count)) {
-    limits_.max_written_count = allowed_count;
-    set_credit_count(credit_count_);
-  }
-  return limits_.max_written_count > occupied_count;
-}
-
 // The disk space for the pages that hold credit.
 uint64_t Writeback::get_space_count() const {
   return limits_.max_written_count - std::min(limits_.max_written_count, written_count_ + get_uncharged_image_count());

@@ -28,8 +28,6 @@ struct DirtyLimits {
   uint64_t max_count = 0;
   /// The limit on the sum of the dirty pages, the images and the written count, which the disks have room for.
   uint64_t max_written_count = 0;
-  /// The same for compaction, which needs room to free room.
-  uint64_t max_compacted_count = 0;
   /// For a node that may have to leave during a checkpoint, and then sends its images first.
   bool images_take_credit = false;
   bool may_write_cold_pages = false;
@@ -78,9 +76,6 @@ class Writeback : public AsyncScope {
   uint64_t get_written_count() const { return written_count_; }
 
   void set_limits(const DirtyLimits& limits);
-  /// Returns whether the disks have room for compaction to dirty a page. If writers have none, it makes up to
-  /// `page_count` pages of credit available, which the caller takes at once.
-  bool make_room_for_compaction(uint64_t page_count);
   /// The most pages that may be dirty.
   uint64_t get_credit_count() const { return credit_count_; }
   /// Returns the most pages that have been dirty at once since the previous call.

@@ -144,17 +144,6 @@ TEST_F(WritebackTest, WritersStallWhenTheDisksHaveNoRoom) {
   EXPECT_EQ(next_page_, 1500);
 }
 
-TEST_F(WritebackTest, CompactionHasRoomWhenWritersHaveNone) {
-  writeback_.set_limits({.target_count = 1000, .max_count = 1000, .max_written_count = 0, .max_compacted_count = 10});
-  EXPECT_EQ(pages_.dirty.get_available(), 0);
-  for (const uint64_t available_count : {8, 2}) {
-    ASSERT_TRUE(writeback_.make_room_for_compaction(8));
-    EXPECT_EQ(pages_.dirty.get_available(), available_count);
-    write_pages(next_page_ + available_count);
-  }
-  EXPECT_FALSE(writeback_.make_room_for_compaction(8));
-}
-
 TEST_F(WritebackTest, CopyOnWriteTakesCreditOnABatteryNode) {
   writeback_.set_limits(
       {.target_count = 1000, .max_count = 1000, .max_written_count = UINT64_MAX, .images_take_credit = true});

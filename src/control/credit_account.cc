@@ -66,7 +66,6 @@ void CreditAccount::apply_grant(const wire::HeartbeatT& heartbeat, Duration flus
   writeback.set_limits({.target_count = target_count,
                         .max_count = heartbeat.is_overcommitted ? target_count : max_count,
                         .max_written_count = reported_written_count_ + space_count,
-                        .max_compacted_count = reported_written_count_ + std::max(space_count, granted_count),
                         .images_take_credit = options_.is_battery,
                         .may_write_cold_pages = heartbeat.may_write_cold_pages});
   reported_written_count_ = writeback.get_written_count();

@@ -1,6 +1,7 @@
 #include "control/maintenance_agent.h"
 
 #include "control/cut_format.h"
+#include "control/manifest_packing.h"
 #include "control/record_validation.h"
 
 namespace floe {
@@ -15,7 +16,11 @@ MaintenanceAgent::MaintenanceAgent(wire::Router& router, Participant& participan
   messenger_.serve<wire::ListRootsRequestT>(
       [this](NodeId /*leader*/, auto request) -> Future<> { return list_roots(request.epoch); });
   messenger_.serve<wire::MarkRequestT>([this](NodeId /*leader*/, auto request) { return mark(std::move(request)); });
-  messenger_.serve<wire::SweepRequestT>([this](NodeId /*leader*/, auto request) { return sweep(request); });
+  messenger_.serve<wire::SweepRequestT>([this](NodeId /*leader*/, auto request) {
+    return participant_.get_store().sweep_stripes(request.epoch, request.is_short_of_space);
+  });
+  messenger_.serve<wire::CompactRequestT>(
+      [this](NodeId /*leader*/, auto request) { return compact_stripes(std::move(request)); });
   messenger_.serve<wire::DrainRequestT>(
       [this](NodeId leader, auto request) { return drain(leader, std::move(request)); });
   messenger_.serve<wire::MigrateRequestT>(
@@ -31,35 +36,77 @@ MaintenanceAgent::MaintenanceAgent(wire::Router& router, Participant& participan
 Result<> MaintenanceAgent::list_roots(Epoch epoch) {
   FLOE_RETURN_IF_ERROR(participant_.check_stopped(epoch, StopLevel::kTransfersStopped));
   root_epoch_ = epoch;
-  root_stripes_ = list_stripes(participant_.get_space().get_reassignment().list_owned_extents());
-  std::ranges::copy(participant_.get_inherited_stripes(), std::back_inserter(root_stripes_));
+  root_extents_ = participant_.get_space().get_reassignment().list_owned_extents();
+  root_stripes_ = participant_.get_inherited_stripes();
   return Ok{};
 }
 
-Future<> MaintenanceAgent::mark(wire::MarkRequestT request) {
+Future<wire::MarkReplyT> MaintenanceAgent::mark(wire::MarkRequestT request) {
   if (std::exchange(root_epoch_, 0) != request.epoch) {
     co_return make_error(ErrorCode::kConflict, "node {} has no roots of epoch {}", messenger_.get_self(),
                          request.epoch);
   }
   std::vector<wire::Location> stripes = std::exchange(root_stripes_, {});
+  std::vector<wire::OwnedExtent> extents = std::exchange(root_extents_, {});
   std::ranges::copy(request.stripes, std::back_inserter(stripes));
   for (const auto& reference : request.manifests) {
     const wire::ManifestT manifest = co_await read_manifest(participant_.get_store(), *reference);
     std::ranges::copy(reference->blob->stripes, std::back_inserter(stripes));
-    std::ranges::copy(list_stripes(manifest.owned), std::back_inserter(stripes));
+    std::ranges::copy(manifest.owned, std::back_inserter(extents));
+  }
+  wire::MarkReplyT reply;
+  for (const StoredRun& run : list_stored_runs(std::move(extents))) {
+    if (reply.usage.empty() || reply.usage.back().stripe().stripe() != run.first.stripe()) {
+      reply.usage.emplace_back(stripes.emplace_back(store::get_stripe_start(run.first)), 0, 0);
+      reply.stored_block_count += run.first.stripe_page_count();
+    }
+    const double block_count = estimate_stored_page_count(run.first, run.page_count);
+    wire::StripeUsage& usage = reply.usage.back();
+    usage = {usage.stripe(), static_cast<uint32_t>(usage.page_count() + run.page_count),
+             static_cast<float>(usage.block_count() + block_count)};
+    reply.referenced_block_count += block_count;
+  }
+  if (!request.must_list_usage) {
+    reply.usage.clear();
   }
   co_await participant_.get_store().mark_stripes(request.epoch, std::move(stripes));
-  co_return Ok{};
+  co_return std::move(reply);
 }
 
-Future<> MaintenanceAgent::sweep(wire::SweepRequestT request) {
-  co_await participant_.get_store().sweep_stripes(request.epoch);
-  if (!std::exchange(is_compacting_, true)) {
-    participant_.get_space().compact_stripes(request.min_live_fraction).then(guard([this](const Result<>& /*result*/) {
-      is_compacting_ = false;
-    }));
+Future<wire::CompactReplyT> MaintenanceAgent::compact_stripes(wire::CompactRequestT request) {
+  Store& store = participant_.get_store();
+  std::vector<wire::ManifestT> manifests;
+  for (const auto& reference : request.manifests) {
+    wire::ManifestT manifest = co_await read_manifest(store, *reference);
+    manifests.push_back(std::move(manifest));
   }
-  co_return Ok{};
+  std::vector<wire::OwnedExtent> extents = participant_.get_space().get_reassignment().list_owned_extents();
+  for (const wire::ManifestT& manifest : manifests) {
+    std::ranges::copy(manifest.owned, std::back_inserter(extents));
+  }
+  std::ranges::sort(request.stripe_ids);
+  std::erase_if(extents, [&](const wire::OwnedExtent& extent) {
+    return !std::ranges::binary_search(request.stripe_ids, extent.location().stripe());
+  });
+  Function<bool()> is_cancelled = [this, epoch = request.epoch] {
+    return participant_.get_directive().epoch > epoch || participant_.get_directive().must_flush_eagerly;
+  };
+  Future<Relocations> copying =
+      participant_.get_space().get_relocator().relocate_pages(std::move(extents), std::move(is_cancelled));
+  const Relocations relocations = co_await std::move(copying);
+
+  wire::CompactReplyT reply;
+  for (size_t index = 0; index < manifests.size(); ++index) {
+    wire::BlobT blob = *request.manifests[index]->blob;
+    if (wire::ManifestT& manifest = manifests[index]; relocations.update_extents(manifest.owned)) {
+      if (is_fragmented(manifest)) {
+        pack_extents(manifest);
+      }
+      blob = co_await store.write_blob(wire::serialize(manifest));
+    }
+    reply.manifests.push_back(std::make_unique<wire::BlobT>(std::move(blob)));
+  }
+  co_return std::move(reply);
 }
 
 Future<> MaintenanceAgent::drain(NodeId leader, wire::DrainRequestT request) {

@@ -12,8 +12,8 @@ class MaintenanceAgent : public AsyncScope {
 
  private:
   Result<> list_roots(Epoch epoch);
-  Future<> mark(wire::MarkRequestT request);
-  Future<> sweep(wire::SweepRequestT request);
+  Future<wire::MarkReplyT> mark(wire::MarkRequestT request);
+  Future<wire::CompactReplyT> compact_stripes(wire::CompactRequestT request);
   Future<> drain(NodeId leader, wire::DrainRequestT request);
   Future<> migrate(NodeId leader, wire::MigrateRequestT request);
   Future<wire::RebalanceTasksReplyT> rebalance_tasks();
@@ -26,7 +26,7 @@ class MaintenanceAgent : public AsyncScope {
   FileSyncAgent& files_;
   Epoch root_epoch_ = 0;
   std::vector<wire::Location> root_stripes_;
-  bool is_compacting_ = false;
+  std::vector<wire::OwnedExtent> root_extents_;
 };
 
 }  // namespace floe

@@ -70,7 +70,10 @@ Participant::Participant(const Environment& environment, const NodeOptions& opti
       [this](NodeId leader, auto request) { return hold_jobs(leader, std::move(request)); });
 }
 
-Participant::~Participant() { mapping_.reset(kAnyGeneration); }
+Participant::~Participant() {
+  mapping_.reset(kAnyGeneration);
+  storage_.reserve_free_space(0);
+}
 
 void Participant::handle_record_change() {
   const ClusterRecord& record = replica_.get_record();
@@ -147,6 +150,7 @@ void Participant::handle_heartbeat(const wire::HeartbeatT& heartbeat, Duration d
   const Duration discounted_delay = boundary_delay - from_seconds(heartbeat.boundary_discount_seconds);
   credit_.apply_grant(heartbeat, has_measured_link_ ? get_flush_time_budget(deadline, discounted_delay) : 0s);
   space_.get_writeback().set_step_time(boundary_delay);
+  storage_.reserve_free_space(heartbeat.reserved_space_fraction);
   const Duration boundary_wait = jobs_.predict_boundary_wait(kFreezeLeadTime);
   credit_.fill_report(report, boundary_wait);
   report.boundary_wait_seconds = to_seconds(boundary_wait);
@@ -204,6 +208,8 @@ void Participant::apply_directive(wire::DirectiveT directive) {
   }
   space_.get_writeback().set_eager(directive_.must_flush_eagerly);
   update_detach_priority();
+  const bool is_flushing_cut = directive_.capture_epoch != 0 && directive_.capture_epoch == directive_.cut_epoch;
+  storage_.set_reservation_open(is_flushing_cut || directive_.must_flush_eagerly);
 
   const StopLevel level = get_stop_level(directive_);
   if (level < StopLevel::kAllStopped) {
@@ -262,6 +268,10 @@ Future<wire::HoldJobsReplyT> Participant::hold_jobs(NodeId leader, wire::HoldJob
   }
   wire::HoldJobsReplyT reply;
   reply.unheld_jobs = co_await jobs_.hold_jobs(from_seconds(std::max(request.timeout_seconds, 0.0)));
+  for (const auto& [name, timing] : jobs_.list_step_timings()) {
+    reply.timings.push_back(std::make_unique<wire::JobTimingT>(wire::JobTimingT{
+        .name = name, .step_seconds = to_seconds(timing.step_time), .wait_seconds = to_seconds(timing.wait_time)}));
+  }
   co_return std::move(reply);
 }
 

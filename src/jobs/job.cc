@@ -90,14 +90,17 @@ void Job::advance_running_job() {
     }
   }
   if (home_.is_holding_job(record_.request->name) || runtime_.is_rebalance_requested) {
+    step_timer_.record_stop_request(clock_.now());
     yield_schedule_.start_schedule();
     stop_if_yielded();
   } else {
+    step_timer_.cancel_stop_request();
     yield_schedule_.cancel_schedule();
   }
 }
 
 void Job::stop_job(bool is_yielded) {
+  step_timer_.record_stop(clock_.now(), is_yielded);
   runtime_.is_stopped = true;
   runtime_.is_yielded = is_yielded;
   placer_.handle_job_stop();

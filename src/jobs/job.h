@@ -11,6 +11,7 @@
 #include "jobs/job_replicator.h"
 #include "jobs/output_log.h"
 #include "jobs/progress_table.h"
+#include "jobs/step_timer.h"
 #include "jobs/step_window.h"
 #include "jobs/yield_schedule.h"
 #include "wire/router.h"
@@ -55,6 +56,7 @@ class Job : public AsyncScope {
   const OutputLog& get_output() const { return output_; }
   /// Whether a cut can save the job as it is.
   bool is_stopped() const { return runtime_.is_stopped && !is_starting_tasks_ && !callback_timer_.is_pending(); }
+  StepTiming get_step_timing() const { return step_timer_.estimate_timing(clock_.now()); }
   bool is_assigning() const { return is_placing_ || is_assigning_; }
   /// Unlike the summary of the record, it includes the measured speed.
   wire::JobSummaryT get_summary() const;
@@ -201,6 +203,7 @@ class Job : public AsyncScope {
   absl::btree_set<NodeId> awaited_children_;
   ArrivalSet arrivals_;
 
+  StepTimer step_timer_;
   YieldSchedule yield_schedule_;
   ProgressTable progress_;
   JobPlacer placer_;

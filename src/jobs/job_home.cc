@@ -107,6 +107,16 @@ Future<std::vector<std::string>> JobHome::hold_jobs(Duration timeout) {
   }
 }
 
+std::map<std::string, StepTiming> JobHome::list_step_timings() const {
+  std::map<std::string, StepTiming> timings;
+  for (const auto& [name, job] : jobs_) {
+    if (job->get_record().state == wire::JobState::kRunning) {
+      timings[name] = job->get_step_timing();
+    }
+  }
+  return timings;
+}
+
 void JobHome::release_jobs() {
   state_.is_holding = false;
   advance_jobs();

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -26,6 +27,7 @@ class JobHome : public AsyncScope {
   JobHome(wire::Router& router, JobCluster& cluster, Generation generation);
 
   Future<std::vector<std::string>> hold_jobs(Duration timeout);
+  std::map<std::string, StepTiming> list_step_timings() const;
   void release_jobs();
   void set_hold_scope(std::vector<std::string> names);
   JobCapture capture_jobs() const;

@@ -30,6 +30,8 @@ JobService::~JobService() = default;
 
 Future<std::vector<std::string>> JobService::hold_jobs(Duration timeout) { return home_->hold_jobs(timeout); }
 
+std::map<std::string, StepTiming> JobService::list_step_timings() const { return home_->list_step_timings(); }
+
 void JobService::release_jobs() { home_->release_jobs(); }
 
 void JobService::set_hold_scope(std::vector<std::string> names) { home_->set_hold_scope(std::move(names)); }

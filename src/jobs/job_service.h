@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -7,6 +8,7 @@
 
 #include "env/task_launcher.h"
 #include "jobs/job_cluster.h"
+#include "jobs/step_timer.h"
 #include "wire/router.h"
 
 namespace floe {
@@ -31,6 +33,8 @@ class JobService : public AsyncScope {
   /// when they reach a boundary. May be called again before `release_jobs`.
   Future<std::vector<std::string>> hold_jobs(Duration timeout);
   void release_jobs();
+  /// By name, for the running jobs whose home is this node.
+  std::map<std::string, StepTiming> list_step_timings() const;
   /// Limits `hold_jobs` to the jobs in `names`, and releases the others. An empty list means all jobs.
   void set_hold_scope(std::vector<std::string> names);
 

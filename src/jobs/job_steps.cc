@@ -21,6 +21,7 @@ void Job::handle_progress(NodeId host, wire::ProgressReportT report) {
 void Job::advance_step_index(uint64_t step_index) {
   if (step_index > record_.step_index) {
     step_window_.record_steps(clock_.now(), step_index - record_.step_index);
+    step_timer_.record_steps(clock_.now(), step_index - record_.step_index);
     record_.step_index = step_index;
     record_.started_tasks.clear();
   }

@@ -93,8 +93,11 @@ DiskSpace measure_disk_space(const LeaderContext& context) {
   DiskSpace space{.configured_bytes = sum_usable_bytes(context, holders, &wire::NodeReportT::disk_size_bytes),
                   .capacity_bytes = sum_usable_bytes(context, holders, &wire::NodeReportT::disk_capacity_bytes)};
   double pending_bytes = 0;
+  double flush_page_bytes = 0;
   for (const NodeId node : list_participants(context.get_record())) {
-    const uint64_t used_bytes = context.monitor.get_report(node).disk_used_bytes;
+    const wire::NodeReportT& report = context.monitor.get_report(node);
+    flush_page_bytes += static_cast<double>(report.dirty_count * kPageSize + report.manifest_bytes);
+    const uint64_t used_bytes = report.disk_used_bytes;
     space.used_bytes += used_bytes;
     pending_bytes += contains_node(holders, node) ? 0 : static_cast<double>(used_bytes);
   }
@@ -103,8 +106,27 @@ DiskSpace measure_disk_space(const LeaderContext& context) {
     return to_byte_count(measure_free_space(context, fill_fraction).get_page_bytes() * amplification - pending_bytes);
   };
   space.writable_bytes = get_room(kMaxWriterFillFraction);
-  space.compactable_bytes = get_room(kMaxFillFraction);
+  space.reservable_bytes =
+      std::min(get_room(kMaxFillFraction),
+               to_byte_count(measure_free_space(context, kMaxFillFraction).get_degraded_page_bytes() * amplification));
+  // With more credit than room, a node would stall at its share of the room while other nodes leave theirs unused.
+  space.reservable_bytes =
+      std::min(space.reservable_bytes, std::max(space.writable_bytes, space.get_exhaustion_margin()));
+  space.flush_bytes = to_byte_count(flush_page_bytes * amplification);
+  space.free_bytes = to_byte_count(measure_free_space(context, 1).get_page_bytes() * amplification);
   return space;
+}
+
+double sum_region_bytes(const ClusterRecord& record) {
+  double byte_count = 0;
+  for (const auto& region : record.regions) {
+    byte_count += static_cast<double>(count_pages(region->size) * kPageSize);
+  }
+  return byte_count;
+}
+
+double get_needed_capacity(double region_bytes, double extra_cut_bytes) {
+  return (2 * region_bytes + extra_cut_bytes) / (kMaxWriterFillFraction * kCompactedDensity);
 }
 
 uint64_t count_flushable_pages(const LeaderContext& context, uint64_t page_count) {

@@ -9,6 +9,9 @@ namespace floe {
 
 using PageCounts = std::map<NodeId, uint64_t>;
 
+/// While writers wait for space, compaction rewrites each stripe whose live pages need less than this part of it.
+inline constexpr double kCompactedDensity = 0.95;
+
 /// The disks of the holders. Sizes are in disk bytes, parity included. Room that only narrow stripes can use counts
 /// for as many pages as those hold, and room that no stripe can use does not count.
 struct DiskSpace {
@@ -16,12 +19,30 @@ struct DiskSpace {
   uint64_t capacity_bytes = 0;
   /// Includes the fragments on other nodes, which these holders are to take over.
   uint64_t used_bytes = 0;
-  /// What writers may still fill, and what compaction may, which is more.
+  /// What writers may still fill, the present dirty pages included.
   uint64_t writable_bytes = 0;
-  uint64_t compactable_bytes = 0;
+  /// The most that may be dirty: it also fits in the narrower stripes that are left if holders die at the alarm.
+  uint64_t reservable_bytes = 0;
+  /// What the dirty pages and the manifests of a cut take now.
+  uint64_t flush_bytes = 0;
+  /// The room until the disks are full.
+  uint64_t free_bytes = 0;
+
+  /// Writers stall for lack of space only with less room than this.
+  uint64_t get_exhaustion_margin() const { return capacity_bytes / 32; }
+  /// What the holders keep free for the flush of a cut.
+  uint64_t get_reserved_bytes() const { return flush_bytes + flush_bytes / 8; }
+  double get_reserved_fraction() const {
+    return static_cast<double>(get_reserved_bytes()) / static_cast<double>(free_bytes + 1);
+  }
 };
 
 DiskSpace measure_disk_space(const LeaderContext& context);
+/// The page bytes of all regions.
+double sum_region_bytes(const ClusterRecord& record);
+/// The capacity with which writers never stall for good: the last cut and the live space may share no page, and
+/// `extra_cut_bytes` are retained besides. All sizes are in disk bytes.
+double get_needed_capacity(double region_bytes, double extra_cut_bytes);
 /// The pages that the disks store in the time that `page_count` would take if no disk were, or became, full.
 uint64_t count_flushable_pages(const LeaderContext& context, uint64_t page_count);
 

@@ -44,7 +44,7 @@ uint64_t CreditGranter::estimate_time_limit(size_t node_count) const {
 }
 
 uint64_t CreditGranter::get_total_credit(uint64_t time_limit, const DiskSpace& space) const {
-  const double space_limit = static_cast<double>(space.compactable_bytes) / (get_amplification(context_) * kPageSize);
+  const double space_limit = static_cast<double>(space.reservable_bytes) / (get_amplification(context_) * kPageSize);
   return std::min(count_flushable_pages(context_, time_limit), static_cast<uint64_t>(space_limit));
 }
 
@@ -87,6 +87,7 @@ void CreditGranter::add_grants(wire::HeartbeatT& heartbeat) {
     granted_count += static_cast<double>(counts[index]);
   }
   heartbeat.space_factor = static_cast<double>(space.writable_bytes) / stored_page_size / granted_count;
+  heartbeat.reserved_space_fraction = space.get_reserved_fraction();
   heartbeat.is_overcommitted = held_count > time_limit_.get_value();
   heartbeat.may_write_cold_pages = are_disks_idle(context_) && space.writable_bytes > space.capacity_bytes / 4;
 }

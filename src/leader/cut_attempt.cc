@@ -20,8 +20,6 @@ namespace {
 
 /// How often the leader reconsiders whether it can still wait for a step boundary.
 constexpr Duration kHoldPollPeriod = 250ms;
-/// How long a checkpoint holds all jobs before it releases those that only wait for a slower one.
-constexpr Duration kMaxCommonHoldTime = 500ms;
 
 /// Makes the writes that `record` shows after its base cut count as made after the stop point of `epoch`.
 void extend_recorded_writes(ClusterRecord& record, Epoch epoch) {
@@ -72,11 +70,18 @@ void CutAttempt::begin_phase(std::string_view phase) {
   spdlog::debug("the cut is {}", phase);
 }
 
+std::string CutAttempt::describe_progress() const {
+  if (hold_ && !hold_->get_obstacle().empty()) {
+    return hold_->get_obstacle();
+  }
+  return fmt::format("{} is {}", *cut_ == kNoCut ? "a cut or an export" : fmt::format("cut {}", *cut_), phase_);
+}
+
 Future<wire::CutReplyT> CutAttempt::save_cut(wire::CutKind kind, bool is_alarm) {
   if (kind != wire::CutKind::kFreeze) {
     co_return co_await run_phases(kind, is_alarm);
   }
-  const std::vector<NodeId> initial_nodes = list_needed_nodes();
+  const std::vector<NodeId> initial_nodes = list_needed_nodes(context_);
   const Epoch initial_directory_epoch = context_.get_record().directory_epoch;
   run_in_background("supervising the freeze", supervise_freeze());
   Result<wire::CutReplyT> reply = co_await run_phases(kind, is_alarm).as_result();
@@ -94,7 +99,7 @@ Future<bool> CutAttempt::wait_for_drop(std::vector<NodeId> initial_nodes, Epoch 
   while (is_drop_expected(context_)) {
     co_await when_any(context_.monitor.wait_for_reports(), context_.writer.wait_for_change());
   }
-  co_return list_needed_nodes() != (nodes_.empty() ? initial_nodes : nodes_) ||
+  co_return list_needed_nodes(context_) != (nodes_.empty() ? initial_nodes : nodes_) ||
       context_.get_record().directory_epoch != initial_directory_epoch;
 }
 
@@ -115,7 +120,7 @@ Future<> CutAttempt::supervise_freeze() {
       stops_.set_early_flush(has_tasks || !is_alarm_state(stops_.get_freeze_state()) ? EarlyFlush::kWithWritesRunning
                                                                                      : EarlyFlush::kWithWritesStopped);
     }
-    if (!std::ranges::includes(list_needed_nodes(), nodes_)) {
+    if (!std::ranges::includes(list_needed_nodes(context_), nodes_)) {
       count_probe<"control.freeze_restarted_without_node">();
       is_preempted_ = true;
       abandon();
@@ -126,7 +131,7 @@ Future<> CutAttempt::supervise_freeze() {
 }
 
 Future<wire::CutReplyT> CutAttempt::run_phases(wire::CutKind kind, bool is_alarm) {
-  const std::vector<NodeId> restarted_nodes = context_.monitor.select_restarted(list_needed_nodes());
+  const std::vector<NodeId> restarted_nodes = context_.monitor.select_restarted(list_needed_nodes(context_));
   if (!restarted_nodes.empty() && (kind != wire::CutKind::kFreeze || !is_drop_expected(context_))) {
     begin_phase("preparing");
     co_return make_error(ErrorCode::kUnavailable, "{} restarted and lost its memory", describe_nodes(restarted_nodes));
@@ -139,11 +144,17 @@ Future<wire::CutReplyT> CutAttempt::run_phases(wire::CutKind kind, bool is_alarm
   begin_phase("recording the cut in etcd");
   co_await std::move(prepared);
 
-  wire::CutRootT root = co_await stop_and_capture(kWholeSpace);
+  Future<wire::CutRootT> capture = stop_and_capture(kWholeSpace);
+  if (kind == wire::CutKind::kCheckpoint) {
+    capture = restart_on_silence(std::move(capture));
+  }
+  wire::CutRootT root = co_await std::move(capture);
   if (kind == wire::CutKind::kCheckpoint) {
     stops_.set_holding_jobs(false);
     stops_.resume();
     co_await with_timeout(context_.clock, stops_.send_directive(), kMaxResumeTime).as_result();
+  } else {
+    stops_.record_freeze_capture();
   }
   // The other half of the time is for the root and the commit, which may share a disk with the files.
   const Duration file_sync_timeout = std::max<Duration>((wait_deadline_ - context_.clock.now()) / 2, 1ms);
@@ -167,17 +178,6 @@ Future<wire::BlobT> CutAttempt::save_image(wire::RegionT region, wire::ExportLea
   };
   co_await context_.writer.update(std::move(add_lease));
   co_return *image.root;
-}
-
-// A dead node that is no home is left out. The ownership checksum then fails the cut if it owned any page.
-std::vector<NodeId> CutAttempt::list_needed_nodes() const {
-  const ClusterRecord& record = context_.get_record();
-  std::vector<NodeId> nodes = list_participants(record);
-  std::erase_if(nodes, [&](NodeId node) {
-    const bool is_dead = !context_.monitor.is_reachable(node) || context_.monitor.has_restarted(node);
-    return is_dead && !contains_node(record.homes, node) && context_.monitor.get_report(node).owned_count == 0;
-  });
-  return nodes;
 }
 
 Future<> CutAttempt::prepare(bool is_alarm) {
@@ -209,20 +209,22 @@ Duration CutAttempt::get_remaining_wait_time(wire::CutKind kind) const {
   return std::max<Duration>(wait_deadline_ - context_.clock.now() - reserved_time, 0s);
 }
 
-Future<std::vector<std::string>> CutAttempt::poll_unheld_jobs(wire::CutKind kind) {
+Future<std::vector<std::string>> CutAttempt::poll_unheld_jobs() {
   while (true) {
     // A request to a dead node would outlast its drop by up to kAnswerTimeout.
-    while (kind == wire::CutKind::kFreeze && get_remaining_time() > kAnswerTimeout && is_drop_expected(context_) &&
-           subtract_nodes(list_needed_nodes(), list_unavailable_nodes(context_)) != list_needed_nodes()) {
+    while (get_remaining_time() > kAnswerTimeout && is_drop_expected(context_) &&
+           subtract_nodes(list_needed_nodes(context_), list_unavailable_nodes(context_)) !=
+               list_needed_nodes(context_)) {
       co_await when_any(sleep_for(context_.clock, kRetryDelay), context_.writer.wait_for_change());
     }
-    const Duration wait_time = std::min(get_remaining_wait_time(kind), kHoldPollPeriod);
+    const Duration wait_time = std::min(get_remaining_wait_time(wire::CutKind::kFreeze), kHoldPollPeriod);
     wire::HoldJobsRequestT request;
     request.directive = stops_.take_directive();
     request.timeout_seconds = to_seconds(wait_time);
     const Duration timeout = std::min(wait_time + kAnswerTimeout, get_remaining_time());
     const auto replies =
-        co_await context_.broadcaster.gather<wire::HoldJobsReplyT>(list_needed_nodes(), request, timeout).as_result();
+        co_await context_.broadcaster.gather<wire::HoldJobsReplyT>(list_needed_nodes(context_), request, timeout)
+            .as_result();
     if (replies) {
       std::vector<std::string> unheld_jobs;
       for (const wire::HoldJobsReplyT& reply : *replies) {
@@ -231,7 +233,7 @@ Future<std::vector<std::string>> CutAttempt::poll_unheld_jobs(wire::CutKind kind
       co_return std::move(unheld_jobs);
     }
     // A silent node would fail the stop as well, so it is awaited until it answers, can be left out or is lost.
-    const bool is_any_lost = std::ranges::any_of(list_needed_nodes(), [this](NodeId node) {
+    const bool is_any_lost = std::ranges::any_of(list_needed_nodes(context_), [this](NodeId node) {
       return context_.monitor.get_silence(node) >= context_.options.node_timeout;
     });
     if (!replies.has_error(ErrorCode::kTimeout) || is_any_lost || get_remaining_time() < kRetryDelay) {
@@ -244,7 +246,7 @@ Future<std::vector<std::string>> CutAttempt::poll_unheld_jobs(wire::CutKind kind
 Future<> CutAttempt::hold_jobs_for_freeze() {
   stops_.set_holding_jobs(true);
   while (true) {
-    const std::vector<std::string> unheld_jobs = co_await poll_unheld_jobs(wire::CutKind::kFreeze);
+    const std::vector<std::string> unheld_jobs = co_await poll_unheld_jobs();
     if (unheld_jobs.empty()) {
       co_return Ok{};
     }
@@ -255,28 +257,40 @@ Future<> CutAttempt::hold_jobs_for_freeze() {
   }
 }
 
-// Jobs are held slowest first, so that none waits for a step much longer than its own.
+// A silent node is awaited until it answers, can be left out or is lost.
 Future<> CutAttempt::hold_jobs_for_checkpoint() {
-  std::vector<std::string> scope;
-  std::vector<std::string> slowest_jobs;  // Held until the capture.
-  TimePoint narrowing_time = context_.clock.now() + kMaxCommonHoldTime;
+  CheckpointHold& hold = hold_.emplace(context_, stops_);
+  const auto get_time_limit = [&] {
+    return hold.is_awaiting_node() ? get_remaining_time() : get_remaining_wait_time(wire::CutKind::kCheckpoint);
+  };
   while (true) {
-    stops_.set_holding_jobs(true, scope);
-    std::vector<std::string> unheld_jobs = co_await poll_unheld_jobs(wire::CutKind::kCheckpoint);
-    if (unheld_jobs.empty() && scope.empty()) {
+    const bool was_awaiting_node = hold.is_awaiting_node();
+    const Duration time_limit = std::max<Duration>(get_time_limit(), 0s);
+    const bool is_held = co_await hold.advance_hold(time_limit);
+    if (is_held) {
+      hold_.reset();
       co_return Ok{};
     }
-    if (unheld_jobs.empty()) {
-      slowest_jobs = std::exchange(scope, {});
-      narrowing_time = context_.clock.now() + kMaxCommonHoldTime;
-    } else if (get_remaining_wait_time(wire::CutKind::kCheckpoint) == 0s) {
-      co_return make_error(ErrorCode::kTimeout, "job {} reached none in time", fmt::join(unheld_jobs, ", "));
-    } else if (context_.clock.now() >= narrowing_time) {
-      count_probe<"control.hold_narrowed">();
-      scope = std::move(unheld_jobs);
-      std::ranges::copy(slowest_jobs, std::back_inserter(scope));
+    phase_ = hold.is_awaiting_node() ? "contacting the nodes" : "waiting for a step boundary";
+    const bool is_any_lost = std::ranges::any_of(list_needed_nodes(context_), [this](NodeId node) {
+      return context_.monitor.has_restarted(node) ||
+             context_.monitor.get_silence(node) >= context_.options.node_timeout;
+    });
+    if (hold.is_awaiting_node() ? is_any_lost || get_time_limit() <= 0s : !was_awaiting_node && time_limit == 0s) {
+      co_return make_error(ErrorCode::kTimeout, "{}", hold.get_obstacle());
     }
   }
+}
+
+// The stop would otherwise stall every job and writer until the silent node is lost.
+Future<wire::CutRootT> CutAttempt::restart_on_silence(Future<wire::CutRootT> capture) {
+  return supervise_future(*this, std::move(capture), [this] {
+    if (!context_.monitor.select_unreachable(nodes_.empty() ? list_needed_nodes(context_) : nodes_).empty()) {
+      is_preempted_ = true;
+      abandon();
+    }
+    return context_.monitor.wait_for_reports();
+  });
 }
 
 Future<> CutAttempt::abandon_on_preemption() {
@@ -294,7 +308,7 @@ Future<wire::CutRootT> CutAttempt::stop_and_capture(PageRun range) {
   co_await stops_.wait_for_turn(permit_);
   abandon_on_preemption().detach();
   begin_phase("stopping the nodes");
-  nodes_ = list_needed_nodes();
+  nodes_ = list_needed_nodes(context_);
   epoch_ = co_await stops_.stop(nodes_, StopLevel::kWritesStopped, get_remaining_time());
 
   begin_phase("capturing the nodes");
@@ -375,7 +389,7 @@ Future<> CutAttempt::commit(wire::StoredCutT cut) {
     record.preparing_cut = kNoCut;
     record.base_cut = cut.id;
     record.cuts.push_back(std::make_unique<wire::StoredCutT>(cut));
-    expire_cuts(record, kRecentCutCount);
+    expire_cuts(record);
     if (cut.is_freeze) {
       record.mode = wire::Mode::kFrozen;
     }

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "leader/stop_controller.h"
+#include "leader/checkpoint_hold.h"
 #include "store/store.h"
 #include "wire/admin.fbs.h"
 
@@ -41,17 +41,18 @@ class CutAttempt : public AsyncScope {
   /// Until this is true, the cut can never be committed once the attempt is destroyed.
   bool has_begun_commit() const { return has_begun_commit_; }
   bool has_permit() const { return permit_ && permit_->has_turn(); }
-  /// Whether the attempt has abandoned itself for an operation of a higher priority, or because a new attempt needs
-  /// fewer nodes.
+  /// Whether the attempt has abandoned itself for an operation of a higher priority, for a silent node, or because a
+  /// new attempt needs fewer nodes.
   bool is_preempted() const { return is_preempted_; }
   /// Names what the attempt is waiting for.
   std::string_view get_phase() const { return phase_; }
+  /// The same for the status, with the jobs or nodes that a checkpoint waits for.
+  std::string describe_progress() const;
 
  private:
   Duration get_remaining_time() const { return deadline_ - context_.clock.now(); }
   /// The time that may still be spent before the stop.
   Duration get_remaining_wait_time(wire::CutKind kind) const;
-  std::vector<NodeId> list_needed_nodes() const;
   void begin_phase(std::string_view phase);
 
   Future<wire::CutReplyT> run_phases(wire::CutKind kind, bool is_alarm);
@@ -60,9 +61,10 @@ class CutAttempt : public AsyncScope {
   /// Keeps the disks busy until the stop point, and then restarts the attempt if it waits for a node in vain.
   Future<> supervise_freeze();
   Future<> prepare(bool is_alarm);
-  Future<std::vector<std::string>> poll_unheld_jobs(wire::CutKind kind);
+  Future<std::vector<std::string>> poll_unheld_jobs();
   Future<> hold_jobs_for_freeze();
   Future<> hold_jobs_for_checkpoint();
+  Future<wire::CutRootT> restart_on_silence(Future<wire::CutRootT> capture);
   Future<> abandon_on_preemption();
   /// Returns the root, without its manifests.
   Future<wire::CutRootT> stop_and_capture(PageRun range);
@@ -76,6 +78,8 @@ class CutAttempt : public AsyncScope {
   TimePoint deadline_;
   TimePoint wait_deadline_;
   Duration total_wait_time_;
+  /// Exists until all jobs are held.
+  std::optional<CheckpointHold> hold_;
   StopController::Permit permit_;
   std::shared_ptr<CutId> cut_ = std::make_shared<CutId>(kNoCut);  ///< Shared with the mutation that assigns it.
   std::vector<NodeId> nodes_;

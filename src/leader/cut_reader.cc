@@ -30,8 +30,10 @@ uint32_t count_volatile_disks(const LeaderContext& context, const wire::StoredCu
   return std::max<uint32_t>(cut.nonlocal_disk_count, std::ranges::count_if(context.get_record().homes, is_volatile));
 }
 
-Future<wire::VerifyReplyT> verify_cut(AsyncScope& /*scope*/, const LeaderContext& context, Store& store,
-                                      wire::StoredCutT cut, VerifyDepth depth, std::vector<NodeId> absent_nodes) {
+namespace {
+
+Future<wire::VerifyReplyT> verify_root(AsyncScope& /*scope*/, const LeaderContext& context, Store& store,
+                                       wire::StoredCutT cut, VerifyDepth depth, std::vector<NodeId> absent_nodes) {
   wire::VerifyReplyT verdict{.cut = cut.id};
   const bool was_migrating = has_pending_migration(*context.get_record().placement);
   const Result<wire::CutRootT> root = co_await read_cut_root(store, *cut.root).as_result();
@@ -92,6 +94,22 @@ Future<wire::VerifyReplyT> verify_cut(AsyncScope& /*scope*/, const LeaderContext
     verdict.problems.push_back(page_count.error().message);
   }
   co_return std::move(verdict);
+}
+
+}  // namespace
+
+// A compaction may give the cut a new root meanwhile, and a sweep then deletes stripes of the old one.
+Future<wire::VerifyReplyT> verify_cut(AsyncScope& scope, const LeaderContext& context, Store& store,
+                                      wire::StoredCutT cut, VerifyDepth depth, std::vector<NodeId> absent_nodes) {
+  const std::shared_ptr<void> verification = context.verification_token;
+  while (true) {
+    wire::VerifyReplyT verdict = co_await verify_root(scope, context, store, cut, depth, absent_nodes);
+    const wire::StoredCutT* current = find_cut(context.get_record(), cut.id);
+    if (verdict.problems.empty() || current == nullptr || *current->root == *cut.root) {
+      co_return std::move(verdict);
+    }
+    cut = *current;
+  }
 }
 
 }  // namespace floe

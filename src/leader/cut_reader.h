@@ -11,13 +11,18 @@ namespace floe {
 /// Returns the number of owned pages, or an error unless each has exactly the one owner that its home names.
 Result<uint64_t> check_single_ownership(const std::vector<wire::OwnershipSummaryT>& summaries);
 
-/// Adds each manifest of `root` to the request of the node that wrote it, or of another of `nodes` if it is gone.
+/// Returns the node that wrote `manifest`, or another of `nodes` if it is gone.
+inline NodeId select_manifest_reader(const wire::ManifestReferenceT& manifest, const std::vector<NodeId>& nodes) {
+  return std::ranges::binary_search(nodes, manifest.node) ? manifest.node
+                                                          : nodes[to_index(manifest.node) % nodes.size()];
+}
+
+/// Adds each manifest of `root` to the request of its reader.
 template <typename Request>
 void assign_manifests(const wire::CutRootT& root, const std::vector<NodeId>& nodes,
                       std::map<NodeId, Request>& requests) {
   for (const auto& manifest : root.manifests) {
-    const bool is_present = std::ranges::binary_search(nodes, manifest->node);
-    requests[is_present ? manifest->node : nodes[to_index(manifest->node) % nodes.size()]].manifests.push_back(
+    requests[select_manifest_reader(*manifest, nodes)].manifests.push_back(
         std::make_unique<wire::ManifestReferenceT>(*manifest));
   }
 }

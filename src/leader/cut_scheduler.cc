@@ -4,7 +4,6 @@
 
 #include "base/probe.h"
 #include "control/timing.h"
-#include "leader/detach_planner.h"
 #include "store/placement.h"
 
 namespace floe {
@@ -13,8 +12,8 @@ namespace {
 /// An export waits for every dirty page of its region, however many.
 constexpr Duration kImageTimeout = 24h;
 constexpr Duration kMaxRebuildWaitTime = 2s;
-/// Longer than the period of the reports, and than any gap between the stripes of a flush that has room.
-constexpr Duration kBlockedFlushTime = 2s;
+constexpr Duration kMaxCheckpointRetryDelay = 30s;
+constexpr Duration kMinOverdueTime = 5s;
 
 bool is_rebuilding(const LeaderContext& context) {
   const ClusterRecord& record = context.get_record();
@@ -52,39 +51,64 @@ Result<> check_thaw_cause(const ClusterRecord& record, ThawCause cause) {
 CutScheduler::CutScheduler(const LeaderContext& context, StopController& stops, Store& store, Reclaimer& reclaimer)
     : context_(context), stops_(stops), store_(store), reclaimer_(reclaimer) {}
 
-// No sweep can begin while a freeze holds the stop point, so a freeze that the garbage has blocked starts again after
-// one.
-Future<> CutScheduler::watch_freeze_space() {
-  double previous_dirty_bytes = 0;
-  while (true) {
-    co_await sleep_for(context_.clock, kBlockedFlushTime);
-    const bool is_flushing = is_freezing() && attempt_ && attempt_->has_permit() && !attempt_->has_begun_commit();
-    const double dirty_bytes = is_flushing ? sum_dirty_bytes(context_, list_participants(context_.get_record())) : 0;
-    const bool is_blocked = dirty_bytes > 0 && dirty_bytes == previous_dirty_bytes;
-    previous_dirty_bytes = dirty_bytes;
-    if (is_blocked && reclaimer_.lacks_room_for_flush()) {
-      previous_dirty_bytes = 0;
-      attempt_.reset();
-      space_sweep_ = reclaimer_.make_room_for_flush();
-    }
-  }
-}
-
 Future<> CutScheduler::run() {
-  run_in_background("watching the disk space of freezes", watch_freeze_space());
   run_in_background("resuming the alarm", resume_inherited_alarm());
-  const NodeOptions& options = context_.options;
-  TimePoint last_attempt_time = context_.clock.now();
-  while (options.checkpoint_interval > 0s) {
-    const TimePoint due_time = std::max(last_attempt_time, last_completed_start_time_) + options.checkpoint_interval;
-    if (context_.clock.now() < due_time) {
-      co_await sleep_for(context_.clock, due_time - context_.clock.now());
+  const Duration interval = context_.options.checkpoint_interval;
+  TimePoint next_time = context_.clock.now() + interval;
+  while (interval > 0s) {
+    next_time = std::max(next_time, last_completed_start_time_ + interval);
+    if (context_.clock.now() < next_time) {
+      co_await sleep_for(context_.clock, next_time - context_.clock.now());
       continue;
     }
-    co_await checkpoint(context_.clock.now() + options.deadline);
-    last_attempt_time = context_.clock.now();
+    if (!due_checkpoint_) {
+      due_checkpoint_ = DueCheckpoint{.time = next_time};
+    }
+    co_await wait_for_boundaries();
+    if (due_checkpoint_) {
+      const wire::CutReplyT reply = co_await checkpoint(context_.clock.now() + context_.options.deadline);
+      if (reply.outcome == wire::CutOutcome::kCompleted) {
+        due_checkpoint_.reset();
+      } else if (due_checkpoint_) {
+        due_checkpoint_->obstacle = "the last attempt failed " + reply.reason;
+      }
+    }
+    next_time = context_.clock.now() + (due_checkpoint_ ? std::min(interval, kMaxCheckpointRetryDelay) : interval);
   }
   co_return Ok{};
+}
+
+// This is no attempt, so it has no deadline and delays no other operation. Any attempt takes the hold over, and ends
+// it.
+Future<> CutScheduler::wait_for_boundaries() {
+  CheckpointHold hold(context_, stops_);
+  while (due_checkpoint_ && !stops_.is_frozen()) {
+    if (is_busy()) {
+      co_await context_.monitor.wait_for_reports();
+      continue;
+    }
+    const bool is_held = co_await hold.advance_hold(kForever);
+    if (is_held) {
+      break;
+    }
+    if (due_checkpoint_ && !hold.get_obstacle().empty()) {
+      due_checkpoint_->obstacle = hold.get_obstacle();
+    }
+  }
+  co_return Ok{};
+}
+
+std::string CutScheduler::describe_overdue_checkpoint() const {
+  const NodeOptions& options = context_.options;
+  const Duration delay = due_checkpoint_ ? context_.clock.now() - due_checkpoint_->time : 0s;
+  if (stops_.get_freeze_state() != FreezeState::kRunning ||
+      delay < std::max(std::min(options.checkpoint_interval, options.deadline), kMinOverdueTime)) {
+    return "";
+  }
+  return fmt::format("the checkpoint is {:.0f} s overdue: {}", to_seconds(delay),
+                     attempt_                            ? attempt_->describe_progress()
+                     : due_checkpoint_->obstacle.empty() ? "the nodes have not answered yet"
+                                                         : due_checkpoint_->obstacle);
 }
 
 Future<wire::CutReplyT> CutScheduler::save_cut(wire::CutRequestT request) {
@@ -198,8 +222,6 @@ Future<> CutScheduler::run_freeze(TimePoint deadline) {
       reply = co_await report_committed_freeze();
       apply_outcome(reply->outcome);
     } else {
-      Future<> sweep = std::exchange(space_sweep_, Future<>(Ok{}));
-      co_await with_timeout(context_.clock, std::move(sweep), (deadline - context_.clock.now()) / 4).as_result();
       Future<wire::CutReplyT> attempt = run_attempt(wire::CutKind::kFreeze, deadline, apply_outcome);
       reply = co_await attempt.as_result();
     }
@@ -240,6 +262,7 @@ Future<wire::CutReplyT> CutScheduler::run_attempt(wire::CutKind kind, TimePoint 
   if (result) {
     reply = *result;
     last_completed_ = reply;
+    due_checkpoint_.reset();
     last_completed_start_time_ = start_time;
     spdlog::info("cut {} completed in {:.3f} s", reply.cut, to_seconds(context_.clock.now() - start_time));
   } else {

@@ -29,10 +29,21 @@ class CutScheduler : public AsyncScope {
   /// Makes a checkpoint or an export image that has stopped the cluster start again.
   void restart_checkpoint();
 
+  /// Names what delays a periodic checkpoint that is overdue. Otherwise it is empty.
+  std::string describe_overdue_checkpoint() const;
+
   bool is_freezing() const { return awaits_cut(stops_.get_freeze_state()); }
   bool is_busy() const { return attempt_ != nullptr || is_freezing(); }
 
  private:
+  /// A periodic checkpoint that no cut has satisfied since it became due at `time`.
+  struct DueCheckpoint {
+    TimePoint time;
+    std::string obstacle;
+  };
+
+  /// Completes once all jobs are held for `due_checkpoint_`, or it needs no attempt.
+  Future<> wait_for_boundaries();
   Future<wire::CutReplyT> checkpoint(TimePoint deadline);
   Future<wire::CutReplyT> freeze(TimePoint deadline, bool is_alarm);
   Future<wire::CutReplyT> join_freeze(AsyncMutex::Lock request_lock, TimePoint deadline, bool is_alarm);
@@ -41,7 +52,6 @@ class CutScheduler : public AsyncScope {
   Future<wire::CutReplyT> wait_for_short_rebuild(wire::CutReplyT reply, TimePoint deadline);
   /// Runs for as long as the freeze state awaits a cut.
   Future<> run_freeze(TimePoint deadline);
-  Future<> watch_freeze_space();
   /// Fails only if the attempt is preempted. Otherwise it calls `on_outcome` just before the stop point ends.
   Future<wire::CutReplyT> run_attempt(wire::CutKind kind, TimePoint deadline,
                                       Function<void(wire::CutOutcome)> on_outcome = nullptr);
@@ -61,10 +71,9 @@ class CutScheduler : public AsyncScope {
   AsyncMutex checkpoint_mutex_;
   /// Orders the requests to freeze and to thaw.
   AsyncMutex request_mutex_;
-  /// The sweep that the next attempt of the freeze waits for.
-  Future<> space_sweep_ = Ok{};
   std::vector<Promise<wire::CutReplyT>> freeze_waiters_;
 
+  std::optional<DueCheckpoint> due_checkpoint_;
   wire::CutReplyT last_completed_;
   TimePoint last_completed_start_time_;
 };

@@ -133,7 +133,7 @@ Future<> GenerationLeader::pin_cut(wire::PinCutRequestT request) {
     FLOE_RETURN_IF_ERROR(cut);
     find_cut(record, cut->id)->is_pinned = request.is_pinned;
     if (!request.is_pinned) {
-      expire_cuts(record, kRecentCutCount);
+      expire_cuts(record);
     }
     return Ok{};
   });

@@ -26,6 +26,8 @@ class GenerationLeader : public AsyncScope {
   /// Whether writes are stopped for a freeze whose outcome was reported as unknown, and whose commit is in flight.
   bool is_freeze_pending() const { return stops_.is_frozen() && context_.get_record().mode != wire::Mode::kFrozen; }
   std::string describe_degradation() const { return failures_.describe_degradation(); }
+  std::string describe_overdue_checkpoint() const { return cuts_.describe_overdue_checkpoint(); }
+  std::string describe_space_shortage() const { return reclaimer_.describe_shortage(); }
 
   /// Adds the directive and the dirty credit.
   void prepare_heartbeat(wire::HeartbeatT& heartbeat);

@@ -323,6 +323,10 @@ Future<wire::StatusReplyT> Leader::get_status() {
     status.jobs.push_back(std::make_unique<wire::JobSummaryT>(job));
   }
   add_reports(context_, generation_ ? generation_->forecast_credit() : PageCounts(), status);
+  if (generation_) {
+    status.overdue_checkpoint_reason = generation_->describe_overdue_checkpoint();
+    status.space_shortage = generation_->describe_space_shortage();
+  }
 
   status.reason = rollback_notice_;
   const std::string degradation =

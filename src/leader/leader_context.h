@@ -14,6 +14,8 @@ struct LeaderContext {
   Monitor& monitor;
   Broadcaster& broadcaster;
   HaltGate& halt_gate;
+  /// Each running `verify_cut` holds a copy. No compaction starts meanwhile, since it would make them start again.
+  std::shared_ptr<void> verification_token = std::make_shared<bool>();
 
   /// The reference is valid until the next suspension.
   const ClusterRecord& get_record() const { return writer.get_record(); }

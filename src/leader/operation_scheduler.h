@@ -10,6 +10,8 @@ namespace floe {
 enum class OperationPriority : uint8_t {
   /// Checkpoints, exports, sweeps, joins, reassignments, region deletions and leadership transfers.
   kRoutine,
+  /// A sweep without which the flush of a running checkpoint may not fit the disks.
+  kUrgentSweep,
   /// The reassignment for a node whose battery or detach deadline cannot wait for a checkpoint.
   kUrgentDetach,
   kFreeze,

@@ -2,68 +2,90 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/pages.h"
 #include "base/probe.h"
 #include "control/cut_format.h"
+#include "control/timing.h"
 #include "leader/capacity.h"
 #include "leader/cut_reader.h"
-#include "leader/detach_planner.h"
 #include "leader/retention.h"
 
 namespace floe {
 namespace {
 
-// Owners rewrite the pages of stripes that are sparser than this.
-constexpr double kMinLiveFraction = 0.5;
-constexpr double kMinLiveFractionWhenShort = 0.8;
 constexpr Duration kRetryAfterFailure = 5s;
-
-/// Returns the disk bytes that are used or reserved for dirty pages, if a writer waits for disk space, and else 0.
-uint64_t measure_occupancy_if_exhausted(const LeaderContext& context) {
-  uint64_t dirty_count = 0;
-  bool is_any_stalled = false;
-  for (const NodeId node : list_participants(context.get_record())) {
-    dirty_count += context.monitor.get_report(node).dirty_count;
-    is_any_stalled = is_any_stalled || context.monitor.get_report(node).is_short_of_credit;
-  }
-  if (!is_any_stalled) {
-    return 0;
-  }
-  const DiskSpace space = measure_disk_space(context);
-  const auto reserved_bytes =
-      static_cast<uint64_t>(static_cast<double>(dirty_count * kPageSize) * get_amplification(context));
-  return 2 * reserved_bytes >= space.writable_bytes ? space.used_bytes + reserved_bytes : 0;
-}
+/// Writers are blocked once they have waited for space this long, with no change on the disks.
+constexpr Duration kBlockedWriterTime = 3s;
 
 }  // namespace
 
 Future<> Reclaimer::run() {
   uint64_t previous_occupancy = 0;
+  bool was_suspended = false;
   while (true) {
     co_await context_.monitor.wait_for_reports();
+    const bool is_exhausted = measure_pressure() == SpacePressure::kExhausted;
     // Dirtying a page makes its stored version garbage, so a sweep may help although nothing has been written.
-    if (const uint64_t occupancy = measure_occupancy_if_exhausted(context_); occupancy != 0) {
+    if (const DiskSpace space = measure_disk_space(context_); is_exhausted || lacks_reserved_space()) {
+      const uint64_t occupancy = space.used_bytes + space.flush_bytes;
       is_requested_ |= std::exchange(previous_occupancy, occupancy) != occupancy;
     }
-    if (!is_sweep_due()) {
-      continue;
+    is_requested_ |= was_suspended && !compactor_.is_suspended() && measure_pressure() != SpacePressure::kNone;
+    was_suspended = compactor_.is_suspended();
+    if (!is_exhausted || is_requested_ || !are_all_nodes_present()) {
+      last_progress_time_ = context_.clock.now();
     }
-    const Result<> result = co_await sweep().as_result();
-    // No stripe is freed while a retained cut is unreadable, since its disks may yet be repaired.
-    if ((result || result.has_error(ErrorCode::kDataLoss)) && is_short_of_space()) {
-      co_await expire_previous_cut();
-    }
-    is_requested_ |= !result;
-    if (!result && !result.has_error(ErrorCode::kConflict)) {
-      spdlog::warn("could not reclaim disk space: {}", result.error().message);
-      co_await sleep_for(context_.clock, kRetryAfterFailure);
+    if (is_sweep_due()) {
+      last_progress_time_ = TimePoint::max();
+      const Result<> result = co_await reclaim_space().as_result();
+      is_requested_ |= !result;
+      if (!result && !result.has_error(ErrorCode::kConflict)) {
+        spdlog::warn("could not reclaim disk space: {}", result.error().message);
+        co_await sleep_for(context_.clock, kRetryAfterFailure);
+      }
+      last_progress_time_ = context_.clock.now();
+    } else if (are_writers_blocked() && may_expire_restart_cut()) {
+      co_await apply_expiry(expire_one_restart_cut);
     }
   }
 }
 
-bool Reclaimer::is_short_of_space() const {
+SpacePressure Reclaimer::measure_pressure() const {
   const DiskSpace space = measure_disk_space(context_);
-  return space.writable_bytes < space.capacity_bytes / 8;
+  if (space.writable_bytes >= space.flush_bytes + space.capacity_bytes / 8) {
+    return SpacePressure::kNone;
+  }
+  const bool is_any_stalled = std::ranges::any_of(list_participants(context_.get_record()), [this](NodeId node) {
+    return context_.monitor.get_report(node).is_short_of_credit;
+  });
+  const bool is_full = space.writable_bytes < space.flush_bytes + space.get_exhaustion_margin();
+  return is_any_stalled && is_full ? SpacePressure::kExhausted : SpacePressure::kShort;
+}
+
+bool Reclaimer::lacks_reserved_space() const { return measure_disk_space(context_).get_reserved_fraction() > 1; }
+
+bool Reclaimer::are_all_nodes_present() const {
+  const std::vector<NodeId> nodes = list_participants(context_.get_record());
+  return context_.monitor.select_unreachable(nodes).empty() && context_.monitor.select_restarted(nodes).empty();
+}
+
+bool Reclaimer::are_writers_blocked() const {
+  return !stops_.is_frozen() && context_.clock.now() - kBlockedWriterTime >= last_progress_time_;
+}
+
+// A shortage that is temporary, or that another program's files cause, costs no job its restart cut.
+bool Reclaimer::may_expire_restart_cut() const {
+  const double needed_bytes =
+      get_needed_capacity(sum_region_bytes(context_.get_record()) * get_amplification(context_), 0);
+  return !compactor_.is_suspended() && needed_bytes <= static_cast<double>(measure_disk_space(context_).capacity_bytes);
+}
+
+std::string Reclaimer::describe_shortage() const {
+  if (!are_writers_blocked()) {
+    return "";
+  }
+  const std::vector<std::string> holders = describe_extra_cuts(context_.get_record());
+  return holders.empty() ? "writers wait for disk space: the disks no longer have room for the regions"
+                         : fmt::format("writers wait for the disk space of {}", fmt::join(holders, ", "));
 }
 
 bool Reclaimer::may_have_much_garbage() const {
@@ -72,87 +94,148 @@ bool Reclaimer::may_have_much_garbage() const {
 }
 
 bool Reclaimer::is_sweep_due() const {
-  const std::vector<NodeId> nodes = list_participants(context_.get_record());
+  if (!are_all_nodes_present()) {
+    return false;
+  }
+  if (const std::optional<Epoch> epoch = stops_.find_freeze_epoch()) {
+    return epoch != sweep_epoch_ && lacks_reserved_space();
+  }
   // After a freeze the machines are expected to vanish, unless the operator is detaching some.
-  if ((stops_.is_frozen() && list_leaving_nodes(context_.get_record()).empty()) ||
-      !context_.monitor.select_unreachable(nodes).empty() || !context_.monitor.select_restarted(nodes).empty()) {
+  const bool is_any_leaving = !list_leaving_nodes(context_.get_record()).empty();
+  if (stops_.is_frozen() && !is_any_leaving) {
     return false;
   }
   const DiskSpace space = measure_disk_space(context_);
   const uint64_t new_bytes = space.used_bytes - std::min(space.used_bytes, used_bytes_after_sweep_);
   // A new leader sweeps once, but not in the middle of the detach that made it the leader.
-  const bool is_first_sweep_due = !has_begun_sweep_ && list_leaving_nodes(context_.get_record()).empty();
-  return is_requested_ || is_first_sweep_due || new_bytes > space.writable_bytes / 2;
+  return is_requested_ || (sweep_epoch_ == 0 && !is_any_leaving) || new_bytes > space.writable_bytes / 2;
 }
 
-Future<> Reclaimer::sweep(OperationPriority priority) {
-  const AsyncMutex::Lock placement_lock = co_await placement_mutex_.lock();
-  StopController::Permit permit = stops_.enqueue(priority);
-  co_await permit->make_preemptible(stops_.wait_for_turn(permit));  // A drop needs `placement_lock` in its turn.
+Future<> Reclaimer::reclaim_space() {
+  const AsyncMutex::Lock lock = co_await sweep_mutex_.lock();
+  if (lacks_reserved_space()) {
+    co_await apply_expiry(expire_optional_cuts);  // A freeze has only one stop point to sweep at.
+  }
+  Result<UsageReports> usage = co_await mark_and_sweep().as_result();
+  // No stripe is freed while a retained cut is unreadable, since its disks may yet be repaired.
+  if ((usage || usage.has_error(ErrorCode::kDataLoss)) && measure_pressure() != SpacePressure::kNone) {
+    const bool has_expired = co_await apply_expiry(expire_optional_cuts);
+    if (has_expired) {
+      co_return Ok{};
+    }
+  }
+  if (!usage) {
+    co_return usage.error();
+  }
+  const bool needs_sweep = co_await compactor_.compact_stripes(*std::move(usage), measure_pressure());
+  is_requested_ |= needs_sweep;
+  co_return Ok{};
+}
+
+Future<> Reclaimer::sweep() {
+  const AsyncMutex::Lock lock = co_await sweep_mutex_.lock();
+  co_await mark_and_sweep();
+  is_requested_ |= measure_pressure() != SpacePressure::kNone;  // Only `reclaim_space` expires and compacts.
+  co_return Ok{};
+}
+
+Future<Epoch> Reclaimer::list_roots(std::vector<NodeId>& nodes, std::vector<wire::BlobT>& roots) {
+  // A freeze keeps the owner tables as it captured them, so a sweep shares its stop point and runs beside its flush.
+  Epoch epoch = stops_.find_freeze_epoch().value_or(0);
+  StopController::Permit permit;
+  if (epoch == 0) {
+    permit = stops_.enqueue(OperationPriority::kRoutine);
+    Function<Future<>()> update_priority = [this, weak_permit = std::weak_ptr(permit)] {
+      if (const StopController::Permit queued = weak_permit.lock(); queued && lacks_reserved_space()) {
+        queued->set_priority(OperationPriority::kUrgentSweep);
+      }
+      return context_.monitor.wait_for_reports();
+    };
+    // A drop needs the placement lock in its turn.
+    Future<> turn = permit->make_preemptible(stops_.wait_for_turn(permit));
+    co_await supervise_future(*this, std::move(turn), std::move(update_priority));
+  }
   is_requested_ = false;
-  has_begun_sweep_ = true;
-  const std::vector<NodeId> nodes = list_participants(context_.get_record());
-  const Epoch epoch = co_await permit->make_preemptible(stops_.stop(nodes, StopLevel::kTransfersStopped, kMaxStopTime));
-  const wire::ListRootsRequestT list_roots{.epoch = epoch};
-  co_await permit->make_preemptible(context_.broadcaster.gather(nodes, list_roots, kMaxStopTime));
-  std::vector<wire::BlobT> roots;
+  nodes = list_participants(context_.get_record());
+  if (permit) {
+    epoch = co_await permit->make_preemptible(stops_.stop(nodes, StopLevel::kTransfersStopped, kMaxStopTime));
+  } else {
+    count_probe<"control.sweep_beside_freeze">();
+  }
+  const wire::ListRootsRequestT request{.epoch = epoch};
+  Future<std::vector<Ok>> listing = context_.broadcaster.gather(nodes, request, kMaxStopTime);
+  if (permit) {
+    listing = permit->make_preemptible(std::move(listing));
+  }
+  co_await std::move(listing);
+  if (!permit && stops_.find_freeze_epoch() != epoch) {
+    co_return make_error(ErrorCode::kConflict, "the stop point of the freeze has ended");
+  }
+  sweep_epoch_ = epoch;
   for (const auto& cut : context_.get_record().cuts) {
     roots.push_back(*cut->root);
   }
   for (const auto& lease : context_.get_record().exports) {
     roots.push_back(*lease->root);
   }
-  permit.reset();
+  co_return epoch;
+}
+
+Future<UsageReports> Reclaimer::mark_and_sweep() {
+  const AsyncMutex::Lock placement_lock = co_await placement_mutex_.lock();
+  std::vector<NodeId> nodes;
+  std::vector<wire::BlobT> roots;
+  const Epoch epoch = co_await list_roots(nodes, roots);
 
   // No seal that a power-on could pick may still name a cut whose stripes are about to go.
   co_await context_.broadcaster.publish();
+  const bool must_list_usage = compactor_.needs_usage(measure_pressure());
   std::map<NodeId, wire::MarkRequestT> marks;
   for (const NodeId node : nodes) {
     marks[node].epoch = epoch;
+    marks[node].must_list_usage = must_list_usage;
   }
   for (const wire::BlobT& blob : roots) {
     const wire::CutRootT root = co_await read_cut_root(store_, blob);
     assign_manifests(root, nodes, marks);
     std::ranges::copy(blob.stripes, std::back_inserter(marks[context_.options.id].stripes));
   }
-  co_await context_.broadcaster.supervise(nodes, context_.options.node_timeout,
-                                          context_.broadcaster.call_each(marks, kForever));
-  if (is_short_of_space()) {
-    co_await context_.monitor.poll(kMaxStopTime);  // Compaction must not use credit from before the shortage.
-  }
+  // The drop of a silent node needs `placement_lock` as soon as its lease has ended.
+  const Duration silence_limit = get_lease_time(context_.options.node_timeout, nodes.size());
+  auto marking = context_.broadcaster.call_each<wire::MarkReplyT>(marks, kForever);
+  auto replies = co_await context_.broadcaster.supervise(nodes, silence_limit, std::move(marking));
   const wire::SweepRequestT request{
-      .epoch = epoch, .min_live_fraction = is_short_of_space() ? kMinLiveFractionWhenShort : kMinLiveFraction};
-  co_await context_.broadcaster.supervise(nodes, context_.options.node_timeout,
-                                          context_.broadcaster.gather(nodes, request, kForever));
+      .epoch = epoch, .is_short_of_space = measure_pressure() == SpacePressure::kExhausted || lacks_reserved_space()};
+  co_await context_.broadcaster.supervise(nodes, silence_limit, context_.broadcaster.gather(nodes, request, kForever));
   count_probe<"control.sweep">();
 
   co_await context_.monitor.poll(kMaxStopTime);
   used_bytes_after_sweep_ = measure_disk_space(context_).used_bytes;
-  co_return Ok{};
+  UsageReports usage;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    usage[nodes[index]] = std::move(replies[index]);
+  }
+  co_return std::move(usage);
 }
 
-bool Reclaimer::lacks_room_for_flush() const {
-  const std::vector<NodeId> nodes = list_participants(context_.get_record());
-  const double needed_bytes = sum_dirty_bytes(context_, nodes) * get_amplification(context_);
-  return needed_bytes > static_cast<double>(measure_disk_space(context_).compactable_bytes) &&
-         context_.monitor.select_unreachable(nodes).empty() && context_.monitor.select_restarted(nodes).empty();
-}
-
-Future<> Reclaimer::make_room_for_flush() {
-  spdlog::warn("the dirty pages do not fit the disks: sweeping before the freeze");
-  co_await expire_previous_cut();
-  co_return co_await sweep(OperationPriority::kFreeze);
-}
-
-Future<> Reclaimer::expire_previous_cut() {
-  const size_t cut_count = context_.get_record().cuts.size();
-  RecordWriter::Mutation keep_last_cut = [](ClusterRecord& record) -> Result<> {
-    expire_cuts(record, 1);
+Future<bool> Reclaimer::apply_expiry(void (*expire)(ClusterRecord&)) {
+  ClusterRecord expired = context_.get_record();
+  expire(expired);
+  if (expired.cuts.size() == context_.get_record().cuts.size()) {
+    co_return false;
+  }
+  for (const auto& cut : context_.get_record().cuts) {
+    if (find_cut(expired, cut->id) == nullptr) {
+      spdlog::info("cut {} expires for lack of disk space", cut->id);
+    }
+  }
+  RecordWriter::Mutation mutation = [expire](ClusterRecord& record) -> Result<> {
+    expire(record);
     return Ok{};
   };
-  co_await context_.writer.update(std::move(keep_last_cut));
-  is_requested_ = is_requested_ || context_.get_record().cuts.size() < cut_count;
-  co_return Ok{};
+  co_await context_.writer.update(std::move(mutation));
+  is_requested_ = true;
+  co_return true;
 }
 
 }  // namespace floe

@@ -1,47 +1,61 @@
 #pragma once
 
-#include "leader/stop_controller.h"
-#include "store/store.h"
+#include "leader/compactor.h"
 
 namespace floe {
 
-/// Frees the disk space of dead stripes by mark and sweep, after each cut and whenever the disks are filling.
+/// Frees disk space after each cut and whenever the disks are filling: by mark and sweep, then by the expiry of cuts
+/// that are retained only while there is room, then by compaction.
 ///
 /// The roots are listed at a stop point that halts only transfers, so it needs no step boundary and stalls no local
 /// write. Only stripes begun before that stop can be swept.
 class Reclaimer : public AsyncScope {
  public:
   Reclaimer(const LeaderContext& context, StopController& stops, Store& store)
-      : context_(context), stops_(stops), store_(store) {}
+      : context_(context), stops_(stops), store_(store), compactor_(context, stops, store) {}
 
   /// Never completes.
   Future<> run();
   void request_sweep() { is_requested_ = true; }
   /// Fails with kConflict if it is preempted before the roots are listed.
-  Future<> sweep(OperationPriority priority = OperationPriority::kRoutine);
-  /// Whether the dirty pages no longer fit the disks, as after a migration or many rewritten stripes, and every node
-  /// could sweep.
-  bool lacks_room_for_flush() const;
-  /// Expires the previous cut and sweeps.
-  Future<> make_room_for_flush();
+  Future<> sweep();
   /// Whether a sweep is requested, or more than a tenth of the used space was written since the last one.
   bool may_have_much_garbage() const;
+  /// Names what holds the space that writers wait for, once nothing more can be freed. Otherwise it is empty.
+  std::string describe_shortage() const;
 
   /// Held while the placement map changes, so that marks and sweeps see one map.
   AsyncMutex& get_placement_mutex() { return placement_mutex_; }
 
  private:
-  bool is_short_of_space() const;
+  SpacePressure measure_pressure() const;
+  /// Whether the disks have less room than is reserved for a flush, as after another program has filled them.
+  bool lacks_reserved_space() const;
+  bool are_all_nodes_present() const;
   bool is_sweep_due() const;
-  Future<> expire_previous_cut();
+  bool are_writers_blocked() const;
+  bool may_expire_restart_cut() const;
+  Future<> reclaim_space();
+  /// Has `nodes` list their roots at a stop point, and returns its epoch. Adds the record's roots to `roots`.
+  Future<Epoch> list_roots(std::vector<NodeId>& nodes, std::vector<wire::BlobT>& roots);
+  /// The caller holds `sweep_mutex_`.
+  Future<UsageReports> mark_and_sweep();
+  /// Applies `expire` to the record, and returns whether it has removed a cut.
+  Future<bool> apply_expiry(void (*expire)(ClusterRecord&));
 
   const LeaderContext& context_;
   StopController& stops_;
   Store& store_;
+  Compactor compactor_;
+  /// Held by a sweep and by the compaction that follows it.
+  AsyncMutex sweep_mutex_;
   AsyncMutex placement_mutex_;
   bool is_requested_ = false;
-  bool has_begun_sweep_ = false;
+  /// The epoch of the last sweep that has listed its roots, or 0.
+  Epoch sweep_epoch_ = 0;
   uint64_t used_bytes_after_sweep_ = 0;
+  /// The last time at which writers had room, or reclamation could still make some. The maximum while it runs.
+  TimePoint last_progress_time_ = TimePoint::max();
 };
 
 }  // namespace floe

@@ -4,6 +4,7 @@
 #include "coherence/region_map.h"
 #include "control/timing.h"
 #include "leader/capacity.h"
+#include "leader/retention.h"
 #include "store/placement.h"
 
 namespace floe {
@@ -11,7 +12,7 @@ namespace {
 
 constexpr size_t kMaxRegionCount = 4096;
 constexpr size_t kMaxNameSize = 255;
-/// The last cut, the one before it and the live space may share no page.
+/// The last cut and the live space may share no page. The third copy is the room for compaction and narrow stripes.
 constexpr uint64_t kReservedCopyCount = 3;
 /// With more than this in `Region.job_ids`, the jobs that have ended are removed.
 constexpr size_t kJobCountThreshold = 8;
@@ -38,7 +39,7 @@ Result<PageIndex> find_free_pages(const ClusterRecord& record, uint64_t size) {
                     format_size(size));
 }
 
-Result<> add_region(ClusterRecord& record, const wire::OpenRegionRequestT& request, uint64_t disk_bytes) {
+Result<> add_region(ClusterRecord& record, const wire::OpenRegionRequestT& request, const DiskSpace& space) {
   if (const Result<wire::RegionT> existing = open_existing_region(record, request);
       !existing.has_error(ErrorCode::kNotFound)) {
     return existing ? Result<>(Ok{}) : existing.error();
@@ -46,11 +47,10 @@ Result<> add_region(ClusterRecord& record, const wire::OpenRegionRequestT& reque
   if (record.regions.size() >= kMaxRegionCount) {
     return make_error(ErrorCode::kNoSpace, "a cluster can have at most {} regions", kMaxRegionCount);
   }
-  auto page_bytes = static_cast<double>(request.size);
-  for (const auto& region : record.regions) {
-    page_bytes += static_cast<double>(count_pages(region->size) * kPageSize);
-  }
-  const double needed_bytes = page_bytes * kReservedCopyCount * get_write_amplification(*record.placement);
+  const uint64_t disk_bytes = space.configured_bytes;
+  const double amplification = get_write_amplification(*record.placement);
+  const double region_bytes = (static_cast<double>(request.size) + sum_region_bytes(record)) * amplification;
+  const double needed_bytes = kReservedCopyCount * region_bytes;
   if (request.size > kSpaceSize || needed_bytes > static_cast<double>(disk_bytes)) {
     return make_error(
         ErrorCode::kNoSpace,
@@ -58,6 +58,13 @@ Result<> add_region(ClusterRecord& record, const wire::OpenRegionRequestT& reque
         "cluster has {}",
         request.name, format_size(request.size), kReservedCopyCount,
         format_size(static_cast<uint64_t>(std::min(needed_bytes, 1e19))), format_size(disk_bytes));
+  }
+  const double extra_bytes =
+      std::min(static_cast<double>(sum_extra_cut_bytes(record)) * amplification, static_cast<double>(space.used_bytes));
+  if (extra_bytes > 0 && get_needed_capacity(region_bytes, extra_bytes) > static_cast<double>(space.capacity_bytes)) {
+    return make_error(ErrorCode::kNoSpace, "region \"{}\" of {} does not fit beside the {} of disk that are held by {}",
+                      request.name, format_size(request.size), format_size(static_cast<uint64_t>(extra_bytes)),
+                      fmt::join(describe_extra_cuts(record), ", "));
   }
   const Result<PageIndex> first_page = find_free_pages(record, request.size);
   FLOE_RETURN_IF_ERROR(first_page);
@@ -156,9 +163,8 @@ Future<> RegionRegistry::create_region(wire::OpenRegionRequestT request, uint64_
     }
   }
   co_await wait_until_writable();
-  const uint64_t disk_bytes = measure_disk_space(context_).configured_bytes;
-  RecordWriter::Mutation create = [request, disk_bytes](ClusterRecord& record) {
-    return add_region(record, request, disk_bytes);
+  RecordWriter::Mutation create = [request, space = measure_disk_space(context_)](ClusterRecord& record) {
+    return add_region(record, request, space);
   };
   co_await context_.writer.update(std::move(create));
   // A node that has not yet heard of the region asks the leader before it refuses an address.

@@ -42,6 +42,12 @@ class StopController : public AsyncScope {
   TimePoint get_stop_time() const { return stop_time_; }
   /// Ends the stop while keeping the Permit.
   void resume();
+  /// A freeze has captured the nodes, and leaves them stopped until its Permit is destroyed.
+  void record_freeze_capture() { freeze_epoch_ = epoch_; }
+  /// The epoch of that stop, while it lasts.
+  std::optional<Epoch> find_freeze_epoch() const {
+    return freeze_epoch_ == capture_epoch_ ? freeze_epoch_ : std::nullopt;
+  }
 
   /// Whether writes are stopped now, by a stop point or a freeze.
   bool are_writes_stopped() const { return get_level() >= StopLevel::kWritesStopped; }
@@ -83,6 +89,7 @@ class StopController : public AsyncScope {
   Epoch epoch_;
   Epoch cut_epoch_ = epoch_;
   Epoch capture_epoch_ = 0;
+  std::optional<Epoch> freeze_epoch_;
   StopLevel level_ = StopLevel::kRunning;
   FreezeState freeze_state_;
   bool is_holding_jobs_ = false;

@@ -23,6 +23,8 @@ constexpr double kMaxBacklogSeconds = 2;
 /// Longer than a fragment waits in the backlog, and than the gaps between the fragments of a flush.
 constexpr Duration kFlushIdleTime = 1s;
 constexpr Duration kFlushPollPeriod = 100ms;
+/// Writers wait no longer than this for a disk that frees no segment.
+constexpr Duration kMaxSegmentReclaimTime = 5s;
 
 uint64_t get_size(const FragmentStorage::Entry& entry) { return entry.stored.checksums.size() * kPageSize; }
 uint64_t subtract_saturating(uint64_t minuend, uint64_t subtrahend) { return minuend - std::min(minuend, subtrahend); }
@@ -97,9 +99,16 @@ uint64_t FragmentStorage::get_capacity_bytes() const {
                              std::max(get_segment_size_limit(total_bytes) + max_batch_size_, largest_segment_size_));
 }
 
-uint64_t FragmentStorage::get_free_bytes() const {
+uint64_t FragmentStorage::get_free_bytes(Source source) const {
+  const uint64_t withheld_bytes = is_reservation_open_ && source == Source::kNewStripe ? 0 : reserved_bytes_;
   // Each queued fragment may get a batch header of its own.
-  return subtract_saturating(get_capacity_bytes(), used_bytes_ + backlog_bytes_ + (queue_.size() + 1) * kPageSize);
+  return subtract_saturating(get_capacity_bytes(),
+                             used_bytes_ + withheld_bytes + backlog_bytes_ + (queue_.size() + 1) * kPageSize);
+}
+
+void FragmentStorage::reserve_free_space(double fraction) {
+  const auto free_bytes = static_cast<double>(subtract_saturating(get_capacity_bytes(), used_bytes_));
+  reserved_bytes_ = fraction > 0 ? static_cast<uint64_t>(std::min(fraction, 1.0) * free_bytes) : 0;
 }
 
 void FragmentStorage::add_file_bytes(SegmentNumber segment, uint64_t byte_count) {
@@ -122,8 +131,9 @@ void FragmentStorage::add_entry(Entry entry) {
   index_.insert_or_assign(key, std::move(entry));
 }
 
-Future<> FragmentStorage::append_fragment(const wire::FragmentId& id, Blocks blocks, uint64_t layout_version) {
-  if (blocks.bytes.size() > get_free_bytes()) {
+Future<> FragmentStorage::append_fragment(const wire::FragmentId& id, Blocks blocks, uint64_t layout_version,
+                                          Source source) {
+  if (blocks.bytes.size() > get_free_bytes(source)) {
     count_probe<"store.disk_full">();
     return make_error(ErrorCode::kNoSpace, "no space for {} bytes: {} of {} bytes are used", blocks.bytes.size(),
                       used_bytes_ + backlog_bytes_, get_capacity_bytes());
@@ -282,10 +292,15 @@ Future<> FragmentStorage::delete_fragments(Function<bool(const store::FragmentKe
     co_await progress_.wait();
   }
   is_reclaiming_ = true;
+  reclaim_progress_time_ = clock_.now();
   const Result<> result = co_await reclaim_segments().as_result();
   is_reclaiming_ = false;
   progress_.notify_all();
   co_return result;
+}
+
+bool FragmentStorage::is_reclaiming() const {
+  return is_reclaiming_ && clock_.now() - reclaim_progress_time_ < kMaxSegmentReclaimTime;
 }
 
 // Compaction costs a read and a write of the live bytes, so it tolerates more garbage while space is plentiful, and
@@ -293,9 +308,9 @@ Future<> FragmentStorage::delete_fragments(Function<bool(const store::FragmentKe
 bool FragmentStorage::is_reclaimable(const Segment& segment) const {
   const uint64_t garbage_bytes = segment.fragment_bytes - segment.live_bytes;
   const uint64_t capacity_bytes = get_capacity_bytes();
-  const uint64_t tolerance_divisor = used_bytes_ > capacity_bytes / 6 * 5 ? 64
-                                     : used_bytes_ > capacity_bytes / 2   ? 8
-                                                                          : 2;
+  const uint64_t tolerance_divisor = is_short_of_space_ || used_bytes_ > capacity_bytes / 6 * 5 ? 64
+                                     : used_bytes_ > capacity_bytes / 2                         ? 8
+                                                                                                : 2;
   return !segment.has_read_error && garbage_bytes * tolerance_divisor >= segment.fragment_bytes;
 }
 
@@ -373,6 +388,7 @@ Future<> FragmentStorage::remove_segment(SegmentNumber segment) {
   }
   used_bytes_ -= segments_[segment].file_bytes;
   segments_.erase(segment);
+  reclaim_progress_time_ = clock_.now();
   co_return Ok{};
 }
 

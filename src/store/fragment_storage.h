@@ -27,6 +27,7 @@ class FragmentStorage : public AsyncScope {
     /// The version of the layout under which the fragment was written. 0 after a restart.
     uint64_t layout_version = 0;
   };
+  enum class Source : uint8_t { kNewStripe, kMigration };
   using Index = absl::btree_map<store::FragmentKey, Entry>;
 
   /// `size_limit` is the quota for the store's files; 0 leaves only the file system's limit.
@@ -45,19 +46,26 @@ class FragmentStorage : public AsyncScope {
   uint64_t get_capacity_bytes() const;
   /// Bytes per second of synced writes. It falls at once when the disk slows.
   double get_write_rate() const { return rate_meter_.get_rate(); }
+  /// Withholds `fraction` of the space that is free now from `append_fragment`, in place of any earlier reservation.
+  void reserve_free_space(double fraction);
+  /// While it is set, new stripes may use the reserved space. Migrations never may.
+  void set_reservation_open(bool is_open) { is_reservation_open_ = is_open; }
 
   // The rest is for the Store.
 
   Duration get_batch_duration() const { return from_seconds(rate_meter_.get_batch_seconds()); }
   /// The bytes that are accepted but not yet synced.
   uint64_t get_backlog_bytes() const { return backlog_bytes_; }
-  uint64_t get_free_bytes() const;
+  uint64_t get_free_bytes(Source source = Source::kNewStripe) const;
+  /// Whether `delete_fragments` is running, and has recently begun or freed a segment.
+  bool is_reclaiming() const;
   /// Any suspension invalidates its iterators.
   const Index& get_index() const { return index_; }
 
   /// Completes once the whole fragment `id` is synced; it replaces an earlier copy. Fails with kNoSpace if the disk is
   /// full, and with kUnavailable if the backlog is.
-  Future<> append_fragment(const wire::FragmentId& id, store::Blocks blocks, uint64_t layout_version);
+  Future<> append_fragment(const wire::FragmentId& id, store::Blocks blocks, uint64_t layout_version,
+                           Source source = Source::kNewStripe);
   /// Does not verify the blocks. Fails with kNotFound if the index lacks `id`, and kDataLoss if the disk fails.
   Future<store::Blocks> read_blocks(wire::FragmentId id, store::BlockRange range);
   /// Reads the fragment and checks it against its checksums.
@@ -67,6 +75,8 @@ class FragmentStorage : public AsyncScope {
   /// While it is set, compaction pauses until no fragment has arrived for some time. That cannot block a flush that
   /// needs the space, since a refused fragment does not count.
   void set_flush_urgent(bool is_urgent) { is_flush_urgent_ = is_urgent; }
+  /// While it is set, `delete_fragments` rewrites segments even for little garbage.
+  void set_short_of_space(bool is_short) { is_short_of_space_ = is_short; }
 
  private:
   struct Segment {
@@ -115,6 +125,9 @@ class FragmentStorage : public AsyncScope {
   /// Of those above kMaxBatchSize, which exceed the limit once other files have filled the file system.
   uint64_t largest_segment_size_ = 0;
   uint64_t used_bytes_ = 0;
+  uint64_t reserved_bytes_ = 0;
+  bool is_reservation_open_ = false;
+  bool is_short_of_space_ = false;
   Epoch highest_epoch_ = 0;
 
   /// The segment that takes the next batch. Its file exists once it is in `segments_`.
@@ -124,6 +137,7 @@ class FragmentStorage : public AsyncScope {
   bool is_writing_ = false;
   bool is_close_requested_ = false;
   bool is_reclaiming_ = false;
+  TimePoint reclaim_progress_time_;
   bool is_flush_urgent_ = false;
   /// When `append_fragment` last accepted a fragment.
   TimePoint last_append_time_;

@@ -142,7 +142,7 @@ Future<> GarbageCollector::send_marks(NodeId holder, Epoch epoch, std::vector<wi
   co_return Ok{};
 }
 
-Future<> GarbageCollector::sweep_stripes(Epoch epoch) {
+Future<> GarbageCollector::sweep_stripes(Epoch epoch, bool is_short_of_space) {
   // The marks of an epoch that began before this object existed may have gone to an earlier process of this node.
   if (epoch <= first_epoch_.value_or(epoch) || epoch <= swept_epoch_) {
     count_probe<"store.skipped_sweep">();
@@ -150,6 +150,7 @@ Future<> GarbageCollector::sweep_stripes(Epoch epoch) {
   }
   swept_epoch_ = epoch;
   absl::erase_if(marks_, [epoch](const auto& mark) { return mark.second < epoch; });
+  storage_.set_short_of_space(is_short_of_space);
   return storage_.delete_fragments([this](const FragmentKey& key) { return is_garbage(key); });
 }
 

@@ -22,7 +22,7 @@ class GarbageCollector : public AsyncScope {
 
   void set_epoch(Epoch epoch);
   Future<> mark_stripes(Epoch epoch, std::vector<wire::Location> stripes);
-  Future<> sweep_stripes(Epoch epoch);
+  Future<> sweep_stripes(Epoch epoch, bool is_short_of_space);
   /// Exempts a fragment that a migration assigns to this node from the sweeps whose marks may predate the assignment.
   void protect_fragment(const FragmentKey& key);
   /// Whether the last sweep has deleted `key`, or would have if it were stored.

@@ -100,6 +100,13 @@ Future<> HolderClient::ping_holder(NodeId holder) {
   co_return Ok{};
 }
 
+void HolderClient::refresh_status(NodeId holder) {
+  if (TimePoint& next_time = peers_[holder].next_ping_time; next_time <= clock_.now() + kMinPingInterval) {
+    next_time = clock_.now();
+    ping_holder(holder).detach();
+  }
+}
+
 void HolderClient::set_departed_nodes(std::vector<NodeId> nodes) {
   for (const NodeId node : nodes) {
     if (!has_departed(node)) {

@@ -63,6 +63,8 @@ class HolderClient : public AsyncScope {
   void record_status(NodeId holder, const wire::HolderStatus& status);
   /// Asks for the holder's status, unless that was done a moment ago. It does not fail.
   Future<> ping_holder(NodeId holder);
+  /// Pings `holder` however recent its last ping was, unless that is still open.
+  void refresh_status(NodeId holder);
 
  private:
   struct Peer {

@@ -15,8 +15,11 @@ namespace {
 constexpr size_t kMinCompetingSetCount = 4;
 /// The advantage that another set needs over the own set.
 constexpr double kOtherSetPenaltySeconds = 0.06;
-/// A full disk costs as much as this many queued fragments more than an empty one.
-constexpr double kFullDiskPenalty = 4;
+/// A half full disk costs as much as this many queued fragments more than an empty one. The cost is proportional to the
+/// ratio of used to free space, so the disks of a set become full together and its stripes stay wide until then.
+constexpr double kHalfFullDiskPenalty = 2;
+/// Above this used fraction of a disk, no space is spent on avoiding a slow holder.
+constexpr double kNearlyFullFraction = 0.75;
 /// A disk below this fraction of the mean rate is used only if a stripe would otherwise lose a parity.
 constexpr double kSlowDiskFraction = 0.125;
 constexpr double kSlowDiskPenaltySeconds = 60;
@@ -26,6 +29,12 @@ constexpr double kMaxAvoidedFraction = 0.125;
 /// How long a holder is not used after it has refused a fragment.
 constexpr Duration kExclusionDuration = 1s;
 constexpr Duration kMinHangDuration = 2s;
+/// Only a report this recent shows that a holder is still full.
+constexpr Duration kFullStatusLifetime = 50ms;
+/// The holders of a set fill up, and regain space in a sweep, within this time of each other.
+constexpr Duration kSpaceSettlingTime = 250ms;
+/// Refusals that are closer together than this belong to one series.
+constexpr Duration kMaxRefusalGap = 5s;
 constexpr Duration kStatusLifetime = 1s;
 /// Fragments that wait this long have found more than one batch ahead of them.
 constexpr Duration kSaturatedDiskLatency = 150ms;
@@ -163,6 +172,14 @@ bool HolderSelector::needs_other_sets(uint64_t pending_bytes, double drain_rate)
   return get_highest_used_fraction(list_own_holders()) > 0.5;
 }
 
+// One small disk that is full leaves the set its space.
+bool HolderSelector::is_nearly_full(const std::vector<NodeId>& holders) const {
+  const auto is_holder_full = [this](NodeId holder) {
+    return get_highest_used_fraction({holder}) >= kNearlyFullFraction;
+  };
+  return 2 * std::ranges::count_if(holders, is_holder_full) > std::ssize(holders);
+}
+
 double HolderSelector::get_highest_used_fraction(const std::vector<NodeId>& holders) const {
   double fraction = 0;
   for (const NodeId holder : holders) {
@@ -202,6 +219,43 @@ void HolderSelector::record_disk_latency(Duration latency) {
   disk_latency_time_ = client_.get_clock().now();
 }
 
+HolderSelector::Space HolderSelector::check_space(NodeId holder, uint64_t size) {
+  const TimePoint now = client_.get_clock().now();
+  Load& load = loads_[holder];
+  const auto report = client_.find_report(holder);
+  if (load.last_refusal_time && (!report || report->time <= *load.last_refusal_time)) {
+    return Space::kUncertain;
+  }
+  if (!report) {
+    return Space::kSufficient;
+  }
+  const uint64_t free_bytes = report->status.free_bytes();
+  if (load.free_bytes_when_full ? free_bytes > *load.free_bytes_when_full + size : free_bytes < size) {
+    load.free_bytes_when_full = load.free_bytes_when_full ? std::nullopt : std::optional(free_bytes);
+    space_change_time_ = now;
+  }
+  // A refusal would leave the other fragments of the stripe as garbage.
+  if (free_bytes >= size + load.relayed_bytes + client_.get_open_writes(holder).byte_count) {
+    return Space::kSufficient;
+  }
+  const bool is_settled = report->time >= space_change_time_ + kSpaceSettlingTime &&
+                          now - report->time <= kFullStatusLifetime && !report->status.is_reclaiming();
+  return free_bytes < size && is_settled ? Space::kFull : Space::kUncertain;
+}
+
+bool HolderSelector::is_excluded(NodeId holder) {
+  return client_.is_suspected(holder) || client_.get_clock().now() < loads_[holder].excluded_until;
+}
+
+bool HolderSelector::poll_full_holders(std::vector<NodeId> holders, uint64_t size) {
+  std::erase_if(holders,
+                [&](NodeId holder) { return is_excluded(holder) || check_space(holder, size) != Space::kUncertain; });
+  for (const NodeId holder : holders) {
+    client_.refresh_status(holder);
+  }
+  return !holders.empty();
+}
+
 std::optional<HolderSelector::Choice> HolderSelector::choose_in_set(uint32_t set_index, uint32_t page_count,
                                                                     double default_rate) {
   const Layout& layout = get_layout(set_index);
@@ -211,16 +265,16 @@ std::optional<HolderSelector::Choice> HolderSelector::choose_in_set(uint32_t set
   for (uint32_t width = std::popcount(layout.writable_slots); width >= min_width;) {
     const StripeShape shape = StripeShape::fit(page_count, width);
     std::vector<std::pair<double, uint32_t>> candidates;
+    const uint64_t size = shape.get_full_block_count() * kPageSize;
     uint32_t usable_count = 0;
     for (SlotMask slots = layout.writable_slots; slots != 0; slots &= slots - 1) {
       const uint32_t slot = std::countr_zero(slots);
-      if (const auto cost =
-              estimate_cost_seconds(layout.members[slot], shape.get_full_block_count() * kPageSize, default_rate)) {
+      if (const auto cost = estimate_cost_seconds(layout.members[slot], size, default_rate)) {
         const auto report = client_.find_report(layout.members[slot]);
         const bool is_slow = report && report->status.write_rate() < kSlowDiskFraction * default_rate;
         candidates.emplace_back(*cost + (is_slow ? kSlowDiskPenaltySeconds : 0), slot);
-        const bool is_avoidable =
-            is_slow && get_used_fraction(report->status) > highest_used_fraction - kMaxAvoidedFraction;
+        const bool is_avoidable = is_slow && highest_used_fraction < kNearlyFullFraction &&
+                                  get_used_fraction(report->status) > highest_used_fraction - kMaxAvoidedFraction;
         usable_count += is_avoidable ? 0 : 1;
       }
     }
@@ -233,6 +287,10 @@ std::optional<HolderSelector::Choice> HolderSelector::choose_in_set(uint32_t set
       }
       return Choice{make_group(set_index, chosen_slots), shape.get_width(), candidates[shape.get_width() - 1].first};
     }
+    if (poll_full_holders(layout.get_writable_nodes(), size)) {
+      count_probe<"store.stripe_awaits_space">();
+      break;
+    }
   }
   return std::nullopt;
 }
@@ -240,7 +298,12 @@ std::optional<HolderSelector::Choice> HolderSelector::choose_in_set(uint32_t set
 std::optional<double> HolderSelector::estimate_cost_seconds(NodeId holder, uint64_t size, double default_rate) {
   const TimePoint now = client_.get_clock().now();
   const Load load = loads_[holder];
-  if (client_.is_suspected(holder) || now < load.excluded_until) {
+  if (is_excluded(holder)) {
+    return std::nullopt;
+  }
+  // A holder that is not chosen sends no replies, so its recovery must be polled.
+  if (check_space(holder, size) != Space::kSufficient) {
+    client_.ping_holder(holder).detach();
     return std::nullopt;
   }
   // The random part breaks ties, so that writers with equal knowledge do not choose the same holders.
@@ -255,18 +318,14 @@ std::optional<double> HolderSelector::estimate_cost_seconds(NodeId holder, uint6
   }
   const wire::HolderStatus& status = report->status;
   const double age_seconds = to_seconds(now - report->time);
-  const bool is_full = status.free_bytes() < size;
-  // A holder that is not chosen sends no replies, so its recovery must be polled.
-  if (is_full || (status.write_rate() < default_rate / 2 && age_seconds > 1)) {
+  if (status.write_rate() < default_rate / 2 && age_seconds > 1) {
     client_.ping_holder(holder).detach();
-  }
-  if (is_full) {
-    return std::nullopt;
   }
   // The other writers probably refill their backlog, so it is assumed to drain at half the disk's rate.
   const double backlog_seconds = static_cast<double>(status.backlog_bytes()) / status.write_rate() - age_seconds / 2;
+  const double used_ratio = get_used_fraction(status) / std::max(1 - get_used_fraction(status), 1e-3);
   return std::max(to_seconds(writes.longest_wait), backlog_seconds) +
-         (bytes + kFullDiskPenalty * get_used_fraction(status) * static_cast<double>(size)) / status.write_rate();
+         (bytes + kHalfFullDiskPenalty * used_ratio * static_cast<double>(size)) / status.write_rate();
 }
 
 std::optional<NodeId> HolderSelector::choose_relay(const std::vector<NodeId>& holders, uint64_t pending_bytes) {
@@ -312,17 +371,27 @@ void HolderSelector::remove_load(NodeId relay, const StripePlacement& stripe) {
 
 void HolderSelector::record_failure(const wire::FragmentOutcome& outcome) {
   const auto code = static_cast<ErrorCode>(outcome.error_code());
-  // A holder whose disk hangs still answers pings, which end a suspicion, so it is excluded for as long as it has hung.
-  if (const Duration wait = client_.get_open_writes(outcome.holder()).longest_wait;
-      code == ErrorCode::kTimeout && wait >= kMinHangDuration) {
-    loads_[outcome.holder()].excluded_until = client_.get_clock().now() + wait;
-  }
-  if (code == ErrorCode::kTimeout || code == ErrorCode::kNoSpace) {
+  const TimePoint now = client_.get_clock().now();
+  if (code == ErrorCode::kTimeout) {
+    // A holder whose disk hangs still answers pings, which end a suspicion, so it is excluded for as long as it has
+    // hung.
+    if (const Duration wait = client_.get_open_writes(outcome.holder()).longest_wait; wait >= kMinHangDuration) {
+      loads_[outcome.holder()].excluded_until = now + wait;
+    }
     client_.suspect_holder(outcome.holder());
+    return;
   }
-  // A conflict is this node's old map, and no fault of the holder.
-  if (code != ErrorCode::kConflict && code != ErrorCode::kTimeout) {
-    loads_[outcome.holder()].excluded_until = client_.get_clock().now() + kExclusionDuration;
+  Load& load = loads_[outcome.holder()];
+  bool is_faulty = code != ErrorCode::kConflict;  // A conflict is this node's old map.
+  if (code == ErrorCode::kNoSpace) {
+    if (!load.last_refusal_time || now - *load.last_refusal_time > kMaxRefusalGap) {
+      load.first_refusal_time = now;
+    }
+    load.last_refusal_time = now;
+    is_faulty = now - load.first_refusal_time > kExclusionDuration;  // It keeps reporting space that it lacks.
+  }
+  if (is_faulty) {
+    load.excluded_until = now + kExclusionDuration;
   }
 }
 

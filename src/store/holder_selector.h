@@ -15,7 +15,7 @@ namespace floe::store {
 
 /// Chooses the placement group of each stripe that this node writes: the holders that are expected to sync it first.
 /// It stays in the node's own set until that is saturated and another is not, and narrows a stripe only if no set can
-/// take it whole.
+/// take it whole. A narrow stripe takes up to 2.4 times the space, so it waits for a holder that may regain space.
 class HolderSelector {
  public:
   HolderSelector(HolderClient& client, Random& random, const Placement& placement, const FragmentStorage& storage)
@@ -31,6 +31,8 @@ class HolderSelector {
   /// Returns one of `holders` that has just reported far fewer than this node's `pending_bytes`, if most have.
   std::optional<NodeId> choose_relay(const std::vector<NodeId>& holders, uint64_t pending_bytes);
   WriteWindow::Competitors get_competitors() const { return sum_writers(list_own_holders()); }
+  /// Whether most of `holders` have too little space for the garbage of abandoned stripes.
+  bool is_nearly_full(const std::vector<NodeId>& holders) const;
 
   /// Accounts for a stripe that `relay` is writing.
   void add_load(NodeId relay, const StripePlacement& stripe);
@@ -52,6 +54,17 @@ class HolderSelector {
     uint64_t relayed_bytes = 0;
     uint32_t relaying_count = 0;
     TimePoint excluded_until;
+    /// The first and the last of the holder's latest series of refusals for lack of space.
+    TimePoint first_refusal_time;
+    std::optional<TimePoint> last_refusal_time;
+    /// What the holder reported when it became full. Absent once it has regained space.
+    std::optional<uint64_t> free_bytes_when_full;
+  };
+  enum class Space : uint8_t {
+    kSufficient,
+    /// Insufficient only by an outdated report, or until open writes or a sweep end.
+    kUncertain,
+    kFull,
   };
   struct Choice {
     uint32_t group = 0;
@@ -70,6 +83,10 @@ class HolderSelector {
   double get_highest_used_fraction(const std::vector<NodeId>& holders) const;
   /// Whether a stripe may go to a set other than the own. It may ping one fixed node of that set.
   bool poll_overflow_set(uint32_t set_index, uint64_t pending_bytes, double drain_rate);
+  Space check_space(NodeId holder, uint64_t size);
+  bool is_excluded(NodeId holder);
+  /// Asks those of `holders` whose space is kUncertain for their status, and returns whether there are any.
+  bool poll_full_holders(std::vector<NodeId> holders, uint64_t size);
   std::optional<Choice> choose_in_set(uint32_t set_index, uint32_t page_count, double default_rate);
   /// Returns nothing if `holder` cannot take a fragment of `size` bytes now.
   std::optional<double> estimate_cost_seconds(NodeId holder, uint64_t size, double default_rate);
@@ -83,6 +100,8 @@ class HolderSelector {
   absl::btree_map<NodeId, Load> loads_;
   /// When each set that has been admitted for overflow was last considered.
   absl::btree_map<uint32_t, TimePoint> overflow_times_;
+  /// When a holder last became full or regained space.
+  TimePoint space_change_time_;
   Duration disk_latency_{};
   TimePoint disk_latency_time_;
 };

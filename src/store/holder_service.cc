@@ -46,7 +46,7 @@ wire::HolderReplyT HolderService::make_reply(NodeId writer, Duration disk_latenc
                      storage_.get_capacity_bytes(), window_.get_in_flight_bytes() != 0,
                      static_cast<uint16_t>(std::min<double>(100 * load, UINT16_MAX)),
                      static_cast<uint32_t>(std::min<uint64_t>(window_.get_pending_bytes() / kPageSize, UINT32_MAX)),
-                     static_cast<uint16_t>(storage_.get_batch_duration() / 1ms)},
+                     static_cast<uint16_t>(storage_.get_batch_duration() / 1ms), storage_.is_reclaiming()},
           .disk_seconds = to_seconds(disk_latency)};
 }
 

@@ -27,6 +27,20 @@ double HolderSpace::get_page_bytes(double share) const {
   return page_bytes;
 }
 
+double HolderSpace::get_degraded_page_bytes() const {
+  double page_bytes = 0;
+  for (const std::vector<double>& sizes : sets_) {
+    const auto survivors_end = sizes.end() - std::min<ptrdiff_t>(store::kMaxParityCount, std::ssize(sizes) - 1);
+    HolderSpace survivors;
+    if (survivors_end - sizes.begin() > store::kMaxParityCount) {
+      survivors.add_set({sizes.begin(), survivors_end});
+    }
+    // The narrowest stripe puts a copy of each page on each of the emptiest holders.
+    page_bytes += std::max(survivors.get_page_bytes(), *std::prev(survivors_end));
+  }
+  return page_bytes;
+}
+
 double HolderSpace::find_share(double page_bytes) const {
   page_bytes = std::min(page_bytes, get_page_bytes());
   // No holder takes more than one copy of the pages.

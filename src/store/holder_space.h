@@ -19,6 +19,8 @@ class HolderSpace {
   double get_page_bytes(double share = std::numeric_limits<double>::infinity()) const;
   /// The bytes that the busiest holder takes of `page_bytes`, or of as many of them as fit.
   double find_share(double page_bytes) const;
+  /// The page bytes that fit even if each set loses its two emptiest holders, or as many as leave it room for a stripe.
+  double get_degraded_page_bytes() const;
 
  private:
   /// Each in ascending order.

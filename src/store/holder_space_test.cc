@@ -39,5 +39,19 @@ TEST(HolderSpaceTest, ShareOfTheOthersGrowsOnceADiskIsFull) {
   EXPECT_DOUBLE_EQ(space.find_share(0), 0);
 }
 
+TEST(HolderSpace, DegradedSetLosesItsEmptiestHoldersButKeepsOneStripe) {
+  const auto get_degraded_bytes = [](std::vector<double> free_sizes) {
+    HolderSpace space;
+    space.add_set(std::move(free_sizes));
+    return space.get_degraded_page_bytes();
+  };
+  EXPECT_EQ(get_degraded_bytes(std::vector<double>(16, 100)), 1120);
+  EXPECT_EQ(get_degraded_bytes({100, 100, 100, 100, 900, 900}), 200);
+  EXPECT_EQ(get_degraded_bytes({0, 100, 100, 100, 100}), 100);
+  EXPECT_EQ(get_degraded_bytes({0, 0, 100, 100}), 0);
+  EXPECT_EQ(get_degraded_bytes({50, 100}), 50);
+  EXPECT_EQ(get_degraded_bytes({100}), 100);
+}
+
 }  // namespace
 }  // namespace floe

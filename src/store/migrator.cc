@@ -287,7 +287,9 @@ Future<> Migrator::copy_fragment(wire::FragmentId id) {
   first_copied_version_ = std::min(first_copied_version_, layout_version);
   Buffer bytes = co_await reader_.obtain_fragment(id, is_urgent_);
   const Result<> result =
-      co_await storage_.append_fragment(id, add_checksums(id, std::move(bytes)), layout_version).as_result();
+      co_await storage_
+          .append_fragment(id, add_checksums(id, std::move(bytes)), layout_version, FragmentStorage::Source::kMigration)
+          .as_result();
   if (!result) {
     co_return make_error(result.error().code, "node {} cannot store {}: {}", client_.get_self(), describe_fragment(id),
                          result.error().message);

@@ -255,8 +255,8 @@ Future<> Store::mark_stripes(Epoch epoch, std::vector<wire::Location> stripes) {
   co_return co_await components_->collector.mark_stripes(epoch, std::move(stripes));
 }
 
-Future<> Store::sweep_stripes(Epoch epoch) {
-  Future<> sweep = components_->collector.sweep_stripes(epoch);
+Future<> Store::sweep_stripes(Epoch epoch, bool is_short_of_space) {
+  Future<> sweep = components_->collector.sweep_stripes(epoch, is_short_of_space);
   components_->scrubber.forget_obsolete_fragments();
   return sweep;
 }

@@ -84,7 +84,8 @@ class Store : public PageStore, public AsyncScope {
   Future<> mark_stripes(Epoch epoch, std::vector<wire::Location> stripes);
   /// Deletes this node's fragments of the stripes that were begun before `epoch` and not marked for `epoch`.
   /// It does nothing for the first epoch that this Store was given, whose marks an earlier process may have received.
-  Future<> sweep_stripes(Epoch epoch);
+  /// With `is_short_of_space`, segments are rewritten even for little garbage.
+  Future<> sweep_stripes(Epoch epoch, bool is_short_of_space = false);
 
   /// Copies, rebuilds or re-codes this node's share of `step`. It is idempotent, and yields the disks and links to
   /// flushes and reads. It fails with kConflict if a holder of the set has another target layout, or on a later call

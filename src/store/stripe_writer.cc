@@ -22,6 +22,8 @@ constexpr uint64_t kLongFlushStripeCount = 16;
 constexpr Duration kFlushStartSpread = 20ms;
 
 constexpr Duration kMinStragglerDelay = 300ms;
+/// An abandoned stripe is garbage until the next stop point, so nearly full disks wait longer for a straggler.
+constexpr double kFullDiskStragglerFactor = 8;
 constexpr Duration kRetryDelay = 20ms;
 constexpr uint32_t kMaxBackoffExponent = 5;
 /// A link counts as the limit of a flush that needs this fraction of its rate.
@@ -178,6 +180,7 @@ Future<WriteWindow::Completion> StripeWriter::attempt_write(wire::Location strip
   // Abandoning a straggler helps only if a stripe can do without it. The delay grows so that some attempt completes.
   if (std::popcount(layout.writable_slots) > static_cast<int>(kMaxParityCount + 1)) {
     request.message.straggler_seconds = get_straggler_seconds(relay.has_value()) * (1 << attempt_index);
+    request.message.straggler_seconds *= selector_.is_nearly_full(target.holders) ? kFullDiskStragglerFactor : 1;
   }
   auto encode = [request, is_relayed = relay.has_value()]() -> Result<std::vector<Blocks>> {
     std::vector<Blocks> fragments = make_data_fragments(request);
