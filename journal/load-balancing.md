@@ -1,0 +1,55 @@
+# Load balancing and fast moves
+
+## Problem
+
+On 64 separate machines the same band took 3.7 to 13.9 ms, and a job ran at the slowest machine's pace. Detaching 8 of them
+stalled it for 13 s where the links need under 3 s: moved tasks faulted their pages in while the leaving nodes flushed the same
+pages over the same links. A detach or a join also scattered the blocks, and every one-task job went to node 0.
+
+## Choices
+
+**What is measured.** With more tasks than cores, a task's wall time includes its siblings' turns, and its CPU time omits a
+competing program. So the host's busy time is divided among its tasks by their CPU times.
+
+**Slow host or heavy tasks.** One placement gives only their product. The model is a least-squares fit in logarithms: a task
+that has moved gives the ratio of two hosts' speeds, and otherwise adjacent tasks are assumed to have similar work. Unequal
+machines are then balanced in one move. Work that jumps exactly at a block's boundary is the worst case, and takes three.
+
+**When to move.** A plan from earlier windows is judged on the next one, and the tasks move once the time that it would have
+saved exceeds the cost of the move. This needs no guess of the job's remaining time.
+
+| Version, in `LoadBalancerTest` | Equal hosts with 25% noise: moves in 10 min | Unequal hosts: moves in 10 min after settling | A move that triples the step time: windows spent there |
+|---|---|---|---|
+| That rule alone | 13 | 5 | 44% |
+| With a margin for the variance of the gain | 0 | 0 | |
+| And an undo that ignores the backoff | | | under 1% |
+
+The wrong guesses: judging on fresh data does not suffice, since the maximum over 64 noisy hosts varies by more than a cheap
+move costs; and a backoff that also delays the undo leaves the job in the bad placement half of the time.
+
+**Other jobs.** A home surveys the hosts under a lock that expires. Without the lock, the jobs of a detached node would all see
+the same idle node. A ledger at one node would need refreshing and recovery; the survey needs neither.
+
+**Limits.** The first version kept a joining node empty, because its dirty limit is 64 pages until its link has been measured.
+A node now reports that limit only once it is known.
+
+**Streaming.** The old host knows a task's pages from its faults, and the new host prefetches them with ordinary requests, so
+the page protocol is unchanged. A fault maps up to 128 pages beyond a band's end, so a page belongs to the nearest write fault at
+or below it. Read-only pages change owner too: a detach drops every copy of the leaving node's pages.
+
+## Results
+
+The machine had a load average of about 50 on 32 cores, so the real runs (one each, at raised priority) are only indications.
+
+| Case | Result |
+|---|---|
+| Simulator: 64 one-core machines of speeds 1 to 3, 512 tasks, 2.5 ms round trip | Steps take 0.69 of the unbalanced time with the barrier, and 0.62 with neighbours |
+| Simulator: one of 5 machines at half speed, 40 tasks | 0.60 and 0.56 |
+| `bench/balance.py --nodes 4 --steps 800`, against MPI, moves included | `uneven` 1.62x with 2 moves; `slow-node` 1.91x with 1 |
+| `bench/balance.py --nodes 4 --cases detach`, 256 MiB at 340 MB/s | Stall 0.91 s, 1.15x the link's time |
+
+## Cores
+
+A task must start inside its share of the cores, because OpenMP reads its affinity once. The node's threads allocate the
+frames, so first touch does not place them. A memory policy on the frame file would miss streamed and prefetched pages, so the node
+calls `migrate_pages` on each bound task. That call has not run on a machine with several NUMA nodes.
