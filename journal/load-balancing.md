@@ -43,8 +43,9 @@ The machine had a load average of about 50 on 32 cores, so the real runs (one ea
 
 | Case | Result |
 |---|---|
-| Simulator: 64 one-core machines of speeds 1 to 3, 512 tasks, 2.5 ms round trip | Steps take 0.69 of the unbalanced time with the barrier, and 0.62 with neighbours |
-| Simulator: one of 5 machines at half speed, 40 tasks | 0.60 and 0.56 |
+| Simulator: 64 one-core machines of speeds 1 to 3, 512 tasks, 2.5 ms round trip | Steps take 0.70 of the unbalanced time with the barrier, and 0.61 with neighbours |
+| Simulator: one of 5 machines at half speed, 40 tasks | 0.60 and 0.61 |
+| Simulator: detach of one of 8 machines, 64 MiB at 340 MB/s, 2.5 ms round trip | The longest step takes 0.225 s, 1.14x the link's time. Processes start instantly there. |
 | `bench/balance.py --nodes 4 --steps 800`, against MPI, moves included | `uneven` 1.62x with 2 moves; `slow-node` 1.91x with 1 |
 | `bench/balance.py --nodes 4 --cases detach`, 256 MiB at 340 MB/s | Stall 0.91 s, 1.15x the link's time |
 

@@ -1,7 +1,9 @@
 """Where tasks run: across jobs, after a change of nodes, and under uneven load. floe-bands fails on any wrong word."""
 
 import collections
+import contextlib
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -26,6 +28,16 @@ def list_task_nodes(cluster, name="bands"):
 
 def run_steps(cluster, step_count):
     cluster.wait_for_step("bands", cluster.get_job("bands")["step_index"] + step_count)
+
+
+@contextlib.contextmanager
+def occupy_node_core(cluster, node):
+    with subprocess.Popen([sys.executable, "-c", "while True: pass"], start_new_session=True) as competitor:
+        try:
+            os.sched_setaffinity(competitor.pid, os.sched_getaffinity(cluster.get_process_group(node)))
+            yield
+        finally:
+            competitor.kill()
 
 
 def test_jobs_that_start_together_spread_over_the_nodes(cluster):
@@ -80,13 +92,9 @@ def test_heavy_tasks_spread_and_keep_their_nodes_across_a_power_on(cluster):
 @needs_cores
 def test_tasks_leave_a_node_whose_core_another_program_uses(cluster):
     cluster.create(2, cores_per_node=1, checkpoint_interval="off")
-    with subprocess.Popen([sys.executable, "-c", "while True: pass"], start_new_session=True) as competitor:
-        try:
-            os.sched_setaffinity(competitor.pid, os.sched_getaffinity(cluster.get_process_group(1)))
-            start_bands(cluster, 6, "--cpu-microseconds", 5000)
-            wait_until(lambda: list_task_nodes(cluster).count(1) < 3, "node 1 gives up tasks")
-        finally:
-            competitor.kill()
+    with occupy_node_core(cluster, 1):
+        start_bands(cluster, 6, "--cpu-microseconds", 5000)
+        wait_until(lambda: list_task_nodes(cluster).count(1) < 3, "node 1 gives up tasks")
     run_steps(cluster, 10)
 
 
@@ -107,3 +115,16 @@ def test_balancing_does_not_pause_a_job_whose_program_was_rebuilt(cluster, tmp_p
     wait_until(lambda: "its tasks stay on their nodes" in cluster.format_logs(), "the home declines a move")
     run_steps(cluster, 10)
     assert cluster.get_job("bands")["state"] == "running"
+
+
+@needs_cores
+def test_ocean_is_bit_identical_after_balancing(cluster):
+    data_directory = "/usr/share/ferret-vis/data"
+    command = [get_program("floe-ocean"), f"--relief={data_directory}/etopo20.cdf", "--steps=1500"]
+    command += [f"--winds={data_directory}/coads_climatology.cdf", f"--output={cluster.directory / 'ocean.nc'}"]
+    cluster.create(2, cores_per_node=1)
+    with occupy_node_core(cluster, 1), occupy_node_core(cluster, 1), occupy_node_core(cluster, 1):
+        output = cluster.run("run", "--name", "ocean", "--tasks", 8, "--", *command).stdout
+    assert "moving tasks" in cluster.format_logs(1000)
+    reference = subprocess.run([*command, "--reference"], check=True, stdout=subprocess.PIPE, text=True).stdout
+    assert re.search(r"sha256=\w+", output)[0] == re.search(r"sha256=\w+", reference)[0]
