@@ -49,6 +49,10 @@ The machine had a load average of about 50 on 32 cores, so the real runs (one ea
 | `bench/balance.py --nodes 4 --steps 800`, against MPI, moves included | `uneven` 1.62x with 2 moves; `slow-node` 1.91x with 1 |
 | `bench/balance.py --nodes 4 --cases detach`, 256 MiB at 340 MB/s | Stall 0.91 s, 1.15x the link's time |
 
+The detach target is missed on separate machines. Detaching two adjacent ones of 16, with 1.9 GB of floe-ocean each, stalled the job
+for 11.7 s in one run, 2.1 times the 5.6 s that a link of 340 MB/s needs. This was not profiled. One thread of those machines
+allocates fresh memory at only 200 to 240 MB/s, and contiguous blocks send most of a leaving node's pages to one receiver.
+
 ## Cores
 
 A task must start inside its share of the cores, because OpenMP reads its affinity once. The node's threads allocate the
