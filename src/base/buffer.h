@@ -18,13 +18,8 @@ class Buffer {
 
   /// Returns uninitialized bytes, aligned to 16 bytes.
   static Buffer allocate(size_t size);
-  /// Returns uninitialized bytes, aligned to a page for direct I/O.
+  /// Returns uninitialized bytes, aligned to a page for direct I/O. Large ones come from the BlockCache.
   static Buffer allocate_aligned(size_t size);
-  /// The sum of the sizes of all calls of `allocate_aligned` in this process.
-  static size_t get_total_aligned_size();
-  /// Like `allocate_aligned`, for many megabytes. Huge pages spare most page faults, and the kernel gets the memory
-  /// back afterwards.
-  static Buffer allocate_huge(size_t size);
   static Buffer copy_from(std::span<const std::byte> bytes);
   static Buffer copy_from(std::string_view text) { return copy_from(std::as_bytes(std::span(text))); }
 

@@ -12,6 +12,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "base/block_cache.h"
 #include "base/system_error.h"
 #include "cli/disk_mount.h"
 #include "cli/json_member_file.h"
@@ -40,8 +41,6 @@ namespace floe::cli {
 namespace {
 
 constexpr Duration kHeapTrimPeriod = 2s;
-/// The buffers that a transfer allocates in that period.
-constexpr uint64_t kMinTransferSize = 128 << 20;
 
 /// Writes the credentials that an invitation carries. An existing revocation list may be newer, and stays.
 Result<> unpack_credentials(const NodeConfiguration& configuration) {
@@ -83,9 +82,8 @@ Result<NodeConfiguration> load_configuration(const NodeCommandOptions& options) 
 Result<> prepare_process() {
   std::signal(SIGPIPE, SIG_IGN);
   // By default glibc returns the buffers of a transfer to the kernel after each burst, and faults them in again.
-  constexpr int kRetainedHeapSize = 512 << 20;
-  constexpr int kMaxHeapBufferSize = 16 << 20;
-  ::mallopt(M_MMAP_THRESHOLD, kMaxHeapBufferSize);
+  constexpr int kRetainedHeapSize = 32 << 20;
+  ::mallopt(M_MMAP_THRESHOLD, kRetainedHeapSize / 2);
   ::mallopt(M_TRIM_THRESHOLD, kRetainedHeapSize);
   ::mallopt(M_ARENA_MAX, 1);  // malloc_trim cannot shrink the end of any other arena.
   spdlog::set_default_logger(spdlog::stderr_logger_mt("floe"));
@@ -100,13 +98,11 @@ Result<> prepare_process() {
   return Ok{};
 }
 
-/// glibc keeps the free pages inside its heaps, so a node's resident size would only ever rise. During a transfer it
-/// would fault them in again at once.
+/// glibc keeps the free pages inside its heaps, so a node's resident size would only ever rise.
 void trim_heap_periodically(Timer& timer) {
-  timer.start(kHeapTrimPeriod, [&timer, initial_size = Buffer::get_total_aligned_size()] {
-    if (Buffer::get_total_aligned_size() - initial_size < kMinTransferSize) {
-      ::malloc_trim(0);
-    }
+  timer.start(kHeapTrimPeriod, [&timer] {
+    ::malloc_trim(0);
+    BlockCache::get_instance().release_idle_blocks();
     trim_heap_periodically(timer);
   });
 }

@@ -114,7 +114,7 @@ Buffer Writeback::allocate_image_storage() {
     if (capture_->image_count * kPageSize < 2 * kImageSlabSize) {
       return Buffer::allocate_aligned(size);
     }
-    spare = Buffer::allocate_huge(divide_rounding_up(kImageSlabSize, size) * size);
+    spare = Buffer::allocate_aligned(divide_rounding_up(kImageSlabSize, size) * size);
   }
   return std::exchange(spare, spare.slice(size, spare.size() - size)).slice(0, size);
 }

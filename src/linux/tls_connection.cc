@@ -197,6 +197,12 @@ Result<size_t> TlsConnection::read(std::span<std::byte> destination) {
   if (is_batching_ && input_.empty() && SSL_pending(ssl_.get()) == 0) {
     return size_t{0};
   }
+  // OpenSSL would free its buffer after every record, and the threads would contend for the heap's lock.
+  if (input_.size() > 3 * kRecordSize) {
+    SSL_clear_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS);
+  } else {
+    SSL_set_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS);
+  }
   size_t size = 0;
   if (const int result = SSL_read_ex(ssl_.get(), destination.data(), destination.size(), &size); result != 1) {
     FLOE_RETURN_IF_ERROR(check_ssl_result(result));

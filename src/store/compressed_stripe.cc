@@ -50,7 +50,8 @@ void gather_pages(const std::byte* unit, uint8_t mask, std::byte* output) {
 /// stripe costs only a few attempts.
 class UnitEncoder {
  public:
-  UnitEncoder(CompressionEffort effort, size_t stripe_size) : effort_(effort), output_(Buffer::allocate(stripe_size)) {}
+  UnitEncoder(CompressionEffort effort, size_t stripe_size)
+      : effort_(effort), output_(Buffer::allocate_aligned(stripe_size)) {}
 
   /// The concatenation of the units that are not raw.
   const std::byte* get_output() const { return output_.data(); }
@@ -180,7 +181,7 @@ Result<Buffer> UnitTable::decode_pages(PageRun run, const Buffer& blocks) const 
   const size_t first_unit = run.first / kUnitPageCount;
   const size_t end_unit = divide_rounding_up(run.end(), kUnitPageCount);
   const size_t base_offset = find_blocks(run).first * kPageSize;
-  const Buffer pages = Buffer::allocate((end_unit - first_unit) * kUnitSize);
+  const Buffer pages = Buffer::allocate_aligned((end_unit - first_unit) * kUnitSize);
   for (size_t index = first_unit; index < end_unit; ++index) {
     const Entry& entry = entries_[index];
     std::byte* const unit = pages.data() + (index - first_unit) * kUnitSize;

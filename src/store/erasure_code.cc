@@ -79,7 +79,7 @@ Buffer extend_with_zeros(const Buffer& bytes, size_t size) {
   if (bytes.size() >= size) {
     return bytes;
   }
-  Buffer extended = Buffer::allocate(size);
+  Buffer extended = Buffer::allocate_aligned(size);
   std::fill(std::ranges::copy(bytes.span(), extended.data()).out, extended.data() + size, std::byte{0});
   return extended;
 }
@@ -92,7 +92,7 @@ Buffer concatenate_buffers(std::span<const Buffer> parts) {
   for (const Buffer& part : parts) {
     size += part.size();
   }
-  Buffer whole = Buffer::allocate(size);
+  Buffer whole = Buffer::allocate_aligned(size);
   std::byte* end = whole.data();
   for (const Buffer& part : parts) {
     end = std::ranges::copy(part.span(), end).out;

@@ -1,0 +1,90 @@
+#include "base/block_cache.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "base/check.h"
+#include "base/pages.h"
+
+namespace floe {
+namespace {
+
+/// A larger block has a mapping of its own.
+constexpr size_t kMaxSharedBlockSize = size_t{16} << 20;
+constexpr size_t kBlockMappingSize = 4 * kMaxSharedBlockSize;
+constexpr size_t kSizeClassesPerDoubling = 8;
+
+std::span<std::byte> map_huge_pages(size_t size) {
+  void* const address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  FLOE_CHECK(address != MAP_FAILED, "cannot map {} bytes for buffers", size);
+  ::madvise(address, size, MADV_HUGEPAGE);  // Small pages are only slower.
+  return {static_cast<std::byte*>(address), size};
+}
+
+void unmap_bytes(std::span<std::byte> bytes) {
+  if (!bytes.empty()) {
+    ::munmap(bytes.data(), bytes.size());
+  }
+}
+
+}  // namespace
+
+BlockCache& BlockCache::get_instance() {
+  constexpr size_t kCachedSizeLimit = size_t{128} << 20;
+  static auto* const instance = new BlockCache(kCachedSizeLimit);
+  return *instance;
+}
+
+std::span<std::byte> BlockCache::allocate_block(size_t size) {
+  const size_t granularity = std::bit_floor(size) / kSizeClassesPerDoubling;
+  size = divide_rounding_up(size, granularity) * granularity;
+  const std::scoped_lock lock(mutex_);
+  if (FreeList& list = free_lists_by_size_[size]; !list.blocks.empty()) {
+    std::byte* const block = list.blocks.back();
+    list.blocks.pop_back();
+    list.idle_count = std::min(list.idle_count, list.blocks.size());
+    cached_size_ -= size;
+    return {block, size};
+  }
+  if (size > kMaxSharedBlockSize) {
+    return map_huge_pages(size);
+  }
+  if (remainder_.size() < size) {
+    unmap_bytes(std::exchange(remainder_, map_huge_pages(kBlockMappingSize)));
+  }
+  return std::exchange(remainder_, remainder_.subspan(size)).first(size);
+}
+
+void BlockCache::free_block(std::span<std::byte> block) {
+  if (const std::scoped_lock lock(mutex_); cached_size_ + block.size() <= cached_size_limit_) {
+    cached_size_ += block.size();
+    free_lists_by_size_[block.size()].blocks.push_back(block.data());
+    return;
+  }
+  unmap_bytes(block);
+}
+
+void BlockCache::release_idle_blocks() {
+  const std::scoped_lock lock(mutex_);
+  for (auto& [size, list] : free_lists_by_size_) {
+    for (std::byte* const block : std::span(list.blocks).first(list.idle_count)) {
+      unmap_bytes({block, size});
+      cached_size_ -= size;
+    }
+    list.blocks.erase(list.blocks.begin(), list.blocks.begin() + static_cast<ptrdiff_t>(list.idle_count));
+    list.idle_count = list.blocks.size();
+  }
+  if (cached_size_ == 0) {
+    unmap_bytes(std::exchange(remainder_, {}));
+  }
+}
+
+size_t BlockCache::get_cached_size() {
+  const std::scoped_lock lock(mutex_);
+  return cached_size_;
+}
+
+}  // namespace floe
