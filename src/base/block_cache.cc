@@ -33,7 +33,7 @@ void unmap_bytes(std::span<std::byte> bytes) {
 }  // namespace
 
 BlockCache& BlockCache::get_instance() {
-  constexpr size_t kCachedSizeLimit = size_t{128} << 20;
+  constexpr size_t kCachedSizeLimit = size_t{256} << 20;
   static auto* const instance = new BlockCache(kCachedSizeLimit);
   return *instance;
 }
