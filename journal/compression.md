@@ -1,0 +1,64 @@
+# Compression
+
+## Problem
+
+A freeze already ran at 1.02 times the roofline of its raw bytes, so only fewer bytes could shorten it. The main job's pages are
+doubles, on which LZ4 alone gains nothing. A page must stay readable without its whole stripe, and older cuts must still open.
+
+## The codec
+
+The input is one time level of floe-ocean after 1,000 steps. Ratios are raw over stored bytes. The prototypes worked on every
+17th block of ETOPO5, and estimated the size of the mask of zero words.
+
+| Prototype, 64 KiB blocks | ETOPO20 | ETOPO5 |
+|---|---|---|
+| First difference, zigzag, byte planes, LZ4 | 1.78 | 1.78 |
+| Second difference instead | 1.79 | 1.82 |
+| And zero words removed first | 1.89 | 1.86 |
+| And Zstandard level 1 instead of LZ4 | 1.91 | 1.87 |
+| And a Huffman table for each plane | 1.97 | 1.93 |
+| No library: bit packing in groups of 8 words, each with its own order | 1.93 | 1.92 |
+| The same with orders up to 7 | 1.93 | 1.92 |
+
+The guess was that high orders would gain much on a smooth field. They do not: most of the gain is land, and the low five bytes
+of an ocean cell are noise. Removing zero words matters because each coast otherwise costs several full-width residuals.
+Bit packing was as good on this data, but finds no repetition, so text and records would have needed a second codec.
+
+Blocks of 16 KiB gave 1.94 in place of 1.97, and of 4 KiB 1.87 with one Huffman table. The unit is 32 KiB, which a random read of one page must
+fetch and decode. As built, in stripes of 2 MiB with their tables and padding, on one thread of a saturated machine, built with GCC:
+
+| Data | Effort | Ratio | Compression, GB/s | Decompression, GB/s |
+|---|---|---|---|---|
+| ETOPO5 state | fast | 1.87 | 0.77 | 1.8 |
+| | thorough | 1.91 | 0.53 | 1.3 |
+| ETOPO20 state | thorough | 1.94 | 0.53 | 1.3 |
+| ETOPO5 coefficients, floats | fast | 3.06 | 0.39 | 1.0 |
+| | thorough | 3.35 | 0.28 | 0.7 |
+| Random bytes | fast | 1 | 22 | |
+| | thorough | 1 | 12 | |
+
+In a profile of a freeze of random pages with no limiters, Zstandard had 0.06 of 4.9 CPU seconds a GB. At 3 MB/s the simulated
+flushes of random pages took the same time as before, within 0.01 s.
+
+## The format
+
+| Option | Verdict |
+|---|---|
+| Holders compress their fragments | Saves no link time, and parity is incompressible. Not built. |
+| A wider `Location`, with a byte offset | Changes every manifest, page entry and segment record, and runs would no longer be arithmetic. Not built. |
+| The stored size in 4 spare bits of the page count | Rounding to sixteenths wastes about 6% of a compressed stripe. Not built. |
+| Count stored blocks, and mark compression in 5 spare bits of the page offset | Built. Coding, repair, migration and the sweep are unchanged. |
+
+Compaction needs to know how much of a stripe is live, and no longer knows its page count. So the 5 bits hold the stored size of a
+page, rounded up. A wholly live stripe therefore never looks sparse, and is not copied again and again.
+
+The cost is a second round trip for the first partial read of a stripe. And beyond the two disks that may be lost, a stripe without its first
+block is unreadable as a whole, where a raw one keeps the pages of its other fragments.
+
+## Rates
+
+The write window counts stored bytes, so that no measured rate depends on the data. It could have bounded the raw bytes too, but then
+a well-compressing flush never fills its path, and its samples read as a slow link. Instead the writer frees the raw pages once they are compressed.
+
+Simulated clients write a word or two in each page, which compresses over 100 times. With compression on, the scripted tests of full disks and
+of the dirty bound would exercise nothing, so they run with it off, as does half of the seeds.

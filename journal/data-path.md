@@ -1,0 +1,97 @@
+# The data path at real rates
+
+## Problem
+
+With no limiters, a hot node's event loop saturated at 1.7 GB/s, and a freeze cost 6.6 to 10.9 CPU seconds a GB. On separate machines
+with 150 MB/s disks it took 1.56 to 2.4 times the roofline. The targets were 3 GB/s each way, 3.5 CPU seconds, and 1.15 to 1.3.
+
+## The compute pool
+
+Functions own their inputs and return a value, so no protocol state is shared between threads. The simulator runs each after a random delay.
+
+A copy of frames cannot own its input. Having coherence await each copy would have added a transient state to the page protocol. Instead
+any conflicting call on `FrameFile` first completes the copy, on its own thread if the pool has not started it.
+
+## Disks
+
+The simulator's times are over the roofline, for 12.5 GB on 16 nodes with links of 340 MB/s. A sync of 40 ms models 250 operations a second.
+
+| `store_benchmark` | 8 ms sync | 40 ms sync |
+|---|---|---|
+| Batches of 12 syncs' time, a target latency of 2 batches, a 64 MiB window | 1.136 | 1.250 |
+| A 256 MiB window, as nodes with 8 GiB for frames have | 1.123 | 1.247 |
+| From there, only: a small writer keeps a window that has grown | 1.125 | 1.250 |
+| That, and a target latency up to 25% longer for a writer that is behind | 1.109 | 1.228 |
+| From the second row, only: a target of 3 batches | 1.123 | 1.240 |
+| That, and batches of 24 syncs' time | 1.088 | 1.227, with 34 rewritten stripes |
+| Chosen: 24 syncs, 2.5 batches, 20% longer, and stragglers get two batches | 1.086 | 1.197 |
+
+A trace of the 40 ms case showed 0.8 s at the end in which the disks were nearly idle, which led to the rule for writers that are behind.
+The rewritten stripes were healthy holders whose long batch had just begun.
+
+What failed: batches of 24 syncs on every disk. A 3 MB/s disk then reported a slowdown too late for its test, and a real even freeze took 4.63 s
+against f58a96d's 4.54. Disks under 50 MB/s keep 12. And a reserve of two large segments left no space on a file system that another program had filled.
+
+Not built: writing a batch during the previous sync, since recovery relies on only the last batch being torn; and preallocated segments, whose
+unwritten extents still need a journal commit at each sync.
+
+On 16 separate machines, with only the first row's changes and the pool, 24.6 GB took 13.6 s, 1.06 times the roofline, against 16.2 s. That is one run each.
+
+## Filling frames
+
+GB/s into a fresh memfd, in blocks of 2 MiB, on a saturated machine:
+
+| Threads | 1 | 4 | 8 |
+|---|---|---|---|
+| `pwrite` | 1.5 to 1.7 | 1.1 to 1.2 | 1.1 |
+| `mmap`, populate, `memcpy`, `munmap` | 0.8 | 0.7 | 0.8 |
+| `UFFDIO_COPY`, a mapping for each block | 1.2 | 1.7 | 1.7 |
+| `UFFDIO_COPY`, a lasting mapping | 1.1 to 1.3 | 2.6 to 2.8 | 3.0 to 3.5 |
+
+The first design ran `pwrite` on the pool, which the inode's lock makes slower than one thread. A lone write still uses it.
+
+## Processor time
+
+`bench/freeze_cpu.py`: 4 GiB on 12 nodes, one shared disk of about 1.2 GB/s, and a load average of 70 to 100 on 32 cores. The versions were
+alternated, twice each. f58a96d is a release build, and the others are at -O2 with the control plane at -O0.
+
+| One hot node, 8 clients | f58a96d | Pool | And huge pages |
+|---|---|---|---|
+| Freeze, GB/s | 0.94, 0.96 | 0.93, 0.88 | 1.31, 1.10 |
+| Its event loop, CPU s/GB | 0.65, 0.70 | 0.17, 0.18 | 0.15, 0.18 |
+| All nodes, CPU s/GB | 5.9, 6.0 | 6.0, 6.6 | 6.2, 6.8 |
+| Read, GB/s | 0.73, 0.58 | 0.73, 0.68 | 0.75, 0.77 |
+| Its event loop, CPU s/GB | 0.74, 0.98 | 0.62, 0.68 | 0.51, 0.57 |
+| **Every node writes** | | | |
+| Freeze, all nodes, CPU s/GB | 4.0, 4.1 | 4.4, 4.4 | 4.3, 5.8 |
+| Read, GB/s | 1.55, 1.46 | 1.45, 1.36 | 2.56, 2.38 |
+
+So the event loop is no longer the limit of a freeze, but **the total did not fall**. Removing the copy before each disk write was expected to
+show, and the pool's wake-ups and the attempts to compress cancel it. On a saturated machine nodes never poll. On an idle one the loop used to poll between
+fragments, and no longer does; these runs cannot show that gain. A profile of the hot freeze, 7.6 CPU seconds a GB under `perf`:
+
+| Part | CPU s/GB |
+|---|---|
+| AES-GCM and TLS | 1.9 |
+| `send` and `recv` | 1.3 |
+| First touch of buffers, which a longer flush amortizes | 0.8 |
+| Wake-ups and `epoll` | 0.7 |
+| Copies, nearly all on the TLS threads | 0.4 |
+| `pread` of the frames | 0.4 |
+| Checksums and parity | 0.4 |
+| Disk writes and syncs | 0.2 |
+
+A relay doubles the first two, and is the difference from the even case. It stays, since it raises the rate of a hot node's link by a quarter.
+
+| Second design | Result |
+|---|---|
+| Keep the heap during a flush, in place of trimming it | Page faults fell from 6.3% to 3.2% of the profile. Replaced by the next. |
+| Buffers in cached huge pages | No gain in processor time: disk I/O costs half as much, but first touches cost more in this virtual machine. Kept for the disk's higher rate. |
+| OpenSSL 3.6, which uses VAES, in place of Debian 12's 3.0 | 5.5 to 4.9 for the hot node, and 4.0 to 3.8 when all write; one run each. It needs no change to Floe. |
+| Kernel TLS | The test kernel lacks it. |
+| A record layer of our own, which would save three copies | Not built: at most 0.4 s, for a hand-written part of TLS. |
+
+## Open
+
+- 3 GB/s has not been shown in either direction: the machine had neither the idle cores nor the disk.
+- `UFFDIO_CONTINUE` takes 0.22 s of the loop for each GB that is read back. Moving it to the pool would make `map` asynchronous.
