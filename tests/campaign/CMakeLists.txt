@@ -5,3 +5,6 @@ target_link_libraries(campaign_recorder PRIVATE floe CLI11::CLI11)
 
 add_executable(campaign_job job.cc)
 target_link_libraries(campaign_job PRIVATE floe)
+
+add_executable(campaign_stencil stencil.cc)
+target_link_libraries(campaign_stencil PRIVATE floe)

@@ -11,18 +11,31 @@ import sys
 import tempfile
 import time
 import traceback
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from campaign import Recording, Violation, check_history, load_history
-from campaign.control_scenarios import CONTROL_SCENARIOS, ControlRound
+from campaign.alarm_scenarios import ALARM_SCENARIOS, AlarmRound
+from campaign.control_scenarios import CONTROL_SCENARIOS
 from campaign.history import Status, ViolationError
 from campaign.network import Network
 from campaign.scenarios import BASIC_SCENARIOS
+from campaign.stencil_scenarios import StencilRound
 from campaign.target import Target
+from campaign.ups import Ups
 from harness import LocalCluster
 
-SCENARIOS = {**CONTROL_SCENARIOS, **BASIC_SCENARIOS}
+
+class CampaignRound(AlarmRound, StencilRound):
+    """A round that can run every scenario."""
+
+
+SCENARIOS: dict[str, Callable[[CampaignRound], None]] = {
+    **CONTROL_SCENARIOS,
+    **BASIC_SCENARIOS,
+    **ALARM_SCENARIOS,
+    "stencil": StencilRound.run_stencil_faults,
+}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -35,6 +48,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--pages", type=int, default=1024, help="the size of the region (default: 1024)")
     parser.add_argument("--memory", metavar="SIZE", help="for `floe up`: less than the region forces paging")
     parser.add_argument("--disk-rate", metavar="RATE", help="for `floe up`: slow disks make faults hit running cuts")
+    parser.add_argument("--cores-per-node", metavar="COUNT", help="for `floe up`: jobs are balanced only with it")
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS), metavar="NAME",
                         help=f"default: {' '.join(SCENARIOS)}")
     parser.add_argument("--directory", type=Path, help="the parent of the cluster's and the history's directories")
@@ -62,7 +76,7 @@ def run_rounds(target: Target, arguments: argparse.Namespace) -> None:
         if time.monotonic() > end_time:
             break
         target.log_message(f"== round {index}: {name}")
-        SCENARIOS[name](ControlRound(target, random.Random(f"{arguments.seed}/{index}"), f"round-{index}"))
+        SCENARIOS[name](CampaignRound(target, random.Random(f"{arguments.seed}/{index}"), f"round-{index}"))
         target.wait_for_state(may_restore=False)
         target.require_progress()
         target.wait_for_redundancy()
@@ -71,12 +85,16 @@ def run_rounds(target: Target, arguments: argparse.Namespace) -> None:
 
 def run_campaign(arguments: argparse.Namespace, network: Network, output_directory: Path) -> list[Violation]:
     """Writes the history and the nodes' logs to `output_directory`. Returns the failure that ended the run, if any."""
-    with LocalCluster(arguments.directory) as cluster:
+    ups = Ups()
+    with ups, LocalCluster(arguments.directory) as cluster:
         timeout = f"{round(arguments.node_timeout * 1000)}ms"
-        limits = {name: value for name in ("memory", "disk_rate") if (value := getattr(arguments, name))}
-        cluster.create(arguments.nodes, node_timeout=timeout, checkpoint_interval="off", **limits)
+        limit_names = ("memory", "disk_rate", "cores_per_node")
+        limits = {name: value for name in limit_names if (value := getattr(arguments, name))}
+        cluster.create(arguments.nodes, node_timeout=timeout, checkpoint_interval="off", ups=ups.url, **limits)
         with Recording(cluster, output_directory, arguments.pages, arguments.seed) as recording:
-            target = Target(cluster, recording, network, arguments.nodes, arguments.node_timeout)
+            target = Target(
+                cluster, recording, network, ups, arguments.nodes, arguments.node_timeout, "cores_per_node" in limits
+            )
             try:
                 run_rounds(target, arguments)
                 return []

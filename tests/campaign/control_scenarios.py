@@ -38,10 +38,10 @@ class ControlRound(Round):
             return self._target.pause_nodes(nodes, includes_clients=self._random.random() < 0.6)
         return self._target.partition_nodes(nodes, "both")
 
-    def _start_readers(self, node: int) -> None:
-        """Makes `node` droppable: it has only read since the last cut, and no job is unfinished at that cut."""
-        self._recording.kill_recorders([node])
-        self._recording.start_recorders([node], is_read_only=True)
+    def _start_readers(self, nodes: Sequence[int]) -> None:
+        """Makes `nodes` droppable: they have only read since the last cut, and no job is unfinished at that cut."""
+        self._recording.kill_recorders(nodes)
+        self._recording.start_recorders(nodes, is_read_only=True)
         self._target.wait_for_jobs()
         self._target.save_checkpoint()
         self._run_load()
@@ -136,7 +136,7 @@ class ControlRound(Round):
     def run_drop(self) -> None:
         """A home and holder that has only read is lost. The writers must continue in the same generation."""
         node, is_kill = self._draw_node_or_leader(), self._random.random() < 0.5
-        self._start_readers(node)
+        self._start_readers([node])
         generation = self._target.get_status()["generation"]
         with contextlib.nullcontext() if is_kill else self._draw_outage([node]):
             if is_kill:
@@ -155,7 +155,7 @@ class ControlRound(Round):
         """A silent reader must be detached, and stay so. A silent writer may be only if no write is lost."""
         node, is_reader = self._draw_node_or_leader(), self._random.random() < 0.6
         if is_reader:
-            self._start_readers(node)
+            self._start_readers([node])
         deadline = DEADLINE_SECONDS if is_reader else 2 * self._target.node_timeout
         with self._target.pause_nodes([node], includes_clients=self._random.random() < 0.6):
             time.sleep(self._random.uniform(0, 2 * self._target.node_timeout))

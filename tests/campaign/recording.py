@@ -147,9 +147,12 @@ class Recording:
         else:
             self._read_only_path.unlink(missing_ok=True)
 
+    def is_read_only(self) -> bool:
+        return self._read_only_path.exists()
+
     def wait_for_progress(self, nodes: Iterable[int], timeout: float = 60.0) -> None:
         """Waits until each recorder on `nodes` completes a new write, or a new read if it may not write."""
-        node_set, since, must_write = set(nodes), time.monotonic_ns(), not self._read_only_path.exists()
+        node_set, since, must_write = set(nodes), time.monotonic_ns(), not self.is_read_only()
         for recorder in self._recorders:
             if recorder.node in node_set:
                 description = f"recorder {recorder.log_path.stem} on node {recorder.node} makes progress"
@@ -170,11 +173,11 @@ class Recording:
         result = self._cluster.run("--json", *arguments, exit_code=None, timeout=COMMAND_TIMEOUT_SECONDS)
         return result.returncode, json.loads(result.stdout)
 
-    def save_cut(self, kind: str, deadline_seconds: Optional[float] = None) -> Json:
+    def save_cut(self, kind: str, deadline_seconds: Optional[float] = None, is_alarm: bool = False) -> Json:
         """Runs `kind`, which is checkpoint or freeze, and returns its report, whatever the result."""
         start = time.monotonic_ns()
         options = [] if deadline_seconds is None else [f"--deadline={round(deadline_seconds * 1000)}ms"]
-        exit_code, report = self._run_command(kind, *options)
+        exit_code, report = self._run_command(kind, *options, *(["--alarm"] if is_alarm else []))
         deadline = None if deadline_seconds is None else round(deadline_seconds * SECOND)
         result = report.setdefault("result", "failed")
         self.add_event(kind, start, result=result, cut=report.get("cut"), deadline=deadline)

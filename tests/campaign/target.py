@@ -7,13 +7,15 @@ import shutil
 import signal
 import subprocess
 import time
+import tomllib
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Optional
 
 from campaign.history import SECOND
-from campaign.network import Network
+from campaign.network import Links, Network
 from campaign.recording import Recording
+from campaign.ups import Ups
 from harness import LocalCluster, get_program, wait_until
 from harness.cluster import Json
 from harness.processes import make_environment
@@ -29,9 +31,17 @@ class Target:
     """`nodes` are those that must be active after a recovery. Unmet expectations raise AssertionError or a timeout."""
 
     def __init__(
-        self, cluster: LocalCluster, recording: Recording, network: Network, node_count: int, node_timeout: float
+        self,
+        cluster: LocalCluster,
+        recording: Recording,
+        network: Network,
+        ups: Ups,
+        node_count: int,
+        node_timeout: float,
+        has_dedicated_cores: bool,
     ) -> None:
-        self.cluster, self.recording, self._network = cluster, recording, network
+        self.cluster, self.recording, self._network, self.ups = cluster, recording, network, ups
+        self.has_dedicated_cores = has_dedicated_cores
         self.nodes = list(range(node_count))
         self.node_timeout = node_timeout
         self.pinned_cut: Optional[int] = None
@@ -66,7 +76,8 @@ class Target:
     def format_status(self) -> str:
         status = self.get_status()
         states = {node["id"]: node["state"] for node in status["nodes"]}
-        return f"{status['state']} ({status.get('reason', status.get('error'))}), nodes {states}, {status.get('jobs')}"
+        reason = status.get("reason") or status.get("unprotected_reason") or status.get("error")
+        return f"{status['state']} ({reason}), nodes {states}, {status.get('jobs')}"
 
     # Faults
 
@@ -81,7 +92,7 @@ class Target:
         finally:
             self.recording.signal_recorders(client_nodes, signal.SIGCONT)
             time.sleep(0.1)  # The clients run first, on mappings that their node has had no chance to revoke.
-            self.cluster.resume_nodes(*nodes)
+            self.cluster.resume_nodes(*set(nodes).intersection(self.cluster.list_started_nodes()))
             self.recording.add_event("pause", start, nodes=list(nodes))
             self.log_message(f"resumed {nodes}")
 
@@ -91,12 +102,30 @@ class Target:
 
         `direction` is inbound, outbound or both.
         """
-        hosts = {node["id"]: node["address"].partition(":")[0] for node in self.cluster.get_status()["nodes"]}
+        hosts = self._read_hosts()
         peers = [node for node in hosts if isolates_each or node not in nodes]
         outbound = {(hosts[node], hosts[peer]) for node in nodes for peer in peers if peer != node}
         inbound = {(destination, source) for source, destination in outbound}
         links = {"inbound": inbound, "outbound": outbound, "both": inbound | outbound}[direction]
         self.log_message(f"partition {nodes}, direction={direction}, isolates_each={isolates_each}")
+        with self._drop_packets(links):
+            yield
+
+    @contextlib.contextmanager
+    def break_link(self, first_node: int, second_node: int) -> Iterator[None]:
+        hosts = self._read_hosts()
+        self.log_message(f"break the link between {first_node} and {second_node}")
+        with self._drop_packets({(hosts[first_node], hosts[second_node]), (hosts[second_node], hosts[first_node])}):
+            yield
+
+    def _read_hosts(self) -> dict[int, str]:
+        """Reads the configuration files, since a status request would delay a fault that must race an alarm."""
+        configurations = [tomllib.loads(path.read_text()) for path in self.cluster.directory.glob("node*/node.toml")]
+        return {node["id"]: node["address"].partition(":")[0] for node in configurations}
+
+    @contextlib.contextmanager
+    def _drop_packets(self, links: Links) -> Iterator[None]:
+        hosts = self._read_hosts()
         host_by_group = {self.cluster.get_process_group(node): hosts[node] for node in self.nodes}
         with self._network.drop_packets(links, host_by_group):
             yield
@@ -140,19 +169,23 @@ class Target:
 
     # Recovery
 
+    def cycle_power(self, wiped_nodes: Sequence[int] = ()) -> None:
+        """Kills the machines that still run, wipes the disks of `wiped_nodes` and powers on."""
+        if started_nodes := self.cluster.list_started_nodes():
+            self.kill_machines(started_nodes)
+        for node in wiped_nodes:
+            self.replace_disk(node, "empty")
+        self.require_success("power on", self.recording.restore_cut(is_power_on=True))
+        self.start_recorders(self.nodes)
+
     def start_services(self, delays: Mapping[int, float]) -> None:
         """Powers on without `floe up`: starts each node after its delay in seconds, and records the restore."""
         self.log_message(f"start the nodes after { {node: round(delay, 1) for node, delay in delays.items()} } s")
         start = time.monotonic_ns()
         self.start_recorders(self.nodes)
-
-        def get_running_status() -> Optional[Json]:
-            status = self.get_status()
-            return status if status["state"] == "running" else None
-
         with concurrent.futures.ThreadPoolExecutor(len(delays)) as executor:
             starts = executor.map(self._start_service, delays.keys(), delays.values())
-            status = wait_until(get_running_status, "the power-on ends", RECOVERY_TIMEOUT_SECONDS)
+            status = self.wait_for_status("running")
             self.recording.add_restore_event(start, self.require_success("power on", status))
             list(starts)
 
@@ -209,6 +242,18 @@ class Target:
                 self.require_success("restore", self.recording.restore_cut())
                 may_restore = False
             time.sleep(0.2)
+
+    def wait_for_status(self, state: str, timeout: float = RECOVERY_TIMEOUT_SECONDS) -> Json:
+        """Returns the first status with `state`. Unlike `wait_for_state`, it runs no other command."""
+
+        def get_matching_status() -> Optional[Json]:
+            status = self.get_status()
+            return status if status["state"] == state else None
+
+        return wait_until(get_matching_status, f"the cluster is {state}", timeout)
+
+    def wait_for_protection(self) -> None:
+        wait_until(lambda: self.get_status().get("protected") is True, "it is PROTECTED", RECOVERY_TIMEOUT_SECONDS)
 
     def require_progress(self) -> None:
         """Every client must work, and every page must be readable."""

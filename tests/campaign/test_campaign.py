@@ -12,6 +12,7 @@ SCENARIO_GROUPS = [
     "freeze restore detach power-cut power-cut-disk-loss rollback",
     "short-pause long-pause short-partition long-partition reader-loss",
     "fencing kill kill-process kill-disk-loss interrupted-restore interrupted-detach",
+    "alarm alarm-laptop stencil",
 ]
 
 
