@@ -137,6 +137,11 @@ void Directory::start_transfer(NodeId requester, const wire::OwnershipRequestT& 
     return;
   }
   const auto [run, owner] = find_settled_prefix(get_message_run(request));
+  if (request.is_claim && owner != NodeId::kNone) {
+    count_probe<"coherence.claim_refused">();
+    messenger_.send(requester, wire::OwnershipGrantT{.first_page = run.first});
+    return;
+  }
   if (run.count == 0) {
     count_probe<"coherence.transfer_waits_for_transfer">();
     transfer_waiters_.wait(run.first, [this, requester, request] { start_transfer(requester, request); });

@@ -129,8 +129,22 @@ void FaultHandler::resolve_fault(Thread& thread, const PageFault& fault, PageRun
   for (const PageIndex page : thread.held_pages) {
     pages_.holds.hold(page, get_hold_time(thread.refault_count));
   }
-  access_.prefetch(thread.predictor.get_prefetch_run(access_.get_region(fault.page)), fault.access,
-                   thread.predictor.get_request_page_count());
+  request_next_pages(thread, fault, run);
+}
+
+void FaultHandler::request_next_pages(Thread& thread, const PageFault& fault, PageRun run) {
+  const PageRun region = access_.get_region(fault.page);
+  PageRun prefetch_run = thread.predictor.get_prefetch_run(region);
+  if (thread.request->is_first_write) {
+    access_.claim_surrounding_pages(fault.page);
+    // A page that a claim did not get belongs to another node's partition.
+    prefetch_run = pages_.table.take_while(prefetch_run,
+                                           [](PageIndex /*page*/, const PageEntry& entry) { return entry.is_owned(); });
+  }
+  access_.prefetch(prefetch_run, fault.access, thread.predictor.get_request_page_count());
+  if (prefetch_run.count == 0 && pages_.table[fault.page].role == Role::kReader) {
+    access_.prefetch(thread.sweeps.record_fault(run, region), Access::kRead);
+  }
 }
 
 PageRun FaultHandler::restore_chunk_access(const PageFault& fault, PageRun run) {

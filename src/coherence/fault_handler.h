@@ -10,6 +10,7 @@
 #include "coherence/page_access.h"
 #include "coherence/run_predictor.h"
 #include "coherence/stride_predictor.h"
+#include "coherence/sweep_predictor.h"
 #include "coherence/working_sets.h"
 
 namespace floe {
@@ -35,6 +36,7 @@ class FaultHandler : public AsyncScope {
   struct Thread {
     RunPredictor predictor;
     std::array<StridePredictor, 2> strides_by_access;
+    SweepPredictor sweeps;
     std::vector<PageIndex> held_pages;  ///< In ascending order.
     std::array<PageIndex, 4> recent_pages{};
     /// The consecutive faults on recent pages, which suggest that the instruction did not retire.
@@ -50,6 +52,8 @@ class FaultHandler : public AsyncScope {
   void handle_fault(const PageFault& fault);
   void keep_lower_holds(Thread& thread, PageIndex page);
   void resolve_fault(Thread& thread, const PageFault& fault, PageRun run);
+  /// Requests the pages that `thread` is expected to need after `run`, which `fault` got.
+  void request_next_pages(Thread& thread, const PageFault& fault, PageRun run);
   /// Maps the dirty pages on both sides of `run`, within its chunk. Returns `run` extended by those after it.
   PageRun restore_chunk_access(const PageFault& fault, PageRun run);
   void map_run(const PageFault& fault, PageRun run);

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/probe.h"
+#include "coherence/claim_predictor.h"
 
 namespace floe {
 
@@ -38,6 +39,7 @@ void PageAccess::acquire(std::shared_ptr<AccessRequest> request) {
   }
 
   const PageEntry& entry = pages_.table[page];
+  request->is_first_write = access == Access::kWrite && entry.is_owned() && entry.storage == Storage::kZero;
   while (!entry.allows(access)) {
     if (entry.is_unreadable) {
       return complete(*request, make_error(ErrorCode::kDataLoss, "the page at address {:#x} is unreadable",
@@ -90,6 +92,15 @@ void PageAccess::prefetch(PageRun range, Access access, uint64_t request_page_co
         (!entry.is_owned() || (entry.storage == Storage::kZero && !std::exchange(has_allocated, true)))) {
       advance({page, std::min({range.end() - page, get_chunk_end(page) - page, request_page_count})}, access,
               Urgency::kPrefetch);
+    }
+  }
+}
+
+void PageAccess::claim_surrounding_pages(PageIndex page) {
+  if (level_ < StopLevel::kTransfersStopped) {
+    for (const PageRun run : predict_claims(pages_.table, page, get_region(page))) {
+      count_probe<"coherence.claim">();
+      requester_.claim_pages(run);
     }
   }
 }

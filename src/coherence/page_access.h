@@ -26,6 +26,8 @@ struct AccessRequest {
   Function<void(Result<PageRun>)> on_ready;
   /// None if the node itself needs the page, and will not change it.
   std::optional<ClientId> client;
+  /// Set by `acquire` if this is a write, and the first page had not been written or was discarded.
+  bool is_first_write = false;
 };
 
 /// Drives a local access through the protocol until its page allows it.
@@ -41,6 +43,9 @@ class PageAccess : public AsyncScope {
   /// writable. Does nothing during a stop, or if frames or dirty credit are scarce. Only for the `on_ready` of a
   /// request for the same access, in whose region `range` lies.
   void prefetch(PageRun range, Access access, uint64_t request_page_count = kMaxRunPageCount);
+  /// Claims untouched pages around `page`; see `predict_claims`. Does nothing during a stop. Only for the `on_ready` of
+  /// a request to write `page`.
+  void claim_surrounding_pages(PageIndex page);
   /// `page` is in a region.
   PageRun get_region(PageIndex page) const { return get_region_pages(regions_, page); }
   /// Fails with kInvalidArgument unless the `size` bytes at `offset` of the space lie inside one region.

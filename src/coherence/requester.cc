@@ -22,7 +22,7 @@ bool is_valid_grant(const wire::WithPayload<wire::OwnershipGrantT>& grant, PageR
     next_page = part.end();
     payload_size += extent.has_data() ? part.get_byte_count() : 0;
   }
-  return next_page != requested_run.first && payload_size == grant.payload.size();
+  return (next_page != requested_run.first || !grant.message.needs_commit) && payload_size == grant.payload.size();
 }
 
 }  // namespace
@@ -180,6 +180,20 @@ void Requester::request_zeroed_pages(PageRun window, std::function<void(PageRun)
   messenger_.send(homes_.get_page_home(run.first),
                   wire::OwnershipRequestT{
                       .first_page = run.first, .page_count = static_cast<uint32_t>(run.count), .is_discard = true});
+}
+
+void Requester::claim_pages(PageRun run) {
+  const NodeId home = homes_.get_page_home(run.first);
+  const auto set_hints = [this, run, home](PageRun /*granted_run*/) {
+    for (const PageIndex page : run.get_pages()) {
+      if (PageEntry& entry = pages_.table[page]; entry.role == Role::kNone && entry.peer == NodeId::kNone) {
+        entry.peer = home;
+      }
+    }
+  };
+  open_request({.run = run, .on_granted = set_hints}, Awaiting::kOwnershipGrant);
+  messenger_.send(home, wire::OwnershipRequestT{
+                            .first_page = run.first, .page_count = static_cast<uint32_t>(run.count), .is_claim = true});
 }
 
 void Requester::open_request(const OpenRequest& request, Awaiting awaiting) {

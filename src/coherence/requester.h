@@ -28,6 +28,9 @@ class Requester : public AsyncScope {
   /// Requests ownership of a prefix of `window`, whose first page is idle and not owned, without its contents.
   /// `on_granted` is called before the waiters of the pages run, unless the request is abandoned.
   void request_zeroed_pages(PageRun window, std::function<void(PageRun)> on_granted);
+  /// Requests ownership of the untouched prefix of `run`, whose pages are idle, absent and in one chunk. The other
+  /// pages get their home as a hint of their owner, so that they are not claimed again.
+  void claim_pages(PageRun run);
 
   /// `observer` is called before the copies of an invalidated run are dropped.
   void set_invalidation_observer(Function<void(PageRun)> observer) { on_invalidation_ = std::move(observer); }

@@ -2,15 +2,11 @@
 
 #include <algorithm>
 
-#include "coherence/local_pages.h"
-
 namespace floe {
 namespace {
 
 /// Enough to keep the thread, and the event loops and link threads of both nodes, busy at once.
 constexpr uint64_t kMaxPrefetchPageCount = 16 * kMaxRunPageCount;
-/// Longer than most halos.
-constexpr uint64_t kLongScanPageCount = 4 * kMaxRunPageCount;
 constexpr uint64_t kShortRunPageCount = 32;
 /// More than a stream has while its window grows.
 constexpr uint64_t kMinShortRunCount = 12;
@@ -79,9 +75,12 @@ PageRun RunPredictor::get_prefetch_run(PageRun region) const {
             std::min({stream.fetched_page_count / 2, kMaxPrefetchPageCount, std::max(region.end(), first) - first})};
   }
   const bool is_long_read = stream.access == Access::kRead && stream.fetched_page_count >= kLongScanPageCount;
-  const PageIndex limit = first + std::min(stream.fetched_page_count / (is_long_read ? 2 : 8), kMaxPrefetchPageCount);
-  // An aligned end advances by whole windows, so no request is split.
-  return {first, std::clamp(limit - limit % kMaxRunPageCount, first, region.end()) - first};
+  return get_aligned_prefetch_run({first, stream.fetched_page_count / (is_long_read ? 2 : 8)}, region);
+}
+
+PageRun get_aligned_prefetch_run(PageRun run, PageRun region) {
+  const PageIndex limit = run.first + std::min(run.count, kMaxPrefetchPageCount);
+  return {run.first, std::clamp(limit - limit % kMaxRunPageCount, run.first, region.end()) - run.first};
 }
 
 }  // namespace floe

@@ -2,9 +2,15 @@
 
 #include <array>
 
-#include "coherence/page_table.h"
+#include "coherence/local_pages.h"
 
 namespace floe {
+
+/// Longer than most halos.
+inline constexpr uint64_t kLongScanPageCount = 4 * kMaxRunPageCount;
+
+/// Returns a bounded prefix of `run` inside `region`. Its end advances by whole windows, so no request is split.
+PageRun get_aligned_prefetch_run(PageRun run, PageRun region);
 
 /// Sizes the window of each fault of one thread.
 ///
