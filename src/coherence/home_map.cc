@@ -19,6 +19,8 @@ void HomeMap::set_homes(std::vector<NodeId> homes) {
   home_by_shard_.assign(kShardCount, NodeId::kNone);
 }
 
+bool HomeMap::is_home(NodeId node) const { return std::ranges::find(homes_, node) != homes_.end(); }
+
 NodeId HomeMap::get_home(uint64_t key) const {
   const uint64_t shard = mix_bits(key) % kShardCount;
   NodeId& home = home_by_shard_.at(shard);

@@ -16,6 +16,7 @@ class HomeMap {
   /// Replaces the set of homes, which is not empty.
   void set_homes(std::vector<NodeId> homes);
 
+  bool is_home(NodeId node) const;
   /// The home of the shard that `key` hashes to.
   NodeId get_home(uint64_t key) const;
   NodeId get_page_home(PageIndex page) const { return get_home(get_chunk(page)); }

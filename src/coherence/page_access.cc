@@ -97,7 +97,7 @@ void PageAccess::prefetch(PageRun range, Access access, uint64_t request_page_co
 }
 
 void PageAccess::claim_surrounding_pages(PageIndex page) {
-  if (level_ < StopLevel::kTransfersStopped) {
+  if (level_ < StopLevel::kTransfersStopped && requester_.may_claim_pages()) {
     for (const PageRun run : predict_claims(pages_.table, page, get_region(page))) {
       count_probe<"coherence.claim">();
       requester_.claim_pages(run);

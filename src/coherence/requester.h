@@ -31,6 +31,8 @@ class Requester : public AsyncScope {
   /// Requests ownership of the untouched prefix of `run`, whose pages are idle, absent and in one chunk. The other
   /// pages get their home as a hint of their owner, so that they are not claimed again.
   void claim_pages(PageRun run);
+  /// False for a node that is no home, such as a battery node: it can be dropped only while it owns no page.
+  bool may_claim_pages() const { return homes_.is_home(messenger_.get_self()); }
 
   /// `observer` is called before the copies of an invalidated run are dropped.
   void set_invalidation_observer(Function<void(PageRun)> observer) { on_invalidation_ = std::move(observer); }
