@@ -42,8 +42,8 @@ class FirstTouch : public ScriptedCluster {
   }
 };
 
-/// Each row has 8 fields of 32 pages, which are accessed together.
-uint64_t get_interleaved_offset(uint64_t index) { return index / 256 * 256 + index % 8 * 32 + index % 256 / 8; }
+/// Each row has 8 fields of 32 pages, which are accessed together, in an order that has no constant stride.
+uint64_t get_interleaved_offset(uint64_t index) { return index / 256 * 256 + index * 3 % 8 * 32 + index % 256 / 8; }
 
 TEST_F(FirstTouch, ShortInterleavedStreams) {
   EXPECT_LT(count_round_trips(kNode1, list_offsets(kPageCount, get_interleaved_offset)), 8 * kChunkCount);

@@ -41,6 +41,9 @@ void append_claimable_runs(PageTable& table, PageRun range, std::vector<PageRun>
 }  // namespace
 
 std::vector<PageRun> predict_claims(PageTable& table, PageIndex page, PageRun region) {
+  if (region.count <= kChunkPageCount) {
+    return {};  // All its writers share one chunk, so the first would claim the pages of the others.
+  }
   const PageRun chunk = get_chunk_at_distance(page, 0, region);
   PageIndex lowest_page = page;
   uint64_t owned_count = 0;
