@@ -77,6 +77,40 @@ The second run, on 16f8040, lost nothing either, and no node hung. Against the f
 
 These are single runs on different machines, so the slower even freeze may be the links'. It was not profiled.
 
+## A round trip of 2 ms
+
+16 virtual machines of 4 cores, with disks capped at 150 MB/s. Their processors differ by a factor of two, their links are tunnels
+on their own cores, and one job's speed varies by a third within a minute. Floe's speeds are from the step index in `floe status`.
+The peer is `tcp_peer` with 64 ranks. [first-touch.md](first-touch.md) has the start and the end of a job.
+
+| Steps a second | Floe | Peer | Ratio of means |
+|---|---|---|---|
+| ETOPO5, 32 tasks and ranks, 4821626 | 108 | 134 | 0.81 |
+| ETOPO5, 64 tasks, a733c03 with claims, alternating, samples of 2 s | 104, 126, 171, 112, 142, 130 | 162, 207, 172 | 0.72 |
+| Jacobi 8192, 64 tasks, no balancing, 4c3cf0e with claims | 114, 101 | 108, 147 | 0.84 |
+| ETOPO5 refined 3 times, 256 tasks, the same build, before the balancer's move | 34.3 | 28.2, 28.2, 32.8 | 1.15 |
+| The same run after the move, which came after 50 s | 36.8 | | 1.24 |
+
+So the targets of 0.9 and 1.3 are missed.
+
+- Wrong guess: round trips remain in a step. An earlier 112 against 190 was of a build whose floe-ocean still used the global
+  barrier. With neighbours, system call traces of all 16 machines show one push to each neighbour in each step.
+- Wrong guess: polling starves the tasks. It takes 1.3 cores of each machine, but the means of six samples were 131 steps a second
+  by default, 130 with tasks bound to cores, 126 with no polling in the node, and 134 with none at all. Bound tasks with no polling
+  made 65 to 87.
+- The node's own work is in series with the step. From dropping a copy to the last `sendto` takes 0.3 to 0.8 ms. On a slow machine a
+  band takes 2.9 ms, and the node about 1.3 ms a step for both neighbours, of which `fallocate` is 0.3 and `pwrite` 0.25. That is about
+  60% of the 2.1 ms by which a step exceeds the peer's. The rest is not explained.
+
+With 4c3cf0e and claims, and floe-ocean refined 7 times, one run each:
+
+| | Result |
+|---|---|
+| Checkpoint of 19 GB | 5.2 s, in which the job lost about 4.2 s. Its images need up to 1.2 GB of fresh memory on each machine, the probable cause. |
+| Freeze of 18.4 GB, half of it discarded | 3.4 s; predicted 21.3 s |
+| Detach of two adjacent machines with 1.9 GB each | The job stalled 11.7 s. A link of 340 MB/s needs 5.6 s. |
+| Two freezes of 12.6 GB from `floe-workload fill`, disks also capped at 250 operations a second | 8.6 s each; predicted 15.9 s |
+
 ## Open
 
 - The prediction was 277 s for the first freeze, which took 17 s. It exceeded the deadline while the dirty limits were far from reached.

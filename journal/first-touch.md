@@ -1,0 +1,53 @@
+# First touch
+
+## Problem
+
+On [16 machines with a 2 ms round trip](separate-machines.md#a-round-trip-of-2-ms), `floe-ocean --refine 7` (1.9 GB a node)
+took 60 s to initialize and 33 s for its first time step, with idle cores. Later steps take 0.19 s.
+
+- A row's seven coefficient fields are written together. Each is a stream of 30 pages, whose window doubles from one page:
+  about six round trips for each stream, and no stream lasts long enough to prefetch.
+- The coefficients of land are never written. The first step read those pages, a few at a time, from their homes.
+  The first guess, that writes after `floe_discard` were slow, was wrong: the step was as slow with no cut before it.
+- Task 0 reads the result in the same interleaved way. That step had not ended after 45 s, for ETOPO5 unrefined.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Longer windows for every fault | Not built. A window is made dirty, so it needs frames and credit, and it takes a neighbour's written pages. |
+| The home gives a chunk to its first writer | Not built. One write to a header would take 511 pages, and each chunk would still wait for a round trip. |
+| Claims: a request for untouched pages only, which the home may refuse | Chosen. A claimed page has no frame and no credit, and moves to another writer like any page. |
+| Prefetch ahead of reads that ascend only roughly | Chosen, for the first pass over 2 MiB or more, so that halos are unaffected. |
+
+Round trips of one thread over 64 MiB, in the simulator (`sim/first_touch_test.cc`):
+
+| Pattern | Without claims | With claims |
+|---|---|---|
+| Sequential | 79 | 20 |
+| Sequential, a read before each write | 141 | 34 |
+| Eight interleaved streams of 32 pages | 945 | 45 |
+| 4,096 random pages | 2,986 | 285 |
+
+On the 16 machines, one run each:
+
+| | Before | Claims | Claims and sweeps |
+|---|---|---|---|
+| Initialization | 60 s | 14 s | 16 s |
+| First time step | 33 s | under 1.2 s | under 1.2 s |
+| Output step, unrefined | over 45 s | | 9 s |
+
+Nodes now fill 65 to 170 MB/s each. On these virtual machines a plain `fallocate` of fresh memory gets 200 to 260 MB/s from one
+thread, and 590 to 930 MB/s from four. Frames are allocated on the event loop, so parallel allocation might gain up to three times
+there. It was not tried again after it [lost on one machine](remote-memory.md).
+
+## What failed
+
+- A laptop that had claimed pages could not be dropped after its written pages had moved on. Only homes claim now.
+- In a region of one chunk, the first writer claimed every other task's pages. Nothing is claimed there now.
+- The first interleaved test passed without claims, because its fields had a constant stride, which is prefetched.
+
+## Open
+
+Where nodes write alternate pages, one that runs ahead claims the pages of the others, which then take three hops in place of
+two. That was not timed. The Promela model has no refused claim; the simulator's seeds reach it.
