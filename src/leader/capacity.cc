@@ -17,6 +17,11 @@ constexpr size_t kMaxLockstepHolderCount = 12;
 constexpr double kMaxFillFraction = 0.9;
 /// Writers stall earlier, so that disks full of sparse stripes have room to compact them.
 constexpr double kMaxWriterFillFraction = 0.85;
+/// Busy disks are ahead of the completed stripes by a batch, which takes at least this long: half of the running one is
+/// written, and a synced fragment waits half a batch for the last of its stripe.
+constexpr double kDiskBatchSeconds = 0.1;
+/// Writers that have stalled for this part of the recent time have filled the disks' queues.
+constexpr double kSaturatedStallFraction = 0.1;
 /// For the start of a command, and for the way of its request to the leader and of the reply back.
 constexpr Duration kRequestTime = 40ms;
 
@@ -138,6 +143,7 @@ Duration predict_flush_time(const LeaderContext& context, const PageCounts& adde
   const std::vector<NodeId> nodes = list_participants(context.get_record());
   std::vector<FlushLoad> loads;
   double total_bytes = kPageSize;
+  bool is_saturated = false;
   for (const NodeId node : nodes) {
     const wire::NodeReportT& report = context.monitor.get_report(node);
     const uint64_t page_count = report.dirty_forecast_count + (added_credit.contains(node) ? added_credit.at(node) : 0);
@@ -146,11 +152,14 @@ Duration predict_flush_time(const LeaderContext& context, const PageCounts& adde
                      .shared_drain_rate = std::max(1.0, report.shared_drain_rate),
                      .latency_seconds = report.flush_latency_seconds});
     total_bytes += loads.back().byte_count;
+    is_saturated |= report.is_short_of_credit && report.credit_stall_fraction >= kSaturatedStallFraction;
   }
   // The other disks take the share of those that are full, or become so.
   const double slowdown = measure_free_space(context, 1).find_share(total_bytes) / get_even_share(context, total_bytes);
-  const double seconds =
-      predict_drain_seconds(std::move(loads), get_cluster_drain_rate(context) / std::max(1.0, slowdown));
+  double seconds = predict_drain_seconds(loads, get_cluster_drain_rate(context) / std::max(1.0, slowdown));
+  if (is_saturated) {
+    seconds = std::max(seconds - kDiskBatchSeconds, predict_drain_seconds(loads, std::numeric_limits<double>::max()));
+  }
   // A cut commits twice, and its broadcasts, manifests and root take about as long as a third commit.
   return from_seconds(kPredictionMargin * (seconds + 3 * to_seconds(context.broadcaster.get_commit_time())));
 }
