@@ -113,7 +113,6 @@ class Writeback : public AsyncScope {
     FlushedPages result;
     PageSet uncopied_pages;  ///< Those whose entries have `is_captured`.
     std::deque<StripeBuffer> images;
-    Buffer spare_storage;  ///< For the next of `images`.
     uint64_t image_count = 0;
     PageSet unchanged_pages;  ///< The dirty pages that still equal their copy in `images`.
     bool images_take_credit = false;
@@ -144,7 +143,6 @@ class Writeback : public AsyncScope {
   void assign_slots(Batch& batch, PageRun run);
   void complete_batch(uint64_t first_slot, const wire::Location& location);
 
-  Buffer allocate_image_storage();
   /// Makes images of the captured pages of `range`, and returns their number. It charges no credit.
   uint64_t make_images(PageRun range);
   /// The same for pages that are about to change or leave. Returns the credit that the new images take.

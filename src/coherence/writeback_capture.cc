@@ -5,11 +5,6 @@
 #include "coherence/writeback.h"
 
 namespace floe {
-namespace {
-
-constexpr size_t kImageSlabSize = size_t{16} << 20;
-
-}  // namespace
 
 Future<FlushedPages> Writeback::capture(PageRun range) {
   abandon_capture();
@@ -106,19 +101,6 @@ uint64_t Writeback::preserve_captured_pages(PageRun range) {
   return capture_->images_take_credit ? image_count : 0;
 }
 
-// Faulting new memory in costs more than the copy, so once the images are many they share slabs of huge pages.
-Buffer Writeback::allocate_image_storage() {
-  const size_t size = store_.get_stripe_capacity() * kPageSize;
-  Buffer& spare = capture_->spare_storage;
-  if (spare.size() < size) {
-    if (capture_->image_count * kPageSize < 2 * kImageSlabSize) {
-      return Buffer::allocate_aligned(size);
-    }
-    spare = Buffer::allocate_aligned(divide_rounding_up(kImageSlabSize, size) * size);
-  }
-  return std::exchange(spare, spare.slice(size, spare.size() - size)).slice(0, size);
-}
-
 uint64_t Writeback::make_images(PageRun range) {
   uint64_t image_count = 0;
   for (const PageRun run : capture_->uncopied_pages.find_runs(range)) {
@@ -130,7 +112,7 @@ uint64_t Writeback::make_images(PageRun range) {
   std::deque<StripeBuffer>& images = capture_->images;
   for (uint64_t remaining_count = image_count; remaining_count > 0;) {
     if (images.empty() || images.back().get_free_count() == 0) {
-      images.emplace_back(allocate_image_storage());
+      images.emplace_back(Buffer::allocate_aligned(store_.get_stripe_capacity() * kPageSize));
     }
     const uint64_t page_count = std::min(remaining_count, images.back().get_free_count());
     images.back().append_frames(pages_.mapping, capture_->uncopied_pages.erase_first(page_count, range.first));

@@ -101,7 +101,8 @@ DiskSpace measure_disk_space(const LeaderContext& context) {
   double flush_page_bytes = 0;
   for (const NodeId node : list_participants(context.get_record())) {
     const wire::NodeReportT& report = context.monitor.get_report(node);
-    flush_page_bytes += static_cast<double>(report.dirty_count * kPageSize + report.manifest_bytes);
+    flush_page_bytes +=
+        static_cast<double>((report.dirty_count + report.image_count) * kPageSize + report.manifest_bytes);
     const uint64_t used_bytes = report.disk_used_bytes;
     space.used_bytes += used_bytes;
     pending_bytes += contains_node(holders, node) ? 0 : static_cast<double>(used_bytes);
