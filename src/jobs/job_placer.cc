@@ -78,6 +78,7 @@ PlacementProblem JobPlacer::build_problem(const std::vector<NodeId>& destination
   }
 
   PlacementProblem problem;
+  problem.has_named_hosts = !record_.request->nodes.empty();
   for (const uint32_t index : list_active_tasks()) {
     const wire::TaskEstimate& estimate = estimates[index];
     problem.tasks.push_back({record_.tasks[index].node(), sanitize_estimate(estimate.work()),

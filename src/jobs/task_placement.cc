@@ -67,29 +67,13 @@ class BlockPartitioner {
   BlockPartitioner(const PlacementProblem& problem, std::vector<TaskBlock> allowed_blocks)
       : problem_(problem), allowed_blocks_(std::move(allowed_blocks)) {
     has_capacity_limits_ = is_feasible(kNoTimeLimit);
+    min_time_ = find_min_time();
   }
 
-  double find_min_time() const {
-    constexpr int kBisectionCount = 24;
-    TaskBlock all_tasks;
-    for (const TaskLoad& task : problem_.tasks) {
-      all_tasks.add_task(task);
-    }
-    double low = kNoTimeLimit;
-    double high = 0;
-    for (const HostCapacity& host : problem_.hosts) {
-      low = std::min(low, all_tasks.max_work * host.slowness / 2);
-      high = std::max(high, 2 * all_tasks.max_work * host.slowness * host.get_sharing_factor(all_tasks.task_count));
-    }
-    for (int count = 0; count < kBisectionCount; ++count) {
-      const double middle = std::sqrt(low * high);
-      (is_feasible(middle) ? high : low) = middle;
-    }
-    return high;
-  }
+  double get_min_time() const { return min_time_; }
 
   /// Keeps each boundary as near to the current one as `time_limit` allows, and next the sizes from `min_sizes` to
-  /// `max_sizes`. `time_limit` is at least `find_min_time`.
+  /// `max_sizes`. `time_limit` is at least `get_min_time`.
   TaskPlacement shift_boundaries(double time_limit, const BlockSizes& min_sizes, const BlockSizes& max_sizes) const {
     const size_t task_count = problem_.tasks.size();
     const std::vector<size_t> current_ends = find_current_ends();
@@ -109,11 +93,31 @@ class BlockPartitioner {
       end = std::min(end, first + count_fitting_tasks(host, std::span(problem_.tasks).subspan(first), time_limit));
       sizes.push_back(end - std::exchange(first, end));
     }
-    // On a host with several slots, a block may fit when it grows from one end and not from the other.
-    return expand_blocks(problem_, first == task_count ? sizes : fill_hosts(time_limit));
+    // On a host with several slots, a block may fit when it grows from one end and not from the other. So a
+    // `time_limit` above `min_time_` may leave tasks without a host.
+    return expand_blocks(problem_, first == task_count ? sizes : fill_hosts(min_time_));
   }
 
  private:
+  double find_min_time() const {
+    constexpr int kBisectionCount = 24;
+    TaskBlock all_tasks;
+    for (const TaskLoad& task : problem_.tasks) {
+      all_tasks.add_task(task);
+    }
+    double low = kNoTimeLimit;
+    double high = 0;
+    for (const HostCapacity& host : problem_.hosts) {
+      low = std::min(low, all_tasks.max_work * host.slowness / 2);
+      high = std::max(high, 2 * all_tasks.max_work * host.slowness * host.get_sharing_factor(all_tasks.task_count));
+    }
+    for (int count = 0; count < kBisectionCount; ++count) {
+      const double middle = std::sqrt(low * high);
+      (is_feasible(middle) ? high : low) = middle;
+    }
+    return high;
+  }
+
   /// Returns the length of the longest prefix of `tasks` that the host at `host_index` can take.
   size_t count_fitting_tasks(size_t host_index, std::ranges::view auto tasks, double time_limit) const {
     const HostCapacity& host = problem_.hosts[host_index];
@@ -174,6 +178,7 @@ class BlockPartitioner {
   const PlacementProblem& problem_;
   std::vector<TaskBlock> allowed_blocks_;
   bool has_capacity_limits_ = true;
+  double min_time_ = 0;
 };
 
 /// Each host's share of equal tasks. Every choice from `min_sizes` to `max_sizes` is as good as `sizes`.
@@ -184,16 +189,17 @@ struct HostShares {
 };
 
 HostShares compute_shares(const PlacementProblem& problem) {
-  // A task goes to the host with the lowest rank: to a free slot, then where its own job is thinnest, then where other
-  // jobs are.
+  // A task goes to the host with the lowest rank. Within a tier, that is a free slot, then where its own job is
+  // thinnest, then where other jobs are.
   const auto get_rank = [&](size_t host_index, size_t task_count) {
     const HostCapacity& host = problem.hosts[host_index];
     const double time_per_task = host.slowness / static_cast<double>(host.slot_count);
     const size_t total_count = task_count + host.other_task_count;
-    return std::tuple(total_count > host.slot_count ? static_cast<double>(total_count) * time_per_task : 0,
+    const int tier = task_count > kMaxTasksPerNode ? 2 : problem.has_named_hosts && task_count > 1 ? 1 : 0;
+    return std::tuple(tier, total_count > host.slot_count ? static_cast<double>(total_count) * time_per_task : 0,
                       static_cast<double>(task_count) * time_per_task, host.other_task_count);
   };
-  using Candidate = std::pair<std::tuple<double, double, size_t>, size_t>;
+  using Candidate = std::pair<std::tuple<int, double, double, size_t>, size_t>;
   std::priority_queue<Candidate, std::vector<Candidate>, std::greater<>> candidates;
   for (size_t host = 0; host < problem.hosts.size(); ++host) {
     candidates.emplace(get_rank(host, 1), host);
@@ -263,7 +269,7 @@ TaskPlacement spread_tasks(const PlacementProblem& problem) {
   const BlockPartitioner partitioner(problem, std::vector<TaskBlock>(problem.hosts.size()));
   const HostShares shares = compute_shares(problem);
   const TaskPlacement even_placement = expand_blocks(problem, shares.sizes);
-  const double min_time = partitioner.find_min_time();
+  const double min_time = partitioner.get_min_time();
   const double time_limit =
       kBalanceTolerance * std::clamp(predict_step_time(problem, even_placement), min_time, kSpreadTolerance * min_time);
   const bool is_new = problem.tasks.front().node == NodeId::kNone;
@@ -272,7 +278,7 @@ TaskPlacement spread_tasks(const PlacementProblem& problem) {
 
 TaskPlacement balance_tasks(const PlacementProblem& problem) {
   const BlockPartitioner partitioner(problem, collect_blocks(problem, problem.get_current_placement()));
-  return partitioner.shift_boundaries(kBalanceTolerance * partitioner.find_min_time(), BlockSizes(problem.hosts.size()),
+  return partitioner.shift_boundaries(kBalanceTolerance * partitioner.get_min_time(), BlockSizes(problem.hosts.size()),
                                       BlockSizes(problem.hosts.size(), problem.tasks.size()));
 }
 

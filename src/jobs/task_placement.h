@@ -53,6 +53,8 @@ struct PlacementProblem {
   std::vector<TaskLoad> tasks;
   /// In ascending order, and not empty.
   std::vector<HostCapacity> hosts;
+  /// Whether the job has named its nodes. No host's share is then a second task while another host has none.
+  bool has_named_hosts = false;
 
   TaskPlacement get_current_placement() const;
   /// Returns `hosts.size()` if `node` is no host.

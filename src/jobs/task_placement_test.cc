@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "jobs/job_record.h"
+
 namespace floe {
 namespace {
 
@@ -98,6 +100,39 @@ TEST(TaskPlacementTest, TasksOfALeavingNodeArePlacedEvenBeyondTheLimits) {
   PlacementProblem problem = make_problem("001122", "01");
   problem.hosts[0].max_touched_page_count = problem.hosts[1].max_touched_page_count = 4;
   EXPECT_EQ(spread_tasks(problem), parse_nodes("000111"));
+}
+
+TEST(TaskPlacementTest, EveryNamedNodeGetsATask) {
+  PlacementProblem problem = make_problem("---", "012");
+  problem.hosts[0].slot_count = 32;
+  problem.hosts[2].other_task_count = 5;
+  EXPECT_EQ(spread_tasks(problem), parse_nodes("000"));
+  problem.has_named_hosts = true;
+  EXPECT_EQ(spread_tasks(problem), parse_nodes("012"));
+  problem.tasks.resize(5);
+  EXPECT_EQ(spread_tasks(problem), parse_nodes("00012"));
+}
+
+TEST(TaskPlacementTest, NewJobKeepsToTheTaskLimitOfANode) {
+  PlacementProblem problem = make_problem(std::string(size_t{2} * kMaxTasksPerNode, '-'), "01");
+  problem.hosts[0].slot_count = 32;
+  EXPECT_EQ(std::ranges::count(spread_tasks(problem), NodeId{0}), kMaxTasksPerNode);
+}
+
+TEST(TaskPlacementTest, EveryUnevenTaskIsPlacedOnHostsWithSeveralSlots) {
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): the test is repeatable.
+  std::lognormal_distribution<double> draw_factor(0, 0.5);
+  for (int count = 0; count < 3000; ++count) {
+    PlacementProblem problem = make_problem("0000011111222223333344444", "0124");
+    for (TaskLoad& task : problem.tasks) {
+      task.work = random() % 3 == 0 ? 0.01 : draw_factor(random);
+    }
+    for (HostCapacity& host : problem.hosts) {
+      host.slot_count = 2 + random() % 3;
+    }
+    ASSERT_EQ(spread_tasks(problem).size(), problem.tasks.size()) << "problem " << count;
+    ASSERT_EQ(balance_tasks(problem).size(), problem.tasks.size()) << "problem " << count;
+  }
 }
 
 TEST(TaskPlacementTest, BalanceMatchesAnExhaustiveSearch) {
