@@ -71,10 +71,18 @@ void NeighborLinks::load_border_task(BorderTask& task) const {
   }
 }
 
+// A message leaves only once this returns to the event loop, so it does not wait while the next link's pages are moved.
 void NeighborLinks::send_signals() {
-  for (auto& [peer, link] : links_) {
-    while (send_signal_if_due(peer, link)) {
-    }
+  if (is_send_posted_) {
+    return;
+  }
+  is_send_posted_ =
+      std::ranges::any_of(links_, [this](auto& entry) { return send_signal_if_due(entry.first, entry.second); });
+  if (is_send_posted_) {
+    post(guard([this] {
+      is_send_posted_ = false;
+      send_signals();
+    }));
   }
 }
 

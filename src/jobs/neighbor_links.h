@@ -17,7 +17,7 @@ namespace floe {
 /// one NeighborSignal for each phase, once all its border tasks have ended that phase, so that the signal can travel
 /// with all the pages of the phase. A task must not wait for a non-neighbour indefinitely, so if one border task delays
 /// the others' signal for kMaxSignalDelay, the link sends every change at once until they are in the same phase again.
-class NeighborLinks {
+class NeighborLinks : public AsyncScope {
  public:
   static constexpr Duration kMaxSignalDelay = 100ms;
 
@@ -70,6 +70,7 @@ class NeighborLinks {
   /// For each remote neighbour, the local tasks that wait for it.
   absl::flat_hash_map<uint32_t, uint32_t> wake_mask_by_neighbor_;
   std::map<NodeId, Link> links_;
+  bool is_send_posted_ = false;
 };
 
 }  // namespace floe
