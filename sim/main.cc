@@ -53,6 +53,7 @@ constexpr auto kScriptedProbes = std::to_array<std::string_view>({
     "jobs.arrival_redirected",
     "jobs.awaited_program",
     "jobs.hand_over_awaited_assignment",
+    "jobs.interrupted_across_steps",
     "jobs.move_timeout",
     "jobs.report_redirected",
     "jobs.retired_process_killed",

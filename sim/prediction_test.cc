@@ -132,6 +132,12 @@ TEST_F(PredictionTest, OccasionalCollectiveCostsOnlyItsOwnMessages) {
   EXPECT_LT(count_messages(8).mean, 2.2 + 2.0 / 5);
 }
 
+TEST_F(PredictionTest, FewHostsExchangeCollectivesBesideTheirMoves) {
+  collective_period = 1;
+  EXPECT_LT(count_messages(4).mean, kMaxMeanMessageCount + 3);
+  EXPECT_EQ(get_probe_count("jobs.move_timeout"), 0);
+}
+
 TEST_F(PredictionTest, PageWithTwoWritersIsPushedByWhicheverWroteLast) {
   has_ring_neighbors = has_false_sharing = true;
   warm_up_step_count = 100;

@@ -46,7 +46,10 @@ Future<std::vector<double>> SimulatedTask::run_collective(SimulatedProcess& proc
                                                           std::vector<double> values, wire::CollectiveKind kind) {
   co_await task.drain_output();
   task.synchronizer_->enter_collective(kind, values.size(), values);
-  co_await wait_for_status(process, task, &TaskSynchronizer::poll_collective);
+  const Status status = co_await wait_for_status(process, task, &TaskSynchronizer::poll_collective);
+  if (status == Status::kMismatch) {
+    co_await task.end_task(task.synchronizer_->describe_mismatch());
+  }
   const std::span<const double> result = task.synchronizer_->get_segment().get_result();
   co_return std::vector<double>(result.begin(), result.end());
 }
@@ -55,7 +58,7 @@ Future<> SimulatedTask::run_neighbor_barrier(SimulatedProcess& process, Simulate
   task.record_compute_end();
   task.synchronizer_->enter_neighbor_barrier();
   const Status status = co_await wait_for_status(process, task, &TaskSynchronizer::poll_neighbor_barrier);
-  if (status != Status::kReady) {
+  if (status == Status::kMismatch) {
     co_await task.end_task(task.synchronizer_->describe_mismatch());
   }
   co_return Ok{};

@@ -114,6 +114,19 @@ Result<TaskRunner::Status> TaskRunner::wait_for_status(auto poll) {
   return status;
 }
 
+Result<> TaskRunner::wait_until_ready(auto poll) {
+  const Result<Status> status = wait_for_status(poll);
+  FLOE_RETURN_IF_ERROR(status);
+  if (*status == Status::kMismatch) {
+    const wire::EndTaskRequestT request{.token = token_, .failure_cause = synchronizer_->describe_mismatch()};
+    return failure_.emplace(task_.client->connection->call(request).error());
+  }
+  if (*status != Status::kReady) {
+    return make_error(ErrorCode::kNotFound, "the job of task {} has ended", task_.task_index);
+  }
+  return Ok{};
+}
+
 Result<bool> TaskRunner::run_steps() {
   while (true) {
     const Result<Status> status = wait_for_status([this] { return synchronizer_->poll_step(); });
@@ -197,10 +210,9 @@ Result<> TaskRunner::run_collective(wire::CollectiveKind kind, std::span<double>
         do {
           const std::span<double> part = values.first(std::min(values.size(), kMaxCollectiveValueCount));
           synchronizer_->enter_collective(kind, value_count, part);
-          const Result<Status> status = wait_for_status([this] { return synchronizer_->poll_collective(); });
-          FLOE_RETURN_IF_ERROR(status);
+          FLOE_RETURN_IF_ERROR(wait_until_ready([this] { return synchronizer_->poll_collective(); }));
           const std::span<const double> result = synchronizer_->get_segment().get_result();
-          if (*status != Status::kReady || result.size() != part.size()) {
+          if (result.size() != part.size()) {
             return make_error(ErrorCode::kSystem, "a reduction of {} values ended without its result", part.size());
           }
           std::ranges::copy(result, part.begin());
@@ -216,13 +228,7 @@ Result<> TaskRunner::run_neighbor_barrier() {
       return Error{ErrorCode::kInvalidArgument, "floe_neighbor_barrier needs floe_set_neighbors before floe_run_task"};
     }
     synchronizer_->enter_neighbor_barrier();
-    const Result<Status> status = wait_for_status([this] { return synchronizer_->poll_neighbor_barrier(); });
-    FLOE_RETURN_IF_ERROR(status);
-    if (*status == Status::kReady) {
-      return Ok{};
-    }
-    const wire::EndTaskRequestT request{.token = token_, .failure_cause = synchronizer_->describe_mismatch()};
-    return failure_.emplace(task_.client->connection->call(request).error());
+    return wait_until_ready([this] { return synchronizer_->poll_neighbor_barrier(); });
   });
 }
 

@@ -46,6 +46,8 @@ class TaskRunner {
   Result<> wait_inside_step(std::string_view function_name, auto wait);
   /// Repeats `Status poll()` until it is not kPending. Fails if the node is gone.
   Result<Status> wait_for_status(auto poll);
+  /// The same inside a step, where it fails unless the status becomes kReady.
+  Result<> wait_until_ready(auto poll);
   /// Keeps the output from before a barrier ahead of all output from after it, if the node does not.
   Result<> drain_output();
   Duration read_cpu_clock() const;

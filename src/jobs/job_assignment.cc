@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "jobs/collective_exchange.h"
 #include "jobs/job.h"
 #include "jobs/job_record.h"
 #include "jobs/retry.h"
@@ -123,6 +124,9 @@ Future<> Job::assign_hosts() {
     assignment.job_id = record_.id;
     assignment.round = runtime_.round;
     assignment.host_count = static_cast<uint32_t>(new_hosts.size());
+    if (new_hosts.size() > 1 && new_hosts.size() <= CollectiveExchange::kMaxHostCount) {
+      assignment.exchange_hosts = new_hosts;
+    }
     assignment.must_kill = must_kill;
     replies.push_back(call_until_served(*this, messenger_, clock_, host, std::move(assignment)));
   }

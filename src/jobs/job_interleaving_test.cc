@@ -258,6 +258,7 @@ void check_seeds(size_t max_node_count, uint32_t task_count, uint64_t seed_count
 TEST(JobInterleavingTest, FlatBarrierGivesTheUninterruptedResult) {
   check_seeds(5, 2, 200);
   check_seeds(5, 7, 400);
+  check_seeds(11, 11, 60);  // Too many hosts for a CollectiveExchange.
   for (const char* probe : {"jobs.stopped_at_yield", "jobs.yield_withdrawn", "jobs.report_redirected",
                             "jobs.arrival_redirected", "jobs.hand_over_awaited_assignment"}) {
     EXPECT_GT(get_probe_counts().at(probe), 0) << probe;

@@ -42,12 +42,7 @@ void Job::update_step_limit() {
   }
   if (summary) {
     advance_step_index(summary->min_step_index);
-    const wire::ProgressReportT* report = progress_.find_collective(runtime_.round);
-    if (report != nullptr && summary->leading_task.step_index() > report->signature.step_index()) {
-      ArrivalSet arrivals;
-      arrivals.add_collective_task(report->collective_task, report->signature, {});
-      arrivals.add_finished_task(summary->leading_task.task_index());
-      fail_if_mismatched(arrivals);
+    if (fail_if_mismatched(progress_.collect_arrivals())) {
       return;
     }
   }

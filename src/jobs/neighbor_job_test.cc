@@ -1,6 +1,7 @@
 // Jobs that declare neighbours or a cut callback.
 #include <gmock/gmock.h>
 
+#include "base/probe.h"
 #include "jobs/test_cluster.h"
 #include "wire/job_protocol.fbs.h"
 
@@ -158,6 +159,7 @@ TEST_P(NeighborJobTest, MidStepCutIsRestartableOnlyWithinOneStep) {
     EXPECT_EQ(summary.state, are_all_slow ? JobState::kRunning : JobState::kInterrupted);
     EXPECT_EQ(summary.step_index, 500);
   }
+  EXPECT_GT(get_probe_counts().at("jobs.interrupted_across_steps"), 0);
 }
 
 TEST_P(NeighborJobTest, TasksThatAreDoneAreNotAwaited) {
@@ -185,6 +187,13 @@ TEST_P(NeighborJobTest, JobFailsIfANeighborEndsItsStepInsteadOfTheBarrier) {
     EXPECT_THAT(run_failing_job(), AllOf(HasSubstr("task 4 "), HasSubstr("floe_neighbor_barrier"), HasSubstr("task 5"),
                                          HasSubstr("step 7")));
   }
+}
+
+TEST_P(NeighborJobTest, JobFailsIfANeighborCallsACollectiveInsteadOfTheBarrier) {
+  get_step_ = [](uint32_t index, uint64_t step) {
+    return Step{.neighbor_barrier_count = index == 5 && step == 7 ? 0 : 1, .has_global_barrier = true};
+  };
+  EXPECT_THAT(run_failing_job(), HasSubstr("task 4, called floe_neighbor_barrier instead, in step 7"));
 }
 
 TEST_P(NeighborJobTest, JobFailsIfATaskSkipsACollective) {

@@ -118,7 +118,8 @@ wire::ProgressReportT ProgressReporter::build_report() const {
     }
     report.tasks.emplace_back(position, awaited_task ? static_cast<int32_t>(*awaited_task) : -1);
   }
-  if (segment_.get_header().completed_count != completed_count) {
+  report.completed_count = segment_.get_header().completed_count;
+  if (report.completed_count != completed_count) {
     report.collective_task = -1;
   }
   return report;

@@ -69,13 +69,28 @@ std::optional<std::vector<wire::TaskPosition>> ProgressTable::find_yield_positio
   return has_yielded_task ? std::optional(std::move(positions)) : std::nullopt;
 }
 
-const wire::ProgressReportT* ProgressTable::find_collective(uint64_t round) const {
+ArrivalSet ProgressTable::collect_arrivals() const {
+  const wire::ProgressReportT* waiting = nullptr;
   for (const auto& [node, host] : hosts_) {
-    if (host.report.collective_task >= 0 && host.report.round == round) {
-      return &host.report;
+    if (host.report.collective_task >= 0 &&
+        (waiting == nullptr || host.report.completed_count > waiting->completed_count)) {
+      waiting = &host.report;
     }
   }
-  return nullptr;
+  ArrivalSet arrivals;
+  for (const auto& [node, host] : hosts_) {
+    if (waiting != nullptr && host.report.collective_task >= 0 &&
+        host.report.completed_count == waiting->completed_count) {
+      arrivals.add_collective_task(host.report.collective_task, host.report.signature, {});
+    }
+  }
+  for (const auto& [node, host] : hosts_) {
+    if (waiting != nullptr && host.report.completed_count == waiting->completed_count &&
+        host.summary.leading_task.step_index() > arrivals.get_signature().step_index()) {
+      arrivals.add_finished_task(host.summary.leading_task.task_index());
+    }
+  }
+  return arrivals;
 }
 
 }  // namespace floe

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "wire/job_protocol.fbs.h"
+#include "jobs/arrival_set.h"
 
 namespace floe {
 
@@ -32,8 +32,8 @@ class ProgressTable {
   /// Returns the position of every task if some have yielded, and none can run until one of those does. A task cannot
   /// begin `blocked_step` or a later step. Requires that all reports answer the same request to yield.
   std::optional<std::vector<wire::TaskPosition>> find_yield_positions(uint64_t blocked_step) const;
-  /// Returns the report of a task that waits in the collective of `round`, or null.
-  const wire::ProgressReportT* find_collective(uint64_t round) const;
+  /// Returns some tasks that wait in the newest collective, and some that have ended its step without it.
+  ArrivalSet collect_arrivals() const;
 
  private:
   struct Host {

@@ -45,6 +45,9 @@ Result<> TaskGroup::create_segment(const wire::AssignTasksRequestT& assignment) 
   segment_->get_header().step_limit = layout.is_only_host ? 0 : TaskSegment::kNoLimit;
   reporter_.emplace(clock_, *segment_, estimator_, assignment.host_count,
                     [this](wire::ProgressReportT report) { return send_report(std::move(report)); });
+  if (!assignment.exchange_hosts.empty()) {
+    exchange_.emplace(messenger_, static_cast<CollectiveExchange::Host&>(*this), *segment_, assignment);
+  }
   observer_.set_phase_source(job_id_, layout.is_only_host ? nullptr : this);
   return Ok{};
 }
@@ -63,6 +66,7 @@ Future<> TaskGroup::assign_tasks(NodeId home, wire::AssignTasksRequestT assignme
   observer_.set_phase_source(job_id_, nullptr);
   reporter_.reset();
   links_.reset();
+  exchange_.reset();
   conditions_ = {.limit_sequence = step_limit_.sequence};
   const std::shared_ptr<const TaskSegment> previous_segment = std::exchange(segment_, nullptr);
   const Result<> creation = assignment.tasks.empty() ? Ok{} : create_segment(assignment);
@@ -219,7 +223,8 @@ uint64_t TaskGroup::get_client_phase(ClientId client) const {
 }
 
 PhaseSource::PeerPhase TaskGroup::get_peer_phase(NodeId peer) const {
-  const bool has_arrived = round_ && round_->have_local_tasks_arrived;
+  const bool has_arrived =
+      (round_ && round_->have_local_tasks_arrived) || (exchange_ && exchange_->has_waiting_tasks());
   if (const std::optional<PeerPhase> linked = links_ ? links_->find_peer_phase(peer) : std::nullopt) {
     return {linked->phase, linked->has_arrived || has_arrived};
   }
@@ -247,6 +252,46 @@ Future<> TaskGroup::flush_output() {
   return reports_.flush_events();
 }
 
+std::vector<NodeId> TaskGroup::start_moves() {
+  observer_.send_moves(job_id_);  // The last host to arrive in an exchange may not have sent the previous ones yet.
+  std::vector<NodeId> targets = observer_.plan_moves(job_id_, get_barrier_number(), get_min_phase() - 1);
+  if (!targets.empty()) {
+    // Posted twice, because the link posts its write: the arrival, which may have farther to go, leaves first.
+    post(guard([this] { post(guard([this] { observer_.send_moves(job_id_); })); }));
+  }
+  return targets;
+}
+
+Future<> TaskGroup::wait_for_moves(std::span<const NodeId> move_targets) {
+  const auto sender_count = static_cast<size_t>(std::ranges::count(move_targets, messenger_.get_self()));
+  if (sender_count > 0) {
+    Future<> moves =
+        with_timeout(clock_, observer_.wait_for_moves(job_id_, get_barrier_number(), sender_count), kMoveTimeout);
+    const Result<> result = co_await moves.as_result();
+    if (result.has_error(ErrorCode::kTimeout)) {
+      count_probe<"jobs.move_timeout">();
+    }
+  }
+  co_return Ok{};
+}
+
+void TaskGroup::handle_peer_arrival(wire::PeerArrivalT message) {
+  if (exchange_ && message.assignment_round == assignment_round_) {
+    exchange_->handle_arrival(std::move(message));
+  }
+}
+
+void TaskGroup::complete_collective(ArrivalSet arrivals) {
+  if (const std::string mismatch = arrivals.describe_mismatch(); !mismatch.empty()) {
+    const uint64_t step_index = arrivals.get_signature().step_index();
+    return reports_.push_event(segment_->get_layout().local_tasks.front(), wire::TaskEventKind::kFailed,
+                               fmt::format("in step {}, {}", step_index, mismatch), step_index);
+  }
+  reporter_->update_busy_time();
+  publish_result(std::move(arrivals).take_reduction());
+  segment_->wake_tasks();
+}
+
 void TaskGroup::handle_release(wire::BarrierReleaseT release) {
   if (!segment_ || release.round <= (delayed_release_ ? delayed_release_->round : round_number_)) {
     return;
@@ -258,17 +303,13 @@ void TaskGroup::handle_release(wire::BarrierReleaseT release) {
                    .is_collective = release.is_collective,
                    .values = release.values,
                    .has_neighbors = release.has_neighbors};
-  const auto sender_count = static_cast<size_t>(std::ranges::count(release.move_targets, messenger_.get_self()));
-  Future<> moves = observer_.wait_for_moves(job_id_, release.round - 1, sender_count);
+  Future<> moves = wait_for_moves(release.move_targets);
   if (moves.is_ready()) {
     return start_round(std::move(release));
   }
   count_probe<"jobs.release_waits_for_moves">();
   const uint64_t round_number = delayed_release_.emplace(std::move(release)).round;
-  with_timeout(clock_, std::move(moves), kMoveTimeout).then(guard([this, round_number](const Result<>& result) {
-    if (result.has_error(ErrorCode::kTimeout)) {
-      count_probe<"jobs.move_timeout">();
-    }
+  moves.then(guard([this, round_number](const Result<>& /*result*/) {
     if (delayed_release_ && delayed_release_->round == round_number) {
       start_round(*std::exchange(delayed_release_, std::nullopt));
     }
@@ -307,9 +348,7 @@ void TaskGroup::start_round(wire::BarrierReleaseT release) {
 
 void TaskGroup::end_collective(const wire::BarrierReleaseT& release,
                                std::span<const wire::NeighborEdge> neighbor_edges) {
-  if (links_) {
-    links_->skip_to_phase(get_min_phase());
-  } else if (release.has_neighbors) {
+  if (!links_ && release.has_neighbors) {
     links_.emplace(messenger_, clock_, observer_, *segment_, job_id_, assignment_round_, neighbor_edges);
     reporter_->set_neighbor_links(*links_);
     TaskSegment::Header& header = segment_->get_header();
@@ -317,8 +356,17 @@ void TaskGroup::end_collective(const wire::BarrierReleaseT& release,
       header.step_limit = 0;  // The first StepLimit is on its way.
     }
     header.released_step = TaskSegment::kNoLimit;
+    segment_->publish_result({});  // The tasks may be in different phases.
+  } else {
+    publish_result(release.values);
   }
-  segment_->publish_result(release.values);
+}
+
+void TaskGroup::publish_result(std::span<const double> values) {
+  if (links_) {
+    links_->skip_to_phase(get_min_phase());
+  }
+  segment_->publish_result(values);
 }
 
 void TaskGroup::advance_round() {
@@ -328,9 +376,14 @@ void TaskGroup::advance_round() {
   if (links_) {
     links_->send_signals();
   }
-  if (!round_->have_local_tasks_arrived && segment_->complete_round_if_arrived()) {
+  const uint64_t collective_count = segment_->get_header().completed_count;
+  const bool have_all_arrived = !round_->have_local_tasks_arrived && segment_->complete_round_if_arrived();
+  if (exchange_) {
+    exchange_->arrive_if_ready();
+  }
+  if (have_all_arrived && collective_count == segment_->get_header().completed_count &&
+      !(exchange_ && exchange_->has_waiting_tasks())) {
     handle_local_arrival().detach();
-    post(guard([this] { observer_.send_moves(job_id_); }));  // After the arrival, which has farther to go.
   }
   reporter_->report_if_due();
 }
@@ -339,7 +392,7 @@ void TaskGroup::advance_round() {
 Future<> TaskGroup::handle_local_arrival() {
   round_->have_local_tasks_arrived = true;
   ArrivalSet& arrivals = round_->arrivals;
-  arrivals.add_move_targets(observer_.plan_moves(job_id_, round_number_, get_min_phase() - 1));
+  arrivals.add_move_targets(start_moves());
   for (const auto& [index, task] : tasks_) {
     if (const auto signature = segment_->find_collective(index, segment_->get_header().completed_count)) {
       const std::span<const double> values = segment_->get_contribution(index);

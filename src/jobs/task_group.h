@@ -6,7 +6,7 @@
 #include <memory>
 #include <optional>
 
-#include "jobs/arrival_set.h"
+#include "jobs/collective_exchange.h"
 #include "jobs/local_task.h"
 #include "jobs/progress_reporter.h"
 
@@ -19,8 +19,8 @@ namespace floe {
 /// It tells the home of an arrival or a position only after the home has all the earlier output and exits of its tasks.
 ///
 /// In a job with neighbours only collectives end a round, and on a job's only host nothing does: there the tasks
-/// synchronize in their TaskSegment, within the home's StepLimit.
-class TaskGroup : public AsyncScope, private PhaseSource {
+/// synchronize in their TaskSegment, within the home's StepLimit. With a CollectiveExchange, collectives end no round.
+class TaskGroup : public AsyncScope, private PhaseSource, private CollectiveExchange::Host {
  public:
   TaskGroup(wire::Messenger& messenger, Clock& clock, Random& random, TaskLauncher& launcher, BarrierObserver& observer,
             uint64_t job_id, NodeId home);
@@ -38,6 +38,7 @@ class TaskGroup : public AsyncScope, private PhaseSource {
   /// Starts the round once the moves that `release` announces have arrived, or after a timeout.
   void handle_release(wire::BarrierReleaseT release);
   void handle_child_arrival(NodeId child, wire::BarrierArrivalT arrival);
+  void handle_peer_arrival(wire::PeerArrivalT message);
   void handle_yield_request(wire::YieldRequestT request);
   void handle_step_limit(const wire::StepLimitT& limit);
   void handle_signal(NodeId peer, const wire::NeighborSignalT& signal);
@@ -84,10 +85,17 @@ class TaskGroup : public AsyncScope, private PhaseSource {
   void launch_tasks();
   void admit_processes();
   void handle_task_exit(uint32_t task_index);
-  Future<> flush_output();
+
+  /// Increases with each round and each collective, and is the same on every host that waits in it.
+  uint64_t get_barrier_number() const { return round_number_ + segment_->get_header().completed_count; }
+  std::vector<NodeId> start_moves() override;
+  Future<> wait_for_moves(std::span<const NodeId> move_targets) override;
+  Future<> flush_output() override;
+  void complete_collective(ArrivalSet arrivals) override;
 
   void start_round(wire::BarrierReleaseT release);
   void end_collective(const wire::BarrierReleaseT& release, std::span<const wire::NeighborEdge> neighbor_edges);
+  void publish_result(std::span<const double> values);
   /// Acts on the present state of the segment.
   void advance_round();
   Future<> handle_local_arrival();
@@ -138,6 +146,7 @@ class TaskGroup : public AsyncScope, private PhaseSource {
   std::shared_ptr<const TaskSegment> segment_;
   /// Exists once the tasks have exchanged their declarations.
   std::optional<NeighborLinks> links_;
+  std::optional<CollectiveExchange> exchange_;
   /// Exists with `segment_`.
   std::optional<ProgressReporter> reporter_;
 };

@@ -75,6 +75,9 @@ TaskHost::TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random
   messenger_.receive<wire::StepLimitT>([this](NodeId home, const auto& limit) {
     visit_group_for_home(home, limit.job_id, [&](TaskGroup& group) { group.handle_step_limit(limit); });
   });
+  messenger_.receive<wire::PeerArrivalT>([this](NodeId /*peer*/, auto message) {
+    visit_group(message.job_id, [&](TaskGroup& group) { group.handle_peer_arrival(std::move(message)); });
+  });
   messenger_.receive<wire::NeighborSignalT>([this](NodeId peer, const auto& signal) {
     visit_group(signal.job_id, [&](TaskGroup& group) { group.handle_signal(peer, signal); });
   });

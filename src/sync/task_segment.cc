@@ -10,11 +10,11 @@ namespace {
 
 using wire::TaskState;
 
-// A packed position has the barrier count in its lowest bits, then the state, then the step index.
-constexpr int kStateShift = 2;
-constexpr int kStepShift = 5;
+// A packed position has the barrier tag in its lowest bits, then the state, then the step index.
+constexpr int kStateShift = 3;
+constexpr int kStepShift = 6;
 constexpr uint64_t kStateMask = 7;
-static_assert(TaskSegment::kBarrierCountModulus == 1 << kStateShift);
+constexpr uint64_t kBarrierTagMask = 7;
 static_assert(std::atomic<uint64_t>::is_always_lock_free && std::atomic<TimePoint>::is_always_lock_free);
 
 }  // namespace
@@ -45,13 +45,13 @@ TaskSegment::TaskSegment(std::shared_ptr<SharedMemory> memory, wire::SegmentLayo
 wire::TaskPosition TaskSegment::load_position(uint32_t task_index) const {
   const uint64_t packed = slots_[task_index].position;
   return {packed >> kStepShift, task_index, static_cast<TaskState>((packed >> kStateShift) & kStateMask),
-          static_cast<uint8_t>(packed % kBarrierCountModulus)};
+          static_cast<uint8_t>(packed & kBarrierTagMask)};
 }
 
 void TaskSegment::store_position(wire::TaskPosition position) const {
   slots_[position.task_index()].position = position.step_index() << kStepShift |
                                            (static_cast<uint64_t>(position.state()) & kStateMask) << kStateShift |
-                                           position.barrier_count() % kBarrierCountModulus;
+                                           (position.barrier_tag() & kBarrierTagMask);
 }
 
 std::optional<uint32_t> TaskSegment::find_awaited_neighbor(std::span<const uint32_t> neighbors,

@@ -22,7 +22,6 @@ class TaskSegment {
  public:
   static constexpr uint64_t kNoLimit = UINT64_MAX;
   static constexpr uint32_t kAllTasksMask = UINT32_MAX;
-  static constexpr uint8_t kBarrierCountModulus = 4;
 
   struct Header {
     // Written by the node.
@@ -124,12 +123,12 @@ class TaskSegment {
 };
 
 inline wire::TaskPosition with_state(wire::TaskPosition position, wire::TaskState state) {
-  return {position.step_index(), position.task_index(), state, position.barrier_count()};
+  return {position.step_index(), position.task_index(), state, position.barrier_tag()};
 }
 
 /// Returns the position of a task that has ended the step of `position`.
 inline wire::TaskPosition advance_step(wire::TaskPosition position, wire::TaskState state) {
-  return {position.step_index() + 1, position.task_index(), state, position.barrier_count()};
+  return {position.step_index() + 1, position.task_index(), state, position.barrier_tag()};
 }
 
 }  // namespace floe

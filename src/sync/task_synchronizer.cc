@@ -10,6 +10,12 @@ namespace {
 /// A step with more neighbour barriers and collectives is assumed to run a loop over them.
 constexpr uint64_t kMaxOccasionalWaitCount = 4;
 
+constexpr int kBarrierCountModulus = 4;
+
+uint8_t make_barrier_tag(int barrier_count, uint64_t collective_count) {
+  return static_cast<uint8_t>(barrier_count % kBarrierCountModulus + collective_count % 2 * kBarrierCountModulus);
+}
+
 /// For a counter with one writer, which needs no locked instruction.
 void add_to_counter(std::atomic<uint64_t>& counter, uint64_t increment) {
   counter.store(counter.load(std::memory_order_relaxed) + increment, std::memory_order_release);
@@ -116,7 +122,7 @@ TaskSynchronizer::Status TaskSynchronizer::poll_step() {
 void TaskSynchronizer::enter_neighbor_barrier() {
   advance_phase_inside_step();
   publish_position({get_step_index(), position_.task_index(), position_.state(),
-                    static_cast<uint8_t>((position_.barrier_count() + 1) % TaskSegment::kBarrierCountModulus)});
+                    make_barrier_tag(position_.barrier_tag() + 1, slot_.collective_number)});
   segment_.wake_tasks(local_neighbor_mask_);
   if (has_remote_neighbor_) {
     segment_.get_memory().notify_node();
@@ -128,11 +134,12 @@ TaskSynchronizer::Status TaskSynchronizer::poll_neighbor_barrier() {
   Status status = Status::kReady;
   for (const uint32_t neighbor : neighbors_) {
     const wire::TaskPosition position = segment_.load_position(neighbor);
-    if ((position.barrier_count() + 1) % TaskSegment::kBarrierCountModulus != position_.barrier_count()) {
+    if ((position.barrier_tag() + 1) % kBarrierCountModulus != position_.barrier_tag() % kBarrierCountModulus) {
       continue;
     }
     if (position.step_index() > get_step_index()) {
-      mismatched_neighbor_ = neighbor;
+      mismatch_ =
+          fmt::format("called floe_neighbor_barrier, but its neighbour, task {}, ended its step instead,", neighbor);
       return Status::kMismatch;
     }
     if (position.state() != TaskState::kDone) {
@@ -142,11 +149,6 @@ TaskSynchronizer::Status TaskSynchronizer::poll_neighbor_barrier() {
   return status;
 }
 
-std::string TaskSynchronizer::describe_mismatch() const {
-  return fmt::format("called floe_neighbor_barrier, but its neighbour, task {}, ended its step instead,",
-                     mismatched_neighbor_);
-}
-
 void TaskSynchronizer::enter_collective(wire::CollectiveKind kind, uint64_t value_count,
                                         std::span<const double> values) {
   advance_phase_inside_step();
@@ -154,8 +156,22 @@ void TaskSynchronizer::enter_collective(wire::CollectiveKind kind, uint64_t valu
   notify_node_if(segment_.complete_round_if_arrived());
 }
 
-TaskSynchronizer::Status TaskSynchronizer::poll_collective() const {
-  return segment_.get_header().completed_count >= slot_.collective_number ? Status::kReady : get_waiting_status();
+TaskSynchronizer::Status TaskSynchronizer::poll_collective() {
+  const uint64_t number = slot_.collective_number;
+  if (segment_.get_header().completed_count >= number) {
+    return Status::kReady;
+  }
+  // The parity tells such a neighbour from one whose node has already completed this collective.
+  const uint8_t deadlocked_tag = make_barrier_tag(position_.barrier_tag() + 1, number - 1);
+  for (const uint32_t neighbor : neighbors_) {
+    if (const wire::TaskPosition position = segment_.load_position(neighbor);
+        position.barrier_tag() == deadlocked_tag && position.state() != TaskState::kDone) {
+      mismatch_ = fmt::format("called a collective, but its neighbour, task {}, called floe_neighbor_barrier instead,",
+                              neighbor);
+      return Status::kMismatch;
+    }
+  }
+  return get_waiting_status();
 }
 
 uint32_t TaskSynchronizer::prepare_sleep() const {

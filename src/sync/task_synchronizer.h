@@ -40,12 +40,12 @@ class TaskSynchronizer {
 
   void enter_neighbor_barrier();
   Status poll_neighbor_barrier();
-  std::string describe_mismatch() const;
+  const std::string& describe_mismatch() const { return mismatch_; }
 
   /// `values` has at most kMaxCollectiveValueCount of the collective's `value_count` values.
   void enter_collective(wire::CollectiveKind kind, uint64_t value_count, std::span<const double> values);
   /// kReady: the segment's `get_result` is valid until the next collective.
-  Status poll_collective() const;
+  Status poll_collective();
 
   /// Returns the value of the header's `wake_count`. The caller polls once more, and may then sleep until it changes.
   uint32_t prepare_sleep() const;
@@ -66,7 +66,7 @@ class TaskSynchronizer {
   /// The neighbour barriers and collectives of the current step, and of the one before it.
   uint64_t wait_count_ = 0;
   uint64_t previous_wait_count_ = 0;
-  uint32_t mismatched_neighbor_ = 0;
+  std::string mismatch_;
   TimePoint compute_start_time_;
   Duration compute_start_cpu_time_{};
 };
