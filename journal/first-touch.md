@@ -37,8 +37,8 @@ On the 16 machines, one run each:
 | First time step | 33 s | under 1.2 s | under 1.2 s |
 | Output step, unrefined | over 45 s | | 9 s |
 
-Nodes now fill 65 to 170 MB/s each. On these virtual machines a plain `fallocate` of fresh memory gets 200 to 260 MB/s from one
-thread, and 590 to 930 MB/s from four. Frames are allocated on the event loop, so parallel allocation might gain up to three times
+Nodes now fill about 80 to 200 MB/s each. On these virtual machines a plain `fallocate` of fresh memory gets 200 to 260 MB/s from one
+thread (420 and 640 in two of six runs), and 590 to 930 MB/s from four. Frames are allocated on the event loop, so parallel allocation might gain up to three times
 there. It was not tried again after it [lost on one machine](remote-memory.md).
 
 ## What failed
