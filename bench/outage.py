@@ -4,13 +4,13 @@ default timeouts, dirties pages, keeps Zipf writers running, injects one fault a
 kills every process, powers on and verifies every acknowledged write. It runs in a network namespace of its own."""
 
 import argparse
-import contextlib
 import dataclasses
 import os
 import subprocess
 import sys
 import time
 from collections.abc import Callable
+from unittest import mock
 
 from cluster_options import MEBIBYTE, add_cluster_options, create_cluster, time_call
 from harness.cluster import LocalCluster
@@ -118,7 +118,7 @@ class Outage:
 class Fault:
     inject: Callable[[Outage], None]
     laptop_count: int = 0
-    preloaded_library: str = ""
+    library: str = ""  # For LD_PRELOAD.
 
 
 FAULTS = {
@@ -129,7 +129,7 @@ FAULTS = {
     "dead-rack": Fault(lambda outage: outage.cluster.kill_nodes(*outage.rack)),
     "reading-laptops": Fault(Outage.pause_reading_laptops, laptop_count=30),
     "writing-laptop": Fault(Outage.kill_writing_laptop, laptop_count=1),
-    "hung-disk": Fault(Outage.hang_disk, preloaded_library="libhanging_sync.so"),
+    "hung-disk": Fault(Outage.hang_disk, library="libhanging_sync.so"),
     "packet-loss": Fault(Outage.lose_packets),
     "broken-link": Fault(Outage.break_link),
     "reboots": Fault(Outage.reboot_nodes),
@@ -139,10 +139,8 @@ FAULTS = {
 def measure_freeze(name: str, arguments: argparse.Namespace) -> tuple[float, int]:
     """Returns the seconds from the alarm to `completed`, and the cut's redundancy."""
     fault = FAULTS[name]
-    with LocalCluster(arguments.directory) as cluster, contextlib.ExitStack() as stack:
-        if fault.preloaded_library:
-            os.environ["LD_PRELOAD"] = str(get_build_directory() / "lib" / fault.preloaded_library)
-            stack.callback(os.environ.pop, "LD_PRELOAD", "")
+    environment = {"LD_PRELOAD": str(get_build_directory() / "lib" / fault.library)} if fault.library else {}
+    with LocalCluster(arguments.directory) as cluster, mock.patch.dict(os.environ, environment):
         outage = Outage(cluster, arguments, fault.laptop_count)
         dirty_bytes = cluster.get_status()["dirty_bytes"]
         fault.inject(outage)
@@ -150,7 +148,7 @@ def measure_freeze(name: str, arguments: argparse.Namespace) -> tuple[float, int
         redundancy = report["redundancy"]
         print(f"{name}: {seconds:.2f} s, {dirty_bytes / MEBIBYTE:.0f} MiB dirty before the fault", file=sys.stderr)
         outage.cycle_power_and_verify()
-        return seconds, redundancy
+    return seconds, redundancy
 
 
 def main() -> None:

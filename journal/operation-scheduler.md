@@ -19,6 +19,10 @@ A freeze does not preempt a drop or an inherited reassignment, since it cannot c
 starts again with the same deadline. A drop during an alarm can use that priority. Writes then resume between the two attempts
 unless the state is `kAlarmRetrying`, so that will need one more event in the transition table.
 
+No such event was needed. Writes may resume between two attempts, since nothing has been reported. But jobs must stay held, so the hold
+now follows from the freeze state. A review also found that a drop waited for the node timeout behind a sweep that held the placement
+lock and needed the dead node. Supervised work now fails as soon as a drop has selected one of its nodes.
+
 **Not preemptible:** commits, the publication of a join, a reassignment once a node may have changed its homes, and the 2 s
 after a successor has accepted the leadership.
 

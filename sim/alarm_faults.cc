@@ -111,7 +111,9 @@ class FaultyAlarm {
 
   /// A laptop must hand its pages back by itself. The last writes of other victims are saved by a checkpoint.
   bool make_victims_idle() {
-    clients_.set_idle_nodes(victims_);
+    // A laptop that kept writing could hand its pages to a victim.
+    const ClusterRecord& record = cluster_.get_record();
+    clients_.set_idle_nodes(subtract_nodes(list_participants(record), subtract_nodes(record.homes, victims_)));
     clients_.reset_progress();
     if (!scheduler_.run_until([this] { return clients_.describe_stall().empty(); }, kSettleTimeout)) {
       return false;

@@ -183,7 +183,7 @@ TEST_F(DropJobTest, HomeIsNotDroppedWithTheOnlyHostOfARunningJob) {
   store(home == kNode1 ? kNode2 : kNode1, first_page, 1);
   kill_node(home);
   kill_node(host);
-  expect_degraded("may hold pages or jobs");
+  expect_degraded("job job");
 }
 
 TEST_F(DropJobTest, HostOfATaskThatOnlyReadsCausesARollback) {
@@ -203,6 +203,21 @@ TEST_F(DropTest, NodeThatRestartsJustAfterJoiningJoinsAgain) {
     cluster->wipe_disk(kNode3);  // With its disk, it would be readmitted instead.
     cluster->start(kNode3);
     ASSERT_TRUE(wait_for_probe("control.join", count));
+    run_for(5s);
+  }
+  expect_chunks(kNode3, 0, 1);
+  EXPECT_EQ(cluster->get_record().generation, 1);
+}
+
+TEST_F(DropTest, NodeThatRestartsRepeatedlyWithItsDiskIsReadmittedEachTime) {
+  start_cluster();
+  store_chunks(kNode1, 0, 1);
+  for (uint64_t count = 1; count <= 3; ++count) {
+    cluster->get_cut_oracle().record_node_loss();
+    cluster->crash(kNode3);
+    cluster->start(kNode3);
+    ASSERT_TRUE(wait_for_probe("control.restarted_node_readmitted", count));
+    EXPECT_EQ(get_redundancy(*cluster->get_record().placement), 2);
     run_for(5s);
   }
   expect_chunks(kNode3, 0, 1);

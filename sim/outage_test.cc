@@ -85,6 +85,26 @@ TEST_P(SilentAtAlarmTest, FreezeCompletes) {
   expect_restored(victims.nodes);
 }
 
+/// The parameters: the second victim, and how many milliseconds after the start of the first drop it hangs.
+class StaggeredLossTest : public OutageTest, public testing::WithParamInterface<std::tuple<NodeId, int>> {};
+INSTANTIATE_TEST_SUITE_P(, StaggeredLossTest,
+                         testing::Combine(testing::Values(kNode0, NodeId{6}), testing::Values(0, 1, 5, 20, 40)));
+
+TEST_P(StaggeredLossTest, SecondNodeFallsSilentDuringTheDrop) {
+  const auto [victim, delay_milliseconds] = GetParam();
+  options.node.node_timeout = 10min;
+  start_with_unsaved_writes({NodeId{7}, victim});
+  cluster->cut_power(NodeId{7});
+  Future<wire::CutReplyT> freeze = raise_alarm();
+  ASSERT_TRUE(wait_until([this] { return !cluster->get_record().dropping_nodes.empty(); }));
+  run_for(1ms * delay_milliseconds);
+  cluster->pause(victim);
+  run_for(kNodeTimeout / 2);
+  ASSERT_TRUE(freeze.is_ready());
+  expect_completed(std::move(freeze));
+  expect_restored({NodeId{7}, victim});
+}
+
 TEST_F(OutageTest, EighthOfTheNodesDiesWithTheLeader) {
   options.node_count = 32;
   start_with_unsaved_writes({});

@@ -28,6 +28,9 @@ Future<> NodeDropper::run() {
     } else if (subtract_nodes(context_.get_record().homes, list_lost_nodes(context_)) != context_.get_record().homes) {
       cuts_.restart_checkpoint();  // It then fails at once, instead of stopping all writers until its deadline.
     }
+    if (!std::ranges::includes(list_drop_candidates(context_), attempted_nodes_)) {
+      data_loss_.clear();
+    }
     co_await context_.monitor.wait_for_reports();
   }
 }
@@ -40,8 +43,10 @@ Future<> NodeDropper::wait_for_recovery() {
 }
 
 Result<> NodeDropper::check_drop(std::vector<NodeId> lost_nodes) const {
-  FLOE_RETURN_IF_ERROR(check_droppable(context_.get_record(), plan_drop(context_, std::move(lost_nodes))));
-  return data_loss_.empty() ? Result<>(Ok{}) : Error{ErrorCode::kDataLoss, data_loss_};
+  if (!data_loss_.empty()) {
+    return Error{ErrorCode::kDataLoss, data_loss_};
+  }
+  return check_droppable(context_.get_record(), plan_drop(context_, std::move(lost_nodes)));
 }
 
 std::vector<NodeId> NodeDropper::select_nodes() const {
@@ -98,6 +103,7 @@ Future<> NodeDropper::stop_and_drop() {
       const bool is_persistent = result.has_error(ErrorCode::kUnavailable) && select_nodes() == nodes &&
                                  context_.clock.now() - start_time > context_.options.node_timeout;
       data_loss_ = result.has_error(ErrorCode::kDataLoss) || is_persistent ? result.error().message : "";
+      attempted_nodes_ = nodes;
       if (!result) {
         spdlog::warn("could not drop {}: {}", describe_nodes(nodes), result.error().message);
       }
@@ -117,8 +123,9 @@ Future<> NodeDropper::drop_nodes(std::vector<NodeId> nodes) {
   co_await begin_drop(plan);
   const Epoch epoch = context_.get_record().epoch;
   const std::vector<NodeId> survivors = list_survivors(removed_nodes);
-  co_await context_.broadcaster.supervise(survivors, context_.options.node_timeout,
-                                          rebuild_directory(survivors, epoch, backups));
+  // An alarm may add a survivor that has been silent for this long to the next attempt.
+  const Duration lease_time = get_lease_time(context_.options.node_timeout, context_.get_record().members.size());
+  co_await context_.broadcaster.supervise(survivors, lease_time, rebuild_directory(survivors, epoch, backups));
   co_await wait_for_leases(nodes);
   // A second loss may leave too few nodes to seal it.
   co_await bypass_selected_nodes(commit_drop(removed_nodes, epoch));
@@ -157,10 +164,10 @@ Future<NodeDropper::JobBackups> NodeDropper::find_job_backups(std::vector<NodeId
       }
     }
   }
-  const bool is_any_job_lost = std::ranges::any_of(list_saved_jobs(context_.get_record(), nodes), [&](const auto& job) {
-    return job.state == wire::JobState::kRunning && !backups.contains(job.name);
-  });
-  if (is_any_job_lost) {
+  std::vector<wire::JobSummaryT> lost_jobs = list_saved_jobs(context_.get_record(), nodes);
+  std::erase_if(lost_jobs,
+                [&](const auto& job) { return job.state != wire::JobState::kRunning || backups.contains(job.name); });
+  if (!lost_jobs.empty()) {
     idle_nodes.clear();
   }
   RecordWriter::Mutation mark_hosts = [hosts = subtract_nodes(nodes, idle_nodes)](ClusterRecord& record) -> Result<> {
@@ -170,8 +177,8 @@ Future<NodeDropper::JobBackups> NodeDropper::find_job_backups(std::vector<NodeId
     return Ok{};
   };
   co_await context_.writer.update(std::move(mark_hosts));
-  if (is_any_job_lost) {
-    co_return make_error(ErrorCode::kDataLoss, "a running job has no replica");
+  if (!lost_jobs.empty()) {
+    co_return make_error(ErrorCode::kDataLoss, "the progress of job {} was kept there", lost_jobs.front().name);
   }
   co_return std::move(backups);
 }

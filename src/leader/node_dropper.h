@@ -62,7 +62,8 @@ class NodeDropper : public AsyncScope {
   LeaseGranter& leases_;
   CutScheduler& cuts_;
   Reclaimer& reclaimer_;
-  /// Why the last attempt found the base cut unreadable, if it did.
+  std::vector<NodeId> attempted_nodes_;
+  /// The stripe or the job that their drop would lose, until one of them returns.
   std::string data_loss_;
 };
 
