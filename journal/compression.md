@@ -55,6 +55,13 @@ page, rounded up. A wholly live stripe therefore never looks sparse, and is not 
 The cost is a second round trip for the first partial read of a stripe. And beyond the two disks that may be lost, a stripe without its first
 block is unreadable as a whole, where a raw one keeps the pages of its other fragments.
 
+## Reading back
+
+Compression first made a restore slower. floe-ocean on 8 nodes with 3 MB/s disks, two of them lost, needed 41 s for its first step, against 32 s
+without compression. A trace showed that nearly every read was of 1 to 4 pages: a stencil interleaves nine short scans, which the loader had never
+recognized, and each such read now fetched a whole unit. The loader now counts the nearby misses among the last 128, and keeps the other pages of a unit.
+The step then took 8 s, and 11 s without compression, which is the gain of the first change by itself. Each figure is one run, polled every 3 s.
+
 ## Rates
 
 The write window counts stored bytes, so that no measured rate depends on the data. It could have bounded the raw bytes too, but then

@@ -26,6 +26,31 @@ TEST_F(Compression, PagesThatWereOverwrittenWithZerosRestoreAsZeros) {
   EXPECT_GT(get_probe_count("store.compressed_read"), 0);
 }
 
+TEST_F(Compression, InterleavedScansAreReadAhead) {
+  constexpr uint64_t kScanCount = 3;
+  constexpr uint64_t kScanPageCount = 3000;
+  start_cluster();
+  store_pages(kNode1, {first_page, kScanCount * kScanPageCount}, 7);
+  expect_completed(start_cut());
+  cycle_power();
+  for (uint64_t index = 0; index < kScanCount * kScanPageCount; ++index) {
+    ASSERT_EQ(load(kNode1, first_page + index % kScanCount * kScanPageCount + index / kScanCount), 7);
+  }
+  EXPECT_LT(get_probe_count("store.compressed_read"), 200);
+}
+
+TEST_F(Compression, ScatteredReadsDecodeEachUnitOnce) {
+  constexpr uint64_t kPageCount = 8192;
+  start_cluster();
+  store_pages(kNode1, {first_page, kPageCount}, 7);
+  expect_completed(start_cut());
+  cycle_power();
+  for (uint64_t index = 0; index < kPageCount; ++index) {
+    ASSERT_EQ(load(kNode1, first_page + index * 3129 % kPageCount), 7);
+  }
+  EXPECT_LT(get_probe_count("store.compressed_read"), kPageCount / 7);
+}
+
 TEST_F(Compression, EvictedPagesAreReadBack) {
   options.node.memory_limit = 256 * kPageSize;
   start_cluster();

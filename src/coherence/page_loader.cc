@@ -19,6 +19,13 @@ constexpr Duration kMaxReadAheadLatency = 50ms;
 /// So many short misses, each at most so far beyond the last, also signal a scan.
 constexpr uint64_t kMinAscendingMissCount = 8;
 constexpr uint64_t kMaxMissDistance = 32;
+/// A stencil interleaves many scans. One of them has so many of the recent misses within that distance below it.
+constexpr ptrdiff_t kMinNearbyMissCount = 7;
+constexpr size_t kRecentMissCount = 128;
+/// Misses that each load a compression unit are farther apart.
+constexpr uint64_t kUnitMissDistanceFactor = 2;
+/// The pages of a compression unit are sought this far from the page that is needed.
+constexpr uint64_t kMaxUnitPageDistance = 64;
 constexpr Duration kLoadRetryDelay = 500ms;
 /// Without a hold, two writers could take a page from each other forever, each before the other has loaded it.
 constexpr Duration kMaxLoadHoldTime = 1s;
@@ -63,13 +70,24 @@ Blocker PageLoader::load(PageRun window) {
     return Blocker::kNone;
   }
   load_stored_pages(window, 0, window.count);
-  const bool is_ascending = window.first - std::exchange(last_missed_page_, window.first) <= kMaxMissDistance;
-  ascending_miss_count_ = is_ascending ? ascending_miss_count_ + 1 : 0;
-  if (ascending_miss_count_ >= kMinAscendingMissCount) {
+  if (record_miss(window.first)) {
     load_ahead(window.end(), kMaxRunPageCount);
   }
   pages_.holds.hold(window.first, kMaxLoadHoldTime);
   return Blocker::kPage;
+}
+
+bool PageLoader::record_miss(PageIndex page) {
+  ascending_miss_count_ = page - recent_misses_.back() <= kMaxMissDistance ? ascending_miss_count_ + 1 : 0;
+  recent_misses_.push_back(page);
+  if (recent_misses_.size() > kRecentMissCount) {
+    recent_misses_.pop_front();
+  }
+  const uint64_t distance =
+      kMaxMissDistance * (loads_whole_unit(pages_.table[page].location) ? kUnitMissDistanceFactor : 1);
+  const auto is_nearby = [page, distance](PageIndex other) { return other < page && page - other <= distance; };
+  return ascending_miss_count_ >= kMinAscendingMissCount ||
+         std::ranges::count_if(recent_misses_, is_nearby) >= kMinNearbyMissCount;
 }
 
 void PageLoader::read_ahead(PageRun window) {
@@ -124,9 +142,32 @@ void PageLoader::load_stored_pages(PageRun range, uint64_t overrun_count, uint64
   }
   pages_.table.for_each({range.end(), overrun_count}, select_page);
   pages_.frames.charge(page_count);
+  add_unit_pages(extents.front().first_page(), extents);
   for (std::vector<wire::OwnedExtent>& group : group_by_location(std::move(extents))) {
     read_extents(std::move(group)).detach();
   }
+}
+
+// Near the memory limit, the other pages of the unit would evict pages that are in use.
+bool PageLoader::loads_whole_unit(const wire::Location& location) const {
+  return is_compressed(location) && !damaged_stripes_.contains(location.stripe()) &&
+         pages_.frames.get_available() > pages_.frames.get_limit() / 4 + store::kUnitPageCount;
+}
+
+void PageLoader::add_unit_pages(PageIndex page, std::vector<wire::OwnedExtent>& extents) {
+  const wire::Location location = pages_.table[page].location;
+  if (!loads_whole_unit(location)) {
+    return;
+  }
+  const PageRun range{page - std::min(page, kMaxUnitPageDistance), 2 * kMaxUnitPageDistance};
+  pages_.table.for_each(range, [&](PageIndex other_page, PageEntry& entry) {
+    if (needs_frame(entry, Storage::kClean) && entry.location.stripe() == location.stripe() &&
+        entry.location.page_offset() / store::kUnitPageCount == location.page_offset() / store::kUnitPageCount) {
+      entry.awaiting = Awaiting::kLoad;
+      append_page(extents, other_page, entry.location);
+      pages_.frames.charge(1);
+    }
+  });
 }
 
 Future<> PageLoader::read_extents(std::vector<wire::OwnedExtent> extents) {

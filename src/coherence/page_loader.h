@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <deque>
+
 #include "coherence/extents.h"
 #include "coherence/frame_cache.h"
 #include "store/page_store.h"
@@ -27,9 +29,14 @@ class PageLoader : public AsyncScope {
   void expedite_load(PageIndex page);
 
  private:
+  /// Returns whether the miss continues a scan.
+  bool record_miss(PageIndex page);
   void load_ahead(PageIndex first, uint64_t window_page_count);
   /// Also loads those of the next `overrun_count` pages that continue the last stripe.
   void load_stored_pages(PageRun range, uint64_t overrun_count, uint64_t max_page_count);
+  bool loads_whole_unit(const wire::Location& location) const;
+  /// Adds the pages near `page` that are in its compression unit, which its load decodes anyway.
+  void add_unit_pages(PageIndex page, std::vector<wire::OwnedExtent>& extents);
   /// `extents` are adjacent in one stripe.
   Future<> read_extents(std::vector<wire::OwnedExtent> extents);
   /// Ends the load of `extent`, with no frames if `data` is an error. Returns the pages that still awaited it.
@@ -43,7 +50,7 @@ class PageLoader : public AsyncScope {
   LocalPages& pages_;
   FrameCache& cache_;
   PageStore& store_;
-  PageIndex last_missed_page_ = 0;
+  std::deque<PageIndex> recent_misses_{0};
   /// The number of misses in a row that each came shortly after the one before.
   uint64_t ascending_miss_count_ = 0;
   /// The number of windows that a scan reads ahead beyond the minimum. It is 0 unless loads complete quickly.
