@@ -37,7 +37,8 @@ Three runs of `bench/speed.py --scale 0.3` on a quiet 32-core virtual machine, a
 | Allreduce, by mistake with a neighbour exchange after each | 100 us without one | 108 to 115 us | 60 us |
 
 ## Second designs
-These were measured on a machine with a load average of 50 to 120, in one or two runs with 4 nodes on 4 cores. Counts are reliable
+These were measured at a raised scheduling weight on a machine with a load average of 50 to 120,
+in one or two runs with 4 nodes on 4 cores. Counts are reliable
 there, and rates only show a direction.
 
 **The node waited behind its task.** `/proc/PID/schedstat` showed the event loop runnable but not running for much of a step. EEVDF lets
