@@ -25,12 +25,7 @@ from campaign.target import Target
 from campaign.ups import Ups
 from harness import LocalCluster
 
-
-class CampaignRound(AlarmRound, StencilRound):
-    """A round that can run every scenario."""
-
-
-SCENARIOS: dict[str, Callable[[CampaignRound], None]] = {
+SCENARIOS: dict[str, Callable[[AlarmRound], None]] = {
     **CONTROL_SCENARIOS,
     **BASIC_SCENARIOS,
     **ALARM_SCENARIOS,
@@ -76,7 +71,7 @@ def run_rounds(target: Target, arguments: argparse.Namespace) -> None:
         if time.monotonic() > end_time:
             break
         target.log_message(f"== round {index}: {name}")
-        SCENARIOS[name](CampaignRound(target, random.Random(f"{arguments.seed}/{index}"), f"round-{index}"))
+        SCENARIOS[name](AlarmRound(target, random.Random(f"{arguments.seed}/{index}"), f"round-{index}"))
         target.wait_for_state(may_restore=False)
         target.require_progress()
         target.wait_for_redundancy()

@@ -4,14 +4,16 @@ import concurrent.futures
 import contextlib
 import time
 from collections.abc import Callable, Iterator, Sequence
+from typing import Optional
 
-from campaign.control_scenarios import ControlRound
 from campaign.history import SECOND, ViolationError
 from campaign.stencil import run_stencil
+from campaign.stencil_scenarios import StencilRound
 from campaign.target import RECOVERY_TIMEOUT_SECONDS
 from harness import wait_until
 
 ALARM_DEADLINE_SECONDS = 60.0
+LEASE_SECONDS = 6.0
 # Longer than a lease and an election, after which a leader could wrongly drop a node.
 DROP_DELAY_SECONDS = 15.0
 # docs/outages.md: a battery node has handed its pages back this long after its last write.
@@ -21,7 +23,7 @@ COLD_WRITEBACK_TIMEOUT_SECONDS = 120.0
 Fault = contextlib.AbstractContextManager[None]
 
 
-class AlarmRound(ControlRound):
+class AlarmRound(StencilRound):
     def _draw_victims(self, candidates: Sequence[int]) -> list[int]:
         """Returns at most a minority of the controllers, often with the leader."""
         victims = self._random.sample(candidates, self._random.randint(1, self._get_minority_size()))
@@ -39,51 +41,61 @@ class AlarmRound(ControlRound):
     def _draw_fault(self, nodes: Sequence[int]) -> Fault:
         return self._kill_machines(nodes) if self._random.random() < 0.4 else self._draw_outage(nodes)
 
-    def _draw_job(self, excluded_nodes: Sequence[int] = ()) -> contextlib.AbstractContextManager[None]:
+    @contextlib.contextmanager
+    def _draw_job(self, excluded_nodes: Sequence[int] = ()) -> Iterator[None]:
         hosts = sorted(self._random.sample([node for node in self._target.nodes if node not in excluded_nodes], 2))
         if self._random.random() < 0.4:
-            return contextlib.nullcontext()
+            yield
+            return
         self._target.log_message(f"start job {self._name} on {hosts}")
-        return run_stencil(self._target.cluster, self._name, hosts)
+        with run_stencil(self._target.cluster, self._name, hosts):
+            self._wait_for_move()
+            yield
 
-    def _wait_for_freeze(self, start: int) -> None:
+    def _wait_for_freeze(self, start: int, node: Optional[int] = None) -> None:
         """Records the freeze of the alarm at `start`. The checker then requires every acknowledged write in its cut."""
         try:
-            cut = self._target.wait_for_status("frozen", ALARM_DEADLINE_SECONDS)["last_cut"]
+            cut = self._target.wait_for_status("frozen", ALARM_DEADLINE_SECONDS, node)["last_cut"]
         except TimeoutError as error:
             raise ViolationError("failed-alarm", f"{error}: {self._target.format_status()}") from error
         self._recording.add_event("freeze", start, result="completed", cut=cut)
         self._target.log_message(f"frozen at cut {cut}, {(time.monotonic_ns() - start) / SECOND:.1f} s after the alarm")
 
-    def _raise_alarm(self, uses_ups: bool, delay: float) -> None:
+    def _raise_alarm(self, node: int, uses_ups: bool, delay: float) -> None:
+        """The operator uses `node`, which must not be a victim: a partitioned node cannot know of the freeze."""
         time.sleep(delay)
         self._target.log_message(f"alarm, uses_ups={uses_ups}")
         start = time.monotonic_ns()
         if uses_ups:
             self._target.ups.begin_outage(ALARM_DEADLINE_SECONDS)
-            self._wait_for_freeze(start)
+            self._wait_for_freeze(start, node)
             return
-        report = self._recording.save_cut("freeze", ALARM_DEADLINE_SECONDS, is_alarm=True)
+        report = self._recording.save_cut("freeze", ALARM_DEADLINE_SECONDS, is_alarm=True, node=node)
         self._target.log_message(f"freeze: {report}")
-        if report["result"] == "unknown":  # The node that accepted the command is a victim.
-            self._wait_for_freeze(start)
+        if report["result"] == "unknown":  # The leader was lost.
+            self._wait_for_freeze(start, node)
         elif report["result"] != "completed" or report["interrupted_jobs"]:
             raise ViolationError("failed-alarm", f"the status was PROTECTED, but the freeze reported {report}")
 
-    def _survive_alarm(self, fault: Fault, victims: Sequence[int]) -> None:
-        """Injects `fault` just before or after an alarm. The outage then ends with or without a power cut."""
+    def _survive_alarm(self, fault: Fault, victims: Sequence[int], alarm_delay: float = 0) -> None:
+        """Injects `fault` about `alarm_delay` before an alarm. The outage then ends with or without a power cut."""
         uses_ups, has_power_cut = self._random.random() < 0.7, self._random.random() < 0.6
         fault_offset = self._random.uniform(-1, 1) * self._random.choice((0.05, 0.3))
         wiped_nodes = victims if self._random.random() < 0.5 else []
+        survivor = min(set(self._target.nodes) - set(victims))
         self._target.wait_for_protection()
         with concurrent.futures.ThreadPoolExecutor() as executor:
-            alarm = executor.submit(self._raise_alarm, uses_ups, max(0, -fault_offset))
+            alarm = executor.submit(self._raise_alarm, survivor, uses_ups, alarm_delay + max(0, -fault_offset))
+            checkpoint_deadlines = [ALARM_DEADLINE_SECONDS] if self._random.random() < 0.3 else []
+            checkpoints = executor.map(self._recording.save_cut, ["checkpoint"], checkpoint_deadlines)
             time.sleep(max(0, fault_offset))
             with fault:
                 alarm.result()
                 self._run_load()
                 if has_power_cut:
                     self._target.kill_machines(self._target.cluster.list_started_nodes())
+        for report in checkpoints:
+            self._target.log_message(f"racing checkpoint: {report}")
         start = time.monotonic_ns()
         self._target.ups.end_outage()
         if has_power_cut:
@@ -104,6 +116,35 @@ class AlarmRound(ControlRound):
         self._start_readers(victims)
         with self._draw_job(victims):
             self._survive_alarm(self._draw_fault(victims), victims)
+
+    def run_staggered_alarm(self) -> None:
+        """While a node with no unsaved write is being dropped, it returns, or a second one fails, or both."""
+        writers = self._random.sample(self._target.nodes, 2)
+        readers = [node for node in self._target.nodes if node not in writers]
+        self._start_readers(readers)
+        victims = self._draw_victims(readers)[:1]
+        has_second_victim = self._get_minority_size() > 1 and self._random.random() < 0.7
+        does_return = not has_second_victim or self._random.random() < 0.3
+        alarm_delay = self._random.choice((0, self._random.uniform(0, LEASE_SECONDS)))
+
+        @contextlib.contextmanager
+        def inject_faults() -> Iterator[None]:
+            with contextlib.ExitStack() as stack:
+                stack.enter_context(self._draw_outage(victims[:1]) if does_return else self._draw_fault(victims[:1]))
+                time.sleep(self._random.choice((self._random.uniform(0, LEASE_SECONDS), LEASE_SECONDS)))
+                time.sleep(self._random.uniform(0, 2))
+                if does_return:
+                    stack.close()
+                if has_second_victim:
+                    stack.enter_context(self._draw_fault(victims[1:]))
+                yield
+
+        if has_second_victim:  # Often a controller, which may be the next leader.
+            controllers = [node["id"] for node in self._target.get_status()["nodes"] if node["controller"]]
+            candidates = [node for node in readers if node not in victims]
+            victims += self._random.choices(candidates, [5 if node in controllers else 1 for node in candidates])
+        with self._draw_job(readers):
+            self._survive_alarm(inject_faults(), victims, alarm_delay)
 
     def run_broken_link_alarm(self) -> None:
         first_node, second_node = self._random.sample(self._target.nodes, 2)
@@ -186,6 +227,7 @@ class AlarmRound(ControlRound):
 
 ALARM_SCENARIOS: dict[str, Callable[[AlarmRound], None]] = {
     "alarm": AlarmRound.run_alarm,
+    "alarm-staggered": AlarmRound.run_staggered_alarm,
     "alarm-broken-link": AlarmRound.run_broken_link_alarm,
     "alarm-laptop": AlarmRound.run_laptop_alarm,
     "alarm-writer-loss": AlarmRound.run_writer_loss_alarm,

@@ -30,7 +30,7 @@ GROUPS = {
     "basic": Group(list(BASIC_SCENARIOS)),
     "control": Group(list(CONTROL_SCENARIOS)),
     # With the product's default node timeout, only the alarm can cause a prompt drop.
-    "alarm": Group(["alarm", "alarm", "alarm-broken-link", "alarm-laptop", "alarm-writer-loss"], 2, 30),
+    "alarm": Group(["alarm", "alarm-staggered", "alarm-broken-link", "alarm-laptop", "alarm-writer-loss"], 2, 30),
     "cold": Group(["cold-writer-loss", "cold-holder-loss"]),
     "stencil": Group(["stencil", "stencil", "alarm"], 2, has_dedicated_cores=True),
 }

@@ -25,7 +25,7 @@ from campaign.history import (
 )
 from harness import LocalCluster, get_program, wait_until
 from harness.cluster import Json
-from harness.processes import Argument, make_environment
+from harness.processes import Argument, make_environment, run_floe
 
 REGION_NAME = "campaign"
 COMMAND_TIMEOUT_SECONDS = 120.0
@@ -34,6 +34,11 @@ EXIT_CODES = {"completed": 0, "failed": 1, "unknown": 3}
 
 def format_nodes(nodes: Iterable[int]) -> str:
     return ",".join(map(str, nodes))
+
+
+def format_cluster_option(cluster: LocalCluster, node: Optional[int]) -> str:
+    """Returns the option with which `floe` contacts only `node`, or with None any node that answers."""
+    return f"--cluster={cluster.directory if node is None else cluster.get_node_directory(node)}"
 
 
 def parse_export(path: Path) -> tuple[list[int], list[int]]:
@@ -169,15 +174,18 @@ class Recording:
 
     # Commands
 
-    def _run_command(self, *arguments: Argument) -> tuple[int, Json]:
-        result = self._cluster.run("--json", *arguments, exit_code=None, timeout=COMMAND_TIMEOUT_SECONDS)
+    def _run_command(self, *arguments: Argument, node: Optional[int] = None) -> tuple[int, Json]:
+        options = [format_cluster_option(self._cluster, node), "--json"]
+        result = run_floe(*options, *arguments, exit_code=None, timeout=COMMAND_TIMEOUT_SECONDS)
         return result.returncode, json.loads(result.stdout)
 
-    def save_cut(self, kind: str, deadline_seconds: Optional[float] = None, is_alarm: bool = False) -> Json:
+    def save_cut(
+        self, kind: str, deadline_seconds: Optional[float] = None, is_alarm: bool = False, node: Optional[int] = None
+    ) -> Json:
         """Runs `kind`, which is checkpoint or freeze, and returns its report, whatever the result."""
         start = time.monotonic_ns()
         options = [] if deadline_seconds is None else [f"--deadline={round(deadline_seconds * 1000)}ms"]
-        exit_code, report = self._run_command(kind, *options, *(["--alarm"] if is_alarm else []))
+        exit_code, report = self._run_command(kind, *options, *(["--alarm"] if is_alarm else []), node=node)
         deadline = None if deadline_seconds is None else round(deadline_seconds * SECOND)
         result = report.setdefault("result", "failed")
         self.add_event(kind, start, result=result, cut=report.get("cut"), deadline=deadline)

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import json
 import os
 import shutil
 import signal
@@ -14,9 +15,9 @@ from typing import Optional
 
 from campaign.history import SECOND
 from campaign.network import Links, Network
-from campaign.recording import Recording
+from campaign.recording import Recording, format_cluster_option
 from campaign.ups import Ups
-from harness import LocalCluster, get_program, wait_until
+from harness import LocalCluster, get_program, run_floe, wait_until
 from harness.cluster import Json
 from harness.processes import make_environment
 
@@ -68,9 +69,10 @@ class Target:
         for _ in range(20):  # Each call waits for one more operation, so every burst that may write has ended.
             self.recording.wait_for_progress(self.nodes)
 
-    def get_status(self) -> Json:
+    def get_status(self, node: Optional[int] = None) -> Json:
         """Returns the status, or an object with the state `unavailable` if the command fails."""
-        status = self.cluster.run_json("status", exit_code=None, timeout=RECOVERY_TIMEOUT_SECONDS)
+        options = [format_cluster_option(self.cluster, node), "--json"]
+        status = json.loads(run_floe(*options, "status", exit_code=None, timeout=RECOVERY_TIMEOUT_SECONDS).stdout)
         return {"state": "unavailable", "nodes": [], **status}
 
     def format_status(self) -> str:
@@ -125,8 +127,8 @@ class Target:
 
     @contextlib.contextmanager
     def _drop_packets(self, links: Links) -> Iterator[None]:
-        hosts = self._read_hosts()
-        host_by_group = {self.cluster.get_process_group(node): hosts[node] for node in self.nodes}
+        hosts, nodes = self._read_hosts(), self.cluster.list_started_nodes()
+        host_by_group = {self.cluster.get_process_group(node): hosts[node] for node in nodes}
         with self._network.drop_packets(links, host_by_group):
             yield
         self.log_message("healed the partition")
@@ -243,11 +245,13 @@ class Target:
                 may_restore = False
             time.sleep(0.2)
 
-    def wait_for_status(self, state: str, timeout: float = RECOVERY_TIMEOUT_SECONDS) -> Json:
+    def wait_for_status(
+        self, state: str, timeout: float = RECOVERY_TIMEOUT_SECONDS, node: Optional[int] = None
+    ) -> Json:
         """Returns the first status with `state`. Unlike `wait_for_state`, it runs no other command."""
 
         def get_matching_status() -> Optional[Json]:
-            status = self.get_status()
+            status = self.get_status(node)
             return status if status["state"] == state else None
 
         return wait_until(get_matching_status, f"the cluster is {state}", timeout)
