@@ -72,4 +72,4 @@ The wrong guess was that an `mmap` for each call would be cheap. Its page faults
 - A thread that blocked SIGSYS before `floe_connect` and then calls liburing kills the process.
 - The search for `io_uring_enter` finds a constant near a system call instruction. It skips libraries with over 16 MiB of code.
 - Drivers pin memory through `ioctl` calls of their own, which nothing inspects.
-- The AArch64 code has not been compiled or run.
+- The AArch64 code compiles with a GCC 12 cross compiler, but has not been linked or run.

@@ -130,10 +130,7 @@ TEST_F(Halt, SilentLaptopDelaysNoThawAndItsPermitStopsItsOwnWrites) {
 TEST_F(Halt, ThawDoesNotAbandonTheFreezeOfExitingNodes) {
   start_cluster();
   store(kNode1, first_page, 1);
-  std::vector<Future<>> exits;
-  for (const NodeId node : cluster->get_world().get_node_ids()) {
-    exits.push_back(cluster->prepare_exit(node));
-  }
+  std::vector<Future<>> exits = cluster->prepare_all_exits();
   ASSERT_TRUE(wait_until([this] { return cluster->get_record().is_alarmed; }));
   EXPECT_TRUE(cluster->run(cluster_operator->thaw(), 5min).has_error(ErrorCode::kConflict));
   EXPECT_TRUE(cluster->run(wait_for_all(std::move(exits)), 5min));
@@ -159,10 +156,7 @@ TEST_F(Halt, ThawRacesTheExitOfEveryNode) {
   for (Duration delay = 1ms; delay < 1s; delay = delay * 3 / 2) {
     start_cluster();
     store(kNode1, first_page, 1);
-    std::vector<Future<>> exits;
-    for (const NodeId node : cluster->get_world().get_node_ids()) {
-      exits.push_back(cluster->prepare_exit(node));
-    }
+    std::vector<Future<>> exits = cluster->prepare_all_exits();
     ASSERT_TRUE(wait_until([this] { return is_frozen(); }));
     Future<uint64_t> write = start_store(kNode1, first_page, 2);
     run_for(delay);

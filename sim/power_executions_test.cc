@@ -106,11 +106,7 @@ TEST_F(PowerExecution, LeaderRestartsInAReassignmentDuringAnOutage) {
 TEST_F(PowerExecution, EveryMachineShutsDownAtOnce) {
   start_cluster();
   store(kNode1, first_page, 1);
-  std::vector<Future<>> exits;
-  for (const NodeId node : cluster->get_world().get_node_ids()) {
-    exits.push_back(cluster->prepare_exit(node));
-  }
-  wait_for(wait_for_all(std::move(exits)));
+  wait_for(wait_for_all(cluster->prepare_all_exits()));
   cycle_power();
   EXPECT_EQ(load(kNode2, first_page), 1);
   EXPECT_GT(get_probe_count("control.shutdown_freeze"), 0);

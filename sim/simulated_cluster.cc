@@ -129,6 +129,14 @@ void SimulatedCluster::start_all() {
 
 Future<> SimulatedCluster::prepare_exit(NodeId node) { return processes_.at(node)->prepare_exit(); }
 
+std::vector<Future<>> SimulatedCluster::prepare_all_exits() {
+  std::vector<Future<>> exits;
+  for (const NodeId node : get_world().get_node_ids()) {
+    exits.push_back(prepare_exit(node));
+  }
+  return exits;
+}
+
 void SimulatedCluster::crash(NodeId node) {
   get_machine(node).network.stop_process();  // A crash sends nothing from destructors.
   processes_.erase(node);

@@ -62,6 +62,8 @@ class SimulatedCluster : public AsyncScope {
   void start_all();
   /// What SIGTERM begins. `node` is running.
   Future<> prepare_exit(NodeId node);
+  /// Calls `prepare_exit` for every node.
+  std::vector<Future<>> prepare_all_exits();
   void crash(NodeId node);
   void cut_power(NodeId node);
   void cut_all_power();

@@ -14,7 +14,7 @@
 
 // A test double of the C API, with regions in this process's memory.
 
-struct floe_client {  // NOLINT(readability-identifier-naming)
+struct floe_client {  // NOLINT(readability-identifier-naming): the C API fixes the name.
   struct alignas(floe::kPageSize) Page {
     std::array<std::byte, floe::kPageSize> bytes;
     bool operator==(const Page&) const = default;

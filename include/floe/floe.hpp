@@ -145,7 +145,7 @@ class Client {
   }
 
   /// Returns the id of the cut.
-  uint64_t checkpoint() const {  // NOLINT(modernize-use-nodiscard)
+  uint64_t checkpoint() const {
     uint64_t cut_id = 0;
     detail::check_status(floe_checkpoint(client_.get(), &cut_id));
     return cut_id;

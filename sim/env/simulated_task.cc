@@ -4,7 +4,7 @@ namespace floe::sim {
 
 using Status = TaskSynchronizer::Status;
 
-Future<Status> SimulatedTask::wait_for_status(SimulatedProcess& process, SimulatedTask& task,
+Future<Status> SimulatedTask::wait_for_status(SimulatedProcess& /*process*/, SimulatedTask& task,
                                               std::function<Status(TaskSynchronizer&)> poll) {
   while (true) {
     std::ignore = task.synchronizer_->prepare_sleep();

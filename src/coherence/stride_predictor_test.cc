@@ -36,7 +36,7 @@ INSTANTIATE_TEST_SUITE_P(Strides, StrideTest, testing::Values(-1, -7, 2, 33));
 
 TEST(StridePredictorTest, PredictsNothingForRandomFaults) {
   StridePredictor predictor;
-  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  std::mt19937 random(1);
   for (int index = 0; index < 1000; ++index) {
     predictor.record_fault(kRegion.first + random() % 64);
     ASSERT_TRUE(predictor.predict_runs(kRegion).empty());

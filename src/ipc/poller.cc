@@ -25,7 +25,7 @@ double Poller::read_machine_load() {
   std::array<char, 128> text{};
   int runnable_count = 0;
   const bool is_known = file && ::read(file.get(), text.data(), text.size() - 1) > 0 &&
-                        std::sscanf(text.data(), "%*s %*s %*s %d", &runnable_count) == 1;  // NOLINT(cert-err34-c)
+                        std::sscanf(text.data(), "%*s %*s %*s %d", &runnable_count) == 1;
   return is_known ? static_cast<double>(runnable_count) / get_online_core_count()
                   : std::numeric_limits<double>::infinity();
 }

@@ -1,6 +1,7 @@
 #include "leader/link_probe_scheduler.h"
 
 #include "base/pages.h"
+#include "control/dirty_credit.h"
 #include "control/timing.h"
 
 namespace floe {

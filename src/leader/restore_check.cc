@@ -108,6 +108,7 @@ std::string describe_unreadable_cut(const wire::VerifyReplyT& verdict, const std
 Future<> report_unreadable_cut(AsyncScope& scope, const LeaderContext& context, Store& store, CutId cut,
                                std::string cause, std::vector<NodeId> absent_nodes) {
   std::string advice = "no older cut is whole";
+  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): the record may be replaced during a co_await.
   const ClusterRecord record = context.get_record();
   for (const auto& older : std::views::reverse(record.cuts)) {
     if (older->id < cut) {

@@ -114,7 +114,7 @@ bool set_resource_limit(const ResourceLimit& limit) {
 /// cannot set a parent-death signal.
 [[gnu::noinline]] pid_t start_child(ExecutionPlan& plan) {
   const SignalBlocker signal_blocker;  // A handler of the node must not run in the child.
-  const pid_t process_id = ::vfork();  // NOLINT(bugprone-unsafe-functions)
+  const pid_t process_id = ::vfork();  // NOLINT(bugprone-unsafe-functions): see above.
   if (process_id == 0) {
     plan.error_number = execute_plan(plan);
     ::_exit(127);

@@ -28,7 +28,7 @@ bool is_mount_point(const fs::path& path) {
 /// Also triggers the automount of `path`, and of each of its ancestors.
 fs::path resolve_path(const fs::path& path) {
   std::error_code error;
-  ::access((path / ".").c_str(), F_OK);
+  [[maybe_unused]] const int access_result = ::access((path / ".").c_str(), F_OK);
   return fs::weakly_canonical(path, error);
 }
 

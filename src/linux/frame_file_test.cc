@@ -52,7 +52,7 @@ TEST_F(FrameFileTest, OverlappingOperationsTakeEffectInOrder) {
   constexpr uint64_t kPageCount = 2048;
   constexpr uint64_t kMaxPageCount = 256;
   std::vector<std::byte> contents(kPageCount * kPageSize);
-  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  std::mt19937 random(1);
   for (int index = 0; index < 2000; ++index) {
     const uint64_t offset = random() % ((kPageCount - kMaxPageCount) * kPageSize);
     const std::span expected = std::span(contents).subspan(offset, 1 + random() % (kMaxPageCount * kPageSize));

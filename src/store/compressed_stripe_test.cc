@@ -43,7 +43,7 @@ TEST(CompressedStripeTest, EveryFilterIsLosslessOnEveryKindOfData) {
 }
 
 TEST(CompressedStripeTest, AnyRunOfMixedPagesDecodesExactly) {
-  Random random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  Random random(1);
   size_t compressed_count = 0;
   for (uint64_t seed = 0; seed < 300; ++seed) {
     const uint64_t page_count = seed < 3 ? kMaxStripePageCount : 1 + random() % 100;
@@ -92,7 +92,7 @@ TEST(CompressedStripeTest, ZeroPagesAmongIncompressibleOnesTakeNoSpace) {
 TEST(CompressedStripeTest, CorruptUnitIsNeverDecodedToOtherPages) {
   constexpr size_t kPageCount = 96;
   constexpr size_t kTableSize = 8 + kPageCount / kUnitPageCount * sizeof(UnitTable::Entry);
-  Random random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  Random random(1);
   for (uint64_t seed = 0; seed < 20; ++seed) {
     const Buffer pages = make_mixed_pages(kPageCount, seed);
     const Buffer original = compress_stripe(pages, CompressionEffort::kThorough).value();

@@ -49,16 +49,16 @@ struct Estimate {
 
 template <typename Word>
 Estimate estimate_filter(std::span<const std::byte> pages) {
-  constexpr size_t kWordsPerSample = sizeof(uint64_t) / sizeof(Word);
+  constexpr size_t kSampleSize = sizeof(uint64_t);
+  constexpr size_t kWordsPerSample = kSampleSize / sizeof(Word);
   std::array<std::array<Word, kSampleCount * kWordsPerSample>, kMaxOrder + 1> residuals{};
   std::array<size_t, kMaxOrder + 1> bit_counts{};
   size_t word_count = 0;
-  const size_t position_count = pages.size() / sizeof(uint64_t) - kMaxOrder;
+  const size_t position_count = pages.size() / kSampleSize - kMaxOrder;
   for (size_t index = 0; index < kSampleCount * kWordsPerSample; ++index) {
     const size_t position = index / kWordsPerSample * position_count / kSampleCount;
     std::array<Word, kMaxOrder + 1> words{};
-    std::memcpy(words.data(), &pages[position * sizeof(uint64_t) + index % kWordsPerSample * sizeof(Word)],
-                sizeof(words));
+    std::memcpy(words.data(), &pages[position * kSampleSize + index % kWordsPerSample * sizeof(Word)], sizeof(words));
     if (words.back() != 0) {
       for (size_t order = 0; order <= kMaxOrder; ++order) {
         residuals[order][word_count] = compute_residual(words.data(), order);

@@ -53,8 +53,7 @@ void run_bands(const Options& options) {
   std::span<uint64_t> words;
   client.run_task([&](const floe::Task& task) {
     if (words.empty()) {
-      words = client.open_region<uint64_t>(options.region.c_str(),
-                                           2 * options.page_count * task.get_count() * kWordsPerPage);
+      words = client.open_region<uint64_t>(options.region, 2 * options.page_count * task.get_count() * kWordsPerPage);
     }
     if (options.prints_times && task.get_index() == 0) {
       fmt::print("{}\n", std::chrono::duration<double>(std::chrono::steady_clock::now().time_since_epoch()).count());

@@ -5,12 +5,12 @@ import sys
 import floe
 
 
-def discard_dead_page(task):
+def discard_dead_page(task: floe.Task) -> None:
     if task.step_index > 0:
         client.discard(dead[len(sys.argv) - 1:])
 
 
-def run_step(task):
+def run_step(task: floe.Task) -> floe.Step:
     if dead[0] != task.step_index:
         return floe.Step.DONE
     live[index, 0] = dead[0] = task.step_index + 1
