@@ -29,6 +29,13 @@ void merge_run(std::vector<StoredRun>& runs, const StoredRun& run, uint64_t max_
   }
 }
 
+Result<> check_not_cancelled(bool is_cancelled) {
+  if (is_cancelled) {
+    return make_error(ErrorCode::kConflict, "a stop point or a freeze has cancelled the compaction");
+  }
+  return Ok{};
+}
+
 }  // namespace
 
 std::vector<StoredRun> list_stored_runs(std::vector<wire::OwnedExtent> extents) {
@@ -119,12 +126,13 @@ Future<> PageRelocator::copy_to_stripe(std::shared_ptr<Operation> operation, std
     }
   }
   co_await store_.wait_for_write_capacity();
-  if (operation->is_cancelled()) {
-    co_return make_error(ErrorCode::kConflict, "a stop point or a freeze has cancelled the compaction");
-  }
+  co_await check_not_cancelled(operation->is_cancelled());
   count_probe<"coherence.compaction">();
   // The stripe is a root of sweeps only until its completion is delivered, so no suspension may follow this one.
   wire::Location destination = co_await store_.write_stripe(std::move(data));
+  // A sweep that shares a freeze's stop point finds the stripes of its capture only in the owner table. Any sweep may
+  // also have freed the earlier copies in `operation->relocations`.
+  co_await check_not_cancelled(operation->is_cancelled());
   for (const StoredRun& source : runs) {
     operation->relocations.add_run(source, destination);
     destination = advance_location(destination, source.page_count);
