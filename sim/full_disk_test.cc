@@ -41,6 +41,23 @@ TEST_F(FullDisk, SparseStripesAreCompactedWhileWritersHaveNoRoom) {
   }
 }
 
+TEST_F(FullDisk, CompactionEndsIfItsStripesAreNarrowToo) {
+  options.node.disk_size = 16 << 20;
+  options.world.disk.bytes_per_second = 3'000'000;  // Keeps the stripes much smaller than these disks.
+  start_cluster(2900);
+  for (const NodeId node : {kNode3, kNode4}) {
+    cluster->get_machine(node).disk.get_options().capacity = 512 << 10;
+  }
+  run_for(1s);
+  store_pages(kNode1, {first_page, 2900}, 1);
+  expect_completed(start_cut());
+  run_for(20s);
+  const uint64_t round_count = get_probe_count("control.cut_compacted");
+  EXPECT_GT(round_count, 0);
+  run_for(20s);
+  EXPECT_EQ(get_probe_count("control.cut_compacted"), round_count);
+}
+
 TEST_F(FullDisk, WritebackCannotTakeTheSpaceThatIsReservedForAFlush) {
   start_cluster();
   const PageRun pages{first_page, 3000};

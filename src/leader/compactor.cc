@@ -75,7 +75,12 @@ Future<bool> Compactor::compact_stripes(UsageReports reports, SpacePressure pres
   if (requests.empty()) {
     co_return false;
   }
-  co_await run_round(std::move(requests));
+  const Result<> result = co_await run_round(std::move(requests)).as_result();
+  // An interrupted round says nothing about the gain of the next, but an unreadable stripe would fail it again.
+  if (!result && !result.has_error(ErrorCode::kDataLoss)) {
+    max_expected_waste_.reset();
+  }
+  co_await result;
   co_return true;
 }
 
@@ -145,8 +150,6 @@ Compactor::Requests Compactor::select_stripes(const UsageReports& reports, Space
 }
 
 Future<> Compactor::run_round(Requests requests) {
-  // A round that does not finish says nothing about the gain of the next.
-  const std::optional<double> max_expected_waste = std::exchange(max_expected_waste_, std::nullopt);
   // A cut that was captured before the copies and committed after them would retain the old stripes.
   const StopController::Permit permit = stops_.enqueue(OperationPriority::kRoutine);
   co_await permit->make_preemptible(permit->wait_for_turn());
