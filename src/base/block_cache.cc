@@ -1,5 +1,6 @@
 #include "base/block_cache.h"
 
+#include <sanitizer/asan_interface.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -26,6 +27,7 @@ std::span<std::byte> map_huge_pages(size_t size) {
 
 void unmap_bytes(std::span<std::byte> bytes) {
   if (!bytes.empty()) {
+    ASAN_UNPOISON_MEMORY_REGION(bytes.data(), bytes.size());
     ::munmap(bytes.data(), bytes.size());
   }
 }
@@ -47,6 +49,7 @@ std::span<std::byte> BlockCache::allocate_block(size_t size) {
     list.blocks.pop_back();
     list.idle_count = std::min(list.idle_count, list.blocks.size());
     cached_size_ -= size;
+    ASAN_UNPOISON_MEMORY_REGION(block, size);
     return {block, size};
   }
   if (size > kMaxSharedBlockSize) {
@@ -60,6 +63,7 @@ std::span<std::byte> BlockCache::allocate_block(size_t size) {
 
 void BlockCache::free_block(std::span<std::byte> block) {
   if (const std::scoped_lock lock(mutex_); cached_size_ + block.size() <= cached_size_limit_) {
+    ASAN_POISON_MEMORY_REGION(block.data(), block.size());
     cached_size_ += block.size();
     free_lists_by_size_[block.size()].blocks.push_back(block.data());
     return;
