@@ -80,7 +80,7 @@ class AlarmRound(StencilRound):
     def _survive_alarm(self, fault: Fault, victims: Sequence[int], alarm_delay: float = 0) -> None:
         """Injects `fault` about `alarm_delay` before an alarm. The outage then ends with or without a power cut."""
         uses_ups, has_power_cut = self._random.random() < 0.7, self._random.random() < 0.6
-        fault_offset = self._random.uniform(-1, 1) * self._random.choice((0.05, 0.3))
+        fault_offset = self._random.uniform(0, self._random.choice((-0.3, -0.05, 0.1)))  # A freeze takes about 0.1 s.
         wiped_nodes = victims if self._random.random() < 0.5 else []
         survivor = min(set(self._target.nodes) - set(victims))
         self._target.wait_for_protection()
@@ -100,15 +100,19 @@ class AlarmRound(StencilRound):
         self._target.ups.end_outage()
         if has_power_cut:
             self._target.cycle_power(wiped_nodes)
-            return
-        self._recording.add_event("thaw", start)  # With no restore event, the checker allows no loss.
-        with concurrent.futures.ThreadPoolExecutor() as executor:
-            restart = executor.submit(self._restart_nodes, victims) if victims else None
-            if uses_ups:
-                self._target.wait_for_status("running")  # The thaw needs no operator.
-            self._target.wait_for_state(may_restore=False)
-            if restart:
-                restart.result()
+        else:
+            self._recording.add_event("thaw", start)  # With no restore event, the checker allows no loss.
+        self._recover_victims(victims, is_thaw_automatic=uses_ups)
+
+    def _recover_victims(self, victims: Sequence[int], is_thaw_automatic: bool) -> None:
+        """Starts those of `victims` that are off. The others must join again by themselves."""
+        if stopped_nodes := sorted(set(victims) - set(self._target.cluster.list_started_nodes())):
+            self._restart_nodes(stopped_nodes)
+        if is_thaw_automatic:
+            self._target.wait_for_status("running")
+        self._target.wait_for_state(may_restore=False)
+        self._recording.kill_recorders(victims)
+        self._target.start_recorders(victims)
 
     def run_alarm(self) -> None:
         """Machines with no unsaved write die, hang or lose their network."""
@@ -145,6 +149,38 @@ class AlarmRound(StencilRound):
             victims += self._random.choices(candidates, [5 if node in controllers else 1 for node in candidates])
         with self._draw_job(readers):
             self._survive_alarm(inject_faults(), victims, alarm_delay)
+
+    def run_reboot_alarm(self) -> None:
+        """Machines with no unsaved write restart while they are being dropped."""
+        victims = self._draw_victims(self._target.nodes)
+
+        @contextlib.contextmanager
+        def reboot_victims() -> Iterator[None]:
+            self._target.kill_machines(victims)
+            time.sleep(self._random.uniform(0, LEASE_SECONDS + 2))
+            for node in victims:
+                self._target.replace_disk(node, self._random.choice(("same", "same", "empty")))
+                self._target.start_service(node)
+            time.sleep(1)
+            yield
+
+        self._start_readers(victims)
+        with self._draw_job(victims):
+            self._survive_alarm(reboot_victims(), victims)
+
+    def run_detach_alarm(self) -> None:
+        """A writer is detached at the alarm, and then powered off."""
+        node = self._draw_node_or_leader()
+
+        @contextlib.contextmanager
+        def detach_node() -> Iterator[None]:
+            report = self._recording.detach_nodes([node], ALARM_DEADLINE_SECONDS)
+            assert self._is_detached(report), f"the alarm ended the detach of node {node}"
+            self._target.kill_machines([node])
+            yield
+
+        with self._draw_job():
+            self._survive_alarm(detach_node(), [node])
 
     def run_broken_link_alarm(self) -> None:
         first_node, second_node = self._random.sample(self._target.nodes, 2)
@@ -228,6 +264,8 @@ class AlarmRound(StencilRound):
 ALARM_SCENARIOS: dict[str, Callable[[AlarmRound], None]] = {
     "alarm": AlarmRound.run_alarm,
     "alarm-staggered": AlarmRound.run_staggered_alarm,
+    "alarm-reboot": AlarmRound.run_reboot_alarm,
+    "alarm-detach": AlarmRound.run_detach_alarm,
     "alarm-broken-link": AlarmRound.run_broken_link_alarm,
     "alarm-laptop": AlarmRound.run_laptop_alarm,
     "alarm-writer-loss": AlarmRound.run_writer_loss_alarm,

@@ -29,8 +29,9 @@ class Group:
 GROUPS = {
     "basic": Group(list(BASIC_SCENARIOS)),
     "control": Group(list(CONTROL_SCENARIOS)),
-    # With the product's default node timeout, only the alarm can cause a prompt drop.
-    "alarm": Group(["alarm", "alarm-staggered", "alarm-broken-link", "alarm-laptop", "alarm-writer-loss"], 2, 30),
+    # The node timeout exceeds the alarm's deadline, so a freeze that waits for it fails.
+    "alarm": Group(["alarm", "alarm-staggered", "alarm-broken-link", "alarm-laptop", "alarm-writer-loss"], 2, 120),
+    "alarm-membership": Group(["alarm-reboot", "alarm-detach"], 3, 120),
     "cold": Group(["cold-writer-loss", "cold-holder-loss"]),
     "stencil": Group(["stencil", "stencil", "alarm"], 2, has_dedicated_cores=True),
 }

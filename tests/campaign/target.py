@@ -186,12 +186,12 @@ class Target:
         start = time.monotonic_ns()
         self.start_recorders(self.nodes)
         with concurrent.futures.ThreadPoolExecutor(len(delays)) as executor:
-            starts = executor.map(self._start_service, delays.keys(), delays.values())
+            starts = executor.map(self.start_service, delays.keys(), delays.values())
             status = self.wait_for_status("running")
             self.recording.add_restore_event(start, self.require_success("power on", status))
             list(starts)
 
-    def _start_service(self, node: int, delay: float) -> None:
+    def start_service(self, node: int, delay: float = 0) -> None:
         time.sleep(delay)
         directory = self.cluster.get_node_directory(node)
         script = 'echo $$ > "$1/pid"; exec "$0" node --config "$1/node.toml" >> "$1/log" 2>&1'
