@@ -4,7 +4,7 @@
 
 The simulator's oracles were written with the system and see its insides. They cannot check the real mapping, leases,
 sockets or etcd, and they share their author's reading of the promises. This recorder and checker were designed from the
-interface and the design documents alone, by a model that had not read `src/`. `docs/fault-campaign.md` lists the
+interface and the design documents alone, by a model that had not read `src/`. `docs/internals/fault-campaign.md` lists the
 promises, each with the rule that checks it.
 
 ## Decisions

@@ -1,4 +1,4 @@
-// Reading and writing the stored records of the control plane. docs/formats.md describes them.
+// Reading and writing the stored records of the control plane. docs/internals/formats.md describes them.
 #pragma once
 
 #include <cstdint>

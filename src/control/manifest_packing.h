@@ -1,5 +1,5 @@
-// The packed form of a manifest's extents, which docs/formats.md specifies. An extent takes 32 or 16 bytes as a struct
-// and about 6 or 3 packed, which matters if most extents are single pages.
+// The packed form of a manifest's extents, which docs/internals/formats.md specifies. An extent takes 32 or 16 bytes as
+// a struct and about 6 or 3 packed, which matters if most extents are single pages.
 #pragma once
 
 #include "base/result.h"
