@@ -115,7 +115,7 @@ std::vector<HostLine> split_host_lines(std::string_view text) {
 /// A title such as "Lab machines" has the syntax of a host and its rack. It is recognized by a word that titles and
 /// column headings use or, on the first line, by a second word, if no other line has one or has its capital letter.
 bool is_title(const HostLine& line, const std::vector<HostLine>& lines) {
-  static const std::set<std::string> kTitleWords = {
+  static const std::set<std::string> title_words = {
       "address", "addresses", "cluster", "computers", "host",    "hostfile",     "hostname", "hostnames",
       "hosts",   "inventory", "ip",      "list",      "machine", "machines",     "name",     "names",
       "node",    "nodes",     "rack",    "servers",   "total",   "workstations", "fqdn"};
@@ -124,7 +124,7 @@ bool is_title(const HostLine& line, const std::vector<HostLine>& lines) {
   }
   const auto is_heading = [](const std::string& word) {
     const std::set<std::string> parts = absl::StrSplit(absl::AsciiStrToLower(word), absl::ByAnyChar("-_"));
-    return absl::c_includes(kTitleWords, parts);
+    return absl::c_includes(title_words, parts);
   };
   if (is_heading(line.words.front())) {
     return true;
