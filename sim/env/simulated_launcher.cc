@@ -40,6 +40,11 @@ std::shared_ptr<SimulatedSharedMemory> SimulatedProcess::find_shared_memory(uint
   return launcher_.memories_.at(memory_id).lock();
 }
 
+Future<> SimulatedProcess::wait_for_wake(SimulatedSharedMemory& memory, uint32_t mask) {
+  memory.add_sleeper(mask, guard([this] { woken_.notify_all(); }));
+  return woken_.wait();
+}
+
 Future<Packet> SimulatedProcess::call_packet(Packet request) {
   Promise<Packet> reply;
   Future<Packet> future = reply.get_future();

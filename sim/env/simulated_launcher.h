@@ -35,6 +35,7 @@ class SimulatedProcess : public AsyncScope {
   Clock& get_clock() const;
   /// Returns null if the node has destroyed it.
   std::shared_ptr<SimulatedSharedMemory> find_shared_memory(uint64_t memory_id) const;
+  Future<> wait_for_wake(SimulatedSharedMemory& memory, uint32_t mask);
 
   /// Sends `request` on the process's connection to its node.
   template <typename Reply = Ok, typename Request>
@@ -56,6 +57,7 @@ class SimulatedProcess : public AsyncScope {
   ClientId client_;
   Function<void(bool is_stderr, std::string text)> write_output_;
   std::function<bool()> has_unread_output_;
+  Condition woken_;
 };
 
 /// Runs coroutines in place of processes, for one machine.

@@ -29,7 +29,7 @@ class SimulatedSharedMemory final : public SharedMemory, public AsyncScope {
   void wake_tasks(std::atomic<uint32_t>& /*word*/, uint32_t mask) override {
     for (Sleeper& sleeper : std::exchange(sleepers_, {})) {
       if ((sleeper.mask & mask) != 0) {
-        sleeper.wake_up.set(Ok{});
+        sleeper.on_wake();
       } else {
         sleepers_.push_back(std::move(sleeper));
       }
@@ -40,12 +40,13 @@ class SimulatedSharedMemory final : public SharedMemory, public AsyncScope {
     post(guard([this] { on_notification_(); }));
   }
 
-  Future<> wait_for_wake(uint32_t mask) { return sleepers_.emplace_back(Sleeper{mask, {}}).wake_up.get_future(); }
+  /// `on_wake` must own no coroutine of a task, since those own this object.
+  void add_sleeper(uint32_t mask, Callback on_wake) { sleepers_.push_back({mask, std::move(on_wake)}); }
 
  private:
   struct Sleeper {
     uint32_t mask;
-    Promise<> wake_up;
+    Callback on_wake;
   };
 
   uint64_t id_;

@@ -4,7 +4,7 @@ namespace floe::sim {
 
 using Status = TaskSynchronizer::Status;
 
-Future<Status> SimulatedTask::wait_for_status(SimulatedProcess& /*process*/, SimulatedTask& task,
+Future<Status> SimulatedTask::wait_for_status(SimulatedProcess& process, SimulatedTask& task,
                                               std::function<Status(TaskSynchronizer&)> poll) {
   while (true) {
     std::ignore = task.synchronizer_->prepare_sleep();
@@ -12,7 +12,7 @@ Future<Status> SimulatedTask::wait_for_status(SimulatedProcess& /*process*/, Sim
       task.record_compute_start();
       co_return status;
     }
-    co_await task.memory_->wait_for_wake(task.synchronizer_->get_wake_mask());
+    co_await process.wait_for_wake(*task.memory_, task.synchronizer_->get_wake_mask());
   }
 }
 
