@@ -32,6 +32,13 @@ Future<> OperationScheduler::Operation::wait_for_preemption() {
   return preemption;
 }
 
+OperationScheduler::~OperationScheduler() {
+  for (Operation* operation : operations_) {
+    operation->turn_ = {};
+    operation->preempted_ = {};
+  }
+}
+
 void OperationScheduler::dispatch() {
   if (operations_.empty()) {
     return;

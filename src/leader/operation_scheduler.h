@@ -59,6 +59,8 @@ class OperationScheduler : public AsyncScope {
 
   /// `on_turn_end` is called, synchronously, after each turn and before the next begins.
   explicit OperationScheduler(Callback on_turn_end) : on_turn_end_(std::move(on_turn_end)) {}
+  /// Ends the waits of its operations, since a coroutine that waits for its own operation would never be freed.
+  ~OperationScheduler();
 
   std::shared_ptr<Operation> submit(OperationPriority priority) { return std::make_shared<Operation>(*this, priority); }
 

@@ -59,5 +59,16 @@ TEST_F(OperationSchedulerTest, OperationOutlivesItsScheduler) {
   EXPECT_EQ(ended_turn_count, 0);
 }
 
+TEST_F(OperationSchedulerTest, WaitsEndWithTheScheduler) {
+  const auto running = operations->submit(kRoutine);
+  const auto queued = operations->submit(kRoutine);
+  Future<> preemption = running->wait_for_preemption();
+  Future<> turn = queued->wait_for_turn();
+  operations.reset();
+  ASSERT_TRUE(preemption.is_ready() && turn.is_ready());
+  EXPECT_TRUE(preemption.take_result().has_error(ErrorCode::kDisconnected));
+  EXPECT_TRUE(turn.take_result().has_error(ErrorCode::kDisconnected));
+}
+
 }  // namespace
 }  // namespace floe
