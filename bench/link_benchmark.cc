@@ -8,7 +8,7 @@
 #include <future>
 #include <thread>
 
-#include "linux/tls_network.h"
+#include "linux/network/tls_network.h"
 
 namespace floe {
 namespace {

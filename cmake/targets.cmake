@@ -56,13 +56,19 @@ endfunction()
 
 # Builds the *.cc files of the current directory as the static library `target`, which links the remaining arguments,
 # and its *_test.cc files as the GoogleTest program `<target>_test`, which also links the simulated environment.
+# With the option RECURSIVE, the files of the subdirectories are included.
 function(floe_add_library target)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
-  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
+  cmake_parse_arguments(PARSE_ARGV 1 argument RECURSIVE "" "")
+  set(glob_mode GLOB)
+  if(argument_RECURSIVE)
+    set(glob_mode GLOB_RECURSE)
+  endif()
+  file(${glob_mode} sources CONFIGURE_DEPENDS *.cc *.h)
+  file(${glob_mode} test_sources CONFIGURE_DEPENDS *_test.cc)
   list(FILTER sources EXCLUDE REGEX "(_test|main)\\.cc$")
   add_library(${target} STATIC ${sources})
   set_target_properties(${target} PROPERTIES LINKER_LANGUAGE CXX)
-  target_link_libraries(${target} PUBLIC ${ARGN})
+  target_link_libraries(${target} PUBLIC ${argument_UNPARSED_ARGUMENTS})
   floe_add_schemas(${target})
   if(FLOE_MERGE_SOURCES)
     floe_merge_sources(${target})

@@ -13,8 +13,8 @@
 #include "cli/node_cores.h"
 #include "cli/progress.h"
 #include "cli/waiting.h"
-#include "linux/creation_token_file.h"
-#include "linux/revocation_list.h"
+#include "linux/disk/creation_token_file.h"
+#include "linux/network/revocation_list.h"
 
 namespace floe::cli {
 

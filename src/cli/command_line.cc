@@ -17,7 +17,7 @@
 #include "cli/tasks_command.h"
 #include "cli/top_command.h"
 #include "cli/wait_safe_command.h"
-#include "linux/ups_client.h"
+#include "linux/power/ups_client.h"
 
 namespace floe::cli {
 namespace {

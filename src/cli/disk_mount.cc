@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "control/cut_format.h"
-#include "linux/mount_table.h"
+#include "linux/disk/mount_table.h"
 
 namespace floe::cli {
 

@@ -11,13 +11,13 @@
 #include "cli/cluster_directory.h"
 #include "cli/waiting.h"
 #include "ipc/userfault.h"
-#include "linux/etcd_program.h"
-#include "linux/memory_limit.h"
-#include "linux/mount_table.h"
-#include "linux/sysfs_battery.h"
-#include "linux/system_power_supply.h"
-#include "linux/tls_connection.h"
-#include "linux/ups_client.h"
+#include "linux/disk/mount_table.h"
+#include "linux/etcd/etcd_program.h"
+#include "linux/mapping/memory_limit.h"
+#include "linux/network/tls_connection.h"
+#include "linux/power/sysfs_battery.h"
+#include "linux/power/system_power_supply.h"
+#include "linux/power/ups_client.h"
 
 namespace floe::cli {
 namespace {

@@ -9,8 +9,8 @@
 #include "cli/loopback_range.h"
 #include "cli/machine_deployment.h"
 #include "cli/status_command.h"
-#include "linux/credentials.h"
-#include "linux/revocation_list.h"
+#include "linux/network/credentials.h"
+#include "linux/network/revocation_list.h"
 
 namespace floe::cli {
 namespace {

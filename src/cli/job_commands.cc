@@ -10,7 +10,7 @@
 #include "cli/child_process.h"
 #include "cli/program_search.h"
 #include "cli/status_command.h"
-#include "linux/directory_identity.h"
+#include "linux/disk/directory_identity.h"
 
 namespace floe::cli {
 namespace {

@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/system_error.h"
-#include "linux/disk_directory.h"
+#include "linux/disk/disk_directory.h"
 
 namespace floe::cli {
 

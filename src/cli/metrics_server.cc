@@ -9,7 +9,7 @@
 #include "cli/status_command.h"
 #include "cli/waiting.h"
 #include "client/node_connection.h"
-#include "linux/tcp_socket.h"
+#include "linux/network/tcp_socket.h"
 
 namespace floe::cli {
 namespace {

@@ -8,7 +8,7 @@
 #include <sstream>
 
 #include "base/units.h"
-#include "linux/ups_client.h"
+#include "linux/power/ups_client.h"
 
 namespace floe::cli {
 namespace {

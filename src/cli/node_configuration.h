@@ -5,7 +5,7 @@
 
 #include "cli/files.h"
 #include "control/node_options.h"
-#include "linux/cores.h"
+#include "linux/process/cores.h"
 
 namespace floe::cli {
 

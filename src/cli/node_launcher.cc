@@ -15,7 +15,7 @@
 #include "cli/process_groups.h"
 #include "cli/progress.h"
 #include "cli/waiting.h"
-#include "linux/etcd_program.h"
+#include "linux/etcd/etcd_program.h"
 
 namespace floe::cli {
 namespace {

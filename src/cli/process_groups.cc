@@ -12,7 +12,7 @@
 #include "base/units.h"
 #include "cli/progress.h"
 #include "cli/waiting.h"
-#include "linux/child_process.h"
+#include "linux/process/child_process.h"
 #include "wire/task_protocol.h"
 
 namespace floe::cli {

@@ -3,8 +3,8 @@
 #include <asio/signal_set.hpp>
 
 #include "cli/files.h"
-#include "linux/direct_disk.h"
-#include "linux/tls_network.h"
+#include "linux/disk/direct_disk.h"
+#include "linux/network/tls_network.h"
 
 namespace floe::cli {
 

@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "base/page_set.h"
-#include "linux/client_server.h"
+#include "linux/mapping/client_server.h"
 
 namespace floe {
 

@@ -2,8 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "jobs/job_service.h"
-#include "linux/client_server.h"
-#include "linux/process_launcher.h"
+#include "linux/mapping/client_server.h"
+#include "linux/process/process_launcher.h"
 #include "linux/temporary_directory.h"
 #include "linux/worker_pool.h"
 #include "wire/client.fbs.h"

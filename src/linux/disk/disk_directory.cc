@@ -1,0 +1,336 @@
+#include "linux/disk/disk_directory.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <climits>
+
+#include "base/pages.h"
+#include "base/system_error.h"
+#include "linux/disk/mount_table.h"
+
+namespace floe {
+namespace {
+
+Buffer gather_aligned(const std::vector<Buffer>& parts) {
+  Buffer buffer = Buffer::allocate_aligned(count_bytes(parts));
+  std::byte* destination = buffer.data();
+  for (const Buffer& part : parts) {
+    destination = std::copy_n(part.data(), part.size(), destination);
+  }
+  return buffer;
+}
+
+/// Returns the bytes of `parts` as whole aligned pages, which O_DIRECT needs. It copies only the parts that are not.
+std::vector<Buffer> align_parts(const std::vector<Buffer>& parts) {
+  std::vector<Buffer> aligned_parts;
+  std::vector<Buffer> unaligned_parts;
+  size_t offset = 0;
+  for (const Buffer& part : parts) {
+    if ((offset | part.size() | reinterpret_cast<uintptr_t>(part.data())) % kPageSize != 0) {
+      unaligned_parts.push_back(part);
+    } else {
+      if (!unaligned_parts.empty()) {
+        aligned_parts.push_back(gather_aligned(std::exchange(unaligned_parts, {})));
+      }
+      aligned_parts.push_back(part);
+    }
+    offset += part.size();
+  }
+  if (!unaligned_parts.empty()) {
+    aligned_parts.push_back(gather_aligned(unaligned_parts));
+  }
+  return aligned_parts;
+}
+
+Result<> write_fully(const FileDescriptor& file, const std::string& path, uint64_t offset,
+                     const std::vector<Buffer>& parts) {
+  std::vector<iovec> vectors;
+  vectors.reserve(parts.size());
+  for (const Buffer& part : parts) {
+    vectors.push_back({part.data(), part.size()});
+  }
+  for (std::span<iovec> unwritten = vectors; !unwritten.empty();) {
+    const ssize_t count =
+        ::pwritev(file.get(), unwritten.data(), static_cast<int>(std::min<size_t>(unwritten.size(), IOV_MAX)),
+                  static_cast<off_t>(offset));
+    if (count < 0) {
+      return make_system_error("writing {} bytes at offset {} of {}", count_bytes(parts), offset, path);
+    }
+    auto size = static_cast<size_t>(count);
+    offset += size;
+    for (; !unwritten.empty() && size >= unwritten.front().iov_len; unwritten = unwritten.subspan(1)) {
+      size -= unwritten.front().iov_len;
+    }
+    if (size > 0) {
+      unwritten.front() = {static_cast<std::byte*>(unwritten.front().iov_base) + size,
+                           unwritten.front().iov_len - size};
+    }
+  }
+  return Ok{};
+}
+
+/// Reads up to `size` bytes, and never past the end of the file.
+Result<Buffer> read_fully(const FileDescriptor& file, const std::string& path, uint64_t offset, uint64_t size) {
+  struct stat status {};
+  if (::fstat(file.get(), &status) != 0) {
+    return make_system_error("reading the size of {}", path);
+  }
+  const auto file_size = static_cast<uint64_t>(status.st_size);
+  size = std::min(size, file_size - std::min(offset, file_size));
+  const Buffer buffer = Buffer::allocate_aligned(count_pages(size) * kPageSize);
+  size_t total = 0;
+  while (total < size) {
+    const ssize_t count =
+        ::pread(file.get(), buffer.data() + total, buffer.size() - total, static_cast<off_t>(offset + total));
+    if (count < 0) {
+      return make_system_error("reading {} bytes at offset {} of {}", size, offset, path);
+    }
+    if (count == 0) {
+      break;
+    }
+    total += count;
+  }
+  return buffer.slice(0, total);
+}
+
+/// Creates `path` and its missing ancestors, and syncs the parent of each.
+Result<> create_directories_durably(const std::filesystem::path& path) {
+  if (path.empty() || ::access(path.c_str(), F_OK) == 0 || errno != ENOENT) {
+    return Ok{};
+  }
+  FLOE_RETURN_IF_ERROR(create_directories_durably(path.parent_path()));
+  if (::mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) {
+    return make_system_error("creating the directory {}", path.native());
+  }
+  const FileDescriptor parent(::open((path / "..").c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!parent || ::fsync(parent.get()) != 0) {
+    return make_system_error("syncing the parent of {}", path.native());
+  }
+  return Ok{};
+}
+
+}  // namespace
+
+size_t count_bytes(const std::vector<Buffer>& parts) {
+  size_t byte_count = 0;
+  for (const Buffer& part : parts) {
+    byte_count += part.size();
+  }
+  return byte_count;
+}
+
+Result<std::unique_ptr<DiskDirectory>> DiskDirectory::open(const std::filesystem::path& path) {
+  FLOE_RETURN_IF_ERROR(create_directories_durably(path));
+  FileDescriptor descriptor(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!descriptor) {
+    return make_system_error("opening the data directory {}", path.native());
+  }
+  if (::flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) {
+    return errno == EWOULDBLOCK ? make_error(ErrorCode::kUnavailable,
+                                             "the data directory {} is in use by another node process", path.native())
+                                : make_system_error("locking the data directory {}", path.native());
+  }
+  const Result<std::string> durability_problem = describe_nonlocal_directory(path);
+  FLOE_RETURN_IF_ERROR(durability_problem);
+  auto directory = std::make_unique<DiskDirectory>(path, std::move(descriptor), *durability_problem);
+  // A killed predecessor may have renamed a file without syncing: what this process reads must be durable.
+  FLOE_RETURN_IF_ERROR(directory->sync_directory());
+  FLOE_RETURN_IF_ERROR(directory->check_permissions());
+  return directory;
+}
+
+// Such a file is intact, so it must not be treated as damaged and replaced.
+Result<> DiskDirectory::check_permissions() const {
+  const Result<std::vector<FileInfo>> files = list_files();
+  FLOE_RETURN_IF_ERROR(files);
+  for (const FileInfo& file : *files) {
+    if (::faccessat(descriptor_.get(), file.name.c_str(), R_OK | W_OK, AT_EACCESS) != 0 && errno == EACCES) {
+      return make_error(ErrorCode::kSystem,
+                        "opening {}: Permission denied; give the data directory and its files to user id {}",
+                        get_path(file.name), ::geteuid());
+    }
+  }
+  return Ok{};
+}
+
+Result<std::vector<FileInfo>> DiskDirectory::list_files() const {
+  std::vector<FileInfo> files;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path_, error), end; !error && entry != end; entry.increment(error)) {
+    std::string name = entry->path().filename();
+    struct stat status {};
+    // A file with an unreadable inode is listed as empty, so that the other files stay usable and its name stays taken.
+    const bool is_unreadable = ::fstatat(descriptor_.get(), name.c_str(), &status, 0) != 0 && errno != ENOENT;
+    if ((is_unreadable || S_ISREG(status.st_mode)) && !name.starts_with('.')) {
+      files.push_back({std::move(name), static_cast<uint64_t>(status.st_size)});
+    }
+  }
+  if (error) {
+    return make_error(ErrorCode::kSystem, "listing {}: {}", path_.native(), error.message());
+  }
+  std::ranges::sort(files, {}, &FileInfo::name);
+  return files;
+}
+
+Result<> DiskDirectory::write(const std::string& name, uint64_t offset, const std::vector<Buffer>& parts) {
+  const auto file = get_cached_file(name, O_CREAT);
+  FLOE_RETURN_IF_ERROR(file);
+  return write_fully((*file)->descriptor, get_path(name), offset, align_parts(parts));
+}
+
+Result<> DiskDirectory::sync(const std::string& name) {
+  if (const std::scoped_lock lock(mutex_); sync_errors_.contains(name)) {
+    return sync_errors_.at(name);
+  }
+  const auto file = get_cached_file(name);
+  FLOE_RETURN_IF_ERROR(file);
+  if (::fdatasync((*file)->descriptor.get()) != 0) {
+    Error error = make_system_error("syncing {}", get_path(name));
+    const std::scoped_lock lock(mutex_);
+    sync_errors_.emplace(name, error);
+    return error;
+  }
+  if (!(*file)->is_directory_entry_synced) {
+    FLOE_RETURN_IF_ERROR(sync_directory());
+    (*file)->is_directory_entry_synced = true;
+  }
+  return Ok{};
+}
+
+Result<Buffer> DiskDirectory::read(const std::string& name, uint64_t offset, size_t size) {
+  const auto file = get_cached_file(name);
+  FLOE_RETURN_IF_ERROR(file);
+  return read_fully((*file)->descriptor, get_path(name), offset, size);
+}
+
+Result<> DiskDirectory::punch_hole(const std::string& name, uint64_t offset, uint64_t size) {
+  const auto file = get_cached_file(name);
+  FLOE_RETURN_IF_ERROR(file);
+  if (size > 0 && ::fallocate((*file)->descriptor.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                              static_cast<off_t>(offset), static_cast<off_t>(size)) != 0) {
+    return make_system_error("freeing {} bytes at offset {} of {}", size, offset, get_path(name));
+  }
+  return Ok{};
+}
+
+Result<> DiskDirectory::remove_file(const std::string& name) {
+  close_file(name);
+  if (::unlinkat(descriptor_.get(), name.c_str(), 0) != 0) {
+    return make_system_error("removing {}", get_path(name));
+  }
+  clear_sync_error(name);
+  return sync_directory();
+}
+
+Result<> DiskDirectory::replace_file(const std::string& name, const Buffer& contents) {
+  close_file(name);
+  const std::string temporary_name = "." + name;
+  const auto file = open_file(temporary_name, O_WRONLY | O_CREAT | O_TRUNC);
+  FLOE_RETURN_IF_ERROR(file);
+  Result<> result = write_fully(*file, get_path(temporary_name), 0, {contents});
+  if (result && (::fdatasync(file->get()) != 0 ||
+                 ::renameat(descriptor_.get(), temporary_name.c_str(), descriptor_.get(), name.c_str()) != 0)) {
+    result = make_system_error("replacing {}", get_path(name));
+  }
+  if (!result) {
+    ::unlinkat(descriptor_.get(), temporary_name.c_str(), 0);
+    return result;
+  }
+  clear_sync_error(name);
+  return sync_directory();
+}
+
+Result<Buffer> DiskDirectory::read_file(const std::string& name) const {
+  const auto file = open_file(name, O_RDONLY);
+  FLOE_RETURN_IF_ERROR(file);
+  return read_fully(*file, get_path(name), 0, UINT64_MAX);
+}
+
+uint64_t DiskDirectory::get_free_bytes() const {
+  struct statvfs status {};
+  return ::fstatvfs(descriptor_.get(), &status) == 0 ? status.f_bavail * status.f_frsize : 0;
+}
+
+// These inodes are open and on a local disk, so no call waits for I/O.
+std::string DiskDirectory::describe_durability_problem() {
+  const std::scoped_lock lock(mutex_);
+  if (!durability_problem_.empty()) {
+    return durability_problem_;
+  }
+  for (const std::shared_ptr<OpenFile>& file : cached_files_) {
+    if (struct stat status{}; ::fstat(file->descriptor.get(), &status) == 0 && status.st_nlink == 0) {
+      durability_problem_ =
+          fmt::format("{} was deleted while the node ran; detach the node before it stops", get_path(file->name));
+      return durability_problem_;
+    }
+  }
+  struct stat opened {};
+  struct stat named {};
+  if (::fstat(descriptor_.get(), &opened) != 0 || ::stat(canonical_path_.c_str(), &named) != 0 ||
+      named.st_dev != opened.st_dev || named.st_ino != opened.st_ino) {
+    return fmt::format("{} was moved, unmounted or hidden by a mount while the node ran", path_.native());
+  }
+  return "";
+}
+
+Result<FileDescriptor> DiskDirectory::open_file(const std::string& name, int flags) const {
+  FileDescriptor file(::openat(descriptor_.get(), name.c_str(), flags | O_CLOEXEC, 0600));
+  if (!file) {
+    return make_system_error("opening {}", get_path(name));
+  }
+  return file;
+}
+
+Result<std::shared_ptr<DiskDirectory::OpenFile>> DiskDirectory::get_cached_file(const std::string& name,
+                                                                                int creation_flags) {
+  std::unique_lock lock(mutex_);
+  const auto cached = std::ranges::find(cached_files_, name, &OpenFile::name);
+  if (cached != cached_files_.end()) {
+    cached_files_.splice(cached_files_.begin(), cached_files_, cached);
+    return *cached;
+  }
+  lock.unlock();
+  auto descriptor = open_file(name, O_RDWR | creation_flags);
+  FLOE_RETURN_IF_ERROR(descriptor);
+  // Unlike open, fcntl leaves a usable descriptor where O_DIRECT is unsupported, as on tmpfs before Linux 6.6.
+  ::fcntl(descriptor->get(), F_SETFL, O_DIRECT);
+  auto file = std::make_shared<OpenFile>(OpenFile{name, *std::move(descriptor)});
+  lock.lock();
+  cached_files_.push_front(file);
+  if (cached_files_.size() > kMaxCachedFileCount) {
+    cached_files_.pop_back();
+  }
+  return file;
+}
+
+void DiskDirectory::close_file(const std::string& name) {
+  // The last close of an unlinked file frees its blocks, which is too slow to do under the lock.
+  std::vector<std::shared_ptr<OpenFile>> closed_after_unlock;
+  const std::scoped_lock lock(mutex_);
+  cached_files_.remove_if([&](const std::shared_ptr<OpenFile>& file) {
+    if (file->name == name) {
+      closed_after_unlock.push_back(file);
+    }
+    return file->name == name;
+  });
+}
+
+void DiskDirectory::clear_sync_error(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  sync_errors_.erase(name);
+}
+
+Result<> DiskDirectory::sync_directory() {
+  const std::scoped_lock lock(directory_sync_mutex_);
+  if (!directory_sync_error_ && ::fsync(descriptor_.get()) != 0) {
+    directory_sync_error_ = make_system_error("syncing the directory {}", path_.native());
+  }
+  return directory_sync_error_ ? Result<>(*directory_sync_error_) : Ok{};
+}
+
+}  // namespace floe

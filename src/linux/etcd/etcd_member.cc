@@ -1,0 +1,168 @@
+#include "linux/etcd/etcd_member.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+
+#include "base/file_descriptor.h"
+#include "base/system_error.h"
+#include "linux/etcd/etcd_client.h"
+
+namespace floe {
+namespace {
+
+constexpr Duration kFirstPeerTimeout = 300ms;
+constexpr Duration kStartIntervalPerRank = 50ms;
+constexpr Duration kPollInterval = 10ms;
+constexpr Duration kTrimInterval = 250ms;
+constexpr uintmax_t kMaxLogSize = 1 << 20;
+constexpr uintmax_t kReserveSize = 2 << 20;
+constexpr size_t kMaxQuotedLength = 500;
+
+/// Bounds the member's disk usage. etcd preallocates two write-ahead log segments of 64 MB, but reads them only when
+/// it restarts, which a member never does, so their contents can be discarded.
+Result<> trim_files(const std::filesystem::path& directory) {
+  std::error_code error;
+  std::error_code ignored;
+  for (std::filesystem::directory_iterator entry(EtcdMember::get_data_directory(directory) / "member/wal", error), end;
+       !error && entry != end; entry.increment(error)) {
+    if (entry->file_size(ignored) > 0) {
+      std::filesystem::resize_file(entry->path(), 0, ignored);
+    }
+  }
+  if (std::filesystem::file_size(directory / "log", ignored) > kMaxLogSize) {
+    std::filesystem::resize_file(directory / "log", 0, ignored);
+  }
+  return Ok{};
+}
+
+/// Gives up a preallocated file once the file system is full. etcd exits at its first ENOSPC, and without it no sweep
+/// could free the disk.
+void maintain_reserve(const std::filesystem::path& directory) {
+  std::error_code ignored;
+  const std::filesystem::path path = directory / "reserve";
+  const uintmax_t free_size = std::filesystem::space(directory, ignored).available;
+  if (free_size < kReserveSize) {
+    std::filesystem::remove(path, ignored);
+  } else if (free_size > 4 * kReserveSize) {
+    if (const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)); file) {
+      ::fallocate(file.get(), 0, 0, kReserveSize);
+    }
+  }
+}
+
+std::string read_last_line(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  std::string last_line;
+  for (std::string line; std::getline(file, line);) {
+    last_line = line.substr(0, kMaxQuotedLength);
+  }
+  return last_line;
+}
+
+}  // namespace
+
+Result<> remove_directory(const std::filesystem::path& directory) {
+  std::error_code error;
+  std::filesystem::remove_all(directory, error);
+  if (error) {
+    return make_error(ErrorCode::kSystem, "removing {}: {}", directory.native(), error.message());
+  }
+  return Ok{};
+}
+
+Future<> EtcdMember::prepare_and_spawn(EtcdCommand command, Function<Result<>()> write_credentials) {
+  co_await remove_directory(directory_);  // etcd must never start on old data.
+  co_await write_credentials();
+  if (command.rank > 0) {
+    co_await wait_for_first_peer(command);
+  }
+  co_return failure_ ? *failure_ : spawn_process(command);
+}
+
+Future<> EtcdMember::start(EtcdCommand command, Function<Result<>()> write_credentials, Future<> predecessor_stopped) {
+  (void)co_await predecessor_stopped.as_result();
+  if (failure_) {
+    co_return *failure_;
+  }
+  Future<> spawning = prepare_and_spawn(std::move(command), std::move(write_credentials));
+  const Result<> spawned = co_await spawning.as_result();
+  if (!spawned) {
+    failure_ = spawned.error();
+    co_return spawned;
+  }
+  watch_exit().detach();
+  trim_files_periodically().detach();
+  co_return Ok{};
+}
+
+// A new member opens its peer port, then queries its peers in URL order, and only then answers queries itself. Members
+// that start together block each other for a timeout of 1 s per peer. Once the first one answers, none blocks.
+Future<> EtcdMember::wait_for_first_peer(EtcdCommand command) {
+  const auto client = std::make_shared<EtcdClient>(command.first_peer_endpoint, get_credential_paths(directory_));
+  const TimePoint deadline = loop_.now() + kFirstPeerTimeout + kStartIntervalPerRank * static_cast<int>(command.rank);
+  for (Duration timeout = deadline - loop_.now(); timeout > 0s; timeout = deadline - loop_.now()) {
+    Future<> answer = workers_.run<Ok>([client, timeout] { return client->check_serving(timeout); });
+    const Result<> result = co_await with_timeout(loop_, std::move(answer), timeout).as_result();
+    if (result) {
+      break;
+    }
+    co_await sleep_for(loop_, kPollInterval);
+  }
+  co_return Ok{};
+}
+
+Result<> EtcdMember::spawn_process(const EtcdCommand& command) {
+  const std::string log_path = directory_ / "log";
+  const FileDescriptor log(::open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+  if (!log) {
+    return make_system_error("creating {}", log_path);
+  }
+  auto process = ChildProcess::spawn(loop_, {.program = "etcd",
+                                             .arguments = command.arguments,
+                                             .environment = {"GOMAXPROCS=2", "GOGC=25"},
+                                             .output_descriptor = log.get(),
+                                             .error_descriptor = log.get()});
+  if (process.has_error(ErrorCode::kNotFound)) {
+    return make_error(ErrorCode::kNotFound, "etcd is not in PATH: install the package etcd-server");
+  }
+  FLOE_RETURN_IF_ERROR(process);
+  process_ = *std::move(process);
+  return Ok{};
+}
+
+Future<> EtcdMember::watch_exit() {
+  const ExitStatus status = co_await process_->wait_for_exit();
+  if (!failure_) {
+    failure_ = make_error(ErrorCode::kUnavailable, "etcd exited with {} {}; the last line of {} is: {}",
+                          status.signal != 0 ? "signal" : "code", status.signal != 0 ? status.signal : status.exit_code,
+                          (directory_ / "log").native(), read_last_line(directory_ / "log"));
+    spdlog::warn("{}", failure_->message);
+  }
+  co_return Ok{};
+}
+
+Future<> EtcdMember::trim_files_periodically() {
+  while (!failure_) {
+    co_await sleep_for(loop_, kTrimInterval);
+    Future<> trimmed = workers_.run<Ok>([directory = directory_] {
+      maintain_reserve(directory);
+      return trim_files(directory);
+    });
+    co_await std::move(trimmed);
+  }
+  co_return Ok{};
+}
+
+Future<> EtcdMember::stop() {
+  failure_ = make_error(ErrorCode::kUnavailable, "the etcd member was stopped");
+  if (process_) {
+    process_->kill();
+    co_await process_->wait_for_exit();
+  }
+  Future<> removed = workers_.run<Ok>([directory = directory_] { return remove_directory(directory); });
+  co_return co_await std::move(removed);
+}
+
+}  // namespace floe

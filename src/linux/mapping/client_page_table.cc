@@ -1,0 +1,217 @@
+#include "linux/mapping/client_page_table.h"
+
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+#include <array>
+
+#include "base/system_error.h"
+#include "ipc/userfault.h"
+
+namespace floe {
+namespace {
+
+// The kernel's ABI, which headers before Linux 6.6 lack.
+constexpr uint64_t kContinueModeWriteProtect = uint64_t{1} << 1;
+struct PoisonArguments {
+  uffdio_range range;
+  uint64_t mode = 0;
+  int64_t updated = 0;
+};
+constexpr unsigned long kPoisonRequest = _IOWR(UFFDIO, 0x08, PoisonArguments);
+
+/// 4 MiB of page tables. Keeping some spares a chunk that is emptied and mapped again at every step.
+constexpr size_t kMaxEmptyChunkCount = 1024;
+
+constexpr PageRun get_chunk_pages(uint64_t chunk) { return {chunk * kChunkPageCount, kChunkPageCount}; }
+
+}  // namespace
+
+ClientPageTable::ClientPageTable(asio::io_context& context, const MappingLease& lease, ClientId client,
+                                 FileDescriptor userfault, FileDescriptor notice_socket)
+    : lease_(lease),
+      client_(client),
+      userfault_(context, userfault.release()),
+      notice_socket_(std::move(notice_socket)) {
+  userfault_.native_non_blocking(true);
+}
+
+bool ClientPageTable::allows(PageIndex page, Access access) const {
+  return (access == Access::kWrite ? writable_ : mapped_).contains(page);
+}
+
+std::vector<PageFault> ClientPageTable::read_faults() {
+  std::array<uffd_msg, 64> messages;
+  const ssize_t size = std::max<ssize_t>(0, ::read(userfault_.native_handle(), messages.data(), sizeof(messages)));
+  std::vector<PageFault> faults;
+  for (const uffd_msg& message : std::span(messages).first(static_cast<size_t>(size) / sizeof(uffd_msg))) {
+    const PageIndex page = (message.arg.pagefault.address - kSpaceAddress) / kPageSize;
+    const bool is_write = (message.arg.pagefault.flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0;
+    if (message.event == UFFD_EVENT_PAGEFAULT && page < kSpacePageCount) {
+      faults.push_back({client_, message.arg.pagefault.feat.ptid, page, is_write ? Access::kWrite : Access::kRead});
+    }
+  }
+  return faults;
+}
+
+void ClientPageTable::map(PageRun run, Access access) {
+  if (access == Access::kWrite) {
+    for (const PageRun unwritable_run : writable_.find_gaps(run)) {
+      for (const PageRun read_only_run : mapped_.find_runs(unwritable_run)) {
+        change_protection(read_only_run, 0);
+      }
+    }
+    writable_.insert(run);
+  }
+  for (const PageRun absent_run : mapped_.find_gaps(run)) {
+    install_entries(absent_run, access);
+    empty_chunks_.erase(empty_chunks_.lower_bound(get_chunk(absent_run.first)),
+                        empty_chunks_.upper_bound(get_chunk(absent_run.end() - 1)));
+  }
+  mapped_.insert(run);
+}
+
+// Each call costs a TLB shootdown, so one covers all runs of a chunk. The pages between them share their page table,
+// and protecting those allocates nothing.
+void ClientPageTable::write_protect(PageRun run) {
+  const std::vector<PageRun> runs = writable_.erase(run);
+  for (auto next = runs.begin(); next != runs.end();) {
+    PageRun merged_run = *next++;
+    for (; next != runs.end() && get_chunk(next->first) <= get_chunk(merged_run.end()); ++next) {
+      merged_run.count = next->end() - merged_run.first;
+    }
+    change_protection(merged_run, UFFDIO_WRITEPROTECT_MODE_WP);
+  }
+}
+
+void ClientPageTable::restore(PageIndex page) {
+  const PageRun rest_of_chunk{page, get_chunk_end(page) - page};
+  if (writable_.contains(page)) {
+    install_entries(writable_.find_runs(rest_of_chunk).front(), Access::kWrite);
+  } else {
+    install_entries(writable_.find_gaps(mapped_.find_runs(rest_of_chunk).front()).front(), Access::kRead);
+  }
+}
+
+void ClientPageTable::record_unmap(PageRun run) {
+  writable_.erase(run);
+  for (const PageRun removed_run : mapped_.erase(run)) {
+    for (uint64_t chunk = get_chunk(removed_run.first); chunk <= get_chunk(removed_run.end() - 1); ++chunk) {
+      if (!maps_any_page(get_chunk_pages(chunk))) {
+        empty_chunks_.insert(chunk);
+      }
+    }
+  }
+  if (empty_chunks_.size() > kMaxEmptyChunkCount) {
+    reclaim_empty_chunks();
+  }
+}
+
+void ClientPageTable::begin_unmap(PageRun run) {
+  unmapping_ = {};
+  for (const PageRun mapped_run : mapped_.find_runs(run)) {
+    unmapping_.insert(mapped_run);
+  }
+}
+
+void ClientPageTable::end_unmap() {
+  for (const PageRun run : unmapping_.erase(ipc::kAllPages)) {
+    record_unmap(run);
+  }
+}
+
+void ClientPageTable::poison(PageIndex page) {
+  const PageRun run{page, 1};
+  // Poison with no notice would be permanent. While the client's queue is full, the thread faults again instead.
+  if (can_send_notice()) {
+    clear_markers(run);
+    PoisonArguments arguments{.range = ipc::get_address_range(run)};
+    if (::ioctl(userfault_.native_handle(), kPoisonRequest, &arguments) == 0) {
+      send_notice(run);
+    }
+  }
+  wake(run);
+}
+
+void ClientPageTable::wake(PageRun run) { ipc::wake_threads(userfault_.native_handle(), run); }
+
+void ClientPageTable::retire() {
+  is_retired_ = true;
+  mapped_ = {};
+  writable_ = {};
+  empty_chunks_.clear();
+  wake(ipc::kAllPages);
+}
+
+void ClientPageTable::install_entries(PageRun run, Access access) {
+  unmapping_.erase(run);
+  // One call may not span two of the kernel's virtual memory areas, and mbind, madvise, mlock and mprotect split the
+  // client's mapping into several. The length is halved at each ENOENT, and doubled at each success.
+  uint64_t max_page_count = run.count;
+  while (run.count > 0) {
+    const PageRun part{run.first, std::min(run.count, max_page_count)};
+    uffdio_continue arguments{.range = ipc::get_address_range(part),
+                              .mode = access == Access::kRead ? kContinueModeWriteProtect : 0};
+    const int error_number = lease_.install_entries(userfault_.native_handle(), arguments) == 0 ? 0 : errno;
+    if (arguments.mapped > 0) {
+      const uint64_t installed_count = static_cast<uint64_t>(arguments.mapped) / kPageSize;
+      run = {run.first + installed_count, run.count - installed_count};
+      max_page_count = 2 * part.count;
+    } else if (!lease_.is_valid()) {
+      return;  // The renewal of a lease wakes every thread.
+    } else if (error_number == ENOENT && part.count > 1) {
+      max_page_count = part.count / 2;
+    } else {
+      if (error_number == EFAULT) {
+        spdlog::error("a client has removed the frame of page {} with MADV_REMOVE: client {} cannot access it",
+                      run.first, client_);
+        poison(run.first);
+      }
+      // Otherwise the entry exists, the client is exiting or has unmapped the page, or the kernel is short of memory.
+      // A thread that still needs a page faults again, and `restore` starts at that page.
+      return wake(run);
+    }
+  }
+}
+
+void ClientPageTable::change_protection(PageRun run, uint64_t mode) {
+  uffdio_writeprotect arguments{.range = ipc::get_address_range(run), .mode = mode};
+  // ESRCH: no thread of the client remains.
+  if (::ioctl(userfault_.native_handle(), UFFDIO_WRITEPROTECT, &arguments) == 0 || errno == ESRCH) {
+    return;
+  }
+  // ENOENT: the client has replaced its mapping of a page. ENOMEM: a page has no page table, and none can be allocated.
+  // Such a page has no entry to protect, but the kernel has skipped the pages after it.
+  FLOE_CHECK(errno == ENOENT || errno == ENOMEM, "{}",
+             make_system_error("UFFDIO_WRITEPROTECT for client {}", client_).message);
+  if (run.count > 1) {
+    for (const PageIndex page : run.get_pages()) {
+      change_protection({page, 1}, mode);
+    }
+  }
+}
+
+void ClientPageTable::reclaim_empty_chunks() {
+  while (!empty_chunks_.empty() && can_send_notice()) {
+    PageRun run{get_chunk_pages(*empty_chunks_.begin()).first, 0};
+    while (empty_chunks_.erase(get_chunk(run.end())) != 0) {
+      run.count += kChunkPageCount;
+    }
+    clear_markers(run);
+    send_notice(run);
+  }
+}
+
+bool ClientPageTable::can_send_notice() const {
+  pollfd entry{.fd = notice_socket_.get(), .events = POLLOUT};
+  return ::poll(&entry, 1, 0) == 1 && entry.revents == POLLOUT;
+}
+
+void ClientPageTable::send_notice(PageRun run) {
+  const ipc::DiscardNotice notice{run};
+  ::send(notice_socket_.get(), &notice, sizeof(notice), MSG_DONTWAIT | MSG_NOSIGNAL);
+}
+
+}  // namespace floe

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <asio/posix/stream_descriptor.hpp>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "base/page_set.h"
+#include "env/page_mapping.h"
+#include "linux/mapping/mapping_lease.h"
+
+namespace floe {
+
+/// One client's page table entries for the space, controlled through its userfaultfd.
+///
+/// Invariant: the kernel's entries allow no more than `mapped_` and `writable_` do. They may allow less, because the
+/// kernel and the client can drop an entry at any time. Every call also works while the client is stopped or exiting.
+class ClientPageTable {
+ public:
+  ClientPageTable(asio::io_context& context, const MappingLease& lease, ClientId client, FileDescriptor userfault,
+                  FileDescriptor notice_socket);
+
+  bool is_retired() const { return is_retired_; }
+  asio::posix::stream_descriptor& get_userfault() { return userfault_; }
+  bool allows(PageIndex page, Access access) const;
+  bool maps_any_page(PageRun run) const { return !mapped_.find_runs(run).empty(); }
+  std::vector<PageRun> find_mapped_runs(PageRun run) const { return mapped_.find_runs(run); }
+
+  /// Returns a bounded batch of the pending faults, without blocking.
+  std::vector<PageFault> read_faults();
+
+  void map(PageRun run, Access access);
+  void write_protect(PageRun run);
+  /// Installs the entry of an allowed `page`, and of those after it, again if they were dropped, and wakes the threads
+  /// blocked on it.
+  void restore(PageIndex page);
+  /// Records that a hole punch has removed the entries of `run`.
+  void record_unmap(PageRun run);
+  /// Between these two calls the client drops its entries of `run`. The second records the removal of those that were
+  /// not installed again meanwhile.
+  void begin_unmap(PageRun run);
+  void end_unmap();
+  /// Makes accesses to `page`, which has no entry, raise SIGBUS until the client has discarded the entry.
+  void poison(PageIndex page);
+  void wake(PageRun run);
+  /// Records that the client's memfd was truncated, and wakes all its threads.
+  void retire();
+
+ private:
+  /// Stops at the first entry that exists or cannot be installed. Poisons that entry if its frame has been removed.
+  void install_entries(PageRun run, Access access);
+  void change_protection(PageRun run, uint64_t mode);
+  /// Unprotecting is what removes the marker that a write-protected entry leaves behind. `run` is not mapped.
+  void clear_markers(PageRun run) { change_protection(run, 0); }
+  void reclaim_empty_chunks();
+  bool can_send_notice() const;
+  void send_notice(PageRun run);
+
+  const MappingLease& lease_;
+  ClientId client_;
+  bool is_retired_ = false;
+  asio::posix::stream_descriptor userfault_;
+  FileDescriptor notice_socket_;
+  PageSet mapped_;
+  PageSet writable_;   ///< A subset of `mapped_`.
+  PageSet unmapping_;  ///< The pages of `begin_unmap` that have not been installed since.
+  /// Chunks with no mapped page, for each of which the kernel still keeps a page table.
+  absl::btree_set<uint64_t> empty_chunks_;
+};
+
+}  // namespace floe

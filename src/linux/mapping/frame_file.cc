@@ -1,0 +1,271 @@
+#include "linux/mapping/frame_file.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <atomic>
+#include <mutex>
+#include <thread>
+#include <utility>
+
+#include "base/duration.h"
+#include "base/system_error.h"
+#include "ipc/userfault.h"
+
+namespace floe {
+namespace {
+
+/// A smaller operation takes less time than waking a thread.
+constexpr uint64_t kMinQueuedPageCount = 64;
+/// Bounds the memory of the pending writes.
+constexpr uint64_t kMaxQueuedPageCount = 16384;
+/// Each window covers two such strides. Its empty page tables take up to 512 KiB.
+constexpr uint64_t kWindowStridePageCount = 32768;
+constexpr size_t kMaxWindowCount = 16;
+
+constexpr Duration kAllocationRetryDelay = 50ms;
+
+/// Repeats the system call `call` while it is interrupted or the kernel refuses memory, and returns its result. To the
+/// other nodes, one that waits here is paused: unlike an abort, that loses no dirty page.
+template <typename Call>
+auto retry_while_out_of_memory(Call call) {
+  for (bool is_logged = false;; std::this_thread::sleep_for(kAllocationRetryDelay)) {
+    const auto result = TEMP_FAILURE_RETRY(call());
+    if (result >= 0 || (errno != ENOMEM && errno != ENOSPC)) {
+      return result;
+    }
+    if (!std::exchange(is_logged, true)) {
+      spdlog::error("{}; waiting until memory is free", make_system_error("cannot allocate page frames").message);
+    }
+  }
+}
+
+/// Repeats `transfer`, which is pread or pwrite, until all of `bytes` is copied.
+template <typename Transfer>
+void copy_frames(Transfer transfer, int file, uint64_t offset, std::span<std::byte> bytes) {
+  while (!bytes.empty()) {
+    const ssize_t size = retry_while_out_of_memory(
+        [&] { return transfer(file, bytes.data(), bytes.size(), static_cast<off_t>(offset)); });
+    FLOE_CHECK(size > 0, "{}", make_system_error("cannot copy {} bytes at offset {}", bytes.size(), offset).message);
+    bytes = bytes.subspan(static_cast<size_t>(size));
+    offset += static_cast<size_t>(size);
+  }
+}
+
+void call_fallocate(int file, int mode, PageRun run) {
+  const auto offset = static_cast<off_t>(run.first * kPageSize);
+  const auto size = static_cast<off_t>(run.get_byte_count());
+  const bool is_done =
+      size == 0 || retry_while_out_of_memory([&] { return ::fallocate(file, mode, offset, size); }) == 0;
+  FLOE_CHECK(is_done, "{}", make_system_error("fallocate mode {} of {} pages", mode, run.count).message);
+}
+
+/// Returns whether fallocate and pwrite would allocate huge pages in `file`. An administrator can change that at any
+/// time, in /sys/kernel/mm/transparent_hugepage/shmem_enabled.
+bool uses_huge_pages(int file) {
+  struct stat status {};
+  const bool has_status = ::fstat(file, &status) == 0;
+  FLOE_CHECK(has_status, "{}", make_system_error("cannot read the block size of the frames").message);
+  return std::cmp_greater(status.st_blksize, kPageSize);
+}
+
+/// Allocates the missing frames of `run` by faults in a temporary mapping, which is the only way to decline huge pages.
+/// Returns 0, or -1 with errno set.
+int populate_small_pages(int file, PageRun run) {
+  const size_t size = run.get_byte_count();
+  void* const address = ::mmap(nullptr, size, PROT_WRITE, MAP_SHARED, file, static_cast<off_t>(run.first * kPageSize));
+  if (address == MAP_FAILED) {
+    return -1;
+  }
+  const bool is_populated =
+      ::madvise(address, size, MADV_NOHUGEPAGE) == 0 && ::madvise(address, size, MADV_POPULATE_WRITE) == 0;
+  const int error_number =
+      errno == EFAULT ? ENOSPC : errno;  // A fault reports ENOSPC as SIGBUS, and madvise that as EFAULT.
+  ::munmap(address, size);
+  errno = error_number;
+  return is_populated ? 0 : -1;
+}
+
+void write_frames(int file, PageRun run, uint64_t offset, const Buffer& source) {
+  // A huge page would take up to 512 times the memory that the node accounts for.
+  if (run.count > 0 && uses_huge_pages(file)) {
+    const bool is_done = retry_while_out_of_memory([&] { return populate_small_pages(file, run); }) == 0;
+    FLOE_CHECK(is_done, "{}", make_system_error("cannot populate {} pages", run.count).message);
+  } else if (source.empty()) {
+    call_fallocate(file, 0, run);
+  }
+  copy_frames(::pwrite, file, offset, source.span());
+}
+
+}  // namespace
+
+/// An `access` to `runs`, which the first thread that calls `complete` executes.
+class FrameFile::Operation {
+ public:
+  Operation(std::vector<PageRun> runs, Access access, Callback function)
+      : runs_(std::move(runs)), access_(access), function_(std::move(function)) {
+    std::ranges::sort(runs_, {}, &PageRun::first);
+  }
+
+  bool is_complete() const { return is_complete_; }
+  bool is_writing(PageRun run) const { return !is_complete_ && conflicts_with(run, Access::kRead); }
+  uint64_t get_written_page_count() const { return access_ == Access::kWrite ? runs_.front().count : 0; }
+
+  bool conflicts_with(PageRun run, Access access) const {
+    if (access == Access::kRead && access_ == Access::kRead) {
+      return false;
+    }
+    const auto next = std::ranges::upper_bound(runs_, run.first, {}, &PageRun::end);
+    return next != runs_.end() && next->first < run.end();
+  }
+
+  void complete() {
+    const std::scoped_lock lock(mutex_);
+    if (!is_complete_) {
+      std::exchange(function_, nullptr)();
+      is_complete_ = true;
+    }
+  }
+
+  /// For the event loop. Notified once the compute pool has completed the operation.
+  Condition completed;
+
+ private:
+  std::vector<PageRun> runs_;
+  const Access access_;
+  std::mutex mutex_;
+  Callback function_;
+  std::atomic<bool> is_complete_ = false;
+};
+
+Result<std::unique_ptr<FrameFile>> FrameFile::create(ComputePool& compute) {
+  FileDescriptor file(::memfd_create("floe-frames", MFD_CLOEXEC));
+  if (!file || ::ftruncate(file.get(), kSpaceSize) != 0) {
+    return make_system_error("cannot create a sparse memfd of {} bytes", kSpaceSize);
+  }
+  Result<FileDescriptor> userfault = ipc::open_userfault();
+  FLOE_RETURN_IF_ERROR(userfault);
+  return std::make_unique<FrameFile>(std::move(file), *std::move(userfault), compute);
+}
+
+FrameFile::~FrameFile() { complete_operations({0, kSpacePageCount}, Access::kWrite); }
+
+void FrameFile::allocate(PageRun run) { submit_write(run, 0, {}); }
+
+void FrameFile::write(uint64_t offset, Buffer source) {
+  if (const PageRun run = get_covering_run(offset, source.size()); !source.empty()) {
+    submit_write(run, offset, std::move(source));
+  }
+}
+
+void FrameFile::read(uint64_t offset, std::span<std::byte> destination) {
+  complete_operations(get_covering_run(offset, destination.size()), Access::kRead);
+  copy_frames(::pread, file_.get(), offset, destination);
+}
+
+Future<> FrameFile::copy(std::vector<PageRun> runs, Buffer destination) {
+  for (const PageRun run : runs) {
+    complete_operations(run, Access::kRead);
+  }
+  auto copy_runs = [file = file_.get(), runs, destination = std::move(destination)] {
+    size_t offset = 0;
+    for (const PageRun run : runs) {
+      copy_frames(::pread, file, run.first * kPageSize, destination.slice(offset, run.get_byte_count()).span());
+      offset += run.get_byte_count();
+    }
+  };
+  return submit(std::make_shared<Operation>(std::move(runs), Access::kRead, std::move(copy_runs)));
+}
+
+void FrameFile::punch_hole(PageRun run) {
+  complete_operations(run, Access::kWrite);
+  call_fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, run);
+}
+
+void FrameFile::truncate() {
+  complete_operations({0, kSpacePageCount}, Access::kWrite);
+  const bool is_truncated = ::ftruncate(file_.get(), 0) == 0;
+  FLOE_CHECK(is_truncated, "{}", make_system_error("cannot truncate the frames").message);
+}
+
+void FrameFile::complete_operations(PageRun run, Access access) {
+  std::erase_if(operations_, [&](const std::shared_ptr<Operation>& operation) {
+    if (operation->conflicts_with(run, access)) {
+      operation->complete();
+    }
+    return operation->is_complete();
+  });
+}
+
+bool FrameFile::has_pending_writes(PageRun run) const {
+  return std::ranges::any_of(operations_, [run](const auto& operation) { return operation->is_writing(run); });
+}
+
+Future<> FrameFile::wait_for_writes(PageRun run) {
+  std::vector<Future<>> writes;
+  for (const std::shared_ptr<Operation>& operation : operations_) {
+    if (operation->is_writing(run)) {
+      writes.push_back(operation->completed.wait());
+    }
+  }
+  co_await wait_for_all(std::move(writes));
+  co_return Ok{};
+}
+
+void FrameFile::submit_write(PageRun run, uint64_t offset, Buffer source) {
+  complete_operations(run, Access::kWrite);
+  // An allocation is queued only between writes, as in an import. In a first touch the caller has nothing else to do,
+  // and maps frames faster if they are in the cache of its own core.
+  const bool is_write = !source.empty();
+  const bool follows_write = std::exchange(was_last_operation_write_, is_write);
+  if (run.count < kMinQueuedPageCount || !(is_write || follows_write)) {
+    return write_frames(file_.get(), run, offset, source);
+  }
+  uint64_t queued_page_count = 0;
+  for (auto operation = operations_.rbegin(); operation != operations_.rend(); ++operation) {
+    queued_page_count += (*operation)->get_written_page_count();
+    if (queued_page_count >= kMaxQueuedPageCount) {
+      (*operation)->complete();
+    }
+  }
+  // A window takes a third more processor time, so it is only for writes that would wait for each other.
+  auto window = queued_page_count > 0 && source.size() == run.get_byte_count() ? obtain_window(run) : nullptr;
+  auto write_run = [file = file_.get(), run, offset, source = std::move(source), window = std::move(window)] {
+    if (!window || window->fill_frames(run.first, source.span()) < source.size()) {
+      write_frames(file, run, offset, source);
+    }
+  };
+  submit(std::make_shared<Operation>(std::vector{run}, Access::kWrite, std::move(write_run))).detach();
+}
+
+std::shared_ptr<const FrameWindow> FrameFile::obtain_window(PageRun run) {
+  const auto found = std::ranges::find_if(windows_, [run](const auto& window) { return window->contains(run); });
+  if (found != windows_.end()) {
+    return *found;
+  }
+  const PageRun pages{run.first - run.first % kWindowStridePageCount, 2 * kWindowStridePageCount};
+  const auto window = FrameWindow::create(file_.get(), userfault_.get(), pages);
+  if (!window || !(*window)->contains(run)) {
+    return nullptr;
+  }
+  if (windows_.size() == kMaxWindowCount) {
+    windows_.pop_front();
+  }
+  return windows_.emplace_back(*window);
+}
+
+Future<> FrameFile::submit(std::shared_ptr<Operation> operation) {
+  operations_.push_back(operation);
+  auto complete = [operation]() -> Result<> {
+    operation->complete();
+    return Ok{};
+  };
+  co_await compute_.run<Ok>(std::move(complete));
+  operation->completed.notify_all();
+  co_return Ok{};
+}
+
+}  // namespace floe

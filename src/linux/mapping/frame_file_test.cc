@@ -1,0 +1,121 @@
+#include "linux/mapping/frame_file.h"
+
+#include <gtest/gtest.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <random>
+#include <vector>
+
+#include "linux/worker_pool.h"
+
+namespace floe {
+namespace {
+
+Buffer make_buffer(size_t size, std::byte value) {
+  Buffer buffer = Buffer::allocate(size);
+  std::ranges::fill(buffer.span(), value);
+  return buffer;
+}
+
+struct stat get_status(const FrameFile& file) {
+  struct stat status {};
+  EXPECT_EQ(::fstat(file.get_descriptor(), &status), 0);
+  return status;
+}
+
+struct FrameFileTest : testing::Test {
+  EventLoop loop;
+  WorkerPool compute{loop, 4};
+  const std::unique_ptr<FrameFile> file = *FrameFile::create(compute);
+};
+
+TEST_F(FrameFileTest, CopyHasTheContentsAtItsCall) {
+  constexpr size_t kSize = 256 * kPageSize;
+  std::vector<Buffer> copies;
+  std::vector<Future<>> completions;
+  for (int index = 0; index < 100; ++index) {
+    file->write(0, make_buffer(kSize, static_cast<std::byte>(index)));
+    completions.push_back(file->copy({{128, 128}, {0, 128}}, copies.emplace_back(Buffer::allocate(kSize))));
+    if (index % 2 == 0) {
+      file->punch_hole({127, 1});
+    }
+  }
+  file->truncate();
+  ASSERT_TRUE(loop.run_until_ready(wait_for_all(std::move(completions))));
+  for (size_t index = 0; index < copies.size(); ++index) {
+    EXPECT_EQ(std::ranges::count(copies[index].span(), static_cast<std::byte>(index)), kSize) << "copy " << index;
+  }
+}
+
+TEST_F(FrameFileTest, OverlappingOperationsTakeEffectInOrder) {
+  constexpr uint64_t kPageCount = 2048;
+  constexpr uint64_t kMaxPageCount = 256;
+  std::vector<std::byte> contents(kPageCount * kPageSize);
+  std::mt19937 random(1);
+  for (int index = 0; index < 2000; ++index) {
+    const uint64_t offset = random() % ((kPageCount - kMaxPageCount) * kPageSize);
+    const std::span expected = std::span(contents).subspan(offset, 1 + random() % (kMaxPageCount * kPageSize));
+    const PageRun run = get_covering_run(offset, expected.size());
+    const uint64_t choice = random() % 8;
+    if (choice == 0) {
+      file->allocate(run);
+    } else if (choice == 1) {
+      file->punch_hole(run);
+      std::ranges::fill(std::span(contents).subspan(run.first * kPageSize, run.get_byte_count()), std::byte{});
+    } else if (choice == 2) {
+      std::vector<std::byte> actual(expected.size());
+      file->read(offset, actual);
+      ASSERT_TRUE(std::ranges::equal(actual, expected)) << "operation " << index;
+    } else {
+      file->write(offset, make_buffer(expected.size(), static_cast<std::byte>(index)));
+      std::ranges::fill(expected, static_cast<std::byte>(index));
+    }
+  }
+}
+
+TEST_F(FrameFileTest, ConcurrentWritesFillAbsentAndPresentFramesInManyWindows) {
+  constexpr size_t kSize = 256 * kPageSize;
+  constexpr uint64_t kWriteCount = 100;
+  const auto get_offset = [](uint64_t index) { return (index + 1) * (64 << 20) - kSize / 2; };
+  std::vector<Buffer> sources;
+  for (uint64_t index = 0; index < kWriteCount; ++index) {
+    sources.push_back(make_buffer(kSize, static_cast<std::byte>(index + 1)));
+    if (index % 3 == 0) {
+      file->allocate({get_offset(index) / kPageSize + index, 1});
+    }
+  }
+  for (uint64_t index = 0; index < kWriteCount; ++index) {
+    file->write(get_offset(index), sources[index]);
+  }
+  const Buffer actual = Buffer::allocate(kSize);
+  for (uint64_t index = 0; index < kWriteCount; ++index) {
+    file->read(get_offset(index), actual.span());
+    ASSERT_TRUE(actual.as_text() == sources[index].as_text()) << "write " << index;
+  }
+  EXPECT_EQ(get_status(*file).st_blocks * 512, kWriteCount * kSize);
+}
+
+TEST_F(FrameFileTest, CompletedOperationsAreVisibleThroughTheDescriptor) {
+  file->write(0, make_buffer(kPageSize, std::byte{1}));
+  file->allocate({1, 4095});
+  file->write(4096 * kPageSize, make_buffer(128 * kPageSize, std::byte{7}));
+  file->complete_operations({4095, 2}, Access::kRead);
+  EXPECT_GE(get_status(*file).st_blocks * 512, (4096 + 128) * kPageSize);
+  std::byte last_byte{};
+  ASSERT_EQ(::pread(file->get_descriptor(), &last_byte, 1, (4096 + 128) * kPageSize - 1), 1);
+  EXPECT_EQ(last_byte, std::byte{7});
+}
+
+TEST_F(FrameFileTest, NoQueuedWriteFollowsTruncation) {
+  const Buffer block = make_buffer(128 * kPageSize, std::byte{1});
+  for (uint64_t index = 0; index < 64; ++index) {
+    file->write(index * block.size(), block);
+  }
+  file->truncate();
+  EXPECT_EQ(get_status(*file).st_size, 0);
+  EXPECT_EQ(get_status(*file).st_blocks, 0);
+}
+
+}  // namespace
+}  // namespace floe

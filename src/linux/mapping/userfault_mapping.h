@@ -1,0 +1,85 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+
+#include "base/file_descriptor.h"
+#include "base/page_set.h"
+#include "env/page_mapping.h"
+#include "ipc/frame.h"
+#include "linux/event_loop.h"
+#include "linux/mapping/frame_file.h"
+#include "linux/mapping/mapping_lease.h"
+
+namespace floe {
+
+class ClientPageTable;
+
+/// PageMapping on Linux. The frames are the pages of one sparse memfd for each generation, which every client maps;
+/// a client's userfaultfd decides which of them it can access. The node never maps the memfd, so it has no page tables
+/// for it. For the event loop's thread only.
+class UserfaultMapping : public PageMapping, public AsyncScope {
+ public:
+  /// Fails, naming the cause, if the kernel lacks a feature or has an unsafe setting. No client can attach before the
+  /// first `reset`.
+  static Result<std::unique_ptr<UserfaultMapping>> open(EventLoop& loop, ComputePool& compute);
+
+  UserfaultMapping(EventLoop& loop, ComputePool& compute, std::unique_ptr<FrameFile> frames,
+                   std::unique_ptr<MappingLease> lease);
+  ~UserfaultMapping() override;
+
+  void set_fault_handler(FaultHandler handler) override { fault_handler_ = std::move(handler); }
+  void reset(Generation generation) override;
+  Duration read_lease_clock() const override { return ipc::read_lease_clock(); }
+  void extend_lease(Duration expiry) override;
+  bool has_lease() const override { return lease_->is_valid(); }
+  void disconnect_clients(const Error& error) override;
+  void write_frames(uint64_t offset, const Buffer& source) override;
+  void read_frames(uint64_t offset, std::span<std::byte> destination) override;
+  Future<> copy_frames(std::vector<PageRun> runs, Buffer destination) override;
+  Future<> wait_for_frames(PageRun run) override { return frames_->wait_for_writes(run); }
+  void allocate_frames(PageRun run) override;
+  void zero_frames(PageRun run) override;
+  void free_frames(PageRun run) override;
+  void map(ClientId client, PageRun run, Access access) override;
+  void write_protect(PageRun run) override;
+  /// For about 10 ms, until the client discards the poisoned entry, its other accesses to the page raise SIGBUS too.
+  void fail(const PageFault& fault) override;
+
+  // For ClientServer.
+
+  const MappingLease& get_lease() const { return *lease_; }
+  /// Returns descriptors of the memfd and of the lease. Fails with kUnavailable unless `generation` is the current one.
+  Result<ipc::Descriptors> share_frames(Generation generation) const;
+  /// `handler` runs at the end of every `reset`, and with the error of every `disconnect_clients`.
+  void set_reset_handler(Function<void(std::optional<Error>)> handler) { reset_handler_ = std::move(handler); }
+  /// Serves the faults of `client`, which has mapped the memfd of the current generation.
+  Result<> add_client(ClientId client, FileDescriptor userfault, FileDescriptor notice_socket);
+  /// Withdraws the write access of `client`, whose process may still run, and forgets it.
+  void remove_client(ClientId client);
+  /// Returns null unless `client` belongs to the current generation.
+  ClientPageTable* find_page_table(ClientId client);
+
+ private:
+  void wait_for_faults(ClientId client);
+  void handle_faults(ClientId client);
+  void handle_fault(const PageFault& fault);
+  /// Removes `page` from the page tables of all clients, and preserves its frame.
+  void unmap_page(PageIndex page);
+  /// Precedes every use of the frames of `run`.
+  void clear_stale_frames(PageRun run);
+
+  EventLoop& loop_;
+  ComputePool& compute_;
+  std::unique_ptr<FrameFile> frames_;
+  /// Pages that count as zero, but whose frames, if any, still hold older bytes. No client maps them.
+  PageSet stale_pages_;
+  std::unique_ptr<MappingLease> lease_;
+  Generation generation_ = kAnyGeneration;
+  FaultHandler fault_handler_;
+  Function<void(std::optional<Error>)> reset_handler_;
+  absl::btree_map<ClientId, std::unique_ptr<ClientPageTable>> page_tables_;
+};
+
+}  // namespace floe

@@ -1,0 +1,140 @@
+#include "linux/network/host_cache.h"
+
+#include <algorithm>
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
+#include <condition_variable>
+#include <deque>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "base/signal_blocker.h"
+
+namespace floe {
+namespace {
+
+using Addresses = std::vector<asio::ip::address>;
+
+constexpr Duration kRefreshInterval = 5s;
+constexpr Duration kLookupRetryInterval = 500ms;
+constexpr size_t kMaxThreadCount = 4;
+
+Result<Addresses> resolve_host(const std::string& host) {
+  asio::io_context context;
+  std::error_code error;
+  const auto entries =
+      asio::ip::tcp::resolver(context).resolve(host, "0", asio::ip::tcp::resolver::numeric_service, error);
+  if (error) {
+    return make_error(ErrorCode::kNotFound, "cannot resolve the host: {}", error.message());
+  }
+  Addresses addresses;
+  for (const bool is_ipv4 : {true, false}) {
+    for (const auto& entry : entries) {
+      if (entry.endpoint().address().is_v4() == is_ipv4) {
+        addresses.push_back(entry.endpoint().address());
+      }
+    }
+  }
+  return addresses;
+}
+
+std::optional<asio::ip::address> parse_literal(const std::string& host) {
+  std::error_code error;
+  const asio::ip::address address = asio::ip::make_address(host, error);
+  return error ? std::nullopt : std::optional(address);
+}
+
+/// getaddrinfo cannot be cancelled, so its threads are detached, and share the ownership of the cache.
+class HostCache : public std::enable_shared_from_this<HostCache> {
+ public:
+  Result<Addresses> find_addresses(const std::string& host, Duration timeout) {
+    std::unique_lock lock(mutex_);
+    Entry& entry = entry_by_host_[host];
+    if (std::erase(queue_, host) > 0 || std::chrono::steady_clock::now() >= entry.refresh_time) {
+      enqueue_lookup(host, queue_.begin());
+    }
+    if (timeout > 0s) {
+      resolved_.wait_for(lock, timeout, [&] { return entry.addresses || entry.refresh_time != TimePoint::max(); });
+    }
+    return entry.addresses;
+  }
+
+  void prefetch_addresses(const std::string& host) {
+    const std::scoped_lock lock(mutex_);
+    if (!entry_by_host_.contains(host)) {
+      enqueue_lookup(host, queue_.end());
+    }
+  }
+
+ private:
+  struct Entry {
+    Result<Addresses> addresses = make_error(ErrorCode::kNotFound, "the host is being resolved");
+    /// TimePoint::max() while a lookup is queued or running.
+    TimePoint refresh_time;
+  };
+
+  void enqueue_lookup(const std::string& host, const std::deque<std::string>::iterator& position) {
+    entry_by_host_[host].refresh_time = TimePoint::max();
+    queue_.insert(position, host);
+    if (thread_count_ < kMaxThreadCount) {
+      ++thread_count_;
+      const SignalBlocker signal_blocker;  // A new thread inherits the mask.
+      std::thread([self = shared_from_this()] { self->run_lookups(); }).detach();
+    }
+  }
+
+  void run_lookups() {
+    std::unique_lock lock(mutex_);
+    while (!queue_.empty()) {
+      const std::string host = std::move(queue_.front());
+      queue_.pop_front();
+      lock.unlock();
+      Result<Addresses> addresses = resolve_host(host);
+      lock.lock();
+      Entry& entry = entry_by_host_[host];
+      if (addresses || !entry.addresses) {
+        entry.addresses = std::move(addresses);
+      }
+      entry.refresh_time =
+          std::chrono::steady_clock::now() + (entry.addresses ? kRefreshInterval : kLookupRetryInterval);
+      resolved_.notify_all();
+    }
+    --thread_count_;
+  }
+
+  std::mutex mutex_;  // Guards the members below.
+  std::condition_variable resolved_;
+  std::map<std::string, Entry> entry_by_host_;
+  std::deque<std::string> queue_;
+  size_t thread_count_ = 0;
+};
+
+HostCache& get_host_cache() {
+  static const auto cache = std::make_shared<HostCache>();
+  return *cache;
+}
+
+}  // namespace
+
+Result<Addresses> find_host_addresses(const std::string& host, Duration timeout) {
+  if (const auto literal = parse_literal(host)) {
+    return Addresses{*literal};
+  }
+  return get_host_cache().find_addresses(host, timeout);
+}
+
+Result<TcpEndpoint> find_endpoint(const HostAndPort& address, const asio::ip::address& source) {
+  const Result<Addresses> addresses = find_host_addresses(address.host);
+  FLOE_RETURN_IF_ERROR(addresses);
+  const auto match = std::ranges::find(*addresses, source.is_v4(), &asio::ip::address::is_v4);
+  return TcpEndpoint(match != addresses->end() ? *match : addresses->front(), address.port);
+}
+
+void prefetch_host_addresses(const std::string& host) {
+  if (!parse_literal(host)) {
+    get_host_cache().prefetch_addresses(host);
+  }
+}
+
+}  // namespace floe

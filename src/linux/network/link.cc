@@ -1,0 +1,195 @@
+#include "linux/network/link.h"
+
+#include <asio/post.hpp>
+
+#include "linux/network/bind_weak.h"
+
+namespace floe {
+namespace {
+
+constexpr Duration kMinBackoff = 5ms;
+constexpr Duration kMaxBackoff = 500ms;
+/// A peer that cannot be reached is usually dead, and each attempt costs the relay a TLS handshake.
+constexpr Duration kMinRelayBackoff = 2s;
+constexpr Duration kMaxRelayBackoff = 16s;
+/// How often a relayed link tries the direct path again.
+constexpr Duration kDirectDialInterval = 10s;
+
+}  // namespace
+
+Link::Link(LinkContext& context, LinkPeer& peer, Lane lane, asio::io_context& thread, Function<void(Packet)> receiver,
+           Function<const LinkPeer*()> choose_relay)
+    : context_(context),
+      peer_(peer),
+      lane_(lane),
+      thread_(thread),
+      receiver_(std::move(receiver)),
+      choose_relay_(std::move(choose_relay)),
+      channel_(std::make_shared<LinkChannel>(context, thread, lane, static_cast<LinkChannel::Observer&>(*this))),
+      backoff_timer_(context.loop),
+      jitter_(context.incarnation + to_index(peer.id)) {}
+
+Link::~Link() { channel_->close(); }
+
+void Link::run_on_channel(auto action) {
+  if (lane_ == Lane::kControl) {
+    action();
+  } else {
+    asio::post(thread_, bind_weak(channel_.get(), std::move(action)));
+  }
+}
+
+void Link::send(Packet packet, Duration time_to_live) {
+  const TimePoint expiry = context_.loop.now() + std::min(time_to_live, kForever);
+  run_on_channel([this, packet = std::move(packet), expiry]() mutable { channel_->send(std::move(packet), expiry); });
+}
+
+void Link::keep_open() {
+  is_kept_open_ = true;
+  dial_if_needed();
+}
+
+void Link::disconnect() {
+  is_kept_open_ = false;
+  is_connected_ = false;
+  dial_.reset();
+  relay_dial_.reset();
+  relay_time_.reset();
+  backoff_timer_.cancel();
+  backoff_ = {};
+  run_on_channel([this] { channel_->discard_packets(); });
+}
+
+void Link::retry_now() {
+  backoff_timer_.cancel();
+  backoff_ = {};
+  dial_if_needed();
+}
+
+void Link::handle_address_change() {
+  // While connected, a dial is the winner of a tie, for which the peer may have closed the current connection.
+  if (!is_connected_) {
+    dial_.reset();
+    retry_now();
+  }
+}
+
+bool Link::adopt(EstablishedConnection established) {
+  const ConnectionInfo candidate{latest_connection_.number + 1, established.peer_incarnation,
+                                 established.is_dialed == (context_.self < peer_.id), context_.loop.now()};
+  // A handshake that began after the latest adoption proves that its process is the current one, and that the peer has
+  // no working connection. Any other may be left over from a dead process, or both nodes dialed at once: then both
+  // keep the connection that the lower id dialed.
+  if (established.start_time < latest_connection_.adoption_time) {
+    const bool wins_tie = candidate.is_dialed_by_lower_id && !latest_connection_.is_dialed_by_lower_id;
+    if (candidate.peer_incarnation != latest_connection_.peer_incarnation || (is_connected_ && !wins_tie)) {
+      return false;
+    }
+  }
+  if (candidate.is_dialed_by_lower_id) {
+    dial_.reset();
+    relay_dial_.reset();
+  }
+  relay_time_.reset();
+  latest_connection_ = candidate;
+  is_connected_ = true;
+  backoff_timer_.cancel();
+  peer_.last_error.clear();
+  established.connection->start_batching(thread_);
+  run_on_channel([this, connection = std::move(established.connection), candidate]() mutable {
+    channel_->attach(std::move(connection), candidate.number, candidate.peer_incarnation);
+  });
+  return true;
+}
+
+void Link::handle_demand(bool needs_connection) {
+  has_demand_ = needs_connection;
+  dial_if_needed();
+}
+
+void Link::handle_connection_loss(uint64_t connection_number, Error error) {
+  if (!is_connected_ || connection_number != latest_connection_.number) {
+    return;
+  }
+  is_connected_ = false;
+  // A peer that violates the protocol would do so again at once.
+  backoff_ = error.code == ErrorCode::kInvalidArgument ? kMaxBackoff : Duration{};
+  record_failure(error);
+  start_backoff();
+}
+
+void Link::dial_if_needed() {
+  const bool is_needed = is_connected_ ? latest_connection_.is_relayed : is_kept_open_ || has_demand_;
+  if (!is_needed || dial_ || backoff_timer_.is_pending()) {
+    return;
+  }
+  if (peer_.address.empty()) {
+    peer_.last_error = fmt::format("the address of node {} is unknown", peer_.id);
+    return;
+  }
+  dial_ = std::make_shared<LinkHandshake>(
+      context_, [this](Result<EstablishedConnection> result) { handle_dial_result(std::move(result)); });
+  dial_->dial(peer_.id, lane_, peer_.address);
+  if (!is_connected_ && has_demand_) {
+    dial_relay_if_due();
+  }
+}
+
+void Link::dial_relay_if_due() {
+  const TimePoint now = context_.loop.now();
+  if (!relay_time_) {
+    relay_backoff_ = kMinRelayBackoff;
+    relay_time_ = peer_.relay == NodeId::kNone ? now + relay_backoff_ : now;
+  }
+  const LinkPeer* relay = now >= *relay_time_ ? choose_relay_() : nullptr;
+  if (relay == nullptr) {
+    return;
+  }
+  relay_time_ = now + relay_backoff_;
+  relay_backoff_ = std::min(2 * relay_backoff_, kMaxRelayBackoff);
+  relay_dial_ =
+      std::make_shared<LinkHandshake>(context_, [this, relay = relay->id](Result<EstablishedConnection> result) {
+        handle_relay_result(relay, std::move(result));
+      });
+  relay_dial_->dial(relay->id, lane_, relay->address, peer_.id);
+}
+
+void Link::handle_relay_result(NodeId relay, Result<EstablishedConnection> result) {
+  relay_dial_.reset();
+  if (!result || !adopt(std::move(*result))) {
+    return;
+  }
+  if (std::exchange(peer_.relay, relay) == NodeId::kNone) {
+    spdlog::warn("node {} at {} is reachable only through node {}", peer_.id, peer_.address, relay);
+  }
+  latest_connection_.is_relayed = true;
+  backoff_timer_.start(kDirectDialInterval, [this] { dial_if_needed(); });
+}
+
+void Link::handle_dial_result(Result<EstablishedConnection> result) {
+  dial_.reset();
+  if (result) {
+    peer_.relay = NodeId::kNone;
+    adopt(std::move(*result));
+  } else if (!is_connected_) {
+    record_failure(result.error());
+  }
+  if (!is_connected_) {
+    start_backoff();
+  } else if (latest_connection_.is_relayed) {
+    backoff_timer_.start(kDirectDialInterval, [this] { dial_if_needed(); });
+  }
+}
+
+void Link::record_failure(const Error& error) {
+  peer_.last_error = fmt::format("link to node {} at {}: {}", peer_.id, peer_.address, error.message);
+  context_.log_failure({error.code, peer_.last_error});
+}
+
+void Link::start_backoff() {
+  backoff_ = std::clamp(2 * backoff_, kMinBackoff, kMaxBackoff);
+  const Duration delay(std::uniform_int_distribution(backoff_.count() / 2, backoff_.count())(jitter_));
+  backoff_timer_.start(delay, [this] { dial_if_needed(); });
+}
+
+}  // namespace floe

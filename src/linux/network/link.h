@@ -1,0 +1,87 @@
+#pragma once
+
+#include <memory>
+#include <random>
+#include <string>
+
+#include "linux/network/link_channel.h"
+#include "linux/network/link_handshake.h"
+
+namespace floe {
+
+/// What the links to one node share.
+struct LinkPeer {
+  NodeId id;
+  std::string address;     ///< Empty until it is set or learned.
+  std::string last_error;  ///< Cleared when a connection is established.
+  /// The node through which the last connection that this node dialed passes, or kNone.
+  NodeId relay = NodeId::kNone;
+};
+
+/// One lane to one peer: decides when to dial and which connection its LinkChannel uses. Lives on the event loop.
+///
+/// While packets wait and direct dials fail, it also dials through a third node, so that one broken path stalls
+/// nothing. TLS and the stream are end to end, so the relay is no more than a path.
+class Link final : private LinkChannel::Observer {
+ public:
+  /// `thread` runs the channel. If it is not the event loop, it must have ended before the link is destroyed.
+  /// `choose_relay` returns null if no relay is to be tried now.
+  Link(LinkContext& context, LinkPeer& peer, Lane lane, asio::io_context& thread, Function<void(Packet)> receiver,
+       Function<const LinkPeer*()> choose_relay);
+  ~Link();
+
+  void send(Packet packet, Duration time_to_live);
+  void keep_open();
+  void disconnect();
+  /// Skips the remaining backoff.
+  void retry_now();
+  /// Abandons an attempt to reach the peer's previous address.
+  void handle_address_change();
+  /// Uses `established`, unless the current connection takes precedence. Returns whether it is used.
+  bool adopt(EstablishedConnection established);
+  bool is_connected() const { return is_connected_; }
+
+ private:
+  struct ConnectionInfo {
+    uint64_t number = 0;
+    uint64_t peer_incarnation = 0;
+    bool is_dialed_by_lower_id = false;
+    TimePoint adoption_time;
+    bool is_relayed = false;  ///< Known only to the dialer.
+  };
+
+  void handle_packet(Packet packet) override { receiver_(std::move(packet)); }
+  void handle_demand(bool needs_connection) override;
+  void handle_connection_loss(uint64_t connection_number, Error error) override;
+
+  void run_on_channel(auto action);
+  void dial_if_needed();
+  void handle_dial_result(Result<EstablishedConnection> result);
+  void dial_relay_if_due();
+  void handle_relay_result(NodeId relay, Result<EstablishedConnection> result);
+  void record_failure(const Error& error);
+  void start_backoff();
+
+  LinkContext& context_;
+  LinkPeer& peer_;
+  const Lane lane_;
+  asio::io_context& thread_;
+  Function<void(Packet)> receiver_;
+  Function<const LinkPeer*()> choose_relay_;
+  const std::shared_ptr<LinkChannel> channel_;
+
+  bool is_kept_open_ = false;
+  bool has_demand_ = false;
+  bool is_connected_ = false;
+  ConnectionInfo latest_connection_;
+  std::shared_ptr<LinkHandshake> dial_;
+  std::shared_ptr<LinkHandshake> relay_dial_;
+  /// Empty until a dial with waiting packets has begun since the last connection.
+  std::optional<TimePoint> relay_time_;
+  Duration relay_backoff_{};
+  Timer backoff_timer_;
+  Duration backoff_{};
+  std::minstd_rand jitter_;
+};
+
+}  // namespace floe

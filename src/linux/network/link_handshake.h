@@ -1,0 +1,65 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "linux/network/link_context.h"
+#include "linux/network/link_protocol.h"
+
+namespace floe {
+
+/// A connection whose peer is authenticated and whose hellos are exchanged.
+struct EstablishedConnection {
+  std::unique_ptr<TlsConnection> connection;
+  NodeId peer;
+  Lane lane;
+  uint64_t peer_incarnation;
+  std::string peer_address;
+  bool is_dialed;
+  TimePoint start_time;  ///< When this node began to dial or accepted the socket.
+  /// For an accepted connection: the node to which the peer asks to be relayed, or kNone.
+  NodeId relay_target;
+};
+
+/// Establishes one connection, on the event loop: TCP, TLS and the hellos. It must be owned by a
+/// shared_ptr, and is cancelled by its destruction.
+class LinkHandshake : public std::enable_shared_from_this<LinkHandshake> {
+ public:
+  /// Runs once, never inside `dial` or `accept`, and may destroy the handshake.
+  using Completion = Function<void(Result<EstablishedConnection>)>;
+
+  LinkHandshake(LinkContext& context, Completion completion);
+
+  /// With a `relay_target`, `peer` only relays, and the result is a connection to that node.
+  void dial(NodeId peer, Lane lane, const std::string& address, NodeId relay_target = NodeId::kNone);
+  void accept(TcpSocket socket);
+
+ private:
+  void resolve(const std::string& address);
+  void connect(const TcpEndpoint& endpoint);
+  void start_timeout(Duration timeout, const char* stage);
+  void wait_for(TcpSocket::wait_type event);
+  void advance();
+  void start_relayed_handshake();
+  Result<bool> exchange_hellos();
+  Result<bool> read_hello();
+  void write_hello(NodeId destination);
+  Result<EstablishedConnection> validate_hello();
+  void finish(Result<EstablishedConnection> result);
+
+  LinkContext& context_;
+  Completion completion_;
+  const TimePoint start_time_;
+  Timer timeout_;
+  std::unique_ptr<TlsConnection> connection_;
+  std::optional<NodeId> dialed_peer_;
+  NodeId relay_target_ = NodeId::kNone;
+  Lane lane_ = Lane::kControl;
+  bool has_started_tls_ = false;
+  std::optional<NodeId> authenticated_peer_;
+  Hello peer_hello_;
+  size_t peer_hello_size_ = 0;
+  bool has_peer_hello_ = false;
+};
+
+}  // namespace floe

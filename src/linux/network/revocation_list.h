@@ -1,0 +1,31 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "linux/network/credentials.h"
+
+namespace floe {
+
+/// The nodes whose certificates are revoked, and the file that lists them.
+/// A node id is never issued again after its revocation, and no revocation is ever withdrawn.
+class RevocationList {
+ public:
+  /// Fails unless `credentials.revocation_list` has the signature of the authority.
+  static Result<RevocationList> load(const CredentialPaths& credentials);
+
+  bool contains(NodeId node) const { return nodes_.contains(node); }
+
+  /// Replaces the list and its file if the PEM `text` is signed by the authority and revokes more nodes. Returns those.
+  Result<std::vector<NodeId>> update(const std::string& text);
+
+ private:
+  explicit RevocationList(CredentialPaths credentials) : credentials_(std::move(credentials)) {}
+
+  CredentialPaths credentials_;
+  absl::btree_set<NodeId> nodes_;
+};
+
+/// Replaces `path` with `credentials.revocation_list` in DER, the only encoding that every etcd from 3.4 to 3.6 parses.
+Result<> export_revocation_list(const CredentialPaths& credentials, const std::filesystem::path& path);
+
+}  // namespace floe

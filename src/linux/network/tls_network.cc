@@ -1,0 +1,349 @@
+#include "linux/network/tls_network.h"
+
+#include <absl/container/node_hash_map.h>
+#include <pthread.h>
+
+#include <asio/executor_work_guard.hpp>
+#include <deque>
+#include <random>
+#include <thread>
+
+#include "base/signal_blocker.h"
+#include "linux/network/bind_weak.h"
+#include "linux/network/host_cache.h"
+#include "linux/network/link.h"
+#include "linux/network/socket_forwarder.h"
+
+namespace floe {
+namespace {
+
+constexpr size_t kMaxWorkerCount = 6;
+/// The rate limit that one worker sustains in both directions at once.
+constexpr uint64_t kBytesPerSecondPerWorker = 400'000'000;
+/// Further connections wait in the kernel's backlog.
+constexpr size_t kMaxIncomingHandshakeCount = 1024;
+constexpr size_t kMinBulkTransferSize = 64 << 10;
+constexpr Duration kAcceptRetryDelay = 100ms;
+/// Bounds the handshakes that a node spends on relays while many of its peers are dead.
+constexpr Duration kMinRelayDialInterval = 250ms;
+
+/// A thread that runs the channels of lanes other than the control lane.
+class Worker {
+ public:
+  Worker()
+      : thread_([this] {
+          ::pthread_setname_np(::pthread_self(), "floe-bulk");
+          const auto work = asio::make_work_guard(context_);
+          context_.run();
+        }) {}
+
+  asio::io_context& get_context() { return context_; }
+
+  void stop() {
+    context_.stop();
+    thread_.join();
+  }
+
+ private:
+  asio::io_context context_{1};
+  std::thread thread_;
+};
+
+/// Accepts connections and runs their handshakes.
+class Listener : public std::enable_shared_from_this<Listener> {
+ public:
+  Listener(LinkContext& context, TcpSocket socket, Function<void(EstablishedConnection)> consumer)
+      : context_(context), socket_(std::move(socket)), consumer_(std::move(consumer)), retry_timer_(context.loop) {}
+
+  void wait_for_connection() {
+    socket_.async_wait(TcpSocket::wait_read, bind_weak(this, [this](std::error_code) { accept(); }));
+  }
+
+ private:
+  void accept() {
+    if (handshakes_.size() >= kMaxIncomingHandshakeCount) {
+      return retry_later();
+    }
+    auto accepted = accept_connection(socket_);
+    if (!accepted) {
+      context_.log_failure(accepted.error());
+      return retry_later();
+    }
+    if (*accepted) {
+      start_handshake(std::move(**accepted));
+    }
+    wait_for_connection();
+  }
+
+  void retry_later() {
+    retry_timer_.start(kAcceptRetryDelay, [this] { accept(); });
+  }
+
+  void start_handshake(AcceptedSocket accepted) {
+    const uint64_t number = ++handshake_count_;
+    auto completion = [this, number, host = accepted.remote_endpoint.address()](Result<EstablishedConnection> result) {
+      handshakes_.erase(number);
+      if (result) {
+        consumer_(std::move(*result));
+      } else {
+        context_.log_failure(
+            make_error(result.error().code, "connection from {}: {}", host.to_string(), result.error().message));
+      }
+    };
+    auto& handshake = handshakes_[number] = std::make_shared<LinkHandshake>(context_, std::move(completion));
+    handshake->accept(std::move(accepted.socket));
+  }
+
+  LinkContext& context_;
+  TcpSocket socket_;
+  Function<void(EstablishedConnection)> consumer_;
+  Timer retry_timer_;
+  absl::flat_hash_map<uint64_t, std::shared_ptr<LinkHandshake>> handshakes_;
+  uint64_t handshake_count_ = 0;
+};
+
+uint64_t generate_incarnation() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>(1)(device);
+}
+
+size_t choose_worker_count(uint64_t bytes_per_second) {
+  const size_t needed_count =
+      bytes_per_second == 0 ? kMaxWorkerCount : (bytes_per_second - 1) / kBytesPerSecondPerWorker + 1;
+  return std::min({needed_count, kMaxWorkerCount, std::max<size_t>(std::thread::hardware_concurrency(), 1)});
+}
+
+class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
+ public:
+  TlsNetworkImpl(EventLoop& loop, const TlsNetworkOptions& options, TlsContext tls, RevocationList revoked_nodes,
+                 TcpSocket socket)
+      : revoked_nodes_(std::move(revoked_nodes)),
+        context_{loop,
+                 options.self,
+                 generate_incarnation(),
+                 fmt::format("{}:{}", options.address.substr(0, options.address.rfind(':')),
+                             get_local_endpoint(socket).port()),
+                 get_local_endpoint(socket).address(),
+                 std::move(tls),
+                 LinkThrottle(options.bytes_per_second),
+                 LinkThrottle(options.bytes_per_second)},
+        worker_count_(choose_worker_count(options.bytes_per_second)),
+        listener_(std::make_shared<Listener>(context_, std::move(socket), [this](EstablishedConnection established) {
+          handle_accepted(std::move(established));
+        })) {
+    refuse_revoked_nodes(*context_.tls, revoked_nodes_);
+    listener_->wait_for_connection();
+  }
+
+  ~TlsNetworkImpl() override {
+    for (Worker& worker : workers_) {
+      worker.stop();
+    }
+  }
+
+  void set_rate(uint64_t bytes_per_second) override {
+    context_.send_throttle.set_rate(bytes_per_second);
+    context_.receive_throttle.set_rate(bytes_per_second);
+  }
+
+  const std::string& get_address() const override { return context_.listening_address; }
+
+  void set_receiver(Receiver receiver) override {
+    receiver_ = receiver ? std::make_shared<Receiver>(std::move(receiver)) : nullptr;
+  }
+
+  void set_address(NodeId peer_id, const std::string& address) override {
+    Peer& peer = get_peer(peer_id);
+    if (std::exchange(peer.shared.address, address) != address) {
+      if (const Result<HostAndPort> parsed = parse_host_and_port(address)) {
+        prefetch_host_addresses(parsed->host);  // The first dial may come during an outage.
+      }
+      peer.apply_to_links(&Link::handle_address_change);
+    }
+  }
+
+  std::string get_numeric_address(const std::string& address) override {
+    const Result<HostAndPort> parsed = parse_host_and_port(address);
+    Result<TcpEndpoint> endpoint = parsed ? find_endpoint(*parsed, context_.source_address) : parsed.error();
+    if (parsed && address == context_.listening_address && context_.connected_address) {
+      endpoint = TcpEndpoint(*context_.connected_address, parsed->port);  // Its name may resolve to 127.0.1.1 here.
+    }
+    if (!endpoint) {
+      return address;
+    }
+    const std::string host = endpoint->address().to_string();
+    return fmt::format("{}:{}", endpoint->address().is_v4() ? host : "[" + host + "]", endpoint->port());
+  }
+
+  void send(NodeId peer, Lane lane, Packet packet, Duration time_to_live) override {
+    FLOE_CHECK(std::max(packet.header.size(), packet.payload.size()) <= kMaxPacketPartSize,
+               "header size {}, payload size {}", packet.header.size(), packet.payload.size());
+    record_packet(lane, packet);
+    get_link(peer, lane).send(std::move(packet), time_to_live);
+  }
+
+  void connect(NodeId peer, Lane lane) override { get_link(peer, lane).keep_open(); }
+  void disconnect(NodeId peer) override { get_peer(peer).apply_to_links(&Link::disconnect); }
+  std::string get_last_error(NodeId peer) override { return get_peer(peer).shared.last_error; }
+
+  Result<> set_revocation_list(const std::string& text) override {
+    const Result<std::vector<NodeId>> added_nodes = revoked_nodes_.update(text);
+    FLOE_RETURN_IF_ERROR(added_nodes);
+    for (const NodeId node : *added_nodes) {
+      spdlog::info("the certificate of node {} is revoked", node);
+      context_.loop.post(guard([this, node] { disconnect(node); }));  // Not inside the link's receiver.
+    }
+    return Ok{};
+  }
+
+ private:
+  struct Peer {
+    void apply_to_links(void (Link::*action)()) {
+      for (const auto& link : link_by_lane) {
+        if (link) {
+          (*link.*action)();
+        }
+      }
+    }
+
+    LinkPeer shared;
+    std::array<std::unique_ptr<Link>, kLanes.size()> link_by_lane;
+  };
+
+  Peer& get_peer(NodeId id) {
+    Peer& peer = peers_[id];
+    peer.shared.id = id;
+    return peer;
+  }
+
+  Link& get_link(NodeId peer_id, Lane lane) {
+    FLOE_CHECK(peer_id != context_.self, "node {} has no link to itself", peer_id);
+    Peer& peer = get_peer(peer_id);
+    auto& link = peer.link_by_lane[static_cast<size_t>(lane)];
+    if (!link) {
+      asio::io_context& thread = lane == Lane::kControl ? context_.loop.get_context() : assign_worker();
+      const auto receive = [this, peer_id, lane](Packet packet) {
+        record_packet(lane, packet);
+        if (const auto receiver = receiver_;
+            receiver && !revoked_nodes_.contains(peer_id)) {  // The copy lets a receiver replace itself.
+          (*receiver)(peer_id, lane, std::move(packet));
+        }
+      };
+      link = std::make_unique<Link>(context_, peer.shared, lane, thread, receive,
+                                    [this, &peer] { return choose_relay(peer.shared); });
+    }
+    return *link;
+  }
+
+  void record_packet(Lane lane, const Packet& packet) const {
+    if (lane == Lane::kBulk && packet.payload.size() >= kMinBulkTransferSize) {
+      context_.loop.record_bulk_transfer();
+    }
+  }
+
+  /// Returns a random peer with a direct control connection.
+  const LinkPeer* choose_relay(const LinkPeer& target) {
+    if (target.relay == NodeId::kNone && context_.loop.now() < next_relay_time_) {
+      return nullptr;
+    }
+    next_relay_time_ = context_.loop.now() + kMinRelayDialInterval;
+    std::vector<const LinkPeer*> relays;
+    for (const auto& [id, peer] : peers_) {
+      const std::unique_ptr<Link>& link = peer.link_by_lane[static_cast<size_t>(Lane::kControl)];
+      if (id != target.id && link && link->is_connected() && peer.shared.relay == NodeId::kNone) {
+        relays.push_back(&peer.shared);
+      }
+    }
+    return relays.empty() ? nullptr : relays[random_() % relays.size()];
+  }
+
+  Result<> relay_connection(TcpSocket socket, NodeId target) {
+    const Result<HostAndPort> address = parse_host_and_port(get_peer(target).shared.address);
+    FLOE_RETURN_IF_ERROR(address);
+    const Result<TcpEndpoint> endpoint = find_endpoint(*address, context_.source_address);
+    FLOE_RETURN_IF_ERROR(endpoint);
+    asio::io_context& thread = assign_worker();
+    Result<TcpSocket> outgoing = start_connecting(thread, context_.source_address, *endpoint);
+    FLOE_RETURN_IF_ERROR(outgoing);
+    asio::post(thread, [incoming = TcpSocket(thread, socket.release()), outgoing = *std::move(outgoing)]() mutable {
+      forward_between_sockets(std::move(incoming), std::move(outgoing));
+    });
+    return Ok{};
+  }
+
+  asio::io_context& assign_worker() {
+    const size_t index = bulk_link_count_++ % worker_count_;
+    const SignalBlocker signal_blocker;  // A new thread inherits the mask.
+    return (index < workers_.size() ? workers_[index] : workers_.emplace_back()).get_context();
+  }
+
+  void handle_accepted(EstablishedConnection established) {
+    const NodeId peer = established.peer;
+    if (const NodeId target = established.relay_target; target != NodeId::kNone) {
+      if (const Result<> result = relay_connection(std::move(established.connection->get_socket()), target); !result) {
+        context_.log_failure(make_error(ErrorCode::kUnavailable, "cannot relay from node {} to node {}: {}", peer,
+                                        target, result.error().message));
+      }
+      return;
+    }
+    const std::string address = established.peer_address;
+    Link& link = get_link(peer, established.lane);
+    if (link.adopt(std::move(established))) {
+      set_address(peer, address);
+      get_peer(peer).apply_to_links(&Link::retry_now);
+    }
+  }
+
+  RevocationList revoked_nodes_;
+  LinkContext context_;
+  std::shared_ptr<Receiver> receiver_;
+  const size_t worker_count_;
+  size_t bulk_link_count_ = 0;
+  TimePoint next_relay_time_;
+  std::minstd_rand random_{context_.incarnation};
+  std::deque<Worker> workers_;  // Their contexts outlive the sockets and timers of `peers_`.
+  absl::node_hash_map<NodeId, Peer> peers_;
+  std::shared_ptr<Listener> listener_;
+};
+
+Result<TcpEndpoint> resolve_listening_address(EventLoop& loop, const std::string& address) {
+  const auto parsed = parse_host_and_port(address);
+  FLOE_RETURN_IF_ERROR(parsed);
+  std::error_code error;
+  const auto entries =
+      asio::ip::tcp::resolver(loop.get_context())
+          .resolve(parsed->host, std::to_string(parsed->port), asio::ip::tcp::resolver::numeric_service, error);
+  if (error) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot resolve {}: {}", parsed->host, error.message());
+  }
+  // Preferring IPv4 makes nodes whose names have both kinds of address agree on one.
+  const auto ipv4_entry = std::find_if(entries.begin(), entries.end(),
+                                       [](const auto& entry) { return entry.endpoint().address().is_v4(); });
+  TcpEndpoint endpoint = (ipv4_entry != entries.end() ? ipv4_entry : entries.begin())->endpoint();
+  if (const std::string literal = endpoint.address().to_string();
+      endpoint.address().is_loopback() && parsed->host != literal && parsed->host != "localhost") {
+    // Debian's and Ubuntu's installers map a machine's own name to 127.0.1.1, which other machines cannot reach.
+    spdlog::info("{} resolves to the loopback address {}, so the node listens on all addresses", parsed->host, literal);
+    return TcpEndpoint(endpoint.protocol(), endpoint.port());
+  }
+  return endpoint;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<TlsNetwork>> TlsNetwork::open(EventLoop& loop, const TlsNetworkOptions& options) {
+  auto tls = create_tls_context(options.credentials, options.self);
+  FLOE_RETURN_IF_ERROR(tls);
+  auto revoked_nodes = RevocationList::load(options.credentials);
+  FLOE_RETURN_IF_ERROR(revoked_nodes);
+  const auto endpoint = resolve_listening_address(loop, options.address);
+  FLOE_RETURN_IF_ERROR(endpoint);
+  auto socket = listen_on(loop.get_context(), *endpoint);
+  if (!socket) {
+    return make_error(socket.error().code, "address {}: {}", options.address, socket.error().message);
+  }
+  return std::make_unique<TlsNetworkImpl>(loop, options, std::move(*tls), std::move(*revoked_nodes),
+                                          std::move(*socket));
+}
+
+}  // namespace floe

@@ -1,0 +1,223 @@
+#include "linux/process/process_launcher.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+
+#include "base/pipe.h"
+#include "base/system_error.h"
+#include "linux/disk/directory_identity.h"
+#include "linux/disk/file_digest.h"
+#include "linux/mapping/shared_memory_registry.h"
+#include "linux/process/child_process.h"
+#include "wire/task_protocol.h"
+
+namespace floe {
+namespace {
+
+constexpr std::string_view kSocketVariablePrefix = "FLOE_SOCKET=";
+/// How long the descendants of a process that has succeeded may keep writing, not counting the time that they block.
+constexpr Duration kOutputEndTimeout = 1s;
+constexpr Duration kOutputPollInterval = 5ms;
+
+/// Passes the bytes of a pipe to `on_output`. It never has a read in flight, so `drain` cannot reorder them.
+class PipeReader : public AsyncScope {
+ public:
+  PipeReader(EventLoop& loop, FileDescriptor read_end, bool is_stderr, TaskCallbacks& callbacks)
+      : pipe_(loop.get_context(), read_end.release()), is_stderr_(is_stderr), callbacks_(callbacks) {
+    ::fcntl(pipe_.native_handle(), F_SETFL, O_NONBLOCK);
+    wait_for_text();
+  }
+
+  /// Delivers the bytes that are in the pipe now, and returns their number.
+  size_t drain() {
+    int byte_count = 0;
+    if (!pipe_.is_open() || ::ioctl(pipe_.native_handle(), FIONREAD, &byte_count) != 0 || byte_count == 0) {
+      return 0;
+    }
+    std::string text(byte_count, '\0');
+    text.resize(std::max<ssize_t>(0, ::read(pipe_.native_handle(), text.data(), text.size())));
+    callbacks_.on_output(is_stderr_, text);
+    return text.size();
+  }
+
+  bool has_writer() {
+    pollfd request{.fd = pipe_.native_handle()};
+    return pipe_.is_open() && ::poll(&request, 1, 0) == 0;
+  }
+
+  void drain_and_close() {
+    drain();
+    pipe_.close();
+  }
+
+ private:
+  bool is_at_end() {
+    pollfd request{pipe_.native_handle(), POLLIN};
+    return ::poll(&request, 1, 0) == 1 && (request.revents & POLLIN) == 0;
+  }
+
+  void wait_for_text() {
+    pipe_.async_wait(
+        asio::posix::descriptor_base::wait_read, guard([this](std::error_code /*error*/) {
+          if (pipe_.is_open() && (drain() > 0 || !is_at_end())) {
+            callbacks_.wait_for_capacity().then(guard([this](const Result<>& /*result*/) { wait_for_text(); }));
+          }
+        }));
+  }
+
+  asio::posix::stream_descriptor pipe_;
+  bool is_stderr_;
+  TaskCallbacks& callbacks_;
+};
+
+class LaunchedProcess final : public TaskProcess, public AsyncScope {
+ public:
+  LaunchedProcess(EventLoop& loop, std::shared_ptr<ChildProcess> process, FileDescriptor output, FileDescriptor errors,
+                  TaskCallbacks callbacks, CoreBinder& binder)
+      : binder_(binder),
+        callbacks_(std::move(callbacks)),
+        output_(loop, std::move(output), false, callbacks_),
+        errors_(loop, std::move(errors), true, callbacks_),
+        process_(std::move(process)) {
+    process_->wait_for_exit().then(guard([this, process_id = process_->get_process_id()](const auto& /*status*/) {
+      binder_.remove_process(process_id);
+    }));
+  }
+
+  /// Reports the exit. While the node is exiting, a task lasts until its last process ends.
+  Future<> watch_exit(Clock& clock, ProcessSupervisor& supervisor, std::string task_token) {
+    const ExitStatus status = co_await supervisor.supervise_process(process_);
+    while (std::shared_ptr<ChildProcess> survivor = supervisor.find_surviving_process(task_token)) {
+      process_ = std::move(survivor);
+      if (is_killed_) {
+        process_->kill();
+      }
+      co_await process_->wait_for_exit();
+    }
+    if (status.is_success()) {
+      (void)co_await wait_for_output_end(clock).as_result();
+    }
+    post(guard([this, status] { report_exit(status); }));  // The callback may destroy this object.
+    co_return Ok{};
+  }
+
+  // Before the pipes close: SIGPIPE must not end the process before its descendants.
+  ~LaunchedProcess() override {
+    binder_.remove_process(process_->get_process_id());
+    process_->kill();
+  }
+
+  void drain_output() override {
+    output_.drain();
+    errors_.drain();
+  }
+  void kill() override {
+    is_killed_ = true;
+    process_->kill();
+  }
+
+ private:
+  // A filter, as in `exec > >(tee log)`, still holds output when the process exits.
+  Future<> wait_for_output_end(Clock& clock) {
+    for (Duration time = 0s; time < kOutputEndTimeout && (output_.has_writer() || errors_.has_writer());
+         time += kOutputPollInterval) {
+      co_await callbacks_.wait_for_capacity();
+      co_await sleep_for(clock, kOutputPollInterval);
+    }
+    co_return Ok{};
+  }
+
+  void report_exit(ExitStatus status) {
+    // A descendant may keep the pipes open, so this does not wait for their end.
+    output_.drain_and_close();
+    errors_.drain_and_close();
+    std::exchange(callbacks_.on_exit, nullptr)(status);
+  }
+
+  CoreBinder& binder_;
+  TaskCallbacks callbacks_;
+  PipeReader output_;
+  PipeReader errors_;
+  std::shared_ptr<ChildProcess> process_;
+  bool is_killed_ = false;
+};
+
+std::string get_task_token(const TaskCommand& command) {
+  const std::string prefix = fmt::format("{}=", kTaskTokenVariable);
+  const auto entry =
+      std::ranges::find_if(command.environment, [&](const std::string& text) { return text.starts_with(prefix); });
+  return entry == command.environment.end() ? "" : entry->substr(prefix.size());
+}
+
+Result<JobFiles> read_job_files(const std::string& working_directory, const std::vector<std::string>& paths,
+                                const std::vector<std::string>& used_paths) {
+  const Result<DirectoryIdentity> directory = identify_directory(working_directory);
+  FLOE_RETURN_IF_ERROR(directory);
+  const Result<std::vector<std::string>> mount_points = list_used_mount_points(working_directory, used_paths);
+  FLOE_RETURN_IF_ERROR(mount_points);
+  JobFiles files{.directory = *directory, .used_mount_points = *mount_points};
+  for (const std::string& path : paths) {
+    Result<std::string> digest = digest_file(path);
+    FLOE_RETURN_IF_ERROR(digest);
+    files.digests.push_back(*std::move(digest));
+  }
+  return files;
+}
+
+}  // namespace
+
+Future<JobFiles> ProcessLauncher::inspect_files(std::string working_directory, std::vector<std::string> paths,
+                                                std::vector<std::string> used_paths) {
+  if (pending_digest_count_ >= kMaxPendingDigestCount) {
+    co_return make_error(ErrorCode::kTimeout, "{} earlier reads of program files have not ended",
+                         pending_digest_count_);
+  }
+  ++pending_digest_count_;
+  Future<JobFiles> reading = workers_.run<JobFiles>(
+      [working_directory, paths, used_paths] { return read_job_files(working_directory, paths, used_paths); });
+  Result<JobFiles> files = co_await reading.as_result();
+  --pending_digest_count_;
+  co_return files;
+}
+
+Result<std::shared_ptr<SharedMemory>> ProcessLauncher::create_shared_memory(size_t size, Callback on_notification) {
+  auto handle_notification = [&loop = loop_, on_notification = std::move(on_notification)]() mutable {
+    loop.record_round_start();
+    on_notification();
+  };
+  return asio::use_service<SharedMemoryRegistry>(loop_.get_context())
+      .create_memory(size, std::move(handle_notification));
+}
+
+Result<std::unique_ptr<TaskProcess>> ProcessLauncher::launch(const TaskCommand& command, TaskCallbacks callbacks) {
+  auto output = create_pipe();
+  FLOE_RETURN_IF_ERROR(output);
+  auto errors = create_pipe();
+  FLOE_RETURN_IF_ERROR(errors);
+  ChildProcess::Options options{.program = command.program,
+                                .arguments = command.arguments,
+                                .environment = command.environment,
+                                .working_directory = command.working_directory,
+                                .output_descriptor = output->write_end.get(),
+                                .error_descriptor = errors->write_end.get(),
+                                .kills_descendants = true,
+                                .resource_limits = command.resource_limits,
+                                .umask = command.umask,
+                                .cores = binder_.choose_cores(command)};
+  std::erase_if(options.environment, [](const std::string& entry) { return entry.starts_with(kSocketVariablePrefix); });
+  options.environment.push_back(fmt::format("{}{}", kSocketVariablePrefix, socket_path_.native()));
+  auto spawned = ChildProcess::spawn(loop_, options);
+  FLOE_RETURN_IF_ERROR(spawned);
+  const std::shared_ptr<ChildProcess> process = *std::move(spawned);
+  binder_.add_process(command, process->get_process_id(), options.cores);
+  if (launch_observer_) {
+    launch_observer_(process->get_process_id(), command.working_directory);
+  }
+  auto launched = std::make_unique<LaunchedProcess>(loop_, process, std::move(output->read_end),
+                                                    std::move(errors->read_end), std::move(callbacks), binder_);
+  launched->watch_exit(loop_, supervisor_, get_task_token(command)).detach();
+  return std::unique_ptr<TaskProcess>(std::move(launched));
+}
+
+}  // namespace floe

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <filesystem>
+
+#include "env/task_launcher.h"
+#include "linux/event_loop.h"
+#include "linux/process/core_binder.h"
+#include "linux/process/process_supervisor.h"
+#include "linux/worker_pool.h"
+
+namespace floe {
+
+/// The TaskLauncher of a real node. A task is a ChildProcess whose stdout and stderr are pipes to the node.
+/// Killing a task also kills the processes that it started. All are suspended while the node's lease has lapsed.
+class ProcessLauncher final : public TaskLauncher, public AsyncScope {
+ public:
+  /// Tasks find `socket_path` in FLOE_SOCKET, as an absolute path. `lease` outlives this object.
+  ProcessLauncher(EventLoop& loop, std::filesystem::path socket_path, const MappingLease& lease)
+      : loop_(loop),
+        socket_path_(std::filesystem::absolute(socket_path)),
+        workers_(loop, kDigestThreadCount),
+        supervisor_(loop, lease, socket_path_),
+        binder_(loop) {}
+
+  using LaunchObserver = Function<void(pid_t process_id, const std::string& working_directory)>;
+  /// `observer` is called for each task that has started.
+  void set_launch_observer(LaunchObserver observer) { launch_observer_ = std::move(observer); }
+  CoreBinder& get_binder() { return binder_; }
+
+  Result<std::unique_ptr<TaskProcess>> launch(const TaskCommand& command, TaskCallbacks callbacks) override;
+  Result<std::shared_ptr<SharedMemory>> create_shared_memory(size_t size, Callback on_notification) override;
+  Future<JobFiles> inspect_files(std::string working_directory, std::vector<std::string> paths,
+                                 std::vector<std::string> used_paths) override;
+  std::vector<uint32_t> list_cores() const override { return get_allowed_cores(); }
+  std::vector<TaskProcessStatus> list_processes(uint64_t job_id) const override {
+    return binder_.list_processes(job_id);
+  }
+
+ private:
+  static constexpr size_t kDigestThreadCount = 8;
+  static constexpr size_t kMaxPendingDigestCount = 256;
+
+  EventLoop& loop_;
+  const std::filesystem::path socket_path_;
+  WorkerPool workers_;
+  ProcessSupervisor supervisor_;
+  CoreBinder binder_;
+  LaunchObserver launch_observer_;
+  size_t pending_digest_count_ = 0;
+};
+
+}  // namespace floe

@@ -1,0 +1,79 @@
+#include "linux/process/process_supervisor.h"
+
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "wire/task_protocol.h"
+
+namespace floe {
+namespace {
+
+/// After an exit that SIGTERM may have caused, the node and the other processes have this long to handle their own.
+constexpr Duration kSignalDeliveryTime = 1s;
+
+}  // namespace
+
+ProcessSupervisor::ProcessSupervisor(EventLoop& loop, const MappingLease& lease,
+                                     const std::filesystem::path& socket_path)
+    : loop_(loop),
+      exit_marker_path_(socket_path.native() + kExitMarkerSuffix),
+      inherited_ids_(ChildProcess::list_unowned_children()),
+      watchdog_(lease) {
+  ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+}
+
+Future<ExitStatus> ProcessSupervisor::supervise_process(const std::shared_ptr<ChildProcess>& process) {
+  const pid_t process_id = process->get_process_id();
+  processes_[process_id] = process;
+  watchdog_.add_process(process_id);
+  return watch_process(process_id, process->wait_for_exit());
+}
+
+Future<ExitStatus> ProcessSupervisor::watch_process(pid_t process_id, Future<ExitStatus> exit) {
+  const ExitStatus status = co_await std::move(exit);
+  watchdog_.remove_process(process_id);
+  processes_.erase(process_id);
+  const std::vector<std::weak_ptr<ChildProcess>> orphans = adopt_orphans();
+  if (status.signal == SIGTERM || (status.exit_code != 0 && !orphans.empty())) {
+    co_await sleep_for(loop_, kSignalDeliveryTime);
+  }
+  if (!status.is_success() && !is_node_exiting()) {
+    for (const std::weak_ptr<ChildProcess>& orphan : orphans) {
+      if (const std::shared_ptr<ChildProcess> process = orphan.lock()) {
+        process->kill();
+      }
+    }
+  }
+  co_return status;
+}
+
+bool ProcessSupervisor::is_node_exiting() const { return ::access(exit_marker_path_.c_str(), F_OK) == 0; }
+
+std::shared_ptr<ChildProcess> ProcessSupervisor::find_surviving_process(const std::string& task_token) const {
+  if (is_node_exiting()) {
+    for (const auto& [process_id, process] : processes_) {
+      if (process->is_running() && read_process_variable(process_id, kTaskTokenVariable) == task_token) {
+        return process;
+      }
+    }
+  }
+  return nullptr;
+}
+
+std::vector<std::weak_ptr<ChildProcess>> ProcessSupervisor::adopt_orphans() {
+  std::erase_if(inherited_ids_, [](pid_t process_id) { return ::waitpid(process_id, nullptr, WNOHANG) != 0; });
+  std::set<pid_t> orphan_ids = ChildProcess::list_unowned_children();
+  std::erase_if(orphan_ids, [this](pid_t process_id) { return inherited_ids_.contains(process_id); });
+  std::vector<std::weak_ptr<ChildProcess>> orphans;
+  for (const pid_t process_id : orphan_ids) {
+    if (const std::shared_ptr<ChildProcess> orphan = ChildProcess::adopt(loop_, process_id)) {
+      supervise_process(orphan).detach();
+      orphans.push_back(orphan);
+    }
+  }
+  return orphans;
+}
+
+}  // namespace floe

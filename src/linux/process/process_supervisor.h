@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "linux/process/child_process.h"
+#include "linux/process/lease_watchdog.h"
+
+namespace floe {
+
+/// Keeps every process that a task has started under the node's control, so that none writes files for a task that
+/// runs elsewhere. The node is a child subreaper: when a task's process ends, its children become the node's. They are
+/// killed unless that process exited with status 0, or the node is exiting: the SIGTERM of a shutdown also ends a
+/// wrapper script, whose program must still reach a step boundary. The destructor kills all processes.
+class ProcessSupervisor : public AsyncScope {
+ public:
+  ProcessSupervisor(EventLoop& loop, const MappingLease& lease, const std::filesystem::path& socket_path);
+
+  /// Suspends `process` and its descendants whenever the lease has lapsed. Completes once it has exited, and its
+  /// children have been adopted or killed.
+  Future<ExitStatus> supervise_process(const std::shared_ptr<ChildProcess>& process);
+  /// If the node is exiting, returns an adopted process of the task with `task_token`. Otherwise returns null.
+  std::shared_ptr<ChildProcess> find_surviving_process(const std::string& task_token) const;
+
+ private:
+  bool is_node_exiting() const;
+  Future<ExitStatus> watch_process(pid_t process_id, Future<ExitStatus> exit);
+  std::vector<std::weak_ptr<ChildProcess>> adopt_orphans();
+
+  EventLoop& loop_;
+  const std::string exit_marker_path_;
+  /// The children that the node had before, such as those of a shell that ran `exec floe node`.
+  std::set<pid_t> inherited_ids_;
+  std::map<pid_t, std::shared_ptr<ChildProcess>> processes_;
+  LeaseWatchdog watchdog_;
+};
+
+}  // namespace floe

@@ -1,0 +1,138 @@
+#include "linux/process/task_file_syncer.h"
+
+#include <poll.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "linux/process/child_process.h"
+
+namespace floe {
+namespace {
+
+/// File servers count as hung once the unwritten bytes have fallen by less than kMinProgressBytes in this time.
+constexpr Duration kProgressPeriod = 1s;
+constexpr uint64_t kMinProgressBytes = 1 << 20;
+constexpr Duration kMaxPollPeriod = 50ms;
+
+// NFS, SMB and FUSE flush a file when it is closed, so a server that no task is known to use holds up none of theirs.
+bool may_hold_unsynced_writes(const SyncPlan& plan) { return plan.is_used || !plan.is_remote; }
+
+}  // namespace
+
+void TaskFileSyncer::add_task(pid_t process_id, const std::string& working_directory) {
+  remove_exited_tasks();
+  tasks_.insert_or_assign(process_id, open_process(process_id));
+  used_directories_.insert(working_directory);
+}
+
+void TaskFileSyncer::remove_exited_tasks() {
+  std::erase_if(tasks_, [](const auto& task) {
+    pollfd request{task.second.get(), POLLIN};
+    return ::poll(&request, 1, 0) == 1;
+  });
+}
+
+Future<> TaskFileSyncer::sync_files() {
+  if (!tasks_.empty()) {
+    start_syncs().detach();
+  } else if (planning_count_ == 0 && pending_syncs_.empty()) {
+    used_directories_.clear();
+    failed_paths_.clear();
+    co_return Ok{};
+  }
+  uint64_t unwritten_bytes = read_unwritten_byte_count();
+  TimePoint check_time = clock_.now() + kProgressPeriod;
+  bool are_servers_hung = false;
+  while (has_pending_local_work() || (!pending_syncs_.empty() && !are_servers_hung)) {
+    co_await with_timeout(clock_, progress_.wait(), check_time - clock_.now()).as_result();
+    if (clock_.now() >= check_time) {
+      const uint64_t previous_bytes = std::exchange(unwritten_bytes, read_unwritten_byte_count());
+      are_servers_hung = unwritten_bytes + kMinProgressBytes > previous_bytes;
+      check_time = clock_.now() + kProgressPeriod;
+    }
+  }
+  co_return Ok{};
+}
+
+bool TaskFileSyncer::has_pending_local_work() const {
+  return planning_count_ > 0 ||
+         std::ranges::any_of(pending_syncs_, [](const auto& entry) { return !entry.second.running.is_remote; });
+}
+
+Future<> TaskFileSyncer::start_syncs() {
+  remove_exited_tasks();
+  std::vector<pid_t> process_ids;
+  process_ids.reserve(tasks_.size());
+  for (const auto& [process_id, process] : tasks_) {
+    process_ids.push_back(process_id);
+  }
+  ++planning_count_;
+  Future<SyncPlans> planning = planner_.run<SyncPlans>(
+      [process_ids, directories = used_directories_] { return plan_syncs(process_ids, directories); });
+  const Result<SyncPlans> plans = co_await planning.as_result();
+  --planning_count_;
+  progress_.notify_all();
+  if (!plans) {
+    spdlog::error("the files of tasks are not synced: {}", plans.error().message);
+    failed_paths_.insert("/");
+    co_return plans.error();
+  }
+  for (const auto& [key, plan] : *plans) {
+    if (plan.is_used) {
+      used_directories_.insert(plan.mount_point);
+    }
+    const auto [pending, is_new] = pending_syncs_.try_emplace(key);
+    pending->second.queued = plan;
+    if (is_new) {
+      run_syncs(key).detach();
+    }
+  }
+  co_return Ok{};
+}
+
+// The thread may outlive the event loop, so it is polled and posts nothing.
+Future<> TaskFileSyncer::run_syncs(std::string key) {
+  PendingSync& pending = pending_syncs_.at(key);
+  while (pending.queued) {
+    pending.running = *std::exchange(pending.queued, std::nullopt);
+    auto errors = start_sync(pending.running);
+    const TimePoint start_time = clock_.now();
+    while (errors.wait_for(0s) != std::future_status::ready) {
+      co_await sleep_for(clock_, std::min<Duration>(1ms + (clock_.now() - start_time) / 16, kMaxPollPeriod));
+    }
+    for (const auto& [path, error] : errors.get()) {
+      spdlog::error("what tasks wrote may be lost: {}", error.message);
+      if (may_hold_unsynced_writes(pending.running)) {
+        failed_paths_.insert(path);
+      }
+    }
+  }
+  pending_syncs_.erase(key);
+  progress_.notify_all();
+  co_return Ok{};
+}
+
+std::vector<std::string> TaskFileSyncer::list_unsynced_files() const {
+  std::set<std::string> paths = failed_paths_;
+  if (planning_count_ > 0) {
+    paths.insert("/");
+  }
+  const auto add_plan = [&paths](const SyncPlan& plan) {
+    if (may_hold_unsynced_writes(plan)) {
+      paths.insert(plan.mount_point);
+    }
+    for (const auto& [path, link] : plan.link_by_path) {
+      paths.insert(path);
+    }
+  };
+  for (const auto& [key, pending] : pending_syncs_) {
+    add_plan(pending.running);
+    if (pending.queued) {
+      add_plan(*pending.queued);
+    }
+  }
+  return {paths.begin(), paths.end()};
+}
+
+}  // namespace floe

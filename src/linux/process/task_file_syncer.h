@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+
+#include "base/file_descriptor.h"
+#include "env/task_files.h"
+#include "linux/disk/file_system_sync.h"
+#include "linux/worker_pool.h"
+
+namespace floe {
+
+/// The TaskFiles of a real node. An unprivileged process cannot learn which files a task has closed, so this syncs
+/// whole file systems, each on its own thread. It does nothing if no task has run since the last sync.
+class TaskFileSyncer final : public TaskFiles, public AsyncScope {
+ public:
+  explicit TaskFileSyncer(EventLoop& loop) : clock_(loop), planner_(loop, 1) {}
+
+  /// `process_id` is a child of this process that has not been reaped.
+  void add_task(pid_t process_id, const std::string& working_directory);
+
+  Future<> sync_files() override;
+  std::vector<std::string> list_unsynced_files() const override;
+
+ private:
+  /// A file system has one thread at a time, so a hung server cannot accumulate them.
+  struct PendingSync {
+    SyncPlan running;
+    std::optional<SyncPlan> queued;
+  };
+
+  void remove_exited_tasks();
+  Future<> start_syncs();
+  Future<> run_syncs(std::string key);
+  bool has_pending_local_work() const;
+
+  Clock& clock_;
+  WorkerPool planner_;
+  /// Pidfds. Empty only if no task has run since the last sync started.
+  std::map<pid_t, FileDescriptor> tasks_;
+  /// The working directories of the tasks, and the mount points that they are known to have used.
+  std::set<std::string> used_directories_;
+  size_t planning_count_ = 0;
+  std::map<std::string, PendingSync> pending_syncs_;
+  /// Linux reports a writeback error once, so these stay unsynced for as long as tasks run.
+  std::set<std::string> failed_paths_;
+  Condition progress_;
+};
+
+}  // namespace floe
