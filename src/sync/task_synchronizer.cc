@@ -53,7 +53,8 @@ void TaskSynchronizer::record_compute_end(TimePoint now, Duration cpu_time) cons
 
 // An occasional collective, such as a convergence test in every tenth step, would break the period of every page.
 void TaskSynchronizer::advance_phase_inside_step() {
-  if (++wait_count_ <= previous_wait_count_ || wait_count_ > kMaxOccasionalWaitCount) {
+  ++wait_count_;
+  if (wait_count_ <= previous_wait_count_ || wait_count_ > kMaxOccasionalWaitCount) {
     add_to_counter(slot_.phase, 1);
   }
 }
