@@ -119,3 +119,28 @@ Ten short runs, of one to five rounds. Four passed, and none broke a safety rule
 | 3 | `no-progress` twice, and a freeze that returned 1 s late | After a restore the 512 recorders scan every page before they write, which took 35 s of all cores. `--pages 128` avoids it. |
 | 1 | A detach was refused for lack of space while the leader was paused | Fixed: the planner waits for the report of a silent holder. |
 | 2 | `ignored-timeout`, by up to 30 s | In the run whose logs were kept, the drop of node 0 made every node connect to every other, and the handshakes starved the machine. Not fixed: the flush of the links also opens the lanes that were never used. |
+
+## Alarms, cold pages and neighbours
+
+A model that had written none of the system listed the promises once more. The campaign had no UPS, no discard, no balanced job
+and no page that was written back before its node died. Ten scenarios and the rules `failed-alarm` and `wrong-result` now cover these.
+
+An alarm needed no new rule for the data. Its freeze is recorded as completed, and `inexact-cut` then requires every acknowledged
+write. If the mains returns, the history gets a thaw and no restore, so any new generation must be lossless. The job with neighbours
+agrees on its last step through an allreduce of whether a file exists, so it outlasts every fault, whatever the machine's load.
+Both rules can fail: f58a96d gives `failed-alarm`, and a plain client that overwrites two of the job's bytes gives `wrong-result`.
+
+| Found | Cause | Outcome |
+|---|---|---|
+| Two freezes took 36 s with a node timeout of 30 s. | A second node failed during the drop of the first, which then waited for the node timeout. | Fixed in cd95f8f. The campaign had passed, since its deadline is 60 s, so the matrix now uses a node timeout of 120 s. |
+| With a broken link, freezes took 10.5, 10.9 and 17.4 s. The manual said 7 s. | Each link ended at node 0. In the two logs that were kept, that node led, and retried its writes to etcd, whose traffic is not relayed. | The manual is corrected. |
+| `predicted_freeze_seconds` was 103 to 186 s, for a few MB, in some reports of `floe up` for a node that had just started. | Not found | Open. No alarm after `PROTECTED` interrupted a job. |
+
+Errors in the new scenarios:
+
+- They asked a partitioned node 0 for the status, and so missed two freezes that had completed in 9 and 12 s. The operator now uses a survivor.
+- Faults up to 0.3 s after the alarm often missed a freeze of 0.1 s, so f58a96d passed. Two thirds now precede the alarm.
+- `floe up --node` rightly refused to restart a node that had just rebooted into a frozen cluster. A victim that runs must now join by itself.
+- They waited for a writer to have no dirty page, but a node leaves up to 31 cold pages dirty. Of ten writers that stopped 0.5 s
+  apart, two kept 10 and 27 pages.
+- On tmpfs the redundancy is rightly 0, so the former example with `/dev/shm` could not pass.

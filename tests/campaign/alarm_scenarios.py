@@ -19,6 +19,8 @@ DROP_DELAY_SECONDS = 15.0
 # docs/outages.md: a battery node has handed its pages back this long after its last write.
 PAGE_RETURN_SECONDS = 2.0
 COLD_WRITEBACK_TIMEOUT_SECONDS = 120.0
+# A node leaves fewer cold pages than this dirty.
+MIN_COLD_BYTES = 32 * 4096
 
 Fault = contextlib.AbstractContextManager[None]
 
@@ -224,7 +226,7 @@ class AlarmRound(StencilRound):
         self._target.cycle_power()
 
     def _write_cold_pages(self) -> int:
-        """Returns the only node that has written since the last cut, once it has no dirty page."""
+        """Returns the only node that has written since the last cut, once its cold pages are written back."""
         writer = self._draw_node_or_leader()
 
         def get_dirty_bytes() -> int:
@@ -237,7 +239,9 @@ class AlarmRound(StencilRound):
         self._run_load()
         self._recording.kill_recorders([writer])
         self._target.log_message(f"node {writer} stops writing with dirty_bytes={get_dirty_bytes()}")
-        wait_until(lambda: get_dirty_bytes() == 0, "the cold pages are written back", COLD_WRITEBACK_TIMEOUT_SECONDS)
+        wait_until(lambda: get_dirty_bytes() < MIN_COLD_BYTES, "cold pages are written", COLD_WRITEBACK_TIMEOUT_SECONDS)
+        self._run_load()
+        self._target.log_message(f"node {writer} has dirty_bytes={get_dirty_bytes()}")
         return writer
 
     def _restart_recorders(self) -> None:
