@@ -60,19 +60,23 @@ Future<FanoutRelayReplyT> FanoutRelay::forward_delivery(WithPayload<FanoutRelayR
 }
 
 Future<FanoutOutcomeT> FanoutRelay::handle_delivery(WithPayload<FanoutDeliveryT> delivery) {
-  const Result<std::shared_ptr<Dispatch>> found = dispatch_once(delivery.message, delivery.payload);
+  Result<std::shared_ptr<Dispatch>> found = dispatch_once(delivery.message, delivery.payload);
   if (!found) {
     co_return make_replied_outcome(encode_error(found.error()));
   }
-  Dispatch& dispatch = **found;
-  if (!dispatch.reply) {
+  std::shared_ptr<Dispatch>& dispatch = *found;
+  if (!dispatch->reply) {
     // Replacing an earlier waiter makes it report kRunning early, and its sender polls again if it still has to.
-    dispatch.waiter = {};
-    Future<> replied = with_timeout(router_.get_clock(), dispatch.waiter.get_future(),
+    dispatch->waiter = {};
+    Future<> replied = with_timeout(router_.get_clock(), dispatch->waiter.get_future(),
                                     to_nonnegative_duration(delivery.message.wait_seconds));
+    // `waiter` owns this coroutine while it is suspended.
+    const std::weak_ptr<Dispatch> weak_dispatch = std::exchange(dispatch, nullptr);
     [[maybe_unused]] const Result<> wait_result = co_await replied.as_result();
+    dispatch = weak_dispatch.lock();
   }
-  co_return dispatch.reply ? make_replied_outcome(*dispatch.reply) : FanoutOutcomeT{.state = FanoutState::kRunning};
+  const bool has_reply = dispatch && dispatch->reply;
+  co_return has_reply ? make_replied_outcome(*dispatch->reply) : FanoutOutcomeT{.state = FanoutState::kRunning};
 }
 
 Result<std::shared_ptr<FanoutRelay::Dispatch>> FanoutRelay::dispatch_once(const FanoutDeliveryT& delivery,
