@@ -36,6 +36,18 @@ class TaskMoveTest : public ScriptedCluster, public testing::WithParamInterface<
     EXPECT_TRUE(wait_until([&] { return step_count_ >= end_count; }));
     return last_step_end_time_ - start_time;
   }
+  /// Returns a new node, to which tasks are to move at the end of the current step.
+  NodeId join_during_long_step() {
+    get_compute_time = [](NodeId /*node*/) { return 1s; };
+    start_job(5, 30);
+    expect_completed(start_cut());
+    run_for(500ms);
+    const NodeId node = cluster_operator->join(false, false);
+    run_for(3s);
+    EXPECT_EQ(get_task_count(node), 0);
+    EXPECT_NE(get_space(kNode0).get_homes().get_job_home("job"), node);
+    return node;
+  }
   uint32_t get_task_count(NodeId node) { return cluster->find_participant(node)->get_jobs().get_task_count(); }
 
   Duration longest_step_time{};
@@ -92,7 +104,7 @@ TEST_P(TaskMoveTest, PagesOfALeavingNodeGoFromMemoryToMemory) {
   EXPECT_LT(cluster->get_machine(kNode3).network.get_sent().byte_count - initial_byte_count, moved_byte_count * 5 / 4);
   for (const NodeId node : {kNode2, kNode4}) {
     EXPECT_EQ(get_task_count(node), 3);
-    EXPECT_NEAR(get_space(node).get_owned_count(), 6 * band_page_count, band_page_count / 4);
+    EXPECT_NEAR(get_space(node).get_owned_count(), 6 * band_page_count, band_page_count / 4.0);
   }
 }
 
@@ -104,6 +116,24 @@ TEST_P(TaskMoveTest, FreezeDuringAStreamSavesEveryPage) {
   expect_completed(start_cut(wire::CutKind::kFreeze));
   cycle_power();
   time_steps(3);
+}
+
+TEST_P(TaskMoveTest, FreezeCompletesIfADestinationDiesBeforeTheMove) {
+  const NodeId destination = join_during_long_step();
+  cluster->get_cut_oracle().record_node_loss();
+  cluster->cut_power(destination);
+  expect_completed(start_cut(wire::CutKind::kFreeze, true));
+  cycle_power();
+  time_steps(1);
+}
+
+TEST_P(TaskMoveTest, SilentDestinationGetsTasksOnceItAnswers) {
+  const NodeId destination = join_during_long_step();
+  cluster->pause(destination);
+  run_for(10s);
+  cluster->resume(destination);
+  time_steps(3);
+  EXPECT_EQ(get_task_count(destination), 5);
 }
 
 TEST_P(TaskMoveTest, SlowNodeKeepsFewerTasksAcrossADetachAndAPowerCut) {

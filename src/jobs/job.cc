@@ -27,7 +27,8 @@ Job::Job(wire::Messenger& messenger, Clock& clock, JobCluster& cluster, HomeStat
       runtime_(std::move(runtime)),
       reader_timer_(clock),
       yield_schedule_(clock, [this](bool should_yield) { send_yield_request(should_yield); }),
-      placer_(messenger, clock, cluster, record_, runtime_, std::bind_front(&Job::request_move, this)) {
+      placer_(messenger, clock, cluster, record_, runtime_, std::bind_front(&Job::request_move, this),
+              [this] { request_rebalance(); }) {
   if (const auto stored = std::move(record_.output)) {
     output_ = OutputLog(*stored);
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/async_background.h"
 #include "jobs/job_record.h"
 #include "jobs/placement_agent.h"
 
@@ -19,13 +20,14 @@ double sanitize_estimate(double value) { return std::isnan(value) ? 1 : std::cla
 }  // namespace
 
 JobPlacer::JobPlacer(wire::Messenger& messenger, Clock& clock, const JobCluster& cluster, wire::JobRecordT& record,
-                     const wire::JobRuntimeT& runtime, MoveRequester request_move)
+                     const wire::JobRuntimeT& runtime, MoveRequester request_move, Callback on_destination_added)
     : messenger_(messenger),
       clock_(clock),
       cluster_(cluster),
       record_(record),
       runtime_(runtime),
       request_move_(std::move(request_move)),
+      on_destination_added_(std::move(on_destination_added)),
       meter_(record.tasks.size()) {}
 
 std::vector<uint32_t> JobPlacer::list_active_tasks() const {
@@ -41,6 +43,10 @@ std::vector<uint32_t> JobPlacer::list_active_tasks() const {
 std::vector<NodeId> JobPlacer::list_destinations() const {
   const auto remove_excluded = [this](std::vector<NodeId> hosts) {
     std::erase_if(hosts, [this](NodeId host) { return std::ranges::binary_search(runtime_.excluded_nodes, host); });
+    const auto is_silent = [this](NodeId host) { return silent_nodes_.contains(host); };
+    if (!std::ranges::all_of(hosts, is_silent)) {
+      std::erase_if(hosts, is_silent);
+    }
     return hosts;
   };
   TaskPlacement current;
@@ -134,6 +140,35 @@ Future<JobPlacer::Surveys> JobPlacer::survey_nodes(std::vector<NodeId> nodes) {
   co_return surveys;
 }
 
+void JobPlacer::exclude_silent_nodes(const std::vector<NodeId>& nodes) {
+  std::set<NodeId> hosts;
+  for (const uint32_t index : list_active_tasks()) {
+    hosts.insert(record_.tasks[index].node());
+  }
+  if (hosts.contains(NodeId::kNone)) {
+    return;  // The first placement waits for a slow node, so that each named node gets a task.
+  }
+  for (const NodeId node : nodes) {
+    if (!surveys_.contains(node) && !hosts.contains(node) && silent_nodes_.insert(node).second) {
+      run_in_background("polling a silent destination", poll_silent_node(node));
+    }
+  }
+}
+
+Future<> JobPlacer::poll_silent_node(NodeId node) {
+  const std::vector<NodeId> nodes = {node};
+  Surveys surveys;
+  while (surveys.empty() && std::ranges::binary_search(cluster_.get_task_hosts(), node)) {
+    co_await sleep_for(clock_, PlacementAgent::kSurveyTimeout);
+    surveys = co_await survey_nodes(nodes);
+  }
+  silent_nodes_.erase(node);
+  if (!surveys.empty()) {
+    on_destination_added_();
+  }
+  co_return Ok{};
+}
+
 bool JobPlacer::update_destinations() {
   const std::vector<NodeId> destinations = list_destinations();
   if (destinations.empty()) {
@@ -155,7 +190,9 @@ Future<> JobPlacer::begin_placement() {
   lock_node_ = cluster_.get_job_home(kPlacementLockName);
   const wire::LockPlacementRequestT request{.job_id = record_.id};
   std::ignore = co_await messenger_.call(lock_node_, request, kPlacementLockTimeout).as_result();
-  surveys_ = co_await survey_nodes(list_destinations());
+  const std::vector<NodeId> destinations = list_destinations();
+  surveys_ = co_await survey_nodes(destinations);
+  exclude_silent_nodes(destinations);
   co_return Ok{};
 }
 

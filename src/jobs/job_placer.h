@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "jobs/job_cluster.h"
 #include "jobs/load_balancer.h"
@@ -17,9 +18,10 @@ class JobPlacer : public AsyncScope {
   /// Asks the job to stop and place its tasks, which will then run on `hosts`. Fails if they could not start there.
   using MoveRequester = Function<Future<>(std::vector<NodeId> hosts)>;
 
-  /// `record` and `runtime` are the job's, and outlive this object.
+  /// `record` and `runtime` are the job's, and outlive this object. `on_destination_added` is called when a node that
+  /// missed a survey answers again.
   JobPlacer(wire::Messenger& messenger, Clock& clock, const JobCluster& cluster, wire::JobRecordT& record,
-            const wire::JobRuntimeT& runtime, MoveRequester request_move);
+            const wire::JobRuntimeT& runtime, MoveRequester request_move, Callback on_destination_added);
 
   /// The nodes that may get tasks of the job, in ascending order.
   std::vector<NodeId> list_destinations() const;
@@ -59,6 +61,11 @@ class JobPlacer : public AsyncScope {
   void store_estimates(const PlacementProblem& problem);
   /// Leaves out the nodes that do not answer in time.
   Future<Surveys> survey_nodes(std::vector<NodeId> nodes);
+  /// Keeps moving tasks off those of `nodes` that have no task and no survey. A dead node can be dropped only while it
+  /// has no task.
+  void exclude_silent_nodes(const std::vector<NodeId>& nodes);
+  /// Removes `node` from `silent_nodes_` once it answers a survey or is no task host.
+  Future<> poll_silent_node(NodeId node);
 
   // job_placer_balancing.cc: measurements.
   void end_window_if_measured();
@@ -71,7 +78,9 @@ class JobPlacer : public AsyncScope {
   wire::JobRecordT& record_;
   const wire::JobRuntimeT& runtime_;
   MoveRequester request_move_;
+  Callback on_destination_added_;
   Surveys surveys_;
+  std::set<NodeId> silent_nodes_;
   NodeId lock_node_ = NodeId::kNone;
 
   TaskMeter meter_;
