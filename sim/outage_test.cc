@@ -242,6 +242,23 @@ TEST_F(LaptopOutageTest, LaptopWhoseGrantHasNotArrivedIsNotDropped) {
   EXPECT_EQ(wait_for(raise_alarm()).outcome, wire::CutOutcome::kFailed);
 }
 
+TEST_F(OutageTest, LaptopReturnsThePagesThatItAdoptedAsAHome) {
+  options.node_count = 4;
+  battery_nodes = {kNode3};
+  start_with_unsaved_writes({});
+  for (uint64_t chunk = 0; chunk < kChunkCount; ++chunk) {
+    store_pages(kNode1, get_unsaved_run(chunk), 2);
+  }
+  expect_detached(cluster_operator->detach({.nodes = {kNode1}}));
+  ASSERT_GT(get_space(kNode3).get_owned_count(), 0);
+  cluster_operator->join(false, false);
+  run_for(10s);
+  ASSERT_FALSE(contains_node(cluster->get_record().homes, kNode3));
+  cluster->cut_power(kNode3);
+  expect_frozen(raise_alarm());
+  expect_restored({});
+}
+
 class RebootTest : public OutageTest, public testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(SecondsBeforeTheAlarm, RebootTest, testing::Values(0, 3, 20));
 

@@ -99,6 +99,7 @@ Future<> PageReturner::record_unchanged() {
   co_await flush_links(messenger_, grantees, kAnswerTimeout);
   if (should_return_pages()) {
     co_await recorder.record_unchanged(request_count);
+    co_await replica_.refresh();  // Otherwise the local record may keep the mark, and the request is repeated.
   }
   co_return Ok{};
 }

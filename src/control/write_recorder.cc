@@ -41,7 +41,11 @@ Future<> WriteRecorder::record_node_change() {
 }
 
 bool WriteRecorder::may_be_recorded_as_changed() const {
-  return keeps_changing_ || is_after_base_cut(replica_.get_record(), requested_change_epoch_);
+  // The leader also marks a node without its request: in a formation, and when it adopts pages as a home.
+  const ClusterRecord& record = replica_.get_record();
+  const wire::MemberT* member = replica_.find_own_member();
+  return keeps_changing_ || is_after_base_cut(record, requested_change_epoch_) ||
+         (member != nullptr && is_after_base_cut(record, member->change_epoch));
 }
 
 Result<uint64_t> WriteRecorder::close_gate() {
