@@ -90,7 +90,8 @@ void Simulation::run_event(EventKind kind) {
       return operator_.save_cut({.deadline_seconds = draw_deadline_seconds()}).detach();
     case EventKind::kFreeze:
     case EventKind::kAlarm:
-      return freeze(kind == EventKind::kAlarm).detach();
+      freeze_events_.push_back(freeze(kind == EventKind::kAlarm));
+      return;
     case EventKind::kRestore:
       return restore();
     case EventKind::kExport:
@@ -135,6 +136,10 @@ void Simulation::run_event(EventKind kind) {
       return run_long_outage();
     case EventKind::kFaultyAlarm:
       recover();
+      // An operator's thaw would withdraw the alarm.
+      for (const Future<>& event : freeze_events_) {
+        FLOE_CHECK(scheduler_.run_until([&] { return event.is_ready(); }, kProgressTimeout), "a thaw has no reply");
+      }
       return run_faulty_alarm(cluster_, operator_, faults_, *clients_);
     case EventKind::kUpsSilence:
       return power_.silence_ups();

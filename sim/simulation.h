@@ -54,6 +54,8 @@ class Simulation : public AsyncScope {
   CutId first_cut_ = kNoCut;
   /// Nodes that some request has asked to detach since the last recovery.
   std::set<NodeId> detaching_nodes_;
+  /// Each may request a thaw until it is ready.
+  std::vector<Future<>> freeze_events_;
   std::optional<ClientPool> clients_;
 };
 
