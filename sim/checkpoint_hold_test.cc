@@ -103,5 +103,21 @@ TEST_F(CheckpointHolds, NodeThatFallsSilentDuringTheStopReleasesTheJobs) {
   EXPECT_LT(longest_holds[0], 3s);
 }
 
+// The restore destroys the generation's leader, which the hold must not use afterwards.
+TEST_F(CheckpointHolds, RestoreCancelsAHoldThatAwaitsANode) {
+  options.node.checkpoint_interval = 1s;
+  start_cluster();
+  store(kNode1, first_page, 1);
+  expect_completed(start_cut());
+  for (Duration delay = 0ms; delay < 300ms; delay += 25ms) {
+    cluster->pause(kNode4);
+    run_for(5s);
+    cluster->resume(kNode4);
+    run_for(delay);
+    wait_for(cluster_operator->restore());
+    EXPECT_EQ(load(kNode1, first_page), 1);
+  }
+}
+
 }  // namespace
 }  // namespace floe::sim

@@ -81,7 +81,7 @@ Future<> CutScheduler::run() {
 // This is no attempt, so it has no deadline and delays no other operation. Any attempt takes the hold over, and ends
 // it.
 Future<> CutScheduler::wait_for_boundaries() {
-  CheckpointHold hold(context_, stops_);
+  CheckpointHold& hold = hold_.emplace(context_, stops_);
   while (due_checkpoint_ && !stops_.is_frozen()) {
     if (is_busy()) {
       co_await context_.monitor.wait_for_reports();

@@ -74,6 +74,9 @@ class CutScheduler : public AsyncScope {
   std::vector<Promise<wire::CutReplyT>> freeze_waiters_;
 
   std::optional<DueCheckpoint> due_checkpoint_;
+  /// No local of `wait_for_boundaries`, whose frame can outlive this object and would keep the hold's coroutines
+  /// running.
+  std::optional<CheckpointHold> hold_;
   wire::CutReplyT last_completed_;
   TimePoint last_completed_start_time_;
 };
