@@ -326,8 +326,9 @@ TEST_F(ClientTest, ClientThatNeverReadsIsPaused) {
 }
 
 TEST(UserfaultTest, OldKernelErrorNamesFeatureAndVersion) {
-  EXPECT_THAT(ipc::check_userfault_features(~ipc::kPoisonFeature).error().message,
-              HasSubstr("lacks POISON: Floe needs Linux 6.6"));
+  EXPECT_TRUE(ipc::check_userfault_features(~ipc::kPoisonFeature));
+  EXPECT_THAT(ipc::check_userfault_features(~ipc::kUnpopulatedFeature).error().message,
+              HasSubstr("lacks WP_UNPOPULATED: Floe needs Linux 6.4"));
 }
 
 }  // namespace

@@ -86,12 +86,12 @@ void ClientPageTable::write_protect(PageRun run) {
   }
 }
 
-void ClientPageTable::restore(PageIndex page) {
+void ClientPageTable::restore(PageIndex page, uint64_t thread_id) {
   const PageRun rest_of_chunk{page, get_chunk_end(page) - page};
   if (writable_.contains(page)) {
-    install_entries(writable_.find_runs(rest_of_chunk).front(), Access::kWrite);
+    install_entries(writable_.find_runs(rest_of_chunk).front(), Access::kWrite, thread_id);
   } else {
-    install_entries(writable_.find_gaps(mapped_.find_runs(rest_of_chunk).front()).front(), Access::kRead);
+    install_entries(writable_.find_gaps(mapped_.find_runs(rest_of_chunk).front()).front(), Access::kRead, thread_id);
   }
 }
 
@@ -122,7 +122,7 @@ void ClientPageTable::end_unmap() {
   }
 }
 
-void ClientPageTable::poison(PageIndex page) {
+void ClientPageTable::poison(PageIndex page, uint64_t thread_id) {
   const PageRun run{page, 1};
   // Poison with no notice would be permanent. While the client's queue is full, the thread faults again instead.
   if (can_send_notice()) {
@@ -130,6 +130,8 @@ void ClientPageTable::poison(PageIndex page) {
     PoisonArguments arguments{.range = ipc::get_address_range(run)};
     if (::ioctl(userfault_.native_handle(), kPoisonRequest, &arguments) == 0) {
       send_notice(run);
+    } else if (errno == EINVAL && thread_id != 0) {  // The kernel lacks UFFDIO_POISON. The client wakes the thread.
+      return send_notice(run, thread_id);
     }
   }
   wake(run);
@@ -145,7 +147,7 @@ void ClientPageTable::retire() {
   wake(ipc::kAllPages);
 }
 
-void ClientPageTable::install_entries(PageRun run, Access access) {
+void ClientPageTable::install_entries(PageRun run, Access access, uint64_t thread_id) {
   unmapping_.erase(run);
   // One call may not span two of the kernel's virtual memory areas, and mbind, madvise, mlock and mprotect split the
   // client's mapping into several. The length is halved at each ENOENT, and doubled at each success.
@@ -159,6 +161,7 @@ void ClientPageTable::install_entries(PageRun run, Access access) {
       const uint64_t installed_count = static_cast<uint64_t>(arguments.mapped) / kPageSize;
       run = {run.first + installed_count, run.count - installed_count};
       max_page_count = 2 * part.count;
+      thread_id = 0;
     } else if (!lease_.is_valid()) {
       return;  // The renewal of a lease wakes every thread.
     } else if (error_number == ENOENT && part.count > 1) {
@@ -167,7 +170,7 @@ void ClientPageTable::install_entries(PageRun run, Access access) {
       if (error_number == EFAULT) {
         spdlog::error("a client has removed the frame of page {} with MADV_REMOVE: client {} cannot access it",
                       run.first, client_);
-        poison(run.first);
+        poison(run.first, thread_id);
       }
       // Otherwise the entry exists, the client is exiting or has unmapped the page, or the kernel is short of memory.
       // A thread that still needs a page faults again, and `restore` starts at that page.
@@ -209,8 +212,8 @@ bool ClientPageTable::can_send_notice() const {
   return ::poll(&entry, 1, 0) == 1 && entry.revents == POLLOUT;
 }
 
-void ClientPageTable::send_notice(PageRun run) {
-  const ipc::DiscardNotice notice{run};
+void ClientPageTable::send_notice(PageRun run, uint64_t failed_thread_id) {
+  const ipc::DiscardNotice notice{run, failed_thread_id};
   ::send(notice_socket_.get(), &notice, sizeof(notice), MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
