@@ -55,6 +55,12 @@ module floe
       open_complex32_array, open_complex64_array
   end interface
 
+  type, bind(c) :: array_layout
+    type(c_ptr) :: element_type, shape
+    integer(c_size_t) :: rank
+    integer(c_int) :: is_column_major
+  end type
+
   type :: step_call
     procedure(floe_step_function), pointer, nopass :: step => null()
     integer :: result = FLOE_STEP_NEXT
@@ -89,6 +95,14 @@ module floe
       type(c_ptr), value :: client
       character(kind=c_char), intent(in) :: name(*)
       integer(c_size_t), value :: size
+      type(floe_region), intent(inout) :: region
+    end function
+    integer(c_int) function c_open_array_region(client, name, size, layout, region) bind(c, name='floe_open_array_region')
+      import
+      type(c_ptr), value :: client
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_size_t), value :: size
+      type(array_layout), intent(in) :: layout
       type(floe_region), intent(inout) :: region
     end function
     integer(c_int) function c_delete_region(client, name) bind(c, name='floe_delete_region')
@@ -318,56 +332,66 @@ contains
   end subroutine
 
   subroutine open_int8_array(client, name, array, extents, lower_bounds, status)
+    character(*), parameter :: element_type = 'int8'
     integer(int8), pointer, intent(inout) :: array(..)
     integer(int8), pointer, contiguous :: elements(:)
     include 'floe_open_array.inc'
   end subroutine
 
   subroutine open_int32_array(client, name, array, extents, lower_bounds, status)
+    character(*), parameter :: element_type = 'int32'
     integer(int32), pointer, intent(inout) :: array(..)
     integer(int32), pointer, contiguous :: elements(:)
     include 'floe_open_array.inc'
   end subroutine
 
   subroutine open_int64_array(client, name, array, extents, lower_bounds, status)
+    character(*), parameter :: element_type = 'int64'
     integer(int64), pointer, intent(inout) :: array(..)
     integer(int64), pointer, contiguous :: elements(:)
     include 'floe_open_array.inc'
   end subroutine
 
   subroutine open_real32_array(client, name, array, extents, lower_bounds, status)
+    character(*), parameter :: element_type = 'float32'
     real(real32), pointer, intent(inout) :: array(..)
     real(real32), pointer, contiguous :: elements(:)
     include 'floe_open_array.inc'
   end subroutine
 
   subroutine open_real64_array(client, name, array, extents, lower_bounds, status)
+    character(*), parameter :: element_type = 'float64'
     real(real64), pointer, intent(inout) :: array(..)
     real(real64), pointer, contiguous :: elements(:)
     include 'floe_open_array.inc'
   end subroutine
 
   subroutine open_complex32_array(client, name, array, extents, lower_bounds, status)
+    character(*), parameter :: element_type = 'complex64'
     complex(real32), pointer, intent(inout) :: array(..)
     complex(real32), pointer, contiguous :: elements(:)
     include 'floe_open_array.inc'
   end subroutine
 
   subroutine open_complex64_array(client, name, array, extents, lower_bounds, status)
+    character(*), parameter :: element_type = 'complex128'
     complex(real64), pointer, intent(inout) :: array(..)
     complex(real64), pointer, contiguous :: elements(:)
     include 'floe_open_array.inc'
   end subroutine
 
   ! Leaves region%address null after a failure. Arguments that contradict each other are a bug, and always stop.
-  subroutine open_elements(client, name, array_rank, extents, lower_bounds, element_size, region, status)
+  subroutine open_elements(client, name, array_rank, extents, lower_bounds, element_type, element_size, region, status)
     type(floe_client), intent(in) :: client
-    character(*), intent(in) :: name
+    character(*), intent(in) :: name, element_type
     integer, intent(in) :: array_rank, extents(:), element_size
     integer, intent(in), optional :: lower_bounds(:)
     type(floe_region), intent(out) :: region
     integer, intent(out), optional :: status
     character(:), allocatable :: context
+    character(len(element_type) + 1, c_char), target :: c_element_type
+    integer(c_int64_t), target :: c_extents(15)
+    type(array_layout) :: layout
     context = "floe_open_array '" // trim(name) // "': "
     if (size(extents) /= array_rank) call stop_program(context // 'size(extents) is not the rank of array')
     if (present(lower_bounds)) then
@@ -375,7 +399,11 @@ contains
     end if
     if (any(extents < 1)) call stop_program(context // 'an extent is below 1')
     if (element_size * product(real(extents, real64)) > 2.0_real64**62) call stop_program(context // 'the size overflows')
-    call floe_open_region(client, name, element_size * product(int(extents, c_size_t)), region, status)
+    c_element_type = element_type // c_null_char
+    c_extents(:array_rank) = extents
+    layout = array_layout(c_loc(c_element_type), c_loc(c_extents), array_rank, 1)
+    call report_status(c_open_array_region(client%handle, trim(name) // c_null_char, &
+                                           element_size * product(int(extents, c_size_t)), layout, region), status)
   end subroutine
 
   integer(c_int) function run_step(task, user_data) bind(c, name='')

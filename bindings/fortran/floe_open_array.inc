@@ -7,7 +7,8 @@
     integer(int64) :: l(size(extents)), u(size(extents))
     type(floe_region) :: region
 
-    call open_elements(client, name, rank(array), extents, lower_bounds, storage_size(elements) / 8, region, status)
+    call open_elements(client, name, rank(array), extents, lower_bounds, element_type, storage_size(elements) / 8, &
+                       region, status)
     if (.not. c_associated(region%address)) return
     l = 1
     if (present(lower_bounds)) l = lower_bounds

@@ -35,6 +35,23 @@ const char* floe_get_last_error(void); /* Thread-local message for the last fail
 floe_status floe_open_region(floe_client* client, const char* name, size_t size, floe_region* region);
 floe_status floe_delete_region(floe_client* client, const char* name);
 
+/* element_type is NumPy's name, such as "float64", of at most 255 bytes, or "" for a region that is no array. */
+typedef struct floe_array_layout {
+  const char* element_type;
+  const uint64_t* shape;
+  size_t rank;
+  int is_column_major;
+} floe_array_layout;
+
+/* As floe_open_region, but a new region records layout, and one that has recorded a conflicting layout is
+   FLOE_INVALID_ARGUMENT. Merging or splitting dimensions is no conflict. size == 0 checks only the element type. */
+floe_status floe_open_array_region(floe_client* client, const char* name, size_t size, const floe_array_layout* layout,
+                                   floe_region* region);
+
+/* Calls visit for each region. name and layout are valid during that call. */
+typedef void (*floe_region_visitor)(const char* name, size_t size, const floe_array_layout* layout, void* user_data);
+floe_status floe_list_regions(floe_client* client, floe_region_visitor visit, void* user_data);
+
 /* Plain loads, stores and atomic instructions on a region behave as between the cores of one machine; they stall
    while a page is unavailable and raise SIGBUS if it can never be served. These two calls return a status instead.
    Each is atomic per page with respect to other such calls and to cuts. A negative timeout_ms waits forever. */

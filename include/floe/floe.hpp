@@ -5,6 +5,7 @@
 
 #include <chrono>
 #include <climits>
+#include <complex>
 #include <cstdint>
 #include <exception>
 #include <functional>
@@ -67,6 +68,23 @@ inline void check_equal_sizes(size_t source_size, size_t destination_size) {
   }
 }
 
+/// Returns the `element_type` of floe_array_layout, which is empty unless T is a number.
+template <typename T>
+std::string get_element_type() {
+  const std::string bit_count = std::to_string(sizeof(T) * CHAR_BIT);
+  if constexpr (std::is_same_v<T, bool>) {
+    return "bool";
+  } else if constexpr (std::is_integral_v<T>) {
+    return (std::is_signed_v<T> ? "int" : "uint") + bit_count;
+  } else if constexpr (std::is_floating_point_v<T>) {
+    return "float" + bit_count;
+  } else if constexpr (std::is_same_v<T, std::complex<float>> || std::is_same_v<T, std::complex<double>>) {
+    return "complex" + bit_count;
+  } else {
+    return "";
+  }
+}
+
 }  // namespace detail
 
 /// One step of one task. Valid until the step function returns.
@@ -112,13 +130,17 @@ class Client {
   uint64_t get_generation() const { return floe_get_generation(client_.get()); }
 
   /// Creates the region with `count` zero-filled elements if it is absent. A `count` of 0 only opens.
+  /// If T is a number, a new region records it, and a region that has recorded another type is refused.
   template <Shareable T>
   std::span<T> open_region(const std::string& name, size_t count = 0) const {
     if (count > SIZE_MAX / sizeof(T)) {
       throw Exception(FLOE_INVALID_ARGUMENT, "the size of " + std::to_string(count) + " elements overflows size_t");
     }
     floe_region region{};
-    detail::check_status(floe_open_region(client_.get(), name.c_str(), count * sizeof(T), &region));
+    const std::string element_type = detail::get_element_type<std::remove_cv_t<T>>();
+    const uint64_t extent = count;
+    const floe_array_layout layout{element_type.c_str(), &extent, 1, 0};
+    detail::check_status(floe_open_array_region(client_.get(), name.c_str(), count * sizeof(T), &layout, &region));
     return {static_cast<T*>(region.address), detail::count_elements(region.size, sizeof(T))};
   }
   void delete_region(const std::string& name) const {

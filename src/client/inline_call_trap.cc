@@ -120,7 +120,8 @@ bool imports_shared_locks(const dl_phdr_info& object) {
   address += address < object.dlpi_addr ? object.dlpi_addr : 0;  // A read-only dynamic section is not relocated.
   const std::string_view names(reinterpret_cast<const char*>(address), size);
   const auto has_name = [&](std::string_view name) { return names.find(name) != std::string_view::npos; };
-  return has_name("floe_open_region") && (has_name("attr_setpshared") || has_name("sem_init"));
+  return (has_name("floe_open_region") || has_name("floe_open_array_region")) &&
+         (has_name("attr_setpshared") || has_name("sem_init"));
 }
 
 /// A callback of dl_iterate_phdr, during which no object is unloaded.

@@ -8,16 +8,40 @@
 namespace floe {
 namespace {
 
-Result<> open_region(floe_client* client, const char* name, size_t size, floe_region* region) {
+Result<> open_region(floe_client* client, const char* name, size_t size, const floe_array_layout* layout,
+                     floe_region* region) {
   FLOE_RETURN_IF_ERROR(check_not_null(client, "client"));
   FLOE_RETURN_IF_ERROR(check_not_null(name, "name"));
   FLOE_RETURN_IF_ERROR(check_not_null(region, "region"));
+  FLOE_RETURN_IF_ERROR(check_not_null(layout, "layout"));
+  FLOE_RETURN_IF_ERROR(check_not_null(layout->element_type, "layout->element_type"));
+  if (layout->rank > 0) {
+    FLOE_RETURN_IF_ERROR(check_not_null(layout->shape, "layout->shape"));
+  }
   FLOE_RETURN_IF_ERROR(trap_inline_calls());
-  const wire::OpenRegionRequestT request{.name = name, .size = size};
+  const wire::OpenRegionRequestT request{.name = name,
+                                         .size = size,
+                                         .element_type = layout->element_type,
+                                         .shape = std::vector<uint64_t>(layout->shape, layout->shape + layout->rank),
+                                         .is_column_major = layout->is_column_major != 0};
   const auto reply = retry_while_unavailable([&] { return client->connection->call<wire::RegionT>(request); });
   FLOE_RETURN_IF_ERROR(reply);
   client->mapping->apply_discard_notices();  // An access before the region existed may have left poison in it.
   *region = {reinterpret_cast<void*>(kSpaceAddress + reply->first_page * kPageSize), reply->size};
+  return Ok{};
+}
+
+Result<> list_regions(floe_client* client, floe_region_visitor visit, void* user_data) {
+  FLOE_RETURN_IF_ERROR(check_not_null(client, "client"));
+  FLOE_RETURN_IF_ERROR(check_not_null(reinterpret_cast<const void*>(visit), "visit"));
+  const auto catalog = retry_while_unavailable(
+      [&] { return client->connection->call<wire::RegionCatalogT>(wire::GetRegionCatalogRequestT{}); });
+  FLOE_RETURN_IF_ERROR(catalog);
+  for (const auto& region : catalog->regions) {
+    const floe_array_layout layout{region->element_type.c_str(), region->shape.data(), region->shape.size(),
+                                   region->is_column_major ? 1 : 0};
+    visit(region->name.c_str(), region->size, &layout, user_data);
+  }
   return Ok{};
 }
 
@@ -32,7 +56,17 @@ Result<> delete_region(floe_client* client, const char* name) {
 }  // namespace floe
 
 floe_status floe_open_region(floe_client* client, const char* name, size_t size, floe_region* region) {
-  return floe::run_api_call([&] { return floe::open_region(client, name, size, region); });
+  const floe_array_layout no_layout{.element_type = ""};
+  return floe_open_array_region(client, name, size, &no_layout, region);
+}
+
+floe_status floe_open_array_region(floe_client* client, const char* name, size_t size, const floe_array_layout* layout,
+                                   floe_region* region) {
+  return floe::run_api_call([&] { return floe::open_region(client, name, size, layout, region); });
+}
+
+floe_status floe_list_regions(floe_client* client, floe_region_visitor visit, void* user_data) {
+  return floe::run_api_call([&] { return floe::list_regions(client, visit, user_data); });
 }
 
 floe_status floe_delete_region(floe_client* client, const char* name) {

@@ -102,6 +102,8 @@ void GenerationLeader::serve_requests() {
       [this](NodeId /*sender*/, auto /*request*/) { return credit_.revise_grants(); });
   messenger_.serve<wire::OpenRegionRequestT>(
       [this](NodeId /*sender*/, auto request) { return regions_.open_region(std::move(request)); });
+  messenger_.serve<wire::GetRegionCatalogRequestT>(
+      [this](NodeId /*sender*/, auto /*request*/) -> Future<wire::RegionCatalogT> { return regions_.get_catalog(); });
   messenger_.serve<wire::CompleteImportRequestT>(
       [this](NodeId /*sender*/, auto request) { return regions_.complete_import(std::move(request)); });
   messenger_.serve<wire::DeleteRegionRequestT>([this](NodeId /*sender*/, auto request) {

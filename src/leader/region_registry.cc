@@ -3,6 +3,7 @@
 #include "base/units.h"
 #include "coherence/region_map.h"
 #include "control/timing.h"
+#include "leader/array_layout.h"
 #include "leader/capacity.h"
 #include "leader/retention.h"
 #include "store/placement.h"
@@ -44,6 +45,7 @@ Result<> add_region(ClusterRecord& record, const wire::OpenRegionRequestT& reque
       !existing.has_error(ErrorCode::kNotFound)) {
     return existing ? Result<>(Ok{}) : existing.error();
   }
+  FLOE_RETURN_IF_ERROR(validate_layout(request));
   if (record.regions.size() >= kMaxRegionCount) {
     return make_error(ErrorCode::kNoSpace, "a cluster can have at most {} regions", kMaxRegionCount);
   }
@@ -72,7 +74,10 @@ Result<> add_region(ClusterRecord& record, const wire::OpenRegionRequestT& reque
                                                                          .first_page = *first_page,
                                                                          .size = request.size,
                                                                          .creation_id = request.request_id,
-                                                                         .is_incomplete = request.must_create}));
+                                                                         .is_incomplete = request.must_create,
+                                                                         .element_type = request.element_type,
+                                                                         .shape = request.shape,
+                                                                         .is_column_major = request.is_column_major}));
   if (request.job_id != 0) {
     record.regions.back()->job_ids = {request.job_id};
   }
@@ -136,6 +141,7 @@ Result<wire::RegionT> open_existing_region(const ClusterRecord& record, const wi
     return make_error(ErrorCode::kInvalidArgument, "region \"{}\" exists with a size of {} bytes, not {}", request.name,
                       region->size, request.size);
   }
+  FLOE_RETURN_IF_ERROR(check_layout_matches(*region, request));
   return region;
 }
 
@@ -148,6 +154,14 @@ Future<wire::RegionT> RegionRegistry::open_region(wire::OpenRegionRequestT reque
   }
   co_await record_job(request);
   co_return open_existing_region(context_.get_record(), request);
+}
+
+wire::RegionCatalogT RegionRegistry::get_catalog() const {
+  wire::RegionCatalogT catalog;
+  for (const auto& region : context_.get_record().regions) {
+    catalog.regions.push_back(std::make_unique<wire::RegionT>(*region));
+  }
+  return catalog;
 }
 
 Future<> RegionRegistry::create_region(wire::OpenRegionRequestT request, uint64_t replaced_import_id) {

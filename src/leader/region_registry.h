@@ -11,6 +11,7 @@ class RegionRegistry : public AsyncScope {
   RegionRegistry(const LeaderContext& context, StopController& stops) : context_(context), stops_(stops) {}
 
   Future<wire::RegionT> open_region(wire::OpenRegionRequestT request);
+  wire::RegionCatalogT get_catalog() const;
   Future<> complete_import(wire::CompleteImportRequestT request);
   /// Deletes at a stop point, so that no message about the region's pages is in flight.
   Future<> delete_region(wire::DeleteRegionRequestT request);

@@ -23,6 +23,9 @@ RegionService::RegionService(wire::Router& router, wire::ClientDispatcher& clien
   });
   handlers_.serve<wire::OpenRegionRequestT>(
       [this](ClientId client, auto request) { return open_region(client, std::move(request)); });
+  handlers_.serve<wire::GetRegionCatalogRequestT>([this](ClientId /*client*/, const auto& request) {
+    return leader_.call<wire::RegionCatalogT>(request, participant_.get_generation(), kForever);
+  });
   handlers_.serve<wire::CompleteImportRequestT>(
       [this](ClientId client, auto request) { return complete_import(client, std::move(request)); });
   messenger_.serve<wire::FindRegionUsersRequestT>(

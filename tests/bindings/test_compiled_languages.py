@@ -59,6 +59,8 @@ def test_fortran_array_is_read_by_python(installation, project, shared_cluster):
     installation.run(project / "fortran_program", "client", socket=socket)
     script = "import floe; print(floe.connect().open_array('fortran_cube', (2, 3, 4), 'i4', 'F')[1, 0].tolist())"
     assert installation.run(installation.python, "-c", script, socket=socket).stdout == "[2, 8, 14, 20]\n"
+    script = "import floe; print(floe.connect().open_array('fortran_cube')[1, 0].tolist())"
+    assert installation.run(installation.python, "-c", script, socket=socket).stdout == "[2, 8, 14, 20]\n"
 
 
 def test_fortran_job_built_with_pkg_config(installation, shared_cluster):

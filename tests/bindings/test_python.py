@@ -43,6 +43,45 @@ def test_arrays_share_memory_with_the_region(run_script):
     """)
 
 
+def test_layouts_are_listed_and_checked_after_a_power_cycle(run_script, cluster, tmp_path):
+    cluster.create(2)
+    (tmp_path / "raw").write_bytes(bytes(16))
+    cluster.run("import", "raw", tmp_path / "raw")
+    preamble = """
+        client = floe.connect()
+        fields = [("count", "i4"), ("time", "f8", (2,))]
+        layouts = {
+            "grid": ((3, 4), "f4", "F"),
+            "square": ((5, 5), "f8", "C"),
+            "packed": ((), np.dtype(fields), "C"),
+            "aligned": ((2,), np.dtype(fields, align=True), "C"),
+            "swapped": ((2,), ">i2", "C"),
+        }
+    """
+    run_script(preamble + """
+        for name, layout in layouts.items():
+            client.open_array(name, *layout)
+        client.open_array("grid")[2, 1] = 7
+    """, cluster)
+    cluster.run("down")
+    cluster.power_on()
+    run_script(preamble + """
+        regions = client.list_regions()
+        assert regions.pop("raw") == floe.RegionInfo("raw", 16) and client.open_array("raw").shape == (2,)
+        assert {name: (region.shape, region.dtype, region.order) for name, region in regions.items()} == layouts
+        for name, (shape, dtype, order) in layouts.items():
+            array = client.open_array(name)
+            assert (array.shape, array.dtype) == (shape, dtype) and array.flags[order]
+        assert client.open_array("grid")[2, 1] == client.open_array("grid", (4, 3), "f4")[1, 2] == 7
+        assert client.open_array("grid", 12, "f4")[5] == 7 and client.open_array("grid", dtype="u1").size == 48
+        for layout in [((3, 4), "i4", "F"), ((3, 4), "f4", "C"), ((4, 3), "f4", "F"), (None, "f8")]:
+            with pytest.raises(floe.InvalidArgumentError, match="float32 with shape .3, 4. in Fortran order, not"):
+                client.open_array("grid", *layout)
+        with pytest.raises(floe.InvalidArgumentError, match="in C order, not"):
+            client.open_array("square", (5, 5), order="F")
+    """, cluster)
+
+
 def test_each_failure_has_its_exception(run_script):
     run_script("""
         with pytest.raises(floe.DisconnectedError):
@@ -56,7 +95,7 @@ def test_each_failure_has_its_exception(run_script):
             for call in (
                 floe.connect,
                 lambda: client.open_array("errors", 10, "u1"),
-                lambda: client.open_array("errors"),
+                lambda: client.open_array("errors", dtype="f8"),
                 lambda: client.open_array("errors\\0", 9, "u1"),
                 lambda: client.open_array("objects", 1, object),
                 lambda: client.open_array("negative", (-1, -1)),

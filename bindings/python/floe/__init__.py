@@ -15,6 +15,7 @@ from floe._errors import (
     RolledBackError,
     UnavailableError,
 )
+from floe._layout import RegionInfo
 from floe._snapshot import LAST_CUT, NOW, Snapshot, open_snapshot, read_array
 from floe._task import Reduction, Step, Task
 
@@ -28,6 +29,7 @@ __all__ = [
     "NoSpaceError",
     "NotFoundError",
     "Reduction",
+    "RegionInfo",
     "RolledBackError",
     "Snapshot",
     "Step",

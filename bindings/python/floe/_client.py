@@ -10,11 +10,14 @@ from typing import Literal, Optional
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
-from floe._arrays import Array, Shape, check_dtype, count_bytes, get_address, resolve_shape
+from floe._arrays import Array, Shape, check_dtype, check_shape, count_bytes, get_address, resolve_shape
 from floe._errors import InvalidArgumentError
+from floe._layout import RegionInfo, decode_region, encode_layout
 from floe._library import (
     CutCallback,
+    LayoutStruct,
     RegionStruct,
+    RegionVisitor,
     SocketPath,
     StepCallback,
     check_unsigned,
@@ -75,19 +78,37 @@ class Client:
     def generation(self) -> int:
         return int(library.floe_get_generation(self._get_mapping().handle))
 
+    def list_regions(self) -> dict[str, RegionInfo]:
+        """Returns the cluster's regions by name."""
+        mapping = self._get_mapping()
+        regions: list[RegionInfo] = []
+
+        def add_region(name: bytes, size: int, layout_address: int, user_data: None) -> None:
+            regions.append(decode_region(name, size, LayoutStruct.from_address(layout_address)))
+
+        mapping.check_status(library.floe_list_regions(mapping.handle, RegionVisitor(add_region), None))
+        return {region.name: region for region in regions}
+
     def open_array(
-        self, name: str, shape: Optional[Shape] = None, dtype: DTypeLike = np.float64, order: Literal["C", "F"] = "C"
+        self, name: str, shape: Optional[Shape] = None, dtype: DTypeLike = None, order: Literal["C", "F"] = "C"
     ) -> Array:
         """Returns region `name` as an array, with no copy.
 
-        With a `shape`, creates the region, filled with zeros, if it is absent. With none, only opens it, as one
-        dimension. Use `order="F"` for an array of a Fortran program.
+        With a `shape`, creates the region, filled with zeros, if it is absent, and records `shape`, `dtype` (by
+        default float64) and `order`. Arguments that conflict with the record raise InvalidArgumentError. With `name`
+        alone, opens the region as recorded. With `dtype` alone, or with no record, opens it as one dimension.
         """
         mapping = self._get_mapping()
+        if shape is None and dtype is None and (recorded := self.list_regions().get(name)):
+            elements = self.open_array(name, dtype=np.dtype(recorded.dtype))
+            return elements if recorded.shape is None else elements.reshape(recorded.shape, order=recorded.order)
         element_type = check_dtype(dtype)
         size = 0 if shape is None else check_unsigned(count_bytes(shape, element_type), "size")
         region = RegionStruct()
-        mapping.check_status(library.floe_open_region(mapping.handle, encode_text(name), size, ctypes.byref(region)))
+        layout = ctypes.byref(encode_layout(element_type, (0,) if shape is None else check_shape(shape), order))
+        mapping.check_status(
+            library.floe_open_array_region(mapping.handle, encode_text(name), size, layout, ctypes.byref(region))
+        )
         extents = resolve_shape(shape, element_type, region.size)
         return np.asarray(RegionMemory(mapping, name, region)).view(element_type).reshape(extents, order=order)
 

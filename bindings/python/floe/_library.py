@@ -20,10 +20,20 @@ class RegionStruct(ctypes.Structure):
     _fields_ = [("address", c_void_p), ("size", c_size_t)]
 
 
+class LayoutStruct(ctypes.Structure):
+    _fields_ = [
+        ("element_type", c_char_p),
+        ("shape", ctypes.POINTER(c_uint64)),
+        ("rank", c_size_t),
+        ("is_column_major", c_int),
+    ]
+
+
 class TaskStruct(ctypes.Structure):
     _fields_ = [("client", c_void_p), ("task_index", c_uint32), ("task_count", c_uint32), ("step_index", c_uint64)]
 
 
+RegionVisitor = ctypes.CFUNCTYPE(None, c_char_p, c_size_t, c_void_p, c_void_p)
 StepCallback = ctypes.CFUNCTYPE(c_int, c_void_p, c_void_p)
 CutCallback = ctypes.CFUNCTYPE(None, c_void_p, c_void_p)
 
@@ -33,7 +43,8 @@ _SIGNATURES: dict[str, list[Any]] = {
     "floe_disconnect": [None, c_void_p],
     "floe_get_generation": [c_uint64, c_void_p],
     "floe_get_last_error": [c_char_p],
-    "floe_open_region": [c_int, c_void_p, c_char_p, c_size_t, c_void_p],
+    "floe_open_array_region": [c_int, c_void_p, c_char_p, c_size_t, c_void_p, c_void_p],
+    "floe_list_regions": [c_int, c_void_p, RegionVisitor, c_void_p],
     "floe_delete_region": [c_int, c_void_p, c_char_p],
     "floe_read": [c_int, c_void_p, c_void_p, c_void_p, c_size_t, c_int],
     "floe_write": [c_int, c_void_p, c_void_p, c_void_p, c_size_t, c_int],

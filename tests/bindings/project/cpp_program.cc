@@ -32,6 +32,7 @@ void check_client() {
 
   const std::span<int> values = client.open_region<int>("cpp_values", 3001);
   expect_true(client.open_region<std::atomic<int>>("cpp_values").size() == 3001);
+  expect_true(catch_status([&] { client.open_region<float>("cpp_values"); }) == FLOE_INVALID_ARGUMENT);
   expect_true(catch_status([&] { client.open_region<double>("cpp_values"); }) == FLOE_INVALID_ARGUMENT);
   client.write(values.subspan(2000, 2), std::array{7, 8}, std::chrono::seconds(60));
   std::array<int, 2> copy{};

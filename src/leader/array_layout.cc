@@ -1,0 +1,72 @@
+#include "leader/array_layout.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <functional>
+#include <numeric>
+
+namespace floe {
+namespace {
+
+constexpr size_t kMaxElementTypeSize = 255;
+constexpr size_t kMaxArrayRank = 64;
+
+/// Returns the element counts of a row, a plane and so on, in ascending order.
+std::vector<uint64_t> list_slice_sizes(std::vector<uint64_t> shape, bool is_column_major) {
+  std::erase(shape, uint64_t{1});
+  if (!is_column_major) {
+    std::ranges::reverse(shape);
+  }
+  std::partial_sum(shape.begin(), shape.end(), shape.begin(), std::multiplies<>());
+  return shape;
+}
+
+bool is_shape_compatible(const wire::RegionT& region, const wire::OpenRegionRequestT& request) {
+  const std::vector<uint64_t> recorded = list_slice_sizes(region.shape, region.is_column_major);
+  const std::vector<uint64_t> requested = list_slice_sizes(request.shape, request.is_column_major);
+  if (recorded.size() > 1 && region.shape == request.shape) {
+    return region.is_column_major == request.is_column_major;
+  }
+  return std::ranges::includes(recorded, requested) || std::ranges::includes(requested, recorded);
+}
+
+bool is_type_compatible(const wire::RegionT& region, const wire::OpenRegionRequestT& request) {
+  // Fortran has no unsigned integers.
+  return region.element_type == request.element_type ||
+         (request.is_column_major && region.element_type == "u" + request.element_type) ||
+         (region.is_column_major && request.element_type == "u" + region.element_type);
+}
+
+bool is_untyped(const auto& layout) {
+  return layout.element_type.empty() ||
+         (layout.shape.size() == 1 && (layout.element_type == "uint8" || layout.element_type == "int8"));
+}
+
+std::string describe_layout(const auto& layout) {
+  return layout.size == 0 ? layout.element_type
+                          : fmt::format("{} with shape ({}) in {} order", layout.element_type,
+                                        fmt::join(layout.shape, ", "), layout.is_column_major ? "Fortran" : "C");
+}
+
+}  // namespace
+
+Result<> validate_layout(const wire::OpenRegionRequestT& request) {
+  if (request.element_type.size() > kMaxElementTypeSize || request.shape.size() > kMaxArrayRank) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the name of the element type has {} bytes and the rank is {}; the limits are {} and {}",
+                      request.element_type.size(), request.shape.size(), kMaxElementTypeSize, kMaxArrayRank);
+  }
+  return Ok{};
+}
+
+Result<> check_layout_matches(const wire::RegionT& region, const wire::OpenRegionRequestT& request) {
+  if (is_untyped(region) || is_untyped(request) ||
+      (is_type_compatible(region, request) && (request.size == 0 || is_shape_compatible(region, request)))) {
+    return Ok{};
+  }
+  return make_error(ErrorCode::kInvalidArgument, "region \"{}\" is an array of {}, not of {}", region.name,
+                    describe_layout(region), describe_layout(request));
+}
+
+}  // namespace floe
