@@ -169,6 +169,11 @@ class CommandLine : public CommandParser {
         ->type_name("FILE")
         ->check(CLI::ExistingFile.description(""))
         ->allow_extra_args(false);
+    run->add_option(
+           "--append-file", run_.request.append_files,
+           "A file that tasks only append to, which a restore truncates to its size at the cut; may be repeated")
+        ->type_name("FILE")
+        ->allow_extra_args(false);
     run->add_flag("--no-balance", run_.request.is_balancing_disabled, "Move tasks only when nodes join or leave");
     run->add_flag("--background", run_.is_background, "Return once the job has started");
 

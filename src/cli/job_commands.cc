@@ -11,6 +11,7 @@
 #include "cli/program_search.h"
 #include "cli/status_command.h"
 #include "linux/disk/directory_identity.h"
+#include "linux/process/append_files.h"
 
 namespace floe::cli {
 namespace {
@@ -18,6 +19,17 @@ namespace {
 constexpr Duration kWatchInterval = 500ms;
 /// A node that is silent for this long is presumed paused or cut off, and another is used.
 constexpr Duration kWatchReplyTimeout = 5s;
+
+/// Makes the paths of `request.append_files` absolute, and adds their sizes.
+Result<> resolve_append_files(wire::RunJobRequestT& request) {
+  for (std::string& path : request.append_files) {
+    path = std::filesystem::current_path() / path;
+  }
+  const Result<std::vector<uint64_t>> sizes = measure_file_sizes(request.append_files, {});
+  FLOE_RETURN_IF_ERROR(sizes);
+  request.append_file_sizes = *sizes;
+  return Ok{};
+}
 
 /// Makes the paths of `request.program_files` absolute, and adds the script of a program such as `python3 model.py`.
 void resolve_program_files(wire::RunJobRequestT& request) {
@@ -157,6 +169,7 @@ Result<Report> run_job(const ClusterDirectory& cluster, RunOptions options) {
   request.program = *program;
   resolve_program_files(request);
   FLOE_RETURN_IF_ERROR(copy_process_attributes(request));
+  FLOE_RETURN_IF_ERROR(resolve_append_files(request));
   request.is_attached = !options.is_background;
   const Result<wire::JobSummaryT> started = ClusterClient(cluster).call<wire::JobSummaryT>(
       request, {.activity = "starting the job", .reply_timeout = kForever});

@@ -86,6 +86,11 @@ std::string format_jobs(const wire::StatusReplyT& status) {
     for (const auto& job : status.jobs) {
       if ((job->state == wire::JobState::kDone) == is_done) {
         rows.push_back(describe_job(*job));
+        if (!job->untruncated_files.empty()) {
+          rows.back() += fmt::format(
+              "; records may repeat in {}, which the restore did not truncate (see `floe run --append-file`)",
+              fmt::join(job->untruncated_files, ", "));
+        }
       }
     }
   }
@@ -190,6 +195,7 @@ Json convert_to_json(const wire::JobSummaryT& job) {
           {"task_count", job.task_count},
           {"reason", job.reason},
           {"cancelled", is_cancelled(job)},
+          {"untruncated_files", job.untruncated_files},
           {"steps_per_second", is_measured ? Json(job.steps_per_second) : Json()},
           {"slowest_task", is_measured ? Json{{"index", task.index()},
                                               {"node", to_index(task.node())},

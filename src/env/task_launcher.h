@@ -110,6 +110,13 @@ class TaskLauncher {
   /// complete, as on a network file system whose server is down.
   virtual Future<JobFiles> inspect_files(std::string working_directory, std::vector<std::string> paths,
                                          std::vector<std::string> used_paths) = 0;
+  /// Returns the size of each file, or 0 if it is absent. Unless `max_sizes` is empty, first truncates each file that
+  /// is longer than its entry. May never complete.
+  virtual Future<std::vector<uint64_t>> measure_files(std::vector<std::string> paths,
+                                                      std::vector<uint64_t> max_sizes) = 0;
+  /// Returns the files, other than `excluded_paths`, that the job's processes have open and write at the end of.
+  virtual Future<std::vector<std::string>> list_appended_files(uint64_t job_id,
+                                                               std::vector<std::string> excluded_paths) = 0;
 
   /// The numbers of this machine's cores on which tasks may run, in ascending order.
   virtual std::vector<uint32_t> list_cores() const = 0;

@@ -63,6 +63,9 @@ void Job::advance_job() {
   if (record_.state != JobState::kRunning || is_assigning()) {
     return;
   }
+  if (record_.is_restored && !hosts_.empty() && !is_polling_files_) {
+    poll_appended_files().detach();
+  }
   if (is_ending()) {
     yield_schedule_.reset_schedule();
     if (hosts_.empty()) {
@@ -104,6 +107,7 @@ void Job::stop_job(bool is_yielded) {
   step_timer_.record_stop(clock_.now(), is_yielded);
   runtime_.is_stopped = true;
   runtime_.is_yielded = is_yielded;
+  record_.file_size_state = wire::FileSizeState::kStale;
   placer_.handle_job_stop();
   yield_schedule_.reset_schedule();
   if (runtime_.has_cut_callback && !is_yielded &&
@@ -147,6 +151,12 @@ void Job::advance_stopped_job() {
         advance_job();
       }));
     }));
+  }
+  if (must_measure_files()) {
+    if (!is_measuring_files_) {
+      measure_files().detach();
+    }
+    return;
   }
   if (is_starting_tasks_ || runtime_.are_callbacks_running) {
     return;
@@ -285,6 +295,7 @@ bool Job::has_task_with(TaskProgress progress) const {
 wire::JobSummaryT Job::get_summary() const {
   wire::JobSummaryT summary = summarize_record(record_);
   placer_.add_speed(summary);
+  summary.untruncated_files = record_.untruncated_files;
   return summary;
 }
 
@@ -299,6 +310,7 @@ wire::JobRecordT Job::capture_record() const {
   if (is_ending()) {
     record.state = runtime_.next_state;
   } else if (!runtime_.is_stopped) {
+    record.file_size_state = wire::FileSizeState::kUnknown;
     const bool are_all_done = std::ranges::all_of(record.tasks, is_task_done);
     interrupt_step(record, std::max(get_end_step_index(record), are_all_done ? 0 : runtime_.end_step_index));
   }

@@ -55,7 +55,9 @@ class Job : public AsyncScope {
   const wire::JobRecordT& get_record() const { return record_; }
   const OutputLog& get_output() const { return output_; }
   /// Whether a cut can save the job as it is.
-  bool is_stopped() const { return runtime_.is_stopped && !is_starting_tasks_ && !callback_timer_.is_pending(); }
+  bool is_stopped() const {
+    return runtime_.is_stopped && !is_starting_tasks_ && !callback_timer_.is_pending() && !must_measure_files();
+  }
   StepTiming get_step_timing() const { return step_timer_.estimate_timing(clock_.now()); }
   bool is_assigning() const { return is_placing_ || is_assigning_; }
   /// Unlike the summary of the record, it includes the measured speed.
@@ -168,6 +170,15 @@ class Job : public AsyncScope {
   /// A JobPlacer::MoveRequester. A job whose program has been rebuilt keeps its processes, since a move would pause it.
   Future<> request_move(std::vector<NodeId> hosts);
 
+  // job_files.cc: the files that tasks append to.
+  /// Whether the stopped job may be neither saved nor released, because the sizes of its `append_files` are stale.
+  bool must_measure_files() const;
+  Future<> measure_files();
+  /// Runs `check_program`, and then the truncation that a restore calls for. Starts to pause the job if either fails.
+  Future<> prepare_launch(std::vector<NodeId> hosts);
+  /// Adds to the record's `untruncated_files` for as long as the job has hosts.
+  Future<> poll_appended_files();
+
   wire::Messenger& messenger_;
   Clock& clock_;
   JobCluster& cluster_;
@@ -190,6 +201,8 @@ class Job : public AsyncScope {
   Condition output_unblocked_;
   bool is_checkpoint_started_ = false;
   bool is_polling_program_ = false;
+  bool is_measuring_files_ = false;
+  bool is_polling_files_ = false;
   /// The task that was done in the highest step. No collective of that step may wait for it.
   std::optional<uint32_t> last_done_task_;
   bool is_awaiting_callbacks_ = false;

@@ -132,7 +132,7 @@ Future<> Job::assign_hosts() {
   }
   placer_.release_lock();
   if (runtime_.needs_launch && !new_hosts.empty()) {
-    replies.push_back(check_program(new_hosts));
+    replies.push_back(prepare_launch(new_hosts));
   }
   const Result<std::vector<Ok>> result = co_await wait_for_all(std::move(replies)).as_result();
   is_assigning_ = false;

@@ -164,6 +164,11 @@ Future<> JobHome::restore_jobs(Buffer snapshot, bool is_paused, std::optional<st
       record.state = wire::JobState::kPaused;
       record.blocking_node = NodeId::kNone;
     }
+    record.is_restored = record.state == wire::JobState::kRunning || record.state == wire::JobState::kPaused;
+    record.must_truncate_files = record.is_restored && record.file_size_state == wire::FileSizeState::kCurrent;
+    if (record.is_restored) {
+      record.untruncated_files = record.must_truncate_files ? std::vector<std::string>() : record.request->append_files;
+    }
     const NodeId home = cluster_.get_job_home(record.request->name);
     wire::AdoptJobRequestT request;
     request.runtime = std::make_unique<wire::JobRuntimeT>();

@@ -33,6 +33,7 @@ Result<> validate_command(const wire::RunJobRequestT& request) {
   strings.insert(strings.end(), request.arguments.begin(), request.arguments.end());
   strings.insert(strings.end(), request.environment.begin(), request.environment.end());
   strings.insert(strings.end(), request.program_files.begin(), request.program_files.end());
+  strings.insert(strings.end(), request.append_files.begin(), request.append_files.end());
   size_t size = 0;
   for (const std::string_view text : strings) {
     if (text.find('\0') != std::string_view::npos) {
@@ -73,6 +74,10 @@ Result<> validate_run_request(const wire::RunJobRequestT& request) {
   if (request.task_count == 0 || request.task_count > kMaxTaskCount) {
     return make_error(ErrorCode::kInvalidArgument, "task count {} is not between 1 and {}", request.task_count,
                       kMaxTaskCount);
+  }
+  if (request.append_file_sizes.size() != request.append_files.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "{} append-only files have {} sizes", request.append_files.size(),
+                      request.append_file_sizes.size());
   }
   absl::btree_set<NodeId> nodes;
   for (const NodeId node : request.nodes) {
@@ -118,6 +123,11 @@ wire::JobRecordT create_record(uint64_t id, uint64_t creation_index, wire::RunJo
   if (!request.mount_point.empty()) {
     record.directories.push_back(std::make_unique<wire::DirectoryRecordT>(
         wire::DirectoryRecordT{.mount_point = request.mount_point, .inode = request.directory_inode}));
+  }
+  if (!request.append_files.empty()) {
+    record.file_sizes.push_back(
+        std::make_unique<wire::FileSizeRecordT>(wire::FileSizeRecordT{.sizes = request.append_file_sizes}));
+    record.file_size_state = wire::FileSizeState::kCurrent;
   }
   if (request.is_attached) {
     record.output = std::make_unique<wire::StoredOutputT>();

@@ -10,6 +10,18 @@ namespace {
 /// A file system that takes longer counts as unreachable.
 constexpr Duration kInspectionTimeout = 20s;
 
+Future<wire::MeasureFilesReplyT> make_sizes_reply(Future<std::vector<uint64_t>> sizes) {
+  wire::MeasureFilesReplyT reply;
+  reply.sizes = co_await std::move(sizes);
+  co_return std::move(reply);
+}
+
+Future<wire::ListAppendedFilesReplyT> make_paths_reply(Future<std::vector<std::string>> paths) {
+  wire::ListAppendedFilesReplyT reply;
+  reply.paths = co_await std::move(paths);
+  co_return std::move(reply);
+}
+
 }  // namespace
 
 void TaskHost::visit_group(uint64_t job_id, auto visit) {
@@ -58,6 +70,16 @@ TaskHost::TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random
   });
   messenger_.serve<wire::InspectFilesRequestT>(
       [this](NodeId /*home*/, auto request) { return inspect_files(std::move(request)); });
+  messenger_.serve<wire::MeasureFilesRequestT>(
+      [this](NodeId home, const auto& request) -> Future<wire::MeasureFilesReplyT> {
+        if (cluster_.is_node_dropped(home)) {
+          return make_error(ErrorCode::kUnavailable, "node {} has been dropped", home);
+        }
+        return make_sizes_reply(launcher_.measure_files(request.paths, request.max_sizes));
+      });
+  messenger_.serve<wire::ListAppendedFilesRequestT>([this](NodeId /*home*/, const auto& request) {
+    return make_paths_reply(launcher_.list_appended_files(request.job_id, request.excluded_paths));
+  });
   messenger_.serve<wire::RedirectJobRequestT>([this](NodeId /*sender*/, const auto& request) -> Future<> {
     visit_group(request.job_id, [&](TaskGroup& group) { group.redirect_to_home(request.home); });
     return Ok{};

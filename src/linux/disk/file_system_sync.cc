@@ -91,6 +91,14 @@ std::map<std::string, Error> run_plan(const SyncPlan& plan) {
 
 }  // namespace
 
+std::map<std::string, std::string> list_writable_files(const std::vector<pid_t>& process_ids) {
+  std::map<std::string, std::string> link_by_path;
+  for (const pid_t process_id : list_process_trees(process_ids)) {
+    add_writable_files(process_id, link_by_path);
+  }
+  return link_by_path;
+}
+
 Result<SyncPlans> plan_syncs(const std::vector<pid_t>& process_ids, std::set<std::string> used_directories) {
   const Result<std::vector<Mount>> mounts = read_mount_table();
   FLOE_RETURN_IF_ERROR(mounts);

@@ -32,6 +32,9 @@ using SyncPlans = std::map<std::string, SyncPlan>;
 /// Reads only /proc, for `process_ids` and their descendants, so a hung file server cannot block it.
 Result<SyncPlans> plan_syncs(const std::vector<pid_t>& process_ids, std::set<std::string> used_directories);
 
+/// Returns the files that `process_ids` and their descendants have open for writing, as in SyncPlan::link_by_path.
+std::map<std::string, std::string> list_writable_files(const std::vector<pid_t>& process_ids);
+
 /// Runs `plan` on a thread that nothing joins, since it may never end. The result is the paths whose sync failed.
 std::future<std::map<std::string, Error>> start_sync(SyncPlan plan);
 

@@ -9,6 +9,7 @@
 #include "linux/disk/directory_identity.h"
 #include "linux/disk/file_digest.h"
 #include "linux/mapping/shared_memory_registry.h"
+#include "linux/process/append_files.h"
 #include "linux/process/child_process.h"
 #include "wire/task_protocol.h"
 
@@ -167,18 +168,40 @@ Result<JobFiles> read_job_files(const std::string& working_directory, const std:
 
 }  // namespace
 
+template <typename T>
+Future<T> ProcessLauncher::run_file_operation(std::function<Result<T>()> operation) {
+  if (pending_operation_count_ >= kMaxPendingOperationCount) {
+    co_return make_error(ErrorCode::kTimeout, "{} earlier accesses to the files of jobs have not ended",
+                         pending_operation_count_);
+  }
+  ++pending_operation_count_;
+  Future<T> pending = workers_.run<T>(std::move(operation));
+  Result<T> result = co_await pending.as_result();
+  --pending_operation_count_;
+  co_return result;
+}
+
 Future<JobFiles> ProcessLauncher::inspect_files(std::string working_directory, std::vector<std::string> paths,
                                                 std::vector<std::string> used_paths) {
-  if (pending_digest_count_ >= kMaxPendingDigestCount) {
-    co_return make_error(ErrorCode::kTimeout, "{} earlier reads of program files have not ended",
-                         pending_digest_count_);
-  }
-  ++pending_digest_count_;
-  Future<JobFiles> reading = workers_.run<JobFiles>(
+  return run_file_operation<JobFiles>(
       [working_directory, paths, used_paths] { return read_job_files(working_directory, paths, used_paths); });
-  Result<JobFiles> files = co_await reading.as_result();
-  --pending_digest_count_;
-  co_return files;
+}
+
+Future<std::vector<uint64_t>> ProcessLauncher::measure_files(std::vector<std::string> paths,
+                                                             std::vector<uint64_t> max_sizes) {
+  return run_file_operation<std::vector<uint64_t>>([paths, max_sizes] { return measure_file_sizes(paths, max_sizes); });
+}
+
+Future<std::vector<std::string>> ProcessLauncher::list_appended_files(uint64_t job_id,
+                                                                      std::vector<std::string> excluded_paths) {
+  if (pending_operation_count_ >= kFileThreadCount / 2) {  // Polls of a hung file server must not occupy every thread.
+    return make_error(ErrorCode::kTimeout, "{} earlier accesses to the files of jobs have not ended",
+                      pending_operation_count_);
+  }
+  std::vector<pid_t> process_ids;
+  std::ranges::transform(list_processes(job_id), std::back_inserter(process_ids), &TaskProcessStatus::process_id);
+  return run_file_operation<std::vector<std::string>>(
+      [process_ids, excluded_paths] { return find_appended_files(process_ids, excluded_paths); });
 }
 
 Result<std::shared_ptr<SharedMemory>> ProcessLauncher::create_shared_memory(size_t size, Callback on_notification) {

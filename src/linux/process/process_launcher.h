@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "env/task_launcher.h"
 #include "linux/event_loop.h"
@@ -18,7 +19,7 @@ class ProcessLauncher final : public TaskLauncher, public AsyncScope {
   ProcessLauncher(EventLoop& loop, std::filesystem::path socket_path, const MappingLease& lease)
       : loop_(loop),
         socket_path_(std::filesystem::absolute(socket_path)),
-        workers_(loop, kDigestThreadCount),
+        workers_(loop, kFileThreadCount),
         supervisor_(loop, lease, socket_path_),
         binder_(loop) {}
 
@@ -31,14 +32,21 @@ class ProcessLauncher final : public TaskLauncher, public AsyncScope {
   Result<std::shared_ptr<SharedMemory>> create_shared_memory(size_t size, Callback on_notification) override;
   Future<JobFiles> inspect_files(std::string working_directory, std::vector<std::string> paths,
                                  std::vector<std::string> used_paths) override;
+  Future<std::vector<uint64_t>> measure_files(std::vector<std::string> paths, std::vector<uint64_t> max_sizes) override;
+  Future<std::vector<std::string>> list_appended_files(uint64_t job_id,
+                                                       std::vector<std::string> excluded_paths) override;
   std::vector<uint32_t> list_cores() const override { return get_allowed_cores(); }
   std::vector<TaskProcessStatus> list_processes(uint64_t job_id) const override {
     return binder_.list_processes(job_id);
   }
 
  private:
-  static constexpr size_t kDigestThreadCount = 8;
-  static constexpr size_t kMaxPendingDigestCount = 256;
+  static constexpr size_t kFileThreadCount = 8;
+  static constexpr size_t kMaxPendingOperationCount = 256;
+
+  /// Runs `operation` on a worker, unless too many earlier ones are blocked.
+  template <typename T>
+  Future<T> run_file_operation(std::function<Result<T>()> operation);
 
   EventLoop& loop_;
   const std::filesystem::path socket_path_;
@@ -46,7 +54,7 @@ class ProcessLauncher final : public TaskLauncher, public AsyncScope {
   ProcessSupervisor supervisor_;
   CoreBinder binder_;
   LaunchObserver launch_observer_;
-  size_t pending_digest_count_ = 0;
+  size_t pending_operation_count_ = 0;
 };
 
 }  // namespace floe
