@@ -1,0 +1,11 @@
+# Kernels without UFFDIO_POISON
+
+**Problem.** RHEL 9.5's headers lack only `UFFDIO_POISON`, with which the node turns a fault that it cannot serve into SIGBUS.
+
+**Options.** Only the last was built; the others were rejected on paper.
+- `mprotect` of the page gives SIGSEGV, not SIGBUS.
+- An empty file mapped over the page gives a true SIGBUS. But the page cannot be mapped and registered again in one call, and an access in between gets SIGSEGV.
+- The client's watchdog sends SIGBUS to the blocked thread. No signal ends a fault inside a system call, so such kernels get a
+  user-mode userfaultfd, which libfloe already supports.
+
+It is tested with the feature masked by a preloaded `ioctl`, and has not run on RHEL.
