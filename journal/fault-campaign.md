@@ -123,7 +123,7 @@ Ten short runs, of one to five rounds. Four passed, and none broke a safety rule
 ## Alarms, cold pages and neighbours
 
 A model that had written none of the system listed the promises once more. The campaign had no UPS, no discard, no balanced job
-and no page that was written back before its node died. Ten scenarios and the rules `failed-alarm` and `wrong-result` now cover these.
+and no page that was written back before its node died. Ten scenarios, and the rules `failed-alarm` and `wrong-result`, now cover these.
 
 An alarm needed no new rule for the data. Its freeze is recorded as completed, and `inexact-cut` then requires every acknowledged
 write. If the mains returns, the history gets a thaw and no restore, so any new generation must be lossless. The job with neighbours
@@ -134,7 +134,7 @@ Both rules can fail: f58a96d gives `failed-alarm`, and a plain client that overw
 |---|---|---|
 | Two freezes took 36 s with a node timeout of 30 s. | A second node failed during the drop of the first, which then waited for the node timeout. | Fixed in cd95f8f. The campaign had passed, since its deadline is 60 s, so the matrix now uses a node timeout of 120 s. |
 | With a broken link, freezes took 10.5, 10.9 and 17.4 s. The manual said 7 s. | Each link ended at node 0. In the two logs that were kept, that node led, and retried its writes to etcd, whose traffic is not relayed. | The manual is corrected. |
-| `predicted_freeze_seconds` was 103 to 186 s, for a few MB, in some reports of `floe up` for a node that had just started. | Not found | Open. No alarm after `PROTECTED` interrupted a job. |
+| `predicted_freeze_seconds` was 103 to 186 s, for a few MB, in some reports of `floe up` for a node that had just started. | From reading `predict_flush_time`: a node with no measured rate yet counts as 1 B/s. | Open. No alarm after `PROTECTED` interrupted a job. |
 
 Errors in the new scenarios:
 
@@ -144,3 +144,8 @@ Errors in the new scenarios:
 - They waited for a writer to have no dirty page, but a node leaves up to 31 cold pages dirty. Of ten writers that stopped 0.5 s
   apart, two kept 10 and 27 pages.
 - On tmpfs the redundancy is rightly 0, so the former example with `/dev/shm` could not pass.
+
+The whole matrix on 6700c20 (seed 4) ran 98 rounds and 12.7 million operations in 290 s, at a load average of about 160 on 32 cores.
+Eleven of its twelve campaigns passed. The other had one `missed-deadline`: a freeze with a deadline of 0.5 s reported 0.40 s, but its
+process took 2.9 s, while the six clusters of 16 nodes were starting. The campaign's own process was starved too: its partition of at
+most 2 s lasted 7.4 s. The limit is unchanged, so the matrix needs an otherwise idle machine.
