@@ -71,7 +71,7 @@ void Writeback::forget(PageRun range) {
 void Writeback::set_limits(const DirtyLimits& limits) {
   limits_ = limits;
   if (limits.target_count > credit_count_ + credit_count_ / 2) {
-    last_stall_time_.reset();
+    stall_timer_.cancel();
     may_request_credit_ = true;
   }
   const uint64_t occupied_count =
@@ -117,7 +117,7 @@ Future<> Writeback::flush_all() {
 
 void Writeback::handle_pressure() {
   if (pages_.dirty.has_waiters()) {
-    last_stall_time_ = clock_.now();
+    stall_timer_.start(kStallMemory, [] {});
   }
   request_credit_if_needed();
   if (has_work_.has_waiters() && has_work()) {
@@ -142,9 +142,8 @@ void Writeback::request_credit_if_needed() {
   }
 }
 
-bool Writeback::has_stalled_recently() const {
-  return last_stall_time_ && clock_.now() - *last_stall_time_ < kStallMemory;
-}
+// A comparison with the clock could change between `has_work` and `create_batch`, and leave the batch empty.
+bool Writeback::has_stalled_recently() const { return stall_timer_.is_pending(); }
 
 // Well below the limit nothing is written back, since a hot page would only be dirtied again. A lack of disk
 // space is no reason either: writeback does not end it, and small stripes make it worse. Nor is the stall of a working

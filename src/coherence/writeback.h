@@ -167,7 +167,7 @@ class Writeback : public AsyncScope {
   DirtyLimits limits_;
   uint64_t requested_count_ = 0;
   Timer eager_timer_{clock_};
-  std::optional<TimePoint> last_stall_time_;
+  Timer stall_timer_{clock_};
   Function<Future<>()> credit_requester_ = []() -> Future<> { return Ok{}; };
   bool may_request_credit_ = true;
   bool has_reported_overflow_ = false;
