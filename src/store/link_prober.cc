@@ -15,6 +15,7 @@ constexpr uint64_t kMaxProbeSize = uint64_t{4} << 20;
 /// The last message adds its time at the receiver to a transfer, so each is a small part of it.
 constexpr size_t kProbeMessageCount = 16;
 constexpr double kProbeSeconds = 0.1;
+constexpr double kLatencyBoundGrowth = 1.5;
 constexpr Duration kProbeTimeout = 10s;
 /// After this gap a throttled link does not make up for an earlier stall, and sends at most `kLinkBurst` ahead.
 constexpr Duration kProbeGap = 25ms;
@@ -53,10 +54,12 @@ Future<std::optional<double>> LinkProber::measure_rate(std::vector<NodeId> peers
     if (!sample) {
       break;
     }
+    // A rate that grows with the size measures a peer's latency, not the link.
+    const bool is_latency_bound = *sample > kLatencyBoundGrowth * previous_sample;
     if (size > kMinProbeSize) {
       rate = std::max(*sample, std::exchange(previous_sample, *sample));
     }
-    if (size > 2 * kMinProbeSize && static_cast<double>(size) / *rate >= kProbeSeconds) {
+    if (size > 2 * kMinProbeSize && static_cast<double>(size) / *rate >= kProbeSeconds && !is_latency_bound) {
       break;
     }
   }
