@@ -65,8 +65,10 @@ Future<wire::ListTaskHostsReplyT> DirectoryRebuilder::list_task_hosts(NodeId lea
 Future<> DirectoryRebuilder::suspend_transfers(NodeId leader, wire::SuspendTransfersRequestT request) {
   co_await participant_.accept_directive(leader, *request.directive);
   co_await check_attempt(request.epoch, false);
+  const std::vector<NodeId> removed_nodes = subtract_nodes(replica_.get_record().dropping_nodes, request.nodes);
   // Otherwise the reads of the base cut's manifests would first wait for those nodes.
-  participant_.get_store().suspect_holders(subtract_nodes(replica_.get_record().dropping_nodes, request.nodes));
+  participant_.get_store().suspect_holders(removed_nodes);
+  participant_.get_store().cancel_calls(subtract_nodes(replica_.get_record().dropping_nodes, removed_nodes));
   const std::vector<NodeId> grantees = participant_.get_space().suspend_transfers(std::move(request.nodes));
   co_await flush_links(messenger_, grantees, kForever);
   co_return Ok{};

@@ -93,11 +93,15 @@ Future<> HolderClient::ping_holder(NodeId holder) {
   } else if (peer.last_reply_time < start) {
     count_probe<"store.silent_holder">();
     peer.suspicion_time = peer.suspicion_time.value_or(start);
-    for (auto& [call_id, promise] : std::exchange(peer.calls, {})) {
-      promise.set(Error{ErrorCode::kTimeout, reply.error().message});
-    }
+    cancel_calls(holder, reply.error().message);
   }
   co_return Ok{};
+}
+
+void HolderClient::cancel_calls(NodeId holder, const std::string& reason) {
+  for (auto& [call_id, promise] : std::exchange(peers_[holder].calls, {})) {
+    promise.set(Error{ErrorCode::kTimeout, reason});
+  }
 }
 
 void HolderClient::refresh_status(NodeId holder) {

@@ -54,6 +54,8 @@ class HolderClient : public AsyncScope {
   /// For how long a suspected holder has been so.
   Duration get_silence(NodeId holder) const;
   void suspect_holder(NodeId holder);
+  /// Fails the open calls to `holder` with kTimeout.
+  void cancel_calls(NodeId holder, const std::string& reason);
   /// See Store::set_departed_nodes. They also count as suspected.
   void set_departed_nodes(std::vector<NodeId> nodes);
   /// Whether `holder` departed less than `max_age` ago, and has not joined again.

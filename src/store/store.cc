@@ -269,6 +269,14 @@ void Store::suspect_holders(const std::vector<NodeId>& holders) {
   }
 }
 
+void Store::cancel_calls(const std::vector<NodeId>& holders) {
+  for (const NodeId holder : holders) {
+    if (holder != components_->client.get_self()) {
+      components_->client.cancel_calls(holder, fmt::format("node {} has restarted", holder));
+    }
+  }
+}
+
 void Store::set_migration_urgent(bool is_urgent) { components_->migrator.set_urgent(is_urgent); }
 
 MigrationProgress Store::get_migration_progress() const { return components_->migrator.get_progress(); }

@@ -43,6 +43,8 @@ class Store : public PageStore, public AsyncScope {
   void set_departed_nodes(std::vector<NodeId> nodes);
   /// Reads and writes avoid `holders` until they answer a ping.
   void suspect_holders(const std::vector<NodeId>& holders);
+  /// Fails the open calls to `holders`, which have restarted. A new process answers pings, but none of those calls.
+  void cancel_calls(const std::vector<NodeId>& holders);
 
   uint32_t get_stripe_capacity() const override;
   void set_pending_page_count(uint64_t page_count) override;
