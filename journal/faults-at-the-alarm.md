@@ -86,3 +86,6 @@ only for their names. It was deleted before it ran, once each ensemble issued it
 - A node that misses the last cut's seal, because it died or its disk hung, looks like an old disk. If it starts while all the others
   run with unmounted disks, the formation begins from its record. The simulator counts it as an old disk.
 - The simulated network has no relay. Only the test on real processes covers that code.
+- If a majority of the controllers reboots, the formation marks every node as changed, so the freeze fails although no write was lost.
+  The simulator does not draw that fault.
+- A node that has just adopted a job as its home counts as changed, even once a task host has the replica.
