@@ -51,7 +51,8 @@ const wire::NodeReportT& Monitor::get_report(NodeId node) const {
 }
 
 Duration Monitor::get_silence(NodeId node) const {
-  return clock_.now() - get_health(node).silence_start_time.value_or(clock_.now());
+  const std::optional<TimePoint> start_time = get_health(node).silence_start_time;
+  return start_time ? clock_.now() - *start_time : Duration::zero();
 }
 
 bool Monitor::has_restarted(NodeId node) const {
