@@ -36,6 +36,7 @@ def count_dirty_bytes(arguments: argparse.Namespace) -> bool:
     for skew in arguments.skew:
         with LocalCluster(arguments.directory) as cluster:
             create_cluster(cluster, arguments)
+            cluster.disable_features("compression")
             samples = sample_dirty_bytes(Writers(cluster, choose_page_counts(arguments, skew), is_single_pass=True))
         worst = max(samples, key=lambda sample: sample.dirty_bytes / sample.limit_bytes)
         print(f"{skew}: the highest of {len(samples)} samples is {worst.dirty_bytes / worst.limit_bytes:.3f}: {worst}")

@@ -79,12 +79,8 @@ def format_range(values: list[float]) -> str:
 def create_cluster(cluster: LocalCluster, case: Case, arguments: argparse.Namespace, *disabled_keys: str) -> None:
     options = {"cores_per_node": case.tasks_per_node} if case.is_confined else {}
     cluster.create(case.node_count, checkpoint_interval=arguments.checkpoint_interval, **options)
-    keys = "|".join([*arguments.disable, *disabled_keys])
-    if keys:
-        cluster.run("down")
-        for path in cluster.directory.glob("node*/node.toml"):
-            path.write_text(re.sub(rf"\b({keys}) = true", r"\1 = false", path.read_text()))
-        cluster.power_on()
+    if keys := [*arguments.disable, *disabled_keys]:
+        cluster.disable_features(*keys)
 
 
 def run_job(cluster: LocalCluster, task_count: int, program: str, *arguments: Argument) -> Figures:

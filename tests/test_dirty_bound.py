@@ -24,6 +24,7 @@ def get_limits(cluster: LocalCluster) -> list[int]:
 
 @pytest.mark.parametrize("writer_count, uses_calls", [(1, False), (NODE_COUNT, False), (2, True)])
 def test_no_node_exceeds_its_limit(slow_cluster: LocalCluster, writer_count: int, uses_calls: bool) -> None:
+    slow_cluster.disable_features("compression")
     page_counts = dict.fromkeys(range(writer_count), 6000 // writer_count)
     writers = Writers(slow_cluster, page_counts, is_single_pass=True, **({"calls": True} if uses_calls else {}))
     samples = sample_dirty_bytes(writers)

@@ -165,6 +165,14 @@ class LocalCluster:
         path.write_text("".join(f'{key} = "{rate}"\n' for key, rate in rates.items()) + "\n".join(lines) + "\n")
         os.kill(self.get_process_group(node), signal.SIGHUP)  # The node is the leader of its group.
 
+    def disable_features(self, *keys: str) -> None:
+        """Restarts the cluster with these Boolean keys of every node.toml set to false."""
+        self.run("down")
+        for path in self.directory.glob("node*/node.toml"):
+            for key in keys:
+                path.write_text(path.read_text().replace(f"{key} = true", f"{key} = false"))
+        self.power_on()
+
     def cut_power(self) -> None:
         self.kill_nodes(*self.list_started_nodes())
 

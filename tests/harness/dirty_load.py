@@ -99,7 +99,8 @@ class DirtySample:
 def sample_dirty_bytes(writers: Writers) -> list[DirtySample]:
     """Samples, until single-pass `writers` end, the bytes acknowledged to each minus those found on any disk.
 
-    The limit is the higher of the two that `floe status` reports before and after the sample.
+    The limit is the higher of the two that `floe status` reports before and after the sample. The cluster needs
+    `compression = false`: one zero page makes a stripe compressible, and its other pages are then not found.
     """
     cluster = writers.cluster
     statuses = [cluster.get_status()]
