@@ -139,10 +139,13 @@ Future<> PageStreamer::fetch_run(uint64_t job_id, PageRun run, Access access) {
       access_.prefetch({page, std::min({run.end() - page, region_page_count, kMaxRunPageCount})}, access);
     }
     if (!pages_.table[page].is_idle()) {
-      // The page is requested only once, since it may be unreadable or contended.
+      // The page is requested only once, since it may be unreadable or contended. An open read of the new process
+      // grants no ownership, so it is not that request.
+      const bool is_requested = access == Access::kRead || pages_.table[page].awaiting != Awaiting::kReadGrant;
       Promise<> change;
       Future<> changed = change.get_future();
-      pages_.waiters.wait(page++, [change = std::move(change)]() mutable { change.set(Ok{}); });
+      pages_.waiters.wait(page, [change = std::move(change)]() mutable { change.set(Ok{}); });
+      page += is_requested ? 1 : 0;
       co_await std::move(changed);
     } else if (blocked_time < kMaxBlockedTime) {
       blocked_time += kBlockedRetryDelay;
