@@ -123,8 +123,23 @@ def test_ocean_is_bit_identical_after_balancing(cluster):
     command = [get_program("floe-ocean"), f"--relief={data_directory}/etopo20.cdf", "--steps=1500"]
     command += [f"--winds={data_directory}/coads_climatology.cdf", f"--output={cluster.directory / 'ocean.nc'}"]
     cluster.create(2, cores_per_node=1)
-    with occupy_node_core(cluster, 1), occupy_node_core(cluster, 1), occupy_node_core(cluster, 1):
-        output = cluster.run("run", "--name", "ocean", "--tasks", 8, "--", *command).stdout
+    with contextlib.ExitStack() as competitors:
+        competitor_count = 0
+
+        def add_load_until_task_moves():
+            # Other programs may load node 0's core too, so node 1's load grows with the job's progress.
+            nonlocal competitor_count
+            job = cluster.get_job("ocean")
+            assert job["step_index"] < 1400, "no task has left node 1"
+            while competitor_count < 3 + job["step_index"] // 50:
+                competitors.enter_context(occupy_node_core(cluster, 1))
+                competitor_count += 1
+            return list_task_nodes(cluster, "ocean").count(0) > 4
+
+        cluster.run("run", "--name", "ocean", "--tasks", 8, "--background", "--", *command)
+        wait_until(add_load_until_task_moves, "node 1 gives up tasks")
+    cluster.run("wait", "ocean")
+    output = cluster.run("logs", "ocean").stdout
     assert "moving tasks" in cluster.format_logs(1000)
     reference = subprocess.run([*command, "--reference"], check=True, stdout=subprocess.PIPE, text=True).stdout
     assert re.search(r"sha256=\w+", output)[0] == re.search(r"sha256=\w+", reference)[0]
