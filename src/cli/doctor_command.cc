@@ -48,11 +48,10 @@ Finding check_kernel() {
 }
 
 Finding check_kernel_mode_faults() {
-  return {
-      "userfaultfd", Severity::kOk,
-      ipc::are_kernel_faults_permitted()
-          ? "kernel-mode faults are permitted, so buffered io_uring and AIO requests accept region pointers too"
-          : "synchronous I/O accepts region pointers; io_uring and AIO need Linux 6.6 and access to /dev/userfaultfd"};
+  return {"userfaultfd", Severity::kOk,
+          ipc::are_kernel_faults_permitted()
+              ? "kernel-mode faults are permitted, so buffered io_uring and AIO requests accept region pointers too"
+              : "synchronous I/O accepts region pointers; io_uring and AIO would need access to /dev/userfaultfd"};
 }
 
 Finding check_etcd() {

@@ -10,7 +10,6 @@
 
 #include "base/signal_blocker.h"
 #include "base/system_error.h"
-#include "client/bus_error.h"
 #include "client/task_suspension.h"
 #include "ipc/userfault.h"
 #include "wire/client.fbs.h"
@@ -69,11 +68,7 @@ void SpaceMapping::apply_discard_notices() {
   ipc::DiscardNotice notice;
   while (::recv(notice_socket_.get(), &notice, sizeof(notice), MSG_DONTWAIT) == sizeof(notice)) {
     if (notice.run.first < kSpacePageCount && notice.run.count <= kSpacePageCount - notice.run.first) {
-      if (notice.failed_thread_id == 0) {
-        drop_entries(notice.run);
-      } else if (!raise_bus_error(static_cast<pid_t>(notice.failed_thread_id), get_page_address(notice.run.first))) {
-        ipc::wake_threads(userfault_.get(), notice.run);
-      }
+      drop_entries(notice.run);
     }
   }
 }

@@ -23,8 +23,8 @@ constexpr std::array<Feature, 6> kRequiredFeatures{{{UFFD_FEATURE_THREAD_ID, "TH
                                                     {UFFD_FEATURE_MINOR_SHMEM, "MINOR_SHMEM"},
                                                     {UFFD_FEATURE_PAGEFAULT_FLAG_WP, "PAGEFAULT_FLAG_WP"},
                                                     {UFFD_FEATURE_WP_HUGETLBFS_SHMEM, "WP_HUGETLBFS_SHMEM"},
-                                                    {kUnpopulatedFeature, "WP_UNPOPULATED"}}};
-constexpr std::string_view kRequiredKernel = "Linux 6.4 or later with CONFIG_USERFAULTFD and CONFIG_PTE_MARKER_UFFD_WP";
+                                                    {kPoisonFeature, "POISON"}}};
+constexpr std::string_view kRequiredKernel = "Linux 6.6 or later with CONFIG_USERFAULTFD and CONFIG_PTE_MARKER_UFFD_WP";
 
 constexpr int kDescriptorFlags = O_CLOEXEC | O_NONBLOCK;
 
@@ -37,8 +37,8 @@ FileDescriptor create_kernel_mode_descriptor() {
   return userfault;
 }
 
-FileDescriptor create_descriptor(bool may_handle_kernel_faults) {
-  FileDescriptor userfault = may_handle_kernel_faults ? create_kernel_mode_descriptor() : FileDescriptor();
+FileDescriptor create_descriptor() {
+  FileDescriptor userfault = create_kernel_mode_descriptor();
   if (!userfault) {
     userfault.reset(static_cast<int>(::syscall(SYS_userfaultfd, kDescriptorFlags | UFFD_USER_MODE_ONLY)));
   }
@@ -47,7 +47,7 @@ FileDescriptor create_descriptor(bool may_handle_kernel_faults) {
 
 /// Enables `api.features`, and replaces them with all that the kernel has.
 Result<FileDescriptor> open_with_features(uffdio_api& api) {
-  FileDescriptor userfault = create_descriptor((api.features & kPoisonFeature) != 0);
+  FileDescriptor userfault = create_descriptor();
   if (!userfault || ::ioctl(userfault.get(), UFFDIO_API, &api) != 0) {
     return make_system_error("cannot open a userfaultfd (Floe needs {}, and no seccomp filter that denies the call)",
                              kRequiredKernel);
@@ -62,18 +62,14 @@ Result<FileDescriptor> open_userfault() {
   uffdio_api query{.api = UFFD_API};
   FLOE_RETURN_IF_ERROR(open_with_features(query));
   FLOE_RETURN_IF_ERROR(check_userfault_features(query.features));
-  uffdio_api api{.api = UFFD_API, .features = query.features & kPoisonFeature};
+  uffdio_api api{.api = UFFD_API};
   for (const Feature& feature : kRequiredFeatures) {
     api.features |= feature.bit;
   }
   return open_with_features(api);
 }
 
-bool are_kernel_faults_permitted() {
-  const FileDescriptor userfault = create_kernel_mode_descriptor();
-  uffdio_api query{.api = UFFD_API};
-  return userfault && ::ioctl(userfault.get(), UFFDIO_API, &query) == 0 && (query.features & kPoisonFeature) != 0;
-}
+bool are_kernel_faults_permitted() { return static_cast<bool>(create_kernel_mode_descriptor()); }
 
 Result<> check_userfault_features(uint64_t available) {
   std::vector<std::string_view> missing_names;

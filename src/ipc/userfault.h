@@ -9,10 +9,8 @@
 
 namespace floe::ipc {
 
-/// UFFD_FEATURE_POISON, which headers before Linux 6.6 lack. Without it, a client raises SIGBUS itself.
+/// UFFD_FEATURE_POISON, which headers before Linux 6.6 lack. It implies UFFDIO_CONTINUE_MODE_WP, of Linux 6.4.
 inline constexpr uint64_t kPoisonFeature = uint64_t{1} << 14;
-/// UFFD_FEATURE_WP_UNPOPULATED. Linux 6.4 added it with UFFDIO_CONTINUE_MODE_WP, which has no feature bit of its own.
-inline constexpr uint64_t kUnpopulatedFeature = uint64_t{1} << 13;
 
 inline constexpr PageRun kAllPages{0, kSpacePageCount};
 
@@ -20,14 +18,10 @@ inline constexpr PageRun kAllPages{0, kSpacePageCount};
 /// That clears poison and frees page tables. It is safe at any time: the next fault restores a dropped entry.
 struct DiscardNotice {
   PageRun run;
-  /// If not 0, nothing is dropped: the kernel cannot poison `run`, and this thread, which is blocked on it, gets
-  /// SIGBUS.
-  uint64_t failed_thread_id = 0;
 };
 
 /// Returns a non-blocking, close-on-exec userfaultfd with the features that Floe needs, or an error that names what
-/// the kernel lacks. It also handles faults in system calls if this process is permitted to, and the kernel can poison
-/// a page: no signal ends such a fault.
+/// the kernel lacks. It also handles faults in system calls if this process is permitted to.
 Result<FileDescriptor> open_userfault();
 
 /// Whether the userfaultfd of `open_userfault` handles faults in system calls.

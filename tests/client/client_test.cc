@@ -326,9 +326,8 @@ TEST_F(ClientTest, ClientThatNeverReadsIsPaused) {
 }
 
 TEST(UserfaultTest, OldKernelErrorNamesFeatureAndVersion) {
-  EXPECT_TRUE(ipc::check_userfault_features(~ipc::kPoisonFeature));
-  EXPECT_THAT(ipc::check_userfault_features(~ipc::kUnpopulatedFeature).error().message,
-              HasSubstr("lacks WP_UNPOPULATED: Floe needs Linux 6.4"));
+  EXPECT_THAT(ipc::check_userfault_features(~ipc::kPoisonFeature).error().message,
+              HasSubstr("lacks POISON: Floe needs Linux 6.6"));
 }
 
 }  // namespace

@@ -86,12 +86,12 @@ void ClientPageTable::write_protect(PageRun run) {
   }
 }
 
-void ClientPageTable::restore(PageIndex page, uint64_t thread_id) {
+void ClientPageTable::restore(PageIndex page) {
   const PageRun rest_of_chunk{page, get_chunk_end(page) - page};
   if (writable_.contains(page)) {
-    install_entries(writable_.find_runs(rest_of_chunk).front(), Access::kWrite, thread_id);
+    install_entries(writable_.find_runs(rest_of_chunk).front(), Access::kWrite);
   } else {
-    install_entries(writable_.find_gaps(mapped_.find_runs(rest_of_chunk).front()).front(), Access::kRead, thread_id);
+    install_entries(writable_.find_gaps(mapped_.find_runs(rest_of_chunk).front()).front(), Access::kRead);
   }
 }
 
@@ -122,7 +122,7 @@ void ClientPageTable::end_unmap() {
   }
 }
 
-void ClientPageTable::poison(PageIndex page, uint64_t thread_id) {
+void ClientPageTable::poison(PageIndex page) {
   const PageRun run{page, 1};
   // Poison with no notice would be permanent. While the client's queue is full, the thread faults again instead.
   if (can_send_notice()) {
@@ -130,8 +130,6 @@ void ClientPageTable::poison(PageIndex page, uint64_t thread_id) {
     PoisonArguments arguments{.range = ipc::get_address_range(run)};
     if (::ioctl(userfault_.native_handle(), kPoisonRequest, &arguments) == 0) {
       send_notice(run);
-    } else if (errno == EINVAL && thread_id != 0) {  // The kernel lacks UFFDIO_POISON. The client wakes the thread.
-      return send_notice(run, thread_id);
     }
   }
   wake(run);
@@ -147,7 +145,7 @@ void ClientPageTable::retire() {
   wake(ipc::kAllPages);
 }
 
-void ClientPageTable::install_entries(PageRun run, Access access, uint64_t thread_id) {
+void ClientPageTable::install_entries(PageRun run, Access access) {
   unmapping_.erase(run);
   // One call may not span two of the kernel's virtual memory areas, and mbind, madvise, mlock and mprotect split the
   // client's mapping into several. The length is halved at each ENOENT, and doubled at each success.
@@ -161,7 +159,6 @@ void ClientPageTable::install_entries(PageRun run, Access access, uint64_t threa
       const uint64_t installed_count = static_cast<uint64_t>(arguments.mapped) / kPageSize;
       run = {run.first + installed_count, run.count - installed_count};
       max_page_count = 2 * part.count;
-      thread_id = 0;
     } else if (!lease_.is_valid()) {
       return;  // The renewal of a lease wakes every thread.
     } else if (error_number == ENOENT && part.count > 1) {
@@ -170,7 +167,7 @@ void ClientPageTable::install_entries(PageRun run, Access access, uint64_t threa
       if (error_number == EFAULT) {
         spdlog::error("a client has removed the frame of page {} with MADV_REMOVE: client {} cannot access it",
                       run.first, client_);
-        poison(run.first, thread_id);
+        poison(run.first);
       }
       // Otherwise the entry exists, the client is exiting or has unmapped the page, or the kernel is short of memory.
       // A thread that still needs a page faults again, and `restore` starts at that page.
@@ -212,8 +209,8 @@ bool ClientPageTable::can_send_notice() const {
   return ::poll(&entry, 1, 0) == 1 && entry.revents == POLLOUT;
 }
 
-void ClientPageTable::send_notice(PageRun run, uint64_t failed_thread_id) {
-  const ipc::DiscardNotice notice{run, failed_thread_id};
+void ClientPageTable::send_notice(PageRun run) {
+  const ipc::DiscardNotice notice{run};
   ::send(notice_socket_.get(), &notice, sizeof(notice), MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 

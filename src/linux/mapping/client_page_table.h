@@ -34,7 +34,7 @@ class ClientPageTable {
   void write_protect(PageRun run);
   /// Installs the entry of an allowed `page`, and of those after it, again if they were dropped, and wakes the threads
   /// blocked on it.
-  void restore(PageIndex page, uint64_t thread_id);
+  void restore(PageIndex page);
   /// Records that a hole punch has removed the entries of `run`.
   void record_unmap(PageRun run);
   /// Between these two calls the client drops its entries of `run`. The second records the removal of those that were
@@ -42,22 +42,20 @@ class ClientPageTable {
   void begin_unmap(PageRun run);
   void end_unmap();
   /// Makes accesses to `page`, which has no entry, raise SIGBUS until the client has discarded the entry.
-  /// On a kernel without UFFDIO_POISON, only the access of `thread_id` does, unless that is 0.
-  void poison(PageIndex page, uint64_t thread_id);
+  void poison(PageIndex page);
   void wake(PageRun run);
   /// Records that the client's memfd was truncated, and wakes all its threads.
   void retire();
 
  private:
   /// Stops at the first entry that exists or cannot be installed. Poisons that entry if its frame has been removed.
-  /// `thread_id`, unless it is 0, is blocked on the first page.
-  void install_entries(PageRun run, Access access, uint64_t thread_id = 0);
+  void install_entries(PageRun run, Access access);
   void change_protection(PageRun run, uint64_t mode);
   /// Unprotecting is what removes the marker that a write-protected entry leaves behind. `run` is not mapped.
   void clear_markers(PageRun run) { change_protection(run, 0); }
   void reclaim_empty_chunks();
   bool can_send_notice() const;
-  void send_notice(PageRun run, uint64_t failed_thread_id = 0);
+  void send_notice(PageRun run);
 
   const MappingLease& lease_;
   ClientId client_;

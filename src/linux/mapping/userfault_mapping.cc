@@ -146,7 +146,7 @@ void UserfaultMapping::fail(const PageFault& fault) {
     unmap_page(fault.page);  // The kernel poisons only an empty entry.
     page_table->record_unmap({fault.page, 1});
   }
-  page_table->poison(fault.page, fault.thread_id);
+  page_table->poison(fault.page);
 }
 
 Result<ipc::Descriptors> UserfaultMapping::share_frames(Generation generation) const {
@@ -217,7 +217,7 @@ void UserfaultMapping::handle_fault(const PageFault& fault) {
   if (page_table.is_retired()) {
     page_table.wake({fault.page, 1});  // The fault raced with `reset`. Its retry raises SIGBUS.
   } else if (page_table.allows(fault.page, fault.access)) {
-    page_table.restore(fault.page, fault.thread_id);
+    page_table.restore(fault.page);
   } else if (fault_handler_) {
     fault_handler_(fault);
   }
