@@ -111,10 +111,28 @@ With 4c3cf0e and claims, and floe-ocean refined 7 times, one run each:
 | Detach of two adjacent machines with 1.9 GB each | The job stalled 11.7 s. A link of 340 MB/s needs 5.6 s. |
 | Two freezes of 12.6 GB from `floe-workload fill`, disks also capped at 250 operations a second | 8.6 s each; predicted 15.9 s |
 
+## 64 machines, and 1 TB on 256
+
+[performance.md](../docs/performance.md#separate-machines) has the results. The 64 machines ran 2cff714, the 56 ran 47ef282, and the 256 ran
+dde81c7 with the two fixes below. Three freezes of each version were run on the 64, but the output of one new and two old ones was lost.
+
+The first attempt at 1 TB failed in its initialization, for two reasons that no smaller run had shown.
+
+- **About a third of the nodes measured their links at under 6 MB/s.** The probe stopped at the first transfer that took 100 ms, which a
+  slow peer's latency can cause by itself. Those nodes got 130 to 220 MB of credit, writers stalled for 272 s in all, and the prediction
+  was up to 2,290 s. The probe now goes on while the rate grows with the size. The stalls fell to 1.3 s and the prediction to 163 s at most.
+- **Six nodes aborted on an empty stripe.** Writeback compared the clock with the time of the last stall twice, once to decide that it
+  had work and once to choose the pages. A timer now ends that state between callbacks. This cause comes from reading the code: the fix has
+  no test, and the second run had few stalls.
+
+The simulator's clock stands still inside a callback, so it cannot find the second kind of fault. The same blind spot hid a silence of a
+few nanoseconds that failed every compaction in GCC builds (f588f74). It should advance its clock at each reading.
+
+The leader did not change after the power-on of the 256 machines.
+
 ## Open
 
-- The prediction was 277 s for the first freeze, which took 17 s. It exceeded the deadline while the dirty limits were far from reached.
-- The first start took 51 s, and a power-on 16 to 22 s. After each of the two power-ons, node 1 was elected in place of the first leader. The
-  cause is not known, since node 0's log was not kept.
-- The slow read of a sparse region (10 to 12 s for 64 MiB) and the slow rebuild (39 s for 390 MB) are explained and
-  changed in [detach.md](detach.md), but were not measured again on separate machines.
+- The prediction of a first freeze is 1.4 to 3.4 times the real time. The start-up probes of all links at once are the probable cause.
+- With 250 operations a second, a freeze takes 1.2 to 1.7 times the roofline. Larger batches gained most of the rest; it is not profiled.
+- The first step after the restore of 1 TB took about 150 s, 87 s of it beside the rebuild.
+- A freeze that restarts after a drop reports only its last attempt's `flushed_bytes`, which was 0.

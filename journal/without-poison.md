@@ -8,4 +8,6 @@
 - The client's watchdog sends SIGBUS to the blocked thread. No signal ends a fault inside a system call, so such kernels get a
   user-mode userfaultfd, which libfloe already supports.
 
-It is tested with the feature masked by a preloaded `ioctl`, and has not run on RHEL.
+**Reverted.** The design is 182c008. With the feature masked by a preloaded `ioctl`, its test passed with Clang, but in 5 of 5 runs of
+the GCC Release build it failed or did not end within 25 s. The probable cause is that one fault can be reported twice: the second
+notice finds the thread in its SIGBUS handler, where the signal is blocked, and ends the process. Floe still needs `UFFDIO_POISON`.
