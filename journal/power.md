@@ -3,7 +3,7 @@
 ## Problem
 An outage comes when nobody is present. The reaction must start within a second, survive the loss of the leader and of
 the UPS server, and undo itself, without ever undoing what an operator did. These choices were reasoned, not compared by
-benchmark; docs/performance.md has the figures of the result.
+benchmark; earlier-figures.md has the figures of the result.
 
 ## Who decides
 | Option | Verdict |

@@ -23,7 +23,7 @@ are from a machine with a load average of 50 to 200, where memory-bound code run
 | The same, with the small blocks | Import, export | 1.01, 1.43 GB/s | 1.05, 1.48 |
 | A socket buffer of 1 MiB, with 2 MiB blocks | Import, export | 0.86, 0.90 GB/s | 0.75, 0.90: no gain |
 
-The final alternating runs (docs/performance.md) did not confirm two of these: the miss's p50 and the rate of a 256 MiB
+The final alternating runs (earlier-figures.md) did not confirm two of these: the miss's p50 and the rate of a 256 MiB
 import are within the range of the old code. That range (116 to 148 us) also puts the 153 above in doubt.
 
 The socket buffer stays only because the small blocks were measured with it. Blocks of 256 KiB were slower again (0.73 and
@@ -152,7 +152,7 @@ did not improve, and its plain p99.9 was worse (15-20 ms, against 12-15).
 
 ## Open
 - The final code has no run on an idle machine: those runs met a contended host, and timed out. The idle figures of scans and
-  imports in docs/performance.md are from variants that differ from it only in how new frames are zeroed or first allocated,
+  imports in earlier-figures.md are from variants that differ from it only in how new frames are zeroed or first allocated,
   and in the prefetch of short or writing scans. Its other idle figures predate the parallel stages.
 - A miss, as above. A strided scan pays a request and a grant for each page.
 - `floe_read` fetches 8 MiB, sends it and copies it, one after the other.

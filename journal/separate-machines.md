@@ -8,7 +8,7 @@ had also never run with host names, a network delay, or a disk limit that it doe
 ## Procedure
 
 16 one-core virtual machines ran the output of `floe init`, with only `disk_directory` changed. The hardware and the
-figures are in [performance.md](../docs/performance.md#separate-machines). Each round took about 10 s:
+figures are in [earlier-figures.md](earlier-figures.md#separate-machines). Each round took about 10 s:
 
 1. Start every node, and wait for `running`.
 2. Each machine checks the restored cut. It must be the last that was reported `completed`, unless a later one was in

@@ -1,0 +1,390 @@
+# Earlier figures
+
+This was docs/performance.md at f58a96d.
+
+Rows marked † are from an otherwise idle 32-core AMD EPYC virtual machine. Rows marked ‡ are too, but other virtual machines
+contended for its host's cores during the first of their three runs, which was the slowest.
+
+## Language bindings
+
+`PYTHONPATH=tests /usr/bin/python3 bench/bindings/run.py`: one task on one node, where a binding's share of a call is
+largest. Microseconds, median (worst) of five alternating runs, on 32 shared cores at a load average of 200; differences
+under a factor of about 1.8 are noise.
+
+| | C | C++ | Fortran | Python |
+|---|---|---|---|---|
+| Empty step | 47 (65) | 26 (39) | 30 (40) | 30 (68) |
+| `should_yield` | 0.005 (0.006) | 0.005 (0.006) | 0.007 (0.008) | 0.075 (0.088) |
+| `allreduce`, 1 value | 32 (39) | 29 (45) | 27 (30) | 28 (30) |
+| `allreduce`, 8 MiB | 16,300 (19,900) | 17,500 (19,600) | 16,800 (19,100) | 13,900 (17,600) |
+| `read`, 8 bytes | 23 (29) | 24 (46) | 20 (30) | 25 (27) |
+| `read`, 64 MiB | 66,300 (77,100) | 44,800 (58,100) | 49,600 (51,900) | 52,600 (75,000) |
+| Add 1 to 64 MiB in place | 2,560 (4,030) | 2,540 (3,950) | 2,640 (3,530) | 3,630 (4,170) |
+
+## Freeze time and the dirty bound
+
+Real processes with throttled disks and links, `--directory /dev/shm`, on 32 cores that other work kept at a load average of 50 to 200.
+
+`bench/freeze.py`: 64 nodes, 3 MB/s disks, 25 MB/s links, 320 MiB dirty on 4 nodes. Three freezes took 3.68 to 3.75 s from the
+alarm: at most 1.09 times the roofline, and 7.9 times as fast as those 4 disks alone. The prediction was 4.3 to 4.5 s.
+Every byte was restored after a power cut and the loss of two of those disks.
+
+`bench/dirty_bound.py MEASUREMENT`: 12 nodes and a deadline of 2 s. Triples are for writers on one node, on Zipf-chosen nodes
+and on all nodes.
+
+| Measurement | 3 MB/s disks, 25 MB/s links | `--disk-rate 6 --network-rate 5` |
+|---|---|---|
+| `count`: highest dirty bytes over the limit, counted from the disks' files | 0.97, 1.00, 1.00 | 0.99, 0.99, 1.03 |
+| `freezes --freezes 102`, twice: in time and restored exactly; slowest | 204; 1.54 s | 204; 1.13 s |
+| Once with `--slow disk` | 102; 1.30 s | 102; 1.00 s |
+| Once with `--slow link` | 102; 1.20 s | 102; 1.13 s |
+| `fit`: speed relative to no bound; disk writes | 99.1%; none | 101%; none |
+| `overflow`: speed relative to the roofline | 100%, 98%, 97% | 99%, 87%, 90% |
+| `overflow`: 90% of the stalled time is in stalls of at most | 4, 5, 12 ms | 4, 4, 5 ms |
+| `overflow`: longest stall | 39, 231, 295 ms | 35, 231, 200 ms |
+
+The cause of the 1.03 was not recorded. A limit that falls after a slowdown gives such a sample. Two further runs gave 0.99 and
+1.00, with a `dirty_overrun_bytes` of 0.
+
+The predicted freeze time over the real one, with no fault, each cluster on an otherwise idle 8-core virtual machine. The target of
+a median of at most 1.3 is met. **The target of none below 1 is missed**, once in 659 freezes.
+
+| `bench/dirty_bound.py freezes` | Freezes | Median | Lowest | Below 1 |
+|---|---|---|---|---|
+| Defaults | 204 | 1.26 | 0.97 | 1 |
+| `--disk-rate 6 --network-rate 5` | 204 | 1.27 | 1.10 | 0 |
+| `--deadline 5` | 128 | 1.22 | 1.11 | 0 |
+| `--deadline 5 --disk-rate 6 --network-rate 5` | 123 | 1.20 | 1.10 | 0 |
+
+That freeze took 1.09 s, and the next slowest of its row 0.90 s. On the loaded machine 9 of 816 were below 1, the lowest at 0.72, and
+8 of them were within 3 s of a scheduling delay of 26 to 117 ms.
+
+The first freeze of a large cluster, one run each:
+
+| Command, with `--nodes 256` | Real | Predicted | Ratio |
+|---|---|---|---|
+| `bench/freeze.py --dirty 1144` | 12.47 s | 15.32 s | 1.23 |
+| `bench/freeze.py --dirty 1144 --skew even` | 2.28 s | 2.94 s | 1.29 |
+| `bench/ocean_freeze.py` | 1.26 s | 1.79 s | 1.42 |
+| `bench/freeze.py --dirty 2000 --hot-nodes 1 --disk-rate 0 --network-rate 0` | 4.07 s | 3.76 s | 0.92 |
+
+With no limiter the processors bound the flush, so the last ratio varies with the machine's other load.
+
+## Checkpoints and paging
+
+Measured on a shared 32-core virtual machine at a load average of 120 to 200, with the disks on tmpfs. Each run checks
+that every cut is one instant in real time across all writers. Sizes are the median resident size of the largest process.
+
+| `bench/checkpoints.py --directory /dev/shm` | Checkpoints | Median time | Mean disk use | Node | etcd |
+|---|---|---|---|---|---|
+| `--nodes 6`; the region fills during the first row | 1 to 40 | 0.065 s | 158 MiB | 34 MiB | 39 MiB |
+| | 41 to 80 | 0.088 s | 221 MiB | 39 MiB | 42 MiB |
+| | 161 to 200 | 0.093 s | 202 MiB | 37 MiB | 45 MiB |
+| `--nodes 3 --size 4 --rate 1000 --checkpoints 3000` | 1 to 600 | 0.051 s | 98 MiB | 36 MiB | 41 MiB |
+| | 1,201 to 1,800 | 0.024 s | 94 MiB | 35 MiB | 44 MiB |
+| | 2,401 to 3,000 | 0.035 s | 97 MiB | 33 MiB | 43 MiB |
+
+etcd gains about 15 MiB over 650 such checkpoints on 6 nodes, and loses them when the leader replaces the ensemble.
+
+The longest write took 0.17 s. With `--memory 16MiB`, a node that pages 64 MiB peaks at 36 MiB beyond its frames, and at
+60 MiB during an export; `tests/test_capacity.py` enforces 80 MiB.
+
+## Detach
+
+`bench/detach.py --directory /dev/shm`, three runs unless stated, on a 32-core machine at a load average of 90 to 160. The
+roofline is the longest that a leaving node's link or disk, or the disks that stay together, must be busy. The target is
+1.5x. Four clients on nodes that stay write shared Zipf pages throughout. The bytes sent and stored were at most 1.07x the
+minimum up to 256 nodes, and 1.11x at 1,000.
+
+| Options | Case | Time | Of the roofline | Write latency: p99, longest |
+|---|---|---|---|---|
+| none | 4 of 32 nodes, 256 MiB dirty; 3 MB/s disks, 25 MB/s links | 4.73-4.79 s | 1.15-1.16x | 5 ms, 55 ms |
+| `--nodes 24 --controllers --leaving 5 --dirty 128` | All controllers and the leader | 3.85-4.08 s | 1.20-1.27x | 10 ms, 84 ms |
+| `--nodes 16 --leaving 2 --dirty 1 --stored 128` | Almost only fragments | 3.68-3.77 s | 0.99-1.01x | 7 ms, 29 ms |
+| `--nodes 16 --battery --leaving 1 --disk-rate 150 --network-rate 125 --stored 0` | A battery node, 256 MiB dirty | 2.37-2.38 s | 1.10-1.11x | 5 ms, 27 ms |
+| `--nodes 256 --controllers --leaving 30 --dirty 1500 --stored 256` | 256 processes on 32 cores; six runs at a load average of 28 to 74 | 4.21-4.64 s | 1.40-1.52x (missed in three, by at most 2%) | 38 ms, 414 ms |
+| The same with `--nodes 1000` | 1,000 processes on 32 cores | 6.20, 6.33, 10.7 s | 2.9, 2.9, 4.9x (missed) | 31 ms, 3.1 s |
+
+The 1,000 nodes used 97 s of CPU time
+in each of the two faster runs. That is 3.0 s of all 32 cores, and already 1.4x the roofline.
+
+`tests/long/detach_under_load.py` runs floe-ocean and recorded clients, kills and wipes each node as it is reported, and checks the
+history and the digest. Rates are unlimited, and the load average was about 30.
+
+| Arguments | Result |
+|---|---|
+| `waves --nodes 256 --leaving 30 --tasks 16 --steps 1500` | Three overlapping waves, with every controller and 99% of the dirty pages, took 1.2, 1.8 and 1.6 s. |
+| The same with `--disk-size 16MiB --mebibytes 36` | 12 nodes left within 3.2 s and 18 were refused. floe-ocean finished. The freeze completed only after several sweeps, in under 90 s. |
+| `replace --tasks 16 --steps 8000` | All 16 nodes were replaced in 15 s; a detach took about 0.5 s. |
+
+## Reading back after a restore
+
+`bench/freeze.py --directory /dev/shm --runs 1` wipes two disks, powers on, and times one new process on each writing node
+that checks every byte, while the rebuild runs. The processes are executed together, by shells that were forked beforehand. The
+roofline is that of the remaining 3 MB/s disks, or of the busiest 25 MB/s link; the target is 1.25 times. `bench/freeze_table.py`
+prints this table too. The unmarked rows list every run, on 32 cores at a load average of 40 to 135. The marked row is the worst
+of five, and precedes the holders' [read queues](../docs/internals/store.md#reads).
+
+| Options | Time | Of the roofline |
+|---|---|---|
+| `--nodes 64 --dirty 286 --hot-nodes 4` | 3.75 s | 1.19 |
+| `--nodes 64 --dirty 286 --skew even` | 2.03 s | 1.26 (missed) |
+| `--nodes 64 --dirty 286 --skew scattered` | 1.66 s | 1.16 |
+| `--nodes 256 --dirty 1144 --hot-nodes 1` † | 49.5 s | 1.04 |
+| `--nodes 256 --dirty 1144 --hot-nodes 4` | 12.97, 13.10, 13.13 s | 1.06, 1.07, 1.06 |
+| `--nodes 256 --dirty 1144 --skew zipf` | 9.15, 9.01 s | 1.14, 1.12 |
+| `--nodes 256 --dirty 1144 --skew even` | 2.01, 2.02, 2.02 s | 1.28, 1.29, 1.29 (missed) |
+| `--nodes 256 --dirty 1144 --skew scattered` | 2.01, 2.04, 2.10 s | 1.45, 1.47, 1.51 (missed) |
+
+The scattered case is limited by the
+processors: it also reads 3.5 GiB of untouched pages from their homes, and takes 40 to 54 core-seconds.
+
+## Recovery from a failure
+
+`bench/recovery.py --runs 3`: floe-ocean on 64 nodes with a node timeout of 5 s, on an idle 8-core virtual machine. The time is from
+SIGKILL of one machine until the model has passed the step of the last cut.
+
+| Killed | Beyond the node timeout |
+|---|---|
+| The leader | 2.9 s, 2.7 s, 2.9 s |
+| Another node | 1.9 s, 1.8 s, 2.0 s |
+
+## Power signals
+
+`bench/power_signals.py`, on one 32-core virtual machine with a load average above 200 from other work, with disks on
+tmpfs and no rate limits. The outages come from Debian's NUT server, and are timed from the last query that did not
+show them. The data is verified after each case.
+
+| Case | Median | Worst |
+|---|---|---|
+| 16 nodes, 5 outages: the leader starts the freeze | 15 ms | 21 ms |
+| The same, with 4 MiB dirty: `floe wait-safe` succeeds on every node | 235 ms | 284 ms |
+| 30 battery nodes of 38, with 4 MiB dirty each, run low together: all are detached (one run) | 0.83 s | |
+
+## Separate machines
+
+16 one-core virtual machines, configured by `floe init --node-timeout 10s --checkpoint-interval off`. Their links are tunnels
+with a round trip of about 2 ms and a speed that varies. The host capped each disk at 30 MiB/s and 400 operations a second, and
+dropped unsynced writes at each power loss. The load was floe-ocean on `etopo60.cdf` and one `floe-workload dirty` on each machine.
+The repository has no command for this run; [the journal](separate-machines.md) gives the procedure.
+
+| Fault | Runs | Result |
+|---|---|---|
+| Power loss on all machines as a freeze reports `completed` | 18 | That cut was restored, with every acknowledged write. |
+| Power loss at a random time after the start of a freeze or checkpoint | 24 | The last completed cut was restored: the previous one 22 times, the new one twice. |
+| 3 machines, the leader among them, partitioned for 5 s | 1 | A new leader, and no rollback |
+| 2 machines, the leader among them, partitioned for 19 s | 1 | A freeze reported `failed` by its deadline. `degraded`, then `running` with no write lost. |
+| 2 machines detached; freeze and power loss; those and 2 more destroyed | 1 | Every byte was restored. |
+
+| Time | |
+|---|---|
+| Freeze of 119 to 160 MB, up to 67 MB of it on one machine; 13 runs | 0.83 to 1.36 s |
+| From the start of the nodes after a power loss until `running` | 1.2 to 2.1 s |
+| The same with 2 machines destroyed and no `--without` | 20 s |
+| Detach of 2 machines under load | 1.6 s |
+
+256 virtual machines with the defaults of `floe init`, no checkpoints, and disks capped at 150 MB/s: 252 with one core, and 4 with
+six. Plain TCP sent 50 to 269 MB/s (median 88) from all at once, and 616 to 732 MB/s from the large four. The tunnels take
+much of a small machine's core. The roofline is that of the slowest link. Each row is one run, and every byte was verified.
+
+| Step | Time | Roofline | Predicted |
+|---|---|---|---|
+| Freeze of 60 GB, even | 17.1 s | 4.7 s | 277 s |
+| Power loss on all: until `running` | 22 s | | |
+| Freeze of 60 GB on the 4 large machines, of which 54 GB were still dirty | 32.4 s | 24.4 s | 86 s |
+| Power loss on all, 2 machines destroyed, no `--without`: until `running` | 59 s, with the node timeout of 30 s | | |
+| Reading 15 GB back on each large machine, during the rebuild | 95 to 122 s | | |
+| 30 machines detach at once, with 7 GB dirty and 19 GB of fragments | 28 s | | |
+
+The first prediction came from the start-up probes alone, and exceeded the deadline. The 16 machines ran version 0.1.0.
+
+## Freezes on 256 and 1,000 nodes
+
+`PYTHONPATH=tests bench/freeze_table.py RESULTS --runs 5 --plot docs/freeze-skew.svg` runs every case below and prints these
+tables, with the worst run of each. `--cases` selects some, and a second call resumes. It needs 40 GB of memory.
+
+One process a node on one 32-core virtual machine, with TLS, and 3 MB/s disks on tmpfs and 25 MB/s links unless stated. Times are
+taken from outside. Each freeze is followed by a power cut, the loss of two disks and a check of every byte, or of floe-ocean's
+digest. Compilers at idle priority kept all cores busy during the runs of the unmarked rows.
+
+| Command | Runs | Dirty | Worst | Over the roofline | Target | Own disks only | Restart |
+|---|---|---|---|---|---|---|---|
+| `freeze.py --nodes 256 --dirty 1144 --hot-nodes 1` † | 5 | 1,131 to 1,144 MiB | 48.31 s | 1.01 | 55.18 s | 407.9 s | 6.9 s |
+| `freeze.py --nodes 256 --dirty 1144 --hot-nodes 4` † | 5 | 1,144 MiB | 12.42 s | 1.02 | 13.99 s | 103.5 s | 4.2 s |
+| `freeze.py --nodes 256 --dirty 1144 --hot-nodes 16` | 1 | 1,144 MiB | 3.30 s | 1.10 | 3.45 s | 25.5 s | 4.4 s |
+| `freeze.py --nodes 256 --dirty 1144 --hot-nodes 64` | 1 | 1,144 MiB | 2.29 s | 1.17 | 2.74 s | 6.4 s | 4.3 s |
+| `freeze.py --nodes 256 --dirty 1144 --skew zipf` † | 5 | 1,144 MiB | 8.42 s | 1.05 | 9.19 s | 67.9 s | 3.3 s |
+| `freeze.py --nodes 256 --dirty 1144 --skew even` † | 5 | 1,144 MiB | 2.25 s | 1.15 | 2.74 s | 1.8 s | 2.9 s |
+| `freeze.py --nodes 256 --dirty 1144 --skew scattered` † | 5 | 1,012 MiB | 1.96 s | 1.14 | 2.46 s | 1.4 s | 2.9 s |
+| `freeze.py --nodes 256 --dirty 1144 --skew even --clean 11440` | 1 | 1,144 MiB | 2.22 s | 1.14 | 2.74 s | 1.8 s | 4.6 s |
+| `freeze.py --nodes 256 --dirty 11440 --skew even` | 1 | 11,440 MiB | 20.03 s | 1.03 | 24.71 s | 16.0 s | 4.0 s |
+| `freeze.py --nodes 256 --dirty 1144 --skew even --slow-disk` † | 5 | 1,144 MiB | 2.69 s | 1.38 | 2.81 s | 1.8 s | 2.9 s |
+| `freeze.py --nodes 256 --dirty 1144 --skew zipf --slow-disk` | 1 | 1,144 MiB | 9.23 s | 1.18 | 10.46 s | 67.1 s | 5.1 s |
+| `freeze.py --nodes 256 --dirty 4096 --hot-nodes 1 --disk-rate 0 --network-rate 0` † | 2 | 4,096 MiB | 3.21 s |  | 3.44 s |  | 4.2 s |
+| The same on a contended host; only part of the 4,096 MiB was still dirty at the alarm | 1 | 325 MiB | 1.02 s |  | 0.27 s (missed) |  | 28.4 s (missed) |
+| `freeze.py --nodes 1000 --dirty 1144 --hot-nodes 4` | 1 | 1,144 MiB | 12.54 s | 1.03 | 15.20 s | 103.6 s | 16.8 s |
+| `freeze.py --nodes 64 --dirty 286 --skew zipf` | 1 | 286 MiB | 3.01 s | 1.19 |  | 21.6 s | 2.1 s |
+| `freeze.py --nodes 16 --dirty 143 --skew zipf` | 1 | 143 MiB | 4.05 s | 1.04 |  | 15.1 s | 1.6 s |
+| `freeze.py --nodes 64 --dirty 143 --skew zipf --disk-rate 6 --network-rate 5` | 1 | 143 MiB | 6.53 s | 1.03 |  | 5.3 s | 4.3 s |
+| `freeze.py --nodes 64 --dirty 572 --skew even --disk-rate 6 --network-rate 5` | 1 | 572 MiB | 2.34 s | 1.20 |  | 1.6 s | 2.8 s |
+| `ocean_freeze.py --nodes 256` ‡ | 3 | 575 MiB | 1.60 s | 1.63 | 1.30 s (missed) |  | 8.3 s |
+| `ocean_freeze.py --nodes 1000 --tasks 1000 --relief etopo20.cdf` | 1 | 39 MiB | 0.57 s | 33.90 |  |  | 25.9 s |
+
+"Own disks only" scales a 12 MB flush of a one-node cluster, measured in the same run, to the hottest node's bytes. "Restart" is
+`floe up`, and for floe-ocean its first step as well; its target is 10 s at 256 nodes. `--clean` adds saved pages, in MiB.
+The last two ocean freezes at 256 nodes took 1.23 and 1.25 s, just within their targets. The plot shows single runs under load.
+
+![Freeze time against skew](../docs/freeze-skew.svg)
+
+| `scale.py` | `--nodes 256` ‡ | `--nodes 1000` |
+|---|---|---|
+| Runs | 3 | 1 |
+| `floe up`, s | 4.58 | 14.6 |
+| `floe up` after a power cut, s | 3.92 | 17.3 |
+| Idle cores in all, etcd included | 0.95 | 0.896 |
+| A node's proportional memory (PSS) when idle: mean, MiB | 3.34 | 3.49 |
+| The highest but the leader's, MiB | 8.24 | 4.55 |
+| The leader's, MiB | 9.95 | 27.7 |
+| The highest of the five etcd members, MiB | 21.1 | 19.5 |
+| A node's median RSS, which includes shared libraries, MiB | 19.4 | 20.8 |
+| Empty freeze, worst of 5 in each run, ms | 164, 81, 72 | 286 |
+| Longest stall of 64 writers in 5 checkpoints, ms | 102, 60, 45 | 115 |
+| A job of 10 steps with a task on every node, s | 1.06 | 3.28 |
+| A sparse region that is restored, TiB | 2 | 7.81 |
+
+The targets are 30 s for `floe up`, 2 idle cores and 16 MiB a node at 1,000 nodes; 100 ms for an empty freeze at 256 nodes and
+500 ms at 1,000; and a p99 stall of 50 ms at 256. The leader misses the 16 MiB, since it has a TLS link to every node. At 256
+nodes, the empty freeze missed its target in the first run, and the longest stall, which bounds the p99, was over 50 ms in two.
+`scale.py` also reports the p99, over each writer's stall in each checkpoint. It was 116 ms in one run at a load average over 100.
+
+Metadata, on 16 nodes with 150 MB/s disks and an 8 GiB region unless stated. The target is 1% in memory and on disk.
+Interleaved pages miss it in memory, with 1.11% on 8 GiB. On 2 GiB each node's heap grows by 1.8 MiB, of which 1.0 MiB is allocated
+and the rest is fragmentation. A cut rewrites the manifests of clean pages: that is the last row.
+
+| `metadata.py` | `--layout dense` | `--layout scattered` | `--layout interleaved --size 2048` |
+|---|---|---|---|
+| Runs | 1 | 1 | 1 |
+| The nodes' heaps, % of the region | 0.315 | 0.772 | 1.39 (missed) |
+| The kernel's page tables for the nodes, % | 0.0139 | 0.0139 | 0.0278 |
+| Headers, checksums and manifests of the first cut, % | 0.155 | 0.107 | 0.196 |
+| Written by a cut with nothing dirty, % | 0.00607 | 0.0941 | 0.177 |
+
+**Calculated, not measured:** the roofline is `max(1.25 * dirty / (nodes * disk rate), hottest node's bytes / link rate)`.
+With 150 MB/s disks and 10 GbE:
+
+| Dirty | Roofline | At 1.15 times |
+|---|---|---|
+| 60 GB on 4 of 256 machines | 12 s | 14 s |
+| All 2 TB, on 256 machines | 65 s | 75 s |
+| All 8 TB, on 1,000 machines | 67 s | 77 s |
+
+## Model speed beside MPI
+
+`bench/speed.py --directory /dev/shm --scale 0.5`: local clusters with TLS and no checkpoints, beside Open MPI over TCP
+with the same kernels and equal results, on an idle 32-core AMD EPYC virtual machine. Each figure is the median and range
+of three alternating runs. The computation of either program varies by 20% or more between runs.
+
+| Case | Floe, steps/s | MPI, steps/s | Ratio | Target |
+|---|---|---|---|---|
+| `ocean`: ETOPO5, 16 nodes | 90 (90 to 95) | 115 (100 to 124) | 0.79 | 0.95: missed |
+| `jacobi`: 4096 x 4096, 8 nodes | 181 (157 to 199) | 255 (250 to 284) | 0.71 | 0.9: missed |
+| `jacobi-unaligned`: 4100 x 4100 | 175 (163 to 200) | 222 (206 to 263) | 0.79 | 0.75 |
+| `jacobi-small`: 1024 x 1024 | 2,170 (2,078 to 2,185) | 7,109 (6,862 to 7,306) | 0.31 | 0.25 |
+| `cg`: 2048 x 2048, 8 nodes | 222 (219 to 230) | 268 (259 to 322) | 0.83 | 0.7 |
+
+- The variation comes from the host, and a bare program without Floe or MPI has it too, so each ratio is uncertain by about
+  0.1. On two other such machines, without the first 20 steps, `jacobi` averaged 0.88 (10 runs against 7) and the ocean
+  0.81 (2 against 2).
+- On a machine with 7 to 21 other runnable threads, the ratios were 0.75 for the ocean, 0.77 for `jacobi`, 0.33 for
+  `jacobi-small` and 0.66 (missed) for `cg`.
+- A step of `jacobi` spends 0.3 to 0.7 ms between its last task's end and the next start, and one of the ocean 0.7 to 1.3 ms.
+  The rest of the gap is slower computation: see [the journal](model-speed.md).
+- The tag `baseline` runs the ocean at 68 (61 to 68) steps/s, with `--scale 0.2`.
+- A checkpoint costs the ocean 0.20 to 0.22 s (`checkpoints`, timed with one every 1.6 s and the nodes' disks in memory).
+  At the default interval of 5 minutes that is 0.07%, against a target of 3%.
+
+Other patterns on 8 nodes, with `--scale 0.4` (`transpose`: 0.5). The runs are short and include the six steps of
+learning. The target is at least 0.9 of the rate without prediction.
+
+| Case | With prediction, steps/s | Without | Ratio |
+|---|---|---|---|
+| `fields`: 8 fields of 128^3 | 68 (65 to 70) | 43 (42 to 43) | 1.59 |
+| `fields-small`: 32^3 | 592 (576 to 624) | 123 (115 to 127) | 4.82 |
+| `transpose`: 4096 x 4096 | 2.8 (2.8 to 3.2) | 1.0 (1.0 to 1.0) | 2.71 |
+| `transpose-small`: 512 x 512 | 120 (119 to 123) | 74 (69 to 79) | 1.63 |
+| `moving`: bands of 4096 x 4096 that shift every 25 steps | 166 (153 to 168) | 141 (129 to 151) | 1.18 |
+| `moving-small`: 1024 x 1024 | 981 (890 to 1,082) | 576 (564 to 609) | 1.70 |
+| `particles`: 2 million a task | 95 (91 to 99) | 96 (94 to 98) | 0.98 |
+| `particles-small`: 32,768 a task | 798 (752 to 900) | 849 (760 to 860) | 0.94 |
+| `lock`: a spin lock on 512 KiB, taken 32 times a step | 35 (33 to 38) | 31 (31 to 39) | 1.12 |
+| `lock-small`: 64 bytes | 158 (155 to 187) | 169 (154 to 173) | 0.94 |
+
+Messages that a node sends in a step of a simulated ring stencil, heartbeats included
+(`floe_sim_test --gtest_filter='Prediction*' --gtest_also_run_disabled_tests`). The busiest node is the barrier's root.
+
+| Nodes | Mean | Busiest |
+|---|---|---|
+| 8 | 3.75 | 9.0 |
+| 40 | 4.05 | 9.8 |
+| 1,000 | 4.00 | 35.0 |
+
+## Remote memory
+
+`bench/memory.py --directory /dev/shm --runs 1`: 4 local nodes with TLS, arrays and files of 256 MiB, on idle 32-core
+virtual machines. Each cell has three runs. [The journal](remote-memory.md) has the profiles.
+
+| Case | Measured | Target |
+|---|---|---|
+| Random read miss, p50 in us | 97, 139, 119 | 35: missed |
+| The same, p99 | 187, 263, 239 | 150: missed |
+| The floor: a bare userfaultfd fault that waits for one bare TLS round trip, p50 | 94, 82, 67 | |
+| The same, p99 | 156, 144, 130 | |
+| Random miss through `floe_read`, p50 | 75, 71, 73 | |
+| Random write miss, p50 | 174, 129, 140 | |
+| Sequential read, GB/s | 1.19, 1.22, 1.31 | 1 |
+| Sequential write of remote pages | 1.02, 0.82, 0.94 | |
+| First touch | 1.49, 1.54, 1.36 | 1 |
+| `floe import` | 1.47, 1.34, 1.27 | 1 |
+| `floe export` | 1.50, 1.47, 1.37 | 1 |
+| The same, 1 GiB | 1.30, 1.71, 1.64 | 1 |
+| The same, 100,000,007 bytes | 1.12, 1.17, 1.01 | 1 |
+| `floe import` of 4 KiB, ms | 21, 20, 25 | |
+| `floe export` of 4 KiB, ms | 14, 10, 13 | |
+
+The exports are of a region that nothing writes, and whose pages are on the exporting node. A region that is being written
+goes through the disks.
+
+**The rates miss their target on a busy machine or host.** With a contended host, six sequential reads ran at 0.63 to 1.17 GB/s,
+and six imports at 0.77 to 1.28. These are the median and range of three runs, in GB/s, beside 6 to 20 other runnable
+threads. The last two columns are from five minutes later than the first.
+
+| Case | 256 MiB | 256 MiB | 1 GiB |
+|---|---|---|---|
+| Sequential read | 1.19 (1.19 to 1.26) | 0.90 (0.81 to 0.92) | 0.81 (0.75 to 0.95) |
+| The same, 4 threads | 1.25 (0.99 to 1.27) | | |
+| The same, through `floe_read` | 0.55 (0.55 to 0.62) | | |
+| Backward read | 0.93 (0.81 to 0.93) | | |
+| Read of every fifth page | 0.22 (0.21 to 0.26) | | |
+| Sequential write of remote pages | 0.44 (0.41 to 0.44) | 0.71 (0.58 to 0.73) | |
+| First touch | 1.44 (1.19 to 1.51) | 0.88 (0.83 to 0.95) | 0.84 (0.72 to 0.84) |
+| `floe import` | 1.02 (0.86 to 1.26) | 0.81 (0.81 to 0.82) | 0.85 (0.79 to 0.88) |
+| `floe export` | 0.92 (0.91 to 1.17) | 0.80 (0.70 to 0.83) | 0.86 (0.76 to 0.88) |
+
+## Zipf reads and writes
+
+`bench/zipf.py --directory /dev/shm --seconds 2`, on such a machine: one client on each of 16 nodes, in a closed loop
+over 16,384 pages with exponent 0.99, and 10% writes. Every read is checked, and none was wrong. The cells are the range
+of three runs. An equal share is 6.25%, or 6.7% during the detach.
+
+| Access | Phase | 1,000 operations/s | p50, us | p99, ms | p99.9, ms | Longest, ms | A client's share, % |
+|---|---|---|---|---|---|---|---|
+| API | Undisturbed | 52 to 68 | 202 to 220 | 1.0 to 2.3 | 2.5 to 5.0 | 11 | 5.7 to 6.7 |
+| API | Checkpoints back to back | 27 to 38 | 262 to 286 | 4.2 to 7.1 | 13 to 17 | 26 | 5.1 to 6.7 |
+| API | One node paused for 1 s of 2 | 16 to 30 | 220 | 1.5 to 5.4 | 3.2 to 12 | 1,074 | 5.5 to 7.2 |
+| API | Detach | 25 to 38 | 240 to 286 | 3.8 to 8.4 | 10 to 15 | 20 | 5.0 to 8.4 |
+| Plain | Undisturbed | 61 to 70 | 202 to 220 | 1.6 to 1.8 | 3.2 to 3.5 | 7 | 5.5 to 6.7 |
+| Plain | Checkpoints back to back | 40 to 42 | 220 to 240 | 5.0 to 5.9 | 15 to 20 | 62 | 5.6 to 6.8 |
+| Plain | One node paused for 1 s of 2 | 27 to 31 | 220 to 240 | 1.8 to 1.9 | 4.2 to 4.6 | 1,074 | 5.4 to 6.8 |
+| Plain | Detach | 31 to 39 | 240 to 262 | 4.6 to 5.4 | 13 to 34 | 34 | 5.1 to 8.2 |
+
+A paused node stalls every client until it resumes, because a write waits for each reader of its page.
