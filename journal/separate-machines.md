@@ -133,6 +133,6 @@ The leader did not change after the power-on of the 256 machines.
 ## Open
 
 - The prediction of a first freeze is 1.4 to 3.4 times the real time. The start-up probes of all links at once are the probable cause.
-- With 250 operations a second, a freeze takes 1.2 to 1.7 times the roofline. Larger batches gained most of the rest; it is not profiled.
+- With 250 operations a second, a freeze takes 1.2 to 1.7 times the roofline. It is not profiled.
 - The first step after the restore of 1 TB took about 150 s, 87 s of it beside the rebuild.
 - A freeze that restarts after a drop reports only its last attempt's `flushed_bytes`, which was 0.
