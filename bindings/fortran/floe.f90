@@ -424,11 +424,16 @@ contains
     call state%callback(task)
   end subroutine
 
-  ! The node collects a task's output when it reaches a barrier, and libfloe flushes only the buffers of C.
+  ! The node collects a task's output when it reaches a barrier. With -static-libgfortran, the INQUIRE and FLUSH
+  ! statements also link the code through which libfloe flushes the program's other units after a step.
   subroutine flush_units()
-    integer :: ignored_status
-    flush (output_unit, iostat=ignored_status)
-    flush (error_unit, iostat=ignored_status)
+    integer, parameter :: units(2) = [output_unit, error_unit]
+    integer :: unit_index, ignored_status
+    logical :: is_open
+    do unit_index = 1, size(units)
+      inquire (units(unit_index), opened=is_open)
+      if (is_open) flush (units(unit_index), iostat=ignored_status)
+    end do
   end subroutine
 
   subroutine report_status(result, status)

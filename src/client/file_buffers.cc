@@ -4,10 +4,10 @@
 #include <stdio_ext.h>
 #include <sys/stat.h>
 
-#include <cstdint>
 #include <cstdio>
 
 #include "base/system_error.h"
+#include "client/fortran_units.h"
 
 namespace floe {
 
@@ -16,15 +16,10 @@ extern "C" void lock_stream_list() __asm__("_IO_list_lock");
 extern "C" void unlock_stream_list() __asm__("_IO_list_unlock");
 extern "C" FILE* get_first_stream() __asm__("_IO_iter_begin");
 extern "C" FILE* get_next_stream(FILE* stream) __asm__("_IO_iter_next");
-/// `call flush()`, if the program links libgfortran. A null `unit` stands for all.
-extern "C" [[gnu::weak, gnu::visibility("default")]] void flush_fortran_unit(const int32_t* unit) __asm__(
-    "_gfortran_flush_i4");
 
 // fflush(nullptr) would wait for the lock of a stream that another thread is blocked on, such as a pipe.
 Result<> flush_file_buffers() {
-  if (flush_fortran_unit != nullptr) {
-    flush_fortran_unit(nullptr);
-  }
+  FLOE_RETURN_IF_ERROR(flush_fortran_units());
   lock_stream_list();
   const absl::Cleanup unlock = [] { unlock_stream_list(); };
   for (FILE* stream = get_first_stream(); stream != nullptr; stream = get_next_stream(stream)) {

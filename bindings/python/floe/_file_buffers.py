@@ -1,12 +1,19 @@
 """Flushes the program's files after a step, since a cut can sync only what the kernel has."""
 
+import contextlib
+import fcntl
 import gc
 import io
 import os
+import stat
+import sys
 import weakref
-from typing import Optional
+from typing import Any, Optional, cast
 
-_FILE_TYPES = frozenset({io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, io.FileIO})
+_FILE_TYPES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, io.FileIO)
+
+# The descriptor, device and inode.
+_OpenFile = tuple[int, int, int]
 
 
 def _is_open(file: Optional[io.IOBase]) -> bool:
@@ -23,19 +30,56 @@ def _is_regular_file(file: object) -> bool:
     return isinstance(raw, io.FileIO) and os.path.isfile(raw.fileno())
 
 
+def _list_writable_files() -> set[_OpenFile]:
+    files = set()
+    for descriptor in map(int, os.listdir("/proc/self/fd")):
+        with contextlib.suppress(OSError):  # It has been closed since.
+            status = os.fstat(descriptor)
+            if stat.S_ISREG(status.st_mode) and fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY:
+                files.add((descriptor, status.st_dev, status.st_ino))
+    return files
+
+
 class FileBuffers:
     """Python has no list of open files, so this searches all objects, but only when the open files have changed."""
 
     def __init__(self) -> None:
-        self._descriptors: list[str] = []
+        self._writable_files: set[_OpenFile] = set()
         self._files: list[weakref.ref[io.IOBase]] = []
+        self._must_search = False
+        sys.addaudithook(self._handle_audit_event)
+
+    def _handle_audit_event(self, event: str, arguments: tuple[Any, ...]) -> None:
+        """Notices a new object for a file that was already open, which may leave the descriptors as they were."""
+        if event == "open" and self._writable_files and arguments[2] & os.O_ACCMODE != os.O_RDONLY:
+            with contextlib.suppress(OSError, TypeError, ValueError):
+                status = os.stat(arguments[0])
+                self._must_search |= any(file[1:] == (status.st_dev, status.st_ino) for file in self._writable_files)
+
+    def _search_objects(self) -> set[int]:
+        """Updates `_files`, and returns their descriptors."""
+        candidates = [*gc.get_objects(), *(reference() for reference in self._files)]
+        file_by_id = {id(item): cast(io.IOBase, item) for item in candidates if issubclass(type(item), _FILE_TYPES)}
+        files = [file for file in file_by_id.values() if _is_open(file) and _is_regular_file(file)]
+        self._files = [weakref.ref(file) for file in files]
+        return {file.fileno() for file in files}
+
+    def _update_files(self) -> None:
+        writable_files = _list_writable_files()
+        new_descriptors = {file[0] for file in writable_files - self._writable_files}
+        self._writable_files = writable_files
+        if not new_descriptors and not self._must_search and all(_is_open(reference()) for reference in self._files):
+            return
+        self._must_search = False
+        if new_descriptors - self._search_objects() and gc.get_freeze_count() > 0:
+            # gc.get_objects omits frozen objects. The collection keeps garbage from being frozen with them.
+            gc.collect()
+            gc.unfreeze()
+            self._search_objects()
+            gc.freeze()
 
     def flush_files(self) -> None:
-        descriptors = os.listdir("/proc/self/fd")
-        if descriptors != self._descriptors or not all(_is_open(reference()) for reference in self._files):
-            files = [item for item in gc.get_objects() if type(item) in _FILE_TYPES]
-            self._files = [weakref.ref(file) for file in files if _is_open(file) and _is_regular_file(file)]
-            self._descriptors = descriptors
+        self._update_files()
         for reference in self._files:
             file = reference()
             if file is not None and _is_open(file):
