@@ -144,9 +144,9 @@ class ScriptedCluster : public testing::Test {
     recover();
   }
 
-  /// Runs `step` as the job "job", with one task on each of `nodes`.
-  void run_job(std::vector<NodeId> nodes) {
-    call<wire::JobSummaryT>(wire::RunJobRequestT{.name = "job",
+  /// Runs `step` as the job `name`, with one task on each of `nodes`.
+  void run_job(std::vector<NodeId> nodes, const std::string& name = "job") {
+    call<wire::JobSummaryT>(wire::RunJobRequestT{.name = name,
                                                  .task_count = static_cast<uint32_t>(nodes.size()),
                                                  .nodes = nodes,
                                                  .program = "/step",

@@ -118,6 +118,18 @@ def test_failed_sync_stays_named_after_a_later_one_succeeds(cluster, server):
     assert cluster.run_json("freeze")["unsynced_files"] == [path]
 
 
+def test_failed_sync_stays_named_after_the_tasks_have_left_the_node(cluster, server):
+    create_beside_server(cluster, server, 4)
+    path = start_job_on_server(cluster, server, node=3)
+    server.fail_file.touch()
+    cluster.run("checkpoint")
+    server.fail_file.unlink()
+    cluster.run("pause", "job")
+    for _ in range(2):
+        assert cluster.run_json("checkpoint")["unsynced_files"] == [path]
+    assert path in cluster.run_json("detach", 3, "--deadline=10s", exit_code=1)["nodes"][0]["reason"]
+
+
 def test_node_is_not_detached_until_its_files_are_synced(cluster, server):
     create_beside_server(cluster, server, 4)
     path = start_job_on_server(cluster, server, node=3)

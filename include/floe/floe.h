@@ -95,7 +95,8 @@ typedef floe_step_result (*floe_step_function)(const floe_task* task, void* user
 floe_status floe_run_task(floe_client* client, floe_step_function step, void* user_data);
 int floe_should_yield(const floe_task* task); /* Nonzero when a cut or a detach waits for this task. Cheap. */
 /* For languages in which a call is costly: the byte that floe_should_yield reads. The address stays valid until the
-   process exits. NULL outside floe_run_task. */
+   process exits. NULL outside floe_run_task. The status cannot see loads of it, so also call floe_should_yield every
+   few seconds. */
 const volatile unsigned char* floe_get_yield_flag(const floe_task* task);
 
 /* Collectives, inside a step only. Results are combined in an order fixed by task index, so they do not depend
@@ -122,6 +123,8 @@ floe_status floe_set_neighbors(floe_client* client, const uint32_t* task_indexes
    the job must resume correctly regardless, so it is no place to save private state. */
 typedef void (*floe_cut_callback)(const floe_task* task, void* user_data);
 floe_status floe_set_cut_callback(floe_client* client, floe_cut_callback callback, void* user_data);
+/* Inside a cut callback: fails the job in place of this process's next step, or when the task moves or pauses. */
+void floe_fail_cut_callback(const floe_task* task);
 
 /* Inside a step: returns once each neighbour has made the same call. The job fails if a neighbour ends its step
    instead. */

@@ -182,7 +182,7 @@ class Client {
   void set_neighbors(const std::vector<uint32_t>& task_indexes) const {
     detail::check_status(floe_set_neighbors(client_.get(), task_indexes.data(), task_indexes.size()));
   }
-  /// An exception from `callback` fails this process's next step, and `run_task` rethrows it.
+  /// An exception from `callback` fails the job, and `run_task` rethrows it.
   void set_cut_callback(std::function<void(const Task&)> callback) const {
     const auto run_callback = [](const floe_task* task, void* user_data) noexcept {
       CutCallback& state = *static_cast<CutCallback*>(user_data);
@@ -190,6 +190,7 @@ class Client {
         state.function(Task(*task));
       } catch (...) {
         state.exception = std::current_exception();
+        floe_fail_cut_callback(task);
       }
     };
     detail::check_status(floe_set_cut_callback(client_.get(), run_callback, cut_callback_.get()));

@@ -90,9 +90,9 @@ class SimulatedLauncher : public TaskLauncher, public AsyncScope {
   Result<std::unique_ptr<TaskProcess>> launch(const TaskCommand& command, TaskCallbacks callbacks) override;
   Result<std::shared_ptr<SharedMemory>> create_shared_memory(size_t size, Callback on_notification) override;
   // Simulated tasks write no files.
-  Future<std::vector<uint64_t>> measure_files(std::vector<std::string> paths,
-                                              std::vector<uint64_t> /*max_sizes*/) override {
-    return std::vector<uint64_t>(paths.size());
+  Future<std::vector<AppendFileStatus>> measure_files(std::vector<std::string> paths,
+                                                      std::vector<AppendFileTruncation> /*truncations*/) override {
+    return std::vector<AppendFileStatus>(paths.size(), {.is_known = true});
   }
   Future<std::vector<std::string>> list_appended_files(uint64_t /*job_id*/,
                                                        std::vector<std::string> /*excluded_paths*/) override {

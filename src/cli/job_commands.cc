@@ -24,10 +24,10 @@ constexpr Duration kWatchReplyTimeout = 5s;
 Result<> resolve_append_files(wire::RunJobRequestT& request) {
   for (std::string& path : request.append_files) {
     path = std::filesystem::current_path() / path;
+    const Result<AppendFileStatus> status = measure_append_file(path);
+    FLOE_RETURN_IF_ERROR(status);
+    request.append_file_sizes.push_back(status->size);
   }
-  const Result<std::vector<uint64_t>> sizes = measure_file_sizes(request.append_files, {});
-  FLOE_RETURN_IF_ERROR(sizes);
-  request.append_file_sizes = *sizes;
   return Ok{};
 }
 

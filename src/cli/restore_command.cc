@@ -19,9 +19,10 @@ std::string describe_discarded_progress(const wire::JobSummaryT& job, const wire
   if (saved == cut.jobs.end()) {
     return fmt::format("  {}, and is not in the cut\n", describe_job(job));
   }
-  return **saved == job ? ""
-                        : fmt::format("  {}; in the cut it is {} at step {}\n", describe_job(job),
-                                      get_name((*saved)->state), (*saved)->step_index);
+  return (*saved)->state == job.state && (*saved)->step_index == job.step_index
+             ? ""
+             : fmt::format("  {}; in the cut it is {} at step {}\n", describe_job(job), get_name((*saved)->state),
+                           (*saved)->step_index);
 }
 
 std::string describe_discarded_work(const wire::StatusReplyT& status, const wire::ListCutsReplyT& cuts, CutId cut_id) {

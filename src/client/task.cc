@@ -164,6 +164,12 @@ floe_status floe_set_cut_callback(floe_client* client, floe_cut_callback callbac
   });
 }
 
+void floe_fail_cut_callback(const floe_task* task) {
+  if (floe::find_yield_flag(task) != nullptr) {
+    floe::get_task_state().runner.fail_cut_callback();
+  }
+}
+
 floe_status floe_neighbor_barrier(const floe_task* task) {
   return floe::run_api_call([&]() -> floe::Result<> {
     FLOE_RETURN_IF_ERROR(floe::check_task_running(task));
@@ -173,7 +179,11 @@ floe_status floe_neighbor_barrier(const floe_task* task) {
 
 int floe_should_yield(const floe_task* task) {
   const std::atomic<bool>* flag = floe::find_yield_flag(task);
-  return flag != nullptr && flag->load(std::memory_order_relaxed) ? 1 : 0;
+  if (flag == nullptr) {
+    return 0;
+  }
+  floe::get_task_state().runner.record_yield_poll();
+  return flag->load(std::memory_order_relaxed) ? 1 : 0;
 }
 
 const volatile unsigned char* floe_get_yield_flag(const floe_task* task) {

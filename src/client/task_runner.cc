@@ -75,15 +75,27 @@ Result<> TaskRunner::open_segment(const wire::JoinGroupReplyT& reply) {
                                         (*connection)->take_descriptors());
   FLOE_RETURN_IF_ERROR(memory);
   void* const header =
-      ::mmap(header_address_, sizeof(TaskSegment::Header), PROT_READ,
+      ::mmap(header_address_, TaskSegment::get_slot_offset(task_.task_index + 1), PROT_READ | PROT_WRITE,
              MAP_SHARED | (header_address_ == nullptr ? 0 : MAP_FIXED), (*memory)->get_file().get(), 0);
   if (header == MAP_FAILED) {
     return make_system_error("cannot map the flag of floe_should_yield");
   }
   header_address_ = header;
+  slot_ = reinterpret_cast<TaskSegment::Slot*>(static_cast<std::byte*>(header) +
+                                               TaskSegment::get_slot_offset(task_.task_index));
   yield_flag_ = &static_cast<const TaskSegment::Header*>(header)->should_yield;
   synchronizer_.emplace(*std::move(memory), task_.task_index, reply);
   return Ok{};
+}
+
+void TaskRunner::record_yield_poll() const {
+  timespec time{};
+  ::clock_gettime(CLOCK_MONOTONIC_COARSE, &time);
+  const TimePoint now(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+  // A store at every call would take the cache line from the task's other threads.
+  if (std::atomic<TimePoint>& poll_time = slot_.load()->yield_poll_time; poll_time.load() != now) {
+    poll_time = now;
+  }
 }
 
 Result<TaskRunner::Status> TaskRunner::wait_for_status(auto poll) {
@@ -158,6 +170,9 @@ Result<bool> TaskRunner::run_steps() {
 }
 
 Result<wire::StepResult> TaskRunner::run_step() {
+  if (has_callback_failed_) {
+    return wire::StepResult::kFailed;
+  }
   record_compute_start();
   activity_ = Activity::kInStep;
   const auto result = static_cast<unsigned>(program_.step(&task_, program_.step_data));
@@ -180,7 +195,8 @@ Result<wire::StepResult> TaskRunner::run_step() {
 
 Result<> TaskRunner::run_cut_callback() {
   program_.cut_callback(&task_, program_.cut_callback_data);
-  return task_.client->connection->call(wire::EndCutCallbackRequestT{.token = token_});
+  return task_.client->connection->call(
+      wire::EndCutCallbackRequestT{.token = token_, .has_failed = has_callback_failed_});
 }
 
 Result<> TaskRunner::wait_inside_step(std::string_view function_name, auto wait) {

@@ -32,6 +32,9 @@ class TaskRunner {
 
   /// Null before the first step. The address then stays valid until the process exits.
   const std::atomic<bool>* find_yield_flag() const { return yield_flag_.load(std::memory_order_acquire); }
+  /// Lets the node see that the task could have yielded now. Requires a yield flag.
+  void record_yield_poll() const;
+  void fail_cut_callback() { has_callback_failed_ = true; }
 
  private:
   using Status = TaskSynchronizer::Status;
@@ -65,8 +68,10 @@ class TaskRunner {
   std::optional<Error> failure_;
   /// The CPU clock of the thread that runs the steps.
   clockid_t cpu_clock_{};
-  /// A second mapping of the segment's header, which each new segment replaces.
+  std::atomic<bool> has_callback_failed_ = false;
+  /// A second mapping of the segment's header and slots, which each new segment replaces.
   void* header_address_ = nullptr;
+  std::atomic<TaskSegment::Slot*> slot_ = nullptr;
   std::atomic<const std::atomic<bool>*> yield_flag_ = nullptr;
 };
 

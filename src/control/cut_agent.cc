@@ -46,7 +46,7 @@ CutAgent::CutAgent(wire::Router& router, const Replica& replica, Participant& pa
   messenger_.serve<wire::CheckOwnershipRequestT>(
       [this](NodeId /*leader*/, auto /*request*/) -> Future<wire::OwnershipSummaryT> { return summarize_ownership(); });
   messenger_.serve<wire::CaptureRequestT>(
-      [this](NodeId /*leader*/, auto request) -> Future<wire::OwnershipSummaryT> { return capture(request); });
+      [this](NodeId /*leader*/, auto request) { return measure_and_capture(request); });
   messenger_.serve<wire::FlushRequestT>([this](NodeId /*leader*/, auto request) { return finish_flush(request); });
   messenger_.serve<wire::LoadManifestsRequestT>(
       [this](NodeId /*leader*/, auto request) { return load_manifests(std::move(request)); });
@@ -65,6 +65,14 @@ wire::OwnershipSummaryT CutAgent::summarize_ownership() {
   return make_summary(owned, directory);
 }
 
+Future<wire::OwnershipSummaryT> CutAgent::measure_and_capture(wire::CaptureRequestT request) {
+  co_await participant_.check_stopped(request.epoch, StopLevel::kWritesStopped);
+  if (request.file_measurement_seconds > 0) {
+    co_await participant_.get_jobs().measure_files(from_seconds(request.file_measurement_seconds));
+  }
+  co_return capture(request);
+}
+
 Result<wire::OwnershipSummaryT> CutAgent::capture(const wire::CaptureRequestT& request) {
   FLOE_RETURN_IF_ERROR(participant_.check_stopped(request.epoch, StopLevel::kWritesStopped));
   Space& space = participant_.get_space();
@@ -75,12 +83,15 @@ Result<wire::OwnershipSummaryT> CutAgent::capture(const wire::CaptureRequestT& r
   count_probe<"control.capture">();
   const PageRun range{request.first_page, request.page_count};
   const bool is_whole_space = range == kWholeSpace;
+  JobCapture jobs = is_whole_space ? participant_.get_jobs().capture_jobs() : JobCapture();
+  const bool has_unheld_job = jobs.has_unheld_job;
   flush_.emplace(request.epoch,
                  flush(space.get_writeback().capture(range),
                        is_whole_space ? space.get_directory().list_extents() : std::vector<wire::DirectoryExtent>(),
-                       is_whole_space ? participant_.get_jobs().capture_jobs() : JobCapture(),
-                       is_whole_space && participant_.get_write_recorder().handle_capture()));
-  return summarize_ownership();
+                       std::move(jobs), is_whole_space && participant_.get_write_recorder().handle_capture()));
+  wire::OwnershipSummaryT summary = summarize_ownership();
+  summary.has_unheld_job = has_unheld_job;
+  return summary;
 }
 
 Future<wire::FlushReplyT> CutAgent::flush(Future<FlushedPages> pages, std::vector<wire::DirectoryExtent> directory,

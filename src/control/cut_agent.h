@@ -20,6 +20,7 @@ class CutAgent : public AsyncScope {
   };
 
   wire::OwnershipSummaryT summarize_ownership();
+  Future<wire::OwnershipSummaryT> measure_and_capture(wire::CaptureRequestT request);
   Result<wire::OwnershipSummaryT> capture(const wire::CaptureRequestT& request);
   Future<wire::FlushReplyT> flush(Future<FlushedPages> pages, std::vector<wire::DirectoryExtent> directory,
                                   JobCapture jobs, bool keeps_changing);

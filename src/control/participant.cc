@@ -302,6 +302,12 @@ bool Participant::is_node_dropped(NodeId node) const {
          std::ranges::binary_search(disconnected_nodes_, node);
 }
 
+bool Participant::is_append_file_shared(uint64_t path_hash) const {
+  const wire::StoredCutT* cut = find_cut(replica_.get_record(), replica_.get_record().base_cut);
+  const auto has_file = [&](const auto& job) { return std::ranges::count(job->append_file_hashes, path_hash) > 0; };
+  return cut != nullptr && std::ranges::count_if(cut->jobs, has_file) > 1;
+}
+
 std::vector<NodeId> Participant::get_task_hosts() const {
   std::vector<NodeId> hosts = list_active_nodes(replica_.get_record());
   std::erase_if(hosts, [this](NodeId node) {

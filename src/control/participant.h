@@ -65,6 +65,7 @@ class Participant : public AsyncScope, private JobCluster {
   Epoch get_epoch() const override { return directive_.epoch; }
   bool is_epoch_saved(Epoch epoch) const override { return !is_after_base_cut(replica_.get_record(), epoch); }
   bool is_node_dropped(NodeId node) const override;
+  bool is_append_file_shared(uint64_t path_hash) const override;
   bool is_cluster_frozen() const override { return replica_.get_record().mode == wire::Mode::kFrozen; }
   Future<> checkpoint_new_job() override;
 

@@ -9,6 +9,7 @@
 #include "base/executor.h"
 #include "base/future.h"
 #include "base/result.h"
+#include "env/append_file.h"
 #include "env/shared_memory.h"
 
 namespace floe {
@@ -110,10 +111,10 @@ class TaskLauncher {
   /// complete, as on a network file system whose server is down.
   virtual Future<JobFiles> inspect_files(std::string working_directory, std::vector<std::string> paths,
                                          std::vector<std::string> used_paths) = 0;
-  /// Returns the size of each file, or 0 if it is absent. Unless `max_sizes` is empty, first truncates each file that
-  /// is longer than its entry. May never complete.
-  virtual Future<std::vector<uint64_t>> measure_files(std::vector<std::string> paths,
-                                                      std::vector<uint64_t> max_sizes) = 0;
+  /// Returns the status of each file. Unless `truncations` is empty, first applies its entry for each file, and fails
+  /// if a file cannot be examined. May never complete.
+  virtual Future<std::vector<AppendFileStatus>> measure_files(std::vector<std::string> paths,
+                                                              std::vector<AppendFileTruncation> truncations) = 0;
   /// Returns the files, other than `excluded_paths`, that the job's processes have open and write at the end of.
   virtual Future<std::vector<std::string>> list_appended_files(uint64_t job_id,
                                                                std::vector<std::string> excluded_paths) = 0;

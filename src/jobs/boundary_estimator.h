@@ -40,15 +40,20 @@ class BoundaryEstimator {
   /// A request to yield did not stop the job.
   void record_failed_yield() { yield_peak_.reset(); }
 
-  Duration get_delay(TimePoint now) const {
-    return yield_peak_.value_or(step_start_ ? std::max(step_peak_, now - *step_start_) : step_peak_);
+  /// `poll_time` is the earliest time at which a running task last checked whether to yield.
+  Duration get_delay(TimePoint now, TimePoint poll_time = {}) const {
+    if (!step_start_) {
+      return yield_peak_.value_or(step_peak_);
+    }
+    return yield_peak_ ? std::max(*yield_peak_, now - std::max(*step_start_, poll_time))
+                       : std::max(step_peak_, now - *step_start_);
   }
 
   /// The same for a request within `lead_time` of `now`: only the rest of the step, if it cannot have ended by then.
-  Duration predict_wait(TimePoint now, Duration lead_time) const {
+  Duration predict_wait(TimePoint now, Duration lead_time, TimePoint poll_time) const {
     const bool is_same_step =
         !yield_peak_ && step_start_ && now + lead_time < *step_start_ + std::min(shortest_step_, step_peak_);
-    return is_same_step ? *step_start_ + step_peak_ - now : get_delay(now);
+    return is_same_step ? *step_start_ + step_peak_ - now : get_delay(now, poll_time);
   }
 
  private:

@@ -35,5 +35,12 @@ TEST_F(BoundaryEstimatorTest, RemembersAPeriodicSlowStep) {
   }
 }
 
+TEST_F(BoundaryEstimatorTest, TrustsAnEarlierYieldOnlyWhileTheTasksPoll) {
+  estimator.record_yield(10ms);
+  estimator.record_step_start(now);
+  EXPECT_EQ(estimator.get_delay(now + 1h, now + 1h - 1ms), 10ms);
+  EXPECT_EQ(estimator.get_delay(now + 1h, now + 1h - 30s), 30s);
+}
+
 }  // namespace
 }  // namespace floe

@@ -38,6 +38,7 @@ std::vector<std::string> list_used_paths(const wire::JobRecordT& record, NodeId 
       }
     }
   }
+  paths.insert(record.request->append_files.begin(), record.request->append_files.end());
   const auto earlier = std::ranges::find(record.directories, node, &wire::DirectoryRecordT::node);
   if (earlier != record.directories.end()) {
     paths.insert((*earlier)->used_mount_points.begin(), (*earlier)->used_mount_points.end());

@@ -60,6 +60,9 @@ void Job::advance_job() {
   if (is_awaiting_program() && !is_polling_program_) {
     wait_for_program().detach();
   }
+  if (!is_polling_unseen_files_ && !home_.is_locked && has_unseen_file()) {
+    poll_unseen_files().detach();
+  }
   if (record_.state != JobState::kRunning || is_assigning()) {
     return;
   }
@@ -107,7 +110,6 @@ void Job::stop_job(bool is_yielded) {
   step_timer_.record_stop(clock_.now(), is_yielded);
   runtime_.is_stopped = true;
   runtime_.is_yielded = is_yielded;
-  record_.file_size_state = wire::FileSizeState::kStale;
   placer_.handle_job_stop();
   yield_schedule_.reset_schedule();
   if (runtime_.has_cut_callback && !is_yielded &&
@@ -151,12 +153,6 @@ void Job::advance_stopped_job() {
         advance_job();
       }));
     }));
-  }
-  if (must_measure_files()) {
-    if (!is_measuring_files_) {
-      measure_files().detach();
-    }
-    return;
   }
   if (is_starting_tasks_ || runtime_.are_callbacks_running) {
     return;
@@ -307,10 +303,10 @@ wire::JobRecordT Job::copy_record(size_t max_output_size, uint64_t output_offset
 
 wire::JobRecordT Job::capture_record() const {
   wire::JobRecordT record = copy_record(OutputLog::kMaxRetainedSize);
+  record.generation = messenger_.get_generation();
   if (is_ending()) {
     record.state = runtime_.next_state;
   } else if (!runtime_.is_stopped) {
-    record.file_size_state = wire::FileSizeState::kUnknown;
     const bool are_all_done = std::ranges::all_of(record.tasks, is_task_done);
     interrupt_step(record, std::max(get_end_step_index(record), are_all_done ? 0 : runtime_.end_step_index));
   }

@@ -5,6 +5,7 @@
 
 #include <optional>
 
+#include "jobs/append_file_record.h"
 #include "jobs/arrival_set.h"
 #include "jobs/job_cluster.h"
 #include "jobs/job_placer.h"
@@ -55,9 +56,7 @@ class Job : public AsyncScope {
   const wire::JobRecordT& get_record() const { return record_; }
   const OutputLog& get_output() const { return output_; }
   /// Whether a cut can save the job as it is.
-  bool is_stopped() const {
-    return runtime_.is_stopped && !is_starting_tasks_ && !callback_timer_.is_pending() && !must_measure_files();
-  }
+  bool is_stopped() const { return runtime_.is_stopped && !is_starting_tasks_ && !callback_timer_.is_pending(); }
   StepTiming get_step_timing() const { return step_timer_.estimate_timing(clock_.now()); }
   bool is_assigning() const { return is_placing_ || is_assigning_; }
   /// Unlike the summary of the record, it includes the measured speed.
@@ -93,6 +92,10 @@ class Job : public AsyncScope {
   Future<> wait_for_reader();
   uint64_t get_restored_output_offset() const { return runtime_.restored_output_offset; }
 
+  /// Records the sizes of the append-only files for the `capture_record` that follows. Never fails.
+  Future<> measure_files(Duration timeout);
+  /// Records the versions of the files that a restore will truncate. No job may start before it completes. Never fails.
+  Future<> observe_restored_files();
   /// Returns the record from which a restore continues.
   wire::JobRecordT capture_record() const;
   /// Returns the job for its next home. Requires `!is_assigning()`. The caller then destroys this object.
@@ -171,9 +174,19 @@ class Job : public AsyncScope {
   Future<> request_move(std::vector<NodeId> hosts);
 
   // job_files.cc: the files that tasks append to.
-  /// Whether the stopped job may be neither saved nor released, because the sizes of its `append_files` are stale.
-  bool must_measure_files() const;
-  Future<> measure_files();
+  struct FileSurvey {
+    /// One for each of the `append_files`.
+    std::vector<FileViews> files;
+    /// Why a host gave no status, or empty.
+    std::string failure;
+  };
+  /// The job's hosts, or else those that it last had, or else this node.
+  std::vector<NodeId> list_file_hosts() const;
+  Future<FileSurvey> survey_files(std::vector<NodeId> hosts, bool must_truncate, Duration timeout);
+  /// Whether a file that must be truncated has not been reachable since the restore.
+  bool has_unseen_file() const;
+  Future<> observe_unseen_files(std::vector<NodeId> hosts, Duration timeout);
+  Future<> poll_unseen_files();
   /// Runs `check_program`, and then the truncation that a restore calls for. Starts to pause the job if either fails.
   Future<> prepare_launch(std::vector<NodeId> hosts);
   /// Adds to the record's `untruncated_files` for as long as the job has hosts.
@@ -201,7 +214,8 @@ class Job : public AsyncScope {
   Condition output_unblocked_;
   bool is_checkpoint_started_ = false;
   bool is_polling_program_ = false;
-  bool is_measuring_files_ = false;
+  uint64_t measurement_count_ = 0;
+  bool is_polling_unseen_files_ = false;
   bool is_polling_files_ = false;
   /// The task that was done in the highest step. No collective of that step may wait for it.
   std::optional<uint32_t> last_done_task_;

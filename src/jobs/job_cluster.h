@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/duration.h"
 #include "base/future.h"
 #include "base/ids.h"
 #include "sync/barrier_observer.h"
@@ -11,6 +12,13 @@
 #include "wire/placement.fbs.h"
 
 namespace floe {
+
+/// How long a hung file server can delay a cut or a restore.
+inline constexpr Duration kFileMeasurementTimeout = 2s;
+
+inline bool can_resume(wire::JobState state) {
+  return state == wire::JobState::kRunning || state == wire::JobState::kPaused;
+}
 
 /// What jobs need to know of the cluster.
 class JobCluster {
@@ -34,6 +42,8 @@ class JobCluster {
   virtual bool is_node_dropped(NodeId /*node*/) const { return false; }
   /// Whether a completed freeze locks the jobs until a thaw, which may never come.
   virtual bool is_cluster_frozen() const { return false; }
+  /// Whether several jobs of the cut that is being restored have an append-only file with `path_hash`.
+  virtual bool is_append_file_shared(uint64_t /*path_hash*/) const { return false; }
   /// Called at the job's home once a new job exists. Its first step waits for the result, whether or not it is an
   /// error; until then the job is at the boundary before step 0.
   virtual Future<> checkpoint_new_job() = 0;
@@ -44,6 +54,8 @@ struct JobCapture {
   Buffer snapshot;
   /// Each job as a restore of `snapshot` would leave it.
   std::vector<wire::JobSummaryT> jobs;
+  /// Whether `hold_jobs` would still wait for one of them.
+  bool has_unheld_job = false;
 };
 
 }  // namespace floe

@@ -3,85 +3,168 @@
 
 #include <algorithm>
 
+#include "jobs/append_file_record.h"
 #include "jobs/job.h"
 #include "jobs/retry.h"
 
 namespace floe {
 namespace {
 
-/// How long a hung file server can delay a cut.
-constexpr Duration kMeasurementTimeout = 2s;
+constexpr Duration kRestoredFilePollInterval = 1s;
 constexpr Duration kMinFilePollInterval = 250ms;
 constexpr Duration kMaxFilePollInterval = 30s;
-constexpr size_t kMaxUntruncatedFileCount = 16;
 
-/// Returns the greatest size of each file on any node, so that no byte of the cut is removed if their views differ.
-std::vector<uint64_t> get_max_file_sizes(const wire::JobRecordT& record) {
-  std::vector<uint64_t> sizes(record.request->append_files.size());
-  for (const auto& entry : record.file_sizes) {
-    std::ranges::transform(sizes, entry->sizes, sizes.begin(), std::ranges::max);
-  }
-  return sizes;
-}
+bool is_unseen(const wire::AppendFileRecordT& file) { return file.must_truncate && file.restored_versions.empty(); }
 
 }  // namespace
 
-bool Job::must_measure_files() const {
-  return record_.file_size_state == wire::FileSizeState::kStale && !record_.request->append_files.empty() &&
-         !hosts_.empty() && !is_ending();
+std::vector<NodeId> Job::list_file_hosts() const {
+  if (!hosts_.empty()) {
+    return get_hosts();
+  }
+  absl::btree_set<NodeId> former_hosts;
+  std::ranges::transform(record_.tasks, std::inserter(former_hosts, former_hosts.end()), &wire::TaskRecord::node);
+  std::vector<NodeId> hosts;
+  std::ranges::set_intersection(former_hosts, cluster_.get_task_hosts(), std::back_inserter(hosts));
+  return hosts.empty() ? std::vector{messenger_.get_self()} : hosts;
 }
 
-Future<> Job::measure_files() {
-  is_measuring_files_ = true;
-  const std::vector<NodeId> hosts = get_hosts();
-  const wire::MeasureFilesRequestT request{.paths = record_.request->append_files};
+Future<Job::FileSurvey> Job::survey_files(std::vector<NodeId> hosts, bool must_truncate, Duration timeout) {
+  wire::MeasureFilesRequestT request;
+  request.paths = record_.request->append_files;
+  for (const auto& file : record_.append_files) {
+    if (must_truncate) {
+      request.truncations.push_back(std::make_unique<wire::FileTruncationT>(
+          wire::FileTruncationT{.size = file->must_truncate ? file->size : UINT64_MAX,
+                                .fingerprints = file->fingerprints,
+                                .versions = file->restored_versions}));
+    }
+  }
   std::vector<Future<wire::MeasureFilesReplyT>> calls;
   calls.reserve(hosts.size());
   for (const NodeId host : hosts) {
-    calls.push_back(call_until_served<wire::MeasureFilesReplyT>(*this, messenger_, clock_, host, request));
+    calls.push_back(with_timeout(
+        clock_, call_until_served<wire::MeasureFilesReplyT>(*this, messenger_, clock_, host, request), timeout));
   }
-  const auto replies = co_await with_timeout(clock_, wait_for_all(std::move(calls)), kMeasurementTimeout).as_result();
-  if (replies) {
-    std::erase_if(record_.file_sizes, [&](const auto& entry) {
-      return entry->node == NodeId::kNone || std::ranges::binary_search(hosts, entry->node);
-    });
-    for (size_t index = 0; index < hosts.size(); ++index) {
-      record_.file_sizes.push_back(std::make_unique<wire::FileSizeRecordT>(
-          wire::FileSizeRecordT{.node = hosts[index], .sizes = (*replies)[index].sizes}));
+  FileSurvey survey{.files = std::vector(request.paths.size(), FileViews(hosts.size()))};
+  for (size_t host_index = 0; host_index < hosts.size(); ++host_index) {
+    const Result<wire::MeasureFilesReplyT> reply = co_await calls[host_index].as_result();
+    if (!reply) {
+      survey.failure = fmt::format("on node {}, {}", hosts[host_index], reply.error().message);
+      continue;
     }
-  } else {
-    spdlog::warn("job {}: a restore to step {} will truncate no file, since their sizes are unknown: {}",
-                 record_.request->name, record_.step_index, replies.error().message);
+    for (size_t index = 0; index < std::min(survey.files.size(), reply->files.size()); ++index) {
+      survey.files[index][host_index] = reply->files[index];
+    }
   }
-  record_.file_size_state = replies ? wire::FileSizeState::kCurrent : wire::FileSizeState::kUnknown;
-  is_measuring_files_ = false;
-  home_.changed.notify_all();
-  advance_job();
+  co_return std::move(survey);
+}
+
+Future<> Job::measure_files(Duration timeout) {
+  if (record_.append_files.empty() || !can_resume(record_.state)) {
+    co_return Ok{};
+  }
+  // A file that is being truncated keeps its size, whether the hosts see it before or after that.
+  std::vector<bool> was_pending;
+  for (const auto& file : record_.append_files) {
+    was_pending.push_back(file->must_truncate);
+    file->is_size_current = file->must_truncate;
+    file->is_unchanged = false;
+  }
+  const uint64_t measurement_count = ++measurement_count_;
+  const uint64_t round = runtime_.round;
+  if (!runtime_.is_stopped) {
+    co_return Ok{};
+  }
+  const FileSurvey survey = co_await survey_files(list_file_hosts(), false, timeout);
+  if (measurement_count != measurement_count_ || round != runtime_.round) {
+    co_return Ok{};
+  }
+  for (size_t index = 0; index < survey.files.size(); ++index) {
+    wire::AppendFileRecordT& file = *record_.append_files[index];
+    if (file.must_truncate) {
+      record_restored_file(file, survey.files[index]);
+    } else if (!was_pending[index]) {
+      record_file_size(file, survey.files[index]);
+    }
+    if (!file.is_size_current) {
+      spdlog::warn("job {}: a restore to step {} will not truncate {}, since its size is unknown",
+                   record_.request->name, record_.step_index, record_.request->append_files[index]);
+    }
+  }
+  co_return Ok{};
+}
+
+bool Job::has_unseen_file() const {
+  return can_resume(record_.state) &&
+         std::ranges::any_of(record_.append_files, [](const auto& file) { return is_unseen(*file); });
+}
+
+Future<> Job::observe_unseen_files(std::vector<NodeId> hosts, Duration timeout) {
+  if (!has_unseen_file()) {
+    co_return Ok{};
+  }
+  const FileSurvey survey = co_await survey_files(std::move(hosts), false, timeout);
+  for (size_t index = 0; index < survey.files.size(); ++index) {
+    if (is_unseen(*record_.append_files[index])) {
+      record_restored_file(*record_.append_files[index], survey.files[index]);
+    }
+  }
+  co_return Ok{};
+}
+
+Future<> Job::observe_restored_files() {
+  co_await observe_unseen_files(list_file_hosts(), kFileMeasurementTimeout);
+  for (size_t index = 0; index < record_.append_files.size(); ++index) {
+    // Once the file is reachable, the other job may append to it before this one has seen it.
+    if (is_unseen(*record_.append_files[index]) &&
+        cluster_.is_append_file_shared(record_.append_files[index]->path_hash)) {
+      skip_truncation(record_, index);
+    }
+  }
+  co_return Ok{};
+}
+
+Future<> Job::poll_unseen_files() {
+  is_polling_unseen_files_ = true;
+  while (has_unseen_file()) {
+    co_await sleep_for(clock_, kRestoredFilePollInterval);
+    co_await observe_unseen_files(list_file_hosts(), kForever);
+  }
+  is_polling_unseen_files_ = false;
   co_return Ok{};
 }
 
 // The truncation has no timeout: one that took effect after the launch would remove new records.
 Future<> Job::prepare_launch(std::vector<NodeId> hosts) {
+  const bool accepts_absent_files = record_.must_accept_program;
   co_await check_program(hosts);
-  if (!record_.must_truncate_files || is_ending()) {
+  if (std::ranges::none_of(record_.append_files, &wire::AppendFileRecordT::must_truncate) || is_ending()) {
     co_return Ok{};
   }
-  const wire::MeasureFilesRequestT request{.paths = record_.request->append_files,
-                                           .max_sizes = get_max_file_sizes(record_)};
-  std::vector<Future<wire::MeasureFilesReplyT>> calls;
-  calls.reserve(hosts.size());
-  for (const NodeId host : hosts) {
-    calls.push_back(call_until_served<wire::MeasureFilesReplyT>(*this, messenger_, clock_, host, request));
-  }
-  for (size_t index = 0; index < hosts.size(); ++index) {
-    const Result<wire::MeasureFilesReplyT> reply = co_await calls[index].as_result();
-    if (!reply && !is_ending()) {
-      record_.reason = fmt::format("on node {}, {}: fix the cause and run `floe resume {}`", hosts[index],
-                                   reply.error().message, record_.request->name);
-      runtime_.next_state = wire::JobState::kPaused;
+  co_await observe_unseen_files(hosts, kForever);
+  const FileSurvey survey = co_await survey_files(hosts, true, kForever);
+  const std::string& name = record_.request->name;
+  std::string reason =
+      survey.failure.empty() ? "" : fmt::format("{}: fix the cause and run `floe resume {}`", survey.failure, name);
+  for (size_t index = 0; index < survey.files.size() && reason.empty(); ++index) {
+    wire::AppendFileRecordT& file = *record_.append_files[index];
+    if (!file.must_truncate || is_file_at_cut(file, survey.files[index])) {
+      file.must_truncate = false;
+    } else if (accepts_absent_files || std::ranges::any_of(survey.files[index], &wire::FileStatus::exists)) {
+      skip_truncation(record_, index);
+    } else {
+      reason = fmt::format(
+          "the append-only file {0}, which had {1} bytes at the cut, is absent or unreadable: put it back and run "
+          "`floe resume {2}`, "
+          "or continue without it with `floe resume --accept-program {2}`",
+          record_.request->append_files[index], file.size, name);
     }
   }
-  record_.must_truncate_files = is_ending();
+  if (!reason.empty() && !is_ending()) {
+    record_.reason = reason;
+    runtime_.next_state = wire::JobState::kPaused;
+  }
   co_return co_await replicate_job();  // A successor of this home must not truncate again.
 }
 
@@ -98,10 +181,7 @@ Future<> Job::poll_appended_files() {
     for (Future<wire::ListAppendedFilesReplyT>& call : calls) {
       const Result<wire::ListAppendedFilesReplyT> reply = co_await call.as_result();
       if (reply) {
-        absl::btree_set<std::string> paths(reply->paths.begin(), reply->paths.end());
-        paths.insert(record_.untruncated_files.begin(), record_.untruncated_files.end());
-        record_.untruncated_files.assign(paths.begin(), paths.end());
-        record_.untruncated_files.resize(std::min(paths.size(), kMaxUntruncatedFileCount));
+        add_untruncated_files(record_, reply->paths);
       }
     }
   }

@@ -134,12 +134,28 @@ void JobHome::set_locked(bool is_locked) {
   advance_jobs();
 }
 
+Future<> JobHome::measure_files(Duration timeout) {
+  std::vector<Future<>> measurements;
+  for (const auto& [name, job] : jobs_) {
+    measurements.push_back(job->measure_files(timeout));
+  }
+  for (Future<>& measurement : measurements) {
+    co_await measurement.as_result();
+  }
+  co_return Ok{};
+}
+
 JobCapture JobHome::capture_jobs() const {
   JobCapture capture;
   std::vector<wire::JobRecordT> records;
   for (const auto& [name, job] : jobs_) {
     records.push_back(job->capture_record());
     capture.jobs.push_back(summarize_record(records.back()));
+    if (can_resume(records.back().state)) {
+      std::ranges::transform(records.back().append_files, std::back_inserter(capture.jobs.back().append_file_hashes),
+                             &wire::AppendFileRecordT::path_hash);
+    }
+    capture.has_unheld_job |= !job->is_stopped();
   }
   capture.snapshot = serialize_snapshot(records);
   return capture;
@@ -164,13 +180,12 @@ Future<> JobHome::restore_jobs(Buffer snapshot, bool is_paused, std::optional<st
       record.state = wire::JobState::kPaused;
       record.blocking_node = NodeId::kNone;
     }
-    record.is_restored = record.state == wire::JobState::kRunning || record.state == wire::JobState::kPaused;
-    record.must_truncate_files = record.is_restored && record.file_size_state == wire::FileSizeState::kCurrent;
-    if (record.is_restored) {
-      record.untruncated_files = record.must_truncate_files ? std::vector<std::string>() : record.request->append_files;
+    if (can_resume(record.state)) {
+      plan_truncations(record, messenger_.get_generation(), !names);
     }
     const NodeId home = cluster_.get_job_home(record.request->name);
     wire::AdoptJobRequestT request;
+    request.is_rollback = !names;
     request.runtime = std::make_unique<wire::JobRuntimeT>();
     request.runtime->restored_output_offset = record.output ? OutputLog(*record.output).get_end_offset() : 0;
     request.record = std::make_unique<wire::JobRecordT>(std::move(record));
@@ -192,7 +207,7 @@ Future<> JobHome::adopt_job(wire::AdoptJobRequestT request) {
   if (!job.get_hosts().empty()) {
     job.replicate_job().detach();  // The previous home may have been its own backup.
   }
-  return Ok{};
+  return request.is_rollback ? job.observe_restored_files() : Ok{};
 }
 
 Future<> JobHome::recover_job(wire::AdoptJobRequestT replica) {

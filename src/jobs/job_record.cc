@@ -7,6 +7,7 @@
 
 #include "base/pages.h"
 #include "base/probe.h"
+#include "jobs/append_file_record.h"
 #include "wire/codec.h"
 
 namespace floe {
@@ -61,6 +62,7 @@ Result<std::vector<wire::JobRecordT>> parse_snapshot(const Buffer& bytes) {
   for (const auto& job : snapshot->jobs) {
     auto record = wire::deserialize<wire::JobRecordT>(std::as_bytes(std::span(job->record)));
     FLOE_RETURN_IF_ERROR(record);
+    convert_file_sizes(*record);
     FLOE_RETURN_IF_ERROR(validate_record(*record));
     records.push_back(*std::move(record));
   }
@@ -108,9 +110,10 @@ Result<> validate_record(const wire::JobRecordT& record) {
   FLOE_RETURN_IF_ERROR(validate_run_request(*record.request));
   const auto is_valid = [](const wire::TaskRecord& task) { return task.progress() <= wire::TaskProgress::kExited; };
   if (record.state > wire::JobState::kFailed || record.tasks.size() != record.request->task_count ||
-      !std::ranges::all_of(record.tasks, is_valid)) {
-    return make_error(ErrorCode::kInvalidArgument, "the record of job '{}' has an invalid state or task list",
-                      record.request->name);
+      !std::ranges::all_of(record.tasks, is_valid) ||
+      record.append_files.size() != record.request->append_files.size()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the record of job '{}' has an invalid state, task list or file list", record.request->name);
   }
   return Ok{};
 }
@@ -124,10 +127,8 @@ wire::JobRecordT create_record(uint64_t id, uint64_t creation_index, wire::RunJo
     record.directories.push_back(std::make_unique<wire::DirectoryRecordT>(
         wire::DirectoryRecordT{.mount_point = request.mount_point, .inode = request.directory_inode}));
   }
-  if (!request.append_files.empty()) {
-    record.file_sizes.push_back(
-        std::make_unique<wire::FileSizeRecordT>(wire::FileSizeRecordT{.sizes = request.append_file_sizes}));
-    record.file_size_state = wire::FileSizeState::kCurrent;
+  for (const uint64_t size : request.append_file_sizes) {
+    record.append_files.push_back(std::make_unique<wire::AppendFileRecordT>(wire::AppendFileRecordT{.size = size}));
   }
   if (request.is_attached) {
     record.output = std::make_unique<wire::StoredOutputT>();

@@ -36,6 +36,8 @@ void JobService::release_jobs() { home_->release_jobs(); }
 
 void JobService::set_hold_scope(std::vector<std::string> names) { home_->set_hold_scope(std::move(names)); }
 
+Future<> JobService::measure_files(Duration timeout) { return home_->measure_files(timeout); }
+
 JobCapture JobService::capture_jobs() { return home_->capture_jobs(); }
 
 void JobService::lock_jobs() { home_->set_locked(true); }

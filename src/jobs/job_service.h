@@ -38,6 +38,9 @@ class JobService : public AsyncScope {
   /// Limits `hold_jobs` to the jobs in `names`, and releases the others. An empty list means all jobs.
   void set_hold_scope(std::vector<std::string> names);
 
+  /// Measures the append-only files of the jobs whose home is this node, for at most `timeout`. Called at a cut's stop
+  /// point before `capture_jobs`, so that each size includes what every job has written.
+  Future<> measure_files(Duration timeout);
   /// Called while no client can write. A running job that is not held is captured mid-step: it repeats the step if it
   /// is restartable, and is otherwise restored as interrupted.
   JobCapture capture_jobs();
@@ -50,7 +53,7 @@ class JobService : public AsyncScope {
   void unlock_jobs();
 
   /// Sends each job of `snapshot`, from any node of an earlier generation, to its home. Every node is locked.
-  /// With `names`, it leaves out all other jobs.
+  /// With `names`, those of a dropped home, it leaves out all other jobs and rolls no file back.
   Future<> restore_jobs(Buffer snapshot, bool is_paused, std::optional<std::vector<std::string>> names = std::nullopt);
   /// Sends each job whose home is no longer this node to its new home. Every node is locked; the job may be mid-step.
   /// Until this completes, a job may be in no node's capture.

@@ -77,6 +77,9 @@ void LocalTask::drain_output() {
 }
 
 void LocalTask::retire_process(bool must_kill) {
+  if (has_callback_failed_ && stage_ == Stage::kStepping) {
+    report_failure("failed in its cut callback");
+  }
   // A task that returned FLOE_STEP_FAILED may still be printing why.
   if (must_kill && stage_ != Stage::kFailed) {
     process_->kill();
@@ -199,6 +202,7 @@ Future<> LocalTask::handle_end_request(const std::string& failure_cause) {
   drain_output();
   reports_.push_event(index_, wire::TaskEventKind::kDone, {}, get_step_index());
   stage_ = Stage::kDone;
+  done_time_ = clock_.now();
   mark_done();
   return Ok{};
 }

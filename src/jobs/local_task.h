@@ -17,7 +17,8 @@ class LocalTask {
 
   /// `token` identifies the process in its requests. `reports` outlives this object.
   LocalTask(Clock& clock, ReportQueue& reports, NodeId node, const wire::AssignedTask& task, uint64_t token)
-      : reports_(reports),
+      : clock_(clock),
+        reports_(reports),
         kill_timer_(clock),
         node_(node),
         index_(task.index()),
@@ -55,11 +56,16 @@ class LocalTask {
 
   /// Does nothing if the process has set no cut callback.
   void start_cut_callback();
-  void end_cut_callback() { is_in_cut_callback_ = false; }
+  void end_cut_callback(bool has_failed) {
+    is_in_cut_callback_ = false;
+    has_callback_failed_ = has_failed;
+  }
   bool is_in_cut_callback() const { return is_in_cut_callback_; }
 
   /// Whether the task may run another step.
   bool is_active() const { return stage_ == Stage::kStarting || stage_ == Stage::kStepping; }
+  /// How long the process has run since its last step. Its job cannot stop until it exits.
+  Duration get_exit_delay() const { return stage_ == Stage::kDone ? clock_.now() - done_time_ : Duration(); }
 
  private:
   enum class Stage : uint8_t { kStarting, kStepping, kDone, kFailed, kRetired };
@@ -75,6 +81,7 @@ class LocalTask {
   void report_exit(ExitStatus status);
   void report_failure(std::string_view cause);
 
+  Clock& clock_;
   ReportQueue& reports_;
   Timer kill_timer_;
   NodeId node_;
@@ -88,6 +95,8 @@ class LocalTask {
   std::optional<ClientId> client_;
   bool has_cut_callback_ = false;
   bool is_in_cut_callback_ = false;
+  bool has_callback_failed_ = false;
+  TimePoint done_time_;
   std::optional<Promise<>> start_reply_;
   std::optional<PendingJoin> join_;
   std::unique_ptr<TaskProcess> process_;

@@ -199,7 +199,35 @@ void TaskGroup::admit_processes() {
 }
 
 Duration TaskGroup::get_drift_delay() const {
-  return links_ ? StepWindow::kDuration + estimator_.get_delay(clock_.now()) : Duration();
+  return links_ ? StepWindow::kDuration + estimator_.get_delay(clock_.now(), get_yield_poll_time()) : Duration();
+}
+
+Duration TaskGroup::get_exit_delay() const {
+  Duration delay{};
+  for (const auto& [index, task] : tasks_) {
+    delay = std::max(delay, task->get_exit_delay());
+  }
+  return delay;
+}
+
+TimePoint TaskGroup::get_yield_poll_time() const {
+  TimePoint poll_time = clock_.now();
+  for (const auto& [index, task] : tasks_) {
+    const wire::TaskState state = segment_->load_position(index).state();
+    if (state == wire::TaskState::kRunning || state == wire::TaskState::kJoining) {
+      poll_time = std::min(poll_time, segment_->get_slot(index).yield_poll_time.load());
+    }
+  }
+  return poll_time;
+}
+
+Duration TaskGroup::get_boundary_delay() const {
+  return std::max(estimator_.get_delay(clock_.now(), get_yield_poll_time()) + get_drift_delay(), get_exit_delay());
+}
+
+Duration TaskGroup::predict_boundary_wait(Duration lead_time) const {
+  return std::max(estimator_.predict_wait(clock_.now(), lead_time, get_yield_poll_time()) + get_drift_delay(),
+                  get_exit_delay());
 }
 
 LocalTask* TaskGroup::find_task(uint64_t token) const {

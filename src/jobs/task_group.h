@@ -51,10 +51,8 @@ class TaskGroup : public AsyncScope, private PhaseSource, private CollectiveExch
   void handle_task_change();
 
   uint32_t get_task_count() const { return static_cast<uint32_t>(tasks_.size() + retired_tasks_.size()); }
-  Duration get_boundary_delay() const { return estimator_.get_delay(clock_.now()) + get_drift_delay(); }
-  Duration predict_boundary_wait(Duration lead_time) const {
-    return estimator_.predict_wait(clock_.now(), lead_time) + get_drift_delay();
-  }
+  Duration get_boundary_delay() const;
+  Duration predict_boundary_wait(Duration lead_time) const;
 
  private:
   /// By task index.
@@ -79,6 +77,9 @@ class TaskGroup : public AsyncScope, private PhaseSource, private CollectiveExch
   PeerPhase get_peer_phase(NodeId peer) const override;
   /// The time that the slowest task may need to reach the step of the fastest.
   Duration get_drift_delay() const;
+  Duration get_exit_delay() const;
+  /// As in BoundaryEstimator::get_delay.
+  TimePoint get_yield_poll_time() const;
 
   Result<> create_segment(const wire::AssignTasksRequestT& assignment);
   bool is_in_cut_callback() const;

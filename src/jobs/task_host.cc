@@ -10,9 +10,12 @@ namespace {
 /// A file system that takes longer counts as unreachable.
 constexpr Duration kInspectionTimeout = 20s;
 
-Future<wire::MeasureFilesReplyT> make_sizes_reply(Future<std::vector<uint64_t>> sizes) {
+Future<wire::MeasureFilesReplyT> make_status_reply(Future<std::vector<AppendFileStatus>> measurement) {
+  const std::vector<AppendFileStatus> files = co_await std::move(measurement);
   wire::MeasureFilesReplyT reply;
-  reply.sizes = co_await std::move(sizes);
+  for (const AppendFileStatus& file : files) {
+    reply.files.emplace_back(file.size, file.fingerprint, file.version, file.path_hash, file.is_known, file.exists);
+  }
   co_return std::move(reply);
 }
 
@@ -75,7 +78,11 @@ TaskHost::TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random
         if (cluster_.is_node_dropped(home)) {
           return make_error(ErrorCode::kUnavailable, "node {} has been dropped", home);
         }
-        return make_sizes_reply(launcher_.measure_files(request.paths, request.max_sizes));
+        std::vector<AppendFileTruncation> truncations;
+        for (const auto& truncation : request.truncations) {
+          truncations.push_back({truncation->size, truncation->fingerprints, truncation->versions});
+        }
+        return make_status_reply(launcher_.measure_files(request.paths, std::move(truncations)));
       });
   messenger_.serve<wire::ListAppendedFilesRequestT>([this](NodeId /*home*/, const auto& request) {
     return make_paths_reply(launcher_.list_appended_files(request.job_id, request.excluded_paths));
@@ -122,8 +129,8 @@ void TaskHost::serve_task_requests() {
   serve_task_request<wire::DrainOutputRequestT>(
       [](LocalTask& task, ClientId /*client*/, const auto& /*request*/) { return task.handle_drain_request(); });
   serve_task_request<wire::EndCutCallbackRequestT>(
-      [](LocalTask& task, ClientId /*client*/, const auto& /*request*/) -> Future<> {
-        task.end_cut_callback();
+      [](LocalTask& task, ClientId /*client*/, const auto& request) -> Future<> {
+        task.end_cut_callback(request.has_failed);
         return Ok{};
       });
 }

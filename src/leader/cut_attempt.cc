@@ -9,6 +9,7 @@
 #include "control/cut_format.h"
 #include "control/file_sync_agent.h"
 #include "control/timing.h"
+#include "jobs/job_cluster.h"
 #include "leader/capacity.h"
 #include "leader/cut_reader.h"
 #include "leader/drop_policy.h"
@@ -61,8 +62,10 @@ CutAttempt::CutAttempt(const LeaderContext& context, StopController& stops, Stor
       total_wait_time_(get_remaining_time()) {}
 
 CutAttempt::~CutAttempt() {
-  stops_.set_holding_jobs(false);
-  stops_.set_early_flush(EarlyFlush::kOff);
+  if (!is_image_) {
+    stops_.set_holding_jobs(false);
+    stops_.set_early_flush(EarlyFlush::kOff);
+  }
 }
 
 void CutAttempt::begin_phase(std::string_view phase) {
@@ -120,14 +123,21 @@ Future<> CutAttempt::supervise_freeze() {
       stops_.set_early_flush(has_tasks || !is_alarm_state(stops_.get_freeze_state()) ? EarlyFlush::kWithWritesRunning
                                                                                      : EarlyFlush::kWithWritesStopped);
     }
-    if (!std::ranges::includes(list_needed_nodes(context_), nodes_)) {
+    if (restart_without_unneeded_nodes()) {
       count_probe<"control.freeze_restarted_without_node">();
-      is_preempted_ = true;
-      abandon();
     }
     co_await sleep_for(context_.clock, kHoldPollPeriod);
   }
   co_return Ok{};
+}
+
+bool CutAttempt::restart_without_unneeded_nodes() {
+  if (std::ranges::includes(list_needed_nodes(context_), nodes_)) {
+    return false;
+  }
+  is_preempted_ = true;
+  abandon();
+  return true;
 }
 
 Future<wire::CutReplyT> CutAttempt::run_phases(wire::CutKind kind, bool is_alarm) {
@@ -149,6 +159,12 @@ Future<wire::CutReplyT> CutAttempt::run_phases(wire::CutKind kind, bool is_alarm
     capture = restart_on_silence(std::move(capture));
   }
   wire::CutRootT root = co_await std::move(capture);
+  if (has_captured_unheld_job_ &&
+      (kind == wire::CutKind::kCheckpoint || (!is_awaiting_jobs_ && get_remaining_wait_time(kind) > 0s))) {
+    is_preempted_ = true;
+    abandon();
+    co_return make_error(ErrorCode::kConflict, "a job was not held at the stop point");
+  }
   if (kind == wire::CutKind::kCheckpoint) {
     stops_.set_holding_jobs(false);
     stops_.resume();
@@ -168,7 +184,14 @@ Future<wire::CutReplyT> CutAttempt::run_phases(wire::CutKind kind, bool is_alarm
 }
 
 Future<wire::BlobT> CutAttempt::save_image(wire::RegionT region, wire::ExportLeaseT lease) {
-  wire::CutRootT root = co_await stop_and_capture(get_region_chunks(region.first_page, region.size));
+  is_image_ = true;
+  // A stop that waits for a node in vain would keep the jobs from the boundary that a freeze waits for.
+  Future<wire::CutRootT> capture =
+      supervise_future(*this, stop_and_capture(get_region_chunks(region.first_page, region.size)), [this] {
+        restart_without_unneeded_nodes();
+        return context_.monitor.wait_for_reports();
+      });
+  wire::CutRootT root = co_await std::move(capture);
   stops_.resume();
   const wire::StoredCutT image = co_await flush(std::move(root), 0s);
   lease.root = std::make_unique<wire::BlobT>(*image.root);
@@ -195,7 +218,7 @@ Future<> CutAttempt::prepare(bool is_alarm) {
 void CutAttempt::shorten_waits(TimePoint deadline) {
   if (deadline < wait_deadline_) {
     wait_deadline_ = deadline;
-    total_wait_time_ = deadline - context_.clock.now();
+    total_wait_time_ = std::max<Duration>(deadline - context_.clock.now(), 0s);
   }
 }
 
@@ -247,7 +270,8 @@ Future<> CutAttempt::hold_jobs_for_freeze() {
   stops_.set_holding_jobs(true);
   while (true) {
     const std::vector<std::string> unheld_jobs = co_await poll_unheld_jobs();
-    if (unheld_jobs.empty()) {
+    is_awaiting_jobs_ = !unheld_jobs.empty();
+    if (!is_awaiting_jobs_) {
       co_return Ok{};
     }
     if (get_remaining_wait_time(wire::CutKind::kFreeze) == 0s) {
@@ -312,9 +336,15 @@ Future<wire::CutRootT> CutAttempt::stop_and_capture(PageRun range) {
   epoch_ = co_await stops_.stop(nodes_, StopLevel::kWritesStopped, get_remaining_time());
 
   begin_phase("capturing the nodes");
-  const wire::CaptureRequestT request{.epoch = epoch_, .first_page = range.first, .page_count = range.count};
+  const Duration measurement_timeout =
+      is_image_ ? 0s : std::clamp<Duration>((wait_deadline_ - context_.clock.now()) / 8, 1ms, kFileMeasurementTimeout);
+  const wire::CaptureRequestT request{.epoch = epoch_,
+                                      .first_page = range.first,
+                                      .page_count = range.count,
+                                      .file_measurement_seconds = to_seconds(measurement_timeout)};
   const auto summaries =
       co_await context_.broadcaster.gather<wire::OwnershipSummaryT>(nodes_, request, get_remaining_time());
+  has_captured_unheld_job_ = std::ranges::any_of(summaries, &wire::OwnershipSummaryT::has_unheld_job);
   wire::CutRootT root;
   root.format_version = kCutFormatVersion;
   root.page_count = co_await check_single_ownership(summaries);

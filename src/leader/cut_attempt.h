@@ -17,6 +17,9 @@ wire::CutReplyT describe_last_cut(const ClusterRecord& record);
 /// write; once all have reported that nothing they started is in flight, that instant is the cut. Capture: each node
 /// snapshots its tables, after which a checkpoint resumes. Flush: dirty pages, then manifests, then the root become
 /// durable. Commit: one compare-and-swap, then a seal on every node.
+///
+/// A job can escape the poll for held jobs, as when it changes its home. So the capture checks the jobs again, and the
+/// attempt counts as preempted if one is not held and there is time to wait for it.
 class CutAttempt : public AsyncScope {
  public:
   /// Every phase gives up at `deadline`.
@@ -41,9 +44,11 @@ class CutAttempt : public AsyncScope {
   /// Until this is true, the cut can never be committed once the attempt is destroyed.
   bool has_begun_commit() const { return has_begun_commit_; }
   bool has_permit() const { return permit_ && permit_->has_turn(); }
-  /// Whether the attempt has abandoned itself for an operation of a higher priority, for a silent node, or because a
-  /// new attempt needs fewer nodes.
+  /// Whether the attempt has abandoned itself for an operation of a higher priority, for a silent node or an unheld
+  /// job, or because a new attempt needs fewer nodes.
   bool is_preempted() const { return is_preempted_; }
+  /// Whether this is a freeze whose last poll found a job inside a step.
+  bool is_awaiting_jobs() const { return is_awaiting_jobs_ && !permit_; }
   /// Names what the attempt is waiting for.
   std::string_view get_phase() const { return phase_; }
   /// The same for the status, with the jobs or nodes that a checkpoint waits for.
@@ -65,6 +70,8 @@ class CutAttempt : public AsyncScope {
   Future<> hold_jobs_for_freeze();
   Future<> hold_jobs_for_checkpoint();
   Future<wire::CutRootT> restart_on_silence(Future<wire::CutRootT> capture);
+  /// Abandons the attempt as preempted if it has stopped a node that a new attempt would leave out.
+  bool restart_without_unneeded_nodes();
   Future<> abandon_on_preemption();
   /// Returns the root, without its manifests.
   Future<wire::CutRootT> stop_and_capture(PageRun range);
@@ -89,6 +96,10 @@ class CutAttempt : public AsyncScope {
   uint64_t flushed_bytes_ = 0;
   std::string_view phase_;
   OperationPriority priority_ = OperationPriority::kRoutine;
+  /// An image neither holds jobs nor ends the hold of a cut.
+  bool is_image_ = false;
+  bool is_awaiting_jobs_ = false;
+  bool has_captured_unheld_job_ = false;
   bool is_preempted_ = false;
   bool has_begun_commit_ = false;
   Condition abandoned_;

@@ -39,6 +39,14 @@ std::vector<NodeId> list_full_disks(const LeaderContext& context) {
   return nodes;
 }
 
+/// Returns whether `attempt`, which `owner` holds unless it is destroyed, has been preempted. It then no longer exists.
+bool discard_if_preempted(std::shared_ptr<CutAttempt>& owner, const std::weak_ptr<CutAttempt>& attempt) {
+  if (!attempt.expired() && owner->is_preempted()) {
+    owner.reset();
+  }
+  return attempt.expired();
+}
+
 }  // namespace
 
 Result<> check_thaw_cause(const ClusterRecord& record, ThawCause cause) {
@@ -73,6 +81,9 @@ Future<> CutScheduler::run() {
         due_checkpoint_->obstacle = "the last attempt failed " + reply.reason;
       }
     }
+    if (!attempt_) {
+      stops_.set_holding_jobs(false);  // The checkpoint may have ended without an attempt.
+    }
     next_time = context_.clock.now() + (due_checkpoint_ ? std::min(interval, kMaxCheckpointRetryDelay) : interval);
   }
   co_return Ok{};
@@ -83,7 +94,8 @@ Future<> CutScheduler::run() {
 Future<> CutScheduler::wait_for_boundaries() {
   CheckpointHold& hold = hold_.emplace(context_, stops_);
   while (due_checkpoint_ && !stops_.is_frozen()) {
-    if (is_busy()) {
+    co_await image_mutex_.lock();  // No job is held anew while an image is written.
+    if (!due_checkpoint_ || is_saving_cut()) {
       co_await context_.monitor.wait_for_reports();
       continue;
     }
@@ -151,6 +163,7 @@ Future<wire::CutReplyT> CutScheduler::wait_for_short_rebuild(wire::CutReplyT rep
 Future<wire::CutReplyT> CutScheduler::checkpoint(TimePoint deadline) {
   const TimePoint request_time = context_.clock.now();
   const AsyncMutex::Lock lock = co_await checkpoint_mutex_.lock();
+  co_await image_mutex_.lock();  // The jobs keep running until an earlier image is written.
   while (true) {
     co_await wait_for_freeze_to_end();
     if (is_frozen(context_.get_record()) && stops_.is_frozen()) {
@@ -193,8 +206,12 @@ Future<wire::CutReplyT> CutScheduler::join_freeze(AsyncMutex::Lock request_lock,
   Future<wire::CutReplyT> reply = freeze_waiters_.emplace_back().get_future();
   if (!was_freezing) {
     run_in_background("the freeze", run_freeze(deadline));
-  } else if (attempt_) {
-    attempt_->shorten_waits(deadline - get_report_margin(std::max<Duration>(deadline - context_.clock.now(), 0s)));
+  } else {
+    joined_deadline_ = std::min(joined_deadline_,
+                                deadline - get_report_margin(std::max<Duration>(deadline - context_.clock.now(), 0s)));
+    if (attempt_) {
+      attempt_->shorten_waits(joined_deadline_);
+    }
   }
   request_lock.reset();
   co_return co_await std::move(reply);
@@ -207,6 +224,7 @@ Future<wire::CutReplyT> CutScheduler::report_committed_freeze() {
 }
 
 Future<> CutScheduler::run_freeze(TimePoint deadline) {
+  image_attempt_.reset();
   attempt_.reset();
   while (true) {
     std::vector<Promise<wire::CutReplyT>> waiters;
@@ -214,6 +232,8 @@ Future<> CutScheduler::run_freeze(TimePoint deadline) {
     // Unless `must_retry`, the next request starts another run_freeze, even while this one still seals a failure.
     const auto apply_outcome = [&](wire::CutOutcome outcome) {
       stops_.apply_freeze_event(get_freeze_event(outcome));
+      image_attempt_.reset();  // It may be queued behind the freeze, whose cut it then uses.
+      joined_deadline_ = TimePoint::max();
       waiters = std::exchange(freeze_waiters_, {});
       must_retry = is_freezing();
     };
@@ -251,10 +271,13 @@ Future<wire::CutReplyT> CutScheduler::run_attempt(wire::CutKind kind, TimePoint 
   const bool is_freeze = kind == wire::CutKind::kFreeze;
   attempt_ = std::make_shared<CutAttempt>(context_, stops_, store_, deadline - margin);
   const std::weak_ptr<CutAttempt> attempt = attempt_;
+  if (is_freeze) {
+    attempt_->shorten_waits(joined_deadline_);
+  }
   Future<wire::CutReplyT> pending = attempt_->make_abandonable(attempt_->save_cut(kind, is_freeze && is_alarmed()));
   const Result<wire::CutReplyT> result =
       co_await with_timeout(context_.clock, std::move(pending), deadline - margin / 2 - start_time).as_result();
-  if (discard_if_preempted(attempt)) {
+  if (discard_if_preempted(attempt_, attempt)) {
     co_return make_error(ErrorCode::kConflict, "the cut was preempted");
   }
 
@@ -296,14 +319,10 @@ Future<wire::CutReplyT> CutScheduler::run_attempt(wire::CutKind kind, TimePoint 
   co_return std::move(reply);
 }
 
-bool CutScheduler::discard_if_preempted(const std::weak_ptr<CutAttempt>& attempt) {
-  if (!attempt.expired() && attempt_->is_preempted()) {
-    attempt_.reset();
-  }
-  return attempt.expired();
-}
-
 void CutScheduler::restart_checkpoint() {
+  if (image_attempt_ && image_attempt_->has_permit()) {
+    image_attempt_.reset();
+  }
   if (attempt_ && !is_freezing() && attempt_->has_permit() && !attempt_->has_begun_commit()) {
     attempt_.reset();
   }
@@ -345,8 +364,8 @@ Future<wire::LeaseExportReplyT> CutScheduler::lease_export(NodeId node, wire::Le
   lease.node = node;
   wire::LeaseExportReplyT reply;
   while (request.cut == kNoCut) {
-    const AsyncMutex::Lock lock = co_await checkpoint_mutex_.lock();
-    co_await wait_for_freeze_to_end();
+    const AsyncMutex::Lock lock = co_await image_mutex_.lock();
+    co_await wait_until_image_allowed();
     if (is_frozen(context_.get_record())) {
       break;
     }
@@ -354,12 +373,13 @@ Future<wire::LeaseExportReplyT> CutScheduler::lease_export(NodeId node, wire::Le
     if (region == nullptr) {
       co_return make_error(ErrorCode::kNotFound, "there is no region named \"{}\"", request.region);
     }
-    attempt_ = std::make_shared<CutAttempt>(context_, stops_, store_, context_.clock.now() + kImageTimeout);
-    const std::weak_ptr<CutAttempt> attempt = attempt_;
+    image_attempt_ = std::make_shared<CutAttempt>(context_, stops_, store_, context_.clock.now() + kImageTimeout);
+    const std::weak_ptr<CutAttempt> attempt = image_attempt_;
     const Result<wire::BlobT> root =
-        co_await context_.supervise(attempt_->make_abandonable(attempt_->save_image(*region, lease))).as_result();
-    if (!discard_if_preempted(attempt)) {
-      attempt_.reset();
+        co_await context_.supervise(image_attempt_->make_abandonable(image_attempt_->save_image(*region, lease)))
+            .as_result();
+    if (!discard_if_preempted(image_attempt_, attempt)) {
+      image_attempt_.reset();
       wire::BlobT blob = co_await root;
       reply.root = std::make_unique<wire::BlobT>(std::move(blob));
       co_return std::move(reply);
@@ -376,6 +396,16 @@ Future<wire::LeaseExportReplyT> CutScheduler::lease_export(NodeId node, wire::Le
   co_await context_.writer.update(std::move(add_lease));
   reply.root = std::move(lease.root);
   co_return std::move(reply);
+}
+
+Future<> CutScheduler::wait_until_image_allowed() {
+  while (is_freezing()) {
+    if (attempt_ && attempt_->is_awaiting_jobs() && !stops_.is_frozen()) {
+      co_return Ok{};
+    }
+    co_await when_any(stops_.wait_for_change(), sleep_for(context_.clock, kRetryDelay));
+  }
+  co_return co_await wait_for_freeze_to_end();
 }
 
 Future<> CutScheduler::wait_for_freeze_to_end() {

@@ -12,8 +12,9 @@ Result<> check_thaw_cause(const ClusterRecord& record, ThawCause cause);
 
 /// Decides which cut runs, and reports each by its deadline.
 ///
-/// Checkpoints and export images run one at a time. A freeze abandons whichever is running, and a second freeze joins
-/// the first. A checkpoint is satisfied by any cut that began after it was requested.
+/// Checkpoints run one at a time, and so do export images. A freeze abandons both, and a second freeze joins the first.
+/// A checkpoint is satisfied by any cut that began after it was requested. An image is saved also while a cut waits for
+/// step boundaries, since a step may be waiting for the image.
 class CutScheduler : public AsyncScope {
  public:
   CutScheduler(const LeaderContext& context, StopController& stops, Store& store, Reclaimer& reclaimer);
@@ -33,7 +34,9 @@ class CutScheduler : public AsyncScope {
   std::string describe_overdue_checkpoint() const;
 
   bool is_freezing() const { return awaits_cut(stops_.get_freeze_state()); }
-  bool is_busy() const { return attempt_ != nullptr || is_freezing(); }
+  bool is_busy() const { return is_saving_cut() || image_attempt_ != nullptr; }
+  /// The cut that is at or past its stop point and has no outcome yet, or kNoCut.
+  CutId get_pending_cut() const { return attempt_ && attempt_->has_permit() ? attempt_->get_cut() : kNoCut; }
 
  private:
   /// A periodic checkpoint that no cut has satisfied since it became due at `time`.
@@ -57,8 +60,9 @@ class CutScheduler : public AsyncScope {
                                       Function<void(wire::CutOutcome)> on_outcome = nullptr);
   Future<wire::CutReplyT> report_committed_freeze();
   bool is_alarmed() const { return is_alarm_state(stops_.get_freeze_state()); }
-  /// Returns whether `attempt` has been preempted, in which case it no longer exists.
-  bool discard_if_preempted(const std::weak_ptr<CutAttempt>& attempt);
+  bool is_saving_cut() const { return attempt_ != nullptr || is_freezing(); }
+  /// Completes once no freeze runs, or the freeze waits for a job that can still write.
+  Future<> wait_until_image_allowed();
   Future<> wait_for_freeze_to_end();
   bool is_committing() const { return attempt_ && attempt_->has_begun_commit(); }
 
@@ -69,9 +73,13 @@ class CutScheduler : public AsyncScope {
 
   std::shared_ptr<CutAttempt> attempt_;
   AsyncMutex checkpoint_mutex_;
+  std::shared_ptr<CutAttempt> image_attempt_;
+  AsyncMutex image_mutex_;
   /// Orders the requests to freeze and to thaw.
   AsyncMutex request_mutex_;
   std::vector<Promise<wire::CutReplyT>> freeze_waiters_;
+  /// The earliest time by which one of the `freeze_waiters_` that joined a running freeze needs it to complete.
+  TimePoint joined_deadline_ = TimePoint::max();
 
   std::optional<DueCheckpoint> due_checkpoint_;
   /// No local of `wait_for_boundaries`, whose frame can outlive this object and would keep the hold's coroutines

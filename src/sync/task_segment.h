@@ -64,9 +64,12 @@ class TaskSegment {
     std::atomic<uint64_t> cpu_nanoseconds;
     /// The epoch while the task computes.
     std::atomic<TimePoint> wait_start_time;
+    /// When the task last called floe_should_yield.
+    std::atomic<TimePoint> yield_poll_time;
   };
 
   static size_t compute_size(const wire::SegmentLayoutT& layout);
+  static size_t get_slot_offset(uint32_t task_index) { return sizeof(Header) + task_index * sizeof(Slot); }
   static uint32_t get_wake_mask(uint32_t task_index) { return uint32_t{1} << (task_index % 32); }
 
   /// `memory` has at least `compute_size(layout)` bytes.

@@ -41,7 +41,7 @@ def _flush_streams() -> None:
 class Task:
     """One step of one task. Its methods raise InvalidArgumentError once the step function has returned."""
 
-    __slots__ = ("index", "count", "step_index", "_address", "_yield_flag")
+    __slots__ = ("index", "count", "step_index", "_address")
 
     def __init__(self, address: int) -> None:
         task = TaskStruct.from_address(address)
@@ -49,7 +49,6 @@ class Task:
         self.count: int = task.task_count
         self.step_index: int = task.step_index
         self._address: Optional[ctypes.c_void_p] = ctypes.c_void_p(address)
-        self._yield_flag: Optional[ctypes.c_bool] = None
 
     def _get_address(self) -> ctypes.c_void_p:
         if self._address is None:
@@ -58,10 +57,7 @@ class Task:
 
     def should_yield(self) -> bool:
         """Returns whether a cut or a detach waits for this task."""
-        if self._yield_flag is None:
-            address = library.floe_get_yield_flag(self._get_address())
-            self._yield_flag = ctypes.c_bool.from_address(address) if address else ctypes.c_bool()
-        return self._yield_flag.value
+        return bool(library.floe_should_yield(self._get_address()))
 
     def barrier(self) -> None:
         _flush_streams()
@@ -110,6 +106,7 @@ class StepRunner:
             callback(task)
         except BaseException as exception:
             self.exception = exception
+            library.floe_fail_cut_callback(ctypes.c_void_p(task_address))
 
     def run_step(self, task_address: int, _user_data: None) -> int:
         if self.exception is not None:
@@ -126,4 +123,4 @@ class StepRunner:
             self.exception = exception
             return _STEP_FAILED
         finally:
-            task._address = task._yield_flag = None
+            task._address = None

@@ -61,9 +61,15 @@ Result<> sync_open_file(const std::string& path, const std::string& link) {
 }
 
 Result<> sync_file_system(const SyncPlan& plan) {
+  const auto sync = [&](int descriptor) {
+    return ::syncfs(descriptor) == 0 ? Result<>(Ok{}) : make_system_error("syncing {}", plan.mount_point);
+  };
+  if (plan.descriptor >= 0) {
+    return sync(plan.descriptor);
+  }
   for (const std::string& path : plan.directories) {
     if (const FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)); directory) {
-      return ::syncfs(directory.get()) == 0 ? Result<>(Ok{}) : make_system_error("syncing {}", plan.mount_point);
+      return sync(directory.get());
     }
   }
   // Other accounts have mounts that this one cannot enter, and a container may mount a single file.
@@ -74,7 +80,8 @@ Result<> sync_file_system(const SyncPlan& plan) {
 std::map<std::string, Error> run_plan(const SyncPlan& plan) {
   // The thread takes a descriptor table of its own. If it hangs, it then keeps neither the sockets nor the disk's lock
   // of a node that has exited, and no new task inherits a descriptor whose close would hang.
-  if (::close_range(0, ~0U, CLOSE_RANGE_UNSHARE) != 0) {
+  if (::close_range(plan.descriptor + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0 ||
+      (plan.descriptor > 0 && ::close_range(0, plan.descriptor - 1, 0) != 0)) {
     return {{plan.mount_point, make_system_error("unsharing the descriptor table")}};
   }
   std::map<std::string, Error> error_by_path;

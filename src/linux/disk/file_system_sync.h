@@ -21,6 +21,9 @@ struct SyncPlan {
   bool is_used = false;
   /// Paths on the file system. Any one that can be opened serves for syncfs.
   std::set<std::string> directories;
+  /// If not negative, a descriptor that serves instead. syncfs reports each writeback error since it was opened,
+  /// whereas a new descriptor misses one that another process has been told of.
+  int descriptor = -1;
   /// The files that are open for writing, each with its link in /proc, which survives a rename.
   std::map<std::string, std::string> link_by_path;
 };

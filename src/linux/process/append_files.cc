@@ -1,6 +1,7 @@
 #include "linux/process/append_files.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -8,31 +9,118 @@
 #include <fstream>
 
 #include "base/file_descriptor.h"
+#include "base/hash.h"
 #include "base/system_error.h"
 #include "linux/disk/file_system_sync.h"
+#include "linux/disk/mount_table.h"
 
 namespace floe {
 namespace {
 
-Result<uint64_t> measure_file_size(const std::string& path, uint64_t max_size) {
-  // NFS revalidates its cached size at an open, but not at a stat.
-  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
-  if (!file && errno == ENOENT) {
-    return uint64_t{0};
+/// The bytes at the end of a file from which its fingerprint is computed.
+constexpr uint64_t kFingerprintSize = 512;
+
+uint64_t hash_bytes(std::string_view bytes) {
+  uint64_t hash = 0;
+  for (const char byte : bytes) {
+    hash = mix_bits(hash ^ static_cast<uint8_t>(byte));
   }
-  struct stat status {};
-  if (!file || ::fstat(file.get(), &status) != 0) {
-    return make_system_error("cannot open the append-only file {}", path);
-  }
-  if (!S_ISREG(status.st_mode)) {
-    return make_error(ErrorCode::kInvalidArgument, "the append-only file {} is not a regular file", path);
-  }
-  const auto size = static_cast<uint64_t>(status.st_size);
-  if (size > max_size && ::truncate(path.c_str(), static_cast<off_t>(max_size)) != 0) {
-    return make_system_error("cannot truncate {} to {} bytes", path, max_size);
-  }
-  return uint64_t{std::min(size, max_size)};
+  return hash;
 }
+
+/// An append-only file, or the absence of one.
+class AppendFile {
+ public:
+  explicit AppendFile(std::string path) : path_(std::move(path)) {}
+
+  // NFS revalidates its cached size at an open, but not at a stat.
+  Result<AppendFileStatus> open_file(int access_mode) {
+    file_.reset();
+    file_.reset(::open(path_.c_str(), access_mode | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
+    if (!file_ && errno != ENOENT) {
+      return make_system_error("cannot open the append-only file {}", path_);
+    }
+    if (file_ && access_mode == O_RDWR) {
+      // Otherwise another job could truncate the file and append to it between this job's check and its truncation.
+      // A file server that has no locks refuses the call.
+      ::flock(file_.get(), LOCK_EX);
+    }
+    return read_status();
+  }
+
+  Result<bool> needs_truncation(int access_mode, const AppendFileTruncation& truncation) {
+    const Result<AppendFileStatus> status = open_file(access_mode);
+    FLOE_RETURN_IF_ERROR(status);
+    if (status->size <= truncation.size || std::ranges::count(truncation.versions, status->version) == 0) {
+      return false;
+    }
+    const Result<uint64_t> fingerprint = compute_fingerprint(truncation.size);
+    FLOE_RETURN_IF_ERROR(fingerprint);
+    return truncation.fingerprints.empty() || std::ranges::count(truncation.fingerprints, *fingerprint) > 0;
+  }
+
+  Result<> apply_truncation(const AppendFileTruncation& truncation) {
+    // The first check takes no lock, which the tasks of a job that has already truncated the file may hold.
+    for (const int access_mode : {O_RDONLY, O_RDWR}) {
+      const Result<bool> is_needed = needs_truncation(access_mode, truncation);
+      FLOE_RETURN_IF_ERROR(is_needed);
+      if (!*is_needed) {
+        return Ok{};
+      }
+    }
+    if (::ftruncate(file_.get(), static_cast<off_t>(truncation.size)) != 0) {
+      return make_system_error("cannot truncate {} to {} bytes", path_, truncation.size);
+    }
+    return Ok{};
+  }
+
+ private:
+  Result<AppendFileStatus> read_status() {
+    struct stat status {};
+    if (file_ && ::fstat(file_.get(), &status) != 0) {
+      return make_system_error("cannot examine the append-only file {}", path_);
+    }
+    if (file_ && !S_ISREG(status.st_mode)) {
+      return make_error(ErrorCode::kInvalidArgument, "the append-only file {} is not a regular file", path_);
+    }
+    std::error_code error;
+    resolved_path_ = std::filesystem::weakly_canonical(path_, error);
+    if (error) {
+      return make_error(ErrorCode::kSystem, "cannot resolve the path {}: {}", path_, error.message());
+    }
+    const auto size = static_cast<uint64_t>(status.st_size);
+    const Result<uint64_t> fingerprint = compute_fingerprint(size);
+    FLOE_RETURN_IF_ERROR(fingerprint);
+    return AppendFileStatus{
+        .is_known = true,
+        .exists = static_cast<bool>(file_),
+        .size = size,
+        .fingerprint = *fingerprint,
+        .version = hash_bytes(fmt::format("{} {} {}", size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec)),
+        .path_hash = hash_bytes(resolved_path_.native())};
+  }
+
+  Result<uint64_t> compute_fingerprint(uint64_t size) const {
+    if (size == 0) {
+      const Result<std::vector<Mount>> mounts = read_mount_table();
+      FLOE_RETURN_IF_ERROR(mounts);
+      const Mount* mount = find_mount(*mounts, resolved_path_);
+      return hash_bytes(mount == nullptr ? "" : mount->type + mount->directory.native());
+    }
+    std::string bytes(std::min(size, kFingerprintSize), '\0');
+    const ssize_t byte_count =
+        ::pread(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(size - bytes.size()));
+    if (byte_count < 0) {
+      return make_system_error("cannot read the append-only file {}", path_);
+    }
+    bytes.resize(byte_count);
+    return hash_bytes(bytes);
+  }
+
+  std::string path_;
+  std::filesystem::path resolved_path_;
+  FileDescriptor file_;
+};
 
 // Fortran's POSITION='APPEND' seeks to the end, and does not set O_APPEND.
 bool is_appending(const std::filesystem::path& descriptor_link) {
@@ -49,16 +137,19 @@ bool is_appending(const std::filesystem::path& descriptor_link) {
 
 }  // namespace
 
-Result<std::vector<uint64_t>> measure_file_sizes(const std::vector<std::string>& paths,
-                                                 const std::vector<uint64_t>& max_sizes) {
-  std::vector<uint64_t> sizes;
+Result<AppendFileStatus> measure_append_file(const std::string& path) { return AppendFile(path).open_file(O_RDONLY); }
+
+Result<std::vector<AppendFileStatus>> measure_append_files(const std::vector<std::string>& paths,
+                                                           const std::vector<AppendFileTruncation>& truncations) {
+  std::vector<AppendFileStatus> statuses;
   for (size_t index = 0; index < paths.size(); ++index) {
-    const Result<uint64_t> size =
-        measure_file_size(paths[index], index < max_sizes.size() ? max_sizes[index] : UINT64_MAX);
-    FLOE_RETURN_IF_ERROR(size);
-    sizes.push_back(*size);
+    if (index < truncations.size()) {
+      FLOE_RETURN_IF_ERROR(AppendFile(paths[index]).apply_truncation(truncations[index]));
+    }
+    const Result<AppendFileStatus> status = measure_append_file(paths[index]);
+    statuses.push_back(status ? *status : AppendFileStatus());
   }
-  return sizes;
+  return statuses;
 }
 
 std::vector<std::string> find_appended_files(const std::vector<pid_t>& process_ids,

@@ -7,13 +7,15 @@
 #include <vector>
 
 #include "base/result.h"
+#include "env/append_file.h"
 
 namespace floe {
 
-/// Returns the size of each regular file, or 0 if it is absent. Unless `max_sizes` is empty, first truncates each file
-/// that is longer than its entry.
-Result<std::vector<uint64_t>> measure_file_sizes(const std::vector<std::string>& paths,
-                                                 const std::vector<uint64_t>& max_sizes);
+/// Fails if `path` exists, and is no regular file or cannot be read.
+Result<AppendFileStatus> measure_append_file(const std::string& path);
+/// As TaskLauncher::measure_files.
+Result<std::vector<AppendFileStatus>> measure_append_files(const std::vector<std::string>& paths,
+                                                           const std::vector<AppendFileTruncation>& truncations);
 
 /// Returns the regular files that are not empty, and that `process_ids` or their descendants have open for writing with
 /// O_APPEND or at their end. Omits the files that `excluded_paths` name.

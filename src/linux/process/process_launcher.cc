@@ -187,9 +187,10 @@ Future<JobFiles> ProcessLauncher::inspect_files(std::string working_directory, s
       [working_directory, paths, used_paths] { return read_job_files(working_directory, paths, used_paths); });
 }
 
-Future<std::vector<uint64_t>> ProcessLauncher::measure_files(std::vector<std::string> paths,
-                                                             std::vector<uint64_t> max_sizes) {
-  return run_file_operation<std::vector<uint64_t>>([paths, max_sizes] { return measure_file_sizes(paths, max_sizes); });
+Future<std::vector<AppendFileStatus>> ProcessLauncher::measure_files(std::vector<std::string> paths,
+                                                                     std::vector<AppendFileTruncation> truncations) {
+  return run_file_operation<std::vector<AppendFileStatus>>(
+      [paths, truncations] { return measure_append_files(paths, truncations); });
 }
 
 Future<std::vector<std::string>> ProcessLauncher::list_appended_files(uint64_t job_id,
@@ -235,7 +236,7 @@ Result<std::unique_ptr<TaskProcess>> ProcessLauncher::launch(const TaskCommand& 
   const std::shared_ptr<ChildProcess> process = *std::move(spawned);
   binder_.add_process(command, process->get_process_id(), options.cores);
   if (launch_observer_) {
-    launch_observer_(process->get_process_id(), command.working_directory);
+    launch_observer_(process->get_process_id(), command);
   }
   auto launched = std::make_unique<LaunchedProcess>(loop_, process, std::move(output->read_end),
                                                     std::move(errors->read_end), std::move(callbacks), binder_);

@@ -23,7 +23,7 @@ class ProcessLauncher final : public TaskLauncher, public AsyncScope {
         supervisor_(loop, lease, socket_path_),
         binder_(loop) {}
 
-  using LaunchObserver = Function<void(pid_t process_id, const std::string& working_directory)>;
+  using LaunchObserver = Function<void(pid_t process_id, const TaskCommand& command)>;
   /// `observer` is called for each task that has started.
   void set_launch_observer(LaunchObserver observer) { launch_observer_ = std::move(observer); }
   CoreBinder& get_binder() { return binder_; }
@@ -32,7 +32,8 @@ class ProcessLauncher final : public TaskLauncher, public AsyncScope {
   Result<std::shared_ptr<SharedMemory>> create_shared_memory(size_t size, Callback on_notification) override;
   Future<JobFiles> inspect_files(std::string working_directory, std::vector<std::string> paths,
                                  std::vector<std::string> used_paths) override;
-  Future<std::vector<uint64_t>> measure_files(std::vector<std::string> paths, std::vector<uint64_t> max_sizes) override;
+  Future<std::vector<AppendFileStatus>> measure_files(std::vector<std::string> paths,
+                                                      std::vector<AppendFileTruncation> truncations) override;
   Future<std::vector<std::string>> list_appended_files(uint64_t job_id,
                                                        std::vector<std::string> excluded_paths) override;
   std::vector<uint32_t> list_cores() const override { return get_allowed_cores(); }

@@ -1,9 +1,12 @@
 #include "linux/process/task_file_syncer.h"
 
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <filesystem>
 
 #include "linux/process/child_process.h"
 
@@ -14,23 +17,85 @@ namespace {
 constexpr Duration kProgressPeriod = 1s;
 constexpr uint64_t kMinProgressBytes = 1 << 20;
 constexpr Duration kMaxPollPeriod = 50ms;
+constexpr size_t kMaxCommandPathCount = 256;
 
 // NFS, SMB and FUSE flush a file when it is closed, so a server that no task is known to use holds up none of theirs.
 bool may_hold_unsynced_writes(const SyncPlan& plan) { return plan.is_used || !plan.is_remote; }
 
-}  // namespace
-
-void TaskFileSyncer::add_task(pid_t process_id, const std::string& working_directory) {
-  remove_exited_tasks();
-  tasks_.insert_or_assign(process_id, open_process(process_id));
-  used_directories_.insert(working_directory);
+bool has_task_exited(const std::pair<const pid_t, FileDescriptor>& task) {
+  pollfd request{task.second.get(), POLLIN};
+  return ::poll(&request, 1, 0) == 1;
 }
 
-void TaskFileSyncer::remove_exited_tasks() {
-  std::erase_if(tasks_, [](const auto& task) {
-    pollfd request{task.second.get(), POLLIN};
-    return ::poll(&request, 1, 0) == 1;
-  });
+/// Returns the working directory, and the words of the arguments as paths. It accesses none of them.
+std::set<std::string> list_command_paths(const TaskCommand& command) {
+  std::set<std::string> paths{command.working_directory};
+  for (const std::string& argument : command.arguments) {
+    for (const auto word : absl::StrSplit(argument, absl::ByAnyChar("=,;<>'\" \t\n"))) {
+      if (paths.size() < kMaxCommandPathCount) {
+        paths.insert((std::filesystem::path(command.working_directory) / std::string(word)).lexically_normal());
+      }
+    }
+  }
+  return paths;
+}
+
+}  // namespace
+
+void TaskFileSyncer::add_task(pid_t process_id, const TaskCommand& command) {
+  remove_exited_tasks();
+  tasks_.insert_or_assign(process_id, open_process(process_id));
+  used_directories_.insert(command.working_directory);
+  if (const Result<SyncPlans> plans = plan_syncs({}, list_command_paths(command))) {
+    for (const auto& [key, plan] : *plans) {
+      watch_file_system(key, plan);
+    }
+  }
+}
+
+void TaskFileSyncer::remove_exited_tasks() { std::erase_if(tasks_, has_task_exited); }
+
+bool TaskFileSyncer::has_running_task() const { return !std::ranges::all_of(tasks_, has_task_exited); }
+
+// A file server reports a failed write to the task, when it closes the file.
+void TaskFileSyncer::watch_file_system(const std::string& key, const SyncPlan& plan) {
+  if (!plan.is_used || plan.is_remote || watched_file_systems_.contains(key) || !has_running_task()) {
+    return;
+  }
+  if (FileDescriptor directory(::open(plan.mount_point.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)); directory) {
+    watched_file_systems_[key] = {plan.mount_point, std::move(directory)};
+    if (watched_file_systems_.size() == 1) {
+      release_file_systems().detach();
+    }
+  }
+}
+
+Future<> TaskFileSyncer::release_file_systems() {
+  const auto is_syncing = [this](const auto& entry) { return pending_syncs_.contains(entry.first); };
+  for (bool needs_sync = true; needs_sync || std::ranges::any_of(watched_file_systems_, is_syncing);) {
+    co_await sleep_for(clock_, kMaxPollPeriod);
+    if (has_running_task()) {
+      needs_sync = true;
+    } else if (std::exchange(needs_sync, false)) {
+      for (const auto& [key, watched] : watched_file_systems_) {
+        queue_sync(key, {.mount_point = watched.mount_point, .is_used = true}, false);
+      }
+    }
+  }
+  watched_file_systems_.clear();
+  co_return Ok{};
+}
+
+void TaskFileSyncer::queue_sync(const std::string& key, SyncPlan plan, bool is_requested) {
+  if (const auto watched = watched_file_systems_.find(key); watched != watched_file_systems_.end()) {
+    plan.descriptor = watched->second.directory.get();
+  }
+  const auto [pending, is_new] = pending_syncs_.try_emplace(key);
+  pending->second.queued = std::move(plan);
+  pending->second.is_requested |= is_requested;
+  if (is_new) {
+    run_syncs(key).detach();
+  }
 }
 
 Future<> TaskFileSyncer::sync_files() {
@@ -38,7 +103,6 @@ Future<> TaskFileSyncer::sync_files() {
     start_syncs().detach();
   } else if (planning_count_ == 0 && pending_syncs_.empty()) {
     used_directories_.clear();
-    failed_paths_.clear();
     co_return Ok{};
   }
   uint64_t unwritten_bytes = read_unwritten_byte_count();
@@ -82,11 +146,8 @@ Future<> TaskFileSyncer::start_syncs() {
     if (plan.is_used) {
       used_directories_.insert(plan.mount_point);
     }
-    const auto [pending, is_new] = pending_syncs_.try_emplace(key);
-    pending->second.queued = plan;
-    if (is_new) {
-      run_syncs(key).detach();
-    }
+    watch_file_system(key, plan);
+    queue_sync(key, plan, true);
   }
   co_return Ok{};
 }
@@ -127,6 +188,9 @@ std::vector<std::string> TaskFileSyncer::list_unsynced_files() const {
     }
   };
   for (const auto& [key, pending] : pending_syncs_) {
+    if (!pending.is_requested) {
+      continue;
+    }
     add_plan(pending.running);
     if (pending.queued) {
       add_plan(*pending.queued);

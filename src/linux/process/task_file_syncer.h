@@ -4,6 +4,7 @@
 
 #include "base/file_descriptor.h"
 #include "env/task_files.h"
+#include "env/task_launcher.h"
 #include "linux/disk/file_system_sync.h"
 #include "linux/worker_pool.h"
 
@@ -16,7 +17,7 @@ class TaskFileSyncer final : public TaskFiles, public AsyncScope {
   explicit TaskFileSyncer(EventLoop& loop) : clock_(loop), planner_(loop, 1) {}
 
   /// `process_id` is a child of this process that has not been reaped.
-  void add_task(pid_t process_id, const std::string& working_directory);
+  void add_task(pid_t process_id, const TaskCommand& command);
 
   Future<> sync_files() override;
   std::vector<std::string> list_unsynced_files() const override;
@@ -26,11 +27,23 @@ class TaskFileSyncer final : public TaskFiles, public AsyncScope {
   struct PendingSync {
     SyncPlan running;
     std::optional<SyncPlan> queued;
+    /// False if it only collects the errors of a watched file system.
+    bool is_requested = false;
+  };
+
+  struct WatchedFileSystem {
+    std::string mount_point;
+    FileDescriptor directory;
   };
 
   void remove_exited_tasks();
   Future<> start_syncs();
+  void queue_sync(const std::string& key, SyncPlan plan, bool is_requested);
   Future<> run_syncs(std::string key);
+  void watch_file_system(const std::string& key, const SyncPlan& plan);
+  /// Once no task runs, collects the errors of the watched file systems and closes them, so that they can be unmounted.
+  Future<> release_file_systems();
+  bool has_running_task() const;
   bool has_pending_local_work() const;
 
   Clock& clock_;
@@ -41,7 +54,9 @@ class TaskFileSyncer final : public TaskFiles, public AsyncScope {
   std::set<std::string> used_directories_;
   size_t planning_count_ = 0;
   std::map<std::string, PendingSync> pending_syncs_;
-  /// Linux reports a writeback error once, so these stay unsynced for as long as tasks run.
+  /// The local file systems that running tasks are known to use, by the keys of SyncPlans.
+  std::map<std::string, WatchedFileSystem> watched_file_systems_;
+  /// Linux reports a writeback error once and then discards the data, so no later sync makes these durable.
   std::set<std::string> failed_paths_;
   Condition progress_;
 };

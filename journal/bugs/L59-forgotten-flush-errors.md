@@ -1,0 +1,19 @@
+# L59: A failed flush or sync was forgotten
+
+State: fixed
+
+Found by an independent tester (a model). After a writeback error a detach exited 0 and the status said `SAFE`. On a
+full file system, a Fortran job lost 63 of 200 records and exited 0.
+
+**Cause.** The node cleared its failed paths once it had no task. It opened a new descriptor for each `syncfs`, which
+misses an error that another process has seen. libgfortran reports no error of a flush.
+
+**Fix.** Failed paths stay until the node restarts. While tasks run, the node keeps a descriptor of each local file
+system that they are known to use, and syncs through it. `errno` after a Fortran flush fails the step.
+
+**Cost and limits.** Such a node cannot be detached until it restarts. The watched file systems cannot be unmounted
+while a task runs, and are synced when the last task exits. On a file system that no task is known to use, another
+program's `sync` can still consume the error. That case needs a loop device, so it has no test here.
+
+**Test.** `test_failed_sync_stays_named_after_the_tasks_have_left_the_node` in tests/test_task_files.py, and
+`test_failed_flush_fails_the_job` in tests/bindings/test_file_buffers.py.

@@ -1,0 +1,36 @@
+// The rules by which a job's record follows its append-only files.
+//
+// A truncation may remove only bytes that were written between the restored cut and the restore. So a cut measures a
+// file at its own instant, and a truncation requires that the bytes before the recorded size are those of the cut, and
+// that nobody has written to the file since the restore. Any other file is left whole, and is named.
+#pragma once
+
+#include <vector>
+
+#include "base/ids.h"
+#include "wire/job_protocol.fbs.h"
+
+namespace floe {
+
+/// The status of one file on each node that was asked.
+using FileViews = std::vector<wire::FileStatus>;
+
+/// Records the size of `file` at a cut. It is the greatest on any node, so that no byte of the cut is removed if their
+/// views differ. It is unknown if a node could not examine the file, or if a file that had contents is absent.
+void record_file_size(wire::AppendFileRecordT& file, const FileViews& views);
+/// For a `file` that `must_truncate`: records its first versions, and whether it still has them.
+void record_restored_file(wire::AppendFileRecordT& file, const FileViews& views);
+/// Whether the file ends as it did at the cut.
+bool is_file_at_cut(const wire::AppendFileRecordT& file, const FileViews& views);
+
+/// Schedules the truncations for `record`, which was read from a cut in `generation`. Unless `is_rollback`, the job
+/// only replaces one whose home was dropped.
+void plan_truncations(wire::JobRecordT& record, Generation generation, bool is_rollback);
+/// Cancels the truncation of the file with `file_index`, and names it in `untruncated_files`.
+void skip_truncation(wire::JobRecordT& record, size_t file_index);
+void add_untruncated_files(wire::JobRecordT& record, const std::vector<std::string>& paths);
+
+/// Gives a record that has only `file_sizes` its `append_files`.
+void convert_file_sizes(wire::JobRecordT& record);
+
+}  // namespace floe

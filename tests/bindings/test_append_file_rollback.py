@@ -1,0 +1,184 @@
+"""A restore removes from an `--append-file` only what was written between the cut and the restore."""
+
+from pathlib import Path
+
+import pytest
+
+from harness import get_program, wait_until
+from harness.namespaces import create_mount_namespace
+
+# Appends the job's name and the index of each step to the file $HISTORY, which it opens again if it has been renamed.
+MODEL = """
+import os, sys, time
+import floe
+
+path = os.environ["HISTORY"]
+history = open(path, "a")
+
+def run_step(task):
+    global history
+    time.sleep(float(sys.argv[1]))
+    if os.path.exists(path + ".1"):
+        history = open(path, "a")
+    if task.index == 0:
+        print(os.environ["FLOE_JOB_NAME"], task.step_index, file=history, flush=True)
+    return floe.Step.NEXT
+
+floe.connect().run_task(run_step)
+"""
+
+
+class History:
+    """A file, and the jobs that append to it."""
+
+    def __init__(self, installation, cluster, path: Path):
+        self.installation, self.cluster, self.path = installation, cluster, path
+
+    def start_job(self, name="job", step_seconds=0.01, nodes="0"):
+        options = [f"--name={name}", f"--tasks={len(nodes.split(','))}", f"--on={nodes}", "--append-file", self.path]
+        command = [self.installation.python, "-c", MODEL, step_seconds]
+        floe = ["env", f"HISTORY={self.path}", "floe", "--cluster", self.cluster.directory]
+        self.installation.run(*floe, "run", *options, "--background", "--", *command)
+        self.wait_for_steps(name)
+
+    def wait_for_steps(self, name="job", step_count=2):
+        self.cluster.wait_for_step(name, self.cluster.get_job(name)["step_index"] + step_count)
+
+    def append_note(self):
+        with self.path.open("a") as file:
+            file.write("note 0\n")
+
+    def list_steps(self, name):
+        records = [line.split() for line in self.path.read_text().splitlines()]
+        return [int(step_index) for job_name, step_index in records if job_name == name]
+
+    def check_one_record_per_step(self, *names, first_step_index=0):
+        for name in names:
+            self.wait_for_steps(name)
+        self.cluster.run("freeze")
+        for name in names:
+            assert self.list_steps(name) == list(range(first_step_index, self.cluster.get_job(name)["step_index"]))
+
+    def wait_for_pause(self):
+        wait_until(lambda: self.cluster.get_job("job")["state"] == "paused", "the job pauses")
+        return self.cluster.get_job("job")["reason"]
+
+
+@pytest.fixture
+def history(installation, cluster, tmp_path):
+    cluster.create(4, checkpoint_interval="off")
+    return History(installation, cluster, tmp_path / "history")
+
+
+@pytest.mark.parametrize("note_time", ["before_cut", "after_restore"])
+def test_paused_job_keeps_the_records_of_others(cluster, history, note_time):
+    history.start_job()
+    cluster.run("pause", "job")
+    if note_time == "before_cut":
+        history.append_note()
+    cluster.run("checkpoint")
+    cluster.run("restore")
+    if note_time == "after_restore":
+        history.append_note()
+    cluster.run("resume", "job")
+    history.check_one_record_per_step("job")
+    assert history.list_steps("note") == [0]
+    assert cluster.get_job("job")["untruncated_files"] == []
+
+
+def test_file_that_changes_between_the_restore_and_the_resume_is_kept_and_named(cluster, history):
+    history.start_job()
+    cluster.run("checkpoint")
+    history.wait_for_steps()
+    cluster.run("restore", "--paused")
+    history.append_note()
+    cluster.run("checkpoint")
+    cluster.run("restore")
+    cluster.run("resume", "job")
+    history.wait_for_steps()
+    assert history.list_steps("note") == [0]
+    assert cluster.get_job("job")["untruncated_files"] == [str(history.path)]
+
+
+def test_jobs_that_share_a_file_lose_and_repeat_no_record(cluster, history):
+    history.start_job("fast")
+    history.start_job("slow", step_seconds=0.7, nodes="1")
+    cluster.run("checkpoint")
+    history.wait_for_steps("slow")
+    cluster.run("restore")
+    history.check_one_record_per_step("fast", "slow")
+
+
+def test_drop_of_a_home_truncates_nothing(installation, cluster, tmp_path):
+    cluster.create(4, checkpoint_interval="off", node_timeout="3s")
+    history = History(installation, cluster, tmp_path / "history")
+    history.start_job("ocean")  # Its home is node 3.
+    cluster.run("pause", "ocean")
+    for _ in range(2):
+        cluster.run("checkpoint")
+    history.append_note()
+    cluster.kill_nodes(3)
+    wait_until(lambda: cluster.get_status()["nodes"][3]["dropped"], "node 3 is dropped")
+    cluster.run("resume", "ocean")
+    history.check_one_record_per_step("ocean")
+    assert history.list_steps("note") == [0]
+
+
+def test_file_that_was_rotated_after_a_detach_is_truncated(cluster, history):
+    history.start_job(nodes="0,3")
+    history.wait_for_steps(step_count=200)
+    cluster.run("detach", 3)
+    history.path.rename(history.path.with_suffix(".1"))
+    wait_until(lambda: history.path.exists() and history.list_steps("job"), "the job creates the file again")
+    cluster.run("checkpoint")
+    history.wait_for_steps()
+    cluster.run("restore")
+    history.check_one_record_per_step("job", first_step_index=history.list_steps("job")[0])
+
+
+def test_absent_file_pauses_the_job_and_another_file_in_its_place_is_kept(cluster, history):
+    history.start_job()
+    cluster.run("freeze")
+    size = history.path.stat().st_size
+    history.path.unlink()
+    cluster.run("restore")
+    assert str(history.path) in history.wait_for_pause()
+    history.path.write_text("note 0\n" * size)
+    cluster.run("resume", "job")
+    history.wait_for_steps()
+    assert history.list_steps("note") == [0] * size
+    assert cluster.get_job("job")["untruncated_files"] == [str(history.path)]
+
+
+@pytest.mark.parametrize("unmounted_time", ["cut", "restore"])
+def test_file_on_an_unmounted_file_system_does_not_count_as_empty(installation, cluster, tmp_path, unmounted_time):
+    device, mount_point = tmp_path / "device", tmp_path / "archive"
+    device.mkdir()
+    mount_point.mkdir()
+    history = History(installation, cluster, mount_point / "history")
+    with create_mount_namespace() as run_command:
+        run_command("mount", "--bind", device, mount_point)
+        run_command(get_program("floe"), "--cluster", cluster.directory, "up", "--nodes=2", "--checkpoint-interval=off")
+        history.start_job()
+        if unmounted_time == "restore":
+            cluster.run("checkpoint")
+            history.wait_for_steps()
+        run_command("umount", "--lazy", mount_point)
+        if unmounted_time == "restore":
+            cluster.run("restore")
+            assert f"{mount_point} is mounted" in history.wait_for_pause()
+            run_command("mount", "--bind", device, mount_point)
+        else:
+            cluster.run("checkpoint")
+            run_command("mount", "--bind", device, mount_point)
+            cluster.run("restore")
+        cluster.run("resume", "job")
+        history.path = device / "history"
+        if unmounted_time == "restore":
+            history.check_one_record_per_step("job")
+        else:
+            history.wait_for_steps()
+            cluster.run("freeze")
+            job = cluster.get_job("job")
+            assert set(history.list_steps("job")) >= set(range(job["step_index"]))
+            assert job["untruncated_files"] == [str(mount_point / "history")]
