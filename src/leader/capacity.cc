@@ -5,6 +5,7 @@
 
 #include "base/pages.h"
 #include "control/dirty_credit.h"
+#include "store/holder_selector.h"
 #include "store/holder_space.h"
 #include "store/placement.h"
 
@@ -61,6 +62,22 @@ double get_even_share(const LeaderContext& context, double page_bytes) {
   return page_bytes * get_amplification(context) / static_cast<double>(holder_count);
 }
 
+/// The page bytes per second that the reachable disks of each set of `holders` can store.
+double sum_set_rates(const LeaderContext& context, const std::vector<NodeId>& holders) {
+  double total_rate = 0;
+  for (const auto& set : list_writable_sets(plan_placement(*context.get_record().placement, {.holders = holders}))) {
+    std::vector<double> rates;
+    for (const NodeId node : set) {
+      if (const double rate = context.monitor.get_report(node).disk_rate;
+          rate > 0 && context.monitor.is_reachable(node)) {
+        rates.push_back(rate);
+      }
+    }
+    total_rate += store::compute_set_rate(std::move(rates));
+  }
+  return total_rate;
+}
+
 }  // namespace
 
 double get_amplification(const LeaderContext& context) {
@@ -90,7 +107,7 @@ double get_cluster_drain_rate(const LeaderContext& context, const std::vector<No
   for (const NodeId node : holders) {
     link_rate += context.monitor.get_report(node).shared_drain_rate;
   }
-  return std::max(std::min(total_rate / get_amplification(holders), link_rate), 1.0);
+  return std::max(std::min({total_rate / get_amplification(holders), sum_set_rates(context, holders), link_rate}), 1.0);
 }
 
 DiskSpace measure_disk_space(const LeaderContext& context) {

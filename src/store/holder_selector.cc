@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 #include <numeric>
+#include <ranges>
 
 #include "base/hash.h"
 #include "base/probe.h"
@@ -13,6 +14,9 @@ namespace {
 
 /// Several hot nodes may share a set, so even a writer that one set could serve compares this many.
 constexpr size_t kMinCompetingSetCount = 4;
+/// While those are saturated, the writers of one set together compare this many others, in proportion to their pending
+/// bytes. So a few hot nodes reach nearly every disk, and many open no more links than they would anyway.
+constexpr double kMaxOverflowSetCount = 48;
 /// The advantage that another set needs over the own set.
 constexpr double kOtherSetPenaltySeconds = 0.06;
 /// A half full disk costs as much as this many queued fragments more than an empty one. The cost is proportional to the
@@ -20,7 +24,7 @@ constexpr double kOtherSetPenaltySeconds = 0.06;
 constexpr double kHalfFullDiskPenalty = 2;
 /// Above this used fraction of a disk, no space is spent on avoiding a slow holder.
 constexpr double kNearlyFullFraction = 0.75;
-/// A disk below this fraction of the mean rate is used only if a stripe would otherwise lose a parity.
+/// A disk below this fraction of the typical rate is used only if a stripe would otherwise lose a parity.
 constexpr double kSlowDiskFraction = 0.125;
 constexpr double kSlowDiskPenaltySeconds = 60;
 /// Narrow stripes waste space, and a disk that gets none is never measured again. So they spare a slow disk only until
@@ -43,6 +47,9 @@ constexpr double kMinOverflowSeconds = 1;
 /// Beside a flush of this length, the time to open those links is negligible.
 constexpr double kLongFlushSeconds = 4;
 constexpr uint16_t kMaxOverflowLoadPercent = 35;
+/// The same if the sampled holder writes nothing itself, so that the first hot writer does not keep its set from
+/// others.
+constexpr uint16_t kMaxSharedOverflowLoadPercent = 80;
 /// A holder with less than this fraction of the writer's pending bytes has time to relay.
 constexpr double kMaxRelayPendingFraction = 0.25;
 
@@ -54,9 +61,12 @@ double get_used_fraction(const wire::HolderStatus& status) {
   return 1 - static_cast<double>(status.free_bytes()) / std::max(1.0, static_cast<double>(status.capacity_bytes()));
 }
 
-/// Returns the page bytes per second of a set with these disk rates. A disk takes at most one fragment of a stripe, so
-/// the fastest disks may not be saturated.
+}  // namespace
+
 double compute_set_rate(std::vector<double> rates) {
+  if (rates.empty()) {
+    return 0;
+  }
   const StripeShape shape = get_full_shape(rates.size());
   std::ranges::sort(rates, std::greater());
   double remaining_rate = std::accumulate(rates.begin(), rates.end(), 0.0);
@@ -67,8 +77,6 @@ double compute_set_rate(std::vector<double> rates) {
   }
   return fragment_rate * shape.data_count;
 }
-
-}  // namespace
 
 void HolderSelector::update_set_order() {
   set_order_.clear();
@@ -91,6 +99,10 @@ void HolderSelector::update_set_order() {
                         set_order_.begin() + static_cast<ptrdiff_t>(own_position.value_or(own_slot)) % count);
     const auto offset = static_cast<ptrdiff_t>(own_slot * (kMinCompetingSetCount - 1)) % (count - 1);
     std::rotate(set_order_.begin() + 1, set_order_.begin() + 1 + offset, set_order_.end());
+    // Writers that share their first sets continue in different ones.
+    std::ranges::sort(std::views::drop(set_order_, kMinCompetingSetCount), {}, [this](uint32_t set_index) {
+      return mix_bits(mix_bits(to_index(client_.get_self())) + set_index);
+    });
   }
 }
 
@@ -106,17 +118,27 @@ std::vector<NodeId> HolderSelector::list_own_holders() const {
 }
 
 size_t HolderSelector::count_competing_sets(double drain_rate) const {
-  const double set_rate = get_mean_disk_rate() * kMaxDataCount;
+  const double set_rate = get_typical_disk_rate() * kMaxDataCount;
   const double count = std::max<double>(kMinCompetingSetCount, std::ceil(drain_rate / set_rate));
   return static_cast<size_t>(std::min(count, static_cast<double>(set_order_.size())));
 }
 
+size_t HolderSelector::count_overflow_sets(uint64_t pending_bytes) const {
+  const auto set_bytes = static_cast<double>(1 + pending_bytes + get_competitors().pending_bytes);
+  return static_cast<size_t>(kMaxOverflowSetCount * static_cast<double>(pending_bytes) / set_bytes);
+}
+
 std::optional<uint32_t> HolderSelector::choose_group(uint32_t page_count, double drain_rate, uint64_t pending_bytes) {
-  const double default_rate = get_mean_disk_rate();
+  const double default_rate = get_typical_disk_rate();
   const uint32_t full_width = StripeShape::fit(page_count, std::max<size_t>(1, list_own_holders().size())).get_width();
-  size_t remaining_set_count = count_competing_sets(drain_rate);
+  auto remaining_set_count = static_cast<ptrdiff_t>(count_competing_sets(drain_rate));
+  const size_t overflow_set_count = are_disks_saturated() ? count_overflow_sets(pending_bytes) : 0;
   std::optional<Choice> best;
-  for (size_t rank = 0; rank < set_order_.size() && remaining_set_count > 0; ++rank) {
+  for (size_t rank = 0; rank < set_order_.size(); ++rank) {
+    if (best && remaining_set_count <= 0 &&
+        (rank > overflow_set_count || best->cost_seconds < to_seconds(kSaturatedDiskLatency))) {
+      break;
+    }
     if (best && best->width >= full_width && !poll_overflow_set(set_order_[rank], pending_bytes, drain_rate)) {
       count_probe<"store.busy_set_skipped">();
       --remaining_set_count;
@@ -158,15 +180,17 @@ WriteWindow::Competitors HolderSelector::sum_writers(const std::vector<NodeId>& 
   return writers;
 }
 
+bool HolderSelector::are_disks_saturated() const {
+  return disk_latency_ >= kSaturatedDiskLatency && client_.get_clock().now() - disk_latency_time_ < kStatusLifetime;
+}
+
 bool HolderSelector::needs_other_sets(uint64_t pending_bytes, double drain_rate) const {
   // The holders' links may be the limit, which their disks do not show.
   if (drain_rate > 0 && static_cast<double>(pending_bytes) >= kLongFlushSeconds * drain_rate) {
     return true;
   }
-  const bool is_saturated =
-      disk_latency_ >= kSaturatedDiskLatency && client_.get_clock().now() - disk_latency_time_ < kStatusLifetime;
   const auto set_bytes = static_cast<double>(pending_bytes + get_competitors().pending_bytes);
-  if (is_saturated && set_bytes >= kMinOverflowSeconds * get_mean_disk_rate() * kMaxDataCount) {
+  if (are_disks_saturated() && set_bytes >= kMinOverflowSeconds * get_typical_disk_rate() * kMaxDataCount) {
     return true;
   }
   return get_highest_used_fraction(list_own_holders()) > 0.5;
@@ -206,7 +230,8 @@ bool HolderSelector::poll_overflow_set(uint32_t set_index, uint64_t pending_byte
     const NodeId sampled_holder = holders[mix_bits(to_index(client_.get_self())) % holders.size()];
     client_.ping_holder(sampled_holder).detach();
     const std::optional<wire::HolderStatus> status = find_recent_status(sampled_holder);
-    if (!status || status->load_percent() > kMaxOverflowLoadPercent) {
+    if (!status ||
+        status->load_percent() > (status->is_writing() ? kMaxOverflowLoadPercent : kMaxSharedOverflowLoadPercent)) {
       return false;
     }
   }
@@ -395,20 +420,22 @@ void HolderSelector::record_failure(const wire::FragmentOutcome& outcome) {
   }
 }
 
-double HolderSelector::get_mean_disk_rate() const {
-  double total_rate = 0;
-  size_t count = 0;
+double HolderSelector::get_typical_disk_rate() const {
+  std::vector<double> rates;
   for (const NodeId holder : list_own_holders()) {
     if (const auto report = client_.find_report(holder)) {
-      total_rate += report->status.write_rate();
-      ++count;
+      rates.push_back(report->status.write_rate());
     }
   }
-  return count == 0 ? storage_.get_write_rate() : total_rate / static_cast<double>(count);
+  if (rates.empty()) {
+    return storage_.get_write_rate();
+  }
+  std::ranges::sort(rates);
+  return std::min(rates[rates.size() / 2], std::reduce(rates.begin(), rates.end()) / static_cast<double>(rates.size()));
 }
 
 double HolderSelector::get_total_disk_rate(double drain_rate) const {
-  const double default_rate = get_mean_disk_rate();
+  const double default_rate = get_typical_disk_rate();
   double total_rate = 0;
   for (const uint32_t set_index : std::span(set_order_).first(count_competing_sets(drain_rate))) {
     std::vector<double> rates;
@@ -420,7 +447,7 @@ double HolderSelector::get_total_disk_rate(double drain_rate) const {
         rates.push_back(report ? report->status.write_rate() : default_rate);
       }
     }
-    total_rate += rates.empty() ? 0 : compute_set_rate(std::move(rates));
+    total_rate += compute_set_rate(std::move(rates));
   }
   return total_rate > 0 ? total_rate : default_rate;
 }

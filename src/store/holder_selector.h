@@ -13,6 +13,10 @@
 
 namespace floe::store {
 
+/// Returns the page bytes per second of a set whose disks have `rates`. A disk takes at most one fragment of a stripe,
+/// so the fastest disks may not be saturated.
+double compute_set_rate(std::vector<double> rates);
+
 /// Chooses the placement group of each stripe that this node writes: the holders that are expected to sync it first.
 /// It stays in the node's own set until that is saturated and another is not, and narrows a stripe only if no set can
 /// take it whole. A narrow stripe takes up to 2.4 times the space, so it waits for a holder that may regain space.
@@ -41,8 +45,9 @@ class HolderSelector {
   /// `latency` is the longest that a fragment of a completed stripe has waited for its disk.
   void record_disk_latency(Duration latency);
 
-  /// The mean rate of one disk of the own set, in bytes per second.
-  double get_mean_disk_rate() const;
+  /// The lesser of the mean and the median rate of the own set's disks, in bytes per second. A few fast disks do not
+  /// raise it.
+  double get_typical_disk_rate() const;
   /// The page bytes per second that the disks of the sets that `choose_group` compares can store.
   double get_total_disk_rate(double drain_rate) const;
   /// The data fragments of a full stripe.
@@ -74,6 +79,10 @@ class HolderSelector {
 
   const Layout& get_layout(uint32_t set_index) const { return placement_.sets[set_index].back(); }
   size_t count_competing_sets(double drain_rate) const;
+  /// How many other sets this node may compare while the competing sets are saturated.
+  size_t count_overflow_sets(uint64_t pending_bytes) const;
+  /// Whether the last stripe has waited for its disks.
+  bool are_disks_saturated() const;
   /// Returns nothing for this node, and for a holder that has not reported recently.
   std::optional<wire::HolderStatus> find_recent_status(NodeId holder) const;
   /// Sums the recent reports of those of `holders` that write.

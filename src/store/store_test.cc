@@ -163,6 +163,36 @@ TEST(StoreTest, WritersOfABusySetOverflowOnlyIntoAnIdleSet) {
   EXPECT_GT(get_probe_counts().at("store.busy_set_skipped"), 0);
 }
 
+class HotWriterTest : public testing::TestWithParam<std::vector<size_t>> {};
+
+// Each link can feed 2.5 of the 16 sets, so together the writers need every set.
+TEST_P(HotWriterTest, LongFlushUsesEverySetWhateverTheWritersIds) {
+  constexpr size_t kNodeCount = 256;
+  sim::WorldOptions options;
+  options.disk.bytes_per_second = 200'000;
+  options.network.bytes_per_second = 6'400'000;
+  SimulatedCluster cluster(kNodeCount, options);
+  ASSERT_TRUE(cluster.probe_drain_rates());
+  cluster.world.scheduler.run_for(10s);
+  const Buffer pages = make_random_bytes(64 << 20, 1);
+  const TimePoint start = cluster.world.scheduler.now();
+  std::vector<Future<std::vector<WrittenStripe>>> flushes;
+  flushes.reserve(GetParam().size());
+  for (const size_t writer : GetParam()) {
+    flushes.push_back(cluster.flush_pages(writer, pages));
+  }
+  ASSERT_TRUE(cluster.run(wait_for_all(std::move(flushes))));
+  const double roofline_seconds = 1.25 * static_cast<double>(GetParam().size() * pages.size()) /
+                                  static_cast<double>(kNodeCount * options.disk.bytes_per_second);
+  // Batch headers and syncs take a quarter of the time of such slow disks.
+  EXPECT_LT(to_seconds(cluster.world.scheduler.now() - start), 2.2 * roofline_seconds);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Writers, HotWriterTest,
+    testing::ValuesIn(std::vector<std::vector<size_t>>{
+        {0, 1, 80, 81, 160, 240}, {0, 1, 2, 3, 4, 5}, {0, 3, 5, 8, 11, 13}, {0, 1, 2, 3, 80, 81, 82, 83, 160, 161}}));
+
 /// Flushes `first_size` bytes from node 0 and 2 MiB from each other node at once. Returns the virtual time in seconds.
 double time_flush_of_all_nodes(SimulatedCluster& cluster, size_t first_size) {
   const TimePoint start = cluster.world.scheduler.now();

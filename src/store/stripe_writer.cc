@@ -89,7 +89,7 @@ Future<> StripeWriter::ping_own_holders() {
 
 uint64_t StripeWriter::get_full_stripe_size() const {
   const uint32_t data_count = selector_.get_data_count();
-  const double disk_size = selector_.get_mean_disk_rate() * kFragmentSeconds * data_count;
+  const double disk_size = selector_.get_typical_disk_rate() * kFragmentSeconds * data_count;
   const double size = std::min({disk_size, window_.get_path_rate().value_or(get_disk_rate()) * kStripeSeconds,
                                 static_cast<double>(window_.get_size_limit()) / kMinStripesPerWindow});
   const double block_count =
@@ -275,7 +275,7 @@ double StripeWriter::get_disk_rate() const {
 
 double StripeWriter::get_drain_rate() const {
   // Until the link is measured, it is assumed to be no faster than one disk.
-  return std::min(get_disk_rate(), window_.get_path_rate().value_or(selector_.get_mean_disk_rate()));
+  return std::min(get_disk_rate(), window_.get_path_rate().value_or(selector_.get_typical_disk_rate()));
 }
 
 double StripeWriter::get_shared_drain_rate() const {
