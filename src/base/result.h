@@ -24,6 +24,7 @@ enum class ErrorCode : uint8_t {
   kConflict,      ///< A newer version, term or operation supersedes the request.
   kDataLoss,      ///< Stored data is missing or corrupt.
   kSystem,        ///< The operating system or a library failed.
+  kBusy,          ///< A holder's disk is reserved for a freeze. The caller repeats the request.
 };
 
 struct Error {

@@ -84,6 +84,10 @@ void PageAccess::prefetch(PageRun range, Access access, uint64_t request_page_co
       pages_.frames.get_available() < 4 * range.count || (is_write && pages_.dirty.get_available() < 4 * range.count)) {
     return;
   }
+  // A freeze cannot recall the grants that wait for an owner's link, so no prefetch may lengthen that queue.
+  if (!is_write && (are_reads_paused_ || requester_.are_reads_congested())) {
+    return;
+  }
   bool has_allocated = false;
   for (const PageIndex page : range.get_pages()) {
     // The loader reads ahead of stored pages. Allocating zero pages blocks the event loop, so one run is the limit.
@@ -130,6 +134,12 @@ void PageAccess::set_stop_level(StopLevel level, bool keeps_write_access) {
   }
 }
 
+void PageAccess::set_reads_paused(bool are_reads_paused) {
+  if (std::exchange(are_reads_paused_, are_reads_paused) && !are_reads_paused) {
+    retry_stopped_requests();
+  }
+}
+
 void PageAccess::retry_stopped_requests() {
   stop_stall_.reset();
   for (std::shared_ptr<AccessRequest>& request : std::exchange(stopped_requests_, {})) {
@@ -163,7 +173,7 @@ Future<> PageAccess::wait_until_stopped() {
 
 bool PageAccess::is_stopped_for(const PageEntry& entry, Access access) const {
   if (access == Access::kRead) {
-    return level_ >= StopLevel::kAllStopped;
+    return level_ >= StopLevel::kAllStopped || are_reads_paused_;
   }
   return level_ >= (entry.is_owned() ? StopLevel::kWritesStopped : StopLevel::kTransfersStopped);
 }

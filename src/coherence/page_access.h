@@ -62,6 +62,8 @@ class PageAccess : public AsyncScope {
 
   /// With `keeps_write_access`, pages that are already writable stay so at any level.
   void set_stop_level(StopLevel level, bool keeps_write_access = false);
+  /// While reads are paused, those of pages that this node does not have in memory wait.
+  void set_reads_paused(bool are_reads_paused);
   /// Completes when everything that this node started, and that the current level forbids, is fully acknowledged.
   Future<> wait_until_stopped();
 
@@ -78,6 +80,7 @@ class PageAccess : public AsyncScope {
   Function<bool(ClientId)> may_write_ = [](ClientId /*client*/) { return true; };
   StopLevel level_ = StopLevel::kAllStopped;
   bool is_write_protected_ = true;
+  bool are_reads_paused_ = false;
   std::vector<std::shared_ptr<AccessRequest>> stopped_requests_;
   std::vector<Callback> admission_waiters_;
   StallMeter::Stall stop_stall_;  ///< Set while a stop delays a write among `stopped_requests_`.

@@ -5,6 +5,8 @@
 namespace floe {
 namespace {
 
+constexpr Duration kCongestedReadLatency = 500ms;
+
 /// Whether `grant` is for a prefix of `requested_run`, and its payload has the size that it states.
 bool is_valid_grant(const wire::WithPayload<wire::ReadGrantT>& grant, PageRun requested_run) {
   const PageRun run = get_message_run(grant.message);
@@ -109,7 +111,8 @@ Blocker Requester::request_copies(PageRun window, Urgency urgency) {
       .frame_count = run.count,
       .read_target = guess == NodeId::kNone || pages_.departed_nodes.contains(guess) ? home : guess,
       .read_id = ++last_read_id_,
-      .is_prefetch = urgency == Urgency::kPrefetch};
+      .is_prefetch = urgency == Urgency::kPrefetch,
+      .read_start_time = clock_.now()};
   open_request(request, Awaiting::kReadGrant);
   send_read_request(request);
   return Blocker::kPage;
@@ -224,7 +227,11 @@ void Requester::install_copies(NodeId owner, const wire::WithPayload<wire::ReadG
   const OpenRequest request = close_request(run.first, Awaiting::kReadGrant);
   const PageRun requested_run = request.run;
   count_completion(Access::kRead);
-  hints_.record_grant(run.first, owner, clock_.now());
+  const TimePoint now = clock_.now();
+  hints_.record_grant(run.first, owner, now);
+  if (now - request.read_start_time >= kCongestedReadLatency) {
+    congestion_end_time_ = now + kCongestedReadLatency;
+  }
   if (request.is_invalidated) {
     count_probe<"coherence.prefetch_invalidated">();
     return pages_.waiters.wake(requested_run);

@@ -33,6 +33,8 @@ class Requester : public AsyncScope {
   void claim_pages(PageRun run);
   /// False for a node that is no home, such as a battery node: it can be dropped only while it owns no page.
   bool may_claim_pages() const { return homes_.is_home(messenger_.get_self()); }
+  /// Whether a recent read grant took so long that it probably waited for its owner's link.
+  bool are_reads_congested() const { return clock_.now() < congestion_end_time_; }
 
   /// `observer` is called before the copies of an invalidated run are dropped.
   void set_invalidation_observer(Function<void(PageRun)> observer) { on_invalidation_ = std::move(observer); }
@@ -56,6 +58,7 @@ class Requester : public AsyncScope {
     /// An invalidation may have overtaken the grant, whose data is then stale.
     bool is_invalidated = false;
     std::function<void(PageRun)> on_granted;
+    TimePoint read_start_time;
   };
 
   Blocker request_copies(PageRun window, Urgency urgency);
@@ -86,6 +89,7 @@ class Requester : public AsyncScope {
   absl::btree_map<PageIndex, OpenRequest> open_requests_;  ///< By first page.
   std::array<uint32_t, 2> incomplete_count_by_access_{};
   uint64_t last_read_id_ = 0;
+  TimePoint congestion_end_time_;
   Condition request_completed_;
 };
 

@@ -207,6 +207,7 @@ void Participant::apply_directive(wire::DirectiveT directive) {
     space_.get_writeback().abandon_capture();
   }
   space_.get_writeback().set_eager(directive_.must_flush_eagerly);
+  store_.set_reads_paused(directive_.must_pause_reads);
   update_detach_priority();
   const bool is_flushing_cut = directive_.capture_epoch != 0 && directive_.capture_epoch == directive_.cut_epoch;
   storage_.set_reservation_open(is_flushing_cut || directive_.must_flush_eagerly);
@@ -223,6 +224,7 @@ void Participant::apply_directive(wire::DirectiveT directive) {
   } else {
     space_.get_access().set_stop_level(level, directive_.keeps_write_access);
   }
+  space_.get_access().set_reads_paused(directive_.must_pause_reads);
 
   if (directive_.must_hold_jobs && !previous.must_hold_jobs) {
     jobs_.hold_jobs(0s).detach();

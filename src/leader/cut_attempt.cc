@@ -331,6 +331,12 @@ Future<wire::CutRootT> CutAttempt::stop_and_capture(PageRun range) {
   permit_ = stops_.enqueue(priority_);
   co_await stops_.wait_for_turn(permit_);
   abandon_on_preemption().detach();
+  if (priority_ == OperationPriority::kFreeze) {
+    // An alarm's freeze is retried without end, so each retry leaves half of its time to readers.
+    stops_.set_reads_paused(true);
+    sleep_for(context_.clock, get_remaining_time() / (stops_.is_frozen() ? 2 : 1))
+        .then(guard([this](const Result<>& /*result*/) { stops_.set_reads_paused(false); }));
+  }
   begin_phase("stopping the nodes");
   nodes_ = list_needed_nodes(context_);
   epoch_ = co_await stops_.stop(nodes_, StopLevel::kWritesStopped, get_remaining_time());

@@ -45,7 +45,8 @@ std::unique_ptr<wire::DirectiveT> StopController::get_directive() const {
       .departing_nodes = departing_nodes_,
       .keeps_write_access = keeps_write_access_ && !is_frozen() && early_flush_ != EarlyFlush::kWithWritesStopped,
       .hold_scope = holds_all_jobs ? std::vector<std::string>() : hold_scope_,
-      .yielding_nodes = yielding_nodes_});
+      .yielding_nodes = yielding_nodes_,
+      .must_pause_reads = are_reads_paused_});
 }
 
 std::unique_ptr<wire::DirectiveT> StopController::take_directive() {
@@ -73,6 +74,7 @@ Future<> StopController::commit_unused_epoch(Future<> turn) {
 
 void StopController::end_turn() {
   change(capture_epoch_, Epoch{0});
+  set_reads_paused(false);
   resume();
 }
 
@@ -118,6 +120,7 @@ void StopController::set_holding_jobs(bool is_holding_jobs, std::vector<std::str
   change(hold_scope_, std::move(scope));
 }
 void StopController::set_early_flush(EarlyFlush early_flush) { change(early_flush_, early_flush); }
+void StopController::set_reads_paused(bool are_reads_paused) { change(are_reads_paused_, are_reads_paused); }
 
 void StopController::admit_returned_nodes() {
   std::vector<NodeId> nodes = omitted_nodes_;

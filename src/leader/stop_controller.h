@@ -62,6 +62,8 @@ class StopController : public AsyncScope {
   /// A `scope` that is not empty names the only jobs to hold.
   void set_holding_jobs(bool is_holding_jobs, std::vector<std::string> scope = {});
   void set_early_flush(EarlyFlush early_flush);
+  /// For the holder of the Permit. The pause ends with its turn.
+  void set_reads_paused(bool are_reads_paused);
   void set_closed_nodes(std::vector<NodeId> nodes);
   void set_yielding_nodes(std::vector<NodeId> nodes);
   void set_suspected_nodes(std::vector<NodeId> nodes);
@@ -96,6 +98,7 @@ class StopController : public AsyncScope {
   std::vector<std::string> hold_scope_;
   EarlyFlush early_flush_ = EarlyFlush::kOff;
   bool keeps_write_access_ = false;
+  bool are_reads_paused_ = false;
   TimePoint stop_time_;
   std::vector<NodeId> closed_nodes_;
   std::vector<NodeId> yielding_nodes_;

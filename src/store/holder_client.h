@@ -44,6 +44,18 @@ class HolderClient : public AsyncScope {
     return decode_reply<Reply>(call_holder(holder, wire::encode(request), generation, timeout, lane));
   }
 
+  /// A `call` that reads the disk of `holder`, and is repeated for as long as that fails with kBusy.
+  template <typename Reply = Ok, typename Request>
+  Future<Reply> request_read(NodeId holder, Request request, Duration timeout) {
+    while (true) {
+      Result<Reply> reply = co_await call<Reply>(holder, request, kAnyGeneration, timeout).as_result();
+      if (!reply.has_error(ErrorCode::kBusy)) {
+        co_return std::move(reply);
+      }
+      co_await sleep_for(clock_, 500ms);
+    }
+  }
+
   /// A `call` that counts as an open write until it completes, and records the status in its reply.
   Future<wire::HolderReplyT> write_fragment(NodeId holder, wire::WithPayload<wire::WriteFragmentRequestT> request,
                                             Generation generation, Duration timeout);

@@ -10,6 +10,8 @@ namespace {
 constexpr uint64_t kMaxRelayedBytes = uint64_t{64} << 20;
 /// The time constant of the mean arrival rate.
 constexpr double kLoadSeconds = 0.25;
+/// The fragments of a flush that progresses arrive within this time of each other.
+constexpr Duration kMaxFragmentGap = 1s;
 
 }  // namespace
 
@@ -107,6 +109,13 @@ Future<wire::ScatterReportT> HolderService::encode_and_scatter(ScatterRequest re
   co_return co_await scatter_stripe(client_, generation_, message, std::move(fragments));
 }
 
+Result<> HolderService::check_read_admission() const {
+  if (are_reads_paused_ && client_.get_clock().now() - last_write_time_ < kMaxFragmentGap) {
+    return make_error(ErrorCode::kBusy, "node {} is storing a freeze", client_.get_self());
+  }
+  return Ok{};
+}
+
 Result<> HolderService::check_presence(const wire::ReadFragmentRequestT& request) const {
   if (storage_.get_index().contains(get_key(request.id))) {
     return Ok{};
@@ -129,7 +138,9 @@ Future<wire::WithPayload<wire::ReadFragmentReplyT>> HolderService::read_fragment
   const ReadScheduler::Flow flow{reader, range.count < get_all_blocks(request.id).count};
   co_await reads_.admit_read(request.is_background ? ReadScheduler::kBackground : flow, request.id.stripe().stripe(),
                              byte_count);
-  Result<Blocks> blocks = co_await storage_.read_blocks(request.id, range).as_result();
+  const Result<> admission = check_read_admission();
+  Future<Blocks> read = admission ? storage_.read_blocks(request.id, range) : Future<Blocks>(admission.error());
+  Result<Blocks> blocks = co_await read.as_result();
   reads_.finish_read(byte_count);
   if (!blocks) {
     co_await check_presence(request);

@@ -25,6 +25,10 @@ class HolderService : public AsyncScope {
   bool is_flush_active() const { return !backlog_by_writer_.empty() || window_.get_in_flight_bytes() != 0; }
   bool has_recent_reads() const { return client_.get_clock().now() - last_read_time_ < 500ms; }
 
+  void set_reads_paused(bool are_reads_paused) { are_reads_paused_ = are_reads_paused; }
+  /// Fails with kBusy while reads are paused and fragments keep arriving. A flush that is stuck thus delays no read.
+  Result<> check_read_admission() const;
+
  private:
   wire::HolderReplyT make_reply(NodeId writer, Duration disk_latency) const;
   /// The bytes of the fragments that have arrived, each decayed exponentially by its age.
@@ -48,6 +52,7 @@ class HolderService : public AsyncScope {
   double recent_bytes_ = 0;  ///< As of `last_write_time_`.
   TimePoint last_write_time_;
   TimePoint last_read_time_;
+  bool are_reads_paused_ = false;
 };
 
 }  // namespace floe::store

@@ -34,9 +34,13 @@ Scrubber::Scrubber(wire::Messenger& messenger, HolderClient& client, const Place
       collector_(collector),
       migrator_(migrator),
       service_(service) {
-  messenger.serve<wire::VerifyFragmentRequestT>([this](NodeId /*sender*/, const wire::VerifyFragmentRequestT& request) {
-    return verify_fragment(request.id, request.is_index_only);
-  });
+  messenger.serve<wire::VerifyFragmentRequestT>(
+      [this](NodeId /*sender*/, const wire::VerifyFragmentRequestT& request) -> Future<> {
+        if (!request.is_index_only) {
+          FLOE_RETURN_IF_ERROR(service_.check_read_admission());
+        }
+        return verify_fragment(request.id, request.is_index_only);
+      });
   messenger.receive<wire::RepairHintT>(
       [this](NodeId /*sender*/, const wire::RepairHintT& hint) { handle_repair_hint(hint.stripe); });
   collector.set_missing_fragment_handler([this](const wire::FragmentId& id) { record_damage(id); });

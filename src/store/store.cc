@@ -138,6 +138,8 @@ void Store::set_writes_paused(bool is_paused) {
   }
 }
 
+void Store::set_reads_paused(bool are_reads_paused) { components_->service.set_reads_paused(are_reads_paused); }
+
 void Store::close_stripes_later(std::vector<wire::Location> stripes) {
   post(guard([this, stripes = std::move(stripes)] {
     for (const wire::Location& stripe : stripes) {

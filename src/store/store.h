@@ -94,6 +94,8 @@ class Store : public PageStore, public AsyncScope {
   /// for the set. Fragments that a later map no longer assigns to this node are deleted by the next sweep. It fails
   /// with kNoSpace if this disk is full, and with kDataLoss, after all other work, for an unreadable stripe.
   Future<> migrate_fragments(MigrationStep step);
+  /// While reads are paused and fragments keep arriving, this node's disk serves no read and no verification.
+  void set_reads_paused(bool are_reads_paused);
   /// An urgent migration shares the disks and links with flushes instead of yielding them.
   void set_migration_urgent(bool is_urgent);
   MigrationProgress get_migration_progress() const;

@@ -335,7 +335,7 @@ Future<Buffer> StripeReader::fetch_blocks(NodeId holder, wire::FragmentId id, Bl
                                            .is_background = is_background};
   open_block_count_by_holder_[holder] += range.count;
   expeditable_reads_.emplace(id.stripe().stripe(), holder);
-  Result<Reply> reply = co_await client_.call<Reply>(holder, request, kAnyGeneration, kReadTimeout).as_result();
+  Result<Reply> reply = co_await client_.request_read<Reply>(holder, request, kReadTimeout).as_result();
   open_block_count_by_holder_[holder] -= range.count;
   expeditable_reads_.erase({id.stripe().stripe(), holder});
   auto verify = [id, range, reply]() -> Result<> {
@@ -371,7 +371,7 @@ Future<> StripeReader::verify_fragment(NodeId holder, wire::FragmentId id) {
   const wire::VerifyFragmentRequestT request{.id = id};
   while (!client_.is_suspected(holder) || client_.get_silence(holder) < kRetryDuration) {
     const TimePoint start = client_.get_clock().now();
-    const Result<> result = co_await client_.call(holder, request, kAnyGeneration, kVerifyTimeout).as_result();
+    const Result<> result = co_await client_.request_read(holder, request, kVerifyTimeout).as_result();
     if (!result.has_error(ErrorCode::kTimeout) || client_.get_clock().now() - start >= kVerifyTimeout) {
       co_return result;
     }

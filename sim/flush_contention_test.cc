@@ -1,0 +1,110 @@
+// A freeze gets the disks and links that its dirty limits and its prediction assume.
+#include "sim/scripted_cluster.h"
+
+namespace floe::sim {
+namespace {
+
+class FlushContentionTest : public ScriptedCluster {
+ protected:
+  static constexpr uint64_t kMegabyte = 1'000'000;
+
+  void configure(size_t node_count, uint64_t disk_rate, uint64_t link_rate) {
+    options.node_count = node_count;
+    options.node.deadline = 20s;
+    options.world.disk.bytes_per_second = disk_rate;
+    options.world.disk.sync_latency = 2ms;
+    options.world.network.bytes_per_second = link_rate;
+  }
+
+  /// Reads `run` from a new thread of `node`, and expects 1 in every page.
+  void start_scan(NodeId node, PageRun run) {
+    scans_.push_back(scan_pages(cluster->get_machine(node).mapping, make_thread(node), run));
+  }
+
+  /// Raises the alarm, and then lets the scans end in the frozen cluster.
+  void expect_freeze_within(double prediction_factor) {
+    const double predicted_seconds = call<wire::StatusReplyT>(wire::StatusRequestT{}).predicted_freeze_seconds;
+    const TimePoint start_time = cluster->get_scheduler().now();
+    expect_completed(start_cut(wire::CutKind::kFreeze, true));
+    EXPECT_LE(to_seconds(cluster->get_scheduler().now() - start_time), prediction_factor * predicted_seconds);
+    wait_for(wait_for_all(std::move(scans_)));
+  }
+
+ private:
+  static Future<> scan_pages(SimulatedMapping& mapping, ClientThread thread, PageRun run) {
+    for (const PageIndex page : run.get_pages()) {
+      const uint64_t value = co_await mapping.load(thread, page * kPageSize);
+      EXPECT_EQ(value, 1);
+    }
+    co_return Ok{};
+  }
+
+  std::vector<Future<>> scans_;
+};
+
+class DirtyPageReaderTest : public FlushContentionTest, public testing::WithParamInterface<int> {};
+
+// The parameter is the seconds for which the scans have run, and so have grown their prefetches.
+TEST_P(DirtyPageReaderTest, LeaveTheWritersLinkToTheFreeze) {
+  configure(10, 20 * kMegabyte, 10 * kMegabyte);
+  start_cluster();
+  const PageRun run{first_page, 12800};
+  store_pages(kNode1, run, 1);
+  for (const NodeId node : cluster->get_world().get_node_ids()) {
+    start_scan(node, run);
+  }
+  run_for(GetParam() * 1s);
+  expect_freeze_within(1.2);
+}
+
+INSTANTIATE_TEST_SUITE_P(ScanSeconds, DirtyPageReaderTest, testing::Values(3, 20));
+
+class DiskReaderTest : public FlushContentionTest {
+ protected:
+  static constexpr uint64_t kStoredPageCount = 24000;
+
+  void SetUp() override {
+    configure(6, kMegabyte, 25 * kMegabyte);
+    start_cluster(2 * kStoredPageCount);
+    store_pages(kNode1, {first_page, kStoredPageCount}, 1);
+    expect_completed(start_cut(wire::CutKind::kFreeze));
+    cluster->cut_all_power();
+    cluster->start_all();
+    ASSERT_TRUE(cluster->wait_until_running());
+    store_pages(kNode2, {first_page + kStoredPageCount, 6000}, 2);
+    run_for(3s);
+  }
+};
+
+TEST_F(DiskReaderTest, ScansLeaveTheDisksToTheFreeze) {
+  for (uint64_t index = 0; index < 12; ++index) {
+    start_scan(to_node_id(index % 6), {first_page + index * kStoredPageCount / 12, kStoredPageCount / 12});
+  }
+  run_for(2s);
+  expect_freeze_within(1.1);
+}
+
+TEST_F(DiskReaderTest, VerificationLeavesTheDisksToTheFreeze) {
+  const CutId cut = cluster->get_record().base_cut;
+  call(wire::PinCutRequestT{.cut = cut, .is_pinned = true});
+  Future<wire::VerifyReplyT> verification =
+      cluster_operator->call<wire::VerifyReplyT>(wire::VerifyRequestT{.cut = cut});
+  run_for(2s);
+  expect_freeze_within(1.1);
+  EXPECT_EQ(wait_for(std::move(verification)).redundancy, 2);
+}
+
+TEST_F(FlushContentionTest, OneFastDiskDoesNotInflateTheDirtyLimits) {
+  configure(13, kMegabyte / 2, 25 * kMegabyte);
+  start_cluster(40000);
+  cluster->get_machine(to_node_id(12)).disk.get_options().bytes_per_second = 50 * kMegabyte;
+  expect_completed(start_cut(wire::CutKind::kFreeze));
+  cycle_power();
+  for (uint64_t index = 0; index < 4; ++index) {
+    store_pages(to_node_id(index), {first_page + index * 10000, 10000}, 1);
+  }
+  expect_freeze_within(1.1);
+}
+
+}  // namespace
+}  // namespace floe::sim
