@@ -165,7 +165,6 @@ class FaultyAlarm {
     spdlog::info("sim: {} at the alarm, on nodes [{}]", kAlarmFaultNames.at(static_cast<size_t>(fault_)),
                  fmt::join(victims_, ","));
     cluster_.get_cut_oracle().record_node_loss();
-    faults_.record_stale_disk();
     const Duration loss_time = std::min<Duration>(5s, cluster_.get_node_options(victims_.front()).node_timeout / 2);
     for (const NodeId node : victims_) {
       if (fault_ == AlarmFault::kReboots) {
@@ -183,7 +182,6 @@ class FaultyAlarm {
   }
 
   void silence_node(NodeId node) {
-    cluster_.get_cut_oracle().record_silence(node);
     if (const uint64_t choice = draw_below(random_, 3); choice == 0) {
       cluster_.cut_power(node);
     } else if (choice == 1) {

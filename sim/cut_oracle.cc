@@ -146,7 +146,6 @@ void CutOracle::record_recovery() {
   open_restores_.clear();
   open_thaw_count_ = 0;
   has_lost_node_ = false;
-  silenced_nodes_.clear();
 }
 
 void CutOracle::check_store(NodeId node, Generation generation, bool is_plain) {
@@ -165,7 +164,6 @@ void CutOracle::check_store(NodeId node, Generation generation, bool is_plain) {
              generation);
 }
 
-// A silent node that has memory looks to the others like one that a power cut has destroyed.
 bool CutOracle::has_surviving_memory(const ClusterRecord& record) const {
   return std::ranges::any_of(world_.get_node_ids(), [&](NodeId node) {
     SimulatedMachine& machine = world_.get_machine(node);
@@ -177,9 +175,7 @@ bool CutOracle::has_surviving_memory(const ClusterRecord& record) const {
       // It was dropped, or its join was lost with the ensemble. One that has handed over its pages holds nothing.
       return (member == nullptr || is_dropped(*member)) && machine.mapping.has_lease();
     }
-    const bool was_silent =
-        silenced_nodes_.contains(node) || silenced_nodes_.contains(record.leader) || machine.clock.is_paused();
-    return member->process_id != 0 || !was_silent;
+    return true;
   });
 }
 

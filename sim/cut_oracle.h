@@ -48,8 +48,6 @@ class CutOracle {
   void end_thaw() { open_thaw_count_ -= std::min<size_t>(open_thaw_count_, 1); }
   /// A node has lost its memory, or may be silent for the node timeout.
   void record_node_loss() { has_lost_node_ = true; }
-  /// `node` is being paused or cut off, possibly for the node timeout.
-  void record_silence(NodeId node) { silenced_nodes_.insert(node); }
   bool has_lost_node() const { return has_lost_node_; }
   /// The process `process_id` has said that its machine may halt, and the machine will.
   void record_halt_permit(uint64_t process_id) { halting_process_ids_.insert(process_id); }
@@ -75,8 +73,7 @@ class CutOracle {
   void check_restore(const ClusterRecord& record);
   void check_thaw(const ClusterRecord& record) const;
 
-  /// Whether a node still has memory of the live generation, unless the restore that `record` begins had cause to omit
-  /// it.
+  /// Whether a node still has memory of the live generation when `record` begins a restore.
   bool has_surviving_memory(const ClusterRecord& record) const;
 
   SimulatedWorld& world_;
@@ -96,7 +93,6 @@ class CutOracle {
   std::multiset<CutId> open_restores_;
   size_t open_thaw_count_ = 0;
   bool has_lost_node_ = false;
-  std::set<NodeId> silenced_nodes_;
   bool are_halts_safe_ = false;
   std::set<uint64_t> halting_process_ids_;
   /// The live generation may lose the stores of plain clients.

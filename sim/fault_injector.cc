@@ -21,9 +21,6 @@ void FaultInjector::pause_node(bool is_long) {
   if (!node) {
     return;
   }
-  if (is_long) {
-    cluster_.get_cut_oracle().record_silence(*node);
-  }
   const Duration duration = draw_silence(is_long);
   const bool is_suspension = draw_chance(random_, 0.3);
   spdlog::info("sim: {} node {} for {:.3f} s", is_suspension ? "suspending" : "pausing", *node, to_seconds(duration));
@@ -43,9 +40,6 @@ void FaultInjector::partition_network(bool is_long) {
       return;
     }
     has_isolated_sole_controller_ = true;
-  }
-  if (is_long) {
-    cluster_.get_cut_oracle().record_silence(*node);
   }
   const Duration duration = draw_silence(is_long);
   const double peer_probability = draw_one_of(random_, {0.3, 1.0, 1.0});
@@ -196,9 +190,7 @@ std::vector<NodeId> FaultInjector::draw_late_disks() {
   const double probability = draw_one_of(power_on_random_, {0.0, 0.0, 0.0, 0.0, 0.0, 0.2, 0.6, 1.0});
   std::vector<NodeId> late_nodes;
   for (const NodeId node : operator_.list_installed_nodes()) {
-    // An old disk looks intact, so together with one a late disk counts against the limit on lost disks.
-    const bool may_be_late = !has_old_disk_ || may_lose_disk(node);
-    if (may_be_late && draw_chance(power_on_random_, probability)) {
+    if (draw_chance(power_on_random_, probability)) {
       late_nodes.push_back(node);
       std::swap(late_nodes[draw_below(power_on_random_, late_nodes.size())], late_nodes.back());
       lost_disks_.record_replacement(node);  // The cluster may go on without it.
@@ -240,7 +232,6 @@ void FaultInjector::power_on_with_unmounted_disks(const std::vector<NodeId>& lat
     cluster_.start(node);
     world_.scheduler.run_for(draw_disk_delay() / late_nodes.size());
   }
-  has_old_disk_ = true;  // If the cluster went on without them.
 }
 
 Duration FaultInjector::draw_disk_delay() {
@@ -269,7 +260,6 @@ void FaultInjector::heal() {
 
 void FaultInjector::record_recovery() {
   has_disk_errors_ = false;
-  has_old_disk_ = false;
   lost_disks_.record_recovery(cluster_.get_record());
   has_isolated_sole_controller_ = false;
 }
@@ -349,7 +339,6 @@ void FaultInjector::replace_disk(NodeId node) {
     spdlog::info("sim: giving node {} an old copy of its disk", node);
     count_probe<"sim.old_disk">();
     cluster_.get_machine(node).disk.restore_snapshot(old_disks_.at(node));
-    has_old_disk_ = true;
     lost_disks_.record_replacement(node);
   }
 }

@@ -34,8 +34,6 @@ class FaultInjector : public AsyncScope {
   void skew_clocks();
 
   bool may_lose_disk(NodeId node) const;
-  /// A node may fail to seal a cut, so its disk counts as an old copy until the next recovery.
-  void record_stale_disk() { has_old_disk_ = true; }
   bool has_corrupt_disk() const { return has_corrupt_disk_; }
   bool has_faults() const { return !repairs_.empty(); }
   /// Ends every fault now.
@@ -82,8 +80,6 @@ class FaultInjector : public AsyncScope {
   bool has_disk_errors_ = false;
   bool has_corrupt_disk_ = false;
   bool has_isolated_sole_controller_ = false;
-  /// Since the last recovery.
-  bool has_old_disk_ = false;
   /// Overlapping short faults all end by this time, so that together they are short too.
   TimePoint silence_end_time_;
 };

@@ -14,10 +14,6 @@ class Formation : public ScriptedCluster {
     cluster->get_cut_oracle().record_node_loss();
     cluster->cut_all_power();
   }
-  void record_silence(NodeId node) {
-    cluster->get_cut_oracle().record_node_loss();
-    cluster->get_cut_oracle().record_silence(node);
-  }
   void stop_etcd_members(NodeId node) {
     for (const uint8_t slot : {0, 1}) {
       cluster->get_machine(node).metadata.stop_member(slot);
@@ -25,7 +21,7 @@ class Formation : public ScriptedCluster {
   }
   /// Pauses node 0 and restarts the others. Returns whether they form a leader.
   bool form_leader_without_memory() {
-    record_silence(kNode0);
+    cluster->get_cut_oracle().record_node_loss();
     cluster->pause(kNode0);
     for (const NodeId node : {kNode1, kNode2}) {
       cluster->crash(node);
@@ -61,7 +57,7 @@ TEST_F(Formation, SoleControllerThatPausesInItsFormationDoesNotLeadAfterALaterOn
   cluster->start(kNode0);
   cluster->start(kNode1);
   ASSERT_TRUE(wait_until([this] { return cluster->get_replica(kNode0).get_leader() == kNode0; }));
-  record_silence(kNode0);
+  cluster->get_cut_oracle().record_node_loss();
   cluster->pause(kNode0);
   cluster->start(kNode2);
   ASSERT_TRUE(wait_until([this] { return cluster->is_serving(kNode1); }));
@@ -101,7 +97,7 @@ TEST_F(Formation, LeaderThatIsCutOffAsItBecomesTheSoleControllerGrantsNoLease) {
   start_cluster();
   cluster_operator->detach({.nodes = {kNode2}}).detach();
   ASSERT_TRUE(wait_until([this] { return cluster->get_record().controllers.size() == 1; }));
-  record_silence(kNode0);
+  cluster->get_cut_oracle().record_node_loss();
   get_fabric().isolate(kNode0);
   cluster->crash(kNode2);
   cluster->start(kNode2);
@@ -116,7 +112,7 @@ TEST_F(Formation, CreatedRegionOutlivesTheLeaderAndItsEnsemble) {
   Future<wire::RegionT> creation =
       cluster_operator->call<wire::RegionT>(wire::OpenRegionRequestT{.name = "second", .size = kPageSize});
   ASSERT_TRUE(wait_until([this] { return find_region(cluster->get_replica(kNode0).get_record().regions, "second"); }));
-  record_silence(kNode0);
+  cluster->get_cut_oracle().record_node_loss();
   get_fabric().isolate(kNode0);
   stop_etcd_members(kNode2);
   ASSERT_TRUE(wait_for_probe("control.formation"));
@@ -190,7 +186,6 @@ TEST_F(Formation, PowerOnStopsIfANodeWithMemoryAnswersAtTheLastMoment) {
   for (Duration advance = 0us; advance < 1ms; advance += 50us) {
     start_cluster();
     save_value(kNode0, 1);
-    store(kNode0, first_page, 2);
     ASSERT_TRUE(form_leader_without_memory());
     run_for(kAnswerTimeout - advance);
     cluster->resume(kNode0);
@@ -298,10 +293,10 @@ TEST_F(Formation, OneOldAndTwoEmptyDisksWaitForTheirSeeds) {
   EXPECT_EQ(load(kNode1, first_page), 1);
 }
 
-TEST_F(Formation, TwoOldDisksWaitForTheirSeedsAndCannotOverwriteThem) {
+TEST_F(Formation, TwoMachinesFromABackupWaitForTheSeedsThatWereAddedLater) {
   options.node_count = 2;
   start_cluster();
-  const CutId old_cut = save_value(kNode0, 1);
+  save_value(kNode0, 1);
   run_for(1s);
   std::map<NodeId, SimulatedDisk::Snapshot> old_disks;
   for (const NodeId node : {kNode0, kNode1}) {
@@ -313,7 +308,6 @@ TEST_F(Formation, TwoOldDisksWaitForTheirSeedsAndCannotOverwriteThem) {
   recover();
   const CutId cut = save_value(kNode0, 2);
   cut_all_power();
-  cluster->get_cut_oracle().begin_restore(old_cut);  // No disk that has `cut` answers in time.
   for (const auto& [node, old_disk] : old_disks) {
     run_for(2 * kNodeTimeout);
     cluster->get_machine(node).disk.restore_snapshot(old_disk);
@@ -321,13 +315,12 @@ TEST_F(Formation, TwoOldDisksWaitForTheirSeedsAndCannotOverwriteThem) {
     cluster->set_seeds(node, cluster->get_world().get_node_ids());
     cluster->start(node);
   }
-  run_for(kNodeTimeout / 2);
+  run_for(3 * kNodeTimeout);
   EXPECT_EQ(get_probe_count("control.formation"), 0);
-  ASSERT_TRUE(wait_until([this] { return cluster->is_serving(kNode0); }));
   cluster->start_all();
-  run_for(2 * kNodeTimeout);
-  EXPECT_EQ(get_last_cut(cluster->get_replica(kNode2).get_record()), cut);
-  EXPECT_EQ(list_attached_nodes(cluster->get_record()).size(), 2);
+  ASSERT_TRUE(cluster->wait_until_running(kNodeTimeout / 2));
+  EXPECT_EQ(cluster->get_record().base_cut, cut);
+  EXPECT_EQ(load(kNode0, first_page), 2);
 }
 
 TEST_F(Formation, OldDiskWaitsForLaterMembersBeyondTheNodeTimeout) {
@@ -391,7 +384,7 @@ TEST_F(Formation, LeaderThatInheritsItsOwnDropResigns) {
   options.node_count = 5;
   start_cluster();
   save_value(kNode1, 1);
-  record_silence(kNode0);
+  cluster->get_cut_oracle().record_node_loss();
   get_fabric().isolate(kNode0);
   ASSERT_TRUE(wait_until([this] { return !cluster->get_replica(kNode1).get_record().dropping_nodes.empty(); }));
   for (const NodeId node : cluster->get_world().get_node_ids()) {
@@ -444,22 +437,22 @@ TEST_F(Formation, NodeWithALaterRecordKeepsItsDiskFromALeaderWithAnOldOne) {
 TEST_F(Formation, LateNodeKeepsACutThatTwoOldDisksLack) {
   start_cluster();
   const CutId old_cut = save_value(kNode0, 1);
-  store(kNode0, first_page, 2);
   run_for(5s);
   std::map<NodeId, SimulatedDisk::Snapshot> old_disks;
   for (const NodeId node : {kNode0, kNode1}) {
     old_disks[node] = cluster->get_machine(node).disk.take_snapshot();
   }
-  const CutId cut = expect_completed(start_cut());
+  const CutId cut = save_value(kNode0, 2);
   run_for(1s);
   const ClusterRecord record = cluster->get_replica(kNode2).get_record();
   cut_all_power();
   cluster->get_cut_oracle().begin_restore(old_cut);  // No disk that has `cut` answers in time.
   for (const auto& [node, old_disk] : old_disks) {
     cluster->get_machine(node).disk.restore_snapshot(old_disk);
+    cluster->get_machine(node).member_file.remove_file();
   }
   // The second formation begins above every version that node 2 has seen.
-  for (int count = 0; count < 2; ++count) {
+  for (int count = 0; count < 70; ++count) {
     cut_all_power();
     cluster->start(kNode0);
     cluster->start(kNode1);

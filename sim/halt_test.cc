@@ -21,7 +21,6 @@ class Halt : public ScriptedCluster {
   bool is_frozen() { return cluster->get_record().mode == wire::Mode::kFrozen; }
   void isolate_node(NodeId node) {
     cluster->get_cut_oracle().record_node_loss();
-    cluster->get_cut_oracle().record_silence(node);
     get_fabric().isolate(node);
   }
 

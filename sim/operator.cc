@@ -80,6 +80,8 @@ Future<> Operator::thaw() {
 
 Future<wire::RestoreReplyT> Operator::restore(wire::RestoreRequestT request) {
   spdlog::info("sim: restoring cut {} without [{}]", request.cut, fmt::join(request.absent_nodes, ","));
+  request.are_absent_nodes_off =
+      std::ranges::none_of(request.absent_nodes, [this](NodeId node) { return cluster_.is_running(node); });
   cuts_.begin_restore(request.cut);
   const Result<wire::RestoreReplyT> reply = co_await call<wire::RestoreReplyT>(request).as_result();
   log_outcome("restore", reply);

@@ -222,6 +222,8 @@ class CommandLine : public CommandParser {
         [this](const auto& cluster) { return restore_cut(cluster, restore_, is_restore_confirmed_); });
     add_cut_id(restore, "--cut", restore_.cut, "The cut (default: the last one saved or restored)");
     add_node_list(restore, "--without", restore_.absent_nodes, "Nodes that never come back");
+    restore->add_flag("--powered-off", restore_.are_absent_nodes_off,
+                      "The nodes of --without are off, not merely unreachable");
     restore->add_flag("--paused", restore_.is_paused, "Leave the jobs paused");
     restore->add_flag("-y,--yes", is_restore_confirmed_, "Do not ask on a terminal");
 

@@ -28,6 +28,9 @@ Result<MemberList> JsonMemberFile::read_members() {
       contents.at("record_term").get_to(members.record_term);
       contents.at("record_version").get_to(members.record_version);
       contents.at("members").get_to(members.addresses);
+      members.last_seal = {.lineage_id = contents.value("sealed_lineage_id", uint64_t{0}),
+                           .term = contents.value("sealed_term", uint64_t{0}),
+                           .version = contents.value("sealed_version", uint64_t{0})};
     }
     return members;
   } catch (const nlohmann::json::exception& error) {
@@ -40,6 +43,9 @@ Future<> JsonMemberFile::write_members(MemberList members) {
                                    {"lineage_id", members.lineage_id},
                                    {"record_term", members.record_term},
                                    {"record_version", members.record_version},
+                                   {"sealed_lineage_id", members.last_seal.lineage_id},
+                                   {"sealed_term", members.last_seal.term},
+                                   {"sealed_version", members.last_seal.version},
                                    {"members", members.addresses}};
   return writer_.run<Ok>([path = path_, text = contents.dump() + '\n']() -> Result<> {
     FileDescriptor directory(::open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));

@@ -108,14 +108,15 @@ std::string describe_thaw(const wire::StatusReplyT& status) {
 
 std::string format_summary(const wire::StatusReplyT& status) {
   const std::string risk = describe_risk(status);
+  const char* const unsafe_verdict = status.power ? "UNPROTECTED" : "UNKNOWN";
   if (status.state == wire::ClusterState::kFrozen) {
     return risk.empty() ? fmt::format("SAFE: frozen at cut {}; an outage or a crash would lose nothing\n{}\n",
                                       status.last_cut, describe_thaw(status))
-                        : fmt::format("UNPROTECTED: {}\n{}\n", risk, describe_thaw(status));
+                        : fmt::format("{}: {}\n{}\n", unsafe_verdict, risk, describe_thaw(status));
   }
   if (status.state == wire::ClusterState::kRestoring) {
     return risk.empty() ? "SAFE: restoring; no write is admitted yet, so an outage or a crash would lose nothing\n"
-                        : fmt::format("{}: {}\n", status.power ? "UNPROTECTED" : "UNKNOWN", risk);
+                        : fmt::format("{}: {}\n", unsafe_verdict, risk);
   }
   const std::string times =
       fmt::format("{:.1f} s, of {:.0f} s available", status.predicted_freeze_seconds, status.deadline_seconds);
@@ -145,6 +146,9 @@ std::string describe_risk(const wire::StatusReplyT& status) {
   }
   if (status.state != wire::ClusterState::kFrozen) {
     return describe_freeze_risk(status);
+  }
+  if (!status.power) {
+    return fmt::format("this node cannot tell whether the other nodes have thawed freeze {}", status.last_cut);
   }
   const std::vector<std::string> jobs = list_unresumable_jobs(status);
   return jobs.empty()

@@ -85,6 +85,7 @@ void SpaceMapping::close_after_fork() {
   userfault_.reset();
   empty_file_.reset();
   notice_socket_.reset();
+  client_lock_.clear();
 }
 
 Result<> SpaceMapping::map_space(const FileDescriptor& frames) {
@@ -127,7 +128,10 @@ Result<> SpaceMapping::register_with_node() {
   if (!descriptors[0]) {
     return make_system_error("cannot duplicate the userfaultfd");
   }
-  return connection_.call(wire::RegisterMappingRequestT{}, kForever, std::move(descriptors));
+  FLOE_RETURN_IF_ERROR(
+      connection_.call(wire::RegisterMappingRequestT{.accepts_lock = true}, kForever, std::move(descriptors)));
+  client_lock_ = connection_.take_descriptors();
+  return Ok{};
 }
 
 void SpaceMapping::start_watchdog() {
@@ -162,6 +166,7 @@ void SpaceMapping::revoke_access() {
       drop_entries(ipc::kAllPages);  // mprotect stops at the first page that the program has unmapped.
     }
     ipc::wake_threads(userfault_.get(), ipc::kAllPages);
+    client_lock_.clear();
   });
 }
 

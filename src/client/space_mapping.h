@@ -45,6 +45,7 @@ class SpaceMapping {
   FileDescriptor userfault_;
   FileDescriptor empty_file_;  ///< Created in advance, so that revocation needs no free descriptor.
   FileDescriptor notice_socket_;
+  ipc::Descriptors client_lock_;  ///< Shows the node's next process that this one still maps the frames.
   bool is_mapped_ = false;
   std::unique_ptr<LeaseFence> fence_;
   std::mutex notice_mutex_;

@@ -39,6 +39,7 @@ Future<> Bootstrap::run() {
       if (replica_.find_own_member() != nullptr && replica_.get_record().mode != wire::Mode::kRestoring &&
           replica_.get_leader_silence() < kAnswerTimeout) {
         discovery_.set_absent_nodes({});
+        formation_.set_powered_off_nodes({});
         must_coordinate_ = false;
       }
       co_await sleep_for(clock_, 1s);
@@ -97,6 +98,10 @@ Future<wire::ProbeReplyT> Bootstrap::answer_probe(NodeId sender, wire::ProbeRequ
                           .can_create_cluster = replica_.can_create_cluster(),
                           .is_seal_unreadable = replica_.is_seal_unreadable()};
   reply.later_members = seeds_.list_later_members(request.lineage.id(), request.record_term, request.record_version);
+  const SealVersion last_seal = seeds_.get_last_seal(request.lineage.id());
+  reply.sealed_term = last_seal.term;
+  reply.sealed_version = last_seal.version;
+  reply.published_version = replica_.get_published_version();
   const wire::MemberT* leader = find_member(record, replica_.get_leader());
   if (leader != nullptr && replica_.get_leader_silence() < get_election_timeout(record.members.size())) {
     reply.leader = leader->id;
@@ -121,8 +126,9 @@ bool Bootstrap::has_precedence(NodeId node, const wire::ProbeReplyT& reply) cons
   if (must_coordinate_ || !reply.is_candidate || node == options_.id) {
     return false;
   }
-  // A node with an old record may not know the members that have the newest one.
-  if (!seeds_.list_later_members(reply.lineage.id(), reply.record_term, reply.record_version).empty()) {
+  // A node with an old record may not know the members that have the newest one, and this node refuses a fork.
+  if (!seeds_.list_later_members(reply.lineage.id(), reply.record_term, reply.record_version).empty() ||
+      replica_.is_fork(reply.record_term, reply.ancestry)) {
     return false;
   }
   const auto get_order = [](bool is_generation_member, const wire::Lineage& lineage, NodeId id) {

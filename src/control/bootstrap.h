@@ -24,6 +24,12 @@ class Bootstrap : public AsyncScope {
   Future<> stop_joining();
   void resume_joining() { may_join_ = true; }
 
+  /// See Formation.
+  Future<> check_absent_controllers(std::vector<NodeId> nodes) {
+    return formation_.check_absent_controllers(std::move(nodes));
+  }
+  void set_powered_off_nodes(std::vector<NodeId> nodes) { formation_.set_powered_off_nodes(std::move(nodes)); }
+
   /// Adds nodes that formation does not wait for, and makes this node attempt it whatever its id.
   void declare_absent(const std::vector<NodeId>& nodes);
   const std::vector<NodeId>& get_absent_nodes() const { return discovery_.get_absent_nodes(); }

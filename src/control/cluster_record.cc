@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "control/timing.h"
 #include "store/placement.h"
 
 namespace floe {
@@ -120,6 +121,23 @@ bool can_resume_job(const ClusterRecord& record, uint64_t job_id) {
            return job->id == job_id &&
                   (job->state == wire::JobState::kRunning || job->state == wire::JobState::kPaused);
          });
+}
+
+const wire::JobWrite* find_irreplaceable_job_write(const ClusterRecord& record) {
+  // A job writes while the first cut that holds it is being flushed, so that is decided only now.
+  const auto found = std::ranges::find_if(record.job_writes, [&](const wire::JobWrite& write) {
+    return is_after_base_cut(record, write.epoch()) && !can_resume_job(record, write.job_id());
+  });
+  return found == record.job_writes.end() ? nullptr : &*found;
+}
+
+bool has_irreplaceable_write(const ClusterRecord& record) {
+  return is_after_base_cut(record, record.plain_write_epoch) || find_irreplaceable_job_write(record) != nullptr;
+}
+
+Duration get_max_lease_time(const ClusterRecord& record) {
+  return get_lease_time(record.node_timeout_seconds > 0 ? from_seconds(record.node_timeout_seconds) : kForever,
+                        record.members.size());
 }
 
 std::vector<NodeId> list_attached_nodes(const ClusterRecord& record) {

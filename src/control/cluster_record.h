@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/duration.h"
 #include "base/ids.h"
 #include "base/result.h"
 #include "wire/cluster_record.fbs.h"
@@ -65,6 +66,14 @@ bool has_changed_since_base_cut(const ClusterRecord& record, NodeId node);
 
 /// Whether a restore of the base cut would let the job run again.
 bool can_resume_job(const ClusterRecord& record, uint64_t job_id);
+
+/// Finds a write since the base cut by a job that this cut cannot resume.
+const wire::JobWrite* find_irreplaceable_job_write(const ClusterRecord& record);
+/// Whether a plain client, or a job that the base cut cannot resume, may have written since that cut.
+bool has_irreplaceable_write(const ClusterRecord& record);
+
+/// No leader of the generation grants a longer lease, whatever its own node timeout.
+Duration get_max_lease_time(const ClusterRecord& record);
 
 /// Returns the ids, in ascending order, of the members that satisfy `predicate`.
 template <typename Predicate>

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/probe.h"
+#include "base/units.h"
 #include "control/lineage.h"
 #include "control/quorum.h"
 #include "control/term.h"
@@ -20,6 +21,13 @@ constexpr uint64_t kExclusionRoundCount = 256;
 /// A member has no disk id until its first restore commits.
 bool has_recorded_disk(const wire::MemberT& member, const wire::ProbeReplyT& reply) {
   return member.disk_id == 0 || member.disk_id == reply.disk_id;
+}
+
+Error make_old_disks_error(const std::vector<NodeId>& awaited_nodes) {
+  return make_error(ErrorCode::kUnavailable,
+                    "waiting for the disks of {}, which may have newer cuts than the old disks that answer; name "
+                    "nodes whose disks will not come back in --without",
+                    describe_nodes(awaited_nodes));
 }
 
 }  // namespace
@@ -73,6 +81,7 @@ Future<StoredRecord> Formation::form_leader(ProbeReplies replies, Callback on_qu
   co_await adopt_newest_record(replies);
   const std::vector<NodeId> silent_seeds = co_await probe_other_seeds();
   co_await check_quorum(replies, silent_seeds);
+  co_await check_absent_controllers(discovery_.get_absent_nodes());
   if (clock_.now() < backoff_end_time_) {
     co_return make_error(ErrorCode::kUnavailable, "waiting for node {} to start the cluster",
                          get_forming_node(replica_.get_promised_term()));
@@ -110,13 +119,48 @@ Future<StoredRecord> Formation::form_leader(ProbeReplies replies, Callback on_qu
   co_return StoredRecord{std::move(record), revision};
 }
 
+Future<> Formation::check_absent_controllers(std::vector<NodeId> absent_nodes) {
+  const size_t majority_count = replica_.get_record().controllers.size() / 2 + 1;
+  // The controllers that may be running beyond this node's reach.
+  std::vector<NodeId> nodes = subtract_nodes(replica_.get_record().controllers, powered_off_nodes_);
+  const std::vector<NodeId> expected_nodes = subtract_nodes(nodes, absent_nodes);
+  if (expected_nodes == nodes) {
+    co_return Ok{};
+  }
+  // The absent ones cost a timeout, so they are probed only if that can change the result.
+  const std::array batches{expected_nodes, subtract_nodes(nodes, expected_nodes)};
+  for (const std::vector<NodeId>& batch : batches) {
+    const ProbeReplies replies = co_await discovery_.probe_nodes(batch, 0, kAnswerTimeout / 2);
+    for (const NodeId node : batch) {
+      const bool has_other_leader = replies.contains(node) && contains_node(absent_nodes, node) &&
+                                    replies.at(node).leader != NodeId::kNone && is_leaderless();
+      if ((replies.contains(node) && !has_other_leader) || network_.is_refusing_connections(node) ||
+          contains_node(discovery_.list_unrelated_nodes(), node)) {
+        std::erase(nodes, node);
+      }
+    }
+    if (nodes.size() < majority_count) {
+      co_return Ok{};
+    }
+  }
+  co_return make_error(ErrorCode::kConflict,
+                       "a majority of the controllers ({}) may be only cut off or paused, and would keep acknowledging "
+                       "writes; bring them back, or power them off and run `floe restore --without {} --powered-off`",
+                       describe_nodes(nodes), format_node_list(absent_nodes));
+}
+
 Future<> Formation::adopt_newest_record(ProbeReplies replies) {
   const auto get_order = [](const auto& entry) {
     return std::pair(entry.second.record_term, entry.second.record_version);
   };
   absl::erase_if(
       replies, [this](const auto& entry) { return replica_.is_fork(entry.second.record_term, entry.second.ancestry); });
-  if (const auto newest = std::ranges::max_element(replies, {}, get_order); newest != replies.end()) {
+  const auto newest = std::ranges::max_element(replies, {}, get_order);
+  // An adoption would overwrite an unreadable seal, which may be intact and newer.
+  const auto own = replies.find(options_.id);
+  const bool has_newer_seal = replica_.is_seal_unreadable() && own != replies.end() &&
+                              std::pair(own->second.sealed_term, own->second.sealed_version) > get_order(*newest);
+  if (newest != replies.end() && !has_newer_seal) {
     co_await replica_.wait_for_version(newest->first, newest->second.record_term, newest->second.record_version);
   }
   for (const auto& [node, reply] : replies) {
@@ -228,20 +272,89 @@ Result<> Formation::check_later_members(const ProbeReplies& replies) const {
       return contains_node(discovery_.get_absent_nodes(), node) ||
              (member != nullptr && replies.contains(node) && has_recorded_disk(*member, replies.at(node)));
     });
-    const bool is_any_silent = std::ranges::any_of(nodes, [&](NodeId node) { return !replies.contains(node); });
-    if (is_any_silent || (!nodes.empty() && nodes.size() >= std::min(kMinSealCount, reply.later_members.size()))) {
-      return make_error(ErrorCode::kUnavailable,
-                        "waiting for the disks of {}, which may have newer cuts than the old disks that answer; name "
-                        "nodes whose disks will not come back in --without",
-                        describe_nodes(nodes));
+    if (!nodes.empty()) {
+      return make_old_disks_error(nodes);
     }
   }
   return Ok{};
 }
 
+// A node acknowledges a seal only once its member file names it, so the file answers for an empty or old disk.
+Result<> Formation::check_later_seals(const ProbeReplies& replies) const {
+  const ClusterRecord& record = replica_.get_record();
+  const std::vector<NodeId> voters = list_expected_voters();
+  // Of the voters that may have sealed a later record.
+  size_t seal_count = 0;
+  size_t mains_seal_count = 0;
+  size_t silent_count = 0;
+  std::vector<NodeId> awaited_nodes;
+  bool has_later_seal = false;
+  for (const NodeId node : voters) {
+    const wire::MemberT& member = *find_member(record, node);
+    const auto reply = replies.find(node);
+    const bool is_silent = reply == replies.end();
+    const bool is_disk_missing = is_silent || !has_recorded_disk(member, reply->second);
+    const bool has_sealed = !is_silent && replica_.is_behind(reply->second.sealed_term, reply->second.sealed_version);
+    if (!is_silent && !has_sealed && (!is_disk_missing || reply->second.sealed_version != 0)) {
+      continue;
+    }
+    ++seal_count;
+    mains_seal_count += member.is_battery ? 0 : 1;
+    silent_count += is_silent ? 1 : 0;
+    has_later_seal = has_later_seal || has_sealed;
+    if (is_disk_missing) {
+      awaited_nodes.push_back(node);
+    }
+  }
+  const bool may_be_published =
+      seal_count >= std::min(kMinSealCount, voters.size()) && mains_seal_count >= get_min_mains_seal_count(record);
+  // `check_quorum` judges silence alone. The record of a plain write has fewer seals than a published one.
+  if ((may_be_published && seal_count > silent_count && !awaited_nodes.empty()) ||
+      (has_later_seal && silent_count > 0)) {
+    return make_old_disks_error(awaited_nodes);
+  }
+  return Ok{};
+}
+
+Result<> Formation::check_ancestries(const ProbeReplies& replies) const {
+  std::vector<NodeId> nodes = list_expected_voters();
+  std::erase_if(nodes, [&](NodeId node) {
+    const auto reply = replies.find(node);
+    return reply == replies.end() || reply->second.published_version == 0 ||
+           !have_diverged(reply->second.ancestry, replica_.get_record().ancestry, reply->second.published_version);
+  });
+  if (nodes.empty()) {
+    return Ok{};
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    "the disks of {} have cuts that this node's lacks, since the cluster has run in two parts; to keep "
+                    "one part, name the nodes of the other in --without, or empty their disks",
+                    describe_nodes(nodes));
+}
+
+Result<> Formation::check_added_seeds(const ProbeReplies& replies, std::vector<NodeId> silent_seeds) const {
+  // An invitation also lists the earlier invitations, which may never have been used.
+  const bool is_founder = std::ranges::count(options_.seeds, options_.id, &NodeAddress::id) > 0;
+  std::erase_if(silent_seeds, [&](NodeId node) {
+    return find_member(replica_.get_record(), node) != nullptr || (!is_founder && node < options_.id);
+  });
+  if (silent_seeds.empty() || count_intact_disks(replies) > kMaxSilentCount) {
+    return Ok{};
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    "waiting for {}, which the seeds name but these disks do not, and which may have newer cuts; name "
+                    "nodes that will not start in --without, or remove them from the seeds",
+                    describe_nodes(silent_seeds));
+}
+
 Result<> Formation::check_quorum(const ProbeReplies& replies, const std::vector<NodeId>& silent_seeds) {
   FLOE_RETURN_IF_ERROR(check_disks(replies));
   FLOE_RETURN_IF_ERROR(check_later_members(replies));
+  if (is_created(replica_.get_record())) {
+    FLOE_RETURN_IF_ERROR(check_ancestries(replies));
+    FLOE_RETURN_IF_ERROR(check_later_seals(replies));
+    FLOE_RETURN_IF_ERROR(check_added_seeds(replies, silent_seeds));
+  }
   const ClusterRecord& record = replica_.get_record();
   const std::vector<NodeId> expected_nodes = list_expected_voters();
   std::vector<NodeId> silent_nodes;
@@ -304,8 +417,12 @@ ClusterRecord Formation::make_first_record(const ProbeReplies& promises, uint64_
   record.term = term;
   record.leader = options_.id;
   append_formation(record, random_);
-  // Only the first plain write of a generation is sealed before it is granted, so a later one may be missing here.
-  record.plain_write_epoch = record.plain_write_epoch == 0 ? 0 : std::max(record.plain_write_epoch, record.epoch);
+  // Only the first plain write since the base cut is sealed before it is granted, and only on controllers. That is all
+  // that a power-on needs, but a generation that continues relies on the later ones too.
+  if (record.plain_write_epoch != 0 &&
+      std::ranges::any_of(std::views::values(promises), &wire::ProbeReplyT::is_generation_member)) {
+    record.plain_write_epoch = std::max(record.plain_write_epoch, record.epoch);
+  }
   for (const auto& member : record.members) {
     member->change_epoch = std::max(member->change_epoch, record.epoch);  // These are not sealed at all.
   }

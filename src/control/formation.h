@@ -38,6 +38,12 @@ class Formation : public AsyncScope {
   /// Ends the current search, because this node has a leader.
   void reset_search();
 
+  /// Fails with kConflict if a majority of the controllers may still grant leases to the other side of a partition,
+  /// although a formation without `absent_nodes` would not wait for it.
+  Future<> check_absent_controllers(std::vector<NodeId> absent_nodes);
+  /// The operator has confirmed that `nodes` are off, so a formation does not count them in that check.
+  void set_powered_off_nodes(std::vector<NodeId> nodes) { powered_off_nodes_ = std::move(nodes); }
+
  private:
   Future<> adopt_newest_record(ProbeReplies replies);
   /// Returns the silent ones among the seeds that are no attached members. Fails if one has a record with other
@@ -54,6 +60,12 @@ class Formation : public AsyncScope {
   Result<> check_disks(const ProbeReplies& replies) const;
   /// Fails if a voter knows the members of a later record, and their silent or replaced disks may hold it.
   Result<> check_later_members(const ProbeReplies& replies) const;
+  /// Fails if every seal of a later record may be on a silent, empty or old disk, and one of those may yet return.
+  Result<> check_later_seals(const ProbeReplies& replies) const;
+  /// Fails if a voter would refuse this node's record as a fork.
+  Result<> check_ancestries(const ProbeReplies& replies) const;
+  /// Fails if the seeds name nodes that were added after the record, and every disk that has it may be an old copy.
+  Result<> check_added_seeds(const ProbeReplies& replies, std::vector<NodeId> silent_seeds) const;
   Result<> check_quorum(const ProbeReplies& replies, const std::vector<NodeId>& silent_seeds);
   uint64_t choose_term(const ProbeReplies& replies) const;
   ClusterRecord make_first_record(const ProbeReplies& promises, uint64_t term);
@@ -66,6 +78,7 @@ class Formation : public AsyncScope {
   Replica& replica_;
   EnsembleHost& ensembles_;
   Discovery& discovery_;
+  std::vector<NodeId> powered_off_nodes_;
   /// The newest record of all the nodes that answered does not have this node as an attached member.
   bool is_excluded_ = false;
   /// Since when the nodes that answer have been enough to proceed without the others.

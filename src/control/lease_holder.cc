@@ -20,7 +20,8 @@ LeaseHolder::LeaseHolder(const NodeOptions& options, wire::Router& router, Gener
 // Requests overlap, so that one to a dead leader does not delay the first to its successor.
 Future<> LeaseHolder::run() {
   while (true) {
-    const Duration lease_time = get_lease_time(options_.node_timeout, replica_.get_record().members.size());
+    const Duration lease_time =
+        std::min(get_lease_time(options_.node_timeout, replica_.get_record().members.size()), granted_time_);
     const Duration period = lease_time / 4;
     if (!mapping_.has_lease() || clock_.now() - renewal_time_ >= period) {
       renew(lease_time).detach();
@@ -47,7 +48,8 @@ Future<> LeaseHolder::renew(Duration lease_time) {
   const wire::RenewLeaseReplyT grant = co_await reply;
 
   const bool had_lease = mapping_.has_lease();
-  mapping_.extend_lease(lease_start + from_seconds(grant.seconds));
+  granted_time_ = from_seconds(grant.seconds);
+  mapping_.extend_lease(lease_start + granted_time_);
   if (!had_lease && mapping_.has_lease()) {
     if (renewal_time_ != TimePoint()) {
       count_probe<"control.lapsed_lease_renewed">();

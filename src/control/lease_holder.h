@@ -29,6 +29,8 @@ class LeaseHolder : public AsyncScope {
   Replica& replica_;
   Callback on_renewed_;
   TimePoint renewal_time_;
+  /// The length of the last lease. The leader's node timeout may be shorter than this node's.
+  Duration granted_time_ = kForever;
 };
 
 }  // namespace floe

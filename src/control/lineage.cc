@@ -61,7 +61,7 @@ void add_implicit_ancestry(ClusterRecord& record) {
 bool have_diverged(std::span<const wire::Ancestor> left, std::span<const wire::Ancestor> right, uint64_t version) {
   const std::optional<uint64_t> left_id = find_formation_id(left, version);
   const std::optional<uint64_t> right_id = find_formation_id(right, version);
-  return left_id && right_id && left_id != right_id;
+  return left_id && (right_id ? left_id != right_id : right.size() >= kMinTruncatedAncestryLength);
 }
 
 }  // namespace floe

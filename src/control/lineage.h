@@ -11,7 +11,9 @@
 
 namespace floe {
 
-inline constexpr size_t kMaxAncestryLength = 64;
+inline constexpr size_t kMaxAncestryLength = 1024;
+/// Earlier releases truncated an ancestry at this length.
+inline constexpr size_t kMinTruncatedAncestryLength = 64;
 
 /// Ids ascend with `unix_time`. 0 is the lineage of every cluster that was created before lineages had ids.
 uint64_t draw_lineage_id(std::chrono::milliseconds unix_time, Random& random);
@@ -33,7 +35,8 @@ void append_formation(ClusterRecord& record, Random& random);
 /// Gives a record that was sealed without an ancestry the one formation that it names.
 void add_implicit_ancestry(ClusterRecord& record);
 
-/// Whether different formations wrote `version` in the two ancestries. False if either does not reach back to it.
+/// Whether different formations wrote `version` in the two ancestries, or `right` may have been truncated after it and
+/// so cannot prove the opposite.
 bool have_diverged(std::span<const wire::Ancestor> left, std::span<const wire::Ancestor> right, uint64_t version);
 
 }  // namespace floe

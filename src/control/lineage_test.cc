@@ -21,13 +21,15 @@ TEST(Lineage, ForkIsRecognizedAfterItsCountersHaveOvertaken) {
   EXPECT_FALSE(have_diverged(record.ancestry, fork.ancestry, old_record.version));
 }
 
-TEST(Lineage, DescendantIsNoForkOnceItsAncestryIsTruncated) {
+TEST(Lineage, DescendantIsAcceptedUntilItsAncestryIsTruncatedAndAForkNever) {
   Random random;
   const ClusterRecord old_record = form_and_commit({}, random, 5);
   ClusterRecord record = old_record;
-  for (size_t count = 0; count < 2 * kMaxAncestryLength; ++count) {
+  const ClusterRecord other_branch = form_and_commit(old_record, random, 5);
+  for (size_t count = 1; count <= 2 * kMaxAncestryLength; ++count) {
     record = form_and_commit(record, random, count % 2);
-    EXPECT_FALSE(have_diverged(old_record.ancestry, record.ancestry, old_record.version));
+    ASSERT_EQ(have_diverged(old_record.ancestry, record.ancestry, old_record.version), count >= kMaxAncestryLength);
+    ASSERT_TRUE(have_diverged(other_branch.ancestry, record.ancestry, other_branch.version));
   }
   EXPECT_EQ(record.ancestry.size(), kMaxAncestryLength);
 }

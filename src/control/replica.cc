@@ -15,16 +15,19 @@ namespace {
 constexpr Duration kFetchTimeout = 2s;
 constexpr Duration kFetchRetryDelay = 100ms;
 constexpr Duration kSealRetryDelay = 1s;
+/// The member file is on another disk than the seal, and no freeze may fail because that disk hangs.
+constexpr Duration kMemberFileTimeout = 500ms;
 
 }  // namespace
 
-Replica::Replica(wire::Router& router, Random& random, Disk& disk, CreationToken& creation_token,
+Replica::Replica(wire::Router& router, Random& random, Disk& disk, CreationToken& creation_token, SeedList& seeds,
                  const NodeOptions& options, Callback on_change)
     : messenger_(router, kAnyGeneration),
       clock_(router.get_clock()),
       network_(router.get_network()),
       disk_(disk),
       creation_token_(creation_token),
+      seeds_(seeds),
       options_(options),
       on_change_(std::move(on_change)),
       process_id_(random() | 1) {
@@ -152,7 +155,8 @@ bool Replica::is_fork(uint64_t term, std::span<const wire::Ancestor> ancestry) c
 }
 
 void Replica::record_publication(uint64_t term, uint64_t version) {
-  if (term != get_record().term) {
+  // A history whose restore has not committed has nothing that another could replace.
+  if (term != get_record().term || get_record().mode == wire::Mode::kRestoring) {
     return;
   }
   seal_.published_version = std::max(seal_.published_version, std::min(version, get_record().version));
@@ -162,6 +166,12 @@ void Replica::record_publication(uint64_t term, uint64_t version) {
     ++change_count_;
     write_seal().detach();
   }
+}
+
+Future<> Replica::store_publication(uint64_t version) {
+  seeds_.record_publication(version);
+  co_await with_timeout(clock_, seeds_.write_file(), kMemberFileTimeout).as_result();
+  co_return Ok{};
 }
 
 Result<> Replica::adopt_update(ClusterRecord record, const wire::RecordDeltaT* delta) {
@@ -180,7 +190,13 @@ Result<> Replica::adopt_update(ClusterRecord record, const wire::RecordDeltaT* d
 
 Future<> Replica::handle_publish(NodeId sender, wire::PublishRequestT request) {
   co_await adopt_from_leader(sender, std::move(request));
+  const SealVersion seal{get_record().lineage_id, get_record().term, get_record().version};
+  // Until a restore or a join has admitted this process, the member file keeps its evidence of a later record.
+  const bool is_admitted = find_own_member() != nullptr && get_record().mode != wire::Mode::kRestoring;
   co_await write_seal();
+  if (is_admitted) {
+    co_await with_timeout(clock_, seeds_.record_seal(seal), kMemberFileTimeout).as_result();
+  }
   co_return Ok{};
 }
 

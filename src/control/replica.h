@@ -7,6 +7,7 @@
 #include "control/cluster_record.h"
 #include "control/node_options.h"
 #include "control/record_delta.h"
+#include "control/seed_list.h"
 #include "env/creation_token.h"
 #include "env/disk.h"
 #include "wire/control.fbs.h"
@@ -21,8 +22,8 @@ namespace floe {
 class Replica : public AsyncScope {
  public:
   /// `on_change` is called, synchronously, after each newer record is adopted.
-  Replica(wire::Router& router, Random& random, Disk& disk, CreationToken& creation_token, const NodeOptions& options,
-          Callback on_change);
+  Replica(wire::Router& router, Random& random, Disk& disk, CreationToken& creation_token, SeedList& seeds,
+          const NodeOptions& options, Callback on_change);
 
   /// Loads the seal. Fails as `load_disk_identity` does.
   Future<> open();
@@ -60,6 +61,9 @@ class Replica : public AsyncScope {
   bool is_fork(uint64_t term, std::span<const wire::Ancestor> ancestry) const;
   /// The leader of `term` has published `version`.
   void record_publication(uint64_t term, uint64_t version);
+  /// This node, as the leader, has published `version`. Completes once its member file shows that.
+  Future<> store_publication(uint64_t version);
+  uint64_t get_published_version() const { return seal_.published_version; }
 
   /// Adopts `record` if it is newer, and starts to seal it.
   void adopt(ClusterRecord record);
@@ -112,6 +116,7 @@ class Replica : public AsyncScope {
   Network& network_;
   Disk& disk_;
   CreationToken& creation_token_;
+  SeedList& seeds_;
   const NodeOptions& options_;
   Callback on_change_;
   uint64_t process_id_;

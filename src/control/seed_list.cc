@@ -5,6 +5,13 @@
 #include <ranges>
 
 namespace floe {
+namespace {
+
+bool is_later_than(const MemberList& members, uint64_t term, uint64_t version) {
+  return std::pair(members.record_term, members.record_version) > std::pair(term, version);
+}
+
+}  // namespace
 
 SeedList::SeedList(MemberFile& file) : file_(file) {
   if (Result<MemberList> members = file.read_members()) {
@@ -28,49 +35,72 @@ NodeOptions SeedList::add_stored_seeds(NodeOptions options) const {
 
 std::vector<NodeId> SeedList::list_later_members(uint64_t lineage_id, uint64_t term, uint64_t version) const {
   std::vector<NodeId> nodes;
-  if (lineage_id == members_.lineage_id && !must_write_ && is_later_than(term, version)) {
+  if (lineage_id == members_.lineage_id && is_later_than(members_, term, version)) {
     std::ranges::copy(std::views::keys(members_.addresses), std::back_inserter(nodes));
   }
   return nodes;
 }
 
-bool SeedList::is_later_than(uint64_t term, uint64_t version) const {
-  return std::pair(members_.record_term, members_.record_version) > std::pair(term, version);
+SealVersion SeedList::get_last_seal(uint64_t lineage_id) const {
+  return members_.last_seal.lineage_id == lineage_id ? members_.last_seal : SealVersion();
+}
+
+Future<> SeedList::record_seal(SealVersion seal) {
+  must_write_ = std::exchange(members_.last_seal, seal) != seal || must_write_;
+  return write_file();
 }
 
 void SeedList::update_members(const ClusterRecord& record) {
-  // This runs for every version of the record, so it allocates nothing unless the members have changed.
+  // This runs for every version of the record, so it allocates nothing unless the members or the cut have changed.
+  const MemberList& known = unpublished_members_ ? *unpublished_members_ : members_;
   size_t attached_count = 0;
-  bool has_changed = record.lineage_id != members_.lineage_id || is_later_than(record.term, record.version);
+  bool has_changed = record.lineage_id != known.lineage_id || is_later_than(known, record.term, record.version) ||
+                     get_last_cut(record) != last_cut_;
   for (const auto& member : record.members) {
     if (member->state != wire::MemberState::kDetached) {
       ++attached_count;
-      const auto stored = members_.addresses.find(member->id);
-      has_changed = has_changed || stored == members_.addresses.end() || stored->second != member->address;
+      const auto stored = known.addresses.find(member->id);
+      has_changed = has_changed || stored == known.addresses.end() || stored->second != member->address;
     }
   }
-  if (!has_changed && attached_count == members_.addresses.size()) {
+  if (!has_changed && attached_count == known.addresses.size()) {
     return;
   }
 
-  members_ = {.lineage_id = record.lineage_id, .record_term = record.term, .record_version = record.version};
+  last_cut_ = get_last_cut(record);
+  MemberList members{.lineage_id = record.lineage_id, .record_term = record.term, .record_version = record.version};
   for (const NodeId node : list_attached_nodes(record)) {
-    members_.addresses.emplace(node, find_member(record, node)->address);
+    members.addresses.emplace(node, find_member(record, node)->address);
   }
-  must_write_ = true;
+  unpublished_members_ = std::move(members);
 }
 
 void SeedList::record_publication(uint64_t version) {
-  if (version < members_.record_version || !std::exchange(must_write_, false)) {
-    return;
+  if (unpublished_members_ && version >= unpublished_members_->record_version) {
+    unpublished_members_->last_seal = members_.last_seal;
+    members_ = *std::move(unpublished_members_);
+    unpublished_members_.reset();
+    must_write_ = true;
   }
-  file_.write_members(members_).then(guard([this](const Result<>& result) {
-    if (!result && !has_write_failed_) {
-      spdlog::warn("cannot store the members as seeds: {}", result.error().message);
-    }
-    has_write_failed_ = !result;
-    must_write_ = must_write_ || !result;
-  }));
+  if (must_write_ && !is_writing_) {
+    write_file().detach();
+  }
+}
+
+Future<> SeedList::write_file() {
+  const AsyncMutex::Lock lock = co_await write_mutex_.lock();
+  if (!std::exchange(must_write_, false)) {
+    co_return Ok{};
+  }
+  is_writing_ = true;
+  const Result<> result = co_await file_.write_members(members_).as_result();
+  is_writing_ = false;
+  if (!result && !has_write_failed_) {
+    spdlog::warn("cannot store the members as seeds: {}", result.error().message);
+  }
+  has_write_failed_ = !result;
+  must_write_ = must_write_ || !result;
+  co_return Ok{};
 }
 
 }  // namespace floe

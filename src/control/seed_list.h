@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+
+#include "base/async_mutex.h"
 #include "control/cluster_record.h"
 #include "control/node_options.h"
 #include "env/member_file.h"
@@ -7,7 +10,7 @@
 namespace floe {
 
 /// Makes a node's seeds follow the membership. A node that starts with an empty or an old data disk therefore contacts
-/// the present members, even if every configured seed has left.
+/// the present members, even if every configured seed has left. The same file shows which records that disk lacks.
 class SeedList : public AsyncScope {
  public:
   /// A file that cannot be read is logged, and later replaced.
@@ -19,18 +22,29 @@ class SeedList : public AsyncScope {
   /// Returns the stored members if they are from a later record than the given one, which is therefore old.
   std::vector<NodeId> list_later_members(uint64_t lineage_id, uint64_t term, uint64_t version) const;
 
-  /// Notes the attached members of `record`, which is from a running leader: that of a seal may be old.
+  /// Returns an empty version unless the last seal was of `lineage_id`.
+  SealVersion get_last_seal(uint64_t lineage_id) const;
+  /// Stores that the data disk has sealed `seal`. A failure is only logged.
+  Future<> record_seal(SealVersion seal);
+
+  /// Notes the attached members and the last cut of `record`, which is from a running leader: that of a seal may be
+  /// old.
   void update_members(const ClusterRecord& record);
   /// The leader of the last such record has published `version`. Stores the members if that covers their last change,
   /// so the file never names a record that a power cut can lose.
   void record_publication(uint64_t version);
+  /// Completes once every change has been written, or the write has failed.
+  Future<> write_file();
 
  private:
-  bool is_later_than(uint64_t term, uint64_t version) const;
-
   MemberFile& file_;
   MemberList members_;
+  /// Replaces `members_` once its version is published.
+  std::optional<MemberList> unpublished_members_;
+  CutId last_cut_ = kNoCut;
+  AsyncMutex write_mutex_;
   bool must_write_ = false;
+  bool is_writing_ = false;
   bool has_write_failed_ = false;
 };
 

@@ -8,12 +8,22 @@
 
 namespace floe {
 
-/// The attached members of one version of the cluster record.
+/// The last cluster record whose seal this machine has acknowledged. A `version` of 0 stands for none.
+struct SealVersion {
+  uint64_t lineage_id = 0;
+  uint64_t term = 0;
+  uint64_t version = 0;
+
+  bool operator==(const SealVersion&) const = default;
+};
+
+/// The attached members of one published version of the cluster record.
 struct MemberList {
   uint64_t lineage_id = 0;
   uint64_t record_term = 0;
   uint64_t record_version = 0;
   std::map<NodeId, std::string> addresses;  ///< HOST:PORT.
+  SealVersion last_seal;
 };
 
 /// The members that this machine last knew. The file is outside the data disk, so it outlasts the loss of that disk.

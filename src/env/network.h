@@ -67,6 +67,9 @@ class Network {
 
   /// Returns why the last connection to `peer` failed, or an empty string if none has failed since one succeeded.
   virtual std::string get_last_error(NodeId /*peer*/) { return {}; }
+
+  /// Whether the machine of `peer` has just refused a connection, which shows that it runs no node.
+  virtual bool is_refusing_connections(NodeId /*peer*/) { return false; }
 };
 
 }  // namespace floe

@@ -48,6 +48,9 @@ class PageMapping {
   /// access blocks, whatever `map` has allowed, and goes on once there is one. `reset` ends the lease.
   virtual void extend_lease(Duration expiry) = 0;
   virtual bool has_lease() const = 0;
+  /// Whether a client of an earlier process of this node still maps that process's frames, as a stopped one does. It
+  /// can access them until that process's lease ends.
+  virtual bool has_orphaned_clients() const { return false; }
 
   /// Copies into the frames at byte `offset` of the space, allocating them, zero-filled, as needed. `source` must
   /// not change afterwards.

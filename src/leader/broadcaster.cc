@@ -45,6 +45,10 @@ Future<> Broadcaster::publish() {
     const size_t required_count = std::clamp<size_t>(awaited_nodes.size(), 1, kMinSealCount);
     if (sealed_count >= required_count && has_enough_mains_seals(writer_.get_record(), awaited_nodes, unsealed_nodes) &&
         select_stalled(unsealed_nodes).size() <= max_stalled_count) {
+      // So few seals can all be on unmounted disks at a power-on.
+      if (sealed_count < kMinSealCount && request.record->mode != wire::Mode::kRestoring) {
+        co_await replica_.store_publication(request.record->version);
+      }
       published_version_ = std::max(published_version_, request.record->version);
       publish_time_ = std::min(publish_time_.value_or(kForever), router_.get_clock().now() - start_time);
       published_.notify_all();

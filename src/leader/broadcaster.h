@@ -28,8 +28,9 @@ class Broadcaster : public AsyncScope {
   /// Commits `mutation`, then publishes.
   Future<> commit_and_publish(RecordWriter::Mutation mutation);
   /// The duration of the faster of the last two commits, so that one that waited for a dead node does not count.
-  /// Before the first it is three times the fastest `publish`, for the syncs of etcd, the controllers and the seals.
-  Duration get_commit_time() const { return commit_time_.value_or(3 * publish_time_.value_or(0s)); }
+  /// Before the first it is twice the fastest `publish`: that syncs the seals and the member files, and etcd syncs
+  /// twice too.
+  Duration get_commit_time() const { return commit_time_.value_or(2 * publish_time_.value_or(0s)); }
   /// The newest version that `publish` has completed.
   uint64_t get_published_version() const { return published_version_; }
 

@@ -84,11 +84,8 @@ std::string FailurePolicy::describe_irreplaceable_write() const {
   if (is_after_base_cut(record, record.plain_write_epoch)) {
     return fmt::format("a plain client of node {} wrote {}", record.plain_writer, describe_age(0));
   }
-  // A job writes while the first cut that holds it is being flushed, so that is decided only now.
-  for (const wire::JobWrite& write : record.job_writes) {
-    if (is_after_base_cut(record, write.epoch()) && !can_resume_job(record, write.job_id())) {
-      return fmt::format("a job that the last cut cannot resume wrote {}", describe_age(write.job_id()));
-    }
+  if (const wire::JobWrite* write = find_irreplaceable_job_write(record)) {
+    return fmt::format("a job that the last cut cannot resume wrote {}", describe_age(write->job_id()));
   }
   return "";
 }
@@ -207,6 +204,13 @@ Future<> FailurePolicy::record_write(NodeId node, wire::RecordWriteRequestT requ
       (follows_unreplicated_thaw && sealed_plain_write_cut_ != base_cut)) {
     co_await context_.broadcaster.publish();
     sealed_plain_write_cut_ = request.job_id == 0 ? base_cut : sealed_plain_write_cut_;
+  } else if (!is_after_base_cut(context_.get_record(), granted_plain_write_epoch_)) {
+    // A power-on must learn that a silent node may have unsaved writes. If a write was granted while the base cut was
+    // being flushed, the seals of that cut already show it.
+    co_await context_.writer.seal_on_controllers();
+  }
+  if (request.job_id == 0) {
+    granted_plain_write_epoch_ = std::max(granted_plain_write_epoch_, request.epoch);
   }
   co_return Ok{};
 }

@@ -57,6 +57,8 @@ class FailurePolicy : public AsyncScope {
   TimePoint next_check_time_;
   /// The base cut of the last plain write that this leader sealed.
   std::optional<CutId> sealed_plain_write_cut_;
+  /// The highest epoch in which this leader has granted a plain write.
+  Epoch granted_plain_write_epoch_ = 0;
 };
 
 }  // namespace floe

@@ -100,15 +100,20 @@ Future<wire::CutReplyT> GenerationLeader::handle_cut_request(wire::CutRequestT r
 void GenerationLeader::serve_requests() {
   messenger_.serve<wire::CreditRequestT>(
       [this](NodeId /*sender*/, auto /*request*/) { return credit_.revise_grants(); });
-  messenger_.serve<wire::OpenRegionRequestT>(
-      [this](NodeId /*sender*/, auto request) { return regions_.open_region(std::move(request)); });
-  messenger_.serve<wire::GetRegionCatalogRequestT>(
-      [this](NodeId /*sender*/, auto /*request*/) -> Future<wire::RegionCatalogT> { return regions_.get_catalog(); });
+  messenger_.serve<wire::OpenRegionRequestT>([this](NodeId /*sender*/, auto request) {
+    return LeaseGranter::answer_as_leader<wire::RegionT>(*this, leases_,
+                                                         [this, request] { return regions_.open_region(request); });
+  });
+  messenger_.serve<wire::GetRegionCatalogRequestT>([this](NodeId /*sender*/, auto /*request*/) {
+    return LeaseGranter::answer_as_leader<wire::RegionCatalogT>(
+        *this, leases_, [this]() -> Future<wire::RegionCatalogT> { return regions_.get_catalog(); });
+  });
   messenger_.serve<wire::CompleteImportRequestT>(
       [this](NodeId /*sender*/, auto request) { return regions_.complete_import(std::move(request)); });
   messenger_.serve<wire::DeleteRegionRequestT>([this](NodeId /*sender*/, auto request) {
     reclaimer_.request_sweep();
-    return regions_.delete_region(std::move(request));
+    return LeaseGranter::answer_as_leader<Ok>(*this, leases_,
+                                              [this, request] { return regions_.delete_region(request); });
   });
   messenger_.serve<wire::PinCutRequestT>([this](NodeId /*sender*/, auto request) { return pin_cut(request); });
   messenger_.serve<wire::VerifyRequestT>([this](NodeId /*sender*/, auto request) -> Future<wire::VerifyReplyT> {

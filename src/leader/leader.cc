@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "base/units.h"
 #include "control/term.h"
 #include "control/timing.h"
 #include "leader/restore_check.h"
@@ -11,10 +12,19 @@
 namespace floe {
 namespace {
 
-// Such a leader formed the ensemble while every node with memory was silent, and then heard one of them.
-std::string describe_memoryless_leader(const LeaderContext& context, const Replica& replica) {
+// Such a leader formed the ensemble while every node with memory was silent.
+std::string describe_memoryless_leader(const LeaderContext& context, const Replica& replica,
+                                       const std::vector<NodeId>& possible_writers) {
   if (replica.find_own_member() != nullptr || context.get_record().mode == wire::Mode::kRestoring) {
     return "";
+  }
+  if (!possible_writers.empty()) {
+    return fmt::format(
+        "waiting for {}, which may be only paused or cut off, with writes that no cut has; bring the nodes back, or "
+        "discard those writes with {} --without {}`",
+        describe_nodes(possible_writers),
+        context.get_record().cuts.empty() ? "a restart of the others as `floe node" : "`floe restore",
+        format_node_list(possible_writers));
   }
   return fmt::format(
       "the leader, node {}, lost its memory in a restart, so run `floe restore`, which discards every write since cut "
@@ -48,7 +58,8 @@ Leader::Leader(const NodeOptions& options, wire::Router& router, wire::FanoutTre
       messenger_(router, kAnyGeneration) {
   messenger_.serve<wire::StatusRequestT>([this](NodeId /*sender*/, auto /*request*/) { return get_status(); });
   messenger_.serve<wire::ListCutsRequestT>([this](NodeId /*sender*/, auto /*request*/) -> Future<wire::ListCutsReplyT> {
-    return list_cuts(context_.get_record());
+    return LeaseGranter::answer_as_leader<wire::ListCutsReplyT>(
+        *this, leases_, [this]() -> Future<wire::ListCutsReplyT> { return list_cuts(context_.get_record()); });
   });
   messenger_.serve<wire::RevokeRequestT>([this](NodeId /*sender*/, wire::RevokeRequestT request) -> Future<> {
     FLOE_RETURN_IF_ERROR(context_.router.get_network().set_revocation_list(request.revocation_list));
@@ -68,6 +79,7 @@ Leader::Leader(const NodeOptions& options, wire::Router& router, wire::FanoutTre
 Future<> Leader::run(std::vector<NodeId> absent_nodes, bool has_formed) {
   spdlog::info("leading in term {:#x}", context_.get_record().term);
   monitor_.mark_unreachable(absent_nodes);
+  absent_nodes_ = absent_nodes;
   run_in_background("sending heartbeats", monitor_.run());
   run_in_background("watching the leadership", resign_when_obsolete());
   run_in_background("supervising the power", power_.run());
@@ -170,17 +182,33 @@ bool Leader::has_quorum_contact() const {
   return 2 * silent_count <= controllers.size();
 }
 
-// No node that answers has any of the generation's memory, so a restore discards nothing.
+// Only a node's restart or the operator shows that its memory is gone.
+std::vector<NodeId> Leader::list_possible_writers() const {
+  const ClusterRecord& record = context_.get_record();
+  if (record.mode != wire::Mode::kRunning || !has_irreplaceable_write(record)) {
+    return {};
+  }
+  const std::vector<NodeId> nodes =
+      monitor_.select_unreachable(subtract_nodes(list_participants(record), absent_nodes_));
+  return subtract_nodes(nodes, monitor_.select_restarted(nodes));
+}
+
+// No node that answers has any of the generation's memory, and the jobs can recompute what the silent ones may have.
 bool Leader::is_powering_on() const {
   return std::ranges::all_of(
              list_attached_nodes(context_.get_record()),
              [this](NodeId node) { return !monitor_.get_health(node).report || monitor_.has_restarted(node); }) &&
-         replica_.find_own_member() == nullptr;
+         replica_.find_own_member() == nullptr && list_possible_writers().empty();
 }
 
 Future<wire::RestoreReplyT> Leader::handle_restore(wire::RestoreRequestT request) {
   const ClusterRecord& record = context_.get_record();
   FLOE_RETURN_IF_ERROR(select_cut(record, request.cut));
+  // Only a formation waits for a seed that has never been a member.
+  std::erase_if(request.absent_nodes, [&](NodeId node) {
+    return find_member(record, node) == nullptr &&
+           std::ranges::count(context_.options.seeds, node, &NodeAddress::id) > 0;
+  });
   for (const NodeId node : request.absent_nodes) {
     if (find_member(record, node) == nullptr) {
       return make_error(ErrorCode::kNotFound, "the cluster has no node {}", node);
@@ -303,6 +331,10 @@ Future<> Leader::thaw(ThawCause cause) {
 }
 
 Future<wire::StatusReplyT> Leader::get_status() {
+  // These states are reported as safe, which they are not if a successor has admitted writes.
+  if (context_.get_record().mode != wire::Mode::kRunning || !generation_) {
+    co_await leases_.confirm_leadership();
+  }
   Monitor::Jobs jobs;
   if (generation_) {
     const Generation polled_generation = context_.get_record().generation;
@@ -329,8 +361,8 @@ Future<wire::StatusReplyT> Leader::get_status() {
   }
 
   status.reason = rollback_notice_;
-  const std::string degradation =
-      generation_ ? generation_->describe_degradation() : describe_memoryless_leader(context_, replica_);
+  const std::string degradation = generation_ ? generation_->describe_degradation()
+                                              : describe_memoryless_leader(context_, replica_, list_possible_writers());
   // A leader without memory restores a freeze only when it is thawed, if another node still has memory.
   const bool awaits_thaw = status.state == wire::ClusterState::kFrozen && !is_powering_on();
   if (restore_error_) {

@@ -36,6 +36,8 @@ class Leader : public AsyncScope {
   uint64_t get_highest_promised_term() const;
   bool has_quorum_contact() const;
   Future<> retry_restore_after_restart(wire::RestoreRequestT request);
+  /// Returns the silent participants whose memory may still hold a write that a restore must not discard by itself.
+  std::vector<NodeId> list_possible_writers() const;
   bool is_powering_on() const;
 
   Future<wire::RestoreReplyT> restore_unless_halting(wire::RestoreRequestT request);
@@ -59,6 +61,7 @@ class Leader : public AsyncScope {
   PowerSupervisor power_;
   wire::Messenger messenger_;
 
+  std::vector<NodeId> absent_nodes_;  ///< The argument of `run`.
   std::shared_ptr<Restore> restore_;
   std::optional<Error> restore_error_;
   bool has_restored_ = false;

@@ -6,7 +6,9 @@ namespace floe {
 namespace {
 
 Duration get_lease_time(const LeaderContext& context) {
-  return floe::get_lease_time(context.options.node_timeout, context.get_record().members.size());
+  const ClusterRecord& record = context.get_record();
+  return std::min(floe::get_lease_time(context.options.node_timeout, record.members.size()),
+                  get_max_lease_time(record));
 }
 
 /// Allows for clocks that are each off by 10%: the holder's slow and the leader's fast.
@@ -18,7 +20,7 @@ LeaseGranter::LeaseGranter(const LeaderContext& context, EnsembleHost& ensembles
     : context_(context),
       ensembles_(ensembles),
       messenger_(context.router, kAnyGeneration),
-      inherited_end_time_(context.clock.now() + add_skew_margin(get_lease_time(context))) {
+      inherited_end_time_(context.clock.now() + add_skew_margin(get_max_lease_time(context.get_record()))) {
   messenger_.serve<wire::RenewLeaseRequestT>([this](NodeId node, auto request) { return grant(node, request); });
 }
 

@@ -20,11 +20,19 @@ class LeaseGranter : public AsyncScope {
   Duration get_remaining_time(NodeId node) const;
   /// Grants `nodes` nothing from now on, until the next call.
   void set_refused_nodes(std::vector<NodeId> nodes) { refused_nodes_ = std::move(nodes); }
-  /// Grants `node` nothing until the next call, which may pass kNone. A power-on waits for no lease, so a node must
-  /// have none while the seals do not list it.
+  /// Grants `node` nothing until the next call, which may pass kNone. A power-on waits only for the leases of members,
+  /// so a node must have none while the seals do not list it.
   void set_joining_node(NodeId node) { joining_node_ = node; }
   /// Completes once a read of etcd that began after the call shows that this node leads.
   Future<> confirm_leadership();
+  /// Calls `answer` once `confirm_leadership` has completed, unless `scope` has ended. For a request that can be
+  /// answered from the record with no commit, since a successor may have changed the record.
+  template <typename Reply>
+  static Future<Reply> answer_as_leader(const AsyncScope& /*scope*/, LeaseGranter& leases,
+                                        Function<Future<Reply>()> answer) {
+    co_await leases.confirm_leadership();
+    co_return co_await answer();
+  }
 
  private:
   Result<> check_holder(NodeId node, const wire::RenewLeaseRequestT& request) const;

@@ -30,6 +30,9 @@ class RecordWriter : public AsyncScope {
     return update([](ClusterRecord& /*record*/) -> Result<> { return Ok{}; });
   }
 
+  /// Completes once a majority of the controllers has sealed the record. Every formation hears from one of them.
+  Future<> seal_on_controllers() { return seal_on_majority(get_record(), get_record().controllers); }
+
   /// The bytes that this leader has written to the current ensemble.
   uint64_t get_written_bytes() const { return written_bytes_; }
 

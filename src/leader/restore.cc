@@ -34,11 +34,8 @@ Future<wire::RestoreReplyT> Restore::run_steps(Duration known_silence, bool is_p
                            node, get_last_cut(context_.get_record()));
     }
   }
-  // At a power-on, a node is either declared gone for good or has been waited for longer than any lease.
-  if (!is_power_on) {
-    progress_ = "waiting for the leases of lost nodes to end";
-    co_await sleep_for(context_.clock, get_remaining_lease_time());
-  }
+  progress_ = "waiting for the leases of lost nodes to end";
+  co_await sleep_for(context_.clock, get_remaining_lease_time(is_power_on));
   if (precondition == Precondition::kReadableCut) {
     co_await check_cut();
   }
@@ -112,10 +109,13 @@ Future<> Restore::find_present_nodes(Duration known_silence) {
   }
 }
 
-Duration Restore::get_remaining_lease_time() const {
+Duration Restore::get_remaining_lease_time(bool is_power_on) const {
+  // The nodes of an earlier release gave their clients no lock, by which a later process could detect them.
+  const bool can_detect_clients = is_power_on && context_.get_record().node_timeout_seconds > 0;
   Duration remaining_time{};
   for (const NodeId node : list_participants(context_.get_record())) {
-    if (!reports_.contains(node) || context_.monitor.has_restarted(node)) {
+    if (!reports_.contains(node) ||
+        (context_.monitor.has_restarted(node) && (!can_detect_clients || reports_.at(node).has_orphaned_clients))) {
       remaining_time = std::max(remaining_time, leases_.get_remaining_time(node));
     }
   }
@@ -260,6 +260,7 @@ Future<> Restore::fail_for_unreadable_cut(CutId cut, Error cause) {
 
 Future<> Restore::commit(wire::CutRootT root) {
   return context_.writer.update([reports = reports_, lost_disks = list_lost_disks(),
+                                 node_timeout_seconds = to_seconds(context_.options.node_timeout),
                                  root = std::move(root)](ClusterRecord& record) mutable -> Result<> {
     for (const auto& member : record.members) {
       if (const auto report = reports.find(member->id); report != reports.end()) {
@@ -273,6 +274,8 @@ Future<> Restore::commit(wire::CutRootT root) {
     record.regions = std::move(root.regions);
     record.mode = wire::Mode::kRunning;
     record.previous_base_cut = kNoCut;
+    // Only the loading of a cut proves that every participant has left the previous generation, and so its lease.
+    record.node_timeout_seconds = std::max(node_timeout_seconds, record.cuts.empty() ? record.node_timeout_seconds : 0);
     return Ok{};
   });
 }

@@ -40,7 +40,7 @@ class Restore : public AsyncScope {
   Future<> begin_generation();
   Future<> publish_record();
   /// The time until no client of a lost node can access the previous generation.
-  Duration get_remaining_lease_time() const;
+  Duration get_remaining_lease_time(bool is_power_on) const;
   std::vector<NodeId> list_lost_disks() const;
   Future<wire::CutRootT> load_cut(wire::StoredCutT cut);
   /// Attaches the dropped nodes that answer with a disk whose fragments have not been rebuilt, and returns them.

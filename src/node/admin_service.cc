@@ -113,13 +113,18 @@ Future<wire::StatusReplyT> AdminService::get_status() {
 
 // The leader that gets the request may be about to resign for lack of the very nodes that it names.
 Future<wire::RestoreReplyT> AdminService::restore(wire::RestoreRequestT request) {
+  if (!request.are_absent_nodes_off) {
+    co_await bootstrap_.check_absent_controllers(request.absent_nodes);
+  }
   Future<wire::RestoreReplyT> reply = leader_.call<wire::RestoreReplyT>(request, kAnyGeneration, kForever);
-  return supervise_future(*this, std::move(reply), [this, absent_nodes = std::move(request.absent_nodes)] {
+  Future<wire::RestoreReplyT> supervised_reply = supervise_future(*this, std::move(reply), [this, request] {
     if (replica_.get_leader_silence() >= kAnswerTimeout) {
-      bootstrap_.declare_absent(absent_nodes);
+      bootstrap_.declare_absent(request.absent_nodes);
+      bootstrap_.set_powered_off_nodes(request.are_absent_nodes_off ? request.absent_nodes : std::vector<NodeId>());
     }
     return sleep_for(clock_, kRetryDelay);
   });
+  co_return co_await std::move(supervised_reply);
 }
 
 Future<wire::DetachReplyT> AdminService::detach(wire::DetachRequestT request) {

@@ -36,7 +36,7 @@ class Node::Components : public AsyncScope {
         router_(options_.id, environment.clock, environment.network, environment.random),
         tree_(router_, environment.random),
         storage_(environment.clock, environment.disk, options_.disk_size),
-        replica_(router_, environment.random, environment.disk, environment.creation_token, options_,
+        replica_(router_, environment.random, environment.disk, environment.creation_token, seeds_, options_,
                  [this] { handle_record_change(); }),
         ensembles_(router_, environment.random, environment.metadata, replica_),
         bootstrap_(
@@ -268,6 +268,7 @@ class Node::Components : public AsyncScope {
     report.disk_rate = storage_.get_write_rate();
     report.disk_problem = environment_.disk.describe_durability_problem();
     report.rack = options_.rack;
+    report.has_orphaned_clients = !generation_ && environment_.mapping.has_orphaned_clients();
     report.initial_generation = initial_generation_;
     report.initial_base_cut = initial_base_cut_;
     const wire::MemberT* member = find_member(replica_.get_record(), options_.id);

@@ -48,8 +48,9 @@ void RegionService::handle_client_closed(ClientId client) {
   }
 }
 
-// A node leaves the stop point of a deletion only with the new record, so at any other time its regions still exist.
-// But a controller adopts a creation before the leader knows that a majority has it, and until then it can be lost.
+// A node leaves the stop point of a deletion only with the new record, and is left out of it only after its lease. So
+// at any other time its regions still exist. But a controller adopts a creation before the leader knows that a majority
+// has it, and until then it can be lost.
 Future<wire::RegionT> RegionService::open_region(ClientId client, wire::OpenRegionRequestT request) {
   request.request_id = random_() | 1;
   request.job_id = participant_.get_write_recorder().get_job_id(client);
@@ -61,7 +62,7 @@ Future<wire::RegionT> RegionService::open_region(ClientId client, wire::OpenRegi
   const bool may_be_lost =
       record.version == record.region_version && contains_node(record.controllers, replica_.get_node());
   if (Result<wire::RegionT> region = open_existing_region(record, request);
-      !is_stopped && !may_be_lost && region && is_job_recorded(*region, request.job_id)) {
+      participant_.has_lease() && !is_stopped && !may_be_lost && region && is_job_recorded(*region, request.job_id)) {
     co_return region;
   }
   wire::RegionT region = co_await leader_.call<wire::RegionT>(request, participant_.get_generation(), kForever);

@@ -26,6 +26,7 @@ Result<std::unique_ptr<ClientServer>> ClientServer::open(EventLoop& loop, const 
                                                          CloseHandler close_handler) {
   Result<FileDescriptor> listener = ipc::listen_on_unix_socket(socket_path);
   FLOE_RETURN_IF_ERROR(listener);
+  FLOE_RETURN_IF_ERROR(mapping.get_client_lock().acquire_lock(socket_path));
   return std::make_unique<ClientServer>(loop, *std::move(listener), mapping, std::move(request_handler),
                                         std::move(close_handler));
 }

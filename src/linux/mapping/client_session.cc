@@ -146,34 +146,40 @@ Result<> ClientSession::handle_request(const Packet& request) {
   calls_[call_id] = {envelope->request_id, envelope->type, size};
   reserved_size_ += size;
 
+  const auto complete_with_descriptors = [&](Result<ipc::Descriptors> descriptors) {
+    if (descriptors) {
+      complete_call(call_id, wire::encode(Ok{}), *std::move(descriptors));
+    } else {
+      complete_call(call_id, wire::encode_error(descriptors.error()));
+    }
+  };
   if (end_error_) {
     complete_call(call_id, wire::encode_error(*end_error_));
   } else if (envelope->type == wire::get_type_id<wire::RegisterMappingRequestT>()) {
-    complete_call(call_id, wire::encode_result(register_mapping()));
+    complete_with_descriptors(register_mapping(request));
   } else if (envelope->type == wire::get_type_id<wire::BeginUnmapRequestT>()) {
     complete_call(call_id, wire::encode_result(begin_unmap(request)));
   } else if (envelope->type == wire::get_type_id<wire::EndUnmapRequestT>()) {
     complete_call(call_id, wire::encode_result(end_unmap()));
   } else if (envelope->type == wire::get_type_id<wire::OpenSharedMemoryRequestT>()) {
-    if (Result<ipc::Descriptors> descriptors = share_memory(request)) {
-      complete_call(call_id, wire::encode(Ok{}), *std::move(descriptors));
-    } else {
-      complete_call(call_id, wire::encode_error(descriptors.error()));
-    }
+    complete_with_descriptors(share_memory(request));
   } else {
     request_handler_(client_, request, PendingReply(*this, call_id));
   }
   return Ok{};
 }
 
-Result<> ClientSession::register_mapping() {
+Result<ipc::Descriptors> ClientSession::register_mapping(const Packet& packet) {
   ipc::Descriptors descriptors = reader_.take_descriptors();
+  const auto request = wire::decode<wire::RegisterMappingRequestT>(packet);
+  FLOE_RETURN_IF_ERROR(request);
   if (generation_ == kAnyGeneration || descriptors.size() != 2) {
     return make_error(ErrorCode::kInvalidArgument,
                       "RegisterMappingRequest must follow an attach and carry 2 descriptors; the node received {}",
                       descriptors.size());
   }
-  return mapping_.add_client(client_, std::move(descriptors[0]), std::move(descriptors[1]));
+  FLOE_RETURN_IF_ERROR(mapping_.add_client(client_, std::move(descriptors[0]), std::move(descriptors[1])));
+  return request->accepts_lock ? mapping_.get_client_lock().share_lock() : ipc::Descriptors();
 }
 
 Result<> ClientSession::begin_unmap(const Packet& packet) {

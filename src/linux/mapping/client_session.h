@@ -36,7 +36,7 @@ class ClientSession : public AsyncScope {
   void pause_receiving();
   void resume_receiving_if_possible();
   Result<> handle_request(const Packet& request);
-  Result<> register_mapping();
+  Result<ipc::Descriptors> register_mapping(const Packet& packet);
   Result<> begin_unmap(const Packet& packet);
   Result<> end_unmap();
   Result<ipc::Descriptors> share_memory(const Packet& request);

@@ -9,6 +9,7 @@
 #include "env/page_mapping.h"
 #include "ipc/frame.h"
 #include "linux/event_loop.h"
+#include "linux/mapping/client_lock.h"
 #include "linux/mapping/frame_file.h"
 #include "linux/mapping/mapping_lease.h"
 
@@ -34,6 +35,7 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   Duration read_lease_clock() const override { return ipc::read_lease_clock(); }
   void extend_lease(Duration expiry) override;
   bool has_lease() const override { return lease_->is_valid(); }
+  bool has_orphaned_clients() const override { return client_lock_.has_other_holder(); }
   void disconnect_clients(const Error& error) override;
   void write_frames(uint64_t offset, const Buffer& source) override;
   void read_frames(uint64_t offset, std::span<std::byte> destination) override;
@@ -49,6 +51,7 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
 
   // For ClientServer.
 
+  ClientLock& get_client_lock() { return client_lock_; }
   const MappingLease& get_lease() const { return *lease_; }
   /// Returns descriptors of the memfd and of the lease. Fails with kUnavailable unless `generation` is the current one.
   Result<ipc::Descriptors> share_frames(Generation generation) const;
@@ -76,6 +79,7 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   /// Pages that count as zero, but whose frames, if any, still hold older bytes. No client maps them.
   PageSet stale_pages_;
   std::unique_ptr<MappingLease> lease_;
+  ClientLock client_lock_;
   Generation generation_ = kAnyGeneration;
   FaultHandler fault_handler_;
   Function<void(std::optional<Error>)> reset_handler_;

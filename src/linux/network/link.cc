@@ -95,6 +95,7 @@ bool Link::adopt(EstablishedConnection established) {
   is_connected_ = true;
   backoff_timer_.cancel();
   peer_.last_error.clear();
+  peer_.refusal_end_time = {};
   established.connection->start_batching(thread_);
   run_on_channel([this, connection = std::move(established.connection), candidate]() mutable {
     channel_->attach(std::move(connection), candidate.number, candidate.peer_incarnation);
@@ -184,6 +185,9 @@ void Link::handle_dial_result(Result<EstablishedConnection> result) {
 void Link::record_failure(const Error& error) {
   peer_.last_error = fmt::format("link to node {} at {}: {}", peer_.id, peer_.address, error.message);
   context_.log_failure({error.code, peer_.last_error});
+  if (error.message.ends_with(std::generic_category().message(ECONNREFUSED))) {
+    peer_.refusal_end_time = context_.loop.now() + 2 * kMaxBackoff;
+  }
 }
 
 void Link::start_backoff() {

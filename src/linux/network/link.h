@@ -16,6 +16,8 @@ struct LinkPeer {
   std::string last_error;  ///< Cleared when a connection is established.
   /// The node through which the last connection that this node dialed passes, or kNone.
   NodeId relay = NodeId::kNone;
+  /// Until then, the last refusal of a connection shows that nothing listens at `address`.
+  TimePoint refusal_end_time;
 };
 
 /// One lane to one peer: decides when to dial and which connection its LinkChannel uses. Lives on the event loop.

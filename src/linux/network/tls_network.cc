@@ -186,6 +186,10 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
   void disconnect(NodeId peer) override { get_peer(peer).apply_to_links(&Link::disconnect); }
   std::string get_last_error(NodeId peer) override { return get_peer(peer).shared.last_error; }
 
+  bool is_refusing_connections(NodeId peer) override {
+    return context_.loop.now() < get_peer(peer).shared.refusal_end_time;
+  }
+
   Result<> set_revocation_list(const std::string& text) override {
     const Result<std::vector<NodeId>> added_nodes = revoked_nodes_.update(text);
     FLOE_RETURN_IF_ERROR(added_nodes);
