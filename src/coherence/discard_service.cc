@@ -54,7 +54,7 @@ Future<> DiscardService::discard_range(ClientId client, wire::DiscardMemoryReque
 
 void DiscardService::advance_discard(const std::shared_ptr<ChunkDiscard>& discard) {
   const auto retry = [this, discard] { advance_discard(discard); };
-  while (clients_.contains(discard->client)) {
+  while (clients_.contains(discard->client) && !pages_.mapping.has_client_hung_up(discard->client)) {
     const PageRun window = discard->remaining_pages;
     // A grant can arrive after the lease has ended, so the acknowledgement needs admission too.
     const bool needs_ownership = window.count > 0 && !pages_.table[window.first].is_owned();

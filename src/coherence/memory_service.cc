@@ -9,6 +9,17 @@ Error make_timeout_error(uint64_t offset) {
   return make_error(ErrorCode::kUnavailable, "timed out waiting for the page at address {:#x}", kSpaceAddress + offset);
 }
 
+Error make_disconnection_error(ClientId client) {
+  return make_error(ErrorCode::kDisconnected, "client {} has disconnected", client);
+}
+
+/// Does nothing if `weak_request` has completed.
+void fail_request(const std::weak_ptr<AccessRequest>& weak_request, const Error& error) {
+  if (const auto request = weak_request.lock(); request && request->on_ready) {
+    std::exchange(request->on_ready, nullptr)(error);
+  }
+}
+
 }  // namespace
 
 MemoryService::MemoryService(Clock& clock, wire::ClientDispatcher& clients, Generation generation, PageMapping& mapping,
@@ -18,6 +29,14 @@ MemoryService::MemoryService(Clock& clock, wire::ClientDispatcher& clients, Gene
   handlers_.serve<wire::WithPayload<wire::WriteMemoryRequestT>>([this](ClientId client, auto request) {
     return copy(client, request.message.offset, request.payload, Access::kWrite, request.message.timeout_seconds);
   });
+}
+
+void MemoryService::forget_client(ClientId client) {
+  if (const auto entry = requests_by_client_.extract(client)) {
+    for (const std::weak_ptr<AccessRequest>& request : entry.mapped()) {
+      fail_request(request, make_disconnection_error(client));
+    }
+  }
 }
 
 Future<wire::WithPayload<wire::AcknowledgementT>> MemoryService::read(ClientId client,
@@ -34,6 +53,7 @@ Future<wire::WithPayload<wire::AcknowledgementT>> MemoryService::read(ClientId c
 Future<> MemoryService::copy(ClientId client, uint64_t offset, Buffer data, Access access, double timeout_seconds) {
   const Duration timeout = timeout_seconds < 0 ? kForever : from_seconds(timeout_seconds);
   const TimePoint deadline = clock_.now() + timeout;
+  requests_by_client_.try_emplace(client);
   const Result<> validity =
       co_await with_timeout(clock_, access_.validate_range(offset, data.size()), timeout).as_result();
   if (!validity) {
@@ -49,14 +69,21 @@ Future<> MemoryService::copy(ClientId client, uint64_t offset, Buffer data, Acce
 
 Future<size_t> MemoryService::copy_prefix(ClientId client, uint64_t offset, Buffer data, Access access,
                                           TimePoint deadline) {
+  if (!requests_by_client_.contains(client)) {
+    co_return make_disconnection_error(client);
+  }
   auto promise = std::make_shared<Promise<size_t>>();
   auto request = std::make_shared<AccessRequest>();
   request->window = {offset / kPageSize, count_pages(offset % kPageSize + data.size())};
   request->access = access;
   request->client = client;
-  request->on_ready = [this, promise, offset, data, access](const Result<PageRun>& run) {
+  request->on_ready = [this, promise, client, offset, data, access](const Result<PageRun>& run) {
     if (!run) {
       return promise->set(run.error());
+    }
+    // The client is alive while this node holds the pages, so the write precedes any that follows its death.
+    if (access == Access::kWrite && mapping_.has_client_hung_up(client)) {
+      return promise->set(make_disconnection_error(client));
     }
     const Buffer prefix = data.slice(0, std::min(data.size(), run->end() * kPageSize - offset));
     access == Access::kWrite ? mapping_.write_frames(offset, prefix) : mapping_.read_frames(offset, prefix.span());
@@ -70,10 +97,11 @@ Future<size_t> MemoryService::copy_prefix(ClientId client, uint64_t offset, Buff
   promise.reset();  // Only the request keeps it, so the end of the generation ends this call.
   Timer timer(clock_);
   if (!result.is_ready()) {
+    std::vector<std::weak_ptr<AccessRequest>>& requests = requests_by_client_.at(client);
+    std::erase_if(requests, [](const auto& other) { return other.expired(); });
+    requests.push_back(request);
     timer.start(deadline - clock_.now(), [weak_request = std::weak_ptr(request), offset] {
-      if (const auto expired = weak_request.lock(); expired && expired->on_ready) {
-        std::exchange(expired->on_ready, nullptr)(make_timeout_error(offset));
-      }
+      fail_request(weak_request, make_timeout_error(offset));
     });
   }
   request.reset();

@@ -1,5 +1,9 @@
 #pragma once
 
+#include <map>
+#include <memory>
+#include <vector>
+
 #include "coherence/page_access.h"
 #include "wire/client.fbs.h"
 
@@ -12,6 +16,9 @@ class MemoryService : public AsyncScope {
   MemoryService(Clock& clock, wire::ClientDispatcher& clients, Generation generation, PageMapping& mapping,
                 PageAccess& access);
 
+  /// Abandons the client's calls. A write that waits could otherwise replace what its successor writes.
+  void forget_client(ClientId client);
+
  private:
   Future<wire::WithPayload<wire::AcknowledgementT>> read(ClientId client, wire::ReadMemoryRequestT request);
   /// Copies between `data` and the space at `offset`, in the direction that `access` names.
@@ -23,6 +30,8 @@ class MemoryService : public AsyncScope {
   wire::ClientHandlers handlers_;
   PageMapping& mapping_;
   PageAccess& access_;
+  /// The requests that wait for a page. It has a key for each client that has made a call and is still connected.
+  std::map<ClientId, std::vector<std::weak_ptr<AccessRequest>>> requests_by_client_;
 };
 
 }  // namespace floe

@@ -36,6 +36,7 @@ uint64_t Space::protect_resident_pages(PageRun range) {
 
 void Space::handle_client_closed(ClientId client) {
   faults_.forget_client(client);
+  memory_.forget_client(client);
   discards_.forget_client(client);
   predictor_.remove_client(client);
   working_sets_.remove_client(client);

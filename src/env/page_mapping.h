@@ -25,7 +25,7 @@ struct PageFault {
 /// This node's page frames, and the page tables of the clients that map them.
 ///
 /// A client can access a page only as `map` has allowed, whether or not the page has a frame. Every call takes effect
-/// before it returns, and ignores a client that has gone. A run may span chunks.
+/// before it returns, even for a client that hangs, and ignores a client that has gone. A run may span chunks.
 class PageMapping {
  public:
   using FaultHandler = Function<void(PageFault fault)>;
@@ -41,6 +41,9 @@ class PageMapping {
   /// Makes the open and all later calls of the attached clients fail with `error`, and not as rolled back. A `reset`
   /// follows.
   virtual void disconnect_clients(const Error& /*error*/) {}
+
+  /// Whether `client` has closed its connection or died, even if the node has not been notified yet.
+  virtual bool has_client_hung_up(ClientId /*client*/) { return false; }
 
   /// A clock that also runs while the machine is suspended.
   virtual Duration read_lease_clock() const = 0;

@@ -13,8 +13,16 @@
 
 namespace floe::ipc {
 
-/// CLOCK_BOOTTIME, which unlike the monotonic clock runs while the machine is suspended. Async-signal-safe.
+/// Reads the offset of this process's time namespace. Call it before the functions below.
+Result<> calibrate_lease_clock();
+
+/// CLOCK_BOOTTIME of the initial time namespace, so the node and its clients agree on it. Unlike the monotonic clock it
+/// runs while the machine is suspended. Async-signal-safe.
 Duration read_lease_clock();
+
+/// Converts a time on the lease clock to this process's CLOCK_BOOTTIME. The result is positive, since 0 would disarm a
+/// timer. Async-signal-safe.
+Duration to_local_boot_time(Duration lease_time);
 
 /// The contents of a memfd that the node writes and every client maps.
 struct SharedLease {

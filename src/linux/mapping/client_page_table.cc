@@ -15,12 +15,7 @@ namespace {
 
 // The kernel's ABI, which headers before Linux 6.6 lack.
 constexpr uint64_t kContinueModeWriteProtect = uint64_t{1} << 1;
-struct PoisonArguments {
-  uffdio_range range;
-  uint64_t mode = 0;
-  int64_t updated = 0;
-};
-constexpr unsigned long kPoisonRequest = _IOWR(UFFDIO, 0x08, PoisonArguments);
+constexpr unsigned long kPoisonRequest = _IOWR(UFFDIO, 0x08, uffdio_continue);  // uffdio_poison has the same size.
 
 /// 4 MiB of page tables. Keeping some spares a chunk that is emptied and mapped again at every step.
 constexpr size_t kMaxEmptyChunkCount = 1024;
@@ -29,13 +24,29 @@ constexpr PageRun get_chunk_pages(uint64_t chunk) { return {chunk * kChunkPageCo
 
 }  // namespace
 
-ClientPageTable::ClientPageTable(asio::io_context& context, const MappingLease& lease, ClientId client,
-                                 FileDescriptor userfault, FileDescriptor notice_socket)
+ClientPageTable::ClientPageTable(asio::io_context& context, const MappingLease& lease, FrameFile& frames,
+                                 ClientId client, std::unique_ptr<PageTableWorker> worker, FileDescriptor userfault,
+                                 FileDescriptor notice_socket)
     : lease_(lease),
+      frames_(&frames),
       client_(client),
+      worker_(std::move(worker)),
       userfault_(context, userfault.release()),
       notice_socket_(std::move(notice_socket)) {
   userfault_.native_non_blocking(true);
+}
+
+bool ClientPageTable::try_unblock() {
+  const std::optional<PageTableWorker::Outcome> outcome = worker_->take_late_outcome();
+  if (!outcome) {
+    return false;
+  }
+  if (blocked_call_.request == UFFDIO_CONTINUE && !is_retired()) {
+    frames_->reveal_frames(blocked_call_.run);
+  } else if (blocked_call_.request == kPoisonRequest && outcome->error_number == 0) {
+    send_notice(blocked_call_.run);
+  }
+  return true;
 }
 
 bool ClientPageTable::allows(PageIndex page, Access access) const {
@@ -57,6 +68,9 @@ std::vector<PageFault> ClientPageTable::read_faults() {
 }
 
 void ClientPageTable::map(PageRun run, Access access) {
+  if (is_blocked()) {
+    return;
+  }
   if (access == Access::kWrite) {
     for (const PageRun unwritable_run : writable_.find_gaps(run)) {
       for (const PageRun read_only_run : mapped_.find_runs(unwritable_run)) {
@@ -127,8 +141,7 @@ void ClientPageTable::poison(PageIndex page) {
   // Poison with no notice would be permanent. While the client's queue is full, the thread faults again instead.
   if (can_send_notice()) {
     clear_markers(run);
-    PoisonArguments arguments{.range = ipc::get_address_range(run)};
-    if (::ioctl(userfault_.native_handle(), kPoisonRequest, &arguments) == 0) {
+    if (const auto outcome = run_call({.request = kPoisonRequest, .run = run}); outcome && outcome->error_number == 0) {
       send_notice(run);
     }
   }
@@ -138,25 +151,51 @@ void ClientPageTable::poison(PageIndex page) {
 void ClientPageTable::wake(PageRun run) { ipc::wake_threads(userfault_.native_handle(), run); }
 
 void ClientPageTable::retire() {
-  is_retired_ = true;
+  frames_ = nullptr;
   mapped_ = {};
   writable_ = {};
   empty_chunks_.clear();
   wake(ipc::kAllPages);
 }
 
+std::optional<PageTableWorker::Outcome> ClientPageTable::run_call(const PageTableWorker::Call& call) {
+  if (is_blocked()) {
+    return std::nullopt;
+  }
+  const std::optional<PageTableWorker::Outcome> outcome = worker_->run_call(call);
+  if (!outcome) {
+    blocked_call_ = call;
+    // The call cannot be cancelled, and would map whatever frames the pages have by the time that it proceeds.
+    if (call.request == UFFDIO_CONTINUE) {
+      frames_->hide_frames(call.run);
+    }
+    block_handler_();
+  }
+  return outcome;
+}
+
 void ClientPageTable::install_entries(PageRun run, Access access) {
   unmapping_.erase(run);
+  for (const PageRun visible_run : frames_->find_visible_runs(run)) {
+    install_visible_entries(visible_run, access);
+  }
+}
+
+void ClientPageTable::install_visible_entries(PageRun run, Access access) {
   // One call may not span two of the kernel's virtual memory areas, and mbind, madvise, mlock and mprotect split the
   // client's mapping into several. The length is halved at each ENOENT, and doubled at each success.
   uint64_t max_page_count = run.count;
   while (run.count > 0) {
     const PageRun part{run.first, std::min(run.count, max_page_count)};
-    uffdio_continue arguments{.range = ipc::get_address_range(part),
-                              .mode = access == Access::kRead ? kContinueModeWriteProtect : 0};
-    const int error_number = lease_.install_entries(userfault_.native_handle(), arguments) == 0 ? 0 : errno;
-    if (arguments.mapped > 0) {
-      const uint64_t installed_count = static_cast<uint64_t>(arguments.mapped) / kPageSize;
+    const auto outcome = run_call({.request = UFFDIO_CONTINUE,
+                                   .run = part,
+                                   .mode = access == Access::kRead ? kContinueModeWriteProtect : 0,
+                                   .lease_expiry = lease_.get_expiry()});
+    if (!outcome) {
+      return;
+    }
+    const auto [error_number, installed_count] = *outcome;
+    if (installed_count > 0) {
       run = {run.first + installed_count, run.count - installed_count};
       max_page_count = 2 * part.count;
     } else if (!lease_.is_valid()) {
@@ -177,15 +216,23 @@ void ClientPageTable::install_entries(PageRun run, Access access) {
 }
 
 void ClientPageTable::change_protection(PageRun run, uint64_t mode) {
-  uffdio_writeprotect arguments{.range = ipc::get_address_range(run), .mode = mode};
+  const auto outcome = run_call({.request = UFFDIO_WRITEPROTECT, .run = run, .mode = mode});
+  if (!outcome) {
+    // If the call proceeds later, it finds no entry to change.
+    for (const PageRun mapped_run : mapped_.find_runs(run)) {
+      frames_->unmap_frames(mapped_run);
+    }
+    return;
+  }
   // ESRCH: no thread of the client remains.
-  if (::ioctl(userfault_.native_handle(), UFFDIO_WRITEPROTECT, &arguments) == 0 || errno == ESRCH) {
+  const int error_number = outcome->error_number;
+  if (error_number == 0 || error_number == ESRCH) {
     return;
   }
   // ENOENT: the client has replaced its mapping of a page. ENOMEM: a page has no page table, and none can be allocated.
   // Such a page has no entry to protect, but the kernel has skipped the pages after it.
-  FLOE_CHECK(errno == ENOENT || errno == ENOMEM, "{}",
-             make_system_error("UFFDIO_WRITEPROTECT for client {}", client_).message);
+  FLOE_CHECK(error_number == ENOENT || error_number == ENOMEM, "UFFDIO_WRITEPROTECT for client {} failed with errno {}",
+             client_, error_number);
   if (run.count > 1) {
     for (const PageIndex page : run.get_pages()) {
       change_protection({page, 1}, mode);

@@ -8,7 +8,9 @@
 #include "base/file_descriptor.h"
 #include "base/page_set.h"
 #include "env/page_mapping.h"
+#include "linux/mapping/frame_file.h"
 #include "linux/mapping/mapping_lease.h"
+#include "linux/mapping/page_table_worker.h"
 
 namespace floe {
 
@@ -16,12 +18,21 @@ namespace floe {
 ///
 /// Invariant: the kernel's entries allow no more than `mapped_` and `writable_` do. They may allow less, because the
 /// kernel and the client can drop an entry at any time. Every call also works while the client is stopped or exiting.
+///
+/// The page table is *blocked* from the timeout of an ioctl until `try_unblock` succeeds. It then gets no new entry,
+/// and the invariant is kept through the FrameFile, which needs no lock of the client.
 class ClientPageTable {
  public:
-  ClientPageTable(asio::io_context& context, const MappingLease& lease, ClientId client, FileDescriptor userfault,
-                  FileDescriptor notice_socket);
+  ClientPageTable(asio::io_context& context, const MappingLease& lease, FrameFile& frames, ClientId client,
+                  std::unique_ptr<PageTableWorker> worker, FileDescriptor userfault, FileDescriptor notice_socket);
 
-  bool is_retired() const { return is_retired_; }
+  /// `handler` runs inside the call in which the page table becomes blocked.
+  void set_block_handler(Callback handler) { block_handler_ = std::move(handler); }
+  bool is_blocked() const { return worker_->is_blocked(); }
+  /// Returns false while the ioctl that timed out is in progress. After true, wake the threads of all clients.
+  bool try_unblock();
+
+  bool is_retired() const { return frames_ == nullptr; }
   asio::posix::stream_descriptor& get_userfault() { return userfault_; }
   bool allows(PageIndex page, Access access) const;
   bool maps_any_page(PageRun run) const { return !mapped_.find_runs(run).empty(); }
@@ -48,8 +59,12 @@ class ClientPageTable {
   void retire();
 
  private:
-  /// Stops at the first entry that exists or cannot be installed. Poisons that entry if its frame has been removed.
+  /// Returns nothing if the page table is or becomes blocked.
+  std::optional<PageTableWorker::Outcome> run_call(const PageTableWorker::Call& call);
+  /// Skips hidden frames.
   void install_entries(PageRun run, Access access);
+  /// Stops at the first entry that exists or cannot be installed. Poisons that entry if its frame has been removed.
+  void install_visible_entries(PageRun run, Access access);
   void change_protection(PageRun run, uint64_t mode);
   /// Unprotecting is what removes the marker that a write-protected entry leaves behind. `run` is not mapped.
   void clear_markers(PageRun run) { change_protection(run, 0); }
@@ -58,8 +73,11 @@ class ClientPageTable {
   void send_notice(PageRun run);
 
   const MappingLease& lease_;
+  FrameFile* frames_;  ///< Null once retired.
   ClientId client_;
-  bool is_retired_ = false;
+  std::unique_ptr<PageTableWorker> worker_;  ///< Outlives `userfault_`.
+  PageTableWorker::Call blocked_call_;
+  Callback block_handler_;
   asio::posix::stream_descriptor userfault_;
   FileDescriptor notice_socket_;
   PageSet mapped_;

@@ -43,10 +43,15 @@ ClientServer::ClientServer(EventLoop& loop, FileDescriptor listener, UserfaultMa
       session->end_generation(error);
     }
   }));
+  mapping_.set_hangup_predicate([this](ClientId client) {
+    const auto session = sessions_.find(client);
+    return session == sessions_.end() || session->second->is_hung_up();
+  });
   wait_for_connection();
 }
 
 ClientServer::~ClientServer() {
+  mapping_.set_hangup_predicate(nullptr);
   for (const auto& [client, session] : sessions_) {
     mapping_.remove_client(client);
   }

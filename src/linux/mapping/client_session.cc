@@ -14,8 +14,6 @@
 namespace floe {
 namespace {
 
-constexpr size_t kMaxCallCount = 4096;
-constexpr size_t kMaxReservedSize = size_t{64} << 20;
 /// The requests that one connection handles before other work runs.
 constexpr size_t kBatchSize = 16;
 
@@ -30,11 +28,6 @@ size_t predict_reply_size(const Packet& request, wire::TypeId type) {
   }
   const auto read = wire::decode<wire::ReadMemoryRequestT>(request);
   return read ? std::min<size_t>(read->size, wire::kMaxTransferSize) : 0;
-}
-
-bool is_hung_up(int socket) {
-  pollfd entry{.fd = socket, .events = POLLRDHUP};
-  return ::poll(&entry, 1, 0) == 1;
 }
 
 }  // namespace
@@ -86,8 +79,13 @@ void ClientSession::end_generation(const std::optional<Error>& error) {
   }
 }
 
+bool ClientSession::is_hung_up() {
+  pollfd entry{.fd = socket_.native_handle(), .events = POLLRDHUP};
+  return ::poll(&entry, 1, 0) == 1;
+}
+
 bool ClientSession::has_capacity() const {
-  return calls_.size() + replies_.size() < kMaxCallCount && reserved_size_ < kMaxReservedSize;
+  return calls_.size() + replies_.size() < wire::kMaxCallCount && reserved_size_ < wire::kMaxReservedSize;
 }
 
 void ClientSession::receive_requests() {
@@ -116,7 +114,7 @@ void ClientSession::receive_requests() {
 
 void ClientSession::pause_receiving() {
   is_paused_ = true;
-  if (is_hung_up(socket_.native_handle())) {
+  if (is_hung_up()) {
     close();
   } else if (!std::exchange(is_watching_hangup_, true)) {
     socket_.async_wait(WaitType::wait_error, guard([this](std::error_code /*error*/) {

@@ -22,6 +22,8 @@ class ClientSession : public AsyncScope {
 
   /// If the client is attached, ends its calls with kRolledBack, now and later.
   void end_generation(const std::optional<Error>& error);
+  /// Whether the client has closed the socket or exited. Unread requests may remain.
+  bool is_hung_up();
 
  private:
   class PendingReply;

@@ -28,6 +28,10 @@ constexpr size_t kMaxWindowCount = 16;
 
 constexpr Duration kAllocationRetryDelay = 50ms;
 
+/// The capacity of the pipe during `move_frames`. Otherwise it is one page, since it counts towards a limit of the
+/// user.
+constexpr size_t kMovePipeSize = size_t{1} << 20;
+
 /// Repeats the system call `call` while it is interrupted or the kernel refuses memory, and returns its result. To the
 /// other nodes, one that waits here is paused: unlike an abort, that loses no dirty page.
 template <typename Call>
@@ -89,11 +93,21 @@ int populate_small_pages(int file, PageRun run) {
   return is_populated ? 0 : -1;
 }
 
+void populate_frames(int file, PageRun run) {
+  const bool is_done = retry_while_out_of_memory([&] { return populate_small_pages(file, run); }) == 0;
+  FLOE_CHECK(is_done, "{}", make_system_error("cannot populate {} pages", run.count).message);
+}
+
+/// False also for a frame from fallocate that has been neither written nor mapped.
+bool has_frame(int file, PageIndex page) {
+  const auto offset = static_cast<off_t>(page * kPageSize);
+  return ::lseek(file, offset, SEEK_DATA) == offset;
+}
+
 void write_frames(int file, PageRun run, uint64_t offset, const Buffer& source) {
-  // A huge page would take up to 512 times the memory that the node accounts for.
-  if (run.count > 0 && uses_huge_pages(file)) {
-    const bool is_done = retry_while_out_of_memory([&] { return populate_small_pages(file, run); }) == 0;
-    FLOE_CHECK(is_done, "{}", make_system_error("cannot populate {} pages", run.count).message);
+  // A huge page would take up to 512 times the memory that the node accounts for. `has_frame` must find a hidden frame.
+  if (run.count > 0 && (run.first >= kSpacePageCount || uses_huge_pages(file))) {
+    populate_frames(file, run);
   } else if (source.empty()) {
     call_fallocate(file, 0, run);
   }
@@ -143,32 +157,67 @@ class FrameFile::Operation {
 
 Result<std::unique_ptr<FrameFile>> FrameFile::create(ComputePool& compute) {
   FileDescriptor file(::memfd_create("floe-frames", MFD_CLOEXEC));
-  if (!file || ::ftruncate(file.get(), kSpaceSize) != 0) {
-    return make_system_error("cannot create a sparse memfd of {} bytes", kSpaceSize);
+  if (!file || ::ftruncate(file.get(), 2 * kSpaceSize) != 0) {
+    return make_system_error("cannot create a sparse memfd of {} bytes", 2 * kSpaceSize);
   }
   Result<FileDescriptor> userfault = ipc::open_userfault();
   FLOE_RETURN_IF_ERROR(userfault);
-  return std::make_unique<FrameFile>(std::move(file), *std::move(userfault), compute);
+  Result<Pipe> pipe = create_pipe();
+  FLOE_RETURN_IF_ERROR(pipe);
+  ::fcntl(pipe->write_end.get(), F_SETPIPE_SZ, kPageSize);
+  return std::make_unique<FrameFile>(std::move(file), *std::move(userfault), *std::move(pipe), compute);
 }
 
-FrameFile::~FrameFile() { complete_operations({0, kSpacePageCount}, Access::kWrite); }
+void FrameFile::for_each_part(uint64_t offset, uint64_t size, auto visit) const {
+  uint64_t index = 0;
+  const auto visit_until = [&](uint64_t end_offset, uint64_t displacement) {
+    if (const uint64_t end_index = std::clamp(end_offset, offset, offset + size) - offset; end_index > index) {
+      visit(offset + index + displacement, index, end_index - index);
+      index = end_index;
+    }
+  };
+  for (const PageRun hidden_run : hidden_pages_.find_runs(get_covering_run(offset, size))) {
+    visit_until(hidden_run.first * kPageSize, 0);
+    visit_until(hidden_run.end() * kPageSize, kSpaceSize);
+  }
+  visit_until(offset + size, 0);
+}
 
-void FrameFile::allocate(PageRun run) { submit_write(run, 0, {}); }
+std::vector<PageRun> FrameFile::find_file_runs(PageRun run) const {
+  std::vector<PageRun> file_runs;
+  for_each_part(run.first * kPageSize, run.get_byte_count(), [&](uint64_t file_offset, size_t /*index*/, size_t size) {
+    file_runs.push_back(get_covering_run(file_offset, size));
+  });
+  return file_runs;
+}
 
-void FrameFile::write(uint64_t offset, Buffer source) {
-  if (const PageRun run = get_covering_run(offset, source.size()); !source.empty()) {
-    submit_write(run, offset, std::move(source));
+FrameFile::~FrameFile() { complete_operations({0, 2 * kSpacePageCount}, Access::kWrite); }
+
+void FrameFile::allocate(PageRun run) {
+  for (const PageRun file_run : find_file_runs(run)) {
+    submit_write(file_run, 0, {});
   }
 }
 
+void FrameFile::write(uint64_t offset, Buffer source) {
+  for_each_part(offset, source.size(), [&](uint64_t file_offset, size_t index, size_t size) {
+    submit_write(get_covering_run(file_offset, size), file_offset, source.slice(index, size));
+  });
+}
+
 void FrameFile::read(uint64_t offset, std::span<std::byte> destination) {
-  complete_operations(get_covering_run(offset, destination.size()), Access::kRead);
-  copy_frames(::pread, file_.get(), offset, destination);
+  for_each_part(offset, destination.size(), [&](uint64_t file_offset, size_t index, size_t size) {
+    complete_operations(get_covering_run(file_offset, size), Access::kRead);
+    copy_frames(::pread, file_.get(), file_offset, destination.subspan(index, size));
+  });
 }
 
 Future<> FrameFile::copy(std::vector<PageRun> runs, Buffer destination) {
-  for (const PageRun run : runs) {
-    complete_operations(run, Access::kRead);
+  for (const PageRun run : std::exchange(runs, {})) {
+    for (const PageRun file_run : find_file_runs(run)) {
+      complete_operations(file_run, Access::kRead);
+      runs.push_back(file_run);
+    }
   }
   auto copy_runs = [file = file_.get(), runs, destination = std::move(destination)] {
     size_t offset = 0;
@@ -181,12 +230,58 @@ Future<> FrameFile::copy(std::vector<PageRun> runs, Buffer destination) {
 }
 
 void FrameFile::punch_hole(PageRun run) {
+  for (const PageRun file_run : find_file_runs(run)) {
+    complete_operations(file_run, Access::kWrite);
+    call_fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, file_run);
+  }
+}
+
+void FrameFile::hide_frames(PageRun run) {
+  // An allocated frame counts as a hole until its first use, and that use must not come during the move.
   complete_operations(run, Access::kWrite);
-  call_fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, run);
+  populate_frames(file_.get(), run);
+  move_frames(run, run.first + kSpacePageCount);
+  hidden_pages_.insert(run);
+}
+
+void FrameFile::reveal_frames(PageRun run) {
+  for (const PageRun hidden_run : hidden_pages_.erase(run)) {
+    move_frames({hidden_run.first + kSpacePageCount, hidden_run.count}, hidden_run.first);
+  }
+}
+
+// A copy before the hole punch would miss the stores in between. splice puts references to the frames into the pipe,
+// which keep them readable after the punch has removed them from the file and from the page tables.
+void FrameFile::move_frames(PageRun run, PageIndex destination) {
+  complete_operations(run, Access::kWrite);
+  const Buffer contents = Buffer::allocate(std::min(run.get_byte_count(), kMovePipeSize));
+  ::fcntl(pipe_.write_end.get(), F_SETPIPE_SZ, contents.size());  // After a refusal each splice moves less.
+  const size_t capacity = std::min<size_t>(contents.size(), ::fcntl(pipe_.write_end.get(), F_GETPIPE_SZ));
+  for (PageIndex page = run.first; page < run.end();) {
+    PageRun part{page, 0};
+    while (part.end() < run.end() && part.get_byte_count() < capacity && has_frame(file_.get(), part.end())) {
+      ++part.count;
+    }
+    page += std::max<uint64_t>(part.count, 1);
+    for (auto offset = static_cast<off_t>(part.first * kPageSize); std::cmp_less(offset, part.end() * kPageSize);) {
+      const ssize_t size = retry_while_out_of_memory([&] {
+        return ::splice(file_.get(), &offset, pipe_.write_end.get(), nullptr, part.end() * kPageSize - offset,
+                        SPLICE_F_NONBLOCK);
+      });
+      FLOE_CHECK(size > 0, "{}", make_system_error("cannot splice the frames at offset {}", offset).message);
+    }
+    call_fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, part);
+    const Buffer bytes = contents.slice(0, part.get_byte_count());
+    const bool is_read = std::cmp_equal(::read(pipe_.read_end.get(), bytes.data(), bytes.size()), bytes.size());
+    FLOE_CHECK(is_read, "{}", make_system_error("cannot read {} frames from a pipe", part.count).message);
+    const PageRun target{destination + (part.first - run.first), part.count};
+    write_frames(file_.get(), target, target.first * kPageSize, bytes);
+  }
+  ::fcntl(pipe_.write_end.get(), F_SETPIPE_SZ, kPageSize);
 }
 
 void FrameFile::truncate() {
-  complete_operations({0, kSpacePageCount}, Access::kWrite);
+  complete_operations({0, 2 * kSpacePageCount}, Access::kWrite);
   const bool is_truncated = ::ftruncate(file_.get(), 0) == 0;
   FLOE_CHECK(is_truncated, "{}", make_system_error("cannot truncate the frames").message);
 }

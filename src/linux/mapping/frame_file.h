@@ -7,7 +7,9 @@
 
 #include "base/buffer.h"
 #include "base/file_descriptor.h"
+#include "base/page_set.h"
 #include "base/pages.h"
+#include "base/pipe.h"
 #include "base/result.h"
 #include "env/compute_pool.h"
 #include "linux/mapping/frame_window.h"
@@ -30,8 +32,8 @@ class FrameFile {
  public:
   static Result<std::unique_ptr<FrameFile>> create(ComputePool& compute);
 
-  FrameFile(FileDescriptor file, FileDescriptor userfault, ComputePool& compute)
-      : file_(std::move(file)), userfault_(std::move(userfault)), compute_(compute) {}
+  FrameFile(FileDescriptor file, FileDescriptor userfault, Pipe pipe, ComputePool& compute)
+      : file_(std::move(file)), userfault_(std::move(userfault)), pipe_(std::move(pipe)), compute_(compute) {}
   ~FrameFile();
 
   int get_descriptor() const { return file_.get(); }
@@ -45,6 +47,15 @@ class FrameFile {
   Future<> copy(std::vector<PageRun> runs, Buffer destination);
   /// Frees the frames of `run`, and removes them from all page tables.
   void punch_hole(PageRun run);
+  /// Removes the frames of `run` from all page tables, and keeps their contents, with every store up to the removal.
+  /// Takes no lock of a process that maps them.
+  void unmap_frames(PageRun run) { move_frames(run, run.first); }
+  /// The same, and until `reveal_frames` the pages of `run` are holes to every mapping. The other methods work as
+  /// usual. `run` has frames, none of which is hidden.
+  void hide_frames(PageRun run);
+  void reveal_frames(PageRun run);
+  /// Returns the parts of `run` that are not hidden.
+  std::vector<PageRun> find_visible_runs(PageRun run) const { return hidden_pages_.find_gaps(run); }
   /// Frees all frames, and makes every access through a mapping raise SIGBUS. Only destruction may follow.
   void truncate();
   /// Returns once no earlier operation conflicts with an `access` to `run`.
@@ -56,6 +67,12 @@ class FrameFile {
  private:
   class Operation;
 
+  /// Calls `void visit(uint64_t file_offset, size_t index, size_t part_size)` for consecutive parts of the `size` bytes
+  /// at `offset` of the space. The other private methods take pages and offsets of the file.
+  void for_each_part(uint64_t offset, uint64_t size, auto visit) const;
+  std::vector<PageRun> find_file_runs(PageRun run) const;
+  /// Moves the frames that `run` has to `destination`, which is `run.first` or starts a hole.
+  void move_frames(PageRun run, PageIndex destination);
   /// `source` is empty for an allocation.
   void submit_write(PageRun run, uint64_t offset, Buffer source);
   Future<> submit(std::shared_ptr<Operation> operation);
@@ -64,7 +81,10 @@ class FrameFile {
 
   const FileDescriptor file_;
   const FileDescriptor userfault_;  ///< Of this process, for `windows_`.
+  const Pipe pipe_;                 ///< Created in advance, so that `move_frames` needs no free descriptor.
   ComputePool& compute_;
+  /// The frame of each lies kSpacePageCount pages further in the file, where no client maps it.
+  PageSet hidden_pages_;
   std::deque<std::shared_ptr<const FrameWindow>> windows_;
   bool was_last_operation_write_ = false;
   /// No two conflict. May include complete ones.

@@ -15,6 +15,8 @@ namespace {
 /// The most pages that the answer to one fault usually maps.
 constexpr uint64_t kFaultLookaheadPageCount = 128;
 
+constexpr Duration kBlockedCallPollPeriod = 2ms;
+
 }  // namespace
 
 Result<std::unique_ptr<UserfaultMapping>> UserfaultMapping::open(EventLoop& loop, ComputePool& compute) {
@@ -45,6 +47,9 @@ void UserfaultMapping::reset(Generation generation) {
   for (const auto& [client, page_table] : page_tables_) {
     page_table->retire();
   }
+  for (const std::shared_ptr<ClientPageTable>& page_table : blocked_page_tables_) {
+    page_table->retire();
+  }
   if (reset_handler_) {
     reset_handler_(std::nullopt);
   }
@@ -63,9 +68,7 @@ void UserfaultMapping::extend_lease(Duration expiry) {
   }
   lease_->set_expiry(expiry);
   if (read_lease_clock() >= previous_expiry) {
-    for (const auto& [client, page_table] : page_tables_) {
-      page_table->wake(ipc::kAllPages);
-    }
+    wake_all_clients();
   }
 }
 
@@ -143,7 +146,7 @@ void UserfaultMapping::fail(const PageFault& fault) {
     return;
   }
   if (page_table->allows(fault.page, Access::kRead)) {
-    unmap_page(fault.page);  // The kernel poisons only an empty entry.
+    frames_->unmap_frames({fault.page, 1});  // The kernel poisons only an empty entry.
     page_table->record_unmap({fault.page, 1});
   }
   page_table->poison(fault.page);
@@ -169,8 +172,12 @@ Result<> UserfaultMapping::add_client(ClientId client, FileDescriptor userfault,
   if (!ipc::wake_threads(userfault.get(), ipc::kAllPages)) {
     return make_error(ErrorCode::kInvalidArgument, "the descriptor from client {} is not a userfaultfd", client);
   }
-  page_tables_[client] = std::make_unique<ClientPageTable>(loop_.get_context(), *lease_, client, std::move(userfault),
-                                                           std::move(notice_socket));
+  Result<std::unique_ptr<PageTableWorker>> worker = PageTableWorker::start(userfault, wait_budget_);
+  FLOE_RETURN_IF_ERROR(worker);
+  page_tables_[client] =
+      std::make_shared<ClientPageTable>(loop_.get_context(), *lease_, *frames_, client, *std::move(worker),
+                                        std::move(userfault), std::move(notice_socket));
+  page_tables_[client]->set_block_handler([this, client] { add_blocked_page_table(page_tables_.at(client)); });
   wait_for_faults(client);
   return Ok{};
 }
@@ -216,6 +223,8 @@ void UserfaultMapping::handle_fault(const PageFault& fault) {
   ClientPageTable& page_table = *found->second;
   if (page_table.is_retired()) {
     page_table.wake({fault.page, 1});  // The fault raced with `reset`. Its retry raises SIGBUS.
+  } else if (page_table.is_blocked()) {
+    return;  // `poll_blocked_page_tables` wakes the thread.
   } else if (page_table.allows(fault.page, fault.access)) {
     page_table.restore(fault.page);
   } else if (fault_handler_) {
@@ -223,12 +232,27 @@ void UserfaultMapping::handle_fault(const PageFault& fault) {
   }
 }
 
-void UserfaultMapping::unmap_page(PageIndex page) {
-  const Buffer contents = Buffer::allocate(kPageSize);
-  write_protect({page, 1});
-  read_frames(page * kPageSize, contents.span());
-  frames_->punch_hole({page, 1});
-  write_frames(page * kPageSize, contents);
+void UserfaultMapping::wake_all_clients() {
+  for (const auto& [client, page_table] : page_tables_) {
+    page_table->wake(ipc::kAllPages);
+  }
+}
+
+void UserfaultMapping::add_blocked_page_table(std::shared_ptr<ClientPageTable> page_table) {
+  blocked_page_tables_.push_back(std::move(page_table));
+  if (!poll_timer_.is_pending()) {
+    poll_timer_.start(kBlockedCallPollPeriod, [this] { poll_blocked_page_tables(); });
+  }
+}
+
+void UserfaultMapping::poll_blocked_page_tables() {
+  for (std::shared_ptr<ClientPageTable>& page_table : std::exchange(blocked_page_tables_, {})) {
+    if (page_table->try_unblock()) {
+      wake_all_clients();
+    } else {
+      add_blocked_page_table(std::move(page_table));
+    }
+  }
 }
 
 }  // namespace floe

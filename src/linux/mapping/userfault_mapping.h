@@ -12,6 +12,7 @@
 #include "linux/mapping/client_lock.h"
 #include "linux/mapping/frame_file.h"
 #include "linux/mapping/mapping_lease.h"
+#include "linux/mapping/page_table_worker.h"
 
 namespace floe {
 
@@ -37,6 +38,7 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   bool has_lease() const override { return lease_->is_valid(); }
   bool has_orphaned_clients() const override { return client_lock_.has_other_holder(); }
   void disconnect_clients(const Error& error) override;
+  bool has_client_hung_up(ClientId client) override { return hangup_predicate_ && hangup_predicate_(client); }
   void write_frames(uint64_t offset, const Buffer& source) override;
   void read_frames(uint64_t offset, std::span<std::byte> destination) override;
   Future<> copy_frames(std::vector<PageRun> runs, Buffer destination) override;
@@ -57,6 +59,8 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   Result<ipc::Descriptors> share_frames(Generation generation) const;
   /// `handler` runs at the end of every `reset`, and with the error of every `disconnect_clients`.
   void set_reset_handler(Function<void(std::optional<Error>)> handler) { reset_handler_ = std::move(handler); }
+  /// `predicate` answers `has_client_hung_up`.
+  void set_hangup_predicate(Function<bool(ClientId)> predicate) { hangup_predicate_ = std::move(predicate); }
   /// Serves the faults of `client`, which has mapped the memfd of the current generation.
   Result<> add_client(ClientId client, FileDescriptor userfault, FileDescriptor notice_socket);
   /// Withdraws the write access of `client`, whose process may still run, and forgets it.
@@ -68,8 +72,9 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   void wait_for_faults(ClientId client);
   void handle_faults(ClientId client);
   void handle_fault(const PageFault& fault);
-  /// Removes `page` from the page tables of all clients, and preserves its frame.
-  void unmap_page(PageIndex page);
+  void wake_all_clients();
+  void add_blocked_page_table(std::shared_ptr<ClientPageTable> page_table);
+  void poll_blocked_page_tables();
   /// Precedes every use of the frames of `run`.
   void clear_stale_frames(PageRun run);
 
@@ -83,7 +88,12 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   Generation generation_ = kAnyGeneration;
   FaultHandler fault_handler_;
   Function<void(std::optional<Error>)> reset_handler_;
-  absl::btree_map<ClientId, std::unique_ptr<ClientPageTable>> page_tables_;
+  Function<bool(ClientId)> hangup_predicate_;
+  WaitBudget wait_budget_;
+  absl::btree_map<ClientId, std::shared_ptr<ClientPageTable>> page_tables_;
+  /// Includes those of removed clients, whose frames may still be hidden.
+  std::vector<std::shared_ptr<ClientPageTable>> blocked_page_tables_;
+  Timer poll_timer_{loop_};
 };
 
 }  // namespace floe

@@ -44,7 +44,8 @@ void LeaseWatchdog::remove_process(pid_t process_id) {
 }
 
 void LeaseWatchdog::set_timer(Duration time) {
-  const itimerspec setting{.it_value = {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()}};
+  const Duration boot_time = ipc::to_local_boot_time(time);
+  const itimerspec setting{.it_value = {.tv_sec = boot_time / 1s, .tv_nsec = (boot_time % 1s).count()}};
   ::timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
 }
 

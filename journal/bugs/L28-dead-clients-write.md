@@ -1,0 +1,16 @@
+# L28: A killed client's waiting write overwrote a later acknowledged write
+
+State: fixed
+
+An independent tester (a model) found it. A client or a cancelled task died while its `floe_write` waited for a thaw. The write
+took effect seconds later, and until then its data stayed in the node's memory.
+
+**Cause.** A closed connection cancelled the client's faults and discards, but not its calls in `MemoryService`. A node that was paused
+also applied requests that it read from the socket of a client that had died meanwhile.
+
+**Fix.** `MemoryService::forget_client` fails the waiting calls, which frees their data. Before each run of a write or a discard the node
+polls the socket for a hangup. For a write it does so while it holds the pages, so the write precedes any that follows the death.
+
+**Cost.** One `poll` for each run of pages.
+
+**Test.** `test_waiting_write_dies_with_its_client` in `tests/bindings/test_faulty_clients.py`.
