@@ -90,6 +90,10 @@ module floe
     type(c_ptr) function c_get_last_error() bind(c, name='floe_get_last_error')
       import
     end function
+    integer(c_int) function c_report_invalid_argument(message) bind(c, name='floe_report_invalid_argument')
+      import
+      character(kind=c_char), intent(in) :: message(*)
+    end function
     integer(c_int) function c_open_region(client, name, size, region) bind(c, name='floe_open_region')
       import
       type(c_ptr), value :: client
@@ -324,11 +328,75 @@ contains
   ! Replaces `values`, a scalar or an array of any rank, with its reduction over all tasks.
   subroutine floe_allreduce(task, values, reduction, status)
     type(floe_task), intent(in) :: task
-    real(real64), intent(inout), contiguous, target :: values(..)
+    ! Not `contiguous`: gfortran 12 then passes a strided associate name with no copy.
+    real(real64), intent(inout), target :: values(..)
     integer, intent(in) :: reduction
     integer, intent(out), optional :: status
+    real(real64), allocatable, target :: elements(:)
+    allocate (elements(max(size(values, kind=c_size_t), 1_c_size_t)))
+    call copy_elements(values, elements, is_packing=.true.)
     call flush_units()
-    call report_status(c_allreduce(task, c_loc(values), size(values, kind=c_size_t), int(reduction, c_int)), status)
+    call report_status(c_allreduce(task, c_loc(elements), size(values, kind=c_size_t), int(reduction, c_int)), status)
+    call copy_elements(values, elements, is_packing=.false.)
+  end subroutine
+
+  ! Copies `values`, in array element order, to the start of `elements`, or back.
+  subroutine copy_elements(values, elements, is_packing)
+    real(real64), intent(inout), target :: values(..)
+    real(real64), intent(inout) :: elements(:)
+    logical, intent(in) :: is_packing
+    integer(c_size_t) :: element_count
+    element_count = size(values, kind=c_size_t)
+    select rank (values)
+    rank (0)
+      if (is_packing) elements(1) = values
+      if (.not. is_packing) values = elements(1)
+    rank (1)
+      if (is_packing) elements(:element_count) = pack(values, .true.)
+      if (.not. is_packing) values = reshape(elements, shape(values))
+    rank (2)
+      if (is_packing) elements(:element_count) = pack(values, .true.)
+      if (.not. is_packing) values = reshape(elements, shape(values))
+    rank (3)
+      if (is_packing) elements(:element_count) = pack(values, .true.)
+      if (.not. is_packing) values = reshape(elements, shape(values))
+    rank (4)
+      if (is_packing) elements(:element_count) = pack(values, .true.)
+      if (.not. is_packing) values = reshape(elements, shape(values))
+    rank (5)
+      if (is_packing) elements(:element_count) = pack(values, .true.)
+      if (.not. is_packing) values = reshape(elements, shape(values))
+    rank (6)
+      if (is_packing) elements(:element_count) = pack(values, .true.)
+      if (.not. is_packing) values = reshape(elements, shape(values))
+    rank (7)
+      if (is_packing) elements(:element_count) = pack(values, .true.)
+      if (.not. is_packing) values = reshape(elements, shape(values))
+    rank (8)
+      if (is_packing) elements(:element_count) = pack(values, .true.)
+      if (.not. is_packing) values = reshape(elements, shape(values))
+    rank (9)
+      if (is_packing) elements(:element_count) = pack(values, .true.)
+      if (.not. is_packing) values = reshape(elements, shape(values))
+    rank (10)
+      if (is_packing) elements(:element_count) = pack(values, .true.)
+      if (.not. is_packing) values = reshape(elements, shape(values))
+    rank (11)
+      if (is_packing) elements(:element_count) = pack(values, .true.)
+      if (.not. is_packing) values = reshape(elements, shape(values))
+    rank (12)
+      if (is_packing) elements(:element_count) = pack(values, .true.)
+      if (.not. is_packing) values = reshape(elements, shape(values))
+    rank (13)
+      if (is_packing) elements(:element_count) = pack(values, .true.)
+      if (.not. is_packing) values = reshape(elements, shape(values))
+    rank (14)
+      if (is_packing) elements(:element_count) = pack(values, .true.)
+      if (.not. is_packing) values = reshape(elements, shape(values))
+    rank (15)
+      if (is_packing) elements(:element_count) = pack(values, .true.)
+      if (.not. is_packing) values = reshape(elements, shape(values))
+    end select
   end subroutine
 
   subroutine open_int8_array(client, name, array, extents, lower_bounds, status)
@@ -380,7 +448,7 @@ contains
     include 'floe_open_array.inc'
   end subroutine
 
-  ! Leaves region%address null after a failure. Arguments that contradict each other are a bug, and always stop.
+  ! Leaves region%address null after a failure.
   subroutine open_elements(client, name, array_rank, extents, lower_bounds, element_type, element_size, region, status)
     type(floe_client), intent(in) :: client
     character(*), intent(in) :: name, element_type
@@ -388,17 +456,21 @@ contains
     integer, intent(in), optional :: lower_bounds(:)
     type(floe_region), intent(out) :: region
     integer, intent(out), optional :: status
-    character(:), allocatable :: context
+    character(:), allocatable :: problem
     character(len(element_type) + 1, c_char), target :: c_element_type
     integer(c_int64_t), target :: c_extents(15)
     type(array_layout) :: layout
-    context = "floe_open_array '" // trim(name) // "': "
-    if (size(extents) /= array_rank) call stop_program(context // 'size(extents) is not the rank of array')
+    if (element_size * product(real(extents, real64)) > 2.0_real64**62) problem = 'the size overflows'
+    if (any(extents < 1)) problem = 'an extent is below 1'
     if (present(lower_bounds)) then
-      if (size(lower_bounds) /= array_rank) call stop_program(context // 'size(lower_bounds) is not the rank of array')
+      if (size(lower_bounds) /= array_rank) problem = 'size(lower_bounds) is not the rank of array'
     end if
-    if (any(extents < 1)) call stop_program(context // 'an extent is below 1')
-    if (element_size * product(real(extents, real64)) > 2.0_real64**62) call stop_program(context // 'the size overflows')
+    if (size(extents) /= array_rank) problem = 'size(extents) is not the rank of array'
+    if (allocated(problem)) then
+      call report_status(c_report_invalid_argument("floe_open_array '" // trim(name) // "': " // problem // c_null_char), &
+                         status)
+      return
+    end if
     c_element_type = element_type // c_null_char
     c_extents(:array_rank) = extents
     layout = array_layout(c_loc(c_element_type), c_loc(c_extents), array_rank, 1)

@@ -30,6 +30,8 @@ floe_status floe_connect(const char* socket_path, floe_client** client);
 void floe_disconnect(floe_client* client);
 uint64_t floe_get_generation(const floe_client* client);
 const char* floe_get_last_error(void); /* Thread-local message for the last failed call. */
+/* For bindings that check arguments themselves: sets that message, and returns FLOE_INVALID_ARGUMENT. */
+floe_status floe_report_invalid_argument(const char* message);
 
 /* size > 0 creates the region if it is absent (another size is FLOE_INVALID_ARGUMENT); size == 0 only opens. */
 floe_status floe_open_region(floe_client* client, const char* name, size_t size, floe_region* region);
@@ -77,6 +79,9 @@ void floe_close_snapshot(floe_snapshot* snapshot);
 size_t floe_get_snapshot_size(const floe_snapshot* snapshot);
 uint64_t floe_get_snapshot_cut(const floe_snapshot* snapshot); /* FLOE_NOW or the id of a cut. */
 floe_status floe_read_snapshot(floe_snapshot* snapshot, size_t offset, void* destination, size_t size);
+/* FLOE_INVALID_ARGUMENT if size bytes of the snapshot, read as layout, conflict with the layout that the region had
+   recorded at the cut. size == 0 checks only the element type. */
+floe_status floe_check_snapshot_layout(floe_snapshot* snapshot, size_t size, const floe_array_layout* layout);
 
 typedef struct floe_task {
   floe_client* client;

@@ -247,9 +247,13 @@ class Snapshot {
   /// In bytes.
   size_t get_size() const { return floe_get_snapshot_size(snapshot_.get()); }
 
-  /// `offset` is in bytes.
+  /// `offset` is in bytes. Throws if the region has recorded another element type.
   template <Shareable T>
   void read(size_t offset, std::span<T> destination) const {
+    const std::string element_type = detail::get_element_type<T>();
+    const uint64_t extent = destination.size();
+    const floe_array_layout layout{element_type.c_str(), &extent, 1, 0};
+    detail::check_status(floe_check_snapshot_layout(snapshot_.get(), 0, &layout));
     detail::check_status(floe_read_snapshot(snapshot_.get(), offset, destination.data(), destination.size_bytes()));
   }
   template <Shareable T>

@@ -1,6 +1,6 @@
 #include "client/asynchronous_io.h"
 
-#include <fcntl.h>
+#include <absl/container/flat_hash_map.h>
 #include <linux/aio_abi.h>
 #include <linux/io_uring.h>
 #include <sys/socket.h>
@@ -14,6 +14,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "client/file_kinds.h"
 #include "client/space_pointers.h"
 
 namespace floe {
@@ -63,22 +64,25 @@ bool may_table_use_space(uint64_t address) {
          (table.data != 0 && may_vector_use_space(table.data, table.nr));
 }
 
-bool is_direct_descriptor(int descriptor) {
-  const int flags = ::fcntl(descriptor, F_GETFL);
-  return flags >= 0 && (flags & O_DIRECT) != 0;
-}
-
 bool must_refuse_request(const iocb& request, bool has_kernel_faults) {
   const uint16_t opcode = request.aio_lio_opcode;
   const bool is_read = opcode == IOCB_CMD_PREAD || opcode == IOCB_CMD_PREADV;
   const bool is_vector = opcode == IOCB_CMD_PREADV || opcode == IOCB_CMD_PWRITEV;
   return (is_vector ? may_vector_use_space(request.aio_buf, request.aio_nbytes) : is_in_space(request.aio_buf)) &&
-         (!has_kernel_faults || (is_read && is_direct_descriptor(static_cast<int>(request.aio_fildes))));
+         (!has_kernel_faults || (is_read && !is_read_by_copying(static_cast<int>(request.aio_fildes))));
 }
 
-bool must_refuse_request(const io_uring_sqe& request, bool has_kernel_faults) {
-  const auto is_unsafe_read = [&] {  // The flags of a fixed file are unknown.
-    return !has_kernel_faults || (request.flags & IOSQE_FIXED_FILE) != 0 || is_direct_descriptor(request.fd);
+/// `is_copied_by_descriptor` caches `is_read_by_copying`, which can take a round trip to a file server.
+bool must_refuse_request(const io_uring_sqe& request, bool has_kernel_faults,
+                         absl::flat_hash_map<int, bool>& is_copied_by_descriptor) {
+  const auto is_unsafe_read = [&] {
+    if (!has_kernel_faults || (request.flags & IOSQE_FIXED_FILE) != 0) {  // The kind of a fixed file is unknown.
+      return true;
+    }
+    if (!is_copied_by_descriptor.contains(request.fd)) {
+      is_copied_by_descriptor[request.fd] = is_read_by_copying(request.fd);
+    }
+    return !is_copied_by_descriptor[request.fd];
   };
   switch (request.opcode) {
     case IORING_OP_MADVISE:
@@ -87,7 +91,7 @@ bool must_refuse_request(const io_uring_sqe& request, bool has_kernel_faults) {
     case IORING_OP_READ:
       return is_in_space(request.addr) && is_unsafe_read();
     case IORING_OP_READV:
-      return is_unsafe_read() && may_vector_use_space(request.addr, request.len);
+      return may_vector_use_space(request.addr, request.len) && is_unsafe_read();
     case IORING_OP_WRITE:
     case IORING_OP_RECV:
     case IORING_OP_SEND:
@@ -158,10 +162,11 @@ long submit_ring_requests(const SystemCall& call, bool has_kernel_faults) {
   if (entries.empty() || (call.arguments[3] & IORING_ENTER_REGISTERED_RING) != 0) {
     return -EPERM;
   }
+  absl::flat_hash_map<int, bool> is_copied_by_descriptor;
   // Only the ring's creator knows the layout that says which entries are pending, so this checks consumed ones too.
   for (io_uring_sqe& entry : entries) {
     const io_uring_sqe request = entry;
-    if (auto address = request.addr; must_refuse_request(request, has_kernel_faults)) {
+    if (auto address = request.addr; must_refuse_request(request, has_kernel_faults, is_copied_by_descriptor)) {
       // Another thread may be filling a consumed entry with its next request.
       std::atomic_ref(entry.addr).compare_exchange_strong(address, kFaultingAddress);
     }

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "client/node_connection.h"
+#include "client/transfer_window.h"
 #include "floe/floe.h"
 
 namespace floe {
@@ -28,6 +29,19 @@ floe_status run_api_call(Body body) {
 /// Fails with kInvalidArgument if `pointer` is null.
 Result<> check_not_null(const void* pointer, const char* parameter_name);
 
+/// Copies `layout` to the fields of the same names in `request`.
+Result<> set_layout(auto& request, const floe_array_layout* layout) {
+  FLOE_RETURN_IF_ERROR(check_not_null(layout, "layout"));
+  FLOE_RETURN_IF_ERROR(check_not_null(layout->element_type, "layout->element_type"));
+  if (layout->rank > 0) {
+    FLOE_RETURN_IF_ERROR(check_not_null(layout->shape, "layout->shape"));
+  }
+  request.element_type = layout->element_type;
+  request.shape.assign(layout->shape, layout->shape + layout->rank);
+  request.is_column_major = layout->is_column_major != 0;
+  return Ok{};
+}
+
 /// Whether any thread of this process is in floe_run_task.
 bool is_task_running();
 
@@ -36,6 +50,8 @@ bool is_task_running();
 struct floe_client {  // NOLINT(readability-identifier-naming): the C API fixes the name.
   /// Attached: its requests carry the client's generation.
   std::unique_ptr<floe::NodeConnection> connection;
+  floe::TransferWindow read_window{floe::TransferWindow::kReadCapacity};
+  floe::TransferWindow write_window{floe::TransferWindow::kWriteCapacity};
   /// Declared last, because it polls the socket of `connection`.
   std::shared_ptr<floe::SpaceMapping> mapping;
 };

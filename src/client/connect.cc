@@ -4,7 +4,9 @@
 
 #include <atomic>
 #include <cstdlib>
+#include <mutex>
 
+#include "client/cancellation_blocker.h"
 #include "client/client.h"
 #include "client/retry.h"
 #include "client/space_mapping.h"
@@ -16,9 +18,12 @@ namespace floe {
 namespace {
 
 std::atomic<floe_client*> process_client = nullptr;
+/// Serializes floe_connect and floe_disconnect, which change the state of the whole process.
+std::mutex connection_mutex;
 
 /// The child gets no use of the parent's client, and does not keep its connection open. It may connect its own.
 void close_client_in_child() {
+  std::construct_at(&connection_mutex);  // Its holder, if any, is a thread of the parent.
   if (floe_client* client = process_client.exchange(nullptr)) {
     stop_interception();
     client->connection->close_after_fork();
@@ -62,6 +67,11 @@ Result<std::unique_ptr<floe_client>> attach_client(const std::string& socket_pat
 
 Result<> connect_client(const char* socket_path, floe_client** result) {
   FLOE_RETURN_IF_ERROR(check_not_null(static_cast<const void*>(result), "client"));
+  static std::once_flag registration;
+  std::call_once(registration, [] { ::pthread_atfork(nullptr, nullptr, close_client_in_child); });
+  ::pthread_testcancel();
+  const CancellationBlocker cancellation_blocker;
+  const std::scoped_lock lock(connection_mutex);
   if (process_client != nullptr) {
     return Error{ErrorCode::kInvalidArgument, "this process already has a client: call floe_disconnect first"};
   }
@@ -74,10 +84,6 @@ Result<> connect_client(const char* socket_path, floe_client** result) {
         ErrorCode::kInvalidArgument,
         "socket_path is NULL and FLOE_SOCKET is not set: start a job with `floe run`, or set it to a node's socket"};
   }
-  static std::once_flag registration;
-  std::call_once(registration, [] { ::pthread_atfork(nullptr, nullptr, close_client_in_child); });
-
-  // Of two concurrent calls, only one can map the space.
   auto client = retry_while_unavailable([&] { return attach_client(socket_path); });
   FLOE_RETURN_IF_ERROR(client);
   FLOE_RETURN_IF_ERROR(start_interception());
@@ -94,6 +100,11 @@ floe_status floe_connect(const char* socket_path, floe_client** client) {
 }
 
 void floe_disconnect(floe_client* client) {
+  if (client == nullptr) {
+    return;
+  }
+  const floe::CancellationBlocker cancellation_blocker;
+  const std::scoped_lock lock(floe::connection_mutex);
   floe_client* expected = client;
   if (floe::process_client.compare_exchange_strong(expected, nullptr)) {
     floe::stop_interception();

@@ -6,46 +6,128 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <csignal>
 #include <cstdio>
+#include <cstring>
 #include <string>
 
+#include "base/duration.h"
 #include "base/file_descriptor.h"
-#include "client/machine_code.h"
+#include "client/lease_fence.h"
 #include "client/space_pointers.h"
 
 namespace floe {
+namespace {
 
-bool is_futex_wait(long operation) {
-  const int command = static_cast<int>(operation) & FUTEX_CMD_MASK;
-  return command == FUTEX_WAIT || command == FUTEX_WAIT_BITSET;
+/// A wait tests its word after each of these doubling intervals, since a wake-up of this node may not reach it either.
+constexpr Duration kMinFutexInterval = 64us;
+constexpr Duration kMaxFutexInterval = 2048us;
+
+int get_futex_command(const SystemCall& call) { return static_cast<int>(call.arguments[1]) & FUTEX_CMD_MASK; }
+
+bool is_futex_wait_in_space(const SystemCall& call) {
+  return call.number == SYS_futex && is_in_space(call.get_pointer<void>(0)) &&
+         (get_futex_command(call) == FUTEX_WAIT || get_futex_command(call) == FUTEX_WAIT_BITSET);
 }
 
-bool signal_futex_waiter(pid_t thread_id, int signal_number) {
-  const std::string path = "/proc/self/task/" + std::to_string(thread_id) + "/syscall";
-  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+timespec get_time_after(clockid_t clock, Duration delay) {
+  timespec now{};
+  ::clock_gettime(clock, &now);
+  const Duration fraction = Duration(now.tv_nsec) + delay;
+  return {.tv_sec = now.tv_sec + fraction / 1s, .tv_nsec = (fraction % 1s).count()};
+}
+
+/// Runs the wait `call`. Returns nothing if `interval` passes first.
+std::optional<long> wait_for_interval(SystemCall call, Duration interval) {
+  long result = 0;
+  if (const auto* timeout_pointer = call.get_pointer<const timespec>(3)) {
+    const timespec timeout = *timeout_pointer;
+    const clockid_t clock = (call.arguments[1] & FUTEX_CLOCK_REALTIME) != 0 ? CLOCK_REALTIME : CLOCK_MONOTONIC;
+    const timespec limit =
+        get_futex_command(call) == FUTEX_WAIT ? timespec{0, interval.count()} : get_time_after(clock, interval);
+    const bool is_last_interval = std::pair(timeout.tv_sec, timeout.tv_nsec) <= std::pair(limit.tv_sec, limit.tv_nsec);
+    call.arguments[3] = reinterpret_cast<long>(is_last_interval ? &timeout : &limit);
+    result = enter_kernel(call);
+    if (is_last_interval) {
+      return result;
+    }
+  } else {
+    // Unlike SYS_futex with a timeout, this restarts after a handler with SA_RESTART, as a wait without one does.
+    const futex_waitv waiter{.val = static_cast<uint32_t>(call.arguments[2]),
+                             .uaddr = static_cast<uint64_t>(call.arguments[0]),
+                             .flags = static_cast<uint32_t>(FUTEX_32 | (call.arguments[1] & FUTEX_PRIVATE_FLAG))};
+    const timespec limit = get_time_after(CLOCK_MONOTONIC, interval);
+    result = enter_kernel(
+        {SYS_futex_waitv, {reinterpret_cast<long>(&waiter), 1, 0, reinterpret_cast<long>(&limit), CLOCK_MONOTONIC}});
+  }
+  return result == -ETIMEDOUT ? std::nullopt : std::optional(result);
+}
+
+std::string get_call_file_path(pid_t thread_id) { return "/proc/self/task/" + std::to_string(thread_id) + "/syscall"; }
+
+/// Whether a signal of the program will be handled as soon as the handler of `context`, which blocks all, returns.
+bool has_deliverable_signal(const ucontext_t& context) {
+  uint64_t pending_mask = 0;
+  uint64_t blocked_mask = 0;
+  enter_kernel({SYS_rt_sigpending, {reinterpret_cast<long>(&pending_mask), sizeof(pending_mask)}});
+  std::memcpy(&blocked_mask, &context.uc_sigmask, sizeof(blocked_mask));
+  return (pending_mask & ~blocked_mask & ~(uint64_t{1} << (kFenceSignal - 1))) != 0;
+}
+
+}  // namespace
+
+// The node can take the word's page away between the caller's load and the kernel's, which gives EFAULT. After EAGAIN
+// the caller loads the word again. The waiters that a failed wake misses end spuriously.
+long run_futex_call(const SystemCall& call) {
+  if (!is_futex_wait_in_space(call)) {
+    const long result = enter_kernel(call);
+    return result == -EFAULT && is_in_space(call.get_pointer<void>(0)) && get_futex_command(call) == FUTEX_WAKE
+               ? 0
+               : result;
+  }
+  const bool has_relative_timeout = get_futex_command(call) == FUTEX_WAIT && call.arguments[3] != 0;
+  for (Duration interval = has_relative_timeout ? kMaxFutexInterval : kMinFutexInterval; interval <= kMaxFutexInterval;
+       interval *= 2) {
+    if (const std::optional<long> result = wait_for_interval(call, interval)) {
+      return *result == -EFAULT ? -EAGAIN : *result;
+    }
+  }
+  return 0;
+}
+
+bool can_find_inline_futex_waits() {
+  return ::faccessat(AT_FDCWD, get_call_file_path(::gettid()).c_str(), R_OK, AT_EACCESS) == 0;
+}
+
+bool is_in_inline_futex_wait(pid_t thread_id) {
+  const FileDescriptor file(::open(get_call_file_path(thread_id).c_str(), O_RDONLY | O_CLOEXEC));
   std::array<char, 256> line{};
   long number = 0;
   uintptr_t address = 0;
   uintptr_t operation = 0;
-  void* return_address = nullptr;
+  uintptr_t return_address = 0;
   // The fields are the number, 6 arguments, the stack pointer and the instruction pointer.
-  if (::read(file.get(), line.data(), line.size() - 1) <= 0 ||
-      std::sscanf(line.data(), "%ld %lx %lx %*s %*s %*s %*s %*s %p", &number, &address, &operation, &return_address) !=
-          4 ||
-      number != SYS_futex || !is_in_space(address) || !is_futex_wait(static_cast<long>(operation))) {
-    return false;
-  }
-  siginfo_t information{};
-  information.si_code = SI_QUEUE;
-  information.si_value.sival_ptr = return_address;
-  ::syscall(SYS_rt_tgsigqueueinfo, ::getpid(), thread_id, signal_number, &information);
-  return true;
+  return ::read(file.get(), line.data(), line.size() - 1) > 0 &&
+         std::sscanf(line.data(), "%ld %lx %lx %*s %*s %*s %*s %*s %lx", &number, &address, &operation,
+                     &return_address) == 4 &&
+         is_futex_wait_in_space({number, {static_cast<long>(address), static_cast<long>(operation)}}) &&
+         return_address != get_kernel_entry_address();
 }
 
-void end_futex_wait(const siginfo_t& information, ucontext_t& context) {
-  complete_interrupted_call(
-      reinterpret_cast<uintptr_t>(information.si_value.sival_ptr), context,
-      [](const SystemCall& call) { return call.number == SYS_futex && is_futex_wait(call.arguments[1]); });
+void send_wakeup_signal(pid_t thread_id, int signal_to_unblock) {
+  siginfo_t information{};
+  information.si_code = SI_QUEUE;
+  information.si_value.sival_int = signal_to_unblock;
+  ::syscall(SYS_rt_tgsigqueueinfo, ::getpid(), thread_id, kFenceSignal, &information);
+}
+
+void handle_wakeup_signal(int signal_to_unblock, ucontext_t& context) {
+  if (signal_to_unblock != 0) {
+    sigdelset(&context.uc_sigmask, signal_to_unblock);
+  }
+  if (!complete_interrupted_futex_call(context, is_futex_wait_in_space) && !has_deliverable_signal(context)) {
+    repeat_interrupted_call(context);
+  }
 }
 
 }  // namespace floe

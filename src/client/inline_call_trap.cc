@@ -3,22 +3,28 @@
 #include <gnu/lib-names.h>
 #include <link.h>
 #include <linux/filter.h>
+#include <linux/futex.h>
 #include <linux/seccomp.h>
 #include <pthread.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstring>
 #include <mutex>
 #include <set>
 #include <string_view>
+#include <thread>
 #include <vector>
 
+#include "base/duration.h"
 #include "base/pages.h"
 #include "base/system_error.h"
+#include "client/futex_waiters.h"
 #include "client/synchronous_io.h"
 #include "client/system_calls.h"
+#include "client/threads.h"
 #include "ipc/userfault.h"
 
 namespace floe {
@@ -30,6 +36,10 @@ constexpr uint32_t kTrapTag = 0xf10e;
 constexpr size_t kMaxSearchedLibrarySize = size_t{16} << 20;
 /// Keeps a filter below BPF_MAXINSNS.
 constexpr size_t kMaxFilterSegmentCount = 256;
+
+constexpr auto kLockWaitFunctions =
+    std::to_array<std::string_view>({"sem_wait", "sem_timedwait", "sem_clockwait", "pthread_mutex_lock",
+                                     "pthread_mutex_timedlock", "pthread_mutex_clocklock", "pthread_barrier_wait"});
 
 constexpr uint32_t get_high_word(uint64_t value) { return value >> 32; }
 constexpr uint32_t get_low_word(uint64_t value) { return static_cast<uint32_t>(value); }
@@ -44,13 +54,38 @@ struct CodeSegment {
   auto operator<=>(const CodeSegment&) const = default;
 };
 
+/// What the dynamic symbols of the loaded objects reveal.
+struct ProgramTraits {
+  bool creates_locks = false;    ///< An object calls Floe, and can create a process-shared lock or a semaphore.
+  bool waits_for_locks = false;  ///< An object calls Floe, and can wait for a lock of any kind.
+  bool has_go_runtime = false;
+};
+
 struct SegmentSearch {
   const std::set<CodeSegment>& known_segments;
+  ProgramTraits& traits;
   std::vector<CodeSegment> new_segments;
-  bool has_ring_calls = false;    ///< In `new_segments`.
-  bool has_shared_locks = false;  ///< `imports_shared_locks` holds for an object of `new_segments`.
+  bool has_ring_calls = false;  ///< In `new_segments`.
   std::vector<CodeSegment> c_library_segments;
 };
+
+struct TrapState {
+  std::mutex mutex;  ///< Guards the members below.
+  std::set<CodeSegment> known_segments;
+  std::vector<CodeSegment> c_library_segments;
+  ProgramTraits traits;
+  bool are_futexes_trapped = false;
+};
+
+TrapState& get_trap_state() {
+  static TrapState* const state = [] {
+    auto* const new_state = new TrapState();  // Never destroyed: threads may outlive `exit`.
+    const auto unlock = [] { get_trap_state().mutex.unlock(); };
+    ::pthread_atfork([] { get_trap_state().mutex.lock(); }, unlock, unlock);
+    return new_state;
+  }();
+  return *state;
+}
 
 struct sigaction previous_trap_action {};
 
@@ -67,15 +102,17 @@ void handle_trap(int signal_number, siginfo_t* information, void* context) {
   }
 }
 
-void install_trap_handler() {
+/// A trapped call can block in the handler, and the program's own handlers then nest on its stack. An alternate signal
+/// stack is often too small for that, so only Go uses it, whose other stacks are smaller still.
+void install_trap_handler(const ProgramTraits& traits) {
   struct sigaction action {};
   ::sigaction(SIGSYS, nullptr, &action);
   if (action.sa_sigaction != handle_trap) {
     previous_trap_action = std::exchange(action, {});
-    action.sa_sigaction = handle_trap;
-    action.sa_flags = SA_SIGINFO | SA_NODEFER | SA_ONSTACK;
-    ::sigaction(SIGSYS, &action, nullptr);
   }
+  action.sa_sigaction = handle_trap;
+  action.sa_flags = SA_SIGINFO | SA_NODEFER | (traits.has_go_runtime ? SA_ONSTACK : 0);
+  ::sigaction(SIGSYS, &action, nullptr);
 }
 
 /// Replaces pthread_sigmask, which sigprocmask calls too. Like the original, it never blocks glibc's signals 32 and 33.
@@ -100,15 +137,37 @@ Result<> keep_trap_signal_unblocked() {
   sigemptyset(&signals);
   sigaddset(&signals, SIGSYS);
   ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
-  return redirect_function("pthread_sigmask", reinterpret_cast<uintptr_t>(&set_mask_without_trap_signal));
+  static const Result<> result =
+      redirect_function("pthread_sigmask", reinterpret_cast<uintptr_t>(&set_mask_without_trap_signal));
+  return result;
 }
 
-/// Whether `object` calls Floe and can create a process-shared lock or a semaphore.
-bool imports_shared_locks(const dl_phdr_info& object) {
+/// The same, also for the threads that block SIGSYS already.
+Result<> unblock_trap_signal_in_all_threads() {
+  FLOE_RETURN_IF_ERROR(keep_trap_signal_unblocked());
+  // A thread can pass its mask to a new one before it has handled the signal. The threads of io_uring handle none.
+  constexpr int kMaxRoundCount = 20;
+  bool is_blocked_anywhere = true;
+  for (int round = 0; is_blocked_anywhere && round < kMaxRoundCount; ++round) {
+    const auto threads = list_own_threads();
+    FLOE_RETURN_IF_ERROR(threads);
+    is_blocked_anywhere = false;
+    for (const auto& [thread_id, directory] : *threads) {
+      if (is_signal_blocked(directory, SIGSYS)) {
+        send_wakeup_signal(thread_id, SIGSYS);
+        is_blocked_anywhere = true;
+      }
+    }
+    std::this_thread::sleep_for(is_blocked_anywhere ? 1ms : 0ms);
+  }
+  return Ok{};
+}
+
+void collect_traits(const dl_phdr_info& object, ProgramTraits& traits) {
   const std::span headers(object.dlpi_phdr, object.dlpi_phnum);
   const auto header = std::ranges::find(headers, ElfW(Word){PT_DYNAMIC}, &ElfW(Phdr)::p_type);
   if (header == headers.end()) {
-    return false;
+    return;
   }
   uintptr_t address = 0;
   size_t size = 0;
@@ -120,8 +179,13 @@ bool imports_shared_locks(const dl_phdr_info& object) {
   address += address < object.dlpi_addr ? object.dlpi_addr : 0;  // A read-only dynamic section is not relocated.
   const std::string_view names(reinterpret_cast<const char*>(address), size);
   const auto has_name = [&](std::string_view name) { return names.find(name) != std::string_view::npos; };
-  return (has_name("floe_open_region") || has_name("floe_open_array_region")) &&
-         (has_name("attr_setpshared") || has_name("sem_init"));
+  traits.has_go_runtime |= has_name("_cgo_topofstack");
+  if (has_name("floe_open_region") || has_name("floe_open_array_region")) {
+    traits.creates_locks |= has_name("attr_setpshared") || has_name("sem_init");
+    // libfloe, whose dynamic section is `_DYNAMIC`, has only private locks.
+    traits.waits_for_locks |= object.dlpi_addr + header->p_vaddr != reinterpret_cast<uintptr_t>(&_DYNAMIC[0]) &&
+                              std::ranges::any_of(kLockWaitFunctions, has_name);
+  }
 }
 
 /// A callback of dl_iterate_phdr, during which no object is unloaded.
@@ -138,7 +202,7 @@ int collect_new_segments(dl_phdr_info* object, size_t /*size*/, void* context) {
       continue;
     }
     search.new_segments.push_back(segment);
-    search.has_shared_locks |= imports_shared_locks(*object);
+    collect_traits(*object, search.traits);
     if ((header.p_flags & PF_R) != 0 && (!segment.is_library || segment.size <= kMaxSearchedLibrarySize)) {
       search.has_ring_calls |=
           has_inline_call({reinterpret_cast<const char*>(segment.start), segment.size}, SYS_io_uring_enter);
@@ -201,13 +265,24 @@ std::vector<sock_filter> build_filter(std::span<const CodeSegment> segments, Tra
     add_return(action);
   };
   add_range(get_kernel_entry_address(), get_kernel_entry_address(), SECCOMP_RET_ALLOW);
-  for (const CodeSegment& segment : segments) {
-    const uint64_t end = segment.start + segment.size;
-    for (uint64_t first = segment.start; first <= end; first = (first | UINT32_MAX) + 1) {
-      add_range(first, std::min(end, first | UINT32_MAX), SECCOMP_RET_TRAP | kTrapTag);
+  const auto add_segments = [&](uint32_t action) {
+    for (const CodeSegment& segment : segments) {
+      const uint64_t end = segment.start + segment.size;
+      for (uint64_t first = segment.start; first <= end; first = (first | UINT32_MAX) + 1) {
+        add_range(first, std::min(end, first | UINT32_MAX), action);
+      }
     }
+    add_return(SECCOMP_RET_ALLOW);
+  };
+  if (calls == TrappedCalls::kFutex) {
+    // Signal handlers and timer threads call sem_post with SIGSYS blocked, so a wake just returns 0. The waiters poll.
+    add_load(offsetof(seccomp_data, args) + sizeof(uint64_t));
+    filter.push_back({BPF_ALU | BPF_AND, 0, 0, static_cast<uint32_t>(FUTEX_CMD_MASK)});
+    const size_t jump_index = add_jump(BPF_JEQ, FUTEX_WAKE, 0, 0);
+    add_segments(SECCOMP_RET_ERRNO);
+    filter[jump_index].jf = static_cast<uint8_t>(filter.size() - jump_index - 1);
   }
-  add_return(SECCOMP_RET_ALLOW);
+  add_segments(SECCOMP_RET_TRAP | kTrapTag);
   return filter;
 }
 
@@ -232,35 +307,64 @@ bool install_required_filters(std::span<const CodeSegment> segments, TrappedCall
          (::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 && install_filters(segments, calls));
 }
 
+/// glibc's futex calls are inline. It aborts if a wait fails with EFAULT, and a wait that the watchdog cannot find
+/// would never end.
+bool must_trap_futexes(const ProgramTraits& traits) {
+  return (traits.creates_locks && !ipc::are_kernel_faults_permitted()) ||
+         ((traits.creates_locks || traits.waits_for_locks) && !can_find_inline_futex_waits());
+}
+
+Result<> update_futex_trap(TrapState& state) {
+  if (!state.are_futexes_trapped && must_trap_futexes(state.traits)) {
+    FLOE_RETURN_IF_ERROR(unblock_trap_signal_in_all_threads());
+    if (!install_required_filters(state.c_library_segments, TrappedCalls::kFutex)) {
+      return make_system_error("cannot install the seccomp filter for this program's process-shared locks");
+    }
+    state.are_futexes_trapped = true;
+  }
+  return Ok{};
+}
+
 }  // namespace
 
+void prepare_futex_trap() {
+  ProgramTraits traits;
+  const auto visit_object = [](dl_phdr_info* object, size_t /*size*/, void* context) {
+    collect_traits(*object, *static_cast<ProgramTraits*>(context));
+    return 0;
+  };
+  ::dl_iterate_phdr(visit_object, &traits);
+  if (must_trap_futexes(traits)) {
+    static_cast<void>(keep_trap_signal_unblocked());  // `trap_inline_calls` reports a failure.
+  }
+}
+
+bool trap_futex_calls_if_needed() {
+  TrapState& state = get_trap_state();
+  const std::scoped_lock lock(state.mutex);
+  return update_futex_trap(state) && state.are_futexes_trapped;
+}
+
 Result<> trap_inline_calls() {
-  static std::mutex mutex;
-  static auto& known_segments = *new std::set<CodeSegment>();  // Never destroyed: threads may outlive `exit`.
-  static std::once_flag registration;
-  std::call_once(registration,
-                 [] { ::pthread_atfork([] { mutex.lock(); }, [] { mutex.unlock(); }, [] { mutex.unlock(); }); });
-  const std::scoped_lock lock(mutex);
-  SegmentSearch search{known_segments};
+  TrapState& state = get_trap_state();
+  const std::scoped_lock lock(state.mutex);
+  SegmentSearch search{state.known_segments, state.traits};
   ::dl_iterate_phdr(collect_new_segments, &search);
   if (search.new_segments.empty()) {
-    return Ok{};
+    return update_futex_trap(state);
   }
-  install_trap_handler();
+  state.c_library_segments = search.c_library_segments;
+  install_trap_handler(state.traits);
   if (!search.has_ring_calls) {
     install_filters(search.new_segments, TrappedCalls::kIo);
   } else if (!install_required_filters(search.new_segments, TrappedCalls::kIo)) {
     return make_system_error("cannot install the seccomp filter that checks this program's io_uring requests");
   }
-  // glibc's futex calls are inline, and it aborts if a wait fails with EFAULT.
-  const bool must_trap_futexes = search.has_shared_locks && !ipc::are_kernel_faults_permitted();
-  if (must_trap_futexes && !install_required_filters(search.c_library_segments, TrappedCalls::kFutex)) {
-    return make_system_error("cannot install the seccomp filter for this program's process-shared locks");
+  if (search.has_ring_calls) {
+    FLOE_RETURN_IF_ERROR(unblock_trap_signal_in_all_threads());
   }
-  if (search.has_ring_calls || must_trap_futexes) {
-    FLOE_RETURN_IF_ERROR(keep_trap_signal_unblocked());
-  }
-  known_segments.insert(search.new_segments.begin(), search.new_segments.end());
+  FLOE_RETURN_IF_ERROR(update_futex_trap(state));
+  state.known_segments.insert(search.new_segments.begin(), search.new_segments.end());
   return Ok{};
 }
 

@@ -13,4 +13,12 @@ namespace floe {
 /// Covers the objects that were loaded since the last call. Thread-safe.
 Result<> trap_inline_calls();
 
+/// Traps the C library's futex calls on the space too, if the objects that `trap_inline_calls` has seen need that now
+/// (see futex_waiters.h). Returns whether they are trapped. Thread-safe.
+bool trap_futex_calls_if_needed();
+
+/// For the time at which the library is loaded. If futex calls will be trapped, keeps SIGSYS out of signal masks from
+/// now on, so that no thread has to be interrupted for that later.
+void prepare_futex_trap();
+
 }  // namespace floe

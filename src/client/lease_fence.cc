@@ -1,19 +1,18 @@
 #include "client/lease_fence.h"
 
-#include <absl/strings/numbers.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
-#include <array>
 #include <csignal>
-#include <filesystem>
 #include <thread>
 
 #include "base/pages.h"
 #include "base/system_error.h"
 #include "client/futex_waiters.h"
+#include "client/inline_call_trap.h"
 #include "client/task_suspension.h"
+#include "client/threads.h"
 
 namespace floe {
 namespace {
@@ -33,17 +32,16 @@ constexpr Duration kRepeatPeriod = 250ms;
 /// The number of threads without a timer of their own that are fenced all the same.
 constexpr size_t kSpareTimerCount = 64;
 
-/// glibc's SIGSETXID, with which `setuid` reaches every thread.
-constexpr int kFenceSignal = 33;
 constexpr size_t kKernelSignalSetSize = 8;
 
 using SignalHandler = void (*)(int, siginfo_t*, void*);
 
-/// The argument of the rt_sigaction system call, whose last fields depend on the architecture.
+/// The argument of the rt_sigaction system call.
 struct KernelSignalAction {
   SignalHandler handler = nullptr;
   unsigned long flags = 0;
-  std::array<unsigned long, 2> restorer_and_mask{};
+  void (*restorer)() = nullptr;
+  uint64_t mask = 0;
 };
 
 SignalHandler library_handler = nullptr;
@@ -56,7 +54,7 @@ const ipc::SharedLease& get_lease() { return *reinterpret_cast<const ipc::Shared
   timespec now{};
   ::syscall(SYS_clock_gettime, CLOCK_BOOTTIME, &now);
   const auto* lease = reinterpret_cast<const ipc::SharedLease*>(kLeaseAddress);
-  if (now.tv_sec * std::nano::den + now.tv_nsec >= lease->expiry.load()) {
+  if (now.tv_sec * std::nano::den + now.tv_nsec >= ipc::to_local_boot_time(lease->get_expiry()).count()) {
     drop_entries({0, kSpacePageCount});
   }
   errno = saved_errno;
@@ -67,7 +65,7 @@ const ipc::SharedLease& get_lease() { return *reinterpret_cast<const ipc::Shared
     drop_entries_if_lapsed();
     suspend_task_until_renewal(get_lease());
   } else if (information->si_code == SI_QUEUE) {
-    end_futex_wait(*information, *static_cast<ucontext_t*>(context));
+    handle_wakeup_signal(information->si_value.sival_int, *static_cast<ucontext_t*>(context));
   } else {
     library_handler(signal, information, context);
   }
@@ -88,6 +86,9 @@ Result<> install_handler() {
   }
   library_handler = std::exchange(action.handler, handle_signal);
   action.flags |= SA_ONSTACK | SA_RESTART;
+  // The kernel stacks the frames of all pending signals that this mask allows on top, and their handlers would run
+  // first.
+  action.mask = ~uint64_t{0};
   if (::syscall(SYS_rt_sigaction, kFenceSignal, &action, nullptr, kKernelSignalSetSize) != 0) {
     return make_system_error("cannot handle signal {}", kFenceSignal);
   }
@@ -105,6 +106,7 @@ Result<> install_handler() {
 }
 
 Result<std::unique_ptr<LeaseFence>> LeaseFence::open(const FileDescriptor& lease_file) {
+  FLOE_RETURN_IF_ERROR(ipc::calibrate_lease_clock());
   void* const address = reinterpret_cast<void*>(kLeaseAddress);
   if (::mmap(address, kPageSize, PROT_READ, MAP_SHARED | MAP_FIXED, lease_file.get(), 0) != address) {
     return make_system_error("cannot map the node's lease");
@@ -137,24 +139,44 @@ Duration LeaseFence::update() {
       timer->set(expiry, kRepeatPeriod);
     }
   }
-  for (const auto& [thread_id, timer] : timers_) {
-    if (signal_futex_waiter(thread_id, kFenceSignal)) {
-      futex_poll_end_ = now + kFutexPollDuration;
-    }
+  if (wake_futex_waiters()) {
+    futex_poll_end_ = now + kFutexPollDuration;
   }
   return now < futex_poll_end_ ? kFutexPollPeriod : std::clamp((expiry - now) / 3, kMinUpdatePeriod, kMaxUpdatePeriod);
 }
 
+void LeaseFence::end_futex_waits() {
+  static_cast<void>(add_new_threads());
+  const Duration deadline = ipc::read_lease_clock() + kFutexPollDuration;  // A debugger may have stopped a waiter.
+  while (wake_futex_waiters() && ipc::read_lease_clock() < deadline) {
+    std::this_thread::sleep_for(kFutexPollPeriod);
+  }
+}
+
+bool LeaseFence::wake_futex_waiters() {
+  const bool can_find_waits = can_find_inline_futex_waits();
+  // Later waits are then trapped, but any thread may be in one already.
+  const bool must_wake_all =
+      std::exchange(could_find_futex_waits_, can_find_waits) && !can_find_waits && trap_futex_calls_if_needed();
+  if (must_wake_all) {
+    static_cast<void>(add_new_threads());
+  }
+  bool has_waiters = false;
+  for (const auto& [thread_id, timer] : timers_) {
+    if (must_wake_all || (can_find_waits && is_in_inline_futex_wait(thread_id))) {
+      send_wakeup_signal(thread_id);
+      has_waiters = true;
+    }
+  }
+  return has_waiters;
+}
+
 Result<> LeaseFence::add_new_threads() {
-  std::error_code error;
+  const auto threads = list_own_threads();
+  FLOE_RETURN_IF_ERROR(threads);
   std::map<pid_t, std::unique_ptr<ipc::SignalTimer>> timers;
   Result<> result = Ok{};
-  for (std::filesystem::directory_iterator entry("/proc/self/task", error), end; !error && entry != end;
-       entry.increment(error)) {
-    pid_t thread_id = 0;
-    if (!absl::SimpleAtoi(entry->path().filename().string(), &thread_id)) {
-      continue;
-    }
+  for (const auto& [thread_id, directory] : *threads) {
     if (auto existing = timers_.extract(thread_id)) {
       timers.insert(std::move(existing));
     } else if (auto timer = ipc::SignalTimer::create(kFenceSignal, thread_id)) {
@@ -163,10 +185,6 @@ Result<> LeaseFence::add_new_threads() {
     } else if (thread_id == ::gettid()) {
       result = timer.error();
     }
-  }
-  if (error) {
-    timers_.merge(timers);
-    return make_error(ErrorCode::kSystem, "cannot list /proc/self/task: {}", error.message());
   }
   timers_ = std::move(timers);
   return result;

@@ -10,6 +10,9 @@
 
 namespace floe {
 
+/// glibc's SIGSETXID, with which `setuid` reaches every thread.
+inline constexpr int kFenceSignal = 33;
+
 /// Drops this process's page table entries for `run`, locked ones included. Async-signal-safe. Kills the process if the
 /// kernel refuses, as under a seccomp filter that the program added, because it could otherwise read stale pages.
 void drop_entries(PageRun run);
@@ -31,14 +34,19 @@ class LeaseFence {
 
   /// Fences new threads and follows renewals. Returns how soon to call it again. For one thread at a time.
   Duration update();
+  /// Returns once no thread waits for a futex in the space, to which access has been revoked.
+  void end_futex_waits();
 
  private:
+  /// Returns whether there were any.
+  bool wake_futex_waiters();
   Result<> add_new_threads();
 
   std::map<pid_t, std::unique_ptr<ipc::SignalTimer>> timers_;
   std::vector<std::unique_ptr<ipc::SignalTimer>> spare_timers_;
   Duration futex_poll_end_{};  ///< `update` also wakes futex waiters (futex_waiters.h), often until this time.
   Duration armed_expiry_{};
+  bool could_find_futex_waits_ = false;  ///< The last result of `can_find_inline_futex_waits`.
 };
 
 }  // namespace floe

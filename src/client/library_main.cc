@@ -1,4 +1,5 @@
 // The initialization of libfloe.so. Programs that link floe_client statically, such as `floe`, do not have it.
+#include "client/inline_call_trap.h"
 #include "client/system_calls.h"
 
 namespace floe {
@@ -6,7 +7,10 @@ namespace {
 
 /// Most programs have one thread at this point, so none is midway through the instructions that are overwritten.
 /// floe_connect reports a failure.
-[[gnu::constructor]] void initialize_library() { static_cast<void>(prepare_interception()); }
+[[gnu::constructor]] void initialize_library() {
+  static_cast<void>(prepare_interception());
+  prepare_futex_trap();
+}
 
 }  // namespace
 }  // namespace floe

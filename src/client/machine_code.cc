@@ -4,6 +4,7 @@
 #include <gnu/lib-names.h>
 #include <pthread.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -20,6 +21,9 @@ extern "C" {
 
 namespace floe {
 namespace {
+
+/// The kernel's ERESTARTNOINTR, which no system call returns.
+constexpr long kRepeatResult = -513;
 
 /// An absolute jump, which is too long to overwrite a running function with.
 struct Trampoline {
@@ -95,6 +99,9 @@ std::array<long, 6> get_arguments(const mcontext_t& context) {
   return {values[REG_RDI], values[REG_RSI], values[REG_RDX], values[REG_R10], values[REG_R8], values[REG_R9]};
 }
 
+/// Returns the call that has just returned. Its result has replaced its number, which is assumed to be SYS_futex.
+SystemCall get_returned_futex_call(const mcontext_t& context) { return {SYS_futex, get_arguments(context)}; }
+
 void set_result(mcontext_t& context, long result) { context.gregs[REG_RAX] = result; }
 long get_result(const mcontext_t& context) { return context.gregs[REG_RAX]; }
 long get_call_number(const mcontext_t& context) { return context.gregs[REG_RAX]; }
@@ -147,6 +154,14 @@ std::array<long, 6> get_arguments(const mcontext_t& context) {
   return arguments;
 }
 
+/// Returns the call that has just returned. Its result has replaced its first argument, which is assumed to be in the
+/// space.
+SystemCall get_returned_futex_call(const mcontext_t& context) {
+  SystemCall call{static_cast<long>(context.regs[8]), get_arguments(context)};
+  call.arguments[0] = kSpaceAddress;
+  return call;
+}
+
 void set_result(mcontext_t& context, long result) { context.regs[0] = result; }
 long get_result(const mcontext_t& context) { return static_cast<long>(context.regs[0]); }
 long get_call_number(const mcontext_t& context) { return static_cast<long>(context.regs[8]); }
@@ -190,16 +205,30 @@ Result<> write_code(uintptr_t address, Code code) {
   return Ok{};
 }
 
+long execute_until_complete(const SystemCall& call) {
+  long result = kRepeatResult;
+  while (result == kRepeatResult) {
+    result = execute_system_call(call.number, call.arguments.data());
+  }
+  return result;
+}
+
+/// Reads no byte after the first that differs.
+bool is_system_call_instruction(uintptr_t address) {
+  const auto* code = reinterpret_cast<const char*>(address);
+  return std::ranges::all_of(kSystemCallInstruction, [&](char byte) { return byte == *code++; });
+}
+
 }  // namespace
 
 // Not inlined: cancellation can unwind from any instruction here, which needs a frame without destructors.
 [[gnu::noinline]] long enter_kernel(const SystemCall& call) {
   if (!call.is_cancellation_point) {
-    return execute_system_call(call.number, call.arguments.data());
+    return execute_until_complete(call);
   }
   int previous_type = 0;
   ::pthread_setcanceltype(PTHREAD_CANCEL_ASYNCHRONOUS, &previous_type);
-  const long result = execute_system_call(call.number, call.arguments.data());
+  const long result = execute_until_complete(call);
   ::pthread_setcanceltype(previous_type, nullptr);
   return result;
 }
@@ -225,15 +254,26 @@ void complete_trapped_call(long number, ucontext_t& context, long (*run_call)(co
   set_result(context.uc_mcontext, run_call({number, get_arguments(context.uc_mcontext)}));
 }
 
-void complete_interrupted_call(uintptr_t return_address, ucontext_t& context,
-                               bool (*is_expected_call)(const SystemCall&)) {
+bool complete_interrupted_futex_call(ucontext_t& context, bool (*is_expected_call)(const SystemCall&)) {
   mcontext_t& registers = context.uc_mcontext;
   const uintptr_t address = get_instruction_pointer(registers);
-  const bool is_restarting = address + kSystemCallInstruction.size() == return_address &&
-                             is_expected_call({get_call_number(registers), get_arguments(registers)});
-  if (is_restarting || (address == return_address && get_result(registers) == -EINTR)) {
-    set_instruction_pointer(registers, return_address);
-    set_result(registers, 0);
+  const bool has_returned = get_result(registers) == -EINTR;
+  const SystemCall call = has_returned ? get_returned_futex_call(registers)
+                                       : SystemCall{get_call_number(registers), get_arguments(registers)};
+  const uintptr_t return_address = address + (has_returned ? 0 : kSystemCallInstruction.size());
+  if (call.number != SYS_futex || !is_expected_call(call) || return_address == get_kernel_entry_address() ||
+      !is_system_call_instruction(return_address - kSystemCallInstruction.size())) {
+    return false;
+  }
+  set_instruction_pointer(registers, return_address);
+  set_result(registers, 0);
+  return true;
+}
+
+void repeat_interrupted_call(ucontext_t& context) {
+  mcontext_t& registers = context.uc_mcontext;
+  if (get_instruction_pointer(registers) == get_kernel_entry_address() && get_result(registers) == -EINTR) {
+    set_result(registers, kRepeatResult);
   }
 }
 

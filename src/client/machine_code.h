@@ -43,10 +43,12 @@ bool has_inline_call(std::string_view code, uint16_t number);
 /// Decodes the call that raised SIGSYS, and makes `run_call` supply its result.
 void complete_trapped_call(long number, ucontext_t& context, long (*run_call)(const SystemCall&));
 
-/// Makes the call that returns to `return_address` succeed with 0, if the signal of `context` made it fail with EINTR,
-/// or if it is about to restart and `is_expected_call` accepts it.
-void complete_interrupted_call(uintptr_t return_address, ucontext_t& context,
-                               bool (*is_expected_call)(const SystemCall&));
+/// If the signal of `context` has interrupted a futex call whose arguments `is_expected_call` accepts, makes that call
+/// succeed with 0, and returns true.
+bool complete_interrupted_futex_call(ucontext_t& context, bool (*is_expected_call)(const SystemCall&));
+
+/// If the signal of `context` has made a call of `enter_kernel` fail with EINTR, makes `enter_kernel` repeat it.
+void repeat_interrupted_call(ucontext_t& context);
 
 /// Overwrites the start of the C library's function `name` with a jump to `replacement`, until the process exits or
 /// calls exec. Unlike symbol interposition, this also covers the library's internal calls, such as those of `fread`,

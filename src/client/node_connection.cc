@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "client/cancellation_blocker.h"
 #include "ipc/unix_socket.h"
 
 namespace floe {
@@ -41,12 +42,21 @@ Result<std::unique_ptr<NodeConnection>> NodeConnection::open(const std::string& 
   return std::make_unique<NodeConnection>(*std::move(socket), socket_path);
 }
 
+Result<> NodeConnection::check_not_inherited() const {
+  if (!socket_ || process_id_ != ::getpid()) {
+    return Error{
+        ErrorCode::kDisconnected,
+        "the client or snapshot belongs to the parent process: call floe_connect or floe_open_snapshot after fork"};
+  }
+  return Ok{};
+}
+
 void NodeConnection::shut_down() { ::shutdown(socket_.get(), SHUT_RDWR); }
 
 Result<Packet> NodeConnection::call_packet(Packet request, Duration timeout, ipc::Descriptors descriptors) {
-  if (!socket_) {
-    return Error{ErrorCode::kDisconnected, "the client belongs to the parent process: call floe_connect after fork"};
-  }
+  ::pthread_testcancel();
+  const CancellationBlocker cancellation_blocker;
+  FLOE_RETURN_IF_ERROR(check_not_inherited());
   FLOE_RETURN_IF_ERROR(ipc::check_frame_size(ipc::get_frame_size(request)));
   const Deadline deadline = timeout < kForever ? Deadline(std::chrono::steady_clock::now() + timeout) : std::nullopt;
 

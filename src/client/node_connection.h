@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unistd.h>
+
 #include <condition_variable>
 #include <map>
 #include <memory>
@@ -27,13 +29,17 @@ class NodeConnection {
   NodeConnection(FileDescriptor socket, std::string socket_path)
       : socket_(std::move(socket)), socket_path_(std::move(socket_path)) {}
 
-  /// Fails with the node's error, with kTimeout, or with kDisconnected if the node is gone.
+  /// Fails with the node's error, with kTimeout, or with kDisconnected if the node is gone. Only its start is a
+  /// cancellation point: a request whose thread had ended could still take effect.
   template <typename Reply = Ok, typename Request>
   Result<Reply> call(const Request& request, Duration timeout = kForever, ipc::Descriptors descriptors = {}) {
     const Result<Packet> reply = call_packet(wire::encode(request), timeout, std::move(descriptors));
     FLOE_RETURN_IF_ERROR(reply);
     return wire::decode<Reply>(*reply);
   }
+
+  /// Fails with kDisconnected in the child of a fork, where the socket is the parent's and any lock may be held.
+  Result<> check_not_inherited() const;
 
   /// Ends every call, in progress or later, with kDisconnected.
   void shut_down();
@@ -51,7 +57,7 @@ class NodeConnection {
   void set_disconnect_handler(Callback handler) { disconnect_handler_ = std::move(handler); }
   /// Returns the file descriptors that arrived with replies.
   ipc::Descriptors take_descriptors() { return reader_.take_descriptors(); }
-  /// In the child of a fork: closes the child's descriptor and fails its calls. Async-signal-safe.
+  /// In the child of a fork: closes the child's descriptor. Async-signal-safe.
   void close_after_fork() { socket_.reset(); }
 
  private:
@@ -78,6 +84,7 @@ class NodeConnection {
 
   FileDescriptor socket_;
   std::string socket_path_;
+  pid_t process_id_ = ::getpid();
   Generation generation_ = kAnyGeneration;
   Callback disconnect_handler_;
   std::timed_mutex send_mutex_;

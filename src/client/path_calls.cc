@@ -24,9 +24,11 @@ struct PathSignature {
 constexpr auto kPathSignatures = std::to_array<PathSignature>({
     {.number = SYS_openat},
     {.number = SYS_faccessat},
+    {.number = SYS_faccessat2},
     {.number = SYS_mkdirat},
     {.number = SYS_unlinkat},
     {.number = SYS_renameat, .second_path_index = 3},
+    {.number = SYS_renameat2, .second_path_index = 3},
     {.number = SYS_newfstatat, .result_index = 2, .result_size = sizeof(struct stat)},
     {.number = SYS_statx, .result_index = 4, .result_size = sizeof(struct statx)},
 });

@@ -13,17 +13,9 @@ Result<> open_region(floe_client* client, const char* name, size_t size, const f
   FLOE_RETURN_IF_ERROR(check_not_null(client, "client"));
   FLOE_RETURN_IF_ERROR(check_not_null(name, "name"));
   FLOE_RETURN_IF_ERROR(check_not_null(region, "region"));
-  FLOE_RETURN_IF_ERROR(check_not_null(layout, "layout"));
-  FLOE_RETURN_IF_ERROR(check_not_null(layout->element_type, "layout->element_type"));
-  if (layout->rank > 0) {
-    FLOE_RETURN_IF_ERROR(check_not_null(layout->shape, "layout->shape"));
-  }
+  wire::OpenRegionRequestT request{.name = name, .size = size};
+  FLOE_RETURN_IF_ERROR(set_layout(request, layout));
   FLOE_RETURN_IF_ERROR(trap_inline_calls());
-  const wire::OpenRegionRequestT request{.name = name,
-                                         .size = size,
-                                         .element_type = layout->element_type,
-                                         .shape = std::vector<uint64_t>(layout->shape, layout->shape + layout->rank),
-                                         .is_column_major = layout->is_column_major != 0};
   const auto reply = retry_while_unavailable([&] { return client->connection->call<wire::RegionT>(request); });
   FLOE_RETURN_IF_ERROR(reply);
   client->mapping->apply_discard_notices();  // An access before the region existed may have left poison in it.

@@ -3,9 +3,11 @@
 #include <cstdlib>
 
 #include "base/pages.h"
+#include "client/cancellation_blocker.h"
 #include "client/client.h"
 #include "client/retry.h"
 #include "wire/admin.fbs.h"
+#include "wire/client.fbs.h"
 #include "wire/transfer_limit.h"
 
 struct floe_snapshot {  // NOLINT(readability-identifier-naming): the C API fixes the name.
@@ -77,6 +79,13 @@ Result<> read_snapshot(floe_snapshot* snapshot, size_t offset, std::byte* destin
   return Ok{};
 }
 
+Result<> check_snapshot_layout(floe_snapshot* snapshot, size_t size, const floe_array_layout* layout) {
+  FLOE_RETURN_IF_ERROR(check_not_null(snapshot, "snapshot"));
+  wire::CheckExportLayoutRequestT request{.size = size};
+  FLOE_RETURN_IF_ERROR(set_layout(request, layout));
+  return snapshot->connection->call(request);
+}
+
 }  // namespace
 }  // namespace floe
 
@@ -84,12 +93,27 @@ floe_status floe_open_snapshot(const char* socket_path, const char* name, uint64
   return floe::run_api_call([&] { return floe::open_snapshot(socket_path, name, cut_id, snapshot); });
 }
 
-void floe_close_snapshot(floe_snapshot* snapshot) { delete snapshot; }
+void floe_close_snapshot(floe_snapshot* snapshot) {
+  if (snapshot == nullptr) {
+    return;
+  }
+  const floe::CancellationBlocker cancellation_blocker;
+  if (snapshot->connection->check_not_inherited()) {
+    snapshot->connection->shut_down();  // A forked child's copy of the socket must not keep the image.
+    delete snapshot;
+  } else {
+    snapshot->connection->close_after_fork();  // The destructor would wait for the calls of the parent's threads.
+  }
+}
 
 size_t floe_get_snapshot_size(const floe_snapshot* snapshot) { return snapshot != nullptr ? snapshot->size : 0; }
 
 uint64_t floe_get_snapshot_cut(const floe_snapshot* snapshot) {
   return snapshot != nullptr ? snapshot->cut_id : FLOE_NOW;
+}
+
+floe_status floe_check_snapshot_layout(floe_snapshot* snapshot, size_t size, const floe_array_layout* layout) {
+  return floe::run_api_call([&] { return floe::check_snapshot_layout(snapshot, size, layout); });
 }
 
 floe_status floe_read_snapshot(floe_snapshot* snapshot, size_t offset, void* destination, size_t size) {

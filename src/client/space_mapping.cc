@@ -74,6 +74,7 @@ void SpaceMapping::apply_discard_notices() {
 }
 
 Result<> SpaceMapping::unmap_pages(PageRun run) {
+  FLOE_RETURN_IF_ERROR(connection_.check_not_inherited());
   const std::scoped_lock lock(unmap_mutex_);
   FLOE_RETURN_IF_ERROR(connection_.call(wire::BeginUnmapRequestT{.first_page = run.first, .page_count = run.count}));
   drop_entries(run);
@@ -105,6 +106,8 @@ Result<> SpaceMapping::map_space(const FileDescriptor& frames) {
   if (!exclude_from_forks_and_dumps()) {
     return make_system_error("cannot exclude the space from forks and core dumps");
   }
+  // khugepaged could otherwise merge frames, and the node's hole punch would then zero those that it means to move.
+  ::madvise(get_page_address(0), kSpaceSize, MADV_NOHUGEPAGE);  // Fails on a kernel without huge pages.
   // The space becomes accessible only once it is registered, so no thread reaches a frame without the node.
   uffdio_register registration{
       .range = ipc::get_address_range(ipc::kAllPages),
@@ -154,6 +157,7 @@ void SpaceMapping::run_watchdog() {
     apply_discard_notices();
   }
   revoke_access();
+  fence_->end_futex_waits();
   fence_.reset();
 }
 

@@ -36,4 +36,11 @@ Result<> check_not_null(const void* pointer, const char* parameter_name) {
 
 }  // namespace floe
 
+floe_status floe_report_invalid_argument(const char* message) {
+  return floe::run_api_call([&]() -> floe::Result<> {
+    FLOE_RETURN_IF_ERROR(floe::check_not_null(message, "message"));
+    return floe::Error{floe::ErrorCode::kInvalidArgument, message};
+  });
+}
+
 const char* floe_get_last_error() { return floe::last_error_message.c_str(); }

@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "client/bounce_buffer.h"
+#include "client/socket_calls.h"
 #include "client/space_pointers.h"
 
 namespace floe {
@@ -101,9 +102,7 @@ long run_with_buffer(SystemCall call, const IoSignature& signature, iovec buffer
   arguments[0] = reinterpret_cast<long>(&message);
   const long result = enter_kernel(call);
   if (signature.is_input && result >= 0) {
-    original.msg_namelen = message.msg_namelen;
-    original.msg_controllen = message.msg_controllen;
-    original.msg_flags = message.msg_flags;
+    copy_received_fields(message, original);
   }
   return result;
 }
@@ -157,7 +156,8 @@ long transfer_segments(SystemCall call, const IoSignature& signature, std::span<
 long transfer_messages(const SystemCall& call, bool is_input) {
   const std::span messages(call.get_pointer<mmsghdr>(1), std::min<unsigned>(call.arguments[2], IOV_MAX));
   if (std::ranges::none_of(messages, [](const mmsghdr& message) {
-        return has_segment_in_space(make_segments(message.msg_hdr.msg_iov, message.msg_hdr.msg_iovlen));
+        return has_metadata_in_space(message.msg_hdr) || is_in_space(message.msg_hdr.msg_iov) ||
+               has_segment_in_space(make_segments(message.msg_hdr.msg_iov, message.msg_hdr.msg_iovlen));
       })) {
     return enter_kernel(call);
   }
@@ -185,9 +185,7 @@ long transfer_messages(const SystemCall& call, bool is_input) {
   return message_count;
 }
 
-}  // namespace
-
-long run_synchronous_call(const SystemCall& call) {
+long transfer_data(const SystemCall& call) {
   const auto* const signature = std::ranges::find(kIoSignatures, call.number, &IoSignature::number);
   if (signature == kIoSignatures.end() || call.arguments[signature->pointer_index] == 0) {
     return enter_kernel(call);
@@ -211,5 +209,9 @@ long run_synchronous_call(const SystemCall& call) {
   }
   return transfer_messages(call, signature->is_input);
 }
+
+}  // namespace
+
+long run_synchronous_call(const SystemCall& call) { return run_with_private_metadata(call, transfer_data); }
 
 }  // namespace floe

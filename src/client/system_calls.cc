@@ -1,11 +1,11 @@
 #include "client/system_calls.h"
 
 #include <fcntl.h>
-#include <linux/futex.h>
 #include <sys/mman.h>
 
 #include <atomic>
 #include <cerrno>
+#include <cstring>
 
 #include "client/asynchronous_io.h"
 #include "client/futex_waiters.h"
@@ -24,22 +24,13 @@ constexpr long kMaxErrorNumber = 4095;
 std::atomic<bool> is_intercepting = false;
 std::atomic<bool> can_kernel_fault = false;
 
-/// The node can take the word's page away between the caller's load and the kernel's. After EAGAIN the caller loads it
-/// again. The waiters that a failed wake misses are woken by their watchdogs.
-long run_futex_call(const SystemCall& call) {
-  const long result = enter_kernel(call);
-  if (result != -EFAULT || !is_in_space(call.get_pointer<void>(0))) {
-    return result;
-  }
-  if (is_futex_wait(call.arguments[1])) {
-    return -EAGAIN;
-  }
-  return (static_cast<int>(call.arguments[1]) & FUTEX_CMD_MASK) == FUTEX_WAKE ? 0 : result;
-}
-
 long dispatch_call(const SystemCall& call) {
   if (is_forbidden_memory_call(call)) {
     return -EINVAL;
+  }
+  if (call.number == SYS_madvise && static_cast<int>(call.arguments[2]) == MADV_HUGEPAGE &&
+      is_in_space(call.get_pointer<void>(0))) {
+    return 0;  // The space keeps MADV_NOHUGEPAGE.
   }
   if (const std::optional<long> result = run_path_call(call)) {
     return *result;
@@ -105,6 +96,26 @@ long forward_fstat(int descriptor, long status) {
       {SYS_newfstatat, {std::max(descriptor, -1), reinterpret_cast<long>(""), status, AT_EMPTY_PATH}});
 }
 
+// Programs built with glibc before 2.33 call these three. On 64-bit machines every `version` has the same struct stat.
+template <long Flags>
+long forward_versioned_stat(int /*version*/, long path, long status) {
+  return forward_stat<Flags>(path, status);
+}
+
+long forward_versioned_fstat(int /*version*/, int descriptor, long status) { return forward_fstat(descriptor, status); }
+
+long forward_versioned_fstatat(int /*version*/, long directory, long path, long status, long flags) {
+  return run_library_call({SYS_newfstatat, {directory, path, status, flags}});
+}
+
+long forward_creat(long path, long mode) {
+  return forward_in_working_directory<SYS_openat, true>(path, O_CREAT | O_WRONLY | O_TRUNC, mode);
+}
+
+long forward_faccessat(long directory, long path, long mode, int flags) {
+  return run_library_call({flags == 0 ? SYS_faccessat : SYS_faccessat2, {directory, path, mode, flags}});
+}
+
 template <long Flags>
 long forward_unlink(long path) {
   return run_library_call({SYS_unlinkat, {AT_FDCWD, path, Flags}});
@@ -160,6 +171,8 @@ Result<> redirect_io_functions() {
       {"sendmsg", &forward_call<SYS_sendmsg>},
       {"recvmmsg", &forward_call<SYS_recvmmsg>},
       {"sendmmsg", &forward_call<SYS_sendmmsg>},
+      {"accept", &forward_call<SYS_accept>},
+      {"accept4", &forward_call<SYS_accept4>},
       {"getrandom", &forward_call<SYS_getrandom>},
       {"vmsplice", &forward_call<SYS_vmsplice>},
       {"process_vm_readv", &forward_call<SYS_process_vm_readv, false>},
@@ -177,6 +190,16 @@ Result<> redirect_io_functions() {
       {"unlink", &forward_unlink<0>},
       {"rmdir", &forward_unlink<AT_REMOVEDIR>},
       {"rename", &forward_rename},
+      {"creat", &forward_creat},
+      {"faccessat", &forward_faccessat},
+      {"mkdirat", &forward_call<SYS_mkdirat, false>},
+      {"unlinkat", &forward_call<SYS_unlinkat, false>},
+      {"renameat", &forward_call<SYS_renameat, false>},
+      {"renameat2", &forward_call<SYS_renameat2, false>},
+      {"__xstat", &forward_versioned_stat<0>},
+      {"__lxstat", &forward_versioned_stat<AT_SYMLINK_NOFOLLOW>},
+      {"__fxstat", &forward_versioned_fstat},
+      {"__fxstatat", &forward_versioned_fstatat},
       {"madvise", &forward_call<SYS_madvise, false>},
       {"posix_madvise", &forward_posix_madvise},
       {"process_madvise", &forward_call<SYS_process_madvise, false>},
@@ -187,7 +210,11 @@ Result<> redirect_io_functions() {
       {"syscall", &forward_numbered_call},
   };
   for (const Redirection& redirection : redirections) {
-    FLOE_RETURN_IF_ERROR(redirect_function(redirection.name, redirection.replacement));
+    // Some releases of glibc hide the versioned functions from dlsym.
+    if (Result<> result = redirect_function(redirection.name, redirection.replacement);
+        !result && std::strstr(redirection.name, "xstat") == nullptr) {
+      return result;
+    }
   }
   return Ok{};
 }

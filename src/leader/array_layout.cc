@@ -23,10 +23,20 @@ std::vector<uint64_t> list_slice_sizes(std::vector<uint64_t> shape, bool is_colu
 }
 
 bool is_shape_compatible(const wire::RegionT& region, const wire::OpenRegionRequestT& request) {
-  const std::vector<uint64_t> recorded = list_slice_sizes(region.shape, region.is_column_major);
-  const std::vector<uint64_t> requested = list_slice_sizes(request.shape, request.is_column_major);
+  std::vector<uint64_t> recorded = list_slice_sizes(region.shape, region.is_column_major);
+  std::vector<uint64_t> requested = list_slice_sizes(request.shape, request.is_column_major);
   if (recorded.size() > 1 && region.shape == request.shape) {
     return region.is_column_major == request.is_column_major;
+  }
+  if (request.size < region.size && !requested.empty()) {
+    const bool is_symmetric = std::equal(region.shape.begin(), region.shape.end(), region.shape.rbegin());
+    if (is_symmetric && recorded.size() > 1 && requested.size() == recorded.size() &&
+        region.is_column_major != request.is_column_major) {
+      return false;
+    }
+    // A part may have any number of its largest slices.
+    std::erase_if(recorded, [&](uint64_t size) { return size >= requested.back(); });
+    requested.pop_back();
   }
   return std::ranges::includes(recorded, requested) || std::ranges::includes(requested, recorded);
 }

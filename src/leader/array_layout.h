@@ -8,7 +8,8 @@ namespace floe {
 /// Fails if the element type or the shape of `request` is too large for the cluster's record.
 Result<> validate_layout(const wire::OpenRegionRequestT& request);
 
-/// Fails if `request` would misread the array as which `region` was created. Its size is 0 or that of `region`.
+/// Fails if `request` would misread the array as which `region` was created. A size of 0 checks only the element
+/// type, and one below that of `region` describes a part of it.
 /// A view is accepted: bytes, the transpose in the other order, or a shape that only merges or only splits dimensions.
 Result<> check_layout_matches(const wire::RegionT& region, const wire::OpenRegionRequestT& request);
 

@@ -1,6 +1,7 @@
 #include "node/region_service.h"
 
 #include "control/cut_format.h"
+#include "leader/array_layout.h"
 #include "leader/region_registry.h"
 #include "wire/transfer_limit.h"
 
@@ -38,6 +39,16 @@ RegionService::RegionService(wire::Router& router, wire::ClientDispatcher& clien
       [this](ClientId client, auto request) { return open_export(client, std::move(request)); });
   handlers_.serve<wire::ReadExportRequestT>(
       [this](ClientId client, auto request) { return read_export(client, request); });
+  handlers_.serve<wire::CheckExportLayoutRequestT>([this](ClientId client, auto request) -> Future<> {
+    const auto opened = exports_.find(client);
+    if (opened == exports_.end()) {
+      return make_error(ErrorCode::kInvalidArgument, "the connection has no open export");
+    }
+    return check_layout_matches(opened->second->region, {.size = request.size,
+                                                         .element_type = request.element_type,
+                                                         .shape = request.shape,
+                                                         .is_column_major = request.is_column_major});
+  });
 }
 
 void RegionService::handle_client_closed(ClientId client) {

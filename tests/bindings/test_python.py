@@ -4,23 +4,13 @@ import textwrap
 
 import pytest
 
-PREAMBLE = "import gc, os, subprocess, sys, threading, time\nimport numpy as np, pytest\nimport floe\n"
-
-
-@pytest.fixture
-def run_script(installation, shared_cluster):
-    def run(script, cluster=shared_cluster):
-        definitions = f"def run_floe(*words): subprocess.run(['floe', '--cluster={cluster.directory}', *words])\n"
-        source = PREAMBLE + definitions + textwrap.dedent(script)
-        return installation.run(installation.python, "-c", source, socket=cluster.get_socket(0)).stdout
-
-    return run
+from harness.installation import PYTHON_PREAMBLE
 
 
 @pytest.fixture
 def run_job(installation, shared_cluster):
     def run(name, step_source, exit_code=0):
-        source = PREAMBLE + textwrap.dedent(step_source) + "\nassert floe.connect().run_task(step)"
+        source = PYTHON_PREAMBLE + textwrap.dedent(step_source) + "\nassert floe.connect().run_task(step)"
         arguments = ("--name", name, "--tasks=3", "--", installation.python, "-c", source)
         return installation.run_job(shared_cluster.directory, *arguments, exit_code=exit_code)
 

@@ -1,6 +1,7 @@
 """System calls with region pointers give the right result or are refused, with and without kernel-mode faults."""
 
 import ctypes
+import os
 import platform
 import random
 import shutil
@@ -10,25 +11,11 @@ from pathlib import Path
 
 import pytest
 
+from harness.file_server import run_file_server
+
 DIRECTORY = Path(__file__).parent / "system_calls"
 CONTENTS = random.Random(1).randbytes((4 << 20) + 4096)
-# The user id stays that of the cluster.
-DROP_PRIVILEGES = (
-    "unshare", "--mount", "sh", "-ec",
-    '[ ! -e /dev/userfaultfd ] || mount --bind /dev/null /dev/userfaultfd\n'
-    'exec setpriv --bounding-set=-all --inh-caps=-all "$@"', "sh",
-)
 KERNEL_FAULTS_PERMITTED = "kernel-mode faults are permitted"
-
-
-@pytest.fixture(params=["privileged", "unprivileged"])
-def launcher(request):
-    """The prefix of a client's command."""
-    capabilities = int(Path("/proc/self/status").read_text().split("CapEff:")[1].split()[0], 16)
-    has_admin_capability = capabilities >> 21 & 1
-    if request.param == "privileged" and not has_admin_capability:
-        pytest.skip("needs CAP_SYS_ADMIN")
-    return DROP_PRIVILEGES if request.param == "unprivileged" and has_admin_capability else ()
 
 
 @pytest.fixture(scope="module")
@@ -135,6 +122,20 @@ while True:
 def test_asynchronous_read_that_pins_frames_is_refused(run_on_regions, asynchronous_io, case):
     output, contents = run_on_regions(asynchronous_io, f"read_{case}")
     assert output == "refused\n" and not any(contents)
+
+
+@pytest.mark.parametrize("case", ["ring", "aio"])
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs kernel-mode faults")
+def test_asynchronous_read_from_fuse_is_refused(installation, shared_cluster, asynchronous_io, tmp_path, case):
+    with run_file_server(tmp_path, has_user_namespace=False) as server:
+        variable = f"SOURCE_PATH=/proc/{server.process_id}/root{server.mount_point}/input"
+        command = [asynchronous_io, f"read_{case}_buffered", uuid.uuid4().hex, uuid.uuid4().hex]
+        assert installation.run("env", variable, *command, socket=shared_cluster.get_socket(0)).stdout == "refused\n"
+
+
+@pytest.mark.parametrize("case", ["datagram_addresses", "messages", "accepted_address", "directory_relative_paths"])
+def test_arguments_other_than_data_may_lie_in_a_region(run_on_regions, installation, case):
+    run_on_regions(installation.compile_program(DIRECTORY / "call_arguments.c", "-D_GNU_SOURCE"), f"check_{case}")
 
 
 @pytest.mark.parametrize("case", ["ring", "aio"])

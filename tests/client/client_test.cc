@@ -11,6 +11,7 @@
 
 #include "fake_node.h"
 #include "floe/floe.h"
+#include "ioctl_gate.h"
 #include "ipc/frame.h"
 #include "ipc/unix_socket.h"
 #include "ipc/userfault.h"
@@ -28,6 +29,12 @@ thread_local sigjmp_buf sigbus_target;
 uint64_t* get_page(PageIndex page) { return reinterpret_cast<uint64_t*>(kSpaceAddress + page * kPageSize); }
 uint64_t load_word(PageIndex page) { return std::atomic_ref(*get_page(page)).load(); }
 void store_word(PageIndex page, uint64_t value) { std::atomic_ref(*get_page(page)).store(value); }
+
+uint64_t read_frame_word(State& state, PageIndex page) {
+  uint64_t value = 0;
+  state.mapping->read_frames(page * kPageSize, std::as_writable_bytes(std::span(&value, 1)));
+  return value;
+}
 
 bool raises_sigbus(PageIndex page, Access access) {
   std::signal(SIGBUS, [](int) { siglongjmp(sigbus_target, 1); });
@@ -176,6 +183,54 @@ TEST_F(ClientTest, WriteProtectStopsRunningStoppedAndExitingChild) {
   EXPECT_EQ(load_word(0), value);
 }
 
+TEST_F(ClientTest, BlockedWriteProtectionLosesNoStoreAndAllowsNoLaterOne) {
+  std::atomic<uint64_t> stored_count = 0;
+  std::jthread writer([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      ++std::atomic_ref(*get_page(0));
+      ++stored_count;
+    }
+  });
+  const auto protect_and_read = [](State& state) {
+    state.ignores_faults = true;
+    state.mapping->write_protect({0, 1});
+    return read_frame_word(state, 0);
+  };
+  for (int round = 0; round < 20; ++round) {
+    wait_until([&, start_count = stored_count.load()](State&) { return stored_count > start_count + 1; });
+    const IoctlGate gate(UFFDIO_WRITEPROTECT);
+    const uint64_t value = node->run(protect_and_read);
+    std::this_thread::sleep_for(2ms);
+    EXPECT_EQ(node->run(protect_and_read), value);
+    node->run([](State& state) {
+      state.ignores_faults = false;
+      state.mapping->map(state.faults.back().client, {0, 1}, Access::kWrite);
+    });
+  }
+  writer = {};
+  EXPECT_EQ(load_word(0), stored_count);
+}
+
+TEST_F(ClientTest, BlockedMappingGrantsNoAccessThatWasWithdrawnMeanwhile) {
+  const std::vector<uint64_t> words(3 * kPageSize / sizeof(uint64_t), 7);
+  EXPECT_EQ(load_word(9), 0);
+  {
+    const IoctlGate gate(UFFDIO_CONTINUE);
+    wait_until([](State& state) {
+      state.allocate_missing_frames({0, 3});
+      state.mapping->map(state.faults.back().client, {1, 1}, Access::kWrite);
+      state.mapping->write_protect({1, 1});
+      return IoctlGate::has_waiter();
+    });
+    ASSERT_EQ(floe_write(client, get_page(0) + 1, words.data(), 2 * kPageSize, -1), FLOE_OK);
+    EXPECT_EQ(node->run([](State& state) { return read_frame_word(state, 1); }), 7);
+  }
+  EXPECT_THAT((std::array{load_word(0), load_word(1), load_word(2)}), testing::ElementsAre(0, 7, 7));
+  const size_t fault_count = get_fault_count();
+  store_word(1, 8);
+  EXPECT_GT(get_fault_count(), fault_count);
+}
+
 enum class Readers : uint8_t { kOld, kBlockingAllSignals, kNew };
 
 class FenceTest : public ClientTest, public testing::WithParamInterface<Readers> {};
@@ -271,6 +326,23 @@ TEST_F(ClientTest, LargeWriteIsVisibleAtOnceInUnmappedAndMappedPages) {
     const std::vector<uint64_t> words(kPageCount * kPageSize / sizeof(uint64_t), value);
     ASSERT_EQ(floe_write(client, get_page(0), words.data(), kPageCount * kPageSize, -1), FLOE_OK);
     EXPECT_EQ(load_word(kPageCount - 1), value);  // Only the first of these faults.
+  }
+}
+
+TEST_F(ClientTest, SecondOfTwoConcurrentConnectsIsAnInvalidArgument) {
+  for (int round = 0; round < 20; ++round) {
+    floe_disconnect(client);
+    std::array<floe_client*, 2> clients{};
+    std::latch started(2);
+    const auto connect_client = [&](size_t index) {
+      started.arrive_and_wait();
+      return floe_connect(socket_path.c_str(), &clients[index]);
+    };
+    auto other_status = std::async(std::launch::async, connect_client, 1);
+    const floe_status status = connect_client(0);
+    EXPECT_THAT((std::array{status, other_status.get()}),
+                testing::UnorderedElementsAre(FLOE_OK, FLOE_INVALID_ARGUMENT));
+    client = clients[status == FLOE_OK ? 0 : 1];
   }
 }
 

@@ -36,6 +36,9 @@ class PassthroughOperations:
     def open(self, path: str, flags: int) -> int:
         return os.open(self._backing_directory + path, flags)
 
+    def read(self, path: str, size: int, offset: int, descriptor: int) -> bytes:
+        return os.pread(descriptor, size, offset)
+
     def write(self, path: str, data: bytes, offset: int, descriptor: int) -> int:
         return os.pwrite(descriptor, data, offset)
 
@@ -64,11 +67,13 @@ class FileServer:
 
 
 @contextlib.contextmanager
-def run_file_server(directory: Path) -> Iterator[FileServer]:
+def run_file_server(directory: Path, has_user_namespace: bool = True) -> Iterator[FileServer]:
+    """Without a user namespace it needs root, and other processes reach the files through /proc/PROCESS_ID/root."""
     paths = [directory / "backing", directory / "mount point"]
     for path in paths:
         path.mkdir()
-    command = ["unshare", "--map-root-user", "--mount", sys.executable, __file__, *map(str, paths), str(directory)]
+    options = ["--map-root-user"] if has_user_namespace else []
+    command = ["unshare", *options, "--mount", sys.executable, __file__, *map(str, paths), str(directory)]
     with subprocess.Popen(command) as process:
         try:
             while "floe-test-server" not in Path(f"/proc/{process.pid}/mounts").read_text():

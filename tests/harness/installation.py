@@ -9,6 +9,7 @@ from typing import Optional
 from harness.processes import COMMAND_TIMEOUT_SECONDS, Argument, CommandError, get_build_directory, make_environment
 
 CHECKOUT = Path(__file__).resolve().parents[2]
+PYTHON_PREAMBLE = "import gc, os, subprocess, sys, threading, time\nimport numpy as np, pytest\nimport floe\n"
 
 
 class Installation:

@@ -4,6 +4,7 @@ A Client and each of its arrays refer to a Mapping, and the space stays mapped u
 progress refers to the Handle, so no thread can disconnect it during the call.
 """
 
+import contextlib
 import ctypes
 import gc
 import os
@@ -11,7 +12,7 @@ import threading
 import weakref
 from typing import Optional
 
-from floe._errors import DisconnectedError, InvalidArgumentError, RolledBackError
+from floe._errors import DisconnectedError, Error, InvalidArgumentError, RolledBackError
 from floe._library import RegionStruct, check_status, library, make_error
 
 
@@ -29,6 +30,7 @@ class RegionMemory:
 
     def __init__(self, mapping: "Mapping", name: str, region: RegionStruct) -> None:
         self.name = name
+        self.address = region.address
         self.__array_interface__ = {
             "version": 3,
             "typestr": "|u1",
@@ -65,6 +67,13 @@ class Mapping:
             finally:
                 del error  # Otherwise the traceback and this frame form a cycle that keeps the space mapped.
 
+    def probe_connection(self) -> None:
+        """Updates `has_ended` by a read of one byte, since no call may have been made since the end."""
+        region = next(iter(self.regions), None)
+        if region is not None and not self.has_ended:
+            with contextlib.suppress(Error):
+                self.check_status(library.floe_read(self.handle, region.address, ctypes.byref(ctypes.c_char()), 1, 0))
+
     def has_arrays(self, name: str) -> bool:
         return any(region.name == name for region in self.regions)
 
@@ -98,6 +107,7 @@ def acquire_mapping(socket_path: Optional[bytes]) -> Mapping:
             raise InvalidArgumentError(
                 f"arrays of a closed client still map the node at {mapping.socket_path!r}: delete them first"
             )
+        mapping.probe_connection()
         if mapping.has_ended:
             mapping.connect()
         mapping.has_client = True

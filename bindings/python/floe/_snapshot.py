@@ -8,6 +8,7 @@ from numpy.typing import DTypeLike
 
 from floe._arrays import Array, Shape, check_dtype, count_bytes, get_address, resolve_shape
 from floe._errors import InvalidArgumentError
+from floe._layout import encode_layout
 from floe._library import SocketPath, check_status, check_unsigned, encode_socket_path, encode_text, library
 from floe._mapping import Handle
 
@@ -46,12 +47,18 @@ class Snapshot:
         order: Literal["C", "F"] = "C",
         offset: int = 0,
     ) -> Array:
-        """Returns a new array of the bytes from `offset`: as many as `shape` needs, or else all, as one dimension."""
+        """Returns a new array of the bytes from `offset`: as many as `shape` needs, or else all, as one dimension.
+
+        Arguments that conflict with the layout that the region has recorded raise InvalidArgumentError.
+        """
         if self._handle is None:
             raise InvalidArgumentError("the snapshot is closed")
         element_type = check_dtype(dtype)
         remaining_size = max(self.size - check_unsigned(offset, "offset"), 0)
-        array = np.empty(resolve_shape(shape, element_type, remaining_size), element_type, order)
+        extents = resolve_shape(shape, element_type, remaining_size)
+        layout = encode_layout(element_type.base, extents + element_type.shape, order)
+        array = np.empty(extents, element_type, order)
+        check_status(library.floe_check_snapshot_layout(self._handle, array.nbytes, ctypes.byref(layout)))
         check_status(library.floe_read_snapshot(self._handle, offset, get_address(array), array.nbytes))
         return array
 

@@ -47,9 +47,10 @@ static inline int create_file(int flags) {
   return file;
 }
 
-/* Returns a file with the contents of `source`, written from private memory. */
+/* Returns a file with the contents of `source`, written from private memory. $SOURCE_PATH may name it. */
 static inline int create_source_file(int flags) {
-  const int file = create_file(flags);
+  const char* path = getenv("SOURCE_PATH");
+  const int file = path != NULL ? open(path, O_CREAT | O_RDWR | flags, 0600) : create_file(flags);
   void* bytes = memcpy(aligned_alloc(kPageSize, kSize), source, kSize);
   EXPECT(pwrite(file, bytes, kSize, 0) == kSize);
   free(bytes);

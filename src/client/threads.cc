@@ -1,0 +1,50 @@
+#include "client/threads.h"
+
+#include <absl/strings/numbers.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <string>
+
+namespace floe {
+namespace {
+
+/// Returns the last value on the line of the thread's status that starts with `key`, or an empty string.
+std::string read_status_value(const std::filesystem::path& thread_directory, std::string_view key) {
+  std::ifstream status(thread_directory / "status");
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with(key)) {
+      return line.substr(line.rfind('\t') + 1);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::map<pid_t, std::filesystem::path>> list_own_threads() {
+  std::error_code error;
+  const bool is_other_pid_namespace = std::filesystem::read_symlink("/proc/self", error) != std::to_string(::getpid());
+  std::map<pid_t, std::filesystem::path> directories;
+  for (std::filesystem::directory_iterator entry("/proc/self/task", error), end; !error && entry != end;
+       entry.increment(error)) {
+    const std::filesystem::path& directory = entry->path();
+    const std::string text =
+        is_other_pid_namespace ? read_status_value(directory, "NSpid:") : directory.filename().string();
+    if (pid_t thread_id = 0; absl::SimpleAtoi(text, &thread_id)) {
+      directories[thread_id] = directory;
+    }
+  }
+  if (error) {
+    return make_error(ErrorCode::kSystem, "cannot list /proc/self/task: {}", error.message());
+  }
+  return directories;
+}
+
+bool is_signal_blocked(const std::filesystem::path& thread_directory, int signal_number) {
+  uint64_t mask = 0;
+  return absl::SimpleHexAtoi(read_status_value(thread_directory, "SigBlk:"), &mask) &&
+         (mask >> (signal_number - 1)) % 2 == 1;
+}
+
+}  // namespace floe
