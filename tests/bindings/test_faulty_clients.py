@@ -11,6 +11,14 @@ from harness.file_server import run_file_server
 from harness.installation import PYTHON_PREAMBLE
 from harness.processes import is_stopped, wait_until
 
+WAITING_CALL_SCRIPT = """
+input("ready\\n")
+thread = threading.Thread(target=lambda: {})
+thread.start()
+thread.join(1)
+print(thread.is_alive())
+"""
+
 
 @pytest.fixture(scope="module")
 def faulty_client(installation):
@@ -35,31 +43,46 @@ def exchange_word(start_script):
     return lambda node, value: int(start_script(node, f"print(word[0]); word[0] = {value}").communicate(timeout=120)[0])
 
 
-@pytest.mark.parametrize("obstacle", ["freeze", "paused node"])
-def test_waiting_write_dies_with_its_client(cluster, start_script, exchange_word, obstacle):
+def stop_node(cluster, node):
+    cluster.pause_nodes(node)
+    wait_until(lambda: is_stopped(cluster.get_process_group(node)), f"node {node} stops")
+
+
+def kill_in_waiting_call(process, block_call):
+    """`process` runs WAITING_CALL_SCRIPT."""
+    assert process.stdout.readline() == "ready\n"
+    block_call()
+    print(file=process.stdin, flush=True)
+    assert process.stdout.readline() == "True\n"
+    process.kill()
+    process.wait()
+
+
+@pytest.mark.parametrize("cause", ["freeze", "paused node"])
+def test_waiting_write_dies_with_its_client(cluster, start_script, exchange_word, cause):
     cluster.create(3, node_timeout="120s")
-    writer = start_script(2, """
-word[0] = 1
-input("ready\\n")
-thread = threading.Thread(target=client.write, args=(word, 2))
-thread.start()
-thread.join(1)
-print(thread.is_alive())
-""")
-    assert writer.stdout.readline() == "ready\n"
-    if obstacle == "freeze":
-        cluster.run("freeze")
-    else:
-        cluster.pause_nodes(2)
-        wait_until(lambda: is_stopped(cluster.get_process_group(2)), "node 2 stops")
-    print(file=writer.stdin, flush=True)
-    assert writer.stdout.readline() == "True\n"
-    writer.kill()
-    writer.wait()
-    if obstacle == "freeze":
+    writer = start_script(2, "word[0] = 1" + WAITING_CALL_SCRIPT.format("client.write(word, 2)"))
+    if cause == "freeze":
+        kill_in_waiting_call(writer, lambda: cluster.run("freeze"))
         cluster.run("thaw")
-    cluster.resume_nodes(2)
+    else:
+        kill_in_waiting_call(writer, lambda: stop_node(cluster, 2))
+        cluster.resume_nodes(2)
     assert exchange_word(2, 3) == 1
+
+
+@pytest.mark.xfail(reason="L28: a discard that has left its node takes effect after its client's death", strict=True)
+def test_delayed_discard_dies_with_its_client(cluster, start_script):
+    cluster.create(4, node_timeout="120s")
+    opening = "chunks = client.open_array('chunks', (60, 2 << 20), 'u1')\n"
+    owner = start_script(1, opening + "for value in (1, 2):\n    chunks[:, 0] = value\n    input('stored\\n')")
+    assert owner.stdout.readline() == "stored\n"
+    discarder = start_script(2, opening + WAITING_CALL_SCRIPT.format("client.discard(chunks)"))
+    kill_in_waiting_call(discarder, lambda: stop_node(cluster, 3))  # The home of some chunks.
+    print(file=owner.stdin, flush=True)
+    assert select.select([owner.stdout], [], [], 30)[0]
+    cluster.resume_nodes(3)
+    assert start_script(2, opening + "print(chunks[:, 0].min())").communicate(timeout=60)[0] == "2\n"
 
 
 def test_client_that_hangs_in_munmap_blocks_no_freeze(cluster, faulty_client, exchange_word, tmp_path):
