@@ -39,14 +39,18 @@ void handle_termination(int signal_number, siginfo_t* information, void* /*conte
 
 void install_termination_filter() {
   const char* socket_path = std::getenv("FLOE_SOCKET");
-  struct sigaction action {};
-  if (socket_path == nullptr || ::sigaction(SIGTERM, nullptr, &action) != 0 || action.sa_handler != SIG_DFL) {
+  if (socket_path == nullptr) {
     return;
   }
   fmt::format_to_n(exit_marker_path.data(), exit_marker_path.size() - 1, "{}{}", socket_path, kExitMarkerSuffix);
-  action.sa_sigaction = handle_termination;
-  action.sa_flags = SA_SIGINFO | SA_RESTART;
-  ::sigaction(SIGTERM, &action, nullptr);
+  for (const int signal_number : {SIGTERM, SIGHUP}) {
+    struct sigaction action {};
+    if (::sigaction(signal_number, nullptr, &action) == 0 && action.sa_handler == SIG_DFL) {
+      action.sa_sigaction = handle_termination;
+      action.sa_flags = SA_SIGINFO | SA_RESTART;
+      ::sigaction(signal_number, &action, nullptr);
+    }
+  }
 }
 
 }  // namespace floe

@@ -2,8 +2,9 @@
 
 namespace floe {
 
-/// Makes this task ignore a SIGTERM that its node got too, as when a machine shuts down: the node then moves the task
-/// at a step boundary. Any other SIGTERM still ends the process. Does nothing if the program handles the signal.
+/// Makes this task ignore SIGTERM, and the SIGHUP that systemd adds in a login session, if its node got SIGTERM too:
+/// the node then moves the task at a step boundary. Otherwise either signal still ends the process. A signal that the
+/// program handles is left alone.
 void install_termination_filter();
 
 }  // namespace floe

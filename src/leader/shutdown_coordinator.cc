@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "store/placement.h"
 
 namespace floe {
 namespace {
@@ -10,6 +11,8 @@ namespace {
 /// A detach begins once no other node has announced its exit for this long, or after kMaxCollectionTime.
 constexpr Duration kQuietTime = 300ms;
 constexpr Duration kMaxCollectionTime = 3s;
+/// The fewest disks on which a cut survives the loss of two.
+constexpr size_t kMinRemainingHolderCount = 3;
 
 }  // namespace
 
@@ -20,8 +23,8 @@ Future<> ShutdownCoordinator::prepare_exit(NodeId node) {
   }
   process_id_by_node_[node] = member->process_id;
   last_request_time_ = context_.clock.now();
-  Future<> detach = supervise_future(*this, detach_node(node), [this]() -> Future<> {
-    FLOE_RETURN_IF_ERROR(check_no_freeze_needed());
+  Future<> detach = supervise_future(*this, detach_node(node), [this, node]() -> Future<> {
+    FLOE_RETURN_IF_ERROR(check_no_freeze_needed(node));
     return when_any(stops_.wait_for_change(), context_.writer.wait_for_change());
   });
   const Result<> result = co_await detach.as_result();
@@ -49,14 +52,32 @@ Result<> ShutdownCoordinator::check_thaw_allowed() const {
   return Ok{};
 }
 
-Result<> ShutdownCoordinator::check_no_freeze_needed() const {
+bool ShutdownCoordinator::is_exiting(const wire::MemberT& member) const {
+  const auto found = process_id_by_node_.find(member.id);
+  return found != process_id_by_node_.end() && found->second == member.process_id;
+}
+
+Result<> ShutdownCoordinator::check_no_freeze_needed(NodeId node) const {
   const ClusterRecord& record = context_.get_record();
-  const size_t exiting_count = std::ranges::count_if(process_id_by_node_, [&](const auto& entry) {
-    const wire::MemberT& member = *find_member(record, entry.first);
-    return member.state != wire::MemberState::kDetached && member.process_id == entry.second;
-  });
-  if (2 * exiting_count > list_participants(record).size()) {
-    return make_error(ErrorCode::kConflict, "most nodes are exiting");
+  size_t mains_count = 0;
+  size_t exiting_mains_count = 0;
+  size_t remaining_holder_count = 0;
+  const bool is_battery = find_member(record, node)->is_battery;
+  for (const NodeId id : list_participants(record)) {
+    const wire::MemberT& member = *find_member(record, id);
+    mains_count += member.is_battery ? 0 : 1;
+    exiting_mains_count += !member.is_battery && is_exiting(member) ? 1 : 0;
+    const bool remains =
+        member.state == wire::MemberState::kActive && !is_exiting(member) && context_.monitor.is_reachable(id);
+    // A power-on does not wait for battery nodes, so they must not take the fragments of a mains node.
+    remaining_holder_count += remains && (is_battery || !member.is_battery) ? 1 : 0;
+  }
+  if (2 * exiting_mains_count > mains_count) {
+    return make_error(ErrorCode::kConflict, "most mains nodes are exiting");
+  }
+  if (remaining_holder_count < kMinRemainingHolderCount && (!is_battery || depends_on_node(*record.placement, node))) {
+    return make_error(ErrorCode::kConflict, "fewer than {} {}nodes would remain to hold the cuts",
+                      kMinRemainingHolderCount, is_battery ? "" : "mains ");
   }
   if (stops_.get_freeze_state() != FreezeState::kRunning) {
     return make_error(ErrorCode::kConflict, "a freeze has begun");
@@ -72,7 +93,7 @@ Future<> ShutdownCoordinator::detach_node(NodeId node) {
   while (get_remaining_time() > 0s) {
     co_await sleep_for(context_.clock, get_remaining_time());
   }
-  co_await check_no_freeze_needed();
+  co_await check_no_freeze_needed(node);
   // The other half of the deadline is for the freeze.
   const wire::DetachRequestT request{.nodes = {node}, .deadline_seconds = to_seconds(context_.options.deadline) / 2};
   const wire::DetachReplyT reply = co_await membership_.detach(request);

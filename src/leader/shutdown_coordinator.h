@@ -6,8 +6,8 @@ namespace floe {
 
 /// Makes it safe for nodes that got SIGTERM to exit.
 ///
-/// Such a node is detached. The cluster is frozen instead if most of its nodes are exiting, if a freeze has begun, or
-/// if the detach fails, since the node would otherwise take acknowledged writes with it.
+/// Such a node is detached. The cluster is frozen instead if most mains nodes are exiting, if the detach would lower
+/// the redundancy of the cuts or move them to battery nodes, if a freeze has begun, or if the detach fails.
 class ShutdownCoordinator : public AsyncScope {
  public:
   ShutdownCoordinator(const LeaderContext& context, StopController& stops, CutScheduler& cuts, Membership& membership)
@@ -19,7 +19,8 @@ class ShutdownCoordinator : public AsyncScope {
   Result<> check_thaw_allowed() const;
 
  private:
-  Result<> check_no_freeze_needed() const;
+  bool is_exiting(const wire::MemberT& member) const;
+  Result<> check_no_freeze_needed(NodeId node) const;
   Future<> detach_node(NodeId node);
 
   const LeaderContext& context_;

@@ -21,13 +21,22 @@ Future<> wait_until_can_exit(const AsyncScope& /*scope*/, const Replica& replica
   co_return Ok{};
 }
 
-/// Asks the leader for a detach or a freeze until `can_exit` holds: a thaw may end the freeze before it does.
+/// Asks the leader for a detach or a freeze until `can_exit` holds or `deadline` passes. A thaw may end the freeze
+/// first, a failed attempt is retried, and a leader may be elected at any time.
 Future<> request_exit(const AsyncScope& /*scope*/, Clock& clock, Replica& replica, SafetyService& safety,
                       LeaderClient& leader, TimePoint deadline) {
   const wire::PrepareExitRequestT request;
   while (!can_exit(replica, safety)) {
     spdlog::info("exiting once this node is detached or the cluster is frozen");
-    co_await leader.call(request, kAnyGeneration, deadline - clock.now());
+    const Result<> result = co_await leader.call(request, kAnyGeneration, deadline - clock.now()).as_result();
+    if (!result) {
+      spdlog::warn("this node cannot exit yet: {}", result.error().message);
+      co_await sleep_for(clock, kRetryDelay);
+      if (clock.now() >= deadline) {
+        co_return result;
+      }
+      continue;
+    }
     co_await when_any(replica.refresh(), sleep_for(clock, kAnswerTimeout));  // A detached node gets no heartbeat.
     co_await safety.wait_for_change();
   }

@@ -36,7 +36,7 @@ Future<ExitStatus> ProcessSupervisor::watch_process(pid_t process_id, Future<Exi
   watchdog_.remove_process(process_id);
   processes_.erase(process_id);
   const std::vector<std::weak_ptr<ChildProcess>> orphans = adopt_orphans();
-  if (status.signal == SIGTERM || (status.exit_code != 0 && !orphans.empty())) {
+  if (status.signal == SIGTERM || status.signal == SIGHUP || (status.exit_code != 0 && !orphans.empty())) {
     co_await sleep_for(loop_, kSignalDeliveryTime);
   }
   if (!status.is_success() && !is_node_exiting()) {
