@@ -5,12 +5,19 @@
 
 namespace floe {
 
+// Destroying a callback can destroy a coroutine, whose locals may cancel timers. So the callbacks of the timers and of
+// the context are destroyed while every member exists.
 EventLoop::~EventLoop() {
-  // Destroying a callback can destroy a coroutine, whose locals may cancel other timers.
-  while (!timers_.empty()) {
-    cancel(timers_.begin()->first.second);
-  }
+  cancel_all_timers();
   uninstall();
+  context_.shutdown();
+  cancel_all_timers();
+}
+
+void EventLoop::cancel_all_timers() {
+  while (!timers_.empty()) {
+    EventLoop::cancel(timers_.begin()->first.second);
+  }
 }
 
 void EventLoop::run() {

@@ -56,11 +56,17 @@ class EventLoop : public Executor, public Clock {
   void cancel(TimerId timer) override;
 
  private:
+  struct Context : asio::io_context {
+    using io_context::io_context;
+    using io_context::shutdown;
+  };
+
+  void cancel_all_timers();
   void set_polling(bool is_polling);
   void arm_timer();
   void run_expired_timers();
 
-  asio::io_context context_{1};
+  Context context_{1};
   // One kernel timer serves all timers, since most are timeouts that are cancelled long before they expire.
   asio::steady_timer wakeup_timer_{context_};
   TimePoint wakeup_time_ = TimePoint::max();
