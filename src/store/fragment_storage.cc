@@ -204,6 +204,7 @@ Future<> FragmentStorage::write_batch(std::vector<Append> batch) {
   for (size_t index = 0; index < batch.size(); ++index) {
     if (result) {
       fragments[index].offset += offset + header_size;
+      open_fragments_.push_back(fragments[index]);
       add_entry({std::move(fragments[index]), open_segment_, batch[index].layout_version});
     }
     batch[index].completion.set(result);
@@ -218,13 +219,8 @@ Future<> FragmentStorage::write_batch(std::vector<Append> batch) {
 }
 
 Future<> FragmentStorage::close_segment() {
-  store::StoredFragments fragments;
-  for (const auto& [key, entry] : index_) {
-    if (entry.segment == open_segment_) {
-      fragments.push_back(entry.stored);
-    }
-  }
-  if (fragments.empty()) {
+  store::StoredFragments fragments = std::exchange(open_fragments_, {});
+  if (std::ranges::none_of(index_, [this](const auto& item) { return item.second.segment == open_segment_; })) {
     static_cast<void>(co_await remove_segment(open_segment_).as_result());
   } else {
     co_await write_index(open_segment_, std::move(fragments));

@@ -132,6 +132,8 @@ class FragmentStorage : public AsyncScope {
 
   /// The segment that takes the next batch. Its file exists once it is in `segments_`.
   store::SegmentNumber open_segment_ = 1;
+  /// Every fragment that was appended to `open_segment_`, deleted or not.
+  store::StoredFragments open_fragments_;
   std::deque<Append> queue_;
   uint64_t backlog_bytes_ = 0;
   bool is_writing_ = false;

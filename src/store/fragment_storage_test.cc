@@ -115,6 +115,24 @@ TEST_F(FragmentStorageTest, TruncationInThePaddingOfAHeaderLosesOnlyItsBatch) {
   EXPECT_EQ(count_intact_fragments(2), 1);
 }
 
+TEST_F(FragmentStorageTest, IndexHidesNoFragmentThatWasDeletedWhileItsSegmentWasOpen) {
+  ASSERT_TRUE(append_fragments(0, 7));
+  const auto is_first = [](const FragmentKey& key) { return key == get_key(make_id(0)); };
+  ASSERT_TRUE(scheduler.run_until_ready(storage->delete_fragments(is_first)));
+  ASSERT_TRUE(append_fragments(7, 10));
+  ASSERT_EQ(count_intact_fragments(10), 9);
+  ASSERT_TRUE(reopen_storage());
+  EXPECT_EQ(count_intact_fragments(10), 10);
+}
+
+TEST_F(FragmentStorageTest, IndexOfAShorterSegmentHidesNoFragment) {
+  ASSERT_TRUE(append_fragments(0, 3));
+  const Buffer index = encode_index(1, {storage->get_index().at(get_key(make_id(0))).stored});
+  ASSERT_TRUE(scheduler.run_until_ready(disk.replace_file(get_index_name(1), index)));
+  ASSERT_TRUE(reopen_storage());
+  EXPECT_EQ(count_intact_fragments(3), 3);
+}
+
 TEST_F(FragmentStorageTest, UnknownFormatVersionIsRefusedByName) {
   ASSERT_TRUE(scheduler.run_until_ready(disk.replace_file(get_index_name(1), encode_index(1, {}, 99))));
   const Result<> result = reopen_storage();

@@ -38,6 +38,7 @@ uint32_t compute_record_checksum(std::span<const std::byte> record, SegmentNumbe
 Buffer encode_record(SegmentNumber segment, uint64_t offset, const StoredFragments& fragments, uint32_t format_version,
                      size_t alignment) {
   wire::FragmentListT list;
+  list.is_complete = offset == kIndexOffset;
   for (const wire::StoredFragmentT& fragment : fragments) {
     list.fragments.push_back(std::make_unique<wire::StoredFragmentT>(fragment));
   }
@@ -62,8 +63,13 @@ std::optional<RecordPrefix> read_prefix(std::span<const std::byte> bytes) {
   return prefix.magic == kMagic ? std::optional(prefix) : std::nullopt;
 }
 
+struct DecodedRecord {
+  StoredFragments fragments;
+  bool is_complete = false;
+};
+
 /// Fails with kDataLoss for a damaged record, and with kInvalidArgument for an intact one of another version.
-Result<StoredFragments> decode_record(const Buffer& record, SegmentNumber segment, uint64_t offset) {
+Result<DecodedRecord> decode_record(const Buffer& record, SegmentNumber segment, uint64_t offset) {
   const std::string name = offset == kIndexOffset ? get_index_name(segment) : get_segment_name(segment);
   const Error damage = make_error(ErrorCode::kDataLoss, "file {} has a damaged record", name);
   const std::optional<RecordPrefix> prefix = read_prefix(record.span());
@@ -91,7 +97,7 @@ Result<StoredFragments> decode_record(const Buffer& record, SegmentNumber segmen
     }
     fragments.push_back(std::move(*fragment));
   }
-  return fragments;
+  return DecodedRecord{std::move(fragments), list->is_complete};
 }
 
 uint64_t get_size(const wire::StoredFragmentT& fragment) { return fragment.checksums.size() * kPageSize; }
@@ -113,9 +119,8 @@ Future<Batch> read_batch_header(const AsyncScope& /*scope*/, Disk& disk, Segment
   if (header.size() % kPageSize != 0) {
     co_return make_error(ErrorCode::kDataLoss, "segment {} ends inside the batch header at offset {}", segment, offset);
   }
-  Batch batch;
-  batch.fragments = co_await decode_record(header, segment, offset);
-  batch.end_offset = offset + header.size();
+  DecodedRecord record = co_await decode_record(header, segment, offset);
+  Batch batch{std::move(record.fragments), offset + header.size()};
   for (wire::StoredFragmentT& fragment : batch.fragments) {
     fragment.offset += offset + header.size();
     batch.end_offset += get_size(fragment);
@@ -172,9 +177,18 @@ Future<StoredFragments> scan_segment(const AsyncScope& scope, Disk& disk, Segmen
   co_return std::move(fragments);
 }
 
-Future<StoredFragments> read_index(const AsyncScope& /*scope*/, Disk& disk, SegmentNumber segment) {
+Future<DecodedRecord> read_index(const AsyncScope& /*scope*/, Disk& disk, SegmentNumber segment) {
   const Buffer record = co_await disk.read_file(get_index_name(segment));
   co_return decode_record(record, segment, kIndexOffset);
+}
+
+/// An index may be left over from another state of its segment, as when a backup is copied over the directory.
+bool covers_segment(const DecodedRecord& index, uint64_t size) {
+  uint64_t end_offset = 0;
+  for (const wire::StoredFragmentT& fragment : index.fragments) {
+    end_offset = std::max(end_offset, fragment.offset + get_size(fragment));
+  }
+  return index.is_complete && end_offset == size;
 }
 
 }  // namespace
@@ -206,12 +220,22 @@ Buffer encode_index(SegmentNumber segment, const StoredFragments& fragments, uin
 }
 
 Future<SegmentContents> load_segment(const AsyncScope& scope, Disk& disk, SegmentNumber segment, uint64_t size) {
-  Result<StoredFragments> fragments = co_await read_index(scope, disk, segment).as_result();
-  SegmentContents contents{.has_index = static_cast<bool>(fragments)};
-  if (!fragments && !fragments.has_error(ErrorCode::kInvalidArgument)) {
-    fragments = co_await scan_segment(scope, disk, segment, size, contents.has_read_error).as_result();
+  Result<DecodedRecord> index = co_await read_index(scope, disk, segment).as_result();
+  if (index.has_error(ErrorCode::kInvalidArgument)) {
+    co_return index.error();
   }
-  contents.fragments = co_await std::move(fragments);
+  SegmentContents contents{.has_index = index && covers_segment(*index, size)};
+  if (index) {
+    contents.fragments = std::move(index->fragments);
+  }
+  if (!contents.has_index) {
+    StoredFragments scanned = co_await scan_segment(scope, disk, segment, size, contents.has_read_error);
+    // The index still stands in for a damaged batch header.
+    std::erase_if(contents.fragments, [&](const wire::StoredFragmentT& fragment) {
+      return std::ranges::binary_search(scanned, fragment.offset, {}, &wire::StoredFragmentT::offset);
+    });
+    std::ranges::move(scanned, std::back_inserter(contents.fragments));
+  }
   std::erase_if(contents.fragments, [size](const wire::StoredFragmentT& fragment) {
     return fragment.offset > size || get_size(fragment) > size - fragment.offset;
   });

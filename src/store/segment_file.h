@@ -30,7 +30,7 @@ Buffer encode_index(SegmentNumber segment, const StoredFragments& fragments, uin
 
 struct SegmentContents {
   StoredFragments fragments;
-  /// False if the index file is missing or corrupt, so that `fragments` comes from the batch headers.
+  /// False if the index file is missing, corrupt or does not cover the segment, so that the batch headers were read.
   bool has_index = false;
   /// A read failed, so the file may hold intact fragments that `fragments` lacks.
   bool has_read_error = false;
