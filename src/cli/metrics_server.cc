@@ -1,15 +1,12 @@
 #include "cli/metrics_server.h"
 
 #include <absl/strings/str_replace.h>
-#include <httplib.h>
 
 #include "base/pages.h"
-#include "base/signal_blocker.h"
+#include "cli/http_server.h"
 #include "cli/protection.h"
 #include "cli/status_command.h"
-#include "cli/waiting.h"
 #include "client/node_connection.h"
-#include "linux/network/tcp_socket.h"
 
 namespace floe::cli {
 namespace {
@@ -96,28 +93,7 @@ Result<std::string> collect_metrics(const Path& socket) {
 }  // namespace
 
 Result<> start_metrics_server(const std::string& address, const Path& socket) {
-  const Result<HostAndPort> endpoint = parse_host_and_port(address);
-  FLOE_RETURN_IF_ERROR(endpoint);
-  auto server = std::make_shared<httplib::Server>();
-  server->new_task_queue = [] { return new httplib::ThreadPool(1); };
-  server->set_keep_alive_max_count(1);
-  server->set_payload_max_length(0);
-  // The library's default, SO_REUSEPORT, would let two nodes share a port unnoticed.
-  server->set_socket_options([](int descriptor) {
-    const int is_enabled = 1;
-    ::setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
-  });
-  server->Get("/metrics", [socket](const httplib::Request& /*request*/, httplib::Response& response) {
-    const Result<std::string> text = collect_metrics(socket);
-    response.status = text ? 200 : 503;
-    response.set_content(text ? *text : text.error().message, "text/plain; version=0.0.4");
-  });
-  if (!server->bind_to_port(endpoint->host, endpoint->port)) {
-    return make_error(ErrorCode::kSystem, "cannot listen on metrics_address {}", address);
-  }
-  const SignalBlocker signal_blocker;  // A new thread inherits the mask.
-  start_thread([server] { server->listen_after_bind(); });
-  return Ok{};
+  return start_http_server(address, [socket] { return collect_metrics(socket); });
 }
 
 }  // namespace floe::cli
