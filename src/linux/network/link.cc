@@ -92,6 +92,7 @@ bool Link::adopt(EstablishedConnection established) {
   }
   relay_time_.reset();
   latest_connection_ = candidate;
+  peer_.incarnation = candidate.peer_incarnation;
   is_connected_ = true;
   backoff_timer_.cancel();
   peer_.last_error.clear();

@@ -18,6 +18,8 @@ struct LinkPeer {
   NodeId relay = NodeId::kNone;
   /// Until then, the last refusal of a connection shows that nothing listens at `address`.
   TimePoint refusal_end_time;
+  /// Of the connection that was last adopted on any lane, or 0.
+  uint64_t incarnation = 0;
 };
 
 /// One lane to one peer: decides when to dial and which connection its LinkChannel uses. Lives on the event loop.

@@ -81,7 +81,7 @@ void LinkHandshake::advance() {
     wait_for(TcpSocket::wait_write);
   } else if (!*is_exchanged) {
     wait_for(TcpSocket::wait_read);
-  } else if (relay_target_ != NodeId::kNone && validate_hello()) {
+  } else if (relay_target_ != NodeId::kNone && relay_target_ != dialed_peer_ && validate_hello()) {
     start_relayed_handshake();
   } else {
     finish(validate_hello());

@@ -32,7 +32,10 @@ class LinkHandshake : public std::enable_shared_from_this<LinkHandshake> {
 
   /// With a `relay_target`, `peer` only relays, and the result is a connection to that node.
   void dial(NodeId peer, Lane lane, const std::string& address, NodeId relay_target = NodeId::kNone);
+  /// Learns which process of `peer` listens at `address`. That process does not use the connection.
+  void identify(NodeId peer, const std::string& address) { dial(peer, Lane::kControl, address, peer); }
   void accept(TcpSocket socket);
+  bool has_started_tls() const { return has_started_tls_; }
 
  private:
   void resolve(const std::string& address);

@@ -29,7 +29,8 @@ struct Hello {
   uint64_t incarnation = 0;                 ///< Random for each process.
   NodeId destination = NodeId::kNone;       ///< The source is named by its certificate.
   /// If set, `destination` is a relay. After the hellos it forwards the TCP stream, outside this TLS session, to this
-  /// node, with which the dialer then runs a second handshake.
+  /// node, with which the dialer then runs a second handshake. If it is `destination`, the connection ends
+  /// after the hellos.
   NodeId relay_target = NodeId::kNone;
   Lane lane = Lane::kControl;
   std::array<char, 259> address{};  ///< The source's listening HOST:PORT, padded with zeros.

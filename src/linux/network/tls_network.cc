@@ -12,6 +12,7 @@
 #include "linux/network/bind_weak.h"
 #include "linux/network/host_cache.h"
 #include "linux/network/link.h"
+#include "linux/network/peer_admission.h"
 #include "linux/network/socket_forwarder.h"
 
 namespace floe {
@@ -20,7 +21,7 @@ namespace {
 constexpr size_t kMaxWorkerCount = 6;
 /// The rate limit that one worker sustains in both directions at once.
 constexpr uint64_t kBytesPerSecondPerWorker = 400'000'000;
-/// Further connections wait in the kernel's backlog.
+/// Nor do handshakes take more than a quarter of the descriptors. Further connections wait in the kernel's backlog.
 constexpr size_t kMaxIncomingHandshakeCount = 1024;
 constexpr size_t kMinBulkTransferSize = 64 << 10;
 constexpr Duration kAcceptRetryDelay = 100ms;
@@ -30,29 +31,39 @@ constexpr Duration kMinRelayDialInterval = 250ms;
 /// A thread that runs the channels of lanes other than the control lane.
 class Worker {
  public:
-  Worker()
-      : thread_([this] {
-          ::pthread_setname_np(::pthread_self(), "floe-bulk");
-          const auto work = asio::make_work_guard(context_);
-          context_.run();
-        }) {}
-
-  asio::io_context& get_context() { return context_; }
+  /// Starts the thread at the first call.
+  asio::io_context& get_context() {
+    if (!thread_.joinable()) {
+      const SignalBlocker signal_blocker;  // A new thread inherits the mask.
+      thread_ = std::thread([this] {
+        ::pthread_setname_np(::pthread_self(), "floe-bulk");
+        const auto work = asio::make_work_guard(context_);
+        context_.run();
+      });
+    }
+    return context_;
+  }
 
   void stop() {
     context_.stop();
-    thread_.join();
+    if (thread_.joinable()) {
+      thread_.join();
+    }
   }
 
  private:
   asio::io_context context_{1};
+  /// Makes the context open its descriptors at start-up. During a shortage, Asio would throw.
+  asio::steady_timer reactor_user_{context_};
   std::thread thread_;
 };
 
 /// Accepts connections and runs their handshakes.
 class Listener : public std::enable_shared_from_this<Listener> {
  public:
-  Listener(LinkContext& context, TcpSocket socket, Function<void(EstablishedConnection)> consumer)
+  using Consumer = Function<void(EstablishedConnection, const asio::ip::address& source)>;
+
+  Listener(LinkContext& context, TcpSocket socket, Consumer consumer)
       : context_(context), socket_(std::move(socket)), consumer_(std::move(consumer)), retry_timer_(context.loop) {}
 
   void wait_for_connection() {
@@ -61,7 +72,7 @@ class Listener : public std::enable_shared_from_this<Listener> {
 
  private:
   void accept() {
-    if (handshakes_.size() >= kMaxIncomingHandshakeCount) {
+    if (handshakes_.size() >= std::min<size_t>(kMaxIncomingHandshakeCount, ::sysconf(_SC_OPEN_MAX) / 4)) {
       return retry_later();
     }
     auto accepted = accept_connection(socket_);
@@ -84,7 +95,7 @@ class Listener : public std::enable_shared_from_this<Listener> {
     auto completion = [this, number, host = accepted.remote_endpoint.address()](Result<EstablishedConnection> result) {
       handshakes_.erase(number);
       if (result) {
-        consumer_(std::move(*result));
+        consumer_(std::move(*result), host);
       } else {
         context_.log_failure(
             make_error(result.error().code, "connection from {}: {}", host.to_string(), result.error().message));
@@ -96,7 +107,7 @@ class Listener : public std::enable_shared_from_this<Listener> {
 
   LinkContext& context_;
   TcpSocket socket_;
-  Function<void(EstablishedConnection)> consumer_;
+  Consumer consumer_;
   Timer retry_timer_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<LinkHandshake>> handshakes_;
   uint64_t handshake_count_ = 0;
@@ -127,10 +138,9 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
                  std::move(tls),
                  LinkThrottle(options.bytes_per_second),
                  LinkThrottle(options.bytes_per_second)},
-        worker_count_(choose_worker_count(options.bytes_per_second)),
-        listener_(std::make_shared<Listener>(context_, std::move(socket), [this](EstablishedConnection established) {
-          handle_accepted(std::move(established));
-        })) {
+        workers_(choose_worker_count(options.bytes_per_second)),
+        listener_(std::make_shared<Listener>(context_, std::move(socket),
+                                             std::bind_front(&TlsNetworkImpl::handle_accepted, this))) {
     refuse_revoked_nodes(*context_.tls, revoked_nodes_);
     listener_->wait_for_connection();
   }
@@ -211,6 +221,7 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
     }
 
     LinkPeer shared;
+    std::unique_ptr<PeerAdmission> admission;
     std::array<std::unique_ptr<Link>, kLanes.size()> link_by_lane;
   };
 
@@ -275,14 +286,13 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
     return Ok{};
   }
 
-  asio::io_context& assign_worker() {
-    const size_t index = bulk_link_count_++ % worker_count_;
-    const SignalBlocker signal_blocker;  // A new thread inherits the mask.
-    return (index < workers_.size() ? workers_[index] : workers_.emplace_back()).get_context();
-  }
+  asio::io_context& assign_worker() { return workers_[bulk_link_count_++ % workers_.size()].get_context(); }
 
-  void handle_accepted(EstablishedConnection established) {
+  void handle_accepted(EstablishedConnection established, const asio::ip::address& source) {
     const NodeId peer = established.peer;
+    if (established.relay_target == context_.self) {
+      return;  // See LinkHandshake::identify.
+    }
     if (const NodeId target = established.relay_target; target != NodeId::kNone) {
       if (const Result<> result = relay_connection(std::move(established.connection->get_socket()), target); !result) {
         context_.log_failure(make_error(ErrorCode::kUnavailable, "cannot relay from node {} to node {}: {}", peer,
@@ -290,6 +300,16 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
       }
       return;
     }
+    std::unique_ptr<PeerAdmission>& admission = get_peer(peer).admission;
+    if (!admission) {
+      admission = std::make_unique<PeerAdmission>(context_, get_peer(peer).shared,
+                                                  std::bind_front(&TlsNetworkImpl::adopt_accepted, this));
+    }
+    admission->admit_connection(std::move(established), source);
+  }
+
+  void adopt_accepted(EstablishedConnection established) {
+    const NodeId peer = established.peer;
     const std::string address = established.peer_address;
     Link& link = get_link(peer, established.lane);
     if (link.adopt(std::move(established))) {
@@ -301,7 +321,6 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
   RevocationList revoked_nodes_;
   LinkContext context_;
   std::shared_ptr<Receiver> receiver_;
-  const size_t worker_count_;
   size_t bulk_link_count_ = 0;
   TimePoint next_relay_time_;
   std::minstd_rand random_{context_.incarnation};

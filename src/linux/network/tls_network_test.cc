@@ -222,6 +222,19 @@ TEST_F(TlsNetworkTest, RestartedPeerReceivesOnlyUnexpiredPackets) {
   EXPECT_TRUE(wait_until([&] { return !nodes[0].received.empty(); }));
 }
 
+TEST_F(TlsNetworkTest, SecondNodeWithAnIdIsAdmittedOnlyOnceTheFirstHasStopped) {
+  start_node(0);
+  start_node(1);
+  introduce(0, 1);
+  introduce(1, 0);
+  const std::unique_ptr<TlsNetwork> duplicate = *TlsNetwork::open(loop, {to_node_id(1), host + ":0", issue(1)});
+  duplicate->set_address(to_node_id(0), nodes[0].network->get_address());
+  duplicate->send(to_node_id(0), Lane::kControl, {Buffer::copy_from(std::to_string(999)), Buffer()}, kForever);
+  check_exchange([] {});
+  nodes.erase(1);
+  EXPECT_TRUE(wait_until([&] { return nodes[0].received[Lane::kControl].back() == 999; }));
+}
+
 TEST_F(TlsNetworkTest, DisconnectDiscardsQueuedPackets) {
   start_node(0);
   start_node(1);
@@ -263,6 +276,7 @@ TEST_F(TlsNetworkTest, ClosesOnlyTheConnectionThatViolatesTheProtocol) {
   EXPECT_TRUE(wait_until_closed(*send_raw({view_bytes(hello), view_bytes(segment), view_bytes(prefix)})));
   EXPECT_TRUE(wait_for_error(0, 1, "oversized packet"));
 
+  silent_listener.close();  // A listener there would stand for a paused node 1.
   start_node(1);
   introduce(1, 0);
   check_exchange([] {});
