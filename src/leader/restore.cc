@@ -7,6 +7,7 @@
 #include "control/quorum.h"
 #include "control/timing.h"
 #include "leader/restore_check.h"
+#include "leader/unrecorded_jobs.h"
 #include "store/placement.h"
 
 namespace floe {
@@ -272,6 +273,7 @@ Future<> Restore::commit(wire::CutRootT root) {
     *record.placement = plan_placement(*record.placement,
                                        {.holders = record.homes, .lost_nodes = lost_disks, .racks = get_racks(record)});
     record.regions = std::move(root.regions);
+    add_unrecorded_jobs(record, root.format_version);
     record.mode = wire::Mode::kRunning;
     record.previous_base_cut = kNoCut;
     // Only the loading of a cut proves that every participant has left the previous generation, and so its lease.
