@@ -12,6 +12,7 @@
 #include "cli/cluster_client.h"
 #include "cli/output_file.h"
 #include "cli/quoting.h"
+#include "store/fragment.h"
 #include "wire/transfer_limit.h"
 #include "wire/write_watch.fbs.h"
 
@@ -66,16 +67,41 @@ Result<Buffer> read_block(int descriptor, size_t size, const Path& path) {
   return block;
 }
 
+Error make_modification_error(const Path& path) {
+  return make_error(ErrorCode::kConflict, "{} was modified during the import", path.native());
+}
+
+/// Reads the file again, since a store through a shared mapping need not change its modification time.
+Result<> check_block_checksums(int descriptor, uint64_t size, const std::vector<uint32_t>& checksums,
+                               const Path& path) {
+  if (::lseek(descriptor, 0, SEEK_SET) != 0) {
+    return make_system_error("read {}", path.native());
+  }
+  for (uint64_t offset = 0; offset < size; offset += kBlockSize) {
+    show_progress(fmt::format("checking the file: {} of {}", format_size(offset), format_size(size)));
+    FLOE_RETURN_IF_ERROR(check_interrupt());
+    const Result<Buffer> block = read_block(descriptor, std::min(kBlockSize, size - offset), path);
+    FLOE_RETURN_IF_ERROR(block);
+    if (store::compute_crc32c(block->span(), 0) != checksums[offset / kBlockSize]) {
+      return make_modification_error(path);
+    }
+  }
+  return Ok{};
+}
+
 Result<> write_region(ClusterClient& client, const wire::RegionT& region, int descriptor, const Path& path) {
+  std::vector<uint32_t> checksums;
   const auto start = [&](uint64_t offset, size_t size) -> Result<std::future<Result<>>> {
     Result<Buffer> block = read_block(descriptor, size, path);
     FLOE_RETURN_IF_ERROR(block);
+    checksums.push_back(store::compute_crc32c(block->span(), 0));
     return client.start_call(
         wire::WithPayload<wire::WriteMemoryRequestT>{{.offset = region.first_page * kPageSize + offset},
                                                      *std::move(block)},
         kForever);
   };
-  return transfer_blocks<Ok>("importing", region.size, start, [](Ok, size_t) { return Result<>(Ok{}); });
+  FLOE_RETURN_IF_ERROR(transfer_blocks<Ok>("importing", region.size, start, [](Ok, size_t) { return Result<>(Ok{}); }));
+  return check_block_checksums(descriptor, region.size, checksums, path);
 }
 
 /// Fails if the file has been written since it had the status `original`, as by a copy that was still running.
@@ -86,7 +112,7 @@ Result<> check_unmodified(int descriptor, const struct stat& original, const Pat
   }
   if (current.st_size != original.st_size || current.st_mtim.tv_sec != original.st_mtim.tv_sec ||
       current.st_mtim.tv_nsec != original.st_mtim.tv_nsec) {
-    return make_error(ErrorCode::kConflict, "{} was modified during the import", path.native());
+    return make_modification_error(path);
   }
   return Ok{};
 }
