@@ -34,6 +34,7 @@ class SimulatedCluster::NodeProcess : public AsyncScope {
   Future<> run() { return node_.run(); }
   Future<> prepare_exit() { return node_.prepare_exit(); }
   Future<> wait_for_rejoin() { return node_.wait_for_rejoin(); }
+  uint64_t get_detached_process_id() const { return node_.get_detached_process_id(); }
   Participant* find_participant() { return node_.find_participant(); }
   const Replica& get_replica() const { return node_.get_replica(); }
 
@@ -99,8 +100,10 @@ void SimulatedCluster::start(NodeId node) {
   }));
   process.wait_for_rejoin().then(process.guard([this, node](const Result<>& /*result*/) {
     count_probe<"sim.battery_node_rejoined">();
+    node_options_.at(node).detached_process_id = processes_.at(node)->get_detached_process_id();
     crash(node);
     start(node);
+    node_options_.at(node).detached_process_id = 0;
   }));
 }
 

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <random>
@@ -35,6 +36,11 @@ Result<ClusterDirectory> ClusterDirectory::open(const Path& path) {
     Result<NodeConfiguration> configuration = load_node_configuration(file);
     FLOE_RETURN_IF_ERROR(configuration);
     cluster.machine_ = *std::move(configuration);
+  } else if (fs::exists(file) && fs::exists(cluster.path_ / "socket") && cluster.is_local()) {
+    return make_error(ErrorCode::kConflict,
+                      "{} holds both a machine's node (node.toml) and a local cluster (cluster.toml); move "
+                      "cluster.toml, seeds.toml, authority and the nodeI directories to another directory",
+                      path.native());
   }
   if (!cluster.has_cluster()) {
     return make_error(ErrorCode::kNotFound, "there is no cluster in {}; `floe up --nodes N` creates one",
@@ -68,6 +74,10 @@ bool ClusterDirectory::has_cluster() const {
 }
 
 Result<> ClusterDirectory::begin_creation(NodeConfiguration& defaults) const {
+  if (fs::exists(path_ / "node.toml")) {
+    return make_error(ErrorCode::kConflict,
+                      "cannot create a cluster in {}: node.toml exists, so it holds a machine's node", path_.native());
+  }
   FLOE_RETURN_IF_ERROR(remove_uncommitted_cluster());
   FLOE_RETURN_IF_ERROR(write_text_file(get_creation_marker_path(), ""));
   std::random_device random;
@@ -229,6 +239,15 @@ Result<NodeId> ClusterDirectory::find_machine(const std::string& name) const {
                     get_names_directory().native());
 }
 
+Result<> ClusterDirectory::check_is_owner() const {
+  struct stat information {};
+  if (::stat((path_ / "cluster.toml").c_str(), &information) == 0 && information.st_uid != ::geteuid()) {
+    return make_error(ErrorCode::kConflict, "the cluster in {} belongs to user id {}, and this process has user id {}",
+                      path_.native(), information.st_uid, ::geteuid());
+  }
+  return Ok{};
+}
+
 Result<> ClusterDirectory::check_has_authority() const {
   if (!fs::exists(get_authority_directory())) {
     return make_error(ErrorCode::kNotFound,
@@ -238,17 +257,35 @@ Result<> ClusterDirectory::check_has_authority() const {
   return Ok{};
 }
 
-Result<std::string> ClusterDirectory::revoke(NodeId node) const {
-  Result<std::string> list = revoke_node_credentials(get_authority_directory(), node);
+Result<absl::btree_set<NodeId>> ClusterDirectory::parse_revocation_list(const std::string& list) const {
+  if (list.empty()) {
+    return absl::btree_set<NodeId>();
+  }
+  return parse_revoked_nodes(list, get_credential_paths(get_authority_directory()));
+}
+
+Result<std::string> ClusterDirectory::extend_revocation_list(absl::btree_set<NodeId>& nodes) const {
+  const Result<RevocationList> list = RevocationList::load(get_credential_paths(get_authority_directory()));
   FLOE_RETURN_IF_ERROR(list);
-  for (const NodeId other : list_nodes()) {
-    if (const Path path = get_credential_paths(get_credentials_directory(other)).revocation_list; fs::exists(path)) {
-      FLOE_RETURN_IF_ERROR(write_text_file(path, *list));
+  nodes.insert(list->get_nodes().begin(), list->get_nodes().end());
+  for (const NodeId node : list_nodes()) {
+    if (const Result<RevocationList> copy =
+            RevocationList::load(get_credential_paths(get_credentials_directory(node)))) {
+      nodes.insert(copy->get_nodes().begin(), copy->get_nodes().end());
     }
   }
-  FLOE_RETURN_IF_ERROR(set_absent({node}, true));
-  FLOE_RETURN_IF_ERROR(sync_file_system());
-  return list;
+  return create_revocation_list(get_authority_directory(), nodes);
+}
+
+Result<> ClusterDirectory::store_revocation_list(const std::string& list, const absl::btree_set<NodeId>& nodes) const {
+  FLOE_RETURN_IF_ERROR(write_text_file(get_credential_paths(get_authority_directory()).revocation_list, list));
+  for (const NodeId node : list_nodes()) {
+    if (const Path path = get_credential_paths(get_credentials_directory(node)).revocation_list; fs::exists(path)) {
+      FLOE_RETURN_IF_ERROR(write_text_file(path, list));
+    }
+  }
+  FLOE_RETURN_IF_ERROR(set_absent({nodes.begin(), nodes.end()}, true));
+  return sync_file_system();
 }
 
 bool ClusterDirectory::is_revoked(NodeId node) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <optional>
 #include <vector>
 
@@ -71,10 +73,18 @@ class ClusterDirectory {
   /// Accepts a machine's name, a node's id, or the name of a node's directory.
   Result<NodeId> find_machine(const std::string& name) const;
 
+  /// Root would leave files in another account's cluster that the owner cannot open.
+  Result<> check_is_owner() const;
   Result<> check_has_authority() const;
-  /// Adds `node` to the revocation list of the authority and of every node's directory. Returns the list.
-  Result<std::string> revoke(NodeId node) const;
+  /// Returns the nodes that `list`, the PEM text of a cluster record, revokes.
+  Result<absl::btree_set<NodeId>> parse_revocation_list(const std::string& list) const;
+  /// Adds to `nodes` those that any list in this directory revokes, and returns a signed list of all. Writes nothing.
+  Result<std::string> extend_revocation_list(absl::btree_set<NodeId>& nodes) const;
+  /// Gives `list`, which revokes `nodes`, to the authority and to every node's directory.
+  Result<> store_revocation_list(const std::string& list, const absl::btree_set<NodeId>& nodes) const;
   bool is_revoked(NodeId node) const;
+
+  Result<> sync_file_system() const;
 
  private:
   Path get_defaults_path() const { return path_ / (machine_ ? "node.toml" : "cluster.toml"); }
@@ -84,7 +94,6 @@ class ClusterDirectory {
   Path get_absence_marker_path(NodeId node) const { return get_node_directory(node) / "absent"; }
 
   Result<> remove_uncommitted_cluster() const;
-  Result<> sync_file_system() const;
 
   Path path_;
   std::optional<NodeConfiguration> machine_;

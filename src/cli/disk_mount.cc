@@ -28,11 +28,15 @@ Result<> check_disk_mount(const Path& disk_directory, const Path& configuration_
     std::filesystem::remove(record_path, error);
     return Ok{};
   }
+  Result<> result = Ok{};
   if (!recorded || *recorded != mount->directory.native()) {
-    // A node may run from a read-only configuration directory.
-    if (const Result<> result = write_text_file(record_path, mount->directory.native()); !result) {
-      spdlog::warn("cannot record the mount point of the disk directory: {}", result.error().message);
-    }
+    result = write_text_file(record_path, mount->directory.native());
+  }
+  if (result) {
+    result = sync_file(record_path);
+  }
+  if (!result) {  // A node may run from a read-only configuration directory.
+    spdlog::warn("cannot record the mount point of the disk directory: {}", result.error().message);
   }
   return Ok{};
 }

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <array>
+#include <random>
 
 #include "base/file_descriptor.h"
 #include "base/system_error.h"
@@ -31,14 +32,28 @@ Result<std::string> read_text_file(const Path& path, size_t max_size) {
 }
 
 Result<> write_text_file(const Path& path, std::string_view text, mode_t mode) {
-  const Path temporary = fmt::format("{}.{}", path.native(), ::getpid());
-  const FileDescriptor file(::open(temporary.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, mode));
+  // O_EXCL, since another account may have created a file of this name in a shared directory.
+  const Path temporary = fmt::format("{}.{:08x}", path.native(), std::random_device()());
+  const FileDescriptor file(::open(temporary.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
   if (!file) {
     return make_system_error("create {}", path.native());
   }
-  FLOE_RETURN_IF_ERROR(write_all(file.get(), text, path));
-  if (::rename(temporary.c_str(), path.c_str()) != 0) {
-    return make_system_error("replace {}", path.native());
+  Result<> result = write_all(file.get(), text, path);
+  if (result && ::rename(temporary.c_str(), path.c_str()) != 0) {
+    result = make_system_error("replace {}", path.native());
+  }
+  if (!result) {
+    ::unlink(temporary.c_str());
+  }
+  return result;
+}
+
+Result<> sync_file(const Path& path) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const FileDescriptor directory(::open((path.parent_path() / ".").c_str(), O_RDONLY | O_CLOEXEC));
+  // A directory without read permission cannot be opened for fsync.
+  if (!file || ::fsync(file.get()) != 0 || (directory ? ::fsync(directory.get()) : ::syncfs(file.get())) != 0) {
+    return make_system_error("sync {}", path.native());
   }
   return Ok{};
 }

@@ -21,6 +21,9 @@ Result<std::string> read_text_file(const Path& path, size_t max_size = size_t{25
 /// Replaces the file atomically. It is not synced.
 Result<> write_text_file(const Path& path, std::string_view text, mode_t mode = 0644);
 
+/// Makes the file or directory `path`, and its name, durable.
+Result<> sync_file(const Path& path);
+
 /// Writes all of `bytes` to `descriptor`. `path` names the file in errors.
 Result<> write_all(int descriptor, std::string_view bytes, const Path& path);
 

@@ -1,7 +1,12 @@
 #include "cli/installation_commands.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
+#include <fcntl.h>
+
 #include <map>
 
+#include "base/system_error.h"
 #include "base/units.h"
 #include "cli/cluster_client.h"
 #include "cli/detach_command.h"
@@ -9,6 +14,9 @@
 #include "cli/loopback_range.h"
 #include "cli/machine_deployment.h"
 #include "cli/status_command.h"
+#include "cli/stored_seals.h"
+#include "control/revocation.h"
+#include "leader/status.h"
 #include "linux/network/credentials.h"
 #include "linux/network/revocation_list.h"
 
@@ -83,7 +91,7 @@ Result<Host> choose_invited_host(const ClusterDirectory& cluster, const NodeConf
   }
   Result<Host> host = parse_host(address);
   FLOE_RETURN_IF_ERROR(host);
-  host->rack = options.rack;
+  host->rack = absl::AsciiStrToLower(options.rack);
   host->is_battery = options.is_battery;
   return host;
 }
@@ -98,7 +106,9 @@ Result<ClusterDirectory> find_running_cluster(const ClusterDirectory& cluster, c
     }
     for (const NodeId node : candidate->list_nodes()) {
       const Result<std::unique_ptr<NodeConnection>> connection = NodeConnection::open(candidate->get_socket_path(node));
-      if (connection && !candidate->is_absent(node)) {
+      // A detached node answers a ping with kDisconnected, and relays nothing.
+      if (connection && !candidate->is_absent(node) &&
+          !(*connection)->call(wire::PingRequestT{}, 1s).has_error(ErrorCode::kDisconnected)) {
         return candidate;
       }
       if (connection.has_error(ErrorCode::kConflict)) {  // It serves another account.
@@ -109,9 +119,32 @@ Result<ClusterDirectory> find_running_cluster(const ClusterDirectory& cluster, c
   return make_error(ErrorCode::kNotFound, "no node of the cluster runs on this machine");
 }
 
-/// Returns the seeds of an invitation: the nodes with valid credentials, except those that a running node on this
-/// machine reports as detached.
-Result<std::vector<NodeAddress>> list_invitation_seeds(const ClusterDirectory& cluster, const std::string& cluster_id) {
+/// Returns the status according to a running node on this machine, or else to the seals in `cluster`, if any. The
+/// other files of `cluster` may be from a backup.
+Result<wire::StatusReplyT> read_cluster_status(const ClusterDirectory& cluster,
+                                               const Result<ClusterDirectory>& running_cluster,
+                                               std::vector<NodeId> avoided_nodes) {
+  if (running_cluster) {
+    return ClusterClient(*running_cluster, std::move(avoided_nodes)).get_status();
+  }
+  return describe_record(read_newest_record(cluster), NodeOptions());
+}
+
+/// Adds the revocations that `status` has to the directory.
+Result<> import_revocations(const ClusterDirectory& cluster, const wire::StatusReplyT& status) {
+  Result<absl::btree_set<NodeId>> nodes = cluster.parse_revocation_list(status.revocation_list);
+  FLOE_RETURN_IF_ERROR(nodes);
+  if (std::ranges::all_of(*nodes, [&](NodeId node) { return cluster.is_revoked(node); })) {
+    return Ok{};
+  }
+  const Result<std::string> list = cluster.extend_revocation_list(*nodes);
+  FLOE_RETURN_IF_ERROR(list);
+  return cluster.store_revocation_list(*list, *nodes);
+}
+
+/// Returns the seeds of an invitation: the nodes with valid credentials, except those that are detached in `status`.
+Result<std::vector<NodeAddress>> list_invitation_seeds(const ClusterDirectory& cluster,
+                                                       const wire::StatusReplyT& status) {
   const Result<std::vector<NodeAddress>> configured_seeds = read_seeds(cluster.get_seeds_path());
   FLOE_RETURN_IF_ERROR(configured_seeds);
   std::map<NodeId, std::string> addresses;
@@ -125,16 +158,11 @@ Result<std::vector<NodeAddress>> list_invitation_seeds(const ClusterDirectory& c
       addresses[node] = configuration->node.address;
     }
   }
-  const Result<ClusterDirectory> running_cluster = find_running_cluster(cluster, cluster_id);
-  const Result<wire::StatusReplyT> status =
-      running_cluster ? ClusterClient(*running_cluster).get_status(1s) : running_cluster.error();
-  if (status) {
-    for (const auto& node : status->nodes) {
-      if (node->state == wire::NodeState::kDetached) {
-        addresses.erase(node->id);
-      } else if (!node->address.empty()) {
-        addresses[node->id] = node->address;
-      }
+  for (const auto& node : status.nodes) {
+    if (node->state == wire::NodeState::kDetached) {
+      addresses.erase(node->id);
+    } else if (!node->address.empty()) {
+      addresses[node->id] = node->address;
     }
   }
   std::vector<NodeAddress> seeds;
@@ -149,19 +177,24 @@ Result<std::vector<NodeAddress>> list_invitation_seeds(const ClusterDirectory& c
   return seeds;
 }
 
-Result<> detach_if_active(const ClusterDirectory& cluster, NodeId node) {
-  const Result<wire::StatusReplyT> status = ClusterClient(cluster, {node}).get_status();
-  FLOE_RETURN_IF_ERROR(status);
-  const auto is_in_state = [&](auto state) { return std::ranges::count(select_nodes(*status, state), node) > 0; };
-  if (!is_in_state(wire::NodeState::kActive) && !is_in_state(wire::NodeState::kLeaving)) {
+/// Detaches those of `nodes` whose memory or disk is needed, whether or not they answer.
+Result<> detach_needed_nodes(const ClusterDirectory& cluster, const wire::StatusReplyT& status,
+                             const std::vector<NodeId>& nodes) {
+  wire::DetachRequestT request;
+  for (const auto& node : status.nodes) {
+    if (contains_node(nodes, node->id) && (node->state != wire::NodeState::kDetached || node->is_disk_needed)) {
+      request.nodes.push_back(node->id);
+    }
+  }
+  if (request.nodes.empty()) {
     return Ok{};
   }
-  const Result<Report> report = detach_nodes(cluster, {.nodes = {node}});
+  const Result<Report> report = detach_nodes(cluster, request);
   FLOE_RETURN_IF_ERROR(report);
   if (report->exit_code != ExitCode::kSuccess) {
     return make_error(ErrorCode::kConflict,
-                      "node {} cannot be revoked while it is active, and its detach failed:\n{}{}", node, report->text,
-                      report->error);
+                      "node {} cannot be revoked before it is detached, and its detach failed:\n{}{}",
+                      format_node_list(request.nodes), report->text, report->error);
   }
   return Ok{};
 }
@@ -215,29 +248,41 @@ Result<Report> initialize_cluster(const InitOptions& options) {
 
 Result<Report> invite_machine(const ClusterDirectory& cluster, const InviteOptions& options) {
   FLOE_RETURN_IF_ERROR(cluster.check_has_authority());
+  FLOE_RETURN_IF_ERROR(cluster.check_is_owner());
   const Result<FileDescriptor> lock = cluster.lock();
   FLOE_RETURN_IF_ERROR(lock);
   const Result<Host> name = parse_host(options.name);
   FLOE_RETURN_IF_ERROR(name);
+  const Result<NodeConfiguration> defaults = cluster.read_defaults();
+  FLOE_RETURN_IF_ERROR(defaults);
+  const Result<wire::StatusReplyT> status =
+      read_cluster_status(cluster, find_running_cluster(cluster, defaults->node.cluster_id), {});
+  FLOE_RETURN_IF_ERROR(status);
+  FLOE_RETURN_IF_ERROR(import_revocations(cluster, *status));
   if (const Result<NodeId> known = cluster.find_machine(options.name); known && !cluster.is_revoked(*known)) {
     return make_error(ErrorCode::kConflict, "{0} is already node {1}; `floe revoke {0}` withdraws its credentials",
                       options.name, *known);
   }
-  if (cluster.list_nodes().back() == NodeId::kLast) {
+  const NodeId last_node =
+      std::max(cluster.list_nodes().back(), status->nodes.empty() ? NodeId::kFirst : status->nodes.back()->id);
+  if (last_node == NodeId::kLast) {
     return make_error(ErrorCode::kNoSpace, "all node ids up to {} have been issued", NodeId::kLast);
   }
-  const NodeId node = to_node_id(to_index(cluster.list_nodes().back()) + 1);
-  const Result<NodeConfiguration> defaults = cluster.read_defaults();
-  FLOE_RETURN_IF_ERROR(defaults);
+  const NodeId node = to_node_id(to_index(last_node) + 1);
   const Result<Host> host = choose_invited_host(cluster, *defaults, node, options);
   FLOE_RETURN_IF_ERROR(host);
-  Result<std::vector<NodeAddress>> seeds = list_invitation_seeds(cluster, defaults->node.cluster_id);
+  Result<std::vector<NodeAddress>> seeds = list_invitation_seeds(cluster, *status);
   FLOE_RETURN_IF_ERROR(seeds);
 
   NodeConfiguration configuration = configure_machine(*defaults, node, *host);
   configuration.is_founder = false;
   configuration.credentials_directory = cluster.get_credentials_directory(node).filename();
   configuration.node.seeds = *std::move(seeds);
+  // The invitation replaces only this empty file.
+  if (!FileDescriptor(::open(options.output_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600))) {
+    return make_system_error("--out must name a new file: create {}", options.output_path);
+  }
+  absl::Cleanup remove_output = [&] { ::unlink(options.output_path.c_str()); };
   FLOE_RETURN_IF_ERROR(cluster.set_absent({node}, true));
   FLOE_RETURN_IF_ERROR(cluster.write_node(configuration));
   for (const auto& entry : fs::directory_iterator(cluster.get_credentials_directory(node))) {
@@ -247,6 +292,9 @@ Result<Report> invite_machine(const ClusterDirectory& cluster, const InviteOptio
   }
   FLOE_RETURN_IF_ERROR(write_node_configuration(options.output_path, configuration));
   FLOE_RETURN_IF_ERROR(cluster.set_machine_name(node, get_machine_name(*name)));
+  FLOE_RETURN_IF_ERROR(cluster.sync_file_system());  // A power cut must not make the id available again.
+  FLOE_RETURN_IF_ERROR(sync_file(options.output_path));
+  std::move(remove_output).Cancel();
   return Report{
       .text = fmt::format("{} is node {}, at {}\n{} holds its private key: move it to {}/node.toml on that "
                           "machine, and run `systemctl enable --now floe`\n",
@@ -259,6 +307,7 @@ Result<Report> invite_machine(const ClusterDirectory& cluster, const InviteOptio
 
 Result<Report> revoke_machine(const ClusterDirectory& cluster, const std::string& name) {
   FLOE_RETURN_IF_ERROR(cluster.check_has_authority());
+  FLOE_RETURN_IF_ERROR(cluster.check_is_owner());
   const Result<FileDescriptor> lock = cluster.lock();
   FLOE_RETURN_IF_ERROR(lock);
   const Result<NodeId> node = cluster.find_machine(name);
@@ -266,16 +315,27 @@ Result<Report> revoke_machine(const ClusterDirectory& cluster, const std::string
   const Result<NodeConfiguration> defaults = cluster.read_defaults();
   FLOE_RETURN_IF_ERROR(defaults);
   const Result<ClusterDirectory> running_cluster = find_running_cluster(cluster, defaults->node.cluster_id);
-  if (running_cluster) {
-    FLOE_RETURN_IF_ERROR(detach_if_active(*running_cluster, *node));
-  }
-  const Result<std::string> list = cluster.revoke(*node);
+  const Result<wire::StatusReplyT> status = read_cluster_status(cluster, running_cluster, {*node});
+  FLOE_RETURN_IF_ERROR(status);
+  const Result<absl::btree_set<NodeId>> previous_nodes = cluster.parse_revocation_list(status->revocation_list);
+  FLOE_RETURN_IF_ERROR(previous_nodes);
+  absl::btree_set<NodeId> nodes = *previous_nodes;
+  nodes.insert(*node);
+  const Result<std::string> list = cluster.extend_revocation_list(nodes);
   FLOE_RETURN_IF_ERROR(list);
+  wire::RevokeRequestT request{.revocation_list = *list, .previous_list = status->revocation_list};
+  std::ranges::set_difference(nodes, *previous_nodes, std::back_inserter(request.added_nodes));
   if (running_cluster) {
-    FLOE_RETURN_IF_ERROR(ClusterClient(*running_cluster, {*node})
-                             .call(wire::RevokeRequestT{.revocation_list = *list},
-                                   {.activity = "distributing the revocation list", .is_idempotent = true}));
+    FLOE_RETURN_IF_ERROR(detach_needed_nodes(*running_cluster, *status, request.added_nodes));
+    const Result<> result = ClusterClient(*running_cluster, request.added_nodes)
+                                .call(request, {.activity = "distributing the revocation list", .is_idempotent = true});
+    if (!result) {
+      return report_call_error(result.error());
+    }
+  } else {
+    FLOE_RETURN_IF_ERROR(check_revocable(read_newest_record(cluster), request.added_nodes));
   }
+  FLOE_RETURN_IF_ERROR(cluster.store_revocation_list(*list, nodes));
   return Report{.text = running_cluster
                             ? fmt::format("revoked {} (node {}): the nodes refuse its certificate\n", name, *node)
                             : fmt::format("revoked {} (node {}) in {} only, since {}\nmachines that are already "

@@ -1,8 +1,5 @@
 #include "cli/lifecycle_commands.h"
 
-#include <sys/stat.h>
-#include <unistd.h>
-
 #include <algorithm>
 
 #include "base/units.h"
@@ -188,14 +185,18 @@ Result<> check_is_local(const ClusterDirectory& cluster) {
   return Ok{};
 }
 
-/// Nodes that root starts in another account's cluster would leave files that the owner cannot open.
-Result<> check_is_owner(const ClusterDirectory& cluster) {
-  struct stat information {};
-  if (::stat((cluster.get_path() / "cluster.toml").c_str(), &information) == 0 && information.st_uid != ::geteuid()) {
-    return make_error(ErrorCode::kConflict, "the cluster in {} belongs to user id {}, and this process has user id {}",
-                      cluster.get_path().native(), information.st_uid, ::geteuid());
+/// Ends the nodes of a failed `floe up`, which may already have acknowledged writes.
+Result<> stop_started_nodes(NodeLauncher& launcher) {
+  const ClusterDirectory& cluster = launcher.get_cluster();
+  const std::vector<NodeId> nodes = launcher.get_nodes();
+  const Result<> result = launcher.stop_nodes();
+  if (!nodes.empty()) {
+    // A power-on needs the new nodes that a freeze has kept as members.
+    std::vector<NodeId> members = list_attached_nodes(read_newest_record(cluster));
+    std::erase_if(members, [&](NodeId node) { return !contains_node(nodes, node); });
+    FLOE_RETURN_IF_ERROR(cluster.set_absent(members, false));
   }
-  return Ok{};
+  return result;
 }
 
 }  // namespace
@@ -261,7 +262,7 @@ Result<Report> bring_cluster_up(const Path& directory, const UpOptions& options)
     const Result<ClusterDirectory> existing = ClusterDirectory::open(directory);
     FLOE_RETURN_IF_ERROR(existing);
     FLOE_RETURN_IF_ERROR(check_is_local(*existing));
-    FLOE_RETURN_IF_ERROR(check_is_owner(*existing));
+    FLOE_RETURN_IF_ERROR(existing->check_is_owner());
   }
   const ClusterDirectory cluster(directory);
   const Result<FileDescriptor> lock = cluster.lock();
@@ -269,6 +270,16 @@ Result<Report> bring_cluster_up(const Path& directory, const UpOptions& options)
   NodeLauncher launcher(cluster);
   const auto start = is_creation ? create_cluster : options.named_nodes.empty() ? power_on_cluster : start_named_nodes;
   const Result<wire::StatusReplyT> status = start(launcher, options);
+  if (!status && !is_creation) {
+    if (const Result<> stopped = stop_started_nodes(launcher); !stopped) {
+      return make_error(status.error().code, "{}\n{}", status.error().message, stopped.error().message);
+    }
+    if (!options.named_nodes.empty() && read_newest_record(cluster).mode == wire::Mode::kFrozen &&
+        !launcher.get_nodes().empty()) {
+      return make_error(status.error().code, "{}\nthe cluster is frozen: start the nodes again, and run `floe thaw`",
+                        status.error().message);
+    }
+  }
   FLOE_RETURN_IF_ERROR(status);
   Report report = report_started_nodes(launcher, *status);
   FLOE_RETURN_IF_ERROR(launcher.commit());

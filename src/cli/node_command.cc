@@ -107,8 +107,8 @@ void trim_heap_periodically(Timer& timer) {
   });
 }
 
-/// Sets `must_rejoin` if a new node is to replace this one.
-Result<> run_on_linux(const NodeConfiguration& configuration, const Path& configuration_path, bool& must_rejoin) {
+/// Sets `must_rejoin`, and updates `configuration`, if a new node is to replace this one.
+Result<> run_on_linux(NodeConfiguration& configuration, const Path& configuration_path, bool& must_rejoin) {
   const NodeOptions& options = configuration.node;
   const CredentialPaths credentials = get_credential_paths(configuration.credentials_directory);
   EventLoop loop;
@@ -171,6 +171,7 @@ Result<> run_on_linux(const NodeConfiguration& configuration, const Path& config
   });
   node.wait_for_rejoin().then([&](const Result<>& result) {
     must_rejoin = result && !std::filesystem::exists(exit_marker);
+    configuration.node.detached_process_id = node.get_detached_process_id();
     complete_exit(result);
   });
   // The node is ready before the cluster is, since the other machines may start much later.

@@ -16,6 +16,7 @@
 #include "cli/progress.h"
 #include "cli/waiting.h"
 #include "linux/etcd/etcd_program.h"
+#include "node/orderly_exit.h"
 
 namespace floe::cli {
 namespace {
@@ -41,7 +42,6 @@ NodeLauncher::~NodeLauncher() {
   if (processes_.empty()) {
     return;
   }
-  write_end_.reset();
   if (const Result<> killed = kill_nodes(cluster_, get_nodes()); !killed) {
     print_message("floe: " + killed.error().message);
   }
@@ -107,6 +107,26 @@ Result<> NodeLauncher::check_nodes_running() const {
   return Ok{};
 }
 
+Result<> NodeLauncher::stop_nodes() {
+  write_end_.reset();
+  clear_interrupt();
+  const Result<NodeConfiguration> defaults = cluster_.read_defaults();
+  const TimePoint deadline = get_time() + get_exit_timeout(defaults ? defaults->node : NodeOptions());
+  while (get_time() < deadline) {
+    const std::vector<NodeId> running = find_running_nodes(cluster_, get_nodes());
+    if (running.empty()) {
+      return Ok{};
+    }
+    show_progress(fmt::format("waiting for node {} to detach or freeze, and exit", format_node_list(running)));
+    if (!sleep_for(kPollInterval)) {
+      processes_.clear();
+      return make_error(ErrorCode::kConflict, "node {} still runs, and exits once nothing can be lost",
+                        format_node_list(running));
+    }
+  }
+  return make_error(ErrorCode::kTimeout, "the started nodes could neither detach nor freeze the cluster");
+}
+
 Result<> NodeLauncher::commit() {
   if (::write(write_end_.get(), "\n", 1) != 1) {
     return make_system_error("write to the pipe of the nodes");
@@ -121,8 +141,10 @@ void watch_launcher(int descriptor) {
     // No node reads the byte, so that all of them see it.
     pollfd event{.fd = pipe.get(), .events = POLLIN};
     TEMP_FAILURE_RETRY(::poll(&event, 1, -1));
-    if ((event.revents & POLLIN) == 0) {
-      ::killpg(::getpid(), SIGKILL);
+    // The signal is repeated, since a node that is reopening its disk may miss one.
+    while ((event.revents & POLLIN) == 0) {
+      ::kill(::getpid(), SIGTERM);
+      std::this_thread::sleep_for(1s);
     }
   }).detach();
 }

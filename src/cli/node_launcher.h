@@ -10,7 +10,7 @@ namespace floe::cli {
 /// Starts node processes that outlive this process only after `commit`.
 ///
 /// Every node holds the read end of one pipe. If the write end closes with no byte in the pipe, as when this process
-/// is killed, each node kills its process group. The destructor of an uncommitted launcher also waits for that.
+/// is killed, each node exits as on SIGTERM. The destructor of an uncommitted launcher kills their process groups.
 class NodeLauncher {
  public:
   explicit NodeLauncher(ClusterDirectory cluster) : cluster_(std::move(cluster)) {}
@@ -26,6 +26,9 @@ class NodeLauncher {
 
   /// Fails, quoting its log, if a node process has exited.
   Result<> check_nodes_running() const;
+
+  /// Makes the nodes exit as on SIGTERM, and waits for that. After an interrupt they are left to finish by themselves.
+  Result<> stop_nodes();
 
   Result<> commit();
 

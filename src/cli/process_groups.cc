@@ -12,6 +12,7 @@
 #include "base/units.h"
 #include "cli/progress.h"
 #include "cli/waiting.h"
+#include "ipc/unix_socket.h"
 #include "linux/process/child_process.h"
 #include "wire/task_protocol.h"
 
@@ -83,6 +84,13 @@ std::optional<pid_t> read_group_id(const ClusterDirectory& cluster, NodeId node)
   return id ? std::optional(static_cast<pid_t>(*id)) : std::nullopt;
 }
 
+/// Returns the process that listens on the socket of `node`, unless it is being killed. Its arguments name another
+/// path if the cluster's directory was renamed, or if `floe up` did not start it.
+std::optional<pid_t> find_listening_process(const ClusterDirectory& cluster, NodeId node) {
+  const std::optional<pid_t> id = ipc::find_socket_listener(cluster.get_socket_path(node));
+  return id && !read_process(*id).value_or(Process{}).is_exiting ? id : std::nullopt;
+}
+
 }  // namespace
 
 std::string get_process_marker(const ClusterDirectory& cluster, NodeId node) {
@@ -94,14 +102,17 @@ std::vector<NodeId> find_running_nodes(const ClusterDirectory& cluster, const st
   std::erase_if(running, [&](NodeId node) {
     const std::optional<pid_t> id = read_group_id(cluster, node);
     const std::optional<Process> leader = id ? read_process(*id) : std::nullopt;
-    return !leader || leader->is_exiting || !is_node_process(cluster, node, *id);
+    return (!leader || leader->is_exiting || !is_node_process(cluster, node, *id)) &&
+           !find_listening_process(cluster, node);
   });
   return running;
 }
 
 void terminate_nodes(const ClusterDirectory& cluster, const std::vector<NodeId>& nodes, Duration timeout) {
   for (const NodeId node : find_running_nodes(cluster, nodes)) {
-    if (const std::optional<pid_t> id = read_group_id(cluster, node)) {
+    std::optional<pid_t> id = find_listening_process(cluster, node);
+    id = id ? id : read_group_id(cluster, node);
+    if (id && *id > 0) {
       ::kill(*id, SIGTERM);
     }
   }
@@ -121,6 +132,22 @@ Result<> kill_nodes(const ClusterDirectory& cluster, const std::vector<NodeId>& 
   std::set<pid_t> killed_groups;
   for (const TimePoint deadline = get_time() + kExitTimeout;; std::this_thread::sleep_for(10ms)) {
     std::vector<NodeId> remaining;
+    for (const NodeId node : nodes) {
+      const std::optional<pid_t> id = find_listening_process(cluster, node);
+      if (!id) {
+        continue;
+      }
+      if (*id > 0 && ::getsid(*id) == *id) {
+        ::killpg(*id, SIGKILL);
+        killed_groups.insert(*id);
+        nodes_by_group[*id] = {node};
+        continue;
+      }
+      if (*id > 0) {
+        ::kill(*id, SIGKILL);
+      }
+      remaining.push_back(node);
+    }
     for (const Process& process : list_processes()) {
       for (const NodeId node : nodes_by_group[process.group]) {
         if (!killed_groups.contains(process.group) &&

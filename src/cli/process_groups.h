@@ -2,6 +2,7 @@
 //
 // A pid file may be stale and its id reused. A group counts as a node's only if it is a session, and a member is
 // the node process or one of its tasks. FLOE_SOCKET alone proves neither, since users export it in their shells.
+// The process that listens on a node's socket is that node, whatever the pid file says.
 #pragma once
 
 #include <vector>

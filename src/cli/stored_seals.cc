@@ -41,7 +41,7 @@ Result<> check_stored_state_exists(const ClusterDirectory& cluster, const std::v
   return Ok{};
 }
 
-std::vector<NodeId> list_sealed_detached_nodes(const ClusterDirectory& cluster) {
+ClusterRecord read_newest_record(const ClusterDirectory& cluster) {
   ClusterRecord newest;
   for (const NodeId node : cluster.list_nodes()) {
     Result<wire::SealT> seal = read_seal(cluster, node);
@@ -50,6 +50,11 @@ std::vector<NodeId> list_sealed_detached_nodes(const ClusterDirectory& cluster) 
       newest = std::move(*seal->record);
     }
   }
+  return newest;
+}
+
+std::vector<NodeId> list_sealed_detached_nodes(const ClusterDirectory& cluster) {
+  const ClusterRecord newest = read_newest_record(cluster);
   return list_members(newest,
                       [&](const auto& member) { return has_left(member) && !is_awaiting_rebuild(newest, member); });
 }

@@ -2,11 +2,15 @@
 #pragma once
 
 #include "cli/cluster_directory.h"
+#include "control/cluster_record.h"
 
 namespace floe::cli {
 
 /// Fails if a power-on of `nodes` would wait indefinitely, because their seals are all lost or too many are unreadable.
 Result<> check_stored_state_exists(const ClusterDirectory& cluster, const std::vector<NodeId>& nodes);
+
+/// Returns the record of the newest seal on the cluster's disks, or an empty one.
+ClusterRecord read_newest_record(const ClusterDirectory& cluster);
 
 /// Returns the nodes that left cleanly according to the newest seal on the cluster's disks. A node may have left on
 /// SIGTERM or on a low battery, with no command to record that.

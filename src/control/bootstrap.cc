@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/async_select.h"
 #include "base/probe.h"
 #include "control/term.h"
 #include "control/timing.h"
@@ -200,6 +201,13 @@ Future<> Bootstrap::stop_joining() {
   co_return Ok{};
 }
 
+Future<> Bootstrap::check_join_pending(NodeId leader) {
+  if (!may_join_) {
+    co_await discovery_.probe_node(leader, 0, kAnswerTimeout);
+  }
+  co_return co_await sleep_for(clock_, kRetryDelay);
+}
+
 Future<> Bootstrap::join(wire::ProbeReplyT referral) {
   // A member of a generation only asks for the record, and is never admitted.
   AsyncMutex::Lock lock;
@@ -228,9 +236,17 @@ Future<> Bootstrap::join(wire::ProbeReplyT referral) {
                                    .disk_id = replica_.get_disk_id(),
                                    .highest_epoch = get_highest_epoch_(),
                                    .rack = options_.rack,
-                                   .is_generation_member = replica_.is_generation_member()};
-  Result<ClusterRecord> record =
-      co_await messenger_.call<ClusterRecord>(referral.leader, request, kJoinTimeout).as_result();
+                                   .is_generation_member = replica_.is_generation_member(),
+                                   .detached_process_id = options_.detached_process_id};
+  Future<ClusterRecord> call = messenger_.call<ClusterRecord>(referral.leader, request, kJoinTimeout);
+  if (lock) {
+    call = supervise_future(*this, std::move(call),
+                            [this, leader = referral.leader] { return check_join_pending(leader); });
+  }
+  Result<ClusterRecord> record = co_await call.as_result();
+  if (!record && !may_join_ && replica_.find_own_member() == nullptr) {
+    replica_.abandon_process_id();  // The leader may only be paused, and admit it later.
+  }
   if (!record) {
     co_return make_error(ErrorCode::kUnavailable, "waiting to join the cluster: {}", record.error().message);
   }

@@ -47,6 +47,8 @@ class Bootstrap : public AsyncScope {
   /// Returns the first reply, from a few of `nodes`, that names a leader. Fails if none does.
   Future<wire::ProbeReplyT> ask_sample_for_leader(const std::vector<NodeId>& nodes, Duration timeout);
   Future<> find_leader();
+  /// Fails if `stop_joining` waits for a request to `leader`, and that node does not answer.
+  Future<> check_join_pending(NodeId leader);
   Future<> join(wire::ProbeReplyT referral);
 
   wire::Messenger messenger_;

@@ -45,6 +45,10 @@ bool is_participant(const wire::MemberT& member);
 bool is_dropped(const wire::MemberT& member);
 /// kDetached or kDroppedAndDetached.
 bool has_left(const wire::MemberT& member);
+/// Whether a node that replaces `detached_process_id`, with no restart of the program, must stay detached.
+inline bool is_rejoin_forbidden(const wire::MemberT& member, uint64_t detached_process_id) {
+  return member.is_detach_final && has_left(member) && member.process_id == detached_process_id;
+}
 
 /// Whether the drop in progress discards the memory of the member `node`, but keeps its new process as a holder.
 bool is_being_readmitted(const ClusterRecord& record, NodeId node);

@@ -30,6 +30,8 @@ struct NodeOptions {
   std::vector<NodeAddress> seeds;
   /// Nodes that a power-on does not wait for, because they never come back.
   std::vector<NodeId> absent_nodes;
+  /// If this node replaces a detached one with no restart of the program: the process id of that one. Otherwise 0.
+  uint64_t detached_process_id = 0;
 
   /// The nodes that are likely to fail together share a rack. Empty: unknown.
   std::string rack;

@@ -90,7 +90,10 @@ Future<> Replica::open() {
 
 const wire::MemberT* Replica::find_own_member() const {
   const wire::MemberT* member = find_member(get_record(), seal_.node);
-  return member != nullptr && member->process_id == process_id_ ? member : nullptr;
+  return member != nullptr &&
+                 (member->process_id == process_id_ || is_rejoin_forbidden(*member, options_.detached_process_id))
+             ? member
+             : nullptr;
 }
 
 bool Replica::has_detached() const {

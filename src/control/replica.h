@@ -37,7 +37,10 @@ class Replica : public AsyncScope {
   uint64_t get_disk_id() const { return seal_.disk_id; }
   /// Identifies this run of the node, and so the memory that it holds. It is odd.
   uint64_t get_process_id() const { return process_id_; }
+  /// Makes a node that is no member count as restarted, so that no earlier request to join can make it one.
+  void abandon_process_id() { process_id_ += 2; }
   /// This process's entry in the record, or null if the record names none or another process.
+  /// A node that may not rejoin inherits the entry of the detached one that it replaces.
   const wire::MemberT* find_own_member() const;
   bool has_detached() const;
   /// Whether this process takes part in the record's generation, and so holds a part of its memory.

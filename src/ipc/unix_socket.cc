@@ -74,6 +74,18 @@ Result<FileDescriptor> connect_unix_socket(const std::string& path) {
   return socket;
 }
 
+std::optional<pid_t> find_socket_listener(const std::string& path) {
+  const Result<SocketAddress> address = resolve_address(path);
+  const Result<FileDescriptor> socket = create_socket(SOCK_NONBLOCK);
+  if (!address || !socket || (::connect(socket->get(), address->get(), sizeof(sockaddr_un)) != 0 && errno != EAGAIN)) {
+    return std::nullopt;
+  }
+  ucred peer{};
+  socklen_t size = sizeof(peer);
+  ::getsockopt(socket->get(), SOL_SOCKET, SO_PEERCRED, &peer, &size);
+  return peer.pid;
+}
+
 Result<FileDescriptor> listen_on_unix_socket(const std::string& path) {
   const Result<SocketAddress> address = resolve_address(path);
   FLOE_RETURN_IF_ERROR(address);

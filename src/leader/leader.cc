@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "base/units.h"
+#include "control/revocation.h"
 #include "control/term.h"
 #include "control/timing.h"
 #include "leader/restore_check.h"
@@ -62,11 +63,10 @@ Leader::Leader(const NodeOptions& options, wire::Router& router, wire::FanoutTre
         *this, leases_, [this]() -> Future<wire::ListCutsReplyT> { return list_cuts(context_.get_record()); });
   });
   messenger_.serve<wire::RevokeRequestT>([this](NodeId /*sender*/, wire::RevokeRequestT request) -> Future<> {
-    FLOE_RETURN_IF_ERROR(context_.router.get_network().set_revocation_list(request.revocation_list));
-    return broadcaster_.commit_and_publish([request = std::move(request)](ClusterRecord& record) -> Result<> {
-      record.revocation_list = request.revocation_list;
-      return Ok{};
-    });
+    return broadcaster_.commit_and_publish(
+        [&network = context_.router.get_network(), request = std::move(request)](ClusterRecord& record) {
+          return apply_revocation(request, network, record);
+        });
   });
   messenger_.serve<wire::RestoreRequestT>(
       [this](NodeId /*sender*/, auto request) { return restore_unless_halting(std::move(request)); });

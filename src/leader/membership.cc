@@ -18,9 +18,15 @@ constexpr std::string_view kRestartReason = "it has restarted, and joins again; 
 
 wire::MemberState get_state(const ClusterRecord& record, NodeId node) { return find_member(record, node)->state; }
 
-bool may_join(const ClusterRecord& record, NodeId node, uint64_t process_id) {
+bool may_join(const ClusterRecord& record, NodeId node, const wire::JoinRequestT& request) {
   const wire::MemberT* member = find_member(record, node);
-  return member == nullptr || (member->state == wire::MemberState::kDetached && member->process_id != process_id);
+  return member == nullptr ||
+         (member->state == wire::MemberState::kDetached && member->process_id != request.process_id &&
+          !is_rejoin_forbidden(*member, request.detached_process_id));
+}
+
+bool can_rejoin_by_itself(const wire::MemberT& member) {
+  return member.is_battery && has_left(member) && !member.is_detach_final;
 }
 
 void refuse_active_nodes(const ClusterRecord& record, const std::vector<NodeId>& nodes, const std::string& reason,
@@ -50,7 +56,7 @@ Future<> Membership::run() {
 }
 
 Future<ClusterRecord> Membership::join(NodeId node, wire::JoinRequestT request) {
-  if (!may_join(context_.get_record(), node, request.process_id)) {
+  if (!may_join(context_.get_record(), node, request)) {
     co_return context_.get_record();
   }
   // A node must see that it was dropped, and discard its stale copies, before it is admitted again.
@@ -65,7 +71,7 @@ Future<ClusterRecord> Membership::join(NodeId node, wire::JoinRequestT request) 
   // The members do not change during a stop point.
   StopController::Permit permit = co_await stops_.acquire();
   RecordWriter::Mutation add_member = [node, request](ClusterRecord& record) -> Result<> {
-    if (!may_join(record, node, request.process_id)) {
+    if (!may_join(record, node, request)) {
       return make_error(ErrorCode::kConflict, "node {} has meanwhile joined or been detached", node);
     }
     find_or_add_member(record, node) = {.id = node,
@@ -124,6 +130,9 @@ Future<wire::DetachReplyT> Membership::detach(wire::DetachRequestT request) {
   }
   wire::DetachReplyT reply;
   std::vector<wire::DetachResultT> finished = co_await wait_for_all(std::move(results));
+  if (!request.is_dry_run && !request.is_admission_only && !request.may_rejoin) {
+    co_await forbid_rejoins(request.nodes);
+  }
   for (wire::DetachResultT& result : finished) {
     // Only the record at the time of the reply counts, since a node may restart until then.
     if (result.is_detached && !request.is_dry_run && !request.is_admission_only &&
@@ -313,6 +322,23 @@ Future<wire::DetachResultT> Membership::wait_for_detach(NodeId node, TimePoint s
   }
   result.seconds = to_seconds(context_.clock.now() - start_time);
   co_return std::move(result);
+}
+
+Future<> Membership::forbid_rejoins(std::vector<NodeId> nodes) {
+  const auto can_rejoin = [this](NodeId node) {
+    return can_rejoin_by_itself(*find_member(context_.get_record(), node));
+  };
+  while (std::ranges::any_of(nodes, can_rejoin)) {
+    RecordWriter::Mutation forbid = [nodes](ClusterRecord& record) -> Result<> {
+      for (const NodeId node : nodes) {
+        wire::MemberT& member = *find_member(record, node);
+        member.is_detach_final = member.is_detach_final || can_rejoin_by_itself(member);
+      }
+      return Ok{};
+    };
+    co_await context_.broadcaster.commit_and_publish(std::move(forbid));
+  }
+  co_return Ok{};
 }
 
 Future<> Membership::announce_detach(NodeId node) {

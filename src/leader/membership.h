@@ -46,6 +46,8 @@ class Membership : public AsyncScope {
   /// Also keeps those of `nodes` that have been dropped from joining again by themselves.
   Future<> mark_leaving(std::vector<NodeId> nodes, TimePoint deadline);
   Future<wire::DetachResultT> wait_for_detach(NodeId node, TimePoint start_time, TimePoint deadline);
+  /// Keeps the detached battery nodes among `nodes` from joining when they have power again.
+  Future<> forbid_rejoins(std::vector<NodeId> nodes);
   /// Completes once the detach of `node` is sealed, and the node has disconnected its clients if it answers.
   Future<> announce_detach(NodeId node);
   Future<> withdraw(NodeId node);

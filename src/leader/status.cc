@@ -87,6 +87,7 @@ wire::StatusReplyT describe_record(const ClusterRecord& record, const NodeOption
   status.state = record.mode == wire::Mode::kFrozen ? wire::ClusterState::kFrozen : wire::ClusterState::kRunning;
   status.generation = record.generation;
   status.last_cut = get_last_cut(record);
+  status.revocation_list = record.revocation_list;
   status.deadline_seconds = to_seconds(options.deadline);
   for (const auto& member : record.members) {
     status.nodes.push_back(std::make_unique<wire::NodeStatusT>(

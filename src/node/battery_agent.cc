@@ -82,7 +82,8 @@ Future<> BatteryAgent::handle_suspend(bool is_suspending) {
 }
 
 Future<> BatteryAgent::leave(Duration timeout) {
-  const wire::DetachRequestT request{.nodes = {options_.id}, .deadline_seconds = to_seconds(timeout)};
+  const wire::DetachRequestT request{
+      .nodes = {options_.id}, .deadline_seconds = to_seconds(timeout), .may_rejoin = true};
   sleep_for(clock_, std::min(2 * detach_time_ + kOverdueMargin, timeout / 2)).then(guard([this](auto /*result*/) {
     if (is_attached() && replica_.find_own_member()->state == wire::MemberState::kLeaving) {
       spdlog::warn("the detach is overdue, so the node starts a checkpoint");

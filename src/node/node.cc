@@ -59,7 +59,7 @@ class Node::Components : public AsyncScope {
   }
 
   Future<> run() {
-    replica_.wait_for_restart().then(guard([this](Result<> result) { rejoin_.set(std::move(result)); }));
+    replica_.wait_for_restart().then(guard([this](Result<> result) { request_rejoin(std::move(result)).detach(); }));
     co_await replica_.open();
     initial_generation_ = replica_.get_record().generation;
     initial_base_cut_ = replica_.get_record().base_cut;
@@ -80,6 +80,10 @@ class Node::Components : public AsyncScope {
   }
 
   Future<> wait_for_rejoin() { return rejoin_.get_future(); }
+
+  uint64_t get_detached_process_id() const {
+    return replica_.has_detached() ? replica_.find_own_member()->process_id : options_.detached_process_id;
+  }
 
   void handle_client_request(ClientId client, const Packet& request, wire::ClientDispatcher::ReplySink reply_sink) {
     const Result<wire::Envelope> envelope = wire::read_envelope(request);
@@ -143,6 +147,14 @@ class Node::Components : public AsyncScope {
                       options_.id);
   }
 
+  Future<> request_rejoin(Result<> result) {
+    if (result) {
+      co_await safety_.begin_rejoin();
+    }
+    rejoin_.set(std::move(result));
+    co_return Ok{};
+  }
+
   void watch_power() {
     if (environment_.power == nullptr) {
       return;
@@ -151,7 +163,7 @@ class Node::Components : public AsyncScope {
     if (options_.is_battery) {
       battery_.emplace(environment_.clock, *environment_.power, options_, replica_, admin_)
           .run()
-          .then(guard([this](Result<> result) { rejoin_.set(std::move(result)); }));
+          .then(guard([this](Result<> result) { request_rejoin(std::move(result)).detach(); }));
     }
   }
 
@@ -320,6 +332,8 @@ Future<> Node::run() { return components_->run(); }
 Future<> Node::prepare_exit() { return components_->prepare_exit(); }
 
 Future<> Node::wait_for_rejoin() { return components_->wait_for_rejoin(); }
+
+uint64_t Node::get_detached_process_id() const { return components_->get_detached_process_id(); }
 
 void Node::handle_client_request(ClientId client, const Packet& request, wire::ClientDispatcher::ReplySink reply_sink) {
   components_->handle_client_request(client, request, std::move(reply_sink));

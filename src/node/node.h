@@ -26,8 +26,10 @@ class Node {
   Future<> prepare_exit();
 
   /// Completes if this battery node has detached for lack of power, and has power again. A detached node never serves
-  /// again, so the caller replaces it with a new one. Call it once.
+  /// again, so the caller replaces it with a new one. It waits while the node has a halt permit. Call it once.
   Future<> wait_for_rejoin();
+  /// Returns the `NodeOptions::detached_process_id` of that new node.
+  uint64_t get_detached_process_id() const;
 
   /// Handles one request of client.fbs, admin.fbs or jobs.fbs. `reply_sink` receives the encoded reply or error,
   /// possibly before this returns; the transport sets its envelope.

@@ -77,6 +77,7 @@ void SafetyService::set_halt_permit(bool has_halt_permit) {
   if (std::exchange(has_halt_permit_, has_halt_permit) != has_halt_permit) {
     spdlog::info(has_halt_permit ? "this machine may halt" : "the halt of this machine is cancelled");
     on_permit_change_();
+    changed_.notify_all();
   }
   if (!has_halt_permit && !is_exiting_) {
     bootstrap_.resume_joining();
@@ -86,6 +87,14 @@ void SafetyService::set_halt_permit(bool has_halt_permit) {
 Future<> SafetyService::begin_exit() {
   is_exiting_ = true;
   return stop_joining();
+}
+
+Future<> SafetyService::begin_rejoin() {
+  while (has_halt_permit_) {
+    co_await changed_.wait();
+  }
+  is_rejoining_ = true;
+  co_return Ok{};
 }
 
 // A node that is safe because it is no member must not become one. A member does not wait for its request to join,
@@ -157,6 +166,9 @@ Future<wire::SafetyReplyT> SafetyService::answer(wire::SafetyRequestT request) {
 wire::SafetyReplyT SafetyService::assess() const {
   const ClusterRecord& record = replica_.get_record();
   const bool has_leader = std::min(replica_.get_leader_silence(), clock_.now() - start_time_) < kLeaderHaltTimeout;
+  if (is_rejoining_) {
+    return {.reason = "the node is about to rejoin"};
+  }
   if (replica_.has_detached()) {
     return {.is_safe = true, .reason = "the node is detached"};
   }

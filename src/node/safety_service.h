@@ -22,6 +22,8 @@ class SafetyService : public AsyncScope {
   Future<wire::SafetyReplyT> answer(wire::SafetyRequestT request);
   /// The process is about to exit. Completes once it can no longer join a cluster.
   Future<> begin_exit();
+  /// Completes once there is no halt permit. The machine is then unsafe, since a new node is to replace this one.
+  Future<> begin_rejoin();
   /// Completes when `is_safe` or the record may have changed.
   Future<> wait_for_change();
 
@@ -49,6 +51,7 @@ class SafetyService : public AsyncScope {
   TimePoint start_time_;
   bool has_halt_permit_ = false;
   bool is_exiting_ = false;
+  bool is_rejoining_ = false;
   Condition changed_;
 
   /// The term and round of the newest heartbeat, and its `min_halt_cut`. Heartbeats may arrive out of order.

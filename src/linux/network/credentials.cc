@@ -119,8 +119,7 @@ Time make_time(const char* text) {
   return time;
 }
 
-/// Signs `list`, and replaces the file at `path` with it.
-Result<> write_revocation_list(const std::filesystem::path& path, X509_CRL* list, const Identity& authority) {
+Result<> sign_revocation_list(X509_CRL* list, const Identity& authority) {
   if (X509_CRL_set_version(list, X509_CRL_VERSION_2) != 1 ||
       X509_CRL_set_issuer_name(list, X509_get_subject_name(authority.certificate.get())) != 1 ||
       X509_CRL_set1_lastUpdate(list, make_time(kValidityStart).get()) != 1 ||
@@ -128,6 +127,12 @@ Result<> write_revocation_list(const std::filesystem::path& path, X509_CRL* list
       X509_CRL_sign(list, authority.key.get(), EVP_sha256()) <= 0) {
     return make_error(ErrorCode::kSystem, "cannot sign the revocation list: {}", take_openssl_error());
   }
+  return Ok{};
+}
+
+/// Signs `list`, and replaces the file at `path` with it.
+Result<> write_revocation_list(const std::filesystem::path& path, X509_CRL* list, const Identity& authority) {
+  FLOE_RETURN_IF_ERROR(sign_revocation_list(list, authority));
   const std::string temporary_path = path.native() + ".new";
   ::unlink(temporary_path.c_str());
   FLOE_RETURN_IF_ERROR(
@@ -252,26 +257,23 @@ Result<> issue_member_credentials(const std::string& ensemble_authority, const C
   });
 }
 
-Result<std::string> revoke_node_credentials(const std::filesystem::path& authority_directory, NodeId node) {
+Result<std::string> create_revocation_list(const std::filesystem::path& authority_directory,
+                                           const absl::btree_set<NodeId>& nodes) {
   const auto authority = read_authority(authority_directory);
   FLOE_RETURN_IF_ERROR(authority);
-  const Result<CertificateList> list = read_revocation_list(authority_directory);
-  FLOE_RETURN_IF_ERROR(list);
-  const OpenSslPointer<ASN1_INTEGER, ASN1_INTEGER_free> serial_number(ASN1_INTEGER_new());
-  FLOE_CHECK(serial_number && ASN1_INTEGER_set_uint64(serial_number.get(), get_serial_number(node)) == 1);
-  if (X509_REVOKED* entry = nullptr; X509_CRL_get0_by_serial(list->get(), &entry, serial_number.get()) == 0) {
-    entry = X509_REVOKED_new();
+  const CertificateList list(X509_CRL_new());
+  for (const NodeId node : nodes) {
+    const OpenSslPointer<ASN1_INTEGER, ASN1_INTEGER_free> serial_number(ASN1_INTEGER_new());
+    FLOE_CHECK(serial_number && ASN1_INTEGER_set_uint64(serial_number.get(), get_serial_number(node)) == 1);
+    X509_REVOKED* entry = X509_REVOKED_new();
     FLOE_CHECK(entry != nullptr && X509_REVOKED_set_serialNumber(entry, serial_number.get()) == 1 &&
                X509_REVOKED_set_revocationDate(entry, make_time(kValidityStart).get()) == 1 &&
-               X509_CRL_add0_revoked(list->get(), entry) == 1);
+               X509_CRL_add0_revoked(list.get(), entry) == 1);
   }
-  FLOE_RETURN_IF_ERROR(
-      write_revocation_list(get_credential_paths(authority_directory).revocation_list, list->get(), *authority));
+  FLOE_RETURN_IF_ERROR(sign_revocation_list(list.get(), *authority));
   const Bio output(BIO_new(BIO_s_mem()));
-  FLOE_CHECK(output && PEM_write_bio_X509_CRL(output.get(), list->get()) == 1);
-  char* text = nullptr;
-  const auto size = BIO_get_mem_data(output.get(), &text);
-  return std::string(text, size);
+  FLOE_CHECK(output && PEM_write_bio_X509_CRL(output.get(), list.get()) == 1);
+  return get_memory_contents(*output);
 }
 
 std::optional<NodeId> parse_node_common_name(std::string_view common_name) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -44,8 +46,9 @@ Result<> issue_member_credentials(const std::string& ensemble_authority, const C
 /// Every certificate of a node has the same serial number, so that revoking the node revokes them all.
 constexpr uint64_t get_serial_number(NodeId node) { return to_index(node) + 1; }
 
-/// Adds `node` to the revocation list in `authority_directory`, and returns the list as PEM text.
-Result<std::string> revoke_node_credentials(const std::filesystem::path& authority_directory, NodeId node);
+/// Returns, as PEM text, a list that revokes `nodes` and that the authority in `authority_directory` has signed.
+Result<std::string> create_revocation_list(const std::filesystem::path& authority_directory,
+                                           const absl::btree_set<NodeId>& nodes);
 
 /// Returns the node that the common name of a certificate identifies, if any.
 std::optional<NodeId> parse_node_common_name(std::string_view common_name);

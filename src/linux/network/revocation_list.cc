@@ -4,6 +4,8 @@
 #include <openssl/pem.h>
 
 #include <algorithm>
+#include <fstream>
+#include <sstream>
 
 #include "base/file_descriptor.h"
 #include "base/system_error.h"
@@ -14,24 +16,37 @@ namespace {
 
 using Bio = OpenSslPointer<BIO, BIO_free>;
 
-Result<absl::btree_set<NodeId>> read_revoked_nodes(const Bio& input, const CredentialPaths& credentials) {
+/// Returns an empty string if the file is unreadable.
+std::string read_list_file(const CredentialPaths& credentials) {
+  std::ostringstream text;
+  text << std::ifstream(credentials.revocation_list).rdbuf();
+  return text.str();
+}
+
+/// Returns the first list of `text`, with the entries of any further lists added.
+Result<OpenSslPointer<X509_CRL, X509_CRL_free>> merge_lists(const std::string& text,
+                                                            const CredentialPaths& credentials) {
   const Bio authority_file(BIO_new_file(credentials.authority_certificate.c_str(), "re"));
   const OpenSslPointer<X509, X509_free> authority(
       authority_file ? PEM_read_bio_X509(authority_file.get(), nullptr, nullptr, nullptr) : nullptr);
-  const OpenSslPointer<X509_CRL, X509_CRL_free> list(
-      input ? PEM_read_bio_X509_CRL(input.get(), nullptr, nullptr, nullptr) : nullptr);
-  if (!authority || !list || X509_CRL_verify(list.get(), X509_get0_pubkey(authority.get())) != 1) {
-    return make_error(ErrorCode::kInvalidArgument, "cannot load the revocation list {}: {}",
-                      credentials.revocation_list.native(), take_openssl_error());
-  }
-  absl::btree_set<NodeId> nodes;
-  const auto* entries = X509_CRL_get_REVOKED(list.get());
-  for (int index = 0; index < sk_X509_REVOKED_num(entries); ++index) {
-    uint64_t serial_number = 0;
-    ASN1_INTEGER_get_uint64(&serial_number, X509_REVOKED_get0_serialNumber(sk_X509_REVOKED_value(entries, index)));
-    nodes.insert(to_node_id(serial_number - get_serial_number(NodeId::kFirst)));
-  }
-  return nodes;
+  const Bio input(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
+  OpenSslPointer<X509_CRL, X509_CRL_free> merged;
+  do {
+    OpenSslPointer<X509_CRL, X509_CRL_free> list(PEM_read_bio_X509_CRL(input.get(), nullptr, nullptr, nullptr));
+    if (!authority || !list || X509_CRL_verify(list.get(), X509_get0_pubkey(authority.get())) != 1) {
+      return make_error(ErrorCode::kInvalidArgument, "cannot load the revocation list {}: {}",
+                        credentials.revocation_list.native(), take_openssl_error());
+    }
+    if (!merged) {
+      merged = std::move(list);
+      continue;
+    }
+    const auto* entries = X509_CRL_get_REVOKED(list.get());
+    for (int index = 0; index < sk_X509_REVOKED_num(entries); ++index) {
+      FLOE_CHECK(X509_CRL_add0_revoked(merged.get(), X509_REVOKED_dup(sk_X509_REVOKED_value(entries, index))) == 1);
+    }
+  } while (text.find("-----BEGIN", text.size() - BIO_ctrl_pending(input.get())) != std::string::npos);
+  return merged;
 }
 
 /// With `must_sync`, a power cut leaves the old list or the new one.
@@ -47,8 +62,21 @@ Result<> replace_file(const std::filesystem::path& path, const std::string& text
 
 }  // namespace
 
+Result<absl::btree_set<NodeId>> parse_revoked_nodes(const std::string& text, const CredentialPaths& credentials) {
+  const auto list = merge_lists(text, credentials);
+  FLOE_RETURN_IF_ERROR(list);
+  absl::btree_set<NodeId> nodes;
+  const auto* entries = X509_CRL_get_REVOKED(list->get());
+  for (int index = 0; index < sk_X509_REVOKED_num(entries); ++index) {
+    uint64_t serial_number = 0;
+    ASN1_INTEGER_get_uint64(&serial_number, X509_REVOKED_get0_serialNumber(sk_X509_REVOKED_value(entries, index)));
+    nodes.insert(to_node_id(serial_number - get_serial_number(NodeId::kFirst)));
+  }
+  return nodes;
+}
+
 Result<RevocationList> RevocationList::load(const CredentialPaths& credentials) {
-  auto nodes = read_revoked_nodes(Bio(BIO_new_file(credentials.revocation_list.c_str(), "re")), credentials);
+  auto nodes = parse_revoked_nodes(read_list_file(credentials), credentials);
   FLOE_RETURN_IF_ERROR(nodes);
   RevocationList list(credentials);
   list.nodes_ = *std::move(nodes);
@@ -56,23 +84,24 @@ Result<RevocationList> RevocationList::load(const CredentialPaths& credentials) 
 }
 
 Result<std::vector<NodeId>> RevocationList::update(const std::string& text) {
-  const auto nodes = read_revoked_nodes(Bio(BIO_new_mem_buf(text.data(), static_cast<int>(text.size()))), credentials_);
+  const auto nodes = parse_revoked_nodes(text, credentials_);
   FLOE_RETURN_IF_ERROR(nodes);
   std::vector<NodeId> added_nodes;
   std::ranges::set_difference(*nodes, nodes_, std::back_inserter(added_nodes));
   if (!added_nodes.empty()) {
-    FLOE_RETURN_IF_ERROR(replace_file(credentials_.revocation_list, text, /*must_sync=*/true));
+    const std::string earlier_lists = std::ranges::includes(*nodes, nodes_) ? "" : read_list_file(credentials_);
+    FLOE_RETURN_IF_ERROR(replace_file(credentials_.revocation_list, text + earlier_lists, /*must_sync=*/true));
     nodes_.insert(added_nodes.begin(), added_nodes.end());
   }
   return added_nodes;
 }
 
 Result<> export_revocation_list(const CredentialPaths& credentials, const std::filesystem::path& path) {
-  const Bio input(BIO_new_file(credentials.revocation_list.c_str(), "re"));
-  const OpenSslPointer<X509_CRL, X509_CRL_free> list(
-      input ? PEM_read_bio_X509_CRL(input.get(), nullptr, nullptr, nullptr) : nullptr);
+  // etcd reads only one list, and does not check its signature.
+  const auto list = merge_lists(read_list_file(credentials), credentials);
+  FLOE_RETURN_IF_ERROR(list);
   const Bio output(BIO_new(BIO_s_mem()));
-  if (!list || !output || i2d_X509_CRL_bio(output.get(), list.get()) != 1) {
+  if (!output || i2d_X509_CRL_bio(output.get(), list->get()) != 1) {
     return make_error(ErrorCode::kInvalidArgument, "cannot convert the revocation list {}: {}",
                       credentials.revocation_list.native(), take_openssl_error());
   }

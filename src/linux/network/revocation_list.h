@@ -14,8 +14,10 @@ class RevocationList {
   static Result<RevocationList> load(const CredentialPaths& credentials);
 
   bool contains(NodeId node) const { return nodes_.contains(node); }
+  const absl::btree_set<NodeId>& get_nodes() const { return nodes_; }
 
-  /// Replaces the list and its file if the PEM `text` is signed by the authority and revokes more nodes. Returns those.
+  /// Adds the nodes of the PEM `text`, if the authority has signed it, and returns the new ones. A node cannot sign a
+  /// union, so the file also keeps its earlier lists unless `text` has all their nodes.
   Result<std::vector<NodeId>> update(const std::string& text);
 
  private:
@@ -24,6 +26,9 @@ class RevocationList {
   CredentialPaths credentials_;
   absl::btree_set<NodeId> nodes_;
 };
+
+/// Returns the nodes that the PEM `text` revokes. Fails unless the authority of `credentials` has signed it.
+Result<absl::btree_set<NodeId>> parse_revoked_nodes(const std::string& text, const CredentialPaths& credentials);
 
 /// Replaces `path` with `credentials.revocation_list` in DER, the only encoding that every etcd from 3.4 to 3.6 parses.
 Result<> export_revocation_list(const CredentialPaths& credentials, const std::filesystem::path& path);

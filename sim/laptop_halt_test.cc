@@ -1,0 +1,73 @@
+// A node that may be powered off stays out of the cluster.
+#include "sim/scripted_cluster.h"
+
+namespace floe::sim {
+namespace {
+
+class LaptopHalt : public ScriptedCluster {
+ protected:
+  static constexpr NodeId kLaptop = kNode4;
+
+  void SetUp() override {
+    battery_nodes = {kLaptop};
+    start_cluster();
+    cluster->get_machine(kLaptop).power.set_battery({.is_discharging = true, .charge = 0.05});
+    ASSERT_TRUE(wait_until([this] { return cluster->has_detached(kLaptop); }));
+    run_for(1s);
+  }
+  bool is_laptop_active() { return contains_node(list_active_nodes(cluster->get_record()), kLaptop); }
+  void charge_battery() { cluster->get_machine(kLaptop).power.set_battery(); }
+  Future<wire::SafetyReplyT> query_safety(const wire::SafetyRequestT& request) {
+    return cluster->call<wire::SafetyReplyT>(kLaptop, request);
+  }
+};
+
+TEST_F(LaptopHalt, PermitPostponesTheRejoinUntilItIsCancelled) {
+  ASSERT_TRUE(wait_for(query_safety({.will_halt = true})).is_safe);
+  charge_battery();
+  run_for(10s);
+  EXPECT_FALSE(is_laptop_active());
+  query_safety({.cancels_halt = true}).detach();
+  EXPECT_TRUE(wait_until([this] { return is_laptop_active(); }));
+}
+
+TEST_F(LaptopHalt, OperatorsDetachLastsUntilARestartEvenIfTheLaptopMissedIt) {
+  cluster->get_cut_oracle().record_silence(kLaptop);
+  get_fabric().isolate(kLaptop);
+  expect_detached(cluster_operator->call<wire::DetachReplyT>(wire::DetachRequestT{.nodes = {kLaptop}}));
+  charge_battery();
+  run_for(10s);
+  get_fabric().heal();
+  run_for(10s);
+  EXPECT_FALSE(is_laptop_active());
+  EXPECT_TRUE(wait_for(query_safety({})).is_safe);
+  cluster->crash(kLaptop);
+  cluster->start(kLaptop);
+  EXPECT_TRUE(wait_until([this] { return is_laptop_active(); }));
+}
+
+TEST_F(LaptopHalt, PermitDoesNotWaitForAJoinWhoseLeaderIsSilent) {
+  cluster->get_cut_oracle().record_node_loss();
+  const auto pause_node = [this](NodeId node) {
+    cluster->get_cut_oracle().record_silence(node);
+    cluster->pause(node);
+  };
+  pause_node(kNode0);
+  cluster->crash(kLaptop);
+  cluster->start(kLaptop);
+  run_for(700ms);  // The others have named node 0 as the leader.
+  for (const NodeId node : {kNode1, kNode2, kNode3}) {
+    pause_node(node);
+  }
+  run_for(5s);
+  const Result<wire::SafetyReplyT> reply = cluster->run(query_safety({.will_halt = true}), 3s);
+  ASSERT_TRUE(reply && reply->is_safe);
+  for (const NodeId node : {kNode0, kNode1, kNode2, kNode3}) {
+    cluster->resume(node);
+  }
+  run_for(1min);
+  EXPECT_EQ(cluster->find_participant(kLaptop), nullptr);
+}
+
+}  // namespace
+}  // namespace floe::sim

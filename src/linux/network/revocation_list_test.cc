@@ -1,0 +1,30 @@
+#include "linux/network/revocation_list.h"
+
+#include <gmock/gmock.h>
+#include <openssl/x509.h>
+
+#include "linux/openssl_support.h"
+#include "linux/temporary_directory.h"
+
+namespace floe {
+namespace {
+
+TEST(RevocationListTest, ListThatIsNoSupersetWithdrawsNoRevocation) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path authority = directory.get_path() / "authority";
+  ASSERT_TRUE(create_certificate_authority(authority));
+  const CredentialPaths paths = *issue_node_credentials(authority, NodeId{0}, "host", directory.get_path() / "node");
+  for (const NodeId node : {NodeId{1}, NodeId{2}}) {
+    ASSERT_TRUE(RevocationList::load(paths)->update(*create_revocation_list(authority, {node})));
+  }
+  EXPECT_THAT(RevocationList::load(paths)->get_nodes(), testing::ElementsAre(NodeId{1}, NodeId{2}));
+
+  const std::filesystem::path exported_path = directory.get_path() / "etcd.crl";
+  ASSERT_TRUE(export_revocation_list(paths, exported_path));
+  const OpenSslPointer<BIO, BIO_free> file(BIO_new_file(exported_path.c_str(), "re"));
+  const OpenSslPointer<X509_CRL, X509_CRL_free> exported(d2i_X509_CRL_bio(file.get(), nullptr));
+  EXPECT_EQ(sk_X509_REVOKED_num(X509_CRL_get_REVOKED(exported.get())), 2);
+}
+
+}  // namespace
+}  // namespace floe

@@ -1,0 +1,64 @@
+"""`floe revoke` and `floe invite` with silent nodes, a stopped cluster, and a directory from a backup."""
+
+import shutil
+
+from harness.machines import Machines
+from harness.processes import wait_until
+from harness.workload import run_workload
+
+
+def test_revoke_detaches_a_silent_writer_first(cluster):
+    cluster.create(4, checkpoint_interval="off", node_timeout="2m")
+    run_workload(cluster, 3, "dirty", size="1MiB", count=256)
+    cluster.pause_nodes(3)
+    revoke = cluster.start("revoke", 3)
+    assert any("detaching node 3" in line for line in revoke.stderr)
+    cluster.resume_nodes(3)
+    assert revoke.wait(120) == 0
+    assert run_workload(cluster, 0, "verify")["versions"] == [256]
+
+
+def test_revoke_refuses_a_member_of_a_stopped_cluster(cluster):
+    cluster.create(3)
+    cluster.run("down")
+    assert "before it is detached" in cluster.run("revoke", 2, exit_code=1).stderr
+    cluster.power_on()
+    assert cluster.list_started_nodes() == [0, 1, 2]
+
+
+def test_directory_from_a_backup_neither_reuses_an_id_nor_withdraws_a_revocation(tmp_path):
+    with Machines() as machines:
+        lab = machines.authority_directory
+
+        def invite_node(node):
+            path = machines.get_directory(node) / "node.toml"
+            path.parent.mkdir()
+            output = machines.run_authority("invite", machines.get_host(node), "--out", path).stdout
+            assert f" is node {node}," in output
+
+        def restore_backup():
+            shutil.rmtree(lab)
+            shutil.copytree(tmp_path / "backup", lab, symlinks=True)
+
+        machines.initialize(3, node_timeout="10s")
+        (lab / "node0/socket").symlink_to(machines.get_directory(0) / "socket")
+        shutil.copytree(lab, tmp_path / "backup", symlinks=True)
+        invite_node(3)
+        for node in range(4):
+            machines.start(node)
+        machines.wait_for_active_nodes(4)
+        restore_backup()
+        invite_node(4)
+        for node in (1, 2):
+            restore_backup()
+            machines.run_authority("revoke", node)
+
+        machines.run("freeze")
+        machines.cut_power()
+        for node in (0, 3):
+            machines.start(node)
+        machines.wait_for_active_nodes(2)
+        (machines.get_directory(1) / "log").unlink()
+        machines.start(1)
+        wait_until(lambda: "revoked" in machines.read_log(1), "the others refuse node 1")
+        assert machines.get_status()["nodes"][1]["state"] == "detached"

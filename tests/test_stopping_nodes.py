@@ -1,0 +1,58 @@
+"""Commands and signals that end nodes lose no acknowledged write."""
+
+import contextlib
+import os
+import signal
+
+import pytest
+
+from harness.membership import list_nodes
+from harness.processes import find_processes_using, list_live_groups, run_floe, wait_until
+from harness.workload import run_workload, start_workload_job
+
+
+def test_down_freezes_a_cluster_whose_directory_was_renamed(cluster):
+    cluster.create(3, checkpoint_interval="off")
+    run_workload(cluster, 1, "dirty", size="1MiB", count=256)
+    renamed_directory = cluster.directory.rename(f"{cluster.directory}-renamed")
+    try:
+        run_floe("--cluster", renamed_directory, "down")
+    finally:
+        renamed_directory.rename(cluster.directory)
+        process_ids = find_processes_using(cluster.directory)
+        for process_id in process_ids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(process_id, signal.SIGKILL)
+    assert process_ids == []
+    cluster.power_on()
+    assert run_workload(cluster, 0, "verify")["versions"] == [256]
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
+def test_interrupted_up_keeps_the_writes_of_a_node_that_already_serves(cluster, signal_number):
+    cluster.create(5, checkpoint_interval="off")
+    cluster.run("detach", 3)
+    cluster.run("revoke", 4)  # It cannot join, so `floe up` keeps waiting.
+    up = cluster.start("up", "--node", "3-4")
+    wait_until(lambda: 3 in list_nodes(cluster, "active"), "node 3 joins")
+    run_workload(cluster, 3, "dirty", size="1MiB", count=256)
+    groups = {cluster.get_process_group(node) for node in (3, 4)}
+    up.send_signal(signal_number)
+    assert up.wait(120) != 0
+    wait_until(lambda: groups.isdisjoint(list_live_groups()), "nodes 3 and 4 exit")
+    cluster.run("freeze", "--deadline", "30s")
+    assert run_workload(cluster, 0, "verify")["versions"] == [256]
+
+
+def test_job_survives_the_sighup_of_a_login_session_that_ends(cluster):
+    cluster.create(3, checkpoint_interval="off")
+    start_workload_job(cluster, "job", 3, "dirty", size="3MiB", steps=300, count=8, step_seconds="0.01")
+    cluster.wait_for_step("job", 5)
+    groups = {cluster.get_process_group(node) for node in range(3)}
+    for signal_number in (signal.SIGTERM, signal.SIGHUP):
+        for group in groups:
+            os.killpg(group, signal_number)
+    wait_until(lambda: groups.isdisjoint(list_live_groups()), "every process exits")
+    cluster.power_on()
+    cluster.run("wait", "job")
+    assert run_workload(cluster, 0, "verify", slices=3)["versions"] == [2400] * 3
