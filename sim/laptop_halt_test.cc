@@ -32,7 +32,6 @@ TEST_F(LaptopHalt, PermitPostponesTheRejoinUntilItIsCancelled) {
 }
 
 TEST_F(LaptopHalt, OperatorsDetachLastsUntilARestartEvenIfTheLaptopMissedIt) {
-  cluster->get_cut_oracle().record_silence(kLaptop);
   get_fabric().isolate(kLaptop);
   expect_detached(cluster_operator->call<wire::DetachReplyT>(wire::DetachRequestT{.nodes = {kLaptop}}));
   charge_battery();
@@ -48,16 +47,12 @@ TEST_F(LaptopHalt, OperatorsDetachLastsUntilARestartEvenIfTheLaptopMissedIt) {
 
 TEST_F(LaptopHalt, PermitDoesNotWaitForAJoinWhoseLeaderIsSilent) {
   cluster->get_cut_oracle().record_node_loss();
-  const auto pause_node = [this](NodeId node) {
-    cluster->get_cut_oracle().record_silence(node);
-    cluster->pause(node);
-  };
-  pause_node(kNode0);
+  cluster->pause(kNode0);
   cluster->crash(kLaptop);
   cluster->start(kLaptop);
   run_for(700ms);  // The others have named node 0 as the leader.
   for (const NodeId node : {kNode1, kNode2, kNode3}) {
-    pause_node(node);
+    cluster->pause(node);
   }
   run_for(5s);
   const Result<wire::SafetyReplyT> reply = cluster->run(query_safety({.will_halt = true}), 3s);

@@ -28,7 +28,6 @@ class Shutdown : public ScriptedCluster {
     store(kNode1, first_page, 1);
     store(kNode2, first_page + 1, 2);
     for (const NodeId node : paused_nodes) {
-      cluster->get_cut_oracle().record_silence(node);
       cluster->pause(node);
     }
     run_for(3s);
