@@ -15,7 +15,8 @@ share, so many hung or slow clients cost little more than one. After a timeout t
 - A blocked `UFFDIO_CONTINUE` cannot be cancelled, and would later map whatever frames it found. Until it returns, those frames move to
   a part of the memfd that no client maps.
 
-The application goes on when its server answers. Nothing depends on the kind of server, but NFS was not run.
+The application goes on when its server answers. Nothing depends on the kind of server, but NFS was not run. An exiting node
+also read its tasks' `/proc/PID/environ`, which takes the same lock; it waits for those reads for at most 1 s.
 
 **Rejected.** A copy before the punch loses the stores of the client's other threads. Killing the client would fail a job whenever a
 file server is slow.

@@ -6,9 +6,11 @@
 #include <csetjmp>
 #include <csignal>
 #include <filesystem>
+#include <fstream>
 #include <latch>
 #include <numeric>
 
+#include "client/threads.h"
 #include "fake_node.h"
 #include "floe/floe.h"
 #include "ioctl_gate.h"
@@ -62,6 +64,17 @@ class ClientTest : public testing::Test {
     while (!node->run(predicate)) {
       std::this_thread::sleep_for(1ms);
     }
+  }
+  /// Also waits for the node's thread for the client to end. A child that is forked as it does could inherit a held
+  /// lock of AddressSanitizer.
+  void disconnect_before_fork() {
+    floe_disconnect(client);
+    const auto is_worker = [](const auto& thread) {
+      std::string name;
+      std::ifstream(thread.second / "comm") >> name;
+      return name == "floe-page-table";
+    };
+    wait_until([&](State&) { return std::ranges::none_of(*list_own_threads(), is_worker); });
   }
   size_t get_fault_count() {
     return node->run([](State& state) { return state.faults.size(); });
@@ -244,7 +257,7 @@ TEST_P(FenceTest, NoThreadOutrunsTheFenceAfterAStop) {
     node->run(
         [&](State& state) { state.mapping->write_frames(0, Buffer::copy_from(std::as_bytes(std::span(&value, 1)))); });
   };
-  floe_disconnect(client);
+  disconnect_before_fork();
   node->run([](State& state) { state.mapping->reset(state.generation = 2); });
   const auto extend_lease = [&] {
     node->run([](State& state) { state.mapping->extend_lease(state.mapping->read_lease_clock() + 300ms); });
@@ -362,7 +375,7 @@ TEST_F(ClientTest, RejectsBadInput) {
 }
 
 TEST_F(ClientTest, KilledNodeRevokesAccessAndLeavesReplaceableSocket) {
-  floe_disconnect(client);
+  disconnect_before_fork();
   node.reset();
   const pid_t child = ::fork();
   if (child == 0) {

@@ -4,7 +4,9 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <thread>
 
+#include "base/signal_blocker.h"
 #include "wire/task_protocol.h"
 
 namespace floe {
@@ -12,6 +14,8 @@ namespace {
 
 /// After an exit that SIGTERM may have caused, the node and the other processes have this long to handle their own.
 constexpr Duration kSignalDeliveryTime = 1s;
+
+constexpr Duration kTokenReadTimeout = 1s;
 
 }  // namespace
 
@@ -35,6 +39,7 @@ Future<ExitStatus> ProcessSupervisor::watch_process(pid_t process_id, Future<Exi
   const ExitStatus status = co_await std::move(exit);
   watchdog_.remove_process(process_id);
   processes_.erase(process_id);
+  token_reads_.erase(process_id);
   const std::vector<std::weak_ptr<ChildProcess>> orphans = adopt_orphans();
   if (status.signal == SIGTERM || status.signal == SIGHUP || (status.exit_code != 0 && !orphans.empty())) {
     co_await sleep_for(loop_, kSignalDeliveryTime);
@@ -51,15 +56,29 @@ Future<ExitStatus> ProcessSupervisor::watch_process(pid_t process_id, Future<Exi
 
 bool ProcessSupervisor::is_node_exiting() const { return ::access(exit_marker_path_.c_str(), F_OK) == 0; }
 
-std::shared_ptr<ChildProcess> ProcessSupervisor::find_surviving_process(const std::string& task_token) const {
-  if (is_node_exiting()) {
-    for (const auto& [process_id, process] : processes_) {
-      if (process->is_running() && read_process_variable(process_id, kTaskTokenVariable) == task_token) {
-        return process;
-      }
+std::shared_ptr<ChildProcess> ProcessSupervisor::find_surviving_process(const std::string& task_token) {
+  if (!is_node_exiting()) {
+    return nullptr;
+  }
+  for (const auto& [process_id, process] : processes_) {
+    if (!token_reads_.contains(process_id)) {
+      std::packaged_task read_token([id = process_id] { return read_process_variable(id, kTaskTokenVariable); });
+      token_reads_[process_id] = {read_token.get_future(), std::chrono::steady_clock::now() + kTokenReadTimeout};
+      const SignalBlocker blocker;  // The new thread inherits the mask.
+      std::thread(std::move(read_token)).detach();
     }
   }
-  return nullptr;
+  std::shared_ptr<ChildProcess> survivor;
+  for (const auto& [process_id, process] : processes_) {
+    if (TokenRead& read = token_reads_.at(process_id);
+        read.token.wait_until(read.deadline) == std::future_status::ready) {
+      if (!survivor && read.token.get() == task_token && process->is_running()) {
+        survivor = process;
+      }
+      token_reads_.erase(process_id);
+    }
+  }
+  return survivor;
 }
 
 std::vector<std::weak_ptr<ChildProcess>> ProcessSupervisor::adopt_orphans() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <map>
 #include <memory>
 #include <set>
@@ -21,9 +22,16 @@ class ProcessSupervisor : public AsyncScope {
   /// children have been adopted or killed.
   Future<ExitStatus> supervise_process(const std::shared_ptr<ChildProcess>& process);
   /// If the node is exiting, returns an adopted process of the task with `task_token`. Otherwise returns null.
-  std::shared_ptr<ChildProcess> find_surviving_process(const std::string& task_token) const;
+  std::shared_ptr<ChildProcess> find_surviving_process(const std::string& task_token);
 
  private:
+  /// A read of a process's environment. It takes the process's mmap_lock, which a hung application may hold, so it runs
+  /// on a thread of its own.
+  struct TokenRead {
+    std::future<std::optional<std::string>> token;
+    TimePoint deadline;
+  };
+
   bool is_node_exiting() const;
   Future<ExitStatus> watch_process(pid_t process_id, Future<ExitStatus> exit);
   std::vector<std::weak_ptr<ChildProcess>> adopt_orphans();
@@ -33,6 +41,7 @@ class ProcessSupervisor : public AsyncScope {
   /// The children that the node had before, such as those of a shell that ran `exec floe node`.
   std::set<pid_t> inherited_ids_;
   std::map<pid_t, std::shared_ptr<ChildProcess>> processes_;
+  std::map<pid_t, TokenRead> token_reads_;  ///< Those in progress, for some of `processes_`.
   LeaseWatchdog watchdog_;
 };
 
