@@ -54,7 +54,7 @@ Future<> DiscardService::discard_range(ClientId client, wire::DiscardMemoryReque
 
 void DiscardService::advance_discard(const std::shared_ptr<ChunkDiscard>& discard) {
   const auto retry = [this, discard] { advance_discard(discard); };
-  while (clients_.contains(discard->client) && !pages_.mapping.has_client_hung_up(discard->client)) {
+  while (is_connected(discard->client)) {
     const PageRun window = discard->remaining_pages;
     // A grant can arrive after the lease has ended, so the acknowledgement needs admission too.
     const bool needs_ownership = window.count > 0 && !pages_.table[window.first].is_owned();
@@ -74,7 +74,13 @@ void DiscardService::advance_discard(const std::shared_ptr<ChunkDiscard>& discar
     }
     if (needs_ownership) {
       count_probe<"coherence.discard_takes_ownership">();
-      requester_.request_zeroed_pages(window, [this, discard](PageRun run) { zero_pages(*discard, run.count); });
+      requester_.request_zeroed_pages(
+          window, [this, discard] { return !is_connected(discard->client); },
+          [this, discard](PageRun run) {
+            if (run.count > 0) {
+              zero_pages(*discard, run.count);
+            }
+          });
       return pages_.wait(Blocker::kPage, window.first, retry);
     }
     const PageRun run = owner_.make_exclusive(window);

@@ -31,6 +31,7 @@ class DiscardService : public AsyncScope {
   };
 
   Future<> discard_range(ClientId client, wire::DiscardMemoryRequestT request);
+  bool is_connected(ClientId client) { return clients_.contains(client) && !pages_.mapping.has_client_hung_up(client); }
   void advance_discard(const std::shared_ptr<ChunkDiscard>& discard);
   /// Zeroes the first `page_count` remaining pages, which are owned and idle and have no readers.
   void zero_pages(ChunkDiscard& discard, uint64_t page_count);

@@ -193,11 +193,18 @@ void Owner::serve_transfer(const wire::TransferRequestT& request) {
   // A requester that had no copies may have been pushed some since, or have a release on its way.
   invalidate_readers(
       run, request.has_copies ? request.requester : NodeId::kNone,
-      [this, run, request](const std::vector<bool>& has_copy) { grant_ownership(run, request, has_copy); });
+      [this, run, request](const std::vector<bool>& has_copy) { grant_ownership(run, request, has_copy); },
+      request.is_discard ? request.requester : NodeId::kNone);
 }
 
 void Owner::grant_ownership(PageRun run, const wire::TransferRequestT& request, const std::vector<bool>& has_copy) {
+  const bool is_refused = refused_discards_.erase(run.first) > 0;
   if (are_transfers_suspended_) {
+    return;
+  }
+  // The request may have been delayed past its client's death, and past later writes to the pages.
+  if (is_refused) {
+    messenger_.send(request.requester, wire::OwnershipGrantT{.first_page = run.first, .needs_commit = true});
     return;
   }
   grantees_.insert(request.requester);
@@ -236,9 +243,13 @@ void Owner::grant_ownership(PageRun run, const wire::TransferRequestT& request, 
                   choose_grant_lane(run, request.is_prefetch, request.has_copies, grant.payload));
 }
 
-void Owner::invalidate_readers(PageRun run, NodeId exempt, Function<void(std::vector<bool>)> on_invalidated) {
+void Owner::invalidate_readers(PageRun run, NodeId exempt, Function<void(std::vector<bool>)> on_invalidated,
+                               NodeId discarder) {
   std::vector<bool> exempt_has_copy(run.count);
   absl::btree_set<NodeId> readers;
+  if (discarder != NodeId::kNone && !pages_.departed_nodes.contains(discarder)) {
+    readers.insert(discarder);
+  }
   for (const PageIndex page : run.get_pages()) {
     for (const NodeId reader : pages_.table.take_readers(page)) {
       if (reader == exempt) {
@@ -260,8 +271,9 @@ void Owner::invalidate_readers(PageRun run, NodeId exempt, Function<void(std::ve
 
   pages_.table.set_awaiting(run, Awaiting::kInvalidationAcks);
   const uint64_t number = ++invalidation_count_;
-  const wire::InvalidateT invalidation{.first_page = run.first, .page_count = static_cast<uint32_t>(run.count)};
+  wire::InvalidateT invalidation{.first_page = run.first, .page_count = static_cast<uint32_t>(run.count)};
   for (const NodeId reader : readers) {
+    invalidation.confirms_discard = reader == discarder;
     send_invalidation(number, reader, invalidation).detach();
   }
   invalidations_.emplace(number, Invalidation{std::move(readers), std::move(finish)});
@@ -272,7 +284,11 @@ void Owner::invalidate_readers(PageRun run, NodeId exempt, Function<void(std::ve
 Future<> Owner::send_invalidation(uint64_t number, NodeId reader, wire::InvalidateT invalidation) {
   do {
     const Result<> result = co_await messenger_.call(reader, invalidation, kForever).as_result();
-    if (result) {
+    const bool is_refused = invalidation.confirms_discard && result.has_error(ErrorCode::kNotFound);
+    if (is_refused && invalidations_.contains(number)) {
+      refused_discards_.insert(invalidation.first_page);
+    }
+    if (result || is_refused) {
       acknowledge_invalidation(number, reader);
       break;
     }

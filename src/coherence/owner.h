@@ -54,7 +54,9 @@ class Owner : public AsyncScope {
 
   /// Empties the copy sets of `run`, then calls `on_invalidated` with the pages of which `exempt` keeps a copy.
   /// If there are other readers, that happens once they have acknowledged, before the pages' waiters run.
-  void invalidate_readers(PageRun run, NodeId exempt, Function<void(std::vector<bool>)> on_invalidated);
+  /// `discarder`, unless it is kNone, counts as a reader, and its acknowledgement confirms its discard of `run`.
+  void invalidate_readers(PageRun run, NodeId exempt, Function<void(std::vector<bool>)> on_invalidated,
+                          NodeId discarder = NodeId::kNone);
   Future<> send_invalidation(uint64_t number, NodeId reader, wire::InvalidateT invalidation);
   void acknowledge_invalidation(uint64_t number, NodeId reader);
 
@@ -68,6 +70,7 @@ class Owner : public AsyncScope {
   std::map<uint64_t, Invalidation> invalidations_;
   uint64_t invalidation_count_ = 0;
   Condition invalidation_completed_;
+  absl::btree_set<PageIndex> refused_discards_;  ///< Their first pages, until the invalidation completes.
   bool are_transfers_suspended_ = false;
   absl::btree_set<NodeId> grantees_;  ///< The nodes that have been given a page since the last reset.
 };

@@ -24,7 +24,12 @@ bool is_valid_grant(const wire::WithPayload<wire::OwnershipGrantT>& grant, PageR
     next_page = part.end();
     payload_size += extent.has_data() ? part.get_byte_count() : 0;
   }
-  return (next_page != requested_run.first || !grant.message.needs_commit) && payload_size == grant.payload.size();
+  return payload_size == grant.payload.size();
+}
+
+Future<> refuse_discard(Future<> invalidation) {
+  co_await std::move(invalidation);
+  co_return Error{ErrorCode::kNotFound, "the client of the discard has disconnected"};
 }
 
 }  // namespace
@@ -41,7 +46,11 @@ bool Requester::is_expected(NodeId sender, const wire::WithPayload<Grant>& grant
       return false;
     }
   }
-  if (request == open_requests_.end() ||
+  bool is_refusal = false;
+  if constexpr (!kIsRead) {
+    is_refusal = grant.message.extents.empty() && grant.message.needs_commit;
+  }
+  if (request == open_requests_.end() || (is_refusal && !request->second.is_cancelled) ||
       pages_.table[first_page].awaiting != (kIsRead ? Awaiting::kReadGrant : Awaiting::kOwnershipGrant) ||
       !is_valid_grant(grant, request->second.run)) {
     spdlog::warn("dropped a grant of page {} from node {}: it matches no open request", first_page, sender);
@@ -74,6 +83,11 @@ Requester::Requester(wire::Router& router, Generation generation, const HomeMap&
     Promise<> acknowledgement;
     Future<> future = acknowledgement.get_future();
     invalidate(get_message_run(invalidation), std::move(acknowledgement));
+    if (const auto request = open_requests_.find(invalidation.first_page);
+        invalidation.confirms_discard && request != open_requests_.end() && request->second.is_cancelled &&
+        request->second.is_cancelled()) {
+      return refuse_discard(std::move(future));
+    }
     return future;
   });
 }
@@ -176,10 +190,12 @@ Blocker Requester::request_ownership(PageRun window, Urgency urgency) {
 }
 
 // `has_copies` is false, so the owner invalidates this node's copies too.
-void Requester::request_zeroed_pages(PageRun window, std::function<void(PageRun)> on_granted) {
+void Requester::request_zeroed_pages(PageRun window, std::function<bool()> is_cancelled,
+                                     std::function<void(PageRun)> on_granted) {
   const PageRun run = pages_.table.take_while(
       window, [](PageIndex /*page*/, const PageEntry& entry) { return !entry.is_owned() && entry.is_idle(); });
-  open_request({.run = run, .on_granted = std::move(on_granted)}, Awaiting::kOwnershipGrant);
+  open_request({.run = run, .on_granted = std::move(on_granted), .is_cancelled = std::move(is_cancelled)},
+               Awaiting::kOwnershipGrant);
   messenger_.send(homes_.get_page_home(run.first),
                   wire::OwnershipRequestT{
                       .first_page = run.first, .page_count = static_cast<uint32_t>(run.count), .is_discard = true});

@@ -27,7 +27,10 @@ class Requester : public AsyncScope {
   Blocker request(PageRun window, Access access, Urgency urgency);
   /// Requests ownership of a prefix of `window`, whose first page is idle and not owned, without its contents.
   /// `on_granted` is called before the waiters of the pages run, unless the request is abandoned.
-  void request_zeroed_pages(PageRun window, std::function<void(PageRun)> on_granted);
+  /// The owner keeps the pages, and the granted run is empty, if `is_cancelled` holds once it has stopped their
+  /// writers.
+  void request_zeroed_pages(PageRun window, std::function<bool()> is_cancelled,
+                            std::function<void(PageRun)> on_granted);
   /// Requests ownership of the untouched prefix of `run`, whose pages are idle, absent and in one chunk. The other
   /// pages get their home as a hint of their owner, so that they are not claimed again.
   void claim_pages(PageRun run);
@@ -58,6 +61,7 @@ class Requester : public AsyncScope {
     /// An invalidation may have overtaken the grant, whose data is then stale.
     bool is_invalidated = false;
     std::function<void(PageRun)> on_granted;
+    std::function<bool()> is_cancelled;  ///< Set for a discard.
     TimePoint read_start_time;
   };
 

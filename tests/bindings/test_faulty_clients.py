@@ -71,7 +71,6 @@ def test_waiting_write_dies_with_its_client(cluster, start_script, exchange_word
     assert exchange_word(2, 3) == 1
 
 
-@pytest.mark.xfail(reason="L28: a discard that has left its node takes effect after its client's death", strict=True)
 def test_delayed_discard_dies_with_its_client(cluster, start_script):
     cluster.create(4, node_timeout="120s")
     opening = "chunks = client.open_array('chunks', (60, 2 << 20), 'u1')\n"
