@@ -5,7 +5,8 @@
  * It follows src/control. The limit of two lost disks is scaled down to one, so two seals complete a cut. A formation is
  * one step, since it is a round of Paxos, and any subset of the nodes answers in each step: the others are late. A
  * commit may reach too few seals, and the power then fails. A set of nodes or of commits is a bit mask. The model checks
- * safety only; the simulator checks progress. scripts/check-model runs it.
+ * safety only; the simulator checks progress. Stored members are rewritten only when they change, so the model does not
+ * rely on the heartbeat that follows a cut. scripts/check-model runs it.
  */
 #define NODE_COUNT 3
 #define ALL_NODES 7
@@ -27,7 +28,7 @@
 #define RULE_NEWEST_RECORD_IS_ADOPTED 7
 #define RULE_CUT_AWAITS_SEALS 8
 #define RULE_SILENT_MEMBERS_ARE_AWAITED 9
-#define RULE_EMPTY_RECORD_AWAITS_DISKS 10
+#define RULE_LATER_SEALS_ARE_AWAITED 10
 #define RULE_SEEDS_FOLLOW_MEMBERS 11
 #define RULE_LATER_MEMBERS_ARE_AWAITED 12
 #define RULE_LATER_MEMBERS_NEED_DISKS 13
@@ -67,13 +68,13 @@ Record ensembles[LINEAGE_COUNT];
 /* Outside the data disks. The configured seeds of every node are the founders. */
 byte founders, tokens, stopped_nodes;
 byte stored_members[NODE_COUNT], stored_order[NODE_COUNT];
+byte sealed_order[NODE_COUNT];  /* Of the first lineage. */
 
 byte commit_count, fault_count, lineage_count, unmounted_nodes, copied_nodes;
 byte cuts;  /* The commits that are cuts. */
 
 /* Known only to the assertions. */
 byte completed_cuts;     /* Of the first lineage. */
-byte fully_sealed_cuts;  /* Those that every member sealed. */
 byte present_members;    /* Of the first lineage's last published record. */
 byte lost_nodes, reinstalled_nodes;
 byte informed_nodes;     /* They have had a record, or contact with a node that had one, since their installation. */
@@ -81,7 +82,7 @@ bool has_old_disk, has_exceeded_limit;
 
 /* The choices of one step, and its temporaries. */
 byte answering_nodes, chosen_node;
-hidden byte node, peer, voters, asked_nodes, silent_nodes, intact_nodes, cut_holders, sealers;
+hidden byte node, peer, voters, asked_nodes, silent_nodes, intact_nodes, cut_holders, sealers, unknown_nodes;
 hidden byte own_rank, peer_rank, max_order, lineage_index, is_accepted;
 hidden Record no_record;
 
@@ -166,6 +167,7 @@ inline commit_and_publish(recipients) {
     WHEN(CONTAINS(recipients & ~stopped_nodes, node) && !ARE_UNRELATED(disks[node].record, LIVE) &&
              !IS_FORK(node, LIVE) && disks[node].record.order < LIVE.order,
          adopt_record(node, LIVE);
+         WHEN(CONTAINS(LIVE.members, node), sealed_order[node] = (lineage_index == 1 -> LIVE.order : 0));
          sealers = sealers | BIT(node))
   }
   informed_nodes = informed_nodes | (sealers & founders);
@@ -225,15 +227,26 @@ inline check_quorum() {
       CONTAINS(OWN.members & ~stopped_nodes, chosen_node) && IS_SUBSET(OWN.members, asked_nodes) &&
       (!HAS(RULE_SILENT_MEMBERS_ARE_AWAITED) || silent_nodes == 0 ||
        (COUNT(silent_nodes) <= MAX_SILENT_COUNT && 2 * COUNT(intact_nodes) > COUNT(OWN.members))) &&
-      (HAS_CUT(chosen_node) -> intact_nodes != 0
-       : !HAS(RULE_EMPTY_RECORD_AWAITS_DISKS) || (intact_nodes | silent_nodes) == OWN.members ||
-         !MAY_HOLD_ALL_SEALS(~intact_nodes, OWN.members));
+      (!HAS_CUT(chosen_node) || intact_nodes != 0);
   FOR_EACH_NODE(node) {
     WHEN(CONTAINS(voters, node) && stored_order[node] > OWN.order &&
              ((HAS(RULE_LATER_MEMBERS_ARE_AWAITED) && !IS_SUBSET(stored_members[node], voters)) ||
-              (HAS(RULE_LATER_MEMBERS_NEED_DISKS) && MAY_HOLD_ALL_SEALS(~intact_nodes, stored_members[node]))),
+              (HAS(RULE_LATER_MEMBERS_NEED_DISKS) && !IS_SUBSET(stored_members[node] & voters, intact_nodes))),
          is_accepted = false)
   }
+  /* The voters whose member files name a later seal, and those that have lost both that file and their disk. */
+  sealers = 0;
+  unknown_nodes = 0;
+  FOR_EACH_NODE(node) {
+    WHEN(CONTAINS(OWN.members & voters, node) && OWN.lineage == 1,
+         WHEN(sealed_order[node] > OWN.order, sealers = sealers | BIT(node));
+         WHEN(sealed_order[node] == 0 && !CONTAINS(intact_nodes, node), unknown_nodes = unknown_nodes | BIT(node)))
+  }
+  WHEN(HAS(RULE_LATER_SEALS_ARE_AWAITED) &&
+           ((sealers != 0 && silent_nodes != 0) ||
+            (((sealers | unknown_nodes) & ~intact_nodes) != 0 &&
+             MAY_HOLD_ALL_SEALS(sealers | unknown_nodes | silent_nodes, OWN.members))),
+       is_accepted = false)
 }
 
 inline check_completed_cuts() {
@@ -243,14 +256,10 @@ inline check_completed_cuts() {
                                                                      : disks[node].record.ancestry)),
          cut_holders = cut_holders | BIT(node))
   }
-  /* No replaced cut. An old disk looks intact, so it and late or unmounted disks together can hide every seal. */
+  /* No replaced cut. */
   if
   :: has_exceeded_limit || COUNT(lost_nodes) > MAX_SILENT_COUNT || (cut_holders & present_members) == 0
-  :: else ->
-     WHEN(IS_SUBSET(present_members, answering_nodes & ~unmounted_nodes) || (!has_old_disk && unmounted_nodes == 0),
-          assert(IS_SUBSET(completed_cuts, OWN.ancestry)));
-     WHEN(!has_old_disk || unmounted_nodes == 0, assert(IS_SUBSET(fully_sealed_cuts, OWN.ancestry)));
-     WHEN(!has_old_disk, assert(completed_cuts == 0 || HAS_CUT(chosen_node)))
+  :: else -> assert(IS_SUBSET(completed_cuts, OWN.ancestry))
   fi;
   has_exceeded_limit = has_exceeded_limit || !IS_SUBSET(completed_cuts, OWN.ancestry)
 }
@@ -281,8 +290,7 @@ inline save_cut() {
   cuts = cuts | BIT(commit_count);
   commit_and_publish(answering_nodes);
   WHEN(is_accepted && lineage_index == 1,
-       completed_cuts = completed_cuts | BIT(commit_count - 1);
-       WHEN(sealers == LIVE.members, fully_sealed_cuts = completed_cuts))
+       completed_cuts = completed_cuts | BIT(commit_count - 1))
 }
 
 /* The one node of answering_nodes that is no member joins. */

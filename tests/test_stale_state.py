@@ -4,8 +4,45 @@ import os
 import shutil
 import signal
 
+import pytest
+
 from harness.processes import wait_until
 from harness.workload import run_workload, start_workload
+
+
+def pause_majority(cluster):
+    cluster.create(3, node_timeout="3s")
+    run_workload(cluster, 0, "increment", size="4KiB", count=10)
+    cluster.run("checkpoint")
+    cluster.pause_nodes(1, 2)
+
+
+def save_two_cuts(cluster, backup_directory):
+    """Leaves the cluster off, with a count of 10 on the disks of nodes 0 and 1, and of 15 on that of node 2."""
+    cluster.create(3, node_timeout="2s")
+    run_workload(cluster, 0, "increment", size="4KiB", count=10)
+    cluster.run("down")
+    for node in (0, 1):
+        ignore = shutil.ignore_patterns("socket", "etcd")
+        shutil.copytree(cluster.get_node_directory(node), backup_directory / str(node), ignore=ignore)
+    cluster.power_on()
+    run_workload(cluster, 0, "increment", count=5)
+    cluster.run("down")
+    cluster.wipe_disks(0, 1)
+    for node in (0, 1):
+        shutil.copytree(backup_directory / str(node) / "disk", cluster.get_disk_directory(node))
+
+
+def start_old_disks(cluster):
+    """Starts nodes 0 and 1, and returns the status once they serve or wait for a disk."""
+
+    def get_decided_status():
+        status = cluster.run_json("status", exit_code=None)
+        return status if status.get("state") == "running" or "the disks of" in status.get("reason", "") else None
+
+    for node in (0, 1):
+        cluster.start("node", "--config", cluster.get_node_directory(node) / "node.toml")
+    return wait_until(get_decided_status, "the power-on has decided")
 
 
 def test_client_that_is_stopped_across_a_power_on_cannot_use_the_ended_generation(cluster):
@@ -34,10 +71,7 @@ def test_node_without_a_leader_does_not_call_its_freeze_safe(cluster):
 
 
 def test_restore_without_a_silent_majority_of_the_controllers_needs_confirmation(cluster):
-    cluster.create(3, node_timeout="3s")
-    run_workload(cluster, 0, "increment", size="4KiB", count=10)
-    cluster.run("checkpoint")
-    cluster.pause_nodes(1, 2)
+    pause_majority(cluster)
     assert "--powered-off" in cluster.run("restore", "--without", "1,2", exit_code=1).stderr
     cluster.run("restore", "--without", "1,2", "--powered-off")
     cluster.kill_nodes(1, 2)
@@ -45,24 +79,26 @@ def test_restore_without_a_silent_majority_of_the_controllers_needs_confirmation
 
 
 def test_old_disks_restore_an_earlier_cut_only_if_the_operator_omits_the_newer_disk(cluster, tmp_path):
-    cluster.create(3, node_timeout="2s")
-    run_workload(cluster, 0, "increment", size="4KiB", count=10)
-    cluster.run("down")
-    for node in (0, 1):
-        shutil.copytree(cluster.get_disk_directory(node), tmp_path / str(node))
-    cluster.power_on()
-    run_workload(cluster, 0, "increment", count=5)
-    cluster.run("down")
-    cluster.wipe_disks(0, 1, 2)
-    for node in (0, 1):
-        shutil.copytree(tmp_path / str(node), cluster.get_disk_directory(node))
-
-    power_on = cluster.start("up")
-    log = cluster.get_node_directory(0) / "log"
-    wait_until(lambda: "waiting for the disks of node 2" in log.read_text() or power_on.poll() == 0, "node 0 decides")
-    assert power_on.poll() is None
-    power_on.terminate()
-    power_on.wait()
-    cluster.run("down", "--force", exit_code=None)
-    cluster.power_on(without=2)
+    save_two_cuts(cluster, tmp_path)
+    assert "waiting for the disks of node 2" in start_old_disks(cluster)["reason"]
+    cluster.run("restore", "--without", 2)
     assert run_workload(cluster, 0, "read-counter")["value"] == 10
+
+
+@pytest.mark.xfail(reason="L60: machines that are wholly from a backup restore its cut", strict=True)
+def test_majority_from_a_backup_waits_for_the_node_with_the_last_cut(cluster, tmp_path):
+    save_two_cuts(cluster, tmp_path)
+    for node in (0, 1):
+        shutil.copy(tmp_path / str(node) / "members.json", cluster.get_node_directory(node))
+    assert start_old_disks(cluster)["state"] != "running"
+
+
+@pytest.mark.xfail(reason="W4: a majority that is falsely declared off goes on with its generation", strict=True)
+def test_majority_that_is_falsely_declared_off_does_not_serve_its_generation(cluster):
+    pause_majority(cluster)
+    cluster.run("restore", "--without", "1,2", "--powered-off")
+    run_workload(cluster, 0, "increment", count=5)
+    cluster.kill_nodes(0)
+    cluster.resume_nodes(1, 2)
+    report = start_workload(cluster, 1, "read-counter", calls=True, timeout_ms=20000).wait(exit_code=None)
+    assert report.get("value") != 10
