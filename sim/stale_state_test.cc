@@ -123,6 +123,42 @@ TEST_F(StaleState, NodeThatMissedTheLastSealWaitsForTheUnmountedDisks) {
   }
 }
 
+TEST_F(StaleState, NodeThatWasDroppedAtTheAlarmWaitsForTheOnlyDiskWithTheFreeze) {
+  options.node_count = 2;
+  start_with_cut();
+  store(kNode0, first_page, 2);
+  cluster->cut_power(kNode1);
+  expect_completed(start_cut(wire::CutKind::kFreeze, true));
+  cluster->cut_all_power();
+  const Disks disks = copy_disks({kNode0});
+  cluster->wipe_disk(kNode0);
+  cluster->start_all();
+  cluster_operator->set_entry_node(kNode1);
+  expect_lasting_wait("waiting for the disks of node 0");
+  restart_with_disks(disks);
+  expect_power_on(2);
+}
+
+TEST_F(StaleState, CorruptDiskWaitsForTwoUnmountedOnes) {
+  start_cluster();
+  cluster->get_cut_oracle().record_node_loss();
+  const PageRun pages{first_page, 200};
+  store_pages(kNode0, pages, 1);
+  expect_completed(start_cut());
+  cluster->cut_all_power();
+  SimulatedDisk& disk = cluster->get_machine(kNode0).disk;
+  const FileInfo segment = std::ranges::max(disk.get_files(), {}, &FileInfo::size);
+  disk.corrupt(segment.name, segment.size / 2);
+  const Disks disks = copy_disks({kNode1, kNode2});
+  cluster->wipe_disk(kNode1);
+  cluster->wipe_disk(kNode2);
+  cluster->start_all();
+  EXPECT_FALSE(cluster->wait_until_running(kNodeTimeout));
+  restart_with_disks(disks);
+  expect_power_on(1, kNodeTimeout);
+  expect_pages(kNode0, pages, 1);
+}
+
 TEST_F(StaleState, LeaderWithAShorterNodeTimeoutOutwaitsTheLeasesOfItsPredecessor) {
   options.node_count = 5;
   start_with_cut();

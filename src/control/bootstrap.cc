@@ -47,6 +47,7 @@ Future<> Bootstrap::run() {
       search_start_time_ = clock_.now();
       formation_.reset_search();
       discovery_.clear_learned_seeds();
+      formation_obstacle_.clear();
       continue;
     }
     has_lost_leader_ = replica_.get_leader() != NodeId::kNone;
@@ -100,6 +101,7 @@ Future<wire::ProbeReplyT> Bootstrap::answer_probe(NodeId sender, wire::ProbeRequ
                           .is_seal_unreadable = replica_.is_seal_unreadable()};
   reply.later_members = seeds_.list_later_members(request.lineage.id(), request.record_term, request.record_version);
   const SealVersion last_seal = seeds_.get_last_seal(request.lineage.id());
+  reply.formation_obstacle = formation_obstacle_;
   reply.sealed_term = last_seal.term;
   reply.sealed_version = last_seal.version;
   reply.published_version = replica_.get_published_version();
@@ -174,7 +176,8 @@ Future<> Bootstrap::find_leader() {
         co_return Ok{};
       }
       if (has_precedence(node, reply)) {
-        co_return make_error(ErrorCode::kUnavailable, "waiting for node {} to start the cluster", node);
+        co_return make_error(ErrorCode::kUnavailable, "waiting for node {} to start the cluster{}{}", node,
+                             reply.formation_obstacle.empty() ? "" : ": ", reply.formation_obstacle);
       }
     }
     replies.merge(batch_replies);
@@ -190,7 +193,10 @@ Future<> Bootstrap::find_leader() {
     }
   }
   Callback report_progress = [this] { progress_ = "starting etcd"; };
-  StoredRecord stored = co_await formation_.form_leader(std::move(replies), std::move(report_progress));
+  Result<StoredRecord> result =
+      co_await formation_.form_leader(std::move(replies), std::move(report_progress)).as_result();
+  formation_obstacle_ = result ? "" : result.error().message;
+  StoredRecord stored = co_await std::move(result);
   on_formed_(std::move(stored));
   co_return Ok{};
 }

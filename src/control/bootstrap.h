@@ -69,6 +69,7 @@ class Bootstrap : public AsyncScope {
   bool has_lost_leader_ = false;
   TimePoint search_start_time_;
   std::string progress_ = "starting";
+  std::string formation_obstacle_;  ///< See ProbeReply.
 };
 
 }  // namespace floe

@@ -200,7 +200,8 @@ Future<wire::CutRootT> Restore::load_cut(wire::StoredCutT cut) {
   // Pages load on demand, so their absence must be ruled out now.
   progress_ = fmt::format("checking cut {}", cut.id);
   const std::vector<NodeId> lost_disks = list_lost_disks();
-  const VerifyDepth depth = lost_disks.size() > get_redundancy(*context_.get_record().placement)
+  // With no parity left, one corrupt fragment makes a page depend on a disk that may be only late or unmounted.
+  const VerifyDepth depth = !lost_disks.empty() && lost_disks.size() >= get_redundancy(*context_.get_record().placement)
                                 ? VerifyDepth::kChecksums
                                 : VerifyDepth::kIndexes;
   Future<wire::VerifyReplyT> verification = verify_cut(*this, context_, get_store_(), cut, depth);
