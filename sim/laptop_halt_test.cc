@@ -64,5 +64,31 @@ TEST_F(LaptopHalt, PermitDoesNotWaitForAJoinWhoseLeaderIsSilent) {
   EXPECT_EQ(cluster->find_participant(kLaptop), nullptr);
 }
 
+class DetachedPrimary : public ScriptedCluster {};
+
+TEST_F(DetachedPrimary, HaltWaitsForMembersThatJoinedAfterItsDetach) {
+  options.node_count = 2;
+  options.node.ups_urls = {"nut://simulated/ups"};
+  start_cluster();
+  const auto detach_node = [this](NodeId entry_node, NodeId node) {
+    expect_detached(cluster->call<wire::DetachReplyT>(entry_node, wire::DetachRequestT{.nodes = {node}}));
+  };
+  const auto request_permit = [this] {
+    return wait_for(cluster->call<wire::SafetyReplyT>(kNode0, wire::SafetyRequestT{.will_halt = true})).is_safe;
+  };
+  detach_node(kNode1, kNode0);
+  const NodeId new_node = cluster_operator->join(false, false);
+  run_for(10s);
+  detach_node(new_node, kNode1);
+  cluster->cut_power(kNode1);
+  store(new_node, first_page, 1);
+  set_sync_latency(3s);
+  cluster->get_world().ups.begin_outage();
+  EXPECT_FALSE(request_permit());
+  set_sync_latency(1ms);
+  run_for(10s);
+  EXPECT_TRUE(request_permit());
+}
+
 }  // namespace
 }  // namespace floe::sim

@@ -83,3 +83,13 @@ def test_node_syncs_the_record_of_its_mount_point():
         machines.start(0, LD_PRELOAD=str(get_build_directory() / "lib/liblogging_sync.so"))
         wait_until(lambda: "listens on" in machines.read_log(0), "the node starts")
         assert f"synced {directory}/disk_mount\nsynced {directory}\n" in machines.read_log(0)
+
+
+def test_node_does_not_start_on_an_old_copy_under_its_mount_point(cluster):
+    cluster.create(1)
+    cluster.run("down")
+    record = cluster.get_node_directory(0) / "disk_mount"
+    record.write_text(str(cluster.get_disk_directory(0)))
+    assert "is not mounted" in cluster.run("up", exit_code=1).stderr
+    record.write_text("/former/mount")
+    cluster.power_on()

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import time
 
 import pytest
 
@@ -56,3 +57,29 @@ def test_job_survives_the_sighup_of_a_login_session_that_ends(cluster):
     cluster.power_on()
     cluster.run("wait", "job")
     assert run_workload(cluster, 0, "verify", slices=3)["versions"] == [2400] * 3
+
+
+def test_detach_does_not_leave_the_cuts_on_a_lost_disk_alone(cluster):
+    cluster.create(3)
+    run_workload(cluster, 0, "dirty", size="1MiB", count=256)
+    cluster.run("checkpoint")
+    cluster.get_disk_directory(0).rename(cluster.directory / "moved")
+    assert "not durable, of node 0" in cluster.run("detach", "1,2", exit_code=1).stdout
+    assert len(list_nodes(cluster, "active")) == 2
+
+
+@pytest.mark.parametrize("nodes", ["0-3", "1-3"])
+def test_refused_restart_leaves_every_node_active(cluster, nodes):
+    cluster.create(4)
+    cluster.run("checkpoint")
+    cluster.run("up", "--node", 0, "--disk-size", "16MiB")  # Too small to hold the region alone.
+    run_workload(cluster, 1, "dirty", size="12MiB", count=3072)
+    assert "cannot be restarted" in cluster.run("up", "--node", nodes, exit_code=1).stderr
+    assert list_nodes(cluster, "active") == [0, 1, 2, 3]
+
+
+def test_halt_waits_for_its_timeout_if_the_directory_is_inaccessible(tmp_path):
+    (tmp_path / "loop").symlink_to("loop")  # Unlike a lack of permission, this also stops root.
+    start_time = time.monotonic()
+    run_floe("wait-safe", "--cluster", tmp_path / "loop", "--halt", "--timeout", "2s", exit_code=1)
+    assert time.monotonic() - start_time >= 2

@@ -74,6 +74,14 @@ Result<> prepare_restart(const ClusterDirectory& cluster, const std::vector<Node
   if (members.empty()) {
     return Ok{};
   }
+  const Result<wire::StatusReplyT> status = ClusterClient(cluster, members).get_status();
+  FLOE_RETURN_IF_ERROR(status);
+  if (subtract_nodes(select_nodes(*status, wire::NodeState::kActive), members).empty()) {
+    return make_error(ErrorCode::kConflict,
+                      "node {} is running, and cannot be restarted before it is detached, but the last node cannot "
+                      "detach: name fewer nodes, or run `floe down` and `floe up`",
+                      format_node_list(members));
+  }
   const Result<Report> report = detach_nodes(cluster, {.nodes = members});
   FLOE_RETURN_IF_ERROR(report);
   if (report->exit_code != ExitCode::kSuccess) {
@@ -83,6 +91,25 @@ Result<> prepare_restart(const ClusterDirectory& cluster, const std::vector<Node
   return Ok{};
 }
 
+Result<wire::StatusReplyT> join_nodes(NodeLauncher& launcher, const std::vector<NodeId>& nodes, Duration timeout) {
+  FLOE_RETURN_IF_ERROR(launcher.start_nodes(nodes, {}));
+  Result<wire::StatusReplyT> status = wait_until_serving(launcher, {.is_joining = true, .timeout = timeout});
+  FLOE_RETURN_IF_ERROR(status);
+  FLOE_RETURN_IF_ERROR(launcher.get_cluster().set_absent(nodes, false));
+  return status;
+}
+
+/// Starts those of `members` that a refused restart has detached, since the cuts would have fewer disks without them.
+Result<> undo_partial_detach(NodeLauncher& launcher, const std::vector<NodeId>& members, Duration timeout) {
+  const Result<std::vector<NodeId>> detached = select_running_nodes(launcher.get_cluster(), members, true);
+  FLOE_RETURN_IF_ERROR(detached);
+  if (detached->empty()) {
+    return Ok{};
+  }
+  FLOE_RETURN_IF_ERROR(join_nodes(launcher, *detached, timeout));
+  return launcher.commit();
+}
+
 Result<wire::StatusReplyT> start_named_nodes(NodeLauncher& launcher, const UpOptions& options) {
   const ClusterDirectory& cluster = launcher.get_cluster();
   if (find_running_nodes(cluster, cluster.list_nodes()).empty()) {
@@ -90,14 +117,19 @@ Result<wire::StatusReplyT> start_named_nodes(NodeLauncher& launcher, const UpOpt
                       "the cluster in {} is not running; `floe up` without --node powers it on",
                       cluster.get_path().native());
   }
-  FLOE_RETURN_IF_ERROR(prepare_restart(cluster, options.named_nodes));
+  const Result<std::vector<NodeId>> members = select_running_nodes(cluster, options.named_nodes, false);
+  FLOE_RETURN_IF_ERROR(members);
+  if (const Result<> result = prepare_restart(cluster, options.named_nodes); !result) {
+    if (const Result<> undone = undo_partial_detach(launcher, *members, options.timeout); !undone) {
+      print_message("floe: the detached nodes were not started again: " + undone.error().message);
+    }
+    return result.error();
+  }
   for (const NodeId node : options.named_nodes) {
     FLOE_RETURN_IF_ERROR(configure_node(cluster, node, options.configuration));
   }
-  FLOE_RETURN_IF_ERROR(launcher.start_nodes(options.named_nodes, {}));
-  Result<wire::StatusReplyT> status = wait_until_serving(launcher, {.is_joining = true, .timeout = options.timeout});
+  Result<wire::StatusReplyT> status = join_nodes(launcher, options.named_nodes, options.timeout);
   FLOE_RETURN_IF_ERROR(status);
-  FLOE_RETURN_IF_ERROR(cluster.set_absent(options.named_nodes, false));
   FLOE_RETURN_IF_ERROR(cluster.update_seeds());
   return status;
 }

@@ -8,7 +8,7 @@ namespace {
 /// The reply to a request that arrives at the timeout may still wait for a sync.
 constexpr Duration kMinReplyTimeout = 500ms;
 
-Result<std::vector<Path>> list_sockets(const std::optional<std::string>& cluster_path) {
+Result<std::vector<Path>> list_sockets(const std::optional<std::string>& cluster_path) try {
   const char* variable = std::getenv("FLOE_SOCKET");
   const Path socket = variable != nullptr ? variable : "";
   if (!cluster_path && !socket.empty()) {
@@ -24,6 +24,8 @@ Result<std::vector<Path>> list_sockets(const std::optional<std::string>& cluster
     }
   }
   return sockets;
+} catch (const std::filesystem::filesystem_error& error) {
+  return Error{ErrorCode::kSystem, error.what()};
 }
 
 /// Returns the first reply that is not safe, or else the last one.

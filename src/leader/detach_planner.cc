@@ -80,6 +80,18 @@ Result<> check_disk_space(const LeaderContext& context, const std::vector<NodeId
   return Ok{};
 }
 
+/// Fails if the cuts could not be restored from those of `holders` whose disks are durable.
+Result<> check_durable_disks(const LeaderContext& context, const std::vector<NodeId>& holders) {
+  constexpr size_t kMaxLostDiskCount = 2;
+  std::vector<NodeId> lost_nodes = holders;
+  std::erase_if(lost_nodes, [&](NodeId node) { return has_durable_disk(context, node); });
+  if (lost_nodes.size() > std::min(kMaxLostDiskCount, holders.size() - 1)) {
+    return make_error(ErrorCode::kConflict, "the cuts would need disks that are not durable, of {}: {}",
+                      describe_nodes(lost_nodes), context.monitor.get_report(lost_nodes.front()).disk_problem);
+  }
+  return Ok{};
+}
+
 /// `holders` are the infrastructure nodes with `node`, and `next_holders` those without it.
 Result<> check_can_leave(const LeaderContext& context, NodeId node, const std::vector<NodeId>& holders,
                          const std::vector<NodeId>& next_holders) {
@@ -89,11 +101,18 @@ Result<> check_can_leave(const LeaderContext& context, NodeId node, const std::v
   if (next_holders.empty()) {
     return make_last_node_error();
   }
+  if (next_holders != holders && has_durable_disk(context, node)) {
+    FLOE_RETURN_IF_ERROR(check_durable_disks(context, next_holders));
+  }
   // The dirty pages of a node that holds no fragments already have disk space reserved.
   return next_holders == holders ? Result<>(Ok{}) : check_disk_space(context, next_holders);
 }
 
 }  // namespace
+
+bool has_durable_disk(const LeaderContext& context, NodeId node) {
+  return context.monitor.get_report(node).disk_problem.empty();
+}
 
 Error make_last_node_error() {
   return make_error(ErrorCode::kInvalidArgument, "the last node cannot detach; run `floe freeze` to power it off");
@@ -101,10 +120,11 @@ Error make_last_node_error() {
 
 DetachPlan plan_detach(const LeaderContext& context, std::vector<NodeId> nodes) {
   ClusterRecord record = context.get_record();
-  // Battery nodes have the least time, small disks are the cheapest to lose, and the leader is the slowest to replace.
+  // Battery nodes have the least time, lost and small disks are the cheapest to lose, and the leader is the slowest to
+  // replace.
   std::ranges::stable_sort(nodes, {}, [&](NodeId node) {
-    return std::tuple(!find_member(record, node)->is_battery, context.monitor.get_report(node).disk_capacity_bytes,
-                      node == record.leader);
+    return std::tuple(!find_member(record, node)->is_battery, has_durable_disk(context, node),
+                      context.monitor.get_report(node).disk_capacity_bytes, node == record.leader);
   });
   DetachPlan plan{.holders = list_infrastructure_nodes(record)};
   for (const NodeId node : nodes) {

@@ -27,4 +27,7 @@ double sum_dirty_bytes(const LeaderContext& context, const std::vector<NodeId>& 
 Duration predict_detach_time(const LeaderContext& context, const DetachPlan& plan, const std::vector<NodeId>& nodes,
                              NodeId node);
 
+/// False if the node reports a lost disk directory, or one that is no local disk.
+bool has_durable_disk(const LeaderContext& context, NodeId node);
+
 }  // namespace floe

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "leader/power_supervisor.h"
 #include "store/placement.h"
 
 namespace floe {
@@ -67,8 +68,9 @@ Result<> ShutdownCoordinator::check_no_freeze_needed(NodeId node) const {
     const wire::MemberT& member = *find_member(record, id);
     mains_count += member.is_battery ? 0 : 1;
     exiting_mains_count += !member.is_battery && is_exiting(member) ? 1 : 0;
-    const bool remains =
-        member.state == wire::MemberState::kActive && !is_exiting(member) && context_.monitor.is_reachable(id);
+    const bool remains = member.state == wire::MemberState::kActive && !is_exiting(member) &&
+                         context_.monitor.is_reachable(id) &&
+                         (has_durable_disk(context_, id) || !has_durable_disk(context_, node));
     // A power-on does not wait for battery nodes, so they must not take the fragments of a mains node.
     remaining_holder_count += remains && (is_battery || !member.is_battery) ? 1 : 0;
   }
@@ -95,7 +97,8 @@ Future<> ShutdownCoordinator::detach_node(NodeId node) {
   }
   co_await check_no_freeze_needed(node);
   // The other half of the deadline is for the freeze.
-  const wire::DetachRequestT request{.nodes = {node}, .deadline_seconds = to_seconds(context_.options.deadline) / 2};
+  const wire::DetachRequestT request{.nodes = {node},
+                                     .deadline_seconds = to_seconds(get_cluster_deadline(context_)) / 2};
   const wire::DetachReplyT reply = co_await membership_.detach(request);
   if (const wire::DetachResultT& result = *reply.nodes.front(); !result.is_detached) {
     co_return Error{ErrorCode::kConflict, result.reason};

@@ -11,19 +11,6 @@ namespace {
 /// Long enough for the controllers that remain to elect a leader.
 constexpr Duration kLeaderHaltTimeout = 5s;
 
-/// Returns the controllers, and a sample of the seeds, since the record of a detached node may be old.
-std::vector<NodeId> choose_safety_peers(const ClusterRecord& record, const NodeOptions& options) {
-  constexpr size_t kMaxSampleSize = 16;
-  std::vector<NodeId> nodes = record.controllers;
-  for (size_t index = 0; index < options.seeds.size(); index += options.seeds.size() / kMaxSampleSize + 1) {
-    if (!contains_node(record.controllers, options.seeds[index].id)) {
-      nodes.push_back(options.seeds[index].id);
-    }
-  }
-  std::erase(nodes, options.id);
-  return nodes;
-}
-
 }  // namespace
 
 SafetyService::SafetyService(wire::Router& router, wire::ClientDispatcher& clients, const NodeOptions& options,
@@ -37,7 +24,11 @@ SafetyService::SafetyService(wire::Router& router, wire::ClientDispatcher& clien
       bootstrap_(bootstrap),
       on_permit_change_(std::move(on_permit_change)),
       poll_for_outage_(std::move(poll_for_outage)),
+      contacts_(router, options, replica),
       start_time_(clock_.now()) {
+  if (!options.ups_urls.empty()) {
+    contacts_.run().detach();
+  }
   messenger_.serve<wire::SafetyRequestT>(
       [this](NodeId /*sender*/, auto /*request*/) -> Future<wire::SafetyReplyT> { return assess(); });
   handlers_.serve<wire::SafetyRequestT>([this](ClientId /*client*/, auto request) { return answer_client(request); });
@@ -119,15 +110,24 @@ Future<> SafetyService::check_cluster_safe() {
     co_return Ok{};
   }
   const wire::SafetyRequestT request;
-  std::vector<Future<wire::SafetyReplyT>> calls;
-  for (const NodeId node : choose_safety_peers(replica_.get_record(), options_)) {
-    calls.push_back(messenger_.call<wire::SafetyReplyT>(node, request, kAnswerTimeout));
-  }
-  for (Future<wire::SafetyReplyT>& call : calls) {
-    const Result<wire::SafetyReplyT> reply = co_await call.as_result();
-    if (reply && !reply->is_safe) {
-      co_return make_error(ErrorCode::kConflict, "the halt of this machine may switch the UPS off, and {}",
-                           reply->reason);
+  // A node that has left answers that it is safe, but may name later members.
+  std::vector<NodeId> asked_nodes;
+  for (std::vector<NodeId> nodes = contacts_.list_contacts(); !nodes.empty();
+       nodes = subtract_nodes(contacts_.list_contacts(), asked_nodes)) {
+    std::vector<Future<wire::SafetyReplyT>> calls;
+    std::vector<Future<>> refreshes;
+    for (const NodeId node : nodes) {
+      asked_nodes.push_back(node);
+      calls.push_back(messenger_.call<wire::SafetyReplyT>(node, request, kAnswerTimeout));
+      refreshes.push_back(contacts_.refresh_contacts(node));
+    }
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      const Result<wire::SafetyReplyT> reply = co_await calls[index].as_result();
+      if (reply && !reply->is_safe) {
+        co_return make_error(ErrorCode::kConflict, "the halt of this machine may switch the UPS off, and {}",
+                             reply->reason);
+      }
+      co_await refreshes[index].as_result();
     }
   }
   co_return Ok{};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/bootstrap.h"
+#include "node/contact_tracker.h"
 
 namespace floe {
 
@@ -48,6 +49,7 @@ class SafetyService : public AsyncScope {
   Bootstrap& bootstrap_;
   Callback on_permit_change_;
   Function<Future<bool>()> poll_for_outage_;
+  ContactTracker contacts_;
   TimePoint start_time_;
   bool has_halt_permit_ = false;
   bool is_exiting_ = false;

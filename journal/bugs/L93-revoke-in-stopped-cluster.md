@@ -1,0 +1,9 @@
+# L93: `floe revoke` in a stopped local cluster made its freeze unrestorable
+
+State: fixed
+
+- **Found by:** An independent tester (a model).
+- **How it showed:** After three revocations, `floe up` failed.
+- **Cause:** With no running node the command skipped the detach, but changed the list of every node.
+- **Fix:** It is refused unless the newest seal in the directory shows that the node is not needed.
+- **Test:** `test_revoke_refuses_a_member_of_a_stopped_cluster` in tests/test_revocation.py.
