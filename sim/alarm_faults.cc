@@ -142,18 +142,12 @@ class FaultyAlarm {
     }
     const wire::CutRequestT request{
         .kind = wire::CutKind::kFreeze, .deadline_seconds = to_seconds(kAlarmDeadline), .is_alarm = true};
-    const NodeId leader = cluster_.get_record().leader;
     Future<wire::CutReplyT> freeze = operator_.save_cut(request);
     if (!is_fault_first) {
       scheduler_.run_for(draw_duration(random_, draw_one_of<Duration>(random_, {1ms, 30ms, 300ms})));
       start_fault();
     }
-    Result<wire::CutReplyT> reply = cluster_.run(std::move(freeze));
-    // A new leader gives an inherited alarm the configured deadline, which may be shorter than a lease. It then
-    // retries.
-    if (cluster_.get_record().leader != leader && cluster_.get_node_options(leader).deadline < 10s) {
-      reply = cluster_.run(operator_.save_cut(request));
-    }
+    const Result<wire::CutReplyT> reply = cluster_.run(std::move(freeze));
     operator_.set_entry_node(NodeId::kNone);
     FLOE_CHECK(reply && reply->outcome == wire::CutOutcome::kCompleted,
                "the freeze could have completed with {}, but: {}", kAlarmFaultNames.at(static_cast<size_t>(fault_)),

@@ -7,7 +7,7 @@ namespace floe {
 using namespace std::chrono_literals;
 
 using Duration = std::chrono::nanoseconds;
-/// An instant on one machine's monotonic clock. Never sent to another machine: messages carry durations.
+/// An instant on one machine's monotonic clock. Never compared with an instant of another machine.
 using TimePoint = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 
 /// A timeout that never expires. Adding it to a TimePoint does not overflow.

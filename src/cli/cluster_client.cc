@@ -70,6 +70,14 @@ Result<> ClusterClient::connect(TimePoint deadline) {
       }
       const Duration timeout = std::clamp(deadline - get_time(), kFirstPingTimeout, ping_timeout);
       const Result<> reply = (*connection)->call(wire::PingRequestT{}, timeout);
+      if (!reply &&
+          reply.error().message.starts_with(fmt::format("malformed {}", wire::get_type_name<wire::FailureT>()))) {
+        return make_error(
+            ErrorCode::kConflict,
+            "node {} runs a release of Floe whose messages this `floe` cannot read; run the command with the node's "
+            "own program, /proc/PID/exe, where PID is that of its `floe node` process ({})",
+            node, reply.error().message);
+      }
       if (reply || !is_outcome_unknown(reply.error())) {
         connection_ = *std::move(connection);
         return Ok{};

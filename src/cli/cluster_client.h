@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "cli/activity_reporter.h"
@@ -16,11 +17,17 @@ namespace floe::cli {
 /// The limit on finding a node that accepts a request, and on a reply that involves no long operation.
 inline constexpr Duration kRequestTimeout = 30s;
 
+inline bool is_outcome_unknown(const Error& error) {
+  return error.code == ErrorCode::kTimeout || error.code == ErrorCode::kDisconnected;
+}
+
 struct CallOptions {
   /// Shown as progress while the reply is outstanding. Empty: nothing is shown.
   std::string activity;
   /// An idempotent request is sent again, through another node, when its outcome is unknown.
   bool is_idempotent = false;
+  /// Set for an idempotent request that changes something: once its outcome is unknown, only a success changes that.
+  bool has_effect = false;
   /// The limit on finding a node that accepts the request.
   Duration retry_timeout = kRequestTimeout;
   /// The limit on one reply.
@@ -92,11 +99,20 @@ class ClusterClient {
   template <typename Reply, typename Starter>
   Result<Reply> call_with_retries(const CallOptions& options, Starter start_attempt) {
     const TimePoint retry_deadline = get_time() + options.retry_timeout;
+    std::optional<Error> unknown_outcome;
     while (true) {
-      FLOE_RETURN_IF_ERROR(connect(retry_deadline));
+      if (const Result<> connection = connect(retry_deadline); !connection) {
+        return unknown_outcome.value_or(connection.error());
+      }
       Result<Reply> reply = wait_for_reply(start_attempt(), options);
-      if (reply || !prepare_retry(reply.error(), options, retry_deadline)) {
+      if (reply) {
         return reply;
+      }
+      if (options.has_effect && is_outcome_unknown(reply.error())) {
+        unknown_outcome = reply.error();
+      }
+      if (!prepare_retry(reply.error(), options, retry_deadline)) {
+        return unknown_outcome.value_or(reply.error());
       }
     }
   }
@@ -114,10 +130,6 @@ class ClusterClient {
   std::shared_ptr<NodeConnection> connection_;
   bool has_node_failed_ = false;
 };
-
-inline bool is_outcome_unknown(const Error& error) {
-  return error.code == ErrorCode::kTimeout || error.code == ErrorCode::kDisconnected;
-}
 
 /// Returns the report for the error of a request that is not idempotent.
 Report report_call_error(const Error& error);

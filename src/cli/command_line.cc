@@ -143,6 +143,7 @@ class CommandLine : public CommandParser {
     CLI::App* node = add_command("node", "Run one node in the foreground", [this] { return run_node(node_); });
     node->add_option("--config", node_.configuration_path, "The node's TOML file")->type_name("FILE")->required();
     add_node_list(node, "--without", node_.absent_nodes, "Nodes that the power-on does not wait for");
+    node->add_option("--power-on-cut", node_.power_on_cut)->group("");                // Hidden: for `floe up`.
     node->add_option("--launcher-descriptor", node_.launcher_descriptor)->group("");  // Hidden: for `floe up`.
 
     CLI::App* demo = add_command("demo", "Run an ocean model through a power cut on a temporary cluster",

@@ -93,7 +93,7 @@ Result<Report> list_cuts(const ClusterDirectory& cluster) {
 
 Result<Report> set_cut_pinned(const ClusterDirectory& cluster, CutId cut, bool is_pinned) {
   const Result<> reply = ClusterClient(cluster).call(wire::PinCutRequestT{.cut = cut, .is_pinned = is_pinned},
-                                                     {.activity = "updating the cut", .is_idempotent = true});
+                                                     {.activity = "updating the cut"});
   if (!reply) {
     return report_call_error(reply.error());
   }

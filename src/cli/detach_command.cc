@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <random>
 
 #include "base/pages.h"
 #include "base/units.h"
@@ -63,7 +64,9 @@ class DetachProgress {
 
 Json convert_result_to_json(const wire::DetachResultT& result) {
   return {{"id", to_index(result.id)},
-          {"result", result.is_detached ? "detached" : "failed"},
+          {"result", result.is_detached  ? "detached"
+                     : result.is_leaving ? "unknown"
+                                         : "failed"},
           {"seconds", result.seconds},
           {"reason", result.reason}};
 }
@@ -121,7 +124,9 @@ Result<> wait_for_admitted_nodes(ClusterClient& client, wire::DetachRequestT req
   };
   const Result<wire::DetachReplyT> reply =
       client.call_with_deadline<wire::DetachReplyT>(request, {.is_idempotent = true, .poll = update_progress});
-  FLOE_RETURN_IF_ERROR(reply);
+  if (!reply) {
+    return Error{ErrorCode::kTimeout, reply.error().message};  // The admitted detach goes on, even after a refusal.
+  }
   for (const auto& result : reply->nodes) {
     const auto entry = std::ranges::find(admission.nodes, result->id, [](const auto& node) { return node->id; });
     if (entry != admission.nodes.end()) {
@@ -134,8 +139,11 @@ Result<> wait_for_admitted_nodes(ClusterClient& client, wire::DetachRequestT req
 
 Report report_detach(const wire::DetachRequestT& request, const wire::DetachReplyT& reply) {
   const std::vector<NodeId> detached = select_detached_nodes(reply);
+  const bool is_any_leaving = std::ranges::any_of(reply.nodes, &wire::DetachResultT::is_leaving);
   Report report{
-      .exit_code = detached.size() == request.nodes.size() ? ExitCode::kSuccess : ExitCode::kFailure,
+      .exit_code = detached.size() == request.nodes.size() ? ExitCode::kSuccess
+                   : is_any_leaving                        ? ExitCode::kOutcomeUnknown
+                                                           : ExitCode::kFailure,
       .json = {{"nodes", convert_to_json_array(reply.nodes, convert_result_to_json)}, {"dry_run", request.is_dry_run}}};
   report.text = fmt::format("{} of {} {}", detached.size(), format_count(request.nodes.size(), "node"),
                             request.is_dry_run ? "can detach" : "detached");
@@ -150,7 +158,10 @@ Report report_detach_error(const wire::DetachRequestT& request, const Error& err
   wire::DetachReplyT reply;
   for (const NodeId node : request.nodes) {
     reply.nodes.push_back(std::make_unique<wire::DetachResultT>(
-        wire::DetachResultT{.id = node, .seconds = to_seconds(elapsed), .reason = error.message}));
+        wire::DetachResultT{.id = node,
+                            .seconds = to_seconds(elapsed),
+                            .reason = error.message,
+                            .is_leaving = !request.is_dry_run && is_outcome_unknown(error)}));
   }
   Report report = report_call_error(error);
   report.json = report_detach(request, reply).json;
@@ -159,7 +170,9 @@ Report report_detach_error(const wire::DetachRequestT& request, const Error& err
 
 }  // namespace
 
-Result<Report> detach_nodes(const ClusterDirectory& cluster, const wire::DetachRequestT& request) {
+Result<Report> detach_nodes(const ClusterDirectory& cluster, wire::DetachRequestT request) {
+  std::random_device random;
+  request.command_id = std::uniform_int_distribution<uint64_t>(1)(random);
   const TimePoint start = get_time();
   if (const Result<> exist = cluster.check_nodes_exist(request.nodes); !exist) {
     return report_detach_error(request, exist.error(), 0s);
@@ -168,8 +181,8 @@ Result<Report> detach_nodes(const ClusterDirectory& cluster, const wire::DetachR
   wire::DetachRequestT admission = request;
   admission.is_admission_only = !request.is_dry_run;
   // A request for a node that is leaving joins the earlier one, so it can be repeated if the relaying node leaves too.
-  Result<wire::DetachReplyT> reply =
-      client.call_with_deadline<wire::DetachReplyT>(admission, {.activity = "checking", .is_idempotent = true});
+  Result<wire::DetachReplyT> reply = client.call_with_deadline<wire::DetachReplyT>(
+      admission, {.activity = "checking", .is_idempotent = true, .has_effect = !request.is_dry_run});
   if (!reply) {
     return report_detach_error(request, reply.error(), get_time() - start);
   }

@@ -7,6 +7,6 @@
 namespace floe::cli {
 
 /// `floe detach`. Returns by the deadline, and shows meanwhile what remains on each node.
-Result<Report> detach_nodes(const ClusterDirectory& cluster, const wire::DetachRequestT& request);
+Result<Report> detach_nodes(const ClusterDirectory& cluster, wire::DetachRequestT request);
 
 }  // namespace floe::cli

@@ -277,6 +277,7 @@ Result<wire::StatusReplyT> power_on_cluster(NodeLauncher& launcher, const UpOpti
   }
   FLOE_RETURN_IF_ERROR(check_stored_state_exists(cluster, present_nodes));
   FLOE_RETURN_IF_ERROR(kill_nodes(cluster, absent_nodes));
+  launcher.set_power_on_cut(options.cut);
   FLOE_RETURN_IF_ERROR(launcher.start_nodes(present_nodes, absent_nodes));
   Result<wire::StatusReplyT> status =
       wait_until_serving(launcher, {.cut = options.cut, .absent_nodes = absent_nodes, .timeout = options.timeout});

@@ -76,6 +76,7 @@ Result<NodeConfiguration> load_configuration(const NodeCommandOptions& options) 
     node.memory_limit = get_default_memory_limit(get_usable_memory(), std::ranges::count_if(node.seeds, is_local));
   }
   node.absent_nodes = options.absent_nodes;
+  node.power_on_cut = options.power_on_cut;
   return configuration;
 }
 
@@ -204,6 +205,7 @@ Result<Report> run_node(const NodeCommandOptions& options) {
   }
   for (bool must_run = true; std::exchange(must_run, false);) {
     FLOE_RETURN_IF_ERROR(run_on_linux(*configuration, options.configuration_path, must_run));
+    configuration->node.power_on_cut = kNoCut;
   }
   return Report();
 }

@@ -11,6 +11,7 @@ namespace floe::cli {
 struct NodeCommandOptions {
   std::string configuration_path;
   std::vector<NodeId> absent_nodes;
+  CutId power_on_cut = kNoCut;
   int launcher_descriptor = -1;  ///< The pipe of a NodeLauncher, if one started this process.
 };
 

@@ -88,6 +88,9 @@ Result<> NodeLauncher::start_node(NodeId node, const std::vector<NodeId>& absent
   if (!absent_nodes.empty()) {
     options.arguments.insert(options.arguments.end(), {"--without", format_node_list(absent_nodes)});
   }
+  if (power_on_cut_ != kNoCut) {
+    options.arguments.insert(options.arguments.end(), {"--power-on-cut", std::to_string(power_on_cut_)});
+  }
   std::erase_if(options.environment, [](const std::string& entry) { return entry.starts_with("FLOE_SOCKET="); });
   options.environment.push_back(get_process_marker(cluster_, node));
   const Result<pid_t> id = start_child(options);

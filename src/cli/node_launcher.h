@@ -21,6 +21,9 @@ class NodeLauncher {
   const ClusterDirectory& get_cluster() const { return cluster_; }
   std::vector<NodeId> get_nodes() const;
 
+  /// Makes the nodes that start later power on with `cut` instead of the last cut.
+  void set_power_on_cut(CutId cut) { power_on_cut_ = cut; }
+
   /// Kills what remains of the earlier processes of `nodes`, then starts them. Call it once.
   Result<> start_nodes(const std::vector<NodeId>& nodes, const std::vector<NodeId>& absent_nodes);
 
@@ -41,6 +44,7 @@ class NodeLauncher {
   Result<> start_node(NodeId node, const std::vector<NodeId>& absent_nodes);
 
   ClusterDirectory cluster_;
+  CutId power_on_cut_ = kNoCut;
   FileDescriptor read_end_;
   FileDescriptor write_end_;
   std::map<NodeId, NodeProcess> processes_;

@@ -66,7 +66,8 @@ Result<wire::StatusReplyT> wait_until_serving(const NodeLauncher& launcher, Read
         status ? describe_obstacle(*status, nodes, options.is_joining) : "starting: " + status.error().message;
     const bool has_restore_failed = status && status->has_restore_failed && !options.is_joining;
 
-    if (options.cut != kNoCut && (has_restore_failed || obstacle.empty())) {
+    // A node that `launcher` did not start may have led the power-on.
+    if (options.cut != kNoCut && (has_restore_failed || obstacle.empty()) && status->restored_cut != options.cut) {
       const wire::RestoreRequestT request{.cut = std::exchange(options.cut, kNoCut),
                                           .absent_nodes = options.absent_nodes};
       FLOE_RETURN_IF_ERROR(

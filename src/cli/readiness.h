@@ -8,7 +8,7 @@ namespace floe::cli {
 struct ReadinessOptions {
   /// The nodes join a running cluster, which need not be in the state `running`.
   bool is_joining = false;
-  /// If set, this cut is restored once the power-on has restored the last cut or has failed to.
+  /// If set, this cut is restored unless the power-on has used it.
   CutId cut = kNoCut;
   std::vector<NodeId> absent_nodes;
   Duration timeout{};

@@ -45,8 +45,10 @@ std::string describe_discarded_work(const wire::StatusReplyT& status, const wire
 Result<> ask_for_confirmation(ClusterClient& client, CutId cut, const std::vector<NodeId>& absent_nodes) {
   const Result<wire::StatusReplyT> status = client.get_status();
   FLOE_RETURN_IF_ERROR(status);
+  // Only a leader lists the cuts, and only its status has `power`.
   const Result<wire::ListCutsReplyT> cuts =
-      client.call<wire::ListCutsReplyT>(wire::ListCutsRequestT{}, {.is_idempotent = true});
+      status->power ? client.call<wire::ListCutsReplyT>(wire::ListCutsRequestT{}, {.is_idempotent = true})
+                    : wire::ListCutsReplyT();
   FLOE_RETURN_IF_ERROR(cuts);
   clear_progress();
   std::cerr << describe_discarded_work(*status, *cuts, cut)

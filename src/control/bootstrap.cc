@@ -70,8 +70,19 @@ void Bootstrap::report_obstacle(std::string obstacle) {
 }
 
 void Bootstrap::declare_absent(const std::vector<NodeId>& nodes) {
+  if (!std::exchange(must_coordinate_, true)) {
+    previous_absent_nodes_ = discovery_.get_absent_nodes();
+  }
   discovery_.set_absent_nodes(nodes);
-  must_coordinate_ = true;
+}
+
+Future<> Bootstrap::withdraw_absence() {
+  if (std::exchange(must_coordinate_, false)) {
+    discovery_.set_absent_nodes(previous_absent_nodes_);
+    formation_.set_powered_off_nodes({});
+  }
+  co_await formation_mutex_.lock();
+  co_return Ok{};
 }
 
 Future<wire::ProbeReplyT> Bootstrap::answer_probe(NodeId sender, wire::ProbeRequestT request) {
@@ -192,6 +203,7 @@ Future<> Bootstrap::find_leader() {
       co_return make_error(ErrorCode::kUnavailable, "waiting for node {}", nodes.front());
     }
   }
+  const AsyncMutex::Lock lock = co_await formation_mutex_.lock();
   Callback report_progress = [this] { progress_ = "starting etcd"; };
   Result<StoredRecord> result =
       co_await formation_.form_leader(std::move(replies), std::move(report_progress)).as_result();

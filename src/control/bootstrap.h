@@ -32,6 +32,8 @@ class Bootstrap : public AsyncScope {
 
   /// Adds nodes that formation does not wait for, and makes this node attempt it whatever its id.
   void declare_absent(const std::vector<NodeId>& nodes);
+  /// Undoes `declare_absent`. Completes once no formation that has relied on it is running.
+  Future<> withdraw_absence();
   const std::vector<NodeId>& get_absent_nodes() const { return discovery_.get_absent_nodes(); }
 
   /// Returns the attached members that answer now. A member of a generation omits those that have restarted.
@@ -62,6 +64,10 @@ class Bootstrap : public AsyncScope {
   Function<Epoch()> get_highest_epoch_;
   Function<void(StoredRecord)> on_formed_;
   bool must_coordinate_ = false;
+  /// The absent nodes from before `declare_absent`, while `must_coordinate_`.
+  std::vector<NodeId> previous_absent_nodes_;
+  /// Held while this node forms a leader.
+  AsyncMutex formation_mutex_;
   bool may_join_ = true;
   /// Held while a request to join is open.
   AsyncMutex join_mutex_;

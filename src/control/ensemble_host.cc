@@ -74,6 +74,7 @@ Future<ClusterRecord> EnsembleHost::form_ensemble(ClusterRecord record, std::vec
   spdlog::info("forming an etcd ensemble on {}", describe_nodes(controllers));
   record.controllers = std::move(controllers);
   record.ensemble_id = random_() | 1;
+  record.ensemble_written_bytes = 0;
   record.ensemble_slot = record.ensemble_slot == 0 ? 1 : 0;
 
   wire::StartMemberRequestT request{.term = record.term,

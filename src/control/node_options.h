@@ -32,6 +32,8 @@ struct NodeOptions {
   std::vector<NodeId> absent_nodes;
   /// If this node replaces a detached one with no restart of the program: the process id of that one. Otherwise 0.
   uint64_t detached_process_id = 0;
+  /// The cut that a power-on restores if this node leads it. kNoCut: the last cut.
+  CutId power_on_cut = kNoCut;
 
   /// The nodes that are likely to fail together share a rack. Empty: unknown.
   std::string rack;

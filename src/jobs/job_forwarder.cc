@@ -18,16 +18,24 @@ constexpr double kMaxWatchSeconds = 60;
 template <typename Reply, typename Request>
 Future<Reply> JobForwarder::forward_request(ClientId client, std::string name, Request request, Duration wait) {
   clients_.insert(client);
+  std::shared_ptr<wire::OpenRequest> open;
+  if constexpr (requires { request.ticket; }) {
+    open = messenger_.get_requests().open_request(client);
+    request.ticket = open->make_ticket();
+  }
   int timeout_count = 0;
+  bool may_have_effect = false;
   while (clients_.contains(client)) {
     Result<Reply> reply =
         co_await messenger_.call<Reply>(cluster_.get_job_home(name), request, wait + kReplyTimeout).as_result();
     timeout_count = reply.has_error(ErrorCode::kTimeout) ? timeout_count + 1 : 0;
-    if (timeout_count == kMaxTimeoutCount || (timeout_count == 0 && !reply.has_error(ErrorCode::kUnavailable))) {
+    const bool is_unfinished = timeout_count > 0 || reply.has_error(ErrorCode::kDisconnected);
+    if (timeout_count == kMaxTimeoutCount || (!is_unfinished && !reply.has_error(ErrorCode::kUnavailable))) {
       co_return reply;
     }
-    if (!std::is_same_v<Request, wire::WatchJobRequestT> && timeout_count == 0 && cluster_.is_cluster_frozen()) {
-      co_return make_error(ErrorCode::kConflict,
+    may_have_effect = may_have_effect || (open && is_unfinished);
+    if (!std::is_same_v<Request, wire::WatchJobRequestT> && !is_unfinished && cluster_.is_cluster_frozen()) {
+      co_return make_error(may_have_effect ? ErrorCode::kTimeout : ErrorCode::kConflict,
                            "the cluster is frozen; job '{}' can start or change after `floe thaw`", name);
     }
     co_await sleep_for(clock_, kJobRetryDelay);

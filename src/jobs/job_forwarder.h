@@ -12,9 +12,10 @@ namespace floe {
 
 /// Serves the job requests of this node's clients by calling the job's home.
 ///
-/// Every request may be repeated without harm. It is, to the home of that moment, while the home is locked or changes,
-/// until the client disconnects or the home has been silent for about half a minute. A request that would
-/// change a job of a frozen cluster fails with kConflict instead.
+/// A request is repeated, to the home of that moment, while the home is locked or changes, until the client disconnects
+/// or the home has been silent for about half a minute. The job's record lets the home recognize a repetition. A
+/// request that would change a job of a frozen cluster fails instead: with kConflict, or with kTimeout if it may have
+/// begun.
 class JobForwarder : public AsyncScope {
  public:
   JobForwarder(wire::Router& router, wire::ClientDispatcher& clients, Random& random, JobCluster& cluster,

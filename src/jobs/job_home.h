@@ -15,8 +15,8 @@ namespace floe {
 
 /// The jobs whose home is this node. JobService documents the public functions that have the names of its own.
 ///
-/// A forwarded request that this node cannot serve yet, or no longer, fails with kUnavailable and has no effect that a
-/// retry would repeat, so no queue of requests builds up here.
+/// A forwarded request that this node cannot serve yet, or no longer, fails with kUnavailable, or with kDisconnected
+/// once it has begun to take effect. The sender repeats it, so no queue of requests builds up here.
 class JobHome : public AsyncScope {
  public:
   /// Beyond this, a new job replaces the oldest finished one.
@@ -45,10 +45,12 @@ class JobHome : public AsyncScope {
  private:
   // job_home_requests.cc: the requests of users.
   Future<wire::JobSummaryT> create_job(wire::CreateJobRequestT request);
-  /// Returns the summary of `job` once it is replicated, or kUnavailable if the job leaves this home first.
+  /// Returns the summary of `job` once it is replicated, or kDisconnected if the job leaves this home first.
   Future<wire::JobSummaryT> confirm_job(Job& job);
   Result<> remove_replaced_job(const std::string& name);
   Future<wire::JobSummaryT> control_job(wire::ControlJobRequestT request);
+  /// Fails with kConflict if the caller of `request` has gone, or if the job was created after the request was made.
+  Future<> confirm_control_request(wire::ControlJobRequestT request);
   Future<wire::WatchJobReplyT> watch_job(wire::WatchJobRequestT request);
   Future<wire::ListTasksReplyT> list_tasks(const std::string& name);
   /// For a job that this node does not have.

@@ -9,6 +9,32 @@ namespace {
 
 using wire::JobState;
 
+constexpr size_t kMaxRequestIdCount = 32;
+
+void append_request_ids(std::vector<uint64_t>& ids, const std::vector<uint64_t>& new_ids) {
+  ids.insert(ids.end(), new_ids.begin(), new_ids.end());
+  ids.erase(ids.begin(), ids.end() - static_cast<ptrdiff_t>(std::min(ids.size(), kMaxRequestIdCount)));
+}
+
+/// Returns the `superseded_request_ids` of the job that replaces `job`, which may be null.
+std::vector<uint64_t> list_inherited_request_ids(const Job* job) {
+  std::vector<uint64_t> ids;
+  if (job != nullptr) {
+    append_request_ids(ids, job->get_record().superseded_request_ids);
+    append_request_ids(ids, job->get_record().applied_request_ids);
+    append_request_ids(ids, {job->get_record().id});
+  }
+  return ids;
+}
+
+Result<> check_not_superseded(const Job* job, uint64_t request_id) {
+  if (job != nullptr && std::ranges::count(job->get_record().superseded_request_ids, request_id) != 0) {
+    return make_error(ErrorCode::kTimeout, "the reply was lost, and a later command has resumed or replaced job '{}'",
+                      job->get_record().request->name);
+  }
+  return Ok{};
+}
+
 bool is_finished(const Job& job) {
   return job.get_record().state == JobState::kDone || job.get_record().state == JobState::kFailed;
 }
@@ -61,6 +87,15 @@ Result<bool> apply_action(Job& job, wire::JobAction action, bool is_started) {
 
 }  // namespace
 
+void Job::record_request(uint64_t request_id, bool supersedes_earlier) {
+  if (supersedes_earlier) {
+    append_request_ids(record_.superseded_request_ids, std::exchange(record_.applied_request_ids, {}));
+  }
+  if (request_id != 0) {
+    append_request_ids(record_.applied_request_ids, {request_id});
+  }
+}
+
 Result<> JobHome::check_accepting(const std::string& name) const {
   if (state_.is_locked || cluster_.get_job_home(name) != messenger_.get_self()) {
     return make_error(ErrorCode::kUnavailable, "node {} is locked, or is not the home of job '{}'",
@@ -70,28 +105,32 @@ Result<> JobHome::check_accepting(const std::string& name) const {
 }
 
 Future<wire::JobSummaryT> JobHome::create_job(wire::CreateJobRequestT request) {
-  FLOE_RETURN_IF_ERROR(validate_run_request(*request.request));
+  co_await validate_run_request(*request.request);
+  co_await messenger_.get_requests().confirm_ticket_unless_recent(request.ticket);
   if (Job* job = find_job_by_id(request.id)) {
-    return confirm_job(*job);
+    co_return co_await confirm_job(*job);
   }
-  FLOE_RETURN_IF_ERROR(check_accepting(request.request->name));
-  FLOE_RETURN_IF_ERROR(
-      validate_run_nodes(*request.request, cluster_.get_task_hosts(), cluster_.get_default_task_hosts().size()));
-  FLOE_RETURN_IF_ERROR(remove_replaced_job(request.request->name));
+  co_await check_not_superseded(find_job(request.request->name), request.id);
+  co_await check_accepting(request.request->name);
+  co_await validate_run_nodes(*request.request, cluster_.get_task_hosts(), cluster_.get_default_task_hosts().size());
+  std::vector<uint64_t> inherited_ids = list_inherited_request_ids(find_job(request.request->name));
+  co_await remove_replaced_job(request.request->name);
   uint64_t creation_index = 0;
   for (const auto& [name, job] : jobs_) {
     creation_index = std::max(creation_index, job->get_record().creation_index + 1);
   }
-  Job& job =
-      add_job(create_record(request.id, creation_index, std::move(*request.request)), {.needs_checkpoint = true});
-  return confirm_job(job);
+  wire::JobRecordT record = create_record(request.id, creation_index, std::move(*request.request));
+  record.superseded_request_ids = std::move(inherited_ids);
+  Job& job = add_job(std::move(record), {.needs_checkpoint = true});
+  job.set_creation_time({clock_.now(), messenger_.get_requests().estimate_leader_time()});
+  co_return co_await confirm_job(job);
 }
 
 Future<wire::JobSummaryT> JobHome::confirm_job(Job& job) {
   wire::JobSummaryT summary = summarize_record(job.get_record());
   const Result<> replication = co_await job.replicate_job().as_result();
   if (!replication) {
-    co_return make_error(ErrorCode::kUnavailable, "job '{}' has left node {}", summary.name, messenger_.get_self());
+    co_return make_error(ErrorCode::kDisconnected, "job '{}' has left node {}", summary.name, messenger_.get_self());
   }
   co_return std::move(summary);
 }
@@ -116,23 +155,56 @@ Result<> JobHome::remove_replaced_job(const std::string& name) {
   return Ok{};
 }
 
+Future<> JobHome::confirm_control_request(wire::ControlJobRequestT request) {
+  co_await messenger_.get_requests().confirm_ticket_unless_recent(request.ticket);
+  const auto find_creation_time = [&] {
+    const Job* job = find_job(request.name);
+    return job == nullptr ? std::nullopt : job->get_creation_time();
+  };
+  const auto get_order = [](const wire::LeaderTime& time) { return std::pair(time.term(), time.nanoseconds()); };
+  if (const auto creation = find_creation_time();
+      !creation || get_order(creation->leader_time) < get_order(request.ticket.issue_time())) {
+    co_return Ok{};
+  }
+  const Duration age = co_await messenger_.get_requests().confirm_ticket(request.ticket);
+  if (const auto creation = find_creation_time(); creation && clock_.now() - creation->local_time < age) {
+    co_return make_error(ErrorCode::kConflict,
+                         "job '{}' was started after this command; repeat it if it is still meant", request.name);
+  }
+  co_return Ok{};
+}
+
 Future<wire::JobSummaryT> JobHome::control_job(wire::ControlJobRequestT request) {
   const TimePoint deadline = clock_.now() + kControlWaitTimeout;
+  const auto is_recorded = [id = request.ticket.id()](const Job* job) {
+    return job != nullptr && std::ranges::count(job->get_record().applied_request_ids, id) != 0;
+  };
+  co_await check_not_superseded(find_job(request.name), request.ticket.id());
+  if (!is_recorded(find_job(request.name))) {
+    co_await confirm_control_request(request);
+  }
   std::optional<uint64_t> job_id;
   do {
-    co_await check_accepting(request.name);
+    if (const Result<> acceptance = check_accepting(request.name); !acceptance) {
+      co_return Error{job_id ? ErrorCode::kDisconnected : ErrorCode::kUnavailable, acceptance.error().message};
+    }
     Job* job = find_job(request.name);
+    co_await check_not_superseded(job, request.ticket.id());
     if (job == nullptr || job_id.value_or(job->get_record().id) != job->get_record().id) {
       co_return make_not_found_error(request.name);
     }
-    const bool is_started = std::exchange(job_id, job->get_record().id).has_value();
+    const bool is_started = std::exchange(job_id, job->get_record().id).has_value() || is_recorded(job);
+    if (!is_started && (request.action == wire::JobAction::kCancel || job->get_record().state <= JobState::kPaused)) {
+      job->record_request(request.ticket.id(),
+                          request.action >= wire::JobAction::kResume && job->get_record().state == JobState::kPaused);
+    }
     const bool has_taken_effect = co_await apply_action(*job, request.action, is_started);
     if (has_taken_effect) {
       co_return co_await confirm_job(*job);
     }
     co_await wait_for_change(deadline);
   } while (clock_.now() < deadline);
-  co_return make_error(ErrorCode::kUnavailable, "job '{}' has not stopped yet", request.name);
+  co_return make_error(ErrorCode::kDisconnected, "job '{}' has not stopped yet", request.name);
 }
 
 Error JobHome::make_absence_error(const std::string& name) const {

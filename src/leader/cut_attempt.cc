@@ -206,10 +206,11 @@ Future<wire::BlobT> CutAttempt::save_image(wire::RegionT region, wire::ExportLea
 Future<> CutAttempt::prepare(bool is_alarm) {
   const bool is_first_attempt = !stops_.is_frozen();
   return context_.writer.update_unreplicated(
-      [cut = cut_, is_alarm, is_first_attempt](ClusterRecord& record) -> Result<> {
+      [cut = cut_, is_alarm, is_first_attempt, deadline = wait_deadline_](ClusterRecord& record) -> Result<> {
         *cut = record.preparing_cut = ++record.last_cut_id;
         record.is_alarmed = is_alarm;
         record.is_first_attempt = is_first_attempt;
+        record.cut_deadline = {record.term, deadline.time_since_epoch().count()};
         ++record.epoch;
         return Ok{};
       });
@@ -354,6 +355,7 @@ Future<wire::CutRootT> CutAttempt::stop_and_capture(PageRun range) {
   wire::CutRootT root;
   root.format_version = kCutFormatVersion;
   root.page_count = co_await check_single_ownership(summaries);
+  co_await context_.writer.wait_for_queued_updates();  // A creation that preceded the stop may still be committing.
   root.regions = ClusterRecord(context_.get_record()).regions;
   co_return std::move(root);
 }
@@ -428,6 +430,7 @@ Future<> CutAttempt::commit(wire::StoredCutT cut) {
     expire_cuts(record);
     if (cut.is_freeze) {
       record.mode = wire::Mode::kFrozen;
+      record.freeze_version = record.version + 1;
     }
     return Ok{};
   };

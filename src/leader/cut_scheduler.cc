@@ -4,6 +4,8 @@
 
 #include "base/probe.h"
 #include "control/timing.h"
+#include "leader/power_supervisor.h"
+#include "power/power_summary.h"
 #include "store/placement.h"
 
 namespace floe {
@@ -56,13 +58,18 @@ Result<> check_thaw_cause(const ClusterRecord& record, ThawCause cause) {
   return Ok{};
 }
 
+bool overrides_outage(const LeaderContext& context, ThawCause cause) {
+  return cause == ThawCause::kOperator && find_outage(summarize_power(context), true) != nullptr;
+}
+
 CutScheduler::CutScheduler(const LeaderContext& context, StopController& stops, Store& store, Reclaimer& reclaimer)
     : context_(context), stops_(stops), store_(store), reclaimer_(reclaimer) {}
 
 Future<> CutScheduler::run() {
   run_in_background("resuming the alarm", resume_inherited_alarm());
   const Duration interval = context_.options.checkpoint_interval;
-  TimePoint next_time = context_.clock.now() + interval;
+  // The interval counts from the last cut, which an earlier leader may have saved.
+  TimePoint next_time = context_.clock.now() + interval - from_seconds(summarize_power(context_).unsaved_seconds);
   while (interval > 0s) {
     next_time = std::max(next_time, last_completed_start_time_ + interval);
     if (context_.clock.now() < next_time) {
@@ -192,7 +199,9 @@ Future<wire::CutReplyT> CutScheduler::freeze(TimePoint deadline, bool is_alarm) 
 Future<> CutScheduler::resume_inherited_alarm() {
   AsyncMutex::Lock lock = co_await request_mutex_.lock();
   if (context_.get_record().is_alarmed) {
-    co_await join_freeze(std::move(lock), context_.clock.now() + context_.options.deadline, true);
+    const TimePoint now = context_.clock.now();
+    const TimePoint deadline = context_.inherited_cut_deadline.value_or(now + context_.options.deadline);
+    co_await join_freeze(std::move(lock), std::max(deadline, now + kMinPowerDeadline), true);
   }
   co_return Ok{};
 }
@@ -328,8 +337,9 @@ void CutScheduler::restart_checkpoint() {
   }
 }
 
-Future<> CutScheduler::thaw(ThawCause cause) {
+Future<> CutScheduler::thaw(ThawCause cause, wire::RequestTicket ticket) {
   const AsyncMutex::Lock lock = co_await request_mutex_.lock();
+  co_await context_.request_gate.check_thaw(ticket);
   co_await check_thaw_cause(context_.get_record(), cause);
   if (is_alarmed()) {
     stops_.apply_freeze_event(FreezeEvent::kAlarmWithdrawn);
@@ -342,12 +352,17 @@ Future<> CutScheduler::thaw(ThawCause cause) {
   if (is_frozen(context_.get_record())) {
     co_await context_.halt_gate.check_nodes_answer();
     closure = co_await context_.halt_gate.close_and_confirm();
+    co_await context_.request_gate.check_thaw(ticket);
     co_await context_.halt_gate.check_nodes_answer();
   }
-  RecordWriter::Mutation end_freeze = [cause](ClusterRecord& record) -> Result<> {
+  RecordWriter::Mutation end_freeze =
+      [cause, ticket, is_override = overrides_outage(context_, cause)](ClusterRecord& record) -> Result<> {
     FLOE_RETURN_IF_ERROR(check_thaw_cause(record, cause));
     record.mode = wire::Mode::kRunning;
     record.is_alarmed = false;
+    record.ignores_silent_outages = is_override;
+    record.thaw_version = record.version + 1;
+    add_applied_request(record, ticket.id());
     return Ok{};
   };
   co_await context_.writer.update(std::move(end_freeze));

@@ -9,6 +9,8 @@ enum class ThawCause : uint8_t { kOperator, kMainsReturned };
 
 /// Fails if `cause` may not end the freeze of `record`: only the operator ends a freeze that no outage caused.
 Result<> check_thaw_cause(const ClusterRecord& record, ThawCause cause);
+/// Whether a thaw of `cause` overrides a UPS that was on battery when it fell silent.
+bool overrides_outage(const LeaderContext& context, ThawCause cause);
 
 /// Decides which cut runs, and reports each by its deadline.
 ///
@@ -24,7 +26,7 @@ class CutScheduler : public AsyncScope {
 
   Future<wire::CutReplyT> save_cut(wire::CutRequestT request);
   /// Fails with kConflict if a machine may halt, and with kUnavailable while a silent one may have halted.
-  Future<> thaw(ThawCause cause);
+  Future<> thaw(ThawCause cause, wire::RequestTicket ticket);
   Future<wire::LeaseExportReplyT> lease_export(NodeId node, wire::LeaseExportRequestT request);
 
   /// Makes a checkpoint or an export image that has stopped the cluster start again.

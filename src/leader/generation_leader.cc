@@ -76,23 +76,47 @@ Future<wire::CutReplyT> GenerationLeader::save_cut(wire::CutRequestT request) {
   return make_error(ErrorCode::kUnavailable, "the leader is starting");
 }
 
-Future<> GenerationLeader::thaw(ThawCause cause) {
+Future<> GenerationLeader::thaw(ThawCause cause, const wire::RequestTicket& ticket) {
   FLOE_RETURN_IF_ERROR(shutdowns_.check_thaw_allowed());
-  return cuts_.thaw(cause);
+  return cuts_.thaw(cause, ticket);
 }
 
 Future<wire::CutReplyT> GenerationLeader::handle_cut_request(wire::CutRequestT request) {
+  const wire::RequestTicket& ticket = request.ticket;
+  const bool is_freeze = request.kind == wire::CutKind::kFreeze;
+  if (is_freeze && !request.is_alarm) {
+    co_await messenger_.get_requests().confirm_ticket_unless_recent(ticket);
+    if (const ClusterRecord& record = context_.get_record(); ticket.repeat_count() > 0 &&
+                                                             record.freeze_version > ticket.record_version() &&
+                                                             record.mode != wire::Mode::kFrozen) {
+      co_return wire::CutReplyT{.outcome = wire::CutOutcome::kUnknown,
+                                .reason = "the reply was lost, and the cluster has been frozen and thawed since"};
+    }
+  }
+  if (is_freeze && ticket.repeat_count() == 0) {
+    context_.request_gate.record_freeze_request();
+  }
   // An existing freeze answers the request with no commit, and a successor may have thawed it.
   if (context_.get_record().mode == wire::Mode::kFrozen) {
     co_await leases_.confirm_leadership();
   }
   // The mark of an outage outlasts its thaw for a moment, so an alarm that starts a new freeze must clear it too.
   const bool joins_freeze = request.is_alarm && stops_.get_freeze_state() != FreezeState::kRunning;
-  if (request.kind == wire::CutKind::kFreeze && !joins_freeze && context_.get_record().is_power_freeze) {
-    run_in_background("recording the cause of the freeze",
-                      set_power_freeze(context_.writer, false));  // The freeze is now the operator's to end.
+  Future<> takeover = Ok{};
+  if (is_freeze && !joins_freeze && context_.get_record().is_power_freeze) {
+    takeover = set_power_freeze(context_.writer, false);  // The freeze is now the operator's to end.
   }
   wire::CutReplyT reply = co_await cuts_.save_cut(request);
+  if (reply.outcome == wire::CutOutcome::kCompleted) {
+    co_await std::move(takeover);
+  }
+  if (const CutId newest_cut = get_newest_cut(context_.get_record());
+      reply.outcome == wire::CutOutcome::kFailed && ticket.repeat_count() > 0 && newest_cut > ticket.newest_cut()) {
+    reply.outcome = wire::CutOutcome::kUnknown;
+    reply.cut = newest_cut;
+    reply.reason = fmt::format("a former leader may have saved cut {} for this request; the next attempt failed {}",
+                               newest_cut, reply.reason);
+  }
   limit_redundancy(context_, reply);
   co_return std::move(reply);
 }
@@ -134,16 +158,22 @@ void GenerationLeader::serve_requests() {
 }
 
 Future<> GenerationLeader::pin_cut(wire::PinCutRequestT request) {
+  co_await messenger_.get_requests().confirm_ticket_unless_recent(request.ticket);
   reclaimer_.request_sweep();
-  return context_.broadcaster.commit_and_publish([request](ClusterRecord& record) -> Result<> {
+  RecordWriter::Mutation pin = [request](ClusterRecord& record) -> Result<> {
     const Result<wire::StoredCutT> cut = select_cut(record, request.cut);
     FLOE_RETURN_IF_ERROR(cut);
+    if (!request.is_pinned && cut->is_pinned && cut->pin_version > request.ticket.record_version()) {
+      return make_overtaken_error(fmt::format("cut {} was pinned", cut->id));
+    }
     find_cut(record, cut->id)->is_pinned = request.is_pinned;
+    find_cut(record, cut->id)->pin_version = record.version + 1;
     if (!request.is_pinned) {
       expire_cuts(record);
     }
     return Ok{};
-  });
+  };
+  co_return co_await context_.broadcaster.commit_and_publish(apply_once(request.ticket, std::move(pin)));
 }
 
 Future<> GenerationLeader::release_export(uint64_t lease_id) {

@@ -33,7 +33,7 @@ class GenerationLeader : public AsyncScope {
   void prepare_heartbeat(wire::HeartbeatT& heartbeat);
   PageCounts forecast_credit() const { return credit_.forecast_credit(); }
   Future<wire::CutReplyT> save_cut(wire::CutRequestT request);
-  Future<> thaw(ThawCause cause);
+  Future<> thaw(ThawCause cause, const wire::RequestTicket& ticket);
 
  private:
   void serve_requests();

@@ -42,6 +42,22 @@ bool has_freeze_lost_memory(const LeaderContext& context) {
            context.halt_gate.can_omit_unconfirmed_nodes(context.options.node_timeout)));
 }
 
+/// A restore that has discarded the live space has not simply failed.
+Error make_takeover_error(const ClusterRecord& record, const wire::RequestTicket& ticket) {
+  const bool has_effect = is_request_recorded(record, ticket.id());
+  return make_error(has_effect ? ErrorCode::kTimeout : ErrorCode::kConflict, "a later restore has taken over");
+}
+
+std::optional<TimePoint> find_inherited_cut_deadline(wire::Router& router, const ClusterRecord& record) {
+  const wire::LeaderTime now = router.get_requests().estimate_leader_time();
+  if (record.preparing_cut == kNoCut || now.term() == 0 || now.term() != record.cut_deadline.term()) {
+    return std::nullopt;
+  }
+  const double seconds =
+      to_seconds(Duration(record.cut_deadline.nanoseconds())) - to_seconds(Duration(now.nanoseconds()));
+  return router.get_clock().now() + from_seconds(std::max(seconds, 0.0));
+}
+
 }  // namespace
 
 Leader::Leader(const NodeOptions& options, wire::Router& router, wire::FanoutTree& tree, Replica& replica,
@@ -53,7 +69,10 @@ Leader::Leader(const NodeOptions& options, wire::Router& router, wire::FanoutTre
       monitor_(router, tree, writer_, [this](wire::HeartbeatT& heartbeat) { prepare_heartbeat(heartbeat); }),
       broadcaster_(router, tree, replica, writer_, monitor_),
       halt_gate_(writer_, monitor_),
-      context_{options, router.get_clock(), router, writer_, monitor_, broadcaster_, halt_gate_},
+      request_gate_(router, writer_),
+      context_{options,    router.get_clock(), router,
+               writer_,    monitor_,           broadcaster_,
+               halt_gate_, request_gate_,      find_inherited_cut_deadline(router, replica.get_record())},
       leases_(context_, ensembles),
       power_(context_, make_power_operations()),
       messenger_(router, kAnyGeneration) {
@@ -70,20 +89,21 @@ Leader::Leader(const NodeOptions& options, wire::Router& router, wire::FanoutTre
   });
   messenger_.serve<wire::RestoreRequestT>(
       [this](NodeId /*sender*/, auto request) { return restore_unless_halting(std::move(request)); });
-  messenger_.serve<wire::ThawRequestT>([this](NodeId /*sender*/, auto /*request*/) -> Future<> {
-    FLOE_RETURN_IF_ERROR(power_.permit_operator_thaw());
-    return thaw(ThawCause::kOperator);
-  });
+  messenger_.serve<wire::ThawRequestT>([this](NodeId /*sender*/, auto request) { return handle_thaw(request.ticket); });
 }
 
-Future<> Leader::run(std::vector<NodeId> absent_nodes, bool has_formed) {
+Future<> Leader::run(StartOptions start) {
   spdlog::info("leading in term {:#x}", context_.get_record().term);
-  monitor_.mark_unreachable(absent_nodes);
-  absent_nodes_ = absent_nodes;
+  monitor_.mark_unreachable(start.absent_nodes);
+  absent_nodes_ = start.absent_nodes;
   run_in_background("sending heartbeats", monitor_.run());
   run_in_background("watching the leadership", resign_when_obsolete());
   run_in_background("supervising the power", power_.run());
   co_await monitor_.poll(kAnswerTimeout);
+  if (start.restore && !restore_ && !generation_ && !restore_error_ &&
+      !is_request_recorded(context_.get_record(), start.restore->ticket.id())) {
+    handle_restore(*std::move(start.restore)).detach();
+  }
   // A leader without memory can only restore, which it does by itself once no other node has memory either.
   while (replica_.find_own_member() == nullptr && !is_powering_on() &&
          context_.get_record().mode != wire::Mode::kRestoring) {
@@ -94,12 +114,19 @@ Future<> Leader::run(std::vector<NodeId> absent_nodes, bool has_formed) {
   }
 
   // Formation has already waited for every node that it left out.
-  const Duration known_silence = has_formed ? context_.options.node_timeout : 0s;
-  wire::RestoreRequestT request{.absent_nodes = std::move(absent_nodes)};
+  const Duration known_silence = start.has_formed ? context_.options.node_timeout : 0s;
+  wire::RestoreRequestT request{.cut = start.power_on_cut, .absent_nodes = start.absent_nodes};
   if (is_powering_on()) {
+    // The last cut must not replace one that does not exist: its jobs would run, and cuts could expire.
+    if (const auto cut = select_cut(context_.get_record(), request.cut); !cut && request.cut != kNoCut) {
+      restore_error_ = cut.error();
+      co_return Ok{};
+    }
     co_await restore(std::move(request), known_silence, Restore::Precondition::kNoMemory);
   } else if (context_.get_record().mode == wire::Mode::kRestoring) {
-    request.cut = context_.get_record().base_cut;
+    request = get_recorded_restore(context_.get_record());
+    std::ranges::copy(subtract_nodes(start.absent_nodes, request.absent_nodes),
+                      std::back_inserter(request.absent_nodes));
     co_await restore(std::move(request), known_silence);
   } else {
     co_await lead_generation();
@@ -115,12 +142,14 @@ PowerSupervisor::Operations Leader::make_power_operations() {
             return generation_->save_cut(request);
           },
           .is_freezing = [this] { return generation_ && generation_->is_freezing(); },
-          .is_restoring = [this] { return restore_ != nullptr; },
-          .thaw = [this] { return thaw(ThawCause::kMainsReturned); }};
+          .is_restoring =
+              [this] { return restore_ || (restore_error_ && context_.get_record().mode == wire::Mode::kFrozen); },
+          .thaw = [this] { return thaw(ThawCause::kMainsReturned, {}); }};
 }
 
 void Leader::prepare_heartbeat(wire::HeartbeatT& heartbeat) {
   heartbeat.deadline_seconds = to_seconds(get_cluster_deadline(context_));
+  heartbeat.send_time = {context_.get_record().term, context_.clock.now().time_since_epoch().count()};
   heartbeat.lineage = replica_.get_sealed_lineage();
   heartbeat.min_halt_cut = halt_gate_.get_min_halt_cut();
   heartbeat.record_version = broadcaster_.get_published_version();
@@ -203,21 +232,8 @@ bool Leader::is_powering_on() const {
 
 Future<wire::RestoreReplyT> Leader::handle_restore(wire::RestoreRequestT request) {
   const ClusterRecord& record = context_.get_record();
-  FLOE_RETURN_IF_ERROR(select_cut(record, request.cut));
-  // Only a formation waits for a seed that has never been a member.
-  std::erase_if(request.absent_nodes, [&](NodeId node) {
-    return find_member(record, node) == nullptr &&
-           std::ranges::count(context_.options.seeds, node, &NodeAddress::id) > 0;
-  });
-  for (const NodeId node : request.absent_nodes) {
-    if (find_member(record, node) == nullptr) {
-      return make_error(ErrorCode::kNotFound, "the cluster has no node {}", node);
-    }
-    if (node == context_.options.id) {
-      return make_error(ErrorCode::kInvalidArgument, "node {} is running, as the leader; stop it or detach it first",
-                        node);
-    }
-  }
+  FLOE_RETURN_IF_ERROR(check_restore_arguments(record, request, context_.options));
+  std::erase_if(request.absent_nodes, [&](NodeId node) { return find_member(record, node) == nullptr; });
   // Otherwise no live space could continue after a refusal, and this node has no store to check the cut with.
   const bool has_live_space = record.mode != wire::Mode::kRestoring && replica_.find_own_member() != nullptr;
   if (!request.is_dry_run) {
@@ -250,7 +266,8 @@ Future<wire::RestoreReplyT> Leader::restore(wire::RestoreRequestT request, Durat
     const Result<wire::RestoreReplyT> reply =
         co_await restore_->run(known_silence, is_power_on, precondition).as_result();
     if (attempt.expired()) {
-      co_return make_error(ErrorCode::kConflict, "a later restore has taken over");
+      co_await writer_.wait_for_queued_updates();
+      co_return make_takeover_error(context_.get_record(), request.ticket);
     }
     if (reply) {
       restore_.reset();
@@ -275,6 +292,7 @@ Future<wire::RestoreReplyT> Leader::restore(wire::RestoreRequestT request, Durat
         count_probe<"control.superseded_restore_resumed">();
         request.cut = cut;
         request.is_paused = was_paused;
+        request.ticket = is_restoring ? get_recorded_restore(context_.get_record()).ticket : wire::RequestTicket();
         restore(std::move(request), known_silence).detach();
         co_return reply;
       }
@@ -284,20 +302,67 @@ Future<wire::RestoreReplyT> Leader::restore(wire::RestoreRequestT request, Durat
     }
     co_await sleep_for(context_.clock, kRetryDelay);
     if (attempt.expired()) {
-      co_return make_error(ErrorCode::kConflict, "a later restore has taken over");
+      co_await writer_.wait_for_queued_updates();
+      co_return make_takeover_error(context_.get_record(), request.ticket);
     }
   }
 }
 
 // Any restore waits for a halting node. That of an operator is refused instead, so that the freeze stays in force.
 Future<wire::RestoreReplyT> Leader::restore_unless_halting(wire::RestoreRequestT request) {
-  HaltGate::Closure closure;
-  if (context_.get_record().mode == wire::Mode::kFrozen && !request.is_dry_run) {
-    closure = co_await halt_gate_.close_and_confirm();
+  if (request.is_dry_run) {
+    co_return co_await handle_restore(std::move(request));
   }
+  Result<HaltGate::Closure> admission = HaltGate::Closure();
+  bool has_begun = co_await has_request_begun(request.ticket);
+  if (!has_begun) {
+    admission = co_await admit_restore(request.ticket).as_result();
+    has_begun = co_await has_request_begun(request.ticket);  // `run` starts the request of a formation by itself.
+  }
+  if (has_begun) {
+    admission = HaltGate::Closure();
+    co_return co_await wait_for_restore(request.ticket);
+  }
+  HaltGate::Closure closure = co_await std::exchange(admission, HaltGate::Closure());
   Future<wire::RestoreReplyT> reply = handle_restore(std::move(request));
   closure.reset();  // The Restore has its own.
   co_return co_await std::move(reply);
+}
+
+Future<HaltGate::Closure> Leader::admit_restore(wire::RequestTicket ticket) {
+  HaltGate::Closure closure;
+  do {
+    if (context_.get_record().mode == wire::Mode::kFrozen) {
+      closure = co_await halt_gate_.close_and_confirm();
+    }
+    co_await request_gate_.check_restore(ticket);
+  } while (!closure && context_.get_record().mode == wire::Mode::kFrozen);
+  co_return std::move(closure);
+}
+
+Result<bool> Leader::has_request_begun(const wire::RequestTicket& ticket) const {
+  if (ticket.id() != 0 && restore_ && restore_->get_request().ticket.id() == ticket.id()) {
+    return true;
+  }
+  return is_request_applied(context_.get_record(), ticket);
+}
+
+Future<wire::RestoreReplyT> Leader::wait_for_restore(wire::RequestTicket ticket) {
+  while (!restore_error_ && !(generation_ && generation_->is_serving())) {
+    co_await monitor_.wait_for_reports();
+  }
+  const bool has_begun = co_await has_request_begun(ticket);
+  const ClusterRecord& record = context_.get_record();
+  if (!has_begun) {
+    co_return make_error(ErrorCode::kUnavailable, "the restore was refused");  // The next attempt learns why.
+  }
+  if (record.restore_request_id != ticket.id()) {
+    co_return make_takeover_error(record, ticket);
+  }
+  if (restore_error_) {
+    co_return *restore_error_;
+  }
+  co_return wire::RestoreReplyT{.cut = record.restored_cut, .generation = record.generation};
 }
 
 Future<> Leader::lead_generation() {
@@ -309,16 +374,35 @@ void Leader::roll_back() {
   rollback_notice_ = fmt::format("rolled back automatically to {} after the failure of {}",
                                  cut == kNoCut ? "an empty space" : fmt::format("cut {}", cut),
                                  describe_nodes(list_lost_nodes(context_)));
-  restore({.cut = cut}, 0s).detach();
+  const bool is_paused = context_.get_record().is_restore_paused && context_.get_record().restored_cut == cut &&
+                         context_.get_record().job_writes.empty();
+  restore({.cut = cut, .is_paused = is_paused}, 0s).detach();
 }
 
-Future<> Leader::thaw(ThawCause cause) {
+Future<> Leader::handle_thaw(wire::RequestTicket ticket) {
+  const bool has_begun = co_await has_request_begun(ticket);
+  if (has_begun) {
+    if (restore_error_) {
+      co_return *restore_error_;
+    }
+    if (!generation_ || !generation_->can_thaw()) {
+      co_return make_error(ErrorCode::kDisconnected, "the cluster is starting");
+    }
+    co_return Ok{};
+  }
+  const std::shared_ptr<void> permit = co_await power_.permit_operator_thaw();
+  co_return co_await thaw(ThawCause::kOperator, ticket);
+}
+
+Future<> Leader::thaw(ThawCause cause, wire::RequestTicket ticket) {
   // Nothing has been written since the freeze, so restoring it is the thaw of nodes that were powered off.
   if (has_freeze_lost_memory(context_)) {
     HaltGate::Closure closure = co_await halt_gate_.close_and_confirm();
+    co_await request_gate_.check_thaw(ticket);
     co_await check_thaw_cause(context_.get_record(), cause);
     if (has_freeze_lost_memory(context_) && !restore_) {
-      Future<wire::RestoreReplyT> reply = restore({.cut = context_.get_record().base_cut}, 0s);
+      run_in_background("recording the thaw", set_ignoring_silent_outages(writer_, overrides_outage(context_, cause)));
+      Future<wire::RestoreReplyT> reply = restore({.cut = context_.get_record().base_cut, .ticket = ticket}, 0s);
       closure.reset();  // The Restore has its own.
       co_await std::move(reply);
       co_return Ok{};
@@ -327,7 +411,7 @@ Future<> Leader::thaw(ThawCause cause) {
   if (!generation_ || !generation_->can_thaw()) {
     co_return make_error(ErrorCode::kUnavailable, "the cluster is starting");
   }
-  co_return co_await generation_->thaw(cause);
+  co_return co_await generation_->thaw(cause, ticket);
 }
 
 Future<wire::StatusReplyT> Leader::get_status() {
@@ -360,6 +444,7 @@ Future<wire::StatusReplyT> Leader::get_status() {
     status.space_shortage = generation_->describe_space_shortage();
   }
 
+  status.restored_cut = context_.get_record().restored_cut;
   status.reason = rollback_notice_;
   const std::string degradation = generation_ ? generation_->describe_degradation()
                                               : describe_memoryless_leader(context_, replica_, list_possible_writers());

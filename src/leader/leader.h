@@ -19,6 +19,17 @@ class Leader : public AsyncScope {
     Callback on_deposed;
   };
 
+  struct StartOptions {
+    /// Left out of a power-on.
+    std::vector<NodeId> absent_nodes;
+    /// False if an election chose this leader.
+    bool has_formed = false;
+    /// As in NodeOptions.
+    CutId power_on_cut = kNoCut;
+    /// The operator's request for which this leader was formed.
+    std::optional<wire::RestoreRequestT> restore;
+  };
+
   /// This node has adopted the record, at etcd's `revision`, that names it as the leader.
   Leader(const NodeOptions& options, wire::Router& router, wire::FanoutTree& tree, Replica& replica,
          EnsembleHost& ensembles, uint64_t revision, Hooks hooks);
@@ -26,8 +37,7 @@ class Leader : public AsyncScope {
   /// Counts `node` as unreachable, since `silence` ago, until it answers.
   void assume_silent(NodeId node, Duration silence) { monitor_.mark_unreachable({node}, silence); }
 
-  /// `absent_nodes` are left out of a power-on. `has_formed` is false if an election chose this leader.
-  Future<> run(std::vector<NodeId> absent_nodes, bool has_formed);
+  Future<> run(StartOptions start);
 
  private:
   PowerSupervisor::Operations make_power_operations();
@@ -41,12 +51,18 @@ class Leader : public AsyncScope {
   bool is_powering_on() const;
 
   Future<wire::RestoreReplyT> restore_unless_halting(wire::RestoreRequestT request);
+  /// Whether a restore or a thaw with this ticket has begun.
+  Result<bool> has_request_begun(const wire::RequestTicket& ticket) const;
+  /// Answers the repetition of a restore that has begun.
+  Future<wire::RestoreReplyT> wait_for_restore(wire::RequestTicket ticket);
+  Future<HaltGate::Closure> admit_restore(wire::RequestTicket ticket);
   Future<wire::RestoreReplyT> handle_restore(wire::RestoreRequestT request);
   Future<wire::RestoreReplyT> restore(wire::RestoreRequestT request, Duration known_silence,
                                       Restore::Precondition precondition = Restore::Precondition::kNone);
   Future<> lead_generation();
   void roll_back();
-  Future<> thaw(ThawCause cause);
+  Future<> thaw(ThawCause cause, wire::RequestTicket ticket);
+  Future<> handle_thaw(wire::RequestTicket ticket);
   Future<wire::StatusReplyT> get_status();
 
   Hooks hooks_;
@@ -56,6 +72,7 @@ class Leader : public AsyncScope {
   Monitor monitor_;
   Broadcaster broadcaster_;
   HaltGate halt_gate_;
+  RequestGate request_gate_;
   LeaderContext context_;
   LeaseGranter leases_;
   PowerSupervisor power_;

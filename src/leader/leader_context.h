@@ -2,6 +2,7 @@
 
 #include "leader/broadcaster.h"
 #include "leader/halt_gate.h"
+#include "leader/request_gate.h"
 
 namespace floe {
 
@@ -14,6 +15,9 @@ struct LeaderContext {
   Monitor& monitor;
   Broadcaster& broadcaster;
   HaltGate& halt_gate;
+  RequestGate& request_gate;
+  /// The deadline of the cut that the previous leader was preparing, if it is known.
+  std::optional<TimePoint> inherited_cut_deadline;
   /// Each running `verify_cut` holds a copy. No compaction starts meanwhile, since it would make them start again.
   std::shared_ptr<void> verification_token = std::make_shared<bool>();
 

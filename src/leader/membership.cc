@@ -47,8 +47,8 @@ Future<> Membership::run() {
     co_await context_.monitor.wait_for_reports();
     const std::vector<NodeId> leaving_nodes = list_leaving_nodes(context_.get_record());
     for (const NodeId node : leaving_nodes) {
-      const auto requested = deadline_by_node_.find(node);
-      if ((requested == deadline_by_node_.end() ? inherited_deadline : requested->second) < context_.clock.now()) {
+      const TimePoint now = context_.clock.now();
+      if (deadlines_by_node_.contains(node) ? !has_later_deadline(node, now) : inherited_deadline < now) {
         co_await withdraw(node);
       }
     }
@@ -112,7 +112,8 @@ Future<wire::DetachReplyT> Membership::detach(wire::DetachRequestT request) {
     co_await context_.monitor.poll(std::min<Duration>(kAnswerTimeout, timeout / 4));
     plan = plan_detach(context_, request.nodes);
   } else {
-    plan = co_await admit(request.nodes, deadline);
+    co_await context_.router.get_requests().confirm_ticket_unless_recent(request.ticket);
+    plan = co_await admit(request.nodes, deadline, request.command_id);
   }
 
   std::vector<Future<wire::DetachResultT>> results;
@@ -140,20 +141,26 @@ Future<wire::DetachReplyT> Membership::detach(wire::DetachRequestT request) {
       result.is_detached = false;
       result.reason = kRestartReason;
     }
+    if (!result.is_detached && !request.is_dry_run &&
+        get_state(context_.get_record(), result.id) == wire::MemberState::kLeaving) {
+      result.is_leaving = true;
+      result.reason += "; it is still leaving for another request";
+    }
     reply.nodes.push_back(std::make_unique<wire::DetachResultT>(std::move(result)));
   }
   co_return std::move(reply);
 }
 
-Future<DetachPlan> Membership::admit(std::vector<NodeId> nodes, TimePoint deadline) {
+Future<DetachPlan> Membership::admit(std::vector<NodeId> nodes, TimePoint deadline, uint64_t command_id) {
   std::optional<DetachPlan> plan;
   while (!plan) {
-    plan = co_await try_admit(nodes, deadline);
+    plan = co_await try_admit(nodes, deadline, command_id);
   }
   co_return *std::move(plan);
 }
 
-Future<std::optional<DetachPlan>> Membership::try_admit(std::vector<NodeId> nodes, TimePoint deadline) {
+Future<std::optional<DetachPlan>> Membership::try_admit(std::vector<NodeId> nodes, TimePoint deadline,
+                                                        uint64_t command_id) {
   DetachPlan plan = plan_detach(context_, nodes);
   AsyncMutex::Lock lock;
   // A node that holds no fragments, such as a battery node, waits for no other request.
@@ -177,7 +184,7 @@ Future<std::optional<DetachPlan>> Membership::try_admit(std::vector<NodeId> node
     }
   }
   std::erase_if(nodes, [&](NodeId node) { return plan.refusals.contains(node); });
-  const Result<> result = co_await mark_leaving(std::move(nodes), deadline).as_result();
+  const Result<> result = co_await mark_leaving(std::move(nodes), deadline, command_id).as_result();
   if (lock) {
     credit_.set_rate_fraction(1);
   }
@@ -239,13 +246,15 @@ Future<> Membership::reduce_dirty_pages(std::vector<NodeId> holders, TimePoint d
   }
 }
 
-Future<> Membership::mark_leaving(std::vector<NodeId> nodes, TimePoint deadline) {
+Future<> Membership::mark_leaving(std::vector<NodeId> nodes, TimePoint deadline, uint64_t command_id) {
   rebalancer_.set_deadline(nodes, deadline);
   bool has_active_holder = false;
   for (const NodeId node : nodes) {
     const wire::MemberState state = get_state(context_.get_record(), node);
-    TimePoint& latest_deadline = deadline_by_node_[node];
-    latest_deadline = state == wire::MemberState::kLeaving ? std::max(latest_deadline, deadline) : deadline;
+    if (state != wire::MemberState::kLeaving) {
+      deadlines_by_node_.erase(node);
+    }
+    deadlines_by_node_[node][command_id] = deadline;
     has_active_holder = has_active_holder || (state == wire::MemberState::kActive &&
                                               depends_on_node(*context_.get_record().placement, node));
   }
@@ -278,6 +287,9 @@ Future<> Membership::mark_leaving(std::vector<NodeId> nodes, TimePoint deadline)
     return Ok{};
   };
   co_await context_.writer.update(std::move(mark));
+  for (const NodeId node : nodes) {
+    deadlines_by_node_[node].emplace(command_id, deadline);  // Another command may have begun during the commit.
+  }
   context_.broadcaster.publish().then([placement_lock](const Result<>& /*result*/) {});
   co_return Ok{};
 }
@@ -308,7 +320,7 @@ Future<wire::DetachResultT> Membership::wait_for_detach(NodeId node, TimePoint s
   if (get_state(context_.get_record(), node) != wire::MemberState::kDetached) {
     result.reason = was_dropped ? std::string(kRestartReason)
                                 : fmt::format("the deadline passed: {}", rebalancer_.describe_obstacle(node));
-    if (deadline_by_node_[node] <= deadline) {
+    if (!has_later_deadline(node, deadline)) {
       co_await withdraw(node);
     }
   }
@@ -346,6 +358,12 @@ Future<> Membership::announce_detach(NodeId node) {
   co_await context_.broadcaster.publish();
   co_await adopted.as_result();
   co_return Ok{};
+}
+
+bool Membership::has_later_deadline(NodeId node, TimePoint time) const {
+  const auto deadlines = deadlines_by_node_.find(node);
+  return deadlines != deadlines_by_node_.end() &&
+         std::ranges::any_of(deadlines->second, [time](const auto& entry) { return entry.second > time; });
 }
 
 Future<> Membership::withdraw(NodeId node) {

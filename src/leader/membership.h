@@ -33,9 +33,9 @@ class Membership : public AsyncScope {
 
  private:
   /// Marks as leaving those of `nodes` that can leave.
-  Future<DetachPlan> admit(std::vector<NodeId> nodes, TimePoint deadline);
+  Future<DetachPlan> admit(std::vector<NodeId> nodes, TimePoint deadline, uint64_t command_id);
   /// Returns no plan if it gave way to a request with an earlier deadline.
-  Future<std::optional<DetachPlan>> try_admit(std::vector<NodeId> nodes, TimePoint deadline);
+  Future<std::optional<DetachPlan>> try_admit(std::vector<NodeId> nodes, TimePoint deadline, uint64_t command_id);
   /// Waits for the right to change the holders, and fails at `deadline`.
   Future<AsyncMutex::Lock> lock_admission(TimePoint deadline);
   /// Plans on fresh reports, after a sweep if there is garbage to spare from the migration or a refusal to avoid.
@@ -44,13 +44,14 @@ class Membership : public AsyncScope {
   /// It fails with kConflict once a request with an earlier deadline waits.
   Future<> reduce_dirty_pages(std::vector<NodeId> holders, TimePoint deadline);
   /// Also keeps those of `nodes` that have been dropped from joining again by themselves.
-  Future<> mark_leaving(std::vector<NodeId> nodes, TimePoint deadline);
+  Future<> mark_leaving(std::vector<NodeId> nodes, TimePoint deadline, uint64_t command_id);
   Future<wire::DetachResultT> wait_for_detach(NodeId node, TimePoint start_time, TimePoint deadline);
   /// Keeps the detached battery nodes among `nodes` from joining when they have power again.
   Future<> forbid_rejoins(std::vector<NodeId> nodes);
   /// Completes once the detach of `node` is sealed, and the node has disconnected its clients if it answers.
   Future<> announce_detach(NodeId node);
   Future<> withdraw(NodeId node);
+  bool has_later_deadline(NodeId node, TimePoint time) const;
 
   const LeaderContext& context_;
   StopController& stops_;
@@ -62,8 +63,8 @@ class Membership : public AsyncScope {
   /// Held while a change of the holders is planned.
   AsyncMutex admission_mutex_;
   std::multiset<TimePoint> waiting_deadlines_;
-  /// The latest deadline that this leader was given for each node.
-  std::map<NodeId, TimePoint> deadline_by_node_;
+  /// For each node, the deadlines that this leader was given for its detach, by `DetachRequest.command_id`.
+  std::map<NodeId, std::map<uint64_t, TimePoint>> deadlines_by_node_;
 };
 
 }  // namespace floe

@@ -36,6 +36,13 @@ Future<> set_power_freeze(RecordWriter& writer, bool is_power_freeze) {
   });
 }
 
+Future<> set_ignoring_silent_outages(RecordWriter& writer, bool is_ignoring) {
+  return writer.update([is_ignoring](ClusterRecord& record) -> Result<> {
+    record.ignores_silent_outages = is_ignoring;
+    return Ok{};
+  });
+}
+
 PowerSupervisor::PowerSupervisor(const LeaderContext& context, Operations operations)
     : context_(context), operations_(std::move(operations)), messenger_(context.router, kAnyGeneration) {
   messenger_.receive<wire::PowerAlarmT>(
@@ -46,8 +53,15 @@ Future<> PowerSupervisor::run() {
   while (true) {
     co_await context_.monitor.wait_for_reports();
     const wire::PowerSummaryT summary = summarize_power(context_);
-    ignores_silent_outages_ = ignores_silent_outages_ && find_outage(summary, true) != nullptr;
-    if (const wire::UpsReportT* outage = find_outage(summary, !ignores_silent_outages_)) {
+    const ClusterRecord& record = context_.get_record();
+    // A node that does not answer may be the one that remembers the silent outage.
+    const bool has_outage_ended = find_outage(summary, true) == nullptr &&
+                                  context_.monitor.select_unreachable(list_attached_nodes(record)).empty();
+    if (record.ignores_silent_outages && (has_outage_ended || find_outage(summary, false) != nullptr)) {
+      run_in_background("recording the end of a silent outage", set_ignoring_silent_outages(context_.writer, false));
+    }
+    const bool includes_silent = !context_.get_record().ignores_silent_outages && thaw_permit_.use_count() == 1;
+    if (const wire::UpsReportT* outage = find_outage(summary, includes_silent)) {
       handle_outage(outage->remaining_seconds);
     } else if (summary.is_power_freeze && !is_ending_freeze_ && describe_thaw_obstacle(summary).empty() &&
                context_.clock.now() - last_outage_time_ > 2 * kAnswerTimeout) {  // The reports postdate every alarm.
@@ -63,13 +77,12 @@ Future<> PowerSupervisor::run() {
   }
 }
 
-Result<> PowerSupervisor::permit_operator_thaw() {
+Result<std::shared_ptr<void>> PowerSupervisor::permit_operator_thaw() {
   const wire::PowerSummaryT summary = summarize_power(context_);
   if (const wire::UpsReportT* outage = find_outage(summary, false)) {
     return make_error(ErrorCode::kConflict, "the cluster stays frozen, because {}", describe_outage(*outage));
   }
-  ignores_silent_outages_ = true;
-  return Ok{};
+  return thaw_permit_;
 }
 
 void PowerSupervisor::handle_outage(double remaining_seconds) {

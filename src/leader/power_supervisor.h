@@ -26,8 +26,9 @@ class PowerSupervisor : public AsyncScope {
   /// Never completes.
   Future<> run();
 
-  /// Fails while a UPS reports that it is on battery. Overrides an outage whose server has fallen silent.
-  Result<> permit_operator_thaw();
+  /// Fails while a UPS reports that it is on battery. An outage whose server has fallen silent is ignored
+  /// for as long as the result is held. The thaw records that for the time after it.
+  Result<std::shared_ptr<void>> permit_operator_thaw();
 
  private:
   void handle_outage(double remaining_seconds);
@@ -42,11 +43,12 @@ class PowerSupervisor : public AsyncScope {
   std::optional<TimePoint> freeze_deadline_;
   TimePoint last_outage_time_;
   bool is_ending_freeze_ = false;
-  bool ignores_silent_outages_ = false;
+  std::shared_ptr<void> thaw_permit_ = std::make_shared<bool>();
   bool has_heard_every_ups_ = false;
 };
 
 /// Records whether the current freeze thaws by itself when the mains is back.
 Future<> set_power_freeze(RecordWriter& writer, bool is_power_freeze);
+Future<> set_ignoring_silent_outages(RecordWriter& writer, bool is_ignoring);
 
 }  // namespace floe

@@ -25,6 +25,7 @@ Future<> RecordWriter::commit(Mutation mutation, bool is_replicated) {
     co_return Ok{};
   }
   ++record.version;
+  record.ensemble_written_bytes += wire::serialize(record).size();
   const uint64_t revision = co_await require(ensembles_.write_record(record.ensemble_id, revision_, record));
   if (is_replicated) {
     co_await require(ensembles_.replicate_to_majority(record));
@@ -35,7 +36,6 @@ Future<> RecordWriter::commit(Mutation mutation, bool is_replicated) {
     co_await require<Ok>(make_error(ErrorCode::kConflict, "node {} has been dropped", self));
   }
   revision_ = revision;
-  written_bytes_ += wire::serialize(record).size();
   replica_.adopt(std::move(record));
   co_return Ok{};
 }
@@ -54,6 +54,7 @@ Future<> RecordWriter::replace_ensemble(std::vector<NodeId> controllers) {
   const std::vector<NodeId> old_controllers = std::exchange(record.controllers, formed.controllers);
   const uint64_t old_ensemble_id = std::exchange(record.ensemble_id, formed.ensemble_id);
   record.ensemble_slot = formed.ensemble_slot;
+  record.ensemble_written_bytes = 0;
   ++record.version;
 
   // The new ensemble stays empty, and so has no leader, until a formation could not fail to learn of it and stop it.
@@ -61,7 +62,6 @@ Future<> RecordWriter::replace_ensemble(std::vector<NodeId> controllers) {
   co_await require(seal_on_majority(record, old_controllers));
   replica_.adopt(record);
   revision_ = co_await require(ensembles_.write_record(record.ensemble_id, 0, record));
-  written_bytes_ = 0;
   count_probe<"control.ensemble_replaced">();
   co_return Ok{};
 }

@@ -33,8 +33,8 @@ class RecordWriter : public AsyncScope {
   /// Completes once a majority of the controllers has sealed the record. Every formation hears from one of them.
   Future<> seal_on_controllers() { return seal_on_majority(get_record(), get_record().controllers); }
 
-  /// The bytes that this leader has written to the current ensemble.
-  uint64_t get_written_bytes() const { return written_bytes_; }
+  /// The bytes that all leaders have written to the current ensemble.
+  uint64_t get_written_bytes() const { return get_record().ensemble_written_bytes; }
 
   /// Moves the record to a new ensemble on `controllers`, which include this node.
   Future<> replace_ensemble(std::vector<NodeId> controllers);
@@ -49,7 +49,6 @@ class RecordWriter : public AsyncScope {
   Replica& replica_;
   EnsembleHost& ensembles_;
   uint64_t revision_;
-  uint64_t written_bytes_ = 0;
   Callback on_deposed_;
   AsyncMutex mutex_;
 };

@@ -40,11 +40,31 @@ Result<PageIndex> find_free_pages(const ClusterRecord& record, uint64_t size) {
                     format_size(size));
 }
 
+/// Fails if an earlier attempt of `request` may have created a region that is gone. While a region exists, it shows
+/// which request created it. Its deletion adds that `creation_id` to the applied requests.
+Result<> check_not_deleted(const ClusterRecord& record, const wire::OpenRegionRequestT& request) {
+  if (is_request_recorded(record, request.request_id)) {
+    return make_error(ErrorCode::kTimeout, "region \"{}\" was created, and has been deleted since", request.name);
+  }
+  FLOE_RETURN_IF_ERROR(is_request_applied(record, request.ticket));
+  return Ok{};
+}
+
+/// Whether an earlier attempt of `request` has deleted a region.
+Result<bool> is_deletion_applied(const ClusterRecord& record, const wire::DeleteRegionRequestT& request) {
+  const wire::RegionT* region = find_region(record.regions, request.name);
+  if (region != nullptr && region->creation_id == request.known_creation_id) {
+    return false;
+  }
+  return is_request_applied(record, request.ticket);
+}
+
 Result<> add_region(ClusterRecord& record, const wire::OpenRegionRequestT& request, const DiskSpace& space) {
   if (const Result<wire::RegionT> existing = open_existing_region(record, request);
       !existing.has_error(ErrorCode::kNotFound)) {
     return existing ? Result<>(Ok{}) : existing.error();
   }
+  FLOE_RETURN_IF_ERROR(check_not_deleted(record, request));
   FLOE_RETURN_IF_ERROR(validate_layout(request));
   if (record.regions.size() >= kMaxRegionCount) {
     return make_error(ErrorCode::kNoSpace, "a cluster can have at most {} regions", kMaxRegionCount);
@@ -150,6 +170,7 @@ Future<wire::RegionT> RegionRegistry::open_region(wire::OpenRegionRequestT reque
   const bool replaces_import =
       request.must_create && existing && existing->is_incomplete && existing->creation_id != request.request_id;
   if (request.size != 0 && (replaces_import || existing.has_error(ErrorCode::kNotFound))) {
+    co_await check_not_deleted(context_.get_record(), request);
     co_await create_region(request, replaces_import ? existing->creation_id : 0);
   }
   co_await record_job(request);
@@ -176,7 +197,7 @@ Future<> RegionRegistry::create_region(wire::OpenRegionRequestT request, uint64_
       co_await deleted;
     }
   }
-  co_await wait_until_writable();
+  co_await admit_change(request.ticket);
   RecordWriter::Mutation create = [request, space = measure_disk_space(context_)](ClusterRecord& record) {
     return add_region(record, request, space);
   };
@@ -268,15 +289,19 @@ Future<> RegionRegistry::complete_import(wire::CompleteImportRequestT request) {
     record.region_version = record.version + 1;
     return Ok{};
   };
-  co_await wait_until_writable();
-  co_await context_.writer.update(std::move(complete));
+  co_await admit_change(request.ticket);
+  co_await context_.writer.update(apply_once(request.ticket, std::move(complete)));
   context_.broadcaster.start_publication();
   // A freeze that began meanwhile may hold the region as incomplete, so the import must not report success during it.
   co_return co_await wait_until_writable();
 }
 
 Future<> RegionRegistry::delete_region(wire::DeleteRegionRequestT request) {
-  co_await select_region_to_delete(context_.get_record(), request);
+  const bool is_applied = co_await is_deletion_applied(context_.get_record(), request);
+  if (is_applied) {
+    co_return co_await context_.broadcaster.publish();
+  }
+  const wire::RegionT target = co_await select_region_to_delete(context_.get_record(), request);
   StopController::Permit permit;
   while (!permit || stops_.is_frozen()) {
     permit.reset();
@@ -284,6 +309,12 @@ Future<> RegionRegistry::delete_region(wire::DeleteRegionRequestT request) {
     permit = co_await stops_.acquire();
   }
   const wire::RegionT checked = co_await select_region_to_delete(context_.get_record(), request);
+  if (checked.creation_id != target.creation_id) {
+    co_return make_error(ErrorCode::kNotFound, "another request has deleted region \"{}\"", request.name);
+  }
+  if (request.known_creation_id != 0 && checked.creation_id != request.known_creation_id && request.import_id == 0) {
+    co_return make_overtaken_error(fmt::format("region \"{}\" was deleted and created again", request.name));
+  }
   if (request.must_be_unused) {
     co_await permit->make_preemptible(check_unused(checked), ErrorCode::kUnavailable);
   }
@@ -295,6 +326,8 @@ Future<> RegionRegistry::delete_region(wire::DeleteRegionRequestT request) {
     co_return Error{ErrorCode::kUnavailable, stopped.error().message};
   }
   co_await stopped;
+  co_await permit->make_preemptible(context_.router.get_requests().confirm_ticket(request.ticket),
+                                    ErrorCode::kUnavailable);
   RecordWriter::Mutation remove = [request, checked](ClusterRecord& record) -> Result<> {
     const Result<wire::RegionT> live = select_region_to_delete(record, request);
     FLOE_RETURN_IF_ERROR(live);
@@ -303,9 +336,20 @@ Future<> RegionRegistry::delete_region(wire::DeleteRegionRequestT request) {
       return make_error(ErrorCode::kConflict, "a job opened region \"{}\" during the deletion", request.name);
     }
     std::erase_if(record.regions, [&](const auto& region) { return region->name == request.name; });
+    add_applied_request(record, live->creation_id);
+    add_applied_request(record, request.ticket.id());
     return Ok{};
   };
   co_await context_.broadcaster.commit_and_publish(std::move(remove));
+  co_return Ok{};
+}
+
+Future<> RegionRegistry::admit_change(wire::RequestTicket ticket) {
+  co_await context_.router.get_requests().confirm_ticket_unless_recent(ticket);
+  while (stops_.are_writes_stopped()) {
+    co_await wait_until_writable();
+    co_await context_.router.get_requests().confirm_ticket(ticket);
+  }
   co_return Ok{};
 }
 

@@ -25,6 +25,8 @@ class RegionRegistry : public AsyncScope {
   Future<wire::FindRegionUsersReplyT> find_users(wire::RegionT region);
   Future<> check_unused(wire::RegionT region);
   Future<> wait_until_writable();
+  /// The same for a request, which fails if its caller has gone.
+  Future<> admit_change(wire::RequestTicket ticket);
 
   const LeaderContext& context_;
   StopController& stops_;

@@ -11,6 +11,29 @@
 #include "store/placement.h"
 
 namespace floe {
+namespace {
+
+/// Lets a later leader finish the restore of `record.base_cut`, and recognize a repetition of `request`.
+void record_restore_request(ClusterRecord& record, const wire::RestoreRequestT& request) {
+  if (request.ticket.id() != 0 && request.ticket.id() != record.restore_request_id) {
+    record.requested_restore_version = record.version + 1;
+  }
+  add_applied_request(record, request.ticket.id());
+  record.thaw_version = record.version + 1;
+  record.restore_request_id = request.ticket.id();
+  record.restored_cut = record.base_cut;
+  record.is_restore_paused = request.is_paused;
+  record.restore_absent_nodes = request.absent_nodes;
+}
+
+}  // namespace
+
+wire::RestoreRequestT get_recorded_restore(const ClusterRecord& record) {
+  return {.cut = record.base_cut,
+          .absent_nodes = record.restore_absent_nodes,
+          .is_paused = record.is_restore_paused,
+          .ticket = wire::OpenRequest{.id = record.restore_request_id}.make_ticket()};
+}
 
 Restore::Restore(const LeaderContext& context, LeaseGranter& leases, Function<Store&()> get_store,
                  wire::RestoreRequestT request)
@@ -139,7 +162,8 @@ Future<> Restore::check_cut() {
 
 Future<> Restore::begin_generation() {
   progress_ = "starting a generation";
-  return context_.writer.update([reports = reports_, cut = request_.cut](ClusterRecord& record) -> Result<> {
+  return context_.writer.update([reports = reports_, request = request_](ClusterRecord& record) -> Result<> {
+    const CutId cut = request.cut;
     if (cut != kNoCut) {
       FLOE_RETURN_IF_ERROR(select_cut(record, cut));
     }
@@ -165,6 +189,7 @@ Future<> Restore::begin_generation() {
     record.mode = wire::Mode::kRestoring;
     record.previous_base_cut = get_last_cut(record);
     record.base_cut = cut == kNoCut ? record.previous_base_cut : cut;
+    record_restore_request(record, request);
     record.preparing_cut = kNoCut;
     record.plain_write_epoch = record.directory_epoch = 0;
     record.job_writes.clear();

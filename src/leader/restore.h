@@ -8,6 +8,9 @@
 
 namespace floe {
 
+/// Returns the request that continues the restore of `record`, whose mode is kRestoring.
+wire::RestoreRequestT get_recorded_restore(const ClusterRecord& record);
+
 /// One attempt to start a new generation from a cut, or from nothing if there is none.
 ///
 /// Nodes that are absent stay members, and the placement map stays as it is, until the cut has been found readable.

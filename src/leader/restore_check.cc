@@ -17,6 +17,31 @@ std::vector<NodeId> list_silent_nodes(const LeaderContext& context) {
 
 }  // namespace
 
+Result<> check_restore_arguments(const ClusterRecord& record, const wire::RestoreRequestT& request,
+                                 const NodeOptions& leader) {
+  FLOE_RETURN_IF_ERROR(select_cut(record, request.cut));
+  for (const NodeId node : request.absent_nodes) {
+    // A formation may wait for a seed that has never been a member.
+    if (find_member(record, node) == nullptr && std::ranges::count(leader.seeds, node, &NodeAddress::id) == 0) {
+      return make_error(ErrorCode::kNotFound, "the cluster has no node {}", node);
+    }
+    if (node == leader.id) {
+      return make_error(ErrorCode::kInvalidArgument, "node {} is running, as the leader; stop it or detach it first",
+                        node);
+    }
+  }
+  return Ok{};
+}
+
+Result<> check_silent_count(const ClusterRecord& record, const std::vector<NodeId>& silent_nodes) {
+  if (count_needed_nodes(record, silent_nodes) > kMaxSilentCount) {
+    return make_error(ErrorCode::kConflict,
+                      "{} do not answer; bring them back, or name those that will not come back in --without",
+                      describe_nodes(silent_nodes));
+  }
+  return Ok{};
+}
+
 Future<> check_restorable(AsyncScope& scope, const LeaderContext& context, Store& store, wire::StoredCutT cut,
                           std::vector<NodeId> absent_nodes, VerifyDepth depth) {
   std::vector<NodeId> lost_disks;
@@ -61,11 +86,7 @@ Future<wire::RestoreReplyT> validate_restore(AsyncScope& scope, const LeaderCont
     co_await context.monitor.wait_for_reports();
     silent_nodes = subtract_nodes(list_silent_nodes(context), request.absent_nodes);
   }
-  if (count_needed_nodes(context.get_record(), silent_nodes) > kMaxSilentCount) {
-    co_return make_error(ErrorCode::kConflict,
-                         "{} do not answer; bring them back, or name those that will not come back in --without",
-                         describe_nodes(silent_nodes));
-  }
+  co_await check_silent_count(context.get_record(), silent_nodes);
   const wire::StoredCutT cut = co_await select_cut(context.get_record(), request.cut);
   const Result<> result =
       co_await check_restorable(scope, context, store, cut, request.absent_nodes, VerifyDepth::kChecksums).as_result();

@@ -5,6 +5,12 @@
 
 namespace floe {
 
+/// Fails unless `record` has the cut and the absent nodes of `request`, and `leader` is not one of those.
+Result<> check_restore_arguments(const ClusterRecord& record, const wire::RestoreRequestT& request,
+                                 const NodeOptions& leader);
+/// Fails with kConflict if a restore would wait for `silent_nodes`, which the operator has not declared absent.
+Result<> check_silent_count(const ClusterRecord& record, const std::vector<NodeId>& silent_nodes);
+
 // `scope` must not outlive `context` or `store`.
 
 /// Fails with kDataLoss, saying what is missing, unless `cut` can be read from the disks of the nodes that answer and

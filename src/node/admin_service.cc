@@ -1,6 +1,5 @@
 #include "node/admin_service.h"
 
-#include "base/async_select.h"
 #include "control/timing.h"
 #include "leader/status.h"
 
@@ -8,16 +7,6 @@ namespace floe {
 namespace {
 
 constexpr Duration kQuickRequestTimeout = 30s;
-
-// The leader gets a slightly earlier deadline, so that its report arrives in time.
-template <typename Request>
-auto with_remaining_deadline(Request request) {
-  return [request](Duration remaining_time) {
-    Request forwarded = request;
-    forwarded.deadline_seconds = std::max(to_seconds(remaining_time - get_report_margin(remaining_time) / 2), 1e-9);
-    return forwarded;
-  };
-}
 
 }  // namespace
 
@@ -30,10 +19,9 @@ AdminService::AdminService(const NodeOptions& options, Clock& clock, wire::Clien
       bootstrap_(bootstrap),
       leader_(leader) {
   handlers_.serve<wire::StatusRequestT>([this](ClientId /*client*/, auto /*request*/) { return get_status(); });
-  handlers_.serve<wire::CutRequestT>([this](ClientId /*client*/, auto request) { return save_cut(request); });
-  handlers_.serve<wire::RestoreRequestT>([this](ClientId /*client*/, auto request) { return restore(request); });
+  handlers_.serve<wire::CutRequestT>([this](ClientId client, auto request) { return save_cut(request, client); });
   handlers_.serve<wire::DetachRequestT>(
-      [this](ClientId /*client*/, auto request) { return detach(std::move(request)); });
+      [this](ClientId client, auto request) { return detach(std::move(request), client); });
   forward<wire::ThawRequestT>(kForever);
   forward<wire::ListCutsRequestT, wire::ListCutsReplyT>(kQuickRequestTimeout);
   forward<wire::RevokeRequestT>(kQuickRequestTimeout);
@@ -43,8 +31,12 @@ AdminService::AdminService(const NodeOptions& options, Clock& clock, wire::Clien
 
 template <typename Request, typename Reply>
 void AdminService::forward(Duration timeout) {
-  handlers_.serve<Request>([this, timeout](ClientId /*client*/, const Request& request) {
-    return leader_.call<Reply>(request, kAnyGeneration, timeout);
+  handlers_.serve<Request>([this, timeout]([[maybe_unused]] ClientId client, const Request& request) {
+    if constexpr (requires { request.ticket; }) {
+      return leader_.call_once<Reply>(leader_.open_request(client), request, kAnyGeneration, timeout);
+    } else {
+      return leader_.call<Reply>(request, kAnyGeneration, timeout);
+    }
   });
 }
 
@@ -52,24 +44,28 @@ Duration AdminService::get_timeout(double deadline_seconds) const {
   return deadline_seconds > 0 ? from_seconds(deadline_seconds) : options_.deadline;
 }
 
-Future<wire::CutReplyT> AdminService::save_cut(wire::CutRequestT request) {
+Future<wire::CutReplyT> AdminService::save_cut(wire::CutRequestT request, std::optional<ClientId> client) {
   if (replica_.find_own_member() == nullptr || replica_.has_detached() ||
       replica_.get_record().mode == wire::Mode::kRestoring) {
     co_return make_error(ErrorCode::kUnavailable, "node {} is not serving a generation", options_.id);
   }
   const TimePoint start_time = clock_.now();
-  const CutId newest_cut = get_newest_cut(replica_.get_record());
-  Future<wire::CutReplyT> call = leader_.call_with<wire::CutReplyT>(
-      with_remaining_deadline(request), replica_.get_record().generation, get_timeout(request.deadline_seconds));
+  const Generation generation = replica_.get_record().generation;
+  // The outage goes on even if the process that reported it is killed.
+  const std::shared_ptr<wire::OpenRequest> open = leader_.open_request(request.is_alarm ? std::nullopt : client);
+  Future<wire::CutReplyT> call =
+      leader_.call_once<wire::CutReplyT>(open, request, generation, get_timeout(request.deadline_seconds));
   const Result<wire::CutReplyT> result = co_await call.as_result();
   wire::CutReplyT reply;
   if (result) {
     reply = *result;
   } else {
     // A restore may have come just after the commit, and then restores this very cut.
+    const ClusterRecord& record = replica_.get_record();
+    const bool may_have_new_cut =
+        get_newest_cut(record) != open->newest_cut || (open->repeat_count > 0 && record.generation == generation);
     const bool may_have_committed =
-        result.has_error(ErrorCode::kTimeout) ||
-        (result.has_error(ErrorCode::kRolledBack) && get_newest_cut(replica_.get_record()) != newest_cut);
+        result.has_error(ErrorCode::kTimeout) || (result.has_error(ErrorCode::kRolledBack) && may_have_new_cut);
     reply.outcome = may_have_committed ? wire::CutOutcome::kUnknown : wire::CutOutcome::kFailed;
     reply.reason = result.error().message;
   }
@@ -111,26 +107,12 @@ Future<wire::StatusReplyT> AdminService::get_status() {
   co_return std::move(status);
 }
 
-// The leader that gets the request may be about to resign for lack of the very nodes that it names.
-Future<wire::RestoreReplyT> AdminService::restore(wire::RestoreRequestT request) {
-  if (!request.are_absent_nodes_off) {
-    co_await bootstrap_.check_absent_controllers(request.absent_nodes);
-  }
-  Future<wire::RestoreReplyT> reply = leader_.call<wire::RestoreReplyT>(request, kAnyGeneration, kForever);
-  Future<wire::RestoreReplyT> supervised_reply = supervise_future(*this, std::move(reply), [this, request] {
-    if (replica_.get_leader_silence() >= kAnswerTimeout) {
-      bootstrap_.declare_absent(request.absent_nodes);
-      bootstrap_.set_powered_off_nodes(request.are_absent_nodes_off ? request.absent_nodes : std::vector<NodeId>());
-    }
-    return sleep_for(clock_, kRetryDelay);
-  });
-  co_return co_await std::move(supervised_reply);
-}
-
-Future<wire::DetachReplyT> AdminService::detach(wire::DetachRequestT request) {
+Future<wire::DetachReplyT> AdminService::detach(wire::DetachRequestT request, std::optional<ClientId> client) {
   const TimePoint start_time = clock_.now();
-  Future<wire::DetachReplyT> call = leader_.call_with<wire::DetachReplyT>(
-      with_remaining_deadline(request), kAnyGeneration, get_timeout(request.deadline_seconds));
+  const std::shared_ptr<wire::OpenRequest> open = leader_.open_request(client);
+  request.command_id = request.command_id != 0 ? request.command_id : open->id;
+  Future<wire::DetachReplyT> call =
+      leader_.call_once<wire::DetachReplyT>(open, request, kAnyGeneration, get_timeout(request.deadline_seconds));
   wire::DetachReplyT reply = co_await std::move(call);
   // A leader that took over midway counts from when the request reached it.
   double leader_seconds = 0;

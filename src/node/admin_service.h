@@ -12,9 +12,9 @@ class AdminService : public AsyncScope {
   AdminService(const NodeOptions& options, Clock& clock, wire::ClientDispatcher& clients, Replica& replica,
                Bootstrap& bootstrap, LeaderClient& leader);
 
-  /// These report by the request's deadline, whatever has failed.
-  Future<wire::CutReplyT> save_cut(wire::CutRequestT request);
-  Future<wire::DetachReplyT> detach(wire::DetachRequestT request);
+  /// These report by the request's deadline, whatever has failed. `client` is absent for the node's own requests.
+  Future<wire::CutReplyT> save_cut(wire::CutRequestT request, std::optional<ClientId> client = std::nullopt);
+  Future<wire::DetachReplyT> detach(wire::DetachRequestT request, std::optional<ClientId> client = std::nullopt);
 
  private:
   template <typename Request, typename Reply = Ok>
@@ -22,7 +22,6 @@ class AdminService : public AsyncScope {
   Duration get_timeout(double deadline_seconds) const;
 
   Future<wire::StatusReplyT> get_status();
-  Future<wire::RestoreReplyT> restore(wire::RestoreRequestT request);
 
   const NodeOptions& options_;
   Clock& clock_;

@@ -10,15 +10,31 @@ constexpr Duration kMaxRefusalTime = 60s;
 
 }  // namespace
 
-Future<Packet> LeaderClient::call_packet(Function<Packet(Duration)> encode_request, Generation generation,
+std::shared_ptr<wire::OpenRequest> LeaderClient::open_request(std::optional<ClientId> client) {
+  std::shared_ptr<wire::OpenRequest> open = router_.get_requests().open_request(client);
+  const ClusterRecord& record = replica_.get_record();
+  // The record on the disk of a node that is starting says nothing about what its caller has seen.
+  open->record_version = replica_.get_leader() == NodeId::kNone ? UINT64_MAX : record.version;
+  open->applied_request_count = record.applied_request_count;
+  open->newest_cut = get_newest_cut(record);
+  return open;
+}
+
+// The leader gets a slightly earlier deadline, so that its report arrives in time.
+double LeaderClient::get_leader_deadline_seconds(Duration remaining_time) {
+  return std::max(to_seconds(remaining_time - get_report_margin(remaining_time) / 2), 1e-9);
+}
+
+Future<Packet> LeaderClient::call_packet(std::shared_ptr<wire::OpenRequest> open,
+                                         Function<Packet(Duration)> encode_request, Generation generation,
                                          Duration timeout) {
   Clock& clock = router_.get_clock();
   const TimePoint start_time = clock.now();
   const TimePoint deadline = start_time + timeout;
   const uint64_t drop_count = drop_count_;
-  bool may_have_effect = false;
   std::string obstacle = "the cluster has no leader";
-  while (clock.now() < deadline && (may_have_effect || clock.now() - start_time < kMaxRefusalTime)) {
+  while (!open->is_cancelled && clock.now() < deadline &&
+         (open->repeat_count > 0 || clock.now() - start_time < kMaxRefusalTime)) {
     if (generation != kAnyGeneration && generation < replica_.get_record().generation) {
       co_return make_error(ErrorCode::kRolledBack, "generation {} has ended with a restore", generation);
     }
@@ -32,19 +48,21 @@ Future<Packet> LeaderClient::call_packet(Function<Packet(Duration)> encode_reque
     }
     if (replica_.get_leader_silence() < kAnswerTimeout) {
       const Duration remaining_time = deadline - clock.now();
+      open->is_awaiting_reply = true;
       Result<Packet> reply =
           co_await call_current_leader(encode_request(remaining_time), generation, remaining_time).as_result();
+      open->is_awaiting_reply = false;
       const bool is_failure = reply && wire::read_envelope(*reply)->type == wire::get_type_id<wire::FailureT>();
       const Error error = !reply ? reply.error() : wire::decode_error(*reply, "");
       if (reply && (!is_failure || (error.code != ErrorCode::kUnavailable && error.code != ErrorCode::kDisconnected))) {
         co_return reply;
       }
-      may_have_effect = may_have_effect || error.code != ErrorCode::kUnavailable;
+      open->repeat_count += error.code == ErrorCode::kUnavailable ? 0 : 1;
       obstacle = error.message;
     }
     co_await sleep_for(clock, std::min(kRetryDelay / 4, deadline - clock.now()));
   }
-  co_return Error{may_have_effect ? ErrorCode::kTimeout : ErrorCode::kUnavailable, obstacle};
+  co_return Error{open->repeat_count > 0 ? ErrorCode::kTimeout : ErrorCode::kUnavailable, obstacle};
 }
 
 Future<Packet> LeaderClient::call_current_leader(Packet request, Generation generation, Duration timeout) {

@@ -15,6 +15,7 @@
 #include "node/battery_agent.h"
 #include "node/orderly_exit.h"
 #include "node/region_service.h"
+#include "node/restore_forwarder.h"
 #include "node/safety_service.h"
 #include "node/ups_watcher.h"
 #include "node/write_watcher.h"
@@ -45,6 +46,8 @@ class Node::Components : public AsyncScope {
         election_(router_, replica_, ensembles_, [this](StoredRecord stored) { lead(std::move(stored), false); }),
         leader_client_(router_, replica_),
         admin_(options_, environment.clock, clients_, replica_, bootstrap_, leader_client_),
+        restores_(router_, clients_, options_, replica_, bootstrap_, leader_client_,
+                  [this] { return generation_ ? &generation_->participant.get_store() : nullptr; }),
         safety_(
             router_, clients_, options_, replica_, bootstrap_, [this] { apply_halt_permit(); },
             [this] { return ups_ ? ups_->poll_for_outage() : Future<bool>(false); }),
@@ -105,6 +108,7 @@ class Node::Components : public AsyncScope {
   }
 
   void handle_client_closed(ClientId client) {
+    router_.get_requests().handle_client_closed(client);
     if (generation_) {
       generation_->participant.handle_client_closed(client);
       generation_->regions.handle_client_closed(client);
@@ -200,6 +204,7 @@ class Node::Components : public AsyncScope {
     const ClusterRecord& record = replica_.get_record();
     ensembles_.handle_record_change();
     safety_.handle_record_change();
+    restores_.handle_record_change();
     if (replica_.find_own_member() != nullptr) {
       seeds_.update_members(record);
     }
@@ -245,12 +250,17 @@ class Node::Components : public AsyncScope {
     if (!has_formed && predecessor_silence >= get_election_timeout(replica_.get_record().members.size())) {
       leader_->assume_silent(predecessor, predecessor_silence);
     }
-    leader_->run(bootstrap_.get_absent_nodes(), has_formed).detach();
+    Leader::StartOptions start{.absent_nodes = bootstrap_.get_absent_nodes(),
+                               .has_formed = has_formed,
+                               .power_on_cut = restores_.get_power_on_cut(),
+                               .restore = has_formed ? restores_.get_formation_request() : std::nullopt};
+    leader_->run(std::move(start)).detach();
   }
 
   wire::NodeReportT handle_heartbeat(NodeId leader, const wire::HeartbeatT& heartbeat) {
     wire::NodeReportT report;
     if (replica_.record_leader_contact(leader, heartbeat.term)) {
+      router_.get_requests().record_heartbeat(heartbeat.send_time);
       safety_.handle_heartbeat(heartbeat);
       replica_.record_publication(heartbeat.term, heartbeat.record_version);
       if (heartbeat.term == replica_.get_record().term) {
@@ -309,6 +319,7 @@ class Node::Components : public AsyncScope {
   Election election_;
   LeaderClient leader_client_;
   AdminService admin_;
+  RestoreForwarder restores_;
   SafetyService safety_;
   std::optional<UpsWatcher> ups_;
   std::optional<BatteryAgent> battery_;

@@ -1,6 +1,7 @@
 #include "node/region_service.h"
 
 #include "control/cut_format.h"
+#include "control/timing.h"
 #include "leader/array_layout.h"
 #include "leader/region_registry.h"
 #include "wire/transfer_limit.h"
@@ -11,6 +12,7 @@ RegionService::RegionService(wire::Router& router, wire::ClientDispatcher& clien
                              Participant& participant, LeaderClient& leader)
     : handlers_(clients, participant.get_generation()),
       messenger_(router, participant.get_generation()),
+      clock_(router.get_clock()),
       random_(random),
       replica_(replica),
       participant_(participant),
@@ -54,8 +56,18 @@ RegionService::RegionService(wire::Router& router, wire::ClientDispatcher& clien
 void RegionService::handle_client_closed(ClientId client) {
   import_id_by_client_.erase(client);
   if (const auto closed = exports_.extract(client)) {
-    const wire::ReleaseExportRequestT request{.lease_id = closed.mapped()->lease_id};
-    leader_.call(request, participant_.get_generation(), kForever).detach();
+    release_export(closed.mapped()->lease_id).detach();
+  }
+}
+
+Future<> RegionService::release_export(uint64_t lease_id) {
+  const wire::ReleaseExportRequestT request{.lease_id = lease_id};
+  while (true) {
+    const Result<> result = co_await leader_.call(request, participant_.get_generation(), kForever).as_result();
+    if (result) {
+      co_return Ok{};
+    }
+    co_await sleep_for(clock_, kAnswerTimeout);
   }
 }
 
@@ -76,7 +88,8 @@ Future<wire::RegionT> RegionService::open_region(ClientId client, wire::OpenRegi
       participant_.has_lease() && !is_stopped && !may_be_lost && region && is_job_recorded(*region, request.job_id)) {
     co_return region;
   }
-  wire::RegionT region = co_await leader_.call<wire::RegionT>(request, participant_.get_generation(), kForever);
+  wire::RegionT region = co_await leader_.call_once<wire::RegionT>(leader_.open_request(client), request,
+                                                                   participant_.get_generation(), kForever);
   if (region.creation_id == request.request_id) {
     co_await participant_.get_write_recorder().record_region_change(client);
   }
@@ -84,7 +97,7 @@ Future<wire::RegionT> RegionService::open_region(ClientId client, wire::OpenRegi
 }
 
 Future<> RegionService::complete_import(ClientId client, wire::CompleteImportRequestT request) {
-  co_await leader_.call(request, participant_.get_generation(), kForever);
+  co_await leader_.call_once(leader_.open_request(client), request, participant_.get_generation(), kForever);
   co_return co_await participant_.get_write_recorder().record_region_change(client);
 }
 
@@ -103,7 +116,11 @@ wire::FindRegionUsersReplyT RegionService::find_users(uint64_t creation_id) {
 // A deletion, like a creation, may wait behind a cut. So it is recorded as a write once it has happened, and before it
 // is acknowledged.
 Future<> RegionService::delete_region(ClientId client, wire::DeleteRegionRequestT request) {
-  co_await leader_.call(request, participant_.get_generation(), kForever);
+  const wire::RegionT* known_region = find_region(replica_.get_record().regions, request.name);
+  request.known_creation_id = known_region == nullptr ? 0 : known_region->creation_id;
+  // An import that has failed does not wait for a thaw, and its deletion can reach no other region.
+  const std::optional<ClientId> caller = request.import_id == 0 ? std::optional(client) : std::nullopt;
+  co_await leader_.call_once(leader_.open_request(caller), request, participant_.get_generation(), kForever);
   co_return co_await participant_.get_write_recorder().record_region_change(client);
 }
 
@@ -113,13 +130,14 @@ Future<wire::OpenExportReplyT> RegionService::open_export(ClientId client, wire:
   exports_[client] = opened;
   const wire::LeaseExportRequestT lease_request{
       .region = request.region, .cut = request.cut, .lease_id = opened->lease_id};
-  const auto lease =
-      co_await leader_.call<wire::LeaseExportReplyT>(lease_request, participant_.get_generation(), kForever);
+  const Result<wire::LeaseExportReplyT> reply =
+      co_await leader_.call<wire::LeaseExportReplyT>(lease_request, participant_.get_generation(), kForever)
+          .as_result();
   if (opened.use_count() == 1) {  // The client closed before the lease existed.
-    const wire::ReleaseExportRequestT release{.lease_id = opened->lease_id};
-    co_await leader_.call(release, participant_.get_generation(), kForever);
+    co_await release_export(opened->lease_id);
     co_return make_error(ErrorCode::kDisconnected, "the export was closed");
   }
+  const wire::LeaseExportReplyT lease = co_await reply;
 
   const wire::CutRootT root = co_await read_cut_root(participant_.get_store(), *lease.root);
   const wire::RegionT* region = find_region(root.regions, request.region);

@@ -28,10 +28,13 @@ class RegionService : public AsyncScope {
   wire::FindRegionUsersReplyT find_users(uint64_t creation_id);
   Future<> delete_region(ClientId client, wire::DeleteRegionRequestT request);
   Future<wire::OpenExportReplyT> open_export(ClientId client, wire::OpenExportRequestT request);
+  /// Repeats the request until a leader has applied it, or the generation has ended.
+  Future<> release_export(uint64_t lease_id);
   Future<wire::WithPayload<wire::AcknowledgementT>> read_export(ClientId client, wire::ReadExportRequestT request);
 
   wire::ClientHandlers handlers_;
   wire::Messenger messenger_;
+  Clock& clock_;
   Random& random_;
   Replica& replica_;
   Participant& participant_;

@@ -6,6 +6,7 @@
 #include "env/network.h"
 #include "env/random.h"
 #include "wire/dispatcher.h"
+#include "wire/request_tracker.h"
 
 namespace floe::wire {
 
@@ -20,6 +21,7 @@ class Router : public AsyncScope {
   Clock& get_clock() const { return clock_; }
   Network& get_network() const { return network_; }
   Dispatcher<NodeId>& get_dispatcher() { return dispatcher_; }
+  RequestTracker& get_requests() { return requests_; }
 
   /// Sets the lineage that the node serves, or kAnyLineage while it serves none. Two lineages reuse generations and
   /// stripe ids, so they refuse each other's messages, except those of kAnyGeneration on the control lane.
@@ -56,6 +58,7 @@ class Router : public AsyncScope {
   absl::btree_map<uint64_t, PendingCall> pending_calls_;
   uint64_t next_request_id_;
   uint64_t lineage_id_ = kAnyLineage;
+  RequestTracker requests_{*this, next_request_id_};
 };
 
 /// A component's typed endpoint in one generation, or in kAnyGeneration.
@@ -64,6 +67,7 @@ class Messenger : public HandlerSet<NodeId> {
   Messenger(Router& router, Generation generation) : HandlerSet(router.get_dispatcher(), generation), router_(router) {}
 
   NodeId get_self() const { return router_.get_self(); }
+  RequestTracker& get_requests() const { return router_.get_requests(); }
 
   template <typename Message>
   void send(NodeId peer, const Message& message, Lane lane = Lane::kControl) {

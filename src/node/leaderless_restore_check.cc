@@ -1,0 +1,140 @@
+#include "node/leaderless_restore_check.h"
+
+#include "control/cut_format.h"
+#include "control/lineage.h"
+#include "control/record_validation.h"
+#include "control/timing.h"
+#include "leader/restore_check.h"
+#include "store/placement.h"
+
+namespace floe {
+
+Future<wire::RestoreReplyT> LeaderlessRestoreCheck::validate_restore(wire::RestoreRequestT request) {
+  const Replies replies = co_await probe_members(request.absent_nodes);
+  const ClusterRecord record = co_await fetch_newest_record(replies);
+  co_await check_restore_arguments(record, request, options_);
+  const wire::StoredCutT cut = co_await select_cut(record, request.cut);
+  // Otherwise this node has no store to read the cut with.
+  if (record.mode != wire::Mode::kRestoring && replica_.is_generation_member()) {
+    std::vector<NodeId> silent_nodes = subtract_nodes(list_attached_nodes(record), request.absent_nodes);
+    std::erase_if(silent_nodes, [&](NodeId node) { return replies.contains(node); });
+    co_await check_silent_count(record, silent_nodes);
+    co_await check_cut(record, cut, replies);
+  }
+  co_return wire::RestoreReplyT{.cut = cut.id};
+}
+
+Future<LeaderlessRestoreCheck::Replies> LeaderlessRestoreCheck::probe_members(std::vector<NodeId> absent_nodes) {
+  const wire::ProbeRequestT probe;
+  std::map<NodeId, Future<wire::ProbeReplyT>> calls;
+  for (const auto& member : replica_.get_record().members) {
+    const bool is_needed =
+        member->state != wire::MemberState::kDetached || is_awaiting_rebuild(replica_.get_record(), *member);
+    if (member->id == router_.get_self() || (is_needed && !contains_node(absent_nodes, member->id))) {
+      calls.emplace(
+          member->id,
+          wire::Messenger(router_, kAnyGeneration).call<wire::ProbeReplyT>(member->id, probe, kAnswerTimeout));
+    }
+  }
+  Replies replies;
+  for (auto& call : calls) {
+    const Result<wire::ProbeReplyT> reply = co_await call.second.as_result();
+    if (reply && reply->leader != NodeId::kNone) {
+      co_return make_error(ErrorCode::kUnavailable, "node {} leads the cluster", reply->leader);
+    }
+    if (reply && !are_unrelated(replica_.get_sealed_lineage(), reply->lineage)) {
+      replies.emplace(call.first, *reply);
+    }
+  }
+  co_return std::move(replies);
+}
+
+Future<ClusterRecord> LeaderlessRestoreCheck::fetch_newest_record(Replies replies) {
+  const auto newest = std::ranges::max_element(
+      replies, {}, [](const auto& entry) { return std::pair(entry.second.record_term, entry.second.record_version); });
+  if (newest == replies.end()) {
+    co_return make_error(ErrorCode::kUnavailable, "node {} has no cluster record", router_.get_self());
+  }
+  Future<wire::FetchRecordReplyT> call =
+      wire::Messenger(router_, kAnyGeneration)
+          .call<wire::FetchRecordReplyT>(newest->first, wire::FetchRecordRequestT(), kAnswerTimeout);
+  const Result<wire::FetchRecordReplyT> reply = co_await call.as_result();
+  if (!reply) {
+    co_return Error{ErrorCode::kUnavailable, reply.error().message};
+  }
+  co_await validate_record(*reply->record);
+  co_return *reply->record;
+}
+
+Future<> LeaderlessRestoreCheck::check_cut(ClusterRecord record, wire::StoredCutT cut, Replies replies) {
+  const auto has_disk = [&](const wire::MemberT& member) {
+    return replies.contains(member.id) && replies.at(member.id).disk_id == member.disk_id;
+  };
+  const std::vector<NodeId> intact_disks = list_members(record, has_disk);
+  const std::vector<NodeId> readers = list_members(record, [&](const wire::MemberT& member) {
+    return is_participant(member) && has_disk(member) && replies.at(member.id).is_generation_member;
+  });
+  const std::vector<NodeId> attached_nodes = list_attached_nodes(record);
+  const std::vector<NodeId> lost_disks = subtract_nodes(attached_nodes, intact_disks);
+  // A restarted or dropped node serves its disk only in the next generation, so the placement map must decide.
+  if (readers != intact_disks &&
+      predict_redundancy(*record.placement, lost_disks, subtract_nodes(intact_disks, attached_nodes)) >= 0) {
+    co_return Ok{};
+  }
+  const std::vector<NodeId> other_nodes =
+      list_members(record, [&](const wire::MemberT& member) { return !contains_node(readers, member.id); });
+  Future<bool> reading = supervise_future(*this, read_cut(cut, readers, other_nodes),
+                                          [this, readers, other_nodes] { return check_readers(readers, other_nodes); });
+  const Result<bool> is_readable = co_await reading.as_result();
+  if (!is_readable) {
+    co_return Error{ErrorCode::kUnavailable, is_readable.error().message};
+  }
+  if (!*is_readable) {
+    const wire::VerifyReplyT verdict{.problems = {"the other disks have too few intact fragments"}};
+    co_return make_error(ErrorCode::kDataLoss, "cut {} cannot be restored: {}", cut.id,
+                         describe_unreadable_cut(verdict, lost_disks));
+  }
+  co_return Ok{};
+}
+
+Future<> LeaderlessRestoreCheck::check_readers(std::vector<NodeId> readers, std::vector<NodeId> other_nodes) {
+  co_await sleep_for(router_.get_clock(), kAnswerTimeout);
+  const Replies replies = co_await probe_members(std::move(other_nodes));
+  for (const NodeId node : readers) {
+    if (!replies.contains(node) || !replies.at(node).is_generation_member) {
+      co_return make_error(ErrorCode::kUnavailable, "node {} failed while it checked the cut", node);
+    }
+  }
+  co_return Ok{};
+}
+
+Future<bool> LeaderlessRestoreCheck::read_cut(wire::StoredCutT cut, std::vector<NodeId> readers,
+                                              std::vector<NodeId> unreadable_disks) {
+  const auto get_store = [&]() -> Result<Store*> {
+    if (find_store_() == nullptr || readers.empty()) {
+      return make_error(ErrorCode::kUnavailable, "node {} has left its generation", router_.get_self());
+    }
+    return find_store_();
+  };
+  for (const wire::Location& stripe : cut.root->stripes) {
+    Store* const store = co_await get_store();
+    const StripeHealth health = co_await store->verify_stripe(stripe, unreadable_disks);
+    if (health.redundancy < 0) {
+      co_return false;
+    }
+  }
+  Store* const store = co_await get_store();
+  const wire::CutRootT root = co_await read_cut_root(*store, *cut.root);
+  std::map<NodeId, wire::VerifyManifestsRequestT> requests;
+  assign_manifests(root, readers, requests);
+  std::vector<Future<wire::VerifyManifestsReplyT>> calls;
+  for (auto& [node, request] : requests) {
+    request.absent_nodes = unreadable_disks;
+    calls.push_back(wire::Messenger(router_, replica_.get_record().generation)
+                        .call<wire::VerifyManifestsReplyT>(node, request, kForever));
+  }
+  const std::vector<wire::VerifyManifestsReplyT> verdicts = co_await wait_for_all(std::move(calls));
+  co_return std::ranges::all_of(verdicts, [](const auto& verdict) { return verdict.redundancy >= 0; });
+}
+
+}  // namespace floe

@@ -1,0 +1,84 @@
+#include "node/restore_forwarder.h"
+
+#include "base/async_select.h"
+#include "control/timing.h"
+
+namespace floe {
+
+RestoreForwarder::RestoreForwarder(wire::Router& router, wire::ClientDispatcher& clients, const NodeOptions& options,
+                                   const Replica& replica, Bootstrap& bootstrap, LeaderClient& leader,
+                                   Function<Store*()> find_store)
+    : clock_(router.get_clock()),
+      handlers_(clients, kAnyGeneration),
+      replica_(replica),
+      bootstrap_(bootstrap),
+      leader_(leader),
+      check_(router, options, replica, std::move(find_store)),
+      power_on_cut_(options.power_on_cut) {
+  handlers_.serve<wire::RestoreRequestT>(
+      [this](ClientId client, auto request) { return forward_restore(client, std::move(request)); });
+}
+
+void RestoreForwarder::handle_record_change() {
+  if (replica_.find_own_member() != nullptr && replica_.get_record().mode != wire::Mode::kRestoring) {
+    power_on_cut_ = kNoCut;
+  }
+}
+
+bool RestoreForwarder::has_leader() const { return replica_.get_leader_silence() < kAnswerTimeout; }
+
+// The leader that gets the request may be about to resign for lack of the very nodes that it names.
+Future<wire::RestoreReplyT> RestoreForwarder::forward_restore(ClientId client, wire::RestoreRequestT request) {
+  const std::shared_ptr<wire::OpenRequest> open = leader_.open_request(client);
+  if (!request.are_absent_nodes_off) {
+    co_await bootstrap_.check_absent_controllers(request.absent_nodes);
+  }
+  Future<wire::RestoreReplyT> call = leader_.call_once<wire::RestoreReplyT>(open, request, kAnyGeneration, kForever);
+  Future<wire::RestoreReplyT> fallback =
+      request.is_dry_run ? validate_without_leader(request, open) : form_leader(request, open);
+  const Result<wire::RestoreReplyT> reply = co_await when_any(std::move(call), std::move(fallback)).as_result();
+  open->is_cancelled = true;
+  co_return reply;
+}
+
+Future<wire::RestoreReplyT> RestoreForwarder::validate_without_leader(wire::RestoreRequestT request,
+                                                                      std::shared_ptr<wire::OpenRequest> open) {
+  while (!open->is_cancelled) {
+    if (!has_leader()) {
+      const Result<wire::RestoreReplyT> reply = co_await check_.validate_restore(request).as_result();
+      if (!reply.has_error(ErrorCode::kUnavailable) && !has_leader()) {
+        co_return reply;
+      }
+    }
+    co_await sleep_for(clock_, kRetryDelay);
+  }
+  co_return make_error(ErrorCode::kDisconnected, "the caller of the restore has disconnected");
+}
+
+Future<wire::RestoreReplyT> RestoreForwarder::form_leader(wire::RestoreRequestT request,
+                                                          std::shared_ptr<wire::OpenRequest> open) {
+  const Result<wire::RestoreReplyT> verdict = co_await validate_without_leader(request, open).as_result();
+  if (!verdict) {
+    const bool may_have_effect = open->is_awaiting_reply || open->repeat_count > 0;
+    co_return Error{may_have_effect ? ErrorCode::kTimeout : verdict.error().code, verdict.error().message};
+  }
+  request.ticket = open->make_ticket();
+  while (!open->is_cancelled) {
+    if (!has_leader()) {
+      formation_request_ = request;
+      bootstrap_.declare_absent(request.absent_nodes);
+      bootstrap_.set_powered_off_nodes(request.are_absent_nodes_off ? request.absent_nodes : std::vector<NodeId>());
+    }
+    co_await sleep_for(clock_, kRetryDelay);
+  }
+  const auto is_declared = [&] { return formation_request_ && formation_request_->ticket.id() == open->id; };
+  if (is_declared()) {
+    co_await bootstrap_.withdraw_absence();
+  }
+  if (is_declared()) {
+    formation_request_.reset();
+  }
+  co_return make_error(ErrorCode::kDisconnected, "the caller of the restore has disconnected");
+}
+
+}  // namespace floe

@@ -1,0 +1,52 @@
+"""A command's exit code describes its effect, and it has no effect besides the requested one."""
+
+import contextlib
+import socket
+import struct
+
+from harness.processes import wait_until
+from harness.workload import run_workload
+
+
+def test_pin_whose_node_dies_reports_an_unknown_outcome(cluster):
+    cluster.create(3, checkpoint_interval="off")
+    cut = cluster.run_json("checkpoint")["cut"]
+    cluster.pause_nodes(2)  # The pin commits, and then waits for this node's seal.
+    pin = cluster.start("pin", cut)
+    wait_until(lambda: cluster.run_json("cuts")["cuts"][0]["pinned"], "the pin is committed")
+    cluster.cut_power()
+    assert pin.wait(60) == 3
+
+
+def test_power_on_with_a_cut_restores_no_other(cluster):
+    cluster.create(3, checkpoint_interval="off")
+    run_workload(cluster, 0, "increment", size="4KiB", count=10)
+    cut = cluster.run_json("checkpoint")["cut"]
+    run_workload(cluster, 0, "increment", count=5)
+    cluster.run("down")
+    assert "cut 99 is not a retained" in cluster.run("up", "--cut", 99, exit_code=1).stderr
+
+    status = cluster.power_on(cut=cut)
+    assert (status["generation"], status["last_cut"]) == (2, cut)
+    assert run_workload(cluster, 0, "read-counter")["value"] == 10
+
+
+def test_node_of_another_release_is_named(cluster):
+    """The socket answers as a node whose envelope has 24 bytes: with a Failure for the ping that it cannot read."""
+    cluster.create(1)
+    cluster.cut_power()
+    cluster.get_socket(0).unlink()
+    failure = bytes.fromhex("100000000000000008000c0007000800080000000000000404000000040000006275737900000000")
+    with socket.socket(socket.AF_UNIX) as server:
+        server.bind(str(cluster.get_socket(0)))
+        server.listen()
+        server.settimeout(0.1)
+        freeze = cluster.start("freeze", "--deadline", "20s")
+        while freeze.poll() is None:
+            with contextlib.suppress(TimeoutError, ConnectionError), server.accept()[0] as connection:
+                request_id = connection.recv(4096)[16:24]
+                header = bytes.fromhex("dab68f6602000000") + request_id + bytes(8) + failure
+                connection.sendall(struct.pack("<II", len(header), 0) + header)
+                connection.recv(4096)
+    assert freeze.returncode == 1
+    assert "/proc/PID/exe" in freeze.stdout.read()
