@@ -134,6 +134,15 @@ TEST_F(Request, RegionChangesThatWaitForAThawEndWithTheirCallers) {
   EXPECT_TRUE(has_region("shared"));
 }
 
+TEST_F(Request, DeletionOutlastsTheDeathOfAnIdleNode) {
+  start_cluster();
+  call<wire::RegionT>(creation);
+  cluster->get_cut_oracle().record_node_loss();
+  cluster->cut_power(sender);
+  EXPECT_TRUE(cluster->run(cluster_operator->call(deletion)));
+  EXPECT_FALSE(has_region("result"));
+}
+
 TEST_F(Request, FreezeHoldsEveryAcknowledgedRegion) {
   std::set<bool> outcomes;
   for (Duration delay = 0ms; delay < 40ms; delay += 1ms) {
@@ -255,6 +264,22 @@ TEST_F(Request, AcceptedDryRunFormsNoLeader) {
 
   request.is_dry_run = false;
   EXPECT_EQ(wait_for(cluster_operator->restore(request)).generation, 2);
+  EXPECT_EQ(load(kNode2, first_page), 1);
+}
+
+TEST_F(Request, NodeWithAnEmptyDiskRestoresWithoutALeader) {
+  options.node.node_timeout = 1h;
+  start_cluster();
+  store(kNode2, first_page, 1);
+  const CutId cut = expect_completed(start_cut());
+  freeze_cluster();
+  cluster->cut_all_power();
+  cluster->wipe_disk(kNode0);
+  for (const NodeId node : subtract_nodes(cluster->get_world().get_node_ids(), {sender})) {
+    cluster->start(node);
+  }
+  run_for(10s);
+  EXPECT_EQ(wait_for(cluster_operator->restore({.cut = cut, .absent_nodes = {sender}})).generation, 2);
   EXPECT_EQ(load(kNode2, first_page), 1);
 }
 

@@ -5,7 +5,7 @@ import socket
 import struct
 
 from harness.processes import wait_until
-from harness.workload import run_workload
+from harness.workload import make_workload_command, run_workload
 
 
 def test_pin_whose_node_dies_reports_an_unknown_outcome(cluster):
@@ -29,6 +29,28 @@ def test_power_on_with_a_cut_restores_no_other(cluster):
     status = cluster.power_on(cut=cut)
     assert (status["generation"], status["last_cut"]) == (2, cut)
     assert run_workload(cluster, 0, "read-counter")["value"] == 10
+
+
+def test_power_on_with_a_cut_ignores_an_unused_invitation(cluster, tmp_path):
+    cluster.create(3, checkpoint_interval="off")
+    cut = cluster.run_json("checkpoint")["cut"]
+    cluster.run("invite", "laptop", "--battery", "--out", tmp_path / "laptop.toml")
+    cluster.run("down")
+    assert cluster.power_on(cut=cut)["last_cut"] == cut
+
+
+def test_run_outlasts_a_restart_of_its_only_node(cluster):
+    cluster.create(1)
+    command = make_workload_command("dirty", size="4KiB", steps=10**6, count=1, step_seconds=0.01)
+    run = cluster.start("run", "--name", "job", "--tasks", 1, "--", *command)
+    wait_until(lambda: cluster.get_status()["jobs"], "the job exists")
+    cluster.wait_for_step("job", 3)
+    cluster.run("checkpoint")
+    cluster.cut_power()
+    cluster.power_on()
+    cluster.run("cancel", "job")
+    assert run.wait(60) == 1
+    assert "cancelled" in run.stderr.read()
 
 
 def test_node_of_another_release_is_named(cluster):

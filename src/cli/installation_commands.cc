@@ -327,8 +327,9 @@ Result<Report> revoke_machine(const ClusterDirectory& cluster, const std::string
   std::ranges::set_difference(nodes, *previous_nodes, std::back_inserter(request.added_nodes));
   if (running_cluster) {
     FLOE_RETURN_IF_ERROR(detach_needed_nodes(*running_cluster, *status, request.added_nodes));
-    const Result<> result = ClusterClient(*running_cluster, request.added_nodes)
-                                .call(request, {.activity = "distributing the revocation list", .is_idempotent = true});
+    const Result<> result =
+        ClusterClient(*running_cluster, request.added_nodes)
+            .call(request, {.activity = "distributing the revocation list", .is_idempotent = true, .has_effect = true});
     if (!result) {
       return report_call_error(result.error());
     }

@@ -126,9 +126,21 @@ Result<wire::JobSummaryT> watch_job(const ClusterDirectory& cluster, const std::
                                  .include_output = options.consume_output != nullptr,
                                  .is_attached = job_id.has_value(),
                                  .job_id = job_id.value_or(0)};
+  std::optional<TimePoint> reconnection_deadline;
   while (true) {
     const Result<wire::WatchJobReplyT> reply = client.call<wire::WatchJobReplyT>(
         request, {.is_idempotent = true, .retry_timeout = options.retry_timeout, .reply_timeout = kWatchReplyTimeout});
+    // No node is running. An installed machine has only one, which its service restarts while the job goes on.
+    if (job_id && reply.has_error(ErrorCode::kUnavailable)) {
+      reconnection_deadline = reconnection_deadline.value_or(get_time() + kRequestTimeout);
+      if (get_time() >= *reconnection_deadline) {
+        return make_error(ErrorCode::kTimeout, "lost job {}: {}", name, reply.error().message);
+      }
+      show_progress(reply.error().message);
+      FLOE_RETURN_IF_ERROR(sleep_for(kPollInterval));
+      continue;
+    }
+    reconnection_deadline.reset();
     if (!reply) {
       return job_id ? make_error(reply.error().code, "lost job {}: {}", name, reply.error().message) : reply.error();
     }
@@ -197,7 +209,9 @@ Result<Report> run_job(const ClusterDirectory& cluster, RunOptions options) {
                                                        },
                                                    .check_reply = check_reply,
                                                    .attached_job_id = started->id});
-  FLOE_RETURN_IF_ERROR(job);
+  if (!job) {
+    return report_call_error(job.error());
+  }
   Report report = report_job_end(cluster, *job);
   report.json["lost_output_bytes"] = lost_byte_count;
   if (lost_byte_count > 0 && report.exit_code == ExitCode::kSuccess) {
@@ -213,7 +227,9 @@ Result<Report> wait_for_job(const ClusterDirectory& cluster, const std::string& 
     return false;
   };
   const Result<wire::JobSummaryT> job = watch_job(cluster, name, {.should_stop = show_step});
-  FLOE_RETURN_IF_ERROR(job);
+  if (!job) {
+    return report_call_error(job.error());
+  }
   return job->state == wire::JobState::kDone ? report_job(*job) : report_job_end(cluster, *job);
 }
 

@@ -68,6 +68,9 @@ Result<wire::StatusReplyT> wait_until_serving(const NodeLauncher& launcher, Read
 
     // A node that `launcher` did not start may have led the power-on.
     if (options.cut != kNoCut && (has_restore_failed || obstacle.empty()) && status->restored_cut != options.cut) {
+      // An invited machine has a directory before it is a member.
+      std::erase_if(options.absent_nodes,
+                    [&](NodeId node) { return std::ranges::count(status->nodes, node, &wire::NodeStatusT::id) == 0; });
       const wire::RestoreRequestT request{.cut = std::exchange(options.cut, kNoCut),
                                           .absent_nodes = options.absent_nodes};
       FLOE_RETURN_IF_ERROR(

@@ -133,6 +133,16 @@ Result<wire::RegionT> select_region_to_delete(const ClusterRecord& record, const
   return region;
 }
 
+/// Completes as `step` does, which changes nothing. If it times out, the sender can repeat its request.
+template <typename T>
+Future<T> make_repeatable(Future<T> step) {
+  Result<T> result = co_await step.as_result();
+  if (result.has_error(ErrorCode::kTimeout)) {
+    co_return Error{ErrorCode::kUnavailable, result.error().message};
+  }
+  co_return std::move(result);
+}
+
 }  // namespace
 
 Result<> check_complete(const wire::RegionT& region) {
@@ -302,6 +312,7 @@ Future<> RegionRegistry::delete_region(wire::DeleteRegionRequestT request) {
     co_return co_await context_.broadcaster.publish();
   }
   const wire::RegionT target = co_await select_region_to_delete(context_.get_record(), request);
+  co_await wait_for_participants();
   StopController::Permit permit;
   while (!permit || stops_.is_frozen()) {
     permit.reset();
@@ -316,12 +327,12 @@ Future<> RegionRegistry::delete_region(wire::DeleteRegionRequestT request) {
     co_return make_overtaken_error(fmt::format("region \"{}\" was deleted and created again", request.name));
   }
   if (request.must_be_unused) {
-    co_await permit->make_preemptible(check_unused(checked), ErrorCode::kUnavailable);
+    co_await permit->make_preemptible(make_repeatable(check_unused(checked)), ErrorCode::kUnavailable);
   }
   // A home that saw neither the creation nor the deletion would keep its directory entries of the region.
   co_await permit->make_preemptible(context_.broadcaster.publish(), ErrorCode::kUnavailable);
   Future<Epoch> stop = stops_.stop(list_participants(context_.get_record()), StopLevel::kAllStopped, kMaxStopTime);
-  const Result<Epoch> stopped = co_await permit->make_preemptible(std::move(stop)).as_result();
+  const Result<Epoch> stopped = co_await permit->make_preemptible(make_repeatable(std::move(stop))).as_result();
   if (stopped.has_error(ErrorCode::kConflict)) {  // It was preempted, or there is a newer leader. The caller retries.
     co_return Error{ErrorCode::kUnavailable, stopped.error().message};
   }
@@ -351,6 +362,24 @@ Future<> RegionRegistry::admit_change(wire::RequestTicket ticket) {
     co_await context_.router.get_requests().confirm_ticket(ticket);
   }
   co_return Ok{};
+}
+
+// A stop point that waits for a silent node stalls every other node.
+Future<> RegionRegistry::wait_for_participants() {
+  const TimePoint deadline = context_.clock.now() + 2 * context_.options.node_timeout;
+  while (true) {
+    std::vector<NodeId> nodes = list_participants(context_.get_record());
+    std::erase_if(nodes, [this](NodeId node) {
+      return context_.monitor.is_reachable(node) && !context_.monitor.has_restarted(node);
+    });
+    if (nodes.empty()) {
+      co_return Ok{};
+    }
+    if (context_.clock.now() >= deadline) {
+      co_return make_error(ErrorCode::kUnavailable, "{} did not answer, or restarted", describe_nodes(nodes));
+    }
+    co_await context_.monitor.wait_for_reports();
+  }
 }
 
 Future<> RegionRegistry::wait_until_writable() {

@@ -24,6 +24,8 @@ class RegionRegistry : public AsyncScope {
   // These two need the stop permit, under which no job moves between homes.
   Future<wire::FindRegionUsersReplyT> find_users(wire::RegionT region);
   Future<> check_unused(wire::RegionT region);
+  /// Completes once every participant serves or has been dropped. Fails with kUnavailable after two node timeouts.
+  Future<> wait_for_participants();
   Future<> wait_until_writable();
   /// The same for a request, which fails if its caller has gone.
   Future<> admit_change(wire::RequestTicket ticket);

@@ -26,14 +26,18 @@ Future<wire::RestoreReplyT> LeaderlessRestoreCheck::validate_restore(wire::Resto
 
 Future<LeaderlessRestoreCheck::Replies> LeaderlessRestoreCheck::probe_members(std::vector<NodeId> absent_nodes) {
   const wire::ProbeRequestT probe;
+  std::vector<NodeId> nodes = list_members(replica_.get_record(), [this](const wire::MemberT& member) {
+    return member.state != wire::MemberState::kDetached || is_awaiting_rebuild(replica_.get_record(), member);
+  });
+  if (!replica_.is_generation_member()) {  // Its disk may be old or empty.
+    std::ranges::transform(options_.seeds, std::back_inserter(nodes), &NodeAddress::id);
+  }
+  std::erase(absent_nodes, router_.get_self());
   std::map<NodeId, Future<wire::ProbeReplyT>> calls;
-  for (const auto& member : replica_.get_record().members) {
-    const bool is_needed =
-        member->state != wire::MemberState::kDetached || is_awaiting_rebuild(replica_.get_record(), *member);
-    if (member->id == router_.get_self() || (is_needed && !contains_node(absent_nodes, member->id))) {
-      calls.emplace(
-          member->id,
-          wire::Messenger(router_, kAnyGeneration).call<wire::ProbeReplyT>(member->id, probe, kAnswerTimeout));
+  for (const NodeId node : subtract_nodes(std::move(nodes), absent_nodes)) {
+    if (!calls.contains(node)) {
+      calls.emplace(node,
+                    wire::Messenger(router_, kAnyGeneration).call<wire::ProbeReplyT>(node, probe, kAnswerTimeout));
     }
   }
   Replies replies;
@@ -42,7 +46,8 @@ Future<LeaderlessRestoreCheck::Replies> LeaderlessRestoreCheck::probe_members(st
     if (reply && reply->leader != NodeId::kNone) {
       co_return make_error(ErrorCode::kUnavailable, "node {} leads the cluster", reply->leader);
     }
-    if (reply && !are_unrelated(replica_.get_sealed_lineage(), reply->lineage)) {
+    if (reply && !are_unrelated(replica_.get_sealed_lineage(), reply->lineage) &&
+        !replica_.is_fork(reply->record_term, reply->ancestry)) {
       replies.emplace(call.first, *reply);
     }
   }

@@ -25,6 +25,13 @@ void RestoreForwarder::handle_record_change() {
   }
 }
 
+std::optional<wire::RestoreRequestT> RestoreForwarder::get_formation_request() const {
+  // A leader that leaves out no node and starts no power-on can check the request like any other, and refuse it.
+  const bool is_ordinary =
+      formation_request_ && formation_request_->absent_nodes.empty() && replica_.is_generation_member();
+  return is_ordinary ? std::nullopt : formation_request_;
+}
+
 bool RestoreForwarder::has_leader() const { return replica_.get_leader_silence() < kAnswerTimeout; }
 
 // The leader that gets the request may be about to resign for lack of the very nodes that it names.

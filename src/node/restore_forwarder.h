@@ -18,7 +18,7 @@ class RestoreForwarder : public AsyncScope {
   void handle_record_change();
 
   /// The request for which this node forms a leader. That leader must apply it, even if its caller has just gone.
-  std::optional<wire::RestoreRequestT> get_formation_request() const { return formation_request_; }
+  std::optional<wire::RestoreRequestT> get_formation_request() const;
   /// `NodeOptions::power_on_cut` until this process has served a generation, and then kNoCut.
   CutId get_power_on_cut() const { return power_on_cut_; }
 
