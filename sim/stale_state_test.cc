@@ -159,6 +159,43 @@ TEST_F(StaleState, CorruptDiskWaitsForTwoUnmountedOnes) {
   expect_pages(kNode0, pages, 1);
 }
 
+TEST_F(StaleState, FailedPowerOnWithoutTheMajorityDoesNotOutrankALaterFreeze) {
+  for (const std::vector<NodeId>& minority : {std::vector{kNode0, kNode1}, std::vector{kNode3, kNode4}}) {
+    options.node_count = 5;
+    start_with_cut();
+    store_pages(kNode0, {first_page, 200}, 1);
+    const CutId cut = expect_completed(start_cut(wire::CutKind::kFreeze));
+    run_for(1s);
+    cluster->cut_all_power();
+    const std::vector<NodeId> majority = subtract_nodes(cluster->get_world().get_node_ids(), minority);
+    for (const NodeId node : minority) {
+      cluster->get_node_options(node).absent_nodes = majority;
+    }
+    // Nodes that answer without their disks are known not to serve.
+    const Disks disks = copy_disks(majority);
+    for (const NodeId node : majority) {
+      cluster->wipe_disk(node);
+    }
+    cluster->start_all();
+    run_for(kNodeTimeout);
+    ASSERT_TRUE(ask_node<wire::StatusReplyT>(minority.front(), wire::StatusRequestT{})->has_restore_failed);
+
+    cluster->cut_all_power();
+    restart_with_disks(disks);
+    ASSERT_EQ(cluster->wait_until_running()->last_cut, cut);
+    cluster_operator->set_entry_node(kNode2);
+    store(kNode2, first_page, 2);
+    expect_completed(start_cut(wire::CutKind::kFreeze));
+    cluster->cut_all_power();
+    for (const NodeId node : minority) {
+      cluster->get_node_options(node).absent_nodes.clear();
+    }
+    cluster->start_all();
+    ASSERT_TRUE(wait_until([&] { return cluster->is_serving(minority[0]) && cluster->is_serving(minority[1]); }));
+    expect_power_on(2);
+  }
+}
+
 TEST_F(StaleState, LeaderWithAShorterNodeTimeoutOutwaitsTheLeasesOfItsPredecessor) {
   options.node_count = 5;
   start_with_cut();

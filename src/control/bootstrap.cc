@@ -182,6 +182,7 @@ Future<> Bootstrap::find_leader() {
     std::vector<NodeId> batch_nodes(batch.begin(), batch.end());
     ProbeReplies batch_replies = co_await discovery_.probe_nodes(std::move(batch_nodes), 0, timeout);
     for (const auto& [node, reply] : batch_replies) {
+      co_await replica_.abandon_failed_formation(node, reply);
       if (reply.leader != NodeId::kNone && node != options_.id) {
         co_await join(reply);
         co_return Ok{};

@@ -318,11 +318,8 @@ Result<> Formation::check_later_seals(const ProbeReplies& replies) const {
 
 Result<> Formation::check_ancestries(const ProbeReplies& replies) const {
   std::vector<NodeId> nodes = list_expected_voters();
-  std::erase_if(nodes, [&](NodeId node) {
-    const auto reply = replies.find(node);
-    return reply == replies.end() || reply->second.published_version == 0 ||
-           !have_diverged(reply->second.ancestry, replica_.get_record().ancestry, reply->second.published_version);
-  });
+  std::erase_if(nodes,
+                [&](NodeId node) { return !replies.contains(node) || !replica_.is_refused_by(replies.at(node)); });
   if (nodes.empty()) {
     return Ok{};
   }

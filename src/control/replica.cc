@@ -157,6 +157,27 @@ bool Replica::is_fork(uint64_t term, std::span<const wire::Ancestor> ancestry) c
          have_diverged(get_record().ancestry, ancestry, seal_.published_version);
 }
 
+bool Replica::is_refused_by(const wire::ProbeReplyT& reply) const {
+  return reply.published_version != 0 && have_diverged(reply.ancestry, get_record().ancestry, reply.published_version);
+}
+
+Future<> Replica::abandon_failed_formation(NodeId node, wire::ProbeReplyT reply) {
+  if (is_generation_member() || !is_refused_by(reply) ||
+      (seal_.published_version != 0 && have_diverged(get_record().ancestry, reply.ancestry, seal_.published_version))) {
+    co_return Ok{};
+  }
+  const uint64_t change_count = change_count_;
+  const wire::FetchRecordRequestT request;
+  auto update = co_await messenger_.call<wire::FetchRecordReplyT>(node, request, kFetchTimeout);
+  co_await validate_record(*update.record);
+  if (change_count == change_count_ && update.record->ancestry == reply.ancestry) {
+    // The promise protects nothing, since the other branch has run in spite of it.
+    seal_.promised_term = seal_.record->term = 0;
+    adopt(std::move(*update.record));
+  }
+  co_return make_error(ErrorCode::kUnavailable, "replacing the record of a failed power-on with that of node {}", node);
+}
+
 void Replica::record_publication(uint64_t term, uint64_t version) {
   // A history whose restore has not committed has nothing that another could replace.
   if (term != get_record().term || get_record().mode == wire::Mode::kRestoring) {

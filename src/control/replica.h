@@ -62,6 +62,11 @@ class Replica : public AsyncScope {
   /// Whether a record of `term` and `ancestry` is of a formation that did not know what this node has seen
   /// published. Adopting it would discard cuts, so it is refused although its term is higher.
   bool is_fork(uint64_t term, std::span<const wire::Ancestor> ancestry) const;
+  /// Whether the sender of `reply` would refuse this node's record as a fork.
+  bool is_refused_by(const wire::ProbeReplyT& reply) const;
+  /// Adopts the record of `node`, even if its term is lower, if that node refuses this one's and nothing has been
+  /// published in this one's branch: a formation without that node failed to restore.
+  Future<> abandon_failed_formation(NodeId node, wire::ProbeReplyT reply);
   /// The leader of `term` has published `version`.
   void record_publication(uint64_t term, uint64_t version);
   /// This node, as the leader, has published `version`. Completes once its member file shows that.

@@ -51,6 +51,9 @@ Future<> SeedList::record_seal(SealVersion seal) {
 }
 
 void SeedList::update_members(const ClusterRecord& record) {
+  if (record.mode == wire::Mode::kRestoring) {
+    return;  // If the restore fails, this record may be abandoned.
+  }
   // This runs for every version of the record, so it allocates nothing unless the members or the cut have changed.
   const MemberList& known = unpublished_members_ ? *unpublished_members_ : members_;
   size_t attached_count = 0;
