@@ -236,10 +236,13 @@ TEST_F(StaleState, DeposedLeaderDoesNotAnswerFromItsRecord) {
   start_with_cut();
   get_fabric().isolate(kNode0);
   ASSERT_TRUE(wait_for_probe("control.election"));
+  Future<wire::OpenExportReplyT> image =
+      cluster->call<wire::OpenExportReplyT>(kNode0, wire::OpenExportRequestT{.region = "new"});
   Future<wire::ListCutsReplyT> cuts = cluster->call<wire::ListCutsReplyT>(kNode0, wire::ListCutsRequestT{});
   const Result<wire::RegionT> region = ask_node<wire::RegionT>(kNode0, wire::OpenRegionRequestT{.name = "new"});
   EXPECT_FALSE(region.has_error(ErrorCode::kNotFound));
   EXPECT_FALSE(cluster->run(std::move(cuts)));
+  EXPECT_FALSE(cluster->run(std::move(image)).has_error(ErrorCode::kNotFound));
 }
 
 TEST_F(StaleState, DeposedLeaderDoesNotConfirmItsFreeze) {

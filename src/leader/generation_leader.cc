@@ -145,8 +145,10 @@ void GenerationLeader::serve_requests() {
     FLOE_RETURN_IF_ERROR(cut);
     return verify_cut(*this, context_, store_, *std::move(cut));
   });
-  messenger_.serve<wire::LeaseExportRequestT>(
-      [this](NodeId sender, auto request) { return cuts_.lease_export(sender, std::move(request)); });
+  messenger_.serve<wire::LeaseExportRequestT>([this](NodeId sender, auto request) {
+    return LeaseGranter::answer_as_leader<wire::LeaseExportReplyT>(
+        *this, leases_, [this, sender, request] { return cuts_.lease_export(sender, request); });
+  });
   messenger_.serve<wire::ReleaseExportRequestT>(
       [this](NodeId /*sender*/, auto request) { return release_export(request.lease_id); });
   messenger_.serve<wire::JoinRequestT>(
