@@ -83,7 +83,7 @@ Result<Report> list_cuts(const ClusterDirectory& cluster) {
   for (const auto& cut : reply->cuts) {
     report.text += fmt::format("cut {}: {} of generation {}, {}{}{}\n", cut->id, get_name(cut->kind), cut->generation,
                                format_size(cut->stored_bytes), cut->is_pinned ? ", pinned" : "",
-                               cut->id > reply->last_cut ? ", abandoned by a restore" : "");
+                               cut->is_abandoned ? ", abandoned by a restore" : "");
     for (const auto& job : cut->jobs) {
       report.text += fmt::format("  {}\n", describe_job(*job));
     }

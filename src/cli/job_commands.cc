@@ -81,16 +81,32 @@ struct RestartPoint {
   uint64_t step_index = 0;
 };
 
-/// Returns the newest retained cut from which `job` can continue, if there is one and the cluster answers.
+/// Returns the cuts once the one that is being written, which may hold a job that has failed since, has its outcome.
+Result<wire::ListCutsReplyT> list_settled_cuts(const ClusterDirectory& cluster) {
+  ClusterClient client(cluster);
+  std::optional<CutId> awaited_cut;
+  while (true) {
+    Result<wire::ListCutsReplyT> reply =
+        client.call<wire::ListCutsReplyT>(wire::ListCutsRequestT{}, {.is_idempotent = true});
+    if (!reply || reply->pending_cut == kNoCut || awaited_cut.value_or(reply->pending_cut) != reply->pending_cut) {
+      return reply;
+    }
+    awaited_cut = reply->pending_cut;
+    show_progress(fmt::format("waiting for cut {}", *awaited_cut));
+    FLOE_RETURN_IF_ERROR(sleep_for(kPollInterval));
+  }
+}
+
+/// Returns the newest retained cut of the present history from which `job` can continue, if there is one and the
+/// cluster answers.
 std::optional<RestartPoint> find_restart_point(const ClusterDirectory& cluster, const wire::JobSummaryT& job) {
-  const auto reply =
-      ClusterClient(cluster).call<wire::ListCutsReplyT>(wire::ListCutsRequestT{}, {.is_idempotent = true});
+  const Result<wire::ListCutsReplyT> reply = list_settled_cuts(cluster);
   if (!reply) {
     return std::nullopt;
   }
   for (const auto& cut : std::views::reverse(reply->cuts)) {
     for (const auto& saved : cut->jobs) {
-      if (saved->id == job.id && !has_ended(*saved)) {
+      if (!cut->is_abandoned && saved->id == job.id && !has_ended(*saved)) {
         return RestartPoint{cut->id, saved->step_index};
       }
     }

@@ -11,6 +11,9 @@
 
 namespace floe {
 
+/// The size limit of one value.
+inline constexpr size_t kMaxMetadataValueSize = 8 << 20;
+
 /// One consensus cluster with a fixed set of members. Floe never changes an ensemble's members and never restarts a
 /// member on old data: it forms a new, empty ensemble and copies its one record.
 struct Ensemble {

@@ -11,6 +11,8 @@ namespace {
 
 /// How long a cut waits for the cut callbacks. Steps and moves always wait, since a late discard destroys live data.
 constexpr Duration kCutCallbackTimeout = 1s;
+/// How long after its start a checkpoint waits for a job to connect to the space.
+constexpr Duration kConnectionTimeout = 5s;
 
 }  // namespace
 
@@ -87,6 +89,13 @@ void Job::advance_job() {
 
 bool Job::must_stop() const {
   return home_.is_holding_job(record_.request->name) || runtime_.is_pause_requested || runtime_.is_rebalance_requested;
+}
+
+// The size that an append-only file had before the job's start is not that of the checkpoint's instant.
+bool Job::is_exempt_from_hold() const {
+  return home_.is_checkpoint_hold && !runtime_.is_stopped && !is_ending() && !record_.has_connected &&
+         record_.step_index == 0 && record_.started_tasks.empty() && record_.append_files.empty() &&
+         clock_.now() - release_time_ >= kConnectionTimeout;
 }
 
 void Job::advance_running_job() {
@@ -252,6 +261,9 @@ void Job::handle_event(const wire::TaskEventT& event) {
                                      event.task_index);
       }
       break;
+    case wire::TaskEventKind::kConnected:
+      record_.has_connected = true;
+      break;
     case wire::TaskEventKind::kHasCutCallback:
       runtime_.has_cut_callback = true;
       break;
@@ -306,6 +318,13 @@ wire::JobRecordT Job::capture_record() const {
   record.generation = messenger_.get_generation();
   if (is_ending()) {
     record.state = runtime_.next_state;
+  } else if (is_exempt_from_hold()) {
+    const int64_t reader_cursor = std::min<int64_t>(record.output->reader_cursor, 0);
+    record.output = std::make_unique<wire::StoredOutputT>();
+    record.output->reader_cursor = reader_cursor;
+    for (wire::TaskRecord& task : record.tasks) {
+      set_task_progress(task, TaskProgress::kPending);
+    }
   } else if (!runtime_.is_stopped) {
     const bool are_all_done = std::ranges::all_of(record.tasks, is_task_done);
     interrupt_step(record, std::max(get_end_step_index(record), are_all_done ? 0 : runtime_.end_step_index));

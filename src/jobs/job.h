@@ -23,6 +23,7 @@ namespace floe {
 struct HomeState {
   bool is_locked = true;
   bool is_holding = false;
+  bool is_checkpoint_hold = false;
   /// If not empty, the hold applies only to the jobs of these names.
   std::vector<std::string> hold_scope;
   /// Notified when the output, the state or the hosts of a job change, or it stops. Not notified at each step.
@@ -57,6 +58,8 @@ class Job : public AsyncScope {
   const OutputLog& get_output() const { return output_; }
   /// Whether a cut can save the job as it is.
   bool is_stopped() const { return runtime_.is_stopped && !is_starting_tasks_ && !callback_timer_.is_pending(); }
+  /// Whether a checkpoint saves the job as before its start, because no process of it has connected to the space.
+  bool is_exempt_from_hold() const;
   StepTiming get_step_timing() const { return step_timer_.estimate_timing(clock_.now()); }
   bool is_assigning() const { return is_placing_ || is_assigning_; }
   /// Unlike the summary of the record, it includes the measured speed.
@@ -242,6 +245,7 @@ class Job : public AsyncScope {
   absl::btree_set<NodeId> awaited_children_;
   ArrivalSet arrivals_;
 
+  TimePoint release_time_ = clock_.now();
   StepTimer step_timer_;
   YieldSchedule yield_schedule_;
   ProgressTable progress_;

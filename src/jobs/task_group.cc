@@ -53,6 +53,7 @@ Future<> TaskGroup::assign_tasks(NodeId home, wire::AssignTasksRequestT assignme
   parent_ = assignment.parent;
   children_ = std::move(assignment.children);
   assignment_round_ = assignment.round;
+  is_connection_reported_ |= assignment.step_index > 0;
   if (assignment.request) {
     request_ = std::move(*assignment.request);
   }
@@ -185,6 +186,15 @@ void TaskGroup::handle_task_change() {
   task_changed_.notify_all();
   admit_processes();
   advance_round();
+}
+
+Future<> TaskGroup::report_connection() {
+  if (!is_connection_reported_) {
+    reports_.push_event(0, wire::TaskEventKind::kConnected);
+    co_await reports_.flush_events();
+    is_connection_reported_ = true;
+  }
+  co_return Ok{};
 }
 
 void TaskGroup::admit_processes() {

@@ -49,6 +49,8 @@ class TaskGroup : public AsyncScope, private PhaseSource, private CollectiveExch
   /// Returns null if no local task has `token`. After passing a request to the task, call `handle_task_change`.
   LocalTask* find_task(uint64_t token) const;
   void handle_task_change();
+  /// As JobService::report_connection.
+  Future<> report_connection();
 
   uint32_t get_task_count() const { return static_cast<uint32_t>(tasks_.size() + retired_tasks_.size()); }
   Duration get_boundary_delay() const;
@@ -121,6 +123,7 @@ class TaskGroup : public AsyncScope, private PhaseSource, private CollectiveExch
   /// Notified when a task has exited or has made a request.
   Condition task_changed_;
   bool is_launch_allowed_ = false;
+  bool is_connection_reported_ = false;
   /// Exists from a StartTasksRequest to the next assignment.
   std::unique_ptr<TaskStart> start_;
 

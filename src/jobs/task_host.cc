@@ -179,6 +179,10 @@ void TaskHost::handle_child_arrival(NodeId child, wire::BarrierArrivalT arrival)
   visit_group(arrival.job_id, [&](TaskGroup& group) { group.handle_child_arrival(child, std::move(arrival)); });
 }
 
+Future<> TaskHost::report_connection(uint64_t job_id) {
+  return has_group(job_id) ? groups_.at(job_id)->report_connection() : Ok{};
+}
+
 uint32_t TaskHost::get_task_count() const {
   uint32_t count = 0;
   for (const auto& [job_id, group] : groups_) {

@@ -425,9 +425,7 @@ Future<> CutAttempt::commit(wire::StoredCutT cut) {
       }
     }
     record.preparing_cut = kNoCut;
-    record.base_cut = cut.id;
-    record.cuts.push_back(std::make_unique<wire::StoredCutT>(cut));
-    expire_cuts(record);
+    add_cut(record, cut);
     if (cut.is_freeze) {
       record.mode = wire::Mode::kFrozen;
       record.freeze_version = record.version + 1;

@@ -168,6 +168,9 @@ Future<> GenerationLeader::pin_cut(wire::PinCutRequestT request) {
     if (!request.is_pinned && cut->is_pinned && cut->pin_version > request.ticket.record_version()) {
       return make_overtaken_error(fmt::format("cut {} was pinned", cut->id));
     }
+    if (request.is_pinned && !cut->is_pinned) {
+      FLOE_RETURN_IF_ERROR(check_pin_fits(record, *cut));
+    }
     find_cut(record, cut->id)->is_pinned = request.is_pinned;
     find_cut(record, cut->id)->pin_version = record.version + 1;
     if (!request.is_pinned) {

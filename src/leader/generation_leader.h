@@ -22,6 +22,7 @@ class GenerationLeader : public AsyncScope {
   /// Also while an inherited reassignment waits for a lost node, since an alarm would prevent the rollback that ends
   /// it.
   bool can_thaw() const { return stops_.is_active(); }
+  CutId get_pending_cut() const { return cuts_.get_pending_cut(); }
   bool is_freezing() const { return cuts_.is_freezing(); }
   /// Whether writes are stopped for a freeze whose outcome was reported as unknown, and whose commit is in flight.
   bool is_freeze_pending() const { return stops_.is_frozen() && context_.get_record().mode != wire::Mode::kFrozen; }

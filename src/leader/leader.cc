@@ -79,7 +79,9 @@ Leader::Leader(const NodeOptions& options, wire::Router& router, wire::FanoutTre
   messenger_.serve<wire::StatusRequestT>([this](NodeId /*sender*/, auto /*request*/) { return get_status(); });
   messenger_.serve<wire::ListCutsRequestT>([this](NodeId /*sender*/, auto /*request*/) -> Future<wire::ListCutsReplyT> {
     return LeaseGranter::answer_as_leader<wire::ListCutsReplyT>(
-        *this, leases_, [this]() -> Future<wire::ListCutsReplyT> { return list_cuts(context_.get_record()); });
+        *this, leases_, [this]() -> Future<wire::ListCutsReplyT> {
+          return list_cuts(context_.get_record(), generation_ ? generation_->get_pending_cut() : kNoCut);
+        });
   });
   messenger_.serve<wire::RevokeRequestT>([this](NodeId /*sender*/, wire::RevokeRequestT request) -> Future<> {
     return broadcaster_.commit_and_publish(

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "env/metadata_store.h"
+#include "leader/retention.h"
 
 namespace floe {
 
@@ -23,6 +25,14 @@ Future<> RecordWriter::commit(Mutation mutation, bool is_replicated) {
   co_await mutation(record);
   if (record == get_record()) {
     co_return Ok{};
+  }
+  // The store's refusal of an oversized record would count as a lost leadership.
+  if (wire::serialize(record).size() > kMaxMetadataValueSize) {
+    limit_cut_list_size(record);
+    if (const size_t size = wire::serialize(record).size(); size > kMaxMetadataValueSize) {
+      co_return make_error(ErrorCode::kNoSpace, "the cluster record would have {} bytes, and the limit is {}", size,
+                           kMaxMetadataValueSize);
+    }
   }
   ++record.version;
   record.ensemble_written_bytes += wire::serialize(record).size();

@@ -4,6 +4,7 @@
 
 #include "control/quorum.h"
 #include "control/timing.h"
+#include "leader/retention.h"
 #include "store/placement.h"
 
 namespace floe {
@@ -131,8 +132,9 @@ Future<> report_unreadable_cut(AsyncScope& scope, const LeaderContext& context, 
   std::string advice = "no older cut is whole";
   // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): the record may be replaced during a co_await.
   const ClusterRecord record = context.get_record();
+  const std::set<CutId> history = list_cut_history(record, cut);
   for (const auto& older : std::views::reverse(record.cuts)) {
-    if (older->id < cut) {
+    if (older->id < cut && history.contains(older->id)) {
       const Result<wire::VerifyReplyT> verdict =
           co_await verify_cut(scope, context, store, *older, VerifyDepth::kChecksums, absent_nodes).as_result();
       if (verdict && verdict->is_restorable) {

@@ -5,10 +5,19 @@
 #include <map>
 #include <ranges>
 
+#include "env/metadata_store.h"
+#include "jobs/job_cluster.h"
+#include "wire/codec.h"
+
 namespace floe {
 namespace {
 
 constexpr size_t kRecentCutCount = 2;
+/// Every commit writes the whole record, so above this size the cuts give up what no job's work depends on.
+constexpr size_t kTargetCutListSize = kMaxMetadataValueSize / 16;
+constexpr size_t kMaxCutListSize = kMaxMetadataValueSize / 2;
+constexpr size_t kMaxPinnedCutListSize = kMaxCutListSize / 2;
+constexpr size_t kShortTextSize = 200;
 
 /// For each restart cut, the one of its jobs that has completed the most steps in it.
 using RestartCuts = std::map<CutId, wire::JobSummaryT>;
@@ -18,8 +27,27 @@ bool needs_earlier_cut(const wire::JobSummaryT& job) {
          (job.state == wire::JobState::kFailed && job.reason != "cancelled");
 }
 
-bool can_resume(const wire::JobSummaryT& job) {
-  return job.state == wire::JobState::kRunning || job.state == wire::JobState::kPaused;
+/// Returns the parent of each retained cut.
+std::map<CutId, CutId> get_parent_cuts(const ClusterRecord& record) {
+  std::map<CutId, CutId> parents;
+  CutId previous_cut = kNoCut;
+  for (const auto& cut : record.cuts) {
+    parents[cut->id] = cut->parent_cut < 0 ? previous_cut : static_cast<CutId>(cut->parent_cut);
+    previous_cut = cut->id;
+  }
+  return parents;
+}
+
+/// Removes the cuts in `ids`. Their children then descend from their parents.
+void remove_cuts(ClusterRecord& record, const std::set<CutId>& ids) {
+  const std::map<CutId, CutId> parents = get_parent_cuts(record);
+  std::erase_if(record.cuts, [&](const auto& cut) { return ids.contains(cut->id); });
+  for (const auto& cut : record.cuts) {
+    for (CutId parent = parents.at(cut->id); ids.contains(parent) && parents.at(parent) < parent;) {
+      parent = parents.at(parent);
+      cut->parent_cut = static_cast<int64_t>(parent);
+    }
+  }
 }
 
 RestartCuts find_restart_cuts(const ClusterRecord& record, uint64_t min_step_index) {
@@ -34,10 +62,11 @@ RestartCuts find_restart_cuts(const ClusterRecord& record, uint64_t min_step_ind
     }
   }
   RestartCuts cuts;
+  const std::set<CutId> history = list_cut_history(record, last_cut->id);
   for (const auto& cut : std::views::reverse(record.cuts)) {
     for (const auto& job : cut->jobs) {
-      if (can_resume(*job) && broken_jobs.erase(job->id) > 0 && job->step_index >= min_step_index &&
-          job->step_index >= cuts[cut->id].step_index) {
+      if (history.contains(cut->id) && can_resume(job->state) && broken_jobs.erase(job->id) > 0 &&
+          job->step_index >= min_step_index && job->step_index >= cuts[cut->id].step_index) {
         cuts[cut->id] = *job;
       }
     }
@@ -45,20 +74,135 @@ RestartCuts find_restart_cuts(const ClusterRecord& record, uint64_t min_step_ind
   return cuts;
 }
 
+bool is_required(const ClusterRecord& record, const wire::StoredCutT& cut) {
+  return cut.is_pinned || cut.id == record.base_cut || cut.id == get_last_cut(record);
+}
+
 void retain_cuts(ClusterRecord& record, size_t recent_count, const RestartCuts& restart_cuts) {
   if (find_cut(record, get_last_cut(record)) == nullptr) {
     return;
   }
+  const CutId newest_parent = recent_count > 1 ? get_parent_cuts(record).at(get_newest_cut(record)) : kNoCut;
+  std::set<CutId> expired_cuts;
   size_t age = 0;
-  for (std::unique_ptr<wire::StoredCutT>& cut : std::views::reverse(record.cuts)) {
-    if (age++ >= recent_count && !cut->is_pinned && cut->id != record.base_cut && !restart_cuts.contains(cut->id)) {
-      cut.reset();
+  for (const auto& cut : std::views::reverse(record.cuts)) {
+    if (age++ >= recent_count && !is_required(record, *cut) && cut->id != newest_parent &&
+        !restart_cuts.contains(cut->id)) {
+      expired_cuts.insert(cut->id);
     }
   }
-  std::erase(record.cuts, nullptr);
+  remove_cuts(record, expired_cuts);
+}
+
+size_t get_entry_size(const wire::StoredCutT& cut) { return wire::serialize(cut).size(); }
+
+size_t get_cut_list_size(const ClusterRecord& record) {
+  size_t size = 0;
+  for (const auto& cut : record.cuts) {
+    size += get_entry_size(*cut);
+  }
+  return size;
+}
+
+void shorten_text(std::string& text) {
+  if (text.size() > kShortTextSize) {
+    size_t size = kShortTextSize - 3;
+    while (size > 0 && (static_cast<uint8_t>(text[size]) & 0xc0U) == 0x80) {  // Inside a UTF-8 sequence.
+      --size;
+    }
+    text.replace(size, std::string::npos, "...");
+  }
+}
+
+void shorten_texts(wire::StoredCutT& cut) {
+  std::ranges::for_each(cut.unsynced_files, shorten_text);
+  for (const auto& job : cut.jobs) {
+    shorten_text(job->reason);
+  }
+}
+
+void omit_finished_jobs(wire::StoredCutT& cut, const absl::flat_hash_set<uint64_t>& kept_job_ids = {}) {
+  std::erase_if(cut.jobs, [&](const auto& job) {
+    return (job->state == wire::JobState::kDone || job->state == wire::JobState::kFailed) &&
+           !kept_job_ids.contains(job->id);
+  });
+}
+
+/// Removes restart cuts with at most `max_step_index` steps, the fewest and then the oldest first, down to `max_size`.
+void remove_restart_cuts(ClusterRecord& record, uint64_t max_step_index, size_t max_size) {
+  std::set<std::pair<uint64_t, CutId>> candidates;
+  for (const auto& [id, job] : find_restart_cuts(record, 0)) {
+    if (job.step_index <= max_step_index && !is_required(record, *find_cut(record, id))) {
+      candidates.emplace(job.step_index, id);
+    }
+  }
+  std::set<CutId> expired_cuts;
+  size_t size = get_cut_list_size(record);
+  for (const auto& [step_index, id] : candidates) {
+    if (size > max_size && expired_cuts.size() + 1 < candidates.size()) {
+      size -= get_entry_size(*find_cut(record, id));
+      expired_cuts.insert(id);
+    }
+  }
+  remove_cuts(record, expired_cuts);
 }
 
 }  // namespace
+
+std::set<CutId> list_cut_history(const ClusterRecord& record, CutId cut) {
+  const std::map<CutId, CutId> parents = get_parent_cuts(record);
+  std::set<CutId> history;
+  while (parents.contains(cut) && history.insert(cut).second) {
+    cut = parents.at(cut);
+  }
+  return history;
+}
+
+void add_cut(ClusterRecord& record, wire::StoredCutT cut) {
+  cut.parent_cut = static_cast<int64_t>(std::exchange(record.base_cut, cut.id));
+  record.cuts.push_back(std::make_unique<wire::StoredCutT>(std::move(cut)));
+  expire_cuts(record);
+  limit_cut_list_size(record);
+}
+
+void limit_cut_list_size(ClusterRecord& record) {
+  if (get_cut_list_size(record) <= kTargetCutListSize) {
+    return;
+  }
+  absl::flat_hash_set<uint64_t> resumable_job_ids;
+  for (const auto& cut : record.cuts) {
+    shorten_texts(*cut);
+    if (cut->id != record.base_cut && cut->id != get_last_cut(record)) {
+      omit_finished_jobs(*cut);
+    }
+    for (const auto& job : cut->jobs) {
+      if (can_resume(job->state) && job->step_index > 0) {
+        resumable_job_ids.insert(job->id);
+      }
+    }
+  }
+  remove_restart_cuts(record, 0, kTargetCutListSize);
+  if (get_cut_list_size(record) > kMaxCutListSize) {
+    for (const auto& cut : record.cuts) {
+      omit_finished_jobs(*cut, resumable_job_ids);
+    }
+    remove_restart_cuts(record, UINT64_MAX, kMaxCutListSize);
+  }
+}
+
+Result<> check_pin_fits(const ClusterRecord& record, const wire::StoredCutT& cut) {
+  size_t size = get_entry_size(cut);
+  for (const auto& other : record.cuts) {
+    size += other->is_pinned ? get_entry_size(*other) : 0;
+  }
+  if (size > kMaxPinnedCutListSize) {
+    return make_error(ErrorCode::kNoSpace,
+                      "with cut {}, the pinned cuts would take {} bytes of the cluster record, and the limit is {}: "
+                      "run `floe unpin` for another cut",
+                      cut.id, size, kMaxPinnedCutListSize);
+  }
+  return Ok{};
+}
 
 void expire_cuts(ClusterRecord& record) { retain_cuts(record, kRecentCutCount, find_restart_cuts(record, 0)); }
 

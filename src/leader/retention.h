@@ -1,15 +1,29 @@
-// Which cuts are retained. The *restart cut* of a job that has crashed or is interrupted is the newest that can resume
-// it.
+// Which cuts are retained. The *restart cut* of a job that has crashed or is interrupted is the newest in the history
+// of the last cut that can resume it.
 #pragma once
+
+#include <set>
 
 #include "control/cluster_record.h"
 
 namespace floe {
 
-/// Removes the cuts that are not retained. Retained are the newest two, pinned cuts, the cut that the live space
-/// descends from, and restart cuts.
+/// Returns `cut` and the retained cuts that it descends from. The others were abandoned by a restore.
+std::set<CutId> list_cut_history(const ClusterRecord& record, CutId cut);
+
+/// Makes `cut` the last cut, and expires those that it replaces.
+void add_cut(ClusterRecord& record, wire::StoredCutT cut);
+/// Bounds the bytes that the cuts take in the record. As far as necessary, it shortens their texts, omits the finished
+/// jobs from their lists, and removes restart cuts, the fewest steps first. Their manifests keep every job.
+void limit_cut_list_size(ClusterRecord& record);
+/// Fails with kNoSpace if the record has no room to keep `cut` for good.
+Result<> check_pin_fits(const ClusterRecord& record, const wire::StoredCutT& cut);
+
+/// Removes the cuts that are not retained. Retained are the newest two, the parent of the newest, pinned cuts, the cut
+/// that the live space descends from, and restart cuts.
 void expire_cuts(ClusterRecord& record);
-/// Also removes the cut before the newest, and the restart cuts in which their jobs have not completed a step.
+/// Also removes the cut before the newest and its parent, and the restart cuts in which their jobs have not completed a
+/// step.
 void expire_optional_cuts(ClusterRecord& record);
 /// Also removes the restart cut with the fewest completed steps, unless it is the only one.
 void expire_one_restart_cut(ClusterRecord& record);

@@ -4,6 +4,7 @@
 #include "control/timing.h"
 #include "leader/cut_reader.h"
 #include "leader/power_supervisor.h"
+#include "leader/retention.h"
 #include "leader/throttle.h"
 #include "store/layout.h"
 #include "store/placement.h"
@@ -158,15 +159,18 @@ void limit_redundancy(const LeaderContext& context, wire::CutReplyT& reply) {
   }
 }
 
-wire::ListCutsReplyT list_cuts(const ClusterRecord& record) {
+wire::ListCutsReplyT list_cuts(const ClusterRecord& record, CutId pending_cut) {
   wire::ListCutsReplyT reply;
   reply.last_cut = get_last_cut(record);
+  reply.pending_cut = pending_cut;
+  const std::set<CutId> history = list_cut_history(record, reply.last_cut);
   for (const auto& stored : record.cuts) {
     wire::CutSummaryT& cut = *reply.cuts.emplace_back(std::make_unique<wire::CutSummaryT>());
     cut.id = stored->id;
     cut.kind = stored->is_freeze ? wire::CutKind::kFreeze : wire::CutKind::kCheckpoint;
     cut.generation = stored->generation;
     cut.is_pinned = stored->is_pinned;
+    cut.is_abandoned = !history.contains(cut.id);
     cut.stored_bytes = stored->stored_bytes;
     cut.jobs = wire::StoredCutT(*stored).jobs;
   }

@@ -14,6 +14,6 @@ void add_reports(const LeaderContext& context, const PageCounts& added_credit, w
 /// Allows in `reply` for the disks that have been emptied or found damaged since its cut was saved.
 void limit_redundancy(const LeaderContext& context, wire::CutReplyT& reply);
 
-wire::ListCutsReplyT list_cuts(const ClusterRecord& record);
+wire::ListCutsReplyT list_cuts(const ClusterRecord& record, CutId pending_cut);
 
 }  // namespace floe

@@ -7,7 +7,6 @@
 namespace floe {
 namespace {
 
-constexpr size_t kMaxValueSize = 8 << 20;
 constexpr size_t kMaxRequestCount = 256;
 constexpr Duration kRetryInterval = 20ms;
 constexpr Duration kCompactionInterval = 1s;
@@ -163,9 +162,9 @@ Future<VersionedValue> EtcdMetadataStore::get(uint64_t ensemble_id, std::string 
 
 Future<uint64_t> EtcdMetadataStore::compare_and_swap(uint64_t ensemble_id, std::string key, uint64_t expected_revision,
                                                      Buffer value, Duration timeout) {
-  if (value.size() > kMaxValueSize) {
+  if (value.size() > kMaxMetadataValueSize) {
     co_return make_error(ErrorCode::kInvalidArgument, "the value of key {} has {} bytes, and the limit is {}", key,
-                         value.size(), kMaxValueSize);
+                         value.size(), kMaxMetadataValueSize);
   }
   // The write is sent only once, since a repetition could conflict with the original. A read can be repeated, so it
   // waits for a leader first.
