@@ -12,6 +12,7 @@ import pytest
 
 from harness import LocalCluster, get_program, wait_until
 from harness.file_server import run_file_server
+from harness.namespaces import create_mount_namespace
 from harness.workload import make_workload_command, run_workload
 
 SYS_CACHESTAT = 451
@@ -138,6 +139,14 @@ def test_node_is_not_detached_until_its_files_are_synced(cluster, server):
     assert path in cluster.run_json("detach", 3, "--deadline=15s", exit_code=1)["nodes"][0]["reason"]
     server.stall_file.unlink()
     cluster.run("detach", 3)
+
+
+def test_open_file_in_memory_is_named(cluster, tmp_path):
+    with create_mount_namespace() as run_command:
+        run_command("mount", "-t", "tmpfs", "none", tmp_path)
+        run_command(get_program("floe"), "up", "--cluster", cluster.directory, "--nodes=1")
+        start_shell_job(cluster, f"exec 7>{tmp_path}/history")
+        assert cluster.run_json("freeze")["unsynced_files"] == [str(tmp_path / "history")]
 
 
 def assert_unprotected(cluster, reason):

@@ -36,6 +36,8 @@ struct TaskCommand {
   uint32_t task_index = 0;
   /// The tasks of the job on this node, including those that have not started.
   uint32_t local_task_count = 1;
+  /// The absolute paths of the files that the task is declared to write.
+  std::vector<std::string> append_files;
 };
 
 /// Returns the outermost level of OMP_NUM_THREADS in the NAME=VALUE entries of `environment`, or else 1.

@@ -13,6 +13,9 @@ namespace {
 constexpr Duration kCutCallbackTimeout = 1s;
 /// How long after its start a checkpoint waits for a job to connect to the space.
 constexpr Duration kConnectionTimeout = 5s;
+/// The least time for which a job that must stop waits at a boundary for a process to exit.
+constexpr Duration kMinExitTimeout = 2s;
+constexpr Duration kMaxExitTimeout = 60s;
 
 }  // namespace
 
@@ -98,7 +101,22 @@ bool Job::is_exempt_from_hold() const {
          clock_.now() - release_time_ >= kConnectionTimeout;
 }
 
+bool Job::must_await_exit() {
+  if (!must_stop() || can_stop()) {
+    return false;
+  }
+  if (std::exchange(has_unawaited_exit_, false)) {
+    exit_timeout_ =
+        std::clamp(std::max(2 * exit_timeout_, get_step_timing().step_time), kMinExitTimeout, kMaxExitTimeout);
+    exit_timer_.start(exit_timeout_, [this] { advance_job(); });
+  }
+  return exit_timer_.is_pending();
+}
+
 void Job::advance_running_job() {
+  if (is_step_end_pending_) {
+    return complete_step();
+  }
   if (has_step_limit()) {
     update_step_limit();
     if (runtime_.is_stopped || is_ending()) {
@@ -119,6 +137,8 @@ void Job::stop_job(bool is_yielded) {
   step_timer_.record_stop(clock_.now(), is_yielded);
   runtime_.is_stopped = true;
   runtime_.is_yielded = is_yielded;
+  exit_timer_.cancel();
+  exit_timeout_ = {};
   placer_.handle_job_stop();
   yield_schedule_.reset_schedule();
   if (runtime_.has_cut_callback && !is_yielded &&
@@ -272,6 +292,7 @@ void Job::handle_event(const wire::TaskEventT& event) {
       if (!is_task_done(task)) {
         task = {event.step_index, task.node(), TaskProgress::kExiting};
         record_done_task(event.task_index);
+        has_unawaited_exit_ = true;
         if (!runtime_.has_neighbors) {
           advance_step_index(event.step_index);
         } else if (std::ranges::all_of(record_.tasks, is_task_done)) {

@@ -132,6 +132,9 @@ class Job : public AsyncScope {
   bool must_stop() const;
   /// A process that is exiting can be neither saved nor moved, and it may be waiting for the other tasks.
   bool can_stop() const { return !has_task_with(wire::TaskProgress::kExiting); }
+  /// At a boundary: whether to withhold the next step, so that the job can stop once a process has exited. The wait is
+  /// bounded, and is repeated only after another task is done.
+  bool must_await_exit();
   void stop_job(bool is_yielded);
   Future<> run_cut_callbacks(bool must_start);
   void record_done_task(uint32_t task_index);
@@ -237,6 +240,12 @@ class Job : public AsyncScope {
   bool is_awaiting_callbacks_ = false;
   /// Pending while a cut waits for the cut callbacks.
   Timer callback_timer_{clock_};
+  Timer exit_timer_{clock_};
+  /// The length of the last wait of `must_await_exit` since the job was stopped.
+  Duration exit_timeout_{};
+  bool has_unawaited_exit_ = true;
+  /// All tasks have ended the step, and `complete_step` waits for `must_await_exit`.
+  bool is_step_end_pending_ = false;
 
   /// The last host of each child's subtree, which is a range of the ascending hosts.
   absl::btree_map<NodeId, NodeId> last_host_by_child_;

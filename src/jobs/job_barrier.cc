@@ -97,6 +97,10 @@ void Job::complete_round() {
 }
 
 void Job::complete_step() {
+  is_step_end_pending_ = must_await_exit();
+  if (is_step_end_pending_) {
+    return;
+  }
   advance_step_index(record_.step_index + 1);
   if (must_stop() && can_stop()) {
     stop_job(false);

@@ -322,6 +322,22 @@ TEST_F(JobServiceTest, JobIsNeitherHeldNorDoneUntilItsProcessesExit) {
   EXPECT_EQ(cluster_.get_home_service().capture_jobs().jobs.at(0).state, JobState::kDone);
 }
 
+TEST_F(JobServiceTest, HoldWaitsAtABoundaryForAProcessThatIsExiting) {
+  cluster_.set_program([this](SimulatedProcess& process) {
+    const auto step = [this](SimulatedProcess& step_process, SimulatedTask& task) {
+      const bool is_done = task.get_step_index() == task.get_index();
+      return return_after(step_process, sleep_for(clock_, 3s), is_done ? StepResult::kDone : StepResult::kNext);
+    };
+    return exit_after(process, sim::run_task(process, step), clock_, 100ms);
+  });
+  ASSERT_TRUE(cluster_.run_job(8));
+  clock_.run_for(1s);
+  ASSERT_TRUE(cluster_.hold_jobs(3s));
+  EXPECT_EQ(cluster_.get_summary().step_index, 1);
+  cluster_.release_jobs();
+  EXPECT_EQ(cluster_.wait_for_job().state, JobState::kDone);
+}
+
 TEST_F(JobServiceTest, FloodOfOutputKeepsItsEndAndSaysWhatWasDropped) {
   cluster_.set_program([](SimulatedProcess& process) {
     for (int line = 0; line < 20'000; ++line) {

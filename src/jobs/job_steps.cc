@@ -78,7 +78,7 @@ void Job::stop_at_common_step(const std::optional<ProgressSummary>& summary) {
   }
   if (can_stop()) {
     stop_job(false);
-  } else {
+  } else if (!must_await_exit()) {
     send_step_limit(LimitState::kStopping, step_limit_ + 1);
   }
 }

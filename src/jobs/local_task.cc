@@ -37,6 +37,7 @@ bool LocalTask::launch_process(TaskLauncher& launcher, uint64_t job_id, const wi
   command.job_id = job_id;
   command.task_index = index_;
   command.local_task_count = local_task_count;
+  command.append_files = request.append_files;
   for (const wire::ResourceLimit& limit : request.resource_limits) {
     command.resource_limits.push_back({limit.resource(), limit.soft_limit(), limit.hard_limit()});
   }

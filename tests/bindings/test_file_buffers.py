@@ -1,5 +1,6 @@
 """A cut includes the records that its steps left in the buffers of C, Fortran or Python files."""
 
+import zlib
 from pathlib import Path
 
 import pytest
@@ -7,14 +8,14 @@ import pytest
 DIRECTORY = Path(__file__).parent / "file_buffers"
 
 
-def check_record_of_every_frozen_step(installation, cluster, tmp_path, command):
+def check_record_of_every_frozen_step(installation, cluster, tmp_path, command, decode=bytes):
     cluster.create(1)
     installation.run_job(cluster.directory, "--name=job", "--tasks=1", "--background", "--", *command, tmp_path / "log")
     cluster.wait_for_step("job", 5)
     cluster.run("freeze")
     step_count = cluster.get_job("job")["step_index"]
     cluster.cut_power()
-    assert (tmp_path / "log").read_text().split() == [str(index) for index in range(step_count)]
+    assert decode((tmp_path / "log").read_bytes()).decode().split() == [str(index) for index in range(step_count)]
 
 
 @pytest.mark.parametrize("source_name", ["history.c", "history.f90", "history.py"])
@@ -36,10 +37,11 @@ def test_fortran_library_that_is_loaded_in_a_step_is_flushed(installation, clust
     check_record_of_every_frozen_step(installation, cluster, tmp_path, command)
 
 
-@pytest.mark.parametrize("mode", ["reused_descriptor", "late_object", "frozen"])
+@pytest.mark.parametrize("mode", ["reused_descriptor", "late_object", "late_wrapper", "frozen", "subclass", "gzip"])
 def test_hidden_python_file_is_flushed(installation, cluster, tmp_path, mode):
     command = [installation.python, DIRECTORY / "hidden_history.py", mode]
-    check_record_of_every_frozen_step(installation, cluster, tmp_path, command)
+    decode = zlib.decompressobj(zlib.MAX_WBITS + 16).decompress if mode == "gzip" else bytes
+    check_record_of_every_frozen_step(installation, cluster, tmp_path, command, decode)
 
 
 @pytest.mark.parametrize(

@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import gc
+import gzip
 import io
 import os
 import stat
@@ -10,7 +11,7 @@ import sys
 import weakref
 from typing import Any, Optional, cast
 
-_FILE_TYPES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, io.FileIO)
+_FILE_TYPES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, io.FileIO, gzip.GzipFile)
 
 # The descriptor, device and inode.
 _OpenFile = tuple[int, int, int]
@@ -24,8 +25,9 @@ def _is_open(file: Optional[io.IOBase]) -> bool:
 
 
 def _is_regular_file(file: object) -> bool:
-    """False for text that is being compressed, whose flush would change the compressed bytes."""
     buffer = getattr(file, "buffer", file)
+    if isinstance(buffer, gzip.GzipFile):
+        buffer = buffer.fileobj
     raw = getattr(buffer, "raw", buffer)
     return isinstance(raw, io.FileIO) and os.path.isfile(raw.fileno())
 
@@ -46,6 +48,7 @@ class FileBuffers:
     def __init__(self) -> None:
         self._writable_files: set[_OpenFile] = set()
         self._files: list[weakref.ref[io.IOBase]] = []
+        self._reference_counts: list[int] = []
         self._must_search = False
         sys.addaudithook(self._handle_audit_event)
 
@@ -64,7 +67,13 @@ class FileBuffers:
         self._files = [weakref.ref(file) for file in files]
         return {file.fileno() for file in files}
 
+    def _count_references(self) -> list[int]:
+        """A new wrapper around a known binary file raises no audit event, but holds a reference to that file."""
+        files = [reference() for reference in self._files]
+        return [sys.getrefcount(file) for file in files if not isinstance(file, io.TextIOWrapper)]
+
     def _update_files(self) -> None:
+        self._must_search |= self._count_references() != self._reference_counts
         writable_files = _list_writable_files()
         new_descriptors = {file[0] for file in writable_files - self._writable_files}
         self._writable_files = writable_files
@@ -77,6 +86,7 @@ class FileBuffers:
             gc.unfreeze()
             self._search_objects()
             gc.freeze()
+        self._reference_counts = self._count_references()
 
     def flush_files(self) -> None:
         self._update_files()

@@ -72,6 +72,11 @@ Result<> sync_file_system(const SyncPlan& plan) {
       return sync(directory.get());
     }
   }
+  // A task can write below a root that it may enter but not list, as with mode 0711. Only sync needs no descriptor.
+  if (errno == EACCES && !plan.is_remote && ::access(plan.mount_point.c_str(), X_OK) == 0) {
+    ::sync();
+    return Ok{};
+  }
   // Other accounts have mounts that this one cannot enter, and a container may mount a single file.
   return plan.is_used && errno != ENOTDIR ? make_system_error("opening {}", plan.mount_point) : Result<>(Ok{});
 }
@@ -104,6 +109,24 @@ std::map<std::string, std::string> list_writable_files(const std::vector<pid_t>&
     add_writable_files(process_id, link_by_path);
   }
   return link_by_path;
+}
+
+Result<std::set<std::string>> list_volatile_files(const std::vector<pid_t>& process_ids,
+                                                  std::set<std::string> declared_files) {
+  const Result<std::vector<Mount>> mounts = read_mount_table();
+  FLOE_RETURN_IF_ERROR(mounts);
+  std::set<std::string> paths = std::move(declared_files);
+  for (const auto& [path, link] : list_writable_files(process_ids)) {
+    if (!path.starts_with("/dev/") && !path.starts_with("/proc/") && !path.starts_with("/run/") &&
+        !path.starts_with("/sys/")) {
+      paths.insert(path);
+    }
+  }
+  std::erase_if(paths, [&](const std::string& path) {
+    const Mount* mount = find_mount(*mounts, fs::path(path).lexically_normal());
+    return mount == nullptr || mount->kind != FileSystemKind::kMemory;
+  });
+  return paths;
 }
 
 Result<SyncPlans> plan_syncs(const std::vector<pid_t>& process_ids, std::set<std::string> used_directories) {

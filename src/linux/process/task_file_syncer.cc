@@ -46,6 +46,7 @@ void TaskFileSyncer::add_task(pid_t process_id, const TaskCommand& command) {
   remove_exited_tasks();
   tasks_.insert_or_assign(process_id, open_process(process_id));
   used_directories_.insert(command.working_directory);
+  append_files_.insert(command.append_files.begin(), command.append_files.end());
   if (const Result<SyncPlans> plans = plan_syncs({}, list_command_paths(command))) {
     for (const auto& [key, plan] : *plans) {
       watch_file_system(key, plan);
@@ -103,6 +104,7 @@ Future<> TaskFileSyncer::sync_files() {
     start_syncs().detach();
   } else if (planning_count_ == 0 && pending_syncs_.empty()) {
     used_directories_.clear();
+    volatile_files_.clear();
     co_return Ok{};
   }
   uint64_t unwritten_bytes = read_unwritten_byte_count();
@@ -134,7 +136,14 @@ Future<> TaskFileSyncer::start_syncs() {
   ++planning_count_;
   Future<SyncPlans> planning = planner_.run<SyncPlans>(
       [process_ids, directories = used_directories_] { return plan_syncs(process_ids, directories); });
+  Future<std::set<std::string>> listing = planner_.run<std::set<std::string>>(
+      [process_ids, files = append_files_] { return list_volatile_files(process_ids, files); });
+  if (tasks_.empty()) {
+    append_files_.clear();
+  }
   const Result<SyncPlans> plans = co_await planning.as_result();
+  const Result<std::set<std::string>> volatile_files = co_await listing.as_result();
+  volatile_files_ = volatile_files ? *volatile_files : std::set<std::string>{"/"};
   --planning_count_;
   progress_.notify_all();
   if (!plans) {
@@ -176,6 +185,7 @@ Future<> TaskFileSyncer::run_syncs(std::string key) {
 
 std::vector<std::string> TaskFileSyncer::list_unsynced_files() const {
   std::set<std::string> paths = failed_paths_;
+  paths.insert(volatile_files_.begin(), volatile_files_.end());
   if (planning_count_ > 0) {
     paths.insert("/");
   }

@@ -52,6 +52,9 @@ class TaskFileSyncer final : public TaskFiles, public AsyncScope {
   std::map<pid_t, FileDescriptor> tasks_;
   /// The working directories of the tasks, and the mount points that they are known to have used.
   std::set<std::string> used_directories_;
+  std::set<std::string> append_files_;
+  /// The result of `list_volatile_files` at the last sync.
+  std::set<std::string> volatile_files_;
   size_t planning_count_ = 0;
   std::map<std::string, PendingSync> pending_syncs_;
   /// The local file systems that running tasks are known to use, by the keys of SyncPlans.

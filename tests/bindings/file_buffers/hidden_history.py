@@ -2,17 +2,29 @@
 
 import ctypes
 import gc
+import gzip
+import io
 import os
 import sys
 import time
 
 import floe
 
+
+class HistoryFile(io.TextIOWrapper):
+    pass
+
+
 mode, path = sys.argv[1:]
 descriptor = os.open(path if mode == "late_object" else os.devnull, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+binary_file = open(path if mode == "late_wrapper" else os.devnull, "ab")
 histories = [open(path, "a")] if mode == "frozen" else []
 if mode == "frozen":
     gc.freeze()
+if mode == "gzip":
+    histories.append(io.TextIOWrapper(gzip.GzipFile(path, "ab")))  # type: ignore[arg-type]
+if mode == "subclass":
+    histories.append(HistoryFile(open(path, "ab")))
 
 
 def run_step(task: floe.Task) -> floe.Step:
@@ -21,6 +33,8 @@ def run_step(task: floe.Task) -> floe.Step:
         histories.append(open(path, "a"))
     if task.step_index == 2 and mode == "late_object":
         histories.append(open(descriptor, "a"))
+    if task.step_index == 2 and mode == "late_wrapper":
+        histories.append(io.TextIOWrapper(binary_file))
     if mode.endswith(".so"):
         ctypes.CDLL(mode).append_record(path.encode(), len(path.encode()), task.step_index)
     elif histories:

@@ -1,0 +1,17 @@
+# L82: Files below an unlistable root, or in memory, were neither synced nor named
+
+State: fixed
+
+Found by an independent tester (a model). With /scratch of mode 0711, or on tmpfs, the status said `SAFE` and a power
+cut lost records.
+
+**Cause.** `syncfs` needs a descriptor, and a mount for which none could be opened was skipped. So was every memory file
+system.
+
+**Fix.** The node calls `sync` for such a local mount. Cuts name append-only files and open files that are in memory.
+
+**Cost and limits.** `sync` reports no error, and waits for every file server. A closed file in memory that is not
+declared cannot be seen.
+
+**Test.** `test_open_file_in_memory_is_named` in tests/test_task_files.py. The unlistable root needs a loop device and a
+second account, so it has no test here.
