@@ -106,5 +106,76 @@ TEST_F(FlushContentionTest, OneFastDiskDoesNotInflateTheDirtyLimits) {
   expect_freeze_within(1.1);
 }
 
+TEST_F(FlushContentionTest, SlowLinkOfAJoinedHolderLowersTheDirtyLimits) {
+  configure(2, 10 * kMegabyte, 50 * kMegabyte);
+  start_cluster();
+  cluster->get_machine(cluster_operator->join(false, false)).network.set_rate(kMegabyte);
+  ASSERT_TRUE(wait_for_probe("control.join"));
+  run_for(10s);
+  store_pages(kNode1, {first_page, 8000}, 1);
+  expect_completed(start_cut(wire::CutKind::kFreeze, true));
+}
+
+TEST_F(FlushContentionTest, TwoIdleDeathsAmongFiveNodesLeaveEnoughRate) {
+  configure(5, kMegabyte / 4, 10 * kMegabyte);
+  options.node.deadline = 90s;
+  start_cluster();
+  expect_completed(start_cut());
+  const uint64_t page_count = get_space(kNode0).get_writeback().get_credit_count() * 5 * 9 / 10;
+  store_pages(kNode0, {first_page, page_count}, 1);
+  cluster->crash(kNode3);
+  cluster->crash(kNode4);
+  expect_completed(start_cut(wire::CutKind::kFreeze, true));
+}
+
+TEST_F(FlushContentionTest, DetachLeavesOnlyWhatTheRuntimeOfTheUpsCanSave) {
+  configure(12, kMegabyte / 2, 10 * kMegabyte);
+  options.node.deadline = 4min;
+  options.node.ups_urls = {"nut://simulated/ups"};
+  options.world.ups.runtime = 20s;
+  start_cluster();
+  store_pages(kNode1, {first_page, 7000}, 1);
+  wire::DetachRequestT request;
+  for (size_t index = 4; index < options.node_count; ++index) {
+    request.nodes.push_back(to_node_id(index));
+  }
+  Future<wire::DetachReplyT> detach = cluster_operator->call<wire::DetachReplyT>(request);
+  ASSERT_TRUE(wait_until([&] { return !list_leaving_nodes(cluster->get_record()).empty(); }));
+  cluster->get_world().ups.begin_outage();
+  run_for(20s);
+  EXPECT_EQ(cluster->get_record().mode, wire::Mode::kFrozen);
+}
+
+Future<> rewrite_pages(SimulatedMachine& machine, ClientThread thread, PageRun run) {
+  for (uint64_t index = 0;; ++index) {
+    co_await machine.mapping.store(thread, (run.first + index % run.count) * kPageSize, 1 + index);
+    co_await sleep_for(machine.clock, 300us);
+  }
+}
+
+TEST_F(FlushContentionTest, LaptopsThatRunLowTogetherAllLeaveInTime) {
+  constexpr uint64_t kPageCount = 1200;
+  configure(12, kMegabyte / 4, 10 * kMegabyte);
+  options.node.deadline = 4min;
+  for (size_t index = 4; index < options.node_count; ++index) {
+    battery_nodes.push_back(to_node_id(index));
+  }
+  start_cluster();
+  for (const NodeId node : battery_nodes) {
+    cluster->get_machine(node).power.set_suspend_delay(kForever);
+    rewrite_pages(cluster->get_machine(node), make_thread(node), {first_page + to_index(node) * kPageCount, kPageCount})
+        .detach();
+  }
+  run_for(10s);
+  const auto have_all_left = [&] { return list_participants(cluster->get_record()).size() == 4; };
+  for (Duration runtime = 125s; runtime > 0s && !have_all_left(); runtime -= 1s) {
+    for (const NodeId node : battery_nodes) {
+      cluster->get_machine(node).power.set_battery({.is_discharging = true, .charge = 0.15, .runtime = runtime});
+    }
+    run_for(1s);
+  }
+  EXPECT_TRUE(have_all_left());
+}
+
 }  // namespace
 }  // namespace floe::sim

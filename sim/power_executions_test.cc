@@ -67,6 +67,102 @@ TEST_F(PowerExecution, OperatorRaisesAnAlarmJustAfterThawingAnOutage) {
   EXPECT_EQ(cluster->get_record().mode, wire::Mode::kFrozen);
 }
 
+TEST_F(PowerExecution, OperatorsAlarmDuringAnOutageDoesNotThawByItself) {
+  start_cluster();
+  get_ups().begin_outage();
+  ASSERT_TRUE(wait_for_mode(wire::Mode::kFrozen));
+  expect_completed(start_cut(wire::CutKind::kFreeze, true));
+  get_ups().end_outage();
+  run_for(20s);
+  EXPECT_EQ(cluster->get_record().mode, wire::Mode::kFrozen);
+}
+
+TEST_F(PowerExecution, NodeThatJoinsAfterAForcedShutdownHasExpiredStartsNoFreeze) {
+  start_cluster();
+  get_ups().force_shutdown();
+  ASSERT_TRUE(wait_for_mode(wire::Mode::kFrozen));
+  run_for(15min);
+  ASSERT_TRUE(wait_for_mode(wire::Mode::kRunning));
+  run_for(5s);
+  cluster_operator->join(false, false);
+  ASSERT_TRUE(wait_for_probe("control.join"));
+  run_for(20s);
+  EXPECT_EQ(get_probe_count("power.freeze"), 1);
+}
+
+TEST_F(PowerExecution, PowerOnsRememberThatAnUnmeasuredUpsIsDrained) {
+  options.world.ups.reports_runtime = false;
+  start_cluster();
+  const auto get_deadline_seconds = [&] { return call<wire::StatusReplyT>(wire::StatusRequestT{}).deadline_seconds; };
+  freeze_in_outage();
+  for (int index = 0; index < 2; ++index) {
+    cluster->cut_all_power();
+    cluster->start_all();
+    ASSERT_TRUE(cluster->wait_until_running());
+    run_for(10s);
+    EXPECT_LT(get_deadline_seconds(), 3);
+  }
+  run_for(5min);
+  EXPECT_EQ(get_deadline_seconds(), 30);
+}
+
+TEST_F(PowerExecution, UpsServerThatDiesWithTheLeaderStartsACheckpoint) {
+  options.node.checkpoint_interval = 1h;
+  start_cluster();
+  expect_completed(start_cut());
+  const CutId previous_cut = cluster->get_record().base_cut;
+  store(kNode1, find_page(kNode1), 1);
+  get_ups().set_silent(true);
+  cluster->crash(kNode0);
+  EXPECT_TRUE(wait_until([&] { return cluster->get_record().base_cut > previous_cut; }));
+}
+
+TEST_F(PowerExecution, SuspendThatIsAnnouncedDuringAJoinDetachesTheLaptop) {
+  start_cluster();
+  const NodeId laptop = cluster_operator->join(true, false);
+  get_fabric().isolate(laptop);
+  run_for(2s);
+  Future<> suspend = cluster->get_machine(laptop).power.announce_suspend(true);
+  get_fabric().heal();
+  wait_for(std::move(suspend));
+  EXPECT_TRUE(cluster->has_detached(laptop));
+}
+
+TEST_F(PowerExecution, ServerThatFallsSilentInAnOutageKeepsTheDeadline) {
+  options.node.deadline = 4min;
+  step = [](auto& /*process*/, auto& /*task*/, SimulatedMachine& machine) { return sleep_through_step(machine, 20s); };
+  start_cluster();
+  run_job({kNode1});
+  run_for(1s);
+  get_ups().begin_outage();
+  run_for(1s);
+  get_ups().set_silent(true);
+  run_for(9s);
+  EXPECT_LE(call<wire::StatusReplyT>(wire::StatusRequestT{}).deadline_seconds, 51);
+}
+
+TEST_F(PowerExecution, PowerOnDuringAnOutageBeginsNoStep) {
+  options.node.deadline = 1min;
+  Duration step_time = 1s;
+  step = [&](auto& /*process*/, auto& /*task*/, SimulatedMachine& machine) {
+    return sleep_through_step(machine, step_time);
+  };
+  start_cluster();
+  run_job({kNode1, kNode2});
+  run_for(3s);
+  get_ups().begin_outage();
+  ASSERT_TRUE(wait_for_mode(wire::Mode::kFrozen));
+  run_for(40s);
+  const Generation generation = cluster->get_record().generation;
+  cluster->cut_all_power();
+  step_time = 30s;
+  cluster->start_all();
+  ASSERT_TRUE(wait_until([&] { return cluster->get_record().cuts.back()->generation > generation; }));
+  EXPECT_EQ(cluster->get_record().cuts.back()->jobs.at(0)->state, wire::JobState::kRunning);
+  get_ups().end_outage();
+  EXPECT_TRUE(wait_for_mode(wire::Mode::kRunning));
+}
+
 TEST_F(PowerExecution, OperatorFreezesJustAfterThawingAnOutage) {
   options.world.metadata.latency = 300ms;
   for (Duration delay = 0s; delay < 4s; delay += 500ms) {

@@ -1,6 +1,7 @@
 """Battery nodes: sysfs batteries, and suspends that a mock of logind announces on a private bus."""
 
 import contextlib
+import os
 import re
 import subprocess
 import sys
@@ -9,6 +10,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import dbus
+import dbus.lowlevel
 import pytest
 
 from harness.battery import wait_for_node_states, write_supply
@@ -145,6 +147,33 @@ def test_a_suspend_waits_for_the_detach_within_the_delay_that_logind_grants(clus
         logind.EmitSignal(MANAGER, signal_name, "b", [False], signature="sssav")
         wait_for_node_states(cluster, [3], "active")
         assert len(list_inhibitors()) == 2
+
+
+def test_a_suspend_that_logind_did_not_announce_is_ignored(cluster, logind):
+    cluster.create(3, checkpoint_interval="off")
+    add_laptop_with_logind(cluster, 3)
+    bus = dbus.bus.BusConnection(os.environ["DBUS_SYSTEM_BUS_ADDRESS"])
+    for destination in bus.list_names():
+        message = dbus.lowlevel.SignalMessage("/org/freedesktop/login1", MANAGER, "PrepareForSleep")
+        message.append(True, signature="b")
+        message.set_destination(destination)
+        bus.send_message(message)
+    bus.flush()
+    time.sleep(3)
+    assert cluster.get_status()["nodes"][3]["state"] == "active"
+    logind.EmitSignal(MANAGER, "PrepareForSleep", "b", [True], signature="sssav")
+    wait_for_node_states(cluster, [3], "detached")
+
+
+def test_a_refused_inhibitor_is_requested_again(cluster, logind):
+    logind.AddMethod(MANAGER, "Inhibit", "ssss", "h", "raise dbus.DBusException('refused')", signature="sssss")
+    cluster.create(3, checkpoint_interval="off")
+    add_laptop_with_logind(cluster, 3)
+    logind.AddMethod(MANAGER, "Inhibit", "ssss", "h", "ret = dbus.types.UnixFd(os.pipe()[1])", signature="sssss")
+    log_path = cluster.get_node_directory(3) / "log"
+    wait_until(lambda: "logind has granted" in log_path.read_text(), "the node has its inhibitor", timeout=45)
+    logind.EmitSignal(MANAGER, "PrepareForSleep", "b", [True], signature="sssav")
+    wait_for_node_states(cluster, [3], "detached")
 
 
 def test_network_manager_disconnects_for_a_suspend_only_after_the_detach(cluster, logind):

@@ -103,3 +103,38 @@ def test_an_upsmon_primary_without_a_running_node_waits_for_its_whole_timeout(cl
     start_time = time.monotonic()
     cluster.run("wait-safe", "--halt", "--timeout=3s", exit_code=1)
     assert time.monotonic() - start_time >= 3
+
+
+@pytest.mark.parametrize("status, cause", [("OL OVER", "overloaded"), ("OL CHRG LB", "the battery is low")])
+def test_a_ups_that_cannot_carry_the_load_gives_no_protection(cluster, status, cause):
+    with MockUpsd({"ups.status": "OL"}) as ups:
+        create_protected_cluster(cluster, ups)
+        ups.variables["ups.status"] = status
+        wait_until(lambda: cause in cluster.get_status()["unprotected_reason"], "the status names it", timeout=30)
+
+
+def test_a_reply_that_ends_after_the_status_keeps_the_deadline(cluster):
+    class SlowVariables(dict):
+        def __contains__(self, name):
+            time.sleep(0 if name == "ups.status" else 2)
+            return super().__contains__(name)
+
+    with MockUpsd({"ups.status": "OL", "battery.runtime": "20"}) as ups:
+        create_protected_cluster(cluster, ups)
+        ups.variables = SlowVariables({**ups.variables, "ups.status": "OL CHRG"})
+        wait_until(lambda: cluster.get_status()["ups"][0]["status"] == "OL CHRG", "a partial reply has arrived")
+        status = cluster.get_status()
+        assert status["deadline_seconds"] == 20
+        assert "incomplete" in status["unprotected_reason"]
+        ups.variables["ups.status"] = "OB"
+        wait_for_state(cluster, "frozen")
+
+
+def test_each_server_that_falls_silent_starts_a_checkpoint(cluster):
+    with MockUpsd({"ups.status": "OL"}) as first, MockUpsd({"ups.status": "OL"}) as second:
+        cluster.run("up", "--nodes", 3, "--ups", first.url, "--ups", second.url, "--checkpoint-interval", "1h")
+        wait_until(lambda: cluster.get_status()["protected"], "the cluster is protected", timeout=60)
+        for ups in (first, second):
+            previous_cut = cluster.get_status()["last_cut"]
+            ups.variables.clear()
+            wait_until(lambda: cluster.get_status()["last_cut"] != previous_cut, "a checkpoint completes", timeout=30)

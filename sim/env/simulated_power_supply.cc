@@ -18,6 +18,7 @@ Result<UpsReading> SimulatedUps::read() const {
     return make_error(ErrorCode::kTimeout, "the UPS server does not answer");
   }
   return UpsReading{.source = is_on_battery() ? UpsReading::Source::kBattery : UpsReading::Source::kMains,
+                    .is_shutdown_forced = is_shutdown_forced_,
                     .status = is_on_battery() ? "OB" : "OL",
                     .runtime = options_.reports_runtime ? std::optional(get_remaining_time()) : std::nullopt};
 }

@@ -25,6 +25,7 @@ class SimulatedUps {
 
   /// While silent, the server fails every query.
   void set_silent(bool is_silent) { is_silent_ = is_silent; }
+  void force_shutdown() { is_shutdown_forced_ = true; }
   Result<UpsReading> read() const;
 
  private:
@@ -32,6 +33,7 @@ class SimulatedUps {
   UpsOptions options_;
   std::optional<TimePoint> outage_time_;
   bool is_silent_ = false;
+  bool is_shutdown_forced_ = false;
 };
 
 /// The power signals of one machine: the world's UPS under any URL, a battery, and announcements of a suspend.
@@ -44,7 +46,8 @@ class SimulatedPowerSupply : public PowerSupply {
   Future<UpsReading> read_ups(const std::string& url) override;
   Future<BatteryReading> read_battery() override { return battery_; }
   void set_suspend_handler(SuspendHandler handler) override { suspend_handler_ = std::move(handler); }
-  Duration get_suspend_delay() const override { return kSuspendDelay; }
+  Duration get_suspend_delay() const override { return suspend_delay_; }
+  void set_suspend_delay(Duration delay) { suspend_delay_ = delay; }
 
   /// By default the battery is full, and is not discharging.
   void set_battery(const BatteryReading& battery = {.charge = 1}) { battery_ = battery; }
@@ -56,6 +59,7 @@ class SimulatedPowerSupply : public PowerSupply {
   const SimulatedUps& ups_;
   BatteryReading battery_{.charge = 1};
   SuspendHandler suspend_handler_;
+  Duration suspend_delay_ = kSuspendDelay;
 };
 
 }  // namespace floe::sim

@@ -22,6 +22,8 @@ struct UpsReading {
   std::optional<double> charge;  ///< From 0 to 1.
   /// The server polls its UPS, and so reports an outage up to this late.
   Duration report_delay{};
+  /// The server gave `status`, but failed before it had answered for every other value.
+  bool is_partial = false;
 };
 
 /// All of a machine's own batteries together.
@@ -41,6 +43,8 @@ class PowerSupply {
 
   /// Fails if the server does not answer in time, or has no current data.
   virtual Future<UpsReading> read_ups(const std::string& url) = 0;
+  /// Returns a name that differs between machines on which `url` means different servers. Empty if it is unknown.
+  virtual std::string identify_ups_server(const std::string& /*url*/) { return {}; }
   /// Fails with kNotFound if the machine has no battery.
   virtual Future<BatteryReading> read_battery() = 0;
 

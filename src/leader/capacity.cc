@@ -14,6 +14,8 @@ namespace {
 
 /// Up to this many holders, most stripes need the slowest of them.
 constexpr size_t kMaxLockstepHolderCount = 12;
+/// The margin of the flush time covers a rate that is this many times lower.
+constexpr double kMaxDegradedSlowdown = 2;
 /// The rest of a disk is slack for manifests, stragglers and uneven filling.
 constexpr double kMaxFillFraction = 0.9;
 /// Writers stall earlier, so that disks full of sparse stripes have room to compact them.
@@ -62,16 +64,23 @@ double get_even_share(const LeaderContext& context, double page_bytes) {
   return page_bytes * get_amplification(context) / static_cast<double>(holder_count);
 }
 
-/// The page bytes per second that the reachable disks of each set of `holders` can store.
-double sum_set_rates(const LeaderContext& context, const std::vector<NodeId>& holders) {
+/// The page bytes per second that the sets of `holders` can store, each without its `lost_count` fastest holders.
+double sum_set_rates(const LeaderContext& context, const std::vector<NodeId>& holders, size_t lost_count = 0) {
+  const double amplification = get_amplification(context);
   double total_rate = 0;
   for (const auto& set : list_writable_sets(plan_placement(*context.get_record().placement, {.holders = holders}))) {
     std::vector<double> rates;
     for (const NodeId node : set) {
-      if (const double rate = context.monitor.get_report(node).disk_rate;
-          rate > 0 && context.monitor.is_reachable(node)) {
-        rates.push_back(rate);
+      // A holder's link is assumed to receive as fast as it sends.
+      const wire::NodeReportT& report = context.monitor.get_report(node);
+      const double link_rate = std::max(report.drain_rate, report.shared_drain_rate * amplification);
+      if (report.disk_rate > 0 && context.monitor.is_reachable(node)) {
+        rates.push_back(link_rate > 0 ? std::min(report.disk_rate, link_rate) : report.disk_rate);
       }
+    }
+    std::ranges::sort(rates);
+    for (size_t count = 0; count < lost_count && rates.size() > 1; ++count) {
+      rates.pop_back();
     }
     total_rate += store::compute_set_rate(std::move(rates));
   }
@@ -108,6 +117,11 @@ double get_cluster_drain_rate(const LeaderContext& context, const std::vector<No
     link_rate += context.monitor.get_report(node).shared_drain_rate;
   }
   return std::max(std::min({total_rate / get_amplification(holders), sum_set_rates(context, holders), link_rate}), 1.0);
+}
+
+double get_credited_drain_rate(const LeaderContext& context, const std::vector<NodeId>& holders) {
+  const double degraded_rate = sum_set_rates(context, holders, store::kMaxParityCount);
+  return std::clamp(kMaxDegradedSlowdown * degraded_rate, 1.0, get_cluster_drain_rate(context, holders));
 }
 
 DiskSpace measure_disk_space(const LeaderContext& context) {

@@ -54,6 +54,8 @@ double get_cluster_drain_rate(const LeaderContext& context);
 // The same if `holders`, which is not empty, got the new stripes.
 double get_amplification(const std::vector<NodeId>& holders);
 double get_cluster_drain_rate(const LeaderContext& context, const std::vector<NodeId>& holders);
+/// The part of that rate for which credit is granted, so that a freeze is in time even if two holders die at the alarm.
+double get_credited_drain_rate(const LeaderContext& context, const std::vector<NodeId>& holders);
 
 /// An upper estimate of the time from a stop until the dirty pages and the manifests are durable and the cut is sealed.
 /// The nodes of `added_credit` dirty that many pages more than they have forecast.

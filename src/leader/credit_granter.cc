@@ -35,7 +35,9 @@ CreditDemand CreditGranter::get_demand(NodeId node, const NodeGrants& grants) co
           .working_set_count = report.working_set_count};
 }
 
-double CreditGranter::get_drain_rate() const { return rate_fraction_ * get_cluster_drain_rate(context_); }
+double CreditGranter::get_drain_rate() const {
+  return rate_fraction_ * get_credited_drain_rate(context_, list_infrastructure_nodes(context_.get_record()));
+}
 
 uint64_t CreditGranter::estimate_time_limit(size_t node_count) const {
   const Duration flush_time =
@@ -88,6 +90,13 @@ void CreditGranter::add_grants(wire::HeartbeatT& heartbeat) {
   }
   heartbeat.space_factor = static_cast<double>(space.writable_bytes) / stored_page_size / granted_count;
   heartbeat.reserved_space_fraction = space.get_reserved_fraction();
+  const auto battery_writer_count = std::ranges::count_if(nodes, [this](NodeId node) {
+    const wire::NodeReportT& report = context_.monitor.get_report(node);
+    return report.is_battery && report.dirty_count > 0;
+  });
+  if (battery_writer_count > 1) {
+    heartbeat.battery_drain_rate = get_drain_rate() / static_cast<double>(battery_writer_count);
+  }
   heartbeat.is_overcommitted = held_count > time_limit_.get_value();
   heartbeat.may_write_cold_pages = are_disks_idle(context_) && space.writable_bytes > space.capacity_bytes / 4;
 }

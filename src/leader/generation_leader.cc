@@ -100,10 +100,8 @@ Future<wire::CutReplyT> GenerationLeader::handle_cut_request(wire::CutRequestT r
   if (context_.get_record().mode == wire::Mode::kFrozen) {
     co_await leases_.confirm_leadership();
   }
-  // The mark of an outage outlasts its thaw for a moment, so an alarm that starts a new freeze must clear it too.
-  const bool joins_freeze = request.is_alarm && stops_.get_freeze_state() != FreezeState::kRunning;
   Future<> takeover = Ok{};
-  if (is_freeze && !joins_freeze && context_.get_record().is_power_freeze) {
+  if (is_freeze && context_.get_record().is_power_freeze) {
     takeover = set_power_freeze(context_.writer, false);  // The freeze is now the operator's to end.
   }
   wire::CutReplyT reply = co_await cuts_.save_cut(request);

@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "control/timing.h"
 #include "leader/capacity.h"
+#include "leader/power_supervisor.h"
 #include "store/placement.h"
 
 namespace floe {
@@ -226,9 +227,9 @@ Future<DetachPlan> Membership::plan_after_sweep(std::vector<NodeId> nodes, TimeP
 Future<> Membership::reduce_dirty_pages(std::vector<NodeId> holders, TimePoint deadline) {
   while (true) {
     const std::vector<NodeId> old_holders = list_infrastructure_nodes(context_.get_record());
-    const double rate = get_cluster_drain_rate(context_, holders);
+    const double rate = get_credited_drain_rate(context_, holders);
     const double dirty_bytes = sum_dirty_bytes(context_, list_participants(context_.get_record()));
-    if (holders == old_holders || dirty_bytes <= rate * to_seconds(context_.options.deadline) / 2) {
+    if (holders == old_holders || dirty_bytes <= rate * to_seconds(get_cluster_deadline(context_)) / 2) {
       co_return Ok{};
     }
     if (context_.clock.now() >= deadline) {
@@ -240,7 +241,7 @@ Future<> Membership::reduce_dirty_pages(std::vector<NodeId> holders, TimePoint d
       co_return make_error(ErrorCode::kConflict, "a detach with an earlier deadline is waiting");
     }
     count_probe<"control.detach_reduces_dirty_pages">();
-    credit_.set_rate_fraction(std::min(rate / get_cluster_drain_rate(context_, old_holders), 1.0));
+    credit_.set_rate_fraction(std::min(rate / get_credited_drain_rate(context_, old_holders), 1.0));
     co_await with_timeout(context_.clock, context_.monitor.wait_for_reports(), deadline - context_.clock.now())
         .as_result();
   }

@@ -11,6 +11,7 @@ namespace {
 
 /// A freeze is requested again when its deadline has moved forward by more than this.
 constexpr Duration kDeadlineTolerance = 1s;
+constexpr Duration kCheckpointRetryDelay = 5s;
 
 }  // namespace
 
@@ -26,7 +27,7 @@ wire::PowerSummaryT summarize_power(const LeaderContext& context) {
 }
 
 Duration get_cluster_deadline(const LeaderContext& context) {
-  return get_power_deadline(summarize_power(context), context.options.deadline);
+  return get_power_deadline(summarize_power(context), context.options.deadline, context.get_record().is_alarmed);
 }
 
 Future<> set_power_freeze(RecordWriter& writer, bool is_power_freeze) {
@@ -74,6 +75,7 @@ Future<> PowerSupervisor::run() {
       }));
     }
     watch_protection(summary);
+    record_histories(summary);
   }
 }
 
@@ -141,14 +143,62 @@ Future<> PowerSupervisor::end_freeze() {
 
 // A server may be silent because an outage has reached its switch.
 void PowerSupervisor::watch_protection(const wire::PowerSummaryT& summary) {
-  const bool is_any_silent = std::ranges::any_of(summary.ups, &wire::UpsReportT::is_silent);
-  const bool was_protected = std::exchange(has_heard_every_ups_, !summary.ups.empty() && !is_any_silent);
-  if (was_protected && is_any_silent) {
-    spdlog::warn("the cluster is unprotected: {}", describe_missing_protection(summary));
-    if (context_.options.checkpoint_interval > 0s) {
-      run_in_background("the checkpoint for a silent UPS", operations_.save_cut({.kind = wire::CutKind::kCheckpoint}));
+  bool has_any_fallen_silent = false;
+  for (const auto& ups : summary.ups) {
+    const std::pair key(ups->url, ups->server);
+    // One that this leader has never heard may have died with the previous leader.
+    if (!ups->is_silent || summary.unsaved_seconds > 0 || is_silent_by_server_.contains(key)) {
+      has_any_fallen_silent |= !std::exchange(is_silent_by_server_[key], ups->is_silent) && ups->is_silent;
     }
   }
+  if (has_any_fallen_silent) {
+    spdlog::warn("the cluster is unprotected: {}", describe_missing_protection(summary));
+    if (context_.options.checkpoint_interval > 0s) {
+      run_in_background("the checkpoint for a silent UPS", save_checkpoint());
+    }
+  }
+}
+
+// What has silenced the server may also have killed a node, which must first be dropped.
+Future<> PowerSupervisor::save_checkpoint() {
+  const uint64_t number = ++silence_count_;
+  do {
+    const wire::CutRequestT request{.kind = wire::CutKind::kCheckpoint};
+    const auto reply = co_await operations_.save_cut(request).as_result();
+    if (reply && reply->outcome == wire::CutOutcome::kCompleted) {
+      break;
+    }
+    co_await sleep_for(context_.clock, kCheckpointRetryDelay);
+  } while (number == silence_count_ &&
+           std::ranges::any_of(summarize_power(context_).ups, &wire::UpsReportT::is_silent));
+  co_return Ok{};
+}
+
+void PowerSupervisor::record_histories(const wire::PowerSummaryT& summary) {
+  std::map<std::string, wire::UpsHistoryT> histories;
+  for (const auto& ups : summary.ups) {
+    if (ups->drained_fraction > 0 || ups->has_forced_shutdown_expired) {
+      wire::UpsHistoryT& history = histories[ups->url];
+      history.url = ups->url;
+      history.drained_fraction = std::max(history.drained_fraction, ups->drained_fraction);
+      history.has_forced_shutdown_expired |= ups->has_forced_shutdown_expired;
+    }
+  }
+  const auto is_equal = [](const auto& entry, const auto& recorded) { return entry.second == *recorded; };
+  if (summary.ups.empty() || std::ranges::equal(histories, context_.get_record().ups_histories, is_equal) ||
+      std::exchange(is_recording_histories_, true)) {
+    return;
+  }
+  RecordWriter::Mutation replace_histories = [histories = std::move(histories)](ClusterRecord& record) -> Result<> {
+    record.ups_histories.clear();
+    for (const auto& [url, history] : histories) {
+      record.ups_histories.push_back(std::make_unique<wire::UpsHistoryT>(history));
+    }
+    return Ok{};
+  };
+  context_.broadcaster.commit_and_publish(std::move(replace_histories)).then(guard([this](const Result<>& /*result*/) {
+    is_recording_histories_ = false;
+  }));
 }
 
 }  // namespace floe

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "leader/leader_context.h"
 #include "wire/admin.fbs.h"
 
@@ -35,6 +37,8 @@ class PowerSupervisor : public AsyncScope {
   Future<> freeze(Duration timeout);
   Future<> end_freeze();
   void watch_protection(const wire::PowerSummaryT& summary);
+  Future<> save_checkpoint();
+  void record_histories(const wire::PowerSummaryT& summary);
 
   const LeaderContext& context_;
   Operations operations_;
@@ -44,7 +48,10 @@ class PowerSupervisor : public AsyncScope {
   TimePoint last_outage_time_;
   bool is_ending_freeze_ = false;
   std::shared_ptr<void> thaw_permit_ = std::make_shared<bool>();
-  bool has_heard_every_ups_ = false;
+  uint64_t silence_count_ = 0;
+  bool is_recording_histories_ = false;
+  /// By URL and server. A server is absent until it has answered, or its silence has been handled.
+  std::map<std::pair<std::string, std::string>, bool> is_silent_by_server_;
 };
 
 /// Records whether the current freeze thaws by itself when the mains is back.

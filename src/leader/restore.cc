@@ -6,8 +6,10 @@
 #include "control/cut_format.h"
 #include "control/quorum.h"
 #include "control/timing.h"
+#include "leader/power_supervisor.h"
 #include "leader/restore_check.h"
 #include "leader/unrecorded_jobs.h"
+#include "power/power_summary.h"
 #include "store/placement.h"
 
 namespace floe {
@@ -288,6 +290,7 @@ Future<> Restore::fail_for_unreadable_cut(CutId cut, Error cause) {
 Future<> Restore::commit(wire::CutRootT root) {
   return context_.writer.update([reports = reports_, lost_disks = list_lost_disks(),
                                  node_timeout_seconds = to_seconds(context_.options.node_timeout),
+                                 is_outage = find_outage(summarize_power(context_), false) != nullptr,
                                  root = std::move(root)](ClusterRecord& record) mutable -> Result<> {
     for (const auto& member : record.members) {
       if (const auto report = reports.find(member->id); report != reports.end()) {
@@ -301,6 +304,9 @@ Future<> Restore::commit(wire::CutRootT root) {
     record.regions = std::move(root.regions);
     add_unrecorded_jobs(record, root.format_version);
     record.mode = wire::Mode::kRunning;
+    if (is_outage) {  // The freeze could interrupt a step, so none begins.
+      record.is_alarmed = record.is_power_freeze = true;
+    }
     record.previous_base_cut = kNoCut;
     // Only the loading of a cut proves that every participant has left the previous generation, and so its lease.
     record.node_timeout_seconds = std::max(node_timeout_seconds, record.cuts.empty() ? record.node_timeout_seconds : 0);

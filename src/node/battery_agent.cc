@@ -15,6 +15,8 @@ constexpr Duration kPollPeriod = 500ms;
 constexpr Duration kDetachRetryDelay = 10s;
 /// A detach is overdue once it has taken this much more than twice the predicted time.
 constexpr Duration kOverdueMargin = 5s;
+constexpr Duration kMaxJoinWait = 5s;
+constexpr Duration kJoinPollPeriod = 50ms;
 
 }  // namespace
 
@@ -53,13 +55,16 @@ Future<> BatteryAgent::run() {
 }
 
 Duration BatteryAgent::get_deadline() const {
-  return std::min(std::max(battery_.runtime.value_or(kForever), kMinPowerDeadline), power_.get_suspend_delay());
+  const Duration runtime = battery_.runtime ? from_seconds(drain_share_ * to_seconds(*battery_.runtime)) : kForever;
+  return std::min(std::max(runtime, kMinPowerDeadline), power_.get_suspend_delay());
 }
 
 void BatteryAgent::handle_report(wire::NodeReportT& report) {
   if (report.drain_rate > 0) {
     const auto held_bytes = static_cast<double>(report.dirty_count * kPageSize + report.disk_used_bytes);
-    detach_time_ = from_seconds(kPredictionMargin * held_bytes / report.drain_rate + report.boundary_delay_seconds);
+    drain_share_ = shared_drain_rate_ > 0 ? std::min(shared_drain_rate_ / report.drain_rate, 1.0) : 1;
+    detach_time_ = from_seconds(kPredictionMargin * held_bytes / (drain_share_ * report.drain_rate) +
+                                report.boundary_delay_seconds);
   }
   report.power->battery_charge = battery_.charge.value_or(-1);
 }
@@ -73,12 +78,23 @@ Future<> BatteryAgent::handle_suspend(bool is_suspending) {
   is_suspending_ = is_suspending;
   if (!is_suspending) {
     forget_failed_detach().detach();
-  } else if (is_attached()) {
+    return Ok{};
+  }
+  // A node that has not joined may be far from its cluster, so it delays the suspend only briefly.
+  const Duration timeout = is_attached() ? kForever : kMaxJoinWait;
+  return with_timeout(clock_, leave_for_suspend(), timeout);
+}
+
+Future<> BatteryAgent::leave_for_suspend() {
+  while (is_suspending_ && !is_attached() && !replica_.has_detached()) {
+    co_await sleep_for(clock_, kJoinPollPeriod);
+  }
+  if (is_suspending_ && is_attached()) {
     spdlog::info("the machine is about to suspend or shut down: detaching");
     has_left_for_suspend_ = true;
-    return leave(std::min(options_.deadline, power_.get_suspend_delay()));
+    co_await leave(std::min(options_.deadline, power_.get_suspend_delay()));
   }
-  return Ok{};
+  co_return Ok{};
 }
 
 Future<> BatteryAgent::leave(Duration timeout) {

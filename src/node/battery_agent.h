@@ -13,8 +13,9 @@ class BatteryAgent : public AsyncScope {
   /// Completes once the node, having detached for lack of power, has power again. An operator's detach is final.
   Future<> run();
 
-  /// The most time that the node can count on in order to leave.
+  /// The most time that the node can count on in order to leave, at its own drain rate.
   Duration get_deadline() const;
+  void handle_heartbeat(const wire::HeartbeatT& heartbeat) { shared_drain_rate_ = heartbeat.battery_drain_rate; }
   /// Learns from `report` what the node holds, and adds the battery's charge to it. `report.power` is not null.
   void handle_report(wire::NodeReportT& report);
 
@@ -22,6 +23,8 @@ class BatteryAgent : public AsyncScope {
   Future<> handle_suspend(bool is_suspending);
   /// Starts a checkpoint if the detach is refused or overdue, so that the end of the power costs little work.
   Future<> leave(Duration timeout);
+  /// Leaves once a join that is under way has completed, unless the machine resumes first.
+  Future<> leave_for_suspend();
   Future<> save_checkpoint();
   /// Forgets the causes of a detach that have ended, if the leader's record shows that the detach has failed.
   Future<> forget_failed_detach();
@@ -35,6 +38,9 @@ class BatteryAgent : public AsyncScope {
 
   BatteryReading battery_;
   Duration detach_time_{};
+  double shared_drain_rate_ = 0;
+  /// The part of its own drain rate that the node gets if the other battery nodes leave at the same time.
+  double drain_share_ = 1;
   bool has_left_for_battery_ = false;
   bool has_left_for_suspend_ = false;
   bool is_suspending_ = false;

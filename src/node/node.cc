@@ -262,6 +262,9 @@ class Node::Components : public AsyncScope {
     if (replica_.record_leader_contact(leader, heartbeat.term)) {
       router_.get_requests().record_heartbeat(heartbeat.send_time);
       safety_.handle_heartbeat(heartbeat);
+      if (battery_) {
+        battery_->handle_heartbeat(heartbeat);
+      }
       replica_.record_publication(heartbeat.term, heartbeat.record_version);
       if (heartbeat.term == replica_.get_record().term) {
         seeds_.record_publication(heartbeat.record_version);

@@ -37,14 +37,26 @@ UpsWatcher::UpsWatcher(wire::Router& router, Random& random, PowerSupply& power,
 }
 
 void UpsWatcher::start() {
+  adopt_histories();
   for (size_t index = 0; index < trackers_.size(); ++index) {
     poll_server(index).detach();
   }
 }
 
-void UpsWatcher::add_reports(wire::PowerReportT& report) const {
+void UpsWatcher::add_reports(wire::PowerReportT& report) {
+  adopt_histories();
   for (const UpsTracker& tracker : trackers_) {
-    report.ups.push_back(std::make_unique<wire::UpsReportT>(tracker.get_report(clock_.now())));
+    wire::UpsReportT& ups =
+        *report.ups.emplace_back(std::make_unique<wire::UpsReportT>(tracker.get_report(clock_.now())));
+    ups.server = power_.identify_ups_server(ups.url);
+  }
+}
+
+void UpsWatcher::adopt_histories() {
+  for (const auto& history : replica_.get_record().ups_histories) {
+    if (const auto url = std::ranges::find(options_.ups_urls, history->url); url != options_.ups_urls.end()) {
+      trackers_[url - options_.ups_urls.begin()].adopt_history(clock_.now(), *history);
+    }
   }
 }
 
@@ -64,6 +76,7 @@ Future<> UpsWatcher::poll_server(size_t index) {
   while (true) {
     const Result<UpsReading> reading = co_await power_.read_ups(options_.ups_urls[index]).as_result();
     trackers_[index].record_reading(clock_.now(), reading);
+    adopt_histories();
     wire::UpsReportT report = trackers_[index].get_report(clock_.now());
     log_change(previous_report, report);
     const ClusterRecord& record = replica_.get_record();

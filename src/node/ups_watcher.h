@@ -12,11 +12,12 @@ class UpsWatcher : public AsyncScope {
              const Replica& replica);
 
   void start();
-  void add_reports(wire::PowerReportT& report) const;
+  void add_reports(wire::PowerReportT& report);
   /// Reads every server now, and returns whether any UPS is on battery.
   Future<bool> poll_for_outage();
 
  private:
+  void adopt_histories();
   Future<> poll_server(size_t index);
   Duration choose_poll_delay();
 

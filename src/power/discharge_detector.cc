@@ -13,10 +13,10 @@ constexpr double kLowLevel = 0.205;
 
 }  // namespace
 
-void DischargeDetector::Decline::record_level(TimePoint now, std::optional<double> new_level) {
-  // A nearly empty battery has little left to lose, so only a rise ends its decline.
+void DischargeDetector::Decline::record_level(TimePoint now, std::optional<double> new_level,
+                                              Duration low_level_timeout) {
   if (!level || !new_level || *new_level > *level ||
-      (*level > kLowLevel && now - last_decrease_time > kDeclineTimeout)) {
+      now - last_decrease_time > (*level > kLowLevel ? kDeclineTimeout : low_level_timeout)) {
     total_decrease = 0;
     decrease_count = 0;
   }
@@ -33,7 +33,9 @@ std::optional<TimePoint> DischargeDetector::record_reading(TimePoint now, const 
   if (std::exchange(was_discharging_, is_discharging) && !is_discharging) {
     charge_ = {};
   }
-  charge_.record_level(now, reading.charge);
+  // The charge of a failed battery falls to 0, and never rises again.
+  const Duration idle_timeout = reading.defect.empty() ? kLowDeclineTimeout : kDeclineTimeout;
+  charge_.record_level(now, reading.charge, is_discharging ? kForever : idle_timeout);
   // The runtime also falls when the load rises, so it counts only with DISCHRG and below the deadline.
   runtime_.record_level(now, is_discharging && reading.runtime
                                  ? std::optional(std::min(to_seconds(*reading.runtime) / to_seconds(deadline_), 1.0))

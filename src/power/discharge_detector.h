@@ -13,6 +13,8 @@ class DischargeDetector {
  public:
   /// A decline ends after this long without a lower value. It exceeds the period at which drivers refresh values.
   static constexpr Duration kDeclineTimeout = 2min;
+  /// The same for a nearly empty battery, which has little left to lose. It applies only without DISCHRG or a defect.
+  static constexpr Duration kLowDeclineTimeout = 15min;
 
   explicit DischargeDetector(Duration deadline) : deadline_(deadline) {}
 
@@ -22,7 +24,8 @@ class DischargeDetector {
  private:
   /// The successive decreases of a level between 0 and 1.
   struct Decline {
-    void record_level(TimePoint now, std::optional<double> new_level);
+    /// `low_level_timeout` replaces kDeclineTimeout while the level is 20% or less.
+    void record_level(TimePoint now, std::optional<double> new_level, Duration low_level_timeout = kForever);
 
     std::optional<double> level;
     double total_decrease = 0;

@@ -11,15 +11,44 @@ auto get_severity(const wire::UpsReportT& ups) {
   return std::tuple(ups.is_on_battery, !ups.is_silent, !ups.is_recovered, -ups.remaining_seconds);
 }
 
+bool is_same_server(const wire::UpsReportT& first, const wire::UpsReportT& second) {
+  return first.url == second.url && (first.server == second.server || first.server.empty() || second.server.empty());
+}
+
+bool has_seen_mains_return(const wire::UpsReportT& ups) {
+  return !ups.is_silent && !ups.is_on_battery && ups.source_age_seconds >= 0;
+}
+
+/// Ends the outage of `ups` if its node has lost the server, and `witness` has since seen the mains return.
+void end_superseded_outage(wire::UpsReportT& ups, const wire::UpsReportT& witness) {
+  if (ups.is_silent && ups.is_on_battery && ups.url == witness.url && has_seen_mains_return(witness) &&
+      witness.source_age_seconds < ups.source_age_seconds) {
+    ups.is_on_battery = false;
+    ups.remaining_seconds = witness.remaining_seconds;
+    ups.drained_fraction = witness.drained_fraction;
+  }
+}
+
 }  // namespace
 
 void add_power_report(wire::PowerSummaryT& summary, NodeId node, const wire::PowerReportT& report) {
-  for (const auto& ups : report.ups) {
-    const auto known = std::ranges::find(summary.ups, ups->url, &wire::UpsReportT::url);
+  for (const auto& reported_ups : report.ups) {
+    auto ups = std::make_unique<wire::UpsReportT>(*reported_ups);
+    for (const auto& other : summary.ups) {
+      end_superseded_outage(*ups, *other);
+      end_superseded_outage(*other, *ups);
+    }
+    const auto known =
+        std::ranges::find_if(summary.ups, [&](const auto& other) { return is_same_server(*ups, *other); });
     if (known == summary.ups.end()) {
-      summary.ups.push_back(std::make_unique<wire::UpsReportT>(*ups));
-    } else if (get_severity(*ups) > get_severity(**known)) {
-      **known = *ups;
+      summary.ups.push_back(std::move(ups));
+      continue;
+    }
+    if (get_severity(*ups) > get_severity(**known)) {
+      std::swap(*known, ups);
+    }
+    if (has_seen_mains_return(*ups) && (*known)->source_age_seconds < 0) {
+      (*known)->source_age_seconds = ups->source_age_seconds;
     }
   }
   if (report.is_halting) {
@@ -44,11 +73,11 @@ std::string describe_outage(const wire::UpsReportT& ups) {
                                   : fmt::format("{} reports {:?}, and {}", ups.url, ups.status, ups.outage_cause);
 }
 
-Duration get_power_deadline(const wire::PowerSummaryT& summary, Duration configured_deadline) {
+Duration get_power_deadline(const wire::PowerSummaryT& summary, Duration configured_deadline, bool is_alarmed) {
   Duration deadline = configured_deadline;
   for (const auto& ups : summary.ups) {
     // The countdown of a silent server matters only to the freeze, which an operator's thaw may have ended.
-    if (!ups->is_silent || !ups->is_on_battery) {
+    if (is_alarmed || !ups->is_silent || !ups->is_on_battery) {
       deadline = std::min(deadline, from_seconds(std::max(to_seconds(kMinPowerDeadline), ups->remaining_seconds)));
     }
   }
@@ -58,7 +87,9 @@ Duration get_power_deadline(const wire::PowerSummaryT& summary, Duration configu
 std::string describe_missing_protection(const wire::PowerSummaryT& summary) {
   for (const auto& ups : summary.ups) {
     if (ups->is_silent || !ups->problem.empty()) {
-      return fmt::format("{}{}: {}", ups->url, ups->is_silent ? " is silent" : "", ups->problem);
+      const bool is_ambiguous = std::ranges::count(summary.ups, ups->url, &wire::UpsReportT::url) > 1;
+      return fmt::format("{}{}{}: {}", ups->url, is_ambiguous ? " at " + ups->server : "",
+                         ups->is_silent ? " is silent" : "", ups->problem);
     }
   }
   return summary.ups.empty() ? "no UPS is configured" : "";

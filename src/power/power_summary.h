@@ -21,7 +21,7 @@ const wire::UpsReportT* find_outage(const wire::PowerSummaryT& summary, bool inc
 std::string describe_outage(const wire::UpsReportT& ups);
 
 /// The smaller of `configured_deadline` and the time that each UPS reports.
-Duration get_power_deadline(const wire::PowerSummaryT& summary, Duration configured_deadline);
+Duration get_power_deadline(const wire::PowerSummaryT& summary, Duration configured_deadline, bool is_alarmed = false);
 
 /// Returns why an outage now might not lead to a freeze, or an empty string.
 std::string describe_missing_protection(const wire::PowerSummaryT& summary);

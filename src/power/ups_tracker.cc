@@ -1,6 +1,7 @@
 #include "power/ups_tracker.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace floe {
 
@@ -17,7 +18,18 @@ void UpsTracker::record_reading(TimePoint now, const Result<UpsReading>& result)
     error_ = result.error().message;
     return;
   }
-  UpsReading reading = remove_placeholders(*result);
+  UpsReading reading = remove_placeholders(fill_missing_values(*result));
+  if (reading.defect.empty() && reading.is_partial) {
+    reading.defect = "the server's reply is incomplete";
+  } else if (reading.defect.empty() && reading.is_battery_low && !reading.runtime &&
+             reading.source != UpsReading::Source::kBattery) {
+    reading.defect = "the battery is low";
+  }
+  // During an outage the nodes that have kept running know the reserve better.
+  if (!reading_time_ && initial_drained_fraction_ > 0 && reading.source == UpsReading::Source::kMains) {
+    reserve_ = from_seconds(to_seconds(deadline_) * (1 - initial_drained_fraction_));
+    source_change_time_ = now;
+  }
   update_source(now, reading);
   if (reading.runtime != reading_.runtime) {
     runtime_change_time_ = now;
@@ -34,8 +46,29 @@ void UpsTracker::record_reading(TimePoint now, const Result<UpsReading>& result)
     reserve_ = reading_.runtime || reading_.charge ? deadline_ : reserve_;
   }
   if (!is_recovering_ || !full_runtime_) {
-    full_runtime_ = std::max(full_runtime_, reading_.runtime);
+    full_runtime_ = reading_.runtime ? reading_.runtime : full_runtime_;
   }
+}
+
+void UpsTracker::adopt_history(TimePoint now, const wire::UpsHistoryT& history) {
+  if (!reading_time_) {
+    initial_drained_fraction_ = std::clamp(history.drained_fraction, 0.0, 1.0);
+  } else if (history.has_forced_shutdown_expired && has_always_shown_forced_shutdown_ && is_on_battery_) {
+    forced_shutdown_time_ = now - kForcedShutdownTimeout;
+    update_source(now, reading_);
+  }
+}
+
+// A value that the server stops giving must not lengthen the deadline. One from an outage says nothing about the mains.
+UpsReading UpsTracker::fill_missing_values(UpsReading reading) const {
+  if (reading.is_partial || reading.source != UpsReading::Source::kMains || !is_on_battery_) {
+    reading.runtime = reading.runtime ? reading.runtime : reading_.runtime;
+    reading.charge = reading.charge ? reading.charge : reading_.charge;
+  }
+  if (reading.is_partial) {
+    reading.report_delay = std::max(reading.report_delay, reading_.report_delay);
+  }
+  return reading;
 }
 
 // A UPS that does not measure its runtime or its charge may report a constant 0.
@@ -60,6 +93,7 @@ void UpsTracker::update_source(TimePoint now, UpsReading& reading) {
   forced_shutdown_time_ = reading.is_shutdown_forced && reading.source == Source::kMains
                               ? std::optional(forced_shutdown_time_.value_or(now))
                               : std::nullopt;
+  has_always_shown_forced_shutdown_ = has_always_shown_forced_shutdown_ && forced_shutdown_time_.has_value();
   outage_cause_.clear();
   if (now - forced_shutdown_time_.value_or(now) >= kForcedShutdownTimeout) {
     reading.defect = kForcedShutdownCause;
@@ -71,9 +105,10 @@ void UpsTracker::update_source(TimePoint now, UpsReading& reading) {
   }
 
   if (reading.source == Source::kBattery || !outage_cause_.empty()) {
-    // An outage may have begun just after the previous reading. A long silence still leaves time to try a freeze.
+    // An outage may have begun just after the previous reading. After a long silence, a measurement is better.
     const TimePoint start_time = std::min(reading_time_.value_or(now), discharge_time.value_or(now));
-    change_source(std::max({start_time, source_change_time_, now - deadline_ / 2}), true);
+    const Duration max_age = reading.runtime || reading.charge ? deadline_ / 2 : deadline_;
+    change_source(std::max({start_time, source_change_time_, now - max_age}), true);
   } else if (reading.source == Source::kMains) {
     change_source(now, false);
   }
@@ -83,15 +118,35 @@ void UpsTracker::change_source(TimePoint change_time, bool is_on_battery) {
   if (is_on_battery == is_on_battery_) {
     return;
   }
-  reserve_ = get_reserve(change_time);
+  reserve_ = is_recharge_measured(change_time) ? deadline_ : get_reserve(change_time);
   source_change_time_ = change_time;
   is_on_battery_ = is_on_battery;
+  has_seen_outage_ = true;
   is_recovering_ = true;
 }
 
 Duration UpsTracker::get_reserve(TimePoint now) const {
   const Duration elapsed = std::max<Duration>(now - source_change_time_, 0s);
   return std::clamp<Duration>(reserve_ + (is_on_battery_ ? -elapsed : elapsed / kRechargeFactor), 0s, deadline_);
+}
+
+// On stable mains, what the server reports about its battery is better than the estimate of the recharge.
+bool UpsTracker::is_recharge_measured(TimePoint now) const {
+  return !is_on_battery_ && (reading_.runtime || reading_.charge) &&
+         (!is_recovering_ || now - source_change_time_ >= kStableMainsTime);
+}
+
+// An outage may last until the battery is empty. Each change of the value costs a commit, so it is rounded up.
+double UpsTracker::get_drained_fraction(TimePoint now) const {
+  constexpr double kStepCount = 16;
+  if (!reading_time_) {
+    return initial_drained_fraction_;
+  }
+  if (reading_.runtime || reading_.charge) {
+    return 0;
+  }
+  const double fraction = is_on_battery_ ? 1 : 1 - to_seconds(get_reserve(now)) / to_seconds(deadline_);
+  return std::ceil(fraction * kStepCount) / kStepCount;
 }
 
 // It is an upper bound, so half of `available_time` remains for a freeze.
@@ -107,9 +162,7 @@ Duration UpsTracker::get_remaining_time(TimePoint now) const {
   } else if (reading_.charge) {
     reported_time = from_seconds(to_seconds(deadline_) * *reading_.charge);
   }
-  // On the mains, what the server reports about its battery is better than the estimate of the recharge.
-  const bool is_measured = !is_on_battery_ && (reading_.runtime || reading_.charge);
-  return std::min(reported_time, is_measured ? deadline_ : get_reserve(now));
+  return std::min(reported_time, is_recharge_measured(now) ? deadline_ : get_reserve(now));
 }
 
 // The dirty limit follows the remaining time, so half of the usual time carries a freeze.
@@ -129,7 +182,10 @@ wire::UpsReportT UpsTracker::get_report(TimePoint now) const {
           .is_recovered = !is_recovering_ && !reading_.is_battery_low,
           .remaining_seconds = to_seconds(remaining_time - get_report_delay(remaining_time)),
           .problem = is_silent ? error_ : reading_.defect,
-          .outage_cause = outage_cause_};
+          .outage_cause = outage_cause_,
+          .source_age_seconds = has_seen_outage_ ? to_seconds(now - source_change_time_) : -1,
+          .drained_fraction = get_drained_fraction(now),
+          .has_forced_shutdown_expired = now - forced_shutdown_time_.value_or(now) >= kForcedShutdownTimeout};
 }
 
 }  // namespace floe

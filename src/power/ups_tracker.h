@@ -2,6 +2,7 @@
 
 #include "env/power_supply.h"
 #include "power/discharge_detector.h"
+#include "wire/cluster_record.fbs.h"
 #include "wire/power.fbs.h"
 
 namespace floe {
@@ -26,14 +27,20 @@ class UpsTracker {
       : url_(std::move(url)), deadline_(deadline), discharge_(deadline), reserve_(deadline) {}
 
   void record_reading(TimePoint now, const Result<UpsReading>& result);
+  /// Adopts the drained fraction before the first reading, and the expiry of a forced shutdown that every reading has
+  /// shown.
+  void adopt_history(TimePoint now, const wire::UpsHistoryT& history);
   wire::UpsReportT get_report(TimePoint now) const;
 
  private:
+  UpsReading fill_missing_values(UpsReading reading) const;
   UpsReading remove_placeholders(UpsReading reading);
   void update_source(TimePoint now, UpsReading& reading);
   void change_source(TimePoint change_time, bool is_on_battery);
   Duration get_report_delay(Duration available_time) const;
   Duration get_reserve(TimePoint now) const;
+  bool is_recharge_measured(TimePoint now) const;
+  double get_drained_fraction(TimePoint now) const;
   Duration get_remaining_time(TimePoint now) const;
   bool has_recovered(TimePoint now) const;
 
@@ -49,13 +56,16 @@ class UpsTracker {
   DischargeDetector discharge_;
   /// Since when the server has shown both the mains and a forced shutdown.
   std::optional<TimePoint> forced_shutdown_time_;
+  bool has_always_shown_forced_shutdown_ = true;
   std::string outage_cause_;
 
   bool is_on_battery_ = false;
+  bool has_seen_outage_ = false;
   bool is_recovering_ = false;
+  double initial_drained_fraction_ = 0;
   TimePoint source_change_time_;
   Duration reserve_;  ///< At `source_change_time_`.
-  /// The highest runtime outside an outage and its recovery, or the first one if the tracker began during them.
+  /// The last runtime outside an outage and its recovery, or the first one if the tracker began during them.
   std::optional<Duration> full_runtime_;
 };
 

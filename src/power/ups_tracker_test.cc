@@ -58,10 +58,13 @@ TEST_F(UpsTrackerTest, OneLostAnswerIsNotSilence) {
   EXPECT_EQ(poll(1s, silence_).problem, "no answer");
 }
 
-TEST_F(UpsTrackerTest, AnOutageAfterALongSilenceKeepsHalfOfTheDeadline) {
+TEST_F(UpsTrackerTest, AnOutageAfterALongSilenceKeepsHalfOfTheDeadlineOnlyIfItIsMeasured) {
   poll(1s, UpsReading{.source = Source::kMains});
+  poll(199s, silence_);
+  EXPECT_EQ(poll(1s, UpsReading{.source = Source::kBattery}).remaining_seconds, 40);
+  poll(1h, UpsReading{.source = Source::kMains});
   poll(1h, silence_);
-  EXPECT_EQ(poll(1s, UpsReading{.source = Source::kBattery}).remaining_seconds, 120);
+  EXPECT_EQ(poll(1s, UpsReading{.source = Source::kBattery, .runtime = 1h}).remaining_seconds, 120);
 }
 
 TEST_F(UpsTrackerTest, RecoveryNeedsStableMainsAndHalfOfTheUsualRuntime) {
@@ -138,6 +141,38 @@ TEST_F(UpsTrackerTest, AForcedShutdownThatNeverTakesPlaceBecomesADefect) {
   EXPECT_TRUE(poll(1s, UpsReading{.source = Source::kBattery, .is_shutdown_forced = true}).is_on_battery);
 }
 
+TEST_F(UpsTrackerTest, AMissingValueKeepsTheDeadline) {
+  poll(1s, UpsReading{.source = Source::kMains, .runtime = 10s});
+  EXPECT_EQ(poll(1min, UpsReading{.source = Source::kMains}).remaining_seconds, 10);
+  EXPECT_EQ(poll(3s, UpsReading{.source = Source::kBattery}).remaining_seconds, 7);
+}
+
+TEST_F(UpsTrackerTest, ASecondOutageHasTheTimeThatWasReportedOnTheMains) {
+  for (const Duration mains_time : {3s, 7s}) {
+    poll(1h, UpsReading{.source = Source::kMains, .runtime = 300s});
+    poll(250s, UpsReading{.source = Source::kBattery, .runtime = 50s});
+    const double seconds = poll(mains_time, UpsReading{.source = Source::kMains, .runtime = 50s}).remaining_seconds;
+    EXPECT_NEAR(poll(1s, UpsReading{.source = Source::kBattery, .runtime = 50s}).remaining_seconds, seconds, 1);
+    EXPECT_EQ(seconds == 50, mains_time > UpsTracker::kStableMainsTime);
+  }
+}
+
+TEST_F(UpsTrackerTest, RecoveryNeedsHalfOfTheRuntimeJustBeforeTheOutage) {
+  poll(1s, UpsReading{.source = Source::kMains, .runtime = 300s});
+  poll(1s, UpsReading{.source = Source::kMains, .runtime = 110s});
+  poll(2s, UpsReading{.source = Source::kBattery, .runtime = 110s});
+  EXPECT_TRUE(poll(6s, UpsReading{.source = Source::kMains, .runtime = 110s}).is_recovered);
+}
+
+TEST_F(UpsTrackerTest, ABatteryThatFailsOnTheMainsIsNoLastingOutage) {
+  for (const auto& [defect, duration] : {std::pair("the battery needs replacing", 3min), std::pair("", 16min)}) {
+    poll(1s, UpsReading{.source = Source::kMains, .charge = 1});
+    const UpsReading empty_reading{.source = Source::kMains, .defect = defect, .charge = 0};
+    EXPECT_TRUE(poll(duration - 2min, empty_reading).is_on_battery);
+    EXPECT_FALSE(poll(2min, empty_reading).is_on_battery);
+  }
+}
+
 wire::PowerSummaryT summarize(const std::vector<wire::UpsReportT>& reports) {
   wire::PowerSummaryT summary;
   for (const wire::UpsReportT& ups : reports) {
@@ -164,6 +199,22 @@ TEST(PowerSummaryTest, OneNodeThatSawAnOutageKeepsTheClusterFrozen) {
   EXPECT_NE(find_outage(summary, true), nullptr);
   EXPECT_EQ(find_outage(summary, false), nullptr);
   EXPECT_THAT(describe_thaw_obstacle(summary), HasSubstr("fell silent"));
+}
+
+TEST(PowerSummaryTest, OneUrlDoesNotHideASecondServer) {
+  const wire::UpsReportT healthy{.url = "a", .is_recovered = true, .server = "x"};
+  const wire::UpsReportT silent{.url = "a", .is_silent = true, .problem = "refused", .server = "y"};
+  EXPECT_EQ(describe_missing_protection(summarize({healthy, silent})), "a at y is silent: refused");
+}
+
+TEST(PowerSummaryTest, ASilentOutageEndsOnceAnotherNodeSeesTheMainsReturn) {
+  const wire::UpsReportT silent{.url = "a", .is_silent = true, .is_on_battery = true, .source_age_seconds = 60};
+  const wire::UpsReportT restarted{.url = "a", .is_recovered = true};
+  const wire::UpsReportT witness{.url = "a", .is_recovered = true, .source_age_seconds = 10};
+  EXPECT_EQ(describe_thaw_obstacle(summarize({silent, restarted, witness})), "");
+  EXPECT_EQ(describe_thaw_obstacle(summarize({restarted, witness, silent})), "");
+  const wire::UpsReportT earlier_witness{.url = "a", .is_recovered = true, .source_age_seconds = 600};
+  EXPECT_THAT(describe_thaw_obstacle(summarize({earlier_witness, silent})), HasSubstr("fell silent"));
 }
 
 TEST(BatteryPolicyTest, ANodeThatHoldsMoreLeavesEarlier) {

@@ -10,8 +10,7 @@ namespace {
 constexpr const char* kService = "org.freedesktop.login1";
 constexpr const char* kPath = "/org/freedesktop/login1";
 constexpr const char* kInterface = "org.freedesktop.login1.Manager";
-/// Calls block the event loop. The first ones keep the default of 25 s: they precede the join, and at boot they wait
-/// for logind and polkit to start.
+/// Calls block the event loop.
 constexpr std::chrono::microseconds kCallTimeout = 2s;
 
 /// `status` is the result of an sd-bus function: a negative errno on failure.
@@ -24,10 +23,12 @@ Result<> check_status(int status, std::string_view operation) {
 
 }  // namespace
 
-Result<std::unique_ptr<LogindInhibitor>> LogindInhibitor::open(EventLoop& loop, PowerSupply::SuspendHandler handler) {
+Result<std::unique_ptr<LogindInhibitor>> LogindInhibitor::open(EventLoop& loop, PowerSupply::SuspendHandler handler,
+                                                               Duration call_timeout) {
   sd_bus* bus = nullptr;
   FLOE_RETURN_IF_ERROR(check_status(sd_bus_open_system(&bus), "connect to the system bus"));
   auto inhibitor = std::make_unique<LogindInhibitor>(loop, bus, std::move(handler));
+  sd_bus_set_method_call_timeout(bus, call_timeout / 1us);
   FLOE_RETURN_IF_ERROR(inhibitor->subscribe());
   FLOE_RETURN_IF_ERROR(inhibitor->take_locks());
   sd_bus_set_method_call_timeout(bus, kCallTimeout.count());
@@ -46,6 +47,11 @@ Result<> LogindInhibitor::subscribe() {
     return check_status(-error.value(), "watch the system bus");
   }
   const auto handle_signal = [](sd_bus_message* message, void* context, sd_bus_error* /*error*/) {
+    // logind broadcasts. The bus checks the sender only of broadcasts, and any account can address a signal to this
+    // node.
+    if (sd_bus_message_get_destination(message) != nullptr) {
+      return 0;
+    }
     if (int is_suspending = 0; sd_bus_message_read(message, "b", &is_suspending) > 0) {
       auto* inhibitor = static_cast<LogindInhibitor*>(context);
       post(inhibitor->guard([=] { inhibitor->handle_announcement(is_suspending != 0).detach(); }));
@@ -89,6 +95,7 @@ void LogindInhibitor::process_messages() {
   if (const Result<> result = check_status(status, "read from the system bus"); !result) {
     spdlog::error("the node will not detach before a suspend: {}", result.error().message);
     locks_.clear();
+    has_failed_ = true;
     return;
   }
   socket_.async_wait(asio::posix::descriptor_base::wait_read,
@@ -100,6 +107,7 @@ Future<> LogindInhibitor::handle_announcement(bool is_suspending) {
   if (!is_suspending) {
     if (const Result<> result = take_locks(); !result) {
       spdlog::error("the next suspend will not wait for the node: {}", result.error().message);
+      has_failed_ = true;
     }
     socket_.cancel();  // The call may have queued a signal, which the socket no longer announces.
     process_messages();

@@ -15,14 +15,18 @@ namespace floe {
 /// For the event loop's thread only.
 class LogindInhibitor : public AsyncScope {
  public:
-  /// Connects to the system bus and takes the inhibitor.
-  static Result<std::unique_ptr<LogindInhibitor>> open(EventLoop& loop, PowerSupply::SuspendHandler handler);
+  /// Connects to the system bus and takes the inhibitor. Each call to logind blocks for up to `call_timeout`. The
+  /// default is for a node that has not joined yet: at boot it waits for logind and polkit to start.
+  static Result<std::unique_ptr<LogindInhibitor>> open(EventLoop& loop, PowerSupply::SuspendHandler handler,
+                                                       Duration call_timeout = 25s);
 
   LogindInhibitor(EventLoop& loop, sd_bus* bus, PowerSupply::SuspendHandler handler);
   ~LogindInhibitor();
 
   /// The longest that logind waits, whatever the inhibitor's holder needs: InhibitDelayMaxSec in logind.conf.
   Duration get_delay() const { return delay_; }
+  /// The bus has closed, or logind has refused the inhibitor after a resume.
+  bool has_failed() const { return has_failed_; }
 
  private:
   Result<> subscribe();
@@ -36,6 +40,7 @@ class LogindInhibitor : public AsyncScope {
   std::vector<FileDescriptor> locks_;
   Duration delay_{};
   uint64_t announcement_count_ = 0;
+  bool has_failed_ = false;
 };
 
 }  // namespace floe

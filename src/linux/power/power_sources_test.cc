@@ -82,7 +82,18 @@ TEST_F(SysfsBatteryTest, DecidesAnUnknownStatusByTheAdapter) {
   EXPECT_TRUE(read()->is_discharging);
   EXPECT_EQ(read()->charge, 0.05);
   write_supply("BAT0", {{"status", "Not charging"}});
+  EXPECT_TRUE(read()->is_discharging);
+  write_supply("usb", {{"online", "1"}});
   EXPECT_FALSE(read()->is_discharging);
+}
+
+TEST_F(SysfsBatteryTest, AnUnreadableBatteryDoesNotHideTheOthers) {
+  write_supply(
+      "BAT0",
+      {{"status", "Discharging"}, {"energy_now", "500000"}, {"energy_full", "50000000"}, {"power_now", "60000000"}});
+  write_supply("BAT1", {{"status", "Unknown"}});
+  EXPECT_EQ(read()->charge, 0.01);
+  EXPECT_NEAR(to_seconds(read()->runtime.value_or(0s)), 30, 1e-3);
 }
 
 }  // namespace

@@ -46,12 +46,16 @@ Battery read_battery(const fs::path& directory) {
     const Number energy = read_number(directory / energy_name);
     return energy ? energy : read_number(directory / charge_name, voltage);
   };
-  return {.status = read_text(directory / "status"),
-          .amount = read_energy("energy_now", "charge_now"),
-          .full_amount = read_energy("energy_full", "charge_full"),
-          .rate = read_energy("power_now", "current_now"),
-          .charge = read_number(directory / "capacity", 0.01),
-          .runtime_seconds = read_number(directory / "time_to_empty_now")};
+  Battery battery{.status = read_text(directory / "status"),
+                  .amount = read_energy("energy_now", "charge_now"),
+                  .full_amount = read_energy("energy_full", "charge_full"),
+                  .rate = read_energy("power_now", "current_now"),
+                  .charge = read_number(directory / "capacity", 0.01),
+                  .runtime_seconds = read_number(directory / "time_to_empty_now")};
+  if (!battery.charge && battery.amount && battery.full_amount > 0.0) {
+    battery.charge = std::min(*battery.amount / *battery.full_amount, 1.0);
+  }
+  return battery;
 }
 
 /// Returns nothing unless every battery has `member`.
@@ -113,10 +117,15 @@ Result<BatteryReading> read_sysfs_batteries(const fs::path& directory) {
   const auto has_status = [&](std::string_view status) {
     return std::ranges::count(batteries, status, &Battery::status) > 0;
   };
-  // A weak charger is online while the battery discharges. A battery of unknown status discharges if none is online.
-  BatteryReading reading{.is_discharging = has_status("Discharging") ||
-                                           ((has_status("Unknown") || has_status("")) && !is_online.value_or(true)),
-                         .charge = get_charge(batteries)};
+  // A weak charger is online while the battery discharges. With none online, only a battery can feed the machine.
+  BatteryReading reading{.is_discharging =
+                             has_status("Discharging") || (!is_online.value_or(true) && !has_status("Charging"))};
+  // A battery whose charge is unreadable may be empty, so it adds nothing to the others.
+  const auto is_unreadable = [](const Battery& battery) { return !battery.charge; };
+  if (!std::ranges::all_of(batteries, is_unreadable)) {
+    std::erase_if(batteries, is_unreadable);
+  }
+  reading.charge = get_charge(batteries);
   reading.runtime = reading.is_discharging ? get_runtime(batteries) : std::nullopt;
   return reading;
 }

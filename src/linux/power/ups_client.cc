@@ -116,6 +116,7 @@ Result<UpsReading> query_nut(Stream& stream, const std::string& ups_name) {
   }
   stream.flush();
   UpsVariables variables;
+  bool is_partial = false;
   for (const std::string_view name : kNames) {
     std::array<char, kMaxLineSize> buffer{};
     stream.getline(buffer.data(), buffer.size());
@@ -126,9 +127,14 @@ Result<UpsReading> query_nut(Stream& stream, const std::string& ups_name) {
     } else if (name == kNames.front()) {  // The others are optional.
       return stream ? make_error(ErrorCode::kUnavailable, "the server answered {:?}", std::string_view(buffer.data()))
                     : make_stream_error(stream);
+    } else if (!stream || !parts.front().starts_with("ERR VAR-NOT-SUPPORTED")) {
+      is_partial = true;
     }
   }
-  return interpret_nut_variables(variables);
+  Result<UpsReading> reading = interpret_nut_variables(variables);
+  FLOE_RETURN_IF_ERROR(reading);
+  reading->is_partial = is_partial;
+  return reading;
 }
 
 // Each record has a 2-byte big-endian length. An empty record ends the reply.
@@ -208,6 +214,7 @@ Result<UpsReading> interpret_nut_variables(const UpsVariables& variables) {
                                          .stale_tokens = {"WAIT"},
                                          .defects = {{"BYPASS", "the UPS is on bypass"},
                                                      {"OFF", "the UPS reports that its output is off"},
+                                                     {"OVER", "the UPS is overloaded"},
                                                      {"RB", "the battery needs replacing"}},
                                          .get_report_delay = get_nut_report_delay});
 }

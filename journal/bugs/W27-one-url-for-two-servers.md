@@ -1,0 +1,17 @@
+# W27: One URL for different servers hid a silent one, and one node that lost its server blocked the thaw
+
+State: fixed
+
+**Found by** an independent tester (a model). With a local server on each machine, the status stayed `PROTECTED` while one was
+silent. A node that lost the server in an outage kept the cluster frozen.
+
+**Cause.** Reports were merged by URL alone, and a silent report of an outage outranked all others.
+
+**Fix.** Reports are merged by URL and resolved address, with the machine's name for a loopback address. A silent outage ends once
+another node has seen the mains return at that URL since it began. A node that saw no outage does not end it.
+
+**Cost.** If one URL means UPSes on different circuits, the cluster can thaw, as `UNPROTECTED`, while the silent one is still on
+battery.
+
+**Test.** `PowerSummaryTest.OneUrlDoesNotHideASecondServer`,
+`PowerSummaryTest.ASilentOutageEndsOnceAnotherNodeSeesTheMainsReturn`.
