@@ -93,6 +93,7 @@ TEST_F(MemoryExecution, WatchEndsWithAWriteOnAnyNodeOrWithANewRecord) {
 
 TEST_F(MemoryExecution, WritebackIsAcknowledgedAfterThePageLeftAndCameBack) {
   start_cluster();
+  store(kNode2, first_page + kChunkPageCount, 1);  // A node's first write waits for the controllers' disks.
   store(kNode1, first_page, 1);
   set_sync_latency(200ms);
   get_space(kNode1).get_writeback().reduce_to(0);

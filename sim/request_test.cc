@@ -145,11 +145,17 @@ TEST_F(Request, DeletionOutlastsTheDeathOfAnIdleNode) {
 
 TEST_F(Request, FreezeHoldsEveryAcknowledgedRegion) {
   std::set<bool> outcomes;
-  for (Duration delay = 0ms; delay < 40ms; delay += 1ms) {
+  for (Duration delay = -20ms; delay < 60ms; delay += 1ms) {
     start_cluster();
+    if (delay < 0ms) {
+      cluster->call<wire::RegionT>(sender, creation).detach();
+      run_for(-delay);
+    }
     Future<wire::CutReplyT> freeze = start_cut(wire::CutKind::kFreeze);
-    run_for(delay);
-    cluster->call<wire::RegionT>(sender, creation).detach();
+    if (delay >= 0ms) {
+      run_for(delay);
+      cluster->call<wire::RegionT>(sender, creation).detach();
+    }
     expect_completed(std::move(freeze));
     const bool is_visible = has_region("result");
     cycle_power();

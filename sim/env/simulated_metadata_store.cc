@@ -26,13 +26,15 @@ VersionedValue MetadataService::get_value(uint64_t ensemble_id, const std::strin
 
 bool MetadataService::can_serve(uint64_t ensemble_id, NodeId member) {
   const auto found = ensembles_.find(ensemble_id);
-  if (found == ensembles_.end() || !found->second.running_members.contains(member)) {
+  if (found == ensembles_.end() || !found->second.running_members.contains(member) ||
+      found->second.hung_members.contains(member)) {
     return false;
   }
   EnsembleState& ensemble = found->second;
   std::vector<NodeId> voters;
   for (const auto& [peer, clock] : ensemble.running_members) {
-    if (!clock->is_paused() && !fabric_.is_blocked(member, peer) && !fabric_.is_blocked(peer, member)) {
+    if (!clock->is_paused() && !ensemble.hung_members.contains(peer) && !fabric_.is_blocked(member, peer) &&
+        !fabric_.is_blocked(peer, member)) {
       voters.push_back(peer);
     }
   }

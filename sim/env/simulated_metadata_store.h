@@ -35,6 +35,7 @@ class MetadataService {
   struct EnsembleState {
     size_t member_count = 0;
     std::map<NodeId, const MachineClock*> running_members;
+    std::set<NodeId> hung_members;
     std::set<NodeId> voted_members;  ///< Those that ran while the ensemble served.
     std::map<std::string, VersionedValue> values;
     uint64_t revision = 0;
@@ -64,6 +65,8 @@ class SimulatedMetadataStore : public MetadataStore, public AsyncScope {
                                     Duration timeout) override;
 
   void stop_all_members();
+  /// The member keeps running, but neither answers nor votes.
+  void hang_member(uint64_t ensemble_id) { service_.ensembles_.at(ensemble_id).hung_members.insert(self_); }
 
  private:
   /// Calls `operation` at an instant at which the local member serves, possibly after `timeout`, or fails.

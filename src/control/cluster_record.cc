@@ -178,9 +178,19 @@ std::map<NodeId, std::string> get_racks(const ClusterRecord& record) {
 std::vector<NodeId> choose_controllers(const ClusterRecord& record, std::vector<NodeId> candidates) {
   const size_t max_count = std::min<size_t>(candidates.size(), 5);
   const size_t count = max_count % 2 == 0 && max_count > 0 ? max_count - 1 : max_count;
+  std::map<FailureDomain, size_t> size_by_domain;
+  size_t max_domain_size = 0;
+  for (const NodeId node : list_attached_nodes(record)) {
+    if (!find_member(record, node)->is_battery) {
+      max_domain_size = std::max(max_domain_size, ++size_by_domain[get_failure_domain(record, node)]);
+    }
+  }
   std::map<FailureDomain, size_t> count_by_domain;
   const auto get_cost = [&](NodeId node) {
-    return std::pair(find_member(record, node)->is_battery, count_by_domain[get_failure_domain(record, node)]);
+    const FailureDomain domain = get_failure_domain(record, node);
+    const bool gives_small_domain_majority =
+        2 * (count_by_domain[domain] + 1) > count && size_by_domain[domain] < max_domain_size;
+    return std::tuple(find_member(record, node)->is_battery, gives_small_domain_majority, count_by_domain[domain]);
   };
   for (size_t index = 0; index < count; ++index) {
     const std::span<NodeId> rest = std::span(candidates).subspan(index);

@@ -105,7 +105,8 @@ std::vector<NodeId> list_infrastructure_nodes(const ClusterRecord& record);
 std::map<NodeId, std::string> get_racks(const ClusterRecord& record);
 
 /// Returns 5, 3 or 1 of the members `candidates`, in ascending order. It prefers mains nodes, then nodes whose rack has
-/// the fewest controllers, then those that come first. The first candidate is always chosen.
+/// the fewest controllers, then those that come first. Only a largest rack gets a majority, if that can be avoided.
+/// The first candidate is always chosen.
 std::vector<NodeId> choose_controllers(const ClusterRecord& record, std::vector<NodeId> candidates);
 
 inline bool contains_node(const std::vector<NodeId>& nodes, NodeId node) {

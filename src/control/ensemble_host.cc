@@ -11,6 +11,9 @@ namespace {
 
 constexpr const char* kRecordKey = "floe/record";
 constexpr Duration kFormationTimeout = 20s;
+/// Never written.
+constexpr const char* kProbeKey = "floe/probe";
+constexpr Duration kProbeInterval = 1s;
 
 }  // namespace
 
@@ -25,6 +28,23 @@ EnsembleHost::EnsembleHost(wire::Router& router, Random& random, MetadataStore& 
     FLOE_RETURN_IF_ERROR(replica_.record_leader_contact(sender, request.term));
     return start_member(request);
   });
+  probe_member().detach();
+}
+
+Future<> EnsembleHost::probe_member() {
+  uint64_t failed_ensemble = 0;
+  while (true) {
+    co_await sleep_for(clock_, failed_ensemble == 0 ? kProbeInterval : kRetryDelay);
+    const uint64_t ensemble_id = replica_.get_record().ensemble_id;
+    Result<VersionedValue> result = VersionedValue();
+    if (is_member_running()) {
+      result = co_await metadata_.get(ensemble_id, kProbeKey, kMetadataTimeout).as_result();
+    }
+    // One failure may be a pause of this machine, and failures without a leader may be a partition.
+    const bool has_failed = !result && replica_.get_leader_silence() < kAnswerTimeout;
+    unresponsive_ensemble_ = has_failed ? failed_ensemble : 0;
+    failed_ensemble = has_failed ? ensemble_id : 0;
+  }
 }
 
 void EnsembleHost::handle_record_change() {

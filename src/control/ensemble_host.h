@@ -26,6 +26,10 @@ class EnsembleHost : public AsyncScope {
 
   /// Whether this node runs a member of the ensemble that its record names.
   bool is_member_running() const { return metadata_.is_member_running(replica_.get_record().ensemble_id); }
+  /// Also false while that member answers no reads, because it hangs or cannot reach the other members.
+  bool is_member_serving() const {
+    return is_member_running() && unresponsive_ensemble_ != replica_.get_record().ensemble_id;
+  }
   /// The time since a read or write of the record failed, if none has succeeded since.
   Duration get_outage_time() const { return clock_.now() - outage_start_time_.value_or(clock_.now()); }
   /// Stops the member of an ensemble that the record has stopped naming.
@@ -54,6 +58,8 @@ class EnsembleHost : public AsyncScope {
  private:
   Future<> start_member(const wire::StartMemberRequestT& request);
   void stop_member(uint8_t slot);
+  /// Never completes.
+  Future<> probe_member();
 
   wire::Messenger messenger_;
   Clock& clock_;
@@ -63,6 +69,8 @@ class EnsembleHost : public AsyncScope {
   Replica& replica_;
   std::array<uint64_t, 2> ensemble_by_slot_{};
   uint64_t current_ensemble_ = 0;
+  /// The ensemble whose local member has failed its last probes, or 0.
+  uint64_t unresponsive_ensemble_ = 0;
   std::string revocation_list_;
   std::optional<TimePoint> outage_start_time_;
 };

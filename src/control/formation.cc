@@ -23,6 +23,13 @@ bool has_recorded_disk(const wire::MemberT& member, const wire::ProbeReplyT& rep
   return member.disk_id == 0 || member.disk_id == reply.disk_id;
 }
 
+/// Whether the record in `reply` is at least as new as each one whose seal the node has acknowledged.
+bool has_all_seals(const wire::MemberT& member, const wire::ProbeReplyT& reply) {
+  return reply.is_generation_member ||
+         (has_recorded_disk(member, reply) && !reply.is_seal_unreadable && reply.sealed_version != 0 &&
+          std::pair(reply.record_term, reply.record_version) >= std::pair(reply.sealed_term, reply.sealed_version));
+}
+
 Error make_old_disks_error(const std::vector<NodeId>& awaited_nodes) {
   return make_error(ErrorCode::kUnavailable,
                     "waiting for the disks of {}, which may have newer cuts than the old disks that answer; name "
@@ -378,7 +385,11 @@ Result<> Formation::check_quorum(const ProbeReplies& replies, const std::vector<
        2 * silent_controller_count <= record.controllers.size() && replies.contains(options_.id));
   // The silence of a node means nothing while this one may have been the first to start, or cut off itself.
   quorum_start_time_ = can_proceed_without ? std::optional(quorum_start_time_.value_or(clock_.now())) : std::nullopt;
-  if (quorum_start_time_ && clock_.now() - *quorum_start_time_ >= options_.node_timeout) {
+  // A generation that continues keeps its silent nodes, and may have a freeze to complete.
+  const bool continues_generation = replica_.is_generation_member() && record.mode == wire::Mode::kRunning;
+  const Duration wait_time =
+      continues_generation ? get_lease_time(options_.node_timeout, record.members.size()) : options_.node_timeout;
+  if (quorum_start_time_ && clock_.now() - *quorum_start_time_ >= wait_time) {
     return Ok{};
   }
   if (silent_nodes.empty()) {
@@ -420,17 +431,20 @@ ClusterRecord Formation::make_first_record(const ProbeReplies& promises, uint64_
       std::ranges::any_of(std::views::values(promises), &wire::ProbeReplyT::is_generation_member)) {
     record.plain_write_epoch = std::max(record.plain_write_epoch, record.epoch);
   }
-  for (const auto& member : record.members) {
-    member->change_epoch = std::max(member->change_epoch, record.epoch);  // These are not sealed at all.
-  }
-  // A majority of the controllers kept each commit in memory. If the record may lack some, the directory may have moved
-  // meanwhile, so the space stays stopped until a reassignment has checked it or a restore has replaced it.
+  // A majority of the controllers seals each change mark and the start of each reassignment. If the record may lack
+  // some, any node may have written and the directory may have moved, so the space stays stopped until a reassignment
+  // has checked it or a restore has replaced it.
   const size_t witness_count = std::ranges::count_if(record.controllers, [&](NodeId node) {
-    return promises.contains(node) && promises.at(node).is_generation_member;
+    return promises.contains(node) && has_all_seals(*find_member(record, node), promises.at(node));
   });
-  if (2 * witness_count < record.controllers.size() && record.mode == wire::Mode::kRunning && !record.is_reassigning) {
-    record.is_reassigning = true;
-    record.next_homes = record.homes;
+  if (2 * witness_count < record.controllers.size()) {
+    for (const auto& member : record.members) {
+      member->change_epoch = std::max(member->change_epoch, record.epoch);
+    }
+    if (record.mode == wire::Mode::kRunning && !record.is_reassigning) {
+      record.is_reassigning = true;
+      record.next_homes = record.homes;
+    }
   }
   for (const auto& [node, promise] : promises) {
     if (wire::MemberT* member = find_member(record, node)) {

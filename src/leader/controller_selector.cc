@@ -54,8 +54,14 @@ Future<> ControllerSelector::adjust_controllers() {
         has_working_member(node) && context_.monitor.get_silence(node) < context_.options.node_timeout;
     return context_.monitor.has_restarted(node) || (!context_.monitor.is_reachable(node) && !is_tolerated);
   });
-  std::ranges::stable_sort(candidates, {},
-                           [&](NodeId node) { return std::pair(node != self, !has_working_member(node)); });
+  for (const NodeId node : record.controllers) {
+    if (!has_working_member(node)) {
+      failure_round_by_node_[node] = context_.monitor.get_round();
+    }
+  }
+  std::ranges::stable_sort(candidates, {}, [&](NodeId node) {
+    return std::tuple(node != self, !has_working_member(node), failure_round_by_node_[node]);
+  });
   std::vector<NodeId> controllers = choose_controllers(record, candidates);
   const bool needs_renewal =
       context_.writer.get_written_bytes() > kMaxEnsembleWrittenBytes && !cuts_.is_freezing() && !stops_.is_frozen();

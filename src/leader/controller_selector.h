@@ -25,6 +25,8 @@ class ControllerSelector : public AsyncScope {
   /// Reports of earlier heartbeats describe an earlier ensemble.
   uint64_t first_valid_round_ = 0;
   TimePoint next_repair_time_;
+  /// The last heartbeat at which each controller's member did not work. Other nodes are preferred as its replacement.
+  std::map<NodeId, uint64_t> failure_round_by_node_;
 };
 
 }  // namespace floe

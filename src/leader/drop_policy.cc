@@ -25,8 +25,15 @@ bool can_readmit(const LeaderContext& context, NodeId node) {
   return (context.monitor.has_restarted(node) || is_being_readmitted(record, node)) &&
          context.monitor.is_answering(node) && !context.monitor.has_new_disk(node) &&
          report.initial_generation == record.generation && report.initial_base_cut == record.base_cut &&
-         !report.is_reconfigured && !has_halt_permit(report) &&
-         find_member(record, node)->state == wire::MemberState::kActive && depends_on_node(*record.placement, node);
+         !report.is_reconfigured && !has_halt_permit(report) && depends_on_node(*record.placement, node);
+}
+
+/// Whether the last report of `node` covers the damage that it knew of when `cut` was saved.
+bool reports_earlier_damage(const LeaderContext& context, NodeId node, const wire::StoredCutT& cut) {
+  const ClusterRecord& record = context.get_record();
+  const std::optional<wire::NodeReportT>& report = context.monitor.get_health(node).report;
+  return report && (report->has_scrubbed_disk ||
+                    (cut.generation == record.generation && find_member(record, node)->readmission_epoch < cut.epoch));
 }
 
 /// `process_id` is the last known process of `node`, which differs from that in `record` after a restart.
@@ -84,14 +91,23 @@ std::vector<NodeId> DropPlan::list_removed_nodes() const {
 
 DropPlan plan_drop(const LeaderContext& context, std::vector<NodeId> nodes) {
   DropPlan plan{.nodes = std::move(nodes)};
+  const wire::StoredCutT* cut = find_cut(context.get_record(), context.get_record().base_cut);
+  const uint32_t cut_damage_count = cut == nullptr ? 0 : cut->damaged_disk_count;
+  uint32_t unscrubbed_disk_count = 0;
   for (const NodeId node : list_participants(context.get_record())) {
     const wire::NodeReportT& report = context.monitor.get_report(node);
     if (!contains_node(plan.nodes, node)) {
-      plan.damaged_disk_count += report.has_damaged_fragments ? 1 : 0;
+      if (report.has_damaged_fragments) {
+        plan.damaged_nodes.push_back(node);
+      } else if (cut != nullptr && !reports_earlier_damage(context, node, *cut)) {
+        ++unscrubbed_disk_count;
+      }
     } else if (can_readmit(context, node)) {
       plan.readmitted_process_ids.emplace(node, report.process_id);
     }
   }
+  const auto located_count = static_cast<uint32_t>(std::min<size_t>(cut_damage_count, plan.damaged_nodes.size()));
+  plan.unlocated_damage_count = std::min(unscrubbed_disk_count, cut_damage_count - located_count);
   return plan;
 }
 
@@ -107,10 +123,8 @@ Result<> check_droppable(const ClusterRecord& record, const DropPlan& plan) {
       std::ranges::none_of(removed_nodes, [&](NodeId node) { return is_being_readmitted(record, node); })) {
     return Ok{};
   }
-  const wire::StoredCutT* cut = find_cut(record, record.base_cut);
   if (subtract_nodes(record.homes, plan.nodes).empty() ||
-      !can_lose_disks(*record.placement, removed_nodes,
-                      std::max(plan.damaged_disk_count, cut == nullptr ? 0 : cut->damaged_disk_count))) {
+      !can_lose_disks(*record.placement, removed_nodes, plan.unlocated_damage_count, plan.damaged_nodes)) {
     return make_error(ErrorCode::kConflict, "stored pages may need the disks that are missing");
   }
   if (record.is_reassigning || record.mode != wire::Mode::kRunning) {

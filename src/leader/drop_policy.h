@@ -21,8 +21,10 @@ struct DropPlan {
   std::vector<NodeId> nodes;
   /// Those of `nodes` that have restarted with their fragments. Their new processes stay members and holders.
   std::map<NodeId, uint64_t> readmitted_process_ids;
-  /// Among the other participants.
-  uint32_t damaged_disk_count = 0;
+  /// The other participants that report damaged fragments.
+  std::vector<NodeId> damaged_nodes;
+  /// The further disks that were damaged at the base cut, and whose nodes may have forgotten that.
+  uint32_t unlocated_damage_count = 0;
 
   /// The nodes that the drop detaches, and whose fragments are rebuilt.
   std::vector<NodeId> list_removed_nodes() const;

@@ -183,6 +183,9 @@ Future<> FailurePolicy::record_write(NodeId node, wire::RecordWriteRequestT requ
     return add_write(record, node, request);
   };
   co_await context_.writer.update_unreplicated(std::move(add));
+  if (request.changes_node) {
+    co_await context_.writer.seal_on_controllers();  // A formation relies on the change marks in the seals.
+  }
   if (request.is_recomputable) {
     co_return Ok{};
   }

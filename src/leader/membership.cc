@@ -296,6 +296,7 @@ Future<> Membership::mark_leaving(std::vector<NodeId> nodes, TimePoint deadline,
 }
 
 Future<wire::DetachResultT> Membership::wait_for_detach(NodeId node, TimePoint start_time, TimePoint deadline) {
+  const uint64_t process_id = find_member(context_.get_record(), node)->process_id;
   while (get_state(context_.get_record(), node) == wire::MemberState::kLeaving && context_.clock.now() < deadline) {
     const Duration remaining_time = deadline - context_.clock.now();
     const bool was_waiting = rebalancer_.is_awaiting_stop_point(node);
@@ -319,8 +320,9 @@ Future<wire::DetachResultT> Membership::wait_for_detach(NodeId node, TimePoint s
   }
   wire::DetachResultT result{.id = node};
   if (get_state(context_.get_record(), node) != wire::MemberState::kDetached) {
-    result.reason = was_dropped ? std::string(kRestartReason)
-                                : fmt::format("the deadline passed: {}", rebalancer_.describe_obstacle(node));
+    result.reason = was_dropped || find_member(context_.get_record(), node)->process_id != process_id
+                        ? std::string(kRestartReason)
+                        : fmt::format("the deadline passed: {}", rebalancer_.describe_obstacle(node));
     if (!has_later_deadline(node, deadline)) {
       co_await withdraw(node);
     }

@@ -196,6 +196,7 @@ Future<> NodeDropper::begin_drop(DropPlan plan) {
     for (const auto& [node, process_id] : plan.readmitted_process_ids) {
       wire::MemberT& member = *find_member(record, node);
       member.process_id = process_id;
+      member.state = wire::MemberState::kActive;  // A detach applies to one process.
       member.readmission_epoch = ++record.epoch;
     }
     ++record.epoch;

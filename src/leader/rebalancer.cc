@@ -232,9 +232,7 @@ Future<> Rebalancer::reassign(std::vector<NodeId> departing_nodes) {
   };
   co_await context_.writer.update(std::move(begin));
 
-  Future<Epoch> stop =
-      stops_.stop(list_participants(context_.get_record()), StopLevel::kAllStopped, kMaxStopTime, true);
-  const Result<Epoch> epoch = co_await permit->make_preemptible(std::move(stop)).as_result();
+  const Result<Epoch> epoch = co_await seal_and_stop(permit).as_result();
   if (!epoch) {
     count_probe<"control.reassignment_abandoned">();
     stops_.resume();
@@ -243,6 +241,15 @@ Future<> Rebalancer::reassign(std::vector<NodeId> departing_nodes) {
   }
   co_await finish_reassignment(true);
   co_return Ok{};
+}
+
+Future<Epoch> Rebalancer::seal_and_stop(StopController::Permit permit) {
+  Future<> seals = context_.writer.seal_on_controllers();
+  Future<Epoch> stop =
+      stops_.stop(list_participants(context_.get_record()), StopLevel::kAllStopped, kMaxStopTime, true);
+  const Epoch epoch = co_await permit->make_preemptible(std::move(stop));
+  co_await std::move(seals);
+  co_return epoch;
 }
 
 Future<> Rebalancer::prepare_reassignment(std::vector<NodeId> departing_nodes) {

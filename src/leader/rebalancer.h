@@ -50,6 +50,8 @@ class Rebalancer : public AsyncScope {
 
   bool is_ready_to_depart(NodeId node) const;
   Future<> reassign(std::vector<NodeId> departing_nodes);
+  /// Stops the cluster, and waits until every formation would learn that the reassignment has begun.
+  Future<Epoch> seal_and_stop(StopController::Permit permit);
   /// Does all that needs no stop, so that the stop is short.
   Future<> prepare_reassignment(std::vector<NodeId> departing_nodes);
   Future<> finish_reassignment(bool is_stopped);

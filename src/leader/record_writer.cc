@@ -50,6 +50,17 @@ Future<> RecordWriter::commit(Mutation mutation, bool is_replicated) {
   co_return Ok{};
 }
 
+Future<> RecordWriter::seal_on_controllers() {
+  const uint64_t required_version = get_record().version;
+  const AsyncMutex::Lock lock = co_await seal_mutex_.lock();
+  if (sealed_version_ < required_version) {
+    const uint64_t version = get_record().version;
+    co_await seal_on_majority(get_record(), get_record().controllers);
+    sealed_version_ = version;
+  }
+  co_return Ok{};
+}
+
 Future<> RecordWriter::seal_on_majority(const ClusterRecord& record, const std::vector<NodeId>& controllers) {
   return ensembles_.replicate_record(record, controllers, controllers.size() / 2 + 1, Replication::kSeal);
 }

@@ -31,7 +31,7 @@ class RecordWriter : public AsyncScope {
   }
 
   /// Completes once a majority of the controllers has sealed the record. Every formation hears from one of them.
-  Future<> seal_on_controllers() { return seal_on_majority(get_record(), get_record().controllers); }
+  Future<> seal_on_controllers();
 
   /// The bytes that all leaders have written to the current ensemble.
   uint64_t get_written_bytes() const { return get_record().ensemble_written_bytes; }
@@ -51,6 +51,9 @@ class RecordWriter : public AsyncScope {
   uint64_t revision_;
   Callback on_deposed_;
   AsyncMutex mutex_;
+  /// Concurrent calls of `seal_on_controllers` share their seals.
+  AsyncMutex seal_mutex_;
+  uint64_t sealed_version_ = 0;
 };
 
 }  // namespace floe

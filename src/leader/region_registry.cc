@@ -214,6 +214,8 @@ Future<> RegionRegistry::create_region(wire::OpenRegionRequestT request, uint64_
   co_await context_.writer.update(std::move(create));
   // A node that has not yet heard of the region asks the leader before it refuses an address.
   context_.broadcaster.start_publication();
+  // The generation outlives a reboot of most controllers. If their seals time out, the other nodes have the region.
+  co_await context_.writer.seal_on_controllers().as_result();
   co_return Ok{};
 }
 
@@ -302,6 +304,7 @@ Future<> RegionRegistry::complete_import(wire::CompleteImportRequestT request) {
   co_await admit_change(request.ticket);
   co_await context_.writer.update(apply_once(request.ticket, std::move(complete)));
   context_.broadcaster.start_publication();
+  co_await context_.writer.seal_on_controllers().as_result();
   // A freeze that began meanwhile may hold the region as incomplete, so the import must not report success during it.
   co_return co_await wait_until_writable();
 }

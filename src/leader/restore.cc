@@ -183,6 +183,7 @@ Future<> Restore::begin_generation() {
         member->dropped_process_id = 0;
         member->is_battery = report->second.is_battery;
         member->rack = report->second.rack;
+        member->address = report->second.is_reconfigured ? report->second.address : member->address;
         record.epoch = std::max(record.epoch, report->second.highest_epoch);
       }
     }

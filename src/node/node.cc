@@ -285,7 +285,7 @@ class Node::Components : public AsyncScope {
     report.disk_id = replica_.get_disk_id();
     report.is_battery = options_.is_battery;
     report.promised_term = replica_.get_promised_term();
-    report.is_member_running = ensembles_.is_member_running();
+    report.is_member_running = ensembles_.is_member_serving();
     report.highest_epoch = get_highest_epoch();
     report.disk_used_bytes = storage_.get_used_bytes();
     report.disk_capacity_bytes = storage_.get_capacity_bytes();
@@ -299,6 +299,7 @@ class Node::Components : public AsyncScope {
     const wire::MemberT* member = find_member(replica_.get_record(), options_.id);
     report.is_reconfigured = member == nullptr || member->address != options_.address ||
                              member->rack != options_.rack || member->is_battery != options_.is_battery;
+    report.address = report.is_reconfigured ? options_.address : "";
     add_power_report(report);
     return report;
   }

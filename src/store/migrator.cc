@@ -232,7 +232,7 @@ Future<bool> Migrator::is_incomplete(wire::Location stripe) {
   co_await placement_.validate_stripe(stripe);
   std::vector<NodeId> reliable_holders = list_reliable_holders(placement_.sets[get_set_index(stripe)]);
   const std::vector<StripeReader::Inspection> inspections =
-      co_await reader_.inspect_indexes(stripe, std::move(reliable_holders));
+      co_await reader_.inspect_indexes(stripe, std::move(reliable_holders), /*may_be_garbage=*/true);
   co_return std::ranges::all_of(inspections, [](const StripeReader::Inspection& inspection) {
     for (uint32_t index = 0; index < inspection.results.size(); ++index) {
       if (inspection.results[index].has_error(ErrorCode::kNotFound) && !inspection.placement.is_lost(index)) {

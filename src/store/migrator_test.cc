@@ -261,6 +261,9 @@ TEST(MigrationTest, AbandonedStripesCostARebuildNoTimeoutsAndVerifyBlamesNoHealt
   const uint64_t initial_count = get_probe_counts()["store.incomplete_stripe_omitted"];
   ASSERT_TRUE(cluster.migrate_fragments(1s));
   EXPECT_GT(get_probe_counts()["store.incomplete_stripe_omitted"], initial_count + 100);
+  for (size_t index = 2; index < 16; ++index) {
+    EXPECT_FALSE(cluster.get_store(index).has_damaged_fragments()) << "node " << index;
+  }
   cluster.publish_map(finish_migration(cluster.map));
   expect_intact(cluster, 2, stripes);
 }

@@ -19,20 +19,98 @@ constexpr size_t kMinSetSize = kMaxStripeWidth + kMaxParityCount;
 constexpr size_t kPreferredSetSize = 16;
 constexpr size_t kMaxMeanSetSize = 20;
 
-size_t choose_writable_set_count(const Placement& placement, size_t node_count) {
+/// A rack of up to 1 in this many holders must be able to fail.
+constexpr size_t kMinRackCount = 8;
+
+/// The racks of the holders. Those without a rack form the rack "", which has no limit.
+class Racks {
+ public:
+  Racks(const NodeSet& holders, const std::map<NodeId, std::string>& rack_by_node) : rack_by_node_(rack_by_node) {
+    for (const NodeId node : holders) {
+      ++size_by_rack_[get_rack(node)];
+    }
+  }
+
+  std::string_view get_rack(NodeId node) const {
+    const auto found = rack_by_node_.find(node);
+    return found == rack_by_node_.end() ? std::string_view() : found->second;
+  }
+  /// Counts those of `nodes` that are in the rack of `node`.
+  size_t count_rack_members(const NodeList& nodes, NodeId node) const {
+    return std::ranges::count(nodes, get_rack(node), [this](NodeId other) { return get_rack(other); });
+  }
+  /// Whether `nodes` and `added_count` more have more of the rack of `node` than a stripe can lose, although
+  /// `set_count` sets have room for that rack.
+  bool exceeds_limit(const NodeList& nodes, NodeId node, size_t added_count, size_t set_count) const {
+    return !get_rack(node).empty() && size_by_rack_.at(get_rack(node)) <= set_count * kMaxParityCount &&
+           count_rack_members(nodes, node) + added_count > kMaxParityCount;
+  }
+  /// Whether `set_count` sets have room for every rack that must be able to fail.
+  bool fit_into_sets(size_t set_count, size_t node_count) const {
+    return std::ranges::all_of(size_by_rack_, [&](const auto& rack) {
+      return rack.first.empty() || rack.second * kMinRackCount > node_count ||
+             rack.second <= set_count * kMaxParityCount;
+    });
+  }
+
+ private:
+  const std::map<NodeId, std::string>& rack_by_node_;
+  std::map<std::string_view, size_t> size_by_rack_;
+};
+
+size_t choose_writable_set_count(const Placement& placement, size_t node_count, const Racks& racks) {
   const size_t count =
       std::ranges::count_if(placement.sets, [](const HolderSet& set) { return set.back().writable_slots != 0; });
-  if (node_count >= count * kMinSetSize && node_count <= count * kMaxMeanSetSize) {
+  if (node_count >= count * kMinSetSize && node_count <= count * kMaxMeanSetSize &&
+      racks.fit_into_sets(count, node_count)) {
     return count;
   }
   return std::max<size_t>(1, (node_count + kPreferredSetSize / 2) / kPreferredSetSize);
 }
 
+/// Moves a node of `source` to the smaller `target`. It is of a rack of which `source` has more, so no limit is newly
+/// exceeded, and among those its id is the farthest from the ids in `target`.
+void move_holder(NodeList& source, NodeList& target, const Racks& racks) {
+  const auto get_benefit = [&](NodeId node) {
+    size_t distance = SIZE_MAX;
+    for (const NodeId other : target) {
+      distance = std::min<size_t>(distance, to_index(std::max(node, other)) - to_index(std::min(node, other)));
+    }
+    return std::tuple(static_cast<int>(racks.count_rack_members(source, node)) -
+                          static_cast<int>(racks.count_rack_members(target, node)),
+                      distance, node);
+  };
+  target.push_back(std::ranges::max(source, {}, get_benefit));
+  std::erase(source, target.back());
+}
+
+/// Moves nodes until no part exceeds the limit of a rack, and each has the size of a set.
+void balance_parts(std::vector<NodeList>& parts, const Racks& racks) {
+  for (NodeList& part : parts) {
+    for (size_t index = part.size(); index-- > 0;) {
+      if (const NodeId node = part[index]; racks.exceeds_limit(part, node, 0, parts.size())) {
+        const auto get_load = [&](const NodeList& other) {
+          return std::pair(racks.exceeds_limit(other, node, 1, parts.size()), other.size());
+        };
+        std::erase(part, node);
+        std::ranges::min_element(parts, {}, get_load)->push_back(node);
+      }
+    }
+  }
+  while (parts.size() > 1) {
+    const auto [smallest, largest] =
+        std::ranges::minmax_element(parts, {}, [](const NodeList& part) { return part.size(); });
+    if (smallest->size() >= kMinSetSize && largest->size() <= kMaxSlotCount) {
+      break;
+    }
+    move_holder(*largest, *smallest, racks);
+  }
+}
+
 /// Partitions `holders` into the writable nodes of the first sets, changing the set of as few nodes as possible.
 /// Consecutive nodes get different sets, since they tend to be hot, or to leave, together.
-std::vector<NodeList> partition_holders(const Placement& placement, const NodeSet& holders,
-                                        const std::map<NodeId, std::string>& racks) {
-  std::vector<NodeList> parts(choose_writable_set_count(placement, holders.size()));
+std::vector<NodeList> partition_holders(const Placement& placement, const NodeSet& holders, const Racks& racks) {
+  std::vector<NodeList> parts(choose_writable_set_count(placement, holders.size(), racks));
   NodeSet unassigned = holders;
   for (size_t index = 0; index < std::min(parts.size(), placement.sets.size()); ++index) {
     for (const NodeId node : placement.sets[index].back().get_writable_nodes()) {
@@ -41,21 +119,15 @@ std::vector<NodeList> partition_holders(const Placement& placement, const NodeSe
       }
     }
   }
-  const auto get_size = [](const NodeList& part) { return part.size(); };
-  const auto get_rack = [&](NodeId node) { return racks.contains(node) ? std::string_view(racks.at(node)) : ""; };
   NodeList new_holders(unassigned.begin(), unassigned.end());
-  std::ranges::stable_sort(new_holders, {}, get_rack);
+  std::ranges::stable_sort(new_holders, {}, [&](NodeId node) { return racks.get_rack(node); });
   for (const NodeId node : new_holders) {
     const auto get_load = [&](const NodeList& part) {
-      return std::pair(part.size(), std::ranges::count(part, get_rack(node), get_rack));
+      return std::pair(part.size(), racks.count_rack_members(part, node));
     };
     std::ranges::min_element(parts, {}, get_load)->push_back(node);
   }
-  while (parts.size() > 1 && std::ranges::min_element(parts, {}, get_size)->size() < kMinSetSize) {
-    NodeList& largest = *std::ranges::max_element(parts, {}, get_size);
-    std::ranges::min_element(parts, {}, get_size)->push_back(largest.back());
-    largest.pop_back();
-  }
+  balance_parts(parts, racks);
   return parts;
 }
 
@@ -79,13 +151,13 @@ uint32_t assign_slot(Layout& layout, NodeId node, SlotMask vacated_slots) {
   return slot;
 }
 
-/// Returns each node of `holders` to a vacant slot that it has in a layout of `set`, so that cancelling an evacuation
-/// moves nothing.
-void restore_slots(Layout& target, const HolderSet& set, const NodeSet& holders) {
+/// Returns each node that `admit_node` accepts to a vacant slot that it has in a layout of `set`, so that cancelling an
+/// evacuation moves nothing.
+void restore_slots(Layout& target, const HolderSet& set, const auto& admit_node) {
   for (const Layout& source : set) {
     for (size_t slot = 0; slot < std::min(source.members.size(), target.members.size()); ++slot) {
       const NodeId node = source.members[slot];
-      if (target.members[slot] == NodeId::kNone && holders.contains(node) && !target.find_slot(node)) {
+      if (target.members[slot] == NodeId::kNone && !target.find_slot(node) && admit_node(node)) {
         target.members[slot] = node;
       }
     }
@@ -93,19 +165,30 @@ void restore_slots(Layout& target, const HolderSet& set, const NodeSet& holders)
 }
 
 /// Returns the next target of `set`, in which `writable_nodes` take the new stripes. Other members that are still in
-/// `holders` keep their fragments. Nodes from `substitutes` are added until a full stripe fits.
+/// `holders` keep their fragments, within the limits of `racks` for `set_count` writable sets. Nodes from `substitutes`
+/// are added until a full stripe fits.
 Layout plan_layout(const HolderSet& set, const NodeSet& holders, const NodeList& writable_nodes,
-                   const NodeList& substitutes) {
+                   const NodeList& substitutes, const Racks& racks, size_t set_count) {
+  NodeList admitted_nodes = writable_nodes;
+  const auto admit_node = [&](NodeId node) {
+    if (std::ranges::count(admitted_nodes, node) == 0) {
+      if (!holders.contains(node) || racks.exceeds_limit(admitted_nodes, node, 1, set_count)) {
+        return false;
+      }
+      admitted_nodes.push_back(node);
+    }
+    return true;
+  };
   Layout layout = set.empty() ? Layout{} : set.back();
   layout.evacuated_nodes.clear();
   SlotMask vacated_slots = 0;
   for (size_t slot = 0; slot < layout.members.size(); ++slot) {
-    if (layout.members[slot] != NodeId::kNone && !holders.contains(layout.members[slot])) {
+    if (layout.members[slot] != NodeId::kNone && !admit_node(layout.members[slot])) {
       layout.members[slot] = NodeId::kNone;
       vacated_slots |= to_mask(slot);
     }
   }
-  restore_slots(layout, set, holders);
+  restore_slots(layout, set, admit_node);
   layout.writable_slots = 0;
   for (const NodeId node : writable_nodes) {
     const std::optional<uint32_t> slot = layout.find_slot(node);
@@ -117,7 +200,7 @@ Layout plan_layout(const HolderSet& set, const NodeSet& holders, const NodeList&
     }
   }
   for (const NodeId node : substitutes) {
-    if (layout.get_node_count() < kMaxStripeWidth && !layout.find_slot(node)) {
+    if (layout.get_node_count() < kMaxStripeWidth && !layout.find_slot(node) && admit_node(node)) {
       assign_slot(layout, node, vacated_slots);
     }
   }
@@ -217,14 +300,16 @@ wire::PlacementMapT plan_placement(const wire::PlacementMapT& current, const Pla
   FLOE_CHECK(!goal.holders.empty());
   const Placement previous = *Placement::decode(current);
   const store::NodeSet holders(goal.holders.begin(), goal.holders.end());
-  const std::vector<store::NodeList> parts = store::partition_holders(previous, holders, goal.racks);
+  const store::Racks racks(holders, goal.racks);
+  const std::vector<store::NodeList> parts = store::partition_holders(previous, holders, racks);
 
   Placement next{.version = previous.version + 1, .sets = previous.sets};
   next.sets.resize(std::max(parts.size(), previous.sets.size()));
   for (size_t index = 0; index < next.sets.size(); ++index) {
     HolderSet& set = next.sets[index];
     const store::NodeList& part = parts[index % parts.size()];
-    Layout target = store::plan_layout(set, holders, index < parts.size() ? part : store::NodeList{}, part);
+    Layout target =
+        store::plan_layout(set, holders, index < parts.size() ? part : store::NodeList{}, part, racks, parts.size());
     set = store::plan_set(set, std::move(target), goal.lost_nodes, next.version);
   }
   return next.sets == previous.sets ? current : next.encode();
@@ -305,14 +390,21 @@ std::vector<std::vector<NodeId>> list_writable_sets(const wire::PlacementMapT& m
   return sets;
 }
 
-bool can_lose_disks(const wire::PlacementMapT& map, const std::vector<NodeId>& nodes, uint32_t damaged_disk_count) {
+bool can_lose_disks(const wire::PlacementMapT& map, const std::vector<NodeId>& nodes, uint32_t unlocated_damage_count,
+                    const std::vector<NodeId>& damaged_nodes) {
   const Placement placement = *Placement::decode(map);
   return std::ranges::all_of(placement.sets, [&](const HolderSet& set) {
     HolderSet reduced_set = set;
     for (Layout& layout : reduced_set) {
       store::mark_lost_slots(layout, nodes);
     }
-    return reduced_set == set || store::count_spare_parities(reduced_set) >= static_cast<int>(damaged_disk_count);
+    if (reduced_set == set) {
+      return true;
+    }
+    for (Layout& layout : reduced_set) {
+      store::mark_lost_slots(layout, damaged_nodes);
+    }
+    return store::count_spare_parities(reduced_set) >= static_cast<int>(unlocated_damage_count);
   });
 }
 

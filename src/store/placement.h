@@ -17,7 +17,7 @@ struct PlacementGoal {
   std::vector<NodeId> holders;
   /// Nodes whose fragments cannot be relied on: absent, wiped, or back with an old disk. They may be in `holders`.
   std::vector<NodeId> lost_nodes;
-  /// New holders of one rack are spread over the sets, and so over the stripes. Existing holders keep their set.
+  /// No set gets more holders of a rack than a stripe can lose, if there are enough sets for that rack.
   std::map<NodeId, std::string> racks;
 };
 
@@ -82,8 +82,9 @@ int predict_redundancy(const wire::PlacementMapT& map, const std::vector<NodeId>
 std::vector<std::vector<NodeId>> list_writable_sets(const wire::PlacementMapT& map);
 
 /// Whether every stripe stays readable without the disks of `nodes`, some of which `map` may already record as lost,
-/// and without `damaged_disk_count` unknown others.
-bool can_lose_disks(const wire::PlacementMapT& map, const std::vector<NodeId>& nodes, uint32_t damaged_disk_count = 0);
+/// and without the disks of `damaged_nodes` and `unlocated_damage_count` unknown others.
+bool can_lose_disks(const wire::PlacementMapT& map, const std::vector<NodeId>& nodes,
+                    uint32_t unlocated_damage_count = 0, const std::vector<NodeId>& damaged_nodes = {});
 
 /// Disk bytes written for each byte of a new stripe: 1.25 for 8+2.
 double get_write_amplification(const wire::PlacementMapT& map);

@@ -52,6 +52,54 @@ TEST(PlacementTest, NoSetHasMoreOfARackThanAStripeCanLose) {
   }
 }
 
+/// Plans and migrates `map` for `holders`, in racks of `rack_size` consecutive ids, and checks that each rack of at
+/// most an eighth of them can fail.
+void expect_rack_tolerance(wire::PlacementMapT& map, const std::vector<NodeId>& holders, size_t rack_size) {
+  PlacementGoal goal{.holders = holders};
+  std::map<std::string, std::vector<NodeId>> nodes_by_rack;
+  for (const NodeId node : holders) {
+    goal.racks[node] = std::to_string(to_index(node) / rack_size);
+    nodes_by_rack[goal.racks[node]].push_back(node);
+  }
+  map = plan_placement(map, goal);
+  ASSERT_EQ(plan_placement(map, goal).version, map.version);
+  map = finish_migration(map);
+  ASSERT_EQ(plan_placement(map, goal).version, map.version);
+  ASSERT_EQ(get_write_amplification(map), 1.25);
+  for (const auto& [rack, nodes] : nodes_by_rack) {
+    ASSERT_TRUE(8 * nodes.size() > holders.size() || can_lose_disks(map, nodes))
+        << "rack " << rack << " has " << nodes.size() << " of " << holders.size() << " holders";
+  }
+}
+
+TEST(PlacementTest, RackToleranceSurvivesGrowthAndRestarts) {
+  for (const size_t rack_size : {3, 4, 5, 7}) {
+    wire::PlacementMapT map;
+    for (size_t node_count = 12; node_count <= 64; ++node_count) {
+      expect_rack_tolerance(map, make_node_range(0, node_count), rack_size);
+      expect_rack_tolerance(map, make_node_range(1, node_count), rack_size);
+      expect_rack_tolerance(map, make_node_range(0, node_count), rack_size);
+    }
+  }
+}
+
+TEST(PlacementTest, RackToleranceSurvivesRandomMembershipChanges) {
+  Random random(1);
+  wire::PlacementMapT map;
+  for (int round = 0; round < 500; ++round) {
+    std::vector<NodeId> holders = make_node_range(0, 30 + random() % 100);
+    std::erase_if(holders, [&](NodeId /*node*/) { return random() % 8 == 0; });
+    expect_rack_tolerance(map, holders, 3 + round / 50);
+  }
+}
+
+TEST(PlacementTest, DamagedDiskCountsOnlyInItsOwnSets) {
+  const std::vector<NodeId> lost_nodes = {NodeId{0}, NodeId{2}};
+  EXPECT_TRUE(can_lose_disks(make_map(32), lost_nodes, 0, {NodeId{1}}));
+  EXPECT_FALSE(can_lose_disks(make_map(32), lost_nodes, 0, {NodeId{4}}));
+  EXPECT_FALSE(can_lose_disks(make_map(32), lost_nodes, 1));
+}
+
 TEST(PlacementTest, MapIsCompact) {
   EXPECT_LT(wire::serialize(make_map(1000)).size(), 4096);
   expect_map_meets_goal(make_map(4096), make_node_range(0, 4096));

@@ -38,6 +38,8 @@ Scrubber::Scrubber(wire::Messenger& messenger, HolderClient& client, const Place
       [this](NodeId /*sender*/, const wire::VerifyFragmentRequestT& request) -> Future<> {
         if (!request.is_index_only) {
           FLOE_RETURN_IF_ERROR(service_.check_read_admission());
+        } else if (request.may_be_garbage && !storage_.get_index().contains(get_key(request.id))) {
+          return storage_.verify_fragment(request.id);
         }
         return verify_fragment(request.id, request.is_index_only);
       });
@@ -119,6 +121,7 @@ Future<> Scrubber::run_passes() {
   co_await sleep_for(client_.get_clock(), kFirstPassDelay);
   while (true) {
     const Duration read_time = co_await read_all_fragments();
+    has_completed_pass_ = true;
     if (has_damaged_fragments()) {
       spdlog::warn("{} fragments on this disk are missing or damaged, and await repair", damaged_.size());
     }

@@ -20,6 +20,8 @@ class Scrubber : public AsyncScope {
            GarbageCollector& collector, Migrator& migrator, const HolderService& service);
 
   bool has_damaged_fragments() const { return !damaged_.empty(); }
+  /// Until then, this object may not know of damage that an earlier process or generation had found.
+  bool has_completed_pass() const { return has_completed_pass_; }
   /// Forgets the fragments that this node no longer needs. Call it after a sweep and after a change of the map.
   void forget_obsolete_fragments();
 
@@ -47,6 +49,7 @@ class Scrubber : public AsyncScope {
   absl::btree_map<FragmentKey, wire::FragmentId> damaged_;
   std::deque<FragmentKey> repair_queue_;
   size_t worker_count_ = 0;
+  bool has_completed_pass_ = false;
 };
 
 }  // namespace floe::store

@@ -237,6 +237,8 @@ Future<StripeHealth> Store::check_stripe_presence(wire::Location stripe, std::ve
 
 bool Store::has_damaged_fragments() const { return components_->scrubber.has_damaged_fragments(); }
 
+bool Store::has_scrubbed_disk() const { return components_->scrubber.has_completed_pass(); }
+
 double Store::get_drain_rate() const { return components_->writer.get_drain_rate(); }
 
 double Store::get_shared_drain_rate() const { return components_->writer.get_shared_drain_rate(); }

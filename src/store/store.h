@@ -65,6 +65,8 @@ class Store : public PageStore, public AsyncScope {
   Future<StripeHealth> check_stripe_presence(wire::Location stripe, std::vector<NodeId> present_nodes);
   /// Whether a live fragment of this node is known to be missing or damaged. The store repairs it in the background.
   bool has_damaged_fragments() const;
+  /// Whether this store has read every fragment that the disk had at its construction.
+  bool has_scrubbed_disk() const;
 
   /// Incompressible page bytes per second that this node can make durable while no other node writes: the limit of its
   /// link and of the disks that it writes to, parity included. From a probe and every write since; it falls at once.

@@ -381,18 +381,20 @@ Future<> StripeReader::verify_fragment(NodeId holder, wire::FragmentId id) {
 }
 
 Future<std::vector<StripeReader::Inspection>> StripeReader::inspect_indexes(wire::Location stripe,
-                                                                            std::vector<NodeId> present_nodes) {
-  return check_fragments(
-      stripe, [this, present_nodes = std::move(present_nodes)](NodeId holder, const wire::FragmentId& id) -> Future<> {
-        if (!std::ranges::binary_search(present_nodes, holder)) {
-          return make_absence_error(id);
-        }
-        return check_index(holder, id);
-      });
+                                                                            std::vector<NodeId> present_nodes,
+                                                                            bool may_be_garbage) {
+  return check_fragments(stripe,
+                         [this, may_be_garbage, present_nodes = std::move(present_nodes)](
+                             NodeId holder, const wire::FragmentId& id) -> Future<> {
+                           if (!std::ranges::binary_search(present_nodes, holder)) {
+                             return make_absence_error(id);
+                           }
+                           return check_index(holder, id, may_be_garbage);
+                         });
 }
 
-Future<> StripeReader::check_index(NodeId holder, wire::FragmentId id) {
-  const wire::VerifyFragmentRequestT request{.id = id, .is_index_only = true};
+Future<> StripeReader::check_index(NodeId holder, wire::FragmentId id, bool may_be_garbage) {
+  const wire::VerifyFragmentRequestT request{.id = id, .is_index_only = true, .may_be_garbage = may_be_garbage};
   const Result<> result = co_await client_.call(holder, request, kAnyGeneration, kReadTimeout).as_result();
   co_return result.has_error(ErrorCode::kNotFound) ? result : Result<>(Ok{});
 }

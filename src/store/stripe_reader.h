@@ -44,7 +44,9 @@ class StripeReader : public AsyncScope {
   /// Has every holder in every layout, the target first, verify its fragment of `stripe`. See Store::verify_stripe.
   Future<std::vector<Inspection>> inspect_stripe(wire::Location stripe, std::vector<NodeId> absent_nodes);
   /// See Store::check_stripe_presence.
-  Future<std::vector<Inspection>> inspect_indexes(wire::Location stripe, std::vector<NodeId> present_nodes);
+  /// Unless `may_be_garbage`, a holder that lacks its fragment records that as damage.
+  Future<std::vector<Inspection>> inspect_indexes(wire::Location stripe, std::vector<NodeId> present_nodes,
+                                                  bool may_be_garbage = false);
 
  private:
   struct Source {
@@ -79,7 +81,7 @@ class StripeReader : public AsyncScope {
 
   Future<std::vector<Inspection>> check_fragments(wire::Location stripe, FragmentCheck check);
   Future<> verify_fragment(NodeId holder, wire::FragmentId id);
-  Future<> check_index(NodeId holder, wire::FragmentId id);
+  Future<> check_index(NodeId holder, wire::FragmentId id, bool may_be_garbage);
 
   AttemptPointer begin_attempt(const wire::Location& stripe, bool is_exhaustive) const;
   Future<Buffer> run_attempts(wire::Location stripe, Operation operation);

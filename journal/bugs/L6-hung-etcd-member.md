@@ -1,0 +1,12 @@
+# L6: A hung etcd member was never replaced
+
+State: fixed
+
+- **Found by** an independent tester (a model). One of three members was stopped by a signal. An idle node then died at an
+  alarm, etcd had no majority, and the freeze failed.
+- **Cause.** A member counted as working until its process exited.
+- **Fix.** Each controller reads through its member every second, and reports it as failed after two timeouts. The leader then
+  forms a new ensemble, preferably without nodes whose members have failed. If the second fault comes sooner, the fixes of L8
+  and L61 apply.
+- **Cost.** One small etcd read a second on each controller.
+- **Tests.** `HungEtcdMemberIsReplaced` in `sim/controller_outage_test.cc`.

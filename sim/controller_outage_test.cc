@@ -1,0 +1,87 @@
+// Faults of the controllers and of etcd, after which an alarm's freeze must still survive the death of an idle node.
+#include "sim/outage_fixture.h"
+
+namespace floe::sim {
+namespace {
+
+using ControllerOutageTest = OutageTest;
+
+TEST_F(ControllerOutageTest, IdleMajorityReboots) {
+  for (const std::vector<NodeId>& victims : {std::vector{kNode1, kNode3, kNode4}, {kNode0, kNode1, kNode3, kNode4}}) {
+    start_with_unsaved_writes(victims);
+    reboot_nodes(victims);
+    expect_completed(raise_alarm());
+    expect_restored(victims);
+  }
+}
+
+TEST_F(ControllerOutageTest, WriterThatRebootsWithAllControllersIsNotDropped) {
+  options.node.deadline = 1min;
+  start_with_unsaved_writes({});
+  expect_completed(start_cut());
+  cluster_operator->set_entry_node(NodeId{7});
+  store(NodeId{7}, first_page + 100, 3);
+  run_for(1s);
+  set_sync_latency(500ms);
+  store(NodeId{6}, first_page + 101, 3);
+  reboot_nodes({kNode0, kNode1, kNode2, kNode3, kNode4, NodeId{6}});
+  EXPECT_NE(wait_for(raise_alarm()).outcome, wire::CutOutcome::kCompleted);
+  EXPECT_EQ(get_probe_count("control.formation"), 1);
+  EXPECT_TRUE(has_changed_since_base_cut(cluster->get_record(), NodeId{6}));
+  EXPECT_FALSE(has_changed_since_base_cut(cluster->get_record(), NodeId{5}));
+}
+
+TEST_F(ControllerOutageTest, IdleNodeDiesAfterMostEtcdMembersHaveExited) {
+  start_with_unsaved_writes({NodeId{7}});
+  for (const NodeId node : {kNode1, kNode2, kNode3}) {
+    cluster->get_machine(node).metadata.stop_all_members();
+  }
+  ASSERT_TRUE(wait_for_probe("control.formation"));
+  run_for(5s);
+  expect_freeze_without({NodeId{7}});
+}
+
+TEST_F(ControllerOutageTest, LeaderDiesWhileItReplacesTheEnsemble) {
+  start_with_unsaved_writes({kNode0});
+  const uint64_t ensemble_id = cluster->get_record().ensemble_id;
+  cluster->get_machine(kNode4).metadata.stop_all_members();
+  ASSERT_TRUE(wait_until([&] { return cluster->get_replica(kNode1).get_record().ensemble_id != ensemble_id; }));
+  cluster->cut_power(kNode0);
+  const wire::CutReplyT reply = wait_for(raise_alarm());
+  EXPECT_EQ(reply.outcome, wire::CutOutcome::kCompleted) << reply.reason;
+  EXPECT_LT(reply.seconds, to_seconds(kNodeTimeout));
+  EXPECT_EQ(get_probe_count("control.formation"), 1);
+  expect_restored({kNode0});
+}
+
+TEST_F(ControllerOutageTest, HungEtcdMemberIsReplaced) {
+  start_with_unsaved_writes({kNode3, kNode4});
+  cluster->get_machine(kNode1).metadata.hang_member(cluster->get_record().ensemble_id);
+  run_for(10s);
+  EXPECT_FALSE(contains_node(cluster->get_record().controllers, kNode1));
+  expect_freeze_without({kNode3, kNode4});
+}
+
+TEST_F(ControllerOutageTest, RestoreRecordsTheNewAddressOfARestartedNode) {
+  start_with_unsaved_writes({});
+  expect_completed(start_cut(wire::CutKind::kFreeze));
+  cluster->get_node_options(kNode3).address = "moved:7000";
+  reboot_nodes({kNode3});
+  run_for(5s);
+  const Generation generation = cluster->get_record().generation;
+  wait_for(cluster_operator->thaw());
+  ASSERT_GT(cluster->get_record().generation, generation);
+  EXPECT_EQ(find_member(cluster->get_record(), kNode3)->address, "moved:7000");
+}
+
+TEST(ControllerChoiceTest, SmallRackGetsNoMajority) {
+  ClusterRecord record;
+  for (size_t index = 0; index < 24; ++index) {
+    find_or_add_member(record, to_node_id(index)).rack = index < 3 ? "small" : "large";
+  }
+  EXPECT_THAT(choose_controllers(record, list_attached_nodes(record)),
+              testing::ElementsAre(kNode0, kNode1, kNode3, kNode4, NodeId{5}));
+}
+
+}  // namespace
+}  // namespace floe::sim
