@@ -390,11 +390,15 @@ Future<wire::LeaseExportReplyT> CutScheduler::lease_export(NodeId node, wire::Le
     }
     image_attempt_ = std::make_shared<CutAttempt>(context_, stops_, store_, context_.clock.now() + kImageTimeout);
     const std::weak_ptr<CutAttempt> attempt = image_attempt_;
+    const std::vector<NodeId> participants = list_participants(context_.get_record());
     const Result<wire::BlobT> root =
         co_await context_.supervise(image_attempt_->make_abandonable(image_attempt_->save_image(*region, lease)))
             .as_result();
     if (!discard_if_preempted(image_attempt_, attempt)) {
       image_attempt_.reset();
+      if (root.has_error(ErrorCode::kConflict) && participants != list_participants(context_.get_record())) {
+        continue;  // A node has detached while the attempt waited for its stop point.
+      }
       wire::BlobT blob = co_await root;
       reply.root = std::make_unique<wire::BlobT>(std::move(blob));
       co_return std::move(reply);

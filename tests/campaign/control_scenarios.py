@@ -211,6 +211,8 @@ class ControlRound(Round):
     def run_shutdown(self) -> None:
         """SIGTERM for one node or for all. The history gets no restore event, so the checker allows no loss."""
         nodes = self._random.choice(([self._draw_node_or_leader()], self._target.cluster.list_started_nodes()))
+        if len(self._target.nodes) <= 3:  # One of so few nodes would freeze the cluster too.
+            nodes = self._target.cluster.list_started_nodes()
         send_signal = self._random.choice((os.kill, os.killpg))
         with self._run_job(0.3, LONG_JOB_STEP_COUNT):
             self._target.log_message(f"SIGTERM for {nodes} with {send_signal.__name__}")
