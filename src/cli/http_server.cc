@@ -34,7 +34,7 @@ struct HttpConnection {
 void close_connection(const std::weak_ptr<HttpConnection>& weak_connection) {
   if (const std::shared_ptr<HttpConnection> connection = weak_connection.lock()) {
     std::error_code ignored;
-    connection->socket.close(ignored);
+    std::ignore = connection->socket.close(ignored);
   }
 }
 

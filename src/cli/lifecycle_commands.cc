@@ -221,7 +221,7 @@ Result<> check_is_local(const ClusterDirectory& cluster) {
 Result<> stop_started_nodes(NodeLauncher& launcher) {
   const ClusterDirectory& cluster = launcher.get_cluster();
   const std::vector<NodeId> nodes = launcher.get_nodes();
-  const Result<> result = launcher.stop_nodes();
+  Result<> result = launcher.stop_nodes();
   if (!nodes.empty()) {
     // A power-on needs the new nodes that a freeze has kept as members.
     std::vector<NodeId> members = list_attached_nodes(read_newest_record(cluster));
