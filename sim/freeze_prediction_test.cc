@@ -70,6 +70,10 @@ TEST_F(FreezePredictionTest, RecoversFromLowStartUpProbesBeforeTheFirstFreeze) {
   for (const NodeId node : cluster->get_world().get_node_ids()) {
     cluster->get_machine(node).network.set_rate(3 * kMegabyte);
   }
+  // Only commits measure the commit time. That of the slow links would add 6% to the prediction, whatever the probes
+  // find.
+  call<wire::RegionT>(wire::OpenRegionRequestT{.name = "other", .size = kPageSize});
+  call(wire::DeleteRegionRequestT{.name = "other"});
   for (size_t index = 0; index < options.node_count; ++index) {
     store_pages(to_node_id(index), {first_page + index * 500, 500}, 1);
   }
