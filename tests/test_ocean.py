@@ -68,3 +68,11 @@ def test_tcp_peer_equals_the_reference(tmp_path, refinement):
                                   stdout=subprocess.PIPE, text=True) for index in (1, 0)]
         output = "".join(peer.communicate()[0] for peer in peers)
     assert parse_digest(output) == run_reference(tmp_path / "reference.nc", refinement, 31)
+
+
+def test_job_removes_the_temporary_files_of_its_earlier_processes(cluster, tmp_path):
+    cluster.create(1)
+    (tmp_path / "job.nc.job-0.1.tmp").touch()
+    launcher = ["sh", "-c", 'touch "$0/job.nc.job-$FLOE_JOB_ID.1.tmp" && exec "$@"', tmp_path]
+    cluster.run("run", "--name=ocean", "--tasks=1", "--", *launcher, *make_command(tmp_path / "job.nc", 1, 2))
+    assert [path.name for path in tmp_path.glob("*.tmp")] == ["job.nc.job-0.1.tmp"]

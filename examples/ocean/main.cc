@@ -58,8 +58,10 @@ void validate_output_path(const RunOptions& options) {
   }
   for (const std::filesystem::path& input_path :
        {options.relief.path, options.winds.paths.front(), options.winds.paths.back()}) {
-    if (std::error_code error; std::filesystem::equivalent(output_path, input_path, error)) {
-      throw CLI::ValidationError("--output", fmt::format("'{}' is an input file", output_path.string()));
+    for (const std::filesystem::path& path : {output_path, get_picture_path(output_path)}) {
+      if (std::error_code error; std::filesystem::equivalent(path, input_path, error)) {
+        throw CLI::ValidationError("--output", fmt::format("'{}' is an input file", path.string()));
+      }
     }
   }
 }

@@ -1,15 +1,18 @@
 #pragma once
 
 #include "base/pages.h"
+#include "ocean/model/sha256.h"
 #include "ocean/model/summary.h"
 
 namespace floe::ocean {
 
-/// The start of a job's region. Frozen jobs of earlier releases have the same offsets, with a zero `relief_grid`.
+/// The start of a job's region. Frozen jobs of earlier releases have the same offsets, with zeros in the fields that
+/// they lack.
 struct RegionHeader {
   Grid grid;
   double time_step;
   Grid relief_grid;
+  Sha256 input_digest;
 
   /// The time steps that one process of task 0 saw from start to end, waits included, and their total duration. Time
   /// without a process, such as a power cut, is therefore not counted. Task 0 writes these in every step, so they have

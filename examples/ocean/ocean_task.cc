@@ -26,6 +26,11 @@ floe_status declare_neighbors(floe_client* client) {
   return status == FLOE_OK ? floe_set_neighbors(client, &next_index, next_index < task_count ? 1 : 0) : status;
 }
 
+Sha256 compute_input_digest(const Basin& basin) {
+  return compute_sha256({std::as_bytes(std::span(basin.depth)), std::as_bytes(std::span(basin.eastward_stress)),
+                         std::as_bytes(std::span(basin.northward_stress))});
+}
+
 }  // namespace
 
 OceanTask::OceanTask(RunOptions options, std::string region_name, Console console)
@@ -84,6 +89,7 @@ OceanTask::StepResult OceanTask::create_region(const floe_task& task) {
   (*header)->grid = basin->get_model_grid();
   (*header)->time_step = compute_time_step(*basin);
   (*header)->relief_grid = basin->grid;
+  (*header)->input_digest = compute_input_digest(*basin);
   return FLOE_STEP_NEXT;
 }
 
@@ -97,6 +103,12 @@ OceanTask::StepResult OceanTask::initialize_band(const floe_task& task) {
         compute_time_step(inputs->basin) != region_->get_time_step()) {
       return make_error(ErrorCode::kInvalidArgument, "{}: task {} read a different relief than task 0",
                         options_.relief.path.string(), task.task_index);
+    }
+    if (const Sha256 digest = region_->get_header().input_digest;
+        digest != Sha256() && digest != compute_input_digest(inputs->basin)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "task {} read other relief or wind values than task 0 did at the start of the job",
+                        task.task_index);
     }
     basin_ = std::move(inputs->basin);
   }
@@ -223,11 +235,13 @@ Result<> run_job_task(const RunOptions& options, const Console& console) {
   if (floe_connect(nullptr, &client) != FLOE_OK) {
     return make_api_error("connect");
   }
+  RunOptions job_options = options;
+  job_options.job_id = job_id;
   struct Context {
     OceanTask task;
     const Console& console;
     Result<> result = Ok{};
-  } context{OceanTask(options, fmt::format("ocean-{}-{}", job_name, job_id), console), console};
+  } context{OceanTask(job_options, fmt::format("ocean-{}-{}", job_name, job_id), console), console};
   const floe_step_function step = [](const floe_task* task, void* user_data) {
     auto& context = *static_cast<Context*>(user_data);
     const Result<floe_step_result> result = context.task.run_step(*task);

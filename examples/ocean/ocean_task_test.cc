@@ -204,6 +204,17 @@ TEST_F(OceanTaskTest, NewProcessesTakeOverAndRepeatAnyStep) {
   EXPECT_TRUE(client_.regions.empty());
 }
 
+TEST_F(OceanTaskTest, RefusesWindsThatDifferFromThoseOfTheFirstStep) {
+  start_processes(1);
+  run_steps(0, 1);
+  options_.winds.eastward_variable_name = "VWND";
+  options_.winds.northward_variable_name = "UWND";
+  start_processes(1);
+  const Result<floe_step_result> result = tasks_[0].run_step({&client_, 0, 1, 1});
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("other relief or wind values"));
+}
+
 TEST_F(OceanTaskTest, ResumesFromACutWithoutTheInputFiles) {
   start_processes(4);
   run_steps(0, kOutputStep - 1);

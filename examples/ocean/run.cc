@@ -77,7 +77,7 @@ void report_progress(const RunOptions& options, uint64_t completed_step_count, c
 Result<std::string> write_files(const RunOptions& options, const Snapshot& snapshot,
                                 const std::optional<std::string>& summary_digest) {
   FLOE_RETURN_IF_ERROR(check_finite({snapshot.elevation, snapshot.u, snapshot.v}, snapshot.step_count));
-  FLOE_RETURN_IF_ERROR(write_output(snapshot, options.output_path));
+  FLOE_RETURN_IF_ERROR(write_output(snapshot, options.output_path, options.job_id));
   return summary_digest ? *summary_digest : compute_digest(snapshot);
 }
 

@@ -19,6 +19,7 @@ struct RunOptions {
   uint64_t step_count = 0;
   std::filesystem::path output_path;
   int refinement = 1;  ///< See Basin.
+  std::string job_id;  ///< Empty for a run with no cluster.
 };
 
 struct Console {

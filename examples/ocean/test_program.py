@@ -93,6 +93,7 @@ ENCODINGS = {
     "longitudes that jump": lambda file: file.select_columns(np.roll(COLUMNS, 9), np.roll(LONGITUDES, 9)),
     "descending longitudes": lambda file: file.select_columns(COLUMNS[::-1], LONGITUDES[::-1]),
     "duplicate wrap column": lambda file: file.select_columns([*COLUMNS, 0], [*LONGITUDES, 362.5]),
+    "degrees west": lambda file: replace(file, longitudes=-LONGITUDES, longitude_units="degrees_west"),
     "descending latitudes": lambda file: file.map_values(np.flipud, latitudes=LATITUDES[::-1]),
     "transposed": lambda file: replace(file, is_transposed=True),
     "single time and level": lambda file: replace(file, extra_dimensions=(("time", 1), ("level", 1))),
@@ -121,6 +122,8 @@ def test_encoding_does_not_change_the_result(tmp_path: Path, expected_digest: st
     {"relief": InputFile({"Band1": HEIGHTS}, {}), "relief_variable": "Band1"},
     {"relief": RELIEF.map_values(lambda values: values / 1000, attributes={"units": "km"})},
     {"relief": InputFile({"z": np.where(HEIGHTS > 0, -1e34, HEIGHTS)}, {"missing_value": -1e34})},
+    {"relief": InputFile({"z": np.where(HEIGHTS > 0, -999.9, HEIGHTS)}, {"missing_value": np.float32(-999.9)},
+                         data_type="f8")},
     {"relief": InputFile({"z": np.where(HEIGHTS > 0, np.nan, HEIGHTS)}, {})},
     {"relief": InputFile({"z": np.where(HEIGHTS > 0, -32767, HEIGHTS)}, {}, data_type="i2")},
     {"relief": InputFile({"z": np.where(HEIGHTS > 0, -9999, HEIGHTS)}, {"valid_range": [-9000, 9000]})},
@@ -290,3 +293,30 @@ def test_real_data_gives_the_subtropical_gyres(tmp_path: Path) -> None:
             section = sverdrups[(longitudes >= west) & (longitudes <= east)].compressed()
             assert 5 < section.max() - section[-1] < 60
             assert section.argmax() < len(section) / 2
+
+
+def test_picture_does_not_replace_an_input(tmp_path: Path) -> None:
+    RELIEF.write_file(tmp_path / "out.png")
+    WINDS.write_file(tmp_path / "winds.nc")
+    result = run_program(tmp_path, "--reference", relief="out.png")
+    assert result.returncode == 2 and "'out.png' is an input file" in result.stderr
+
+
+@pytest.mark.parametrize("mapping_name, exit_code", [("latitude_longitude", 0), ("rotated_latitude_longitude", 1)])
+def test_only_a_geographic_grid_mapping_is_accepted(tmp_path: Path, mapping_name: str, exit_code: int) -> None:
+    run_model(tmp_path, relief=replace(RELIEF, attributes={"grid_mapping": "CRS"}))
+    with netCDF4.Dataset(tmp_path / "relief.nc", "a") as dataset:
+        dataset.createVariable("CRS", "i4").grid_mapping_name = mapping_name
+    result = run_program(tmp_path, "--reference")
+    assert result.returncode == exit_code and ("grid mapping" in result.stderr) == bool(exit_code)
+
+
+@pytest.mark.parametrize("displacement, exit_code", [(0, 0), (3, 1)])
+def test_auxiliary_coordinates_must_match_the_axes(tmp_path: Path, displacement: int, exit_code: int) -> None:
+    run_model(tmp_path, winds=replace(WINDS, attributes={"coordinates": "true_latitude"}))
+    with netCDF4.Dataset(tmp_path / "winds.nc", "a") as dataset:
+        variable = dataset.createVariable("true_latitude", "f8", ["y", "x"])
+        variable[:] = LATITUDES[:, None] + displacement * np.cos(np.radians(LONGITUDES))
+        variable.units = "degrees_north"
+    result = run_program(tmp_path, "--reference")
+    assert result.returncode == exit_code and ("curvilinear" in result.stderr) == bool(exit_code)

@@ -3,7 +3,9 @@
 #include <absl/algorithm/container.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 
+#include <cmath>
 #include <initializer_list>
 
 namespace floe::ocean {
@@ -35,19 +37,27 @@ DimensionKind classify_name(const std::string& name) {
   return is_one_of(lower_name, {"time", "month", "t"}) ? DimensionKind::kTime : DimensionKind::kOther;
 }
 
+bool is_westward(std::string_view units) {
+  return is_one_of(units, {"degreeswest", "degreewest", "degreesw", "degreew"});
+}
+bool is_southward(std::string_view units) { return is_one_of(units, {"degreessouth", "degreesouth", "degreess"}); }
+
 DimensionKind classify_coordinate(const InputFile& file, const VariableInfo& coordinate) {
   const std::string units = get_normalized_units(file, coordinate);
-  if (is_one_of(units, {"degreeseast", "degreeeast", "degreese", "degreee"})) {
+  const std::string standard_name = file.get_text_attribute(coordinate, "standard_name");
+  if (standard_name.starts_with("grid_") || standard_name.starts_with("projection_")) {
+    return DimensionKind::kOther;
+  }
+  if (is_westward(units) || is_one_of(units, {"degreeseast", "degreeeast", "degreese", "degreee"})) {
     return DimensionKind::kLongitude;
   }
-  if (is_one_of(units, {"degreesnorth", "degreenorth", "degreesn", "degreen"})) {
+  if (is_southward(units) || is_one_of(units, {"degreesnorth", "degreenorth", "degreesn", "degreen"})) {
     return DimensionKind::kLatitude;
   }
   if (absl::StrContains(units, "since")) {
     return DimensionKind::kTime;
   }
-  for (const std::string& name : {file.get_text_attribute(coordinate, "standard_name"),
-                                  file.get_text_attribute(coordinate, "long_name"), coordinate.name}) {
+  for (const std::string& name : {standard_name, file.get_text_attribute(coordinate, "long_name"), coordinate.name}) {
     const DimensionKind kind = classify_name(name);
     if (kind == DimensionKind::kTime ||
         (kind != DimensionKind::kOther && (units.empty() || units.starts_with("deg")))) {
@@ -63,10 +73,14 @@ struct Coordinate {
 };
 
 Coordinate find_coordinate(const InputFile& file, const Dimension& dimension) {
-  for (const VariableInfo& variable : file.get_variables()) {
-    if (variable.dimensions.size() == 1 && variable.dimensions.front().name == dimension.name) {
-      if (const DimensionKind kind = classify_coordinate(file, variable); kind != DimensionKind::kOther) {
-        return {kind, &variable};
+  // The variable that has the dimension's name takes precedence.
+  for (const bool has_same_name : {true, false}) {
+    for (const VariableInfo& variable : file.get_variables()) {
+      if (variable.dimensions.size() == 1 && variable.dimensions.front().name == dimension.name &&
+          (variable.name == dimension.name) == has_same_name) {
+        if (const DimensionKind kind = classify_coordinate(file, variable); kind != DimensionKind::kOther) {
+          return {kind, &variable};
+        }
       }
     }
   }
@@ -74,9 +88,35 @@ Coordinate find_coordinate(const InputFile& file, const Dimension& dimension) {
   return {is_time ? DimensionKind::kTime : DimensionKind::kOther, nullptr};
 }
 
+/// Returns all of `variable` in degrees east or north.
+Result<std::vector<double>> read_degrees(const InputFile& file, const VariableInfo& variable) {
+  std::vector<size_t> count(variable.dimensions.size());
+  std::ranges::transform(variable.dimensions, count.begin(), &Dimension::length);
+  Result<std::vector<double>> values = file.read_values(variable, std::vector<size_t>(count.size()), count);
+  if (const std::string units = get_normalized_units(file, variable);
+      values && (is_westward(units) || is_southward(units))) {
+    std::ranges::transform(*values, values->begin(), std::negate());
+  }
+  return values;
+}
+
+/// Returns the variables that the attribute `name` of `variable` lists.
+std::vector<const VariableInfo*> find_listed_variables(const InputFile& file, const VariableInfo& variable,
+                                                       const char* name) {
+  const std::vector<std::string> names =
+      absl::StrSplit(file.get_text_attribute(variable, name), absl::ByAnyChar(" ,:"));
+  std::vector<const VariableInfo*> variables;
+  for (const VariableInfo& other : file.get_variables()) {
+    if (absl::c_linear_search(names, absl::AsciiStrToLower(other.name))) {
+      variables.push_back(&other);
+    }
+  }
+  return variables;
+}
+
 Result<Axis> read_axis(const InputFile& file, const Coordinate& coordinate) {
   const VariableInfo& variable = *coordinate.variable;
-  const Result<std::vector<double>> values = file.read_values(variable, {0}, {variable.dimensions.front().length});
+  const Result<std::vector<double>> values = read_degrees(file, variable);
   FLOE_RETURN_IF_ERROR(values);
   Result<Axis> axis =
       coordinate.kind == DimensionKind::kLongitude ? make_longitude_axis(*values) : make_latitude_axis(*values);
@@ -119,6 +159,7 @@ Result<GriddedVariable> GriddedVariable::open(const InputFile& file, const Varia
   FLOE_RETURN_IF_ERROR(info);
   GriddedVariable variable(file, **info);
   FLOE_RETURN_IF_ERROR(variable.load_dimensions());
+  FLOE_RETURN_IF_ERROR(variable.check_grid());
   return variable;
 }
 
@@ -156,6 +197,50 @@ Result<> GriddedVariable::load_dimensions() {
   if (!longitude_position_ || !latitude_position_) {
     return file_->make_file_error("variable {} has no {} dimension", get_name(),
                                   longitude_position_ ? "latitude" : "longitude");
+  }
+  return Ok{};
+}
+
+Result<> GriddedVariable::check_grid() const {
+  for (const VariableInfo* mapping : find_listed_variables(*file_, *info_, "grid_mapping")) {
+    if (const std::string name = file_->get_text_attribute(*mapping, "grid_mapping_name");
+        !is_one_of(name, {"", "latitude_longitude"})) {
+      return file_->make_file_error("variable {} has the grid mapping {}; expected latitude_longitude", get_name(),
+                                    name);
+    }
+  }
+  for (const VariableInfo* coordinate : find_listed_variables(*file_, *info_, "coordinates")) {
+    const DimensionKind kind = classify_coordinate(*file_, *coordinate);
+    if (coordinate->dimensions.size() == 2 && (kind == DimensionKind::kLongitude || kind == DimensionKind::kLatitude)) {
+      FLOE_RETURN_IF_ERROR(
+          check_auxiliary_coordinate(*coordinate, kind == DimensionKind::kLongitude ? longitudes_ : latitudes_));
+    }
+  }
+  return Ok{};
+}
+
+Result<> GriddedVariable::check_auxiliary_coordinate(const VariableInfo& coordinate, const Axis& axis) const {
+  const std::string& axis_name = info_->dimensions[axis.is_longitude ? *longitude_position_ : *latitude_position_].name;
+  const std::string& other_name =
+      info_->dimensions[axis.is_longitude ? *latitude_position_ : *longitude_position_].name;
+  const Error error =
+      file_->make_file_error("variable {} has a curvilinear grid: its coordinate {} differs from dimension {}",
+                             get_name(), coordinate.name, axis_name);
+  const size_t position = coordinate.dimensions.front().name == axis_name ? 0 : 1;
+  if (coordinate.dimensions[position].name != axis_name || coordinate.dimensions[1 - position].name != other_name) {
+    return error;
+  }
+  const Result<std::vector<double>> values = read_degrees(*file_, coordinate);
+  FLOE_RETURN_IF_ERROR(values);
+  const std::array<size_t, 2> strides{coordinate.dimensions.back().length, 1};
+  for (size_t index = 0; index < axis.coordinates.size(); ++index) {
+    for (size_t other_index = 0; other_index < coordinate.dimensions[1 - position].length; ++other_index) {
+      const double value =
+          (*values)[axis.file_indices[index] * strides[position] + other_index * strides[1 - position]];
+      if (std::abs(std::remainder(value - axis.coordinates[index], 360)) > axis.get_mean_spacing() / 10) {
+        return error;
+      }
+    }
   }
   return Ok{};
 }

@@ -49,6 +49,10 @@ class GriddedVariable {
   GriddedVariable(const InputFile& file, const VariableInfo& info) : file_(&file), info_(&info) {}
 
   Result<> load_dimensions();
+  /// Fails if the variable's attributes say that its axes are not its true longitudes and latitudes.
+  Result<> check_grid() const;
+  /// Fails unless the two-dimensional `coordinate` is within a tenth of a cell of `axis`.
+  Result<> check_auxiliary_coordinate(const VariableInfo& coordinate, const Axis& axis) const;
 
   const InputFile* file_;
   const VariableInfo* info_;

@@ -165,6 +165,10 @@ Result<ValueEncoding> InputFile::read_encoding(const VariableInfo& variable) con
   }
   Result<std::vector<double>> missing_values = read_numeric_attribute(variable, "missing_value");
   FLOE_RETURN_IF_ERROR(missing_values);
+  nc_type missing_type = NC_NAT;
+  encoding.has_float_missing_values = variable.type == NC_DOUBLE &&
+                                      nc_inq_atttype(id_, variable.id, "missing_value", &missing_type) == NC_NOERR &&
+                                      missing_type == NC_FLOAT;
   missing_values->push_back(fill_value);
   for (const double value : *missing_values) {
     encoding.missing_values.push_back(convert_to_packed(value, variable, encoding));

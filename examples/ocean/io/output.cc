@@ -35,8 +35,16 @@ Result<> commit_file(const fs::path& temporary_path, const fs::path& path) {
   return sync_path(get_directory(path));
 }
 
-Result<> replace_file(WriteFunction write_file, const Snapshot& snapshot, const fs::path& path) {
-  const fs::path temporary_path = fmt::format("{}.{}.tmp", path.native(), ::getpid());
+Result<> replace_file(WriteFunction write_file, const Snapshot& snapshot, const fs::path& path,
+                      const std::string& job_id) {
+  const std::string prefix = path.filename().native() + (job_id.empty() ? "." : fmt::format(".job-{}.", job_id));
+  std::error_code error;
+  for (const fs::path& other_path : fs::directory_iterator(get_directory(path), error)) {
+    if (!job_id.empty() && other_path.filename().native().starts_with(prefix) && other_path.extension() == ".tmp") {
+      fs::remove(other_path, error);
+    }
+  }
+  const fs::path temporary_path = path.parent_path() / fmt::format("{}{}.tmp", prefix, ::getpid());
   Result<> result = write_file(snapshot, temporary_path);
   if (result) {
     result = commit_file(temporary_path, path);
@@ -64,9 +72,9 @@ Result<> check_output_path(const fs::path& output_path) {
   return Ok{};
 }
 
-Result<> write_output(const Snapshot& snapshot, const fs::path& output_path) {
-  FLOE_RETURN_IF_ERROR(replace_file(write_netcdf, snapshot, output_path));
-  return replace_file(write_picture, snapshot, get_picture_path(output_path));
+Result<> write_output(const Snapshot& snapshot, const fs::path& output_path, const std::string& job_id) {
+  FLOE_RETURN_IF_ERROR(replace_file(write_netcdf, snapshot, output_path, job_id));
+  return replace_file(write_picture, snapshot, get_picture_path(output_path), job_id);
 }
 
 }  // namespace floe::ocean

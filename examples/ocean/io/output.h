@@ -15,6 +15,7 @@ Result<> check_output_path(const std::filesystem::path& output_path);
 
 /// Writes the NetCDF file and the picture. Each is replaced atomically and is durable on return, so a call may be
 /// interrupted or repeated.
-Result<> write_output(const Snapshot& snapshot, const std::filesystem::path& output_path);
+/// Removes the temporary files that earlier processes of the job `job_id` have left.
+Result<> write_output(const Snapshot& snapshot, const std::filesystem::path& output_path, const std::string& job_id);
 
 }  // namespace floe::ocean

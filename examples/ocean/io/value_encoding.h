@@ -20,6 +20,8 @@ struct ValueEncoding {
   double scale_factor = 1;
   double add_offset = 0;
   std::vector<double> missing_values;  ///< After `convert_to_unsigned`, as is `packed_range`.
+  /// `missing_value` has less precision than the variable, and matches every value that rounds to it.
+  bool has_float_missing_values = false;
   ValidRange packed_range;
   ValidRange unpacked_range;
 
@@ -30,7 +32,10 @@ struct ValueEncoding {
     const double packed = convert_to_unsigned(stored);
     const double unpacked = packed * scale_factor + add_offset;
     const bool is_valid = packed_range.contains(packed) && unpacked_range.contains(unpacked);
-    return is_valid && !absl::c_linear_search(missing_values, packed) ? unpacked : NAN;
+    const bool is_missing =
+        absl::c_linear_search(missing_values, packed) ||
+        (has_float_missing_values && absl::c_linear_search(missing_values, static_cast<float>(packed)));
+    return is_valid && !is_missing ? unpacked : NAN;
   }
 };
 
