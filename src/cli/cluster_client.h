@@ -66,6 +66,7 @@ class ClusterClient {
     });
   }
 
+  Duration read_configured_deadline() const;
   Result<wire::StatusReplyT> get_status(Duration retry_timeout = kRequestTimeout);
 
   /// Binds the connection to the current generation, so that `start_call` fails with kRolledBack after a restore.
@@ -117,7 +118,6 @@ class ClusterClient {
     }
   }
 
-  Duration read_configured_deadline() const;
   /// Finds a node that responds, unless one is in use. Fails with kUnavailable.
   Result<> connect(TimePoint deadline);
   /// Returns the nodes in the order in which to try them.

@@ -244,9 +244,9 @@ class CommandLine : public CommandParser {
     CLI::App* import_command =
         add_cluster_command("import", "Copy a file into a new region",
                             [this](const auto& cluster) { return import_region(cluster, name_, file_); });
-    CLI::App* export_command =
-        add_cluster_command("export", "Copy a region, as of one instant, into a file",
-                            [this](const auto& cluster) { return export_region(cluster, name_, file_, cut_); });
+    CLI::App* export_command = add_cluster_command(
+        "export", "Copy a region, as of one instant, into a file",
+        [this](const auto& cluster) { return export_region(cluster, name_, file_, cut_, is_json()); });
     CLI::App* delete_command = add_cluster_command(
         "delete", "Delete a region", [this](const auto& cluster) { return delete_region(cluster, name_, is_forced_); });
     delete_command->add_flag("--force", is_forced_, "Delete it even if a running or paused job uses it");

@@ -114,9 +114,9 @@ Result<> wait_for_admitted_nodes(ClusterClient& client, wire::DetachRequestT req
                                  wire::DetachReplyT& admission) {
   const double elapsed_seconds = to_seconds(get_time() - start);
   request.nodes = select_detached_nodes(admission);
-  if (request.deadline_seconds > 0) {
-    request.deadline_seconds = std::max(request.deadline_seconds - elapsed_seconds, 1e-3);
-  }
+  const double total_seconds =
+      request.deadline_seconds > 0 ? request.deadline_seconds : to_seconds(client.read_configured_deadline());
+  request.deadline_seconds = std::max(total_seconds - elapsed_seconds, 1e-3);
   DetachProgress progress(client, request.nodes);
   const auto update_progress = [&] {
     progress.update();

@@ -214,6 +214,9 @@ Result<Report> check_machine(std::string configuration_path, const std::optional
       configuration_path = cluster->get_configuration_path(cluster->list_nodes().front());
     } else if (!cluster.has_error(ErrorCode::kNotFound)) {
       configuration_path = Path(*cluster_path) / "node.toml";
+    } else {
+      findings.push_back({"cluster", Severity::kError, cluster.error().message,
+                          "correct --cluster or FLOE_CLUSTER, or unset both to check only the machine"});
     }
   }
   const Result<NodeConfiguration> configuration = configuration_path.empty()

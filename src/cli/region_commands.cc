@@ -237,10 +237,15 @@ Result<Report> import_region(const ClusterDirectory& cluster, const std::string&
                          name, path, region->size);
 }
 
-Result<Report> export_region(const ClusterDirectory& cluster, const std::string& name, const Path& path, CutId cut) {
+Result<Report> export_region(const ClusterDirectory& cluster, const std::string& name, const Path& path, CutId cut,
+                             bool is_json) {
   catch_interrupts();
   Result<OutputFile> file = OutputFile::open(path);
   FLOE_RETURN_IF_ERROR(file);
+  if (is_json && file->is_standard_output() && !std::filesystem::is_character_file(path)) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is the standard output, which --json needs for its report",
+                      path.native());
+  }
   const Result<uint64_t> size = copy_region(cluster, name, cut, *file);
   FLOE_RETURN_IF_ERROR(size);
   FLOE_RETURN_IF_ERROR(file->commit());

@@ -12,7 +12,8 @@ Result<Report> import_region(const ClusterDirectory& cluster, const std::string&
 
 /// Writes the region as of `cut`, or with kNoCut as of one instant now. A regular file is replaced atomically; a pipe
 /// or a device is written in place.
-Result<Report> export_region(const ClusterDirectory& cluster, const std::string& name, const Path& path, CutId cut);
+Result<Report> export_region(const ClusterDirectory& cluster, const std::string& name, const Path& path, CutId cut,
+                             bool is_json);
 
 /// Deletes the live region `name`. The retained cuts keep their copies. Fails at once if the cluster is frozen,
 /// and unless `is_forced` if a running or paused job has opened the region.
