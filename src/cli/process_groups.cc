@@ -12,6 +12,7 @@
 #include "base/units.h"
 #include "cli/progress.h"
 #include "cli/waiting.h"
+#include "ipc/process_tree.h"
 #include "ipc/unix_socket.h"
 #include "linux/process/child_process.h"
 #include "wire/task_protocol.h"
@@ -23,16 +24,15 @@ constexpr Duration kExitTimeout = 60s;
 
 struct Process {
   pid_t id = 0;
-  pid_t group = 0;
+  pid_t session = 0;
   /// It runs no more user code, but may still hold its sockets and files.
   bool is_exiting = false;
 };
 
-/// Returns nothing for a zombie, which holds no resources and which a container's init process may never reap, and for
-/// a process whose group is not its session.
+/// Returns nothing for a zombie, which holds no resources and which a container's init process may never reap.
 std::optional<Process> read_process(pid_t id) {
   // Indices of the fields of proc_pid_stat(5), counted from the one after the command name.
-  enum Field { kState = 0, kGroup = 2, kSession = 3, kFlags = 6, kThreadCount = 17, kPendingSignals = 28 };
+  enum Field { kState = 0, kSession = 3, kFlags = 6, kThreadCount = 17, kPendingSignals = 28 };
   constexpr uint64_t kExitingFlag = 0x4;  // PF_EXITING
   const Result<std::string> stat = read_text_file(fmt::format("/proc/{}/stat", id));
   if (!stat || stat->empty()) {
@@ -40,11 +40,11 @@ std::optional<Process> read_process(pid_t id) {
   }
   const std::vector<std::string> fields = absl::StrSplit(stat->substr(stat->rfind(')') + 2), ' ');
   const bool is_zombie = (fields[kState] == "Z" || fields[kState] == "X") && std::stoi(fields[kThreadCount]) <= 1;
-  if (is_zombie || fields[kGroup] != fields[kSession]) {
+  if (is_zombie) {
     return std::nullopt;
   }
   const bool is_killed = (std::stoull(fields[kPendingSignals]) & (uint64_t{1} << (SIGKILL - 1))) != 0;
-  return Process{id, std::stoi(fields[kGroup]), is_killed || (std::stoull(fields[kFlags]) & kExitingFlag) != 0};
+  return Process{id, std::stoi(fields[kSession]), is_killed || (std::stoull(fields[kFlags]) & kExitingFlag) != 0};
 }
 
 std::vector<Process> list_processes() {
@@ -89,6 +89,13 @@ std::optional<pid_t> read_group_id(const ClusterDirectory& cluster, NodeId node)
 std::optional<pid_t> find_listening_process(const ClusterDirectory& cluster, NodeId node) {
   const std::optional<pid_t> id = ipc::find_socket_listener(cluster.get_socket_path(node));
   return id && !read_process(*id).value_or(Process{}).is_exiting ? id : std::nullopt;
+}
+
+/// Also kills the descendants of the group's leader that have left the group.
+void kill_process_group(pid_t group) {
+  ipc::signal_process_tree(group, SIGSTOP);
+  ipc::signal_descendants(group, SIGKILL);
+  ::killpg(group, SIGKILL);
 }
 
 }  // namespace
@@ -138,7 +145,7 @@ Result<> kill_nodes(const ClusterDirectory& cluster, const std::vector<NodeId>& 
         continue;
       }
       if (*id > 0 && ::getsid(*id) == *id) {
-        ::killpg(*id, SIGKILL);
+        kill_process_group(*id);
         killed_groups.insert(*id);
         nodes_by_group[*id] = {node};
         continue;
@@ -149,14 +156,17 @@ Result<> kill_nodes(const ClusterDirectory& cluster, const std::vector<NodeId>& 
       remaining.push_back(node);
     }
     for (const Process& process : list_processes()) {
-      for (const NodeId node : nodes_by_group[process.group]) {
-        if (!killed_groups.contains(process.group) &&
+      for (const NodeId node : nodes_by_group[process.session]) {
+        if (!killed_groups.contains(process.session) &&
             (is_node_process(cluster, node, process.id) || is_task_process(cluster, node, process.id))) {
-          ::killpg(process.group, SIGKILL);
-          killed_groups.insert(process.group);
+          kill_process_group(process.session);
+          killed_groups.insert(process.session);
+        }
+        if (killed_groups.contains(process.session)) {
+          ipc::signal_process_tree(process.id, SIGKILL);  // It may have a group of its own.
         }
         // An exiting process has no environment to identify it. It is awaited, and gets no signal.
-        if (killed_groups.contains(process.group) || read_process(process.id).value_or(Process{}).is_exiting) {
+        if (killed_groups.contains(process.session) || read_process(process.id).value_or(Process{}).is_exiting) {
           remaining.push_back(node);
         }
       }

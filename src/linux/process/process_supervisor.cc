@@ -26,6 +26,10 @@ ProcessSupervisor::ProcessSupervisor(EventLoop& loop, const MappingLease& lease,
       inherited_ids_(ChildProcess::list_unowned_children()),
       watchdog_(lease) {
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+  // Otherwise the group may have processes that the node did not start, such as those of a shell's pipeline.
+  if (::getsid(0) == ::getpid() && inherited_ids_.empty()) {
+    group_kill_guard_.emplace();
+  }
 }
 
 Future<ExitStatus> ProcessSupervisor::supervise_process(const std::shared_ptr<ChildProcess>& process) {

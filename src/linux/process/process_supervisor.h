@@ -6,6 +6,7 @@
 #include <set>
 
 #include "linux/process/child_process.h"
+#include "linux/process/group_kill_guard.h"
 #include "linux/process/lease_watchdog.h"
 
 namespace floe {
@@ -43,6 +44,7 @@ class ProcessSupervisor : public AsyncScope {
   std::map<pid_t, std::shared_ptr<ChildProcess>> processes_;
   std::map<pid_t, TokenRead> token_reads_;  ///< Those in progress, for some of `processes_`.
   LeaseWatchdog watchdog_;
+  std::optional<GroupKillGuard> group_kill_guard_;
 };
 
 }  // namespace floe
