@@ -80,9 +80,15 @@ void Departures::update_priorities() {
 Future<> Departures::move_tasks() {
   const std::map<NodeId, Departure> departures = departures_;
   const std::vector<NodeId> homes = context_.get_record().homes;
+  const Epoch directory_epoch = context_.get_record().directory_epoch;
+  const bool was_dropping = !context_.get_record().dropping_nodes.empty();
   co_await context_.broadcaster.sync_record(homes, kMaxStopTime);
   const wire::RebalanceTasksRequestT request;
   const auto replies = co_await context_.broadcaster.gather<wire::RebalanceTasksReplyT>(homes, request, kMaxStopTime);
+  if (was_dropping || !context_.get_record().dropping_nodes.empty() ||
+      context_.get_record().directory_epoch != directory_epoch) {
+    co_return make_error(ErrorCode::kUnavailable, "a drop has moved jobs between the homes");
+  }
 
   for (const auto& [node, earlier] : departures) {
     Departure* departure = find_departure(node, earlier.leave_version);
