@@ -33,11 +33,12 @@ Result<> resolve_append_files(wire::RunJobRequestT& request) {
 
 /// Makes the paths of `request.program_files` absolute, and adds the script of a program such as `python3 model.py`.
 void resolve_program_files(wire::RunJobRequestT& request) {
-  const auto script = std::ranges::find_if(request.arguments, [](const std::string& argument) {
-    std::error_code ignored;
-    return argument.ends_with(".py") && std::filesystem::is_regular_file(argument, ignored);
-  });
-  if (script != request.arguments.end() && script != request.arguments.begin()) {
+  const auto script =
+      std::find_if(request.arguments.begin() + 1, request.arguments.end(), [](const std::string& argument) {
+        std::error_code ignored;
+        return argument.ends_with(".py") && std::filesystem::is_regular_file(argument, ignored);
+      });
+  if (script != request.arguments.end()) {
     request.program_files.push_back(*script);
   }
   for (std::string& path : request.program_files) {
@@ -172,7 +173,8 @@ Result<wire::JobSummaryT> watch_job(const ClusterDirectory& cluster, const std::
       FLOE_RETURN_IF_ERROR(options.check_reply(*reply));
     }
     request.cursor = reply->next_cursor;
-    request.generation = reply->generation;
+    request.restores = reply->restores;
+    request.has_restores = true;
     request.wait_seconds = to_seconds(kWatchInterval);
     if (request.include_output && reply->has_more_output) {
       continue;

@@ -1,5 +1,6 @@
 #include "control/participant.h"
 
+#include "control/job_state_changes.h"
 #include "control/node_survey.h"
 #include "control/timing.h"
 #include "jobs/job_recovery.h"
@@ -300,6 +301,18 @@ wire::HostSurveyT Participant::survey_node(uint64_t job_id) const {
 
 // A restore adds only the jobs of the cut.
 bool Participant::may_add_job() { return !is_serving() || write_recorder_.may_change_node(); }
+
+bool Participant::are_homes_changing() const {
+  return replica_.get_record().is_reassigning || !replica_.get_record().dropping_nodes.empty();
+}
+
+Future<> Participant::record_job_state(uint64_t job_id, wire::JobState state) {
+  return write_recorder_.record_job_state(job_id, state);
+}
+
+std::optional<wire::JobState> Participant::find_recorded_job_state(uint64_t job_id) const {
+  return find_changed_job_state(replica_.get_record(), job_id);
+}
 
 bool Participant::is_node_dropped(NodeId node) const {
   return contains_node(replica_.get_record().dropping_nodes, node) ||

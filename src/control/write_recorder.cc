@@ -40,6 +40,12 @@ Future<> WriteRecorder::record_node_change() {
   co_return Ok{};
 }
 
+Future<> WriteRecorder::record_job_state(uint64_t job_id, wire::JobState state) {
+  const wire::RecordWriteRequestT request{
+      .epoch = cut_epoch_, .job_id = job_id, .is_recomputable = true, .job_state = state};
+  return messenger_.call(replica_.get_leader(), request, kAnswerTimeout);
+}
+
 bool WriteRecorder::may_be_recorded_as_changed() const {
   // The leader also marks a node without its request: in a formation, and when it adopts pages as a home.
   const ClusterRecord& record = replica_.get_record();

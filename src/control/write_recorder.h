@@ -37,6 +37,8 @@ class WriteRecorder : public AsyncScope {
   Future<> record_region_change(ClientId client);
   /// Completes once `may_change_node` is true.
   Future<> record_node_change();
+  /// Makes one attempt to record a JobStateChange.
+  Future<> record_job_state(uint64_t job_id, wire::JobState state);
 
   // The withdrawal of the second fact, by a node that has given away all that it held.
 

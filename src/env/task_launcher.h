@@ -65,6 +65,8 @@ struct JobFiles {
   std::vector<std::string> digests;
   /// Where the file systems are mounted that hold `used_paths` and the entries of the directory.
   std::vector<std::string> used_mount_points;
+  /// Those of `used_paths` that are empty or do not exist.
+  std::vector<std::string> empty_paths;
 };
 
 struct ExitStatus {

@@ -17,6 +17,10 @@ bool is_ancestor_path(const std::string& ancestor, const std::string& path) {
   return path != ancestor && path.starts_with(ancestor == "/" ? ancestor : ancestor + "/");
 }
 
+bool is_new_node(const wire::JobRecordT& record, NodeId node) {
+  return std::ranges::count(record.directories, node, &wire::DirectoryRecordT::node) == 0;
+}
+
 Error make_wait_error(const wire::JobRecordT& record, NodeId node, const std::string& path, const std::string& cause) {
   return make_error(ErrorCode::kConflict,
                     "waiting until directory {} is mounted on node {} ({}); to use it as it is, run "
@@ -39,9 +43,11 @@ std::vector<std::string> list_used_paths(const wire::JobRecordT& record, NodeId 
     }
   }
   paths.insert(record.request->append_files.begin(), record.request->append_files.end());
-  const auto earlier = std::ranges::find(record.directories, node, &wire::DirectoryRecordT::node);
-  if (earlier != record.directories.end()) {
-    paths.insert((*earlier)->used_mount_points.begin(), (*earlier)->used_mount_points.end());
+  const bool is_new = is_new_node(record, node);
+  for (const auto& entry : record.directories) {
+    if (is_new || entry->node == node) {
+      paths.insert(entry->used_mount_points.begin(), entry->used_mount_points.end());
+    }
   }
   return {paths.begin(), paths.end()};
 }
@@ -79,6 +85,19 @@ Result<> check_directory_mounted(const wire::JobRecordT& record, const wire::Dir
       entries, [&](const auto& entry) { return has_missing_mount(entry) || entry->inode == mounted.inode; });
   if (is_mounted_elsewhere && directory.inode != mounted.inode && (is_empty || mounted.mount_point == path)) {
     return make_wait_error(record, directory.node, path, mounted.mount_point + " is a mount point on other machines");
+  }
+  return Ok{};
+}
+
+Result<> check_new_node_mounts(const wire::JobRecordT& record, const wire::InspectFilesReplyT& files) {
+  if (!is_new_node(record, files.directory->node)) {
+    return Ok{};
+  }
+  for (const std::string& path : files.empty_paths) {
+    const auto has_mount = [&](const auto& entry) { return std::ranges::count(entry->used_mount_points, path) != 0; };
+    if (!has_mount(files.directory) && std::ranges::any_of(record.directories, has_mount)) {
+      return make_wait_error(record, files.directory->node, path, "it is a mount point on other machines");
+    }
   }
   return Ok{};
 }

@@ -8,12 +8,17 @@
 
 namespace floe {
 
-/// Returns the paths in the job's arguments, and the mount points that the job has used on `node`.
+/// Returns the paths in the job's arguments, and the mount points that the job has used on `node`, or on any
+/// node if `node` is new to it.
 std::vector<std::string> list_used_paths(const wire::JobRecordT& record, NodeId node);
 
 /// Fails, with the reason for a pause, if `directory` seems not to be the one that the job of `record` has used.
 Result<> check_directory_mounted(const wire::JobRecordT& record, const wire::DirectoryRecordT& directory,
                                  bool is_empty);
+
+/// Fails likewise if the node of `files` is new to the job, and has nothing where another node has a mount that it
+/// uses.
+Result<> check_new_node_mounts(const wire::JobRecordT& record, const wire::InspectFilesReplyT& files);
 
 /// Adds `directories` to `record`, in place of earlier entries for their nodes.
 void record_directories(wire::JobRecordT& record, const std::vector<wire::DirectoryRecordT>& directories);

@@ -41,6 +41,7 @@ Job::Job(wire::Messenger& messenger, Clock& clock, JobCluster& cluster, HomeStat
   if (record_.state != JobState::kRunning && record_.state != JobState::kPaused) {
     output_.flush_all_tasks();
   }
+  replicated_output_offset_ = output_.get_end_offset();
   for (const wire::HostRecord& host : std::exchange(runtime_.hosts, {})) {
     hosts_[host.node()] = host.last_report_sequence();
   }
@@ -76,10 +77,12 @@ void Job::advance_job() {
   }
   if (is_ending()) {
     yield_schedule_.reset_schedule();
-    if (hosts_.empty()) {
-      enter_next_state();
-    } else {
+    if (!hosts_.empty()) {
       assign_hosts().detach();
+    } else if (runtime_.next_state != JobState::kDone) {
+      enter_next_state();
+    } else if (!std::exchange(is_finishing_, true)) {
+      finish_job().detach();
     }
   } else if (runtime_.must_repeat_assignment) {
     assign_hosts().detach();
@@ -170,6 +173,16 @@ Future<> Job::run_cut_callbacks(bool must_start) {
   co_return Ok{};
 }
 
+bool Job::is_awaiting_processes() const {
+  if (is_starting_tasks_) {
+    const bool must_pause = runtime_.is_pause_requested && !runtime_.is_yielded;
+    return start_timer_.is_pending() || !(must_pause || runtime_.is_rebalance_requested);
+  }
+  // A callback's floe_discard waits for the thaw, so a detach from a frozen cluster ends its process instead.
+  return runtime_.are_callbacks_running &&
+         (callback_timer_.is_pending() || !runtime_.is_rebalance_requested || !cluster_.is_cluster_frozen());
+}
+
 void Job::advance_stopped_job() {
   if (runtime_.are_callbacks_running && !is_awaiting_callbacks_) {
     run_cut_callbacks(false).detach();
@@ -183,7 +196,7 @@ void Job::advance_stopped_job() {
       }));
     }));
   }
-  if (is_starting_tasks_ || runtime_.are_callbacks_running) {
+  if (is_awaiting_processes()) {
     return;
   }
   if (runtime_.is_pause_requested && !runtime_.is_yielded) {
@@ -199,6 +212,25 @@ void Job::advance_stopped_job() {
       start_moved_tasks().detach();
     }
   }
+}
+
+Future<> Job::record_state() {
+  const AsyncMutex::Lock lock = co_await state_recording_mutex_.lock();
+  while (true) {
+    const JobState state = is_awaiting_program() ? JobState::kRunning : record_.state;
+    Future<> recording = cluster_.record_job_state(record_.id, is_finishing_ ? JobState::kDone : state);
+    const Result<> result = co_await recording.as_result();
+    if (result) {
+      co_return Ok{};
+    }
+    co_await sleep_for(clock_, kJobRetryDelay);
+  }
+}
+
+Future<> Job::finish_job() {
+  co_await record_state();
+  enter_next_state();
+  co_return Ok{};
 }
 
 void Job::enter_next_state() {
@@ -236,6 +268,12 @@ void Job::request_pause() {
   advance_job();
 }
 
+void Job::withdraw_pause() {
+  runtime_.is_pause_requested = false;
+  home_.changed.notify_all();
+  advance_job();
+}
+
 void Job::resume_job(bool must_accept_program) {
   record_.must_accept_program = must_accept_program;
   record_.blocking_node = NodeId::kNone;
@@ -251,6 +289,7 @@ void Job::handle_report(NodeId host, const wire::TaskReportT& report) {
     return;
   }
   found->second = report.sequence;
+  replicated_output_offset_ = get_replicated_output_offset();
   for (const auto& event : report.events) {
     if (event->task_index < record_.tasks.size()) {
       handle_event(*event);
@@ -263,9 +302,17 @@ void Job::handle_report(NodeId host, const wire::TaskReportT& report) {
 // A home that is its own backup hosts tasks, and so is never dropped.
 Future<> Job::settle_reports() {
   if (replicator_.get_backup() != messenger_.get_self()) {
+    const uint64_t end_offset = output_.get_end_offset();
     co_await replicate_job();
+    replicated_output_offset_ = std::max(replicated_output_offset_, end_offset);
+    home_.changed.notify_all();
   }
   co_return co_await wait_for_reader();
+}
+
+uint64_t Job::get_replicated_output_offset() const {
+  return record_.state == JobState::kRunning && replicator_.has_pending_update() ? replicated_output_offset_
+                                                                                 : output_.get_end_offset();
 }
 
 void Job::handle_event(const wire::TaskEventT& event) {
@@ -276,6 +323,7 @@ void Job::handle_event(const wire::TaskEventT& event) {
       output_.append_output(event.task_index, event.kind == wire::TaskEventKind::kStderr, event.text);
       break;
     case wire::TaskEventKind::kStarted:
+      record_.startup_seconds = std::max(record_.startup_seconds, to_seconds(clock_.now() - release_time_));
       if (!has_task_started(record_, event.task_index)) {
         record_.started_tasks.insert(std::ranges::lower_bound(record_.started_tasks, event.task_index),
                                      event.task_index);

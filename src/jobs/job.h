@@ -5,6 +5,7 @@
 
 #include <optional>
 
+#include "base/async_mutex.h"
 #include "jobs/append_file_record.h"
 #include "jobs/arrival_set.h"
 #include "jobs/job_cluster.h"
@@ -57,7 +58,7 @@ class Job : public AsyncScope {
   const wire::JobRecordT& get_record() const { return record_; }
   const OutputLog& get_output() const { return output_; }
   /// Whether a cut can save the job as it is.
-  bool is_stopped() const { return runtime_.is_stopped && !is_starting_tasks_ && !callback_timer_.is_pending(); }
+  bool is_stopped() const { return runtime_.is_stopped && !start_timer_.is_pending() && !callback_timer_.is_pending(); }
   /// Whether a checkpoint saves the job as before its start, because no process of it has connected to the space.
   bool is_exempt_from_hold() const;
   StepTiming get_step_timing() const { return step_timer_.estimate_timing(clock_.now()); }
@@ -76,6 +77,10 @@ class Job : public AsyncScope {
   /// Kills the processes, then leaves the job failed. Does nothing if it has failed or is done.
   void fail_job(std::string reason);
   void request_pause();
+  bool is_pause_requested() const { return runtime_.is_pause_requested; }
+  /// Whether the processes are being ended for a pause, which can then not be withdrawn.
+  bool is_pausing() const { return runtime_.next_state == wire::JobState::kPaused; }
+  void withdraw_pause();
   /// Requires a paused job. With `must_accept_program`, it runs whichever program files its hosts have.
   void resume_job(bool must_accept_program = false);
   /// Whether the job is paused until a node has its program. It then resumes by itself.
@@ -104,7 +109,8 @@ class Job : public AsyncScope {
   void set_reader_connected(bool is_connected);
   /// Completes once the tasks need not wait for the attached reader. The reply to a TaskReport waits for this.
   Future<> wait_for_reader();
-  uint64_t get_restored_output_offset() const { return runtime_.restored_output_offset; }
+  /// The end of the output that readers may see. The next home may get what follows in another order.
+  uint64_t get_replicated_output_offset() const;
 
   /// Records the sizes of the append-only files for the `capture_record` that follows. Never fails.
   Future<> measure_files(Duration timeout);
@@ -116,6 +122,8 @@ class Job : public AsyncScope {
   wire::AdoptJobRequestT export_job();
   /// Completes once the job, as it is now, would survive the drop of this home.
   Future<> replicate_job() { return replicator_.replicate_job(); }
+  /// Completes once an automatic rollback would keep the job in its present state.
+  Future<> record_state();
   /// Completes once the reports so far may be acknowledged.
   Future<> settle_reports();
 
@@ -141,6 +149,10 @@ class Job : public AsyncScope {
   void advance_running_job();
   void advance_stopped_job();
   void enter_next_state();
+  /// Enters kDone once that is recorded, so that no automatic rollback reruns a job that was reported as done.
+  Future<> finish_job();
+  /// Whether a stopped job must wait for its starting processes or its cut callbacks before its next action.
+  bool is_awaiting_processes() const;
   void handle_event(const wire::TaskEventT& event);
   bool has_task_with(wire::TaskProgress progress) const;
   wire::JobRecordT copy_record(size_t max_output_size, uint64_t output_offset = 0) const;
@@ -227,6 +239,12 @@ class Job : public AsyncScope {
   uint64_t assignment_count_ = 0;
   /// Whether `start_moved_tasks` runs for the latest assignment.
   bool is_starting_tasks_ = false;
+  /// Pending while a cut, a pause or another move waits for `start_moved_tasks`.
+  Timer start_timer_{clock_};
+  bool is_finishing_ = false;
+  AsyncMutex state_recording_mutex_;
+  /// Valid while `replicator_` has a pending update.
+  uint64_t replicated_output_offset_ = 0;
   bool is_reader_connected_ = false;
   Timer reader_timer_;
   Condition output_unblocked_;

@@ -15,6 +15,13 @@ namespace {
 
 /// The placements that one move tries before the job pauses.
 constexpr uint32_t kMaxPlacementCount = 3;
+/// How long a cut, a pause or another move waits for the new processes of a move.
+constexpr Duration kStartWaitTimeout = 3s;
+
+/// Returns the time after which a new process that has not called floe_run_task counts as failed.
+Duration get_start_timeout(const wire::JobRecordT& record) {
+  return 1min + from_seconds(4 * std::min(to_seconds(24h), record.startup_seconds));
+}
 
 using Assignments = absl::btree_map<NodeId, wire::AssignTasksRequestT>;
 
@@ -91,6 +98,9 @@ Future<> Job::place_job() {
       record_.is_moving = true;
       placer_.stream_pages(*tasks);
     }
+    for (uint32_t index = 0; index < tasks->size(); ++index) {
+      record_.is_moving |= (*tasks)[index].node() != record_.tasks[index].node() && has_task_started(record_, index);
+    }
     record_.tasks = *std::move(tasks);
     assign_hosts().detach();
   } else {
@@ -109,6 +119,7 @@ Future<> Job::assign_hosts() {
   is_assigning_ = true;
   ++assignment_count_;
   is_starting_tasks_ = false;
+  start_timer_.cancel();
   runtime_.has_neighbors = runtime_.must_repeat_assignment = false;
   notify_if_output_unblocked();
   Assignments assignments = is_ending() ? Assignments() : build_assignments(record_);
@@ -150,13 +161,18 @@ Future<> Job::assign_hosts() {
 
 Future<> Job::start_moved_tasks() {
   is_starting_tasks_ = true;
+  start_timer_.start(kStartWaitTimeout, [this] {
+    home_.changed.notify_all();
+    advance_job();
+  });
+  const Duration timeout = get_start_timeout(record_);
   const uint64_t assignment_count = assignment_count_;
   const std::vector<NodeId> hosts = get_hosts();
   const wire::StartTasksRequestT request{.job_id = record_.id};
   std::vector<Future<>> replies;
   replies.reserve(hosts.size());
   for (const NodeId host : hosts) {
-    replies.push_back(call_until_served(*this, messenger_, clock_, host, request));
+    replies.push_back(with_timeout(clock_, call_until_served(*this, messenger_, clock_, host, request), timeout));
   }
   std::string failure_reason;
   for (size_t index = 0; index < hosts.size(); ++index) {
@@ -166,10 +182,16 @@ Future<> Job::start_moved_tasks() {
     }
     if (!result) {
       failure_reason = result.error().message;
+      if (result.has_error(ErrorCode::kTimeout)) {
+        failure_reason = fmt::format("a task on node {} did not call floe_run_task within {:.0f} s", hosts[index],
+                                     to_seconds(timeout));
+        record_.startup_seconds = to_seconds(timeout);  // A slow start succeeds in a later attempt.
+      }
       runtime_.excluded_nodes.insert(std::ranges::lower_bound(runtime_.excluded_nodes, hosts[index]), hosts[index]);
     }
   }
   is_starting_tasks_ = false;
+  start_timer_.cancel();
   home_.changed.notify_all();
   if (failure_reason.empty()) {
     record_.is_moving = false;

@@ -13,6 +13,15 @@ namespace {
 /// How long after the start of a lock a hand-over is expected to have delivered its jobs.
 constexpr Duration kAdoptionTimeout = 10s;
 
+/// Repeats on the `record` of a cut the last pause, resumption or cancellation since that cut, which left `state`.
+void apply_recorded_state(wire::JobRecordT& record, std::optional<wire::JobState> state) {
+  if (state == wire::JobState::kFailed ? record.state < wire::JobState::kDone : state && can_resume(record.state)) {
+    record.state = *state;
+    record.reason = state == wire::JobState::kFailed ? kCancelledReason : "";
+    record.blocking_node = NodeId::kNone;
+  }
+}
+
 }  // namespace
 
 JobHome::JobHome(wire::Router& router, JobCluster& cluster, Generation generation)
@@ -151,6 +160,8 @@ JobCapture JobHome::capture_jobs() const {
   for (const auto& [name, job] : jobs_) {
     records.push_back(job->capture_record());
     capture.jobs.push_back(summarize_record(records.back()));
+    capture.jobs.back().is_interrupted_by_cut =
+        records.back().state == wire::JobState::kInterrupted && job->get_record().state == wire::JobState::kRunning;
     if (can_resume(records.back().state)) {
       std::ranges::transform(records.back().append_files, std::back_inserter(capture.jobs.back().append_file_hashes),
                              &wire::AppendFileRecordT::path_hash);
@@ -180,6 +191,11 @@ Future<> JobHome::restore_jobs(Buffer snapshot, bool is_paused, std::optional<st
       record.state = wire::JobState::kPaused;
       record.blocking_node = NodeId::kNone;
     }
+    if (!names) {
+      apply_recorded_state(record, cluster_.find_recorded_job_state(record.id));
+      record.output_restores.emplace_back(messenger_.get_generation(),
+                                          record.output ? OutputLog(*record.output).get_end_offset() : 0);
+    }
     if (can_resume(record.state)) {
       plan_truncations(record, messenger_.get_generation(), !names);
     }
@@ -187,7 +203,6 @@ Future<> JobHome::restore_jobs(Buffer snapshot, bool is_paused, std::optional<st
     wire::AdoptJobRequestT request;
     request.is_rollback = !names;
     request.runtime = std::make_unique<wire::JobRuntimeT>();
-    request.runtime->restored_output_offset = record.output ? OutputLog(*record.output).get_end_offset() : 0;
     request.record = std::make_unique<wire::JobRecordT>(std::move(record));
     adoptions.push_back(call_until_served(*this, messenger_, clock_, home, std::move(request), Lane::kBulk));
   }

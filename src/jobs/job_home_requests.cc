@@ -78,11 +78,21 @@ Result<bool> apply_action(Job& job, wire::JobAction action, bool is_started) {
   if (is_resume) {
     if (record.state == JobState::kPaused) {
       job.resume_job(action == wire::JobAction::kResumeAcceptingProgram);
+    } else {
+      job.withdraw_pause();
     }
     return !job.is_assigning();
   }
   job.request_pause();
   return record.state == JobState::kPaused;
+}
+
+/// Returns the offset up to which the outputs that descend from the restores `left` and `right` are the same.
+uint64_t find_common_offset(const std::vector<wire::OutputRestore>& left,
+                            const std::vector<wire::OutputRestore>& right) {
+  const auto [left_restore, right_restore] = std::ranges::mismatch(left, right);
+  return std::min(left_restore == left.end() ? UINT64_MAX : left_restore->offset(),
+                  right_restore == right.end() ? UINT64_MAX : right_restore->offset());
 }
 
 }  // namespace
@@ -128,8 +138,10 @@ Future<wire::JobSummaryT> JobHome::create_job(wire::CreateJobRequestT request) {
 
 Future<wire::JobSummaryT> JobHome::confirm_job(Job& job) {
   wire::JobSummaryT summary = summarize_record(job.get_record());
+  Future<> pending_recording = job.record_state();
   const Result<> replication = co_await job.replicate_job().as_result();
-  if (!replication) {
+  const Result<> recording = co_await pending_recording.as_result();
+  if (!replication || !recording) {
     co_return make_error(ErrorCode::kDisconnected, "job '{}' has left node {}", summary.name, messenger_.get_self());
   }
   co_return std::move(summary);
@@ -193,10 +205,15 @@ Future<wire::JobSummaryT> JobHome::control_job(wire::ControlJobRequestT request)
     if (job == nullptr || job_id.value_or(job->get_record().id) != job->get_record().id) {
       co_return make_not_found_error(request.name);
     }
+    const bool is_resume = request.action >= wire::JobAction::kResume;
+    if (is_resume && !job_id && !is_recorded(job) && job->is_pausing()) {
+      co_await wait_for_change(deadline);
+      continue;
+    }
     const bool is_started = std::exchange(job_id, job->get_record().id).has_value() || is_recorded(job);
     if (!is_started && (request.action == wire::JobAction::kCancel || job->get_record().state <= JobState::kPaused)) {
       job->record_request(request.ticket.id(),
-                          request.action >= wire::JobAction::kResume && job->get_record().state == JobState::kPaused);
+                          is_resume && (job->get_record().state == JobState::kPaused || job->is_pause_requested()));
     }
     const bool has_taken_effect = co_await apply_action(*job, request.action, is_started);
     if (has_taken_effect) {
@@ -208,7 +225,8 @@ Future<wire::JobSummaryT> JobHome::control_job(wire::ControlJobRequestT request)
 }
 
 Error JobHome::make_absence_error(const std::string& name) const {
-  if (cluster_.get_job_home(name) != messenger_.get_self() || clock_.now() < adoption_deadline_) {
+  if (cluster_.get_job_home(name) != messenger_.get_self() || clock_.now() < adoption_deadline_ ||
+      cluster_.are_homes_changing()) {
     return make_error(ErrorCode::kUnavailable, "job '{}' may be moving between homes", name);
   }
   return make_not_found_error(name);
@@ -230,21 +248,20 @@ Future<wire::WatchJobReplyT> JobHome::watch_job(wire::WatchJobRequestT request) 
       co_return make_absence_error(request.name);
     }
     const OutputLog& output = job->get_output();
-    const bool is_rolled_back =
-        request.generation != kAnyGeneration && request.generation != messenger_.get_generation();
-    request.cursor =
-        std::min(request.cursor, is_rolled_back ? job->get_restored_output_offset() : output.get_end_offset());
+    const std::vector<wire::OutputRestore>& restores = job->get_record().output_restores;
+    request.cursor = std::min({request.cursor, output.get_end_offset(),
+                               request.has_restores ? find_common_offset(request.restores, restores) : UINT64_MAX});
     if (std::exchange(request.is_attached, false) && request.job_id == job->get_record().id) {
       job->advance_reader(request.cursor);
     }
-    const bool has_output = request.include_output && request.cursor < output.get_end_offset();
+    const bool has_output = request.include_output && request.cursor < job->get_replicated_output_offset();
     if (has_output || job->get_record().state != JobState::kRunning || clock_.now() >= deadline) {
       wire::WatchJobReplyT reply;
       reply.job = std::make_unique<wire::JobSummaryT>(summarize_record(job->get_record()));
       reply.next_cursor = request.cursor;
-      reply.generation = messenger_.get_generation();
+      reply.restores = restores;
       if (has_output) {
-        output.read_output(request.cursor, reply);
+        output.read_output(request.cursor, reply, job->get_replicated_output_offset());
       }
       co_return reply;
     }

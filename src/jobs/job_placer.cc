@@ -53,8 +53,15 @@ std::vector<NodeId> JobPlacer::list_destinations() const {
   for (const uint32_t index : list_active_tasks()) {
     current.push_back(record_.tasks[index].node());
   }
-  return select_destinations(current, {remove_excluded(cluster_.get_task_hosts()),
-                                       remove_excluded(cluster_.get_default_task_hosts()), record_.request->nodes});
+  const std::vector<NodeId>& named_nodes = record_.request->nodes;
+  const std::vector<NodeId> default_hosts = cluster_.get_default_task_hosts();
+  std::vector<NodeId> task_hosts = cluster_.get_task_hosts();
+  // Excluding every default host must not make a battery node eligible.
+  std::erase_if(task_hosts, [&](NodeId host) {
+    return !std::ranges::binary_search(default_hosts, host) && std::ranges::count(named_nodes, host) == 0 &&
+           std::ranges::count(current, host) == 0;
+  });
+  return select_destinations(current, {remove_excluded(task_hosts), remove_excluded(default_hosts), named_nodes});
 }
 
 bool JobPlacer::has_new_destinations(const std::vector<NodeId>& destinations) const {

@@ -35,6 +35,7 @@ Future<wire::InspectFilesReplyT> Job::inspect_files(NodeId node) {
 
 Result<> Job::check_files_accepted(NodeId node, const wire::InspectFilesReplyT& files) const {
   FLOE_RETURN_IF_ERROR(check_directory_mounted(record_, *files.directory, files.is_directory_empty));
+  FLOE_RETURN_IF_ERROR(check_new_node_mounts(record_, files));
   for (const std::string& file : files.digests) {
     if (!record_.accepted_files.empty() && std::ranges::count(record_.accepted_files, file) == 0) {
       return make_error(ErrorCode::kConflict,

@@ -79,8 +79,13 @@ Future<> JobReplicator::send_update(NodeId backup) {
   for (const auto& chunk : output.chunks) {
     size += chunk->text.size();
   }
-  const Lane lane = size > kMaxUrgentUpdateSize ? Lane::kBulk : Lane::kControl;
-  co_await messenger_.call(backup, request, kUpdateTimeout + kUpdateTimeoutPerByte * static_cast<int64_t>(size), lane);
+  uint64_t total_size = size;
+  for (const auto& line : output.partial_lines) {
+    total_size += line->text.size();
+  }
+  const Lane lane = total_size > kMaxUrgentUpdateSize ? Lane::kBulk : Lane::kControl;
+  co_await messenger_.call(backup, request, kUpdateTimeout + kUpdateTimeoutPerByte * static_cast<int64_t>(total_size),
+                           lane);
   // A backup that hosts no task discards the replica after the next cut.
   const bool is_host = std::ranges::count(request.job->runtime->hosts, backup, &wire::HostRecord::node) > 0;
   output_offset_ = is_host ? output.dropped_byte_count + size : 0;

@@ -25,6 +25,7 @@ class JobReplicator : public AsyncScope {
                 std::string job_name, NodeId backup, Source source);
 
   NodeId get_backup() const { return backup_; }
+  bool has_pending_update() const { return completed_count_ < requested_count_; }
   /// Completes once a backup has the job as it is now, or later.
   Future<> replicate_job();
 

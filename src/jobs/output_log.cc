@@ -12,7 +12,8 @@ constexpr size_t kTargetChunkSize = size_t{16} << 10;
 constexpr size_t kChunkOverhead = 64;
 /// FlatBuffers verifies at most 1,000,000 tables in a message.
 constexpr size_t kMaxChunkCount = 900'000;
-constexpr size_t kMaxPartialByteCount = size_t{1} << 20;
+/// A hand-over sends the unterminated lines in one packet with the spool.
+constexpr size_t kMaxPartialByteCount = size_t{64} << 20;
 constexpr size_t kTargetReplySize = size_t{64} << 10;
 
 std::unique_ptr<wire::OutputChunkT> make_chunk(bool is_stderr, std::string text) {
@@ -134,22 +135,24 @@ void OutputLog::drop_old_chunks() {
   }
 }
 
-void OutputLog::read_output(uint64_t cursor, wire::WatchJobReplyT& reply) const {
+void OutputLog::read_output(uint64_t cursor, wire::WatchJobReplyT& reply, uint64_t max_offset) const {
   if (cursor < get_start_offset()) {
     reply.dropped_byte_count = get_start_offset() - cursor;
     reply.output.push_back(
         make_chunk(true, fmt::format("[floe: {} bytes of output were dropped here]\n", reply.dropped_byte_count)));
   }
   cursor = std::clamp(cursor, get_start_offset(), end_offset_);
-  const uint64_t limit = std::min(cursor + kTargetReplySize, end_offset_);
+  max_offset = std::min(max_offset, end_offset_);
+  const uint64_t limit = std::min(cursor + kTargetReplySize, max_offset);
   auto chunk = std::ranges::partition_point(
       chunks_, [&](const Chunk& candidate) { return candidate.offset + candidate.text.size() <= cursor; });
   for (; cursor < limit; ++chunk) {
-    reply.output.push_back(make_chunk(chunk->is_stderr, chunk->text.substr(cursor - chunk->offset)));
-    cursor = chunk->offset + chunk->text.size();
+    reply.output.push_back(
+        make_chunk(chunk->is_stderr, chunk->text.substr(cursor - chunk->offset, max_offset - cursor)));
+    cursor += reply.output.back()->text.size();
   }
   reply.next_cursor = cursor;
-  reply.has_more_output = cursor < end_offset_;
+  reply.has_more_output = cursor < max_offset;
 }
 
 }  // namespace floe

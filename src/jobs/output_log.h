@@ -40,8 +40,8 @@ class OutputLog {
   uint64_t get_unread_size() const { return end_offset_ - std::min(reader_cursor_.value_or(end_offset_), end_offset_); }
 
   uint64_t get_end_offset() const { return end_offset_; }
-  /// Sets the output and cursor fields of `reply` to a bounded amount of output from offset `cursor`.
-  void read_output(uint64_t cursor, wire::WatchJobReplyT& reply) const;
+  /// Sets the output and cursor fields of `reply` to a bounded amount of output between `cursor` and `max_offset`.
+  void read_output(uint64_t cursor, wire::WatchJobReplyT& reply, uint64_t max_offset = UINT64_MAX) const;
 
  private:
   static constexpr int32_t kNoTask = -1;

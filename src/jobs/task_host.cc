@@ -165,6 +165,7 @@ Future<wire::InspectFilesReplyT> TaskHost::inspect_files(wire::InspectFilesReque
                                                                       .inode = files.directory.inode,
                                                                       .used_mount_points = files.used_mount_points});
   reply.is_directory_empty = files.directory.is_empty;
+  reply.empty_paths = files.empty_paths;
   co_return std::move(reply);
 }
 

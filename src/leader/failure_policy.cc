@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "control/job_state_changes.h"
 #include "control/quorum.h"
 #include "control/timing.h"
 #include "leader/restore_check.h"
@@ -22,6 +23,9 @@ Result<> add_write(ClusterRecord& record, NodeId node, wire::RecordWriteRequestT
   if (request.changes_node) {
     Epoch& change_epoch = find_member(record, node)->change_epoch;
     change_epoch = std::max({change_epoch, request.epoch, record.epoch});
+  }
+  if (request.job_state) {
+    add_job_state_change(record, {request.job_id, request.epoch, *request.job_state});
   }
   if (request.is_recomputable) {
     return Ok{};
@@ -95,6 +99,7 @@ Result<> FailurePolicy::check_rollback(const std::vector<NodeId>& lost_nodes) co
   if (std::string write = describe_irreplaceable_write(); !write.empty()) {
     return Error{ErrorCode::kConflict, std::move(write)};
   }
+  FLOE_RETURN_IF_ERROR(check_jobs_survive_rollback(record));
   const std::vector<NodeId> silent_nodes = context_.monitor.select_unreachable(list_participants(record));
   std::vector<NodeId> lost_disks = silent_nodes;
   std::ranges::copy_if(lost_nodes, std::back_inserter(lost_disks), [&](NodeId node) {

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "control/cut_format.h"
+#include "control/job_state_changes.h"
 #include "control/quorum.h"
 #include "control/timing.h"
 #include "leader/power_supervisor.h"
@@ -168,6 +169,13 @@ Future<> Restore::begin_generation() {
     const CutId cut = request.cut;
     if (cut != kNoCut) {
       FLOE_RETURN_IF_ERROR(select_cut(record, cut));
+    }
+    const bool is_power_on = std::ranges::none_of(record.members, [&](const auto& member) {
+      return reports.contains(member->id) && reports.at(member->id).process_id == member->process_id;
+    });
+    if (is_power_on || request.ticket.id() != 0 || (cut != kNoCut && cut != record.base_cut) ||
+        !check_jobs_survive_rollback(record)) {
+      record.job_state_changes.clear();
     }
     for (const auto& member : record.members) {
       if (member->state == wire::MemberState::kDetached) {

@@ -1,6 +1,7 @@
 #include "sync/reduction_tree.h"
 
 #include <cmath>
+#include <limits>
 
 namespace floe {
 namespace {
@@ -11,7 +12,9 @@ constexpr uint8_t kRootLevel = 31;
 /// A NaN operand gives NaN for every kind.
 double combine_values(wire::CollectiveKind kind, double left, double right) {
   if (kind == wire::CollectiveKind::kSum) {
-    return left + right;
+    // The sum of two NaNs has the bits of either, since the compiler may swap the operands.
+    const double sum = left + right;
+    return std::isnan(sum) ? std::numeric_limits<double>::quiet_NaN() : sum;
   }
   const bool is_right_chosen = kind == wire::CollectiveKind::kMin ? right < left : right > left;
   return is_right_chosen || std::isnan(right) ? right : left;

@@ -158,6 +158,11 @@ Result<JobFiles> read_job_files(const std::string& working_directory, const std:
   const Result<std::vector<std::string>> mount_points = list_used_mount_points(working_directory, used_paths);
   FLOE_RETURN_IF_ERROR(mount_points);
   JobFiles files{.directory = *directory, .used_mount_points = *mount_points};
+  std::ranges::copy_if(used_paths, std::back_inserter(files.empty_paths), [&](const std::string& path) {
+    std::error_code error;
+    return std::filesystem::is_empty(std::filesystem::path(working_directory) / path, error) ||
+           error == std::errc::no_such_file_or_directory;
+  });
   for (const std::string& path : paths) {
     Result<std::string> digest = digest_file(path);
     FLOE_RETURN_IF_ERROR(digest);
