@@ -98,7 +98,10 @@ TEST_F(Departure, HostOfATaskThatNoHeartbeatReportedIsNotDroppedAsAReader) {
   cluster->get_cut_oracle().record_node_loss();
   cluster->pause(kNode4);
   run_job({kNode1, kNode4});
-  ASSERT_TRUE(wait_for_probe("control.automatic_rollback"));
+  run_for(3 * options.node.node_timeout);
+  const auto status = call<wire::StatusReplyT>(wire::StatusRequestT{});
+  EXPECT_EQ(status.state, wire::ClusterState::kDegraded);
+  EXPECT_NE(status.reason.find("a job was started after the last cut"), std::string::npos) << status.reason;
   EXPECT_EQ(get_probe_count("control.reader_dropped"), 0);
 }
 

@@ -6,6 +6,7 @@ import pytest
 
 from harness import LocalCluster
 from harness.installation import PYTHON_PREAMBLE, Installation
+from harness.scripted_job import ScriptedJobs
 
 # The user id stays that of the cluster.
 DROP_PRIVILEGES = (
@@ -36,6 +37,11 @@ def launcher(request):
     if request.param == "privileged" and not has_admin_capability:
         pytest.skip("needs CAP_SYS_ADMIN")
     return DROP_PRIVILEGES if request.param == "unprivileged" and has_admin_capability else ()
+
+
+@pytest.fixture
+def jobs(installation: Installation, cluster: LocalCluster, tmp_path: Path) -> ScriptedJobs:
+    return ScriptedJobs(installation, cluster, tmp_path)
 
 
 @pytest.fixture
