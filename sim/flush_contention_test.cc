@@ -27,7 +27,19 @@ class FlushContentionTest : public ScriptedCluster {
     const TimePoint start_time = cluster->get_scheduler().now();
     expect_completed(start_cut(wire::CutKind::kFreeze, true));
     EXPECT_LE(to_seconds(cluster->get_scheduler().now() - start_time), prediction_factor * predicted_seconds);
-    wait_for(wait_for_all(std::move(scans_)));
+    EXPECT_TRUE(wait_for_scans(5min));
+  }
+
+  bool wait_for_scans(Duration timeout) {
+    return static_cast<bool>(cluster->run(wait_for_all(std::move(scans_)), timeout));
+  }
+
+  /// Leaves every page only on the disks, and measures the rates again.
+  void restart_cluster() {
+    expect_completed(start_cut(wire::CutKind::kFreeze));
+    cluster->cut_all_power();
+    cluster->start_all();
+    ASSERT_TRUE(cluster->wait_until_running());
   }
 
  private:
@@ -67,10 +79,7 @@ class DiskReaderTest : public FlushContentionTest {
     configure(6, kMegabyte, 25 * kMegabyte);
     start_cluster(2 * kStoredPageCount);
     store_pages(kNode1, {first_page, kStoredPageCount}, 1);
-    expect_completed(start_cut(wire::CutKind::kFreeze));
-    cluster->cut_all_power();
-    cluster->start_all();
-    ASSERT_TRUE(cluster->wait_until_running());
+    restart_cluster();
     store_pages(kNode2, {first_page + kStoredPageCount, 6000}, 2);
     run_for(3s);
   }
@@ -114,6 +123,31 @@ TEST_F(FlushContentionTest, SlowLinkOfAJoinedHolderLowersTheDirtyLimits) {
   run_for(10s);
   store_pages(kNode1, {first_page, 8000}, 1);
   expect_completed(start_cut(wire::CutKind::kFreeze, true));
+}
+
+TEST_F(FlushContentionTest, SlowLinksInSeveralSetsLowerTheDirtyLimits) {
+  configure(24, 2 * kMegabyte, 2 * kMegabyte);
+  start_cluster(32000);
+  for (size_t index = 18; index < options.node_count; ++index) {
+    cluster->get_machine(to_node_id(index)).network.set_rate(kMegabyte / 10);
+  }
+  restart_cluster();
+  for (uint64_t index = 0; index < 8; ++index) {
+    store_pages(to_node_id(index), {first_page + index * 4000, 3000}, 1);
+  }
+  expect_completed(start_cut(wire::CutKind::kFreeze, true));
+}
+
+TEST_F(FlushContentionTest, ManyScansDoNotOverrunTheOwnersReadTimeout) {
+  constexpr uint64_t kSlicePageCount = 1200;
+  configure(21, 5 * kMegabyte, 2 * kMegabyte);
+  start_cluster(20 * kSlicePageCount);
+  store_pages(kNode0, {first_page, 20 * kSlicePageCount}, 1);
+  restart_cluster();
+  for (uint64_t index = 0; index < 20; ++index) {
+    start_scan(to_node_id(index + 1), {first_page + index * kSlicePageCount, kSlicePageCount});
+  }
+  EXPECT_TRUE(wait_for_scans(100s));  // The owner's link needs 49 s.
 }
 
 TEST_F(FlushContentionTest, TwoIdleDeathsAmongFiveNodesLeaveEnoughRate) {

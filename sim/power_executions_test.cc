@@ -141,6 +141,25 @@ TEST_F(PowerExecution, ServerThatFallsSilentInAnOutageKeepsTheDeadline) {
   EXPECT_LE(call<wire::StatusReplyT>(wire::StatusRequestT{}).deadline_seconds, 51);
 }
 
+TEST_F(PowerExecution, FreezeThatRestartsKeepsTheShorterRuntimeOfALaterOutage) {
+  options.node.deadline = 4min;
+  options.world.ups.runtime = 30s;
+  options.node_count = 6;
+  step = [](auto& /*process*/, auto& /*task*/, SimulatedMachine& machine) { return sleep_through_step(machine, 2min); };
+  start_cluster();
+  expect_completed(start_cut());
+  run_job({kNode1});
+  run_for(1s);
+  Future<wire::CutReplyT> freeze = start_cut(wire::CutKind::kFreeze);
+  run_for(1s);
+  get_ups().begin_outage();
+  run_for(2s);
+  cluster->crash(to_node_id(5));
+  cluster->start(to_node_id(5));
+  run_for(get_ups().get_remaining_time());
+  EXPECT_EQ(cluster->get_record().mode, wire::Mode::kFrozen);
+}
+
 TEST_F(PowerExecution, PowerOnDuringAnOutageBeginsNoStep) {
   options.node.deadline = 1min;
   Duration step_time = 1s;

@@ -96,7 +96,8 @@ TEST_F(RejoinTest, LaptopThatSuspendsBeforeItsOwnDetachEndsJoinsAfterTheResume) 
   ASSERT_TRUE(wait_until([this] { return get_state(kSilentNode) == wire::MemberState::kLeaving; }));
   machine.clock.suspend();
   // A second request keeps it leaving beyond its own deadline, until its lease has ended.
-  expect_detached(start_detach());
+  const wire::DetachRequestT request{.nodes = {kSilentNode}, .deadline_seconds = 120, .may_rejoin = true};
+  expect_detached(cluster_operator->call<wire::DetachReplyT>(request));
   ASSERT_EQ(get_probe_count("control.leaving_node_dropped"), 1);
   get_fabric().isolate(kSilentNode);
   machine.clock.resume();

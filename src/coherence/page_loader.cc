@@ -16,6 +16,8 @@ constexpr uint64_t kReadAheadWindowCount = 16;
 /// Fast disks and links need more, which a scan gets while that keeps its loads within this latency.
 constexpr uint64_t kMaxExtraWindowCount = 112;
 constexpr Duration kMaxReadAheadLatency = 50ms;
+/// A full stripe is sized by the rates of the link and the disks, so this many load well within the timeout of a read.
+constexpr uint64_t kMaxReadAheadStripeCount = 128;
 /// So many short misses, each at most so far beyond the last, also signal a scan.
 constexpr uint64_t kMinAscendingMissCount = 8;
 constexpr uint64_t kMaxMissDistance = 32;
@@ -120,8 +122,10 @@ void PageLoader::expedite_load(PageIndex page) {
 
 void PageLoader::load_ahead(PageIndex first, uint64_t window_page_count) {
   const uint64_t page_count = std::min(window_page_count * kReadAheadWindowCount, pages_.frames.get_limit() / 8);
-  load_stored_pages({first, page_count}, std::min<uint64_t>(page_count, store::kMaxStripePageCount),
-                    pages_.frames.get_available() / 2);
+  const uint64_t max_loading_count = kMaxReadAheadStripeCount * store_.get_stripe_capacity();
+  load_stored_pages(
+      {first, page_count}, std::min<uint64_t>(page_count, store::kMaxStripePageCount),
+      std::min(pages_.frames.get_available() / 2, max_loading_count - std::min(max_loading_count, loading_count_)));
 }
 
 void PageLoader::load_stored_pages(PageRun range, uint64_t overrun_count, uint64_t max_page_count) {
@@ -171,6 +175,11 @@ void PageLoader::add_unit_pages(PageIndex page, std::vector<wire::OwnedExtent>& 
 }
 
 Future<> PageLoader::read_extents(std::vector<wire::OwnedExtent> extents) {
+  uint64_t extent_page_count = 0;
+  for (const wire::OwnedExtent& extent : extents) {
+    extent_page_count += extent.page_count();
+  }
+  loading_count_ += extent_page_count;
   // The caller is about to wait for the page, so the result must not be delivered before it returns.
   co_await sleep_for(clock_, 0s);
   const wire::Location first = extents.front().location();
@@ -186,6 +195,7 @@ Future<> PageLoader::read_extents(std::vector<wire::OwnedExtent> extents) {
     co_await sleep_for(clock_, kLoadRetryDelay);
     data = co_await store_.read_pages(first, page_count).as_result();
   }
+  loading_count_ -= extent_page_count;
   const bool is_lost = data.has_error(ErrorCode::kDataLoss);
   if (is_lost && damaged_stripes_.insert(first.stripe()).second) {
     spdlog::error("pages among {} to {} are unreadable: {}", extents.front().first_page(),

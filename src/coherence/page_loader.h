@@ -52,6 +52,7 @@ class PageLoader : public AsyncScope {
   PageStore& store_;
   std::deque<PageIndex> recent_misses_{0};
   /// The number of misses in a row that each came shortly after the one before.
+  uint64_t loading_count_ = 0;  ///< The pages of the open reads.
   uint64_t ascending_miss_count_ = 0;
   /// The number of windows that a scan reads ahead beyond the minimum. It is 0 unless loads complete quickly.
   uint64_t extra_window_count_ = 0;

@@ -1,0 +1,14 @@
+# L75: Slow links of holders were in no dirty limit
+
+State: fixed
+
+**Found by** an independent tester (a model). Six of 24 founders had a tenth of the link rate, and the freeze failed under
+`PROTECTED` with no fault.
+
+**Cause.** As for L46, a holder counted at its disk's rate.
+
+**Fix.** That of L46. Stripes still do not avoid a slow link, so the limits fall instead.
+
+**Cost.** That of L46.
+
+**Test.** `FlushContentionTest.SlowLinksInSeveralSetsLowerTheDirtyLimits`.
