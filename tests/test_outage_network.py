@@ -4,6 +4,8 @@ import json
 import subprocess
 import time
 
+import pytest
+
 from harness.namespaces import NamespacedMachines
 from harness.processes import get_program, make_environment
 from harness.ups import NutServer
@@ -31,11 +33,11 @@ class NamedMachines(NamespacedMachines):
         return [*super().get_command_prefix(node), *mount]
 
 
-def start_cluster(machines, **options):
-    machines.initialize(NODE_COUNT, deadline="100s", **options)
-    for node in range(NODE_COUNT):
+def start_cluster(machines, deadline="100s", node_count=NODE_COUNT, **options):
+    machines.initialize(node_count, deadline=deadline, **options)
+    for node in range(node_count):
         machines.start(node)
-    machines.wait_for_active_nodes(NODE_COUNT)
+    machines.wait_for_active_nodes(node_count)
 
 
 def run_client(machines, node, *arguments):
@@ -91,3 +93,35 @@ def test_the_link_between_two_writers_is_broken():
         assert json.loads(machines.run("--json", "freeze", "--alarm").stdout)["redundancy"] == 2
         cycle_power(machines)
         assert run_client(machines, 5, "verify")["versions"] == [2 * WRITE_COUNT]
+
+
+@pytest.mark.xfail(reason="L78: a link that drops only large packets is never relayed", strict=True)
+def test_the_link_between_two_writers_drops_large_packets():
+    with NamespacedMachines(NODE_COUNT) as machines:
+        start_cluster(machines)
+        run_client(machines, 5, "dirty", "--size=1MiB", "--count=256")
+        set_input_rules(machines, 6, f"ip saddr {machines.get_host(5)} meta length > 1400 drop")
+        assert run_client(machines, 6, "dirty", "--count=512", "--calls", "--timeout-ms=40000")["count"] == 512
+
+
+@pytest.mark.xfail(reason="L76: nodes behind one uplink each get credit for all of it", strict=False)
+def test_writers_behind_one_uplink_share_its_rate():
+    writers = range(4, 12)
+    with NamespacedMachines(12) as machines:
+        for command in [
+            "ip link add rack up type bridge",
+            "ip link add uplink master rack up type veth peer downlink",
+            "ip link set downlink master switch up",
+            "tc qdisc add dev uplink root handle 1: htb default 1",
+            "tc class add dev uplink parent 1: classid 1:1 htb rate 48mbit quantum 1514",
+            *(f"ip link set port{node} master rack" for node in writers),
+        ]:
+            subprocess.run([*machines.bridge_prefix, *command.split()], check=True)
+        start_cluster(machines, deadline="10s", node_count=12)
+        for fraction in (0.55, 0.85):  # Half of its limit makes a node probe again. Writeback would measure the uplink.
+            nodes = machines.get_status()["nodes"]
+            for node in writers:
+                page_count = min(int(fraction * nodes[node]["dirty_limit_bytes"]) // 4096, 32768)
+                run_client(machines, node, "dirty", f"--region=data{node}", "--size=128MiB", f"--count={page_count}")
+            time.sleep(4)
+        assert json.loads(machines.run("--json", "freeze", "--alarm", exit_code=None).stdout)["result"] == "completed"
