@@ -11,8 +11,6 @@ namespace {
 
 /// How long a cut waits for the cut callbacks. Steps and moves always wait, since a late discard destroys live data.
 constexpr Duration kCutCallbackTimeout = 1s;
-/// How long after its start a checkpoint waits for a job to connect to the space.
-constexpr Duration kConnectionTimeout = 5s;
 /// The least time for which a job that must stop waits at a boundary for a process to exit.
 constexpr Duration kMinExitTimeout = 2s;
 constexpr Duration kMaxExitTimeout = 60s;
@@ -99,9 +97,9 @@ bool Job::must_stop() const {
 
 // The size that an append-only file had before the job's start is not that of the checkpoint's instant.
 bool Job::is_exempt_from_hold() const {
-  return home_.is_checkpoint_hold && !runtime_.is_stopped && !is_ending() && !record_.has_connected &&
-         record_.step_index == 0 && record_.started_tasks.empty() && record_.append_files.empty() &&
-         clock_.now() - release_time_ >= kConnectionTimeout;
+  return home_.is_checkpoint_hold && !runtime_.is_stopped && !is_ending() &&
+         runtime_.unconnected_host_count == hosts_.size() && record_.step_index == 0 && record_.started_tasks.empty() &&
+         record_.append_files.empty();
 }
 
 bool Job::must_await_exit() {
@@ -329,8 +327,11 @@ void Job::handle_event(const wire::TaskEventT& event) {
                                      event.task_index);
       }
       break;
+    case wire::TaskEventKind::kUnconnected:
+      ++runtime_.unconnected_host_count;
+      break;
     case wire::TaskEventKind::kConnected:
-      record_.has_connected = true;
+      --runtime_.unconnected_host_count;
       break;
     case wire::TaskEventKind::kHasCutCallback:
       runtime_.has_cut_callback = true;

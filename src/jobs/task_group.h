@@ -60,6 +60,13 @@ class TaskGroup : public AsyncScope, private PhaseSource, private CollectiveExch
   /// By task index.
   using Tasks = absl::btree_map<uint32_t, std::unique_ptr<LocalTask>>;
 
+  enum class ConnectionState : uint8_t {
+    kNone,                 ///< No local process has connected to the space.
+    kReportedUnconnected,  ///< The home has been told so, and may save the job as before its start.
+    kReportingConnection,  ///< The home has not acknowledged the correction yet.
+    kConnected,
+  };
+
   struct Round {
     bool have_local_tasks_arrived = false;
     bool is_local_output_flushed = false;
@@ -123,7 +130,8 @@ class TaskGroup : public AsyncScope, private PhaseSource, private CollectiveExch
   /// Notified when a task has exited or has made a request.
   Condition task_changed_;
   bool is_launch_allowed_ = false;
-  bool is_connection_reported_ = false;
+  ConnectionState connection_state_ = ConnectionState::kNone;
+  Timer connection_timer_{clock_};
   /// Exists from a StartTasksRequest to the next assignment.
   std::unique_ptr<TaskStart> start_;
 

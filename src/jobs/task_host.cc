@@ -79,6 +79,7 @@ TaskHost::TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random
           return make_error(ErrorCode::kUnavailable, "node {} has been dropped", home);
         }
         std::vector<AppendFileTruncation> truncations;
+        truncations.reserve(request.truncations.size());
         for (const auto& truncation : request.truncations) {
           truncations.push_back({truncation->size, truncation->fingerprints, truncation->versions});
         }
