@@ -60,6 +60,9 @@ std::string describe_freeze_risk(const wire::StatusReplyT& status) {
   if (const std::vector<NodeId> nodes = select_nodes(status, wire::NodeState::kUnreachable); !nodes.empty()) {
     return fmt::format("a freeze may fail without node {}", format_node_list(nodes));
   }
+  if (!status.space_risk.empty()) {
+    return status.space_risk;
+  }
   if (status.predicted_freeze_seconds > status.deadline_seconds) {
     return "a freeze would take longer than the power lasts";
   }

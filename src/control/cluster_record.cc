@@ -165,6 +165,15 @@ std::vector<NodeId> list_infrastructure_nodes(const ClusterRecord& record) {
   });
 }
 
+std::vector<NodeId> list_holders(const ClusterRecord& record) {
+  std::vector<NodeId> nodes = list_infrastructure_nodes(record);
+  const auto is_excluded = [&](NodeId node) { return find_member(record, node)->is_disk_excluded; };
+  if (!std::ranges::all_of(nodes, is_excluded)) {
+    std::erase_if(nodes, is_excluded);
+  }
+  return nodes;
+}
+
 std::map<NodeId, std::string> get_racks(const ClusterRecord& record) {
   std::map<NodeId, std::string> racks;
   for (const auto& member : record.members) {

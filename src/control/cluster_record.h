@@ -100,6 +100,8 @@ std::vector<NodeId> list_active_nodes(const ClusterRecord& record);
 std::vector<NodeId> list_leaving_nodes(const ClusterRecord& record);
 /// The active nodes that are to be homes, holders and controllers: battery nodes only if there are too few others.
 std::vector<NodeId> list_infrastructure_nodes(const ClusterRecord& record);
+/// Those of them that are to hold fragments: the ones whose disks are not excluded, or else all.
+std::vector<NodeId> list_holders(const ClusterRecord& record);
 
 /// Returns the rack of each member that has one.
 std::map<NodeId, std::string> get_racks(const ClusterRecord& record);

@@ -42,11 +42,12 @@ void CreditAccount::update_manifest_size() {
   }
 }
 
-void CreditAccount::apply_grant(const wire::HeartbeatT& heartbeat, Duration flush_time) {
+void CreditAccount::apply_grant(const wire::HeartbeatT& heartbeat, Duration flush_time, uint64_t output_bytes) {
+  output_bytes_ = output_bytes;
   update_manifest_size();
   has_flush_time_ = has_flush_time_ || flush_time > 0s;
   const double drain_rate = store_.get_drain_rate();
-  if (max_credit_.update(get_max_credit(drain_rate, flush_time, manifest_size_),
+  if (max_credit_.update(get_max_credit(drain_rate, flush_time, manifest_size_ + output_bytes_),
                          space_.get_dirty_budget().has_waiters())) {
     spdlog::info("this node can flush {} dirty pages in time, at {:.2f} MB/s", max_credit_.get_value(),
                  drain_rate / 1e6);
@@ -103,7 +104,7 @@ void CreditAccount::fill_report(wire::NodeReportT& report, Duration boundary_wai
   peaks_.end_period(writeback.take_peak_count(), dirty.get_used(), writeback.get_credit_count());
   report.drain_rate = store_.get_drain_rate();
   report.shared_drain_rate = store_.get_shared_drain_rate();
-  report.manifest_bytes = manifest_size_;
+  report.manifest_bytes = manifest_size_ + output_bytes_;
   report.dirty_count = dirty.get_used();
   report.dirty_peak_count = peaks_.get_peak_count();
   report.dirty_lifetime_peak_count = peaks_.get_lifetime_peak_count();

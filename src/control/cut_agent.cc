@@ -83,7 +83,8 @@ Result<wire::OwnershipSummaryT> CutAgent::capture(const wire::CaptureRequestT& r
   count_probe<"control.capture">();
   const PageRun range{request.first_page, request.page_count};
   const bool is_whole_space = range == kWholeSpace;
-  JobCapture jobs = is_whole_space ? participant_.get_jobs().capture_jobs() : JobCapture();
+  JobCapture jobs =
+      is_whole_space ? participant_.get_jobs().capture_jobs(participant_.get_max_output_bytes()) : JobCapture();
   const bool has_unheld_job = jobs.has_unheld_job;
   flush_.emplace(request.epoch,
                  flush(space.get_writeback().capture(range),

@@ -4,6 +4,7 @@
 #include "control/node_survey.h"
 #include "control/timing.h"
 #include "jobs/job_recovery.h"
+#include "jobs/output_log.h"
 #include "store/placement.h"
 #include "store/stripe_id.h"
 
@@ -74,6 +75,7 @@ Participant::Participant(const Environment& environment, const NodeOptions& opti
 Participant::~Participant() {
   mapping_.reset(kAnyGeneration);
   storage_.reserve_free_space(0);
+  storage_.reserve_from_migrations(0, 0);
 }
 
 void Participant::handle_record_change() {
@@ -143,15 +145,29 @@ void Participant::handle_client_closed(ClientId client) {
   write_recorder_.remove_client(client);
 }
 
+void Participant::update_output_limit(Duration deadline) {
+  constexpr double kDeadlineFraction = 0.1;
+  constexpr double kDiskFraction = 1.0 / 16;
+  // Every node may be writing as much, so each counts on one disk.
+  const double amplification = get_write_amplification(*replica_.get_record().placement);
+  const double rate = std::min(store_.get_shared_drain_rate(), storage_.get_write_rate() / amplification);
+  max_output_bytes_ = static_cast<uint64_t>(
+      std::min(std::max<double>(OutputLog::kMaxRetainedSize, kDeadlineFraction * to_seconds(deadline) * rate),
+               kDiskFraction * static_cast<double>(storage_.get_size_bytes()) / amplification));
+}
+
 void Participant::handle_heartbeat(const wire::HeartbeatT& heartbeat, Duration deadline, wire::NodeReportT& report) {
   const Duration boundary_delay = jobs_.get_boundary_delay();
   if (is_serving() && !has_measured_link_) {
     measure_link().detach();  // The leader's request may have been lost.
   }
   const Duration discounted_delay = boundary_delay - from_seconds(heartbeat.boundary_discount_seconds);
-  credit_.apply_grant(heartbeat, has_measured_link_ ? get_flush_time_budget(deadline, discounted_delay) : 0s);
+  update_output_limit(deadline);
+  credit_.apply_grant(heartbeat, has_measured_link_ ? get_flush_time_budget(deadline, discounted_delay) : 0s,
+                      std::min(max_output_bytes_, jobs_.sum_output_bytes()));
   space_.get_writeback().set_step_time(boundary_delay);
   storage_.reserve_free_space(heartbeat.reserved_space_fraction);
+  storage_.reserve_from_migrations(heartbeat.flush_share_bytes, heartbeat.credit_share_bytes);
   const Duration boundary_wait = jobs_.predict_boundary_wait(kFreezeLeadTime);
   credit_.fill_report(report, boundary_wait);
   report.boundary_wait_seconds = to_seconds(boundary_wait);

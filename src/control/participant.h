@@ -57,7 +57,11 @@ class Participant : public AsyncScope, private JobCluster {
   /// Until the stop ends, places no task on `nodes`.
   void exclude_task_hosts(std::vector<NodeId> nodes) { excluded_hosts_ = std::move(nodes); }
 
+  /// The most output of this node's jobs for which a freeze has time and disk space.
+  uint64_t get_max_output_bytes() const { return max_output_bytes_; }
+
  private:
+  void update_output_limit(Duration deadline);
   NodeId get_job_home(const std::string& name) const override;
   std::vector<NodeId> get_task_hosts() const override;
   std::vector<NodeId> get_default_task_hosts() const override;
@@ -98,6 +102,7 @@ class Participant : public AsyncScope, private JobCluster {
   bool is_halting_ = false;
   bool is_measuring_link_ = false;
   bool has_measured_link_ = false;
+  uint64_t max_output_bytes_ = UINT64_MAX;
   wire::DirectiveT directive_;
   std::vector<NodeId> homes_;
   std::vector<NodeId> departed_nodes_;

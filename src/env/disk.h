@@ -46,6 +46,11 @@ class Disk {
 
   /// The bytes that the file system can still allocate.
   virtual uint64_t get_free_bytes() = 0;
+  /// How many of those the next power-on needs, if `node_count` nodes have their disks on this file system. All of them
+  /// if the file system can create no more files.
+  virtual uint64_t get_power_on_reserve_bytes(uint32_t /*node_count*/) { return 0; }
+  /// Equal for disks that share their free bytes. 0 if no other disk can share them.
+  virtual uint64_t get_file_system_id() const { return 0; }
 
   /// Why an outage may lose even synced writes, as in memory or on a file server. Empty for a local disk.
   virtual std::string describe_durability_problem() const { return {}; }

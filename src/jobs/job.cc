@@ -383,8 +383,8 @@ wire::JobRecordT Job::copy_record(size_t max_output_size, uint64_t output_offset
   return record;
 }
 
-wire::JobRecordT Job::capture_record() const {
-  wire::JobRecordT record = copy_record(OutputLog::kMaxRetainedSize);
+wire::JobRecordT Job::capture_record(size_t max_output_size) const {
+  wire::JobRecordT record = copy_record(max_output_size);
   record.generation = messenger_.get_generation();
   if (is_ending()) {
     record.state = runtime_.next_state;

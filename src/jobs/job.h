@@ -117,7 +117,7 @@ class Job : public AsyncScope {
   /// Records the versions of the files that a restore will truncate. No job may start before it completes. Never fails.
   Future<> observe_restored_files();
   /// Returns the record from which a restore continues.
-  wire::JobRecordT capture_record() const;
+  wire::JobRecordT capture_record(size_t max_output_size) const;
   /// Returns the job for its next home. Requires `!is_assigning()`. The caller then destroys this object.
   wire::AdoptJobRequestT export_job();
   /// Completes once the job, as it is now, would survive the drop of this home.

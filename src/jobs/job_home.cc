@@ -154,11 +154,25 @@ Future<> JobHome::measure_files(Duration timeout) {
   co_return Ok{};
 }
 
-JobCapture JobHome::capture_jobs() const {
+uint64_t JobHome::sum_output_bytes() const {
+  uint64_t byte_count = 0;
+  for (const auto& [name, job] : jobs_) {
+    byte_count += job->get_output().get_stored_size();
+  }
+  return byte_count;
+}
+
+JobCapture JobHome::capture_jobs(uint64_t max_output_bytes) const {
+  std::vector<uint64_t> output_sizes;
+  output_sizes.reserve(jobs_.size());
+  for (const auto& [name, job] : jobs_) {
+    output_sizes.push_back(job->get_output().get_stored_size());
+  }
+  const size_t max_output_size = compute_output_limit(std::move(output_sizes), max_output_bytes);
   JobCapture capture;
   std::vector<wire::JobRecordT> records;
   for (const auto& [name, job] : jobs_) {
-    records.push_back(job->capture_record());
+    records.push_back(job->capture_record(max_output_size));
     capture.jobs.push_back(summarize_record(records.back()));
     capture.jobs.back().is_interrupted_by_cut =
         records.back().state == wire::JobState::kInterrupted && job->get_record().state == wire::JobState::kRunning;

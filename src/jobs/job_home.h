@@ -32,7 +32,8 @@ class JobHome : public AsyncScope {
   void set_hold_scope(std::vector<std::string> names);
   void set_checkpoint_hold(bool is_checkpoint_hold) { state_.is_checkpoint_hold = is_checkpoint_hold; }
   Future<> measure_files(Duration timeout);
-  JobCapture capture_jobs() const;
+  JobCapture capture_jobs(uint64_t max_output_bytes) const;
+  uint64_t sum_output_bytes() const;
   void set_locked(bool is_locked);
   Future<> restore_jobs(Buffer snapshot, bool is_paused, std::optional<std::vector<std::string>> names);
   Future<> hand_over_jobs();

@@ -42,7 +42,9 @@ Future<> JobService::report_connection(uint64_t job_id) { return host_->report_c
 
 Future<> JobService::measure_files(Duration timeout) { return home_->measure_files(timeout); }
 
-JobCapture JobService::capture_jobs() { return home_->capture_jobs(); }
+JobCapture JobService::capture_jobs(uint64_t max_output_bytes) { return home_->capture_jobs(max_output_bytes); }
+
+uint64_t JobService::sum_output_bytes() const { return home_->sum_output_bytes(); }
 
 void JobService::lock_jobs() { home_->set_locked(true); }
 

@@ -47,7 +47,10 @@ class JobService : public AsyncScope {
   Future<> measure_files(Duration timeout);
   /// Called while no client can write. A running job that is not held is captured mid-step: it repeats the step if it
   /// is restartable, and is otherwise restored as interrupted.
-  JobCapture capture_jobs();
+  /// Above `max_output_bytes` for all jobs together, it omits the oldest output of the jobs that have the most.
+  JobCapture capture_jobs(uint64_t max_output_bytes = UINT64_MAX);
+  /// The output that `capture_jobs` would save with no limit.
+  uint64_t sum_output_bytes() const;
 
   /// While locked, requests that create or control a job wait, and no process is started. Steps and barriers go on.
   /// After this node's first unlock, a start that a job's home decided before its own lock still completes here:

@@ -155,4 +155,15 @@ void OutputLog::read_output(uint64_t cursor, wire::WatchJobReplyT& reply, uint64
   reply.has_more_output = cursor < max_offset;
 }
 
+size_t compute_output_limit(std::vector<uint64_t> sizes, uint64_t total_limit) {
+  std::ranges::sort(sizes);
+  for (size_t index = 0; index < sizes.size(); ++index) {
+    if (const uint64_t share = total_limit / (sizes.size() - index); sizes[index] > share) {
+      return std::min<uint64_t>(share, OutputLog::kMaxRetainedSize);
+    }
+    total_limit -= sizes[index];
+  }
+  return OutputLog::kMaxRetainedSize;
+}
+
 }  // namespace floe

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "wire/job_protocol.fbs.h"
 
@@ -39,6 +40,10 @@ class OutputLog {
   bool has_reader() const { return reader_cursor_.has_value(); }
   uint64_t get_unread_size() const { return end_offset_ - std::min(reader_cursor_.value_or(end_offset_), end_offset_); }
 
+  /// About the size of the result of `to_stored()`.
+  uint64_t get_stored_size() const {
+    return std::min<uint64_t>(chunks_.empty() ? 0 : get_charged_size(0), kMaxRetainedSize) + partial_byte_count_;
+  }
   uint64_t get_end_offset() const { return end_offset_; }
   /// Sets the output and cursor fields of `reply` to a bounded amount of output between `cursor` and `max_offset`.
   void read_output(uint64_t cursor, wire::WatchJobReplyT& reply, uint64_t max_offset = UINT64_MAX) const;
@@ -70,5 +75,8 @@ class OutputLog {
   /// For stdout and stderr, the task whose unterminated line ends `chunks_`.
   std::array<int32_t, 2> open_line_tasks_{kNoTask, kNoTask};
 };
+
+/// Returns the highest `max_size` for `to_stored` with which logs of `sizes` take at most `total_limit` bytes together.
+size_t compute_output_limit(std::vector<uint64_t> sizes, uint64_t total_limit);
 
 }  // namespace floe

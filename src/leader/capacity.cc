@@ -5,6 +5,7 @@
 
 #include "base/pages.h"
 #include "control/dirty_credit.h"
+#include "leader/holder_disks.h"
 #include "store/holder_selector.h"
 #include "store/holder_space.h"
 #include "store/placement.h"
@@ -16,8 +17,6 @@ namespace {
 constexpr size_t kMaxLockstepHolderCount = 12;
 /// The margin of the flush time covers a rate that is this many times lower.
 constexpr double kMaxDegradedSlowdown = 2;
-/// The rest of a disk is slack for manifests, stragglers and uneven filling.
-constexpr double kMaxFillFraction = 0.9;
 /// Writers stall earlier, so that disks full of sparse stripes have room to compact them.
 constexpr double kMaxWriterFillFraction = 0.85;
 /// Busy disks are ahead of the completed stripes by a batch, which takes at least this long: half of the running one is
@@ -32,35 +31,19 @@ uint64_t to_byte_count(double size) { return static_cast<uint64_t>(std::clamp(st
 
 /// The room on the disks of each set, up to `fill_fraction` of their capacity.
 HolderSpace measure_free_space(const LeaderContext& context, double fill_fraction) {
-  HolderSpace space;
-  for (const std::vector<NodeId>& holders : list_writable_sets(*context.get_record().placement)) {
-    std::vector<double> free_sizes;
-    for (const NodeId node : holders) {
-      const wire::NodeReportT& report = context.monitor.get_report(node);
-      free_sizes.push_back(std::max(0.0, fill_fraction * static_cast<double>(report.disk_capacity_bytes) -
-                                             static_cast<double>(report.disk_used_bytes)));
-    }
-    space.add_set(std::move(free_sizes));
-  }
-  return space;
+  return measure_holders(context, *context.get_record().placement,
+                         [&](const wire::NodeReportT& report) { return get_free_bytes(report, fill_fraction); });
 }
 
-/// The part of the sum of `size` over `holders` that stripes can use.
-uint64_t sum_usable_bytes(const LeaderContext& context, const std::vector<NodeId>& holders,
+/// The part of the sum of `size` over the holders of `placement` that stripes can use.
+uint64_t sum_usable_bytes(const LeaderContext& context, const wire::PlacementMapT& placement,
                           uint64_t wire::NodeReportT::*size) {
-  std::vector<double> sizes;
-  sizes.reserve(holders.size());
-  for (const NodeId node : holders) {
-    sizes.push_back(static_cast<double>(context.monitor.get_report(node).*size));
-  }
-  HolderSpace space;
-  space.add_set(std::move(sizes));
-  return to_byte_count(space.get_page_bytes() * get_amplification(context));
+  return to_byte_count(measure_holders(context, placement, size).get_page_bytes() * get_amplification(context));
 }
 
 /// The bytes that each holder takes of `page_bytes` if none becomes full.
 double get_even_share(const LeaderContext& context, double page_bytes) {
-  const size_t holder_count = std::max<size_t>(1, list_infrastructure_nodes(context.get_record()).size());
+  const size_t holder_count = std::max<size_t>(1, list_holders(context.get_record()).size());
   return page_bytes * get_amplification(context) / static_cast<double>(holder_count);
 }
 
@@ -98,7 +81,7 @@ double get_amplification(const std::vector<NodeId>& holders) {
 }
 
 double get_cluster_drain_rate(const LeaderContext& context) {
-  return get_cluster_drain_rate(context, list_infrastructure_nodes(context.get_record()));
+  return get_cluster_drain_rate(context, list_holders(context.get_record()));
 }
 
 double get_cluster_drain_rate(const LeaderContext& context, const std::vector<NodeId>& holders) {
@@ -125,15 +108,13 @@ double get_credited_drain_rate(const LeaderContext& context, const std::vector<N
 }
 
 DiskSpace measure_disk_space(const LeaderContext& context) {
-  const std::vector<NodeId> holders = list_infrastructure_nodes(context.get_record());
-  DiskSpace space{.configured_bytes = sum_usable_bytes(context, holders, &wire::NodeReportT::disk_size_bytes),
-                  .capacity_bytes = sum_usable_bytes(context, holders, &wire::NodeReportT::disk_capacity_bytes)};
+  const std::vector<NodeId> holders = list_holders(context.get_record());
+  const wire::PlacementMapT placement = plan_holders(context.get_record(), holders);
+  DiskSpace space{.configured_bytes = sum_usable_bytes(context, placement, &wire::NodeReportT::disk_size_bytes),
+                  .capacity_bytes = sum_usable_bytes(context, placement, &wire::NodeReportT::disk_capacity_bytes)};
   double pending_bytes = 0;
-  double flush_page_bytes = 0;
   for (const NodeId node : list_participants(context.get_record())) {
     const wire::NodeReportT& report = context.monitor.get_report(node);
-    flush_page_bytes +=
-        static_cast<double>((report.dirty_count + report.image_count) * kPageSize + report.manifest_bytes);
     const uint64_t used_bytes = report.disk_used_bytes;
     space.used_bytes += used_bytes;
     pending_bytes += contains_node(holders, node) ? 0 : static_cast<double>(used_bytes);
@@ -149,7 +130,11 @@ DiskSpace measure_disk_space(const LeaderContext& context) {
   // With more credit than room, a node would stall at its share of the room while other nodes leave theirs unused.
   space.reservable_bytes =
       std::min(space.reservable_bytes, std::max(space.writable_bytes, space.get_exhaustion_margin()));
-  space.flush_bytes = to_byte_count(flush_page_bytes * amplification);
+  // Credit is withheld from migrations, so they would be slow if it took all the room.
+  if (has_pending_migration(*context.get_record().placement)) {
+    space.reservable_bytes /= 2;
+  }
+  space.flush_bytes = to_byte_count(sum_flush_bytes(context) * amplification);
   space.free_bytes = to_byte_count(measure_free_space(context, 1).get_page_bytes() * amplification);
   return space;
 }
@@ -164,6 +149,11 @@ double sum_region_bytes(const ClusterRecord& record) {
 
 double get_needed_capacity(double region_bytes, double extra_cut_bytes) {
   return (2 * region_bytes + extra_cut_bytes) / (kMaxWriterFillFraction * kCompactedDensity);
+}
+
+uint64_t get_degraded_share(const LeaderContext& context, double page_bytes) {
+  const HolderSpace space = measure_free_space(context, 1);
+  return to_byte_count(std::max(space.find_share(page_bytes), space.find_degraded_share(page_bytes)));
 }
 
 uint64_t count_flushable_pages(const LeaderContext& context, uint64_t page_count) {

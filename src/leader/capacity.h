@@ -43,6 +43,8 @@ double sum_region_bytes(const ClusterRecord& record);
 /// The capacity with which writers never stall for good: the last cut and the live space may share no page, and
 /// `extra_cut_bytes` are retained besides. All sizes are in disk bytes.
 double get_needed_capacity(double region_bytes, double extra_cut_bytes);
+/// The disk bytes that the busiest holder takes of `page_bytes`, if each set may lose its two emptiest holders.
+uint64_t get_degraded_share(const LeaderContext& context, double page_bytes);
 /// The pages that the disks store in the time that `page_count` would take if no disk were, or became, full.
 uint64_t count_flushable_pages(const LeaderContext& context, uint64_t page_count);
 

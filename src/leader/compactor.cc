@@ -18,6 +18,7 @@ namespace {
 /// A checkpoint waits for the round that is running.
 constexpr double kRoundSeconds = 1;
 constexpr int kMaxFailedRoundCount = 2;
+constexpr Duration kMaxSpaceWaitTime = 2s;
 /// A round rewrites manifests and ends with a short stripe on each node that has pages, so it needs this much waste for
 /// each.
 constexpr double kMinWasteBytesPerNode = 16 * kPageSize;
@@ -149,6 +150,22 @@ Compactor::Requests Compactor::select_stripes(const UsageReports& reports, Space
   return requests;
 }
 
+template <typename T>
+Future<T> Compactor::fail_without_space(Future<T> write) {
+  auto check = [this, used_bytes = uint64_t{0}, progress_time = context_.clock.now()]() mutable -> Future<> {
+    const DiskSpace space = measure_disk_space(context_);
+    if (std::exchange(used_bytes, space.used_bytes) != space.used_bytes ||
+        space.writable_bytes > space.get_reserved_bytes()) {
+      progress_time = context_.clock.now();
+    }
+    if (context_.clock.now() - progress_time > kMaxSpaceWaitTime) {
+      return make_error(ErrorCode::kConflict, "the disk space for the compaction has been taken");
+    }
+    return context_.monitor.wait_for_reports();
+  };
+  return supervise_future(*this, std::move(write), std::move(check));
+}
+
 Future<> Compactor::run_round(Requests requests) {
   // A cut that was captured before the copies and committed after them would retain the old stripes.
   const StopController::Permit permit = stops_.enqueue(OperationPriority::kRoutine);
@@ -169,7 +186,8 @@ Future<> Compactor::run_round(Requests requests) {
   for (wire::CompactRequestT& request : std::views::values(requests)) {
     request.epoch = epoch;
   }
-  auto copying = context_.broadcaster.call_each<wire::CompactReplyT>(requests, context_.options.deadline);
+  auto copying =
+      fail_without_space(context_.broadcaster.call_each<wire::CompactReplyT>(requests, context_.options.deadline));
   auto replies = co_await permit->make_preemptible(context_.broadcaster.supervise(nodes, 0s, std::move(copying)));
 
   // Each reply lists the manifests in the order of their assignment.
@@ -194,7 +212,8 @@ Future<> Compactor::run_round(Requests requests) {
     }
     if (root != entry.second) {
       root.format_version = kCutFormatVersion;
-      wire::BlobT blob = co_await permit->make_preemptible(store_.write_blob(wire::serialize(root)));
+      wire::BlobT blob =
+          co_await permit->make_preemptible(fail_without_space(store_.write_blob(wire::serialize(root))));
       new_roots[entry.first] = std::move(blob);
     }
   }

@@ -44,6 +44,10 @@ class Compactor : public AsyncScope {
   Requests select_stripes(const UsageReports& reports, SpacePressure pressure);
   /// The disk bytes that one round may write.
   double get_round_budget() const;
+  /// Completes as `write` does, or fails once the disks are full and have stored nothing for some time. A write waits
+  /// for space without end, and the round would block the sweep that frees some.
+  template <typename T>
+  Future<T> fail_without_space(Future<T> write);
   Future<> run_round(Requests requests);
 
   const LeaderContext& context_;

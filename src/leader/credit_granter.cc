@@ -36,7 +36,7 @@ CreditDemand CreditGranter::get_demand(NodeId node, const NodeGrants& grants) co
 }
 
 double CreditGranter::get_drain_rate() const {
-  return rate_fraction_ * get_credited_drain_rate(context_, list_infrastructure_nodes(context_.get_record()));
+  return rate_fraction_ * get_credited_drain_rate(context_, list_holders(context_.get_record()));
 }
 
 uint64_t CreditGranter::estimate_time_limit(size_t node_count) const {
@@ -97,6 +97,10 @@ void CreditGranter::add_grants(wire::HeartbeatT& heartbeat) {
   if (battery_writer_count > 1) {
     heartbeat.battery_drain_rate = get_drain_rate() / static_cast<double>(battery_writer_count);
   }
+  heartbeat.flush_share_bytes =
+      get_degraded_share(context_, static_cast<double>(space.get_reserved_bytes()) / get_amplification(context_));
+  heartbeat.credit_share_bytes =
+      get_degraded_share(context_, std::max(granted_count, static_cast<double>(held_count)) * kPageSize);
   heartbeat.is_overcommitted = held_count > time_limit_.get_value();
   heartbeat.may_write_cold_pages = are_disks_idle(context_) && space.writable_bytes > space.capacity_bytes / 4;
 }

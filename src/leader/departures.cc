@@ -16,8 +16,8 @@ constexpr Duration kDeadlineTolerance = 1s;
 }  // namespace
 
 bool is_placement_planned(const ClusterRecord& record) {
-  return plan_placement(*record.placement, {.holders = list_infrastructure_nodes(record), .racks = get_racks(record)})
-             .version == record.placement->version;
+  return plan_placement(*record.placement, {.holders = list_holders(record), .racks = get_racks(record)}).version ==
+         record.placement->version;
 }
 
 void Departures::handle_record_change() {
@@ -65,7 +65,7 @@ void Departures::update_priorities() {
     if (later_nodes.empty()) {
       continue;
     }
-    const DetachPlan plan{.holders = list_infrastructure_nodes(context_.get_record())};
+    const DetachPlan plan{.holders = list_holders(context_.get_record())};
     bool& is_at_risk = departures_.at(node).is_at_risk;
     is_at_risk = is_at_risk || context_.clock.now() + 2 * predict_detach_time(context_, plan, leaving_nodes, node) >
                                    get_deadline(node);

@@ -4,6 +4,8 @@
 #include "base/units.h"
 #include "control/dirty_credit.h"
 #include "leader/capacity.h"
+#include "leader/holder_disks.h"
+#include "store/layout.h"
 #include "store/placement.h"
 
 namespace floe {
@@ -45,10 +47,34 @@ Duration predict_rebuild_time(const LeaderContext& context, const std::vector<No
   return from_seconds(seconds);
 }
 
+/// The disk bytes that each of `holders` receives. A fragment stays in its set, whose holders get equal shares.
+std::map<NodeId, double> estimate_received_bytes(const LeaderContext& context, const std::vector<NodeId>& holders) {
+  const ClusterRecord& record = context.get_record();
+  const std::vector<std::vector<NodeId>> sets = list_writable_sets(*record.placement);
+  const store::Placement next = *store::Placement::decode(plan_holders(record, holders));
+  std::map<NodeId, double> received_bytes;
+  double remaining_bytes = estimate_migrated_bytes(context, holders);
+  for (size_t index = 0; index < sets.size(); ++index) {
+    std::vector<NodeId> leaving_nodes = sets[index];
+    std::erase_if(leaving_nodes, [&](NodeId node) { return contains_node(holders, node); });
+    const double byte_count = sum_reports(context, leaving_nodes, &wire::NodeReportT::disk_used_bytes);
+    const store::Layout& target = next.sets[index].back();
+    for (const NodeId node : target.members) {
+      received_bytes[node] += byte_count / target.get_node_count();
+    }
+    remaining_bytes -= byte_count;
+  }
+  for (const NodeId node : holders) {
+    received_bytes[node] += std::max(0.0, remaining_bytes) / static_cast<double>(holders.size());
+  }
+  return received_bytes;
+}
+
+}  // namespace
+
 Result<> check_disk_space(const LeaderContext& context, const std::vector<NodeId>& holders) {
   const std::vector<NodeId> nodes = list_participants(context.get_record());
   const double amplification = get_amplification(holders);
-  const auto holder_count = static_cast<double>(holders.size());
   const double dirty_bytes = sum_dirty_bytes(context, nodes);
   const double migrated_bytes = estimate_migrated_bytes(context, holders);
   const double capacity_bytes = sum_reports(context, holders, &wire::NodeReportT::disk_capacity_bytes);
@@ -67,10 +93,19 @@ Result<> check_disk_space(const LeaderContext& context, const std::vector<NodeId
                       format_size(static_cast<uint64_t>(capacity_bytes)),
                       format_size(static_cast<uint64_t>(needed_bytes)));
   }
-  // A migration gives every holder about the same share, however full it is.
+  // Pages that are not written yet need their room too. A detach that adds capacity is no obstacle to them.
+  const double page_capacity = get_page_capacity(context, holders);
+  const double needed_capacity = get_needed_page_capacity(context.get_record());
+  if (page_capacity < needed_capacity &&
+      page_capacity < get_page_capacity(context, list_holders(context.get_record()))) {
+    return make_error(ErrorCode::kNoSpace,
+                      "not enough disk space: the nodes that would stay are {} short for the regions",
+                      format_size(static_cast<uint64_t>((needed_capacity - page_capacity) * amplification) + 1));
+  }
+  const std::map<NodeId, double> received_bytes = estimate_received_bytes(context, holders);
   for (const NodeId holder : holders) {
     const wire::NodeReportT& report = context.monitor.get_report(holder);
-    const uint64_t needed_size = report.disk_used_bytes + static_cast<uint64_t>(migrated_bytes / holder_count);
+    const uint64_t needed_size = report.disk_used_bytes + static_cast<uint64_t>(received_bytes.at(holder));
     if (needed_size > report.disk_capacity_bytes) {
       return make_error(ErrorCode::kNoSpace, "not enough disk space: node {} would be {} short ({} of {})", holder,
                         format_size(needed_size - report.disk_capacity_bytes), format_size(report.disk_capacity_bytes),
@@ -92,7 +127,9 @@ Result<> check_durable_disks(const LeaderContext& context, const std::vector<Nod
   return Ok{};
 }
 
-/// `holders` are the infrastructure nodes with `node`, and `next_holders` those without it.
+namespace {
+
+/// `holders` are the holders with `node`, and `next_holders` those without it.
 Result<> check_can_leave(const LeaderContext& context, NodeId node, const std::vector<NodeId>& holders,
                          const std::vector<NodeId>& next_holders) {
   if (context.monitor.has_restarted(node)) {
@@ -126,14 +163,14 @@ DetachPlan plan_detach(const LeaderContext& context, std::vector<NodeId> nodes) 
     return std::tuple(!find_member(record, node)->is_battery, has_durable_disk(context, node),
                       context.monitor.get_report(node).disk_capacity_bytes, node == record.leader);
   });
-  DetachPlan plan{.holders = list_infrastructure_nodes(record)};
+  DetachPlan plan{.holders = list_holders(record)};
   for (const NodeId node : nodes) {
     wire::MemberT& member = *find_member(record, node);
     if (member.state != wire::MemberState::kActive) {
       continue;
     }
     member.state = wire::MemberState::kLeaving;
-    std::vector<NodeId> next_holders = list_infrastructure_nodes(record);
+    std::vector<NodeId> next_holders = list_holders(record);
     if (const Result<> result = check_can_leave(context, node, plan.holders, next_holders)) {
       plan.holders = std::move(next_holders);
     } else {

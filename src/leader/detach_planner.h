@@ -30,4 +30,7 @@ Duration predict_detach_time(const LeaderContext& context, const DetachPlan& pla
 /// False if the node reports a lost disk directory, or one that is no local disk.
 bool has_durable_disk(const LeaderContext& context, NodeId node);
 
+/// Fails with kNoSpace unless `holders` have room for the regions, and for the fragments of all other nodes.
+Result<> check_disk_space(const LeaderContext& context, const std::vector<NodeId>& holders);
+
 }  // namespace floe

@@ -2,6 +2,7 @@
 
 #include "control/timing.h"
 #include "leader/cut_reader.h"
+#include "leader/holder_disks.h"
 #include "leader/power_supervisor.h"
 #include "leader/retention.h"
 #include "leader/status.h"
@@ -19,6 +20,7 @@ GenerationLeader::GenerationLeader(const LeaderContext& context, Store& store, L
       cuts_(context, stops_, store, reclaimer_),
       regions_(context, stops_),
       rebalancer_(context, stops_, store, reclaimer_),
+      excluder_(context),
       membership_(context, stops_, credit_, leases, cuts_, reclaimer_, rebalancer_),
       shutdowns_(context, stops_, cuts_, membership_),
       controllers_(context, stops_, cuts_),
@@ -51,6 +53,7 @@ Future<> GenerationLeader::start() {
   run_in_background("probing the links", link_probes_.run());
   run_in_background("reclaiming disk space", reclaimer_.run());
   rebalancer_.start();
+  run_in_background("excluding full disks", excluder_.run());
   run_in_background("enforcing detach deadlines", membership_.run());
   run_in_background("selecting the controllers", controllers_.run());
   co_return Ok{};
@@ -60,6 +63,7 @@ void GenerationLeader::prepare_heartbeat(wire::HeartbeatT& heartbeat) {
   if (stops_.is_active()) {
     heartbeat.directive = stops_.get_directive();
   }
+  heartbeat.sharing_counts = count_sharing_holders(context_);
   if (has_reports_) {
     credit_.add_grants(heartbeat);
   }

@@ -2,6 +2,7 @@
 
 #include "leader/controller_selector.h"
 #include "leader/credit_granter.h"
+#include "leader/disk_excluder.h"
 #include "leader/failure_policy.h"
 #include "leader/link_probe_scheduler.h"
 #include "leader/membership.h"
@@ -52,6 +53,7 @@ class GenerationLeader : public AsyncScope {
   CutScheduler cuts_;
   RegionRegistry regions_;
   Rebalancer rebalancer_;
+  DiskExcluder excluder_;
   Membership membership_;
   ShutdownCoordinator shutdowns_;
   ControllerSelector controllers_;

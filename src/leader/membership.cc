@@ -165,7 +165,7 @@ Future<std::optional<DetachPlan>> Membership::try_admit(std::vector<NodeId> node
   DetachPlan plan = plan_detach(context_, nodes);
   AsyncMutex::Lock lock;
   // A node that holds no fragments, such as a battery node, waits for no other request.
-  if (!plan.refusals.empty() || plan.holders != list_infrastructure_nodes(context_.get_record())) {
+  if (!plan.refusals.empty() || plan.holders != list_holders(context_.get_record())) {
     const Result<AsyncMutex::Lock> turn = co_await lock_admission(deadline).as_result();
     if (!turn) {
       refuse_active_nodes(context_.get_record(), nodes, "the deadline passed: an earlier detach is being admitted",
@@ -226,7 +226,7 @@ Future<DetachPlan> Membership::plan_after_sweep(std::vector<NodeId> nodes, TimeP
 // The nodes are still active meanwhile, so all disks take the pages, and a freeze can finish in time at any moment.
 Future<> Membership::reduce_dirty_pages(std::vector<NodeId> holders, TimePoint deadline) {
   while (true) {
-    const std::vector<NodeId> old_holders = list_infrastructure_nodes(context_.get_record());
+    const std::vector<NodeId> old_holders = list_holders(context_.get_record());
     const double rate = get_credited_drain_rate(context_, holders);
     const double dirty_bytes = sum_dirty_bytes(context_, list_participants(context_.get_record()));
     if (holders == old_holders || dirty_bytes <= rate * to_seconds(get_cluster_deadline(context_)) / 2) {
@@ -278,7 +278,7 @@ Future<> Membership::mark_leaving(std::vector<NodeId> nodes, TimePoint deadline,
         member.process_id = member.dropped_process_id = std::max(member.dropped_process_id, kUnknownProcessId);
       }
     }
-    const std::vector<NodeId> holders = list_infrastructure_nodes(record);
+    const std::vector<NodeId> holders = list_holders(record);
     if (holders.empty()) {
       return make_last_node_error();
     }

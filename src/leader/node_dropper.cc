@@ -267,8 +267,7 @@ Future<> NodeDropper::commit_drop(std::vector<NodeId> removed_nodes, Epoch epoch
     record.homes = subtract_nodes(record.homes, nodes);
     record.directory_epoch = epoch;
     *record.placement = plan_placement(
-        *record.placement,
-        {.holders = list_infrastructure_nodes(record), .lost_nodes = removed_nodes, .racks = get_racks(record)});
+        *record.placement, {.holders = list_holders(record), .lost_nodes = removed_nodes, .racks = get_racks(record)});
     return Ok{};
   };
   return context_.broadcaster.commit_and_publish(std::move(commit));

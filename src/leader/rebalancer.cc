@@ -154,14 +154,13 @@ Future<bool> Rebalancer::plan_stripes() {
   AsyncMutex::Lock lock = co_await reclaimer_.get_placement_mutex().lock();
   // A silent node that became a holder could no longer be dropped as a reader.
   const auto is_new_holder = [this](NodeId node) { return !depends_on_node(*context_.get_record().placement, node); };
-  if (std::ranges::any_of(context_.monitor.select_unreachable(list_infrastructure_nodes(context_.get_record())),
-                          is_new_holder)) {
+  if (std::ranges::any_of(context_.monitor.select_unreachable(list_holders(context_.get_record())), is_new_holder)) {
     lock.reset();
     co_return co_await retry_after_reports();
   }
   RecordWriter::Mutation replan = [](ClusterRecord& record) -> Result<> {
     *record.placement =
-        plan_placement(*record.placement, {.holders = list_infrastructure_nodes(record), .racks = get_racks(record)});
+        plan_placement(*record.placement, {.holders = list_holders(record), .racks = get_racks(record)});
     return Ok{};
   };
   co_await context_.broadcaster.commit_and_publish(std::move(replan));

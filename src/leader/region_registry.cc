@@ -5,6 +5,7 @@
 #include "control/timing.h"
 #include "leader/array_layout.h"
 #include "leader/capacity.h"
+#include "leader/holder_disks.h"
 #include "leader/retention.h"
 #include "store/placement.h"
 
@@ -207,6 +208,7 @@ Future<> RegionRegistry::create_region(wire::OpenRegionRequestT request, uint64_
       co_await deleted;
     }
   }
+  co_await wait_for_disk_sizes(request);
   co_await admit_change(request.ticket);
   RecordWriter::Mutation create = [request, space = measure_disk_space(context_)](ClusterRecord& record) {
     return add_region(record, request, space);
@@ -217,6 +219,22 @@ Future<> RegionRegistry::create_region(wire::OpenRegionRequestT request, uint64_
   // The generation outlives a reboot of most controllers. If their seals time out, the other nodes have the region.
   co_await context_.writer.seal_on_controllers().as_result();
   co_return Ok{};
+}
+
+Future<> RegionRegistry::wait_for_disk_sizes(wire::OpenRegionRequestT request) {
+  // A new etcd member occupies its preallocated log for about half of this time.
+  const TimePoint settled_time = context_.clock.now() + 500ms;
+  const auto has_report = [this](NodeId node) { return context_.monitor.get_health(node).report.has_value(); };
+  while (true) {
+    ClusterRecord record = context_.get_record();
+    const bool is_certain =
+        context_.clock.now() >= settled_time && std::ranges::all_of(list_holders(record), has_report);
+    if (are_sharing_counts_applied(context_) &&
+        (is_certain || !add_region(record, request, measure_disk_space(context_)).has_error(ErrorCode::kNoSpace))) {
+      co_return Ok{};
+    }
+    co_await context_.monitor.wait_for_reports();
+  }
 }
 
 Future<> RegionRegistry::record_job(wire::OpenRegionRequestT request) {

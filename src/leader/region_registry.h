@@ -19,6 +19,8 @@ class RegionRegistry : public AsyncScope {
  private:
   /// Unless `replaced_import_id` is 0, first deletes the incomplete region that this import has left.
   Future<> create_region(wire::OpenRegionRequestT request, uint64_t replaced_import_id);
+  /// Completes once the reports show that the region of `request` fits, or show for certain that it does not.
+  Future<> wait_for_disk_sizes(wire::OpenRegionRequestT request);
   Future<> record_job(wire::OpenRegionRequestT request);
   Future<> remove_ended_jobs(wire::RegionT region);
   // These two need the stop permit, under which no job moves between homes.

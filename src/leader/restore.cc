@@ -213,7 +213,7 @@ Future<> Restore::begin_generation() {
     if (record.cuts.empty()) {
       wire::PlacementMapT empty_map;
       empty_map.version = record.placement ? record.placement->version : 0;
-      const PlacementGoal goal{.holders = record.homes, .racks = get_racks(record)};
+      const PlacementGoal goal{.holders = list_holders(record), .racks = get_racks(record)};
       record.placement = std::make_unique<wire::PlacementMapT>(plan_placement(empty_map, goal));
     }
     return Ok{};
@@ -304,12 +304,13 @@ Future<> Restore::commit(wire::CutRootT root) {
     for (const auto& member : record.members) {
       if (const auto report = reports.find(member->id); report != reports.end()) {
         member->disk_id = report->second.disk_id;
+        member->disk_size_bytes = report->second.disk_size_bytes;
       } else {
         member->state = wire::MemberState::kDetached;
       }
     }
-    *record.placement = plan_placement(*record.placement,
-                                       {.holders = record.homes, .lost_nodes = lost_disks, .racks = get_racks(record)});
+    *record.placement = plan_placement(
+        *record.placement, {.holders = list_holders(record), .lost_nodes = lost_disks, .racks = get_racks(record)});
     record.regions = std::move(root.regions);
     add_unrecorded_jobs(record, root.format_version);
     record.mode = wire::Mode::kRunning;

@@ -3,6 +3,7 @@
 #include "base/pages.h"
 #include "control/timing.h"
 #include "leader/cut_reader.h"
+#include "leader/holder_disks.h"
 #include "leader/power_supervisor.h"
 #include "leader/retention.h"
 #include "leader/throttle.h"
@@ -145,6 +146,7 @@ void add_reports(const LeaderContext& context, const PageCounts& added_credit, w
   if (context.get_record().mode == wire::Mode::kRunning) {
     status.predicted_freeze_seconds = to_seconds(predict_freeze_time(context, added_credit));
     status.throttle = find_throttle(context);
+    status.space_risk = describe_space_risk(context);
     const Duration deadline = get_cluster_deadline(context);
     const Duration total_time = deadline - get_report_margin(deadline);
     status.may_cut_mid_step = predict_boundary_wait(context) + get_freeze_reserve(context, total_time) > total_time;

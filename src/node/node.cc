@@ -265,6 +265,10 @@ class Node::Components : public AsyncScope {
       if (battery_) {
         battery_->handle_heartbeat(heartbeat);
       }
+      if (const size_t index = to_index(options_.id);
+          index < heartbeat.sharing_counts.size() && heartbeat.sharing_counts[index] > 0) {
+        storage_.set_sharing_count(heartbeat.sharing_counts[index]);
+      }
       replica_.record_publication(heartbeat.term, heartbeat.record_version);
       if (heartbeat.term == replica_.get_record().term) {
         seeds_.record_publication(heartbeat.record_version);
@@ -289,7 +293,11 @@ class Node::Components : public AsyncScope {
     report.highest_epoch = get_highest_epoch();
     report.disk_used_bytes = storage_.get_used_bytes();
     report.disk_capacity_bytes = storage_.get_capacity_bytes();
-    report.disk_size_bytes = options_.disk_size != 0 ? options_.disk_size : report.disk_capacity_bytes;
+    report.disk_size_bytes =
+        storage_.get_size_bytes() == options_.disk_size ? options_.disk_size : report.disk_capacity_bytes;
+    report.is_migration_blocked = storage_.is_migration_blocked();
+    report.file_system_id = environment_.disk.get_file_system_id();
+    report.sharing_count = static_cast<uint16_t>(storage_.get_sharing_count());
     report.disk_rate = storage_.get_write_rate();
     report.disk_problem = environment_.disk.describe_durability_problem();
     report.rack = options_.rack;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "store/holder_space.h"
 
 namespace floe {
 
@@ -25,6 +26,8 @@ constexpr Duration kFlushIdleTime = 1s;
 constexpr Duration kFlushPollPeriod = 100ms;
 /// Writers wait no longer than this for a disk that frees no segment.
 constexpr Duration kMaxSegmentReclaimTime = 5s;
+/// Longer than a heartbeat period, and than the delay until a migration is retried.
+constexpr Duration kRefusalLifetime = 3s;
 
 uint64_t get_size(const FragmentStorage::Entry& entry) { return entry.stored.checksums.size() * kPageSize; }
 uint64_t subtract_saturating(uint64_t minuend, uint64_t subtrahend) { return minuend - std::min(minuend, subtrahend); }
@@ -79,8 +82,16 @@ Future<> FragmentStorage::erase_all() {
   co_return co_await std::move(deletion);
 }
 
-uint64_t FragmentStorage::get_total_bytes() const {
-  return std::min(size_limit_, used_bytes_ + std::min(disk_.get_free_bytes(), UINT64_MAX - used_bytes_));
+uint64_t FragmentStorage::get_total_bytes(uint64_t withheld_bytes) const {
+  const uint64_t free_bytes = subtract_saturating(disk_.get_free_bytes(), withheld_bytes) / sharing_count_;
+  return std::min(size_limit_, used_bytes_ + std::min(free_bytes, UINT64_MAX - used_bytes_));
+}
+
+void FragmentStorage::set_sharing_count(uint32_t count) {
+  if (std::exchange(sharing_count_, count) != count) {
+    max_batch_size_ = 0;
+    update_max_batch_size();
+  }
 }
 
 // The file system may have been nearly full when this storage was opened.
@@ -93,22 +104,29 @@ uint64_t FragmentStorage::get_segment_size_limit(uint64_t total_bytes) const {
 }
 
 // Compaction needs room for a copy of any segment, whose last batch may pass the limit.
-uint64_t FragmentStorage::get_capacity_bytes() const {
-  const uint64_t total_bytes = get_total_bytes();
+uint64_t FragmentStorage::subtract_compaction_reserve(uint64_t total_bytes) const {
   return subtract_saturating(total_bytes,
                              std::max(get_segment_size_limit(total_bytes) + max_batch_size_, largest_segment_size_));
 }
 
 uint64_t FragmentStorage::get_free_bytes(Source source) const {
-  const uint64_t withheld_bytes = is_reservation_open_ && source == Source::kNewStripe ? 0 : reserved_bytes_;
+  const bool is_flush = is_reservation_open_ && source == Source::kNewStripe;
+  const uint64_t withheld_bytes =
+      is_flush ? 0 : std::max(reserved_bytes_, source == Source::kMigration ? migration_reserved_bytes_ : 0);
   // Each queued fragment may get a batch header of its own.
-  return subtract_saturating(get_capacity_bytes(),
+  return subtract_saturating(is_flush ? subtract_compaction_reserve(get_total_bytes()) : get_capacity_bytes(),
                              used_bytes_ + withheld_bytes + backlog_bytes_ + (queue_.size() + 1) * kPageSize);
 }
 
 void FragmentStorage::reserve_free_space(double fraction) {
   const auto free_bytes = static_cast<double>(subtract_saturating(get_capacity_bytes(), used_bytes_));
   reserved_bytes_ = fraction > 0 ? static_cast<uint64_t>(std::min(fraction, 1.0) * free_bytes) : 0;
+}
+
+void FragmentStorage::reserve_from_migrations(uint64_t flush_bytes, uint64_t credit_bytes) {
+  const auto fill_limit = static_cast<uint64_t>(kMaxFillFraction * static_cast<double>(get_capacity_bytes()));
+  migration_reserved_bytes_ =
+      std::max(flush_bytes, std::min(credit_bytes, subtract_saturating(fill_limit, used_bytes_)));
 }
 
 void FragmentStorage::add_file_bytes(SegmentNumber segment, uint64_t byte_count) {
@@ -133,7 +151,11 @@ void FragmentStorage::add_entry(Entry entry) {
 
 Future<> FragmentStorage::append_fragment(const wire::FragmentId& id, Blocks blocks, uint64_t layout_version,
                                           Source source) {
-  if (blocks.bytes.size() > get_free_bytes(source)) {
+  const bool is_full = blocks.bytes.size() > get_free_bytes(source);
+  if (source == Source::kMigration) {
+    migration_blocked_until_ = is_full ? clock_.now() + kRefusalLifetime : TimePoint();
+  }
+  if (is_full) {
     count_probe<"store.disk_full">();
     return make_error(ErrorCode::kNoSpace, "no space for {} bytes: {} of {} bytes are used", blocks.bytes.size(),
                       used_bytes_ + backlog_bytes_, get_capacity_bytes());

@@ -43,13 +43,23 @@ class FragmentStorage : public AsyncScope {
   uint64_t get_used_bytes() const { return used_bytes_; }
   /// The bytes that fragments may occupy in all: the quota, or less if the file system is nearly full. It excludes a
   /// reserve for compaction of 1/16 of a small disk, and at most 576 MiB.
-  uint64_t get_capacity_bytes() const;
+  uint64_t get_capacity_bytes() const { return subtract_compaction_reserve(get_size_bytes()); }
+  /// The same with that reserve. Both exclude what a power-on needs, which only the flush of a cut may take.
+  uint64_t get_size_bytes() const { return get_total_bytes(disk_.get_power_on_reserve_bytes(sharing_count_)); }
+  /// The number of holders, this one included, that divide the file system's free space equally.
+  uint32_t get_sharing_count() const { return sharing_count_; }
+  void set_sharing_count(uint32_t count);
   /// Bytes per second of synced writes. It falls at once when the disk slows.
   double get_write_rate() const { return rate_meter_.get_rate(); }
   /// Withholds `fraction` of the space that is free now from `append_fragment`, in place of any earlier reservation.
   void reserve_free_space(double fraction);
+  /// Withholds `flush_bytes` from migrations, or `credit_bytes` as far as they are below kMaxFillFraction.
+  void reserve_from_migrations(uint64_t flush_bytes, uint64_t credit_bytes);
   /// While it is set, new stripes may use the reserved space. Migrations never may.
   void set_reservation_open(bool is_open) { is_reservation_open_ = is_open; }
+
+  /// Whether the last fragment of a migration was refused for lack of space, and recently.
+  bool is_migration_blocked() const { return clock_.now() < migration_blocked_until_; }
 
   // The rest is for the Store.
 
@@ -95,7 +105,9 @@ class FragmentStorage : public AsyncScope {
     Promise<> completion;
   };
 
-  uint64_t get_total_bytes() const;
+  /// `withheld_bytes` of the file system's free space do not count.
+  uint64_t get_total_bytes(uint64_t withheld_bytes = 0) const;
+  uint64_t subtract_compaction_reserve(uint64_t total_bytes) const;
   void update_max_batch_size();
   uint64_t get_segment_size_limit(uint64_t total_bytes) const;
   void add_file_bytes(store::SegmentNumber segment, uint64_t byte_count);
@@ -126,6 +138,9 @@ class FragmentStorage : public AsyncScope {
   uint64_t largest_segment_size_ = 0;
   uint64_t used_bytes_ = 0;
   uint64_t reserved_bytes_ = 0;
+  uint64_t migration_reserved_bytes_ = 0;
+  uint32_t sharing_count_ = 1;
+  TimePoint migration_blocked_until_;
   bool is_reservation_open_ = false;
   bool is_short_of_space_ = false;
   Epoch highest_epoch_ = 0;

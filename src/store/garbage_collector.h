@@ -13,8 +13,9 @@
 namespace floe::store {
 
 /// Mark and sweep. A mark names one fragment on one holder, in each layout of the marker's map, so a sweep also deletes
-/// the copies and codings that a finished migration has made obsolete. A node sends its marks for another
-/// set through one holder of that set: after a reassignment, every node has pages in nearly every set.
+/// the copies and codings that a finished migration has made obsolete. The old coding of a stripe is obsolete as soon
+/// as the new one is whole, so a re-coding needs no room for both codings of all stripes. A node sends its marks for
+/// another set through one holder of that set: after a reassignment, every node has pages in nearly every set.
 class GarbageCollector : public AsyncScope {
  public:
   GarbageCollector(wire::Messenger& messenger, HolderClient& client, const Placement& placement,
@@ -33,11 +34,16 @@ class GarbageCollector : public AsyncScope {
   }
 
  private:
+  using StripeIds = absl::btree_set<StripeId>;
+  using PlacedStripes = std::vector<std::pair<wire::Location, StripePlacement>>;
+
   Future<> send_stripes_to_relay(uint32_t set_index, Epoch epoch, std::vector<wire::Location> stripes);
   Future<> mark_on_holders(Epoch epoch, std::vector<wire::Location> stripes);
-  Future<> send_marks(NodeId holder, Epoch epoch, std::vector<wire::FragmentId> fragments);
+  /// These two return the stripes of which a marked fragment may be missing.
+  Future<StripeIds> mark_placements(Epoch epoch, PlacedStripes stripes);
+  Future<StripeIds> send_marks(NodeId holder, Epoch epoch, std::vector<wire::FragmentId> fragments);
   /// Refuses marks that a map older than the stripe may have sent to the wrong holders.
-  Result<> receive_marks(const wire::MarkFragmentsRequestT& request);
+  Result<wire::MarkFragmentsReplyT> receive_marks(const wire::MarkFragmentsRequestT& request);
   void add_mark(const FragmentKey& key, Epoch epoch);
 
   HolderClient& client_;

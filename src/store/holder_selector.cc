@@ -24,6 +24,11 @@ constexpr double kOtherSetPenaltySeconds = 0.06;
 constexpr double kHalfFullDiskPenalty = 2;
 /// Above this used fraction of a disk, no space is spent on avoiding a slow holder.
 constexpr double kNearlyFullFraction = 0.75;
+/// A migration never leaves its set, so each set keeps room for the fragments of two lost holders. Above
+/// kBalancedFraction, a set costs 20 ms more for each percent that is used. Above kMaxSetFraction, every set competes.
+constexpr double kBalancedFraction = 0.5;
+constexpr double kFullSetPenaltySeconds = 2;
+constexpr double kMaxSetFraction = 0.65;
 /// A disk below this fraction of the typical rate is used only if a stripe would otherwise lose a parity.
 constexpr double kSlowDiskFraction = 0.125;
 constexpr double kSlowDiskPenaltySeconds = 60;
@@ -135,11 +140,12 @@ std::optional<uint32_t> HolderSelector::choose_group(uint32_t page_count, double
   const size_t overflow_set_count = are_disks_saturated() ? count_overflow_sets(pending_bytes) : 0;
   std::optional<Choice> best;
   for (size_t rank = 0; rank < set_order_.size(); ++rank) {
-    if (best && remaining_set_count <= 0 &&
+    const bool has_room = best && best->used_fraction <= kMaxSetFraction;
+    if (has_room && remaining_set_count <= 0 &&
         (rank > overflow_set_count || best->cost_seconds < to_seconds(kSaturatedDiskLatency))) {
       break;
     }
-    if (best && best->width >= full_width && !poll_overflow_set(set_order_[rank], pending_bytes, drain_rate)) {
+    if (has_room && best->width >= full_width && !poll_overflow_set(set_order_[rank], pending_bytes, drain_rate)) {
       count_probe<"store.busy_set_skipped">();
       --remaining_set_count;
       continue;
@@ -149,6 +155,7 @@ std::optional<uint32_t> HolderSelector::choose_group(uint32_t page_count, double
       continue;
     }
     choice->cost_seconds += rank == 0 ? 0 : kOtherSetPenaltySeconds;
+    choice->cost_seconds += kFullSetPenaltySeconds * std::max(0.0, choice->used_fraction - kBalancedFraction);
     remaining_set_count -= choice->width >= full_width ? 1 : 0;
     if (!best || choice->width > best->width ||
         (choice->width == best->width && choice->cost_seconds < best->cost_seconds)) {
@@ -212,6 +219,18 @@ double HolderSelector::get_highest_used_fraction(const std::vector<NodeId>& hold
     }
   }
   return fraction;
+}
+
+double HolderSelector::get_total_used_fraction(const std::vector<NodeId>& holders) const {
+  double used_bytes = 0;
+  double capacity_bytes = 1;
+  for (const NodeId holder : holders) {
+    if (const auto report = client_.find_report(holder)) {
+      capacity_bytes += static_cast<double>(report->status.capacity_bytes());
+      used_bytes += get_used_fraction(report->status) * static_cast<double>(report->status.capacity_bytes());
+    }
+  }
+  return used_bytes / capacity_bytes;
 }
 
 // Another set costs two TLS handshakes with each of its nodes, and delays its own writers if it is as busy as this one.
@@ -310,7 +329,8 @@ std::optional<HolderSelector::Choice> HolderSelector::choose_in_set(uint32_t set
       for (uint32_t index = 0; index < shape.get_width(); ++index) {
         chosen_slots |= to_mask(candidates[index].second);
       }
-      return Choice{make_group(set_index, chosen_slots), shape.get_width(), candidates[shape.get_width() - 1].first};
+      return Choice{make_group(set_index, chosen_slots), shape.get_width(), candidates[shape.get_width() - 1].first,
+                    get_total_used_fraction(layout.get_writable_nodes())};
     }
     if (poll_full_holders(layout.get_writable_nodes(), size)) {
       count_probe<"store.stripe_awaits_space">();

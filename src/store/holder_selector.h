@@ -75,6 +75,8 @@ class HolderSelector {
     uint32_t group = 0;
     uint32_t width = 0;
     double cost_seconds = 0;
+    /// Of all the disks of the set together.
+    double used_fraction = 0;
   };
 
   const Layout& get_layout(uint32_t set_index) const { return placement_.sets[set_index].back(); }
@@ -90,6 +92,7 @@ class HolderSelector {
   /// Whether the flush is long, or the disks of the own set are saturated, or one is half full.
   bool needs_other_sets(uint64_t pending_bytes, double drain_rate) const;
   double get_highest_used_fraction(const std::vector<NodeId>& holders) const;
+  double get_total_used_fraction(const std::vector<NodeId>& holders) const;
   /// Whether a stripe may go to a set other than the own. It may ping one fixed node of that set.
   bool poll_overflow_set(uint32_t set_index, uint64_t pending_bytes, double drain_rate);
   Space check_space(NodeId holder, uint64_t size);

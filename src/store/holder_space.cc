@@ -5,6 +5,22 @@
 #include "store/fragment.h"
 
 namespace floe {
+namespace {
+
+/// Returns the least share for which `get_page_bytes` reaches `page_bytes`, or its maximum.
+double search_share(double page_bytes, const auto& get_page_bytes) {
+  page_bytes = std::min(page_bytes, get_page_bytes(std::numeric_limits<double>::infinity()));
+  // No holder takes more than one copy of the pages.
+  double low = 0;
+  double high = page_bytes;
+  while (high - low > 1 + high / 1024) {
+    const double middle = (low + high) / 2;
+    (get_page_bytes(middle) < page_bytes ? low : high) = middle;
+  }
+  return high;
+}
+
+}  // namespace
 
 void HolderSpace::add_set(std::vector<double> free_sizes) {
   if (!free_sizes.empty()) {
@@ -27,7 +43,7 @@ double HolderSpace::get_page_bytes(double share) const {
   return page_bytes;
 }
 
-double HolderSpace::get_degraded_page_bytes() const {
+double HolderSpace::get_degraded_page_bytes(double share) const {
   double page_bytes = 0;
   for (const std::vector<double>& sizes : sets_) {
     const auto survivors_end = sizes.end() - std::min<ptrdiff_t>(store::kMaxParityCount, std::ssize(sizes) - 1);
@@ -35,22 +51,18 @@ double HolderSpace::get_degraded_page_bytes() const {
     if (survivors_end - sizes.begin() > store::kMaxParityCount) {
       survivors.add_set({sizes.begin(), survivors_end});
     }
-    // The narrowest stripe puts a copy of each page on each of the emptiest holders.
-    page_bytes += std::max(survivors.get_page_bytes(), *std::prev(survivors_end));
+    // The narrowest stripe puts a copy of each page on each of the emptiest holders, once the full ones are excluded.
+    page_bytes += std::max(survivors.get_page_bytes(share), std::min(share, *std::prev(survivors_end)));
   }
   return page_bytes;
 }
 
 double HolderSpace::find_share(double page_bytes) const {
-  page_bytes = std::min(page_bytes, get_page_bytes());
-  // No holder takes more than one copy of the pages.
-  double low = 0;
-  double high = page_bytes;
-  while (high - low > 1 + high / 1024) {
-    const double middle = (low + high) / 2;
-    (get_page_bytes(middle) < page_bytes ? low : high) = middle;
-  }
-  return high;
+  return search_share(page_bytes, [this](double share) { return get_page_bytes(share); });
+}
+
+double HolderSpace::find_degraded_share(double page_bytes) const {
+  return search_share(page_bytes, [this](double share) { return get_degraded_page_bytes(share); });
 }
 
 }  // namespace floe

@@ -6,6 +6,9 @@
 
 namespace floe {
 
+/// Dirty pages get the room up to this part of a disk. The rest is slack for manifests, stragglers and uneven filling.
+inline constexpr double kMaxFillFraction = 0.9;
+
 /// How many page bytes fit on disks with unequal room.
 ///
 /// A stripe needs room on several disks of one set at once. The disks of a set are assumed to fill at equal rates. As
@@ -20,7 +23,9 @@ class HolderSpace {
   /// The bytes that the busiest holder takes of `page_bytes`, or of as many of them as fit.
   double find_share(double page_bytes) const;
   /// The page bytes that fit even if each set loses its two emptiest holders, or as many as leave it room for a stripe.
-  double get_degraded_page_bytes() const;
+  double get_degraded_page_bytes(double share = std::numeric_limits<double>::infinity()) const;
+  /// `find_share` after those losses.
+  double find_degraded_share(double page_bytes) const;
 
  private:
   /// Each in ascending order.

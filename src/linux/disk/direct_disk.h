@@ -39,6 +39,10 @@ class DirectDisk final : public Disk, public AsyncScope {
   Future<> replace_file(std::string name, Buffer contents) override;
   Future<Buffer> read_file(std::string name) override;
   uint64_t get_free_bytes() override { return directory_->get_free_bytes(); }
+  uint64_t get_power_on_reserve_bytes(uint32_t node_count) override {
+    return directory_->get_power_on_reserve_bytes(node_count);
+  }
+  uint64_t get_file_system_id() const override { return directory_->get_file_system_id(); }
   std::string describe_durability_problem() const override { return directory_->describe_durability_problem(); }
 
  private:

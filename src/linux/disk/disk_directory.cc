@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <fstream>
 
 #include "base/pages.h"
 #include "base/system_error.h"
@@ -15,6 +16,12 @@
 
 namespace floe {
 namespace {
+
+/// A new etcd member preallocates two log segments of 64 MB.
+constexpr uint64_t kEtcdStartSize = 128 << 20;
+constexpr uint32_t kMaxEtcdMemberCount = 5;
+/// For the files of an etcd member, a seal and the segments of a flush.
+constexpr uint64_t kMinFreeInodeCount = 64;
 
 Buffer gather_aligned(const std::vector<Buffer>& parts) {
   Buffer buffer = Buffer::allocate_aligned(count_bytes(parts));
@@ -254,6 +261,28 @@ Result<Buffer> DiskDirectory::read_file(const std::string& name) const {
 uint64_t DiskDirectory::get_free_bytes() const {
   struct statvfs status {};
   return ::fstatvfs(descriptor_.get(), &status) == 0 ? status.f_bavail * status.f_frsize : 0;
+}
+
+uint64_t DiskDirectory::get_power_on_reserve_bytes(uint32_t node_count) const {
+  struct statvfs status {};
+  // A file system that allocates inodes on demand, such as Btrfs, reports none at all.
+  if (::fstatvfs(descriptor_.get(), &status) != 0 || (status.f_files > 0 && status.f_favail < kMinFreeInodeCount)) {
+    return UINT64_MAX;
+  }
+  // An ensemble has an odd size. Nothing is reserved for members that the empty file system could not host.
+  const uint64_t member_count = std::min(node_count % 2 == 0 ? node_count - 1 : node_count, kMaxEtcdMemberCount);
+  return kEtcdStartSize *
+         std::min<uint64_t>(member_count, status.f_blocks * status.f_frsize / (kEtcdStartSize / 4 * 5));
+}
+
+// A device number is unique within one running kernel, which containers share. Cloned machines have equal UUIDs.
+uint64_t DiskDirectory::compute_file_system_id() const {
+  std::string boot_id;
+  struct stat status {};
+  if (!(std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id) || ::fstat(descriptor_.get(), &status) != 0) {
+    return 0;
+  }
+  return std::hash<std::string>()(fmt::format("{} {}", boot_id, status.st_dev));
 }
 
 // These inodes are open and on a local disk, so no call waits for I/O.

@@ -37,6 +37,8 @@ class DiskDirectory {
   Result<> replace_file(const std::string& name, const Buffer& contents);
   Result<Buffer> read_file(const std::string& name) const;
   uint64_t get_free_bytes() const;
+  uint64_t get_power_on_reserve_bytes(uint32_t node_count) const;
+  uint64_t get_file_system_id() const { return file_system_id_; }
   /// Also notices that another process has deleted an open file, or moved or hidden the directory. Its descriptors
   /// keep working then, but the next process would not find the files.
   std::string describe_durability_problem();
@@ -49,6 +51,7 @@ class DiskDirectory {
   };
 
   Result<> check_permissions() const;
+  uint64_t compute_file_system_id() const;
   Result<FileDescriptor> open_file(const std::string& name, int flags) const;
   Result<std::shared_ptr<OpenFile>> get_cached_file(const std::string& name, int creation_flags = 0);
   void close_file(const std::string& name);
@@ -58,6 +61,7 @@ class DiskDirectory {
   const std::filesystem::path path_;
   const std::filesystem::path canonical_path_;  ///< A symbolic link in `path_` may be on a file server.
   const FileDescriptor descriptor_;
+  const uint64_t file_system_id_ = compute_file_system_id();
 
   std::mutex mutex_;  // Guards the next three members.
   std::string durability_problem_;

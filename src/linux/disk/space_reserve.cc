@@ -18,7 +18,7 @@ SpaceReserve::SpaceReserve(std::filesystem::path path) : path_(std::move(path)) 
 Result<> SpaceReserve::run_with_reserve(const std::string& name, Function<Result<>()> replace_file) const {
   Result<> result = replace_file();
   if (result.has_error(ErrorCode::kNoSpace) && ::access((path_.parent_path() / name).c_str(), F_OK) == 0 &&
-      ::truncate(path_.c_str(), 0) == 0) {
+      ::truncate(path_.c_str(), 0) == 0 && ::unlink(path_.c_str()) == 0) {
     result = replace_file();
     allocate_file();
   }

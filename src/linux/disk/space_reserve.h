@@ -6,8 +6,8 @@
 
 namespace floe {
 
-/// A preallocated file, which lends its blocks to the atomic replacement of another file on a full file system. Without
-/// it, a node could not write its seal, which a power-on needs. For one thread at a time.
+/// A preallocated file, which lends its blocks and its inode to the atomic replacement of another file on a full file
+/// system. Without it, a node could not write its seal, which a power-on needs. For one thread at a time.
 class SpaceReserve {
  public:
   /// Allocates the file, if there is space for it.

@@ -79,8 +79,20 @@ bool set_resource_limit(const ResourceLimit& limit) {
   return ::setrlimit(limit.resource, &value) == 0;
 }
 
+// Linux does not propagate the value from a vfork child to the parent whose memory it shares. A failure is ignored,
+// since the program can run without it.
+void maximize_oom_score() {
+  constexpr std::string_view kMaxAdjustment = "1000";
+  if (const FileDescriptor file(::open("/proc/self/oom_score_adj", O_WRONLY | O_CLOEXEC)); file) {
+    std::ignore = ::write(file.get(), kMaxAdjustment.data(), kMaxAdjustment.size());
+  }
+}
+
 /// Runs in the child. Returns only on failure, with its errno.
 [[gnu::noinline]] int execute_plan(ExecutionPlan& plan) {
+  if (plan.options.is_preferred_oom_victim) {
+    maximize_oom_score();
+  }
   // The node may have died before the parent-death signal was set.
   if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != plan.parent_id ||
       ::prctl(PR_SET_CHILD_SUBREAPER, plan.options.kills_descendants ? 1 : 0) != 0 ||

@@ -39,6 +39,8 @@ class ChildProcess : public AsyncScope {
     int error_descriptor = -1;
     /// Makes `kill` end the processes that the child started, too. The child adopts its orphaned descendants.
     bool kills_descendants = false;
+    /// The kernel's OOM killer selects the child and its descendants before the node and etcd, whatever their sizes.
+    bool is_preferred_oom_victim = false;
     /// Each is lowered to the node's hard limit.
     std::vector<ResourceLimit> resource_limits;
     std::optional<mode_t> umask;

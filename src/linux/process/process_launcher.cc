@@ -231,6 +231,7 @@ Result<std::unique_ptr<TaskProcess>> ProcessLauncher::launch(const TaskCommand& 
                                 .output_descriptor = output->write_end.get(),
                                 .error_descriptor = errors->write_end.get(),
                                 .kills_descendants = true,
+                                .is_preferred_oom_victim = true,
                                 .resource_limits = command.resource_limits,
                                 .umask = command.umask,
                                 .cores = binder_.choose_cores(command)};

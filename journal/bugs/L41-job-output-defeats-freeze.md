@@ -1,0 +1,16 @@
+# L41: Jobs' kept output defeated the freeze
+
+State: fixed
+
+Found by an independent tester (a model). After 16 jobs with 4 MB of output each, the prediction was 0.1 s, and the freeze
+ran out of time or space.
+
+**Cause.** Every manifest holds up to 4 MiB for each job, which nothing counted.
+
+**Fix.** The output counts as part of the manifest in the prediction, the credit and the reservation. A node saves no more of
+it than fits in a tenth of the deadline and 1/16 of its disk. Storing output once would have needed a new cut format, and
+would still fill small disks.
+
+**Cost.** Beyond that limit a restore loses the oldest part of the longest outputs, and says so.
+
+**Test.** `test_output_of_many_jobs_does_not_defeat_the_freeze` in `tests/test_shared_resources.py`.

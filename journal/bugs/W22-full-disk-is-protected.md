@@ -1,0 +1,16 @@
+# W22: `PROTECTED` although the dirty pages did not fit
+
+State: fixed
+
+Found by an independent tester (a model). Another program left 4 MiB on one disk of three, or took every inode. The status
+said `PROTECTED`, and the freeze failed.
+
+**Cause.** The verdict did not consider space. A seal needs a new inode, and the reserve file lent only blocks.
+
+**Fix.** The verdict asks whether the flush fits. An alarm's freeze goes without a full disk (L40). A file system with under
+64 free inodes counts as full, and the reserve file lends its inode.
+
+**Cost.** An alarm's freeze without a full third disk leaves all cuts with redundancy 1, until that disk has room.
+
+**Test.** `UnequalDisks.AlarmFreezesWithoutADiskThatAnotherProgramHasFilled` in `sim/unequal_disks_test.cc`, and
+`test_freeze_needs_no_free_inode` in `tests/test_shared_resources.py`.

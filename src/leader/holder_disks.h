@@ -1,0 +1,38 @@
+// What fits on the holders' disks. Regions, credit, detaches, exclusions and the verdict all measure through this.
+#pragma once
+
+#include <functional>
+
+#include "leader/leader_context.h"
+
+namespace floe {
+
+class HolderSpace;
+
+/// The placement map that `record` would have with `holders`.
+wire::PlacementMapT plan_holders(const ClusterRecord& record, const std::vector<NodeId>& holders);
+
+/// The room in the sets of `placement`, if each holder can take the bytes that `get_size` returns for its report.
+HolderSpace measure_holders(const LeaderContext& context, const wire::PlacementMapT& placement,
+                            const std::function<uint64_t(const wire::NodeReportT&)>& get_size);
+/// The room up to `fill_fraction` of the disk's capacity.
+uint64_t get_free_bytes(const wire::NodeReportT& report, double fill_fraction = 1);
+
+/// The page bytes that the disks of `holders` store if they are empty.
+double get_page_capacity(const LeaderContext& context, const std::vector<NodeId>& holders);
+/// The page capacity with which every region can be rewritten without end.
+double get_needed_page_capacity(const ClusterRecord& record);
+/// The page bytes that a cut would write now, the manifests included.
+double sum_flush_bytes(const LeaderContext& context);
+/// Whether those fit in the free space of `holders`.
+bool can_store_flush(const LeaderContext& context, const std::vector<NodeId>& holders);
+
+/// See wire::Heartbeat.
+std::vector<uint16_t> count_sharing_holders(const LeaderContext& context);
+/// Whether each holder that answers has divided its file system's free space by the current count.
+bool are_sharing_counts_applied(const LeaderContext& context);
+
+/// See wire::StatusReply.
+std::string describe_space_risk(const LeaderContext& context);
+
+}  // namespace floe

@@ -1,0 +1,91 @@
+"""Other nodes, etcd, other programs and jobs use the same file systems, time and memory as a freeze."""
+
+from pathlib import Path
+
+import pytest
+
+from harness import get_program
+from harness.namespaces import create_mount_namespace
+from harness.workload import run_workload, start_workload
+
+
+@pytest.fixture
+def run_in_namespace():
+    with create_mount_namespace() as run_command:
+        yield run_command
+
+
+def power_on(cluster, run_in_namespace):
+    run_in_namespace(get_program("floe"), "--cluster", cluster.directory, "up", "--timeout", "40s")
+
+
+@pytest.fixture
+def create_on_tmpfs(cluster, run_in_namespace, tmp_path):
+    """Returns a function that creates the cluster with all its disks on one tmpfs, which is mounted at `tmp_path`."""
+
+    def create_cluster(node_count, mount_options):
+        cluster.create(node_count, checkpoint_interval="off", deadline="30s")
+        cluster.run("down", "--force")
+        run_in_namespace("mount", "-t", "tmpfs", "-o", mount_options, "none", tmp_path)
+        for node in range(node_count):
+            run_in_namespace("cp", "-RT", cluster.get_disk_directory(node), tmp_path / str(node))
+            run_in_namespace("rm", "-rf", tmp_path / str(node) / "etcd")
+            run_in_namespace("mount", "--bind", tmp_path / str(node), cluster.get_disk_directory(node))
+        power_on(cluster, run_in_namespace)
+
+    return create_cluster
+
+
+def test_nodes_divide_the_free_space_of_their_file_system(cluster, create_on_tmpfs):
+    create_on_tmpfs(4, "size=1g")
+    report = start_workload(cluster, 0, "open", size="256MiB").wait(exit_code=None)  # Three copies take 1.5 GiB.
+    assert "does not fit" in report.get("error", "")
+    run_workload(cluster, 0, "fill", size="32MiB")
+    cluster.run("freeze", "--alarm")
+
+
+def test_pinned_cuts_leave_room_for_etcd(cluster, create_on_tmpfs, run_in_namespace):
+    create_on_tmpfs(1, "size=256m")
+    run_workload(cluster, 0, "fill", size="32MiB")
+    for seed in range(6):
+        cluster.run("pin", cluster.run_json("checkpoint")["cut"])
+        if "error" in start_workload(cluster, 0, "fill", seed=seed, calls=True, timeout_ms=3000).wait(exit_code=None):
+            break
+    cut = cluster.run_json("freeze")["cut"]
+    cluster.cut_power()
+    power_on(cluster, run_in_namespace)
+    assert cluster.get_status()["last_cut"] == cut
+
+
+def test_freeze_needs_no_free_inode(cluster, create_on_tmpfs, run_in_namespace, tmp_path):
+    create_on_tmpfs(1, "size=512m,nr_inodes=256")
+    run_workload(cluster, 0, "fill", size="1MiB", seed=1)
+    cluster.run("checkpoint")
+    run_workload(cluster, 0, "fill", seed=2)
+    run_in_namespace("mkdir", tmp_path / "other")
+    run_in_namespace("sh", "-c", 'cd "$0" && ! touch $(seq 256) 2> /dev/null', tmp_path / "other")
+    cluster.run("freeze", "--alarm")
+    cluster.cut_power()
+    run_in_namespace("rm", "-r", tmp_path / "other")
+    power_on(cluster, run_in_namespace)
+    assert run_workload(cluster, 0, "verify", seed=2)["filled_page_count"] == 256
+
+
+@pytest.mark.parametrize("options", [{"disk_rate": "2MB/s"}, {"disk_size": "48MiB"}], ids=["time", "space"])
+def test_output_of_many_jobs_does_not_defeat_the_freeze(cluster, options):
+    cluster.create(3, deadline="20s", checkpoint_interval="off", **options)
+    for index in range(16):
+        cluster.run("run", "--name", f"job{index}", "--tasks", 1, "--", "seq", 580_000)
+    run_workload(cluster, 0, "fill", size="64KiB")
+    cluster.run("freeze", "--alarm")
+    cluster.cut_power()
+    cluster.power_on()
+    assert run_workload(cluster, 1, "verify")["filled_page_count"] == 16
+    assert cluster.run("logs", "job0").stdout.endswith("579999\n580000\n")
+
+
+def test_oom_killer_prefers_the_processes_of_a_job(cluster):
+    cluster.create(1)
+    assert cluster.run("run", "--name=a", "--tasks=1", "--", "cat", "/proc/self/oom_score_adj").stdout == "1000\n"
+    node_score = Path(f"/proc/{cluster.get_process_group(0)}/oom_score_adj").read_text()
+    assert node_score == Path("/proc/self/oom_score_adj").read_text()
