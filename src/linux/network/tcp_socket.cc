@@ -64,6 +64,10 @@ Result<TcpSocket> listen_on(asio::io_context& context, const TcpEndpoint& endpoi
   return open_socket(context, endpoint, true, [](int descriptor) { return ::listen(descriptor, SOMAXCONN) == 0; });
 }
 
+bool can_bind_to(asio::io_context& context, const asio::ip::address& address) {
+  return static_cast<bool>(open_socket(context, {address, 0}, false, [](int /*descriptor*/) { return true; }));
+}
+
 TcpEndpoint get_local_endpoint(TcpSocket& socket) {
   TcpEndpoint endpoint;
   auto size = static_cast<socklen_t>(endpoint.capacity());
@@ -86,7 +90,10 @@ Result<std::optional<AcceptedSocket>> accept_connection(TcpSocket& listener) {
 
 Result<TcpSocket> start_connecting(asio::io_context& context, const asio::ip::address& source,
                                    const TcpEndpoint& destination) {
-  return open_socket(context, {source, 0}, false, [&](int descriptor) {
+  // For a destination of the other address family, the kernel chooses the source.
+  const TcpEndpoint local =
+      source.is_v4() == destination.address().is_v4() ? TcpEndpoint(source, 0) : TcpEndpoint(destination.protocol(), 0);
+  return open_socket(context, local, false, [&](int descriptor) {
     return ::connect(descriptor, destination.data(), static_cast<socklen_t>(destination.size())) == 0 ||
            errno == EINPROGRESS;
   });

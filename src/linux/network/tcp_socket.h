@@ -24,6 +24,7 @@ struct HostAndPort {
 Result<HostAndPort> parse_host_and_port(const std::string& address);
 
 Result<TcpSocket> listen_on(asio::io_context& context, const TcpEndpoint& endpoint);
+bool can_bind_to(asio::io_context& context, const asio::ip::address& address);
 TcpEndpoint get_local_endpoint(TcpSocket& socket);
 
 struct AcceptedSocket {

@@ -25,6 +25,7 @@ constexpr uint64_t kBytesPerSecondPerWorker = 400'000'000;
 constexpr size_t kMaxIncomingHandshakeCount = 1024;
 constexpr size_t kMinBulkTransferSize = 64 << 10;
 constexpr Duration kAcceptRetryDelay = 100ms;
+constexpr Duration kAddressCheckInterval = 1s;
 /// Bounds the handshakes that a node spends on relays while many of its peers are dead.
 constexpr Duration kMinRelayDialInterval = 250ms;
 
@@ -139,10 +140,10 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
                  LinkThrottle(options.bytes_per_second),
                  LinkThrottle(options.bytes_per_second)},
         workers_(choose_worker_count(options.bytes_per_second)),
-        listener_(std::make_shared<Listener>(context_, std::move(socket),
-                                             std::bind_front(&TlsNetworkImpl::handle_accepted, this))) {
+        address_timer_(loop) {
     refuse_revoked_nodes(*context_.tls, revoked_nodes_);
-    listener_->wait_for_connection();
+    start_listener(std::move(socket));
+    follow_own_address();
   }
 
   ~TlsNetworkImpl() override {
@@ -224,6 +225,31 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
     std::unique_ptr<PeerAdmission> admission;
     std::array<std::unique_ptr<Link>, kLanes.size()> link_by_lane;
   };
+
+  void start_listener(TcpSocket socket) {
+    listener_ = std::make_shared<Listener>(context_, std::move(socket),
+                                           std::bind_front(&TlsNetworkImpl::handle_accepted, this));
+    listener_->wait_for_connection();
+  }
+
+  /// Moves to the present address of this node's host name once the machine has lost the old one, as DHCP can cause.
+  void follow_own_address() {
+    address_timer_.start(kAddressCheckInterval, [this] { follow_own_address(); });
+    if (can_bind_to(context_.loop.get_context(), context_.source_address)) {
+      return;
+    }
+    const Result<TcpEndpoint> endpoint =
+        find_endpoint(*parse_host_and_port(context_.listening_address), context_.source_address);
+    if (!endpoint || endpoint->address() == context_.source_address || endpoint->address().is_loopback()) {
+      return;
+    }
+    if (Result<TcpSocket> socket = listen_on(context_.loop.get_context(), *endpoint)) {
+      spdlog::info("the address of {} has changed to {}", context_.listening_address, endpoint->address().to_string());
+      context_.source_address = endpoint->address();
+      context_.connected_address.reset();
+      start_listener(*std::move(socket));
+    }
+  }
 
   Peer& get_peer(NodeId id) {
     Peer& peer = peers_[id];
@@ -327,6 +353,7 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
   std::deque<Worker> workers_;  // Their contexts outlive the sockets and timers of `peers_`.
   absl::node_hash_map<NodeId, Peer> peers_;
   std::shared_ptr<Listener> listener_;
+  Timer address_timer_;
 };
 
 Result<TcpEndpoint> resolve_listening_address(EventLoop& loop, const std::string& address) {
