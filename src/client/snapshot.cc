@@ -32,14 +32,23 @@ Result<uint64_t> resolve_cut(NodeConnection& connection, uint64_t cut_id) {
 }
 
 Result<> open_image(floe_snapshot& snapshot, const char* name, uint64_t cut_id) {
-  const Result<uint64_t> cut = resolve_cut(*snapshot.connection, cut_id);
-  FLOE_RETURN_IF_ERROR(cut);
-  const auto reply =
-      snapshot.connection->call<wire::OpenExportReplyT>(wire::OpenExportRequestT{.region = name, .cut = *cut});
-  FLOE_RETURN_IF_ERROR(reply);
-  snapshot.cut_id = *cut;
-  snapshot.size = reply->size;
-  return Ok{};
+  Result<uint64_t> cut = resolve_cut(*snapshot.connection, cut_id);
+  while (cut) {
+    snapshot.cut_id = *cut;
+    const auto reply =
+        snapshot.connection->call<wire::OpenExportReplyT>(wire::OpenExportRequestT{.region = name, .cut = *cut});
+    if (reply) {
+      snapshot.size = reply->size;
+      return Ok{};
+    }
+    if (reply.has_error(ErrorCode::kNotFound)) {
+      cut = resolve_cut(*snapshot.connection, cut_id);  // The last cut may have expired between the two requests.
+    }
+    if (cut && *cut == snapshot.cut_id) {
+      return reply.error();
+    }
+  }
+  return cut.error();
 }
 
 Result<> open_snapshot(const char* socket_path, const char* name, uint64_t cut_id, floe_snapshot** result) {

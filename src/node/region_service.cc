@@ -7,6 +7,13 @@
 #include "wire/transfer_limit.h"
 
 namespace floe {
+namespace {
+
+Error make_ended_export_error() {
+  return make_error(ErrorCode::kRolledBack, "a restore, or a drop of this node, has ended the snapshot; open it again");
+}
+
+}  // namespace
 
 RegionService::RegionService(wire::Router& router, wire::ClientDispatcher& clients, Random& random, Replica& replica,
                              Participant& participant, LeaderClient& leader)
@@ -44,7 +51,7 @@ RegionService::RegionService(wire::Router& router, wire::ClientDispatcher& clien
   handlers_.serve<wire::CheckExportLayoutRequestT>([this](ClientId client, auto request) -> Future<> {
     const auto opened = exports_.find(client);
     if (opened == exports_.end()) {
-      return make_error(ErrorCode::kInvalidArgument, "the connection has no open export");
+      return make_ended_export_error();
     }
     return check_layout_matches(opened->second->region, {.size = request.size,
                                                          .element_type = request.element_type,
@@ -171,7 +178,10 @@ Future<wire::OpenExportReplyT> RegionService::open_export(ClientId client, wire:
 Future<wire::WithPayload<wire::AcknowledgementT>> RegionService::read_export(ClientId client,
                                                                              wire::ReadExportRequestT request) {
   const auto found = exports_.find(client);
-  const uint64_t region_size = found == exports_.end() ? 0 : found->second->region.size;
+  if (found == exports_.end()) {
+    co_return make_ended_export_error();
+  }
+  const uint64_t region_size = found->second->region.size;
   if (request.offset % kPageSize != 0 || request.size > wire::kMaxTransferSize || request.offset >= region_size ||
       request.size > region_size - request.offset) {
     co_return make_error(ErrorCode::kInvalidArgument, "cannot read {} bytes at offset {} of an export of {} bytes",

@@ -410,6 +410,15 @@ TEST_F(ClientTest, ClientThatNeverReadsIsPaused) {
   EXPECT_EQ(node->run([](State& state) { return state.unanswered_calls.size(); }), 8);
 }
 
+TEST_F(ClientTest, SnapshotOfTheLastCutFollowsCheckpoints) {
+  node->run([](State& state) { state.checkpoint_count = 2; });
+  floe_snapshot* snapshot = nullptr;
+  ASSERT_EQ(floe_open_snapshot(socket_path.c_str(), "data", FLOE_LAST_CUT, &snapshot), FLOE_OK);
+  EXPECT_EQ(floe_get_snapshot_cut(snapshot), 3);
+  floe_close_snapshot(snapshot);
+  EXPECT_EQ(floe_open_snapshot(socket_path.c_str(), "data", 2, &snapshot), FLOE_NOT_FOUND);
+}
+
 TEST(UserfaultTest, OldKernelErrorNamesFeatureAndVersion) {
   EXPECT_THAT(ipc::check_userfault_features(~ipc::kPoisonFeature).error().message,
               HasSubstr("lacks POISON: Floe needs Linux 6.6"));

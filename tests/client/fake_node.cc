@@ -1,6 +1,7 @@
 #include "fake_node.h"
 
 #include "linux/worker_pool.h"
+#include "wire/admin.fbs.h"
 #include "wire/client.fbs.h"
 
 namespace floe {
@@ -73,6 +74,14 @@ void FakeNode::handle_request(const Packet& request, ClientServer::ReplySink sin
     state_.allocate_missing_frames(get_covering_run(write->offset, request.payload.size()));
     state_.mapping->write_frames(write->offset, request.payload);
     sink(wire::encode(Ok{}));
+  } else if (wire::decode<wire::ListCutsRequestT>(request)) {
+    wire::ListCutsReplyT reply;
+    reply.cuts.push_back(std::make_unique<wire::CutSummaryT>());
+    reply.last_cut = state_.checkpoint_count-- > 0 ? state_.last_cut++ : state_.last_cut;
+    sink(wire::encode(reply));
+  } else if (const auto image = wire::decode<wire::OpenExportRequestT>(request)) {
+    sink(image->cut == state_.last_cut ? wire::encode(wire::OpenExportReplyT{})
+                                       : wire::encode_error({ErrorCode::kNotFound, "the cut has expired"}));
   } else {
     state_.unanswered_calls.push_back(std::move(sink));
   }

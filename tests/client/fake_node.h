@@ -18,7 +18,9 @@ class FakeNode {
     PageRun servable_run{0, 8192};
     PageSet frames;
     bool ignores_faults = false;
-    int refusal_count = 0;  ///< The next requests that fail with kUnavailable.
+    int refusal_count = 0;     ///< The next requests that fail with kUnavailable.
+    CutId last_cut = 1;        ///< The only retained cut.
+    int checkpoint_count = 0;  ///< The next listings of the cuts that a checkpoint follows.
     std::vector<PageFault> faults;
     std::vector<ClientServer::ReplySink> unanswered_calls;
 
