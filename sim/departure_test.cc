@@ -21,6 +21,14 @@ class Departure : public ScriptedCluster {
       }
     }
   }
+
+  void drop_node_with_only_intact_copy() {
+    save_page_with_one_intact_copy();
+    cluster->get_cut_oracle().record_node_loss();
+    cluster->cut_power(kNode1);
+    ASSERT_TRUE(wait_for_probe("control.unchanged_node_dropped"));
+    run_for(5s);
+  }
 };
 
 TEST_F(Departure, DetachRepairsTheCopyThatStays) {
@@ -31,13 +39,21 @@ TEST_F(Departure, DetachRepairsTheCopyThatStays) {
 }
 
 TEST_F(Departure, RestoreReadmitsADroppedNodeThatHasTheOnlyIntactCopy) {
-  save_page_with_one_intact_copy();
-  cluster->get_cut_oracle().record_node_loss();
-  cluster->cut_power(kNode1);
-  ASSERT_TRUE(wait_for_probe("control.unchanged_node_dropped"));
-  run_for(5s);
+  drop_node_with_only_intact_copy();
   cycle_power();
   EXPECT_EQ(get_probe_count("control.former_holder_readmitted"), 1);
+  EXPECT_EQ(load(kNode0, first_page), 1);
+}
+
+TEST_F(Departure, FailedPowerOnContinuesWhenTheDroppedHolderStarts) {
+  drop_node_with_only_intact_copy();
+  cluster->cut_all_power();
+  cluster->start(kNode0);
+  run_for(3 * kNodeTimeout);
+  ASSERT_TRUE(call<wire::StatusReplyT>(wire::StatusRequestT{}).has_restore_failed);
+  cluster->start(kNode1);
+  ASSERT_TRUE(wait_for_probe("control.former_holder_readmitted"));
+  ASSERT_TRUE(cluster->wait_until_running());
   EXPECT_EQ(load(kNode0, first_page), 1);
 }
 

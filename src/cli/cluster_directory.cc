@@ -69,6 +69,11 @@ bool ClusterDirectory::is_local() const {
   return !machine_ && defaults && defaults->seeds_file == kSharedSeedsFile;
 }
 
+bool ClusterDirectory::is_local_node(NodeId node) const {
+  const Result<NodeConfiguration> configuration = read_node_configuration(get_configuration_path(node));
+  return configuration && configuration->node.seeds.empty();
+}
+
 bool ClusterDirectory::has_cluster() const {
   return fs::exists(get_defaults_path()) && !fs::exists(get_creation_marker_path());
 }
@@ -160,7 +165,10 @@ Result<> ClusterDirectory::update_seeds() const {
   FLOE_RETURN_IF_ERROR(defaults);
   std::vector<NodeAddress> seeds;
   for (const NodeId node : list_nodes()) {
-    const Result<std::string> address = get_loopback_address(defaults->node.address, node);
+    // The operator may have renumbered the node, or deleted its directory.
+    const Result<NodeConfiguration> configuration = read_node_configuration(get_configuration_path(node));
+    const Result<std::string> address =
+        configuration ? configuration->node.address : get_loopback_address(defaults->node.address, node);
     FLOE_RETURN_IF_ERROR(address);
     seeds.push_back({node, *address});
   }

@@ -255,12 +255,16 @@ Result<wire::StatusReplyT> power_on_cluster(NodeLauncher& launcher, const UpOpti
   const ClusterDirectory& cluster = launcher.get_cluster();
   FLOE_RETURN_IF_ERROR(cluster.check_nodes_exist(options.absent_nodes));
   const std::vector<NodeId> detached_nodes = list_sealed_detached_nodes(cluster);
+  const std::vector<NodeId> marked_nodes = list_absent_nodes(cluster);
   std::vector<NodeId> present_nodes;
   std::vector<NodeId> absent_nodes;
   for (const NodeId node : cluster.list_nodes()) {
-    const bool is_absent =
-        cluster.is_absent(node) || contains_node(detached_nodes, node) || contains_node(options.absent_nodes, node);
-    (is_absent ? absent_nodes : present_nodes).push_back(node);
+    if (contains_node(marked_nodes, node) || contains_node(detached_nodes, node) ||
+        contains_node(options.absent_nodes, node)) {
+      absent_nodes.push_back(node);
+    } else if (!cluster.is_absent(node) || cluster.is_local_node(node)) {  // An invited machine starts its own node.
+      present_nodes.push_back(node);
+    }
   }
   if (present_nodes.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "no node is left to start without node {}",
@@ -277,6 +281,7 @@ Result<wire::StatusReplyT> power_on_cluster(NodeLauncher& launcher, const UpOpti
   }
   FLOE_RETURN_IF_ERROR(check_stored_state_exists(cluster, present_nodes));
   FLOE_RETURN_IF_ERROR(kill_nodes(cluster, absent_nodes));
+  FLOE_RETURN_IF_ERROR(cluster.set_absent(present_nodes, false));
   launcher.set_power_on_cut(options.cut);
   FLOE_RETURN_IF_ERROR(launcher.start_nodes(present_nodes, absent_nodes));
   Result<wire::StatusReplyT> status =

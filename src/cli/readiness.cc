@@ -66,17 +66,22 @@ Result<wire::StatusReplyT> wait_until_serving(const NodeLauncher& launcher, Read
         status ? describe_obstacle(*status, nodes, options.is_joining) : "starting: " + status.error().message;
     const bool has_restore_failed = status && status->has_restore_failed && !options.is_joining;
 
+    // While an invited machine has kept its memory, the leader does not restore an operator's freeze by itself.
+    const bool awaits_thaw = status && !options.is_joining && status->state == wire::ClusterState::kFrozen &&
+                             status->power && !status->power->is_power_freeze && needs_operator(*status, nodes);
     // A node that `launcher` did not start may have led the power-on.
-    if (options.cut != kNoCut && (has_restore_failed || obstacle.empty()) && status->restored_cut != options.cut) {
+    const bool has_other_cut =
+        options.cut != kNoCut && (has_restore_failed || obstacle.empty()) && status->restored_cut != options.cut;
+    if (awaits_thaw || has_other_cut) {
       // An invited machine has a directory before it is a member.
       std::erase_if(options.absent_nodes,
                     [&](NodeId node) { return std::ranges::count(status->nodes, node, &wire::NodeStatusT::id) == 0; });
       const wire::RestoreRequestT request{.cut = std::exchange(options.cut, kNoCut),
                                           .absent_nodes = options.absent_nodes};
-      FLOE_RETURN_IF_ERROR(
-          client.call<wire::RestoreReplyT>(request, {.activity = fmt::format("restoring cut {}", request.cut),
-                                                     .reply_timeout = deadline - get_time(),
-                                                     .poll = check_nodes}));
+      FLOE_RETURN_IF_ERROR(client.call<wire::RestoreReplyT>(
+          request, {.activity = fmt::format("restoring cut {}", request.cut == kNoCut ? status->last_cut : request.cut),
+                    .reply_timeout = deadline - get_time(),
+                    .poll = check_nodes}));
       continue;
     }
     if (has_restore_failed) {

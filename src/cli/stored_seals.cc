@@ -3,13 +3,16 @@
 #include "base/units.h"
 #include "control/cluster_record.h"
 #include "control/cut_format.h"
+#include "control/quorum.h"
 #include "control/timing.h"
 
 namespace floe::cli {
 namespace {
 
 Result<wire::SealT> read_seal(const ClusterDirectory& cluster, NodeId node) {
-  const Result<std::string> bytes = read_text_file(cluster.get_disk_directory(node) / kSealFileName);
+  const Result<NodeConfiguration> configuration = load_node_configuration(cluster.get_configuration_path(node));
+  const Path directory = configuration ? configuration->disk_directory : cluster.get_disk_directory(node);
+  const Result<std::string> bytes = read_text_file(directory / kSealFileName);
   return bytes ? decode_seal(Buffer::copy_from(std::as_bytes(std::span(*bytes)))) : bytes.error();
 }
 
@@ -41,9 +44,9 @@ Result<> check_stored_state_exists(const ClusterDirectory& cluster, const std::v
   return Ok{};
 }
 
-ClusterRecord read_newest_record(const ClusterDirectory& cluster) {
+ClusterRecord read_newest_record(const ClusterDirectory& cluster, const std::vector<NodeId>& ignored_nodes) {
   ClusterRecord newest;
-  for (const NodeId node : cluster.list_nodes()) {
+  for (const NodeId node : subtract_nodes(cluster.list_nodes(), ignored_nodes)) {
     Result<wire::SealT> seal = read_seal(cluster, node);
     if (seal && seal->record &&
         std::pair(seal->record->term, seal->record->version) > std::pair(newest.term, newest.version)) {
@@ -57,6 +60,19 @@ std::vector<NodeId> list_sealed_detached_nodes(const ClusterDirectory& cluster) 
   const ClusterRecord newest = read_newest_record(cluster);
   return list_members(newest,
                       [&](const auto& member) { return has_left(member) && !is_awaiting_rebuild(newest, member); });
+}
+
+std::vector<NodeId> list_absent_nodes(const ClusterDirectory& cluster) {
+  std::vector<NodeId> nodes = cluster.list_nodes();
+  std::erase_if(nodes, [&](NodeId node) { return !cluster.is_absent(node); });
+  // The seal of a node that was left out still names it as a member.
+  const ClusterRecord newest = read_newest_record(cluster, nodes);
+  std::erase_if(nodes, [&](NodeId node) {
+    const wire::MemberT* member = find_member(newest, node);
+    return member != nullptr && member->state == wire::MemberState::kActive && member->process_id != 0 &&
+           !cluster.is_revoked(node) && (cluster.is_local_node(node) || count_needed_nodes(newest, {node}) > 0);
+  });
+  return nodes;
 }
 
 }  // namespace floe::cli

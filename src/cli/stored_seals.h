@@ -9,11 +9,15 @@ namespace floe::cli {
 /// Fails if a power-on of `nodes` would wait indefinitely, because their seals are all lost or too many are unreadable.
 Result<> check_stored_state_exists(const ClusterDirectory& cluster, const std::vector<NodeId>& nodes);
 
-/// Returns the record of the newest seal on the cluster's disks, or an empty one.
-ClusterRecord read_newest_record(const ClusterDirectory& cluster);
+/// Returns the record of the newest seal on the cluster's disks, except those of `ignored_nodes`, or an empty one.
+ClusterRecord read_newest_record(const ClusterDirectory& cluster, const std::vector<NodeId>& ignored_nodes = {});
 
 /// Returns the nodes that left cleanly according to the newest seal on the cluster's disks. A node may have left on
 /// SIGTERM or on a low battery, with no command to record that.
 std::vector<NodeId> list_sealed_detached_nodes(const ClusterDirectory& cluster);
+
+/// Returns the nodes with an absence marker, except those that have joined since, which no command may have recorded.
+/// An invited battery node that stores nothing always counts as absent.
+std::vector<NodeId> list_absent_nodes(const ClusterDirectory& cluster);
 
 }  // namespace floe::cli

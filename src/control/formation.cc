@@ -425,19 +425,20 @@ ClusterRecord Formation::make_first_record(const ProbeReplies& promises, uint64_
   record.term = term;
   record.leader = options_.id;
   append_formation(record, random_);
-  // Only the first plain write since the base cut is sealed before it is granted, and only on controllers. That is all
-  // that a power-on needs, but a generation that continues relies on the later ones too.
-  if (record.plain_write_epoch != 0 &&
-      std::ranges::any_of(std::views::values(promises), &wire::ProbeReplyT::is_generation_member)) {
-    record.plain_write_epoch = std::max(record.plain_write_epoch, record.epoch);
-  }
   // A majority of the controllers seals each change mark and the start of each reassignment. If the record may lack
   // some, any node may have written and the directory may have moved, so the space stays stopped until a reassignment
   // has checked it or a restore has replaced it.
   const size_t witness_count = std::ranges::count_if(record.controllers, [&](NodeId node) {
     return promises.contains(node) && has_all_seals(*find_member(record, node), promises.at(node));
   });
-  if (2 * witness_count < record.controllers.size()) {
+  const bool may_lack_marks = 2 * witness_count < record.controllers.size();
+  // Only the first plain write since the base cut is sealed before it is granted, and only on controllers. That is all
+  // that a power-on needs, but a generation that continues relies on the later ones too.
+  if (record.plain_write_epoch != 0 && (may_lack_marks || is_after_base_cut(record, record.plain_write_epoch)) &&
+      std::ranges::any_of(std::views::values(promises), &wire::ProbeReplyT::is_generation_member)) {
+    record.plain_write_epoch = std::max(record.plain_write_epoch, record.epoch);
+  }
+  if (may_lack_marks) {
     for (const auto& member : record.members) {
       member->change_epoch = std::max(member->change_epoch, record.epoch);
     }

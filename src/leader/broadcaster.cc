@@ -59,11 +59,11 @@ Future<> Broadcaster::publish() {
   co_return Ok{};
 }
 
-// No node is dropped once a freeze has committed, so one that dies just then would block the report of that freeze.
+// No node is dropped once a freeze has committed, so a dead one would block its report, and any new leader.
 bool Broadcaster::is_bypassed(NodeId node) const {
   const ClusterRecord& record = writer_.get_record();
   return contains_node(bypassed_nodes_, node) ||
-         (record.mode == wire::Mode::kFrozen && record.is_alarmed &&
+         (record.mode == wire::Mode::kFrozen &&
           std::min(monitor_.get_silence(node), monitor_.get_quorum_contact_time()) >= kLeaderlessTimeout);
 }
 

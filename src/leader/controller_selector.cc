@@ -63,6 +63,13 @@ Future<> ControllerSelector::adjust_controllers() {
     return std::tuple(node != self, !has_working_member(node), failure_round_by_node_[node]);
   });
   std::vector<NodeId> controllers = choose_controllers(record, candidates);
+  // Machines halt in turn after a freeze. A power-on needs a majority of the controllers, so with fewer of them it
+  // would depend on the machines that halted last.
+  if (record.mode == wire::Mode::kFrozen && list_leaving_nodes(record).empty() &&
+      controllers.size() < record.controllers.size() &&
+      controllers.size() < choose_controllers(record, list_infrastructure_nodes(record)).size()) {
+    co_return Ok{};
+  }
   const bool needs_renewal =
       context_.writer.get_written_bytes() > kMaxEnsembleWrittenBytes && !cuts_.is_freezing() && !stops_.is_frozen();
   if (controllers.empty() ||

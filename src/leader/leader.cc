@@ -189,13 +189,26 @@ uint64_t Leader::get_highest_promised_term() const {
   return promised_term;
 }
 
-// A node that restarts may bring a disk that was not mounted when the restore failed.
+// A node that starts or restarts may bring a disk that the failed restore lacked, even if it has been dropped.
 Future<> Leader::retry_restore_after_restart(wire::RestoreRequestT request) {
-  const Generation generation = context_.get_record().generation;
+  const auto is_still_failed = [this, generation = context_.get_record().generation] {
+    return restore_error_ && context_.get_record().mode == wire::Mode::kRestoring &&
+           context_.get_record().generation == generation;
+  };
   co_await monitor_.wait_for_reports();
-  while (restore_error_ && context_.get_record().mode == wire::Mode::kRestoring &&
-         context_.get_record().generation == generation) {
-    if (!monitor_.select_restarted(list_participants(context_.get_record())).empty()) {
+  while (is_still_failed()) {
+    const std::vector<NodeId> holders = co_await find_former_holders(*this, context_, request.absent_nodes);
+    if (!is_still_failed()) {
+      break;
+    }
+    const bool has_new_holder = !subtract_nodes(holders, std::exchange(known_former_holders_, holders)).empty();
+    const std::vector<NodeId> nodes = list_members(context_.get_record(), [&](const wire::MemberT& member) {
+      // The restore has left out a member without a process id, whose last report may be older than that.
+      return member.state != wire::MemberState::kDetached &&
+             (member.process_id != 0 ||
+              (monitor_.is_answering(member.id) && !contains_node(request.absent_nodes, member.id)));
+    });
+    if (has_new_holder || !monitor_.select_restarted(nodes).empty()) {
       request.cut = context_.get_record().base_cut;
       co_await restore(std::move(request), 0s);
       break;

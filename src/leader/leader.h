@@ -79,6 +79,8 @@ class Leader : public AsyncScope {
   wire::Messenger messenger_;
 
   std::vector<NodeId> absent_nodes_;  ///< The argument of `run`.
+  /// The dropped holders that answered the last probe after a failed restore. Each causes only one more attempt.
+  std::vector<NodeId> known_former_holders_;
   std::shared_ptr<Restore> restore_;
   std::optional<Error> restore_error_;
   bool has_restored_ = false;
