@@ -78,6 +78,12 @@ def test_restore_without_a_silent_majority_of_the_controllers_needs_confirmation
     assert run_workload(cluster, 0, "read-counter")["value"] == 10
 
 
+def test_a_crashed_controller_counts_towards_a_silent_majority(cluster):
+    pause_majority(cluster)
+    cluster.kill_nodes(1)  # Its machine refuses connections, and could restart it.
+    assert "--powered-off" in cluster.run("restore", "--without", "1,2", exit_code=1).stderr
+
+
 def test_old_disks_restore_an_earlier_cut_only_if_the_operator_omits_the_newer_disk(cluster, tmp_path):
     save_two_cuts(cluster, tmp_path)
     assert "waiting for the disks of node 2" in start_old_disks(cluster)["reason"]

@@ -10,7 +10,8 @@ ones, so the two groups together could be a majority.
 
 **Fix.** The restore is refused, and a formation waits, while a majority of the controllers may be running out of reach
 (`Formation::check_absent_controllers`). A controller is known not to be if it answers, if its machine refuses the connection, or if
-the operator says so with `--powered-off`.
+the operator says so with `--powered-off`. A refusal counts only if no other omitted controller is silent: a second tester (a model)
+showed that a crashed node can restart and form a majority with a cut-off one.
 
 **Cost.** Going on without a majority whose machines are dead needs that option.
 
