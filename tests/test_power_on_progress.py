@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import signal
 
 import pytest
 
@@ -125,13 +126,39 @@ def test_three_frozen_nodes_serve_commands_after_the_death_of_one(cluster, leade
     assert cluster.run_json("freeze")["cut"] == cut
 
 
-def test_up_restores_the_freeze_while_an_invited_machine_runs(cluster):
+def create_cluster_with_invited_machine(cluster):
     create_filled_cluster(cluster, 3)
     configuration = cluster.directory / "edge" / "node.toml"
     configuration.parent.mkdir()
     cluster.run("invite", "edge", "--out", configuration)
-    cluster.start("node", "--config", configuration)
+    process = cluster.start("node", "--config", configuration)
     wait_until(lambda: 3 in list_nodes(cluster, "active"), "the invited machine joins")
+    return process
+
+
+def test_up_does_not_discard_writes_while_an_invited_machine_is_silent(cluster):
+    process = create_cluster_with_invited_machine(cluster)
+    cluster.run("checkpoint")
+    run_workload(cluster, 0, "dirty", count=1)
+    cluster.pause_nodes(0, 1, 2)
+    process.send_signal(signal.SIGSTOP)
+    cluster.cut_power()
+    cluster.start("up")
+    wait_for_status(cluster, state="degraded")
+    assert "waiting for node 3" in cluster.get_status()["reason"]
+
+
+def test_up_starts_a_member_whose_launcher_left_its_absence_marker(cluster):
+    create_filled_cluster(cluster, 1)
+    cluster.run("up", "--node", 1)
+    cluster.run("down")
+    (cluster.get_node_directory(1) / "absent").touch()  # As after SIGKILL of `floe up --node`.
+    cluster.power_on()
+    assert list_nodes(cluster, "active") == [0, 1]
+
+
+def test_up_restores_the_freeze_while_an_invited_machine_runs(cluster):
+    create_cluster_with_invited_machine(cluster)
     cluster.run("down")
     cluster.power_on(timeout="60s")
     assert cluster.list_started_nodes() == [0, 1, 2]

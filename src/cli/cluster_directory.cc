@@ -69,9 +69,9 @@ bool ClusterDirectory::is_local() const {
   return !machine_ && defaults && defaults->seeds_file == kSharedSeedsFile;
 }
 
-bool ClusterDirectory::is_local_node(NodeId node) const {
+bool ClusterDirectory::is_invited(NodeId node) const {
   const Result<NodeConfiguration> configuration = read_node_configuration(get_configuration_path(node));
-  return configuration && configuration->node.seeds.empty();
+  return configuration && !configuration->node.seeds.empty();
 }
 
 bool ClusterDirectory::has_cluster() const {

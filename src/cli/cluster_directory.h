@@ -26,8 +26,8 @@ class ClusterDirectory {
 
   /// True if `floe up` created the cluster.
   bool is_local() const;
-  /// False for an invited machine, and for a node without a configuration.
-  bool is_local_node(NodeId node) const;
+  /// Whether `node` is from `floe invite`, and so runs on its own machine.
+  bool is_invited(NodeId node) const;
 
   const Path& get_path() const { return path_; }
   Path get_node_directory(NodeId node) const { return machine_ ? path_ : path_ / fmt::format("node{}", node); }

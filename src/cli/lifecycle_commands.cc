@@ -262,7 +262,7 @@ Result<wire::StatusReplyT> power_on_cluster(NodeLauncher& launcher, const UpOpti
     if (contains_node(marked_nodes, node) || contains_node(detached_nodes, node) ||
         contains_node(options.absent_nodes, node)) {
       absent_nodes.push_back(node);
-    } else if (!cluster.is_absent(node) || cluster.is_local_node(node)) {  // An invited machine starts its own node.
+    } else if (!cluster.is_absent(node) || !cluster.is_invited(node)) {  // An invited machine starts its own node.
       present_nodes.push_back(node);
     }
   }

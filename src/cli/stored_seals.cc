@@ -69,8 +69,7 @@ std::vector<NodeId> list_absent_nodes(const ClusterDirectory& cluster) {
   const ClusterRecord newest = read_newest_record(cluster, nodes);
   std::erase_if(nodes, [&](NodeId node) {
     const wire::MemberT* member = find_member(newest, node);
-    return member != nullptr && member->state == wire::MemberState::kActive && member->process_id != 0 &&
-           !cluster.is_revoked(node) && (cluster.is_local_node(node) || count_needed_nodes(newest, {node}) > 0);
+    return (cluster.is_invited(node) || (member != nullptr && is_participant(*member))) && !cluster.is_revoked(node);
   });
   return nodes;
 }

@@ -17,7 +17,7 @@ ClusterRecord read_newest_record(const ClusterDirectory& cluster, const std::vec
 std::vector<NodeId> list_sealed_detached_nodes(const ClusterDirectory& cluster);
 
 /// Returns the nodes with an absence marker, except those that have joined since, which no command may have recorded.
-/// An invited battery node that stores nothing always counts as absent.
+/// The marker of an invited machine does not show that it is off, so such a node is returned only if it is revoked.
 std::vector<NodeId> list_absent_nodes(const ClusterDirectory& cluster);
 
 }  // namespace floe::cli

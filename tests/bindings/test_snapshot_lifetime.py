@@ -26,7 +26,8 @@ def test_snapshot_outlasts_a_drop_of_its_node(cluster, installation):
     run_workload(cluster, 0, "fill", region="data", size="4KiB")
     cluster.run("checkpoint")
     script = "import floe; snapshot = floe.open_snapshot('data'); print('open', flush=True); input(); snapshot.read()"
-    reader = cluster.start_client(3, installation.python, "-c", script)
+    environment = ("env", "PATH=" + installation.environment["PATH"])
+    reader = cluster.start_client(3, *environment, installation.python, "-c", script)
     assert reader.stdout.readline() == "open\n"
     cluster.pause_nodes(3)
     wait_for_node_states(cluster, [3], "detached")
