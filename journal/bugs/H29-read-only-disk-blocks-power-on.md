@@ -1,0 +1,8 @@
+# H29: One read-only disk of three blocked the power-on
+
+State: open
+
+- **Found by:** An independent tester (a model).
+- **How it showed:** The state stayed `restoring`, and the status named no cause.
+- **Cause:** The restore takes in every node that answers, and a cluster of three needed the seal of each.
+- **Test:** `test_power_on_of_three_nodes_tolerates_a_read_only_disk` in tests/test_power_on_progress.py.
