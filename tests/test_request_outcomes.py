@@ -5,7 +5,7 @@ import socket
 import struct
 
 from harness.processes import wait_until
-from harness.workload import make_workload_command, run_workload
+from harness.workload import make_workload_command, run_workload, start_workload_job
 
 
 def test_pin_whose_node_dies_reports_an_unknown_outcome(cluster):
@@ -37,6 +37,24 @@ def test_power_on_with_a_cut_ignores_an_unused_invitation(cluster, tmp_path):
     cluster.run("invite", "laptop", "--battery", "--out", tmp_path / "laptop.toml")
     cluster.run("down")
     assert cluster.power_on(cut=cut)["last_cut"] == cut
+
+
+def test_rollback_after_a_paused_restore_keeps_a_resumed_job_running(cluster):
+    cluster.create(4, node_timeout="5s")
+    start_workload_job(cluster, "job", 2, "dirty", "--on=2,3", size="8KiB", count=1, steps=10**6, step_seconds="0.05")
+    cluster.wait_for_step("job", 5)
+    cluster.run("checkpoint")
+    cluster.run("restore", "--paused")
+    cluster.run("resume", "job")
+    cluster.wait_for_step("job", cluster.get_job("job")["step_index"] + 5)
+    generation = cluster.get_status()["generation"]
+    cluster.kill_nodes(3)
+
+    def has_rolled_back():
+        status = cluster.get_status()
+        return status["generation"] > generation and status["state"] == "running" and status["jobs"]
+
+    assert wait_until(has_rolled_back, "the cluster has rolled back")[0]["state"] == "running"
 
 
 def test_run_outlasts_a_restart_of_its_only_node(cluster):

@@ -26,6 +26,22 @@ def test_revoke_refuses_a_member_of_a_stopped_cluster(cluster):
     assert cluster.list_started_nodes() == [0, 1, 2]
 
 
+def test_revoke_refuses_while_the_disks_of_a_stopped_cluster_are_absent(cluster):
+    cluster.create(3)
+    cluster.run("down")
+    cluster.wipe_disks(0, 1, 2)
+    assert "mount the disks" in cluster.run("revoke", 2, exit_code=1).stderr
+
+
+def test_a_laptop_that_is_lost_from_a_frozen_cluster_can_be_revoked(cluster):
+    cluster.create(3, deadline="20s")
+    cluster.run("up", "--node", 3, "--battery")
+    cluster.run("freeze")
+    cluster.kill_nodes(3)
+    wait_until(lambda: cluster.get_status()["nodes"][3]["state"] == "unreachable", "the laptop is silent")
+    assert cluster.run_json("revoke", 3)["distributed"]
+
+
 def test_directory_from_a_backup_neither_reuses_an_id_nor_withdraws_a_revocation(tmp_path):
     with Machines() as machines:
         lab = machines.authority_directory

@@ -78,6 +78,28 @@ def test_refused_restart_leaves_every_node_active(cluster, nodes):
     assert list_nodes(cluster, "active") == [0, 1, 2, 3]
 
 
+@pytest.mark.xfail(reason="H62: an interrupted restart leaves its nodes detached", strict=False)
+def test_interrupted_restart_leaves_every_node_active(cluster):
+    cluster.create(4)
+    run_workload(cluster, 0, "dirty", size="1MiB", count=256)
+    cluster.run("checkpoint")
+    cluster.run("up", "--node", "1-3", "--timeout", "50ms", exit_code=1)
+    wait_until(lambda: list_nodes(cluster, "active") == [0, 1, 2, 3], "every node is active", timeout=10)
+
+
+@pytest.mark.xfail(reason="L96: SIGTERM of one node of three freezes the cluster, and cuts long steps", strict=True)
+def test_restart_of_an_idle_node_of_three_leaves_a_long_step_running(cluster):
+    cluster.create(3, deadline="6s", checkpoint_interval="off")
+    start_workload_job(cluster, "job", 1, "dirty", "--on=0", size="4KiB", count=1, steps=2, step_seconds=600)
+    wait_until(lambda: cluster.get_status()["nodes"][0]["task_count"], "the task runs")
+    group = cluster.get_process_group(2)
+    os.kill(group, signal.SIGTERM)
+    wait_until(lambda: group not in list_live_groups(), "node 2 exits")
+    cluster.run("up", "--node", 2, "--timeout", "10s", exit_code=None)
+    cluster.run("thaw")
+    assert cluster.get_job("job")["state"] == "running"
+
+
 def test_halt_waits_for_its_timeout_if_the_directory_is_inaccessible(tmp_path):
     (tmp_path / "loop").symlink_to("loop")  # Unlike a lack of permission, this also stops root.
     start_time = time.monotonic()

@@ -1,6 +1,6 @@
 # L13: `floe up --cut` restored the last cut first
 
-State: fixed
+State: partly fixed
 
 - **Found by** an independent tester (a model). A freeze in between expired the requested cut, and the last cut's jobs truncated
   their files.

@@ -182,7 +182,11 @@ Result<> detach_needed_nodes(const ClusterDirectory& cluster, const wire::Status
                              const std::vector<NodeId>& nodes) {
   wire::DetachRequestT request;
   for (const auto& node : status.nodes) {
-    if (contains_node(nodes, node->id) && (node->state != wire::NodeState::kDetached || node->is_disk_needed)) {
+    // A frozen cluster can neither detach nor drop a silent node. The leader checks that it needs nothing of it.
+    const bool is_lost_while_frozen =
+        status.state == wire::ClusterState::kFrozen && node->state == wire::NodeState::kUnreachable;
+    if (contains_node(nodes, node->id) && !is_lost_while_frozen &&
+        (node->state != wire::NodeState::kDetached || node->is_disk_needed)) {
       request.nodes.push_back(node->id);
     }
   }
@@ -334,7 +338,13 @@ Result<Report> revoke_machine(const ClusterDirectory& cluster, const std::string
       return report_call_error(result.error());
     }
   } else {
-    FLOE_RETURN_IF_ERROR(check_revocable(read_newest_record(cluster), request.added_nodes));
+    const ClusterRecord record = read_newest_record(cluster);
+    if (cluster.is_local() && record.members.empty()) {
+      return make_error(ErrorCode::kUnavailable,
+                        "no disk of {} shows whether node {} is still needed: mount the disks, or start the cluster",
+                        cluster.get_path().native(), *node);
+    }
+    FLOE_RETURN_IF_ERROR(check_revocable(record, request.added_nodes));
   }
   FLOE_RETURN_IF_ERROR(cluster.store_revocation_list(*list, nodes));
   return Report{.text = running_cluster

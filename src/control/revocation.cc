@@ -1,9 +1,15 @@
 #include "control/revocation.h"
 
+#include "store/placement.h"
+
 namespace floe {
 
 Result<> check_revocable(const ClusterRecord& record, const std::vector<NodeId>& nodes) {
   for (const NodeId node : nodes) {
+    if (record.mode == wire::Mode::kFrozen && !depends_on_node(*record.placement, node) &&
+        !contains_node(record.controllers, node)) {
+      continue;  // The freeze holds all that it wrote.
+    }
     const wire::MemberT* member = find_member(record, node);
     if (member != nullptr && (member->state != wire::MemberState::kDetached || is_awaiting_rebuild(record, *member))) {
       return make_error(ErrorCode::kConflict,
