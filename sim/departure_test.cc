@@ -112,8 +112,9 @@ TEST_F(Departure, HostOfATaskThatNoHeartbeatReportedIsNotDroppedAsAReader) {
   start_cluster();
   expect_completed(start_cut());
   cluster->get_cut_oracle().record_node_loss();
-  cluster->pause(kNode4);
   run_job({kNode1, kNode4});
+  ASSERT_TRUE(wait_until([this] { return cluster->find_participant(kNode4)->get_jobs().get_task_count() > 0; }));
+  cluster->pause(kNode4);
   run_for(3 * options.node.node_timeout);
   const auto status = call<wire::StatusReplyT>(wire::StatusRequestT{});
   EXPECT_EQ(status.state, wire::ClusterState::kDegraded);

@@ -113,7 +113,11 @@ TEST_F(DropTest, HomeThatAdoptedNewerPagesIsNotDropped) {
   store_chunks(kNode4, 0, 1);
   expect_completed(start_cut());
   store_chunks(kNode4, 0, 2);
-  expect_detached(cluster_operator->detach({.nodes = {kNode4}}));
+  Future<wire::DetachReplyT> detach = cluster_operator->detach({.nodes = {kNode4}});
+  ASSERT_TRUE(wait_until(
+      [this] { return get_space(kNode4).get_owned_count() == 0 && get_stop_level(kNode0) == StopLevel::kRunning; }));
+  get_fabric().isolate(kNode4);  // It saves no hand-over image.
+  expect_detached(std::move(detach));
   kill_node(kNode3);
   expect_degraded("node 3 may hold pages");
 }

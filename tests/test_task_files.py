@@ -66,6 +66,21 @@ def test_cut_syncs_open_files_and_those_that_children_have_closed(cluster, tmp_p
     assert report["unsynced_files"] == []
 
 
+def test_former_host_is_dropped_only_if_its_files_are_synced(cluster, tmp_path):
+    cluster.create(5, checkpoint_interval="off", node_timeout="5s")
+    script = f"{WRITE_COMMAND} >{tmp_path}/result$FLOE_TASK_INDEX"
+    cluster.run("run", "--name", "analysis", "--tasks", 5, "--on", "0-4", "--", "/bin/sh", "-c", script)
+    unwritten_page_count = count_unwritten_pages(tmp_path / "result4")
+    cluster.kill_nodes(4)
+
+    def is_node_lost():
+        status = cluster.get_status()
+        return status["nodes"][4]["dropped"] or status["state"] == "degraded"
+
+    wait_until(is_node_lost, "the loss of node 4")
+    assert unwritten_page_count == 0 or cluster.get_status()["state"] == "degraded"
+
+
 def test_cut_syncs_the_files_of_a_finished_job(cluster, tmp_path):
     cluster.create(2, checkpoint_interval="off")
     task = shlex.join(map(str, make_workload_command("fill", size="1MiB", steps=1)))

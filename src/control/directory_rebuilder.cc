@@ -99,7 +99,7 @@ Future<> DirectoryRebuilder::adopt_unowned(wire::AdoptUnownedRequestT request) {
     co_await participant_.get_space().get_reassignment().adopt_unowned(manifest.owned);
     co_await check_attempt(request.epoch, true);
     const Buffer snapshot = Buffer::copy_from(std::as_bytes(std::span(manifest.jobs)));
-    co_await participant_.get_jobs().restore_jobs(snapshot, false, request.job_names);
+    co_await participant_.get_jobs().restore_jobs(snapshot, request.is_paused, request.job_names);
   }
   co_await check_attempt(request.epoch, true);
   co_await participant_.get_jobs().get_replicas().send_replicas_to_homes(request.replicated_job_names);

@@ -5,6 +5,9 @@ namespace floe {
 Future<> FileSyncAgent::sync_for_cut(Epoch epoch, Duration timeout) {
   started_epoch_ = epoch;
   co_await with_timeout(clock_, sync_files(), timeout).as_result();
+  if (list_unsynced_files().empty()) {
+    synced_epoch_ = started_epoch_;
+  }
   co_return Ok{};
 }
 

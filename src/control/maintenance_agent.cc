@@ -31,6 +31,8 @@ MaintenanceAgent::MaintenanceAgent(wire::Router& router, Participant& participan
       [this](NodeId leader, auto request) { return prepare_reassignment(leader, std::move(request)); });
   messenger_.serve<wire::ReassignRequestT>(
       [this](NodeId /*leader*/, auto request) { return reassign(std::move(request)); });
+  messenger_.serve<wire::SaveHandoverRequestT>(
+      [this](NodeId /*leader*/, auto request) { return save_handover(request.epoch); });
 }
 
 Result<> MaintenanceAgent::list_roots(Epoch epoch) {
@@ -153,12 +155,30 @@ Future<> MaintenanceAgent::reassign(wire::ReassignRequestT request) {
   if (contains_node(request.departing_nodes, messenger_.get_self())) {
     co_await participant_.get_space().get_writeback().flush_all();
     co_await participant_.check_stopped(request.epoch, StopLevel::kAllStopped);
+    if (std::exchange(handover_epoch_, request.epoch) != request.epoch) {
+      handover_extents_ = participant_.get_space().get_reassignment().list_owned_extents();
+    }
   }
   participant_.get_space().set_homes(std::move(request.homes));
   participant_.get_space().get_predictor().discard_moves_in_flight();
   co_await participant_.get_space().get_reassignment().reassign(std::move(request.departing_nodes));
   co_await participant_.get_jobs().hand_over_jobs();
   co_return Ok{};
+}
+
+Future<wire::SaveHandoverReplyT> MaintenanceAgent::save_handover(Epoch epoch) {
+  if (handover_epoch_ != epoch) {
+    co_return make_error(ErrorCode::kConflict, "node {} has no hand-over of epoch {}", messenger_.get_self(), epoch);
+  }
+  wire::SaveHandoverReplyT reply;
+  if (wire::ManifestT manifest{.owned = handover_extents_}; !manifest.owned.empty()) {
+    if (is_fragmented(manifest)) {
+      pack_extents(manifest);
+    }
+    wire::BlobT blob = co_await participant_.get_store().write_blob(wire::serialize(manifest));
+    reply.manifest = std::make_unique<wire::BlobT>(std::move(blob));
+  }
+  co_return std::move(reply);
 }
 
 }  // namespace floe

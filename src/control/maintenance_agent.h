@@ -19,6 +19,7 @@ class MaintenanceAgent : public AsyncScope {
   Future<wire::RebalanceTasksReplyT> rebalance_tasks();
   Future<> prepare_reassignment(NodeId leader, wire::PrepareReassignmentRequestT request);
   Future<> reassign(wire::ReassignRequestT request);
+  Future<wire::SaveHandoverReplyT> save_handover(Epoch epoch);
 
   wire::Messenger messenger_;
   Clock& clock_;
@@ -27,6 +28,9 @@ class MaintenanceAgent : public AsyncScope {
   Epoch root_epoch_ = 0;
   std::vector<wire::Location> root_stripes_;
   std::vector<wire::OwnedExtent> root_extents_;
+  /// The pages that this departing node gave away at the stop point of `handover_epoch_`.
+  std::vector<wire::OwnedExtent> handover_extents_;
+  Epoch handover_epoch_ = 0;
 };
 
 }  // namespace floe

@@ -14,6 +14,8 @@ namespace {
 /// Fills a 10 GbE link if a stripe takes 200 ms through a relay and a spinning disk.
 constexpr uint64_t kMaxStoreBufferSize = uint64_t{256} << 20;
 constexpr uint64_t kUsualStoreBufferSize = uint64_t{64} << 20;
+/// Bounds the delay of a job's end, pause or move by the sync of its tasks' files.
+constexpr Duration kTaskFileSyncTimeout = 5s;
 
 /// The stripes in flight may take 4 times this, beyond `memory_limit`.
 uint64_t get_store_buffer_size(uint64_t memory_limit) {
@@ -30,6 +32,8 @@ Participant::Participant(const Environment& environment, const NodeOptions& opti
                          wire::ClientDispatcher& clients, FragmentStorage& storage, Replica& replica,
                          Function<Future<>()> request_checkpoint)
     : options_(options),
+      clock_(router.get_clock()),
+      task_files_(environment.task_files),
       mapping_(environment.mapping),
       network_(environment.network),
       storage_(storage),
@@ -315,7 +319,7 @@ wire::HostSurveyT Participant::survey_node(uint64_t job_id) const {
   return survey;
 }
 
-// A restore adds only the jobs of the cut.
+// A restore changes no job of the cut.
 bool Participant::may_add_job() { return !is_serving() || write_recorder_.may_change_node(); }
 
 bool Participant::are_homes_changing() const {
@@ -328,6 +332,16 @@ Future<> Participant::record_job_state(uint64_t job_id, wire::JobState state) {
 
 std::optional<wire::JobState> Participant::find_recorded_job_state(uint64_t job_id) const {
   return find_changed_job_state(replica_.get_record(), job_id);
+}
+
+Future<> Participant::protect_task_files() {
+  if (task_files_ != nullptr) {
+    co_await with_timeout(clock_, task_files_->sync_files(), kTaskFileSyncTimeout).as_result();
+    if (!task_files_->list_unsynced_files().empty()) {
+      co_await write_recorder_.record_node_change();  // The next cut syncs the files, or names them.
+    }
+  }
+  co_return Ok{};
 }
 
 bool Participant::is_node_dropped(NodeId node) const {

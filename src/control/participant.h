@@ -67,6 +67,7 @@ class Participant : public AsyncScope, private JobCluster {
   std::vector<NodeId> get_default_task_hosts() const override;
   wire::HostSurveyT survey_node(uint64_t job_id) const override;
   bool may_add_job() override;
+  Future<> protect_task_files() override;
   Epoch get_epoch() const override { return directive_.epoch; }
   bool is_epoch_saved(Epoch epoch) const override { return !is_after_base_cut(replica_.get_record(), epoch); }
   bool is_node_dropped(NodeId node) const override;
@@ -85,6 +86,8 @@ class Participant : public AsyncScope, private JobCluster {
   void update_detach_priority();
 
   const NodeOptions& options_;
+  Clock& clock_;
+  TaskFiles* task_files_;
   PageMapping& mapping_;
   Network& network_;
   FragmentStorage& storage_;

@@ -202,6 +202,8 @@ void Job::advance_stopped_job() {
     advance_job();
   } else if (hosts_.empty() ? !home_.is_locked : runtime_.is_rebalance_requested) {
     place_job().detach();
+  } else if (must_release_host()) {
+    assign_hosts().detach();
   } else if (!hosts_.empty() && !home_.is_holding_job(record_.request->name) && !runtime_.needs_checkpoint &&
              !(home_.is_locked && runtime_.needs_launch)) {
     if (!record_.is_moving) {
@@ -422,6 +424,7 @@ wire::AdoptJobRequestT Job::copy_job(uint64_t output_offset) const {
   wire::AdoptJobRequestT request;
   request.record = std::make_unique<wire::JobRecordT>(copy_record(OutputLog::kMaxSpoolSize, output_offset));
   request.runtime = std::make_unique<wire::JobRuntimeT>(runtime_);
+  request.is_saved = hosts_.empty() && replicator_.is_saved();
   request.runtime->backup = replicator_.get_backup();
   request.runtime->replica_version = home_.last_replica_version;
   request.runtime->must_repeat_assignment = is_assigning_;

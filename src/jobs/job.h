@@ -58,7 +58,9 @@ class Job : public AsyncScope {
   const wire::JobRecordT& get_record() const { return record_; }
   const OutputLog& get_output() const { return output_; }
   /// Whether a cut can save the job as it is.
-  bool is_stopped() const { return runtime_.is_stopped && !start_timer_.is_pending() && !callback_timer_.is_pending(); }
+  bool is_stopped() const {
+    return runtime_.is_stopped && !start_timer_.is_pending() && !callback_timer_.is_pending() && !must_release_host();
+  }
   /// Whether a checkpoint saves the job as before its start, because no process of it has connected to the space.
   bool is_exempt_from_hold() const;
   StepTiming get_step_timing() const { return step_timer_.estimate_timing(clock_.now()); }
@@ -124,6 +126,8 @@ class Job : public AsyncScope {
   Future<> replicate_job() { return replicator_.replicate_job(); }
   /// Completes once an automatic rollback would keep the job in its present state.
   Future<> record_state();
+  /// Completes once no node that is leaving has the job's only replica.
+  Future<> replace_leaving_backup() { return replicator_.needs_new_backup() ? replicate_job() : Ok{}; }
   /// Completes once the reports so far may be acknowledged.
   Future<> settle_reports();
 
@@ -184,6 +188,10 @@ class Job : public AsyncScope {
 
   // job_assignment.cc: placement.
   void set_hosts(const std::vector<NodeId>& hosts);
+  /// Whether all tasks of a host are done. The stopped job then gives that host up, so that it can be dropped.
+  bool must_release_host() const;
+  /// Returns whether each node of the planned placement answers.
+  Future<bool> probe_expected_hosts();
   Future<> place_job();
   /// Sends the placement in the record to the old and the new hosts. An ending job has no new hosts.
   Future<> assign_hosts();

@@ -15,6 +15,7 @@ namespace {
 
 /// The placements that one move tries before the job pauses.
 constexpr uint32_t kMaxPlacementCount = 3;
+constexpr Duration kHostProbeTimeout = 2s;
 /// How long a cut, a pause or another move waits for the new processes of a move.
 constexpr Duration kStartWaitTimeout = 3s;
 
@@ -86,10 +87,50 @@ void Job::request_rebalance() {
   advance_job();
 }
 
+bool Job::must_release_host() const {
+  if (!last_done_task_ || is_ending() || runtime_.are_callbacks_running) {
+    return false;
+  }
+  absl::btree_map<NodeId, bool> has_work_by_node;
+  for (const wire::TaskRecord& task : record_.tasks) {
+    has_work_by_node[task.node()] |= !is_task_done(task);
+  }
+  return std::ranges::any_of(has_work_by_node,
+                             [this](const auto& entry) { return !entry.second && hosts_.contains(entry.first); });
+}
+
+Future<bool> Job::probe_expected_hosts() {
+  const std::vector<NodeId> nodes = list_expected_hosts();
+  const absl::btree_set<NodeId> hosts(nodes.begin(), nodes.end());
+  const wire::GetTaskGroupStateRequestT request{.job_id = record_.id};
+  std::vector<Future<wire::TaskGroupStateT>> calls;
+  calls.reserve(hosts.size());
+  for (const NodeId host : hosts) {
+    calls.push_back(messenger_.call<wire::TaskGroupStateT>(host, request, kHostProbeTimeout));
+  }
+  const auto replies = co_await wait_for_all(std::move(calls)).as_result();
+  if (!replies) {
+    placer_.release_lock();
+    co_await sleep_for(clock_, kJobRetryDelay);
+  }
+  co_return replies&& list_expected_hosts() == nodes;
+}
+
 Future<> Job::place_job() {
   is_placing_ = true;
   co_await placer_.begin_placement();
+  // A host cannot be dropped, so the job waits until a silent node answers or has been dropped.
+  bool can_place = true;
+  if (hosts_.empty()) {
+    can_place = co_await probe_expected_hosts();
+  }
   is_placing_ = false;
+  if (!can_place) {
+    placer_.release_lock();
+    home_.changed.notify_all();
+    advance_job();
+    co_return Ok{};
+  }
   runtime_.is_rebalance_requested = false;
   if (Result<std::vector<wire::TaskRecord>> tasks = placer_.plan_placement()) {
     const bool has_processes = !runtime_.needs_launch && !hosts_.empty();

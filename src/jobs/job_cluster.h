@@ -36,6 +36,9 @@ class JobCluster {
   virtual wire::HostSurveyT survey_node(uint64_t /*job_id*/) const { return {}; }
   /// Whether this node may hold a job, or a replica, that is newer than the last cut. If not, it soon may.
   virtual bool may_add_job() { return true; }
+  /// Called before this node stops being a host of a job. Completes once a drop of this node cannot lose the files that
+  /// its tasks have written.
+  virtual Future<> protect_task_files() { return Ok{}; }
   virtual Epoch get_epoch() const { return 0; }
   /// Whether the last cut holds all that happened in `epoch`.
   virtual bool is_epoch_saved(Epoch /*epoch*/) const { return false; }

@@ -205,8 +205,8 @@ Future<> JobHome::restore_jobs(Buffer snapshot, bool is_paused, std::optional<st
       record.state = wire::JobState::kPaused;
       record.blocking_node = NodeId::kNone;
     }
+    apply_recorded_state(record, cluster_.find_recorded_job_state(record.id));
     if (!names) {
-      apply_recorded_state(record, cluster_.find_recorded_job_state(record.id));
       record.output_restores.emplace_back(messenger_.get_generation(),
                                           record.output ? OutputLog(*record.output).get_end_offset() : 0);
     }
@@ -216,6 +216,7 @@ Future<> JobHome::restore_jobs(Buffer snapshot, bool is_paused, std::optional<st
     const NodeId home = cluster_.get_job_home(record.request->name);
     wire::AdoptJobRequestT request;
     request.is_rollback = !names;
+    request.is_saved = true;
     request.runtime = std::make_unique<wire::JobRuntimeT>();
     request.record = std::make_unique<wire::JobRecordT>(std::move(record));
     adoptions.push_back(call_until_served(*this, messenger_, clock_, home, std::move(request), Lane::kBulk));
@@ -229,12 +230,9 @@ Future<> JobHome::adopt_job(wire::AdoptJobRequestT request) {
   if (request.runtime->next_state > wire::JobState::kFailed) {
     return make_error(ErrorCode::kInvalidArgument, "job '{}' has an invalid next state", request.record->request->name);
   }
-  if (!cluster_.may_add_job()) {
-    return make_error(ErrorCode::kUnavailable, "node {} cannot take a job yet", messenger_.get_self());
-  }
   Job& job = add_job(std::move(*request.record), std::move(*request.runtime));
-  if (!job.get_hosts().empty()) {
-    job.replicate_job().detach();  // The previous home may have been its own backup.
+  if (!request.is_saved) {
+    return job.replicate_job();  // The previous home may have been its own backup.
   }
   return request.is_rollback ? job.observe_restored_files() : Ok{};
 }
@@ -265,8 +263,11 @@ Future<> JobHome::hand_over_job(std::string name) {
   Job* job = nullptr;
   while (true) {
     job = find_job(name);
-    if (job == nullptr || cluster_.get_job_home(name) == messenger_.get_self()) {
+    if (job == nullptr) {
       co_return Ok{};
+    }
+    if (cluster_.get_job_home(name) == messenger_.get_self()) {
+      co_return co_await job->replace_leaving_backup();
     }
     if (!job->is_assigning()) {
       break;

@@ -26,6 +26,7 @@ JobReplicator::JobReplicator(wire::Messenger& messenger, Clock& clock, JobCluste
       source_(std::move(source)) {}
 
 Future<> JobReplicator::replicate_job() {
+  change_epoch_ = cluster_.get_epoch();
   const uint64_t required_count = ++requested_count_;
   if (required_count == completed_count_ + 1) {
     run_in_background("replicating a job", send_updates());

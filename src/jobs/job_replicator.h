@@ -26,6 +26,10 @@ class JobReplicator : public AsyncScope {
 
   NodeId get_backup() const { return backup_; }
   bool has_pending_update() const { return completed_count_ < requested_count_; }
+  /// Whether the base cut holds every change for which `replicate_job` was called.
+  bool is_saved() const { return cluster_.is_epoch_saved(change_epoch_); }
+  /// Whether the backup has left the nodes that can hold the replica.
+  bool needs_new_backup() { return !is_saved() && choose_backup() != backup_; }
   /// Completes once a backup has the job as it is now, or later.
   Future<> replicate_job();
 
@@ -43,6 +47,7 @@ class JobReplicator : public AsyncScope {
   Source source_;
   /// The end of the output that `backup_` is known to have.
   uint64_t output_offset_ = 0;
+  Epoch change_epoch_ = 0;
   uint64_t requested_count_ = 0;
   uint64_t completed_count_ = 0;
   Condition completed_;

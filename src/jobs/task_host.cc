@@ -56,7 +56,7 @@ void TaskHost::serve_task_request(auto handle) {
 }
 
 TaskHost::TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random& random, TaskLauncher& launcher,
-                   const JobCluster& cluster, BarrierObserver& observer, Generation generation)
+                   JobCluster& cluster, BarrierObserver& observer, Generation generation)
     : messenger_(router, generation),
       client_handlers_(clients, generation),
       clock_(router.get_clock()),
@@ -142,6 +142,7 @@ Future<> TaskHost::assign_tasks(NodeId home, wire::AssignTasksRequestT assignmen
   }
   const uint64_t job_id = assignment.job_id;
   const bool is_removal = assignment.tasks.empty();
+  const bool has_failed = assignment.must_kill;
   std::unique_ptr<TaskGroup>& group = groups_[job_id];
   if (!group) {
     group = std::make_unique<TaskGroup>(messenger_, clock_, random_, launcher_, observer_, job_id, home);
@@ -150,6 +151,9 @@ Future<> TaskHost::assign_tasks(NodeId home, wire::AssignTasksRequestT assignmen
   co_await group->assign_tasks(home, std::move(assignment));
   if (is_removal) {
     groups_.erase(job_id);
+  }
+  if (is_removal && !has_failed) {
+    co_await cluster_.protect_task_files();
   }
   co_return Ok{};
 }

@@ -14,7 +14,7 @@ namespace floe {
 class TaskHost : public AsyncScope {
  public:
   TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random& random, TaskLauncher& launcher,
-           const JobCluster& cluster, BarrierObserver& observer, Generation generation);
+           JobCluster& cluster, BarrierObserver& observer, Generation generation);
 
   /// No process is started before this call.
   void allow_launches();
@@ -46,7 +46,7 @@ class TaskHost : public AsyncScope {
   Clock& clock_;
   Random& random_;
   TaskLauncher& launcher_;
-  const JobCluster& cluster_;
+  JobCluster& cluster_;
   BarrierObserver& observer_;
   bool is_launch_allowed_ = false;
   /// By job id.

@@ -13,6 +13,7 @@
 #include "leader/capacity.h"
 #include "leader/cut_reader.h"
 #include "leader/drop_policy.h"
+#include "leader/handover_image.h"
 #include "leader/retention.h"
 #include "store/placement.h"
 
@@ -426,6 +427,7 @@ Future<> CutAttempt::commit(wire::StoredCutT cut) {
     }
     record.preparing_cut = kNoCut;
     add_cut(record, cut);
+    erase_handover_images(record);
     if (cut.is_freeze) {
       record.mode = wire::Mode::kFrozen;
       record.freeze_version = record.version + 1;

@@ -226,10 +226,11 @@ Future<> FailurePolicy::record_write(NodeId node, wire::RecordWriteRequestT requ
 // A later RecordWriteRequest follows this one on its link, and so in the queue of mutations.
 Future<> FailurePolicy::record_unchanged(NodeId node, uint64_t term) {
   return context_.writer.update_unreplicated([node, term](ClusterRecord& record) -> Result<> {
-    // A reassignment gives pages to its homes without asking them.
+    // A reassignment gives pages to its homes without asking them, and its commit reads the departing nodes' marks.
     if (record.term != term || find_member(record, node) == nullptr || contains_node(record.homes, node) ||
-        contains_node(record.next_homes, node)) {
-      return make_error(ErrorCode::kConflict, "node {} is a home or no member, or term {} has ended", node, term);
+        contains_node(record.next_homes, node) || contains_node(record.departing_nodes, node)) {
+      return make_error(ErrorCode::kConflict, "node {} is a home, departing or no member, or term {} has ended", node,
+                        term);
     }
     find_member(record, node)->change_epoch = 0;
     return Ok{};

@@ -4,11 +4,48 @@
 
 #include "base/probe.h"
 #include "control/cut_format.h"
+#include "control/job_state_changes.h"
 #include "control/timing.h"
 #include "leader/cut_reader.h"
+#include "leader/handover_image.h"
 #include "store/placement.h"
 
 namespace floe {
+namespace {
+
+using AdoptionRequests = std::map<NodeId, wire::AdoptUnownedRequestT>;
+
+/// Returns the requests with which `survivors` adopt those pages of `root` that are in live regions and have no owner.
+AdoptionRequests make_adoption_requests(const ClusterRecord& record, const wire::CutRootT& root,
+                                        const std::vector<NodeId>& survivors, wire::AdoptUnownedRequestT common) {
+  for (const auto& region : root.regions) {
+    if (const wire::RegionT* live = find_region(record.regions, region->name);
+        live != nullptr && live->creation_id == region->creation_id && live->first_page == region->first_page) {
+      common.regions.push_back(std::make_unique<wire::RegionT>(*region));
+    }
+  }
+  AdoptionRequests requests;
+  for (const NodeId node : survivors) {
+    requests.emplace(node, common);
+  }
+  assign_manifests(root, survivors, requests);
+  return requests;
+}
+
+/// Whether a restore has paused every job of the base cut. A job that has been resumed since has a replica.
+bool are_saved_jobs_paused(const ClusterRecord& record) {
+  return record.is_restore_paused && record.restored_cut == record.base_cut;
+}
+
+/// Whether `job`, of the base cut, has continued from that cut without a command.
+bool has_run_since_base_cut(const ClusterRecord& record, const wire::JobSummaryT& job) {
+  const bool is_stopped_by_rollback =
+      find_cut(record, record.base_cut)->generation != record.generation &&
+      find_changed_job_state(record, job.id).value_or(wire::JobState::kRunning) != wire::JobState::kRunning;
+  return job.state == wire::JobState::kRunning && !are_saved_jobs_paused(record) && !is_stopped_by_rollback;
+}
+
+}  // namespace
 
 // A dropped node looks for the leader only among the nodes that it knows, and they may all have left.
 Future<> NodeDropper::notify_dropped_nodes() {
@@ -165,8 +202,9 @@ Future<NodeDropper::JobBackups> NodeDropper::find_job_backups(std::vector<NodeId
     }
   }
   std::vector<wire::JobSummaryT> lost_jobs = list_saved_jobs(context_.get_record(), nodes);
-  std::erase_if(lost_jobs,
-                [&](const auto& job) { return job.state != wire::JobState::kRunning || backups.contains(job.name); });
+  std::erase_if(lost_jobs, [&](const auto& job) {
+    return !has_run_since_base_cut(context_.get_record(), job) || backups.contains(job.name);
+  });
   if (!lost_jobs.empty()) {
     idle_nodes.clear();
   }
@@ -235,25 +273,23 @@ Future<> NodeDropper::adopt_pages_and_jobs(std::vector<NodeId> survivors, Epoch 
   }
   wire::AdoptUnownedRequestT common;
   common.epoch = epoch;
-  for (const auto& region : root.regions) {
-    if (const wire::RegionT* live = find_region(record.regions, region->name);
-        live != nullptr && live->creation_id == region->creation_id && live->first_page == region->first_page) {
-      common.regions.push_back(std::make_unique<wire::RegionT>(*region));
-    }
+  // The first adoption of a page counts, so the newest image comes first, and the base cut last.
+  const std::vector<wire::BlobT> images = list_handover_images(record);
+  for (const wire::BlobT& image : images) {
+    const wire::CutRootT image_root = co_await read_cut_root(store_, image);
+    const AdoptionRequests requests = make_adoption_requests(record, image_root, survivors, common);
+    co_await context_.broadcaster.call_each(requests, kForever);
   }
   for (const wire::JobSummaryT& job : list_saved_jobs(record, record.dropping_nodes)) {
     if (!backups.contains(job.name)) {
       common.job_names.push_back(job.name);
     }
   }
-  std::map<NodeId, wire::AdoptUnownedRequestT> requests;
-  for (const NodeId node : survivors) {
-    requests.emplace(node, common);
-  }
+  common.is_paused = are_saved_jobs_paused(record);
+  AdoptionRequests requests = make_adoption_requests(record, root, survivors, common);
   for (const auto& [name, backup] : backups) {
     requests[backup].replicated_job_names.push_back(name);
   }
-  assign_manifests(root, survivors, requests);
   co_await context_.broadcaster.call_each(requests, kForever);
   co_return Ok{};
 }

@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "control/timing.h"
 #include "leader/cut_reader.h"
+#include "leader/handover_image.h"
 #include "store/placement.h"
 
 namespace floe {
@@ -47,7 +48,7 @@ Future<> Rebalancer::recover() {
     const StopController::Permit permit = co_await stops_.acquire(OperationPriority::kFreezePrerequisite);
     stops_.set_departing_nodes(context_.get_record().departing_nodes);
     stops_.stop(list_participants(context_.get_record()), StopLevel::kAllStopped, kMaxStopTime).detach();
-    co_await finish_reassignment(false);
+    co_await finish_reassignment(permit, true);
     stops_.set_departing_nodes({});
   }
   co_return Ok{};
@@ -221,12 +222,6 @@ Future<> Rebalancer::reassign(std::vector<NodeId> departing_nodes) {
     record.reassignment_version = ready_version;
     record.departing_nodes = departing_nodes;
     record.next_homes = list_infrastructure_nodes(record);
-    // The homes adopt the pages of the departing nodes.
-    if (std::ranges::any_of(departing_nodes, [&](NodeId node) { return has_changed_since_base_cut(record, node); })) {
-      for (const NodeId home : record.next_homes) {
-        find_member(record, home)->change_epoch = record.epoch;
-      }
-    }
     return Ok{};
   };
   co_await context_.writer.update(std::move(begin));
@@ -238,7 +233,7 @@ Future<> Rebalancer::reassign(std::vector<NodeId> departing_nodes) {
     co_await context_.writer.update(clear_reassignment);
     co_return epoch.error();
   }
-  co_await finish_reassignment(true);
+  co_await finish_reassignment(permit, false);
   co_return Ok{};
 }
 
@@ -288,7 +283,8 @@ Future<> Rebalancer::sync_record() {
 }
 
 // Once a node may have changed its homes, the cluster cannot resume until this has succeeded or a restore replaces it.
-Future<> Rebalancer::finish_reassignment(bool is_stopped) {
+Future<> Rebalancer::finish_reassignment(StopController::Permit permit, bool is_inherited) {
+  bool is_stopped = !is_inherited;
   while (true) {
     const Result<> result = co_await move_to_new_homes(std::exchange(is_stopped, false)).as_result();
     if (result) {
@@ -302,7 +298,18 @@ Future<> Rebalancer::finish_reassignment(bool is_stopped) {
   spdlog::info("reassigned the pages and directory entries of {} leaving nodes in a stop of {:.3f} s",
                departing_nodes.size(), to_seconds(context_.clock.now() - stops_.get_stop_time()));
   stops_.resume();
-  co_await context_.writer.update(commit_reassignment);
+  Result<std::optional<wire::BlobT>> image = make_error(ErrorCode::kNotFound, "no hand-over image was saved");
+  if (!is_inherited && hands_over_changes(context_.get_record())) {
+    auto saving = permit->make_preemptible(save_handover_image(*this, context_, store_, stops_.get_directive()->epoch));
+    image = co_await with_timeout(context_.clock, std::move(saving), kAnswerTimeout).as_result();
+  }
+  RecordWriter::Mutation commit = [image = std::move(image)](ClusterRecord& record) {
+    if (hands_over_changes(record)) {
+      record_handover(record, image);
+    }
+    return commit_reassignment(record);
+  };
+  co_await context_.writer.update(std::move(commit));
   count_probe<"control.reassignment">();
   // A detached node gets no further directive, so it stays stopped until it learns of its state.
   context_.broadcaster.announce_detach(departing_nodes);

@@ -16,6 +16,7 @@ class Rebalancer : public AsyncScope {
   Rebalancer(const LeaderContext& context, StopController& stops, Store& store, Reclaimer& reclaimer)
       : context_(context),
         stops_(stops),
+        store_(store),
         reclaimer_(reclaimer),
         departures_(context, stops, [this] { wake_loops(); }),
         migrations_(context, stops, store, reclaimer, departures_) {}
@@ -54,13 +55,15 @@ class Rebalancer : public AsyncScope {
   Future<Epoch> seal_and_stop(StopController::Permit permit);
   /// Does all that needs no stop, so that the stop is short.
   Future<> prepare_reassignment(std::vector<NodeId> departing_nodes);
-  Future<> finish_reassignment(bool is_stopped);
+  /// `is_inherited`: an earlier leader began the reassignment, and the nodes may not have stopped yet.
+  Future<> finish_reassignment(StopController::Permit permit, bool is_inherited);
   Future<> move_to_new_homes(bool is_stopped);
   /// Completes once every participant has adopted the current record, without waiting for their seals.
   Future<> sync_record();
 
   const LeaderContext& context_;
   StopController& stops_;
+  Store& store_;
   Reclaimer& reclaimer_;
   Departures departures_;
   MigrationScheduler migrations_;

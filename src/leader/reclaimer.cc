@@ -7,6 +7,7 @@
 #include "control/timing.h"
 #include "leader/capacity.h"
 #include "leader/cut_reader.h"
+#include "leader/handover_image.h"
 #include "leader/retention.h"
 
 namespace floe {
@@ -115,6 +116,9 @@ Future<> Reclaimer::reclaim_space() {
   const AsyncMutex::Lock lock = co_await sweep_mutex_.lock();
   if (lacks_reserved_space()) {
     co_await apply_expiry(expire_optional_cuts);  // A freeze has only one stop point to sweep at.
+  }
+  if (measure_pressure() != SpacePressure::kNone || lacks_reserved_space()) {
+    co_await context_.writer.update(expire_handover_images);
   }
   Result<UsageReports> usage = co_await mark_and_sweep().as_result();
   // No stripe is freed while a retained cut is unreadable, since its disks may yet be repaired.

@@ -228,7 +228,9 @@ std::vector<std::string> describe_extra_cuts(const ClusterRecord& record) {
     }
   }
   for (const auto& lease : record.exports) {
-    descriptions.push_back(fmt::format("an export on node {}", lease->node));
+    if (lease->node != NodeId::kNone) {
+      descriptions.push_back(fmt::format("an export on node {}", lease->node));
+    }
   }
   return descriptions;
 }

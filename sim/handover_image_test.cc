@@ -1,0 +1,50 @@
+// Idle nodes die with pages that they took over from detached writers.
+#include "leader/handover_image.h"
+
+#include "sim/outage_fixture.h"
+
+namespace floe::sim {
+namespace {
+
+class HandoverImageTest : public OutageTest {
+ protected:
+  PageIndex get_page(uint64_t chunk, uint64_t index) const {
+    return first_page + chunk * kChunkPageCount + 100 + index;
+  }
+  void write_each_chunk(NodeId node, uint64_t page_count, uint64_t value) {
+    for (uint64_t chunk = 0; chunk < kChunkCount; ++chunk) {
+      store_pages(node, {get_page(chunk, 0), page_count}, value);
+    }
+  }
+  /// The pages 0, 1 and 2 of each chunk are then 5, 4 and 3: from the second image, the first, and the base cut.
+  void detach_two_writers() {
+    start_with_unsaved_writes({kNode0, kNode3});
+    write_each_chunk(NodeId{7}, 3, 3);
+    expect_completed(start_cut());
+    write_each_chunk(NodeId{7}, 2, 4);
+    expect_detached(cluster_operator->detach({.nodes = {NodeId{7}}}));
+    write_each_chunk(NodeId{6}, 1, 5);
+    expect_detached(cluster_operator->detach({.nodes = {NodeId{6}}}));
+    run_for(5s);
+  }
+};
+
+TEST_F(HandoverImageTest, TwoIdleHomesDieAfterTwoWritersHaveDetached) {
+  detach_two_writers();
+  expect_freeze_without({kNode0, kNode3});
+  for (uint64_t chunk = 0; chunk < kChunkCount; ++chunk) {
+    for (uint64_t index = 0; index < 3; ++index) {
+      EXPECT_EQ(load(kWriter, get_page(chunk, index)), 5 - index);
+    }
+  }
+}
+
+TEST_F(HandoverImageTest, NextCutReleasesTheImages) {
+  detach_two_writers();
+  ASSERT_EQ(list_handover_images(cluster->get_record()).size(), 2);
+  expect_completed(start_cut());
+  EXPECT_THAT(cluster->get_record().exports, testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace floe::sim
