@@ -1,0 +1,76 @@
+/* Calls that bypass libfloe, on the first page of region "word". Usage: PROGRAM CASE */
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include "../system_calls/io_test_support.h"
+
+static volatile int64_t* word;
+
+static long call_inline(long number, long first, long second, long third, long fourth) {
+#ifdef __x86_64__
+  register long r10 __asm__("r10") = fourth;
+  __asm__ volatile("syscall" : "+a"(number) : "D"(first), "S"(second), "d"(third), "r"(r10) : "rcx", "r11", "memory");
+  return number;
+#else
+  register long x8 __asm__("x8") = number;
+  register long x0 __asm__("x0") = first;
+  register long x1 __asm__("x1") = second;
+  register long x2 __asm__("x2") = third;
+  register long x3 __asm__("x3") = fourth;
+  __asm__ volatile("svc 0" : "+r"(x0) : "r"(x8), "r"(x1), "r"(x2), "r"(x3) : "memory");
+  return x0;
+#endif
+}
+
+static void wait_for_input(void) { EXPECT(puts("ready") >= 0 && fflush(stdout) == 0 && getchar() == '\n'); }
+
+static void remove_page(void) {
+  *word = 1;
+  EXPECT(call_inline(SYS_madvise, (long)word, kPageSize, MADV_REMOVE, 0) == -EINVAL && *word == 1);
+}
+
+static void read_vector_inline(void) {
+  const struct iovec vector = {(void*)word, kPageSize};
+  EXPECT(call_inline(SYS_readv, open("/dev/zero", O_RDONLY), (long)&vector, 1, 0) == kPageSize);
+}
+
+static void read_invalid_vector(void) {
+  const struct iovec* vector = mmap(NULL, kPageSize, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  EXPECT(readv(open("/dev/zero", O_RDONLY), vector, 1) == -1 && errno == EFAULT);
+}
+
+static void load_with_every_signal_blocked(void) {
+  const uint64_t mask = UINT64_MAX;
+  EXPECT(*word == 1 && call_inline(SYS_rt_sigprocmask, SIG_BLOCK, (long)&mask, 0, sizeof(mask)) == 0);
+  wait_for_input();
+  EXPECT(write(STDOUT_FILENO, *word == 1 ? "stale\n" : "fresh\n", 6) == 6);
+}
+
+static void hold_recursive_mutex(void) {
+  pthread_mutexattr_t attributes;
+  pthread_mutexattr_init(&attributes);
+  pthread_mutexattr_setpshared(&attributes, PTHREAD_PROCESS_SHARED);
+  pthread_mutexattr_settype(&attributes, PTHREAD_MUTEX_RECURSIVE);
+  EXPECT(pthread_mutex_init((pthread_mutex_t*)word, &attributes) == 0);
+  EXPECT(pthread_mutex_lock((pthread_mutex_t*)word) == 0);
+  wait_for_input();
+}
+
+static void try_held_mutex(void) { EXPECT(pthread_mutex_trylock((pthread_mutex_t*)word) == EBUSY); }
+
+int main(int argument_count, char** arguments) {
+  const TestCase cases[] = {TEST_CASE(remove_page),
+                            TEST_CASE(read_vector_inline),
+                            TEST_CASE(read_invalid_vector),
+                            TEST_CASE(load_with_every_signal_blocked),
+                            TEST_CASE(hold_recursive_mutex),
+                            TEST_CASE(try_held_mutex),
+                            {NULL, NULL}};
+  floe_region region;
+  EXPECT(argument_count == 2 && floe_connect(NULL, &client) == FLOE_OK &&
+         floe_open_region(client, "word", kPageSize, &region) == FLOE_OK);
+  word = region.address;
+  find_case(cases, arguments[1])->run();
+  return EXIT_SUCCESS;
+}

@@ -1,0 +1,128 @@
+"""Memory accesses, buffers and code of a program that Floe does not see."""
+
+import select
+import signal
+from pathlib import Path
+
+import netCDF4
+import pytest
+
+from harness.processes import wait_until
+from harness.workload import run_workload
+
+
+@pytest.fixture(scope="module")
+def program(installation):
+    return installation.compile_program(Path(__file__).parent / "client_calls" / "unmediated_calls.c", "-D_GNU_SOURCE")
+
+
+@pytest.mark.parametrize("case", [
+    pytest.param(case, marks=pytest.mark.xfail(reason=reason, strict=True)) for case, reason in [
+        ("remove_page", "K35: an inline MADV_REMOVE destroys a page"),
+        ("read_invalid_vector", "K34: an invalid iovec gives SIGSEGV"),
+    ]
+])
+def test_an_invalid_call_is_refused(cluster, program, case):
+    cluster.create(1)
+    assert cluster.start_client(0, program, case).wait(timeout=20) == 0
+
+
+@pytest.mark.xfail(reason="K15: an inline vectored call reaches the kernel with a region's address", strict=False)
+@pytest.mark.parametrize("launcher", ["unprivileged"], indirect=True)
+def test_an_inline_vectored_read_is_mediated(cluster, program, launcher):
+    cluster.create(1)
+    assert cluster.start_client(0, *launcher, program, "read_vector_inline").wait(timeout=20) == 0
+
+
+@pytest.mark.xfail(reason="K16: a thread that blocks signal 33 reads stale pages", strict=False)
+def test_a_thread_that_blocks_every_signal_reads_no_stale_page(cluster, program):
+    cluster.create(4, node_timeout="3s")
+    run_workload(cluster, 1, "increment", region="word", size=4096, count=1)
+    readers = [cluster.start_client(3, program, "load_with_every_signal_blocked") for _ in range(12)]
+    for reader in readers:
+        assert reader.stdout.readline() == "ready\n"
+        reader.send_signal(signal.SIGSTOP)
+    cluster.pause_nodes(3)
+    run_workload(cluster, 1, "increment", region="word", count=1)
+    for reader in readers:
+        print(file=reader.stdin, flush=True)
+        reader.send_signal(signal.SIGCONT)
+    assert "stale\n" not in [reader.stdout.readline() for reader in readers
+                             if select.select([reader.stdout], [], [], 0.2)[0]]
+
+
+@pytest.mark.xfail(reason="K19: a lock that records a thread id has two owners on two machines", strict=True)
+def test_a_recursive_mutex_excludes_a_thread_with_the_same_id(cluster, program):
+    cluster.create(2)
+    machine = ["unshare", "--map-current-user", "--pid", "--fork", "--kill-child", "--mount-proc", program]
+    assert cluster.start_client(0, *machine, "hold_recursive_mutex").stdout.readline() == "ready\n"
+    assert cluster.start_client(1, *machine, "try_held_mutex").wait(timeout=20) == 0
+
+
+@pytest.mark.xfail(reason="K9: a cut omits the buffers of libraries such as NetCDF", strict=True)
+def test_a_freeze_holds_the_netcdf_records_of_every_step(cluster, jobs):
+    cluster.create(1)
+    setup = """
+        import netCDF4
+        dataset = netCDF4.Dataset("history.nc", "w", format="NETCDF3_CLASSIC")
+        steps = dataset.createVariable("steps", "i4", [dataset.createDimension("time").name])
+        dataset.sync()
+    """
+    jobs.start_job("job", "--tasks=1", setup=setup, step="steps[task.step_index] = 1")
+    cluster.run("freeze")
+    with netCDF4.Dataset(jobs.directory / "history.nc") as dataset:
+        assert len(dataset["steps"]) == cluster.get_job("job")["step_index"]
+
+
+@pytest.mark.xfail(reason="K10: a restore's truncation of an append-only file is permanent", strict=True)
+def test_a_later_cut_has_its_records_after_the_restore_of_an_earlier_one(cluster, jobs):
+    cluster.create(1)
+    step = "print(os.getpid(), file=log)"
+    jobs.start_job("job", "--tasks=1", "--append-file=log", setup="log = open('log', 'a')", step=step)
+    earlier_cut = cluster.run_json("checkpoint")["cut"]
+    cluster.run("pin", earlier_cut)
+    jobs.wait_for_progress("job")
+    later_cut = cluster.run_json("freeze")["cut"]
+    cluster.run("pin", later_cut)
+    records = (jobs.directory / "log").read_text()
+    cluster.run("restore", "--cut", earlier_cut)
+    wait_until(lambda: (jobs.directory / "log").read_text() != records, "the file is truncated")
+    cluster.run("restore", "--cut", later_cut, "--paused")
+    assert (jobs.directory / "log").read_text().startswith(records)
+
+
+@pytest.mark.xfail(reason="K18: a job resumes with a changed module that it did not name", strict=True)
+def test_a_changed_module_pauses_the_restored_job(cluster, jobs):
+    cluster.create(1)
+    (jobs.directory / "physics.py").write_text("GRAVITY = 9.81\n")
+    jobs.start_job("job", "--tasks=1", setup="import physics")
+    cluster.run("down")
+    (jobs.directory / "physics.py").write_text("GRAVITY = 1.625\n")
+    cluster.power_on()
+    wait_until(lambda: jobs.get_states()["job"] == "paused", "the job pauses", timeout=5)
+
+
+@pytest.mark.xfail(reason="K22: a repeated step repeats its output", strict=False)
+def test_a_step_that_a_freeze_interrupts_prints_its_lines_once(cluster, jobs):
+    cluster.create(1, deadline="4s")
+    step = """
+        if task.step_index == 5:
+            print("line", flush=True)
+            open("has_printed", "w")
+            wait_for_file("job.done")
+    """
+    jobs.start_job("job", "--tasks=1", "--restartable", step=step)
+    jobs.wait_for_file("has_printed")
+    cluster.run("down")
+    jobs.create_files("job.done")
+    cluster.power_on()
+    cluster.run("wait", "job")
+    assert cluster.run("logs", "job").stdout == "line\n"
+
+
+@pytest.mark.xfail(reason="K30: a step that never ends blocks every checkpoint", strict=True)
+def test_an_endless_step_blocks_no_checkpoint(cluster, jobs):
+    cluster.create(1, deadline="4s")
+    jobs.start_job("job", "--tasks=1", step="time.sleep(1000 * (task.step_index == 5))")
+    cluster.wait_for_step("job", 5)
+    assert cluster.run_json("checkpoint", exit_code=None)["result"] == "completed"
