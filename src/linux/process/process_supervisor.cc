@@ -32,6 +32,20 @@ ProcessSupervisor::ProcessSupervisor(EventLoop& loop, const MappingLease& lease,
   }
 }
 
+Result<> ProcessSupervisor::register_task(const std::string& task_token) {
+  if (task_token.empty()) {
+    return Ok{};
+  }
+  if (!sweeper_) {
+    Result<TaskSweeper> sweeper = TaskSweeper::spawn();
+    FLOE_RETURN_IF_ERROR(sweeper);
+    inherited_ids_.insert(sweeper->get_process_id());
+    sweeper_.emplace(*std::move(sweeper));
+  }
+  sweeper_->add_task_token(task_token);
+  return Ok{};
+}
+
 Future<ExitStatus> ProcessSupervisor::supervise_process(const std::shared_ptr<ChildProcess>& process) {
   const pid_t process_id = process->get_process_id();
   processes_[process_id] = process;

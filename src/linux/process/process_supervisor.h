@@ -8,6 +8,7 @@
 #include "linux/process/child_process.h"
 #include "linux/process/group_kill_guard.h"
 #include "linux/process/lease_watchdog.h"
+#include "linux/process/task_sweeper.h"
 
 namespace floe {
 
@@ -19,6 +20,8 @@ class ProcessSupervisor : public AsyncScope {
  public:
   ProcessSupervisor(EventLoop& loop, const MappingLease& lease, const std::filesystem::path& socket_path);
 
+  /// Has the processes of the task with `task_token` killed even if the node crashes. Call it before they start.
+  Result<> register_task(const std::string& task_token);
   /// Suspends `process` and its descendants whenever the lease has lapsed. Completes once it has exited, and its
   /// children have been adopted or killed.
   Future<ExitStatus> supervise_process(const std::shared_ptr<ChildProcess>& process);
@@ -39,12 +42,13 @@ class ProcessSupervisor : public AsyncScope {
 
   EventLoop& loop_;
   const std::string exit_marker_path_;
-  /// The children that the node had before, such as those of a shell that ran `exec floe node`.
+  /// The children that the node had before, such as those of a shell that ran `exec floe node`, and the sweeper.
   std::set<pid_t> inherited_ids_;
   std::map<pid_t, std::shared_ptr<ChildProcess>> processes_;
   std::map<pid_t, TokenRead> token_reads_;  ///< Those in progress, for some of `processes_`.
   LeaseWatchdog watchdog_;
   std::optional<GroupKillGuard> group_kill_guard_;
+  std::optional<TaskSweeper> sweeper_;
 };
 
 }  // namespace floe

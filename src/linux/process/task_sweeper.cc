@@ -1,0 +1,60 @@
+#include "linux/process/task_sweeper.h"
+
+#include <spawn.h>
+#include <sys/socket.h>
+
+#include <array>
+
+#include "base/pointer_array.h"
+#include "base/system_error.h"
+#include "wire/task_protocol.h"
+
+namespace floe {
+namespace {
+
+/// It repeats the search, because a process may fork before the signal reaches it.
+constexpr const char* kScript = R"(
+exec >/dev/null 2>&1
+cd /
+entries=$(cat)
+while [ "$entries" ] && ids=$(echo "$entries" | grep -lzxFf - /proc/[0-9]*/environ | cut -d/ -f3) && [ "$ids" ]; do
+  kill -KILL $ids
+  sleep 0.1
+done)";
+
+}  // namespace
+
+Result<TaskSweeper> TaskSweeper::spawn() {
+  std::array<int, 2> descriptors{};
+  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, descriptors.data()) != 0) {
+    return make_system_error("creating the socket of the task sweeper");
+  }
+  FileDescriptor socket(descriptors[0]);
+  const FileDescriptor standard_input(descriptors[1]);
+  posix_spawn_file_actions_t actions;
+  ::posix_spawn_file_actions_init(&actions);
+  ::posix_spawn_file_actions_adddup2(&actions, standard_input.get(), STDIN_FILENO);
+  ::posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  posix_spawnattr_t attributes;
+  ::posix_spawnattr_init(&attributes);
+  ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
+  const std::vector<std::string> arguments{"floe-task-sweeper", "-c", kScript};
+  const std::vector<std::string> environment{"PATH=/usr/bin:/bin"};
+  pid_t process_id = 0;
+  const int error_number = ::posix_spawn(&process_id, "/bin/sh", &actions, &attributes,
+                                         make_pointer_array(arguments).data(), make_pointer_array(environment).data());
+  ::posix_spawnattr_destroy(&attributes);
+  ::posix_spawn_file_actions_destroy(&actions);
+  if (error_number != 0) {
+    errno = error_number;
+    return make_system_error("starting /bin/sh as the task sweeper");
+  }
+  return TaskSweeper(process_id, std::move(socket));
+}
+
+void TaskSweeper::add_task_token(std::string_view token) const {
+  const std::string line = fmt::format("{}={}\n", kTaskTokenVariable, token);
+  ::send(socket_.get(), line.data(), line.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+}
+
+}  // namespace floe
