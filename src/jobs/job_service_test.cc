@@ -432,5 +432,19 @@ TEST(JobScaleTest, EachHostSendsAboutTwoMessagesAStep) {
   EXPECT_EQ((home_after - home_before) / kStepCount, 62);
 }
 
+TEST_F(JobServiceTest, TaskThatHangsAfterAMoveIsPlacedElsewhere) {
+  set_sleeping_steps(100ms, 50);
+  cluster_.nodes.back().launcher.register_program(TestCluster::kProgramPath, [this](SimulatedProcess& process) {
+    return exit_after(process, 0, clock_, 24h);
+  });
+  cluster_.task_hosts.pop_back();
+  ASSERT_TRUE(cluster_.run_job(8));
+  ASSERT_GT(cluster_.get_summary(1).step_index, 0);
+  cluster_.task_hosts = cluster_.world.get_node_ids();
+  cluster_.get_home_service().request_rebalance();
+  EXPECT_EQ(cluster_.get_summary(30).state, JobState::kRunning);
+  EXPECT_EQ(cluster_.wait_for_job().state, JobState::kDone);
+}
+
 }  // namespace
 }  // namespace floe

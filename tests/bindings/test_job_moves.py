@@ -1,0 +1,94 @@
+"""Moves of tasks that meet a broken node, a slow process or a failure."""
+
+import subprocess
+
+import pytest
+
+from harness import get_program, wait_until
+
+
+def start_job_without_node_3(cluster, jobs):
+    cluster.create(4, deadline="20s")
+    cluster.run("detach", 3)
+    jobs.start_job("model", "--tasks=4")
+
+
+def test_resumed_job_survives_a_new_node_that_cannot_start_it(cluster, jobs):
+    start_job_without_node_3(cluster, jobs)
+    cluster.run("pause", "model")
+    jobs.create_files("node3.broken")
+    cluster.power_on(node=3)
+    cluster.run("resume", "model")
+    jobs.wait_for_progress("model")
+    assert 3 not in jobs.list_task_nodes("model")
+
+
+@pytest.mark.parametrize("command", [("checkpoint",), ("pause", "model"), ("detach", 3)], ids=lambda words: words[0])
+def test_hung_start_of_a_moved_task_blocks_no_command(cluster, jobs, command):
+    start_job_without_node_3(cluster, jobs)
+    jobs.create_files("node3.hung")
+    cluster.power_on(node=3)
+    jobs.wait_for_file("is_hung")
+    cluster.run(*command, timeout=30)
+
+
+def test_slow_cut_callback_blocks_no_frozen_detach(cluster, jobs):
+    cluster.create(4)
+    setup = """
+        scratch = client.open_array("scratch", 4096)
+        client.set_cut_callback(lambda task: exists("is_slow") and (wait_for_file("continue"), client.discard(scratch)))
+    """
+    jobs.start_job("model", "--tasks=4", setup=setup)
+    jobs.create_files("is_slow")
+    cluster.run("freeze")
+    jobs.create_files("continue")
+    cluster.run("detach", 3, "--deadline=30s")
+    cluster.run("thaw")
+    jobs.wait_for_progress("model")
+
+
+def test_failed_starts_move_no_task_to_a_battery_node(cluster, jobs):
+    cluster.create(4)
+    cluster.power_on(node=4, battery=True)
+    jobs.start_job("model", "--tasks=12")
+    jobs.create_files("node0.broken", "node1.broken", "node2.broken")
+    cluster.run("detach", 3)
+    wait_until(lambda: jobs.get_states()["model"] == "paused" or 4 in jobs.list_task_nodes("model"), "the move ends")
+    assert 4 not in jobs.list_task_nodes("model")
+
+
+def test_job_waits_for_its_output_mount_on_a_new_node(cluster, jobs):
+    unshare = ["unshare", "--map-root-user", "--mount"]
+    if subprocess.run([*unshare, "true"]).returncode != 0:
+        pytest.skip("needs a mount namespace")
+    output_directory = jobs.directory / "output"
+    output_directory.mkdir()
+    script = 'mount -t tmpfs tmpfs "$0" && exec "$@"'
+    floe = [get_program("floe"), "--cluster", cluster.directory]
+    subprocess.run([*unshare, "sh", "-c", script, output_directory, *floe, "up", "--nodes=3"], check=True)
+    jobs.start_job("model", "--tasks=4")
+    cluster.power_on(node=3)
+    wait_until(lambda: jobs.get_states()["model"] == "paused", "the job is paused", timeout=30)
+    assert f"{output_directory} is mounted on node 3" in cluster.get_job("model")["reason"]
+    cluster.run("resume", "--accept-program", "model")
+    jobs.wait_for_progress("model")
+
+
+def test_detach_waits_for_the_step_while_the_job_home_reboots(cluster, jobs):
+    cluster.create(6, node_timeout="5s", network_rate="5MB/s")
+    setup = "print(os.urandom(2_000_000).hex())"  # The recovery of this output makes the drop slow.
+    step = "if exists('is_slow'): open('is_waiting', 'w'); wait_for_file('continue')"
+    jobs.start_job("c", "--tasks=1", "--on=5", setup=setup, step=step)  # Its home is node 0.
+    for _ in range(2):
+        cluster.run("checkpoint")
+    jobs.create_files("is_slow")
+    jobs.wait_for_file("is_waiting")
+    detach = cluster.start("detach", 5)
+    wait_until(lambda: cluster.get_status()["nodes"][5]["state"] != "active", "node 5 is leaving")
+    cluster.kill_nodes(0)
+    cluster.power_on(node=0)
+    with pytest.raises(subprocess.TimeoutExpired):
+        detach.wait(12)
+    jobs.create_files("continue")
+    assert detach.wait(60) == 0
+    jobs.wait_for_progress("c")
