@@ -30,12 +30,12 @@ void add_job_state_change(ClusterRecord& record, const wire::JobStateChange& cha
   record.job_state_changes.push_back(change);
 }
 
-std::optional<wire::JobState> find_changed_job_state(const ClusterRecord& record, uint64_t job_id) {
+std::optional<wire::JobStateChange> find_changed_job_state(const ClusterRecord& record, uint64_t job_id) {
   const auto found = std::ranges::find(record.job_state_changes, job_id, &wire::JobStateChange::job_id);
   if (found == record.job_state_changes.end() || !is_after_base_cut(record, found->epoch())) {
     return std::nullopt;
   }
-  return found->state();
+  return *found;
 }
 
 Result<> check_jobs_survive_rollback(const ClusterRecord& record) {
@@ -53,7 +53,8 @@ Result<> check_jobs_survive_rollback(const ClusterRecord& record) {
   }
   if (const wire::StoredCutT* cut = find_cut(record, record.base_cut); cut && cut->generation == record.generation) {
     for (const auto& job : cut->jobs) {
-      if (job->is_interrupted_by_cut && find_changed_job_state(record, job->id) != wire::JobState::kFailed) {
+      const std::optional<wire::JobStateChange> change = find_changed_job_state(record, job->id);
+      if (job->is_interrupted_by_cut && (!change || change->state() != wire::JobState::kFailed)) {
         return make_error(ErrorCode::kConflict, "the last cut is inside a step of job {}", job->name);
       }
     }

@@ -10,7 +10,7 @@ namespace floe {
 
 /// Replaces the earlier change of the same job, and removes those that the base cut holds.
 void add_job_state_change(ClusterRecord& record, const wire::JobStateChange& change);
-std::optional<wire::JobState> find_changed_job_state(const ClusterRecord& record, uint64_t job_id);
+std::optional<wire::JobStateChange> find_changed_job_state(const ClusterRecord& record, uint64_t job_id);
 
 /// Fails, with the reason, if a rollback to the base cut would remove, rerun or interrupt a job.
 Result<> check_jobs_survive_rollback(const ClusterRecord& record);

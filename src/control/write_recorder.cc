@@ -40,9 +40,9 @@ Future<> WriteRecorder::record_node_change() {
   co_return Ok{};
 }
 
-Future<> WriteRecorder::record_job_state(uint64_t job_id, wire::JobState state) {
+Future<> WriteRecorder::record_job_state(uint64_t job_id, wire::JobState state, uint64_t program_hash) {
   const wire::RecordWriteRequestT request{
-      .epoch = cut_epoch_, .job_id = job_id, .is_recomputable = true, .job_state = state};
+      .epoch = cut_epoch_, .job_id = job_id, .is_recomputable = true, .job_state = state, .program_hash = program_hash};
   return messenger_.call(replica_.get_leader(), request, kAnswerTimeout);
 }
 

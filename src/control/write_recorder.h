@@ -38,7 +38,7 @@ class WriteRecorder : public AsyncScope {
   /// Completes once `may_change_node` is true.
   Future<> record_node_change();
   /// Makes one attempt to record a JobStateChange.
-  Future<> record_job_state(uint64_t job_id, wire::JobState state);
+  Future<> record_job_state(uint64_t job_id, wire::JobState state, uint64_t program_hash);
 
   // The withdrawal of the second fact, by a node that has given away all that it held.
 

@@ -218,7 +218,9 @@ Future<> Job::record_state() {
   const AsyncMutex::Lock lock = co_await state_recording_mutex_.lock();
   while (true) {
     const JobState state = is_awaiting_program() ? JobState::kRunning : record_.state;
-    Future<> recording = cluster_.record_job_state(record_.id, is_finishing_ ? JobState::kDone : state);
+    const uint64_t program_hash =
+        record_.pending_program_hash != 0 ? record_.pending_program_hash : hash_program_files(record_.accepted_files);
+    Future<> recording = cluster_.record_job_state(record_.id, is_finishing_ ? JobState::kDone : state, program_hash);
     const Result<> result = co_await recording.as_result();
     if (result) {
       co_return Ok{};

@@ -47,9 +47,13 @@ class JobCluster {
   /// Whether a reassignment or a drop may have a job on its way between two homes.
   virtual bool are_homes_changing() const { return false; }
   /// Succeeds once no automatic rollback can remove the job or put it in another state than `state`.
-  virtual Future<> record_job_state(uint64_t /*job_id*/, wire::JobState /*state*/) { return Ok{}; }
+  virtual Future<> record_job_state(uint64_t /*job_id*/, wire::JobState /*state*/, uint64_t /*program_hash*/) {
+    return Ok{};
+  }
   /// During an automatic rollback, the state of the job's last `record_job_state` after the cut.
-  virtual std::optional<wire::JobState> find_recorded_job_state(uint64_t /*job_id*/) const { return std::nullopt; }
+  virtual std::optional<wire::JobStateChange> find_recorded_job_state(uint64_t /*job_id*/) const {
+    return std::nullopt;
+  }
   /// Whether a completed freeze locks the jobs until a thaw, which may never come.
   virtual bool is_cluster_frozen() const { return false; }
   /// Whether several jobs of the cut that is being restored have an append-only file with `path_hash`.

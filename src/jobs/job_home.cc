@@ -13,10 +13,15 @@ namespace {
 /// How long after the start of a lock a hand-over is expected to have delivered its jobs.
 constexpr Duration kAdoptionTimeout = 10s;
 
-/// Repeats on the `record` of a cut the last pause, resumption or cancellation since that cut, which left `state`.
-void apply_recorded_state(wire::JobRecordT& record, std::optional<wire::JobState> state) {
-  if (state == wire::JobState::kFailed ? record.state < wire::JobState::kDone : state && can_resume(record.state)) {
-    record.state = *state;
+/// Repeats on the `record` of a cut the last pause, resumption or cancellation since that cut.
+void apply_recorded_state(wire::JobRecordT& record, const std::optional<wire::JobStateChange>& change) {
+  if (!change) {
+    return;
+  }
+  const wire::JobState state = change->state();
+  if (state == wire::JobState::kFailed ? record.state < wire::JobState::kDone : can_resume(record.state)) {
+    record.state = state;
+    record.pending_program_hash = change->program_hash();
     record.reason = state == wire::JobState::kFailed ? kCancelledReason : "";
     record.blocking_node = NodeId::kNone;
   }

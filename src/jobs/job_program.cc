@@ -4,6 +4,7 @@
 #include "base/probe.h"
 #include "jobs/directory_check.h"
 #include "jobs/job.h"
+#include "jobs/job_record.h"
 #include "jobs/retry.h"
 
 namespace floe {
@@ -59,6 +60,9 @@ Future<> Job::check_program(std::vector<NodeId> hosts) {
     const Result<wire::InspectFilesReplyT> files = co_await replies[index].as_result();
     if (is_ending()) {
       co_return Ok{};
+    }
+    if (files && hash_program_files(files->digests) == std::exchange(record_.pending_program_hash, 0)) {
+      record_.accepted_files = files->digests;
     }
     Result<> check = Ok{};
     if (!files) {

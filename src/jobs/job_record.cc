@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "base/pages.h"
 #include "base/probe.h"
 #include "jobs/append_file_record.h"
@@ -155,6 +156,16 @@ bool is_task_done(const wire::TaskRecord& task) { return task.progress() >= wire
 
 bool has_task_started(const wire::JobRecordT& record, uint32_t task_index) {
   return record.step_index > 0 || std::ranges::binary_search(record.started_tasks, task_index);
+}
+
+uint64_t hash_program_files(const std::vector<std::string>& files) {
+  uint64_t hash = 0;
+  for (const std::string& file : absl::btree_set<std::string>(files.begin(), files.end())) {
+    for (const char character : file) {
+      hash = mix_bits(hash ^ static_cast<uint8_t>(character));
+    }
+  }
+  return hash;
 }
 
 uint64_t get_task_step_index(const wire::JobRecordT& record, const wire::TaskRecord& task) {

@@ -36,6 +36,9 @@ bool is_task_done(const wire::TaskRecord& task);
 /// Whether a process of the task, which is not done, has called floe_run_task.
 bool has_task_started(const wire::JobRecordT& record, uint32_t task_index);
 
+/// Returns a hash of entries of `accepted_files` that ignores their order and repetitions. It is 0 for none.
+uint64_t hash_program_files(const std::vector<std::string>& files);
+
 /// The current step of `task`, which is not done.
 uint64_t get_task_step_index(const wire::JobRecordT& record, const wire::TaskRecord& task);
 /// The step after the highest that `record` gives to any task.

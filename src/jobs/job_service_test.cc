@@ -434,9 +434,8 @@ TEST(JobScaleTest, EachHostSendsAboutTwoMessagesAStep) {
 
 TEST_F(JobServiceTest, TaskThatHangsAfterAMoveIsPlacedElsewhere) {
   set_sleeping_steps(100ms, 50);
-  cluster_.nodes.back().launcher.register_program(TestCluster::kProgramPath, [this](SimulatedProcess& process) {
-    return exit_after(process, 0, clock_, 24h);
-  });
+  cluster_.nodes.back().launcher.register_program(
+      TestCluster::kProgramPath, [this](SimulatedProcess& process) { return exit_after(process, 0, clock_, 24h); });
   cluster_.task_hosts.pop_back();
   ASSERT_TRUE(cluster_.run_job(8));
   ASSERT_GT(cluster_.get_summary(1).step_index, 0);
