@@ -283,7 +283,8 @@ def test_pages_that_are_corrupt_on_three_disks_are_never_served(cluster, tmp_pat
     assert not (tmp_path / "output").exists()
     report = cluster.run_json("verify", exit_code=1)
     assert (report["restorable"], report["redundancy"]) == (False, 0)
-    assert cluster.run_json("checkpoint")["redundancy"] == 0
+    report = cluster.run_json("checkpoint", exit_code=3)
+    assert (report["result"], report["redundancy"]) == ("unknown", 0)
 
     cluster.cut_power()
     for node in nodes:

@@ -113,7 +113,7 @@ def test_freeze_whose_disks_were_wiped_is_not_safe(cluster):
     cluster.wipe_disks(5, 6, 7)
     cluster.run("up", "--node", "5-7")
     assert cluster.run("status").stdout.startswith("UNPROTECTED: more disks are lost")
-    assert cluster.run_json("freeze")["redundancy"] == 0
+    assert cluster.run_json("freeze", exit_code=3)["redundancy"] == 0
 
 
 @pytest.mark.parametrize("is_frozen", [False, True])

@@ -57,6 +57,12 @@ std::string describe_freeze_risk(const wire::StatusReplyT& status) {
   if (status.state == wire::ClusterState::kDegraded) {
     return "a freeze cannot complete while the cluster is degraded";
   }
+  for (const auto& node : status.nodes) {
+    if (!node->disk_failure.empty()) {
+      return fmt::format("the disk of node {} has failed: {}; repair it or detach the node", node->id,
+                         make_printable(node->disk_failure));
+    }
+  }
   if (const std::vector<NodeId> nodes = select_nodes(status, wire::NodeState::kUnreachable); !nodes.empty()) {
     return fmt::format("a freeze may fail without node {}", format_node_list(nodes));
   }

@@ -191,12 +191,16 @@ Future<> PageLoader::read_extents(std::vector<wire::OwnedExtent> extents) {
   const TimePoint start_time = clock_.now();
   Result<Buffer> data = co_await store_.read_pages(first, page_count).as_result();
   adapt_read_ahead(page_count, clock_.now() - start_time);
-  while (!data && !data.has_error(ErrorCode::kDataLoss) && std::ranges::any_of(extents, is_awaited)) {
+  // After the failure of a longer load, its pages are loaded one at a time.
+  const auto is_failure_final = [&] {
+    return data.has_error(ErrorCode::kDataLoss) && (page_count > 1 || !store_.may_holder_return(first));
+  };
+  while (!data && !is_failure_final() && std::ranges::any_of(extents, is_awaited)) {
     co_await sleep_for(clock_, kLoadRetryDelay);
     data = co_await store_.read_pages(first, page_count).as_result();
   }
   loading_count_ -= extent_page_count;
-  const bool is_lost = data.has_error(ErrorCode::kDataLoss);
+  const bool is_lost = is_failure_final();
   if (is_lost && damaged_stripes_.insert(first.stripe()).second) {
     spdlog::error("pages among {} to {} are unreadable: {}", extents.front().first_page(),
                   get_run(extents.back()).end() - 1, data.error().message);

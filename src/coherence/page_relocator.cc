@@ -103,6 +103,46 @@ Future<Relocations> PageRelocator::relocate_pages(std::vector<wire::OwnedExtent>
   co_return std::move(operation->relocations);
 }
 
+std::vector<PageIndex> PageRelocator::list_unchanged_pages(const std::vector<wire::OwnedExtent>& extents) {
+  std::vector<PageIndex> pages;
+  for (const wire::OwnedExtent& extent : extents) {
+    pages_.table.for_each(get_run(extent), [&](PageIndex page, const PageEntry& entry) {
+      if (entry.is_owned() && entry.storage == Storage::kClean &&
+          entry.location == get_page_location(extent.location(), page - extent.first_page())) {
+        pages.push_back(page);
+      }
+    });
+  }
+  return pages;
+}
+
+Future<> PageRelocator::rewrite_resident_pages(std::vector<wire::OwnedExtent> extents, Function<bool()> is_cancelled) {
+  const uint64_t stripe_id = get_stripe_id(extents.front());
+  while (true) {
+    co_await store_.wait_for_write_capacity();
+    std::vector<PageIndex> pages = list_unchanged_pages(extents);
+    std::erase_if(pages, [this](PageIndex page) { return !pages_.table[page].is_resident; });
+    pages.resize(std::min<size_t>(pages.size(), store_.get_stripe_capacity()));
+    if (pages.empty()) {
+      co_return Ok{};
+    }
+    Buffer data = Buffer::allocate_aligned(pages.size() * kPageSize);
+    std::vector<wire::Location> sources;
+    for (const PageIndex page : pages) {
+      std::ranges::copy(pages_.copy_frames({page, 1}).span(), data.data() + sources.size() * kPageSize);
+      sources.push_back(pages_.table[page].location);
+    }
+    // As in `copy_to_stripe`, no suspension may follow this one.
+    const wire::Location destination = co_await store_.write_stripe(std::move(data));
+    co_await check_not_cancelled(is_cancelled());
+    Operation operation{.extents = extents};
+    for (size_t index = 0; index < sources.size(); ++index) {
+      operation.relocations.add_run({sources[index], 1}, advance_location(destination, index));
+    }
+    update_owner_table(operation, stripe_id, stripe_id);
+  }
+}
+
 Future<> PageRelocator::copy_to_stripe(std::shared_ptr<Operation> operation, std::vector<StoredRun> runs,
                                        uint64_t page_count) {
   // One read of a stripe, dead pages included, costs a disk less than a seek for each run.

@@ -42,6 +42,10 @@ class PageRelocator : public AsyncScope {
   /// Copies each stored page of `extents` once, into full stripes, and updates the owner table as each becomes durable.
   /// Fails with kConflict once `is_cancelled` returns true.
   Future<Relocations> relocate_pages(std::vector<wire::OwnedExtent> extents, Function<bool()> is_cancelled);
+  /// Like `relocate_pages` for the pages of one stripe, but copies only the resident ones, and from their frames.
+  Future<> rewrite_resident_pages(std::vector<wire::OwnedExtent> extents, Function<bool()> is_cancelled);
+  /// Returns the pages that the owner table still has at their locations in `extents`.
+  std::vector<PageIndex> list_unchanged_pages(const std::vector<wire::OwnedExtent>& extents);
 
  private:
   struct Operation {

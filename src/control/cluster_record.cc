@@ -153,6 +153,15 @@ std::vector<NodeId> list_leaving_nodes(const ClusterRecord& record) {
 }
 
 std::vector<NodeId> list_infrastructure_nodes(const ClusterRecord& record) {
+  std::vector<NodeId> nodes = list_controller_candidates(record);
+  const auto has_failed_disk = [&](NodeId node) { return find_member(record, node)->has_failed_disk; };
+  if (!std::ranges::all_of(nodes, has_failed_disk)) {
+    std::erase_if(nodes, has_failed_disk);
+  }
+  return nodes;
+}
+
+std::vector<NodeId> list_controller_candidates(const ClusterRecord& record) {
   const size_t mains_count = std::ranges::count_if(
       record.members, [](const auto& member) { return is_active(*member) && !member->is_battery; });
   size_t missing_count = kMinInfrastructureCount - std::min(kMinInfrastructureCount, mains_count);

@@ -98,7 +98,9 @@ std::vector<NodeId> list_participants(const ClusterRecord& record);
 /// The participants that are not leaving.
 std::vector<NodeId> list_active_nodes(const ClusterRecord& record);
 std::vector<NodeId> list_leaving_nodes(const ClusterRecord& record);
-/// The active nodes that are to be homes, holders and controllers: battery nodes only if there are too few others.
+/// The active nodes that may be controllers: battery nodes only if there are too few others.
+std::vector<NodeId> list_controller_candidates(const ClusterRecord& record);
+/// Those of them that are to be homes and holders: the ones whose disks have not failed, or else all.
 std::vector<NodeId> list_infrastructure_nodes(const ClusterRecord& record);
 /// Those of them that are to hold fragments: the ones whose disks are not excluded, or else all.
 std::vector<NodeId> list_holders(const ClusterRecord& record);

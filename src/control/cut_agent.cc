@@ -176,6 +176,7 @@ Future<wire::VerifyManifestsReplyT> CutAgent::verify_manifests(wire::VerifyManif
   }
 
   Store& store = participant_.get_store();
+  store.retry_silent_holders();
   const std::vector<NodeId> present_nodes =
       subtract_nodes(list_participants(replica_.get_record()), request.absent_nodes);
   std::deque<Future<StripeHealth>> checks;

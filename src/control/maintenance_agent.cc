@@ -1,5 +1,7 @@
 #include "control/maintenance_agent.h"
 
+#include <spdlog/spdlog.h>
+
 #include "control/cut_format.h"
 #include "control/manifest_packing.h"
 #include "control/record_validation.h"
@@ -16,9 +18,14 @@ MaintenanceAgent::MaintenanceAgent(wire::Router& router, Participant& participan
   messenger_.serve<wire::ListRootsRequestT>(
       [this](NodeId /*leader*/, auto request) -> Future<> { return list_roots(request.epoch); });
   messenger_.serve<wire::MarkRequestT>([this](NodeId /*leader*/, auto request) { return mark(std::move(request)); });
-  messenger_.serve<wire::SweepRequestT>([this](NodeId /*leader*/, auto request) {
-    return participant_.get_store().sweep_stripes(request.epoch, request.is_short_of_space);
+  messenger_.serve<wire::SweepRequestT>([this](NodeId /*leader*/, auto request) -> Future<> {
+    reclamation_ = participant_.get_store().sweep_stripes(request.epoch, request.is_short_of_space);
+    return Ok{};
   });
+  messenger_.serve<wire::AwaitReclamationRequestT>(
+      [this](NodeId /*leader*/, auto /*request*/) { return wait_for_reclamation(); });
+  messenger_.serve<wire::RewriteUnreadablePagesRequestT>(
+      [this](NodeId /*leader*/, auto request) { return rewrite_unreadable_pages(std::move(request)); });
   messenger_.serve<wire::CompactRequestT>(
       [this](NodeId /*leader*/, auto request) { return compact_stripes(std::move(request)); });
   messenger_.serve<wire::DrainRequestT>(
@@ -73,6 +80,48 @@ Future<wire::MarkReplyT> MaintenanceAgent::mark(wire::MarkRequestT request) {
   }
   co_await participant_.get_store().mark_stripes(request.epoch, std::move(stripes));
   co_return std::move(reply);
+}
+
+// The other disks must go on to expire cuts and compact stripes.
+Future<> MaintenanceAgent::wait_for_reclamation() {
+  Future<> reclamation = std::exchange(reclamation_, Ok{});
+  const Result<> result = co_await reclamation.as_result();
+  if (!result) {
+    spdlog::warn("cannot free disk space: {}", result.error().message);
+  }
+  co_return Ok{};
+}
+
+Future<wire::RewriteUnreadablePagesReplyT> MaintenanceAgent::rewrite_unreadable_pages(
+    wire::RewriteUnreadablePagesRequestT request) {
+  std::map<uint64_t, std::vector<wire::OwnedExtent>> extents_by_stripe;
+  for (const wire::OwnedExtent& extent : participant_.get_space().get_reassignment().list_owned_extents()) {
+    extents_by_stripe[extent.location().stripe()].push_back(extent);
+  }
+  extents_by_stripe.erase(0);
+  participant_.get_store().retry_silent_holders();
+  wire::RewriteUnreadablePagesReplyT reply;
+  for (const auto& entry : extents_by_stripe) {
+    Function<bool()> is_cancelled = [this] {
+      return participant_.get_directive().must_flush_eagerly ||
+             static_cast<StopLevel>(participant_.get_directive().stop_level) >= StopLevel::kWritesStopped;
+    };
+    if (is_cancelled()) {
+      co_return make_error(ErrorCode::kConflict, "a cut has begun");
+    }
+    const wire::Location stripe = store::get_stripe_start(entry.second.front().location());
+    const StripeHealth health = co_await participant_.get_store().verify_stripe(stripe, request.displaced_disks);
+    if (health.redundancy >= 0) {
+      continue;
+    }
+    PageRelocator& relocator = participant_.get_space().get_relocator();
+    if (request.displaced_disks.empty()) {
+      Future<> rewriting = relocator.rewrite_resident_pages(entry.second, std::move(is_cancelled));
+      co_await std::move(rewriting);
+    }
+    reply.unreadable_page_count += relocator.list_unchanged_pages(entry.second).size();
+  }
+  co_return reply;
 }
 
 Future<wire::CompactReplyT> MaintenanceAgent::compact_stripes(wire::CompactRequestT request) {

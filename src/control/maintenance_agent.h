@@ -13,6 +13,8 @@ class MaintenanceAgent : public AsyncScope {
  private:
   Result<> list_roots(Epoch epoch);
   Future<wire::MarkReplyT> mark(wire::MarkRequestT request);
+  Future<> wait_for_reclamation();
+  Future<wire::RewriteUnreadablePagesReplyT> rewrite_unreadable_pages(wire::RewriteUnreadablePagesRequestT request);
   Future<wire::CompactReplyT> compact_stripes(wire::CompactRequestT request);
   Future<> drain(NodeId leader, wire::DrainRequestT request);
   Future<> migrate(NodeId leader, wire::MigrateRequestT request);
@@ -31,6 +33,8 @@ class MaintenanceAgent : public AsyncScope {
   /// The pages that this departing node gave away at the stop point of `handover_epoch_`.
   std::vector<wire::OwnedExtent> handover_extents_;
   Epoch handover_epoch_ = 0;
+  /// Completes once the space of the last sweep is free.
+  Future<> reclamation_ = Ok{};
 };
 
 }  // namespace floe

@@ -54,6 +54,8 @@ class Disk {
 
   /// Why an outage may lose even synced writes, as in memory or on a file server. Empty for a local disk.
   virtual std::string describe_durability_problem() const { return {}; }
+  /// Whether files that are in use were deleted, moved or hidden, so that the next process would not find them.
+  virtual bool has_displaced_files() const { return false; }
 };
 
 }  // namespace floe

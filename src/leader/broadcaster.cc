@@ -59,10 +59,26 @@ Future<> Broadcaster::publish() {
   co_return Ok{};
 }
 
+bool Broadcaster::has_unreported_seal_failure(NodeId node) const {
+  const auto found = seal_failure_round_by_node_.find(node);
+  return found != seal_failure_round_by_node_.end() && monitor_.get_health(node).last_round <= found->second;
+}
+
+// A new leader and a restore publish before they can record a failure. They may only do without a minority.
+bool Broadcaster::has_failed_disk(NodeId node) const {
+  const auto has_failed = [this](NodeId other) { return !monitor_.get_report(other).disk_failure.empty(); };
+  if (!has_failed(node)) {
+    return false;
+  }
+  const std::vector<NodeId> nodes = list_participants(writer_.get_record());
+  return find_member(writer_.get_record(), node)->has_failed_disk ||
+         2 * std::ranges::count_if(nodes, has_failed) <= std::ssize(nodes);
+}
+
 // No node is dropped once a freeze has committed, so a dead one would block its report, and any new leader.
 bool Broadcaster::is_bypassed(NodeId node) const {
   const ClusterRecord& record = writer_.get_record();
-  return contains_node(bypassed_nodes_, node) ||
+  return contains_node(bypassed_nodes_, node) || has_failed_disk(node) ||
          (record.mode == wire::Mode::kFrozen &&
           std::min(monitor_.get_silence(node), monitor_.get_quorum_contact_time()) >= kLeaderlessTimeout);
 }
@@ -77,6 +93,9 @@ Future<std::vector<NodeId>> Broadcaster::request_seals(std::vector<NodeId> nodes
       sealed_nodes.push_back(node);
     } else if (!result.has_error(ErrorCode::kTimeout)) {
       spdlog::warn("node {} did not seal the cluster record: {}", node, result.error().message);
+      if (result.has_error(ErrorCode::kSystem)) {
+        seal_failure_round_by_node_[node] = monitor_.get_round();
+      }
     } else if (monitor_.is_reachable(node)) {
       stalled_nodes_.insert(node);
     }

@@ -15,7 +15,7 @@ class Broadcaster : public AsyncScope {
       : router_(router), tree_(tree), replica_(replica), writer_(writer), monitor_(monitor) {}
 
   /// Completes once the current record is sealed on at least three nodes, and on every attached node that answers,
-  /// except for a few whose disks take longer than kAnswerTimeout.
+  /// except for a few whose disks take longer than kAnswerTimeout. Failed disks count like absent nodes.
   Future<> publish();
   void start_publication() { run_in_background("publishing the cluster record", publish()); }
   /// Completes once each of `nodes` has adopted the current record, or fails if one does not.
@@ -33,6 +33,8 @@ class Broadcaster : public AsyncScope {
   Duration get_commit_time() const { return commit_time_.value_or(2 * publish_time_.value_or(0s)); }
   /// The newest version that `publish` has completed.
   uint64_t get_published_version() const { return published_version_; }
+  /// Whether the disk of `node` has failed to store a seal since the node's last report.
+  bool has_unreported_seal_failure(NodeId node) const;
 
   /// Returns the reply of each of `nodes`, in the current generation, or fails if any of them does.
   template <typename Reply = Ok, typename Request>
@@ -100,6 +102,7 @@ class Broadcaster : public AsyncScope {
     co_return std::move(values);
   }
 
+  bool has_failed_disk(NodeId node) const;
   bool is_bypassed(NodeId node) const;
   /// Returns those of `nodes` that have sealed the record, and updates `stalled_nodes_`.
   Future<std::vector<NodeId>> request_seals(std::vector<NodeId> nodes, const wire::PublishRequestT& request);
@@ -119,6 +122,7 @@ class Broadcaster : public AsyncScope {
   std::vector<NodeId> bypassed_nodes_;
   /// The reachable nodes whose last seal timed out. A publication does not wait for them if it has enough others.
   std::set<NodeId> stalled_nodes_;
+  std::map<NodeId, uint64_t> seal_failure_round_by_node_;
   Condition published_;
 };
 

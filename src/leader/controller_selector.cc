@@ -47,7 +47,7 @@ Future<> ControllerSelector::adjust_controllers() {
   if (stops_.get_freeze_state() == FreezeState::kAlarmFreezing) {
     co_return Ok{};
   }
-  std::vector<NodeId> candidates = list_infrastructure_nodes(record);
+  std::vector<NodeId> candidates = list_controller_candidates(record);
   std::erase_if(candidates, [&](NodeId node) {
     // A controller that is silent for a short time keeps its role.
     const bool is_tolerated =

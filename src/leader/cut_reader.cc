@@ -59,6 +59,7 @@ Future<wire::VerifyReplyT> verify_root(AsyncScope& /*scope*/, const LeaderContex
       nodes, context.options.node_timeout,
       context.broadcaster.call_each<wire::VerifyManifestsReplyT>(requests, kForever));
 
+  store.retry_silent_holders();
   for (const wire::Location& stripe : cut.root->stripes) {
     Future<StripeHealth> check = depth == VerifyDepth::kIndexes ? store.check_stripe_presence(stripe, present_nodes)
                                                                 : store.verify_stripe(stripe, absent_nodes);
@@ -96,6 +97,18 @@ Future<wire::VerifyReplyT> verify_root(AsyncScope& /*scope*/, const LeaderContex
   co_return std::move(verdict);
 }
 
+/// Returns null if the record lacks the root, whose stripes may then be gone and would fail every sweep.
+std::shared_ptr<const wire::BlobT> retain_root(const LeaderContext& context, const wire::StoredCutT& cut) {
+  const wire::StoredCutT* current = find_cut(context.get_record(), cut.id);
+  if (current == nullptr || *current->root != *cut.root) {
+    return nullptr;
+  }
+  auto root = std::make_shared<const wire::BlobT>(*cut.root);
+  std::erase_if(context.verified_roots, [](const auto& other) { return other.expired(); });
+  context.verified_roots.push_back(root);
+  return root;
+}
+
 }  // namespace
 
 // A compaction may give the cut a new root meanwhile, and a sweep then deletes stripes of the old one.
@@ -103,10 +116,14 @@ Future<wire::VerifyReplyT> verify_cut(AsyncScope& scope, const LeaderContext& co
                                       wire::StoredCutT cut, VerifyDepth depth, std::vector<NodeId> absent_nodes) {
   const std::shared_ptr<void> verification = context.verification_token;
   while (true) {
+    const std::shared_ptr<const wire::BlobT> retained_root = retain_root(context, cut);
     wire::VerifyReplyT verdict = co_await verify_root(scope, context, store, cut, depth, absent_nodes);
     const wire::StoredCutT* current = find_cut(context.get_record(), cut.id);
-    if (verdict.problems.empty() || current == nullptr || *current->root == *cut.root) {
+    if (verdict.problems.empty() || (current != nullptr && *current->root == *cut.root)) {
       co_return std::move(verdict);
+    }
+    if (current == nullptr) {
+      co_return make_error(ErrorCode::kNotFound, "cut {} has expired during its verification", cut.id);
     }
     cut = *current;
   }

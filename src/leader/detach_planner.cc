@@ -121,8 +121,10 @@ Result<> check_durable_disks(const LeaderContext& context, const std::vector<Nod
   std::vector<NodeId> lost_nodes = holders;
   std::erase_if(lost_nodes, [&](NodeId node) { return has_durable_disk(context, node); });
   if (lost_nodes.size() > std::min(kMaxLostDiskCount, holders.size() - 1)) {
+    const wire::NodeReportT& report = context.monitor.get_report(lost_nodes.front());
     return make_error(ErrorCode::kConflict, "the cuts would need disks that are not durable, of {}: {}",
-                      describe_nodes(lost_nodes), context.monitor.get_report(lost_nodes.front()).disk_problem);
+                      describe_nodes(lost_nodes),
+                      report.disk_problem.empty() ? report.disk_failure : report.disk_problem);
   }
   return Ok{};
 }
@@ -148,7 +150,8 @@ Result<> check_can_leave(const LeaderContext& context, NodeId node, const std::v
 }  // namespace
 
 bool has_durable_disk(const LeaderContext& context, NodeId node) {
-  return context.monitor.get_report(node).disk_problem.empty();
+  const wire::NodeReportT& report = context.monitor.get_report(node);
+  return report.disk_problem.empty() && report.disk_failure.empty();
 }
 
 Error make_last_node_error() {

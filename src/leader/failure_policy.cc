@@ -271,7 +271,10 @@ Future<> FailurePolicy::check_base_cut() {
   if (cut == nullptr || (!base_cut_problem_.empty() && context_.clock.now() < next_check_time_)) {
     co_return Ok{};
   }
-  Future<> check = check_restorable(*this, context_, store_, *cut, {}, VerifyDepth::kIndexes);
+  const size_t silent_count =
+      context_.monitor.select_unreachable(list_infrastructure_nodes(context_.get_record())).size();
+  const VerifyDepth depth = choose_verify_depth(context_.get_record(), silent_count);
+  Future<> check = check_restorable(*this, context_, store_, *cut, {}, depth);
   const Result<> result = co_await check.as_result();
   base_cut_problem_ = result.has_error(ErrorCode::kDataLoss) ? result.error().message : "";
   next_check_time_ = context_.clock.now() + context_.options.node_timeout;

@@ -1,7 +1,8 @@
 #include "leader/generation_leader.h"
 
 #include "control/timing.h"
-#include "leader/cut_reader.h"
+#include "leader/cut_readability.h"
+#include "leader/disk_health.h"
 #include "leader/holder_disks.h"
 #include "leader/power_supervisor.h"
 #include "leader/retention.h"
@@ -22,7 +23,7 @@ GenerationLeader::GenerationLeader(const LeaderContext& context, Store& store, L
       rebalancer_(context, stops_, store, reclaimer_),
       excluder_(context),
       membership_(context, stops_, credit_, leases, cuts_, reclaimer_, rebalancer_),
-      shutdowns_(context, stops_, cuts_, membership_),
+      shutdowns_(context, store, stops_, cuts_, membership_),
       controllers_(context, stops_, cuts_),
       dropper_(context, store, stops_, leases, cuts_, reclaimer_),
       failures_(context, store, stops_, leases, dropper_, std::move(roll_back)),
@@ -50,6 +51,7 @@ Future<> GenerationLeader::start() {
   serve_requests();
   is_serving_ = true;
   run_in_background("scheduling checkpoints", cuts_.run());
+  run_in_background("recording failed disks", record_failed_disks(*this, context_));
   run_in_background("probing the links", link_probes_.run());
   run_in_background("reclaiming disk space", reclaimer_.run());
   rebalancer_.start();
@@ -108,7 +110,7 @@ Future<wire::CutReplyT> GenerationLeader::handle_cut_request(wire::CutRequestT r
   if (is_freeze && context_.get_record().is_power_freeze) {
     takeover = set_power_freeze(context_.writer, false);  // The freeze is now the operator's to end.
   }
-  wire::CutReplyT reply = co_await cuts_.save_cut(request);
+  wire::CutReplyT reply = co_await save_readable_cut(*this, context_, store_, cuts_, request);
   if (reply.outcome == wire::CutOutcome::kCompleted) {
     co_await std::move(takeover);
   }
@@ -145,7 +147,7 @@ void GenerationLeader::serve_requests() {
   messenger_.serve<wire::VerifyRequestT>([this](NodeId /*sender*/, auto request) -> Future<wire::VerifyReplyT> {
     Result<wire::StoredCutT> cut = select_cut(context_.get_record(), request.cut);
     FLOE_RETURN_IF_ERROR(cut);
-    return verify_cut(*this, context_, store_, *std::move(cut));
+    return verify_cut_for_power_on(*this, context_, store_, *std::move(cut));
   });
   messenger_.serve<wire::LeaseExportRequestT>([this](NodeId sender, auto request) {
     return LeaseGranter::answer_as_leader<wire::LeaseExportReplyT>(

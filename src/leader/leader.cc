@@ -262,7 +262,7 @@ Future<wire::RestoreReplyT> Leader::handle_restore(wire::RestoreRequestT request
   if (has_live_space && !restore_) {
     return make_error(ErrorCode::kUnavailable, "the cluster is starting");
   }
-  return wire::RestoreReplyT{.cut = select_cut(record, request.cut)->id};
+  return delegate_restore_check(*this, context_, std::move(request));
 }
 
 Future<wire::RestoreReplyT> Leader::restore(wire::RestoreRequestT request, Duration known_silence,

@@ -20,6 +20,8 @@ struct LeaderContext {
   std::optional<TimePoint> inherited_cut_deadline;
   /// Each running `verify_cut` holds a copy. No compaction starts meanwhile, since it would make them start again.
   std::shared_ptr<void> verification_token = std::make_shared<bool>();
+  /// The roots that they read. Sweeps keep their stripes while there is room, even if their cuts expire.
+  mutable std::vector<std::weak_ptr<const wire::BlobT>> verified_roots;
 
   /// The reference is valid until the next suspension.
   const ClusterRecord& get_record() const { return writer.get_record(); }

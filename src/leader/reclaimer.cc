@@ -7,6 +7,7 @@
 #include "control/timing.h"
 #include "leader/capacity.h"
 #include "leader/cut_reader.h"
+#include "leader/departures.h"
 #include "leader/handover_image.h"
 #include "leader/retention.h"
 
@@ -149,7 +150,11 @@ Future<Epoch> Reclaimer::list_roots(std::vector<NodeId>& nodes, std::vector<wire
   StopController::Permit permit;
   if (epoch == 0) {
     permit = stops_.enqueue(OperationPriority::kRoutine);
-    Function<Future<>()> update_priority = [this, weak_permit = std::weak_ptr(permit)] {
+    Function<Future<>()> update_priority = [this, weak_permit = std::weak_ptr(permit)]() -> Future<> {
+      // The cut that has the turn may be unable to flush until a failed disk has left the placement map.
+      if (!is_placement_planned(context_.get_record())) {
+        return make_error(ErrorCode::kConflict, "the placement map must change before the sweep");
+      }
       if (const StopController::Permit queued = weak_permit.lock(); queued && lacks_reserved_space()) {
         queued->set_priority(OperationPriority::kUrgentSweep);
       }
@@ -182,11 +187,17 @@ Future<Epoch> Reclaimer::list_roots(std::vector<NodeId>& nodes, std::vector<wire
   for (const auto& lease : context_.get_record().exports) {
     roots.push_back(*lease->root);
   }
+  for (const auto& weak_root : context_.verified_roots) {
+    if (const auto root = weak_root.lock(); root && std::ranges::count(roots, *root) == 0 &&
+                                            measure_pressure() == SpacePressure::kNone && !lacks_reserved_space()) {
+      roots.push_back(*root);
+    }
+  }
   co_return epoch;
 }
 
 Future<UsageReports> Reclaimer::mark_and_sweep() {
-  const AsyncMutex::Lock placement_lock = co_await placement_mutex_.lock();
+  AsyncMutex::Lock placement_lock = co_await placement_mutex_.lock();
   std::vector<NodeId> nodes;
   std::vector<wire::BlobT> roots;
   const Epoch epoch = co_await list_roots(nodes, roots);
@@ -211,6 +222,11 @@ Future<UsageReports> Reclaimer::mark_and_sweep() {
   const wire::SweepRequestT request{
       .epoch = epoch, .is_short_of_space = measure_pressure() == SpacePressure::kExhausted || lacks_reserved_space()};
   co_await context_.broadcaster.supervise(nodes, silence_limit, context_.broadcaster.gather(nodes, request, kForever));
+  // The indexes are swept. Rewriting the segments needs no map, and takes long on busy disks.
+  placement_lock.reset();
+  const wire::AwaitReclamationRequestT wait;
+  Future<std::vector<Ok>> reclamation = context_.broadcaster.gather(nodes, wait, kForever);
+  co_await context_.broadcaster.supervise(nodes, silence_limit, std::move(reclamation));
   count_probe<"control.sweep">();
 
   co_await context_.monitor.poll(kMaxStopTime);

@@ -84,6 +84,7 @@ Future<wire::RestoreReplyT> Restore::run_steps(Duration known_silence, bool is_p
       co_await fail_for_unreadable_cut(reply.cut, loaded.error());
     }
     root = *std::move(loaded);
+    co_await check_other_cuts();
   }
   co_await commit(std::move(root));
   co_await publish_record();
@@ -236,10 +237,7 @@ Future<wire::CutRootT> Restore::load_cut(wire::StoredCutT cut) {
   // Pages load on demand, so their absence must be ruled out now.
   progress_ = fmt::format("checking cut {}", cut.id);
   const std::vector<NodeId> lost_disks = list_lost_disks();
-  // With no parity left, one corrupt fragment makes a page depend on a disk that may be only late or unmounted.
-  const VerifyDepth depth = !lost_disks.empty() && lost_disks.size() >= get_redundancy(*context_.get_record().placement)
-                                ? VerifyDepth::kChecksums
-                                : VerifyDepth::kIndexes;
+  const VerifyDepth depth = choose_verify_depth(context_.get_record(), lost_disks.size());
   Future<wire::VerifyReplyT> verification = verify_cut(*this, context_, get_store_(), cut, depth);
   const wire::VerifyReplyT verdict = co_await std::move(verification);
   if (!verdict.is_restorable) {
@@ -263,6 +261,26 @@ Future<wire::CutRootT> Restore::load_cut(wire::StoredCutT cut) {
                          root.page_count);
   }
   co_return std::move(root);
+}
+
+// The commit gives up the lost disks, although they may be only late or unmounted. That is for the operator to decide.
+Future<> Restore::check_other_cuts() {
+  const ClusterRecord record = context_.get_record();
+  const std::vector<NodeId> lost_disks = list_lost_disks();
+  if (request_.ticket.id() != 0 || record.base_cut != get_last_cut(record) ||
+      subtract_nodes(lost_disks, request_.absent_nodes).empty() ||
+      predict_redundancy(*record.placement, lost_disks) >= 0) {
+    co_return Ok{};
+  }
+  for (const auto& cut : record.cuts) {
+    const wire::VerifyReplyT verdict = co_await verify_cut(*this, context_, get_store_(), *cut, VerifyDepth::kIndexes);
+    if (!verdict.is_restorable) {
+      co_return make_error(ErrorCode::kDataLoss,
+                           "the retained cut {} would be lost: {}; mount the disks, or restore cut {}, which is whole",
+                           cut->id, describe_unreadable_cut(verdict, lost_disks), record.base_cut);
+    }
+  }
+  co_return Ok{};
 }
 
 Future<std::vector<NodeId>> Restore::readmit_former_holders() {

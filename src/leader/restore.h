@@ -46,6 +46,8 @@ class Restore : public AsyncScope {
   Duration get_remaining_lease_time(bool is_power_on) const;
   std::vector<NodeId> list_lost_disks() const;
   Future<wire::CutRootT> load_cut(wire::StoredCutT cut);
+  /// Fails with kDataLoss if no operator has requested this restore, and a retained cut needs one of the lost disks.
+  Future<> check_other_cuts();
   /// Attaches the dropped nodes that answer with a disk whose fragments have not been rebuilt, and returns them.
   Future<std::vector<NodeId>> readmit_former_holders();
   /// Always fails: with kUnavailable if a node has just died, and otherwise with kDataLoss.

@@ -45,36 +45,44 @@ Result<> check_silent_count(const ClusterRecord& record, const std::vector<NodeI
 
 Future<> check_restorable(AsyncScope& scope, const LeaderContext& context, Store& store, wire::StoredCutT cut,
                           std::vector<NodeId> absent_nodes, VerifyDepth depth) {
-  std::vector<NodeId> lost_disks;
-  std::vector<NodeId> unreadable_disks;
-  for (const NodeId node : list_attached_nodes(context.get_record())) {
-    const bool is_lost =
-        contains_node(absent_nodes, node) || !context.monitor.is_answering(node) || context.monitor.has_new_disk(node);
-    if (is_lost) {
-      lost_disks.push_back(node);
-    }
-    if (is_lost || context.monitor.has_restarted(node)) {
-      unreadable_disks.push_back(node);
-    }
-  }
-  wire::VerifyReplyT verdict;
+  const auto list_lost_disks = [&] {
+    std::vector<NodeId> nodes = list_attached_nodes(context.get_record());
+    std::erase_if(nodes, [&](NodeId node) {
+      return !contains_node(absent_nodes, node) && context.monitor.is_answering(node) &&
+             !context.monitor.has_new_disk(node);
+    });
+    return nodes;
+  };
+  const std::vector<NodeId> lost_disks = list_lost_disks();
   // A small cut can be whole although the placement map has lost too many disks, so only its fragments can refuse it.
-  if (predict_redundancy(*context.get_record().placement, unreadable_disks) >= 0 ||
-      predict_redundancy(*context.get_record().placement, lost_disks) < 0) {
-    verdict = co_await verify_cut(scope, context, store, cut, depth, unreadable_disks);
-    if (verdict.is_restorable) {
-      co_return Ok{};
-    }
+  const wire::VerifyReplyT verdict = co_await verify_cut(scope, context, store, cut, depth, lost_disks);
+  if (verdict.is_restorable) {
+    co_return Ok{};
   }
-  // A restarted or dropped node serves its disk only in the next generation, so the placement map must decide.
+  // A dropped node serves its disk only in the next generation, so the placement map must decide.
   const std::vector<NodeId> former_holders = co_await find_former_holders(scope, context, absent_nodes);
-  if ((unreadable_disks != lost_disks || !former_holders.empty()) &&
-      predict_redundancy(*context.get_record().placement, lost_disks, former_holders) >= 0) {
+  if (!former_holders.empty() && predict_redundancy(*context.get_record().placement, lost_disks, former_holders) >= 0) {
     co_return Ok{};
   }
   co_await select_cut(context.get_record(), cut.id);  // It may have expired and been swept meanwhile.
   co_return co_await report_unreadable_cut(scope, context, store, cut.id, describe_unreadable_cut(verdict, lost_disks),
-                                           unreadable_disks);
+                                           lost_disks);
+}
+
+Future<wire::RestoreReplyT> delegate_restore_check(AsyncScope& /*scope*/, const LeaderContext& context,
+                                                   wire::RestoreRequestT request) {
+  const wire::StoredCutT cut = co_await select_cut(context.get_record(), request.cut);
+  std::vector<NodeId> nodes = subtract_nodes(list_participants(context.get_record()), request.absent_nodes);
+  std::erase_if(
+      nodes, [&](NodeId node) { return !context.monitor.is_answering(node) || context.monitor.has_restarted(node); });
+  // Otherwise there is no live space to lose.
+  if (!nodes.empty() && context.get_record().mode != wire::Mode::kRestoring) {
+    nodes.resize(1);
+    const wire::CheckCutRequestT check{.cut = cut.id, .absent_nodes = request.absent_nodes};
+    co_await context.broadcaster.supervise(nodes, context.options.node_timeout,
+                                           context.broadcaster.gather(nodes, check, kForever));
+  }
+  co_return wire::RestoreReplyT{.cut = cut.id};
 }
 
 Future<wire::RestoreReplyT> validate_restore(AsyncScope& scope, const LeaderContext& context, Store& store,
@@ -114,6 +122,12 @@ Future<std::vector<NodeId>> find_former_holders(AsyncScope& /*scope*/, const Lea
     }
   }
   co_return std::move(nodes);
+}
+
+// With no parity left, one corrupt fragment makes a page depend on a disk that may be only late or unmounted.
+VerifyDepth choose_verify_depth(const ClusterRecord& record, size_t lost_disk_count) {
+  return lost_disk_count > 0 && lost_disk_count >= get_redundancy(*record.placement) ? VerifyDepth::kChecksums
+                                                                                     : VerifyDepth::kIndexes;
 }
 
 std::string describe_unreadable_cut(const wire::VerifyReplyT& verdict, const std::vector<NodeId>& lost_disks) {

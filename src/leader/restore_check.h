@@ -22,9 +22,16 @@ Future<> check_restorable(AsyncScope& scope, const LeaderContext& context, Store
 Future<wire::RestoreReplyT> validate_restore(AsyncScope& scope, const LeaderContext& context, Store& store,
                                              wire::RestoreRequestT request);
 
+/// The same for a leader that takes part in no generation. A node that does checks the cut.
+Future<wire::RestoreReplyT> delegate_restore_check(AsyncScope& scope, const LeaderContext& context,
+                                                   wire::RestoreRequestT request);
+
 /// Returns the dropped nodes, but for `absent_nodes`, that answer with a disk whose fragments have not been rebuilt.
 Future<std::vector<NodeId>> find_former_holders(AsyncScope& scope, const LeaderContext& context,
                                                 std::vector<NodeId> absent_nodes);
+
+/// Returns how thoroughly a restore without `lost_disk_count` disks must check its cut.
+VerifyDepth choose_verify_depth(const ClusterRecord& record, size_t lost_disk_count);
 
 /// Returns why `verdict` is negative.
 std::string describe_unreadable_cut(const wire::VerifyReplyT& verdict, const std::vector<NodeId>& lost_disks);

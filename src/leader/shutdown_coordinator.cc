@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "leader/cut_readability.h"
 #include "leader/power_supervisor.h"
 #include "store/placement.h"
 
@@ -37,7 +38,8 @@ Future<> ShutdownCoordinator::prepare_exit(NodeId node) {
   count_probe<"control.shutdown_freeze">();
   const wire::CutRequestT request{.kind = wire::CutKind::kFreeze, .is_alarm = true};
   ++freeze_waiter_count_;
-  const Result<wire::CutReplyT> freeze = co_await cuts_.save_cut(request).as_result();
+  const Result<wire::CutReplyT> freeze =
+      co_await save_readable_cut(*this, context_, store_, cuts_, request).as_result();
   --freeze_waiter_count_;
   const wire::CutReplyT reply = co_await freeze;
   if (reply.outcome != wire::CutOutcome::kCompleted) {

@@ -10,8 +10,9 @@ namespace floe {
 /// the redundancy of the cuts or move them to battery nodes, if a freeze has begun, or if the detach fails.
 class ShutdownCoordinator : public AsyncScope {
  public:
-  ShutdownCoordinator(const LeaderContext& context, StopController& stops, CutScheduler& cuts, Membership& membership)
-      : context_(context), stops_(stops), cuts_(cuts), membership_(membership) {}
+  ShutdownCoordinator(const LeaderContext& context, Store& store, StopController& stops, CutScheduler& cuts,
+                      Membership& membership)
+      : context_(context), store_(store), stops_(stops), cuts_(cuts), membership_(membership) {}
 
   /// Completes once `node` may exit, and fails if neither a detach nor a freeze completed.
   Future<> prepare_exit(NodeId node);
@@ -24,6 +25,7 @@ class ShutdownCoordinator : public AsyncScope {
   Future<> detach_node(NodeId node);
 
   const LeaderContext& context_;
+  Store& store_;
   StopController& stops_;
   CutScheduler& cuts_;
   Membership& membership_;

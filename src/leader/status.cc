@@ -3,6 +3,7 @@
 #include "base/pages.h"
 #include "control/timing.h"
 #include "leader/cut_reader.h"
+#include "leader/disk_health.h"
 #include "leader/holder_disks.h"
 #include "leader/power_supervisor.h"
 #include "leader/retention.h"
@@ -44,14 +45,6 @@ wire::CutHealthT describe_cut_health(const ClusterRecord& record, const wire::St
     }
   }
   return health;
-}
-
-std::vector<NodeId> list_faulty_disks(const LeaderContext& context) {
-  std::vector<NodeId> nodes = list_attached_nodes(context.get_record());
-  std::erase_if(nodes, [&](NodeId node) {
-    return !context.monitor.has_new_disk(node) && !context.monitor.get_report(node).has_damaged_fragments;
-  });
-  return nodes;
 }
 
 void add_disk_reports(const LeaderContext& context, const wire::StoredCutT& cut, wire::CutHealthT& health) {
@@ -132,6 +125,7 @@ void add_reports(const LeaderContext& context, const PageCounts& added_credit, w
     node->resident_bytes = report.resident_count * kPageSize;
     node->disk_used_bytes = report.disk_used_bytes;
     node->disk_problem = report.disk_problem;
+    node->disk_failure = report.disk_failure;
     node->task_count = report.task_count;
     node->battery_charge = report.power ? report.power->battery_charge : -1;
     status.dirty_bytes += node->dirty_bytes;

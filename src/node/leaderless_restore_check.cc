@@ -9,8 +9,26 @@
 
 namespace floe {
 
+LeaderlessRestoreCheck::LeaderlessRestoreCheck(wire::Router& router, const NodeOptions& options, const Replica& replica,
+                                               Function<Store*()> find_store)
+    : router_(router),
+      options_(options),
+      replica_(replica),
+      find_store_(std::move(find_store)),
+      messenger_(router, kAnyGeneration) {
+  messenger_.serve<wire::CheckCutRequestT>(
+      [this](NodeId leader, auto request) { return check_for_leader(leader, std::move(request)); });
+}
+
+Future<> LeaderlessRestoreCheck::check_for_leader(NodeId leader, wire::CheckCutRequestT request) {
+  const Replies replies = co_await probe_members(request.absent_nodes, leader);
+  const ClusterRecord record = co_await fetch_newest_record(replies);
+  const wire::StoredCutT cut = co_await select_cut(record, request.cut);
+  co_return co_await check_cut(record, cut, replies, leader);
+}
+
 Future<wire::RestoreReplyT> LeaderlessRestoreCheck::validate_restore(wire::RestoreRequestT request) {
-  const Replies replies = co_await probe_members(request.absent_nodes);
+  const Replies replies = co_await probe_members(request.absent_nodes, NodeId::kNone);
   const ClusterRecord record = co_await fetch_newest_record(replies);
   co_await check_restore_arguments(record, request, options_);
   const wire::StoredCutT cut = co_await select_cut(record, request.cut);
@@ -19,12 +37,13 @@ Future<wire::RestoreReplyT> LeaderlessRestoreCheck::validate_restore(wire::Resto
     std::vector<NodeId> silent_nodes = subtract_nodes(list_attached_nodes(record), request.absent_nodes);
     std::erase_if(silent_nodes, [&](NodeId node) { return replies.contains(node); });
     co_await check_silent_count(record, silent_nodes);
-    co_await check_cut(record, cut, replies);
+    co_await check_cut(record, cut, replies, NodeId::kNone);
   }
   co_return wire::RestoreReplyT{.cut = cut.id};
 }
 
-Future<LeaderlessRestoreCheck::Replies> LeaderlessRestoreCheck::probe_members(std::vector<NodeId> absent_nodes) {
+Future<LeaderlessRestoreCheck::Replies> LeaderlessRestoreCheck::probe_members(std::vector<NodeId> absent_nodes,
+                                                                              NodeId leader) {
   const wire::ProbeRequestT probe;
   std::vector<NodeId> nodes = list_members(replica_.get_record(), [this](const wire::MemberT& member) {
     return member.state != wire::MemberState::kDetached || is_awaiting_rebuild(replica_.get_record(), member);
@@ -43,7 +62,7 @@ Future<LeaderlessRestoreCheck::Replies> LeaderlessRestoreCheck::probe_members(st
   Replies replies;
   for (auto& call : calls) {
     const Result<wire::ProbeReplyT> reply = co_await call.second.as_result();
-    if (reply && reply->leader != NodeId::kNone) {
+    if (reply && reply->leader != NodeId::kNone && reply->leader != leader) {
       co_return make_error(ErrorCode::kUnavailable, "node {} leads the cluster", reply->leader);
     }
     if (reply && !are_unrelated(replica_.get_sealed_lineage(), reply->lineage) &&
@@ -71,7 +90,7 @@ Future<ClusterRecord> LeaderlessRestoreCheck::fetch_newest_record(Replies replie
   co_return *reply->record;
 }
 
-Future<> LeaderlessRestoreCheck::check_cut(ClusterRecord record, wire::StoredCutT cut, Replies replies) {
+Future<> LeaderlessRestoreCheck::check_cut(ClusterRecord record, wire::StoredCutT cut, Replies replies, NodeId leader) {
   const auto has_disk = [&](const wire::MemberT& member) {
     return replies.contains(member.id) && replies.at(member.id).disk_id == member.disk_id;
   };
@@ -81,15 +100,18 @@ Future<> LeaderlessRestoreCheck::check_cut(ClusterRecord record, wire::StoredCut
   });
   const std::vector<NodeId> attached_nodes = list_attached_nodes(record);
   const std::vector<NodeId> lost_disks = subtract_nodes(attached_nodes, intact_disks);
-  // A restarted or dropped node serves its disk only in the next generation, so the placement map must decide.
-  if (readers != intact_disks &&
+  // A dropped node does not serve its disk, nor does a restarted one without a leader. The map must then decide.
+  const std::vector<NodeId> served_disks =
+      leader == NodeId::kNone ? readers : subtract_nodes(attached_nodes, lost_disks);
+  if (served_disks != intact_disks &&
       predict_redundancy(*record.placement, lost_disks, subtract_nodes(intact_disks, attached_nodes)) >= 0) {
     co_return Ok{};
   }
   const std::vector<NodeId> other_nodes =
-      list_members(record, [&](const wire::MemberT& member) { return !contains_node(readers, member.id); });
-  Future<bool> reading = supervise_future(*this, read_cut(cut, readers, other_nodes),
-                                          [this, readers, other_nodes] { return check_readers(readers, other_nodes); });
+      list_members(record, [&](const wire::MemberT& member) { return !contains_node(served_disks, member.id); });
+  Future<bool> reading =
+      supervise_future(*this, read_cut(cut, readers, other_nodes),
+                       [this, readers, other_nodes, leader] { return check_readers(readers, other_nodes, leader); });
   const Result<bool> is_readable = co_await reading.as_result();
   if (!is_readable) {
     co_return Error{ErrorCode::kUnavailable, is_readable.error().message};
@@ -102,9 +124,10 @@ Future<> LeaderlessRestoreCheck::check_cut(ClusterRecord record, wire::StoredCut
   co_return Ok{};
 }
 
-Future<> LeaderlessRestoreCheck::check_readers(std::vector<NodeId> readers, std::vector<NodeId> other_nodes) {
+Future<> LeaderlessRestoreCheck::check_readers(std::vector<NodeId> readers, std::vector<NodeId> other_nodes,
+                                               NodeId leader) {
   co_await sleep_for(router_.get_clock(), kAnswerTimeout);
-  const Replies replies = co_await probe_members(std::move(other_nodes));
+  const Replies replies = co_await probe_members(std::move(other_nodes), leader);
   for (const NodeId node : readers) {
     if (!replies.contains(node) || !replies.at(node).is_generation_member) {
       co_return make_error(ErrorCode::kUnavailable, "node {} failed while it checked the cut", node);

@@ -8,12 +8,12 @@ namespace floe {
 
 /// Checks a restore while the cluster has no leader, and changes nothing. A leader that was formed just for the check
 /// would replace that of the absent nodes, which may only be cut off, even if the restore were then refused.
+/// It also serves the CheckCutRequest of a leader that has no store.
 class LeaderlessRestoreCheck : public AsyncScope {
  public:
   /// `find_store` returns this node's store, or null while it takes part in no generation.
   LeaderlessRestoreCheck(wire::Router& router, const NodeOptions& options, const Replica& replica,
-                         Function<Store*()> find_store)
-      : router_(router), options_(options), replica_(replica), find_store_(std::move(find_store)) {}
+                         Function<Store*()> find_store);
 
   /// Answers as the leader does for `is_dry_run`. Fails with kUnavailable if the check must be repeated: another node
   /// has a leader, or a node has failed meanwhile.
@@ -22,11 +22,13 @@ class LeaderlessRestoreCheck : public AsyncScope {
  private:
   using Replies = std::map<NodeId, wire::ProbeReplyT>;
 
-  Future<Replies> probe_members(std::vector<NodeId> absent_nodes);
+  Future<> check_for_leader(NodeId leader, wire::CheckCutRequestT request);
+  /// Fails if a node has a leader other than `leader`.
+  Future<Replies> probe_members(std::vector<NodeId> absent_nodes, NodeId leader);
   Future<ClusterRecord> fetch_newest_record(Replies replies);
-  Future<> check_cut(ClusterRecord record, wire::StoredCutT cut, Replies replies);
+  Future<> check_cut(ClusterRecord record, wire::StoredCutT cut, Replies replies, NodeId leader);
   /// Waits briefly, and then fails if one of `readers` is silent or has restarted.
-  Future<> check_readers(std::vector<NodeId> readers, std::vector<NodeId> other_nodes);
+  Future<> check_readers(std::vector<NodeId> readers, std::vector<NodeId> other_nodes, NodeId leader);
   /// Returns whether `readers` can read every stripe of `cut` without `unreadable_disks`.
   Future<bool> read_cut(wire::StoredCutT cut, std::vector<NodeId> readers, std::vector<NodeId> unreadable_disks);
 
@@ -34,6 +36,7 @@ class LeaderlessRestoreCheck : public AsyncScope {
   const NodeOptions& options_;
   const Replica& replica_;
   Function<Store*()> find_store_;
+  wire::Messenger messenger_;
 };
 
 }  // namespace floe

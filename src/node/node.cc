@@ -19,6 +19,7 @@
 #include "node/safety_service.h"
 #include "node/ups_watcher.h"
 #include "node/write_watcher.h"
+#include "store/standby_holder.h"
 
 namespace floe {
 namespace {
@@ -37,7 +38,7 @@ class Node::Components : public AsyncScope {
         router_(options_.id, environment.clock, environment.network, environment.random),
         tree_(router_, environment.random),
         storage_(environment.clock, environment.disk, options_.disk_size),
-        replica_(router_, environment.random, environment.disk, environment.creation_token, seeds_, options_,
+        replica_(router_, environment.random, storage_.get_disk(), environment.creation_token, seeds_, options_,
                  [this] { handle_record_change(); }),
         ensembles_(router_, environment.random, environment.metadata, replica_),
         bootstrap_(
@@ -193,6 +194,16 @@ class Node::Components : public AsyncScope {
     }
   }
 
+  void add_disk_health(wire::NodeReportT& report) {
+    report.has_displaced_files = !report.disk_problem.empty() && environment_.disk.has_displaced_files();
+    report.has_damaged_fragments |= storage_.get_disk().is_suspected() && !storage_.get_index().empty();
+    report.disk_failure = storage_.get_disk().describe_failure();
+    // The leader reserves room for these bytes on the other disks, and a failed disk cannot remove its garbage.
+    if (!report.disk_failure.empty()) {
+      report.disk_used_bytes = storage_.sum_live_bytes();
+    }
+  }
+
   void apply_halt_permit() {
     if (generation_) {
       generation_->participant.set_halting(safety_.has_halt_permit());
@@ -227,6 +238,7 @@ class Node::Components : public AsyncScope {
     if (is_participant) {
       if (!generation_) {
         router_.set_lineage_id(get_lineage(record).id());
+        standby_holder_.reset();
         generation_ = std::make_unique<GenerationComponents>(*this);
         apply_halt_permit();
       }
@@ -269,6 +281,10 @@ class Node::Components : public AsyncScope {
           index < heartbeat.sharing_counts.size() && heartbeat.sharing_counts[index] > 0) {
         storage_.set_sharing_count(heartbeat.sharing_counts[index]);
       }
+      // Only a heartbeat shows that the fragments are of the leader's lineage.
+      if (!generation_ && !standby_holder_) {
+        standby_holder_.emplace(router_, storage_);
+      }
       replica_.record_publication(heartbeat.term, heartbeat.record_version);
       if (heartbeat.term == replica_.get_record().term) {
         seeds_.record_publication(heartbeat.record_version);
@@ -300,6 +316,7 @@ class Node::Components : public AsyncScope {
     report.sharing_count = static_cast<uint16_t>(storage_.get_sharing_count());
     report.disk_rate = storage_.get_write_rate();
     report.disk_problem = environment_.disk.describe_durability_problem();
+    add_disk_health(report);
     report.rack = options_.rack;
     report.has_orphaned_clients = !generation_ && environment_.mapping.has_orphaned_clients();
     report.initial_generation = initial_generation_;
@@ -341,6 +358,7 @@ class Node::Components : public AsyncScope {
   Promise<> rejoin_;
   wire::Messenger messenger_;
   wire::ClientHandlers handlers_;
+  std::optional<store::StandbyHolder> standby_holder_;
   std::unique_ptr<GenerationComponents> generation_;
   std::unique_ptr<Leader> leader_;
 };

@@ -38,7 +38,7 @@ FragmentStorage::FragmentStorage(Clock& clock, Disk& disk, uint64_t size_limit)
     : clock_(clock), disk_(disk), size_limit_(size_limit == 0 ? UINT64_MAX : size_limit), rate_meter_(clock) {}
 
 Future<> FragmentStorage::open() {
-  const std::vector<FileInfo> files = co_await disk_.list_files();
+  const std::vector<FileInfo> files = co_await monitored_disk_.list_files();
   absl::btree_map<SegmentNumber, std::pair<uint64_t, uint64_t>> sizes;
   for (const FileInfo& file : files) {
     if (const auto segment = store::parse_segment_number(file.name)) {
@@ -52,24 +52,26 @@ Future<> FragmentStorage::open() {
     co_await recover_segment(segment.first, segment.second.first, segment.second.second);
   }
   update_max_batch_size();
-  co_return co_await rate_meter_.probe_disk(disk_, subtract_saturating(get_total_bytes(), used_bytes_));
+  co_return co_await rate_meter_.probe_disk(monitored_disk_, subtract_saturating(get_total_bytes(), used_bytes_));
 }
 
 Future<> FragmentStorage::recover_segment(SegmentNumber segment, uint64_t size, uint64_t index_size) {
-  store::SegmentContents contents = co_await store::load_segment(*this, disk_, segment, size);
+  store::SegmentContents contents = co_await store::load_segment(*this, monitored_disk_, segment, size);
   add_file_bytes(segment, size);
   segments_.at(segment).has_read_error = contents.has_read_error;
   if (contents.has_index) {
     add_file_bytes(segment, index_size);
   } else if (!contents.fragments.empty()) {
     // If only the process died, the last batch is readable but may not be durable.
-    const Result<> synced = co_await disk_.sync(store::get_segment_name(segment)).as_result();
+    const Result<> synced = co_await monitored_disk_.sync(store::get_segment_name(segment)).as_result();
     if (synced && !contents.has_read_error) {
       co_await write_index(segment, contents.fragments);
     }
   }
-  for (wire::StoredFragmentT& fragment : contents.fragments) {
-    add_entry({std::move(fragment), segment});
+  const std::vector<uint64_t> header_offsets = store::derive_header_offsets(contents.fragments);
+  for (size_t index = 0; index < header_offsets.size(); ++index) {
+    add_entry(
+        {.stored = std::move(contents.fragments[index]), .segment = segment, .header_offset = header_offsets[index]});
   }
   co_return Ok{};
 }
@@ -137,6 +139,14 @@ void FragmentStorage::add_file_bytes(SegmentNumber segment, uint64_t byte_count)
   }
 }
 
+uint64_t FragmentStorage::sum_live_bytes() const {
+  uint64_t byte_count = 0;
+  for (const auto& [number, segment] : segments_) {
+    byte_count += segment.live_bytes;
+  }
+  return byte_count;
+}
+
 void FragmentStorage::add_entry(Entry entry) {
   const store::FragmentKey key = store::get_key(entry.stored.id);
   if (const auto previous = index_.find(key); previous != index_.end()) {
@@ -163,6 +173,7 @@ Future<> FragmentStorage::append_fragment(const wire::FragmentId& id, Blocks blo
   if (static_cast<double>(backlog_bytes_) > std::max(kMaxBacklogBytes, get_write_rate() * kMaxBacklogSeconds)) {
     return make_error(ErrorCode::kUnavailable, "the disk has a backlog of {} bytes", backlog_bytes_);
   }
+  FLOE_RETURN_IF_ERROR(check_not_hung());
   last_append_time_ = clock_.now();
   return enqueue_append(id, std::move(blocks), layout_version);
 }
@@ -173,6 +184,26 @@ Future<> FragmentStorage::enqueue_append(const wire::FragmentId& id, Blocks bloc
   Future<> completion = queue_.back().completion.get_future();
   write_queued_batches().detach();
   return completion;
+}
+
+bool FragmentStorage::is_append_pending(const wire::FragmentId& id) const {
+  const auto has_key = [&id](const Append& append) { return store::get_key(append.id) == store::get_key(id); };
+  return std::ranges::any_of(queue_, has_key) || std::ranges::any_of(batch_, has_key);
+}
+
+Result<> FragmentStorage::check_not_hung() const {
+  if (monitored_disk_.is_hung()) {
+    return make_error(ErrorCode::kUnavailable, "the disk hangs: {}", monitored_disk_.describe_failure());
+  }
+  return Ok{};
+}
+
+// The fragments may still be stored later, like those of any stripe that its writer has abandoned.
+void FragmentStorage::handle_hang() {
+  const auto fail_append = [this](Append& append) { append.completion.set(check_not_hung()); };
+  std::ranges::for_each(batch_, fail_append);
+  std::ranges::for_each(queue_, fail_append);
+  progress_.notify_all();
 }
 
 Future<> FragmentStorage::write_queued_batches() {
@@ -186,27 +217,27 @@ Future<> FragmentStorage::write_queued_batches() {
     }
     update_max_batch_size();
     const uint64_t size_limit = std::min(rate_meter_.get_batch_size_limit(), max_batch_size_);
-    std::vector<Append> batch;
     for (uint64_t size = 0; !queue_.empty() && size <= size_limit; queue_.pop_front()) {
       size += queue_.front().blocks.bytes.size();
-      batch.push_back(std::move(queue_.front()));
+      batch_.push_back(std::move(queue_.front()));
     }
-    co_await write_batch(std::move(batch));
+    co_await write_batch();
+    batch_.clear();
   }
   is_writing_ = false;
   progress_.notify_all();
   co_return Ok{};
 }
 
-Future<> FragmentStorage::write_batch(std::vector<Append> batch) {
-  store::StoredFragments fragments(batch.size());
+Future<> FragmentStorage::write_batch() {
+  store::StoredFragments fragments(batch_.size());
   std::vector<Buffer> parts(1);
   uint64_t data_size = 0;
-  for (size_t index = 0; index < batch.size(); ++index) {
-    fragments[index].id = batch[index].id;
+  for (size_t index = 0; index < batch_.size(); ++index) {
+    fragments[index].id = batch_[index].id;
     fragments[index].offset = data_size;
-    fragments[index].checksums = std::move(batch[index].blocks.checksums);
-    data_size += parts.emplace_back(std::move(batch[index].blocks.bytes)).size();
+    fragments[index].checksums = std::move(batch_[index].blocks.checksums);
+    data_size += parts.emplace_back(std::move(batch_[index].blocks.bytes)).size();
   }
   const uint64_t offset = segments_[open_segment_].file_bytes;
   parts.front() = store::encode_batch_header(open_segment_, offset, fragments);
@@ -214,22 +245,22 @@ Future<> FragmentStorage::write_batch(std::vector<Append> batch) {
 
   rate_meter_.begin_batch(data_size);
   const std::string name = store::get_segment_name(open_segment_);
-  Result<> result = co_await disk_.write(name, offset, std::move(parts)).as_result();
+  Result<> result = co_await monitored_disk_.write(name, offset, std::move(parts)).as_result();
   if (result) {
     rate_meter_.begin_sync();
-    result = co_await disk_.sync(name).as_result();
+    result = co_await monitored_disk_.sync(name).as_result();
   }
   rate_meter_.end_batch(static_cast<bool>(result));
   backlog_bytes_ -= data_size;
   add_file_bytes(open_segment_, header_size + data_size);
 
-  for (size_t index = 0; index < batch.size(); ++index) {
+  for (size_t index = 0; index < batch_.size(); ++index) {
     if (result) {
       fragments[index].offset += offset + header_size;
       open_fragments_.push_back(fragments[index]);
-      add_entry({std::move(fragments[index]), open_segment_, batch[index].layout_version});
+      add_entry({std::move(fragments[index]), open_segment_, batch_[index].layout_version, offset});
     }
-    batch[index].completion.set(result);
+    batch_[index].completion.set(result);
   }
   if (!result) {
     count_probe<"store.failed_batch">();
@@ -256,7 +287,7 @@ Future<> FragmentStorage::close_segment() {
 // An error is ignored: without its index file a segment only loads more slowly.
 Future<> FragmentStorage::write_index(SegmentNumber segment, store::StoredFragments fragments) {
   const Buffer record = store::encode_index(segment, fragments);
-  const Result<> result = co_await disk_.replace_file(store::get_index_name(segment), record).as_result();
+  const Result<> result = co_await monitored_disk_.replace_file(store::get_index_name(segment), record).as_result();
   add_file_bytes(segment, result ? record.size() : 0);
   co_return Ok{};
 }
@@ -276,7 +307,7 @@ Future<Blocks> FragmentStorage::read_blocks(wire::FragmentId id, BlockRange rang
     const SegmentNumber segment = found->second.segment;
     const uint64_t offset = found->second.stored.offset + range.first * kPageSize;
     const Result<Buffer> bytes =
-        co_await disk_.read(store::get_segment_name(segment), offset, range.count * kPageSize).as_result();
+        co_await monitored_disk_.read(store::get_segment_name(segment), offset, range.count * kPageSize).as_result();
     if (bytes && bytes->size() == range.count * kPageSize) {
       blocks.bytes = *bytes;
       co_return std::move(blocks);
@@ -294,7 +325,22 @@ Future<> FragmentStorage::verify_fragment(wire::FragmentId id) {
   co_await store::validate_fragment_id(id);
   const BlockRange range = store::get_all_blocks(id);
   const Blocks blocks = co_await read_blocks(id, range);
-  co_return store::verify_blocks(id, range, blocks);
+  co_await store::verify_blocks(id, range, blocks);
+  // The loop repeats if the fragment was relocated or replaced during the reads.
+  for (Entry entry; index_.contains(store::get_key(id));) {
+    const Entry& current = index_.at(store::get_key(id));
+    if (current.segment == entry.segment && current.stored == entry.stored) {
+      co_return make_error(ErrorCode::kDataLoss, "{} has a corrupt batch header in {}", store::describe_fragment(id),
+                           store::get_segment_name(entry.segment));
+    }
+    entry = current;
+    const bool is_listed =
+        co_await store::is_fragment_listed(*this, monitored_disk_, entry.segment, entry.header_offset, entry.stored);
+    if (is_listed) {
+      break;
+    }
+  }
+  co_return Ok{};
 }
 
 Future<> FragmentStorage::delete_fragments(Function<bool(const store::FragmentKey&)> is_garbage) {
@@ -306,15 +352,28 @@ Future<> FragmentStorage::delete_fragments(Function<bool(const store::FragmentKe
       ++entry;
     }
   }
-  while (is_reclaiming_) {
+  co_await wait_for_reclamation();
+  run_reclamation().detach();
+  co_await wait_for_reclamation();
+  co_return reclaim_result_;
+}
+
+Future<> FragmentStorage::wait_for_reclamation() {
+  while (is_reclaiming_ && !monitored_disk_.is_hung()) {
     co_await progress_.wait();
   }
-  is_reclaiming_ = true;
+  co_return Ok{};
+}
+
+Future<> FragmentStorage::run_reclamation() {
+  if (std::exchange(is_reclaiming_, true)) {
+    co_return Ok{};
+  }
   reclaim_progress_time_ = clock_.now();
-  const Result<> result = co_await reclaim_segments().as_result();
+  reclaim_result_ = co_await reclaim_segments().as_result();
   is_reclaiming_ = false;
   progress_.notify_all();
-  co_return result;
+  co_return Ok{};
 }
 
 bool FragmentStorage::is_reclaiming() const {
@@ -349,15 +408,17 @@ Future<> FragmentStorage::reclaim_segments() {
   }
   // The emptiest segments go first: they free the space that the relocation of the others needs.
   std::ranges::sort(candidates);
+  Result<> result = Ok{};
   for (const auto& candidate : candidates) {
     if (candidate.first != 0) {
       co_await relocate_fragments(candidate.second);
     }
     if (segments_.at(candidate.second).live_bytes == 0) {
-      co_await remove_segment(candidate.second);
+      const Result<> removal = co_await remove_segment(candidate.second).as_result();
+      result = result ? removal : result;
     }
   }
-  co_return Ok{};
+  co_return result;
 }
 
 Future<> FragmentStorage::yield_to_urgent_flush() {
@@ -384,7 +445,8 @@ Future<> FragmentStorage::relocate_fragments(SegmentNumber segment) {
     Result<Blocks> blocks = co_await read_blocks(id, store::get_all_blocks(id)).as_result();
     rate_meter_.end_compaction_read();
     const auto found = index_.find(store::get_key(id));
-    if (blocks && found != index_.end() && found->second.segment == segment &&
+    // A pending append may be the repair of these blocks, and the later append wins.
+    if (blocks && found != index_.end() && found->second.segment == segment && !is_append_pending(id) &&
         used_bytes_ + backlog_bytes_ + blocks->bytes.size() + 2 * kPageSize <= get_total_bytes()) {
       appends.push_back(enqueue_append(id, *std::move(blocks), found->second.layout_version));
     }
@@ -399,7 +461,7 @@ Future<> FragmentStorage::relocate_fragments(SegmentNumber segment) {
 Future<> FragmentStorage::remove_segment(SegmentNumber segment) {
   const std::array names{store::get_segment_name(segment), store::get_index_name(segment)};
   for (const std::string& name : names) {
-    const Result<> result = co_await disk_.remove_file(name).as_result();
+    const Result<> result = co_await monitored_disk_.remove_file(name).as_result();
     if (!result && !result.has_error(ErrorCode::kNotFound)) {
       co_return result;
     }

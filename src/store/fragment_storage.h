@@ -9,6 +9,7 @@
 
 #include "env/disk.h"
 #include "store/disk_rate_meter.h"
+#include "store/monitored_disk.h"
 #include "store/segment_file.h"
 
 namespace floe {
@@ -26,6 +27,8 @@ class FragmentStorage : public AsyncScope {
     store::SegmentNumber segment = 0;
     /// The version of the layout under which the fragment was written. 0 after a restart.
     uint64_t layout_version = 0;
+    /// Of the batch header that lists the fragment.
+    uint64_t header_offset = 0;
   };
   enum class Source : uint8_t { kNewStripe, kMigration };
   using Index = absl::btree_map<store::FragmentKey, Entry>;
@@ -37,6 +40,11 @@ class FragmentStorage : public AsyncScope {
   Future<> open();
   /// Deletes every fragment.
   Future<> erase_all();
+
+  /// Other users of the disk go through it too, so that their errors count.
+  store::MonitoredDisk& get_disk() { return monitored_disk_; }
+  /// The size of the fragments in the index.
+  uint64_t sum_live_bytes() const;
 
   /// The highest epoch of any stored stripe, so that a restore can avoid reusing a stripe id.
   Epoch get_highest_epoch() const { return highest_epoch_; }
@@ -73,14 +81,15 @@ class FragmentStorage : public AsyncScope {
   const Index& get_index() const { return index_; }
 
   /// Completes once the whole fragment `id` is synced; it replaces an earlier copy. Fails with kNoSpace if the disk is
-  /// full, and with kUnavailable if the backlog is.
+  /// full, and with kUnavailable if the backlog is or the disk hangs.
   Future<> append_fragment(const wire::FragmentId& id, store::Blocks blocks, uint64_t layout_version,
                            Source source = Source::kNewStripe);
   /// Does not verify the blocks. Fails with kNotFound if the index lacks `id`, and kDataLoss if the disk fails.
   Future<store::Blocks> read_blocks(wire::FragmentId id, store::BlockRange range);
-  /// Reads the fragment and checks it against its checksums.
+  /// Reads the fragment and checks it against its checksums, and checks that the next process would find it.
   Future<> verify_fragment(wire::FragmentId id);
   /// Removes the fragments that `is_garbage` selects from the index at once, and completes when the space is reclaimed.
+  /// It completes sooner if the disk hangs, and fails if a segment cannot be removed.
   Future<> delete_fragments(Function<bool(const store::FragmentKey&)> is_garbage);
   /// While it is set, compaction pauses until no fragment has arrived for some time. That cannot block a flush that
   /// needs the space, since a refused fragment does not count.
@@ -115,19 +124,27 @@ class FragmentStorage : public AsyncScope {
   Future<> recover_segment(store::SegmentNumber segment, uint64_t size, uint64_t index_size);
 
   Future<> enqueue_append(const wire::FragmentId& id, store::Blocks blocks, uint64_t layout_version);
+  bool is_append_pending(const wire::FragmentId& id) const;
+  Result<> check_not_hung() const;
+  /// Fails every pending append and deletion.
+  void handle_hang();
   Future<> write_queued_batches();
-  Future<> write_batch(std::vector<Append> batch);
+  Future<> write_batch();
   Future<> close_segment();
   Future<> write_index(store::SegmentNumber segment, store::StoredFragments fragments);
 
   bool is_reclaimable(const Segment& segment) const;
+  Future<> wait_for_reclamation();
+  Future<> run_reclamation();
   Future<> reclaim_segments();
   Future<> yield_to_urgent_flush();
   Future<> relocate_fragments(store::SegmentNumber segment);
   Future<> remove_segment(store::SegmentNumber segment);
 
   Clock& clock_;
+  /// Only for its free space.
   Disk& disk_;
+  store::MonitoredDisk monitored_disk_{clock_, disk_, [this] { handle_hang(); }};
   uint64_t size_limit_;
   store::DiskRateMeter rate_meter_;
 
@@ -150,10 +167,13 @@ class FragmentStorage : public AsyncScope {
   /// Every fragment that was appended to `open_segment_`, deleted or not.
   store::StoredFragments open_fragments_;
   std::deque<Append> queue_;
+  /// The appends that are at the disk.
+  std::vector<Append> batch_;
   uint64_t backlog_bytes_ = 0;
   bool is_writing_ = false;
   bool is_close_requested_ = false;
   bool is_reclaiming_ = false;
+  Result<> reclaim_result_ = Ok{};
   TimePoint reclaim_progress_time_;
   bool is_flush_urgent_ = false;
   /// When `append_fragment` last accepted a fragment.

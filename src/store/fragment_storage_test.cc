@@ -125,6 +125,22 @@ TEST_F(FragmentStorageTest, IndexHidesNoFragmentThatWasDeletedWhileItsSegmentWas
   EXPECT_EQ(count_intact_fragments(10), 10);
 }
 
+TEST_F(FragmentStorageTest, CompactionNeverReplacesARepairedFragment) {
+  for (Duration delay = 0ms; delay < 300ms; delay += 5ms) {
+    ASSERT_TRUE(append_fragments(0, 8));
+    const FragmentStorage::Entry& entry = storage->get_index().at(get_key(make_id(0)));
+    disk.corrupt(get_segment_name(entry.segment), entry.stored.offset);
+    Future<> deletion = delete_odd_fragments();
+    scheduler.run_for(delay);
+    ASSERT_TRUE(append_fragments(0, 1));
+    ASSERT_TRUE(scheduler.run_until_ready(std::move(deletion)));
+    EXPECT_EQ(count_intact_fragments(1), 1);
+    ASSERT_TRUE(reopen_storage());
+    EXPECT_EQ(count_intact_fragments(1), 1);
+    ASSERT_TRUE(scheduler.run_until_ready(storage->erase_all()));
+  }
+}
+
 TEST_F(FragmentStorageTest, IndexOfAShorterSegmentHidesNoFragment) {
   ASSERT_TRUE(append_fragments(0, 3));
   const Buffer index = encode_index(1, {storage->get_index().at(get_key(make_id(0))).stored});

@@ -88,8 +88,14 @@ Future<> HolderClient::ping_holder(NodeId holder) {
       router_.call(holder, Lane::kControl, wire::encode(wire::PingHolderRequestT{}), kAnyGeneration, kPingTimeout);
   const Result<wire::HolderReplyT> reply = co_await decode_reply<wire::HolderReplyT>(std::move(call)).as_result();
   peer.next_ping_time = start + kMinPingInterval;
+  const bool was_standby = std::exchange(peer.is_standby, reply.has_error(ErrorCode::kBusy));
   if (reply) {
     record_status(holder, reply->status);
+  } else if (peer.is_standby) {
+    peer.suspicion_time = clock_.now();
+    if (!was_standby) {
+      cancel_calls(holder, reply.error().message);  // They may have gone to its previous process.
+    }
   } else if (peer.last_reply_time < start) {
     count_probe<"store.silent_holder">();
     peer.suspicion_time = peer.suspicion_time.value_or(start);
@@ -138,6 +144,14 @@ bool HolderClient::is_suspected(NodeId holder) {
 
 Duration HolderClient::get_silence(NodeId holder) const {
   return has_departed(holder) ? kForever : clock_.now() - *peers_.at(holder).suspicion_time;
+}
+
+void HolderClient::limit_silences(Duration max_silence) {
+  for (auto& [holder, peer] : peers_) {
+    if (peer.suspicion_time) {
+      peer.suspicion_time = std::max(*peer.suspicion_time, clock_.now() - max_silence);
+    }
+  }
 }
 
 void HolderClient::suspect_holder(NodeId holder) {

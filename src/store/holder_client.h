@@ -65,11 +65,14 @@ class HolderClient : public AsyncScope {
   bool is_suspected(NodeId holder);
   /// For how long a suspected holder has been so.
   Duration get_silence(NodeId holder) const;
+  /// Lowers every `get_silence` to at most `max_silence`.
+  void limit_silences(Duration max_silence);
   void suspect_holder(NodeId holder);
   /// Fails the open calls to `holder` with kTimeout.
   void cancel_calls(NodeId holder, const std::string& reason);
   /// See Store::set_departed_nodes. They also count as suspected.
   void set_departed_nodes(std::vector<NodeId> nodes);
+  bool has_departed(NodeId holder) const { return std::ranges::binary_search(departed_nodes_, holder); }
   /// Whether `holder` departed less than `max_age` ago, and has not joined again.
   bool has_departed_within(NodeId holder, Duration max_age) const;
 
@@ -90,6 +93,8 @@ class HolderClient : public AsyncScope {
     TimePoint next_ping_time;
     std::optional<TimePoint> suspicion_time;
     bool is_watched = false;
+    /// A StandbyHolder answered the last ping. It is suspected, since it takes no writes, but is not silent.
+    bool is_standby = false;
   };
 
   template <typename Reply>
@@ -98,7 +103,6 @@ class HolderClient : public AsyncScope {
     co_return wire::decode<Reply>(packet);
   }
 
-  bool has_departed(NodeId holder) const { return std::ranges::binary_search(departed_nodes_, holder); }
   Future<Packet> call_holder(NodeId holder, Packet request, Generation generation, Duration timeout, Lane lane);
   Future<> watch_holder(NodeId holder);
 

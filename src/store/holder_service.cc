@@ -110,6 +110,9 @@ Future<wire::ScatterReportT> HolderService::encode_and_scatter(ScatterRequest re
 }
 
 Result<> HolderService::check_read_admission() const {
+  if (storage_.get_disk().are_reads_hung()) {
+    return make_error(ErrorCode::kUnavailable, "the disk of node {} hangs", client_.get_self());
+  }
   if (are_reads_paused_ && client_.get_clock().now() - last_write_time_ < kMaxFragmentGap) {
     return make_error(ErrorCode::kBusy, "node {} is storing a freeze", client_.get_self());
   }
@@ -131,6 +134,9 @@ Future<wire::WithPayload<wire::ReadFragmentReplyT>> HolderService::read_fragment
                                                                                  wire::ReadFragmentRequestT request) {
   co_await validate_fragment_id(request.id);
   co_await check_presence(request);  // Before the queue, so that the reader soon turns to another holder.
+  if (storage_.get_disk().are_reads_hung()) {
+    co_await check_read_admission();
+  }
   last_read_time_ = client_.get_clock().now();
   const BlockRange range{request.first_block, request.block_count};
   const uint64_t byte_count = uint64_t{std::min(range.count, kMaxStripePageCount)} * kPageSize;

@@ -35,6 +35,8 @@ class PageStore {
   virtual Future<Buffer> read_pages(wire::Location first, uint32_t page_count) = 0;
   /// Lets the open reads of a stripe overtake this node's other reads.
   virtual void expedite_reads(uint64_t stripe_id) = 0;
+  /// Whether a dropped node has a fragment of the stripe that is not rebuilt, so that its return may end a kDataLoss.
+  virtual bool may_holder_return(const wire::Location& /*location*/) const { return false; }
 };
 
 }  // namespace floe

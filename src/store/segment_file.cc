@@ -242,4 +242,27 @@ Future<SegmentContents> load_segment(const AsyncScope& scope, Disk& disk, Segmen
   co_return std::move(contents);
 }
 
+std::vector<uint64_t> derive_header_offsets(StoredFragments& fragments) {
+  std::ranges::stable_sort(fragments, {}, &wire::StoredFragmentT::offset);
+  std::vector<uint64_t> offsets;
+  offsets.reserve(fragments.size());
+  uint64_t end_offset = 0;
+  for (const wire::StoredFragmentT& fragment : fragments) {
+    offsets.push_back(!offsets.empty() && fragment.offset == end_offset ? offsets.back() : end_offset);
+    end_offset = fragment.offset + get_size(fragment);
+  }
+  return offsets;
+}
+
+Future<bool> is_fragment_listed(const AsyncScope& scope, Disk& disk, SegmentNumber segment, uint64_t header_offset,
+                                wire::StoredFragmentT fragment) {
+  const Result<Batch> batch =
+      co_await read_batch_header(scope, disk, segment, header_offset, fragment.offset).as_result();
+  if (batch && std::ranges::count(batch->fragments, fragment) != 0) {
+    co_return true;
+  }
+  const Result<DecodedRecord> index = co_await read_index(scope, disk, segment).as_result();
+  co_return index&& std::ranges::count(index->fragments, fragment) != 0;
+}
+
 }  // namespace floe::store

@@ -40,4 +40,12 @@ struct SegmentContents {
 /// Damage is not an error; an unknown format version is kInvalidArgument. `disk` outlives `scope`.
 Future<SegmentContents> load_segment(const AsyncScope& scope, Disk& disk, SegmentNumber segment, uint64_t size);
 
+/// Returns, for each of `fragments`, the offset at which the header of its batch begins if no earlier batch is missing.
+/// It sorts `fragments` by offset.
+std::vector<uint64_t> derive_header_offsets(StoredFragments& fragments);
+
+/// Whether `load_segment` would find `fragment`: in the batch header at `header_offset`, or else in the index file.
+Future<bool> is_fragment_listed(const AsyncScope& scope, Disk& disk, SegmentNumber segment, uint64_t header_offset,
+                                wire::StoredFragmentT fragment);
+
 }  // namespace floe::store

@@ -14,6 +14,8 @@ namespace {
 
 constexpr size_t kMaxInlineBlobSize = 2048;
 constexpr size_t kBlobReadAheadStripeCount = 4;
+/// Below the silence after which a verification gives up on a holder, by the time of about one ping.
+constexpr Duration kRetriedHolderSilence = 6s;
 
 /// Returns `bytes` extended with zeros to whole pages.
 Buffer pad_to_pages(const Buffer& bytes) {
@@ -164,6 +166,14 @@ Future<Buffer> Store::read_pages(wire::Location first, uint32_t page_count) {
   co_return co_await components_->page_reader.read_pages(first, page_count);
 }
 
+bool Store::may_holder_return(const wire::Location& location) const {
+  return components_->placement.validate_stripe(location) &&
+         std::ranges::any_of(components_->placement.locate_stripe(location), [this](const auto& placement) {
+           return std::ranges::any_of(placement.holders,
+                                      [this](NodeId holder) { return components_->client.has_departed(holder); });
+         });
+}
+
 void Store::expedite_reads(uint64_t stripe_id) { components_->reader.expedite_reads(stripe_id); }
 
 Future<wire::BlobT> Store::write_blob(Buffer bytes) {
@@ -222,6 +232,8 @@ Future<Buffer> Store::read_blob(wire::BlobT blob) {
   parts.emplace_back();
   co_return store::concatenate_buffers(parts).slice(0, blob.size);
 }
+
+void Store::retry_silent_holders() { components_->client.limit_silences(kRetriedHolderSilence); }
 
 Future<StripeHealth> Store::verify_stripe(wire::Location stripe, std::vector<NodeId> absent_nodes) {
   co_await wait_for_placement();

@@ -52,11 +52,14 @@ class Store : public PageStore, public AsyncScope {
   Future<wire::Location> write_stripe(Buffer pages) override;
   Future<Buffer> read_pages(wire::Location first, uint32_t page_count) override;
   void expedite_reads(uint64_t stripe_id) override;
+  bool may_holder_return(const wire::Location& location) const override;
 
   Future<wire::BlobT> write_blob(Buffer bytes);
   /// The result is aligned to 8 bytes.
   Future<Buffer> read_blob(wire::BlobT blob);
 
+  /// Makes `verify_stripe` try each silent holder once more, since it may have returned unnoticed.
+  void retry_silent_holders();
   /// Checks every fragment of the stripe against its checksums, reading from the disks. The fragments of
   /// `absent_nodes`, which is sorted, count as missing.
   Future<StripeHealth> verify_stripe(wire::Location stripe, std::vector<NodeId> absent_nodes = {});

@@ -4,6 +4,7 @@
 #include <deque>
 #include <ranges>
 
+#include "base/async_select.h"
 #include "base/probe.h"
 
 namespace floe::store {
@@ -11,6 +12,8 @@ namespace {
 
 /// For a holder that answers pings while its disk does not answer. A silent holder is detected sooner.
 constexpr Duration kReadTimeout = 15s;
+/// Reads turn to the parity once such a holder has answered none of them for this long.
+constexpr Duration kOverdueReadTime = 2s;
 constexpr Duration kVerifyTimeout = 120s;
 constexpr Duration kRetryDuration = 8s;
 constexpr Duration kRetryDelay = 250ms;
@@ -216,7 +219,7 @@ Future<Buffer> StripeReader::assemble_parts(std::vector<Part> parts, std::vector
 // A fragment that has a lost holder may not have been rebuilt yet. Parity costs decoding, so it must save a whole read.
 std::vector<uint32_t> StripeReader::rank_fragments(const Coding& coding, uint32_t block_count) {
   const auto is_lost_or_suspected = [this](const Source& source) {
-    return source.is_lost || client_.is_suspected(source.node);
+    return source.is_lost || client_.is_suspected(source.node) || overdue_holders_.contains(source.node);
   };
   std::vector<std::pair<uint64_t, uint32_t>> costs;
   for (uint32_t index = 0; index < coding.sources.size(); ++index) {
@@ -313,10 +316,15 @@ Future<Buffer> StripeReader::read_blocks(AttemptPointer attempt, const Coding& c
       attempt->errors.emplace(source.node, "the node is silent");
       continue;
     }
-    if (!attempt->is_exhaustive && (source.is_lost || is_suspected)) {
+    if (!attempt->is_exhaustive && (source.is_lost || is_suspected || overdue_holders_.contains(source.node))) {
       continue;
     }
-    Result<Buffer> bytes = co_await fetch_blocks(source.node, id, range, is_background).as_result();
+    Future<Buffer> fetch = fetch_blocks(source.node, id, range, is_background);
+    if (!attempt->is_exhaustive && !is_background) {
+      fetch =
+          supervise_future(*this, std::move(fetch), [this, holder = source.node] { return check_progress(holder); });
+    }
+    Result<Buffer> bytes = co_await fetch.as_result();
     if (bytes) {
       co_return std::move(bytes);
     }
@@ -324,6 +332,18 @@ Future<Buffer> StripeReader::read_blocks(AttemptPointer attempt, const Coding& c
     attempt->has_transient_error |= !is_permanent(bytes.error().code) && !source.is_lost;
   }
   co_return make_unreadable_error();
+}
+
+// If more holders are late than a stripe can do without, the disks are busy, and further reads would only add load.
+Future<> StripeReader::check_progress(NodeId holder) {
+  const uint64_t read_count = finished_read_count_by_holder_[holder];
+  co_await sleep_for(client_.get_clock(), kOverdueReadTime);
+  if (finished_read_count_by_holder_[holder] != read_count || open_block_count_by_holder_[holder] == 0 ||
+      (!overdue_holders_.contains(holder) && overdue_holders_.size() >= kMaxParityCount)) {
+    co_return Ok{};
+  }
+  overdue_holders_.insert(holder);
+  co_return make_error(ErrorCode::kTimeout, "its disk has answered no read for {:.0f} s", to_seconds(kOverdueReadTime));
 }
 
 Future<Buffer> StripeReader::fetch_blocks(NodeId holder, wire::FragmentId id, BlockRange range, bool is_background) {
@@ -337,6 +357,8 @@ Future<Buffer> StripeReader::fetch_blocks(NodeId holder, wire::FragmentId id, Bl
   expeditable_reads_.emplace(id.stripe().stripe(), holder);
   Result<Reply> reply = co_await client_.request_read<Reply>(holder, request, kReadTimeout).as_result();
   open_block_count_by_holder_[holder] -= range.count;
+  ++finished_read_count_by_holder_[holder];
+  overdue_holders_.erase(holder);
   expeditable_reads_.erase({id.stripe().stripe(), holder});
   auto verify = [id, range, reply]() -> Result<> {
     FLOE_RETURN_IF_ERROR(reply);

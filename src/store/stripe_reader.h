@@ -102,6 +102,8 @@ class StripeReader : public AsyncScope {
                                                       std::vector<Part> parts, BlockRange range);
   Future<Buffer> read_blocks(AttemptPointer attempt, const Coding& coding, uint32_t index, BlockRange range,
                              bool is_background);
+  /// Waits briefly, and fails if `holder` has open reads and has finished none meanwhile.
+  Future<> check_progress(NodeId holder);
   Future<Buffer> fetch_blocks(NodeId holder, wire::FragmentId id, BlockRange range, bool is_background);
 
   wire::Router& router_;
@@ -111,6 +113,9 @@ class StripeReader : public AsyncScope {
   size_t page_read_count_ = 0;
   /// The blocks that this node has requested and not yet received.
   absl::btree_map<NodeId, uint64_t> open_block_count_by_holder_;
+  std::map<NodeId, uint64_t> finished_read_count_by_holder_;
+  /// First attempts avoid them until one of their reads finishes.
+  std::set<NodeId> overdue_holders_;
   /// The stripes and holders of the open reads that have not been expedited.
   absl::btree_set<std::pair<StripeId, NodeId>> expeditable_reads_;
 };

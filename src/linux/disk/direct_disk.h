@@ -44,6 +44,7 @@ class DirectDisk final : public Disk, public AsyncScope {
   }
   uint64_t get_file_system_id() const override { return directory_->get_file_system_id(); }
   std::string describe_durability_problem() const override { return directory_->describe_durability_problem(); }
+  bool has_displaced_files() const override { return !directory_->describe_displaced_files().empty(); }
 
  private:
   struct Operation {

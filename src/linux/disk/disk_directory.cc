@@ -146,7 +146,7 @@ Result<std::unique_ptr<DiskDirectory>> DiskDirectory::open(const std::filesystem
   FLOE_RETURN_IF_ERROR(durability_problem);
   auto directory = std::make_unique<DiskDirectory>(path, std::move(descriptor), *durability_problem);
   // A killed predecessor may have renamed a file without syncing: what this process reads must be durable.
-  FLOE_RETURN_IF_ERROR(directory->sync_directory());
+  FLOE_RETURN_IF_ERROR(directory->sync_directory(0));
   FLOE_RETURN_IF_ERROR(directory->check_permissions());
   return directory;
 }
@@ -203,7 +203,7 @@ Result<> DiskDirectory::sync(const std::string& name) {
     return error;
   }
   if (!(*file)->is_directory_entry_synced) {
-    FLOE_RETURN_IF_ERROR(sync_directory());
+    FLOE_RETURN_IF_ERROR(sync_directory((*file)->directory_error_count));
     (*file)->is_directory_entry_synced = true;
   }
   return Ok{};
@@ -227,15 +227,17 @@ Result<> DiskDirectory::punch_hole(const std::string& name, uint64_t offset, uin
 
 Result<> DiskDirectory::remove_file(const std::string& name) {
   close_file(name);
+  const uint64_t error_count = directory_error_count_;
   if (::unlinkat(descriptor_.get(), name.c_str(), 0) != 0) {
     return make_system_error("removing {}", get_path(name));
   }
   clear_sync_error(name);
-  return sync_directory();
+  return sync_directory(error_count);
 }
 
 Result<> DiskDirectory::replace_file(const std::string& name, const Buffer& contents) {
   close_file(name);
+  const uint64_t error_count = directory_error_count_;
   const std::string temporary_name = "." + name;
   const auto file = open_file(temporary_name, O_WRONLY | O_CREAT | O_TRUNC);
   FLOE_RETURN_IF_ERROR(file);
@@ -249,7 +251,7 @@ Result<> DiskDirectory::replace_file(const std::string& name, const Buffer& cont
     return result;
   }
   clear_sync_error(name);
-  return sync_directory();
+  return sync_directory(error_count);
 }
 
 Result<Buffer> DiskDirectory::read_file(const std::string& name) const {
@@ -285,23 +287,37 @@ uint64_t DiskDirectory::compute_file_system_id() const {
   return std::hash<std::string>()(fmt::format("{} {}", boot_id, status.st_dev));
 }
 
-// These inodes are open and on a local disk, so no call waits for I/O.
 std::string DiskDirectory::describe_durability_problem() {
-  const std::scoped_lock lock(mutex_);
+  return durability_problem_.empty() ? describe_displaced_files() : durability_problem_;
+}
+
+// These inodes are open and on a local disk, so no call waits for I/O.
+std::string DiskDirectory::describe_displaced_files() {
   if (!durability_problem_.empty()) {
-    return durability_problem_;
+    return "";
   }
-  for (const std::shared_ptr<OpenFile>& file : cached_files_) {
-    if (struct stat status{}; ::fstat(file->descriptor.get(), &status) == 0 && status.st_nlink == 0) {
-      durability_problem_ =
-          fmt::format("{} was deleted while the node ran; detach the node before it stops", get_path(file->name));
-      return durability_problem_;
+  const auto is_named = [this](const FileDescriptor& file, const char* path) {
+    struct stat opened {};
+    struct stat named {};
+    if (::fstat(file.get(), &opened) != 0 || ::fstatat(descriptor_.get(), path, &named, 0) != 0) {
+      return errno == EIO;  // A failed disk is reported as such.
     }
+    return named.st_dev == opened.st_dev && named.st_ino == opened.st_ino;
+  };
+  const std::scoped_lock lock(mutex_);
+  for (const std::shared_ptr<OpenFile>& file : cached_files_) {
+    displaced_files_.emplace(file->name, file);
   }
-  struct stat opened {};
-  struct stat named {};
-  if (::fstat(descriptor_.get(), &opened) != 0 || ::stat(canonical_path_.c_str(), &named) != 0 ||
-      named.st_dev != opened.st_dev || named.st_ino != opened.st_ino) {
+  std::erase_if(displaced_files_,
+                [&](const auto& entry) { return is_named(entry.second->descriptor, entry.first.c_str()); });
+  if (!displaced_files_.empty()) {
+    const OpenFile& file = *displaced_files_.begin()->second;
+    struct stat status {};
+    const bool is_moved = ::fstat(file.descriptor.get(), &status) == 0 && status.st_nlink > 0;
+    return fmt::format("{} was {} while the node ran; detach the node before it stops", get_path(file.name),
+                       is_moved ? "moved" : "deleted");
+  }
+  if (!is_named(descriptor_, canonical_path_.c_str())) {
     return fmt::format("{} was moved, unmounted or hidden by a mount while the node ran", path_.native());
   }
   return "";
@@ -323,12 +339,16 @@ Result<std::shared_ptr<DiskDirectory::OpenFile>> DiskDirectory::get_cached_file(
     cached_files_.splice(cached_files_.begin(), cached_files_, cached);
     return *cached;
   }
+  if (const auto displaced = displaced_files_.find(name); displaced != displaced_files_.end()) {
+    return displaced->second;
+  }
   lock.unlock();
+  const uint64_t error_count = directory_error_count_;
   auto descriptor = open_file(name, O_RDWR | creation_flags);
   FLOE_RETURN_IF_ERROR(descriptor);
   // Unlike open, fcntl leaves a usable descriptor where O_DIRECT is unsupported, as on tmpfs before Linux 6.6.
   ::fcntl(descriptor->get(), F_SETFL, O_DIRECT);
-  auto file = std::make_shared<OpenFile>(OpenFile{name, *std::move(descriptor)});
+  auto file = std::make_shared<OpenFile>(OpenFile{name, *std::move(descriptor), error_count});
   lock.lock();
   cached_files_.push_front(file);
   if (cached_files_.size() > kMaxCachedFileCount) {
@@ -341,6 +361,9 @@ void DiskDirectory::close_file(const std::string& name) {
   // The last close of an unlinked file frees its blocks, which is too slow to do under the lock.
   std::vector<std::shared_ptr<OpenFile>> closed_after_unlock;
   const std::scoped_lock lock(mutex_);
+  if (const auto displaced = displaced_files_.extract(name)) {
+    closed_after_unlock.push_back(displaced.mapped());
+  }
   cached_files_.remove_if([&](const std::shared_ptr<OpenFile>& file) {
     if (file->name == name) {
       closed_after_unlock.push_back(file);
@@ -354,12 +377,17 @@ void DiskDirectory::clear_sync_error(const std::string& name) {
   sync_errors_.erase(name);
 }
 
-Result<> DiskDirectory::sync_directory() {
+// Linux reports a writeback error once, so no later sync vouches for an entry that had changed before a failed one.
+Result<> DiskDirectory::sync_directory(uint64_t initial_error_count) {
   const std::scoped_lock lock(directory_sync_mutex_);
-  if (!directory_sync_error_ && ::fsync(descriptor_.get()) != 0) {
-    directory_sync_error_ = make_system_error("syncing the directory {}", path_.native());
+  if (directory_error_count_ != initial_error_count) {
+    return make_error(ErrorCode::kSystem, "syncing the directory {}: an earlier sync has failed", path_.native());
   }
-  return directory_sync_error_ ? Result<>(*directory_sync_error_) : Ok{};
+  if (::fsync(descriptor_.get()) != 0) {
+    ++directory_error_count_;
+    return make_system_error("syncing the directory {}", path_.native());
+  }
+  return Ok{};
 }
 
 }  // namespace floe

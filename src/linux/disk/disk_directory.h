@@ -1,11 +1,11 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <list>
 #include <map>
 #include <memory>
 #include <mutex>
-#include <optional>
 
 #include "base/file_descriptor.h"
 #include "env/disk.h"
@@ -39,14 +39,18 @@ class DiskDirectory {
   uint64_t get_free_bytes() const;
   uint64_t get_power_on_reserve_bytes(uint32_t node_count) const;
   uint64_t get_file_system_id() const { return file_system_id_; }
-  /// Also notices that another process has deleted an open file, or moved or hidden the directory. Its descriptors
-  /// keep working then, but the next process would not find the files.
+  /// For a local disk it is `describe_displaced_files`.
   std::string describe_durability_problem();
+  /// Notices that another process has deleted or moved an open file of a local disk, or moved or hidden the directory.
+  /// Its descriptors keep working then, but the next process would not find the files.
+  std::string describe_displaced_files();
 
  private:
   struct OpenFile {
     std::string name;
     FileDescriptor descriptor;
+    /// `directory_error_count_` before the file was opened.
+    uint64_t directory_error_count = 0;
     bool is_directory_entry_synced = false;
   };
 
@@ -56,22 +60,26 @@ class DiskDirectory {
   Result<std::shared_ptr<OpenFile>> get_cached_file(const std::string& name, int creation_flags = 0);
   void close_file(const std::string& name);
   void clear_sync_error(const std::string& name);
-  Result<> sync_directory();
+  /// Makes durable the changes of entries that began when `directory_error_count_` was `initial_error_count`.
+  Result<> sync_directory(uint64_t initial_error_count);
 
   const std::filesystem::path path_;
   const std::filesystem::path canonical_path_;  ///< A symbolic link in `path_` may be on a file server.
   const FileDescriptor descriptor_;
   const uint64_t file_system_id_ = compute_file_system_id();
 
+  const std::string durability_problem_;
+
   std::mutex mutex_;  // Guards the next three members.
-  std::string durability_problem_;
+  /// They stay open, since no name leads to them, until they are back or this process removes them.
+  std::map<std::string, std::shared_ptr<OpenFile>> displaced_files_;
   /// Most recently used first.
   std::list<std::shared_ptr<OpenFile>> cached_files_;
   /// Linux reports a writeback error once, and a second sync would succeed without the data.
   std::map<std::string, Error> sync_errors_;
 
   std::mutex directory_sync_mutex_;
-  std::optional<Error> directory_sync_error_;
+  std::atomic<uint64_t> directory_error_count_ = 0;
 };
 
 /// Returns the total size of `parts`.

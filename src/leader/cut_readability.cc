@@ -1,0 +1,105 @@
+#include "leader/cut_readability.h"
+
+#include "control/timing.h"
+#include "leader/cut_reader.h"
+#include "leader/disk_health.h"
+#include "leader/restore_check.h"
+#include "store/placement.h"
+
+namespace floe {
+namespace {
+
+bool may_have_unreadable_stripes(const LeaderContext& context) {
+  std::vector<NodeId> nodes = list_faulty_disks(context);
+  std::ranges::copy(list_displaced_disks(context), std::back_inserter(nodes));
+  return !nodes.empty() && predict_redundancy(*context.get_record().placement, nodes) < 0;
+}
+
+std::string describe_displaced_disks(const std::vector<NodeId>& nodes) {
+  return fmt::format("a power-on would not find the files of {}, which were deleted or moved", describe_nodes(nodes));
+}
+
+/// Fails with kDataLoss if some pages of the live space stay unreadable.
+Future<> rewrite_unreadable_pages(AsyncScope& /*scope*/, const LeaderContext& context, Duration timeout) {
+  const wire::RewriteUnreadablePagesRequestT request{.displaced_disks = list_displaced_disks(context)};
+  const auto replies = co_await context.broadcaster.gather<wire::RewriteUnreadablePagesReplyT>(request, timeout);
+  uint64_t page_count = 0;
+  for (const wire::RewriteUnreadablePagesReplyT& reply : replies) {
+    page_count += reply.unreadable_page_count;
+  }
+  if (page_count == 0) {
+    co_return Ok{};
+  }
+  co_return make_error(ErrorCode::kDataLoss, "{} stored pages could not be restored: {}", page_count,
+                       request.displaced_disks.empty() ? "too many disks are lost or damaged; run `floe verify`"
+                                                       : describe_displaced_disks(request.displaced_disks));
+}
+
+Future<> wait_for_repairs(AsyncScope& /*scope*/, const LeaderContext& context, TimePoint deadline) {
+  while (may_have_unreadable_stripes(context)) {
+    co_await with_timeout(context.clock, context.monitor.wait_for_reports(), deadline - context.clock.now());
+  }
+  co_return Ok{};
+}
+
+Future<> check_readable(AsyncScope& scope, const LeaderContext& context, Store& store, CutId id) {
+  const wire::StoredCutT cut = co_await select_cut(context.get_record(), id);
+  const wire::VerifyReplyT verdict = co_await verify_cut_for_power_on(scope, context, store, cut);
+  if (!verdict.is_restorable) {
+    co_return Error{ErrorCode::kDataLoss, describe_unreadable_cut(verdict, {})};
+  }
+  co_return Ok{};
+}
+
+}  // namespace
+
+Future<wire::VerifyReplyT> verify_cut_for_power_on(AsyncScope& scope, const LeaderContext& context, Store& store,
+                                                   wire::StoredCutT cut) {
+  wire::VerifyReplyT verdict = co_await verify_cut(scope, context, store, cut);
+  co_await context.monitor.poll(kAnswerTimeout);  // The reports then show the damage that was found.
+  const std::vector<NodeId> nodes = list_displaced_disks(context);
+  if (!verdict.is_restorable || nodes.empty()) {
+    co_return std::move(verdict);
+  }
+  verdict.is_restorable = !subtract_nodes(list_participants(context.get_record()), nodes).empty();
+  if (verdict.is_restorable) {
+    const wire::VerifyReplyT remainder =
+        co_await verify_cut(scope, context, store, cut, VerifyDepth::kChecksums, nodes);
+    verdict.is_restorable = remainder.is_restorable;
+  }
+  if (!verdict.is_restorable) {
+    verdict.redundancy = 0;
+    verdict.problems.insert(verdict.problems.begin(), describe_displaced_disks(nodes));
+  }
+  co_return std::move(verdict);
+}
+
+Future<wire::CutReplyT> save_readable_cut(AsyncScope& scope, const LeaderContext& context, Store& store,
+                                          CutScheduler& cuts, wire::CutRequestT request) {
+  const Duration timeout =
+      request.deadline_seconds > 0 ? from_seconds(request.deadline_seconds) : context.options.deadline;
+  const TimePoint deadline = context.clock.now() + timeout;
+  if (!request.is_alarm && !cuts.is_freezing() && context.get_record().mode == wire::Mode::kRunning &&
+      may_have_unreadable_stripes(context)) {
+    const Result<> result = co_await rewrite_unreadable_pages(scope, context, timeout / 4).as_result();
+    if (result.has_error(ErrorCode::kDataLoss) && request.kind == wire::CutKind::kFreeze) {
+      co_return wire::CutReplyT{.outcome = wire::CutOutcome::kFailed, .reason = result.error().message};
+    }
+    request.deadline_seconds = to_seconds(std::max<Duration>(deadline - context.clock.now(), 1ms));
+  }
+  wire::CutReplyT reply = co_await cuts.save_cut(request);
+  if (reply.outcome == wire::CutOutcome::kCompleted && may_have_unreadable_stripes(context)) {
+    Future<> check =
+        when_any(wait_for_repairs(scope, context, deadline), check_readable(scope, context, store, reply.cut));
+    const Duration remaining_time = deadline - get_report_margin(timeout) / 2 - context.clock.now();
+    const Result<> result = co_await with_timeout(context.clock, std::move(check), remaining_time).as_result();
+    if (!result) {
+      reply.outcome = wire::CutOutcome::kUnknown;
+      reply.reason = fmt::format("cut {} is saved, but more disks are lost or damaged than it is sure to survive: {}",
+                                 reply.cut, result.error().message);
+    }
+  }
+  co_return std::move(reply);
+}
+
+}  // namespace floe
