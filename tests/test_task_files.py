@@ -164,6 +164,15 @@ def test_open_file_in_memory_is_named(cluster, tmp_path):
         assert cluster.run_json("freeze")["unsynced_files"] == [str(tmp_path / "history")]
 
 
+def test_append_file_in_memory_is_not_named_long_after_its_job_has_ended(cluster):
+    cluster.create(1, checkpoint_interval="off")
+    start_shell_job(cluster, "")
+    with tempfile.NamedTemporaryFile(dir="/dev/shm") as file:
+        cluster.run("run", "--name=short", "--tasks=1", "--append-file", file.name, "--", "true")
+        cluster.run("checkpoint")
+        assert cluster.run_json("checkpoint")["unsynced_files"] == []
+
+
 def assert_unprotected(cluster, reason):
     status = cluster.get_status()
     assert not status["protected"] and reason in status["unprotected_reason"]

@@ -1,17 +1,16 @@
-# K54: A job that never used the space blocked all checkpoints
+# K54: A job that never uses the space blocks all checkpoints
 
-State: fixed
+State: open
 
-Found by an independent tester (a model). `floe run -- sleep 120` held up every periodic checkpoint until it ended.
+Found by an independent tester (a model). `floe run -- sleep 120` holds up every periodic checkpoint until it ends. The
+status says `UNPROTECTED` and names the job.
 
 **Cause.** Such a job is inside step 0 for as long as it runs.
 
-**Fix.** A host tells the home if no process of the job has connected 5 s after the launch. Once all hosts have, a
-checkpoint does not wait for the job, and saves it as before its start. A later connection completes only once the home
-knows of it. A first version made every first connection wait for the home, which delayed the start of ordinary jobs.
+**Fix.** None. A checkpoint that saved a job with no connection as before its start was tried and reverted. A job's
+script can change the space through `floe import`, which is not attributed to the job, and can change files. Such a
+checkpoint held the imported region and the unstarted job, which then failed after a restore.
 
-**Cost and limits.** A freeze still waits for such a job, and so does a checkpoint if the job has an append-only file.
-The status names the job in that case.
+**Cost and limits.** A fix must attribute every request on a node's socket to the job whose descendant sent it.
 
-**Test.** `test_job_that_never_connects_blocks_no_checkpoint_and_restarts_from_its_beginning` in
-tests/test_restart_cuts.py.
+**Test.** `test_job_that_never_connects_blocks_no_checkpoint` in tests/test_restart_cuts.py, which is expected to fail.

@@ -16,3 +16,7 @@ release, size 0 after step 0 counts as unknown.
 
 **Test.** `test_file_on_an_unmounted_file_system_does_not_count_as_empty` in
 tests/bindings/test_append_file_rollback.py.
+
+**Follow-up.** An independent tester (a model) found that a file that was renamed during the first cut after its
+creation was still emptied. A file whose creation time precedes the cut at which it was absent is left whole. So is one
+with no creation time, as on NFS 3, whose records may then repeat.

@@ -20,3 +20,6 @@ those of paused jobs count as unknown, but two running jobs that shared a file s
 
 **Test.** `test_paused_job_keeps_the_records_of_others`, `test_jobs_that_share_a_file_lose_and_repeat_no_record` and
 `test_drop_of_a_home_truncates_nothing` in tests/bindings/test_append_file_rollback.py.
+
+**Follow-up.** An independent tester (a model) found that another program's `flock` blocked the truncation for good. The
+wait for the lock is limited to 2 s.

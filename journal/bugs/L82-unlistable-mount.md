@@ -15,3 +15,6 @@ declared cannot be seen.
 
 **Test.** `test_open_file_in_memory_is_named` in tests/test_task_files.py. The unlistable root needs a loop device and a
 second account, so it has no test here.
+
+**Follow-up.** An independent tester (a model) found that a finished job's file in memory stayed named while any other
+task ran. The declared files are kept for each process.

@@ -248,7 +248,6 @@ void Participant::apply_directive(wire::DirectiveT directive) {
   }
   space_.get_access().set_reads_paused(directive_.must_pause_reads);
 
-  jobs_.set_checkpoint_hold(directive_.is_checkpoint_hold);
   if (directive_.must_hold_jobs && !previous.must_hold_jobs) {
     jobs_.hold_jobs(0s).detach();
   } else if (!directive_.must_hold_jobs && previous.must_hold_jobs) {

@@ -18,6 +18,8 @@ struct AppendFileStatus {
   uint64_t version = 0;
   /// A hash of the path without symbolic links.
   uint64_t path_hash = 0;
+  /// If the file is absent, the time of the measurement in nanoseconds since 1970. Otherwise 0.
+  int64_t absence_time = 0;
 };
 
 /// Truncates a file to `size`, but only if it has one of `versions`, and would then have one of `fingerprints`.
@@ -26,6 +28,8 @@ struct AppendFileTruncation {
   /// Empty: any fingerprint.
   std::vector<uint64_t> fingerprints;
   std::vector<uint64_t> versions;
+  /// If not 0, the file must be known to have been created since. An older one only had another path at the cut.
+  int64_t absence_time = 0;
 };
 
 }  // namespace floe

@@ -30,6 +30,7 @@ void record_file_size(wire::AppendFileRecordT& file, const FileViews& views) {
     return;
   }
   file.size = get_max_view_size(views);
+  file.absence_time = std::ranges::min(views, {}, &wire::FileStatus::absence_time).absence_time();
   file.fingerprints.clear();
   for (const wire::FileStatus& view : views) {
     if (view.size() == file.size && std::ranges::count(file.fingerprints, view.fingerprint()) == 0) {

@@ -95,13 +95,6 @@ bool Job::must_stop() const {
   return home_.is_holding_job(record_.request->name) || runtime_.is_pause_requested || runtime_.is_rebalance_requested;
 }
 
-// The size that an append-only file had before the job's start is not that of the checkpoint's instant.
-bool Job::is_exempt_from_hold() const {
-  return home_.is_checkpoint_hold && !runtime_.is_stopped && !is_ending() &&
-         runtime_.unconnected_host_count == hosts_.size() && record_.step_index == 0 && record_.started_tasks.empty() &&
-         record_.append_files.empty();
-}
-
 bool Job::must_await_exit() {
   if (!must_stop() || can_stop()) {
     return false;
@@ -331,12 +324,6 @@ void Job::handle_event(const wire::TaskEventT& event) {
                                      event.task_index);
       }
       break;
-    case wire::TaskEventKind::kUnconnected:
-      ++runtime_.unconnected_host_count;
-      break;
-    case wire::TaskEventKind::kConnected:
-      --runtime_.unconnected_host_count;
-      break;
     case wire::TaskEventKind::kHasCutCallback:
       runtime_.has_cut_callback = true;
       break;
@@ -392,13 +379,6 @@ wire::JobRecordT Job::capture_record(size_t max_output_size) const {
   record.generation = messenger_.get_generation();
   if (is_ending()) {
     record.state = runtime_.next_state;
-  } else if (is_exempt_from_hold()) {
-    const int64_t reader_cursor = std::min<int64_t>(record.output->reader_cursor, 0);
-    record.output = std::make_unique<wire::StoredOutputT>();
-    record.output->reader_cursor = reader_cursor;
-    for (wire::TaskRecord& task : record.tasks) {
-      set_task_progress(task, TaskProgress::kPending);
-    }
   } else if (!runtime_.is_stopped) {
     const bool are_all_done = std::ranges::all_of(record.tasks, is_task_done);
     interrupt_step(record, std::max(get_end_step_index(record), are_all_done ? 0 : runtime_.end_step_index));

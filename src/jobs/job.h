@@ -24,7 +24,6 @@ namespace floe {
 struct HomeState {
   bool is_locked = true;
   bool is_holding = false;
-  bool is_checkpoint_hold = false;
   /// If not empty, the hold applies only to the jobs of these names.
   std::vector<std::string> hold_scope;
   /// Notified when the output, the state or the hosts of a job change, or it stops. Not notified at each step.
@@ -61,8 +60,6 @@ class Job : public AsyncScope {
   bool is_stopped() const {
     return runtime_.is_stopped && !start_timer_.is_pending() && !callback_timer_.is_pending() && !must_release_host();
   }
-  /// Whether a checkpoint saves the job as before its start, because no process of it has connected to the space.
-  bool is_exempt_from_hold() const;
   StepTiming get_step_timing() const { return step_timer_.estimate_timing(clock_.now()); }
   bool is_assigning() const { return is_placing_ || is_assigning_; }
   /// Unlike the summary of the record, it includes the measured speed.

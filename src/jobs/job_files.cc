@@ -37,7 +37,8 @@ Future<Job::FileSurvey> Job::survey_files(std::vector<NodeId> hosts, bool must_t
       request.truncations.push_back(std::make_unique<wire::FileTruncationT>(
           wire::FileTruncationT{.size = file->must_truncate ? file->size : UINT64_MAX,
                                 .fingerprints = file->fingerprints,
-                                .versions = file->restored_versions}));
+                                .versions = file->restored_versions,
+                                .absence_time = file->absence_time}));
     }
   }
   std::vector<Future<wire::MeasureFilesReplyT>> calls;
@@ -86,6 +87,9 @@ Future<> Job::measure_files(Duration timeout) {
       record_restored_file(file, survey.files[index]);
     } else if (!was_pending[index]) {
       record_file_size(file, survey.files[index]);
+      if (record_.step_index == 0 && record_.started_tasks.empty()) {
+        file.absence_time = 0;  // The job has written nothing that could have another path.
+      }
     }
     if (!file.is_size_current) {
       spdlog::warn("job {}: a restore to step {} will not truncate {}, since its size is unknown",

@@ -30,7 +30,6 @@ class JobHome : public AsyncScope {
   std::map<std::string, StepTiming> list_step_timings() const;
   void release_jobs();
   void set_hold_scope(std::vector<std::string> names);
-  void set_checkpoint_hold(bool is_checkpoint_hold) { state_.is_checkpoint_hold = is_checkpoint_hold; }
   Future<> measure_files(Duration timeout);
   JobCapture capture_jobs(uint64_t max_output_bytes) const;
   uint64_t sum_output_bytes() const;

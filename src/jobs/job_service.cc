@@ -36,10 +36,6 @@ void JobService::release_jobs() { home_->release_jobs(); }
 
 void JobService::set_hold_scope(std::vector<std::string> names) { home_->set_hold_scope(std::move(names)); }
 
-void JobService::set_checkpoint_hold(bool is_checkpoint_hold) { home_->set_checkpoint_hold(is_checkpoint_hold); }
-
-Future<> JobService::report_connection(uint64_t job_id) { return host_->report_connection(job_id); }
-
 Future<> JobService::measure_files(Duration timeout) { return home_->measure_files(timeout); }
 
 JobCapture JobService::capture_jobs(uint64_t max_output_bytes) { return home_->capture_jobs(max_output_bytes); }

@@ -37,10 +37,6 @@ class JobService : public AsyncScope {
   std::map<std::string, StepTiming> list_step_timings() const;
   /// Limits `hold_jobs` to the jobs in `names`, and releases the others. An empty list means all jobs.
   void set_hold_scope(std::vector<std::string> names);
-  /// While set, a job that has never connected to the space need not be held, and is captured as before its start.
-  void set_checkpoint_hold(bool is_checkpoint_hold);
-  /// A local process of the job is connecting. Completes once the job's home cannot take the job for unconnected.
-  Future<> report_connection(uint64_t job_id);
 
   /// Measures the append-only files of the jobs whose home is this node, for at most `timeout`. Called at a cut's stop
   /// point before `capture_jobs`, so that each size includes what every job has written.

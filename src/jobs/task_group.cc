@@ -7,12 +7,6 @@
 #include "jobs/step_window.h"
 
 namespace floe {
-namespace {
-
-/// How long after its start a checkpoint waits for a job to connect to the space.
-constexpr Duration kConnectionTimeout = 5s;
-
-}  // namespace
 
 TaskGroup::TaskGroup(wire::Messenger& messenger, Clock& clock, Random& random, TaskLauncher& launcher,
                      BarrierObserver& observer, uint64_t job_id, NodeId home)
@@ -171,12 +165,6 @@ void TaskGroup::launch_tasks() {
   if (!is_launch_allowed_ || (!round_ && !start_)) {
     return;
   }
-  if (connection_state_ == ConnectionState::kNone && !connection_timer_.is_pending()) {
-    connection_timer_.start(kConnectionTimeout, [this] {
-      connection_state_ = ConnectionState::kReportedUnconnected;
-      reports_.push_event(0, wire::TaskEventKind::kUnconnected);
-    });
-  }
   for (const auto& [index, task] : tasks_) {
     if (!task->is_launched() && task->is_active() &&
         !task->launch_process(launcher_, job_id_, request_, static_cast<uint32_t>(tasks_.size()),
@@ -197,19 +185,6 @@ void TaskGroup::handle_task_change() {
   task_changed_.notify_all();
   admit_processes();
   advance_round();
-}
-
-Future<> TaskGroup::report_connection() {
-  if (connection_state_ == ConnectionState::kReportedUnconnected) {
-    reports_.push_event(0, wire::TaskEventKind::kConnected);
-    connection_state_ = ConnectionState::kReportingConnection;
-  }
-  if (connection_state_ == ConnectionState::kReportingConnection) {
-    co_await reports_.flush_events();
-  }
-  connection_state_ = ConnectionState::kConnected;
-  connection_timer_.cancel();
-  co_return Ok{};
 }
 
 void TaskGroup::admit_processes() {

@@ -49,8 +49,6 @@ class TaskGroup : public AsyncScope, private PhaseSource, private CollectiveExch
   /// Returns null if no local task has `token`. After passing a request to the task, call `handle_task_change`.
   LocalTask* find_task(uint64_t token) const;
   void handle_task_change();
-  /// As JobService::report_connection.
-  Future<> report_connection();
 
   uint32_t get_task_count() const { return static_cast<uint32_t>(tasks_.size() + retired_tasks_.size()); }
   Duration get_boundary_delay() const;
@@ -59,13 +57,6 @@ class TaskGroup : public AsyncScope, private PhaseSource, private CollectiveExch
  private:
   /// By task index.
   using Tasks = absl::btree_map<uint32_t, std::unique_ptr<LocalTask>>;
-
-  enum class ConnectionState : uint8_t {
-    kNone,                 ///< No local process has connected to the space.
-    kReportedUnconnected,  ///< The home has been told so, and may save the job as before its start.
-    kReportingConnection,  ///< The home has not acknowledged the correction yet.
-    kConnected,
-  };
 
   struct Round {
     bool have_local_tasks_arrived = false;
@@ -130,8 +121,6 @@ class TaskGroup : public AsyncScope, private PhaseSource, private CollectiveExch
   /// Notified when a task has exited or has made a request.
   Condition task_changed_;
   bool is_launch_allowed_ = false;
-  ConnectionState connection_state_ = ConnectionState::kNone;
-  Timer connection_timer_{clock_};
   /// Exists from a StartTasksRequest to the next assignment.
   std::unique_ptr<TaskStart> start_;
 

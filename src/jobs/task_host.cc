@@ -14,7 +14,8 @@ Future<wire::MeasureFilesReplyT> make_status_reply(Future<std::vector<AppendFile
   const std::vector<AppendFileStatus> files = co_await std::move(measurement);
   wire::MeasureFilesReplyT reply;
   for (const AppendFileStatus& file : files) {
-    reply.files.emplace_back(file.size, file.fingerprint, file.version, file.path_hash, file.is_known, file.exists);
+    reply.files.emplace_back(file.size, file.fingerprint, file.version, file.path_hash, file.absence_time,
+                             file.is_known, file.exists);
   }
   co_return std::move(reply);
 }
@@ -81,7 +82,8 @@ TaskHost::TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random
         std::vector<AppendFileTruncation> truncations;
         truncations.reserve(request.truncations.size());
         for (const auto& truncation : request.truncations) {
-          truncations.push_back({truncation->size, truncation->fingerprints, truncation->versions});
+          truncations.push_back(
+              {truncation->size, truncation->fingerprints, truncation->versions, truncation->absence_time});
         }
         return make_status_reply(launcher_.measure_files(request.paths, std::move(truncations)));
       });
@@ -183,10 +185,6 @@ void TaskHost::allow_launches() {
 
 void TaskHost::handle_child_arrival(NodeId child, wire::BarrierArrivalT arrival) {
   visit_group(arrival.job_id, [&](TaskGroup& group) { group.handle_child_arrival(child, std::move(arrival)); });
-}
-
-Future<> TaskHost::report_connection(uint64_t job_id) {
-  return has_group(job_id) ? groups_.at(job_id)->report_connection() : Ok{};
 }
 
 uint32_t TaskHost::get_task_count() const {

@@ -25,7 +25,6 @@ class TaskHost : public AsyncScope {
   uint32_t get_job_task_count(uint64_t job_id) const {
     return groups_.contains(job_id) ? groups_.at(job_id)->get_task_count() : 0;
   }
-  Future<> report_connection(uint64_t job_id);
   Duration get_boundary_delay() const;
   Duration predict_boundary_wait(Duration lead_time) const;
 

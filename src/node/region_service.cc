@@ -29,7 +29,7 @@ RegionService::RegionService(wire::Router& router, wire::ClientDispatcher& clien
       return make_error(ErrorCode::kUnavailable, "the cluster is restoring");
     }
     participant_.handle_client_attached(client, request.job_id, request.task_index);
-    return confirm_attachment(request.job_id);
+    return wire::AttachReplyT{.generation = participant_.get_generation()};
   });
   handlers_.serve<wire::OpenRegionRequestT>(
       [this](ClientId client, auto request) { return open_region(client, std::move(request)); });
@@ -58,11 +58,6 @@ RegionService::RegionService(wire::Router& router, wire::ClientDispatcher& clien
                                                          .shape = request.shape,
                                                          .is_column_major = request.is_column_major});
   });
-}
-
-Future<wire::AttachReplyT> RegionService::confirm_attachment(uint64_t job_id) {
-  co_await participant_.get_jobs().report_connection(job_id);
-  co_return wire::AttachReplyT{.generation = participant_.get_generation()};
 }
 
 void RegionService::handle_client_closed(ClientId client) {

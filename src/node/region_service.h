@@ -23,7 +23,6 @@ class RegionService : public AsyncScope {
     std::vector<wire::OwnedExtent> extents;  ///< The stored pages of the region, in ascending order.
   };
 
-  Future<wire::AttachReplyT> confirm_attachment(uint64_t job_id);
   Future<wire::RegionT> open_region(ClientId client, wire::OpenRegionRequestT request);
   Future<> complete_import(ClientId client, wire::CompleteImportRequestT request);
   wire::FindRegionUsersReplyT find_users(uint64_t creation_id);

@@ -1,5 +1,6 @@
 """A restore removes from an `--append-file` only what was written between the cut and the restore."""
 
+import fcntl
 from pathlib import Path
 
 import pytest
@@ -107,6 +108,36 @@ def test_jobs_that_share_a_file_lose_and_repeat_no_record(cluster, history):
     history.wait_for_steps("slow")
     cluster.run("restore")
     history.check_one_record_per_step("fast", "slow")
+
+
+def test_lock_of_another_program_does_not_block_the_truncation(cluster, history):
+    history.start_job()
+    cluster.run("checkpoint")
+    history.wait_for_steps()
+    with history.path.open() as reader:
+        fcntl.flock(reader, fcntl.LOCK_SH)
+        cluster.run("restore")
+        history.check_one_record_per_step("job")
+
+
+def test_file_that_has_another_name_during_its_first_cut_is_not_emptied(cluster, history):
+    history.start_job()
+    cluster.run("pause", "job")
+    renamed_path = history.path.rename(history.path.with_name("renamed"))
+    cluster.run("checkpoint")
+    renamed_path.rename(history.path)
+    cluster.run("restore")
+    cluster.run("resume", "job")
+    history.check_one_record_per_step("job")
+
+
+def test_file_that_is_created_after_the_cut_is_emptied(installation, cluster, tmp_path):
+    cluster.create(2, checkpoint_interval="1h")
+    history = History(installation, cluster, tmp_path / "history")
+    history.start_job()
+    wait_until(lambda: cluster.get_status()["last_cut"], "the job's first checkpoint completes")
+    cluster.run("restore")
+    history.check_one_record_per_step("job")
 
 
 def test_drop_of_a_home_truncates_nothing(installation, cluster, tmp_path):

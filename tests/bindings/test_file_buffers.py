@@ -1,6 +1,6 @@
 """A cut includes the records that its steps left in the buffers of C, Fortran or Python files."""
 
-import zlib
+import gzip
 from pathlib import Path
 
 import pytest
@@ -37,11 +37,18 @@ def test_fortran_library_that_is_loaded_in_a_step_is_flushed(installation, clust
     check_record_of_every_frozen_step(installation, cluster, tmp_path, command)
 
 
-@pytest.mark.parametrize("mode", ["reused_descriptor", "late_object", "late_wrapper", "frozen", "subclass", "gzip"])
+@pytest.mark.parametrize(
+    "mode", ["reused_descriptor", "late_object", "late_wrapper", "frozen", "subclass", "closed_gzip_reader"]
+)
 def test_hidden_python_file_is_flushed(installation, cluster, tmp_path, mode):
     command = [installation.python, DIRECTORY / "hidden_history.py", mode]
-    decode = zlib.decompressobj(zlib.MAX_WBITS + 16).decompress if mode == "gzip" else bytes
-    check_record_of_every_frozen_step(installation, cluster, tmp_path, command, decode)
+    check_record_of_every_frozen_step(installation, cluster, tmp_path, command)
+
+
+@pytest.mark.xfail(reason="L84: a compressed file that stays open loses its records at a power cut", strict=True)
+def test_open_gzip_file_is_readable_after_a_power_cut(installation, cluster, tmp_path):
+    command = [installation.python, DIRECTORY / "hidden_history.py", "gzip"]
+    check_record_of_every_frozen_step(installation, cluster, tmp_path, command, gzip.decompress)
 
 
 @pytest.mark.parametrize(

@@ -3,7 +3,6 @@
 import contextlib
 import fcntl
 import gc
-import gzip
 import io
 import os
 import stat
@@ -11,25 +10,25 @@ import sys
 import weakref
 from typing import Any, Optional, cast
 
-_FILE_TYPES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, io.FileIO, gzip.GzipFile)
+_FILE_TYPES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, io.FileIO)
 
 # The descriptor, device and inode.
 _OpenFile = tuple[int, int, int]
 
 
-def _is_open(file: Optional[io.IOBase]) -> bool:
+def _can_flush(file: Optional[io.IOBase]) -> bool:
+    """Whether `file` writes to a regular file, and it and every object that it wraps are open.
+
+    False for text that is being compressed: only a close makes that readable, and a compressor is not thread-safe.
+    """
     try:
-        return file is not None and not file.closed
-    except ValueError:  # Its buffer is detached.
+        if file is None or file.closed:
+            return False
+        buffer = getattr(file, "buffer", file)
+        raw = getattr(buffer, "raw", buffer)
+        return isinstance(raw, io.FileIO) and raw.writable() and os.path.isfile(raw.fileno())
+    except (ValueError, AttributeError):  # One of them is closed, detached or not initialized.
         return False
-
-
-def _is_regular_file(file: object) -> bool:
-    buffer = getattr(file, "buffer", file)
-    if isinstance(buffer, gzip.GzipFile):
-        buffer = buffer.fileobj
-    raw = getattr(buffer, "raw", buffer)
-    return isinstance(raw, io.FileIO) and os.path.isfile(raw.fileno())
 
 
 def _list_writable_files() -> set[_OpenFile]:
@@ -63,7 +62,7 @@ class FileBuffers:
         """Updates `_files`, and returns their descriptors."""
         candidates = [*gc.get_objects(), *(reference() for reference in self._files)]
         file_by_id = {id(item): cast(io.IOBase, item) for item in candidates if issubclass(type(item), _FILE_TYPES)}
-        files = [file for file in file_by_id.values() if _is_open(file) and _is_regular_file(file)]
+        files = [file for file in file_by_id.values() if _can_flush(file)]
         self._files = [weakref.ref(file) for file in files]
         return {file.fileno() for file in files}
 
@@ -77,7 +76,7 @@ class FileBuffers:
         writable_files = _list_writable_files()
         new_descriptors = {file[0] for file in writable_files - self._writable_files}
         self._writable_files = writable_files
-        if not new_descriptors and not self._must_search and all(_is_open(reference()) for reference in self._files):
+        if not new_descriptors and not self._must_search and all(_can_flush(reference()) for reference in self._files):
             return
         self._must_search = False
         if new_descriptors - self._search_objects() and gc.get_freeze_count() > 0:
@@ -92,5 +91,5 @@ class FileBuffers:
         self._update_files()
         for reference in self._files:
             file = reference()
-            if file is not None and _is_open(file):
+            if file is not None and _can_flush(file):
                 file.flush()

@@ -7,7 +7,9 @@
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
+#include <thread>
 
+#include "base/duration.h"
 #include "base/file_descriptor.h"
 #include "base/hash.h"
 #include "base/system_error.h"
@@ -19,6 +21,16 @@ namespace {
 
 /// The bytes at the end of a file from which its fingerprint is computed.
 constexpr uint64_t kFingerprintSize = 512;
+/// A lock that is held for longer is that of another program, and not of another job's truncation.
+constexpr Duration kLockTimeout = 2s;
+constexpr Duration kLockPollInterval = 20ms;
+
+/// Reads the clock from which the kernel takes the times of files.
+int64_t read_file_clock() {
+  timespec time{};
+  ::clock_gettime(CLOCK_REALTIME_COARSE, &time);
+  return time.tv_sec * std::nano::den + time.tv_nsec;
+}
 
 uint64_t hash_bytes(std::string_view bytes) {
   uint64_t hash = 0;
@@ -43,7 +55,11 @@ class AppendFile {
     if (file_ && access_mode == O_RDWR) {
       // Otherwise another job could truncate the file and append to it between this job's check and its truncation.
       // A file server that has no locks refuses the call.
-      ::flock(file_.get(), LOCK_EX);
+      for (Duration time = 0s;
+           time < kLockTimeout && ::flock(file_.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+           time += kLockPollInterval) {
+        std::this_thread::sleep_for(kLockPollInterval);
+      }
     }
     return read_status();
   }
@@ -51,7 +67,8 @@ class AppendFile {
   Result<bool> needs_truncation(int access_mode, const AppendFileTruncation& truncation) {
     const Result<AppendFileStatus> status = open_file(access_mode);
     FLOE_RETURN_IF_ERROR(status);
-    if (status->size <= truncation.size || std::ranges::count(truncation.versions, status->version) == 0) {
+    if (status->size <= truncation.size || std::ranges::count(truncation.versions, status->version) == 0 ||
+        (truncation.absence_time != 0 && !is_created_since(truncation.absence_time))) {
       return false;
     }
     const Result<uint64_t> fingerprint = compute_fingerprint(truncation.size);
@@ -75,6 +92,12 @@ class AppendFile {
   }
 
  private:
+  bool is_created_since(int64_t time) const {
+    struct statx status {};
+    return ::statx(file_.get(), "", AT_EMPTY_PATH, STATX_BTIME, &status) == 0 && (status.stx_mask & STATX_BTIME) != 0 &&
+           status.stx_btime.tv_sec * std::nano::den + status.stx_btime.tv_nsec >= time;
+  }
+
   Result<AppendFileStatus> read_status() {
     struct stat status {};
     if (file_ && ::fstat(file_.get(), &status) != 0) {
@@ -97,7 +120,8 @@ class AppendFile {
         .size = size,
         .fingerprint = *fingerprint,
         .version = hash_bytes(fmt::format("{} {} {}", size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec)),
-        .path_hash = hash_bytes(resolved_path_.native())};
+        .path_hash = hash_bytes(resolved_path_.native()),
+        .absence_time = file_ ? 0 : read_file_clock()};
   }
 
   Result<uint64_t> compute_fingerprint(uint64_t size) const {

@@ -46,7 +46,7 @@ void TaskFileSyncer::add_task(pid_t process_id, const TaskCommand& command) {
   remove_exited_tasks();
   tasks_.insert_or_assign(process_id, open_process(process_id));
   used_directories_.insert(command.working_directory);
-  append_files_.insert(command.append_files.begin(), command.append_files.end());
+  append_files_[process_id] = command.append_files;
   if (const Result<SyncPlans> plans = plan_syncs({}, list_command_paths(command))) {
     for (const auto& [key, plan] : *plans) {
       watch_file_system(key, plan);
@@ -136,11 +136,13 @@ Future<> TaskFileSyncer::start_syncs() {
   ++planning_count_;
   Future<SyncPlans> planning = planner_.run<SyncPlans>(
       [process_ids, directories = used_directories_] { return plan_syncs(process_ids, directories); });
-  Future<std::set<std::string>> listing = planner_.run<std::set<std::string>>(
-      [process_ids, files = append_files_] { return list_volatile_files(process_ids, files); });
-  if (tasks_.empty()) {
-    append_files_.clear();
+  std::set<std::string> files;
+  for (const auto& [process_id, paths] : append_files_) {
+    files.insert(paths.begin(), paths.end());
   }
+  Future<std::set<std::string>> listing =
+      planner_.run<std::set<std::string>>([process_ids, files] { return list_volatile_files(process_ids, files); });
+  std::erase_if(append_files_, [this](const auto& entry) { return !tasks_.contains(entry.first); });
   const Result<SyncPlans> plans = co_await planning.as_result();
   const Result<std::set<std::string>> volatile_files = co_await listing.as_result();
   volatile_files_ = volatile_files ? *volatile_files : std::set<std::string>{"/"};

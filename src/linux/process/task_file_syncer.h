@@ -52,7 +52,8 @@ class TaskFileSyncer final : public TaskFiles, public AsyncScope {
   std::map<pid_t, FileDescriptor> tasks_;
   /// The working directories of the tasks, and the mount points that they are known to have used.
   std::set<std::string> used_directories_;
-  std::set<std::string> append_files_;
+  /// Those of each task that has run since the last sync started.
+  std::map<pid_t, std::vector<std::string>> append_files_;
   /// The result of `list_volatile_files` at the last sync.
   std::set<std::string> volatile_files_;
   size_t planning_count_ = 0;

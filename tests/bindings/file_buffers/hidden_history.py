@@ -23,6 +23,9 @@ if mode == "frozen":
     gc.freeze()
 if mode == "gzip":
     histories.append(io.TextIOWrapper(gzip.GzipFile(path, "ab")))  # type: ignore[arg-type]
+if mode == "closed_gzip_reader":
+    with open(__file__, "rb") as source:
+        reader = gzip.GzipFile(fileobj=source)
 if mode == "subclass":
     histories.append(HistoryFile(open(path, "ab")))
 
