@@ -9,10 +9,18 @@
 namespace floe::cli {
 namespace {
 
+Path find_disk_directory(const ClusterDirectory& cluster, NodeId node) {
+  // The read of a FIFO could block. The node itself reports a configuration that is invalid.
+  if (const Path path = cluster.get_configuration_path(node); std::filesystem::is_regular_file(path)) {
+    if (const Result<NodeConfiguration> configuration = load_node_configuration(path)) {
+      return configuration->disk_directory;
+    }
+  }
+  return cluster.get_disk_directory(node);
+}
+
 Result<wire::SealT> read_seal(const ClusterDirectory& cluster, NodeId node) {
-  const Result<NodeConfiguration> configuration = load_node_configuration(cluster.get_configuration_path(node));
-  const Path directory = configuration ? configuration->disk_directory : cluster.get_disk_directory(node);
-  const Result<std::string> bytes = read_text_file(directory / kSealFileName);
+  const Result<std::string> bytes = read_text_file(find_disk_directory(cluster, node) / kSealFileName);
   return bytes ? decode_seal(Buffer::copy_from(std::as_bytes(std::span(*bytes)))) : bytes.error();
 }
 
