@@ -213,3 +213,17 @@ def test_file_on_an_unmounted_file_system_does_not_count_as_empty(installation, 
             job = cluster.get_job("job")
             assert set(history.list_steps("job")) >= set(range(job["step_index"]))
             assert job["untruncated_files"] == [str(mount_point / "history")]
+
+
+@pytest.mark.xfail(reason="L24: the drop of a home cancels the pending truncation of a paused job", strict=True)
+def test_drop_of_a_home_keeps_a_pending_truncation(installation, cluster, tmp_path):
+    cluster.create(4, checkpoint_interval="off", node_timeout="3s")
+    history = History(installation, cluster, tmp_path / "history")
+    history.start_job("ocean")  # Its home is node 3.
+    cluster.run("checkpoint")
+    history.wait_for_steps("ocean")
+    cluster.run("restore", "--paused")
+    cluster.kill_nodes(3)
+    wait_until(lambda: cluster.get_status()["nodes"][3]["dropped"], "node 3 is dropped")
+    cluster.run("resume", "ocean")
+    history.check_one_record_per_step("ocean")
