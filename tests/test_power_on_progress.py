@@ -96,7 +96,6 @@ def test_failed_power_on_continues_when_the_late_nodes_start(cluster):
     check_power_on(cluster)
 
 
-@pytest.mark.xfail(reason="H29: one read-only disk of three blocks the power-on", strict=False)
 def test_power_on_of_three_nodes_tolerates_a_read_only_disk(cluster):
     create_filled_cluster(cluster, 3)
     cluster.run("down")

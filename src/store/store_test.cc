@@ -281,6 +281,25 @@ TEST(StoreTest, UnreadableStripeNamesItsHolders) {
   }
 }
 
+TEST(StoreTest, VerificationAsksHoldersThatWereSuspectedLongAgo) {
+  SimulatedCluster cluster(16);
+  const WrittenStripe stripe = write_full_stripe(cluster, 0);
+  const auto verify_after_silence = [&](bool must_retry) {
+    const NodeId holder = std::ranges::max(get_holders(cluster, stripe.location));
+    Store& store = cluster.get_store(0);
+    cluster.world.fabric.isolate(holder);
+    store.suspect_holders({holder});
+    cluster.world.scheduler.run_for(20s);
+    cluster.world.fabric.heal();
+    if (must_retry) {
+      store.retry_silent_holders();
+    }
+    return cluster.run(store.verify_stripe(stripe.location))->redundancy;
+  };
+  EXPECT_EQ(verify_after_silence(true), 2);
+  EXPECT_EQ(verify_after_silence(false), 1);  // Within one verification, a silent holder is not awaited again.
+}
+
 TEST(StoreTest, ReadRepairsACorruptFragment) {
   SimulatedCluster cluster(16);
   const WrittenStripe stripe = write_full_stripe(cluster, 0);
