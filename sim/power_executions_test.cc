@@ -106,6 +106,19 @@ TEST_F(PowerExecution, PowerOnsRememberThatAnUnmeasuredUpsIsDrained) {
   EXPECT_EQ(get_deadline_seconds(), 30);
 }
 
+TEST_F(PowerExecution, PowerOnDuringTheOutageRemembersThatAnUnmeasuredUpsIsDrained) {
+  options.world.ups.reports_runtime = false;
+  start_cluster();
+  get_ups().begin_outage();
+  run_for(20s);
+  cluster->cut_all_power();
+  cluster->start_all();
+  run_for(5s);
+  get_ups().end_outage();
+  run_for(10s);
+  EXPECT_LT(call<wire::StatusReplyT>(wire::StatusRequestT{}).deadline_seconds, 6);
+}
+
 TEST_F(PowerExecution, UpsServerThatDiesWithTheLeaderStartsACheckpoint) {
   options.node.checkpoint_interval = 1h;
   start_cluster();

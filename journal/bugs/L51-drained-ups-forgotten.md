@@ -10,6 +10,8 @@ status offered the whole deadline, and the next outage lost writes.
 **Fix.** The leader keeps the drained fraction in the cluster record, rounded up to sixteenths. A node that starts on the mains
 begins from its seal's value. An outage counts as draining all, since no machine may see its end.
 
+**What failed**, as a second tester (a model) showed. At first machines that booted during the outage ignored the record. They apply it once a restore shows that it is a power-on.
+
 **Cost.** With such a UPS, writers are slowed after a power-on, or a node's restart just after an outage, for up to ten deadlines.
 
 **Test.** `PowerExecution.PowerOnsRememberThatAnUnmeasuredUpsIsDrained`.

@@ -10,6 +10,8 @@ silent. A node that lost the server in an outage kept the cluster frozen.
 **Fix.** Reports are merged by URL and resolved address, with the machine's name for a loopback address. A silent outage ends once
 another node has seen the mains return at that URL since it began. A node that saw no outage does not end it.
 
+**What failed**, as a second tester (a model) showed. At first a self-test of another UPS at the same URL ended the silent outage. Another server counts only if its outage began within 2 s of that one.
+
 **Cost.** If one URL means UPSes on different circuits, the cluster can thaw, as `UNPROTECTED`, while the silent one is still on
 battery.
 

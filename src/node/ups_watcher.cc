@@ -77,6 +77,9 @@ Future<> UpsWatcher::poll_server(size_t index) {
     const Result<UpsReading> reading = co_await power_.read_ups(options_.ups_urls[index]).as_result();
     trackers_[index].record_reading(clock_.now(), reading);
     adopt_histories();
+    if (reading && replica_.get_record().generation != initial_generation_) {
+      trackers_[index].apply_drained_fraction(clock_.now());  // After a power-on no node has seen the whole outage.
+    }
     wire::UpsReportT report = trackers_[index].get_report(clock_.now());
     log_change(previous_report, report);
     const ClusterRecord& record = replica_.get_record();

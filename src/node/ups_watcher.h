@@ -27,6 +27,7 @@ class UpsWatcher : public AsyncScope {
   PowerSupply& power_;
   const NodeOptions& options_;
   const Replica& replica_;
+  Generation initial_generation_ = replica_.get_record().generation;
   std::vector<UpsTracker> trackers_;  ///< In the order of NodeOptions::ups_urls.
 };
 

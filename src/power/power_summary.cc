@@ -1,6 +1,7 @@
 #include "power/power_summary.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/units.h"
 
@@ -21,7 +22,12 @@ bool has_seen_mains_return(const wire::UpsReportT& ups) {
 
 /// Ends the outage of `ups` if its node has lost the server, and `witness` has since seen the mains return.
 void end_superseded_outage(wire::UpsReportT& ups, const wire::UpsReportT& witness) {
-  if (ups.is_silent && ups.is_on_battery && ups.url == witness.url && has_seen_mains_return(witness) &&
+  // Another server speaks for the same mains only if its outage began at the same time.
+  constexpr double kMaxStartSkewSeconds = 2;
+  const bool is_same_outage =
+      is_same_server(ups, witness) ||
+      (ups.url == witness.url && std::abs(ups.outage_age_seconds - witness.outage_age_seconds) < kMaxStartSkewSeconds);
+  if (ups.is_silent && ups.is_on_battery && is_same_outage && has_seen_mains_return(witness) &&
       witness.source_age_seconds < ups.source_age_seconds) {
     ups.is_on_battery = false;
     ups.remaining_seconds = witness.remaining_seconds;
@@ -49,6 +55,7 @@ void add_power_report(wire::PowerSummaryT& summary, NodeId node, const wire::Pow
     }
     if (has_seen_mains_return(*ups) && (*known)->source_age_seconds < 0) {
       (*known)->source_age_seconds = ups->source_age_seconds;
+      (*known)->outage_age_seconds = ups->outage_age_seconds;
     }
   }
   if (report.is_halting) {

@@ -26,10 +26,10 @@ void UpsTracker::record_reading(TimePoint now, const Result<UpsReading>& result)
     reading.defect = "the battery is low";
   }
   // During an outage the nodes that have kept running know the reserve better.
-  if (!reading_time_ && initial_drained_fraction_ > 0 && reading.source == UpsReading::Source::kMains) {
-    reserve_ = from_seconds(to_seconds(deadline_) * (1 - initial_drained_fraction_));
-    source_change_time_ = now;
+  if (!reading_time_ && reading.source == UpsReading::Source::kMains) {
+    apply_drained_fraction(now);
   }
+  is_runtime_current_ = result->runtime.has_value();
   update_source(now, reading);
   if (reading.runtime != reading_.runtime) {
     runtime_change_time_ = now;
@@ -43,10 +43,21 @@ void UpsTracker::record_reading(TimePoint now, const Result<UpsReading>& result)
   error_.clear();
   if (is_recovering_ && has_recovered(now)) {
     is_recovering_ = false;
+    initial_drained_fraction_ = 0;
     reserve_ = reading_.runtime || reading_.charge ? deadline_ : reserve_;
   }
   if (!is_recovering_ || !full_runtime_) {
     full_runtime_ = reading_.runtime ? reading_.runtime : full_runtime_;
+  }
+  if (!is_recovering_ && reading_.runtime) {
+    capacity_ = std::min(*reading_.runtime, deadline_);
+  }
+}
+
+void UpsTracker::apply_drained_fraction(TimePoint now) {
+  if (const double fraction = std::exchange(initial_drained_fraction_, 0); fraction > 0) {
+    reserve_ = std::min(get_reserve(now), from_seconds(to_seconds(deadline_) * (1 - fraction)));
+    source_change_time_ = now;
   }
 }
 
@@ -61,7 +72,7 @@ void UpsTracker::adopt_history(TimePoint now, const wire::UpsHistoryT& history) 
 
 // A value that the server stops giving must not lengthen the deadline. One from an outage says nothing about the mains.
 UpsReading UpsTracker::fill_missing_values(UpsReading reading) const {
-  if (reading.is_partial || reading.source != UpsReading::Source::kMains || !is_on_battery_) {
+  if (reading.is_partial || (reading.source != UpsReading::Source::kMains && is_on_battery_)) {
     reading.runtime = reading.runtime ? reading.runtime : reading_.runtime;
     reading.charge = reading.charge ? reading.charge : reading_.charge;
   }
@@ -121,7 +132,7 @@ void UpsTracker::change_source(TimePoint change_time, bool is_on_battery) {
   reserve_ = is_recharge_measured(change_time) ? deadline_ : get_reserve(change_time);
   source_change_time_ = change_time;
   is_on_battery_ = is_on_battery;
-  has_seen_outage_ = true;
+  outage_start_time_ = is_on_battery ? change_time : outage_start_time_;
   is_recovering_ = true;
 }
 
@@ -155,14 +166,16 @@ Duration UpsTracker::get_report_delay(Duration available_time) const {
 }
 
 Duration UpsTracker::get_remaining_time(TimePoint now) const {
-  Duration reported_time = deadline_;
+  const bool is_measured = is_recharge_measured(now);
+  Duration reported_time = std::max<Duration>(capacity_ - (is_measured ? 0s : deadline_ - get_reserve(now)), 0s);
   if (reading_.runtime) {
     const Duration age = is_on_battery_ ? now - std::max(runtime_change_time_, source_change_time_) : 0s;
     reported_time = std::max<Duration>(*reading_.runtime - age, 0s);
-  } else if (reading_.charge) {
-    reported_time = from_seconds(to_seconds(deadline_) * *reading_.charge);
   }
-  return std::min(reported_time, is_recharge_measured(now) ? deadline_ : get_reserve(now));
+  if (reading_.charge && (!reading_.runtime || !is_runtime_current_)) {
+    reported_time = std::min(reported_time, from_seconds(to_seconds(capacity_) * *reading_.charge));
+  }
+  return std::min(reported_time, is_measured ? deadline_ : get_reserve(now));
 }
 
 // The dirty limit follows the remaining time, so half of the usual time carries a freeze.
@@ -183,9 +196,10 @@ wire::UpsReportT UpsTracker::get_report(TimePoint now) const {
           .remaining_seconds = to_seconds(remaining_time - get_report_delay(remaining_time)),
           .problem = is_silent ? error_ : reading_.defect,
           .outage_cause = outage_cause_,
-          .source_age_seconds = has_seen_outage_ ? to_seconds(now - source_change_time_) : -1,
+          .source_age_seconds = outage_start_time_ ? to_seconds(now - source_change_time_) : -1,
           .drained_fraction = get_drained_fraction(now),
-          .has_forced_shutdown_expired = now - forced_shutdown_time_.value_or(now) >= kForcedShutdownTimeout};
+          .has_forced_shutdown_expired = now - forced_shutdown_time_.value_or(now) >= kForcedShutdownTimeout,
+          .outage_age_seconds = to_seconds(now - outage_start_time_.value_or(now))};
 }
 
 }  // namespace floe

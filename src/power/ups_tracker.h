@@ -30,6 +30,8 @@ class UpsTracker {
   /// Adopts the drained fraction before the first reading, and the expiry of a forced shutdown that every reading has
   /// shown.
   void adopt_history(TimePoint now, const wire::UpsHistoryT& history);
+  /// Lowers the reserve by the adopted fraction, once. A tracker that starts on the mains does so by itself.
+  void apply_drained_fraction(TimePoint now);
   wire::UpsReportT get_report(TimePoint now) const;
 
  private:
@@ -46,7 +48,10 @@ class UpsTracker {
 
   std::string url_;
   Duration deadline_;
+  /// The lesser of `deadline_` and the last runtime outside an outage. It stands in for a runtime that is missing.
+  Duration capacity_ = deadline_;
   UpsReading reading_;
+  bool is_runtime_current_ = false;
   std::optional<TimePoint> reading_time_;
   TimePoint runtime_change_time_;
   std::string error_ = "it has not been read yet";
@@ -60,7 +65,7 @@ class UpsTracker {
   std::string outage_cause_;
 
   bool is_on_battery_ = false;
-  bool has_seen_outage_ = false;
+  std::optional<TimePoint> outage_start_time_;
   bool is_recovering_ = false;
   double initial_drained_fraction_ = 0;
   TimePoint source_change_time_;

@@ -147,6 +147,14 @@ TEST_F(UpsTrackerTest, AMissingValueKeepsTheDeadline) {
   EXPECT_EQ(poll(3s, UpsReading{.source = Source::kBattery}).remaining_seconds, 7);
 }
 
+TEST_F(UpsTrackerTest, TheChargeTakesOverFromARuntimeThatVanishes) {
+  poll(1s, UpsReading{.source = Source::kMains, .runtime = 600s, .charge = 1});
+  poll(1s, UpsReading{.source = Source::kBattery, .runtime = 600s, .charge = 1});
+  EXPECT_EQ(poll(1s, UpsReading{.source = Source::kBattery, .charge = 0.05}).remaining_seconds, 12);
+  poll(9s, UpsReading{.source = Source::kMains, .runtime = 20s, .charge = 0.05});
+  EXPECT_TRUE(poll(1s, UpsReading{.source = Source::kMains, .charge = 1}).is_recovered);
+}
+
 TEST_F(UpsTrackerTest, ASecondOutageHasTheTimeThatWasReportedOnTheMains) {
   for (const Duration mains_time : {3s, 7s}) {
     poll(1h, UpsReading{.source = Source::kMains, .runtime = 300s});
@@ -215,6 +223,20 @@ TEST(PowerSummaryTest, ASilentOutageEndsOnceAnotherNodeSeesTheMainsReturn) {
   EXPECT_EQ(describe_thaw_obstacle(summarize({restarted, witness, silent})), "");
   const wire::UpsReportT earlier_witness{.url = "a", .is_recovered = true, .source_age_seconds = 600};
   EXPECT_THAT(describe_thaw_obstacle(summarize({earlier_witness, silent})), HasSubstr("fell silent"));
+}
+
+TEST(PowerSummaryTest, ASelfTestOfAnotherUpsEndsNoSilentOutage) {
+  const wire::UpsReportT silent{.url = "a",
+                                .is_silent = true,
+                                .is_on_battery = true,
+                                .server = "x",
+                                .source_age_seconds = 60,
+                                .outage_age_seconds = 60};
+  wire::UpsReportT other{
+      .url = "a", .is_recovered = true, .server = "y", .source_age_seconds = 10, .outage_age_seconds = 11};
+  EXPECT_THAT(describe_thaw_obstacle(summarize({silent, other})), HasSubstr("fell silent"));
+  other.outage_age_seconds = 60;
+  EXPECT_EQ(describe_thaw_obstacle(summarize({silent, other})), "");
 }
 
 TEST(BatteryPolicyTest, ANodeThatHoldsMoreLeavesEarlier) {
