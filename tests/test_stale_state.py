@@ -38,7 +38,8 @@ def start_old_disks(cluster):
 
     def get_decided_status():
         status = cluster.run_json("status", exit_code=None)
-        return status if status.get("state") == "running" or "the disks of" in status.get("reason", "") else None
+        is_waiting = "the disks of node 2" in status.get("reason", "")  # Until node 1 is up, it is named too.
+        return status if status.get("state") == "running" or is_waiting else None
 
     for node in (0, 1):
         cluster.start("node", "--config", cluster.get_node_directory(node) / "node.toml")

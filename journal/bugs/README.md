@@ -1,0 +1,230 @@
+# Bugs
+
+The ids and states are model-labelled. **L** loses data or work, **X** is a security hole, **W** gives a wrong answer, **H** hangs or
+breaks another promise, and **K** was first recorded as a limit or a test failure.
+
+| Id | Bug | State |
+|---|---|---|
+| [L1](L1-rack-tolerance-ends.md) | Growth, or one node's restart, ended the tolerance of a rack's loss | fixed |
+| [L2](L2-laptop-rejoins-under-permit.md) | A laptop rejoined after it was reported safe to power off | fixed |
+| [L3](L3-resent-deletion.md) | One deletion also deleted a later region of that name | fixed |
+| [L4](L4-freeze-omits-region.md) | A completed freeze lacked an acknowledged region | fixed |
+| [L5](L5-down-after-rename.md) | `floe down` skipped the freeze of a cluster whose directory was renamed | fixed |
+| [L6](L6-hung-etcd-member.md) | A hung etcd member was never replaced | fixed |
+| [L7](L7-homes-undroppable-after-detach.md) | No home could be dropped after a writer's detach | fixed |
+| [L8](L8-formation-marks-every-node.md) | After most controllers had rebooted, no node could be dropped | fixed |
+| [L9](L9-power-on-discards-paused-writer.md) | A power-on discarded the writes of a paused node | fixed |
+| [L10](L10-resent-restore.md) | One restore ran twice, and discarded a later freeze | fixed |
+| [L11](L11-interrupted-thaw.md) | An interrupted thaw ended a later freeze | fixed |
+| [L12](L12-refused-restore.md) | A refused restore made a minority lead | fixed |
+| [L13](L13-power-on-with-a-cut.md) | `floe up --cut` restored the last cut first | partly fixed |
+| [L14](L14-sigterm-gives-up.md) | SIGTERM gave up at the first failed freeze attempt | fixed |
+| [L15](L15-staggered-shutdown.md) | Stopping the machines in turn left every cut on one disk | fixed |
+| [L16](L16-shutdown-onto-laptops.md) | A shutdown of the mains machines moved every cut onto laptops | fixed |
+| [L17](L17-revoke-skips-detach.md) | `floe revoke` shut out a silent writer | fixed |
+| [L18](L18-interrupted-up.md) | An interrupted `floe up` killed a node that had acknowledged writes | fixed |
+| [L19](L19-delete-after-upgrade.md) | After an upgrade, `floe delete` removed the region of a paused job | fixed |
+| [L20](L20-leftover-index.md) | A backup that was copied over the disk directories could not be restored | fixed |
+| [L21](L21-unheld-job-at-stop-point.md) | A change of membership made a cut save a job in mid-step | fixed |
+| [L22](L22-snapshot-in-step.md) | A snapshot inside a step deadlocked with a cut | fixed |
+| [L23](L23-unmounted-append-file.md) | An append-only file that was unmounted at a cut was emptied | fixed |
+| [L24](L24-append-file-size-at-stop.md) | An append-only file was truncated to its size at the job's stop | partly fixed |
+| [L25](L25-gfortran-units.md) | gfortran units were not flushed | fixed |
+| [L26](L26-hidden-python-files.md) | Some Python files were never flushed | fixed |
+| [L27](L27-last-good-cut.md) | `last_good_cut` named an abandoned cut, or one that then expired | fixed |
+| [L28](L28-dead-clients-write.md) | A killed client's waiting write overwrote a later acknowledged write | fixed |
+| [L29](L29-hung-application.md) | An application that hung in munmap blocked its node and the freeze | fixed |
+| [L30](L30-asynchronous-fuse-read.md) | An io_uring read from a FUSE file missed the freeze | fixed |
+| [L31](L31-old-disks-replace-newer-cut.md) | Old disks started a history that replaced a newer cut | fixed |
+| [L32](L32-job-placed-on-dead-node.md) | A job was placed on a dead node, which could then not be dropped | fixed |
+| [L33](L33-host-of-finished-task.md) | A node whose task had ended could not be dropped while the job ran | fixed |
+| [L34](L34-drop-marks-new-job-home.md) | One drop made a second idle node undroppable | fixed |
+| [L35](L35-paused-restore-bars-drop.md) | After `restore --paused`, a job's idle home could not be dropped | fixed |
+| [L36](L36-repaired-damage-bars-drop.md) | Damage that had been repaired still barred a drop | fixed |
+| [L37](L37-restore-keeps-old-address.md) | A node that a restore took back kept its old address | fixed |
+| [L38](L38-rebuild-takes-freeze-space.md) | A rebuild took the space that was reserved for the freeze | fixed |
+| [L39](L39-shared-file-system.md) | A file system was counted once for each node | fixed |
+| [L40](L40-small-third-disk.md) | A small disk among three holders made every freeze fail | fixed |
+| [L41](L41-job-output-defeats-freeze.md) | Jobs' kept output defeated the freeze | fixed |
+| [L42](L42-readers-starve-the-flush.md) | Readers starved the flush of a freeze | fixed |
+| [L43](L43-one-fast-disk.md) | Above 12 nodes, one fast disk inflated every dirty limit | fixed |
+| [L44](L44-detach-ignores-ups-runtime.md) | A detach was admitted by the configured deadline, not the UPS's runtime | fixed |
+| [L45](L45-two-deaths-of-five.md) | Two idle deaths among five nodes left too little rate | fixed |
+| [L46](L46-joined-slow-link.md) | The writers never measured their link to a joined holder | fixed |
+| [L47](L47-laptops-leave-together.md) | Laptops that left together ran out of battery | fixed |
+| [L48](L48-alarm-after-task-move.md) | An alarm just after a task's move interrupts the job | open |
+| [L49](L49-restarted-freeze-deadline.md) | A freeze that restarted forgot the UPS's shorter runtime | fixed |
+| [L50](L50-unreadable-cut-completed.md) | `down` and `verify` exited with 0 for a cut that was known to be unreadable | fixed |
+| [L51](L51-drained-ups-forgotten.md) | A power-on forgot that the UPS was drained | fixed |
+| [L52](L52-second-silent-ups.md) | A second silent UPS, or one that died with the leader, started no checkpoint | fixed |
+| [L53](L53-rollback-undoes-job-commands.md) | An automatic rollback removed an accepted job, or undid `cancel`, `pause` or `resume` | fixed |
+| [L54](L54-run-omits-lines.md) | `floe run` omitted lines and exited with 0 | fixed |
+| [L55](L55-resent-cancel-and-unpin.md) | One cancel killed a later job, and one unpin undid a later pin | fixed |
+| [L56](L56-session-sighup.md) | Rebooting a machine with a `floe up` cluster failed its job | fixed |
+| [L57](L57-duplicate-node-id.md) | A second machine with the id of a running node stalled clients or aborted the leader | fixed |
+| [L58](L58-invite-replaces-file.md) | `floe invite --out` replaced any file | fixed |
+| [L59](L59-forgotten-flush-errors.md) | A failed flush or sync was forgotten | fixed |
+| [L60](L60-power-on-serves-earlier-cut.md) | A node that missed a seal, or machines from a backup, served an earlier cut | partly fixed |
+| [L61](L61-leader-dies-in-ensemble-change.md) | The leader's death while it replaced the etcd ensemble failed a freeze | fixed |
+| [L62](L62-record-overflow.md) | Failed jobs overflowed the cluster record | fixed |
+| [L63](L63-oom-killer-prefers-node.md) | The OOM killer chose etcd and the node over a job | fixed |
+| [L64](L64-spool-in-stop-point.md) | A detach moves a job's spooled output inside its stop point | open |
+| [L65](L65-compaction-over-repair.md) | Compaction overwrote a repaired fragment with its corrupt copy | fixed |
+| [L66](L66-failed-disk-of-three.md) | One failing disk of three, or one failed directory sync, defeated the freeze | fixed |
+| [L67](L67-restore-of-corrupt-cut.md) | `restore` discarded a readable space for a cut that `verify` had refused | partly fixed |
+| [L68](L68-power-on-with-corrupt-disk.md) | A power-on went ahead with one corrupt disk and two late nodes | fixed |
+| [L69](L69-partial-nut-reply.md) | A partial NUT reply raised the deadline from 10 s to 240 s | fixed |
+| [L70](L70-rollback-reruns-finished-job.md) | An automatic rollback reran a finished job, or interrupted a healthy one | fixed |
+| [L71](L71-picture-overwrites-input.md) | floe-ocean's picture overwrote an input | fixed |
+| [L72](L72-hot-writers-share-holder-sets.md) | A few hot writers shared four holder sets, and missed the deadline | fixed |
+| [L73](L73-abandoned-stripes-count-as-damage.md) | Abandoned stripes counted as damaged disks, and barred a drop | fixed |
+| [L74](L74-small-rack-holds-controller-majority.md) | A small rack held three of the five controllers | fixed |
+| [L75](L75-slow-holder-links.md) | Slow links of holders were in no dirty limit | fixed |
+| [L76](L76-shared-uplink.md) | Nodes behind one uplink each get credit for all of it | open |
+| [L77](L77-leaving-nodes-reboot.md) | Leaving nodes that rebooted with their disks failed an alarm's freeze | fixed |
+| [L78](L78-large-packets-dropped.md) | A link that drops only large packets is never relayed | open |
+| [L79](L79-newunit.md) | A gfortran unit from NEWUNIT= was never flushed | fixed |
+| [L80](L80-dropped-host-loses-task-files.md) | A former host was dropped with its tasks' unsynced files | fixed |
+| [L81](L81-resume-on-broken-node.md) | A power-on or a resume moved tasks to a node that could not start them, and the job failed | fixed |
+| [L82](L82-unlistable-mount.md) | Files below an unlistable root, or in memory, were neither synced nor named | fixed |
+| [L83](L83-task-moved-to-bare-mount-point.md) | A task moved to a node without the job's output mount | fixed |
+| [L84](L84-wrapped-python-files.md) | Wrapped Python files were never flushed | partly fixed |
+| [L85](L85-exiting-task-skips-boundary.md) | A freeze passed over each boundary at which a process was exiting | fixed |
+| [L86](L86-silent-ups-raises-dirty-limit.md) | A server that fell silent in an outage raised the dirty limits | fixed |
+| [L87](L87-power-on-during-outage.md) | A power-on during an outage replaced a good freeze with one in mid-step | fixed |
+| [L88](L88-late-outage-report.md) | After a long silence, a freeze got more time than the battery had | fixed |
+| [L89](L89-detached-primary-halts-early.md) | A detached node permitted its halt in mid-freeze after the members had changed | fixed |
+| [L90](L90-reloaded-rate.md) | A rate that SIGHUP lowers does not reach the dirty limits | open |
+| [L91](L91-old-copy-under-mount-point.md) | A node started on an old copy under its unmounted disk | fixed |
+| [L92](L92-detach-onto-lost-disk.md) | `floe detach` moved every cut onto a disk that the status reported as lost | fixed |
+| [L93](L93-revoke-in-stopped-cluster.md) | `floe revoke` in a stopped local cluster made its freeze unrestorable | fixed |
+| [L94](L94-detach-during-home-reboot.md) | A host detached in mid-step when its job's idle home rebooted | fixed |
+| [L95](L95-reads-of-hung-disk.md) | Every read from a hung disk waited 15 s | fixed |
+| [L96](L96-restart-of-one-of-three.md) | Restarting an idle node of three freezes the cluster | open |
+| [L97](L97-up-omits-invited-machine.md) | `floe up` discarded the writes of a paused invited machine | fixed |
+| [L98](L98-queued-grants.md) | Grants that are queued before the alarm delay a node's flush | open |
+| [X1](X1-revocation-withdrawn.md) | A revocation withdrew an earlier one | fixed |
+| [X2](X2-predictable-temporary-file.md) | `floe invite` wrote its key into a file of another account | fixed |
+| [X3](X3-unbounded-metrics-port.md) | Any local account could abort a node or exhaust its memory through the metrics port | fixed |
+| [X4](X4-forged-logind-signal.md) | A laptop's node obeyed `PrepareForSleep` from any local account | fixed |
+| [W1](W1-overlapping-transfer.md) | An overlapping floe_write of over 8 MiB stored wrong bytes | fixed |
+| [W2](W2-snapshot-after-fork.md) | Forked workers that read the parent's snapshot got another range's bytes | fixed |
+| [W3](W3-python-layouts.md) | Python ignored or misrecorded an array's type and order | fixed |
+| [W4](W4-restore-without-partitioned-majority.md) | Two generations acknowledged writes after a restore without a partitioned majority | partly fixed |
+| [W5](W5-cut-off-node-reports-thawed-freeze.md) | A cut-off node said SAFE after a thaw and a lost write | fixed |
+| [W6](W6-second-outage-deadline.md) | The status offered 28 s after an early thaw, but the next outage got 2 s | fixed |
+| [W7](W7-overloaded-ups-protected.md) | `OL OVER`, and `OL LB` with no runtime, gave `PROTECTED` | fixed |
+| [W8](W8-dropped-node-opens-deleted-region.md) | A dropped node opened a deleted region | fixed |
+| [W9](W9-failed-detach-completes.md) | A node detached after its detach was reported as failed | fixed |
+| [W10](W10-failed-checkpoint-is-restored.md) | A checkpoint that reported failure was restored | fixed |
+| [W11](W11-pin-reports-failure.md) | `floe pin` exited with 1 although it took effect | fixed |
+| [W12](W12-up-hides-machine.md) | `floe up --nodes` hid the node of an invited machine | fixed |
+| [W13](W13-import-of-mapped-file.md) | `floe import` accepted a file that changed through a mapping | fixed |
+| [W14](W14-former-host-size.md) | A former host's size prevented a truncation | fixed |
+| [W15](W15-overlong-step-protected.md) | The status stayed PROTECTED while a job could not stop | fixed |
+| [W16](W16-handler-before-fence.md) | A program's signal handler read a stale page before the lease fence ran | fixed |
+| [W17](W17-false-end-of-stream.md) | After a sem_wait, recv returned 0 on an open socket | fixed |
+| [W18](W18-fortran-allreduce.md) | Fortran's floe_allreduce of a strided associate name changed other elements | fixed |
+| [W19](W19-region-address.md) | An unprivileged recvfrom with its address in a region lost the datagram | fixed |
+| [W20](W20-stopped-client-reads-ended-generation.md) | A client that was stopped across a power-on loaded an overwritten value | fixed |
+| [W21](W21-shorter-node-timeout.md) | A leader with a shorter node timeout allowed stale reads | fixed |
+| [W22](W22-full-disk-is-protected.md) | `PROTECTED` although the dirty pages did not fit | fixed |
+| [W23](W23-silent-disk-counts-as-empty.md) | A new leader refused a region that fits | fixed |
+| [W24](W24-failed-disk-intact.md) | A disk that failed all I/O counted as intact | fixed |
+| [W25](W25-verify-batch-header.md) | `verify` missed a damaged batch header | fixed |
+| [W26](W26-verify-expired-cut.md) | `verify` called a cut that expired meanwhile "not restorable" | fixed |
+| [W27](W27-one-url-for-two-servers.md) | One URL for different servers hid a silent one, and one node that lost its server blocked the thaw | fixed |
+| [W28](W28-run-repeats-output.md) | After a rollback, `floe run` repeated old output and reported a loss | fixed |
+| [W29](W29-wait-loses-job-in-frozen-detach.md) | `floe wait` said "no job named" during a detach from a frozen cluster | fixed |
+| [W30](W30-resume-leaves-pending-pause.md) | `floe resume` exited with 0, but an interrupted `floe pause` still paused the job | fixed |
+| [W31](W31-nan-sum-bits.md) | The sign of a sum of NaNs depended on the placement | fixed |
+| [W32](W32-misread-grids.md) | floe-ocean misread rotated and curvilinear grids, `degrees_west` and a float `missing_value` | fixed |
+| [W33](W33-mixed-inputs.md) | floe-ocean mixed two versions of an input across a power cut | fixed |
+| [W34](W34-json-export-to-stdout.md) | `--json export` to the standard output appended the report to the data | fixed |
+| [W35](W35-cut-callback-exception.md) | A cut callback's exception was ignored at a move | fixed |
+| [W36](W36-time-namespace.md) | A client in a time namespace read stale pages | fixed |
+| [W37](W37-invite-rack-case.md) | `floe invite --rack A` made another rack than the host file's `A` | fixed |
+| [W38](W38-doctor-missing-cluster.md) | `doctor` said "ready" for a cluster that does not exist | fixed |
+| [W39](W39-python-launcher-script.md) | The script of a program whose own name ends in `.py` was no program file | fixed |
+| [W40](W40-moved-fragment-files.md) | A disk directory that was emptied by `mv` counted as intact | fixed |
+| [W41](W41-wait-fails-at-node-restart.md) | `run` and `wait` exited with 1 when the local node restarted | fixed |
+| [W42](W42-stale-suspicion.md) | An old suspicion made `verify` call an intact cut unreadable | fixed |
+| [H1](H1-failed-power-on-ignores-late-nodes.md) | A failed power-on ignored the nodes that started late | fixed |
+| [H2](H2-drop-of-only-intact-copy.md) | A reader got SIGBUS after the drop of the node with the only intact fragment | fixed |
+| [H3](H3-leader-undoes-thaw.md) | A new leader undid the operator's thaw | fixed |
+| [H4](H4-failed-battery-on-mains.md) | `OL RB` at 0% froze a cluster on the mains for good | fixed |
+| [H5](H5-python-reconnect.md) | Python's connect() after a restore returned the ended generation | fixed |
+| [H6](H6-lock-waiter-hangs.md) | sem_wait hung after setuid, or when its node died | fixed |
+| [H7](H7-lock-call-killed.md) | An unprivileged lock call died with signals blocked, or on a small signal stack | fixed |
+| [H8](H8-snapshot-ends-at-drop.md) | A snapshot ends when its node is dropped | partly fixed |
+| [H9](H9-paused-restore-resumes.md) | A new leader ran the jobs of a paused restore | fixed |
+| [H10](H10-checkpoint-interval-restarts.md) | Each new leader restarted the checkpoint interval | fixed |
+| [H11](H11-closed-snapshot-keeps-space.md) | A closed snapshot kept its disk space | fixed |
+| [H12](H12-event-loop-destruction.md) | A node with a pending `floe_write` used freed memory at its exit | fixed |
+| [H13](H13-halt-waits-for-join.md) | `floe wait-safe --halt` waited for a join to a halted leader | fixed |
+| [H14](H14-no-room-for-etcd.md) | Floe filled the space that etcd needs at a power-on | fixed |
+| [H15](H15-detach-leaves-region-unwritable.md) | A detach left a region unwritable | fixed |
+| [H16](H16-rebuild-keeps-both-codings.md) | A rebuild kept both codings and filled every disk | fixed |
+| [H17](H17-small-disk-blocks-rebuild.md) | One small disk blocked a rebuild | fixed |
+| [H19](H19-compaction-blocks-join.md) | A compaction with no space blocked a rejoin | fixed |
+| [H20](H20-failed-disk-stops-sweeps.md) | One failed or hung disk stopped all reclamation and every detach | partly fixed |
+| [H21](H21-unreadable-second-battery.md) | An unreadable second battery disabled the detach | fixed |
+| [H22](H22-suspend-during-join.md) | A suspend during a join was ignored | fixed |
+| [H23](H23-highest-runtime.md) | The thaw waited for half of the highest runtime ever seen | fixed |
+| [H24](H24-task-children-outlive-node.md) | Tasks' children kept writing after a crash of their node, or after `floe down` | fixed |
+| [H25](H25-lines-broken-with-many-tasks.md) | Lines of 40 KB were broken when 48 tasks printed at once | fixed |
+| [H26](H26-staggered-halt.md) | A power-on needed the machine that had halted last | fixed |
+| [H27](H27-up-omits-rejoined-nodes.md) | `floe up` left off nodes that had rejoined | fixed |
+| [H28](H28-idle-laptop-blocks-rollback.md) | An idle laptop that stayed on made a power-on `degraded` | fixed |
+| [H29](H29-read-only-disk-blocks-power-on.md) | One read-only disk of three blocked the power-on | fixed |
+| [H30](H30-absent-laptops-block-power-on.md) | A power-on waits for two laptops and one of three mains nodes | open |
+| [H31](H31-three-frozen-nodes-stall.md) | Three frozen nodes stalled after the death of one | fixed |
+| [H32](H32-up-ignores-configuration.md) | `floe up` failed beside an invited machine, and ignored edited configurations | fixed |
+| [H33](H33-mixed-address-families.md) | A cluster of IPv4 and IPv6 hosts never formed | fixed |
+| [H34](H34-transfer-timeouts.md) | A read overran its timeout behind waiting writes, or with its buffer in a region | fixed |
+| [H35](H35-cancel-and-fork.md) | pthread_cancel in a call, or a fork, hung the next call | fixed |
+| [H36](H36-upgraded-command.md) | An upgraded `floe` could not freeze running nodes | fixed |
+| [H37](H37-invite-by-root.md) | After `sudo floe invite`, the owner could not freeze | fixed |
+| [H38](H38-late-detach-report.md) | `detach` without `--deadline` reported 3 s late | fixed |
+| [H39](H39-ocean-temporary-files.md) | floe-ocean left `.tmp` files after a move or a power cut | fixed |
+| [H40](H40-etcd-is-never-renewed.md) | Elections prevented the renewal of etcd | fixed |
+| [H41](H41-exports-starve-checkpoints.md) | Exports starved the periodic checkpoints | fixed |
+| [H42](H42-refused-inhibitor.md) | A refused `Inhibit` was never retried | fixed |
+| [H43](H43-alarm-thaw-and-expired-shutdown.md) | `floe freeze --alarm` thawed by itself, and a joining node revived an expired `FSD` | fixed |
+| [H44](H44-unsynced-disk-mount.md) | `disk_mount` was empty after a power cut | fixed |
+| [H45](H45-export-ends-at-detach.md) | An export fails when its node detaches, and `FLOE_LAST_CUT` was not found | partly fixed |
+| [H46](H46-wrong-statuses.md) | Concurrent floe_connect calls gave a wrong status, and a Fortran extent of 0 ignored status | fixed |
+| [H47](H47-one-writer-fills-its-set.md) | One writer filled its own holder set | fixed |
+| [H48](H48-sweep-blocks-detach.md) | A sweep under hot writers blocked every detach | fixed |
+| [H49](H49-read-ahead-livelock.md) | Read-ahead beyond the read timeout livelocked an owner's loads | fixed |
+| [H50](H50-admission-ignores-holder-sets.md) | Admission counted all disks as one holder set | fixed |
+| [H51](H51-failed-power-on-ignores-dropped-holders.md) | A failed power-on ignored dropped holders that started late | fixed |
+| [H52](H52-hung-start-after-move.md) | A moved task that hung in its start-up stalled its job, `pause`, `detach` and every checkpoint | fixed |
+| [H53](H53-cut-callback-blocks-frozen-detach.md) | After a slow cut callback, no host of the job could detach from the frozen cluster | fixed |
+| [H54](H54-failed-starts-move-job-to-laptop.md) | Failed starts on the mains nodes moved a whole job to a battery node | fixed |
+| [H55](H55-idle-death-fails-deletion.md) | An idle node's death failed a deletion | fixed |
+| [H56](H56-power-on-after-invitation.md) | `floe up --cut` failed after an unused invitation | fixed |
+| [H57](H57-failed-power-on-outranks-later-freeze.md) | A failed power-on outranked a later freeze | fixed |
+| [H58](H58-renumbered-machine.md) | A running machine that DHCP renumbered never rejoined | fixed |
+| [H59](H59-refused-restart.md) | A refused `floe up --node` of all nodes left every cut on one disk | fixed |
+| [H60](H60-wait-safe-without-permission.md) | `floe wait-safe --halt --timeout` exited at once without access to the directory | fixed |
+| [H61](H61-killed-join-leaves-members-absent.md) | After SIGKILL of `floe up --node`, `floe up` left the new members off | fixed |
+| [H62](H62-interrupted-restart.md) | An interrupted `floe up --node` leaves its nodes detached | open |
+| [K9](K9-library-buffers.md) | A cut omits what a library has buffered | open |
+| [K10](K10-permanent-truncation.md) | A restore's truncation of an append-only file is permanent | open |
+| [K15](K15-unmediated-writes.md) | Inline vectored calls, devices and other processes bypass the page protocol | open |
+| [K16](K16-blocked-fence-signal.md) | A thread that blocks signal 33 reads stale pages | open |
+| [K18](K18-changed-module.md) | A job resumes with a changed library or module | open |
+| [K19](K19-thread-id-locks.md) | A lock that records a thread id can have two owners | open |
+| [K21](K21-no-flushed-bytes.md) | A freeze that waits for a drop reports `flushed_bytes` 0 | open |
+| [K22](K22-repeated-output.md) | A repeated step repeats its output | open |
+| [K28](K28-detach-waits-for-silent-home.md) | Every detach waits for any silent home | open |
+| [K30](K30-endless-step.md) | A step that never ends blocks every checkpoint | open |
+| [K34](K34-invalid-iovec.md) | An invalid `iovec` kills the program | open |
+| [K35](K35-inline-madvise.md) | An inline `MADV_REMOVE` destroys a page | open |
+| [K48](K48-battery-ends-before-halt.md) | The UPS battery ended before every machine was safe | fixed |
+| [K49](K49-older-cut-on-unmounted-disks.md) | A power-on gave up unmounted disks that an older cut needed | fixed |
+| [K50](K50-silent-node-and-damaged-disk.md) | One silent node and one damaged disk failed an alarm's freeze | fixed |
+| [K52](K52-not-charging-while-unplugged.md) | A laptop whose battery said `Not charging` with its charger offline stayed active | fixed |
+| [K53](K53-silent-laptop-blocks-export.md) | A silent laptop with one written page blocks every cut and export | open |
+| [K54](K54-unconnected-job-blocks-checkpoints.md) | A job that never uses the space blocks all checkpoints | open |
