@@ -1,6 +1,6 @@
 # L25: gfortran units were not flushed
 
-State: fixed
+State: partly fixed
 
 Found by an independent tester (a model). With libgfortran loaded after libfloe, or linked statically, a power cut lost
 the records before a completed freeze.
