@@ -209,3 +209,31 @@ def test_doctor_names_a_logind_file_that_overrides_that_of_unattended_upgrades(c
         (tmp_path / name).write_text(text)
     command = ["systemd-analyze", "cat-config", f"--root={tmp_path}", "systemd/logind.conf"]
     assert re.findall(r"InhibitDelayMaxSec=(\d+)", subprocess.check_output(command, text=True)) == ["30", "60"]
+
+
+@pytest.mark.xfail(reason="L15: a laptop beside two mains nodes detaches with its fragments", strict=False)
+def test_a_low_battery_keeps_the_redundancy_of_the_last_cut(cluster):
+    cluster.create(2, checkpoint_interval="off")
+    cluster.run("up", "--node", 2, "--battery")
+    run_workload(cluster, 0, "fill", size="1MiB")
+    assert cluster.run_json("checkpoint")["redundancy"] == 2
+    write_supply(cluster, 2, status="Discharging", capacity=3)
+
+    def has_reacted():
+        status = cluster.get_status()
+        return status["state"] == "frozen" or status["nodes"][2]["state"] == "detached"
+
+    wait_until(has_reacted, "node 2 detaches or the cluster freezes", timeout=20)
+    assert cluster.run_json("verify")["redundancy"] == 2
+
+
+@pytest.mark.xfail(reason="K14: a laptop whose step outlasts logind's delay suspends with sole copies", strict=False)
+def test_a_suspend_during_a_long_step_defeats_no_freeze(cluster, logind):
+    cluster.create(3, deadline="8s", checkpoint_interval="off")
+    add_laptop_with_logind(cluster, 3)
+    start_workload_job(cluster, "slow", 1, "dirty", "--on=3", size="1MiB", steps=2, rate=100, count=6000)
+    wait_until(lambda: cluster.get_status()["dirty_bytes"] > 0, "the job is in its step")
+    logind.EmitSignal(MANAGER, "PrepareForSleep", "b", [True], signature="sssav")
+    time.sleep(5)  # InhibitDelayMaxUSec, after which logind suspends the machine.
+    cluster.pause_nodes(3)
+    assert cluster.run_json("freeze", "--alarm", exit_code=None)["result"] == "completed"

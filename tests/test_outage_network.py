@@ -1,6 +1,7 @@
 """Network faults that coincide with an alarm, on machines in their own network namespaces."""
 
 import json
+import shutil
 import subprocess
 import time
 
@@ -50,6 +51,11 @@ def set_input_rules(machines, node, rules):
     subprocess.run([*machines.get_command_prefix(node), "nft", "-f", "-"], input=ruleset, text=True, check=True)
 
 
+def break_link(machines, first_node, second_node):
+    set_input_rules(machines, first_node, f"ip saddr {machines.get_host(second_node)} drop")
+    set_input_rules(machines, second_node, f"ip saddr {machines.get_host(first_node)} drop")
+
+
 def cycle_power(machines):
     machines.cut_power()
     for node in range(NODE_COUNT):
@@ -85,8 +91,7 @@ def test_the_link_between_two_writers_is_broken():
     with NamespacedMachines(NODE_COUNT) as machines:
         start_cluster(machines)
         run_client(machines, 5, "dirty", "--size=16MiB", f"--count={WRITE_COUNT}")
-        set_input_rules(machines, 5, f"ip saddr {machines.get_host(6)} drop")
-        set_input_rules(machines, 6, f"ip saddr {machines.get_host(5)} drop")
+        break_link(machines, 5, 6)
         run_client(machines, 6, "dirty", f"--count={2 * WRITE_COUNT}")  # Takes every page from node 5.
         assert "is reachable only through" in machines.read_log(5) + machines.read_log(6)
 
@@ -125,3 +130,30 @@ def test_writers_behind_one_uplink_share_its_rate():
                 run_client(machines, node, "dirty", f"--region=data{node}", "--size=128MiB", f"--count={page_count}")
             time.sleep(4)
         assert json.loads(machines.run("--json", "freeze", "--alarm", exit_code=None).stdout)["result"] == "completed"
+
+
+@pytest.mark.xfail(reason="L57: a node that is cut off from a machine accepts a second one with its id", strict=False)
+def test_copy_of_a_node_behind_a_broken_link_defeats_no_freeze():
+    with NamespacedMachines(5) as machines:
+        start_cluster(machines, deadline="8s", node_count=4)
+        run_client(machines, 3, "dirty", "--size=1MiB", "--count=256")
+        shutil.copytree(machines.authority_directory / "hosts" / machines.get_host(3), machines.get_directory(4))
+        configuration = machines.get_directory(4) / "node.toml"
+        configuration.write_text(configuration.read_text().replace(machines.get_host(3), machines.get_host(4)))
+        break_link(machines, machines.get_status()["leader"], 3)
+        machines.start(4)
+        time.sleep(6)  # The duration of the fault. The handshake with the known address times out after 2 s.
+        assert json.loads(machines.run("--json", "freeze", "--alarm", exit_code=None).stdout)["result"] == "completed"
+
+
+@pytest.mark.xfail(reason="K41: etcd's traffic is not relayed around a broken link of the leader", strict=False)
+def test_broken_link_of_the_leader_delays_a_freeze_by_at_most_7_seconds():
+    with NamespacedMachines(NODE_COUNT) as machines:
+        start_cluster(machines, deadline="20s")
+        status = machines.get_status()
+        peer = next(node["id"] for node in status["nodes"] if node["controller"] and node["id"] != status["leader"])
+        run_client(machines, peer, "dirty", "--size=1MiB", "--count=256")
+        break_link(machines, status["leader"], peer)
+        start_time = time.monotonic()
+        machines.run("freeze", "--alarm")
+        assert time.monotonic() - start_time < 7.5

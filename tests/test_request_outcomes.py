@@ -3,8 +3,11 @@
 import contextlib
 import socket
 import struct
+import subprocess
 
-from harness.processes import wait_until
+import pytest
+
+from harness.processes import get_program, wait_until
 from harness.workload import make_workload_command, run_workload, start_workload_job
 
 
@@ -37,6 +40,19 @@ def test_power_on_with_a_cut_ignores_an_unused_invitation(cluster, tmp_path):
     cluster.run("invite", "laptop", "--battery", "--out", tmp_path / "laptop.toml")
     cluster.run("down")
     assert cluster.power_on(cut=cut)["last_cut"] == cut
+
+
+@pytest.mark.xfail(reason="K29: a restore that loses most controllers waits without a deadline", strict=False)
+def test_restore_ends_if_most_controllers_die(cluster):
+    leader = cluster.create(3, checkpoint_interval="off", deadline="6s", node_timeout="3s")["leader"]
+    cluster.run("checkpoint")
+    followers = {0, 1, 2} - {leader}
+    cluster.pause_nodes(*followers)
+    restore = cluster.start_client(leader, get_program("floe"), "restore")
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        restore.wait(1)
+    cluster.kill_nodes(*followers)
+    assert restore.wait(15) != 0
 
 
 def test_rollback_after_a_paused_restore_keeps_a_resumed_job_running(cluster):

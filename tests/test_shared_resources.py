@@ -1,10 +1,11 @@
 """Other nodes, etcd, other programs and jobs use the same file systems, time and memory as a freeze."""
 
+import time
 from pathlib import Path
 
 import pytest
 
-from harness import get_program
+from harness import get_program, wait_until
 from harness.namespaces import create_mount_namespace
 from harness.workload import run_workload, start_workload
 
@@ -34,6 +35,47 @@ def create_on_tmpfs(cluster, run_in_namespace, tmp_path):
         power_on(cluster, run_in_namespace)
 
     return create_cluster
+
+
+@pytest.fixture
+def create_with_separate_disk(cluster, create_on_tmpfs, run_in_namespace, tmp_path):
+    """Returns a function that creates the cluster with the disk of node 0 on its own tmpfs."""
+
+    def create_cluster(node_count):
+        create_on_tmpfs(node_count, "size=2g")
+        cluster.run("down")
+        run_in_namespace("mount", "-t", "tmpfs", "-o", "size=384m", "none", cluster.get_disk_directory(0))
+        run_in_namespace("cp", "-aT", tmp_path / "0", cluster.get_disk_directory(0))
+        power_on(cluster, run_in_namespace)
+
+    return create_cluster
+
+
+def fill_separate_disk(cluster, run_in_namespace):
+    script = 'cat /dev/zero > "$0"; truncate --size=-1M "$0"'
+    run_in_namespace("sh", "-c", script, cluster.get_disk_directory(0) / "other")
+
+
+@pytest.mark.xfail(reason="W22: a freeze without --alarm fails if another program fills one disk", strict=False)
+def test_freeze_completes_without_a_full_disk(cluster, create_with_separate_disk, run_in_namespace):
+    create_with_separate_disk(3)
+    run_workload(cluster, 1, "fill", size="24MiB")
+    fill_separate_disk(cluster, run_in_namespace)
+    assert cluster.run_json("freeze", "--deadline=8s", exit_code=None)["result"] == "completed"
+
+
+@pytest.mark.xfail(reason="L7: after a writer's detach and a shortage of space, no home can be dropped", strict=False)
+def test_idle_home_is_dropped_after_a_detach_and_a_space_shortage(cluster, create_on_tmpfs, run_in_namespace, tmp_path):
+    create_on_tmpfs(6, "size=2g")
+    run_workload(cluster, 5, "fill", size="16MiB")
+    cluster.run("detach", 5)
+    script = 'fallocate --length=$(($(df --output=avail -m "$0" | tail -1) - 16))M "$0/other"'
+    run_in_namespace("sh", "-c", script, tmp_path)
+    time.sleep(4)  # The duration of the shortage.
+    run_in_namespace("rm", tmp_path / "other")
+    cluster.kill_nodes(4)
+    wait_until(lambda: cluster.get_status()["nodes"][4]["state"] != "active", "node 4 is silent", timeout=30)
+    assert cluster.run_json("freeze", "--alarm", "--deadline=10s", exit_code=None)["result"] == "completed"
 
 
 def test_nodes_divide_the_free_space_of_their_file_system(cluster, create_on_tmpfs):

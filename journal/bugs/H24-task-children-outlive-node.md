@@ -1,6 +1,6 @@
 # H24: Tasks' children kept writing after a crash of their node, or after `floe down`
 
-State: fixed
+State: partly fixed
 
 Found by an independent tester (a model). A background child appended to the job's file after its task had restarted
 elsewhere.
@@ -15,3 +15,6 @@ could hold it.
 **Cost.** Two idle processes for each node that has run a task.
 
 **Test.** `tests/test_task_processes.py`.
+
+**Open.** A child under `setsid env -i` survives its node's crash. The expected failure
+`test_node_crash_kills_the_children_of_tasks` in tests/test_task_processes.py shows it.

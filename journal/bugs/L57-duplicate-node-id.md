@@ -1,6 +1,6 @@
 # L57: A second machine with the id of a running node stalled clients or aborted the leader
 
-State: fixed
+State: partly fixed
 
 - **Found by:** An independent tester (a model).
 - **How it showed:** A copy of a node started at another address under load. `floe invite` in a directory from a backup issued such an id.
@@ -9,3 +9,6 @@ State: fixed
 - **Cost:** The first connection of a renumbered or relayed node can take 2 s longer.
 - **Limit:** A node that is cut off from the first machine at that moment takes the second for its restart.
 - **Test:** `SecondNodeWithAnIdIsAdmittedOnlyOnceTheFirstHasStopped` in src/linux/network/tls_network_test.cc, and tests/test_revocation.py. `ClosesOnlyTheConnectionThatViolatesTheProtocol` closes the listener of its raw node 1 before it starts another, since two listeners are this fault.
+
+**Open.** A copy of a node that starts while the leader's link to the original is broken fails a freeze. The expected
+failure `test_copy_of_a_node_behind_a_broken_link_defeats_no_freeze` in tests/test_outage_network.py shows it.

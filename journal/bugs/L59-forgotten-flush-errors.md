@@ -1,6 +1,6 @@
 # L59: A failed flush or sync was forgotten
 
-State: fixed
+State: partly fixed
 
 Found by an independent tester (a model). After a writeback error a detach exited 0 and the status said `SAFE`. On a
 full file system, a Fortran job lost 63 of 200 records and exited 0.
@@ -17,3 +17,6 @@ program's `sync` can still consume the error. That case needs a loop device, so 
 
 **Test.** `test_failed_sync_stays_named_after_the_tasks_have_left_the_node` in tests/test_task_files.py, and
 `test_failed_flush_fails_the_job` in tests/bindings/test_file_buffers.py.
+
+**Open.** Cuts stop naming a failed sync once its node restarts. The expected failure
+`test_failed_sync_stays_named_after_its_node_restarts` in tests/test_task_files.py shows it.

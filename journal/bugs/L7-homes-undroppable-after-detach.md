@@ -1,6 +1,6 @@
 # L7: No home could be dropped after a writer's detach
 
-State: fixed
+State: partly fixed
 
 - **Found by** an independent tester (a model). A node that never had a client died at an alarm, and the freeze failed.
 - **Cause.** The homes adopted the writer's pages, and only they knew where those were stored. All were marked as changed until
@@ -13,3 +13,6 @@ State: fixed
 - **Remains.** The homes are still marked if the image is not saved within 2 s, if a freeze or a change of leader interrupts
   that, after 64 images with no cut, or once the disks are short of space.
 - **Tests.** `sim/handover_image_test.cc`.
+
+**Open.** After a shortage of space, an idle home's death fails a freeze. The expected failure
+`test_idle_home_is_dropped_after_a_detach_and_a_space_shortage` in tests/test_shared_resources.py shows it.

@@ -1,6 +1,6 @@
 # L83: A task moved to a node without the job's output mount
 
-State: fixed
+State: partly fixed
 
 Found by an independent tester (a model). The job was done, but some of its records were under the bare mount point of a node
 that had joined.
@@ -13,3 +13,6 @@ or missing.
 **Cost.** Such a difference needs `floe resume --accept-program` even if it is intended.
 
 **Test.** `test_job_waits_for_its_output_mount_on_a_new_node`.
+
+**Open.** A task still moves to a node whose bare mount point contains a file. The expected failure
+`test_job_waits_for_its_output_mount_on_a_new_node[occupied]` in tests/bindings/test_job_moves.py shows it.

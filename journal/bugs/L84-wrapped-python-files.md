@@ -16,4 +16,4 @@ has no trailer after a power cut, so the restored job's next member makes the fi
 the file in each step.
 
 **Test.** `test_hidden_python_file_is_flushed`, and the expected failure
-`test_open_gzip_file_is_readable_after_a_power_cut`, in tests/bindings/test_file_buffers.py.
+`test_open_compressed_file_is_readable_after_a_power_cut`, in tests/bindings/test_file_buffers.py.

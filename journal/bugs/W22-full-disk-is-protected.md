@@ -1,6 +1,6 @@
 # W22: `PROTECTED` although the dirty pages did not fit
 
-State: fixed
+State: partly fixed
 
 Found by an independent tester (a model). Another program left 4 MiB on one disk of three, or took every inode. The status
 said `PROTECTED`, and the freeze failed.
@@ -14,3 +14,6 @@ said `PROTECTED`, and the freeze failed.
 
 **Test.** `UnequalDisks.AlarmFreezesWithoutADiskThatAnotherProgramHasFilled` in `sim/unequal_disks_test.cc`, and
 `test_freeze_needs_no_free_inode` in `tests/test_shared_resources.py`.
+
+**Open.** A freeze without `--alarm` fails if another program has filled one disk of three. The expected failure
+`test_freeze_completes_without_a_full_disk` in tests/test_shared_resources.py shows it.

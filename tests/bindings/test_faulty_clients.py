@@ -84,7 +84,9 @@ def test_delayed_discard_dies_with_its_client(cluster, start_script):
     assert start_script(2, opening + "print(chunks[:, 0].min())").communicate(timeout=60)[0] == "2\n"
 
 
-def test_client_that_hangs_in_munmap_blocks_no_freeze(cluster, faulty_client, exchange_word, tmp_path):
+@pytest.fixture
+def hung_client(cluster, faulty_client, exchange_word, tmp_path):
+    """Yields a client of node 2 that hangs in munmap, and its stopped file server, whose exit releases it."""
     cluster.create(3)
     exchange_word(0, 1)
     with run_file_server(tmp_path) as server:
@@ -96,13 +98,23 @@ def test_client_that_hangs_in_munmap_blocks_no_freeze(cluster, faulty_client, ex
         wait_until(lambda: set(list_thread_states(server.process_id)) == {"T"}, "the file server stops")
         print(file=client.stdin, flush=True)
         wait_until(lambda: list_thread_states(client.pid).count("D") >= 2, "both threads hang")
-        cut = cluster.run_json("freeze", "--deadline=30s")["cut"]
-        cluster.run("export", "word", tmp_path / "word", "--cut", cut)
-        assert (tmp_path / "word").read_bytes()[0] == 2
-        cluster.run("thaw")
-        assert exchange_word(0, 5) == 2
-        os.kill(server.process_id, signal.SIGCONT)
-        assert client.communicate(timeout=60)[0] == "6\n"
+        yield client, server
+
+
+@pytest.mark.xfail(reason="L29: a node with a hung application cannot exit, so `floe down` fails", strict=False)
+def test_client_that_hangs_in_munmap_blocks_no_shutdown(cluster, hung_client):
+    cluster.run("down", timeout=12)
+
+
+def test_client_that_hangs_in_munmap_blocks_no_freeze(cluster, hung_client, exchange_word, tmp_path):
+    client, server = hung_client
+    cut = cluster.run_json("freeze", "--deadline=30s")["cut"]
+    cluster.run("export", "word", tmp_path / "word", "--cut", cut)
+    assert (tmp_path / "word").read_bytes()[0] == 2
+    cluster.run("thaw")
+    assert exchange_word(0, 5) == 2
+    os.kill(server.process_id, signal.SIGCONT)
+    assert client.communicate(timeout=60)[0] == "6\n"
     assert exchange_word(1, 0) == 6
 
 

@@ -1,6 +1,8 @@
 """A cut includes the records that its steps left in the buffers of C, Fortran or Python files."""
 
+import bz2
 import gzip
+import lzma
 from pathlib import Path
 
 import pytest
@@ -46,9 +48,10 @@ def test_hidden_python_file_is_flushed(installation, cluster, tmp_path, mode):
 
 
 @pytest.mark.xfail(reason="L84: a compressed file that stays open loses its records at a power cut", strict=True)
-def test_open_gzip_file_is_readable_after_a_power_cut(installation, cluster, tmp_path):
-    command = [installation.python, DIRECTORY / "hidden_history.py", "gzip"]
-    check_record_of_every_frozen_step(installation, cluster, tmp_path, command, gzip.decompress)
+@pytest.mark.parametrize("codec", [gzip, bz2, lzma])
+def test_open_compressed_file_is_readable_after_a_power_cut(installation, cluster, tmp_path, codec):
+    command = [installation.python, DIRECTORY / "hidden_history.py", codec.__name__]
+    check_record_of_every_frozen_step(installation, cluster, tmp_path, command, codec.decompress)
 
 
 @pytest.mark.parametrize(

@@ -1,10 +1,12 @@
 """Moves of tasks that meet a broken node, a slow process or a failure."""
 
 import subprocess
+import time
 
 import pytest
 
 from harness import get_program, wait_until
+from harness.ups import MockUpsd
 
 
 def start_job_without_node_3(cluster, jobs):
@@ -57,18 +59,23 @@ def test_failed_starts_move_no_task_to_a_battery_node(cluster, jobs):
     assert 4 not in jobs.list_task_nodes("model")
 
 
-def test_job_waits_for_its_output_mount_on_a_new_node(cluster, jobs):
+@pytest.mark.parametrize("hidden_files", [[], pytest.param(["output/stray"], marks=pytest.mark.xfail(
+    reason="L83: a task moves to a node whose bare mount point is not empty", strict=True))], ids=["empty", "occupied"])
+def test_job_waits_for_its_output_mount_on_a_new_node(cluster, jobs, hidden_files):
     unshare = ["unshare", "--map-root-user", "--mount"]
     if subprocess.run([*unshare, "true"]).returncode != 0:
         pytest.skip("needs a mount namespace")
     output_directory = jobs.directory / "output"
     output_directory.mkdir()
+    jobs.create_files(*hidden_files)
     script = 'mount -t tmpfs tmpfs "$0" && exec "$@"'
     floe = [get_program("floe"), "--cluster", cluster.directory]
     subprocess.run([*unshare, "sh", "-c", script, output_directory, *floe, "up", "--nodes=3"], check=True)
-    jobs.start_job("model", "--tasks=4")
+    jobs.start_job("model", "--tasks=4", step="open(node + '.step', 'w')")
     cluster.power_on(node=3)
-    wait_until(lambda: jobs.get_states()["model"] == "paused", "the job is paused", timeout=30)
+    step_file = jobs.directory / "node3.step"
+    wait_until(lambda: jobs.get_states()["model"] == "paused" or step_file.exists(), "the move ends", timeout=30)
+    assert not step_file.exists()
     assert f"{output_directory} is mounted on node 3" in cluster.get_job("model")["reason"]
     cluster.run("resume", "--accept-program", "model")
     jobs.wait_for_progress("model")
@@ -92,3 +99,38 @@ def test_detach_waits_for_the_step_while_the_job_home_reboots(cluster, jobs):
     jobs.create_files("continue")
     assert detach.wait(60) == 0
     jobs.wait_for_progress("c")
+
+
+@pytest.mark.xfail(reason="L33: the host of a finished task cannot be dropped until the next cut", strict=False)
+def test_death_of_the_host_of_a_finished_task_defeats_no_freeze(cluster, jobs):
+    cluster.create(6, deadline="12s", node_timeout="3s", checkpoint_interval="off")
+    step = "if node == 'node5' and exists('finish'): return floe.Step.DONE"
+    jobs.start_job("c", "--tasks=2", "--on=0,5", step=step)  # Its home is node 0.
+    cluster.run("checkpoint")
+    jobs.create_files("finish")
+    wait_until(lambda: cluster.get_status()["nodes"][5]["task_count"] == 0, "the task on node 5 ends", timeout=10)
+    cluster.kill_nodes(5)
+    assert cluster.run_json("freeze", "--alarm", exit_code=None)["result"] == "completed"
+
+
+@pytest.mark.xfail(reason="L87: a power-on begins a step before a late UPS server reports the outage", strict=False)
+def test_power_on_before_the_ups_server_answers_interrupts_no_job(cluster, jobs):
+    def wait_for_freeze():
+        wait_until(lambda: cluster.get_status()["state"] == "frozen", "the cluster is frozen", timeout=20)
+
+    with MockUpsd({"ups.status": "OL"}) as ups:
+        cluster.create(3, ups=ups.url, deadline="8s", checkpoint_interval="off")
+        jobs.start_job("model", "--tasks=1", step="if exists('is_slow'): wait_for_file('continue')")
+        ups.variables = {"ups.status": "OB"}
+        wait_for_freeze()
+        cluster.cut_power()
+        jobs.create_files("is_slow")
+        ups.variables = {}
+        cluster.power_on()
+        time.sleep(3)  # The start-up time of the UPS driver.
+        ups.variables = {"ups.status": "OB"}
+        wait_for_freeze()
+        cluster.cut_power()
+        ups.variables = {"ups.status": "OL"}
+        cluster.power_on()
+        assert jobs.get_states()["model"] != "interrupted"

@@ -1,9 +1,11 @@
 """Appends the index of each step to the file sys.argv[2], through a buffer that sys.argv[1] makes hard to find."""
 
+import bz2
 import ctypes
 import gc
 import gzip
 import io
+import lzma
 import os
 import sys
 import time
@@ -23,6 +25,10 @@ if mode == "frozen":
     gc.freeze()
 if mode == "gzip":
     histories.append(io.TextIOWrapper(gzip.GzipFile(path, "ab")))  # type: ignore[arg-type]
+if mode == "bz2":
+    histories.append(io.TextIOWrapper(bz2.BZ2File(path, "ab")))
+if mode == "lzma":
+    histories.append(io.TextIOWrapper(lzma.LZMAFile(path, "ab")))
 if mode == "closed_gzip_reader":
     with open(__file__, "rb") as source:
         reader = gzip.GzipFile(fileobj=source)
