@@ -111,6 +111,13 @@ TEST_F(DetachExecution, MigrationThatBeginsDuringTheCommitOfAnEvacuationOutlasts
   const TimePoint deadline = cluster->get_scheduler().now() + 10s;
   Future<wire::DetachReplyT> urgent_detach = cluster_operator->detach({.nodes = {NodeId{13}}, .deadline_seconds = 10});
   ASSERT_TRUE(wait_for_probe("control.evacuation"));
+  // With only one slow holder, the others would reconstruct its fragments.
+  const auto set_further_rates = [this](uint64_t rate) {
+    for (const NodeId node : {NodeId{9}, NodeId{10}, NodeId{11}}) {
+      cluster->get_machine(node).network.set_rate(rate);
+    }
+  };
+  set_further_rates(50'000);
   // Equal deadlines replace the evacuation by a migration of the whole set, whose holders still include node 13.
   call<wire::DetachReplyT>(
       wire::DetachRequestT{.nodes = {slow_node},
@@ -119,6 +126,7 @@ TEST_F(DetachExecution, MigrationThatBeginsDuringTheCommitOfAnEvacuationOutlasts
   expect_detached(std::move(urgent_detach));
   run_for(5s);
   ASSERT_FALSE(slow_detach.is_ready());
+  set_further_rates(options.world.network.bytes_per_second);
   cluster->get_machine(slow_node).network.set_rate(options.world.network.bytes_per_second);
   expect_detached(std::move(slow_detach));
   cycle_power();

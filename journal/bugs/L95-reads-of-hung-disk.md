@@ -9,3 +9,5 @@ State: fixed
   finishes. A holder whose reads hang refuses further ones at once.
 - **Cost:** A timer for each read, and extra reads around at most two disks that are only busy.
 - **Test:** `ReadsUseTheParityWhileADiskHangs` in `sim/failed_disk_test.cc`.
+
+A migration reads around one slow holder too, so `MigrationThatBeginsDuringTheCommitOfAnEvacuationOutlastsTheEvacuatedHolder` slows three more.

@@ -57,6 +57,9 @@ constexpr uint16_t kMaxOverflowLoadPercent = 35;
 constexpr uint16_t kMaxSharedOverflowLoadPercent = 80;
 /// A holder with less than this fraction of the writer's pending bytes has time to relay.
 constexpr double kMaxRelayPendingFraction = 0.25;
+constexpr Duration kMinSlowRelayLatency = 1s;
+constexpr int kSlowRelayFactor = 3;
+constexpr Duration kSlowRelayExclusionDuration = 1min;
 
 StripeShape get_full_shape(size_t holder_count) {
   return StripeShape::fit(kMaxStripePageCount, static_cast<uint32_t>(holder_count));
@@ -384,7 +387,7 @@ std::optional<NodeId> HolderSelector::choose_relay(const std::vector<NodeId>& ho
     if (static_cast<double>(status->pending_page_count()) * kPageSize >=
         kMaxRelayPendingFraction * static_cast<double>(pending_bytes)) {
       ++writing_count;
-    } else {
+    } else if (client_.get_clock().now() >= loads_[holder].next_relay_time) {
       idle_holders.push_back(holder);
     }
   }
@@ -411,6 +414,14 @@ void HolderSelector::remove_load(NodeId relay, const StripePlacement& stripe) {
   --loads_[relay].relaying_count;
   for (const NodeId holder : stripe.holders) {
     loads_[holder].relayed_bytes -= stripe.shape.get_full_block_count() * kPageSize;
+  }
+}
+
+void HolderSelector::record_relay_latency(NodeId relay, Duration latency) {
+  if (latency >= kMinSlowRelayLatency && latency / kSlowRelayFactor >= relay_latency_) {
+    loads_[relay].next_relay_time = client_.get_clock().now() + kSlowRelayExclusionDuration;
+  } else {
+    relay_latency_ = latency;
   }
 }
 

@@ -41,6 +41,8 @@ class HolderSelector {
   /// Accounts for a stripe that `relay` is writing.
   void add_load(NodeId relay, const StripePlacement& stripe);
   void remove_load(NodeId relay, const StripePlacement& stripe);
+  /// Avoids a relay that takes several times as long as the others, since its link may be slow.
+  void record_relay_latency(NodeId relay, Duration latency);
   void record_failure(const wire::FragmentOutcome& outcome);
   /// `latency` is the longest that a fragment of a completed stripe has waited for its disk.
   void record_disk_latency(Duration latency);
@@ -58,6 +60,8 @@ class HolderSelector {
     /// The fragments that relays are sending to the holder, and the stripes that it is relaying itself.
     uint64_t relayed_bytes = 0;
     uint32_t relaying_count = 0;
+    /// The holder is not chosen as a relay before this time.
+    TimePoint next_relay_time;
     TimePoint excluded_until;
     /// The first and the last of the holder's latest series of refusals for lack of space.
     TimePoint first_refusal_time;
@@ -114,6 +118,7 @@ class HolderSelector {
   absl::btree_map<uint32_t, TimePoint> overflow_times_;
   /// When a holder last became full or regained space.
   TimePoint space_change_time_;
+  Duration relay_latency_ = kForever;  ///< The last one that was not far above its predecessor.
   Duration disk_latency_{};
   TimePoint disk_latency_time_;
 };

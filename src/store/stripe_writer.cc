@@ -248,9 +248,11 @@ std::optional<NodeId> StripeWriter::choose_relay(const ScatterRequest& request) 
 Future<wire::ScatterReportT> StripeWriter::relay_stripe(NodeId relay, StripePlacement target, ScatterRequest request) {
   count_probe<"store.relayed_stripe">();
   selector_.add_load(relay, target);
+  const TimePoint start = clock_.now();
   Result<wire::ScatterReportT> report =
       co_await client_.call<wire::ScatterReportT>(relay, request, generation_, 2 * kWriteTimeout).as_result();
   selector_.remove_load(relay, target);
+  selector_.record_relay_latency(relay, clock_.now() - start);
   if (report) {
     for (const wire::FragmentOutcome& outcome : report->outcomes) {
       if (outcome.error_code() == 0 && target.find_fragment_index(outcome.holder())) {

@@ -88,7 +88,7 @@ class TaskApiTest : public testing::Test, public JobCluster {
   TemporaryDirectory directory_;
   std::string socket_path_ = directory_.get_path() / "socket";
   EventLoop loop_;
-  Random random_;
+  Random random_{static_cast<uint64_t>(::getpid())};  // Tests that run at once need different task tokens.
   AbsentNetwork network_;
   wire::Router router_{kSelf, loop_, network_, random_};
   wire::ClientDispatcher clients_;
