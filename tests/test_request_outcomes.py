@@ -7,7 +7,8 @@ import subprocess
 
 import pytest
 
-from harness.processes import get_program, wait_until
+from harness.membership import list_nodes
+from harness.processes import find_processes_using, get_program, wait_until
 from harness.workload import make_workload_command, run_workload, start_workload_job
 
 
@@ -40,6 +41,38 @@ def test_power_on_with_a_cut_ignores_an_unused_invitation(cluster, tmp_path):
     cluster.run("invite", "laptop", "--battery", "--out", tmp_path / "laptop.toml")
     cluster.run("down")
     assert cluster.power_on(cut=cut)["last_cut"] == cut
+
+
+@pytest.mark.xfail(reason="L13: an invited machine that leads the power-on restores the last cut first", strict=False)
+def test_power_on_with_a_cut_restores_no_other_if_an_invited_machine_leads(cluster, tmp_path):
+    @contextlib.contextmanager
+    def run_invited_node():
+        process = cluster.start_client(0, "setsid", get_program("floe"), "node", f"--config={tmp_path}/node.toml")
+        try:
+            yield
+        finally:
+            process.kill()
+            wait_until(lambda: not find_processes_using(tmp_path), "the invited node exits")
+
+    cluster.create(1, checkpoint_interval="off", node_timeout="4s")
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"127.0.13.1:{listener.getsockname()[1]}"
+        cluster.run("invite", "server", "--address", address, "--out", tmp_path / "node.toml")
+    with run_invited_node():
+        wait_until(lambda: 1 in list_nodes(cluster, "active"), "the invited node joins", timeout=20)
+        cluster.power_on(node=2)
+        cluster.run("detach", 0)  # The invited node then has the lowest id.
+        run_workload(cluster, 2, "increment", size="4KiB", count=10)
+        cut = cluster.run_json("checkpoint")["cut"]
+        run_workload(cluster, 2, "increment", count=5)
+        cluster.run("freeze")
+        cluster.cut_power()
+    up = cluster.start("up", "--cut", cut, "--timeout=20s")
+    wait_until(cluster.list_started_nodes, "node 2 starts", timeout=10)
+    with run_invited_node():
+        assert up.wait(60) == 0, up.stderr.read()
+        status = cluster.get_status()
+    assert (status["generation"], status["last_cut"]) == (2, cut)
 
 
 @pytest.mark.xfail(reason="K29: a restore that loses most controllers waits without a deadline", strict=False)

@@ -10,3 +10,4 @@ State: partly fixed
   afterwards.
 - **Cost.** None.
 - **Tests.** `test_power_on_with_a_cut_restores_no_other` in `tests/test_request_outcomes.py`.
+  `test_power_on_with_a_cut_restores_no_other_if_an_invited_machine_leads` there is the expected failure for the open case.
