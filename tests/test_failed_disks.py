@@ -1,9 +1,20 @@
 """Disks that fail, or lose their files, while their nodes run."""
 
+import fcntl
+import os
+import signal
+import struct
+import subprocess
+from pathlib import Path
+
 import pytest
 
-from harness import get_build_directory, wait_until
+from harness import get_build_directory, get_program, wait_until
 from test_disk_faults import check_region, corrupt_running_disks, import_region
+from test_task_files import start_shell_job
+
+EXT4_IOC_SHUTDOWN = 0x8004587D
+EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 
 
 def create_with_preload(cluster, monkeypatch, library_name, node_count=3):
@@ -31,6 +42,62 @@ def test_one_failed_directory_sync_does_not_disable_the_disk(cluster, monkeypatc
     import_region(cluster, "data")
     wait_until(lambda: cluster.run_json("checkpoint")["redundancy"] == 2, "a cut is on all three disks")
     assert not trigger.exists()
+
+
+def kill_etcd_member(cluster, node):
+    """Kills the children of `node`, which must run no task."""
+    process_id = cluster.get_process_group(node)
+    for child_id in Path(f"/proc/{process_id}/task/{process_id}/children").read_text().split():
+        os.kill(int(child_id), signal.SIGKILL)
+
+
+def test_node_answers_while_its_new_etcd_member_waits_for_a_hung_disk(cluster, monkeypatch):
+    create_with_preload(cluster, monkeypatch, "hanging_sync", node_count=5)
+    import_region(cluster, "data")
+    node = (cluster.get_status()["leader"] + 1) % 5
+    trigger = cluster.get_node_directory(node) / "hang-mkdir"
+    trigger.touch()
+    try:
+        kill_etcd_member(cluster, node)
+        wait_until(trigger.with_name("mkdir-blocked").exists, "the node prepares a new etcd member")
+        cluster.run("freeze", "--alarm")
+        assert "dropped" not in cluster.run("status").stdout
+    finally:
+        trigger.unlink()
+
+
+def create_with_dedicated_disk(cluster, tmp_path, node_count, node):
+    """Puts the disk directory of `node` on an ext4 image, and preloads failing_sync."""
+    cluster.create(node_count, deadline="20s", checkpoint_interval="off")
+    cluster.run("down")
+    image, disk_directory = tmp_path / "image", cluster.get_disk_directory(node)
+    script = 'mkfs.ext4 -qF -d "$1" "$0" 2G && mount -o loop "$0" "$1" && shift && exec "$@"'
+    # The mount ends with the last process of its namespace.
+    command_prefix = ["unshare", "--mount", "sh", "-c", script]
+    if subprocess.run([*command_prefix, tmp_path / "probe", disk_directory, "true"], check=False).returncode != 0:
+        pytest.skip("needs a loop device")
+    preload = f"LD_PRELOAD={get_build_directory()}/lib/libfailing_sync.so"
+    command = ["env", preload, get_program("floe"), "up", "--cluster", cluster.directory]
+    subprocess.run([*command_prefix, image, disk_directory, *command], check=True)
+    return disk_directory
+
+
+def test_host_of_a_task_is_detached_after_its_dedicated_disk_fails(cluster, tmp_path):
+    disk_directory = create_with_dedicated_disk(cluster, tmp_path, node_count=4, node=3)
+    start_shell_job(cluster, "", node=3)
+    (cluster.get_node_directory(3) / "fail-syncs").touch()
+    import_region(cluster, "data")
+    assert f"{disk_directory}/" not in cluster.run_json("checkpoint")["unsynced_files"]
+    cluster.run("detach", 3, "--deadline=50s")
+
+
+@pytest.mark.xfail(reason="L66: a freeze fails if the disk of the only controller fails at the alarm", strict=False)
+def test_freeze_completes_without_the_disk_of_the_only_controller(cluster, tmp_path):
+    disk_directory = create_with_dedicated_disk(cluster, tmp_path, node_count=2, node=0)
+    import_region(cluster, "data")
+    with open(f"/proc/{cluster.get_process_group(0)}/root{disk_directory}/shutdown", "wb") as file:
+        fcntl.ioctl(file, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
+    assert cluster.run_json("freeze", "--alarm", exit_code=None)["result"] == "completed"
 
 
 def create_with_checkpoint(cluster):

@@ -18,5 +18,10 @@ program's `sync` can still consume the error. That case needs a loop device, so 
 **Test.** `test_failed_sync_stays_named_after_the_tasks_have_left_the_node` in tests/test_task_files.py, and
 `test_failed_flush_fails_the_job` in tests/bindings/test_file_buffers.py.
 
+**Regression.** A node that had run a task could not be detached once its data disk failed. A file system that is mounted
+only at the disk directory is skipped unless a task is known to use it
+(`test_host_of_a_task_is_detached_after_its_dedicated_disk_fails`). One that is mounted above it may hold closed files of
+tasks, so its failure still prevents a detach.
+
 **Open.** Cuts stop naming a failed sync once its node restarts. The expected failure
 `test_failed_sync_stays_named_after_its_node_restarts` in tests/test_task_files.py shows it.

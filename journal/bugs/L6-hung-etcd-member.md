@@ -10,3 +10,6 @@ State: fixed
   and L61 apply.
 - **Cost.** One small etcd read a second on each controller.
 - **Tests.** `HungEtcdMemberIsReplaced` in `sim/controller_outage_test.cc`.
+- **Regression.** An independent tester (a model) found that the new ensemble stopped a controller whose disk hung, which defeated
+  the freeze: the member's directory was prepared on the event loop. That file I/O runs on workers.
+  `test_node_answers_while_its_new_etcd_member_waits_for_a_hung_disk` in `tests/test_failed_disks.py` shows it.

@@ -1,6 +1,6 @@
 # L66: One failing disk of three, or one failed directory sync, defeated the freeze
 
-State: fixed
+State: partly fixed
 
 - **Found by:** an independent tester (a model).
 - **How it showed:** The status was `PROTECTED`, and the alarm's freeze failed.
@@ -13,3 +13,5 @@ State: fixed
   shorter deadline. `Member` has a new field.
 - **Test:** `FreezeCompletesIfTheDiskFailsAtTheAlarm` in `sim/failed_disk_test.cc`; the first two tests in
   `tests/test_failed_disks.py`.
+- **Open:** On two nodes, a failure of the only controller's disk ends its etcd, no leader forms, and the freeze fails. No fix was
+  attempted. `test_freeze_completes_without_the_disk_of_the_only_controller` is expected to fail.

@@ -136,7 +136,8 @@ Result<> run_on_linux(NodeConfiguration& configuration, const Path& configuratio
   FLOE_RETURN_IF_ERROR(network);
   RateReloader rate_reloader(loop, configuration_path, **disk, **network);
   EtcdMetadataStore metadata(loop, options.id, configuration.disk_directory / "etcd", credentials);
-  TaskFileSyncer task_files(loop);
+  std::error_code path_error;
+  TaskFileSyncer task_files(loop, std::filesystem::canonical(configuration.disk_directory, path_error));
   ProcessLauncher launcher(loop, configuration.socket, (*mapping)->get_lease());
   launcher.set_launch_observer(std::bind_front(&TaskFileSyncer::add_task, &task_files));
   launcher.get_binder().set_binding_condition([&configuration] { return has_own_cores(configuration); });

@@ -67,6 +67,18 @@ def test_rollback_reruns_no_finished_job(cluster, jobs, writer):
     assert "job report finished after the last cut" in wait_for_failure_decision(cluster)["reason"]
 
 
+@pytest.mark.xfail(reason="L70: an automatic rollback reruns a job that has failed", strict=False)
+def test_rollback_reruns_no_failed_job(cluster, jobs, writer):
+    jobs.start_job("model", "--tasks=1", "--on=3", setup="import os", step="assert not os.path.exists('fail')")
+    cluster.run("checkpoint")
+    jobs.create_files("fail")
+    cluster.run("wait", "model", exit_code=1)
+    (jobs.directory / "fail").unlink()
+    cluster.kill_nodes(4)
+    status = wait_for_failure_decision(cluster)
+    assert status["state"] != "running" or cluster.run_json("logs", "model")["state"] == "failed"
+
+
 def test_rollback_interrupts_no_running_job(cluster, jobs, writer):
     jobs.start_job("long", "--tasks=1", "--on=3", step=BLOCKING_STEP)
     assert cluster.run_json("freeze", "--deadline=10s", exit_code=None)["interrupted_jobs"] == ["long"]

@@ -1,4 +1,5 @@
 // For LD_PRELOAD: fdatasync fails with EIO on the fragment files of a node whose directory has the file "fail-syncs".
+// So does syncfs on its disk directory.
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -16,4 +17,13 @@ extern "C" int fdatasync(int descriptor) {
     return -1;
   }
   return static_cast<int>(::syscall(SYS_fdatasync, descriptor));
+}
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): the C library's name is reserved.
+extern "C" int syncfs(int descriptor) noexcept {
+  if (::faccessat(descriptor, "../fail-syncs", F_OK, 0) == 0) {
+    errno = EIO;
+    return -1;
+  }
+  return static_cast<int>(::syscall(SYS_syncfs, descriptor));
 }

@@ -16,6 +16,7 @@ constexpr Duration kFirstPeerTimeout = 300ms;
 constexpr Duration kStartIntervalPerRank = 50ms;
 constexpr Duration kPollInterval = 10ms;
 constexpr Duration kTrimInterval = 250ms;
+constexpr Duration kLogReadTimeout = 1s;
 constexpr uintmax_t kMaxLogSize = 1 << 20;
 constexpr uintmax_t kReserveSize = 2 << 20;
 constexpr size_t kMaxQuotedLength = 500;
@@ -61,6 +62,19 @@ std::string read_last_line(const std::filesystem::path& path) {
   return last_line;
 }
 
+/// Empties `directory`, calls `write_credentials`, and returns the descriptor of a new log.
+Result<FileDescriptor> prepare_directory(const std::filesystem::path& directory,
+                                         Function<Result<>()>& write_credentials) {
+  FLOE_RETURN_IF_ERROR(remove_directory(directory));  // etcd must never start on old data.
+  FLOE_RETURN_IF_ERROR(write_credentials());
+  const std::string log_path = directory / "log";
+  FileDescriptor log(::open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+  if (!log) {
+    return make_system_error("creating {}", log_path);
+  }
+  return log;
+}
+
 }  // namespace
 
 Result<> remove_directory(const std::filesystem::path& directory) {
@@ -73,12 +87,21 @@ Result<> remove_directory(const std::filesystem::path& directory) {
 }
 
 Future<> EtcdMember::prepare_and_spawn(EtcdCommand command, Function<Result<>()> write_credentials) {
-  co_await remove_directory(directory_);  // etcd must never start on old data.
-  co_await write_credentials();
+  is_preparing_ = true;
+  Future<FileDescriptor> preparation =
+      workers_.run<FileDescriptor>([directory = directory_, write = std::move(write_credentials)]() mutable {
+        return prepare_directory(directory, write);
+      });
+  const Result<FileDescriptor> log = co_await preparation.as_result();
+  is_preparing_ = false;
+  preparation_ended_.notify_all();
+  if (!log) {
+    co_return log.error();
+  }
   if (command.rank > 0) {
     co_await wait_for_first_peer(command);
   }
-  co_return failure_ ? *failure_ : spawn_process(command);
+  co_return failure_ ? *failure_ : spawn_process(command, *log);
 }
 
 Future<> EtcdMember::start(EtcdCommand command, Function<Result<>()> write_credentials, Future<> predecessor_stopped) {
@@ -113,12 +136,7 @@ Future<> EtcdMember::wait_for_first_peer(EtcdCommand command) {
   co_return Ok{};
 }
 
-Result<> EtcdMember::spawn_process(const EtcdCommand& command) {
-  const std::string log_path = directory_ / "log";
-  const FileDescriptor log(::open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
-  if (!log) {
-    return make_system_error("creating {}", log_path);
-  }
+Result<> EtcdMember::spawn_process(const EtcdCommand& command, const FileDescriptor& log) {
   auto process = ChildProcess::spawn(loop_, {.program = "etcd",
                                              .arguments = command.arguments,
                                              .environment = {"GOMAXPROCS=2", "GOGC=25"},
@@ -134,10 +152,16 @@ Result<> EtcdMember::spawn_process(const EtcdCommand& command) {
 
 Future<> EtcdMember::watch_exit() {
   const ExitStatus status = co_await process_->wait_for_exit();
+  if (failure_) {
+    co_return Ok{};
+  }
+  Future<std::string> reading =
+      workers_.run<std::string>([path = directory_ / "log"]() -> Result<std::string> { return read_last_line(path); });
+  const Result<std::string> last_line = co_await with_timeout(loop_, std::move(reading), kLogReadTimeout).as_result();
   if (!failure_) {
     failure_ = make_error(ErrorCode::kUnavailable, "etcd exited with {} {}; the last line of {} is: {}",
                           status.signal != 0 ? "signal" : "code", status.signal != 0 ? status.signal : status.exit_code,
-                          (directory_ / "log").native(), read_last_line(directory_ / "log"));
+                          (directory_ / "log").native(), last_line ? *last_line : "(unreadable)");
     spdlog::warn("{}", failure_->message);
   }
   co_return Ok{};
@@ -160,6 +184,9 @@ Future<> EtcdMember::stop() {
   if (process_) {
     process_->kill();
     co_await process_->wait_for_exit();
+  }
+  while (is_preparing_) {
+    co_await preparation_ended_.wait();
   }
   Future<> removed = workers_.run<Ok>([directory = directory_] { return remove_directory(directory); });
   co_return co_await std::move(removed);

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/file_descriptor.h"
 #include "linux/etcd/etcd_command.h"
 #include "linux/process/child_process.h"
 #include "linux/worker_pool.h"
@@ -24,7 +25,7 @@ class EtcdMember : public AsyncScope {
   static std::filesystem::path get_data_directory(const std::filesystem::path& directory) { return directory / "data"; }
 
   /// Spawns the process once `predecessor_stopped` is complete. `write_credentials` fills the emptied directory.
-  /// Call it once.
+  /// Like all file I/O, it runs on a worker, since the disk may hang, so it owns all that it uses. Call this once.
   Future<> start(EtcdCommand command, Function<Result<>()> write_credentials, Future<> predecessor_stopped);
   /// Kills the process or cancels its start, waits for its exit and deletes the directory.
   Future<> stop();
@@ -35,7 +36,7 @@ class EtcdMember : public AsyncScope {
  private:
   Future<> prepare_and_spawn(EtcdCommand command, Function<Result<>()> write_credentials);
   Future<> wait_for_first_peer(EtcdCommand command);
-  Result<> spawn_process(const EtcdCommand& command);
+  Result<> spawn_process(const EtcdCommand& command, const FileDescriptor& log);
   Future<> watch_exit();
   Future<> trim_files_periodically();
 
@@ -44,6 +45,8 @@ class EtcdMember : public AsyncScope {
   const std::filesystem::path directory_;
   std::unique_ptr<ChildProcess> process_;
   std::optional<Error> failure_;
+  bool is_preparing_ = false;  ///< A worker is filling `directory_`, so no successor may use it.
+  Condition preparation_ended_;
 };
 
 }  // namespace floe

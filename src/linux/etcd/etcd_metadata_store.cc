@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <mutex>
+
 #include "linux/network/revocation_list.h"
 
 namespace floe {
@@ -12,6 +14,9 @@ constexpr Duration kRetryInterval = 20ms;
 constexpr Duration kCompactionInterval = 1s;
 /// A read that was forwarded to a failed leader may get no answer. The timeout doubles, for large values.
 constexpr Duration kFirstAttemptTimeout = 1s;
+
+/// Serializes the exports of the revocation list, so that an older list never replaces a newer one.
+std::mutex export_mutex;
 
 /// With this prefix, a delayed write that reaches a later member on the same port changes nothing that is read.
 std::string qualify_key(uint64_t ensemble_id, const std::string& key) { return fmt::format("{}/{}", ensemble_id, key); }
@@ -49,9 +54,11 @@ Future<> EtcdMetadataStore::start_member(Ensemble ensemble) {
   slot.ensemble_id = ensemble.id;
   slot.client = std::make_shared<EtcdClient>(command->client_endpoint, member_credentials);
   slot.member = std::make_unique<EtcdMember>(loop_, slot.workers, directory);
-  auto write_credentials = [=, this, host = command->client_endpoint.host]() -> Result<> {
-    FLOE_RETURN_IF_ERROR(issue_member_credentials(ensemble.authority, credentials_, self_, host, directory));
-    return export_revocation_list(credentials_, member_credentials.revocation_list);
+  auto write_credentials = [=, credentials = credentials_, self = self_,
+                            host = command->client_endpoint.host]() -> Result<> {
+    FLOE_RETURN_IF_ERROR(issue_member_credentials(ensemble.authority, credentials, self, host, directory));
+    const std::scoped_lock lock(export_mutex);
+    return export_revocation_list(credentials, member_credentials.revocation_list);
   };
   return slot.member->start(*std::move(command), std::move(write_credentials), wait_for_retirements(ensemble.slot));
 }
@@ -60,8 +67,17 @@ Future<> EtcdMetadataStore::start_member(Ensemble ensemble) {
 Result<> EtcdMetadataStore::reload_revocation_list() {
   for (size_t slot = 0; slot < slots_.size(); ++slot) {
     const std::filesystem::path path = get_credential_paths(get_slot_directory(slot)).revocation_list;
-    if (std::error_code ignored; slots_[slot].member && std::filesystem::exists(path, ignored)) {
-      FLOE_RETURN_IF_ERROR(export_revocation_list(credentials_, path));
+    const auto export_list = [path, credentials = credentials_]() -> Result<> {
+      const std::scoped_lock lock(export_mutex);
+      if (std::error_code ignored; std::filesystem::exists(path, ignored)) {
+        if (const Result<> result = export_revocation_list(credentials, path); !result) {
+          spdlog::error("{}", result.error().message);
+        }
+      }
+      return Ok{};
+    };
+    if (slots_[slot].member) {
+      slots_[slot].workers.run<Ok>(export_list).detach();
     }
   }
   return Ok{};

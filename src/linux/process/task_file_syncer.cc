@@ -156,6 +156,8 @@ Future<> TaskFileSyncer::start_syncs() {
   for (const auto& [key, plan] : *plans) {
     if (plan.is_used) {
       used_directories_.insert(plan.mount_point);
+    } else if (plan.directories.size() == 1 && plan.directories.contains(disk_directory_)) {
+      continue;  // It holds only the node's own files, and its failure must not prevent a detach.
     }
     watch_file_system(key, plan);
     queue_sync(key, plan, true);

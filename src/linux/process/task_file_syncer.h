@@ -14,7 +14,10 @@ namespace floe {
 /// whole file systems, each on its own thread. It does nothing if no task has run since the last sync.
 class TaskFileSyncer final : public TaskFiles, public AsyncScope {
  public:
-  explicit TaskFileSyncer(EventLoop& loop) : clock_(loop), planner_(loop, 1) {}
+  /// A file system that is mounted only at `disk_directory`, a canonical path, is synced only if a task is known to use
+  /// it.
+  explicit TaskFileSyncer(EventLoop& loop, std::string disk_directory = {})
+      : clock_(loop), planner_(loop, 1), disk_directory_(std::move(disk_directory)) {}
 
   /// `process_id` is a child of this process that has not been reaped.
   void add_task(pid_t process_id, const TaskCommand& command);
@@ -48,6 +51,7 @@ class TaskFileSyncer final : public TaskFiles, public AsyncScope {
 
   Clock& clock_;
   WorkerPool planner_;
+  const std::string disk_directory_;
   /// Pidfds. Empty only if no task has run since the last sync started.
   std::map<pid_t, FileDescriptor> tasks_;
   /// The working directories of the tasks, and the mount points that they are known to have used.
