@@ -136,6 +136,22 @@ TEST_F(UnequalDisks, AlarmFreezesWithoutADiskThatAnotherProgramHasFilled) {
   expect_pages(kNode1, pages_, 1);
 }
 
+TEST_F(UnequalDisks, SmallThirdDiskReturnsWithRoomForOneReplica) {
+  start_cluster_with_region(2, 128, 12);
+  const NodeId small_node = join_node(44);
+  save_first_version();
+  call(wire::PinCutRequestT{.cut = get_last_cut(cluster->get_record()), .is_pinned = true});
+  store_pages(kNode0, pages_, 2);
+  SimulatedDisk& disk = cluster->get_machine(small_node).disk;
+  const uint64_t initial_capacity = std::exchange(disk.get_options().capacity, disk.get_used_bytes() + (1 << 20));
+  ASSERT_EQ(wait_for(start_cut(wire::CutKind::kFreeze, true)).redundancy, 1);
+  disk.get_options().capacity = initial_capacity;
+  cycle_power();
+  run_for(10s);
+  expect_rebuild_without({});
+  expect_pages(kNode1, pages_, 2);
+}
+
 TEST_F(UnequalDisks, RebuildLeavesTheSpaceOfTheFreeze) {
   options.world.disk.bytes_per_second = 150'000'000;
   start_cluster_with_region(4, 64, 37);

@@ -51,9 +51,41 @@ def create_with_separate_disk(cluster, create_on_tmpfs, run_in_namespace, tmp_pa
     return create_cluster
 
 
-def fill_separate_disk(cluster, run_in_namespace):
-    script = 'cat /dev/zero > "$0"; truncate --size=-1M "$0"'
+def fill_separate_disk(cluster, run_in_namespace, free_mebibytes=1):
+    script = f'cat /dev/zero > "$0"; truncate --size=-{free_mebibytes}M "$0"'
     run_in_namespace("sh", "-c", script, cluster.get_disk_directory(0) / "other")
+
+
+def test_alarm_keeps_a_disk_whose_reserve_fits_the_flush(cluster, create_with_separate_disk, run_in_namespace):
+    create_with_separate_disk(3)
+    run_workload(cluster, 1, "fill", size="24MiB")
+    fill_separate_disk(cluster, run_in_namespace, free_mebibytes=120)
+    cluster.set_rates(2, disk_rate="5MB/s")  # The flush outlasts the delay of an exclusion.
+    cluster.run("freeze", "--alarm")
+    assert "gets no fragments" not in cluster.format_logs(line_count=1000)  # The redundancy on tmpfs is always 0.
+
+
+def test_freeze_saves_the_output_of_a_nearly_full_home(cluster, create_with_separate_disk, run_in_namespace):
+    create_with_separate_disk(1)
+    expected_output = cluster.run("run", "--name=a", "--tasks=1", "--", "seq", 2000).stdout
+    fill_separate_disk(cluster, run_in_namespace, free_mebibytes=100)
+    time.sleep(2)  # Spans a heartbeat, which recomputes the output limit. No status field shows that limit.
+    cluster.run("freeze")
+    cluster.cut_power()
+    run_in_namespace("rm", cluster.get_disk_directory(0) / "other")
+    power_on(cluster, run_in_namespace)
+    assert cluster.run("logs", "a").stdout == expected_output
+
+
+@pytest.mark.xfail(reason="H18: the abandoned later cut keeps its space until the next cut", strict=False)
+def test_region_is_rewritable_after_the_restore_of_an_older_cut(cluster):
+    cluster.create(4, disk_size="64MiB", checkpoint_interval="off")
+    run_workload(cluster, 0, "fill", size="39MiB", seed=1)
+    older_cut = cluster.run_json("checkpoint")["cut"]
+    run_workload(cluster, 0, "fill", seed=2)
+    cluster.run("freeze")
+    cluster.run("restore", "--yes", "--cut", older_cut)
+    assert "error" not in start_workload(cluster, 0, "fill", seed=3, calls=True, timeout_ms=8000).wait(exit_code=None)
 
 
 @pytest.mark.xfail(reason="W22: a freeze without --alarm fails if another program fills one disk", strict=False)

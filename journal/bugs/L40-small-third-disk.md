@@ -16,3 +16,7 @@ small disk would then stall a healthy cluster.
 about 1.5 s of the deadline.
 
 **Test.** Five tests of `sim/unequal_disks_test.cc`, from `AlarmFreezesAlthoughADeathLeavesASmallThirdDisk` on.
+
+**Regression.** An independent tester (a model) found that a small third disk never returned if the cuts would fill over half of it,
+and that a rebuild could exclude two wiped disks that had room. A second or third holder needs room for one replica only.
+`SmallThirdDiskReturnsWithRoomForOneReplica` shows the return. The rebuild's case is rare, and has no test of its own.

@@ -14,3 +14,7 @@ would still fill small disks.
 **Cost.** Beyond that limit a restore loses the oldest part of the longest outputs, and says so.
 
 **Test.** `test_output_of_many_jobs_does_not_defeat_the_freeze` in `tests/test_shared_resources.py`.
+
+**Regression.** An independent tester (a model) found that a home with under 128 MiB free saved no output, and that unfinished lines
+bypassed the limit. A full file system leaves a limit of 4 MiB, and unfinished lines count. The tests are
+`test_freeze_saves_the_output_of_a_nearly_full_home` and `OutputLogTest.UnterminatedLinesCountTowardsTheLimitOfACut`.

@@ -17,3 +17,8 @@ said `PROTECTED`, and the freeze failed.
 
 **Open.** A freeze without `--alarm` fails if another program has filled one disk of three. The expected failure
 `test_freeze_completes_without_a_full_disk` in tests/test_shared_resources.py shows it.
+
+**Regression.** An independent tester (a model) found that an alarm excluded disks with under 128 MiB free, on which the flush fit,
+and so left every cut with redundancy 0. The estimate omits etcd's reserve (H14), which a flush may use. Such a disk is excluded only
+after it has refused a fragment or has no room for one: `test_alarm_keeps_a_disk_whose_reserve_fits_the_flush`. The report has one flag for refusals,
+`is_migration_blocked`, so a fragment of a migration that is refused during the alarm also counts.

@@ -155,9 +155,13 @@ void Participant::update_output_limit(Duration deadline) {
   // Every node may be writing as much, so each counts on one disk.
   const double amplification = get_write_amplification(*replica_.get_record().placement);
   const double rate = std::min(store_.get_shared_drain_rate(), storage_.get_write_rate() / amplification);
+  const auto get_share = [&](uint64_t size) { return kDiskFraction * static_cast<double>(size) / amplification; };
+  // If this node's file system is nearly full, the manifest uses the power-on reserve or the other holders.
+  const double min_space_limit = std::min<double>(OutputLog::kMaxRetainedSize,
+                                                  get_share(options_.disk_size != 0 ? options_.disk_size : UINT64_MAX));
   max_output_bytes_ = static_cast<uint64_t>(
       std::min(std::max<double>(OutputLog::kMaxRetainedSize, kDeadlineFraction * to_seconds(deadline) * rate),
-               kDiskFraction * static_cast<double>(storage_.get_size_bytes()) / amplification));
+               std::max(min_space_limit, get_share(storage_.get_size_bytes()))));
 }
 
 void Participant::handle_heartbeat(const wire::HeartbeatT& heartbeat, Duration deadline, wire::NodeReportT& report) {

@@ -40,6 +40,15 @@ void OutputLog::append_stored(const wire::StoredOutputT& stored) {
 }
 
 wire::StoredOutputT OutputLog::to_stored(size_t max_size, uint64_t min_offset) const {
+  if (partial_byte_count_ > max_size) {
+    // Only appended bytes have offsets, from which a reader learns how many were dropped.
+    OutputLog flushed_log = *this;
+    flushed_log.flush_all_tasks();
+    return flushed_log.to_stored(max_size, min_offset);
+  }
+  if (max_size < kMaxSpoolSize) {  // A hand-over keeps the whole spool besides the unterminated lines.
+    max_size = std::min(max_size - partial_byte_count_, kMaxRetainedSize);
+  }
   wire::StoredOutputT stored;
   stored.dropped_byte_count = get_start_offset();
   stored.reader_cursor = reader_cursor_ ? static_cast<int64_t>(*reader_cursor_) : -1;
@@ -159,11 +168,11 @@ size_t compute_output_limit(std::vector<uint64_t> sizes, uint64_t total_limit) {
   std::ranges::sort(sizes);
   for (size_t index = 0; index < sizes.size(); ++index) {
     if (const uint64_t share = total_limit / (sizes.size() - index); sizes[index] > share) {
-      return std::min<uint64_t>(share, OutputLog::kMaxRetainedSize);
+      return share;
     }
     total_limit -= sizes[index];
   }
-  return OutputLog::kMaxRetainedSize;
+  return OutputLog::kMaxRetainedSize + kMaxPartialByteCount;
 }
 
 }  // namespace floe

@@ -30,6 +30,22 @@ TEST(OutputLogTest, AssemblesLinesAcrossASnapshot) {
   EXPECT_EQ(read_stdout(restored, 2), "rst\nsecond\nthird\n");
 }
 
+TEST(OutputLogTest, UnterminatedLinesCountTowardsTheLimitOfACut) {
+  constexpr uint32_t kTaskCount = 100;
+  constexpr uint64_t kLimit = 1 << 20;
+  OutputLog log;
+  for (uint32_t task_index = 0; task_index < kTaskCount; ++task_index) {
+    log.append_output(task_index, false, std::string(OutputLog::kMaxLineSize, 'x'));
+  }
+  const auto capture_log = [&](uint64_t limit) {
+    return log.to_stored(compute_output_limit({log.get_stored_size()}, limit));
+  };
+  const wire::StoredOutputT stored = capture_log(kLimit);
+  EXPECT_LE(OutputLog(stored).get_stored_size(), kLimit);
+  EXPECT_GT(stored.dropped_byte_count, 0);
+  EXPECT_EQ(capture_log(log.get_stored_size()).partial_lines.size(), kTaskCount);
+}
+
 TEST(OutputLogTest, LongLineIsBrokenOnlyByAnotherTask) {
   const std::string piece(OutputLog::kMaxLineSize + 1, 'x');
   OutputLog log;

@@ -6,6 +6,7 @@
 #include "leader/detach_planner.h"
 #include "leader/holder_disks.h"
 #include "store/fragment.h"
+#include "store/holder_space.h"
 #include "store/placement.h"
 
 namespace floe {
@@ -40,8 +41,22 @@ std::vector<NodeId> list_small_disks(const LeaderContext& context, std::vector<N
   return holders;
 }
 
+/// Whether `node` could store the used bytes of the largest of `holders`. Up to three holders each store every page.
+bool can_store_replica(const LeaderContext& context, const std::vector<NodeId>& holders, NodeId node) {
+  const NodeId largest = std::ranges::max(holders, {}, [&](NodeId holder) { return get_capacity(context, holder); });
+  return static_cast<double>(context.monitor.get_report(largest).disk_used_bytes) <
+         floe::kMaxFillFraction * get_capacity(context, node);
+}
+
+/// Whether a flush may have more room than `report` shows. Unless the configured size limits the capacity, that omits
+/// the power-on reserve, which a flush may use, so only a refused fragment proves that the disk is full.
+bool may_have_unreported_space(const wire::NodeReportT& report) {
+  return report.disk_size_bytes == report.disk_capacity_bytes && !report.is_migration_blocked;
+}
+
 /// Whether the excluded `node` could take twice the share that each of `holders` has, and would not lower their
-/// capacity below what the regions need. The factor keeps it from being excluded again soon.
+/// capacity below what the regions need. The factor keeps it from being excluded again soon. One share suffices if
+/// `node` raises the redundancy.
 bool can_return(const LeaderContext& context, const std::vector<NodeId>& holders, NodeId node) {
   std::vector<NodeId> next_holders = holders;
   next_holders.insert(std::ranges::lower_bound(next_holders, node), node);
@@ -58,7 +73,8 @@ bool can_return(const LeaderContext& context, const std::vector<NodeId>& holders
   }
   const auto used_bytes = static_cast<double>(measure_disk_space(context).used_bytes);
   return next_capacity >= needed_capacity && !has_pending_migration(*context.get_record().placement) &&
-         get_capacity(context, node) > 2 * used_bytes / static_cast<double>(holders.size());
+         (get_capacity(context, node) > 2 * used_bytes / static_cast<double>(holders.size()) ||
+          (holders.size() <= store::kMaxParityCount && can_store_replica(context, holders, node)));
 }
 
 }  // namespace
@@ -107,7 +123,12 @@ std::vector<NodeId> DiskExcluder::choose_holders(const std::vector<NodeId>& hold
     std::vector<NodeId> candidates = holders;
     std::ranges::stable_sort(candidates, {},
                              [this](NodeId node) { return get_free_bytes(context_.monitor.get_report(node)); });
-    return remove_until_sufficient(holders, candidates, 1, fits_flush);
+    const std::vector<NodeId> sufficient_holders = remove_until_sufficient(holders, candidates, 1, fits_flush);
+    std::vector<NodeId> remaining = holders;
+    std::erase_if(remaining, [&](NodeId node) {
+      return !contains_node(sufficient_holders, node) && !may_have_unreported_space(context_.monitor.get_report(node));
+    });
+    return remaining;
   }
   shortage_start_time_.reset();
   if (context_.monitor.is_alarmed()) {
@@ -118,7 +139,10 @@ std::vector<NodeId> DiskExcluder::choose_holders(const std::vector<NodeId>& hold
   const std::vector<NodeId> previous_holders = std::exchange(previous_holders_, holders);
   const size_t min_count = std::min<size_t>(get_redundancy(*record.placement) + 1,
                                             previous_holders.empty() ? holders.size() : previous_holders.size());
-  const auto is_blocking = [this](NodeId node) { return context_.monitor.get_report(node).is_migration_blocked; };
+  const auto is_blocking = [&](NodeId node) {
+    return context_.monitor.get_report(node).is_migration_blocked &&
+           (holders.size() > store::kMaxParityCount + 1 || !can_store_replica(context_, holders, node));
+  };
   const auto is_sufficient = [&](const std::vector<NodeId>& nodes) {
     return fits_flush(nodes) && check_disk_space(context_, nodes);
   };

@@ -129,6 +129,12 @@ void FragmentStorage::reserve_from_migrations(uint64_t flush_bytes, uint64_t cre
   const auto fill_limit = static_cast<uint64_t>(kMaxFillFraction * static_cast<double>(get_capacity_bytes()));
   migration_reserved_bytes_ =
       std::max(flush_bytes, std::min(credit_bytes, subtract_saturating(fill_limit, used_bytes_)));
+  // Writers avoid a holder that reports no room, so it may have no fragment to refuse.
+  constexpr uint64_t kMinFlushFreeBytes = uint64_t{4} << 20;
+  if (is_reservation_open_ && get_total_bytes() < size_limit_ &&
+      get_free_bytes(Source::kNewStripe) < kMinFlushFreeBytes) {
+    migration_blocked_until_ = clock_.now() + kRefusalLifetime;
+  }
 }
 
 void FragmentStorage::add_file_bytes(SegmentNumber segment, uint64_t byte_count) {
@@ -162,7 +168,8 @@ void FragmentStorage::add_entry(Entry entry) {
 Future<> FragmentStorage::append_fragment(const wire::FragmentId& id, Blocks blocks, uint64_t layout_version,
                                           Source source) {
   const bool is_full = blocks.bytes.size() > get_free_bytes(source);
-  if (source == Source::kMigration) {
+  // The leader also needs to know of a refused flush, before it excludes this disk at an alarm.
+  if (source == Source::kMigration || (is_full && is_reservation_open_)) {
     migration_blocked_until_ = is_full ? clock_.now() + kRefusalLifetime : TimePoint();
   }
   if (is_full) {
