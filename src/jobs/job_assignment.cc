@@ -216,6 +216,7 @@ Future<> Job::start_moved_tasks() {
     replies.push_back(with_timeout(clock_, call_until_served(*this, messenger_, clock_, host, request), timeout));
   }
   std::string failure_reason;
+  bool has_timed_out = false;
   for (size_t index = 0; index < hosts.size(); ++index) {
     const Result<> result = co_await replies[index].as_result();
     if (assignment_count != assignment_count_) {
@@ -227,6 +228,7 @@ Future<> Job::start_moved_tasks() {
         failure_reason = fmt::format("a task on node {} did not call floe_run_task within {:.0f} s", hosts[index],
                                      to_seconds(timeout));
         record_.startup_seconds = to_seconds(timeout);  // A slow start succeeds in a later attempt.
+        has_timed_out = true;
       }
       runtime_.excluded_nodes.insert(std::ranges::lower_bound(runtime_.excluded_nodes, hosts[index]), hosts[index]);
     }
@@ -239,6 +241,9 @@ Future<> Job::start_moved_tasks() {
     runtime_.needs_launch = false;
     runtime_.failed_placement_count = 0;
   } else {
+    if (has_timed_out && placer_.list_destinations().empty()) {
+      runtime_.excluded_nodes.clear();
+    }
     retry_placement(failure_reason);
   }
   advance_job();

@@ -432,6 +432,25 @@ TEST(JobScaleTest, EachHostSendsAboutTwoMessagesAStep) {
   EXPECT_EQ((home_after - home_before) / kStepCount, 62);
 }
 
+Future<int> start_slowly(SimulatedProcess& process, Clock& clock) {
+  co_await sleep_for(clock, 65s);
+  const sim::StepFunction step = [](SimulatedProcess&, SimulatedTask&) { return StepResult::kDone; };
+  co_return co_await sim::run_task(process, step);
+}
+
+TEST_F(JobServiceTest, SlowStartOnTheOnlyRemainingNodeSucceeds) {
+  set_sleeping_steps(100ms, 50);
+  cluster_.nodes.back().launcher.register_program(
+      TestCluster::kProgramPath, [this](SimulatedProcess& process) { return start_slowly(process, clock_); });
+  cluster_.task_hosts.pop_back();
+  ASSERT_TRUE(cluster_.run_job(2));
+  ASSERT_GT(cluster_.get_summary(1).step_index, 0);
+  cluster_.task_hosts = {cluster_.world.get_node_ids().back()};
+  cluster_.get_home_service().request_rebalance();
+  clock_.run_for(3min);
+  EXPECT_EQ(cluster_.get_summary().state, JobState::kDone);
+}
+
 TEST_F(JobServiceTest, TaskThatHangsAfterAMoveIsPlacedElsewhere) {
   set_sleeping_steps(100ms, 50);
   cluster_.nodes.back().launcher.register_program(

@@ -211,8 +211,6 @@ class ControlRound(Round):
     def run_shutdown(self) -> None:
         """SIGTERM for one node or for all. The history gets no restore event, so the checker allows no loss."""
         nodes = self._random.choice(([self._draw_node_or_leader()], self._target.cluster.list_started_nodes()))
-        if len(self._target.nodes) <= 3:  # One of so few nodes would freeze the cluster too.
-            nodes = self._target.cluster.list_started_nodes()
         send_signal = self._random.choice((os.kill, os.killpg))
         with self._run_job(0.3, LONG_JOB_STEP_COUNT):
             self._target.log_message(f"SIGTERM for {nodes} with {send_signal.__name__}")
@@ -220,10 +218,10 @@ class ControlRound(Round):
             for group in groups:
                 send_signal(group, signal.SIGTERM)
             wait_until(lambda: groups.isdisjoint(list_live_groups()), f"nodes {nodes} exit", RECOVERY_TIMEOUT_SECONDS)
-            if len(nodes) == 1:
+            if len(nodes) == 1 and len(self._target.nodes) > 3:
                 self._replace_detached_node(nodes[0])
-            else:
-                self._target.kill_machines(nodes)
+            else:  # Even one node of three freezes the cluster before it exits.
+                self._target.kill_machines(self._target.cluster.list_started_nodes())
                 self._target.replace_disk(self._random.choice(self._target.nodes), "empty")
                 self._target.require_success("power on", self._target.cluster.power_on(timeout="90s"))
                 self._target.start_recorders(self._target.nodes)
