@@ -1,6 +1,6 @@
 # H14: Floe filled the space that etcd needs at a power-on
 
-State: fixed
+State: partly fixed
 
 Found by an independent tester (a model). After a completed freeze on small or pinned-full disks, no leader formed.
 

@@ -1,6 +1,6 @@
 # L41: Jobs' kept output defeated the freeze
 
-State: fixed
+State: partly fixed
 
 Found by an independent tester (a model). After 16 jobs with 4 MB of output each, the prediction was 0.1 s, and the freeze
 ran out of time or space.

@@ -1,6 +1,6 @@
 # L80: A former host was dropped with its tasks' unsynced files
 
-State: fixed
+State: partly fixed
 
 - **Found by** an independent tester (a model). A job that wrote files but no page was `done`. One machine lost power and was
   readmitted, and the next freeze named no unsynced file, although that machine's output was empty.

@@ -5,13 +5,13 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 
 | Id | Bug | State |
 |---|---|---|
-| [L1](L1-rack-tolerance-ends.md) | Growth, or one node's restart, ended the tolerance of a rack's loss | fixed |
+| [L1](L1-rack-tolerance-ends.md) | Growth, or one node's restart, ended the tolerance of a rack's loss | partly fixed |
 | [L2](L2-laptop-rejoins-under-permit.md) | A laptop rejoined after it was reported safe to power off | fixed |
 | [L3](L3-resent-deletion.md) | One deletion also deleted a later region of that name | fixed |
 | [L4](L4-freeze-omits-region.md) | A completed freeze lacked an acknowledged region | fixed |
 | [L5](L5-down-after-rename.md) | `floe down` skipped the freeze of a cluster whose directory was renamed | fixed |
 | [L6](L6-hung-etcd-member.md) | A hung etcd member was never replaced | fixed |
-| [L7](L7-homes-undroppable-after-detach.md) | No home could be dropped after a writer's detach | fixed |
+| [L7](L7-homes-undroppable-after-detach.md) | No home could be dropped after a writer's detach | partly fixed |
 | [L8](L8-formation-marks-every-node.md) | After most controllers had rebooted, no node could be dropped | fixed |
 | [L9](L9-power-on-discards-paused-writer.md) | A power-on discarded the writes of a paused node | fixed |
 | [L10](L10-resent-restore.md) | One restore ran twice, and discarded a later freeze | fixed |
@@ -19,7 +19,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L12](L12-refused-restore.md) | A refused restore made a minority lead | fixed |
 | [L13](L13-power-on-with-a-cut.md) | `floe up --cut` restored the last cut first | partly fixed |
 | [L14](L14-sigterm-gives-up.md) | SIGTERM gave up at the first failed freeze attempt | fixed |
-| [L15](L15-staggered-shutdown.md) | Stopping the machines in turn left every cut on one disk | fixed |
+| [L15](L15-staggered-shutdown.md) | Stopping the machines in turn left every cut on one disk | partly fixed |
 | [L16](L16-shutdown-onto-laptops.md) | A shutdown of the mains machines moved every cut onto laptops | fixed |
 | [L17](L17-revoke-skips-detach.md) | `floe revoke` shut out a silent writer | fixed |
 | [L18](L18-interrupted-up.md) | An interrupted `floe up` killed a node that had acknowledged writes | fixed |
@@ -29,24 +29,24 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L22](L22-snapshot-in-step.md) | A snapshot inside a step deadlocked with a cut | fixed |
 | [L23](L23-unmounted-append-file.md) | An append-only file that was unmounted at a cut was emptied | fixed |
 | [L24](L24-append-file-size-at-stop.md) | An append-only file was truncated to its size at the job's stop | partly fixed |
-| [L25](L25-gfortran-units.md) | gfortran units were not flushed | fixed |
+| [L25](L25-gfortran-units.md) | gfortran units were not flushed | partly fixed |
 | [L26](L26-hidden-python-files.md) | Some Python files were never flushed | fixed |
 | [L27](L27-last-good-cut.md) | `last_good_cut` named an abandoned cut, or one that then expired | fixed |
 | [L28](L28-dead-clients-write.md) | A killed client's waiting write overwrote a later acknowledged write | fixed |
-| [L29](L29-hung-application.md) | An application that hung in munmap blocked its node and the freeze | fixed |
+| [L29](L29-hung-application.md) | An application that hung in munmap blocked its node and the freeze | partly fixed |
 | [L30](L30-asynchronous-fuse-read.md) | An io_uring read from a FUSE file missed the freeze | fixed |
 | [L31](L31-old-disks-replace-newer-cut.md) | Old disks started a history that replaced a newer cut | fixed |
 | [L32](L32-job-placed-on-dead-node.md) | A job was placed on a dead node, which could then not be dropped | fixed |
-| [L33](L33-host-of-finished-task.md) | A node whose task had ended could not be dropped while the job ran | fixed |
+| [L33](L33-host-of-finished-task.md) | A node whose task had ended could not be dropped while the job ran | partly fixed |
 | [L34](L34-drop-marks-new-job-home.md) | One drop made a second idle node undroppable | fixed |
 | [L35](L35-paused-restore-bars-drop.md) | After `restore --paused`, a job's idle home could not be dropped | fixed |
 | [L36](L36-repaired-damage-bars-drop.md) | Damage that had been repaired still barred a drop | fixed |
 | [L37](L37-restore-keeps-old-address.md) | A node that a restore took back kept its old address | fixed |
 | [L38](L38-rebuild-takes-freeze-space.md) | A rebuild took the space that was reserved for the freeze | fixed |
-| [L39](L39-shared-file-system.md) | A file system was counted once for each node | fixed |
+| [L39](L39-shared-file-system.md) | A file system was counted once for each node | partly fixed |
 | [L40](L40-small-third-disk.md) | A small disk among three holders made every freeze fail | fixed |
-| [L41](L41-job-output-defeats-freeze.md) | Jobs' kept output defeated the freeze | fixed |
-| [L42](L42-readers-starve-the-flush.md) | Readers starved the flush of a freeze | fixed |
+| [L41](L41-job-output-defeats-freeze.md) | Jobs' kept output defeated the freeze | partly fixed |
+| [L42](L42-readers-starve-the-flush.md) | Readers starved the flush of a freeze | partly fixed |
 | [L43](L43-one-fast-disk.md) | Above 12 nodes, one fast disk inflated every dirty limit | fixed |
 | [L44](L44-detach-ignores-ups-runtime.md) | A detach was admitted by the configured deadline, not the UPS's runtime | fixed |
 | [L45](L45-two-deaths-of-five.md) | Two idle deaths among five nodes left too little rate | fixed |
@@ -61,20 +61,20 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L54](L54-run-omits-lines.md) | `floe run` omitted lines and exited with 0 | fixed |
 | [L55](L55-resent-cancel-and-unpin.md) | One cancel killed a later job, and one unpin undid a later pin | fixed |
 | [L56](L56-session-sighup.md) | Rebooting a machine with a `floe up` cluster failed its job | fixed |
-| [L57](L57-duplicate-node-id.md) | A second machine with the id of a running node stalled clients or aborted the leader | fixed |
+| [L57](L57-duplicate-node-id.md) | A second machine with the id of a running node stalled clients or aborted the leader | partly fixed |
 | [L58](L58-invite-replaces-file.md) | `floe invite --out` replaced any file | fixed |
-| [L59](L59-forgotten-flush-errors.md) | A failed flush or sync was forgotten | fixed |
+| [L59](L59-forgotten-flush-errors.md) | A failed flush or sync was forgotten | partly fixed |
 | [L60](L60-power-on-serves-earlier-cut.md) | A node that missed a seal, or machines from a backup, served an earlier cut | partly fixed |
 | [L61](L61-leader-dies-in-ensemble-change.md) | The leader's death while it replaced the etcd ensemble failed a freeze | fixed |
 | [L62](L62-record-overflow.md) | Failed jobs overflowed the cluster record | fixed |
 | [L63](L63-oom-killer-prefers-node.md) | The OOM killer chose etcd and the node over a job | fixed |
 | [L64](L64-spool-in-stop-point.md) | A detach moves a job's spooled output inside its stop point | open |
 | [L65](L65-compaction-over-repair.md) | Compaction overwrote a repaired fragment with its corrupt copy | fixed |
-| [L66](L66-failed-disk-of-three.md) | One failing disk of three, or one failed directory sync, defeated the freeze | fixed |
+| [L66](L66-failed-disk-of-three.md) | One failing disk of three, or one failed directory sync, defeated the freeze | partly fixed |
 | [L67](L67-restore-of-corrupt-cut.md) | `restore` discarded a readable space for a cut that `verify` had refused | partly fixed |
 | [L68](L68-power-on-with-corrupt-disk.md) | A power-on went ahead with one corrupt disk and two late nodes | fixed |
 | [L69](L69-partial-nut-reply.md) | A partial NUT reply raised the deadline from 10 s to 240 s | fixed |
-| [L70](L70-rollback-reruns-finished-job.md) | An automatic rollback reran a finished job, or interrupted a healthy one | fixed |
+| [L70](L70-rollback-reruns-finished-job.md) | An automatic rollback reran a finished job, or interrupted a healthy one | partly fixed |
 | [L71](L71-picture-overwrites-input.md) | floe-ocean's picture overwrote an input | fixed |
 | [L72](L72-hot-writers-share-holder-sets.md) | A few hot writers shared four holder sets, and missed the deadline | fixed |
 | [L73](L73-abandoned-stripes-count-as-damage.md) | Abandoned stripes counted as damaged disks, and barred a drop | fixed |
@@ -84,14 +84,14 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L77](L77-leaving-nodes-reboot.md) | Leaving nodes that rebooted with their disks failed an alarm's freeze | fixed |
 | [L78](L78-large-packets-dropped.md) | A link that drops only large packets is never relayed | open |
 | [L79](L79-newunit.md) | A gfortran unit from NEWUNIT= was never flushed | fixed |
-| [L80](L80-dropped-host-loses-task-files.md) | A former host was dropped with its tasks' unsynced files | fixed |
+| [L80](L80-dropped-host-loses-task-files.md) | A former host was dropped with its tasks' unsynced files | partly fixed |
 | [L81](L81-resume-on-broken-node.md) | A power-on or a resume moved tasks to a node that could not start them, and the job failed | fixed |
 | [L82](L82-unlistable-mount.md) | Files below an unlistable root, or in memory, were neither synced nor named | fixed |
-| [L83](L83-task-moved-to-bare-mount-point.md) | A task moved to a node without the job's output mount | fixed |
+| [L83](L83-task-moved-to-bare-mount-point.md) | A task moved to a node without the job's output mount | partly fixed |
 | [L84](L84-wrapped-python-files.md) | Wrapped Python files were never flushed | partly fixed |
 | [L85](L85-exiting-task-skips-boundary.md) | A freeze passed over each boundary at which a process was exiting | fixed |
 | [L86](L86-silent-ups-raises-dirty-limit.md) | A server that fell silent in an outage raised the dirty limits | fixed |
-| [L87](L87-power-on-during-outage.md) | A power-on during an outage replaced a good freeze with one in mid-step | fixed |
+| [L87](L87-power-on-during-outage.md) | A power-on during an outage replaced a good freeze with one in mid-step | partly fixed |
 | [L88](L88-late-outage-report.md) | After a long silence, a freeze got more time than the battery had | fixed |
 | [L89](L89-detached-primary-halts-early.md) | A detached node permitted its halt in mid-freeze after the members had changed | fixed |
 | [L90](L90-reloaded-rate.md) | A rate that SIGHUP lowers does not reach the dirty limits | open |
@@ -128,7 +128,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [W19](W19-region-address.md) | An unprivileged recvfrom with its address in a region lost the datagram | fixed |
 | [W20](W20-stopped-client-reads-ended-generation.md) | A client that was stopped across a power-on loaded an overwritten value | fixed |
 | [W21](W21-shorter-node-timeout.md) | A leader with a shorter node timeout allowed stale reads | fixed |
-| [W22](W22-full-disk-is-protected.md) | `PROTECTED` although the dirty pages did not fit | fixed |
+| [W22](W22-full-disk-is-protected.md) | `PROTECTED` although the dirty pages did not fit | partly fixed |
 | [W23](W23-silent-disk-counts-as-empty.md) | A new leader refused a region that fits | fixed |
 | [W24](W24-failed-disk-intact.md) | A disk that failed all I/O counted as intact | fixed |
 | [W25](W25-verify-batch-header.md) | `verify` missed a damaged batch header | fixed |
@@ -162,16 +162,17 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H11](H11-closed-snapshot-keeps-space.md) | A closed snapshot kept its disk space | fixed |
 | [H12](H12-event-loop-destruction.md) | A node with a pending `floe_write` used freed memory at its exit | fixed |
 | [H13](H13-halt-waits-for-join.md) | `floe wait-safe --halt` waited for a join to a halted leader | fixed |
-| [H14](H14-no-room-for-etcd.md) | Floe filled the space that etcd needs at a power-on | fixed |
+| [H14](H14-no-room-for-etcd.md) | Floe filled the space that etcd needs at a power-on | partly fixed |
 | [H15](H15-detach-leaves-region-unwritable.md) | A detach left a region unwritable | fixed |
 | [H16](H16-rebuild-keeps-both-codings.md) | A rebuild kept both codings and filled every disk | fixed |
 | [H17](H17-small-disk-blocks-rebuild.md) | One small disk blocked a rebuild | fixed |
+| [H18](H18-later-cut-never-expires.md) | After the restore of an earlier cut, the later one never expired | partly fixed |
 | [H19](H19-compaction-blocks-join.md) | A compaction with no space blocked a rejoin | fixed |
 | [H20](H20-failed-disk-stops-sweeps.md) | One failed or hung disk stopped all reclamation and every detach | partly fixed |
 | [H21](H21-unreadable-second-battery.md) | An unreadable second battery disabled the detach | fixed |
 | [H22](H22-suspend-during-join.md) | A suspend during a join was ignored | fixed |
 | [H23](H23-highest-runtime.md) | The thaw waited for half of the highest runtime ever seen | fixed |
-| [H24](H24-task-children-outlive-node.md) | Tasks' children kept writing after a crash of their node, or after `floe down` | fixed |
+| [H24](H24-task-children-outlive-node.md) | Tasks' children kept writing after a crash of their node, or after `floe down` | partly fixed |
 | [H25](H25-lines-broken-with-many-tasks.md) | Lines of 40 KB were broken when 48 tasks printed at once | fixed |
 | [H26](H26-staggered-halt.md) | A power-on needed the machine that had halted last | fixed |
 | [H27](H27-up-omits-rejoined-nodes.md) | `floe up` left off nodes that had rejoined | fixed |
@@ -212,6 +213,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H62](H62-interrupted-restart.md) | An interrupted `floe up --node` leaves its nodes detached | open |
 | [K9](K9-library-buffers.md) | A cut omits what a library has buffered | open |
 | [K10](K10-permanent-truncation.md) | A restore's truncation of an append-only file is permanent | open |
+| [K14](K14-suspend-during-a-long-step.md) | A laptop suspends with the only copies of pages | open |
 | [K15](K15-unmediated-writes.md) | Inline vectored calls, devices and other processes bypass the page protocol | open |
 | [K16](K16-blocked-fence-signal.md) | A thread that blocks signal 33 reads stale pages | open |
 | [K18](K18-changed-module.md) | A job resumes with a changed library or module | open |
@@ -219,12 +221,14 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [K21](K21-no-flushed-bytes.md) | A freeze that waits for a drop reports `flushed_bytes` 0 | open |
 | [K22](K22-repeated-output.md) | A repeated step repeats its output | open |
 | [K28](K28-detach-waits-for-silent-home.md) | Every detach waits for any silent home | open |
+| [K29](K29-restore-without-a-deadline.md) | `floe restore` waits indefinitely if most controllers die | open |
 | [K30](K30-endless-step.md) | A step that never ends blocks every checkpoint | open |
 | [K34](K34-invalid-iovec.md) | An invalid `iovec` kills the program | open |
 | [K35](K35-inline-madvise.md) | An inline `MADV_REMOVE` destroys a page | open |
+| [K41](K41-broken-link-of-the-leader.md) | A broken link of the leader delays a freeze by more than 7 s | open |
 | [K48](K48-battery-ends-before-halt.md) | The UPS battery ended before every machine was safe | fixed |
 | [K49](K49-older-cut-on-unmounted-disks.md) | A power-on gave up unmounted disks that an older cut needed | fixed |
-| [K50](K50-silent-node-and-damaged-disk.md) | One silent node and one damaged disk failed an alarm's freeze | fixed |
+| [K50](K50-silent-node-and-damaged-disk.md) | One silent node and one damaged disk failed an alarm's freeze | not seen |
 | [K52](K52-not-charging-while-unplugged.md) | A laptop whose battery said `Not charging` with its charger offline stayed active | fixed |
 | [K53](K53-silent-laptop-blocks-export.md) | A silent laptop with one written page blocks every cut and export | open |
 | [K54](K54-unconnected-job-blocks-checkpoints.md) | A job that never uses the space blocks all checkpoints | open |
