@@ -388,3 +388,15 @@ of three runs. An equal share is 6.25%, or 6.7% during the detach.
 | Plain | Detach | 31 to 39 | 240 to 262 | 4.6 to 5.4 | 13 to 34 | 34 | 5.1 to 8.2 |
 
 A paused node stalls every client until it resumes, because a write waits for each reader of its page.
+
+## Cost of the fixes after 66acf68
+
+Three runs of each commit, alternating, on an idle machine, by the methods of [the performance page](../docs/performance.md).
+
+| Case | 66acf68 | c0a4ac1 |
+|---|---|---|
+| Freeze of 1.2 GB on 4 of 256 nodes, s | 12.31, 12.30, 12.28 | 12.38, 12.33, 12.29 |
+| `ocean`, steps/s | 104.3, 102.6, 95.4 | 92.3, 101.6, 89.2 |
+| A job that rewrites its state, steps/s | 46.2, 50.0, 44.0 | 43.7, 47.5, 45.9 |
+
+The ocean's median is 10% lower and the ranges overlap. The cause is not established; the page-table thread of L29 is a candidate.

@@ -211,6 +211,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H60](H60-wait-safe-without-permission.md) | `floe wait-safe --halt --timeout` exited at once without access to the directory | fixed |
 | [H61](H61-killed-join-leaves-members-absent.md) | After SIGKILL of `floe up --node`, `floe up` left the new members off | fixed |
 | [H62](H62-interrupted-restart.md) | An interrupted `floe up --node` leaves its nodes detached | open |
+| [H63](H63-done-task-on-detached-node.md) | A restored job waited forever for the detached node of a task that was done | fixed |
 | [K9](K9-library-buffers.md) | A cut omits what a library has buffered | open |
 | [K10](K10-permanent-truncation.md) | A restore's truncation of an append-only file is permanent | open |
 | [K14](K14-suspend-during-a-long-step.md) | A laptop suspends with the only copies of pages | open |

@@ -396,7 +396,11 @@ std::vector<NodeId> Job::list_expected_hosts() const {
   std::vector<NodeId> hosts = get_hosts();
   if (hosts.empty() && record_.state == JobState::kRunning && !is_ending()) {
     if (const Result<std::vector<wire::TaskRecord>> tasks = placer_.plan_placement()) {
-      std::ranges::transform(*tasks, std::back_inserter(hosts), &wire::TaskRecord::node);
+      for (const wire::TaskRecord& task : *tasks) {
+        if (!is_task_done(task)) {
+          hosts.push_back(task.node());
+        }
+      }
     }
   }
   return hosts;

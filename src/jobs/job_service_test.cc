@@ -451,6 +451,21 @@ TEST_F(JobServiceTest, SlowStartOnTheOnlyRemainingNodeSucceeds) {
   EXPECT_EQ(cluster_.get_summary().state, JobState::kDone);
 }
 
+TEST_F(JobServiceTest, RestoredJobDoesNotWaitForTheDetachedNodeOfADoneTask) {
+  cluster_.set_step_function([this](SimulatedProcess& process, SimulatedTask& task) {
+    const bool is_done = task.get_index() != 0 || task.get_step_index() == 9;
+    return return_after(process, sleep_for(clock_, 1s), is_done ? StepResult::kDone : StepResult::kNext);
+  });
+  ASSERT_TRUE(cluster_.run_job(4));
+  ASSERT_GT(cluster_.get_summary(2.5).step_index, 0);
+  ASSERT_TRUE(cluster_.hold_jobs(5s));
+  const Buffer snapshot = cluster_.get_home_service().capture_jobs().snapshot;
+  std::erase(cluster_.task_hosts, to_node_id(2));
+  cluster_.world.fabric.block(cluster_.home, to_node_id(2));
+  ASSERT_TRUE(cluster_.restore_jobs(snapshot));
+  EXPECT_EQ(cluster_.wait_for_job().state, JobState::kDone);
+}
+
 TEST_F(JobServiceTest, TaskThatHangsAfterAMoveIsPlacedElsewhere) {
   set_sleeping_steps(100ms, 50);
   cluster_.nodes.back().launcher.register_program(
