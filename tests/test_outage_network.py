@@ -100,7 +100,6 @@ def test_the_link_between_two_writers_is_broken():
         assert run_client(machines, 5, "verify")["versions"] == [2 * WRITE_COUNT]
 
 
-@pytest.mark.xfail(reason="L78: a link that drops only large packets is never relayed", strict=True)
 def test_the_link_between_two_writers_drops_large_packets():
     with NamespacedMachines(NODE_COUNT) as machines:
         start_cluster(machines)

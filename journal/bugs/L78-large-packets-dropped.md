@@ -1,12 +1,17 @@
-# L78: A link that drops only large packets is never relayed
+# L78: A link that dropped only large packets was never relayed
 
-State: open
+State: fixed
 
-**Found by** an independent tester (a model). A page transfer between two nodes hangs, and every freeze then fails while it stops
+**Found by** an independent tester (a model). A page transfer between two nodes hung, and every freeze then failed while it stopped
 the nodes.
 
-**Cause.** A relay is tried only while the link is unconnected, and the handshake fits in small packets.
+**Cause.** A relay is tried only while the link is unconnected, and the handshake fitted in small packets.
 
-**Proposed fix.** Use a relay after an acknowledgement timeout with no progress. Not tried yet.
+**Fix.** Each hello fills a jumbo frame, and the dialer confirms the acceptor's. So neither side adopts a connection on such a path,
+whichever direction is broken. A relay is also tried while a dial waits for the hello.
 
-**Test.** `test_the_link_between_two_writers_drops_large_packets`, an expected failure.
+**Rejected.** A small TCP segment size after a timeout: an acceptor cannot set it, and segmentation offload merges the packets again.
+
+**Cost.** 18 KiB for each connection.
+
+**Test.** `test_the_link_between_two_writers_drops_large_packets`.

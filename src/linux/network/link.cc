@@ -14,6 +14,7 @@ constexpr Duration kMinRelayBackoff = 2s;
 constexpr Duration kMaxRelayBackoff = 16s;
 /// How often a relayed link tries the direct path again.
 constexpr Duration kDirectDialInterval = 10s;
+constexpr Duration kDialWatchInterval = 500ms;
 
 }  // namespace
 
@@ -26,6 +27,7 @@ Link::Link(LinkContext& context, LinkPeer& peer, Lane lane, asio::io_context& th
       receiver_(std::move(receiver)),
       choose_relay_(std::move(choose_relay)),
       channel_(std::make_shared<LinkChannel>(context, thread, lane, static_cast<LinkChannel::Observer&>(*this))),
+      dial_timer_(context.loop),
       backoff_timer_(context.loop),
       jitter_(context.incarnation + to_index(peer.id)) {}
 
@@ -135,6 +137,19 @@ void Link::dial_if_needed() {
   if (!is_connected_ && has_demand_) {
     dial_relay_if_due();
   }
+  watch_dial();
+}
+
+void Link::watch_dial() {
+  dial_timer_.start(kDialWatchInterval, [this] {
+    if (!dial_) {
+      return;
+    }
+    if (!is_connected_ && has_demand_ && dial_->has_completed_tls()) {
+      dial_relay_if_due();
+    }
+    watch_dial();
+  });
 }
 
 void Link::dial_relay_if_due() {

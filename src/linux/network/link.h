@@ -61,6 +61,8 @@ class Link final : private LinkChannel::Observer {
   void run_on_channel(auto action);
   void dial_if_needed();
   void handle_dial_result(Result<EstablishedConnection> result);
+  /// Tries a relay while a dial has passed the small packets of TLS, and waits for the large ones of the hellos.
+  void watch_dial();
   void dial_relay_if_due();
   void handle_relay_result(NodeId relay, Result<EstablishedConnection> result);
   void record_failure(const Error& error);
@@ -83,6 +85,7 @@ class Link final : private LinkChannel::Observer {
   /// Empty until a dial with waiting packets has begun since the last connection.
   std::optional<TimePoint> relay_time_;
   Duration relay_backoff_{};
+  Timer dial_timer_;
   Timer backoff_timer_;
   Duration backoff_{};
   std::minstd_rand jitter_;

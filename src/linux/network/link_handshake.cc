@@ -119,9 +119,18 @@ Result<bool> LinkHandshake::exchange_hellos() {
     if (!dialed_peer_) {
       lane_ = peer_hello_.lane;
       write_hello(*authenticated_peer_);
+    } else if (validate_hello()) {
+      connection_->write(kHelloConfirmation);
     }
   }
-  return true;
+  return dialed_peer_ || !validate_hello() ? true : read_confirmation();
+}
+
+Result<bool> LinkHandshake::read_confirmation() {
+  auto confirmation = kHelloConfirmation;
+  const auto size = connection_->read(confirmation);
+  FLOE_RETURN_IF_ERROR(size);
+  return *size > 0;
 }
 
 Result<bool> LinkHandshake::read_hello() {
@@ -175,8 +184,10 @@ Result<EstablishedConnection> LinkHandshake::validate_hello() {
 void LinkHandshake::finish(Result<EstablishedConnection> result) {
   timeout_.cancel();
   if (connection_) {
-    context_.send_throttle.charge(context_.loop.now(), connection_->get_sent_size());
-    context_.receive_throttle.charge(context_.loop.now(), connection_->get_received_size());
+    // At a low rate limit, the padding of many new connections would delay the control lane for seconds.
+    const auto omit_padding = [](uint64_t size) { return size < sizeof(Hello) ? size : size - sizeof(Hello::padding); };
+    context_.send_throttle.charge(context_.loop.now(), omit_padding(connection_->get_sent_size()));
+    context_.receive_throttle.charge(context_.loop.now(), omit_padding(connection_->get_received_size()));
   }
   if (result) {
     context_.connected_address = get_local_endpoint(connection_->get_socket()).address();

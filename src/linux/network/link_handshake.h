@@ -36,6 +36,7 @@ class LinkHandshake : public std::enable_shared_from_this<LinkHandshake> {
   void identify(NodeId peer, const std::string& address) { dial(peer, Lane::kControl, address, peer); }
   void accept(TcpSocket socket);
   bool has_started_tls() const { return has_started_tls_; }
+  bool has_completed_tls() const { return authenticated_peer_.has_value(); }
 
  private:
   void resolve(const std::string& address);
@@ -46,6 +47,7 @@ class LinkHandshake : public std::enable_shared_from_this<LinkHandshake> {
   void start_relayed_handshake();
   Result<bool> exchange_hellos();
   Result<bool> read_hello();
+  Result<bool> read_confirmation();
   void write_hello(NodeId destination);
   Result<EstablishedConnection> validate_hello();
   void finish(Result<EstablishedConnection> result);

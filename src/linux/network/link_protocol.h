@@ -1,7 +1,7 @@
 // What two nodes exchange inside TLS. A connection carries one lane, in both directions:
 //
-//   connection = Hello, then any number of (SegmentHeader, `size` bytes of the stream)
-//   stream     = any number of (PacketPrefix, header, payload)
+//   connection = Hello, kHelloConfirmation (only from the dialer), then any number of (SegmentHeader, `size` bytes of
+//   the stream) stream     = any number of (PacketPrefix, header, payload)
 //
 // The stream outlives connections, and its sequence numbers count bytes. Segments cut it anywhere, so an
 // acknowledgement never waits for the end of a large packet, and a new connection resumes in the middle of one.
@@ -34,8 +34,13 @@ struct Hello {
   NodeId relay_target = NodeId::kNone;
   Lane lane = Lane::kControl;
   std::array<char, 259> address{};  ///< The source's listening HOST:PORT, padded with zeros.
+  /// Fills a jumbo frame, so that no connection is established on a path that drops large packets.
+  std::array<char, 9216> padding{};
 };
-static_assert(sizeof(Hello) == 280);
+static_assert(sizeof(Hello) == 9496);
+
+/// Tells the acceptor that its hello has arrived. It ends its TLS record.
+inline constexpr std::array kHelloConfirmation{std::byte{1}};
 
 /// Why the sender of a segment closes the connection.
 enum class StreamFault : uint32_t { kNone, kMalformedSegment, kOversizedPacket };

@@ -145,7 +145,7 @@ class TlsNetworkTest : public testing::Test {
   }
 
   /// Completes a TLS handshake with node 0 as node 1, and sends each part as one record.
-  std::unique_ptr<TlsConnection> send_raw(std::initializer_list<std::span<std::byte>> parts) {
+  std::unique_ptr<TlsConnection> send_raw(std::initializer_list<std::span<const std::byte>> parts) {
     const TlsContext context = *create_tls_context(issue(1), to_node_id(1));
     auto connection = std::make_unique<TlsConnection>(
         *context, *start_connecting(loop.get_context(), get_endpoint(0).address(), get_endpoint(0)),
@@ -268,12 +268,13 @@ TEST_F(TlsNetworkTest, ClosesOnlyTheConnectionThatViolatesTheProtocol) {
 
   hello.version = kLinkProtocolVersion;
   SegmentHeader segment{.acknowledged_offset = 1};
-  EXPECT_TRUE(wait_until_closed(*send_raw({view_bytes(hello), view_bytes(segment)})));
+  EXPECT_TRUE(wait_until_closed(*send_raw({view_bytes(hello), kHelloConfirmation, view_bytes(segment)})));
   EXPECT_TRUE(wait_for_error(0, 1, "malformed segment"));
 
   segment = {.size = sizeof(PacketPrefix)};
   PacketPrefix prefix{.payload_size = kMaxPacketPartSize + 1};
-  EXPECT_TRUE(wait_until_closed(*send_raw({view_bytes(hello), view_bytes(segment), view_bytes(prefix)})));
+  EXPECT_TRUE(
+      wait_until_closed(*send_raw({view_bytes(hello), kHelloConfirmation, view_bytes(segment), view_bytes(prefix)})));
   EXPECT_TRUE(wait_for_error(0, 1, "oversized packet"));
 
   silent_listener.close();  // A listener there would stand for a paused node 1.
@@ -287,7 +288,7 @@ TEST_F(TlsNetworkTest, AbandonsASilentConnection) {
   Hello hello{.incarnation = 1, .destination = to_node_id(0)};
   silent_address.copy(hello.address.data(), hello.address.size());
   send(0, 1, Lane::kControl, 1);
-  EXPECT_TRUE(wait_until_closed(*send_raw({view_bytes(hello)})));
+  EXPECT_TRUE(wait_until_closed(*send_raw({view_bytes(hello), kHelloConfirmation})));
 }
 
 }  // namespace
