@@ -8,14 +8,16 @@ from harness.processes import wait_until
 from harness.workload import make_workload_command, start_workload_job
 
 
-@pytest.mark.xfail(reason="L90: a rate that SIGHUP lowers does not reach the dirty limits", strict=True)
-def test_a_reloaded_disk_rate_lowers_the_dirty_limits(cluster):
+@pytest.mark.parametrize("key", ["disk_rate", "network_rate"])
+def test_a_reloaded_rate_lowers_the_dirty_limits(cluster, key):
     cluster.create(3, disk_rate="30MB/s", deadline="10s", checkpoint_interval="off")
     cluster.run("checkpoint")
     for node in range(3):
-        cluster.set_rates(node, disk_rate="1MB/s")
-    time.sleep(5)
-    assert sum(node["dirty_limit_bytes"] for node in cluster.get_status()["nodes"]) < 10_000_000
+        cluster.set_rates(node, **{key: "1MB/s"})
+    wait_until(
+        lambda: sum(node["dirty_limit_bytes"] for node in cluster.get_status()["nodes"]) < 10_000_000,
+        "the limits have fallen",
+    )
 
 
 @pytest.mark.xfail(reason="L48: the first step after a move waits for its pages, which nothing counts", strict=False)

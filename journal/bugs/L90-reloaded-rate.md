@@ -1,13 +1,14 @@
-# L90: A rate that SIGHUP lowers does not reach the dirty limits
+# L90: A rate that SIGHUP lowered did not reach the dirty limits
 
-State: open
+State: fixed
 
 **Found by** an independent tester (a model). After `disk_rate` fell to a fifteenth, a freeze needed twice its deadline under
 `PROTECTED`.
 
-**Cause.** The reload changes only the throttles. The measured rates follow at the next flush.
+**Cause.** The reload changed only the throttles. The measured rates followed at the next flush.
 
-**Proposed fix.** Limit the measured rates by the configured ones. Not tried yet: many tests use the reload as a device that slows
-unnoticed, and need another way to do so.
+**Fix.** The disk and the network report their configured limits, and every measured rate is read as at most that limit.
 
-**Test.** `test_a_reloaded_disk_rate_lowers_the_dirty_limits`, an expected failure.
+**Cost.** None. A reload cannot stand for a device that slows unnoticed, which the simulator's tests cover.
+
+**Test.** `test_a_reloaded_rate_lowers_the_dirty_limits`.

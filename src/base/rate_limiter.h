@@ -7,6 +7,11 @@
 
 namespace floe {
 
+/// Returns the lesser of a measured `rate` and `rate_limit`, of which 0 is unlimited.
+inline double apply_rate_limit(double rate, uint64_t rate_limit) {
+  return rate_limit == 0 ? rate : std::min(rate, static_cast<double>(rate_limit));
+}
+
 /// A token bucket. Not thread-safe.
 class RateLimiter {
  public:

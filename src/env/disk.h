@@ -44,6 +44,9 @@ class Disk {
   virtual Future<> replace_file(std::string name, Buffer contents) = 0;
   virtual Future<Buffer> read_file(std::string name) = 0;
 
+  /// The configured limit in bytes per second, or 0 for none. It may change at any time.
+  virtual uint64_t get_rate_limit() const { return 0; }
+
   /// The bytes that the file system can still allocate.
   virtual uint64_t get_free_bytes() = 0;
   /// How many of those the next power-on needs, if `node_count` nodes have their disks on this file system. All of them

@@ -62,6 +62,9 @@ class Network {
   /// Discards the packets queued for `peer` and stops reconnecting to it, until the next `send` or `connect`.
   virtual void disconnect(NodeId peer) = 0;
 
+  /// The configured limit of each direction in bytes per second, or 0 for none. It may change at any time.
+  virtual uint64_t get_rate_limit() const { return 0; }
+
   /// Closes and refuses the links of the nodes in `text`, a revocation list that the cluster's authority has signed.
   virtual Result<> set_revocation_list(const std::string& /*text*/) { return Ok{}; }
 

@@ -7,6 +7,7 @@
 
 #include "base/hash.h"
 #include "base/pages.h"
+#include "base/rate_limiter.h"
 
 namespace floe::store {
 namespace {
@@ -50,6 +51,7 @@ Buffer make_incompressible_page() {
 }  // namespace
 
 Future<> DiskRateMeter::probe_disk(Disk& disk, uint64_t size_limit) {
+  probed_disk_ = &disk;
   const Result<> result = co_await time_growing_writes(disk, size_limit).as_result();
   if (!result) {
     spdlog::warn("the disk probe failed, so the write rate starts at {:.0f} B/s: {}", rate_, result.error().message);
@@ -165,12 +167,16 @@ double DiskRateMeter::compute_median_rate() const {
       ->get_rate();
 }
 
+double DiskRateMeter::get_limited_rate() const {
+  return probed_disk_ == nullptr ? rate_ : apply_rate_limit(rate_, probed_disk_->get_rate_limit());
+}
+
 double DiskRateMeter::get_rate() const {
   if (!batch_start_) {
-    return rate_;
+    return get_limited_rate();
   }
   const double elapsed = std::max(kMinSeconds, to_seconds(clock_.now() - *batch_start_));
-  return std::min(rate_, (static_cast<double>(batch_bytes_) + rate_ * kBatchSeconds) / elapsed);
+  return std::min(get_limited_rate(), (static_cast<double>(batch_bytes_) + rate_ * kBatchSeconds) / elapsed);
 }
 
 double DiskRateMeter::get_batch_seconds() const {
@@ -179,7 +185,8 @@ double DiskRateMeter::get_batch_seconds() const {
 }
 
 uint64_t DiskRateMeter::get_batch_size_limit() const {
-  return static_cast<uint64_t>(std::clamp<double>(rate_ * get_batch_seconds(), kMinBatchSize, kMaxBatchSize));
+  return static_cast<uint64_t>(
+      std::clamp<double>(get_limited_rate() * get_batch_seconds(), kMinBatchSize, kMaxBatchSize));
 }
 
 }  // namespace floe::store

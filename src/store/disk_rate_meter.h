@@ -31,7 +31,7 @@ class DiskRateMeter : public AsyncScope {
   void begin_compaction_read() { is_compaction_reading_ = has_batch_overlapped_compaction_ = true; }
   void end_compaction_read() { is_compaction_reading_ = false; }
 
-  /// Bytes per second, lowered while the current batch is overdue.
+  /// Bytes per second, within the probed disk's rate limit, and lowered while the current batch is overdue.
   double get_rate() const;
   /// Long enough to amortize a sync, and short enough not to delay other users of the disk for long.
   double get_batch_seconds() const;
@@ -52,8 +52,10 @@ class DiskRateMeter : public AsyncScope {
   double get_sync_seconds() const { return to_seconds(clock_.now() - sync_start_); }
   void add_batches(const Sample& batches);
   double compute_median_rate() const;
+  double get_limited_rate() const;
 
   Clock& clock_;
+  const Disk* probed_disk_ = nullptr;
   double rate_ = 1e6;
   double probed_rate_ = 1e6;
   /// The time to write and sync one page.

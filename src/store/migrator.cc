@@ -10,6 +10,8 @@ namespace floe::store {
 namespace {
 
 constexpr size_t kWorkerCount = 8;
+/// Only one worker runs while the stripes in progress take a disk this long, or all their reads could time out.
+constexpr double kMaxMigratingSeconds = 8;
 /// During a flush or a read only one worker runs, and it is idle this many times as long as it works.
 constexpr int kIdleFactor = 4;
 constexpr Duration kForegroundPollPeriod = 50ms;
@@ -179,14 +181,17 @@ bool Migrator::poll_foreground() {
 Future<> Migrator::run_worker(MigrationPointer migration, bool is_first_worker) {
   Clock& clock = client_.get_clock();
   while (!migration->stripes.empty()) {
-    if (poll_foreground() && !is_first_worker && !is_urgent_) {
+    const bool is_disk_busy = static_cast<double>(migrating_size_) > kMaxMigratingSeconds * storage_.get_write_rate();
+    if (((poll_foreground() && !is_urgent_) || is_disk_busy) && !is_first_worker) {
       co_await sleep_for(clock, kForegroundPollPeriod);
       continue;
     }
     const wire::Location stripe = migration->stripes.begin()->second;
     migration->stripes.erase(migration->stripes.begin());
     const TimePoint start = clock.now();
+    migrating_size_ += stripe.stripe_page_count() * kPageSize;
     const Result<> result = co_await migrate_stripe(migration, stripe).as_result();
+    migrating_size_ -= stripe.stripe_page_count() * kPageSize;
     if (!result) {
       migration->stripes.clear();
       co_return result;

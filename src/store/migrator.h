@@ -66,6 +66,7 @@ class Migrator : public AsyncScope {
   const HolderService& service_;
   Generation generation_;
   bool is_urgent_ = false;
+  uint64_t migrating_size_ = 0;  ///< The bytes of the stripes in progress.
   TimePoint foreground_end_time_;
   absl::btree_map<uint32_t, MigrationPointer> latest_migration_by_set_;
   /// A step that replaces another waits for the copies that are in progress, and does not repeat them.

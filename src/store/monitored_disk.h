@@ -35,6 +35,7 @@ class MonitoredDisk final : public Disk, public AsyncScope {
   Future<> remove_file(std::string name) override;
   Future<> replace_file(std::string name, Buffer contents) override;
   Future<Buffer> read_file(std::string name) override;
+  uint64_t get_rate_limit() const override { return disk_.get_rate_limit(); }
   uint64_t get_free_bytes() override { return disk_.get_free_bytes(); }
   std::string describe_durability_problem() const override { return disk_.describe_durability_problem(); }
 

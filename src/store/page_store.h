@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/buffer.h"
 #include "base/future.h"
@@ -15,6 +16,9 @@ class PageStore {
 
   /// The most pages that the next `write_stripe` should carry. A stripe of an earlier value is still accepted.
   virtual uint32_t get_stripe_capacity() const = 0;
+
+  /// A lower estimate of the bytes per second of this node's link. Empty until it is measured.
+  virtual std::optional<double> get_path_rate() const { return std::nullopt; }
 
   /// Announces the pages that are waiting to be written, or are being written. Writers that compete for disks get
   /// shares in proportion to them, so that the writer with the most does not finish last.

@@ -56,7 +56,7 @@ struct Store::Components {
       : network(router.get_network()),
         messenger(router, generation),
         client(router),
-        writer(client, random, compute, placement, storage, generation),
+        writer(client, network, random, compute, placement, storage, generation),
         reader(router, client, compute, placement),
         page_reader(compute, reader),
         service(messenger, client, compute, placement, storage, writer.get_window()),
@@ -254,6 +254,8 @@ bool Store::has_scrubbed_disk() const { return components_->scrubber.has_complet
 double Store::get_drain_rate() const { return components_->writer.get_drain_rate(); }
 
 double Store::get_shared_drain_rate() const { return components_->writer.get_shared_drain_rate(); }
+
+std::optional<double> Store::get_path_rate() const { return components_->writer.get_window().get_path_rate(); }
 
 Future<> Store::probe_drain_rate() {
   co_await wait_for_placement();

@@ -76,6 +76,7 @@ class Store : public PageStore, public AsyncScope {
   double get_drain_rate() const;
   /// The same while so many nodes write that none relays, and this node's link carries the parity too.
   double get_shared_drain_rate() const;
+  std::optional<double> get_path_rate() const override;
   /// Measures the drain rate with transfers that store nothing. Every node may call this at the same time.
   Future<> probe_drain_rate();
   /// Probes again, unless stripes are in flight. That can only raise the drain rate, until stripes have measured it.

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/probe.h"
+#include "base/rate_limiter.h"
 
 namespace floe::store {
 namespace {
@@ -39,16 +40,17 @@ uint32_t count_stripe_pages(const Buffer& pages) {
 
 }  // namespace
 
-StripeWriter::StripeWriter(HolderClient& client, Random& random, ComputePool& compute, const Placement& placement,
-                           const FragmentStorage& storage, Generation generation)
+StripeWriter::StripeWriter(HolderClient& client, const Network& network, Random& random, ComputePool& compute,
+                           const Placement& placement, const FragmentStorage& storage, Generation generation)
     : client_(client),
       clock_(client.get_clock()),
+      network_(network),
       random_(random),
       compute_(compute),
       placement_(placement),
       generation_(generation),
       selector_(client, random, placement, storage),
-      window_(clock_),
+      window_(clock_, network_),
       prober_(client, window_),
       compressor_(clock_, compute) {}
 
@@ -225,8 +227,9 @@ Future<WriteWindow::Completion> StripeWriter::attempt_write(wire::Location strip
 // A fragment that this node sends may wait behind whole stripes for a relay, on a connection that gets only a share of
 // the link. That is no fault of its holder.
 double StripeWriter::get_straggler_seconds(bool is_relayed) const {
-  const double queue_seconds =
-      is_relayed || !probed_link_rate_ ? 0 : static_cast<double>(window_.get_in_flight_bytes()) / *probed_link_rate_;
+  const double queue_seconds = is_relayed || !probed_link_rate_
+                                   ? 0
+                                   : static_cast<double>(window_.get_in_flight_bytes()) / get_probed_link_rate();
   return std::max(to_seconds(kMinStragglerDelay), 2 * queue_seconds);
 }
 
@@ -237,7 +240,7 @@ std::optional<NodeId> StripeWriter::choose_relay(const ScatterRequest& request) 
   // Disks that share a device or a network are slower together than the sum of their rates, which only stripes show.
   const double rate = window_.has_sampled_path() ? *window_.get_path_rate() / kLinkLimitedFraction : get_disk_rate();
   const bool is_link_limited =
-      has_waited_for_link_ || probed_link_rate_.value_or(0) < amplification * std::min(rate, get_disk_rate());
+      has_waited_for_link_ || get_probed_link_rate() < amplification * std::min(rate, get_disk_rate());
   if (!is_link_limited || window_.get_in_flight_bytes() <= request.payload.size() ||
       request.message.holders.size() <= kMaxParityCount) {
     return std::nullopt;
@@ -275,6 +278,10 @@ double StripeWriter::get_disk_rate() const {
   return selector_.get_total_disk_rate(window_.get_path_rate().value_or(0));
 }
 
+double StripeWriter::get_probed_link_rate() const {
+  return apply_rate_limit(probed_link_rate_.value_or(0), network_.get_rate_limit());
+}
+
 double StripeWriter::get_drain_rate() const {
   // Until the link is measured, it is assumed to be no faster than one disk.
   return std::min(get_disk_rate(), window_.get_path_rate().value_or(selector_.get_typical_disk_rate()));
@@ -290,7 +297,7 @@ double StripeWriter::get_shared_drain_rate() const {
   const double sent_bytes_per_byte =
       static_cast<double>(shape.get_width()) / shape.data_count * (1 - 1 / static_cast<double>(holder_count));
   const double link_rate = std::max(*shared_link_rate_, window_.has_sampled_path() ? *window_.get_path_rate() : 0);
-  return std::min(get_drain_rate(), link_rate / sent_bytes_per_byte);
+  return std::min(get_drain_rate(), apply_rate_limit(link_rate, network_.get_rate_limit()) / sent_bytes_per_byte);
 }
 
 // Each node sends to its successors in the set, so simultaneous probes load every link equally.

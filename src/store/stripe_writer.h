@@ -17,8 +17,8 @@ namespace floe::store {
 /// garbage for the next sweep.
 class StripeWriter : public AsyncScope {
  public:
-  StripeWriter(HolderClient& client, Random& random, ComputePool& compute, const Placement& placement,
-               const FragmentStorage& storage, Generation generation);
+  StripeWriter(HolderClient& client, const Network& network, Random& random, ComputePool& compute,
+               const Placement& placement, const FragmentStorage& storage, Generation generation);
 
   /// Call after each change of the placement. Returns the nodes that a flush writes to first.
   std::vector<NodeId> update_placement();
@@ -47,6 +47,8 @@ class StripeWriter : public AsyncScope {
   /// Asks each holder of the own set for its status.
   Future<> ping_own_holders();
   double get_disk_rate() const;
+  /// 0 until a probe has succeeded.
+  double get_probed_link_rate() const;
   std::optional<wire::Location> open_stripe(uint32_t page_count);
   Future<WriteWindow::Completion> attempt_write(wire::Location stripe, Buffer pages, uint32_t attempt_index);
   double get_straggler_seconds(bool is_relayed) const;
@@ -56,6 +58,7 @@ class StripeWriter : public AsyncScope {
 
   HolderClient& client_;
   Clock& clock_;
+  const Network& network_;
   Random& random_;
   ComputePool& compute_;
   const Placement& placement_;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/rate_limiter.h"
+
 namespace floe::store {
 namespace {
 
@@ -105,6 +107,10 @@ void WriteWindow::complete_stripe(const Completion& completion) {
   measure_path(completion, (is_window_full && reserved_bytes_ <= in_flight_bytes_) ||
                                2 * (in_flight_bytes_ + completion.byte_count) > get_size());
   capacity_.notify_all();
+}
+
+std::optional<double> WriteWindow::get_path_rate() const {
+  return path_rate_ ? std::optional(apply_rate_limit(*path_rate_, network_.get_rate_limit())) : std::nullopt;
 }
 
 // Up to half of the bytes in flight have been sent, so a window that grows leaves a range of possible rates. Returns

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "env/clock.h"
+#include "env/network.h"
 
 namespace floe::store {
 
@@ -32,7 +33,7 @@ class WriteWindow : public AsyncScope {
     uint64_t pending_bytes = 0;
   };
 
-  explicit WriteWindow(Clock& clock) : clock_(clock) {}
+  WriteWindow(Clock& clock, const Network& network) : clock_(clock), network_(network) {}
 
   uint64_t get_size_limit() const { return size_limit_; }
   void set_size_limit(uint64_t byte_count);
@@ -54,8 +55,8 @@ class WriteWindow : public AsyncScope {
   void complete_stripe(const Completion& completion);
 
   /// The stored bytes per second that the link, the processors and the window allow. Competition for the disks does not
-  /// lower it, and neither does light traffic.
-  std::optional<double> get_path_rate() const { return path_rate_; }
+  /// lower it, and neither does light traffic. It is within the network's rate limit.
+  std::optional<double> get_path_rate() const;
   void set_path_rate(double bytes_per_second) { path_rate_ = bytes_per_second; }
   /// Whether stripes have changed the path rate.
   bool has_sampled_path() const { return has_sampled_path_; }
@@ -77,6 +78,7 @@ class WriteWindow : public AsyncScope {
   void measure_path(const Completion& completion, bool is_window_full);
 
   Clock& clock_;
+  const Network& network_;
   uint64_t size_limit_ = uint64_t{64} << 20;
   uint64_t stripe_size_ = 1;
   double stripe_count_ = 0;

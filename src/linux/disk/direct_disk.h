@@ -29,6 +29,7 @@ class DirectDisk final : public Disk, public AsyncScope {
   DirectDisk(EventLoop& loop, std::unique_ptr<DiskDirectory> directory, uint64_t bytes_per_second);
 
   void set_rate(uint64_t bytes_per_second) { pacer_.set_rate(bytes_per_second); }
+  uint64_t get_rate_limit() const override { return pacer_.get_rate(); }
 
   Future<std::vector<FileInfo>> list_files() override;
   Future<> write(std::string name, uint64_t offset, std::vector<Buffer> parts) override;

@@ -23,6 +23,7 @@ class DiskPacer : public AsyncScope {
 
   /// Applies to queued transfers too.
   void set_rate(uint64_t bytes_per_second);
+  uint64_t get_rate() const { return limiter_.get_rate(); }
 
   /// The disk is busy while any operation is incomplete, whether it waits for `transfer` or for the real disk.
   void begin_busy_period();

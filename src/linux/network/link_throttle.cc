@@ -33,7 +33,7 @@ LinkThrottle::LinkThrottle(uint64_t bytes_per_second) : limiter_(0, kIdleBurst) 
 void LinkThrottle::set_rate(uint64_t bytes_per_second) {
   const std::lock_guard lock(mutex_);
   limiter_.set_rate(bytes_per_second);
-  is_limited_ = bytes_per_second != 0;
+  rate_ = bytes_per_second;
   quantum_ = choose_quantum(bytes_per_second);
   control_allowance_ = get_transfer_time(quantum_, bytes_per_second) + 1ms;
 }

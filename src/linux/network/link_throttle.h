@@ -35,7 +35,8 @@ class LinkThrottle {
 
   void set_rate(uint64_t bytes_per_second);
 
-  bool is_limited() const { return is_limited_; }
+  uint64_t get_rate() const { return rate_; }
+  bool is_limited() const { return rate_ != 0; }
   size_t get_quantum() const { return quantum_; }
 
   /// Returns `now` if `client` may transfer `byte_count` bytes, which are then charged. Otherwise returns the time at
@@ -55,7 +56,7 @@ class LinkThrottle {
 
   std::mutex mutex_;
   RateLimiter limiter_;
-  std::atomic<bool> is_limited_ = false;
+  std::atomic<uint64_t> rate_ = 0;
   std::atomic<size_t> quantum_ = 0;
   Duration control_allowance_{};
   size_t backlogged_count_ = 0;

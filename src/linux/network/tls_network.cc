@@ -156,6 +156,7 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
     context_.send_throttle.set_rate(bytes_per_second);
     context_.receive_throttle.set_rate(bytes_per_second);
   }
+  uint64_t get_rate_limit() const override { return context_.send_throttle.get_rate(); }
 
   const std::string& get_address() const override { return context_.listening_address; }
 
