@@ -1,6 +1,6 @@
 # L42: Readers starved the flush of a freeze
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester (a model). Nine nodes read the 50 MiB of dirty pages of a tenth, and its flush took 70 s of a 20 s
 deadline. Scans of stored pages doubled the time of another freeze.
@@ -17,8 +17,7 @@ while grants take over 500 ms, since up to 8 MiB for each reading thread could o
 - Deferring grants at the owner: the stop point of a drop waits for every open read.
 - Holding reads in the holder's queue: they time out after 15 s, and become degraded reads or reported damage.
 
-**Cost.** Such reads wait for the flush, so `floe_read` with a short timeout can return `FLOE_UNAVAILABLE` during a freeze. Grants that
-were queued before the alarm still go first ([L98](L98-queued-grants.md)): on real processes and a loaded machine the freeze took 8.3 s for a predicted 6.6 s, and
-9.0 s for 6.7 s on a link shaped by the kernel. With disk readers it took 6.6 s for 7.4 s.
+**Cost.** Such reads wait for the flush, so `floe_read` with a short timeout can return `FLOE_UNAVAILABLE` during a freeze. With disk
+readers, a freeze on real processes took 6.6 s for a predicted 7.4 s. [L98](L98-queued-grants.md) bounds the grants that are queued before the alarm.
 
 **Tests.** `DirtyPageReaderTest` and `DiskReaderTest` in `sim/flush_contention_test.cc`.

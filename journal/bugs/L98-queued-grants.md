@@ -1,14 +1,17 @@
-# L98: Grants that are queued before the alarm delay a node's flush
+# L98: Grants that were queued before the alarm delayed a node's flush
 
-State: open
+State: fixed
 
 **Found by** an independent tester (a model). Eleven clients began to overwrite 264 MiB of one node with `floe_write`, 1 s before
 the alarm. No freeze completed in 20 s on links of 10 MB/s.
 
-**Cause.** An owner queues every requested grant at once, up to 8 MiB for each calling thread. The fix of L42 stops only new
-reads, and prefetches once a grant has been slow.
+**Cause.** An owner queued every requested grant at once, up to 8 MiB for each calling thread.
 
-**Proposed fix.** Let the owner queue only a short time of its link. Not tried yet: the network does not report its backlog, and a
-stop point waits for every open transfer.
+**Fix.** `GrantWindow` estimates the bytes of an owner's grants that wait for its link, from the link's rate and from receipts. Above
+200 ms, a grant has only the page that is needed. No request waits, so a stop point and other nodes' faults get through.
 
-**Test.** `test_queued_grants_do_not_defeat_the_freeze`, an expected failure.
+**Rejected.** A queue of requests at the owner: a stop point would have to refuse them, and a fault would wait behind prefetches.
+
+**Cost.** On a saturated link, more and smaller grants, and a receipt for each large one.
+
+**Tests.** `sim/queued_grants_test.cc` and `test_queued_grants_do_not_defeat_the_freeze`.

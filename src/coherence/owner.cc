@@ -28,14 +28,15 @@ Lane choose_grant_lane(PageRun run, bool is_prefetch, bool may_have_copies, cons
 }  // namespace
 
 Owner::Owner(wire::Router& router, Generation generation, const HomeMap& homes, LocalPages& pages, FrameCache& cache,
-             PageLoader& loader, Writeback& writeback)
+             PageLoader& loader, Writeback& writeback, GrantWindow& grants)
     : messenger_(router, generation),
       clock_(router.get_clock()),
       homes_(homes),
       pages_(pages),
       cache_(cache),
       loader_(loader),
-      writeback_(writeback) {
+      writeback_(writeback),
+      grants_(grants) {
   receive_run_message<wire::ReadRequestT>(messenger_,
                                           [this](NodeId /*sender*/, const auto& request) { serve_read(request); });
   receive_run_message<wire::TransferRequestT>(
@@ -148,7 +149,8 @@ void Owner::serve_read(const wire::ReadRequestT& request) {
   }
 
   const bool is_zero = first.storage == Storage::kZero;
-  const PageRun run = pages_.table.take_while(window, [&](PageIndex page, const PageEntry& entry) {
+  const PageRun max_run = is_zero ? window : grants_.limit_run(window);
+  const PageRun run = pages_.table.take_while(max_run, [&](PageIndex page, const PageEntry& entry) {
     return entry.is_owned() && entry.is_idle() && (is_zero ? entry.storage == Storage::kZero : entry.is_resident) &&
            !(entry.is_writable && pages_.holds.is_held(page));
   });
@@ -173,16 +175,21 @@ void Owner::serve_read(const wire::ReadRequestT& request) {
   const wire::WithPayload<wire::ReadGrantT> grant{
       {.first_page = run.first, .page_count = static_cast<uint32_t>(run.count), .request_id = request.request_id},
       is_zero ? Buffer() : pages_.copy_frames(run)};
-  messenger_.send(request.requester, grant, choose_grant_lane(run, request.is_prefetch, was_reader, grant.payload));
+  const Lane lane = choose_grant_lane(run, request.is_prefetch, was_reader, grant.payload);
+  messenger_.send(request.requester, grant, lane);
+  grants_.record_grant(request.requester, lane, grant.payload.size());
   loader_.read_ahead(window);
 }
 
 void Owner::serve_transfer(const wire::TransferRequestT& request) {
   // A load delays a transfer only by its hold, which a stop cancels: the new owner then loads the page itself.
   const auto is_busy = [](const PageEntry& entry) { return !entry.is_idle() && entry.awaiting != Awaiting::kLoad; };
+  const PageRun max_data_run = grants_.limit_run(get_message_run(request));
   const PageRun run = pages_.table.take_while(get_message_run(request), [&](PageIndex page, const PageEntry& entry) {
     FLOE_CHECK(entry.is_owned(), "the home names node {} as the owner of page {}", messenger_.get_self(), page);
-    return !is_busy(entry) && !pages_.holds.is_held(page);
+    const bool has_data = !request.is_discard && entry.is_resident && entry.storage != Storage::kZero &&
+                          !(request.has_copies && pages_.table.has_reader(page, request.requester));
+    return !is_busy(entry) && !pages_.holds.is_held(page) && (!has_data || max_data_run.contains(page));
   });
   if (run.count == 0) {
     pages_.wait(is_busy(pages_.table[run.first]) ? Blocker::kPage : Blocker::kHold, run.first,
@@ -239,8 +246,9 @@ void Owner::grant_ownership(PageRun run, const wire::TransferRequestT& request, 
     pages_.table.release_ownership(page, request.requester);
   }
   cache_.drop(run);
-  messenger_.send(request.requester, grant,
-                  choose_grant_lane(run, request.is_prefetch, request.has_copies, grant.payload));
+  const Lane lane = choose_grant_lane(run, request.is_prefetch, request.has_copies, grant.payload);
+  messenger_.send(request.requester, grant, lane);
+  grants_.record_grant(request.requester, lane, grant.payload.size());
 }
 
 void Owner::invalidate_readers(PageRun run, NodeId exempt, Function<void(std::vector<bool>)> on_invalidated,

@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "coherence/grant_window.h"
 #include "coherence/home_map.h"
 #include "coherence/page_loader.h"
 #include "coherence/run_messages.h"
@@ -18,7 +19,7 @@ namespace floe {
 class Owner : public AsyncScope {
  public:
   Owner(wire::Router& router, Generation generation, const HomeMap& homes, LocalPages& pages, FrameCache& cache,
-        PageLoader& loader, Writeback& writeback);
+        PageLoader& loader, Writeback& writeback, GrantWindow& grants);
 
   /// Makes a prefix of `window` writable, or starts to invalidate its readers. Its first page is owned, idle and
   /// resident. If this returns kNone, that page is writable.
@@ -67,6 +68,7 @@ class Owner : public AsyncScope {
   FrameCache& cache_;
   PageLoader& loader_;
   Writeback& writeback_;
+  GrantWindow& grants_;
   std::map<uint64_t, Invalidation> invalidations_;
   uint64_t invalidation_count_ = 0;
   Condition invalidation_completed_;

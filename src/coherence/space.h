@@ -71,6 +71,7 @@ class Space : public AsyncScope {
   PageLoader loader_;
   PageRelocator relocator_;
   Directory directory_;
+  GrantWindow grants_;
   Owner owner_;
   Requester requester_;
   OwnershipMover mover_{pages_, owner_, requester_, regions_};

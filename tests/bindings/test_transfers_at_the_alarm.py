@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from harness.installation import PYTHON_PREAMBLE
 from harness.workload import run_workload
 
@@ -16,7 +14,6 @@ for part in slices:
 """
 
 
-@pytest.mark.xfail(reason="L98: grants that are queued on a link delay its node's flush", strict=False)
 def test_queued_grants_do_not_defeat_the_freeze(installation, cluster):
     cluster.create(5, deadline="10s", memory="512MiB", checkpoint_interval="off")
     run_workload(cluster, 0, "fill", region="clean", size="192MiB")
