@@ -70,6 +70,13 @@ void CutOracle::check_thaw(const ClusterRecord& record) const {
   if (open_thaw_count_ > 0 || (record_.base_cut > last_reported_cut_ && record.base_cut != record_.base_cut)) {
     return;
   }
+  if (!record_.is_power_freeze && record_.exiting_process_id != 0) {
+    for (const NodeId node : list_participants(record)) {
+      FLOE_CHECK(find_member(record, node)->process_id != record_.exiting_process_id,
+                 "cut {} was thawed before node {} had restarted", record_.base_cut, node);
+    }
+    return;
+  }
   FLOE_CHECK(record_.is_power_freeze, "cut {} was thawed with no request", record_.base_cut);
   FLOE_CHECK(!world_.ups.has_been_on_battery_since(power_freeze_time_), "cut {} was thawed during its outage",
              record_.base_cut);

@@ -117,8 +117,9 @@ TEST_F(DropTest, HomeThatAdoptedNewerPagesIsNotDropped) {
   ASSERT_TRUE(wait_until(
       [this] { return get_space(kNode4).get_owned_count() == 0 && get_stop_level(kNode0) == StopLevel::kRunning; }));
   get_fabric().isolate(kNode4);  // It saves no hand-over image.
-  expect_detached(std::move(detach));
+  ASSERT_TRUE(wait_until([this] { return cluster->get_record().lacks_handover_image; }));
   kill_node(kNode3);
+  expect_detached(std::move(detach));
   expect_degraded("node 3 may hold pages");
 }
 

@@ -39,6 +39,23 @@ TEST_F(HandoverImageTest, TwoIdleHomesDieAfterTwoWritersHaveDetached) {
   }
 }
 
+TEST_F(HandoverImageTest, ImageThatAChangeOfLeaderPreventedIsReplaced) {
+  start_with_unsaved_writes({kNode3});
+  write_each_chunk(NodeId{7}, 1, 4);
+  Future<wire::DetachReplyT> detach = cluster_operator->detach({.nodes = {NodeId{7}}});
+  ASSERT_TRUE(wait_until([this] { return cluster->get_record().is_reassigning; }));
+  cluster->pause(kNode0);
+  ASSERT_TRUE(wait_until([this] { return cluster->get_record().leader != kNode0; }));
+  cluster->resume(kNode0);
+  expect_detached(std::move(detach));
+  ASSERT_EQ(get_probe_count("control.reassignment_recovered"), 1);
+  run_for(5s);
+  expect_freeze_without({kNode3});
+  for (uint64_t chunk = 0; chunk < kChunkCount; ++chunk) {
+    EXPECT_EQ(load(kWriter, get_page(chunk, 0)), 4);
+  }
+}
+
 TEST_F(HandoverImageTest, NextCutReleasesTheImages) {
   detach_two_writers();
   ASSERT_EQ(list_handover_images(cluster->get_record()).size(), 2);

@@ -42,6 +42,27 @@ class Shutdown : public ScriptedCluster {
     EXPECT_EQ(load(kNode0, first_page), 1);
   }
 
+  /// Starts a job on `host`, whose step outlasts the deadline.
+  void start_long_step(NodeId host) {
+    step = [](SimulatedProcess& /*process*/, SimulatedTask& /*task*/, SimulatedMachine& machine) {
+      return sleep_through_step(machine, 4min);
+    };
+    start_cluster();
+    cluster_operator->set_entry_node(host);
+    run_job({host});
+    run_for(1s);
+  }
+  bool wait_for_thaw() {
+    return wait_until([this] { return cluster->get_record().mode == wire::Mode::kRunning; });
+  }
+  void expect_step_to_end() {
+    run_for(4min);
+    const wire::JobSummaryT job = *call<wire::WatchJobReplyT>(wire::WatchJobRequestT{.name = "job"}).job;
+    EXPECT_EQ(job.state, wire::JobState::kRunning);
+    EXPECT_GT(job.step_index, 0);
+    EXPECT_EQ(cluster->get_record().generation, 1);
+  }
+
   static constexpr NodeId kNode5{5};
   static constexpr NodeId kNode6{6};
 };
@@ -60,6 +81,71 @@ TEST_F(Shutdown, MachinesThatStopInTurnKeepTheRedundancy) {
   EXPECT_EQ(get_redundancy(*cluster->get_record().placement), 2);
   cycle_power();
   EXPECT_EQ(load(kNode4, first_page), 1);
+}
+
+TEST_F(Shutdown, RestartOfAnIdleNodeKeepsALongStepRunning) {
+  for (const auto& [node_count, node, host] :
+       {std::tuple(3, kNode2, kNode0), std::tuple(3, kNode1, kNode2), std::tuple(3, kNode0, kNode1),
+        std::tuple(2, kNode1, kNode0), std::tuple(2, kNode0, kNode1)}) {
+    SCOPED_TRACE(fmt::format("node {} of {}", node, node_count));
+    options.node_count = node_count;
+    start_long_step(host);
+    store(node, first_page, 1);
+    stop_machines({node});
+    run_for(2 * kNodeTimeout);
+    ASSERT_EQ(cluster->get_record().mode, wire::Mode::kFrozen);
+    cluster->start(node);
+    ASSERT_TRUE(wait_for_thaw());
+    EXPECT_EQ(get_redundancy(*cluster->get_record().placement), node_count - 1);
+    expect_step_to_end();
+    EXPECT_EQ(load(host, first_page), 1);
+  }
+}
+
+TEST_F(Shutdown, ThawWithoutTheStoppedNodeKeepsALongStepRunning) {
+  options.node_count = 3;
+  start_long_step(kNode0);
+  stop_machines({kNode2});
+  run_for(2 * kNodeTimeout);
+  wait_for(cluster_operator->thaw());
+  expect_step_to_end();
+}
+
+TEST_F(Shutdown, NodesWithTasksRestartInTurnWithNoOperator) {
+  options.node_count = 3;
+  step = [](SimulatedProcess& /*process*/, SimulatedTask& /*task*/, SimulatedMachine& machine) {
+    return sleep_through_step(machine, 100ms);
+  };
+  start_cluster();
+  run_job({kNode0, kNode1, kNode2});
+  for (const NodeId node : {kNode0, kNode1, kNode2}) {
+    run_for(5s);
+    store(node, first_page + to_index(node), 1);
+    stop_machines({node});
+    cluster->start(node);
+    ASSERT_TRUE(wait_for_thaw());
+  }
+  run_for(5s);
+  expect_pages(kNode0, {first_page, 3}, 1);
+  EXPECT_EQ(wait_for_job(), wire::JobState::kRunning);
+}
+
+TEST_F(Shutdown, RestartDoesNotEndAFreezeThatTheOperatorHasTakenOver) {
+  options.node_count = 3;
+  start_cluster();
+  wait_for(cluster->prepare_exit(kNode2));
+  expect_completed(start_cut(wire::CutKind::kFreeze));
+  stop_machines({kNode2});
+  cluster->start(kNode2);
+  EXPECT_FALSE(wait_for_thaw());
+}
+
+TEST_F(Shutdown, LaptopBesideTwoMainsNodesDetaches) {
+  options.node_count = 3;
+  battery_nodes = {kNode2};
+  start_cluster();
+  stop_machines({kNode2});
+  EXPECT_EQ(cluster->get_record().mode, wire::Mode::kRunning);
 }
 
 TEST_F(Shutdown, MainsNodesDoNotDetachOntoLaptops) {

@@ -96,7 +96,6 @@ def test_freeze_completes_without_a_full_disk(cluster, create_with_separate_disk
     assert cluster.run_json("freeze", "--deadline=8s", exit_code=None)["result"] == "completed"
 
 
-@pytest.mark.xfail(reason="L7: after a writer's detach and a shortage of space, no home can be dropped", strict=False)
 def test_idle_home_is_dropped_after_a_detach_and_a_space_shortage(cluster, create_on_tmpfs, run_in_namespace, tmp_path):
     create_on_tmpfs(6, "size=2g")
     run_workload(cluster, 5, "fill", size="16MiB")

@@ -87,7 +87,6 @@ def test_interrupted_restart_leaves_every_node_active(cluster):
     wait_until(lambda: list_nodes(cluster, "active") == [0, 1, 2, 3], "every node is active", timeout=10)
 
 
-@pytest.mark.xfail(reason="L96: SIGTERM of one node of three freezes the cluster, and cuts long steps", strict=True)
 def test_restart_of_an_idle_node_of_three_leaves_a_long_step_running(cluster):
     cluster.create(3, deadline="6s", checkpoint_interval="off")
     start_workload_job(cluster, "job", 1, "dirty", "--on=0", size="4KiB", count=1, steps=2, step_seconds=600)

@@ -1,12 +1,11 @@
-# K53: A silent laptop with one written page blocks every cut and export
+# K53: A silent laptop with one written page blocked every export
 
-State: open
+State: fixed
 
-**Found by** an independent tester (a model). The export of a region that it had never touched failed.
-
-**Cause.** The stop point checks the ownership of the whole space. No cut can complete without the only copy of a write, but an
-export could.
-
-**Proposed fix.** Check only the exported region. Not tried yet.
-
-**Test.** `test_a_silent_laptop_blocks_no_export_of_another_region`, an expected failure.
+- **Found by** an independent tester (a model). The export of a region that the laptop had never touched failed.
+- **Cause.** An export's stop point waited for every transfer, and checked the ownership of the whole space.
+- **Fix.** It leaves out the silent nodes that are no homes, and waits for and checks only the exported region. The directory shows
+  whether an omitted node owns one of its pages. If so, the export waits for that node with the cluster running, and fails once it is lost.
+- **No fix is possible** for cuts, or for the laptop's own region: they need the only copy of a write (K7).
+- **Tests.** `LaptopBlocksNoExportOfAnotherRegionWhileAWriterAwaitsItsPage` and `ExportOfTheLaptopsRegionFailsInBoundedTime` in
+  `sim/silent_node_test.cc`; `test_a_silent_laptop_blocks_no_export_of_another_region`.

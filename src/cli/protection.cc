@@ -108,7 +108,9 @@ std::string describe_thaw(const wire::StatusReplyT& status) {
     return "no leader answers, so this is the last state that this node knows";
   }
   if (!status.power->is_power_freeze) {
-    return "`floe thaw` admits writes again";
+    return status.power->is_restart_freeze
+               ? "the cluster thaws by itself once the stopped nodes have restarted; `floe thaw` continues without them"
+               : "`floe thaw` admits writes again";
   }
   const std::string obstacle = describe_thaw_obstacle(*status.power);
   return obstacle.empty() ? "the cluster thaws by itself once its nodes answer"

@@ -9,11 +9,15 @@
 namespace floe::cli {
 namespace {
 
+bool is_thawing_after_restart(const wire::StatusReplyT& status) {
+  return status.power && status.power->is_restart_complete;
+}
+
 /// Returns what the cluster waits for according to `status`, or an empty string if `nodes` should serve.
 std::string describe_obstacle(const wire::StatusReplyT& status, std::vector<NodeId> nodes, bool is_joining) {
   const bool is_outage = status.state == wire::ClusterState::kFrozen && status.power && status.power->is_power_freeze;
-  if (is_joining || is_outage ? status.state == wire::ClusterState::kRestoring
-                              : status.state != wire::ClusterState::kRunning) {
+  if ((is_joining && !is_thawing_after_restart(status)) || is_outage ? status.state == wire::ClusterState::kRestoring
+                                                                     : status.state != wire::ClusterState::kRunning) {
     return fmt::format("{}{}{}", get_name(status.state), status.reason.empty() ? "" : ": ", status.reason);
   }
   const std::vector<NodeId> active = select_nodes(status, wire::NodeState::kActive);
@@ -88,7 +92,7 @@ Result<wire::StatusReplyT> wait_until_serving(const NodeLauncher& launcher, Read
       return make_error(ErrorCode::kDataLoss, "the restore failed: {}\n`floe up --cut ID` restores an older cut",
                         status->reason);
     }
-    if (status && options.is_joining && needs_operator(*status, nodes)) {
+    if (status && options.is_joining && !is_thawing_after_restart(*status) && needs_operator(*status, nodes)) {
       return status;
     }
     if (obstacle.empty()) {

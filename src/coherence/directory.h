@@ -23,7 +23,10 @@ class Directory {
   /// Makes this node the owner of the untouched, idle prefix of `run`. Returns false if there is none.
   bool claim_untouched(PageRun run);
 
-  bool has_open_transfers() const { return !transfers_.empty(); }
+  /// `range` consists of whole chunks.
+  bool has_open_transfers(PageRun range = kWholeSpace) const {
+    return transfers_.lower_bound(range.first) != transfers_.lower_bound(range.end());
+  }
   std::vector<wire::DirectoryExtent> list_extents() const;
 
   /// Defers the requests of `nodes` for ownership until the next call. Those of departed nodes are then discarded.

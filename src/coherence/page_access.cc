@@ -162,8 +162,8 @@ void PageAccess::add_stopped_request(std::shared_ptr<AccessRequest> request) {
   stopped_requests_.push_back(std::move(request));
 }
 
-Future<> PageAccess::wait_until_stopped() {
-  co_await requester_.wait_for_requests(Access::kWrite);
+Future<> PageAccess::wait_until_stopped(PageRun range) {
+  co_await requester_.wait_for_requests(Access::kWrite, range);
   if (level_ == StopLevel::kAllStopped) {
     co_await requester_.wait_for_requests(Access::kRead);
     co_await owner_.wait_for_invalidations();

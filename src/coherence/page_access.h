@@ -65,7 +65,8 @@ class PageAccess : public AsyncScope {
   /// While reads are paused, those of pages that this node does not have in memory wait.
   void set_reads_paused(bool are_reads_paused);
   /// Completes when everything that this node started, and that the current level forbids, is fully acknowledged.
-  Future<> wait_until_stopped();
+  /// It does not wait for the ownership of pages outside `range`, which consists of whole chunks.
+  Future<> wait_until_stopped(PageRun range = kWholeSpace);
 
  private:
   bool is_stopped_for(const PageEntry& entry, Access access) const;

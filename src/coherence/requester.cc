@@ -96,8 +96,13 @@ Blocker Requester::request(PageRun window, Access access, Urgency urgency) {
   return access == Access::kWrite ? request_ownership(window, urgency) : request_copies(window, urgency);
 }
 
-Future<> Requester::wait_for_requests(Access access) {
-  while (incomplete_count_by_access_[static_cast<size_t>(access)] > 0) {
+Future<> Requester::wait_for_requests(Access access, PageRun range) {
+  const auto is_ignored = [&](const auto& entry) {
+    return !range.contains(entry.first) &&
+           (pages_.table[entry.first].awaiting == Awaiting::kReadGrant) == (access == Access::kRead);
+  };
+  while (incomplete_count_by_access_[static_cast<size_t>(access)] >
+         (range == kWholeSpace ? 0 : std::ranges::count_if(open_requests_, is_ignored))) {
     co_await request_completed_.wait();
   }
   co_return Ok{};

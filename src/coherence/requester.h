@@ -43,7 +43,8 @@ class Requester : public AsyncScope {
   void set_invalidation_observer(Function<void(PageRun)> observer) { on_invalidation_ = std::move(observer); }
 
   /// Completes when every request for `access` has been granted, and for ownership also committed at the home.
-  Future<> wait_for_requests(Access access);
+  /// It does not wait for a grant outside `range`, which consists of whole chunks.
+  Future<> wait_for_requests(Access access, PageRun range = kWholeSpace);
   /// Sends the home again each open read request that may have been lost with one of the departed nodes: one that a
   /// stale hint had sent there, or a prefetch whose grant such a node may have queued before it gave up the pages.
   void repeat_lost_reads(bool has_node_just_departed);

@@ -112,7 +112,7 @@ bool is_after_base_cut(const ClusterRecord& record, Epoch epoch) {
 }
 
 bool has_changed_since_base_cut(const ClusterRecord& record, NodeId node) {
-  return is_after_base_cut(record, find_member(record, node)->change_epoch);
+  return record.lacks_handover_image || is_after_base_cut(record, find_member(record, node)->change_epoch);
 }
 
 bool can_resume_job(const ClusterRecord& record, uint64_t job_id) {

@@ -15,6 +15,11 @@ namespace {
 constexpr size_t kMaxConcurrentVerifyCount = 8;
 constexpr size_t kMaxProblemCount = 8;
 
+PageRun intersect_runs(PageRun run, PageRun range) {
+  const PageIndex first = std::clamp(run.first, range.first, range.end());
+  return {first, std::clamp(run.end(), first, range.end()) - first};
+}
+
 wire::OwnershipSummaryT make_summary(const OwnershipChecksum& owned, const OwnershipChecksum& directory) {
   return {.owned_sum = owned.sum,
           .owned_count = owned.page_count,
@@ -44,7 +49,9 @@ CutAgent::CutAgent(wire::Router& router, const Replica& replica, Participant& pa
       disk_(disk),
       files_(files) {
   messenger_.serve<wire::CheckOwnershipRequestT>(
-      [this](NodeId /*leader*/, auto /*request*/) -> Future<wire::OwnershipSummaryT> { return summarize_ownership(); });
+      [this](NodeId /*leader*/, auto /*request*/) -> Future<wire::OwnershipSummaryT> {
+        return summarize_ownership(kWholeSpace);
+      });
   messenger_.serve<wire::CaptureRequestT>(
       [this](NodeId /*leader*/, auto request) { return measure_and_capture(request); });
   messenger_.serve<wire::FlushRequestT>([this](NodeId /*leader*/, auto request) { return finish_flush(request); });
@@ -54,14 +61,16 @@ CutAgent::CutAgent(wire::Router& router, const Replica& replica, Participant& pa
       [this](NodeId /*leader*/, auto request) { return verify_manifests(std::move(request)); });
 }
 
-wire::OwnershipSummaryT CutAgent::summarize_ownership() {
+wire::OwnershipSummaryT CutAgent::summarize_ownership(PageRun range) {
   Space& space = participant_.get_space();
   OwnershipChecksum owned;
   for (const PageRun run : space.list_owned_runs()) {
-    owned.add(run, messenger_.get_self());
+    owned.add(intersect_runs(run, range), messenger_.get_self());
   }
   OwnershipChecksum directory;
-  directory.add(space.get_directory().list_extents());
+  for (const wire::DirectoryExtent& extent : space.get_directory().list_extents()) {
+    directory.add(intersect_runs(get_run(extent), range), extent.owner());
+  }
   return make_summary(owned, directory);
 }
 
@@ -76,21 +85,20 @@ Future<wire::OwnershipSummaryT> CutAgent::measure_and_capture(wire::CaptureReque
 Result<wire::OwnershipSummaryT> CutAgent::capture(const wire::CaptureRequestT& request) {
   FLOE_RETURN_IF_ERROR(participant_.check_stopped(request.epoch, StopLevel::kWritesStopped));
   Space& space = participant_.get_space();
-  if (space.get_directory().has_open_transfers()) {
+  const PageRun range{request.first_page, request.page_count};
+  if (space.get_directory().has_open_transfers(range)) {
     return make_error(ErrorCode::kUnavailable, "node {} has an open transfer with a node that did not stop",
                       messenger_.get_self());
   }
   count_probe<"control.capture">();
-  const PageRun range{request.first_page, request.page_count};
-  const bool is_whole_space = range == kWholeSpace;
-  JobCapture jobs =
-      is_whole_space ? participant_.get_jobs().capture_jobs(participant_.get_max_output_bytes()) : JobCapture();
+  const bool is_cut = !request.is_image;
+  JobCapture jobs = is_cut ? participant_.get_jobs().capture_jobs(participant_.get_max_output_bytes()) : JobCapture();
   const bool has_unheld_job = jobs.has_unheld_job;
   flush_.emplace(request.epoch,
                  flush(space.get_writeback().capture(range),
-                       is_whole_space ? space.get_directory().list_extents() : std::vector<wire::DirectoryExtent>(),
-                       std::move(jobs), is_whole_space && participant_.get_write_recorder().handle_capture()));
-  wire::OwnershipSummaryT summary = summarize_ownership();
+                       is_cut ? space.get_directory().list_extents() : std::vector<wire::DirectoryExtent>(),
+                       std::move(jobs), is_cut && participant_.get_write_recorder().handle_capture()));
+  wire::OwnershipSummaryT summary = summarize_ownership(range);
   summary.has_unheld_job = has_unheld_job;
   return summary;
 }

@@ -68,8 +68,10 @@ Participant::Participant(const Environment& environment, const NodeOptions& opti
   }
   messenger_.serve<wire::DirectiveRequestT>(
       [this](NodeId leader, auto request) { return accept_directive(leader, *request.directive); });
-  messenger_.serve<wire::StopRequestT>(
-      [this](NodeId leader, auto request) { return stop(leader, *request.directive); });
+  messenger_.serve<wire::StopRequestT>([this](NodeId leader, auto request) {
+    return stop(leader, *request.directive,
+                request.page_count == 0 ? kWholeSpace : PageRun{request.first_page, request.page_count});
+  });
   messenger_.serve<wire::FindOwnersRequestT>(
       [this](NodeId leader, auto request) { return find_owners(leader, *request.directive); });
   messenger_.serve<wire::HoldJobsRequestT>(
@@ -282,10 +284,10 @@ Result<> Participant::check_stopped(Epoch epoch, StopLevel level) const {
   return Ok{};
 }
 
-Future<> Participant::stop(NodeId leader, wire::DirectiveT directive) {
+Future<> Participant::stop(NodeId leader, wire::DirectiveT directive, PageRun range) {
   co_await accept_directive(leader, directive);
   co_await check_stopped(directive.epoch, get_stop_level(directive));
-  co_await space_.get_access().wait_until_stopped();
+  co_await space_.get_access().wait_until_stopped(range);
   co_return check_stopped(directive.epoch, get_stop_level(directive));
 }
 

@@ -79,7 +79,7 @@ class Participant : public AsyncScope, private JobCluster {
   Future<> checkpoint_new_job() override;
 
   void apply_directive(wire::DirectiveT directive);
-  Future<> stop(NodeId leader, wire::DirectiveT directive);
+  Future<> stop(NodeId leader, wire::DirectiveT directive, PageRun range);
   Future<wire::HoldJobsReplyT> hold_jobs(NodeId leader, wire::HoldJobsRequestT request);
   Future<wire::FindOwnersReplyT> find_owners(NodeId leader, wire::DirectiveT directive);
   void forget_departed_nodes();

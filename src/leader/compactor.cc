@@ -10,6 +10,7 @@
 #include "control/timing.h"
 #include "leader/capacity.h"
 #include "leader/cut_reader.h"
+#include "leader/handover_image.h"
 #include "store/layout.h"
 
 namespace floe {
@@ -49,7 +50,8 @@ uint64_t get_disk_bytes(const wire::Location& stripe) {
 
 // An export and a verification read through the old manifests.
 bool Compactor::is_suspended() const {
-  return stops_.get_freeze_state() != FreezeState::kRunning || !context_.get_record().exports.empty() ||
+  return stops_.get_freeze_state() != FreezeState::kRunning ||
+         context_.get_record().exports.size() > list_handover_images(context_.get_record()).size() ||
          context_.verification_token.use_count() > 1;
 }
 
@@ -66,7 +68,7 @@ Future<bool> Compactor::compact_stripes(UsageReports reports, SpacePressure pres
   if (std::exchange(referenced_block_count_, referenced_count) != referenced_count) {
     failed_round_count_ = 0;
   }
-  if (is_suspended()) {
+  if (is_suspended() || (pressure == SpacePressure::kNone && !list_handover_images(context_.get_record()).empty())) {
     co_return false;
   }
   if (!has_usage) {
@@ -170,6 +172,7 @@ Future<> Compactor::run_round(Requests requests) {
   // A cut that was captured before the copies and committed after them would retain the old stripes.
   const StopController::Permit permit = stops_.enqueue(OperationPriority::kRoutine);
   co_await permit->make_preemptible(permit->wait_for_turn());
+  co_await context_.writer.update(expire_handover_images);
   const std::vector<NodeId> nodes = list_participants(context_.get_record());
   std::erase_if(requests, [&](const auto& entry) { return !contains_node(nodes, entry.first); });
   const ClusterRecord record = context_.get_record();

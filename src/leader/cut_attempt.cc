@@ -132,8 +132,15 @@ Future<> CutAttempt::supervise_freeze() {
   co_return Ok{};
 }
 
+std::vector<NodeId> CutAttempt::list_nodes_to_stop() const {
+  const ClusterRecord& record = context_.get_record();
+  return is_image_
+             ? subtract_nodes(list_participants(record), subtract_nodes(list_unavailable_nodes(context_), record.homes))
+             : list_needed_nodes(context_);
+}
+
 bool CutAttempt::restart_without_unneeded_nodes() {
-  if (std::ranges::includes(list_needed_nodes(context_), nodes_)) {
+  if (std::ranges::includes(list_nodes_to_stop(), nodes_)) {
     return false;
   }
   is_preempted_ = true;
@@ -184,19 +191,25 @@ Future<wire::CutReplyT> CutAttempt::run_phases(wire::CutKind kind, bool is_alarm
   co_return std::move(reply);
 }
 
-Future<wire::BlobT> CutAttempt::save_image(wire::RegionT region, wire::ExportLeaseT lease) {
+Future<wire::StoredCutT> CutAttempt::capture_and_flush_image(PageRun range) {
+  wire::CutRootT root = co_await stop_and_capture(range);
+  stops_.resume();
+  co_return co_await flush(std::move(root), 0s);
+}
+
+Future<wire::BlobT> CutAttempt::save_image(PageRun range, wire::ExportLeaseT lease) {
   is_image_ = true;
   // A stop that waits for a node in vain would keep the jobs from the boundary that a freeze waits for.
-  Future<wire::CutRootT> capture =
-      supervise_future(*this, stop_and_capture(get_region_chunks(region.first_page, region.size)), [this] {
-        restart_without_unneeded_nodes();
-        return context_.monitor.wait_for_reports();
-      });
-  wire::CutRootT root = co_await std::move(capture);
-  stops_.resume();
-  const wire::StoredCutT image = co_await flush(std::move(root), 0s);
+  Future<wire::StoredCutT> saving = supervise_future(*this, capture_and_flush_image(range), [this] {
+    restart_without_unneeded_nodes();
+    return context_.monitor.wait_for_reports();
+  });
+  const wire::StoredCutT image = co_await std::move(saving);
   lease.root = std::make_unique<wire::BlobT>(*image.root);
   RecordWriter::Mutation add_lease = [lease = std::move(lease)](ClusterRecord& record) -> Result<> {
+    if (is_handover_image(lease)) {
+      erase_handover_images(record);
+    }
     record.exports.push_back(std::make_unique<wire::ExportLeaseT>(lease));
     return Ok{};
   };
@@ -340,13 +353,17 @@ Future<wire::CutRootT> CutAttempt::stop_and_capture(PageRun range) {
         .then(guard([this](const Result<>& /*result*/) { stops_.set_reads_paused(false); }));
   }
   begin_phase("stopping the nodes");
-  nodes_ = list_needed_nodes(context_);
-  epoch_ = co_await stops_.stop(nodes_, StopLevel::kWritesStopped, get_remaining_time());
+  nodes_ = list_nodes_to_stop();
+  omitted_nodes_ = subtract_nodes(list_participants(context_.get_record()), nodes_);
+  // A transfer in `range` may wait for an omitted node, and an image must not stall all writers for that long.
+  const Duration stop_timeout = is_image_ && !omitted_nodes_.empty() ? kMaxStopTime : get_remaining_time();
+  epoch_ = co_await stops_.stop(nodes_, StopLevel::kWritesStopped, stop_timeout, false, range);
 
   begin_phase("capturing the nodes");
   const Duration measurement_timeout =
       is_image_ ? 0s : std::clamp<Duration>((wait_deadline_ - context_.clock.now()) / 8, 1ms, kFileMeasurementTimeout);
-  const wire::CaptureRequestT request{.epoch = epoch_,
+  const wire::CaptureRequestT request{.is_image = is_image_,
+                                      .epoch = epoch_,
                                       .first_page = range.first,
                                       .page_count = range.count,
                                       .file_measurement_seconds = to_seconds(measurement_timeout)};
@@ -414,6 +431,7 @@ Future<> CutAttempt::commit(wire::StoredCutT cut) {
     if (record.preparing_cut != cut.id) {
       return make_error(ErrorCode::kConflict, "cut {} is no longer being prepared", cut.id);
     }
+    erase_handover_images(record);
     // A node that was left out still relies on the writes that it has had recorded.
     if (std::ranges::any_of(list_participants(record), [&](NodeId node) {
           return !std::ranges::binary_search(stopped_nodes, node) && has_changed_since_base_cut(record, node);
@@ -427,7 +445,6 @@ Future<> CutAttempt::commit(wire::StoredCutT cut) {
     }
     record.preparing_cut = kNoCut;
     add_cut(record, cut);
-    erase_handover_images(record);
     if (cut.is_freeze) {
       record.mode = wire::Mode::kFrozen;
       record.freeze_version = record.version + 1;

@@ -27,8 +27,11 @@ class CutAttempt : public AsyncScope {
   ~CutAttempt();
 
   Future<wire::CutReplyT> save_cut(wire::CutKind kind, bool is_alarm);
-  /// Saves the pages of `region` as of one instant without making a cut, and records `lease` on that image.
-  Future<wire::BlobT> save_image(wire::RegionT region, wire::ExportLeaseT lease);
+  /// Saves the pages of `range` as of one instant without making a cut, and records `lease` on that image. It leaves
+  /// out the unavailable nodes that are no homes, and fails if a page of `range` needs one of them.
+  Future<wire::BlobT> save_image(PageRun range, wire::ExportLeaseT lease);
+  /// The participants that the stop point has left out.
+  const std::vector<NodeId>& get_omitted_nodes() const { return omitted_nodes_; }
 
   /// Completes as `future` does, or with an error as soon as the attempt is abandoned or destroyed.
   template <typename T>
@@ -70,9 +73,11 @@ class CutAttempt : public AsyncScope {
   Future<> hold_jobs_for_freeze();
   Future<> hold_jobs_for_checkpoint();
   Future<wire::CutRootT> restart_on_silence(Future<wire::CutRootT> capture);
+  std::vector<NodeId> list_nodes_to_stop() const;
   /// Abandons the attempt as preempted if it has stopped a node that a new attempt would leave out.
   bool restart_without_unneeded_nodes();
   Future<> abandon_on_preemption();
+  Future<wire::StoredCutT> capture_and_flush_image(PageRun range);
   /// Returns the root, without its manifests.
   Future<wire::CutRootT> stop_and_capture(PageRun range);
   /// Returns the cut, without its id and kind, once all of it is durable. A `file_sync_timeout` of 0 syncs no files.
@@ -90,6 +95,7 @@ class CutAttempt : public AsyncScope {
   StopController::Permit permit_;
   std::shared_ptr<CutId> cut_ = std::make_shared<CutId>(kNoCut);  ///< Shared with the mutation that assigns it.
   std::vector<NodeId> nodes_;
+  std::vector<NodeId> omitted_nodes_;
   /// Those of `nodes_` that send a RecordWriteRequest before their next write. The commit marks them as unchanged.
   std::vector<NodeId> saved_nodes_;
   Epoch epoch_ = 0;

@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "coherence/region_map.h"
 #include "control/timing.h"
+#include "leader/drop_policy.h"
 #include "leader/power_supervisor.h"
 #include "power/power_summary.h"
 #include "store/placement.h"
@@ -16,6 +18,18 @@ constexpr Duration kImageTimeout = 24h;
 constexpr Duration kMaxRebuildWaitTime = 2s;
 constexpr Duration kMaxCheckpointRetryDelay = 30s;
 constexpr Duration kMinOverdueTime = 5s;
+/// Each round of a compaction outdates the image again.
+constexpr Duration kMinHandoverImageInterval = 5s;
+
+Result<> check_none_lost(const LeaderContext& context, const std::vector<NodeId>& nodes) {
+  for (const NodeId node : list_lost_nodes(context)) {
+    if (contains_node(nodes, node)) {
+      return make_error(ErrorCode::kUnavailable, "node {} {}", node,
+                        context.monitor.has_restarted(node) ? "has restarted" : "did not answer");
+    }
+  }
+  return Ok{};
+}
 
 bool is_rebuilding(const LeaderContext& context) {
   const ClusterRecord& record = context.get_record();
@@ -52,7 +66,8 @@ bool discard_if_preempted(std::shared_ptr<CutAttempt>& owner, const std::weak_pt
 }  // namespace
 
 Result<> check_thaw_cause(const ClusterRecord& record, ThawCause cause) {
-  if (cause == ThawCause::kMainsReturned && !record.is_power_freeze) {
+  if ((cause == ThawCause::kMainsReturned && !record.is_power_freeze) ||
+      (cause == ThawCause::kNodeRestarted && record.exiting_process_id == 0)) {
     return make_error(ErrorCode::kConflict, "the operator has taken over the freeze");
   }
   return Ok{};
@@ -67,6 +82,7 @@ CutScheduler::CutScheduler(const LeaderContext& context, StopController& stops, 
 
 Future<> CutScheduler::run() {
   run_in_background("resuming the alarm", resume_inherited_alarm());
+  run_in_background("replacing missing hand-over images", replace_missing_handover_images());
   const Duration interval = context_.options.checkpoint_interval;
   // The interval counts from the last cut, which an earlier leader may have saved.
   TimePoint next_time = context_.clock.now() + interval - from_seconds(summarize_power(context_).unsaved_seconds);
@@ -360,6 +376,7 @@ Future<> CutScheduler::thaw(ThawCause cause, wire::RequestTicket ticket) {
     FLOE_RETURN_IF_ERROR(check_thaw_cause(record, cause));
     record.mode = wire::Mode::kRunning;
     record.is_alarmed = false;
+    record.exiting_process_id = 0;
     record.ignores_silent_outages = is_override;
     record.thaw_version = record.version + 1;
     add_applied_request(record, ticket.id());
@@ -379,7 +396,7 @@ Future<wire::LeaseExportReplyT> CutScheduler::lease_export(NodeId node, wire::Le
   lease.node = node;
   wire::LeaseExportReplyT reply;
   while (request.cut == kNoCut) {
-    const AsyncMutex::Lock lock = co_await image_mutex_.lock();
+    AsyncMutex::Lock lock = co_await image_mutex_.lock();
     co_await wait_until_image_allowed();
     if (is_frozen(context_.get_record())) {
       break;
@@ -388,21 +405,13 @@ Future<wire::LeaseExportReplyT> CutScheduler::lease_export(NodeId node, wire::Le
     if (region == nullptr) {
       co_return make_error(ErrorCode::kNotFound, "there is no region named \"{}\"", request.region);
     }
-    image_attempt_ = std::make_shared<CutAttempt>(context_, stops_, store_, context_.clock.now() + kImageTimeout);
-    const std::weak_ptr<CutAttempt> attempt = image_attempt_;
-    const std::vector<NodeId> participants = list_participants(context_.get_record());
-    const Result<wire::BlobT> root =
-        co_await context_.supervise(image_attempt_->make_abandonable(image_attempt_->save_image(*region, lease)))
-            .as_result();
-    if (!discard_if_preempted(image_attempt_, attempt)) {
-      image_attempt_.reset();
-      if (root.has_error(ErrorCode::kConflict) && participants != list_participants(context_.get_record())) {
-        continue;  // A node has detached while the attempt waited for its stop point.
-      }
-      wire::BlobT blob = co_await root;
-      reply.root = std::make_unique<wire::BlobT>(std::move(blob));
+    ImageOutcome outcome = co_await try_save_image(get_region_chunks(region->first_page, region->size), lease);
+    if (outcome.root) {
+      reply.root = std::make_unique<wire::BlobT>(*std::move(outcome.root));
       co_return std::move(reply);
     }
+    lock.reset();  // A checkpoint or the export of another region may not need the missing nodes.
+    co_await wait_for_nodes(std::move(outcome.missing_nodes));
   }
 
   const wire::StoredCutT cut = co_await select_cut(context_.get_record(), request.cut);
@@ -417,8 +426,60 @@ Future<wire::LeaseExportReplyT> CutScheduler::lease_export(NodeId node, wire::Le
   co_return std::move(reply);
 }
 
+Future<CutScheduler::ImageOutcome> CutScheduler::try_save_image(PageRun range, wire::ExportLeaseT lease) {
+  image_attempt_ = std::make_shared<CutAttempt>(context_, stops_, store_, context_.clock.now() + kImageTimeout);
+  const std::weak_ptr<CutAttempt> attempt = image_attempt_;
+  Future<wire::BlobT> saving =
+      supervise_future(*this, image_attempt_->make_abandonable(image_attempt_->save_image(range, std::move(lease))),
+                       [this]() -> Future<> {
+                         FLOE_RETURN_IF_ERROR(check_none_lost(context_, context_.get_record().homes));
+                         return context_.monitor.wait_for_reports();
+                       });
+  const Result<wire::BlobT> root = co_await saving.as_result();
+  ImageOutcome outcome;
+  if (!discard_if_preempted(image_attempt_, attempt)) {
+    outcome.missing_nodes = std::exchange(image_attempt_, nullptr)->get_omitted_nodes();
+    if (root || outcome.missing_nodes.empty()) {
+      outcome.root = co_await root;
+    }
+  }
+  co_return std::move(outcome);
+}
+
+Future<> CutScheduler::wait_for_nodes(std::vector<NodeId> nodes) {
+  while (subtract_nodes(nodes, list_unavailable_nodes(context_)) != nodes) {
+    co_await check_none_lost(context_, nodes);
+    co_await context_.monitor.wait_for_reports();
+  }
+  co_return Ok{};
+}
+
+Future<> CutScheduler::replace_missing_handover_images() {
+  const auto is_due = [this] {
+    return context_.get_record().lacks_handover_image && stops_.get_freeze_state() == FreezeState::kRunning &&
+           !is_busy() && list_unavailable_nodes(context_).empty();
+  };
+  wire::ExportLeaseT lease;
+  lease.node = NodeId::kNone;
+  while (true) {
+    co_await context_.monitor.wait_for_reports();
+    if (!is_due()) {
+      continue;
+    }
+    AsyncMutex::Lock lock = co_await image_mutex_.lock();
+    if (is_due()) {
+      co_await try_save_image(kWholeSpace, lease).as_result();
+    }
+    lock.reset();
+    co_await sleep_for(context_.clock, kMinHandoverImageInterval);
+  }
+}
+
 Future<> CutScheduler::wait_until_image_allowed() {
   while (is_freezing()) {
+    if (stops_.get_freeze_state() == FreezeState::kAlarmRetrying && !is_drop_expected(context_)) {
+      co_await check_none_lost(context_, list_needed_nodes(context_));  // The retries would never end.
+    }
     if (attempt_ && attempt_->is_awaiting_jobs() && !stops_.is_frozen()) {
       co_return Ok{};
     }

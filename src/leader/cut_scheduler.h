@@ -5,9 +5,9 @@
 
 namespace floe {
 
-enum class ThawCause : uint8_t { kOperator, kMainsReturned };
+enum class ThawCause : uint8_t { kOperator, kMainsReturned, kNodeRestarted };
 
-/// Fails if `cause` may not end the freeze of `record`: only the operator ends a freeze that no outage caused.
+/// Fails if `cause` may not end the freeze of `record`: only the operator ends a freeze that no outage or exit caused.
 Result<> check_thaw_cause(const ClusterRecord& record, ThawCause cause);
 /// Whether a thaw of `cause` overrides a UPS that was on battery when it fell silent.
 bool overrides_outage(const LeaderContext& context, ThawCause cause);
@@ -47,6 +47,18 @@ class CutScheduler : public AsyncScope {
     std::string obstacle;
   };
 
+  /// Without a `root`, the attempt was preempted, or has failed without `missing_nodes`.
+  struct ImageOutcome {
+    std::optional<wire::BlobT> root;
+    std::vector<NodeId> missing_nodes;
+  };
+
+  /// Requires the lock of `image_mutex_`.
+  Future<ImageOutcome> try_save_image(PageRun range, wire::ExportLeaseT lease);
+  /// Completes once each of `nodes` answers or has been dropped, and fails once one is lost.
+  Future<> wait_for_nodes(std::vector<NodeId> nodes);
+  /// Saves the whole space as a hand-over image whenever the record lacks one. Never completes.
+  Future<> replace_missing_handover_images();
   /// Completes once all jobs are held for `due_checkpoint_`, or it needs no attempt.
   Future<> wait_for_boundaries();
   Future<wire::CutReplyT> checkpoint(TimePoint deadline);

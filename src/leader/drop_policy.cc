@@ -59,7 +59,8 @@ std::vector<NodeId> list_lost_nodes(const LeaderContext& context) {
 std::vector<NodeId> list_drop_candidates(const LeaderContext& context) {
   const Duration lease_time = get_lease_time(context.options.node_timeout, context.get_record().members.size());
   // After a failure of the whole network, the nodes reconnect one by one, and the last of them are not dead.
-  if (!context.monitor.is_alarmed() || context.monitor.get_quorum_contact_time() < lease_time) {
+  if ((!context.monitor.is_alarmed() && !context.monitor.has_urgent_detach()) ||
+      context.monitor.get_quorum_contact_time() < lease_time) {
     return list_lost_nodes(context);
   }
   return list_failed_nodes(context, [&](NodeId node) { return context.monitor.get_silence(node) >= lease_time; });
@@ -127,7 +128,7 @@ Result<> check_droppable(const ClusterRecord& record, const DropPlan& plan) {
       !can_lose_disks(*record.placement, removed_nodes, plan.unlocated_damage_count, plan.damaged_nodes)) {
     return make_error(ErrorCode::kConflict, "stored pages may need the disks that are missing");
   }
-  if (record.is_reassigning || record.mode != wire::Mode::kRunning) {
+  if (record.is_reassigning || (record.mode != wire::Mode::kRunning && !plan.precedes_thaw)) {
     return make_error(ErrorCode::kConflict, "pages were being reassigned or frozen");
   }
   return Ok{};

@@ -7,7 +7,8 @@ namespace floe {
 
 /// The participants that have restarted, have been silent for the node timeout, or are being dropped.
 std::vector<NodeId> list_lost_nodes(const LeaderContext& context);
-/// The lost nodes and, from an alarm until its freeze has committed, the nodes that have been silent for a lease time.
+/// The lost nodes and, from an alarm until its freeze has committed or during an urgent detach, the nodes that have
+/// been silent for a lease time.
 std::vector<NodeId> list_drop_candidates(const LeaderContext& context);
 /// The participants that have restarted or are unreachable, however briefly, or are being dropped.
 std::vector<NodeId> list_unavailable_nodes(const LeaderContext& context);
@@ -25,6 +26,8 @@ struct DropPlan {
   std::vector<NodeId> damaged_nodes;
   /// The further disks that were damaged at the base cut, and whose nodes may have forgotten that.
   uint32_t unlocated_damage_count = 0;
+  /// A thaw waits for the drop, which may therefore begin while the space is frozen.
+  bool precedes_thaw = false;
 
   /// The nodes that the drop detaches, and whose fragments are rebuilt.
   std::vector<NodeId> list_removed_nodes() const;

@@ -107,8 +107,12 @@ Future<wire::CutReplyT> GenerationLeader::handle_cut_request(wire::CutRequestT r
     co_await leases_.confirm_leadership();
   }
   Future<> takeover = Ok{};
-  if (is_freeze && context_.get_record().is_power_freeze) {
-    takeover = set_power_freeze(context_.writer, false);  // The freeze is now the operator's to end.
+  if (is_freeze) {  // The freeze is now the operator's to end.
+    takeover = context_.writer.update([](ClusterRecord& record) -> Result<> {
+      record.is_power_freeze = false;
+      record.exiting_process_id = 0;
+      return Ok{};
+    });
   }
   wire::CutReplyT reply = co_await save_readable_cut(*this, context_, store_, cuts_, request);
   if (reply.outcome == wire::CutOutcome::kCompleted) {

@@ -35,6 +35,7 @@ class GenerationLeader : public AsyncScope {
   void prepare_heartbeat(wire::HeartbeatT& heartbeat);
   PageCounts forecast_credit() const { return credit_.forecast_credit(); }
   Future<wire::CutReplyT> save_cut(wire::CutRequestT request);
+  Future<> drop_lost_nodes_while_frozen() { return dropper_.drop_while_frozen(); }
   Future<> thaw(ThawCause cause, const wire::RequestTicket& ticket);
 
  private:

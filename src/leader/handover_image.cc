@@ -9,14 +9,6 @@ namespace {
 /// Bounds the record, and the reads of a drop.
 constexpr size_t kMaxHandoverImageCount = 64;
 
-bool is_handover_image(const std::unique_ptr<wire::ExportLeaseT>& lease) { return lease->node == NodeId::kNone; }
-
-void mark_as_changed(ClusterRecord& record, const std::vector<NodeId>& nodes) {
-  for (const NodeId node : nodes) {
-    find_member(record, node)->change_epoch = record.epoch;
-  }
-}
-
 }  // namespace
 
 bool hands_over_changes(const ClusterRecord& record) {
@@ -48,7 +40,7 @@ Future<std::optional<wire::BlobT>> save_handover_image(const AsyncScope& /*scope
 
 void record_handover(ClusterRecord& record, const Result<std::optional<wire::BlobT>>& root) {
   if (!root || list_handover_images(record).size() >= kMaxHandoverImageCount) {
-    mark_as_changed(record, record.next_homes);
+    record.lacks_handover_image = true;
   } else if (const std::optional<wire::BlobT>& blob = *root) {
     wire::ExportLeaseT& lease = *record.exports.emplace_back(std::make_unique<wire::ExportLeaseT>());
     lease.node = NodeId::kNone;
@@ -59,7 +51,7 @@ void record_handover(ClusterRecord& record, const Result<std::optional<wire::Blo
 std::vector<wire::BlobT> list_handover_images(const ClusterRecord& record) {
   std::vector<wire::BlobT> roots;
   for (const auto& lease : record.exports) {
-    if (is_handover_image(lease)) {
+    if (is_handover_image(*lease)) {
       roots.push_back(*lease->root);
     }
   }
@@ -67,11 +59,18 @@ std::vector<wire::BlobT> list_handover_images(const ClusterRecord& record) {
   return roots;
 }
 
-void erase_handover_images(ClusterRecord& record) { std::erase_if(record.exports, is_handover_image); }
+void erase_handover_images(ClusterRecord& record) {
+  std::erase_if(record.exports, [](const auto& lease) { return is_handover_image(*lease); });
+  record.lacks_handover_image = false;
+}
 
 Result<> expire_handover_images(ClusterRecord& record) {
-  if (record.dropping_nodes.empty() && std::erase_if(record.exports, is_handover_image) > 0) {
-    mark_as_changed(record, list_participants(record));
+  if (!record.dropping_nodes.empty()) {
+    return make_error(ErrorCode::kConflict, "a drop is running");
+  }
+  if (!list_handover_images(record).empty()) {
+    erase_handover_images(record);
+    record.lacks_handover_image = true;
   }
   return Ok{};
 }

@@ -1,6 +1,6 @@
 // A *hand-over image* stores the locations of the pages that detached nodes gave to the homes after the base cut. A
-// drop takes such pages from it, so adopting them does not make a home undroppable. It is retained as an export's image
-// is.
+// drop takes such pages from it, so adopting them does not make a home undroppable. Sweeps retain only its root and its
+// manifests: a page that a drop takes from it is still in its owner's table.
 #pragma once
 
 #include <optional>
@@ -16,15 +16,15 @@ bool hands_over_changes(const ClusterRecord& record);
 /// Stores what the departing nodes gave away at the stop point of `epoch`. Returns the root, unless they had no page.
 Future<std::optional<wire::BlobT>> save_handover_image(const AsyncScope& scope, const LeaderContext& context,
                                                        Store& store, Epoch epoch);
-/// Adds the result of `save_handover_image` to `record`. For an error, it marks the next homes as changed.
+/// Adds the result of `save_handover_image` to `record`. For an error, it sets `lacks_handover_image`.
 void record_handover(ClusterRecord& record, const Result<std::optional<wire::BlobT>>& root);
 
+inline bool is_handover_image(const wire::ExportLeaseT& lease) { return lease.node == NodeId::kNone; }
 /// Returns the roots of the images, newest first.
 std::vector<wire::BlobT> list_handover_images(const ClusterRecord& record);
-/// For a new base cut, which holds the pages.
+/// For a new base cut or image of the whole space, which holds the pages.
 void erase_handover_images(ClusterRecord& record);
-/// Frees the disk space of the images, and marks each node that may have their pages as changed. Does nothing
-/// during a drop, which reads them.
+/// For a compaction, which changes the locations. Fails during a drop, which reads the images.
 Result<> expire_handover_images(ClusterRecord& record);
 
 }  // namespace floe

@@ -9,6 +9,7 @@
 #include "control/timing.h"
 #include "leader/restore_check.h"
 #include "leader/status.h"
+#include "power/power_summary.h"
 
 namespace floe {
 namespace {
@@ -37,9 +38,14 @@ std::string describe_memoryless_leader(const LeaderContext& context, const Repli
 bool has_freeze_lost_memory(const LeaderContext& context) {
   const ClusterRecord& record = context.get_record();
   return record.mode == wire::Mode::kFrozen &&
-         (!context.monitor.select_restarted(list_participants(record)).empty() ||
+         (!context.monitor.select_restarted(list_participants(record)).empty() || !record.dropping_nodes.empty() ||
           (!context.halt_gate.list_unconfirmed_nodes().empty() &&
            context.halt_gate.can_omit_unconfirmed_nodes(context.options.node_timeout)));
+}
+
+/// Whether the nodes that have kept their memory are likely to have steps or clients that a restore would end.
+bool should_thaw_keep_generation(const ClusterRecord& record) {
+  return record.exiting_process_id != 0 || !describe_last_cut(record).interrupted_jobs.empty();
 }
 
 /// A restore that has discarded the live space has not simply failed.
@@ -146,7 +152,7 @@ PowerSupervisor::Operations Leader::make_power_operations() {
           .is_freezing = [this] { return generation_ && generation_->is_freezing(); },
           .is_restoring =
               [this] { return restore_ || (restore_error_ && context_.get_record().mode == wire::Mode::kFrozen); },
-          .thaw = [this] { return thaw(ThawCause::kMainsReturned, {}); }};
+          .thaw = [this](ThawCause cause) { return thaw(cause, {}); }};
 }
 
 void Leader::prepare_heartbeat(wire::HeartbeatT& heartbeat) {
@@ -409,7 +415,26 @@ Future<> Leader::handle_thaw(wire::RequestTicket ticket) {
   co_return co_await thaw(ThawCause::kOperator, ticket);
 }
 
+// The space stays frozen during the drop, so a restore still loses no write if the drop fails.
+Future<> Leader::drop_lost_nodes_before_thaw(ThawCause cause, wire::RequestTicket ticket) {
+  co_await halt_gate_.close_and_confirm();
+  co_await request_gate_.check_thaw(ticket);
+  co_await check_thaw_cause(context_.get_record(), cause);
+  if (!generation_) {
+    co_return make_error(ErrorCode::kUnavailable, "the cluster is starting");
+  }
+  const Result<> result = co_await generation_->drop_lost_nodes_while_frozen().as_result();
+  if (!result || find_outage(summarize_power(context_), false) != nullptr) {
+    co_return make_error(ErrorCode::kUnavailable, "a restore or an outage has begun during the thaw");
+  }
+  co_return Ok{};
+}
+
 Future<> Leader::thaw(ThawCause cause, wire::RequestTicket ticket) {
+  if (has_freeze_lost_memory(context_) && should_thaw_keep_generation(context_.get_record()) &&
+      replica_.find_own_member() != nullptr && !restore_ && !restore_error_) {
+    co_await drop_lost_nodes_before_thaw(cause, ticket);
+  }
   // Nothing has been written since the freeze, so restoring it is the thaw of nodes that were powered off.
   if (has_freeze_lost_memory(context_)) {
     HaltGate::Closure closure = co_await halt_gate_.close_and_confirm();

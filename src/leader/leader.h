@@ -61,6 +61,7 @@ class Leader : public AsyncScope {
                                       Restore::Precondition precondition = Restore::Precondition::kNone);
   Future<> lead_generation();
   void roll_back();
+  Future<> drop_lost_nodes_before_thaw(ThawCause cause, wire::RequestTicket ticket);
   Future<> thaw(ThawCause cause, wire::RequestTicket ticket);
   Future<> handle_thaw(wire::RequestTicket ticket);
   Future<wire::StatusReplyT> get_status();

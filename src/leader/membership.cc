@@ -299,6 +299,9 @@ Future<wire::DetachResultT> Membership::wait_for_detach(NodeId node, TimePoint s
   const uint64_t process_id = find_member(context_.get_record(), node)->process_id;
   while (get_state(context_.get_record(), node) == wire::MemberState::kLeaving && context_.clock.now() < deadline) {
     const Duration remaining_time = deadline - context_.clock.now();
+    if (remaining_time < context_.options.node_timeout) {
+      context_.monitor.note_urgent_detach();
+    }
     const bool was_waiting = rebalancer_.is_awaiting_stop_point(node);
     const Result<> change = co_await with_timeout(context_.clock, context_.writer.wait_for_change(),
                                                   std::min(remaining_time, kShortWaitTime))

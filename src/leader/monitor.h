@@ -43,6 +43,9 @@ class Monitor : public AsyncScope {
   void note_unrecorded_alarm() { unrecorded_alarm_time_ = clock_.now(); }
   /// Whether an alarm, recorded or not, awaits the commit of its freeze.
   bool is_alarmed() const;
+  /// Notes a detach whose deadline is less than the node timeout away. The caller repeats this while it waits.
+  void note_urgent_detach() { urgent_detach_time_ = clock_.now(); }
+  bool has_urgent_detach() const { return urgent_detach_time_ && clock_.now() - *urgent_detach_time_ < 1s; }
   /// The time since most controllers were last unreachable, or kForever.
   Duration get_quorum_contact_time() const { return quorum_loss_time_ ? clock_.now() - *quorum_loss_time_ : kForever; }
 
@@ -76,6 +79,7 @@ class Monitor : public AsyncScope {
   mutable std::map<NodeId, NodeHealth> health_;
   uint64_t round_ = 0;
   std::optional<TimePoint> unrecorded_alarm_time_;
+  std::optional<TimePoint> urgent_detach_time_;
   std::optional<TimePoint> quorum_loss_time_;
   Condition reported_;
 };

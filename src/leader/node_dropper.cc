@@ -13,6 +13,9 @@
 namespace floe {
 namespace {
 
+/// After the leases and this time, a thaw restores the freeze instead.
+constexpr Duration kMaxFrozenDropTime = 20s;
+
 using AdoptionRequests = std::map<NodeId, wire::AdoptUnownedRequestT>;
 
 /// Returns the requests with which `survivors` adopt those pages of `root` that are in live regions and have no owner.
@@ -79,16 +82,34 @@ Future<> NodeDropper::wait_for_recovery() {
   co_return Ok{};
 }
 
+Future<> NodeDropper::drop_while_frozen() {
+  const auto had_tasks = [this](NodeId node) { return context_.monitor.get_health(node).last_task_count > 0; };
+  const TimePoint deadline = context_.clock.now() + get_max_lease_time(context_.get_record()) + kMaxFrozenDropTime;
+  ++waiting_thaw_count_;
+  while (!select_nodes().empty() && std::ranges::none_of(select_nodes(), had_tasks) && data_loss_.empty() &&
+         context_.clock.now() < deadline) {
+    co_await context_.monitor.wait_for_reports();
+  }
+  --waiting_thaw_count_;
+  co_return Ok{};
+}
+
+DropPlan NodeDropper::make_plan(std::vector<NodeId> nodes) const {
+  DropPlan plan = plan_drop(context_, std::move(nodes));
+  plan.precedes_thaw = waiting_thaw_count_ > 0;
+  return plan;
+}
+
 Result<> NodeDropper::check_drop(std::vector<NodeId> lost_nodes) const {
   if (!data_loss_.empty()) {
     return Error{ErrorCode::kDataLoss, data_loss_};
   }
-  return check_droppable(context_.get_record(), plan_drop(context_, std::move(lost_nodes)));
+  return check_droppable(context_.get_record(), make_plan(std::move(lost_nodes)));
 }
 
 std::vector<NodeId> NodeDropper::select_nodes() const {
   std::vector<NodeId> nodes = list_drop_candidates(context_);
-  if (nodes.empty() || !check_droppable(context_.get_record(), plan_drop(context_, nodes)) ||
+  if (nodes.empty() || !check_droppable(context_.get_record(), make_plan(nodes)) ||
       !context_.monitor.select_unreachable(list_survivors(nodes)).empty()) {
     return {};
   }
@@ -154,7 +175,7 @@ Future<> NodeDropper::stop_and_drop() {
 }
 
 Future<> NodeDropper::drop_nodes(std::vector<NodeId> nodes) {
-  const DropPlan plan = plan_drop(context_, nodes);
+  const DropPlan plan = make_plan(nodes);
   const std::vector<NodeId> removed_nodes = plan.list_removed_nodes();
   const JobBackups backups = co_await find_job_backups(nodes);
   co_await begin_drop(plan);

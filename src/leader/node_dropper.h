@@ -30,6 +30,8 @@ class NodeDropper : public AsyncScope {
   Future<> run();
   /// Completes once no drop that an earlier leader began is unfinished.
   Future<> wait_for_recovery();
+  /// Allows a drop although the space is frozen. Completes once it has ended or failed, or is not possible.
+  Future<> drop_while_frozen();
 
   /// Fails with the reason why `lost_nodes` are not dropped. Otherwise they will be once all other nodes answer.
   Result<> check_drop(std::vector<NodeId> lost_nodes) const;
@@ -39,6 +41,7 @@ class NodeDropper : public AsyncScope {
   using JobBackups = std::map<std::string, NodeId>;
 
   Future<> notify_dropped_nodes();
+  DropPlan make_plan(std::vector<NodeId> nodes) const;
   /// Returns the nodes to drop now, which may be none.
   std::vector<NodeId> select_nodes() const;
   std::vector<NodeId> list_survivors(const std::vector<NodeId>& nodes) const;
@@ -65,6 +68,8 @@ class NodeDropper : public AsyncScope {
   std::vector<NodeId> attempted_nodes_;
   /// The stripe or the job that their drop would lose, until one of them returns.
   std::string data_loss_;
+  /// The calls of `drop_while_frozen` that are running.
+  size_t waiting_thaw_count_ = 0;
 };
 
 }  // namespace floe

@@ -13,6 +13,19 @@ namespace {
 constexpr Duration kDeadlineTolerance = 1s;
 constexpr Duration kCheckpointRetryDelay = 5s;
 
+/// Whether the process that needed the freeze has ended, every needed node answers, and none is about to lose power.
+bool is_restart_complete(const LeaderContext& context, const wire::PowerSummaryT& summary) {
+  const auto is_exiting = [&](NodeId node) {
+    return context.monitor.get_report(node).process_id == context.get_record().exiting_process_id;
+  };
+  const auto is_answering = [&](NodeId node) { return context.monitor.is_answering(node); };
+  return std::ranges::none_of(list_participants(context.get_record()), is_exiting) &&
+         std::ranges::all_of(context.get_record().homes, is_answering) &&
+         context.halt_gate.list_unconfirmed_nodes().empty() && summary.halting_nodes.empty() &&
+         find_outage(summary, true) == nullptr &&
+         std::ranges::all_of(summary.ups, [](const auto& ups) { return ups->is_silent || ups->is_recovered; });
+}
+
 }  // namespace
 
 wire::PowerSummaryT summarize_power(const LeaderContext& context) {
@@ -23,6 +36,9 @@ wire::PowerSummaryT summarize_power(const LeaderContext& context) {
       add_power_report(summary, node, *report);
     }
   }
+  summary.is_restart_freeze =
+      context.get_record().mode == wire::Mode::kFrozen && context.get_record().exiting_process_id != 0;
+  summary.is_restart_complete = summary.is_restart_freeze && is_restart_complete(context, summary);
   return summary;
 }
 
@@ -64,10 +80,13 @@ Future<> PowerSupervisor::run() {
     const bool includes_silent = !context_.get_record().ignores_silent_outages && thaw_permit_.use_count() == 1;
     if (const wire::UpsReportT* outage = find_outage(summary, includes_silent)) {
       handle_outage(outage->remaining_seconds);
-    } else if (summary.is_power_freeze && !is_ending_freeze_ && describe_thaw_obstacle(summary).empty() &&
+    } else if (!is_ending_freeze_ &&
+               (summary.is_power_freeze ? describe_thaw_obstacle(summary).empty()
+                                        : summary.is_restart_complete && !operations_.is_restoring()) &&
                context_.clock.now() - last_outage_time_ > 2 * kAnswerTimeout) {  // The reports postdate every alarm.
       is_ending_freeze_ = true;
-      end_freeze().then(guard([this](const Result<>& result) {
+      Future<> thaw = summary.is_power_freeze ? end_freeze() : operations_.thaw(ThawCause::kNodeRestarted);
+      thaw.then(guard([this](const Result<>& result) {
         is_ending_freeze_ = false;
         if (!result && !result.has_error(ErrorCode::kUnavailable)) {
           spdlog::warn("the automatic thaw failed: {}", result.error().message);
@@ -136,7 +155,7 @@ Future<> PowerSupervisor::end_freeze() {
   if (!is_frozen || context_.halt_gate.can_omit_unconfirmed_nodes(context_.options.node_timeout)) {
     spdlog::info("the mains is back: thawing");
     count_probe<"power.thaw">();
-    co_await operations_.thaw();
+    co_await operations_.thaw(ThawCause::kMainsReturned);
   }
   co_return Ok{};
 }

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "leader/leader_context.h"
+#include "leader/cut_scheduler.h"
 #include "wire/admin.fbs.h"
 
 namespace floe {
@@ -13,14 +13,15 @@ wire::PowerSummaryT summarize_power(const LeaderContext& context);
 Duration get_cluster_deadline(const LeaderContext& context);
 
 /// Freezes the cluster while any node sees a UPS on battery, and thaws it afterwards. It thaws only a freeze that it
-/// caused. The record marks that, so the next leader continues where this one ended.
+/// caused, or that awaits the restart of a node. The record marks both, so the next leader continues where this one
+/// ended.
 class PowerSupervisor : public AsyncScope {
  public:
   struct Operations {
     Function<Future<wire::CutReplyT>(wire::CutRequestT)> save_cut;
     Function<bool()> is_freezing;
     Function<bool()> is_restoring;
-    Function<Future<>()> thaw;
+    Function<Future<>(ThawCause)> thaw;
   };
 
   PowerSupervisor(const LeaderContext& context, Operations operations);

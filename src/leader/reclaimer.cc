@@ -118,9 +118,6 @@ Future<> Reclaimer::reclaim_space() {
   if (lacks_reserved_space()) {
     co_await apply_expiry(expire_optional_cuts);  // A freeze has only one stop point to sweep at.
   }
-  if (measure_pressure() != SpacePressure::kNone || lacks_reserved_space()) {
-    co_await context_.writer.update(expire_handover_images);
-  }
   Result<UsageReports> usage = co_await mark_and_sweep().as_result();
   // No stripe is freed while a retained cut is unreadable, since its disks may yet be repaired.
   if ((usage || usage.has_error(ErrorCode::kDataLoss)) && measure_pressure() != SpacePressure::kNone) {
@@ -144,7 +141,8 @@ Future<> Reclaimer::sweep() {
   co_return Ok{};
 }
 
-Future<Epoch> Reclaimer::list_roots(std::vector<NodeId>& nodes, std::vector<wire::BlobT>& roots) {
+Future<Epoch> Reclaimer::list_roots(std::vector<NodeId>& nodes, std::vector<wire::BlobT>& roots,
+                                    std::vector<wire::BlobT>& handover_roots) {
   // A freeze keeps the owner tables as it captured them, so a sweep shares its stop point and runs beside its flush.
   Epoch epoch = stops_.find_freeze_epoch().value_or(0);
   StopController::Permit permit;
@@ -187,6 +185,7 @@ Future<Epoch> Reclaimer::list_roots(std::vector<NodeId>& nodes, std::vector<wire
   for (const auto& lease : context_.get_record().exports) {
     roots.push_back(*lease->root);
   }
+  handover_roots = list_handover_images(context_.get_record());
   for (const auto& weak_root : context_.verified_roots) {
     if (const auto root = weak_root.lock(); root && std::ranges::count(roots, *root) == 0 &&
                                             measure_pressure() == SpacePressure::kNone && !lacks_reserved_space()) {
@@ -200,7 +199,8 @@ Future<UsageReports> Reclaimer::mark_and_sweep() {
   AsyncMutex::Lock placement_lock = co_await placement_mutex_.lock();
   std::vector<NodeId> nodes;
   std::vector<wire::BlobT> roots;
-  const Epoch epoch = co_await list_roots(nodes, roots);
+  std::vector<wire::BlobT> handover_roots;
+  const Epoch epoch = co_await list_roots(nodes, roots, handover_roots);
 
   // No seal that a power-on could pick may still name a cut whose stripes are about to go.
   co_await context_.broadcaster.publish();
@@ -212,8 +212,15 @@ Future<UsageReports> Reclaimer::mark_and_sweep() {
   }
   for (const wire::BlobT& blob : roots) {
     const wire::CutRootT root = co_await read_cut_root(store_, blob);
-    assign_manifests(root, nodes, marks);
-    std::ranges::copy(blob.stripes, std::back_inserter(marks[context_.options.id].stripes));
+    std::vector<wire::Location>& stripes = marks[context_.options.id].stripes;
+    std::ranges::copy(blob.stripes, std::back_inserter(stripes));
+    if (std::ranges::count(handover_roots, blob) == 0) {
+      assign_manifests(root, nodes, marks);
+      continue;
+    }
+    for (const auto& manifest : root.manifests) {
+      std::ranges::copy(manifest->blob->stripes, std::back_inserter(stripes));
+    }
   }
   // The drop of a silent node needs `placement_lock` as soon as its lease has ended.
   const Duration silence_limit = get_lease_time(context_.options.node_timeout, nodes.size());

@@ -36,8 +36,10 @@ class Reclaimer : public AsyncScope {
   bool are_writers_blocked() const;
   bool may_expire_restart_cut() const;
   Future<> reclaim_space();
-  /// Has `nodes` list their roots at a stop point, and returns its epoch. Adds the record's roots to `roots`.
-  Future<Epoch> list_roots(std::vector<NodeId>& nodes, std::vector<wire::BlobT>& roots);
+  /// Has `nodes` list their roots at a stop point, and returns its epoch. Adds the record's roots to `roots`, and those
+  /// of its hand-over images to `handover_roots` too.
+  Future<Epoch> list_roots(std::vector<NodeId>& nodes, std::vector<wire::BlobT>& roots,
+                           std::vector<wire::BlobT>& handover_roots);
   /// The caller holds `sweep_mutex_`.
   Future<UsageReports> mark_and_sweep();
   /// Applies `expire` to the record, and returns whether it has removed a cut.

@@ -205,7 +205,8 @@ Future<> Restore::begin_generation() {
     record.preparing_cut = kNoCut;
     record.plain_write_epoch = record.directory_epoch = 0;
     record.job_writes.clear();
-    record.is_alarmed = record.is_reassigning = false;
+    record.is_alarmed = record.is_reassigning = record.lacks_handover_image = false;
+    record.exiting_process_id = 0;
     record.departing_nodes.clear();
     record.dropping_nodes.clear();
     record.regions.clear();

@@ -15,6 +15,8 @@ constexpr Duration kQuietTime = 300ms;
 constexpr Duration kMaxCollectionTime = 3s;
 /// The fewest disks on which a cut survives the loss of two.
 constexpr size_t kMinRemainingHolderCount = 3;
+/// With this many mains nodes, a cut survives the loss of a disk after every battery node has left.
+constexpr size_t kMinMainsCountWithoutLaptops = 2;
 
 }  // namespace
 
@@ -36,6 +38,14 @@ Future<> ShutdownCoordinator::prepare_exit(NodeId node) {
   spdlog::info("freezing, because node {} is exiting and cannot detach: {}", node, result.error().message);
 
   count_probe<"control.shutdown_freeze">();
+  if (check_cluster_continues() && !check_holders_remain(node)) {
+    // The mark is queued ahead of the cut's own changes to the record.
+    RecordWriter::Mutation mark = [process_id = process_id_by_node_[node]](ClusterRecord& record) -> Result<> {
+      record.exiting_process_id = process_id;
+      return Ok{};
+    };
+    run_in_background("recording the cause of the freeze", context_.writer.update(std::move(mark)));
+  }
   const wire::CutRequestT request{.kind = wire::CutKind::kFreeze, .is_alarm = true};
   ++freeze_waiter_count_;
   const Result<wire::CutReplyT> freeze =
@@ -60,33 +70,45 @@ bool ShutdownCoordinator::is_exiting(const wire::MemberT& member) const {
   return found != process_id_by_node_.end() && found->second == member.process_id;
 }
 
-Result<> ShutdownCoordinator::check_no_freeze_needed(NodeId node) const {
+Result<> ShutdownCoordinator::check_cluster_continues() const {
   const ClusterRecord& record = context_.get_record();
-  size_t mains_count = 0;
-  size_t exiting_mains_count = 0;
-  size_t remaining_holder_count = 0;
-  const bool is_battery = find_member(record, node)->is_battery;
-  for (const NodeId id : list_participants(record)) {
-    const wire::MemberT& member = *find_member(record, id);
-    mains_count += member.is_battery ? 0 : 1;
-    exiting_mains_count += !member.is_battery && is_exiting(member) ? 1 : 0;
-    const bool remains = member.state == wire::MemberState::kActive && !is_exiting(member) &&
-                         context_.monitor.is_reachable(id) &&
-                         (has_durable_disk(context_, id) || !has_durable_disk(context_, node));
-    // A power-on does not wait for battery nodes, so they must not take the fragments of a mains node.
-    remaining_holder_count += remains && (is_battery || !member.is_battery) ? 1 : 0;
-  }
-  if (2 * exiting_mains_count > mains_count) {
+  const std::vector<NodeId> mains_nodes =
+      list_members(record, [](const wire::MemberT& member) { return is_participant(member) && !member.is_battery; });
+  const size_t exiting_count =
+      std::ranges::count_if(mains_nodes, [&](NodeId node) { return is_exiting(*find_member(record, node)); });
+  if (2 * exiting_count > mains_nodes.size()) {
     return make_error(ErrorCode::kConflict, "most mains nodes are exiting");
-  }
-  if (remaining_holder_count < kMinRemainingHolderCount && (!is_battery || depends_on_node(*record.placement, node))) {
-    return make_error(ErrorCode::kConflict, "fewer than {} {}nodes would remain to hold the cuts",
-                      kMinRemainingHolderCount, is_battery ? "" : "mains ");
   }
   if (stops_.get_freeze_state() != FreezeState::kRunning) {
     return make_error(ErrorCode::kConflict, "a freeze has begun");
   }
   return Ok{};
+}
+
+Result<> ShutdownCoordinator::check_holders_remain(NodeId node) const {
+  const ClusterRecord& record = context_.get_record();
+  const std::vector<NodeId> remaining_nodes = list_members(record, [&](const wire::MemberT& member) {
+    return get_member_status(member) == MemberStatus::kActive && !is_exiting(member) &&
+           context_.monitor.is_reachable(member.id) &&
+           (has_durable_disk(context_, member.id) || !has_durable_disk(context_, node));
+  });
+  const size_t mains_count =
+      std::ranges::count_if(remaining_nodes, [&](NodeId id) { return !find_member(record, id)->is_battery; });
+  const bool is_battery = find_member(record, node)->is_battery;
+  if (is_battery && (mains_count >= kMinMainsCountWithoutLaptops || !depends_on_node(*record.placement, node))) {
+    return Ok{};
+  }
+  // A power-on does not wait for battery nodes, so they must not take the fragments of a mains node.
+  if ((is_battery ? remaining_nodes.size() : mains_count) < kMinRemainingHolderCount) {
+    return make_error(ErrorCode::kConflict, "fewer than {} {}nodes would remain to hold the cuts",
+                      kMinRemainingHolderCount, is_battery ? "" : "mains ");
+  }
+  return Ok{};
+}
+
+Result<> ShutdownCoordinator::check_no_freeze_needed(NodeId node) const {
+  FLOE_RETURN_IF_ERROR(check_cluster_continues());
+  return check_holders_remain(node);
 }
 
 Future<> ShutdownCoordinator::detach_node(NodeId node) {

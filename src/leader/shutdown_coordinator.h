@@ -7,7 +7,8 @@ namespace floe {
 /// Makes it safe for nodes that got SIGTERM to exit.
 ///
 /// Such a node is detached. The cluster is frozen instead if most mains nodes are exiting, if the detach would lower
-/// the redundancy of the cuts or move them to battery nodes, if a freeze has begun, or if the detach fails.
+/// the redundancy of the cuts or move them to battery nodes, if a freeze has begun, or if the detach fails. If it is
+/// only for the cuts' sake, the PowerSupervisor thaws it once the node has restarted.
 class ShutdownCoordinator : public AsyncScope {
  public:
   ShutdownCoordinator(const LeaderContext& context, Store& store, StopController& stops, CutScheduler& cuts,
@@ -21,6 +22,9 @@ class ShutdownCoordinator : public AsyncScope {
 
  private:
   bool is_exiting(const wire::MemberT& member) const;
+  /// Whether the cluster must freeze, whichever node is exiting.
+  Result<> check_cluster_continues() const;
+  Result<> check_holders_remain(NodeId node) const;
   Result<> check_no_freeze_needed(NodeId node) const;
   Future<> detach_node(NodeId node);
 

@@ -79,7 +79,7 @@ void StopController::end_turn() {
 }
 
 Future<Epoch> StopController::stop(std::vector<NodeId> nodes, StopLevel level, Duration timeout,
-                                   bool keeps_write_access) {
+                                   bool keeps_write_access, PageRun range) {
   FLOE_CHECK(context_.get_record().epoch > epoch_, "epoch {} has had its stop point", epoch_);
   epoch_ = context_.get_record().epoch;
   capture_epoch_ = epoch_;
@@ -96,6 +96,8 @@ Future<Epoch> StopController::stop(std::vector<NodeId> nodes, StopLevel level, D
 
   const Epoch epoch = epoch_;
   wire::StopRequestT request;
+  request.first_page = range.first;
+  request.page_count = range.count;
   request.directive = take_directive();
   co_await context_.broadcaster.gather(std::move(nodes), request, timeout);
   co_return epoch;

@@ -37,7 +37,9 @@ class StopController : public AsyncScope {
   /// Begins that epoch, and completes once all of `nodes` are stopped at `level`. Call it once for each Permit.
   /// Nodes keep a capture of this epoch until the Permit is destroyed.
   /// With `keeps_write_access`, pages that are already writable stay so, and only faults wait.
-  Future<Epoch> stop(std::vector<NodeId> nodes, StopLevel level, Duration timeout, bool keeps_write_access = false);
+  /// Unless `range` is empty, transfers of pages outside it may still be in flight.
+  Future<Epoch> stop(std::vector<NodeId> nodes, StopLevel level, Duration timeout, bool keeps_write_access = false,
+                     PageRun range = {});
   /// When the last stop began.
   TimePoint get_stop_time() const { return stop_time_; }
   /// Ends the stop while keeping the Permit.

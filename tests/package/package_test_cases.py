@@ -90,10 +90,10 @@ def test_the_commands_that_init_prints_start_the_cluster(machines):
     machines[1].run_floe("import bytes /var/tmp/bytes")
 
 
-def test_stopping_the_service_detaches_the_node_and_a_crash_restarts_it(machines):
+def test_stopping_the_service_freezes_two_nodes_until_it_starts_and_a_crash_restarts_it(machines):
     machines[1].run("systemctl stop floe")
     assert machines[1].run("systemctl show floe -P Result").stdout == "success\n"
-    wait_for_node_states(machines[0], "active", "detached")
+    assert machines[0].get_status()["state"] == "frozen"  # A detach would leave the cuts on one disk.
     machines[1].run("systemctl start floe")
     assert wait_for_node_states(machines[0], *["active"] * 2)["generation"] == 1
 
