@@ -1,11 +1,30 @@
 # K9: A cut omits what a library has buffered
 
-State: open
+State: partly fixed
 
 **Found by** an independent tester (a model). A NetCDF file had none of the records of the steps before a completed freeze.
 
-**Cause.** libfloe flushes only C, gfortran and Python files.
+**Cause.** libfloe flushed only C, gfortran and Python files.
 
-**Proposed fix.** Flush NetCDF, HDF5 and C++ streams too, or name their files. Not tried yet.
+**Fix.** After each step it also flushes these:
 
-**Test.** `test_a_freeze_holds_the_netcdf_records_of_every_step`, an expected failure.
+- NetCDF, whose file identifiers it probes. `nc_sync` would end a NetCDF-4 file's define mode, so libfloe enters that mode again, and
+  leaves a file with an unfinished variable to the HDF5 flush.
+- HDF5, which lists its files.
+- libstdc++'s file streams. In a task, libfloe redirects the constructors and the destructor that each of them calls, and keeps a list.
+
+None of these has a lock, and a flush during another thread's call would corrupt the file. So libfloe first checks in /proc that no
+other thread can run the program's code (`client/idle_threads`).
+
+**Rejected.** Stopping the other threads with a signal gives them EINTR at every step. Wrapping each of the libraries' functions misses
+calls through `dlsym` and those already under way. Naming each such file in `unsynced_files` would make the status `UNPROTECTED` for
+programs that flush by themselves.
+
+**Cost.** A task with one of those libraries lists its descriptors after each step, and its threads too if a file is open for writing.
+It waits up to 50 ms for a thread that was idle after the previous step, or 1 s if a cut waits. A compressed chunk that several steps
+fill is compressed again in each.
+
+**Open.** Nothing is flushed while another thread runs, or can wake by itself. Other libraries, and static copies, are not reached.
+
+**Tests.** tests/bindings/test_dataset_buffers.py, with the expected failure `test_netcdf_is_flushed_beside_a_running_thread`, and
+`test_cpp_stream_is_flushed_beside_idle_threads`.

@@ -1,6 +1,6 @@
 # L84: Wrapped Python files were never flushed
 
-State: partly fixed
+State: fixed
 
 Found by an independent tester (a model). A `gzip` file, a subclass of `TextIOWrapper`, and a wrapper that a later step
 put on an open file had no records after a completed freeze.
@@ -10,10 +10,13 @@ put on an open file had no records after a completed freeze.
 **Fix.** It includes subclasses. It also runs when the reference count of a known binary file has changed, as it does
 when a wrapper is put on it.
 
-**Cost and limits.** Compressed files stay open as a bug. Flushing each `GzipFile` was tried and reverted, after an
-independent tester (a model) showed that it failed jobs whose threads write such files. It also did not help: the member
-has no trailer after a power cut, so the restored job's next member makes the file unreadable. The program must close
-the file in each step.
+After a step that wrote to a gzip, bzip2 or xz file, the binding ends the current member, and starts the next with the next write. It
+does so only while the other threads are idle, which is the limit of [K9](K9-library-buffers.md).
 
-**Test.** `test_hidden_python_file_is_flushed`, and the expected failure
-`test_open_compressed_file_is_readable_after_a_power_cut`, in tests/bindings/test_file_buffers.py.
+**Tried.** A plain flush of each `GzipFile` failed jobs whose threads write such files. It also left the member without a trailer, so
+the restored job's next member made the file unreadable.
+
+**Cost.** Small records compress badly, and a reader must accept several members. Later bzip2 and xz members use the default level.
+
+**Tests.** `test_hidden_python_file_is_flushed`, `test_open_compressed_file_is_readable_after_a_power_cut` and
+`test_compressed_file_is_whole_after_its_close`, in tests/bindings/test_file_buffers.py.

@@ -15,6 +15,7 @@
 #include <fstream>
 
 #include "client/file_kinds.h"
+#include "client/readable_memory.h"
 #include "client/space_pointers.h"
 
 namespace floe {
@@ -26,16 +27,6 @@ constexpr uint32_t kRegisterUseRegisteredRing = uint32_t{1} << 31;
 
 /// Outside user space, so the kernel completes a request for this address with EFAULT.
 constexpr uint64_t kFaultingAddress = uint64_t{1} << 63;
-
-/// Copies from `address`, which may be dangling, and returns whether it was readable.
-template <typename Value>
-bool copy_if_readable(uint64_t address, std::span<Value> values) {
-  const iovec local{values.data(), values.size_bytes()};
-  const iovec remote{reinterpret_cast<void*>(address), values.size_bytes()};
-  const long result = enter_kernel(
-      {SYS_process_vm_readv, {::gettid(), reinterpret_cast<long>(&local), 1, reinterpret_cast<long>(&remote), 1}});
-  return std::cmp_equal(result, values.size_bytes());
-}
 
 /// Whether the array of iovec at `address` is unreadable, lies in the space or points into it.
 bool may_vector_use_space(uint64_t address, uint64_t segment_count) {

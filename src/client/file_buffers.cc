@@ -7,7 +7,11 @@
 #include <cstdio>
 
 #include "base/system_error.h"
+#include "client/cpp_streams.h"
+#include "client/dataset_files.h"
+#include "client/file_kinds.h"
 #include "client/fortran_units.h"
+#include "client/idle_threads.h"
 
 namespace floe {
 
@@ -17,8 +21,30 @@ extern "C" void unlock_stream_list() __asm__("_IO_list_unlock");
 extern "C" FILE* get_first_stream() __asm__("_IO_iter_begin");
 extern "C" FILE* get_next_stream(FILE* stream) __asm__("_IO_iter_next");
 
+namespace {
+
+/// Flushes the buffers that no lock guards.
+Result<> flush_unguarded_buffers(bool is_cut_waiting) {
+  if (!has_dataset_libraries() && !has_unflushed_cpp_streams()) {
+    return Ok{};
+  }
+  const Result<std::vector<std::string>> paths = list_writable_descriptors();
+  FLOE_RETURN_IF_ERROR(paths);
+  const auto flush = []() -> Result<> {
+    FLOE_RETURN_IF_ERROR(flush_dataset_files());
+    return flush_cpp_streams();
+  };
+  if (!paths->empty()) {
+    FLOE_RETURN_IF_ERROR(run_while_threads_are_idle(flush, is_cut_waiting, true));
+  }
+  return Ok{};
+}
+
+}  // namespace
+
 // fflush(nullptr) would wait for the lock of a stream that another thread is blocked on, such as a pipe.
-Result<> flush_file_buffers() {
+Result<> flush_file_buffers(bool is_cut_waiting) {
+  FLOE_RETURN_IF_ERROR(flush_unguarded_buffers(is_cut_waiting));
   FLOE_RETURN_IF_ERROR(flush_fortran_units());
   lock_stream_list();
   const absl::Cleanup unlock = [] { unlock_stream_list(); };

@@ -14,6 +14,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <filesystem>
 
 namespace floe {
 namespace {
@@ -51,6 +52,24 @@ bool is_read_by_copying(int descriptor) {
   const auto type = static_cast<uint32_t>(file_system.f_type);
   return type == OVERLAYFS_SUPER_MAGIC ? has_extent_map(descriptor)
                                        : std::ranges::count(kCopyingFileSystems, type) != 0;
+}
+
+Result<std::vector<std::string>> list_writable_descriptors() {
+  std::vector<std::string> links;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc/self/fd", error), end; !error && entry != end;
+       entry.increment(error)) {
+    // The permissions of the link are the access mode of the descriptor.
+    struct stat status {};
+    if (::stat(entry->path().c_str(), &status) == 0 && S_ISREG(status.st_mode) &&
+        ::lstat(entry->path().c_str(), &status) == 0 && (status.st_mode & S_IWUSR) != 0) {
+      links.push_back(entry->path());
+    }
+  }
+  if (error) {
+    return make_error(ErrorCode::kSystem, "cannot list the open files to flush: {}", error.message());
+  }
+  return links;
 }
 
 }  // namespace floe

@@ -1,16 +1,13 @@
 #include "client/fortran_units.h"
 
-#include <dlfcn.h>
-#include <link.h>
-#include <sys/stat.h>
-
 #include <algorithm>
 #include <array>
 #include <cstdint>
-#include <filesystem>
 #include <vector>
 
 #include "base/system_error.h"
+#include "client/file_kinds.h"
+#include "client/loaded_libraries.h"
 
 namespace floe {
 
@@ -54,73 +51,26 @@ struct FortranRuntime {
   bool operator==(const FortranRuntime&) const = default;
 };
 
-uint64_t count_library_loads() {
-  uint64_t load_count = 0;
-  ::dl_iterate_phdr(
-      [](dl_phdr_info* library, size_t /*size*/, void* result) {
-        *static_cast<uint64_t*>(result) = library->dlpi_adds;
-        return 1;
-      },
-      &load_count);
-  return load_count;
-}
-
-std::vector<std::string> list_loaded_libraries() {
-  std::vector<std::string> paths;
-  ::dl_iterate_phdr(
-      [](dl_phdr_info* library, size_t /*size*/, void* result) {
-        static_cast<std::vector<std::string>*>(result)->emplace_back(library->dlpi_name);
-        return 0;
-      },
-      &paths);
-  return paths;
-}
-
-// A Python wheel may bundle its own copy under another name, so every library is searched.
 std::vector<FortranRuntime> find_fortran_runtimes() {
   constexpr const char* kAbiVersion = "GFORTRAN_8";
   std::vector<FortranRuntime> runtimes;
   bool is_linked_statically = run_fortran_flush != nullptr || call_fortran_flush != nullptr;
-  for (const std::string& path : list_loaded_libraries()) {
-    void* library = path.empty() ? nullptr : ::dlopen(path.c_str(), RTLD_LAZY | RTLD_NOLOAD);
-    if (library == nullptr) {
-      continue;
-    }
+  visit_loaded_libraries([&](void* library) {
     const FortranRuntime runtime{
         reinterpret_cast<decltype(&call_fortran_flush)>(::dlsym(library, "_gfortran_flush_i4")),
         reinterpret_cast<decltype(&run_fortran_flush)>(::dlvsym(library, "_gfortran_st_flush", kAbiVersion)),
         reinterpret_cast<decltype(&run_fortran_inquire)>(::dlvsym(library, "_gfortran_st_inquire", kAbiVersion))};
-    if (runtime.call_flush != nullptr && std::ranges::count(runtimes, runtime) == 0) {
-      runtimes.push_back(runtime);  // `library` stays open, so that the addresses stay valid.
-      is_linked_statically = is_linked_statically && runtime.call_flush != call_fortran_flush;
-    } else {
-      ::dlclose(library);
+    if (runtime.call_flush == nullptr || std::ranges::count(runtimes, runtime) != 0) {
+      return false;
     }
-  }
-  ::dlerror();  // The program must not see the failed lookups.
+    runtimes.push_back(runtime);
+    is_linked_statically = is_linked_statically && runtime.call_flush != call_fortran_flush;
+    return true;
+  });
   if (is_linked_statically) {
     runtimes.push_back({call_fortran_flush, run_fortran_flush, run_fortran_inquire});
   }
   return runtimes;
-}
-
-/// Returns the links in /proc of the regular files that are open for writing.
-Result<std::vector<std::string>> list_writable_descriptors() {
-  std::vector<std::string> links;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry("/proc/self/fd", error), end; !error && entry != end;
-       entry.increment(error)) {
-    // The permissions of the link are the access mode of the descriptor.
-    struct stat status {};
-    if (::stat(entry->path().c_str(), &status) == 0 && S_ISREG(status.st_mode) &&
-        ::lstat(entry->path().c_str(), &status) == 0 && (status.st_mode & S_IWUSR) != 0) {
-      links.push_back(entry->path());
-    }
-  }
-  if (error) {
-    return make_error(ErrorCode::kSystem, "cannot list the open files to flush: {}", error.message());
-  }
-  return links;
 }
 
 // libgfortran reports no failure of a flush, so only errno shows it.

@@ -7,14 +7,13 @@
 
 #include <cerrno>
 #include <csignal>
-#include <cstdio>
 #include <cstring>
 #include <string>
 
 #include "base/duration.h"
-#include "base/file_descriptor.h"
 #include "client/lease_fence.h"
 #include "client/space_pointers.h"
+#include "client/threads.h"
 
 namespace floe {
 namespace {
@@ -63,8 +62,6 @@ std::optional<long> wait_for_interval(SystemCall call, Duration interval) {
   return result == -ETIMEDOUT ? std::nullopt : std::optional(result);
 }
 
-std::string get_call_file_path(pid_t thread_id) { return "/proc/self/task/" + std::to_string(thread_id) + "/syscall"; }
-
 /// Whether a signal of the program will be handled as soon as the handler of `context`, which blocks all, returns.
 bool has_deliverable_signal(const ucontext_t& context) {
   uint64_t pending_mask = 0;
@@ -100,18 +97,8 @@ bool can_find_inline_futex_waits() {
 }
 
 bool is_in_inline_futex_wait(pid_t thread_id) {
-  const FileDescriptor file(::open(get_call_file_path(thread_id).c_str(), O_RDONLY | O_CLOEXEC));
-  std::array<char, 256> line{};
-  long number = 0;
-  uintptr_t address = 0;
-  uintptr_t operation = 0;
-  uintptr_t return_address = 0;
-  // The fields are the number, 6 arguments, the stack pointer and the instruction pointer.
-  return ::read(file.get(), line.data(), line.size() - 1) > 0 &&
-         std::sscanf(line.data(), "%ld %lx %lx %*s %*s %*s %*s %*s %lx", &number, &address, &operation,
-                     &return_address) == 4 &&
-         is_futex_wait_in_space({number, {static_cast<long>(address), static_cast<long>(operation)}}) &&
-         return_address != get_kernel_entry_address();
+  const std::optional<BlockedCall> blocked = read_blocked_call(thread_id);
+  return blocked && is_futex_wait_in_space(blocked->call) && blocked->return_address != get_kernel_entry_address();
 }
 
 void send_wakeup_signal(pid_t thread_id, int signal_to_unblock) {

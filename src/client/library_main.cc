@@ -1,6 +1,10 @@
 // The initialization of libfloe.so. Programs that link floe_client statically, such as `floe`, do not have it.
+#include <cstdlib>
+
+#include "client/cpp_streams.h"
 #include "client/inline_call_trap.h"
 #include "client/system_calls.h"
+#include "wire/task_protocol.h"
 
 namespace floe {
 namespace {
@@ -10,6 +14,9 @@ namespace {
 [[gnu::constructor]] void initialize_library() {
   static_cast<void>(prepare_interception());
   prepare_futex_trap();
+  if (std::getenv(kTaskTokenVariable) != nullptr) {
+    track_cpp_streams();
+  }
 }
 
 }  // namespace

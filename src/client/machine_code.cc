@@ -1,7 +1,6 @@
 #include "client/machine_code.h"
 
 #include <dlfcn.h>
-#include <gnu/lib-names.h>
 #include <pthread.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
@@ -170,11 +169,11 @@ void set_instruction_pointer(mcontext_t& context, uintptr_t address) { context.p
 
 #endif
 
-/// Returns an unused trampoline that a jump from `source`, an address in the C library, can reach.
+/// Returns an unused trampoline that a jump from `source` can reach.
 Result<uintptr_t> allocate_trampoline(uintptr_t source) {
   constexpr intptr_t kSearchStep = intptr_t{1} << 20;
   static uintptr_t next_address = 0;
-  if (next_address % kPageSize != 0) {
+  if (next_address % kPageSize != 0 && std::abs(static_cast<intptr_t>(next_address - source)) < kJumpRange) {
     return std::exchange(next_address, next_address + sizeof(Trampoline));
   }
   for (intptr_t distance = kSearchStep; distance < kJumpRange; distance += kSearchStep) {
@@ -277,12 +276,12 @@ void repeat_interrupted_call(ucontext_t& context) {
   }
 }
 
-Result<> redirect_function(const char* name, uintptr_t replacement) {
+Result<> redirect_function(const char* name, uintptr_t replacement, const char* library_name) {
   // The library's own handle skips the wrappers of sanitizers and of LD_PRELOAD, which then still see every call.
-  static void* const library = ::dlopen(LIBC_SO, RTLD_LAZY | RTLD_NOLOAD);
+  void* const library = ::dlopen(library_name, RTLD_LAZY | RTLD_NOLOAD);
   const void* const function = library != nullptr ? ::dlsym(library, name) : nullptr;
   if (function == nullptr) {
-    return make_error(ErrorCode::kSystem, "{} has no function {}: Floe needs glibc", LIBC_SO, name);
+    return make_error(ErrorCode::kSystem, "{} has no function {}: Floe needs glibc", library_name, name);
   }
   const bool has_landing_pad = std::memcmp(function, &kLandingPad, sizeof(kLandingPad)) == 0;
   const char* const code = static_cast<const char*>(function) + (has_landing_pad ? sizeof(kLandingPad) : 0);

@@ -1,6 +1,7 @@
 // The parts of system call interception that depend on the processor architecture.
 #pragma once
 
+#include <gnu/lib-names.h>
 #include <linux/audit.h>
 #include <ucontext.h>
 
@@ -50,9 +51,9 @@ bool complete_interrupted_futex_call(ucontext_t& context, bool (*is_expected_cal
 /// If the signal of `context` has made a call of `enter_kernel` fail with EINTR, makes `enter_kernel` repeat it.
 void repeat_interrupted_call(ucontext_t& context);
 
-/// Overwrites the start of the C library's function `name` with a jump to `replacement`, until the process exits or
+/// Overwrites the start of a loaded library's function `name` with a jump to `replacement`, until the process exits or
 /// calls exec. Unlike symbol interposition, this also covers the library's internal calls, such as those of `fread`,
 /// and works after dlopen. The original can no longer be called. For one thread at a time.
-Result<> redirect_function(const char* name, uintptr_t replacement);
+Result<> redirect_function(const char* name, uintptr_t replacement, const char* library_name = LIBC_SO);
 
 }  // namespace floe

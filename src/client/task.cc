@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "client/client.h"
+#include "client/idle_threads.h"
 #include "client/task_runner.h"
 #include "client/termination_filter.h"
 #include "wire/task_protocol.h"
@@ -168,6 +169,13 @@ void floe_fail_cut_callback(const floe_task* task) {
   if (floe::find_yield_flag(task) != nullptr) {
     floe::get_task_state().runner.fail_cut_callback();
   }
+}
+
+int floe_are_other_threads_idle(const floe_task* task) {
+  const std::atomic<bool>* flag = floe::find_yield_flag(task);
+  const floe::Result<bool> result =
+      floe::run_while_threads_are_idle([] { return floe::Result<>(floe::Ok{}); }, flag != nullptr && *flag, false);
+  return result && *result ? 1 : 0;
 }
 
 floe_status floe_neighbor_barrier(const floe_task* task) {

@@ -181,7 +181,7 @@ Result<wire::StepResult> TaskRunner::run_step() {
                       task_.task_index);
   }
   record_compute_end();
-  const Result<> flushed = flush_file_buffers();
+  const Result<> flushed = flush_file_buffers(*find_yield_flag());
   if (!flushed) {
     fmt::print(stderr, "floe: {}\n", flushed.error().message);
   }

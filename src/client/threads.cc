@@ -1,10 +1,14 @@
 #include "client/threads.h"
 
 #include <absl/strings/numbers.h>
+#include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <cstdio>
 #include <fstream>
-#include <string>
+
+#include "base/file_descriptor.h"
 
 namespace floe {
 namespace {
@@ -45,6 +49,23 @@ bool is_signal_blocked(const std::filesystem::path& thread_directory, int signal
   uint64_t mask = 0;
   return absl::SimpleHexAtoi(read_status_value(thread_directory, "SigBlk:"), &mask) &&
          (mask >> (signal_number - 1)) % 2 == 1;
+}
+
+std::string get_call_file_path(pid_t thread_id) { return "/proc/self/task/" + std::to_string(thread_id) + "/syscall"; }
+
+std::optional<BlockedCall> read_blocked_call(pid_t thread_id) {
+  const FileDescriptor file(::open(get_call_file_path(thread_id).c_str(), O_RDONLY | O_CLOEXEC));
+  std::array<char, 256> line{};
+  BlockedCall blocked;
+  std::array<uintptr_t, 4> arguments{};
+  // The fields are the number, 6 arguments, the stack pointer and the instruction pointer.
+  if (::read(file.get(), line.data(), line.size() - 1) <= 0 ||
+      std::sscanf(line.data(), "%ld %lx %lx %lx %lx %*s %*s %*s %lx", &blocked.call.number, &arguments[0],
+                  &arguments[1], &arguments[2], &arguments[3], &blocked.return_address) != 6) {
+    return std::nullopt;
+  }
+  std::ranges::copy(arguments, blocked.call.arguments.begin());
+  return blocked;
 }
 
 }  // namespace floe

@@ -5,8 +5,11 @@
 #include <cstdint>
 #include <filesystem>
 #include <map>
+#include <optional>
+#include <string>
 
 #include "base/result.h"
+#include "client/machine_code.h"
 
 namespace floe {
 
@@ -15,5 +18,15 @@ Result<std::map<pid_t, std::filesystem::path>> list_own_threads();
 
 /// False if the thread has exited.
 bool is_signal_blocked(const std::filesystem::path& thread_directory, int signal_number);
+
+struct BlockedCall {
+  SystemCall call;  ///< With its first 4 arguments.
+  uintptr_t return_address = 0;
+};
+
+std::string get_call_file_path(pid_t thread_id);
+
+/// Returns nothing unless the thread sleeps in a system call, and the file at `get_call_file_path` is readable.
+std::optional<BlockedCall> read_blocked_call(pid_t thread_id);
 
 }  // namespace floe

@@ -1,4 +1,4 @@
-"""A cut includes the records that its steps left in the buffers of C, Fortran or Python files."""
+"""A cut includes the records that its steps left in the buffers of C, C++, Fortran or Python files."""
 
 import bz2
 import gzip
@@ -27,6 +27,12 @@ def test_file_has_a_record_of_every_frozen_step(installation, cluster, tmp_path,
     check_record_of_every_frozen_step(installation, cluster, tmp_path, command)
 
 
+@pytest.mark.parametrize("mode", ["plain", "moved", "wide"])
+def test_cpp_stream_is_flushed_beside_idle_threads(installation, cluster, tmp_path, mode):
+    program = installation.compile_program(DIRECTORY / "stream_history.cc", "-fopenmp")
+    check_record_of_every_frozen_step(installation, cluster, tmp_path, ["env", "OMP_WAIT_POLICY=active", program, mode])
+
+
 @pytest.mark.parametrize("flags", [[], ["-static-libgfortran"]], ids=["shared", "static"])
 def test_fortran_unit_from_newunit_is_flushed(installation, cluster, tmp_path, flags):
     program = installation.compile_program(DIRECTORY / "new_unit_history.f90", DIRECTORY / "history_kernel.f90", *flags)
@@ -47,11 +53,25 @@ def test_hidden_python_file_is_flushed(installation, cluster, tmp_path, mode):
     check_record_of_every_frozen_step(installation, cluster, tmp_path, command)
 
 
-@pytest.mark.xfail(reason="L84: a compressed file that stays open loses its records at a power cut", strict=True)
 @pytest.mark.parametrize("codec", [gzip, bz2, lzma])
 def test_open_compressed_file_is_readable_after_a_power_cut(installation, cluster, tmp_path, codec):
     command = [installation.python, DIRECTORY / "hidden_history.py", codec.__name__]
     check_record_of_every_frozen_step(installation, cluster, tmp_path, command, codec.decompress)
+
+
+@pytest.mark.parametrize("codec, options", [(gzip, ""), (bz2, ""), (lzma, ""), (lzma, "format=lzma.FORMAT_ALONE")])
+def test_compressed_file_is_whole_after_its_close(cluster, jobs, codec, options):
+    cluster.create(1)
+    setup = f"import {codec.__name__}; log = {codec.__name__}.open('log', 'wt', {options})"
+    step = """
+        if task.step_index == 9:
+            log.close()
+            return floe.Step.DONE
+        if task.step_index % 2:
+            print(task.step_index, file=log, flush=task.step_index == 3)
+    """
+    assert jobs.start_job("job", "--tasks=1", setup=setup, step=step).wait(60) == 0
+    assert codec.decompress((jobs.directory / "log").read_bytes()) == b"1\n3\n5\n7\n"
 
 
 @pytest.mark.parametrize(

@@ -4,7 +4,6 @@ import select
 import signal
 from pathlib import Path
 
-import netCDF4
 import pytest
 
 from harness.processes import wait_until
@@ -57,21 +56,6 @@ def test_a_recursive_mutex_excludes_a_thread_with_the_same_id(cluster, program):
     machine = ["unshare", "--map-current-user", "--pid", "--fork", "--kill-child", "--mount-proc", program]
     assert cluster.start_client(0, *machine, "hold_recursive_mutex").stdout.readline() == "ready\n"
     assert cluster.start_client(1, *machine, "try_held_mutex").wait(timeout=20) == 0
-
-
-@pytest.mark.xfail(reason="K9: a cut omits the buffers of libraries such as NetCDF", strict=True)
-def test_a_freeze_holds_the_netcdf_records_of_every_step(cluster, jobs):
-    cluster.create(1)
-    setup = """
-        import netCDF4
-        dataset = netCDF4.Dataset("history.nc", "w", format="NETCDF3_CLASSIC")
-        steps = dataset.createVariable("steps", "i4", [dataset.createDimension("time").name])
-        dataset.sync()
-    """
-    jobs.start_job("job", "--tasks=1", setup=setup, step="steps[task.step_index] = 1")
-    cluster.run("freeze")
-    with netCDF4.Dataset(jobs.directory / "history.nc") as dataset:
-        assert len(dataset["steps"]) == cluster.get_job("job")["step_index"]
 
 
 @pytest.mark.xfail(reason="K10: a restore's truncation of an append-only file is permanent", strict=True)

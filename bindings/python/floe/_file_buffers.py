@@ -8,7 +8,10 @@ import os
 import stat
 import sys
 import weakref
+from collections.abc import Callable
 from typing import Any, Optional, cast
+
+from floe._compressed_files import end_member, get_output_file, is_compressed_file, list_compressed_file_types
 
 _FILE_TYPES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, io.FileIO)
 
@@ -16,17 +19,21 @@ _FILE_TYPES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, io.FileIO
 _OpenFile = tuple[int, int, int]
 
 
-def _can_flush(file: Optional[io.IOBase]) -> bool:
-    """Whether `file` writes to a regular file, and it and every object that it wraps are open.
+def _list_layers(file: Any) -> list[Any]:
+    """Returns `file` and the objects that it wraps, the outermost first."""
+    inner = get_output_file(file) if is_compressed_file(file) else getattr(file, "buffer", getattr(file, "raw", file))
+    return [file] if inner is file else [file, *_list_layers(inner)]
 
-    False for text that is being compressed: only a close makes that readable, and a compressor is not thread-safe.
-    """
+
+def _can_flush(file: Optional[io.IOBase]) -> bool:
+    """Whether `file` writes to a regular file, and it and every object that it wraps are open."""
     try:
         if file is None or file.closed:
             return False
-        buffer = getattr(file, "buffer", file)
-        raw = getattr(buffer, "raw", buffer)
-        return isinstance(raw, io.FileIO) and raw.writable() and os.path.isfile(raw.fileno())
+        layers = _list_layers(file)
+        raw = layers[-1]
+        is_writable = all(layer.writable() for layer in layers if layer is raw or is_compressed_file(layer))
+        return isinstance(raw, io.FileIO) and is_writable and os.path.isfile(raw.fileno())
     except (ValueError, AttributeError):  # One of them is closed, detached or not initialized.
         return False
 
@@ -61,7 +68,8 @@ class FileBuffers:
     def _search_objects(self) -> set[int]:
         """Updates `_files`, and returns their descriptors."""
         candidates = [*gc.get_objects(), *(reference() for reference in self._files)]
-        file_by_id = {id(item): cast(io.IOBase, item) for item in candidates if issubclass(type(item), _FILE_TYPES)}
+        file_types = (*_FILE_TYPES, *list_compressed_file_types())
+        file_by_id = {id(item): cast(io.IOBase, item) for item in candidates if issubclass(type(item), file_types)}
         files = [file for file in file_by_id.values() if _can_flush(file)]
         self._files = [weakref.ref(file) for file in files]
         return {file.fileno() for file in files}
@@ -87,9 +95,17 @@ class FileBuffers:
             gc.freeze()
         self._reference_counts = self._count_references()
 
-    def flush_files(self) -> None:
+    def flush_files(self, are_other_threads_idle: Callable[[], bool]) -> None:
         self._update_files()
-        for reference in self._files:
-            file = reference()
-            if file is not None and _can_flush(file):
-                file.flush()
+        files = [file for reference in self._files if _can_flush(file := reference())]
+        compressed_stacks = []
+        for layers in map(_list_layers, files):
+            if any(map(is_compressed_file, layers)):
+                compressed_stacks.append(layers)
+            else:
+                layers[0].flush()
+        if compressed_stacks and are_other_threads_idle():  # A compressor is not thread-safe.
+            for layers in sorted(compressed_stacks, key=len, reverse=True):
+                layers[0].flush()
+                if is_compressed_file(layers[0]):
+                    end_member(layers[0])

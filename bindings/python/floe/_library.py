@@ -61,6 +61,7 @@ _SIGNATURES: dict[str, list[Any]] = {
     "floe_set_cut_callback": [c_int, c_void_p, CutCallback, c_void_p],
     "floe_run_task": [c_int, c_void_p, StepCallback, c_void_p],
     "floe_fail_cut_callback": [None, c_void_p],
+    "floe_are_other_threads_idle": [c_int, c_void_p],
     "floe_should_yield": [c_int, c_void_p],
     "floe_barrier": [c_int, c_void_p],
     "floe_neighbor_barrier": [c_int, c_void_p],

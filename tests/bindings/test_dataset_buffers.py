@@ -1,0 +1,101 @@
+"""A cut includes the records that its steps left in NetCDF or HDF5, and the flush disturbs no program."""
+
+import shutil
+
+import netCDF4
+import pytest
+
+CREATE_DATASET = """
+import ctypes, netCDF4, threading
+dataset = netCDF4.Dataset("history.nc", "w", format="{}")
+steps = dataset.createVariable("steps", "i4", [dataset.createDimension("time").name], zlib=True)
+"""
+SLEEPING_THREAD = "threading.Thread(target=time.sleep, args=[1000], daemon=True).start()\n"
+UNFINISHED_VARIABLE = """
+netcdf, variable = ctypes.CDLL(netCDF4._netCDF4.__file__), ctypes.c_int()
+assert netcdf.nc_def_var(dataset._grpid, b"late", 4, 1, ctypes.byref(ctypes.c_int(0)), ctypes.byref(variable)) == 0
+"""
+CLOSE_AT_LAST_STEP = """
+if task.step_index == 50:
+    finish_dataset()
+    dataset.close()
+    return floe.Step.DONE
+"""
+
+
+@pytest.mark.parametrize("file_format, setup", [
+    ("NETCDF3_CLASSIC", ""), ("NETCDF3_64BIT_DATA", ""), ("NETCDF4_CLASSIC", ""), ("NETCDF4", ""),
+    pytest.param("NETCDF4", SLEEPING_THREAD, id="sleeping thread"),
+])
+def test_freeze_holds_the_netcdf_records_of_every_step(cluster, jobs, file_format, setup):
+    cluster.create(1)
+    step = "steps[task.step_index] = task.step_index; dataset.step_count = task.step_index + 1"
+    jobs.start_job("job", "--tasks=1", setup=CREATE_DATASET.format(file_format) + setup, step=step)
+    jobs.wait_for_progress("job")
+    with open_frozen_history(cluster, jobs) as dataset:
+        assert dataset.step_count == cluster.get_job("job")["step_index"]
+        assert list(dataset["steps"][:]) == list(range(dataset.step_count))
+
+
+def open_frozen_history(cluster, jobs):
+    cluster.run("freeze")
+    return netCDF4.Dataset(shutil.copy(jobs.directory / "history.nc", jobs.directory / "copy.nc"))
+
+
+def test_freeze_holds_the_hdf5_groups_of_every_step(cluster, jobs):
+    cluster.create(1)
+    setup = """
+        import ctypes, netCDF4
+        hdf5, default = ctypes.CDLL(netCDF4._netCDF4.__file__), ctypes.c_int64(0)
+        hdf5.H5Fcreate.restype = ctypes.c_int64
+        file = ctypes.c_int64(hdf5.H5Fcreate(b"history.nc", 0, default, default))
+    """
+    step = "hdf5.H5Gcreate2(file, b'step%d' % task.step_index, default, default, default)"
+    jobs.start_job("job", "--tasks=1", setup=setup, step=step)
+    with open_frozen_history(cluster, jobs) as dataset:
+        assert len(dataset.groups) == cluster.get_job("job")["step_index"]
+
+
+def test_definition_of_a_variable_may_span_steps(cluster, jobs):
+    cluster.create(1)
+    setup = CREATE_DATASET.format("NETCDF4") + UNFINISHED_VARIABLE + """
+def finish_dataset():
+    assert netcdf.nc_def_var_deflate(dataset._grpid, variable, 0, 1, 5) == 0 and netcdf.nc_enddef(dataset._grpid) == 0
+"""
+    assert jobs.start_job("job", "--tasks=1", setup=setup, step=CLOSE_AT_LAST_STEP).wait(60) == 0
+
+
+def test_thread_that_writes_across_steps_is_not_disturbed(cluster, jobs):
+    cluster.create(1)
+    setup = CREATE_DATASET.format("NETCDF4") + """
+is_finished = threading.Event()
+
+def append_records():
+    while not is_finished.is_set():
+        steps[len(steps):len(steps) + 5000] = range(len(steps), len(steps) + 5000)
+        time.sleep(0.001)
+
+def finish_dataset():
+    is_finished.set()
+    writer.join()
+
+writer = threading.Thread(target=append_records)
+writer.start()
+"""
+    assert jobs.start_job("job", "--tasks=1", setup=setup, step=CLOSE_AT_LAST_STEP).wait(60) == 0
+    with netCDF4.Dataset(jobs.directory / "history.nc") as dataset:
+        assert len(dataset["steps"]) > 0 and (dataset["steps"][:] == range(len(dataset["steps"]))).all()
+
+
+@pytest.mark.xfail(reason="K9: NetCDF is not flushed while another thread of the task runs", strict=True)
+def test_netcdf_is_flushed_beside_a_running_thread(cluster, jobs):
+    cluster.create(1)
+    setup = CREATE_DATASET.format("NETCDF3_CLASSIC") + """
+import hashlib
+dataset.sync()
+threading.Thread(target=hashlib.pbkdf2_hmac, args=("sha256", b"", b"", 2**31 - 1), daemon=True).start()
+"""
+    jobs.start_job("job", "--tasks=1", setup=setup, step="steps[task.step_index] = 1")
+    jobs.wait_for_progress("job")
+    with open_frozen_history(cluster, jobs) as dataset:
+        assert len(dataset["steps"]) == cluster.get_job("job")["step_index"]
