@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "cli/protection.h"
 #include "sim/env/sampling.h"
 #include "store/placement.h"
 
@@ -212,6 +213,25 @@ class FaultyAlarm {
 
 void run_faulty_alarm(CheckedCluster& cluster, Operator& cluster_operator, FaultInjector& faults, ClientPool& clients) {
   FaultyAlarm(cluster, cluster_operator, faults, clients).run();
+}
+
+void run_protected_alarm(CheckedCluster& cluster, Operator& cluster_operator, FaultInjector& faults, Random& random) {
+  Scheduler& scheduler = cluster.get_scheduler();
+  for (const TimePoint end = scheduler.now() + kSettleTimeout; scheduler.now() < end;
+       scheduler.run_for(draw_duration(random, 300ms))) {
+    const auto status = cluster.run(cluster_operator.call<wire::StatusReplyT>(wire::StatusRequestT{}));
+    if (!status || status->state != wire::ClusterState::kRunning || !cli::describe_risk(*status).empty() ||
+        cluster.get_cut_oracle().has_open_restore_or_thaw()) {
+      continue;
+    }
+    const Result<wire::CutReplyT> reply = cluster.run(cluster_operator.save_cut(
+        {.kind = wire::CutKind::kFreeze, .deadline_seconds = status->deadline_seconds, .is_alarm = true}));
+    FLOE_CHECK(reply && reply->outcome == wire::CutOutcome::kCompleted,
+               "the status was PROTECTED, with {:.1f} s of {:.1f} s, but: {}", status->predicted_freeze_seconds,
+               status->deadline_seconds, reply ? reply->reason : reply.error().message);
+    count_probe<"sim.protected_alarm_survived">();
+    return faults.cycle_power();
+  }
 }
 
 }  // namespace floe::sim

@@ -9,4 +9,8 @@ namespace floe::sim {
 /// unless the freeze completes while the fault lasts. Then cuts the power, so that the oracles check the cut.
 void run_faulty_alarm(CheckedCluster& cluster, Operator& cluster_operator, FaultInjector& faults, ClientPool& clients);
 
+/// Raises an alarm as soon as `floe status` would print PROTECTED, whatever the cluster is doing. Aborts unless the
+/// freeze completes in the time that the status gives as available. No fault may be in progress.
+void run_protected_alarm(CheckedCluster& cluster, Operator& cluster_operator, FaultInjector& faults, Random& random);
+
 }  // namespace floe::sim

@@ -44,6 +44,7 @@ class CutOracle {
   /// A request may take effect from its `begin` until its `end`, which is not called if its outcome is unknown.
   void begin_restore(CutId cut) { open_restores_.insert(cut); }
   void end_restore(CutId cut) { open_restores_.extract(cut); }
+  bool has_open_restore_or_thaw() const { return !open_restores_.empty() || open_thaw_count_ > 0; }
   void begin_thaw() { ++open_thaw_count_; }
   void end_thaw() { open_thaw_count_ -= std::min<size_t>(open_thaw_count_, 1); }
   /// A node has lost its memory, or may be silent for the node timeout.

@@ -306,8 +306,9 @@ void FaultInjector::schedule_repair(Duration duration, Callback repair) {
 
 void FaultInjector::change_disk(NodeId node, Function<void(DiskOptions&)> change) {
   DiskOptions& options = cluster_.get_machine(node).disk.get_options();
+  const DiskOptions healthy_options = healthy_disk_options_.try_emplace(node, options).first->second;
   change(options);
-  schedule_repair(draw_duration(random_, 10s), [this, &options] { options = world_.options.disk; });
+  schedule_repair(draw_duration(random_, 10s), [&options, healthy_options] { options = healthy_options; });
 }
 
 bool FaultInjector::may_lose_disk(NodeId node) const {

@@ -73,6 +73,7 @@ class FaultInjector : public AsyncScope {
   std::vector<NodeId> expendable_nodes_;
   const size_t founder_count_ = world_.get_machine_count();
   std::map<NodeId, SimulatedDisk::Snapshot> old_disks_;
+  std::map<NodeId, DiskOptions> healthy_disk_options_;
   std::map<uint64_t, Callback> repairs_;
   uint64_t fault_count_ = 0;
   /// Damage and the isolation of a sole controller exclude each other, since together they lose both disks of a cluster

@@ -69,7 +69,7 @@ void draw_events(Random& random, const ScenarioLimits& limits, Scenario& scenari
 
 void draw_ups(Random& random, Scenario& scenario) {
   const auto needs_ups = [](EventKind kind) {
-    return kind == EventKind::kShortOutage || kind == EventKind::kLongOutage;
+    return kind == EventKind::kShortOutage || kind == EventKind::kLongOutage || kind == EventKind::kProtectedAlarm;
   };
   if (std::ranges::none_of(scenario.event_kinds, needs_ups) && draw_chance(random, 0.8)) {
     return;
@@ -80,6 +80,26 @@ void draw_ups(Random& random, Scenario& scenario) {
   // Without a reported runtime, the configured deadline must be within it.
   ups.reports_runtime = node.deadline > 1min || draw_chance(random, 0.7);
   ups.runtime = ups.reports_runtime ? draw_one_of<Duration>(random, {15s, 30s}) : node.deadline + 10s;
+}
+
+void draw_machines(Random& random, Scenario& scenario) {
+  const WorldOptions& world = scenario.cluster.world;
+  const double slow_device_probability = draw_one_of(random, {0.0, 0.3});
+  const double small_disk_probability = draw_one_of(random, {0.0, 0.0, 0.3, 1.0});
+  const uint64_t rack_count = draw_one_of<uint64_t>(random, {0, 0, 3, 10});
+  for (size_t index = 0; index < scenario.cluster.node_count; ++index) {
+    MachineProfile& machine = scenario.machines.emplace_back();
+    machine.disk_bytes_per_second =
+        world.disk.bytes_per_second / (draw_chance(random, slow_device_probability) ? 4 : 1);
+    machine.network_bytes_per_second =
+        world.network.bytes_per_second / (draw_chance(random, slow_device_probability) ? 10 : 1);
+    if (draw_chance(random, small_disk_probability)) {
+      machine.disk_size = draw_one_of<uint64_t>(random, {48, 128}) << 20;
+    }
+    if (rack_count > 0) {
+      machine.rack = fmt::format("rack{}", draw_below(random, rack_count));
+    }
+  }
 }
 
 }  // namespace
@@ -110,6 +130,7 @@ const std::map<std::string, EventKind>& get_event_kinds() {
                                                          {"short-outage", kShortOutage},
                                                          {"long-outage", kLongOutage},
                                                          {"faulty-alarm", kFaultyAlarm},
+                                                         {"protected-alarm", kProtectedAlarm},
                                                          {"ups-silence", kUpsSilence},
                                                          {"shutdown", kShutdown},
                                                          {"low-battery", kLowBattery},
@@ -140,6 +161,7 @@ Scenario draw_scenario(uint64_t seed, const ScenarioLimits& limits) {
   scenario.job.has_scratch_page = draw_chance(random, 0.5);
   cluster.node.is_compression_enabled = draw_chance(random, 0.5);
   cluster.world.compute.long_delay = draw_one_of<Duration>(random, {3ms, 50ms});
+  draw_machines(random, scenario);
   return scenario;
 }
 

@@ -36,6 +36,7 @@ enum class EventKind : uint8_t {
   kShortOutage,
   kLongOutage,
   kFaultyAlarm,
+  kProtectedAlarm,
   kUpsSilence,
   kShutdown,
   kLowBattery,
@@ -45,9 +46,18 @@ enum class EventKind : uint8_t {
 /// Every kind, by its name on the command line.
 const std::map<std::string, EventKind>& get_event_kinds();
 
+/// What may differ between the founding machines.
+struct MachineProfile {
+  uint64_t disk_bytes_per_second = 0;
+  uint64_t network_bytes_per_second = 0;
+  uint64_t disk_size = 0;  ///< 0: unlimited.
+  std::string rack;
+};
+
 /// The parameters of one simulation.
 struct Scenario {
   ClusterOptions cluster;
+  std::vector<MachineProfile> machines;  ///< By node index.
   std::vector<NodeId> battery_nodes;
   /// The only nodes whose disks are lost or damaged: no more than the cluster's stripes have parities.
   std::vector<NodeId> expendable_nodes;

@@ -58,6 +58,15 @@ void Simulation::set_up() {
   for (const NodeId node : scenario_.battery_nodes) {
     cluster_.get_node_options(node).is_battery = true;
   }
+  for (const NodeId node : cluster_.get_world().get_node_ids()) {
+    const MachineProfile& profile = scenario_.machines.at(to_index(node));
+    spdlog::info("sim: node {} has a disk of {} B at {} B/s, a link of {} B/s and rack '{}'", node, profile.disk_size,
+                 profile.disk_bytes_per_second, profile.network_bytes_per_second, profile.rack);
+    cluster_.get_machine(node).disk.get_options().bytes_per_second = profile.disk_bytes_per_second;
+    cluster_.get_machine(node).network.set_rate(profile.network_bytes_per_second);
+    cluster_.get_node_options(node).disk_size = profile.disk_size;
+    cluster_.get_node_options(node).rack = profile.rack;
+  }
   faults_.power_on();
   require_success(cluster_.wait_until_running(), "the first start");
   const wire::OpenRegionRequestT request{.name = "shared", .size = scenario_.region_page_count * kPageSize};
@@ -136,11 +145,12 @@ void Simulation::run_event(EventKind kind) {
       return run_long_outage();
     case EventKind::kFaultyAlarm:
       recover();
-      // An operator's thaw would withdraw the alarm.
-      for (const Future<>& event : freeze_events_) {
-        FLOE_CHECK(scheduler_.run_until([&] { return event.is_ready(); }, kProgressTimeout), "a thaw has no reply");
-      }
+      wait_for_thaws();
       return run_faulty_alarm(cluster_, operator_, faults_, *clients_);
+    case EventKind::kProtectedAlarm:
+      faults_.heal();
+      wait_for_thaws();
+      return run_protected_alarm(cluster_, operator_, faults_, random_);
     case EventKind::kUpsSilence:
       return power_.silence_ups();
     case EventKind::kShutdown:
@@ -165,6 +175,13 @@ Future<> Simulation::freeze(bool is_alarm) {
     co_await operator_.thaw();
   }
   co_return Ok{};
+}
+
+// An operator's thaw would withdraw an alarm.
+void Simulation::wait_for_thaws() {
+  for (const Future<>& event : freeze_events_) {
+    FLOE_CHECK(scheduler_.run_until([&] { return event.is_ready(); }, kProgressTimeout), "a thaw has no reply");
+  }
 }
 
 void Simulation::restore() {

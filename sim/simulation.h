@@ -21,6 +21,7 @@ class Simulation : public AsyncScope {
   void start_clients();
   void run_event(EventKind kind);
   Future<> freeze(bool is_alarm);
+  void wait_for_thaws();
   void restore();
   void detach_nodes();
   /// Returns false if `node` must stay, since some node that is not expendable must keep the data.
