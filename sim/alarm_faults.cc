@@ -69,6 +69,24 @@ class FaultyAlarm {
            });
   }
 
+  /// Returns a named rack of at most an eighth of the holders or, if no rack has a name, an eighth with consecutive
+  /// ids.
+  std::set<NodeId> draw_rack() {
+    const ClusterRecord& record = cluster_.get_record();
+    const std::vector<NodeId>& holders = record.homes;
+    const size_t max_size = holders.size() < 24 ? 0 : holders.size() / 8;
+    const auto get_rack = [&](NodeId node) { return find_member(record, node)->rack; };
+    std::set<NodeId> nodes;
+    if (const std::string rack = get_rack(draw_element(random_, holders)); !rack.empty()) {
+      std::ranges::copy_if(holders, std::inserter(nodes, nodes.end()),
+                           [&](NodeId node) { return get_rack(node) == rack; });
+    } else {
+      const auto range = std::span(holders).subspan(draw_below(random_, 8) * max_size, max_size);
+      nodes.insert(range.begin(), range.end());
+    }
+    return nodes.size() <= max_size ? nodes : std::set<NodeId>();
+  }
+
   /// Returns no nodes if the cluster need not survive the fault.
   std::vector<NodeId> draw_victims() {
     const ClusterRecord& record = cluster_.get_record();
@@ -80,34 +98,33 @@ class FaultyAlarm {
                              [&](NodeId node) { return faults_.may_lose_disk(node) && draw_chance(random_, 0.7); });
         break;
       case AlarmFault::kSilentRack:
-        // Joins may have put several nodes of a rack into one holder set.
-        if (holders.size() >= 32 && holders.size() == record.members.size() && record.generation == 1) {
-          const auto rack =
-              std::span(holders).subspan(draw_below(random_, 8) * (holders.size() / 8), holders.size() / 8);
-          if (can_lose_disks(*record.placement, {rack.begin(), rack.end()})) {
-            victims.insert(rack.begin(), rack.end());
-          }
-        }
+        victims = draw_rack();
         break;
       case AlarmFault::kSilentLaptops:
         std::ranges::set_difference(list_participants(record), holders, std::inserter(victims, victims.end()));
         break;
       case AlarmFault::kReboots:
-        victims = {draw_element(random_, holders), draw_element(random_, holders), draw_element(random_, holders)};
+        for (size_t count = draw_below(random_, holders.size()); count > 0; --count) {
+          victims.insert(draw_element(random_, holders));
+        }
         break;
       case AlarmFault::kHungDisk:
-        return holders.size() > 3 ? std::vector{draw_element(random_, holders)} : std::vector<NodeId>();
+        return holders.size() >= 3 ? std::vector{draw_element(random_, holders)} : std::vector<NodeId>();
       case AlarmFault::kPacketLoss:
         return list_participants(record);
       case AlarmFault::kBrokenLink:
         victims = {draw_element(random_, holders), draw_element(random_, holders)};
-        victims.erase(record.leader);
+        // A relay needs a third node, and a cut waits for a node that the leader cannot reach only for the node
+        // timeout.
+        if (holders.size() < 3 || cluster_.get_node_options(record.leader).node_timeout <= kRelayFailoverTime) {
+          victims.erase(record.leader);
+        }
         return victims.size() == 2 ? std::vector(victims.begin(), victims.end()) : std::vector<NodeId>();
     }
     std::erase_if(victims, [this](NodeId node) { return hosts_tasks(node); });
     const std::vector<NodeId> nodes(victims.begin(), victims.end());
-    return 2 * subtract_nodes(record.controllers, nodes).size() > record.controllers.size() ? nodes
-                                                                                            : std::vector<NodeId>();
+    const bool keeps_majority = 2 * subtract_nodes(record.controllers, nodes).size() > record.controllers.size();
+    return keeps_majority || fault_ == AlarmFault::kReboots ? nodes : std::vector<NodeId>();
   }
 
   /// A laptop must hand its pages back by itself. The last writes of other victims are saved by a checkpoint.
@@ -224,8 +241,10 @@ void run_protected_alarm(CheckedCluster& cluster, Operator& cluster_operator, Fa
         cluster.get_cut_oracle().has_open_restore_or_thaw()) {
       continue;
     }
+    cluster_operator.set_entry_node(status->leader);  // A node that is still joining refuses requests.
     const Result<wire::CutReplyT> reply = cluster.run(cluster_operator.save_cut(
         {.kind = wire::CutKind::kFreeze, .deadline_seconds = status->deadline_seconds, .is_alarm = true}));
+    cluster_operator.set_entry_node(NodeId::kNone);
     FLOE_CHECK(reply && reply->outcome == wire::CutOutcome::kCompleted,
                "the status was PROTECTED, with {:.1f} s of {:.1f} s, but: {}", status->predicted_freeze_seconds,
                status->deadline_seconds, reply ? reply->reason : reply.error().message);

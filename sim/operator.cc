@@ -194,6 +194,8 @@ NodeId Operator::join(bool is_battery, bool may_reuse_id) {
   const NodeId node = is_new ? cluster_.add_checked_node() : removed_nodes_.extract(removed_nodes_.begin()).value();
   if (is_new) {
     invite_node(node);
+    const NodeId neighbor = to_node_id(draw_below(random_, to_index(node)));
+    cluster_.get_node_options(node).rack = cluster_.get_node_options(neighbor).rack;
   }
   spdlog::info("sim: adding node {}, with battery {}", node, is_battery);
   cluster_.get_node_options(node).is_battery = is_battery;

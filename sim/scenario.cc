@@ -86,7 +86,7 @@ void draw_machines(Random& random, Scenario& scenario) {
   const WorldOptions& world = scenario.cluster.world;
   const double slow_device_probability = draw_one_of(random, {0.0, 0.3});
   const double small_disk_probability = draw_one_of(random, {0.0, 0.0, 0.3, 1.0});
-  const uint64_t rack_count = draw_one_of<uint64_t>(random, {0, 0, 3, 10});
+  const uint64_t rack_count = draw_one_of<uint64_t>(random, {0, 3, 12, 12});
   for (size_t index = 0; index < scenario.cluster.node_count; ++index) {
     MachineProfile& machine = scenario.machines.emplace_back();
     machine.disk_bytes_per_second =
@@ -97,7 +97,7 @@ void draw_machines(Random& random, Scenario& scenario) {
       machine.disk_size = draw_one_of<uint64_t>(random, {48, 128}) << 20;
     }
     if (rack_count > 0) {
-      machine.rack = fmt::format("rack{}", draw_below(random, rack_count));
+      machine.rack = fmt::format("rack{}", index % rack_count);
     }
   }
 }
