@@ -18,6 +18,18 @@ constexpr Duration kRetryAfterFailure = 5s;
 /// Writers are blocked once they have waited for space this long, with no change on the disks.
 constexpr Duration kBlockedWriterTime = 3s;
 
+/// Completes as `step` of a sweep does, or fails with kConflict once the placement map must change. A cut may be unable
+/// to flush until a failed disk has left that map, while the step waits for that cut's turn or for the reads it pauses.
+template <typename T>
+Future<T> yield_to_placement_change(const AsyncScope& scope, const LeaderContext& context, Future<T> step) {
+  return supervise_future(scope, std::move(step), [&context]() -> Future<> {
+    if (!is_placement_planned(context.get_record())) {
+      return make_error(ErrorCode::kConflict, "the placement map must change before the sweep");
+    }
+    return context.monitor.wait_for_reports();
+  });
+}
+
 }  // namespace
 
 Future<> Reclaimer::run() {
@@ -40,7 +52,9 @@ Future<> Reclaimer::run() {
       last_progress_time_ = TimePoint::max();
       const Result<> result = co_await reclaim_space().as_result();
       is_requested_ |= !result;
-      if (!result && !result.has_error(ErrorCode::kConflict)) {
+      if (result.has_error(ErrorCode::kConflict)) {
+        sweep_epoch_ = 0;  // A freeze may still need a sweep at its stop point.
+      } else if (!result) {
         spdlog::warn("could not reclaim disk space: {}", result.error().message);
         co_await sleep_for(context_.clock, kRetryAfterFailure);
       }
@@ -149,17 +163,13 @@ Future<Epoch> Reclaimer::list_roots(std::vector<NodeId>& nodes, std::vector<wire
   if (epoch == 0) {
     permit = stops_.enqueue(OperationPriority::kRoutine);
     Function<Future<>()> update_priority = [this, weak_permit = std::weak_ptr(permit)]() -> Future<> {
-      // The cut that has the turn may be unable to flush until a failed disk has left the placement map.
-      if (!is_placement_planned(context_.get_record())) {
-        return make_error(ErrorCode::kConflict, "the placement map must change before the sweep");
-      }
       if (const StopController::Permit queued = weak_permit.lock(); queued && lacks_reserved_space()) {
         queued->set_priority(OperationPriority::kUrgentSweep);
       }
       return context_.monitor.wait_for_reports();
     };
     // A drop needs the placement lock in its turn.
-    Future<> turn = permit->make_preemptible(stops_.wait_for_turn(permit));
+    Future<> turn = yield_to_placement_change(*this, context_, permit->make_preemptible(stops_.wait_for_turn(permit)));
     co_await supervise_future(*this, std::move(turn), std::move(update_priority));
   }
   is_requested_ = false;
@@ -211,7 +221,7 @@ Future<UsageReports> Reclaimer::mark_and_sweep() {
     marks[node].must_list_usage = must_list_usage;
   }
   for (const wire::BlobT& blob : roots) {
-    const wire::CutRootT root = co_await read_cut_root(store_, blob);
+    const wire::CutRootT root = co_await yield_to_placement_change(*this, context_, read_cut_root(store_, blob));
     std::vector<wire::Location>& stripes = marks[context_.options.id].stripes;
     std::ranges::copy(blob.stripes, std::back_inserter(stripes));
     if (std::ranges::count(handover_roots, blob) == 0) {
@@ -224,7 +234,8 @@ Future<UsageReports> Reclaimer::mark_and_sweep() {
   }
   // The drop of a silent node needs `placement_lock` as soon as its lease has ended.
   const Duration silence_limit = get_lease_time(context_.options.node_timeout, nodes.size());
-  auto marking = context_.broadcaster.call_each<wire::MarkReplyT>(marks, kForever);
+  auto marking =
+      yield_to_placement_change(*this, context_, context_.broadcaster.call_each<wire::MarkReplyT>(marks, kForever));
   auto replies = co_await context_.broadcaster.supervise(nodes, silence_limit, std::move(marking));
   const wire::SweepRequestT request{
       .epoch = epoch, .is_short_of_space = measure_pressure() == SpacePressure::kExhausted || lacks_reserved_space()};
