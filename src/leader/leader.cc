@@ -276,6 +276,7 @@ Future<wire::RestoreReplyT> Leader::restore(wire::RestoreRequestT request, Durat
   const bool is_power_on = is_powering_on();
   const bool was_paused = restore_ && restore_->get_request().is_paused;
   generation_.reset();
+  context_.broadcaster.set_bypassed_nodes({});
   leases_.set_suspended(true);
   leases_.set_refused_nodes({});
   leases_.set_joining_node(NodeId::kNone);
