@@ -1,6 +1,6 @@
 """Commands and signals that end nodes lose no acknowledged write."""
 
-import contextlib
+import json
 import os
 import signal
 import time
@@ -12,19 +12,23 @@ from harness.processes import find_processes_using, list_live_groups, run_floe, 
 from harness.workload import run_workload, start_workload_job
 
 
-def test_down_freezes_a_cluster_whose_directory_was_renamed(cluster):
+def test_down_loses_no_write_of_a_cluster_whose_directory_was_renamed(cluster):
     cluster.create(3, checkpoint_interval="off")
     run_workload(cluster, 1, "dirty", size="1MiB", count=256)
     renamed_directory = cluster.directory.rename(f"{cluster.directory}-renamed")
+
+    def get_unprotected_reason(directory):
+        return json.loads(run_floe("--cluster", directory, "--json", "status").stdout)["unprotected_reason"]
+
     try:
-        run_floe("--cluster", renamed_directory, "down")
+        wait_until(lambda: "was moved" in get_unprotected_reason(renamed_directory), "the nodes see the move")
+        assert "deleted or moved" in run_floe("--cluster", renamed_directory, "down", exit_code=1).stdout
     finally:
         renamed_directory.rename(cluster.directory)
-        process_ids = find_processes_using(cluster.directory)
-        for process_id in process_ids:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(process_id, signal.SIGKILL)
-    assert process_ids == []
+    assert list_nodes(cluster, "active") == [0, 1, 2]
+    wait_until(lambda: "was moved" not in get_unprotected_reason(cluster.directory), "the disks are back")
+    cluster.run("down")
+    assert find_processes_using(cluster.directory) == []
     cluster.power_on()
     assert run_workload(cluster, 0, "verify")["versions"] == [256]
 
