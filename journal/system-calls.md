@@ -25,8 +25,9 @@ copy, and the direct read under a scanning node with and without privilege.
 | Overwrite the entry points of glibc's I/O functions | Chosen. It covers stdio, `dlopen`, iovecs and threads that block signals, and leaves nothing behind after `exec`. |
 
 The redirection misses inline system calls, and liburing makes only those. So a trap filter remains as a second layer, limited
-to asynchronous I/O and to contiguous buffers in the space, and to the addresses of the process's own code outside glibc. Where it
-would need `no_new_privs`, libfloe installs it only if it finds an inline `io_uring_enter` in the loaded code. It then also keeps
+to asynchronous I/O, vectored reads, and buffers or ranges in the space, and to the addresses of the process's own code outside glibc. Where it
+would need `no_new_privs`, libfloe installs it only if it finds an inline `io_uring_enter`, or another
+[call that can lose data](bugs/K35-inline-madvise.md), in the loaded code. It then also keeps
 SIGSYS out of signal masks. libgfortran installs its handlers before the main program runs, so `floe_connect` comes later.
 
 An asynchronous request outlives its call, so a bounce buffer would need to intercept completions in shared memory. Those that pin

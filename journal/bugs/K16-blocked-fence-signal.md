@@ -1,11 +1,17 @@
 # K16: A thread that blocks signal 33 reads stale pages
 
-State: open
+State: fixed
 
 **Found by** an independent tester (a model). After a stop that outlasted the lease, it loaded an overwritten value.
 
 **Cause.** The lease fence is a signal handler.
 
-**Proposed fix.** Keep the signal unblocked by trapping `rt_sigprocmask`. Not tried yet.
+**Fix.** libfloe removes the signal from the masks that `syscall` passes, and unblocks it in the thread that connects. If code that opens a
+region has an inline `rt_sigprocmask`, a seccomp filter traps that code's calls too.
 
-**Test.** `test_a_thread_that_blocks_every_signal_reads_no_stale_page`, an expected failure.
+**Rejected.** Trapping every library's calls: the runtimes of Go and the sanitizers make them with SIGSYS blocked, which is fatal. Such
+code is part of [K15](K15-unmediated-writes.md).
+
+**Limit.** The spare timers still cover 64 threads that are under 100 ms old.
+
+**Tests.** `test_a_thread_that_blocks_every_signal_reads_no_stale_page` and `test_an_invalid_call_is_refused`.

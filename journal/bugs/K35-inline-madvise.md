@@ -1,11 +1,18 @@
 # K35: An inline `MADV_REMOVE` destroys a page
 
-State: open
+State: fixed
 
 **Found by** an independent tester (a model). The page's contents were lost.
 
 **Cause.** libfloe refuses that call only through the C library.
 
-**Proposed fix.** Refuse it in the seccomp filter. Not tried yet.
+**Fix.** The seccomp filter also traps `madvise`, `process_madvise`, `mremap` and `remap_file_pages`. Without privilege the filter needs
+`no_new_privs`, which libfloe sets if it finds such an inline `madvise` in code that opens a region.
 
-**Test.** `test_an_invalid_call_is_refused`, an expected failure.
+**Rejected.** Setting it for every client would disable setuid programs, such as `sendmail`, in their children. The kernel refuses
+`MADV_REMOVE` on a locked mapping, but locking the space needs an unlimited `ulimit -l`.
+
+**Cost and limits.** The search is for bytes, so it can also match in a large program that makes no such call. Code that it does not
+find is part of [K15](K15-unmediated-writes.md).
+
+**Test.** `test_an_invalid_call_is_refused`, with and without privilege.

@@ -136,7 +136,8 @@ std::span<io_uring_sqe> find_ring_entries(int ring) {
 long submit_aio_requests(SystemCall call, bool has_kernel_faults) {
   const iocb* const* requests = call.get_pointer<const iocb*>(2);
   for (long index = 0; requests != nullptr && index < call.arguments[1]; ++index) {
-    if (requests[index] == nullptr || must_refuse_request(*requests[index], has_kernel_faults)) {
+    if (!is_readable(static_cast<const void*>(requests + index), sizeof(void*)) ||
+        !is_readable(requests[index], sizeof(iocb)) || must_refuse_request(*requests[index], has_kernel_faults)) {
       // As for any invalid request, the preceding ones are submitted.
       call.arguments[1] = index;
       return index > 0 ? enter_kernel(call) : -EFAULT;
@@ -167,7 +168,8 @@ long submit_ring_requests(const SystemCall& call, bool has_kernel_faults) {
 
 long create_ring(const SystemCall& call) {
   const auto* parameters = call.get_pointer<const io_uring_params>(1);
-  const bool is_opaque = parameters != nullptr && (parameters->flags & (IORING_SETUP_SQPOLL | kSetupNoMmap)) != 0;
+  const bool is_opaque =
+      is_readable(parameters, sizeof(*parameters)) && (parameters->flags & (IORING_SETUP_SQPOLL | kSetupNoMmap)) != 0;
   return is_opaque ? -EPERM : enter_kernel(call);
 }
 

@@ -6,6 +6,7 @@
 #include <linux/futex.h>
 #include <linux/seccomp.h>
 #include <pthread.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
@@ -22,6 +23,8 @@
 #include "base/pages.h"
 #include "base/system_error.h"
 #include "client/futex_waiters.h"
+#include "client/import_table.h"
+#include "client/signal_masks.h"
 #include "client/synchronous_io.h"
 #include "client/system_calls.h"
 #include "client/threads.h"
@@ -36,6 +39,9 @@ constexpr uint32_t kTrapTag = 0xf10e;
 constexpr size_t kMaxSearchedLibrarySize = size_t{16} << 20;
 /// Keeps a filter below BPF_MAXINSNS.
 constexpr size_t kMaxFilterSegmentCount = 256;
+
+/// The vectored calls in which the kernel can pin frames and write to them. A filter cannot read their vectors.
+constexpr auto kVectoredReadNumbers = std::to_array<uint16_t>({SYS_readv, SYS_preadv, SYS_preadv2});
 
 constexpr auto kLockWaitFunctions =
     std::to_array<std::string_view>({"sem_wait", "sem_timedwait", "sem_clockwait", "pthread_mutex_lock",
@@ -65,7 +71,8 @@ struct SegmentSearch {
   const std::set<CodeSegment>& known_segments;
   ProgramTraits& traits;
   std::vector<CodeSegment> new_segments;
-  bool has_ring_calls = false;  ///< In `new_segments`.
+  bool has_unsafe_calls = false;  ///< `new_segments` make calls that can lose data unless they are trapped.
+  std::vector<CodeSegment> signal_mask_segments;  ///< Those of `new_segments` that call rt_sigprocmask.
   std::vector<CodeSegment> c_library_segments;
 };
 
@@ -92,6 +99,11 @@ struct sigaction previous_trap_action {};
 void handle_trap(int signal_number, siginfo_t* information, void* context) {
   if (information->si_code > 0 && information->si_errno == kTrapTag) {
     complete_trapped_call(information->si_syscall, *static_cast<ucontext_t*>(context), run_system_call);
+    if (information->si_syscall == SYS_rt_sigprocmask) {  // The return from this handler sets the mask too.
+      enter_kernel(
+          {SYS_rt_sigprocmask,
+           {SIG_BLOCK, 0, reinterpret_cast<long>(&static_cast<ucontext_t*>(context)->uc_sigmask), sizeof(uint64_t)}});
+    }
   } else if (previous_trap_action.sa_handler == SIG_DFL) {
     std::signal(signal_number, SIG_DFL);
     std::raise(signal_number);
@@ -133,17 +145,14 @@ int set_mask_without_trap_signal(int operation, const sigset_t* signals, sigset_
 
 /// The kernel kills a process if a thread that blocks SIGSYS makes a trapped call.
 Result<> keep_trap_signal_unblocked() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGSYS);
-  ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+  keep_unblocked(SIGSYS);
   static const Result<> result =
       redirect_function("pthread_sigmask", reinterpret_cast<uintptr_t>(&set_mask_without_trap_signal));
   return result;
 }
 
-/// The same, also for the threads that block SIGSYS already.
-Result<> unblock_trap_signal_in_all_threads() {
+/// The same, also for the threads that block SIGSYS already. Returns false if one still blocks it.
+Result<bool> unblock_trap_signal_in_all_threads() {
   FLOE_RETURN_IF_ERROR(keep_trap_signal_unblocked());
   // A thread can pass its mask to a new one before it has handled the signal. The threads of io_uring handle none.
   constexpr int kMaxRoundCount = 20;
@@ -160,31 +169,34 @@ Result<> unblock_trap_signal_in_all_threads() {
     }
     std::this_thread::sleep_for(is_blocked_anywhere ? 1ms : 0ms);
   }
-  return Ok{};
+  return !is_blocked_anywhere;
 }
 
 void collect_traits(const dl_phdr_info& object, ProgramTraits& traits) {
-  const std::span headers(object.dlpi_phdr, object.dlpi_phnum);
-  const auto header = std::ranges::find(headers, ElfW(Word){PT_DYNAMIC}, &ElfW(Phdr)::p_type);
-  if (header == headers.end()) {
-    return;
-  }
-  uintptr_t address = 0;
-  size_t size = 0;
-  for (const auto* entry = reinterpret_cast<const ElfW(Dyn)*>(object.dlpi_addr + header->p_vaddr);
-       entry->d_tag != DT_NULL; ++entry) {
-    address = entry->d_tag == DT_STRTAB ? entry->d_un.d_ptr : address;
-    size = entry->d_tag == DT_STRSZ ? entry->d_un.d_val : size;
-  }
-  address += address < object.dlpi_addr ? object.dlpi_addr : 0;  // A read-only dynamic section is not relocated.
-  const std::string_view names(reinterpret_cast<const char*>(address), size);
+  const std::string_view names = get_symbol_names(object);
   const auto has_name = [&](std::string_view name) { return names.find(name) != std::string_view::npos; };
   traits.has_go_runtime |= has_name("_cgo_topofstack");
-  if (has_name("floe_open_region") || has_name("floe_open_array_region")) {
+  if (opens_regions(names) && !is_floe_library(object)) {
     traits.creates_locks |= has_name("attr_setpshared") || has_name("sem_init");
-    // libfloe, whose dynamic section is `_DYNAMIC`, has only private locks.
-    traits.waits_for_locks |= object.dlpi_addr + header->p_vaddr != reinterpret_cast<uintptr_t>(&_DYNAMIC[0]) &&
-                              std::ranges::any_of(kLockWaitFunctions, has_name);
+    traits.waits_for_locks |= std::ranges::any_of(kLockWaitFunctions, has_name);
+  }
+}
+
+/// Searches only code that opens regions. The runtimes of Go and the sanitizers make these calls for their own memory,
+/// and with SIGSYS blocked.
+void find_direct_calls(const dl_phdr_info& object, const CodeSegment& segment, SegmentSearch& search) {
+  const std::string_view names = get_symbol_names(object);
+  if (!opens_regions(names) || is_floe_library(object) || search.traits.has_go_runtime ||
+      names.find("__sanitizer_") != std::string_view::npos) {
+    return;
+  }
+  const auto has_call = [&](uint16_t number) {
+    return has_direct_call({reinterpret_cast<const char*>(segment.start), segment.size}, number);
+  };
+  search.has_unsafe_calls |= has_call(SYS_madvise) || std::ranges::any_of(kVectoredReadNumbers, has_call);
+  if (has_call(SYS_rt_sigprocmask)) {
+    search.has_unsafe_calls = true;
+    search.signal_mask_segments.push_back(segment);
   }
 }
 
@@ -204,14 +216,15 @@ int collect_new_segments(dl_phdr_info* object, size_t /*size*/, void* context) {
     search.new_segments.push_back(segment);
     collect_traits(*object, search.traits);
     if ((header.p_flags & PF_R) != 0 && (!segment.is_library || segment.size <= kMaxSearchedLibrarySize)) {
-      search.has_ring_calls |=
+      search.has_unsafe_calls |=
           has_inline_call({reinterpret_cast<const char*>(segment.start), segment.size}, SYS_io_uring_enter);
+      find_direct_calls(*object, segment, search);
     }
   }
   return 0;
 }
 
-enum class TrappedCalls : uint8_t { kIo, kFutex };
+enum class TrappedCalls : uint8_t { kIo, kFutex, kSignalMask };
 
 // libseccomp cannot match the instruction pointer. Both architectures are little-endian.
 std::vector<sock_filter> build_filter(std::span<const CodeSegment> segments, TrappedCalls calls) {
@@ -240,8 +253,14 @@ std::vector<sock_filter> build_filter(std::span<const CodeSegment> segments, Tra
   };
   if (calls == TrappedCalls::kFutex) {
     add_pointer_match(SYS_futex, 0);
+  } else if (calls == TrappedCalls::kSignalMask) {
+    match_indexes.push_back(add_jump(BPF_JEQ, SYS_rt_sigprocmask, 0, 0));
   } else {
-    for (const int number : {SYS_io_submit, SYS_io_uring_setup, SYS_io_uring_enter, SYS_io_uring_register}) {
+    for (const int number : kVectoredReadNumbers) {
+      match_indexes.push_back(add_jump(BPF_JEQ, number, 0, 0));
+    }
+    for (const int number :
+         {SYS_process_madvise, SYS_io_submit, SYS_io_uring_setup, SYS_io_uring_enter, SYS_io_uring_register}) {
       match_indexes.push_back(add_jump(BPF_JEQ, number, 0, 0));
     }
     for (const IoSignature& signature : kIoSignatures) {
@@ -249,6 +268,14 @@ std::vector<sock_filter> build_filter(std::span<const CodeSegment> segments, Tra
         add_pointer_match(signature.number, signature.pointer_index);
       }
     }
+    add_pointer_match(SYS_mremap, 0);
+    add_pointer_match(SYS_remap_file_pages, 0);
+    // The range of MADV_REMOVE may begin below the space.
+    add_jump(BPF_JEQ, SYS_madvise, 0, 3);
+    add_load(offsetof(seccomp_data, args) + 2 * sizeof(uint64_t));
+    match_indexes.push_back(add_jump(BPF_JEQ, MADV_REMOVE, 0, 0));
+    add_load(offsetof(seccomp_data, nr));
+    add_pointer_match(SYS_madvise, 0);
   }
   add_return(SECCOMP_RET_ALLOW);
   for (const size_t index : match_indexes) {
@@ -355,13 +382,17 @@ Result<> trap_inline_calls() {
   }
   state.c_library_segments = search.c_library_segments;
   install_trap_handler(state.traits);
-  if (!search.has_ring_calls) {
+  if (!search.has_unsafe_calls) {
     install_filters(search.new_segments, TrappedCalls::kIo);
   } else if (!install_required_filters(search.new_segments, TrappedCalls::kIo)) {
-    return make_system_error("cannot install the seccomp filter that checks this program's io_uring requests");
+    return make_system_error("cannot install the seccomp filter that checks this program's inline system calls");
   }
-  if (search.has_ring_calls) {
-    FLOE_RETURN_IF_ERROR(unblock_trap_signal_in_all_threads());
+  if (search.has_unsafe_calls) {
+    const Result<bool> is_unblocked = unblock_trap_signal_in_all_threads();
+    FLOE_RETURN_IF_ERROR(is_unblocked);
+    if (*is_unblocked && !install_filters(search.signal_mask_segments, TrappedCalls::kSignalMask)) {
+      return make_system_error("cannot install the seccomp filter that checks this program's signal masks");
+    }
   }
   FLOE_RETURN_IF_ERROR(update_futex_trap(state));
   state.known_segments.insert(search.new_segments.begin(), search.new_segments.end());

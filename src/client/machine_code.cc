@@ -66,6 +66,14 @@ bool is_number_load(uint64_t code, uint16_t number) {
   return opcode >= 0xb8 && opcode <= 0xc0 && opcode != 0xbf && static_cast<uint32_t>(code >> 8) == number;
 }
 
+/// `before` and `after` surround the bytes of a system call instruction. In a displacement, 0 or 0xff follows them.
+bool is_direct_call(std::string_view before, std::string_view after, uint16_t number) {
+  const std::array<char, 5> load{'\xb8', static_cast<char>(number), static_cast<char>(number >> 8)};  // mov to eax
+  const size_t offset = before.rfind({load.data(), load.size()});
+  return offset != std::string_view::npos && !before.substr(0, offset).ends_with('\x41') &&  // That prefix selects r8d.
+         after.substr(0, 2).find_first_of({"\0\xff", 2}) == std::string_view::npos;
+}
+
 /// Returns the offset in `code` at which a jump can go. A debugger's breakpoint replaces the first byte, which the
 /// debugger later restores, so the jump must then follow the first instruction. Returns nothing unless that instruction
 /// is known to preserve the arguments and the stack pointer.
@@ -139,6 +147,13 @@ constexpr std::string_view kSystemCallInstruction("\x01\x00\x00\xd4", 4);
 
 /// Whether `code` starts with a movz of `number`.
 bool is_number_load(uint64_t code, uint16_t number) { return (code & 0x7fffffe0) == (0x52800000U | (number << 5)); }
+
+bool is_direct_call(std::string_view before, std::string_view /*after*/, uint16_t number) {
+  return std::ranges::any_of(std::array{0x52800008U, 0xd2800008U}, [&](uint32_t opcode) {  // movz to w8 or x8
+    const uint32_t load = opcode | (uint32_t{number} << 5);
+    return before.find({reinterpret_cast<const char*>(&load), sizeof(load)}) != std::string_view::npos;
+  });
+}
 
 /// Returns nothing if `code` starts with a debugger's breakpoint (brk), because the debugger would remove the jump.
 std::optional<size_t> find_jump_offset(std::string_view code) {
@@ -244,6 +259,19 @@ bool has_inline_call(std::string_view code, uint16_t number) {
       if (is_number_load(word, number)) {
         return true;
       }
+    }
+  }
+  return false;
+}
+
+bool has_direct_call(std::string_view code, uint16_t number) {
+  constexpr size_t kMaxDistance = 64;
+  for (size_t end = code.find(kSystemCallInstruction); end != std::string_view::npos;
+       end = code.find(kSystemCallInstruction, end + 1)) {
+    const size_t distance = std::min(end, kMaxDistance);
+    if (is_direct_call(code.substr(end - distance, distance), code.substr(end + kSystemCallInstruction.size()),
+                       number)) {
+      return true;
     }
   }
   return false;

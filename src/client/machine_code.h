@@ -41,6 +41,10 @@ uintptr_t get_kernel_entry_address();
 /// Whether `code` loads the constant `number` shortly before a system call instruction.
 bool has_inline_call(std::string_view code, uint16_t number);
 
+/// The same, but only for a load into the register from which the kernel takes the number. Small constants are common,
+/// so `has_inline_call` would find one in any large program.
+bool has_direct_call(std::string_view code, uint16_t number);
+
 /// Decodes the call that raised SIGSYS, and makes `run_call` supply its result.
 void complete_trapped_call(long number, ucontext_t& context, long (*run_call)(const SystemCall&));
 

@@ -8,6 +8,7 @@
 #include <climits>
 #include <span>
 
+#include "client/readable_memory.h"
 #include "client/space_pointers.h"
 
 namespace floe {
@@ -35,7 +36,8 @@ bool is_forbidden_memory_call(const SystemCall& call) {
     case SYS_madvise:
       return has_range_in_space && is_forbidden_advice(arguments[2]);
     case SYS_process_madvise:
-      return is_forbidden_advice(arguments[3]) && arguments[1] != 0 && static_cast<size_t>(arguments[2]) <= IOV_MAX &&
+      return is_forbidden_advice(arguments[3]) && static_cast<size_t>(arguments[2]) <= IOV_MAX &&
+             is_readable(call.get_pointer<void>(1), arguments[2] * sizeof(iovec)) &&
              has_segment_in_space({call.get_pointer<const iovec>(1), static_cast<size_t>(arguments[2])});
     case SYS_mmap:
       // SpaceMapping replaces the whole space when it revokes access.

@@ -22,4 +22,7 @@ bool copy_if_readable(uint64_t address, std::span<Value> values) {
   return std::cmp_equal(result, values.size_bytes());
 }
 
+/// True for any address in the space, which it does not touch. Takes a system call for each page.
+bool is_readable(const void* pointer, size_t size);
+
 }  // namespace floe

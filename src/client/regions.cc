@@ -1,6 +1,7 @@
 #include "base/pages.h"
 #include "client/client.h"
 #include "client/inline_call_trap.h"
+#include "client/owned_locks.h"
 #include "client/retry.h"
 #include "client/space_mapping.h"
 #include "wire/client.fbs.h"
@@ -16,6 +17,7 @@ Result<> open_region(floe_client* client, const char* name, size_t size, const f
   wire::OpenRegionRequestT request{.name = name, .size = size};
   FLOE_RETURN_IF_ERROR(set_layout(request, layout));
   FLOE_RETURN_IF_ERROR(trap_inline_calls());
+  FLOE_RETURN_IF_ERROR(redirect_lock_calls());
   const auto reply = retry_while_unavailable([&] { return client->connection->call<wire::RegionT>(request); });
   FLOE_RETURN_IF_ERROR(reply);
   client->mapping->apply_discard_notices();  // An access before the region existed may have left poison in it.

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "client/bounce_buffer.h"
+#include "client/readable_memory.h"
 #include "client/space_pointers.h"
 
 namespace floe {
@@ -20,6 +21,9 @@ long receive_address(SystemCall call, size_t index, CallRunner run_call) {
   auto* const address_size = call.get_pointer<socklen_t>(index + 1);
   if (address == nullptr || address_size == nullptr || (!is_in_space(address) && !is_in_space(address_size))) {
     return run_call(call);
+  }
+  if (!is_readable(address_size, sizeof(*address_size))) {
+    return -EFAULT;
   }
   sockaddr_storage private_address{};
   const socklen_t capacity = std::min<socklen_t>(*address_size, sizeof(private_address));
@@ -45,7 +49,10 @@ long send_to_address(SystemCall call, CallRunner run_call) {
 
 long transfer_message(SystemCall call, CallRunner run_call) {
   auto* const original = call.get_pointer<msghdr>(1);
-  if (original == nullptr || !has_metadata_in_space(*original)) {
+  if (!is_readable(original, sizeof(*original))) {
+    return enter_kernel(call);
+  }
+  if (!has_metadata_in_space(*original)) {
     return run_call(call);
   }
   msghdr message = *original;

@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "client/bounce_buffer.h"
+#include "client/readable_memory.h"
 #include "client/socket_calls.h"
 #include "client/space_pointers.h"
 
@@ -17,6 +18,8 @@ namespace {
 
 /// The kernel's MAX_RW_COUNT, to which it truncates every transfer.
 constexpr size_t kMaxCallSize = INT_MAX / kPageSize * kPageSize;
+/// A check of a longer private segment would cost more than its transfer.
+constexpr size_t kMaxCheckedSegmentSize = 16 * kPageSize;
 
 /// Copies between a bounce buffer and consecutive bytes of the caller's segments.
 class SegmentCursor {
@@ -46,7 +49,8 @@ class SegmentCursor {
 
 /// Returns no segment for arguments that the kernel rejects.
 std::span<const iovec> make_segments(const iovec* segments, size_t segment_count) {
-  return {segments, segments != nullptr && segment_count <= IOV_MAX ? segment_count : 0};
+  return {segments,
+          segment_count <= IOV_MAX && is_readable(segments, segment_count * sizeof(iovec)) ? segment_count : 0};
 }
 
 bool has_file_offset(const SystemCall& call) {
@@ -116,6 +120,9 @@ long transfer_segments(SystemCall call, const IoSignature& signature, std::span<
     if (segment.iov_len > SSIZE_MAX) {
       return -EINVAL;
     }
+    if (!is_readable(segment.iov_base, std::min(segment.iov_len, kMaxCheckedSegmentSize))) {
+      return -EFAULT;
+    }
     total_size = std::min(total_size + segment.iov_len, kMaxCallSize);
   }
   const bool is_split = total_size > BounceBuffer::kPooledSize && can_split_call(call, signature.is_input);
@@ -154,7 +161,10 @@ long transfer_segments(SystemCall call, const IoSignature& signature, std::span<
 
 /// Runs recvmmsg or sendmmsg one message at a time. With a timeout, recvmmsg waits only for the first.
 long transfer_messages(const SystemCall& call, bool is_input) {
-  const std::span messages(call.get_pointer<mmsghdr>(1), std::min<unsigned>(call.arguments[2], IOV_MAX));
+  std::span messages(call.get_pointer<mmsghdr>(1), std::min<unsigned>(call.arguments[2], IOV_MAX));
+  while (!is_readable(messages.data(), messages.size_bytes())) {
+    messages = messages.first(messages.size() - 1);
+  }
   if (std::ranges::none_of(messages, [](const mmsghdr& message) {
         return has_metadata_in_space(message.msg_hdr) || is_in_space(message.msg_hdr.msg_iov) ||
                has_segment_in_space(make_segments(message.msg_hdr.msg_iov, message.msg_hdr.msg_iovlen));
@@ -201,7 +211,7 @@ long transfer_data(const SystemCall& call) {
       return transfer_segments(call, *signature, make_segments(call.get_pointer<iovec>(index), segment_count));
     }
     case BufferLayout::kMessage: {
-      const msghdr& message = *call.get_pointer<msghdr>(index);
+      const msghdr& message = *call.get_pointer<msghdr>(index);  // `run_with_private_metadata` has checked it.
       return transfer_segments(call, *signature, make_segments(message.msg_iov, message.msg_iovlen));
     }
     case BufferLayout::kMessageArray:

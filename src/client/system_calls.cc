@@ -9,9 +9,13 @@
 
 #include "client/asynchronous_io.h"
 #include "client/futex_waiters.h"
+#include "client/import_table.h"
 #include "client/inline_call_trap.h"
+#include "client/lease_fence.h"
 #include "client/memory_calls.h"
+#include "client/owned_locks.h"
 #include "client/path_calls.h"
+#include "client/signal_masks.h"
 #include "client/space_pointers.h"
 #include "client/synchronous_io.h"
 #include "ipc/userfault.h"
@@ -140,15 +144,6 @@ long forward_numbered_call(long number, long first, long second, long third, lon
   return run_library_call({number, {first, second, third, fourth, fifth, sixth}});
 }
 
-struct Redirection {
-  template <typename Function>
-  Redirection(const char* function_name, Function* function)
-      : name(function_name), replacement(reinterpret_cast<uintptr_t>(function)) {}
-
-  const char* name;
-  uintptr_t replacement;
-};
-
 Result<> redirect_io_functions() {
   const std::initializer_list<Redirection> redirections{
       {"read", &forward_call<SYS_read>},
@@ -229,7 +224,10 @@ Result<> prepare_interception() {
 Result<> start_interception() {
   FLOE_RETURN_IF_ERROR(prepare_interception());
   FLOE_RETURN_IF_ERROR(check_no_polled_ring());
+  keep_unblocked(kFenceSignal);
   FLOE_RETURN_IF_ERROR(trap_inline_calls());
+  update_thread_id_scope();
+  FLOE_RETURN_IF_ERROR(redirect_lock_calls());
   can_kernel_fault = ipc::are_kernel_faults_permitted();
   is_intercepting = true;
   return Ok{};
@@ -238,6 +236,9 @@ Result<> start_interception() {
 void stop_interception() { is_intercepting = false; }
 
 long run_system_call(const SystemCall& call) {
+  if (call.number == SYS_rt_sigprocmask) {
+    return run_signal_mask_call(call);
+  }
   if (!is_intercepting) {
     return enter_kernel(call);
   }

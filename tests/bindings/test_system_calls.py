@@ -81,6 +81,18 @@ def test_calls_keep_their_semantics(run_on_regions, synchronous_io, case):
 
 @pytest.mark.parametrize("lock", ["mutex", "condition", "barrier", "semaphore"])
 def test_lock_in_a_region_synchronizes_nodes(installation, shared_cluster, launcher, lock):
+    check_increments_of_two_nodes(installation, shared_cluster, launcher, lock)
+
+
+@pytest.mark.parametrize(
+    "lock", ["recursive_mutex", "checking_mutex", "inheriting_mutex", "read_write_lock", "recursive_condition"]
+)
+def test_lock_excludes_a_thread_with_the_same_id(installation, shared_cluster, lock):
+    machine = ["unshare", "--map-current-user", "--pid", "--fork", "--kill-child", "--mount-proc"]
+    check_increments_of_two_nodes(installation, shared_cluster, machine, lock)
+
+
+def check_increments_of_two_nodes(installation, shared_cluster, launcher, lock):
     command = [installation.compile_program(DIRECTORY / "shared_locks.c", "-D_GNU_SOURCE"), f"increment_with_{lock}"]
     name = uuid.uuid4().hex
     processes = [shared_cluster.start_client(rank, *launcher, *command, name, str(rank)) for rank in range(2)]

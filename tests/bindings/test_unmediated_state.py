@@ -9,31 +9,37 @@ import pytest
 from harness.processes import wait_until
 from harness.workload import run_workload
 
+SOURCE = Path(__file__).parent / "client_calls" / "unmediated_calls.c"
+
 
 @pytest.fixture(scope="module")
 def program(installation):
-    return installation.compile_program(Path(__file__).parent / "client_calls" / "unmediated_calls.c", "-D_GNU_SOURCE")
+    return installation.compile_program(SOURCE, "-D_GNU_SOURCE")
 
 
-@pytest.mark.parametrize("case", [
-    pytest.param(case, marks=pytest.mark.xfail(reason=reason, strict=True)) for case, reason in [
-        ("remove_page", "K35: an inline MADV_REMOVE destroys a page"),
-        ("read_invalid_vector", "K34: an invalid iovec gives SIGSEGV"),
-    ]
-])
-def test_an_invalid_call_is_refused(cluster, program, case):
+@pytest.mark.parametrize(
+    "case", ["remove_page", "read_invalid_vector", "block_fence_signal", "create_robust_recursive_mutex"]
+)
+def test_an_invalid_call_is_refused(cluster, program, launcher, case):
     cluster.create(1)
-    assert cluster.start_client(0, program, case).wait(timeout=20) == 0
+    assert cluster.start_client(0, *launcher, program, case).wait(timeout=20) == 0
 
 
-@pytest.mark.xfail(reason="K15: an inline vectored call reaches the kernel with a region's address", strict=False)
-@pytest.mark.parametrize("launcher", ["unprivileged"], indirect=True)
 def test_an_inline_vectored_read_is_mediated(cluster, program, launcher):
     cluster.create(1)
     assert cluster.start_client(0, *launcher, program, "read_vector_inline").wait(timeout=20) == 0
 
 
-@pytest.mark.xfail(reason="K16: a thread that blocks signal 33 reads stale pages", strict=False)
+@pytest.mark.xfail(reason="K15: an unprivileged process may get no filter for its inline calls", strict=False)
+@pytest.mark.parametrize("launcher", ["unprivileged"], indirect=True)
+def test_an_inline_call_with_a_computed_number_is_refused(cluster, installation, launcher, tmp_path):
+    source = tmp_path / "computed_calls.c"
+    source.write_text(f'#include "{SOURCE.name}"\n')
+    program = installation.compile_program(source, "-D_GNU_SOURCE", "-O0", f"-I{SOURCE.parent}")
+    cluster.create(1)
+    assert cluster.start_client(0, *launcher, program, "remove_page").wait(timeout=20) == 0
+
+
 def test_a_thread_that_blocks_every_signal_reads_no_stale_page(cluster, program):
     cluster.create(4, node_timeout="3s")
     run_workload(cluster, 1, "increment", region="word", size=4096, count=1)
@@ -50,7 +56,6 @@ def test_a_thread_that_blocks_every_signal_reads_no_stale_page(cluster, program)
                              if select.select([reader.stdout], [], [], 0.2)[0]]
 
 
-@pytest.mark.xfail(reason="K19: a lock that records a thread id has two owners on two machines", strict=True)
 def test_a_recursive_mutex_excludes_a_thread_with_the_same_id(cluster, program):
     cluster.create(2)
     machine = ["unshare", "--map-current-user", "--pid", "--fork", "--kill-child", "--mount-proc", program]

@@ -1,5 +1,6 @@
 /* Calls that bypass libfloe, on the first page of region "word". Usage: PROGRAM CASE */
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
@@ -38,26 +39,54 @@ static void read_vector_inline(void) {
 static void read_invalid_vector(void) {
   const struct iovec* vector = mmap(NULL, kPageSize, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   EXPECT(readv(open("/dev/zero", O_RDONLY), vector, 1) == -1 && errno == EFAULT);
+  const struct iovec segments[] = {{(void*)word, 1}, {(void*)vector, 1}};
+  struct msghdr message = {.msg_iov = (struct iovec*)vector, .msg_iovlen = 1};
+  int sockets[2];
+  EXPECT(socketpair(AF_UNIX, SOCK_DGRAM, 0, sockets) == 0);
+  EXPECT(writev(sockets[0], segments, 2) == -1 && errno == EFAULT);
+  EXPECT(sendmsg(sockets[0], &message, 0) == -1 && errno == EFAULT);
+  EXPECT(recvmsg(sockets[0], (struct msghdr*)vector, 0) == -1 && errno == EFAULT);
+  EXPECT(sendmmsg(sockets[0], (struct mmsghdr*)vector, 2, 0) == -1 && errno == EFAULT);
 }
 
 static void load_with_every_signal_blocked(void) {
   const uint64_t mask = UINT64_MAX;
   EXPECT(*word == 1 && call_inline(SYS_rt_sigprocmask, SIG_BLOCK, (long)&mask, 0, sizeof(mask)) == 0);
+  EXPECT(syscall(SYS_rt_sigprocmask, SIG_BLOCK, &mask, NULL, sizeof(mask)) == 0);
   wait_for_input();
   EXPECT(write(STDOUT_FILENO, *word == 1 ? "stale\n" : "fresh\n", 6) == 6);
 }
 
-static void hold_recursive_mutex(void) {
+static void block_fence_signal(void) {
+  const uint64_t mask = UINT64_MAX;
+  uint64_t blocked_mask = 0;
+  EXPECT(syscall(SYS_rt_sigprocmask, SIG_BLOCK, &(uint64_t){UINT64_C(1) << 32}, NULL, sizeof(mask)) == 0);
+  EXPECT(call_inline(SYS_rt_sigprocmask, SIG_BLOCK, (long)&mask, 0, sizeof(mask)) == 0);
+  EXPECT(call_inline(SYS_rt_sigprocmask, SIG_BLOCK, 0, (long)&blocked_mask, sizeof(mask)) == 0);
+  EXPECT((blocked_mask >> 32 & 1) == 0 && (blocked_mask >> (SIGUSR1 - 1) & 1) == 1);
+}
+
+static int initialize_recursive_mutex(int robustness) {
   pthread_mutexattr_t attributes;
   pthread_mutexattr_init(&attributes);
   pthread_mutexattr_setpshared(&attributes, PTHREAD_PROCESS_SHARED);
   pthread_mutexattr_settype(&attributes, PTHREAD_MUTEX_RECURSIVE);
-  EXPECT(pthread_mutex_init((pthread_mutex_t*)word, &attributes) == 0);
+  pthread_mutexattr_setrobust(&attributes, robustness);
+  return pthread_mutex_init((pthread_mutex_t*)word, &attributes);
+}
+
+static void create_robust_recursive_mutex(void) { EXPECT(initialize_recursive_mutex(PTHREAD_MUTEX_ROBUST) == ENOTSUP); }
+
+static void hold_recursive_mutex(void) {
+  EXPECT(initialize_recursive_mutex(PTHREAD_MUTEX_STALLED) == 0);
   EXPECT(pthread_mutex_lock((pthread_mutex_t*)word) == 0);
   wait_for_input();
 }
 
-static void try_held_mutex(void) { EXPECT(pthread_mutex_trylock((pthread_mutex_t*)word) == EBUSY); }
+static void try_held_mutex(void) {
+  EXPECT(pthread_mutex_trylock((pthread_mutex_t*)word) == EBUSY &&
+         pthread_mutex_unlock((pthread_mutex_t*)word) == EPERM);
+}
 
 int main(int argument_count, char** arguments) {
   const TestCase cases[] = {TEST_CASE(remove_page),
@@ -66,6 +95,8 @@ int main(int argument_count, char** arguments) {
                             TEST_CASE(load_with_every_signal_blocked),
                             TEST_CASE(hold_recursive_mutex),
                             TEST_CASE(try_held_mutex),
+                            TEST_CASE(block_fence_signal),
+                            TEST_CASE(create_robust_recursive_mutex),
                             {NULL, NULL}};
   floe_region region;
   EXPECT(argument_count == 2 && floe_connect(NULL, &client) == FLOE_OK &&
