@@ -77,10 +77,21 @@ void plan_truncations(wire::JobRecordT& record, Generation generation, bool is_r
       file.restored_versions.clear();
     }
     if (!is_rollback) {
-      file.restored_versions = {kUnknownFileVersion};  // Only the dropped home knew them.
+      file.restored_versions = {kUnknownFileVersion};  // Until `apply_restored_files`.
     }
     file.must_truncate = true;
     file.is_unchanged = false;
+  }
+}
+
+void apply_restored_files(wire::JobRecordT& record, const wire::StoreRestoredFilesRequestT& restored) {
+  for (size_t index = 0; index < std::min(record.append_files.size(), restored.files.size()); ++index) {
+    wire::AppendFileRecordT& file = *record.append_files[index];
+    const wire::AppendFileRecordT& observed = *restored.files[index];
+    if (file.must_truncate && file.restored_versions == std::vector{kUnknownFileVersion} && observed.is_size_current &&
+        (!observed.must_truncate || !observed.restored_versions.empty())) {
+      file = observed;
+    }
   }
 }
 

@@ -26,6 +26,8 @@ bool is_file_at_cut(const wire::AppendFileRecordT& file, const FileViews& views)
 /// Schedules the truncations for `record`, which was read from a cut in `generation`. Unless `is_rollback`, the job
 /// only replaces one whose home was dropped.
 void plan_truncations(wire::JobRecordT& record, Generation generation, bool is_rollback);
+/// Gives a job that replaces one whose home was dropped the versions that this home saw after the restore.
+void apply_restored_files(wire::JobRecordT& record, const wire::StoreRestoredFilesRequestT& restored);
 /// Cancels the truncation of the file with `file_index`, and names it in `untruncated_files`.
 void skip_truncation(wire::JobRecordT& record, size_t file_index);
 void add_untruncated_files(wire::JobRecordT& record, const std::vector<std::string>& paths);

@@ -221,6 +221,7 @@ class Job : public AsyncScope {
   bool has_unseen_file() const;
   Future<> observe_unseen_files(std::vector<NodeId> hosts, Duration timeout);
   Future<> poll_unseen_files();
+  Future<> publish_restored_files();
   /// Runs `check_program`, and then the truncation that a restore calls for. Starts to pause the job if either fails.
   Future<> prepare_launch(std::vector<NodeId> hosts);
   /// Adds to the record's `untruncated_files` for as long as the job has hosts.

@@ -126,6 +126,25 @@ Future<> Job::observe_restored_files() {
       skip_truncation(record_, index);
     }
   }
+  co_return co_await publish_restored_files();
+}
+
+// A running job gets a replica before it starts. Any node may become the next home of a paused one.
+Future<> Job::publish_restored_files() {
+  if (record_.state != wire::JobState::kPaused || record_.append_files.empty()) {
+    co_return Ok{};
+  }
+  wire::StoreRestoredFilesRequestT request;
+  request.job_id = record_.id;
+  request.files = wire::JobRecordT(record_).append_files;
+  std::vector<Future<>> calls;
+  for (const NodeId node : cluster_.get_task_hosts()) {
+    calls.push_back(
+        with_timeout(clock_, call_until_served(*this, messenger_, clock_, node, request), kFileMeasurementTimeout));
+  }
+  for (Future<>& call : calls) {
+    co_await call.as_result();
+  }
   co_return Ok{};
 }
 
@@ -136,7 +155,7 @@ Future<> Job::poll_unseen_files() {
     co_await observe_unseen_files(list_file_hosts(), kForever);
   }
   is_polling_unseen_files_ = false;
-  co_return Ok{};
+  co_return co_await publish_restored_files();
 }
 
 // The truncation has no timeout: one that took effect after the launch would remove new records.

@@ -43,6 +43,10 @@ JobHome::JobHome(wire::Router& router, JobCluster& cluster, Generation generatio
       [this](NodeId /*sender*/, auto request) { return adopt_job(std::move(request)); });
   messenger_.serve<wire::RecoverJobRequestT>(
       [this](NodeId /*backup*/, auto request) { return recover_job(std::move(*request.job)); });
+  messenger_.serve<wire::StoreRestoredFilesRequestT>([this](NodeId /*home*/, const auto& request) -> Future<> {
+    restored_files_[request.job_id] = request;
+    return Ok{};
+  });
   messenger_.serve<wire::TaskReportT>([this](NodeId host, const auto& report) -> Future<> {
     Job* job = find_job_by_id(report.job_id);
     if (job == nullptr) {
@@ -234,6 +238,9 @@ Future<> JobHome::adopt_job(wire::AdoptJobRequestT request) {
   FLOE_RETURN_IF_ERROR(validate_record(*request.record));
   if (request.runtime->next_state > wire::JobState::kFailed) {
     return make_error(ErrorCode::kInvalidArgument, "job '{}' has an invalid next state", request.record->request->name);
+  }
+  if (const auto restored = restored_files_.find(request.record->id); restored != restored_files_.end()) {
+    apply_restored_files(*request.record, restored->second);
   }
   Job& job = add_job(std::move(*request.record), std::move(*request.runtime));
   if (!request.is_saved) {

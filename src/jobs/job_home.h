@@ -78,6 +78,8 @@ class JobHome : public AsyncScope {
   TimePoint adoption_deadline_ = TimePoint::max();
   /// By name.
   absl::btree_map<std::string, std::unique_ptr<Job>> jobs_;
+  /// By job id, for the jobs of every home.
+  absl::btree_map<uint64_t, wire::StoreRestoredFilesRequestT> restored_files_;
   AsyncMutex hand_over_mutex_;
   AsyncMutex recovery_mutex_;
 };

@@ -258,6 +258,7 @@ Future<wire::WatchJobReplyT> JobHome::watch_job(wire::WatchJobRequestT request) 
     if (has_output || job->get_record().state != JobState::kRunning || clock_.now() >= deadline) {
       wire::WatchJobReplyT reply;
       reply.job = std::make_unique<wire::JobSummaryT>(summarize_record(job->get_record()));
+      reply.job->untruncated_files = job->get_record().untruncated_files;
       reply.next_cursor = request.cursor;
       reply.restores = restores;
       if (has_output) {

@@ -215,7 +215,6 @@ def test_file_on_an_unmounted_file_system_does_not_count_as_empty(installation, 
             assert job["untruncated_files"] == [str(mount_point / "history")]
 
 
-@pytest.mark.xfail(reason="L24: the drop of a home cancels the pending truncation of a paused job", strict=True)
 def test_drop_of_a_home_keeps_a_pending_truncation(installation, cluster, tmp_path):
     cluster.create(4, checkpoint_interval="off", node_timeout="3s")
     history = History(installation, cluster, tmp_path / "history")
