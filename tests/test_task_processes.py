@@ -33,8 +33,7 @@ def test_down_kills_the_children_of_tasks(cluster, tmp_path, prefix):
         assert select.select([child], [], [], 10)[0]
 
 
-@pytest.mark.parametrize("prefix", ["", "timeout 100", "setsid", pytest.param("setsid env -i", marks=pytest.mark.xfail(
-    reason="H24: a child that leaves the group and clears its environment survives its node's crash", strict=True))])
+@pytest.mark.parametrize("prefix", ["", "timeout 100", "setsid", "setsid env -i"])
 def test_node_crash_kills_the_children_of_tasks(cluster, tmp_path, prefix):
     with start_task_child(cluster, tmp_path / "pid", prefix) as child:
         os.kill(cluster.get_process_group(1), signal.SIGKILL)

@@ -237,7 +237,7 @@ Result<std::unique_ptr<TaskProcess>> ProcessLauncher::launch(const TaskCommand& 
                                 .cores = binder_.choose_cores(command)};
   std::erase_if(options.environment, [](const std::string& entry) { return entry.starts_with(kSocketVariablePrefix); });
   options.environment.push_back(fmt::format("{}{}", kSocketVariablePrefix, socket_path_.native()));
-  FLOE_RETURN_IF_ERROR(supervisor_.register_task(get_task_token(command)));
+  FLOE_RETURN_IF_ERROR(supervisor_.register_task(get_task_token(command), options.resource_limits));
   auto spawned = ChildProcess::spawn(loop_, options);
   FLOE_RETURN_IF_ERROR(spawned);
   const std::shared_ptr<ChildProcess> process = *std::move(spawned);

@@ -32,7 +32,7 @@ ProcessSupervisor::ProcessSupervisor(EventLoop& loop, const MappingLease& lease,
   }
 }
 
-Result<> ProcessSupervisor::register_task(const std::string& task_token) {
+Result<> ProcessSupervisor::register_task(const std::string& task_token, std::vector<ResourceLimit>& resource_limits) {
   if (task_token.empty()) {
     return Ok{};
   }
@@ -43,6 +43,7 @@ Result<> ProcessSupervisor::register_task(const std::string& task_token) {
     sweeper_.emplace(*std::move(sweeper));
   }
   sweeper_->add_task_token(task_token);
+  resource_limits.push_back(sweeper_->get_marker_limit());
   return Ok{};
 }
 

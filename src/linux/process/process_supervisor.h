@@ -21,7 +21,8 @@ class ProcessSupervisor : public AsyncScope {
   ProcessSupervisor(EventLoop& loop, const MappingLease& lease, const std::filesystem::path& socket_path);
 
   /// Has the processes of the task with `task_token` killed even if the node crashes. Call it before they start.
-  Result<> register_task(const std::string& task_token);
+  /// Adds to the task's `resource_limits`.
+  Result<> register_task(const std::string& task_token, std::vector<ResourceLimit>& resource_limits);
   /// Suspends `process` and its descendants whenever the lease has lapsed. Completes once it has exited, and its
   /// children have been adopted or killed.
   Future<ExitStatus> supervise_process(const std::shared_ptr<ChildProcess>& process);

@@ -1,9 +1,11 @@
 #include "linux/process/task_sweeper.h"
 
 #include <spawn.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include <array>
+#include <random>
 
 #include "base/pointer_array.h"
 #include "base/system_error.h"
@@ -17,7 +19,11 @@ constexpr const char* kScript = R"(
 exec >/dev/null 2>&1
 cd /
 entries=$(cat)
-while [ "$entries" ] && ids=$(echo "$entries" | grep -lzxFf - /proc/[0-9]*/environ | cut -d/ -f3) && [ "$ids" ]; do
+list_matches() {
+  echo "$entries" | grep -lzxFf - /proc/[0-9]*/environ
+  grep -l "^Max file locks  *$1 " /proc/[0-9]*/limits
+}
+while [ "$entries" ] && ids=$(list_matches "$1" | cut -d/ -f3) && [ "$ids" ]; do
   kill -KILL $ids
   sleep 0.1
 done)";
@@ -38,7 +44,9 @@ Result<TaskSweeper> TaskSweeper::spawn() {
   posix_spawnattr_t attributes;
   ::posix_spawnattr_init(&attributes);
   ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
-  const std::vector<std::string> arguments{"floe-task-sweeper", "-c", kScript};
+  std::random_device entropy;
+  const uint64_t marker = std::uniform_int_distribution<uint64_t>(uint64_t{1} << 62, INT64_MAX - 1)(entropy);
+  const std::vector<std::string> arguments{"floe-task-sweeper", "-c", kScript, "sh", std::to_string(marker)};
   const std::vector<std::string> environment{"PATH=/usr/bin:/bin"};
   pid_t process_id = 0;
   const int error_number = ::posix_spawn(&process_id, "/bin/sh", &actions, &attributes,
@@ -49,8 +57,10 @@ Result<TaskSweeper> TaskSweeper::spawn() {
     errno = error_number;
     return make_system_error("starting /bin/sh as the task sweeper");
   }
-  return TaskSweeper(process_id, std::move(socket));
+  return TaskSweeper(process_id, std::move(socket), marker);
 }
+
+ResourceLimit TaskSweeper::get_marker_limit() const { return {RLIMIT_LOCKS, marker_, RLIM_INFINITY}; }
 
 void TaskSweeper::add_task_token(std::string_view token) const {
   const std::string line = fmt::format("{}={}\n", kTaskTokenVariable, token);
