@@ -67,6 +67,9 @@ struct JobFiles {
   std::vector<std::string> used_mount_points;
   /// Those of `used_paths` that are empty or do not exist.
   std::vector<std::string> empty_paths;
+  /// The inode number of each of `used_mount_points` and of `used_paths`, or 0.
+  std::vector<uint64_t> used_mount_inodes;
+  std::vector<uint64_t> path_inodes;
 };
 
 struct ExitStatus {

@@ -3,6 +3,8 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <filesystem>
+#include <map>
 #include <set>
 
 #include "base/ids.h"
@@ -19,6 +21,15 @@ bool is_ancestor_path(const std::string& ancestor, const std::string& path) {
 
 bool is_new_node(const wire::JobRecordT& record, NodeId node) {
   return std::ranges::count(record.directories, node, &wire::DirectoryRecordT::node) == 0;
+}
+
+/// Whether a machine that lacks `mount_point` is expected to have its own copy of that directory: it belongs to the
+/// operating system, or holds a path that is checked by itself.
+bool may_have_own_copy(const wire::RunJobRequestT& request, const std::string& mount_point) {
+  const auto is_below = [&](const std::string& path) { return is_ancestor_path(mount_point, path + "/"); };
+  return std::ranges::any_of(std::array{"/boot", "/opt", "/tmp", "/usr", "/var/tmp"}, is_below) ||
+         is_below(request.working_directory) || is_below(request.program) ||
+         std::ranges::any_of(request.program_files, is_below);
 }
 
 Error make_wait_error(const wire::JobRecordT& record, NodeId node, const std::string& path, const std::string& cause) {
@@ -99,7 +110,45 @@ Result<> check_new_node_mounts(const wire::JobRecordT& record, const wire::Inspe
       return make_wait_error(record, files.directory->node, path, "it is a mount point on other machines");
     }
   }
+  // A directory that is not empty may hold only stray files. On its file server it has the inode that the clients see.
+  for (const auto& entry : record.directories) {
+    for (size_t index = 0; index < std::min(entry->used_mount_points.size(), entry->used_mount_inodes.size());
+         ++index) {
+      const std::string& path = entry->used_mount_points[index];
+      if (std::ranges::count(files.directory->used_mount_points, path) == 0 &&
+          std::ranges::count(files.path_inodes, entry->used_mount_inodes[index]) == 0 &&
+          !may_have_own_copy(*record.request, path)) {
+        return make_wait_error(record, files.directory->node, path, "it is a mount point on other machines");
+      }
+    }
+  }
   return Ok{};
+}
+
+const wire::DirectoryRecordT* find_reference_directory(const wire::JobRecordT& record,
+                                                       const std::vector<wire::DirectoryRecordT>& directories) {
+  std::map<std::string, std::vector<const wire::DirectoryRecordT*>> directories_by_mount;
+  size_t new_node_count = 0;
+  for (const wire::DirectoryRecordT& directory : directories) {
+    if (is_new_node(record, directory.node)) {
+      ++new_node_count;
+      for (const std::string& mount_point : directory.used_mount_points) {
+        directories_by_mount[mount_point].push_back(&directory);
+      }
+    }
+  }
+  std::erase_if(directories_by_mount, [&](const auto& entry) {
+    return entry.second.size() == new_node_count || may_have_own_copy(*record.request, entry.first);
+  });
+  for (const auto& [mount_point, mounted] : directories_by_mount) {
+    for (const std::string& path : list_used_paths(record, mounted.front()->node)) {
+      const auto absolute_path = std::filesystem::path(record.request->working_directory) / path / "";
+      if (is_ancestor_path(mount_point, absolute_path.lexically_normal())) {
+        return mounted.front();
+      }
+    }
+  }
+  return nullptr;
 }
 
 void record_directories(wire::JobRecordT& record, const std::vector<wire::DirectoryRecordT>& directories) {

@@ -23,4 +23,9 @@ Result<> check_new_node_mounts(const wire::JobRecordT& record, const wire::Inspe
 /// Adds `directories` to `record`, in place of earlier entries for their nodes.
 void record_directories(wire::JobRecordT& record, const std::vector<wire::DirectoryRecordT>& directories);
 
+/// Among the `directories` of nodes that are new to the job, returns one with a mount that the job's command names and
+/// that another lacks, or else null.
+const wire::DirectoryRecordT* find_reference_directory(const wire::JobRecordT& record,
+                                                       const std::vector<wire::DirectoryRecordT>& directories);
+
 }  // namespace floe

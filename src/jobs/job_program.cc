@@ -86,6 +86,9 @@ Future<> Job::check_program(std::vector<NodeId> hosts) {
   if (std::exchange(record_.must_accept_program, false)) {
     record_.accepted_files.assign(present_files.begin(), present_files.end());
     record_.directories.clear();
+  } else if (const wire::DirectoryRecordT* reference = find_reference_directory(record_, directories)) {
+    record_directories(record_, std::vector(1, *reference));
+    co_return co_await check_program(std::move(hosts));
   }
   record_directories(record_, directories);
   co_return Ok{};

@@ -173,6 +173,8 @@ Future<wire::InspectFilesReplyT> TaskHost::inspect_files(wire::InspectFilesReque
                                                                       .used_mount_points = files.used_mount_points});
   reply.is_directory_empty = files.directory.is_empty;
   reply.empty_paths = files.empty_paths;
+  reply.directory->used_mount_inodes = files.used_mount_inodes;
+  reply.path_inodes = files.path_inodes;
   co_return std::move(reply);
 }
 

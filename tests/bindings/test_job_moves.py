@@ -59,9 +59,8 @@ def test_failed_starts_move_no_task_to_a_battery_node(cluster, jobs):
     assert 4 not in jobs.list_task_nodes("model")
 
 
-@pytest.mark.parametrize("hidden_files", [[], pytest.param(["output/stray"], marks=pytest.mark.xfail(
-    reason="L83: a task moves to a node whose bare mount point is not empty", strict=True))], ids=["empty", "occupied"])
-def test_job_waits_for_its_output_mount_on_a_new_node(cluster, jobs, hidden_files):
+def create_with_output_mount(cluster, jobs, hidden_files):
+    """Starts nodes 0 to 2, and returns a directory that is a mount point only for them."""
     unshare = ["unshare", "--map-root-user", "--mount"]
     if subprocess.run([*unshare, "true"]).returncode != 0:
         pytest.skip("needs a mount namespace")
@@ -71,6 +70,22 @@ def test_job_waits_for_its_output_mount_on_a_new_node(cluster, jobs, hidden_file
     script = 'mount -t tmpfs tmpfs "$0" && exec "$@"'
     floe = [get_program("floe"), "--cluster", cluster.directory]
     subprocess.run([*unshare, "sh", "-c", script, output_directory, *floe, "up", "--nodes=3"], check=True)
+    return output_directory
+
+
+def test_job_waits_for_its_output_mount_on_one_of_its_first_nodes(cluster, jobs):
+    output_directory = create_with_output_mount(cluster, jobs, [])
+    cluster.power_on(node=3)
+    cluster.run("run", "--name=model", "--tasks=2", "--on=0,3", "--background", "--", "touch", output_directory / "log")
+    wait_until(lambda: jobs.get_states()["model"] != "running", "the job pauses or ends")
+    assert f"{output_directory} is mounted on node 3" in cluster.get_job("model")["reason"]
+    cluster.run("resume", "--accept-program", "model")
+    cluster.run("wait", "model")
+
+
+@pytest.mark.parametrize("hidden_files", [[], ["output/stray"]], ids=["empty", "occupied"])
+def test_job_waits_for_its_output_mount_on_a_new_node(cluster, jobs, hidden_files):
+    output_directory = create_with_output_mount(cluster, jobs, hidden_files)
     jobs.start_job("model", "--tasks=4", step="open(node + '.step', 'w')")
     cluster.power_on(node=3)
     step_file = jobs.directory / "node3.step"

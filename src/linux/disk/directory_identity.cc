@@ -82,4 +82,15 @@ Result<std::vector<std::string>> list_used_mount_points(const std::string& worki
   return std::vector(mount_points.begin(), mount_points.end());
 }
 
+std::vector<uint64_t> list_inodes(const std::string& working_directory, const std::vector<std::string>& paths) {
+  std::vector<uint64_t> inodes;
+  for (const std::string& path : paths) {
+    struct statx information {};
+    ::statx(AT_FDCWD, (fs::path(working_directory) / path).c_str(), AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT, STATX_INO,
+            &information);
+    inodes.push_back(information.stx_ino);
+  }
+  return inodes;
+}
+
 }  // namespace floe

@@ -14,4 +14,7 @@ Result<DirectoryIdentity> identify_directory(const std::string& path);
 Result<std::vector<std::string>> list_used_mount_points(const std::string& working_directory,
                                                         const std::vector<std::string>& paths);
 
+/// Returns the inode number of each of `paths`, or 0 if it has none. It does not contact the server of a mount point.
+std::vector<uint64_t> list_inodes(const std::string& working_directory, const std::vector<std::string>& paths);
+
 }  // namespace floe

@@ -158,6 +158,8 @@ Result<JobFiles> read_job_files(const std::string& working_directory, const std:
   const Result<std::vector<std::string>> mount_points = list_used_mount_points(working_directory, used_paths);
   FLOE_RETURN_IF_ERROR(mount_points);
   JobFiles files{.directory = *directory, .used_mount_points = *mount_points};
+  files.used_mount_inodes = list_inodes(working_directory, *mount_points);
+  files.path_inodes = list_inodes(working_directory, used_paths);
   std::ranges::copy_if(used_paths, std::back_inserter(files.empty_paths), [&](const std::string& path) {
     std::error_code error;
     return std::filesystem::is_empty(std::filesystem::path(working_directory) / path, error) ||
