@@ -8,6 +8,7 @@
 
 #include "base/system_error.h"
 #include "cli/child_process.h"
+#include "cli/program_dependencies.h"
 #include "cli/program_search.h"
 #include "cli/status_command.h"
 #include "linux/disk/directory_identity.h"
@@ -200,6 +201,9 @@ Result<Report> run_job(const ClusterDirectory& cluster, RunOptions options) {
   resolve_program_files(request);
   FLOE_RETURN_IF_ERROR(copy_process_attributes(request));
   FLOE_RETURN_IF_ERROR(resolve_append_files(request));
+  Result<std::vector<std::string>> dependencies = list_program_dependencies(request);
+  FLOE_RETURN_IF_ERROR(dependencies);
+  request.dependency_files = *std::move(dependencies);
   request.is_attached = !options.is_background;
   const Result<wire::JobSummaryT> started = ClusterClient(cluster).call<wire::JobSummaryT>(
       request, {.activity = "starting the job", .reply_timeout = kForever});

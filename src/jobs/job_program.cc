@@ -21,6 +21,7 @@ Future<wire::InspectFilesReplyT> Job::inspect_files(NodeId node) {
   request.working_directory = record_.request->working_directory;
   request.paths = record_.request->program_files;
   request.paths.insert(request.paths.begin(), record_.request->program);
+  std::ranges::copy(record_.request->dependency_files, std::back_inserter(request.paths));
   request.used_paths = list_used_paths(record_, node);
   Result<wire::InspectFilesReplyT> reply =
       co_await call_until_served<wire::InspectFilesReplyT>(*this, messenger_, clock_, node, request).as_result();
@@ -60,6 +61,10 @@ Future<> Job::check_program(std::vector<NodeId> hosts) {
     const Result<wire::InspectFilesReplyT> files = co_await replies[index].as_result();
     if (is_ending()) {
       co_return Ok{};
+    }
+    if (!files && record_.must_accept_program && !record_.request->dependency_files.empty()) {
+      record_.request->dependency_files.clear();  // The accepted program may load other files.
+      co_return co_await check_program(std::move(hosts));
     }
     if (files && hash_program_files(files->digests) == std::exchange(record_.pending_program_hash, 0)) {
       record_.accepted_files = files->digests;

@@ -36,6 +36,7 @@ Result<> validate_command(const wire::RunJobRequestT& request) {
   strings.insert(strings.end(), request.environment.begin(), request.environment.end());
   strings.insert(strings.end(), request.program_files.begin(), request.program_files.end());
   strings.insert(strings.end(), request.append_files.begin(), request.append_files.end());
+  strings.insert(strings.end(), request.dependency_files.begin(), request.dependency_files.end());
   size_t size = 0;
   for (const std::string_view text : strings) {
     if (text.find('\0') != std::string_view::npos) {

@@ -1,0 +1,196 @@
+#include "cli/program_dependencies.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/file_descriptor.h"
+#include "base/system_error.h"
+#include "cli/child_process.h"
+#include "cli/files.h"
+
+namespace floe::cli {
+namespace {
+
+/// Every host reads each file before each launch.
+constexpr size_t kMaxDependencyCount = 256;
+/// Bounds the search for extension modules in a directory that also holds a job's output.
+constexpr size_t kMaxModuleDirectorySize = 10'000;
+
+bool is_system_file(const Path& path) {
+  std::error_code ignored;
+  const std::string resolved_path = std::filesystem::weakly_canonical(path, ignored);
+  return std::ranges::any_of(std::array{"/usr/", "/lib/", "/lib64/"},
+                             [&](const char* prefix) { return resolved_path.starts_with(prefix); });
+}
+
+Result<std::vector<std::string>> list_linked_libraries(const wire::RunJobRequestT& request) {
+  const FileDescriptor file(::memfd_create("ldd", MFD_CLOEXEC));
+  if (!file) {
+    return make_system_error("cannot create a file for the output of ldd");
+  }
+  const Result<pid_t> child =
+      start_child({.arguments = {"/usr/bin/env", "-C", request.working_directory, "/usr/bin/ldd", request.program},
+                   .environment = request.environment,
+                   .output_descriptor = file.get()});
+  FLOE_RETURN_IF_ERROR(child);
+  TEMP_FAILURE_RETRY(::waitpid(*child, nullptr, 0));
+  const Result<std::string> output = read_text_file(fmt::format("/proc/self/fd/{}", file.get()));
+  FLOE_RETURN_IF_ERROR(output);
+  std::vector<std::string> paths;
+  for (const auto line : absl::StrSplit(*output, '\n')) {  // "NAME => PATH (ADDRESS)"
+    const std::pair<std::string, std::string> fields = absl::StrSplit(line, " => ");
+    const Path path = Path(request.working_directory) / fields.second.substr(0, fields.second.rfind(" ("));
+    if (fields.second.ends_with(')') && !path.filename().native().starts_with("libfloe.") && !is_system_file(path)) {
+      paths.push_back(path);
+    }
+  }
+  return paths;
+}
+
+/// Returns the dotted names that the import statements of `source` may refer to.
+std::set<std::string> parse_imports(const std::string& source) {
+  const std::vector<std::string> lines =
+      absl::StrSplit(absl::StrReplaceAll(source, {{"\\\n", " "}, {"\\\r\n", " "}, {"\xEF\xBB\xBF", ""}}), '\n');
+  std::string code;
+  int depth = 0;
+  for (const std::string& line : lines) {
+    const std::string text = line.substr(0, line.find('#'));
+    if (depth > 0 || absl::StripLeadingAsciiWhitespace(text).substr(0, 5) == "from ") {
+      depth += static_cast<int>(std::ranges::count(text, '(') - std::ranges::count(text, ')'));
+    }
+    depth = std::max(depth, 0);
+    code += text + (depth > 0 ? " " : "\n");
+  }
+  std::set<std::string> names;
+  for (const auto statement : absl::StrSplit(code, absl::ByAnyChar("\n;:"))) {
+    const std::vector<std::string> words = absl::StrSplit(statement, absl::ByAnyChar(" \t\r,()"), absl::SkipEmpty());
+    const bool is_from = words.size() > 3 && words[0] == "from" && words[2] == "import";
+    if (!is_from && (words.empty() || words[0] != "import")) {
+      continue;
+    }
+    const std::string prefix = is_from ? words[1] + (words[1].ends_with('.') ? "" : ".") : "";
+    for (size_t index = is_from ? 3 : 1; index < words.size(); ++index) {
+      if (words[index] != "as" && words[index - 1] != "as") {
+        names.insert(prefix + words[index]);
+      }
+    }
+  }
+  return names;
+}
+
+/// Follows the imports of Python files without running them.
+class ModuleFinder {
+ public:
+  ModuleFinder(std::vector<Path> search_path, std::vector<std::string>& paths)
+      : search_path_(std::move(search_path)), paths_(paths) {}
+
+  /// `directory` holds the file of `source`.
+  void add_imports(const std::string& source, const Path& directory) {
+    for (const std::string& name : parse_imports(source)) {
+      if (name.starts_with('.')) {
+        Path package = directory;
+        for (size_t level = 1; level < name.size() && name[level] == '.'; ++level) {
+          package = package.parent_path();
+        }
+        add_module(package, name);
+      } else if (name != "floe" && !name.starts_with("floe.")) {
+        std::ignore = std::ranges::any_of(search_path_, [&](const Path& root) { return add_module(root, name); });
+      }
+    }
+  }
+
+ private:
+  /// Adds the module and its packages. Returns whether `directory` has any of them.
+  bool add_module(Path directory, const std::string& dotted_name) {
+    bool is_found = false;
+    const std::vector<std::string> names = absl::StrSplit(dotted_name, '.', absl::SkipEmpty());
+    for (const std::string& name : names) {
+      is_found |= add_file(directory / name / "__init__.py") || add_file(find_extension(directory, name)) ||
+                  add_file(directory / (name + ".py"));
+      directory /= name;
+    }
+    return is_found;
+  }
+
+  Path find_extension(const Path& directory, const std::string& name) {
+    if (listed_directories_.insert(directory).second) {
+      std::error_code error;
+      size_t entry_count = 0;
+      for (std::filesystem::directory_iterator entry(directory, error), end;
+           !error && entry != end && entry_count < kMaxModuleDirectorySize; entry.increment(error), ++entry_count) {
+        if (const std::string file_name = entry->path().filename(); file_name.ends_with(".so")) {
+          extensions_[directory / file_name.substr(0, file_name.find('.'))] = entry->path();
+        }
+      }
+    }
+    return extensions_[directory / name];
+  }
+
+  bool add_file(const Path& path) {
+    if (std::error_code ignored; !std::filesystem::is_regular_file(path, ignored)) {
+      return false;
+    }
+    if (paths_.size() < kMaxDependencyCount && std::ranges::count(paths_, path.native()) == 0 &&
+        !is_system_file(path)) {
+      paths_.push_back(path);
+      if (const Result<std::string> source = path.extension() == ".py" ? read_text_file(path) : std::string()) {
+        add_imports(*source, path.parent_path());
+      }
+    }
+    return true;
+  }
+
+  std::vector<Path> search_path_;
+  std::vector<std::string>& paths_;
+  std::set<Path> listed_directories_;
+  /// By the path without its suffixes.
+  std::map<Path, Path> extensions_;
+};
+
+void add_script_modules(const std::string& source, const Path& directory, std::vector<std::string>& paths) {
+  std::vector<Path> search_path{directory};
+  if (const char* variable = std::getenv("PYTHONPATH")) {
+    for (const auto entry : absl::StrSplit(variable, ':')) {
+      search_path.push_back(std::filesystem::current_path() / std::string(entry));
+    }
+  }
+  ModuleFinder(std::move(search_path), paths).add_imports(source, directory);
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> list_program_dependencies(const wire::RunJobRequestT& request) {
+  Result<std::vector<std::string>> paths = list_linked_libraries(request);
+  FLOE_RETURN_IF_ERROR(paths);
+  std::vector<std::string> scripts = request.program_files;
+  scripts.push_back(request.program);
+  for (const std::string& script : scripts) {
+    if (const Result<std::string> source = script.ends_with(".py") ? read_text_file(script) : std::string()) {
+      std::error_code ignored;
+      const Path path =
+          std::filesystem::is_symlink(script, ignored) ? std::filesystem::canonical(script, ignored) : Path(script);
+      add_script_modules(*source, path.parent_path(), *paths);
+    }
+  }
+  bool is_python = false;
+  for (size_t index = 0; index + 1 < request.arguments.size() && !request.arguments[index].ends_with(".py"); ++index) {
+    const std::string& argument = request.arguments[index];
+    is_python = is_python || Path(argument).filename().native().starts_with("python");
+    if (is_python && (argument == "-c" || argument == "-m")) {
+      const std::string& value = request.arguments[index + 1];
+      add_script_modules(argument == "-c" ? value : fmt::format("import {}.__main__", value), request.working_directory,
+                         *paths);
+      break;
+    }
+  }
+  return paths;
+}
+
+}  // namespace floe::cli

@@ -1,0 +1,40 @@
+"""A job does not resume with a library or a module that has changed."""
+
+import subprocess
+
+from harness import wait_until
+
+
+def test_changed_module_of_a_package_keeps_the_job_paused(cluster, jobs):
+    cluster.create(1)
+    package = jobs.directory / "physics"
+    package.mkdir()
+    (package / "__init__.py").write_text("from . import (  # All parts.\n    constants as values,\n)\n")
+    (package / "constants.py").write_text("GRAVITY = 9.81\n")
+    jobs.start_job("job", "--tasks=1", step="import physics")
+    cluster.run("pause", "job")
+    (package / "constants.py").write_text("GRAVITY = 1.625\n")
+    assert "constants.py has changed" in cluster.run("resume", "job", exit_code=1).stderr
+    (package / "constants.py").replace(package / "__init__.py")
+    cluster.run("resume", "--accept-program", "job")
+    jobs.wait_for_progress("job")
+
+
+def test_changed_library_pauses_the_restored_job(cluster, tmp_path):
+    def compile_source(source, *options):
+        subprocess.run(["cc", "-xc", "-", *options], input=source, text=True, cwd=tmp_path, check=True)
+
+    def build_library(seconds):
+        compile_source(f"int get_seconds(void) {{ return {seconds}; }}", "-shared", "-fPIC", "-olibphysics.so")
+
+    cluster.create(1)
+    build_library(600)
+    source = "#include <unistd.h>\nint get_seconds(void);\nint main(void) { return sleep(get_seconds()); }"
+    compile_source(source, "-omodel", "-L.", "-lphysics", "-Wl,-rpath,$ORIGIN")
+    cluster.run("run", "--name=job", "--tasks=1", "--background", "--", tmp_path / "model")
+    wait_until(lambda: cluster.run_json("tasks", "job")["tasks"][0]["pid"], "the job's process starts")
+    cluster.run("checkpoint")
+    build_library(700)
+    cluster.run("restore")
+    wait_until(lambda: cluster.get_job("job")["state"] == "paused", "the job pauses")
+    assert "libphysics.so has changed" in cluster.get_job("job")["reason"]
