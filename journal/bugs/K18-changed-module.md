@@ -1,11 +1,18 @@
-# K18: A job resumes with a changed library or module
+# K18: A job resumed with a changed library or module
 
-State: open
+State: partly fixed
 
 **Found by** an independent tester (a model). A restored Python job imported a module that had changed since the freeze.
 
-**Cause.** Only the program files that `floe run` names are checked.
+**Cause.** Only the program files that `floe run` names were checked.
 
-**Proposed fix.** Record the files that a task has mapped or imported. Not tried yet.
+**Fix.** `floe run` adds the libraries that `ldd` lists and the modules that the script's import statements lead to. Those of the
+system and of Floe are left out, since each upgrade would pause every job. A list of what a process has loaded was rejected: it
+misses a module that a later step imports.
 
-**Test.** `test_a_changed_module_pauses_the_restored_job`, an expected failure.
+**Cost.** Each launch reads up to 256 more files. Nodes with different builds of one need `floe resume --accept-program`.
+
+**Test.** tests/bindings/test_program_dependencies.py and `test_a_changed_module_pauses_the_restored_job`.
+
+**Open.** What a wrapper script starts, `dlopen`, `importlib` and installed Python packages are not followed.
+`test_module_that_is_loaded_by_name_keeps_the_job_paused` is expected to fail.

@@ -1,6 +1,6 @@
 # L24: An append-only file was truncated to its size at the job's stop
 
-State: partly fixed
+State: fixed
 
 Found by an independent tester (a model). Records that another job or the user had appended before the cut were removed,
 even after the mere drop of the job's home.
@@ -24,7 +24,8 @@ those of paused jobs count as unknown, but two running jobs that shared a file s
 **Follow-up.** An independent tester (a model) found that another program's `flock` blocked the truncation for good. The
 wait for the lock is limited to 2 s.
 
-**Open.** The fix has a regression. Only the job's home knows a file's state at the restore. If it is dropped before the
-next cut and before the job starts, the file is left whole and named in `floe status`, so records repeat. Nothing is
-lost, so the fix stays. A remedy must copy that state to another node during the restore, and has not been tried.
-`test_drop_of_a_home_keeps_a_pending_truncation` shows it, and is expected to fail.
+**Regression.** Only the job's home knew a file's state at the restore. If it was dropped before the next cut and before
+the job started, the file was left whole, so records repeated. The home of a paused job sends that state to every node
+during the restore. A replica on one backup was rejected, since that node can be dropped too. A next home that has itself
+joined or restarted since the restore still leaves the file whole and names it. The test is
+`test_drop_of_a_home_keeps_a_pending_truncation`.

@@ -2,6 +2,8 @@
 
 import subprocess
 
+import pytest
+
 from harness import wait_until
 
 
@@ -18,6 +20,16 @@ def test_changed_module_of_a_package_keeps_the_job_paused(cluster, jobs):
     (package / "constants.py").replace(package / "__init__.py")
     cluster.run("resume", "--accept-program", "job")
     jobs.wait_for_progress("job")
+
+
+@pytest.mark.xfail(reason="K18: a module that no import statement names is not checked", strict=True)
+def test_module_that_is_loaded_by_name_keeps_the_job_paused(cluster, jobs):
+    cluster.create(1)
+    (jobs.directory / "physics.py").write_text("GRAVITY = 9.81\n")
+    jobs.start_job("job", "--tasks=1", setup="__import__('physics')")
+    cluster.run("pause", "job")
+    (jobs.directory / "physics.py").write_text("GRAVITY = 1.625\n")
+    assert "physics.py has changed" in cluster.run("resume", "job", exit_code=None).stderr
 
 
 def test_changed_library_pauses_the_restored_job(cluster, tmp_path):
