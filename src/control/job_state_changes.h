@@ -5,14 +5,17 @@
 
 #include "base/result.h"
 #include "control/cluster_record.h"
+#include "jobs/job_cluster.h"
 
 namespace floe {
 
 /// Replaces the earlier change of the same job, and removes those that the base cut holds.
-void add_job_state_change(ClusterRecord& record, const wire::JobStateChange& change);
-std::optional<wire::JobStateChange> find_changed_job_state(const ClusterRecord& record, uint64_t job_id);
+void add_job_state_change(ClusterRecord& record, wire::JobStateChange change, const std::string& failure_reason);
+std::optional<RecordedJobState> find_changed_job_state(const ClusterRecord& record, uint64_t job_id);
 
 /// Fails, with the reason, if a rollback to the base cut would remove, rerun or interrupt a job.
 Result<> check_jobs_survive_rollback(const ClusterRecord& record);
+/// Whether a job is running, and only a new cut can satisfy `check_jobs_survive_rollback`.
+bool needs_cut_for_rollback(const ClusterRecord& record);
 
 }  // namespace floe

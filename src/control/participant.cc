@@ -331,11 +331,11 @@ bool Participant::are_homes_changing() const {
   return replica_.get_record().is_reassigning || !replica_.get_record().dropping_nodes.empty();
 }
 
-Future<> Participant::record_job_state(uint64_t job_id, wire::JobState state, uint64_t program_hash) {
-  return write_recorder_.record_job_state(job_id, state, program_hash);
+Future<> Participant::record_job_state(uint64_t job_id, const RecordedJobState& state) {
+  return write_recorder_.record_job_state(job_id, state);
 }
 
-std::optional<wire::JobStateChange> Participant::find_recorded_job_state(uint64_t job_id) const {
+std::optional<RecordedJobState> Participant::find_recorded_job_state(uint64_t job_id) const {
   return find_changed_job_state(replica_.get_record(), job_id);
 }
 

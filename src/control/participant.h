@@ -74,8 +74,8 @@ class Participant : public AsyncScope, private JobCluster {
   bool is_append_file_shared(uint64_t path_hash) const override;
   bool is_cluster_frozen() const override { return replica_.get_record().mode == wire::Mode::kFrozen; }
   bool are_homes_changing() const override;
-  Future<> record_job_state(uint64_t job_id, wire::JobState state, uint64_t program_hash) override;
-  std::optional<wire::JobStateChange> find_recorded_job_state(uint64_t job_id) const override;
+  Future<> record_job_state(uint64_t job_id, const RecordedJobState& state) override;
+  std::optional<RecordedJobState> find_recorded_job_state(uint64_t job_id) const override;
   Future<> checkpoint_new_job() override;
 
   void apply_directive(wire::DirectiveT directive);

@@ -40,9 +40,13 @@ Future<> WriteRecorder::record_node_change() {
   co_return Ok{};
 }
 
-Future<> WriteRecorder::record_job_state(uint64_t job_id, wire::JobState state, uint64_t program_hash) {
-  const wire::RecordWriteRequestT request{
-      .epoch = cut_epoch_, .job_id = job_id, .is_recomputable = true, .job_state = state, .program_hash = program_hash};
+Future<> WriteRecorder::record_job_state(uint64_t job_id, const RecordedJobState& state) {
+  const wire::RecordWriteRequestT request{.epoch = cut_epoch_,
+                                          .job_id = job_id,
+                                          .is_recomputable = true,
+                                          .job_state = state.state,
+                                          .program_hash = state.program_hash,
+                                          .failure_reason = state.failure_reason};
   return messenger_.call(replica_.get_leader(), request, kAnswerTimeout);
 }
 

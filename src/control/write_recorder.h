@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "control/replica.h"
+#include "jobs/job_cluster.h"
 
 namespace floe {
 
@@ -38,7 +39,7 @@ class WriteRecorder : public AsyncScope {
   /// Completes once `may_change_node` is true.
   Future<> record_node_change();
   /// Makes one attempt to record a JobStateChange.
-  Future<> record_job_state(uint64_t job_id, wire::JobState state, uint64_t program_hash);
+  Future<> record_job_state(uint64_t job_id, const RecordedJobState& state);
 
   // The withdrawal of the second fact, by a node that has given away all that it held.
 

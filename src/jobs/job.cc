@@ -77,7 +77,7 @@ void Job::advance_job() {
     yield_schedule_.reset_schedule();
     if (!hosts_.empty()) {
       assign_hosts().detach();
-    } else if (runtime_.next_state != JobState::kDone) {
+    } else if (runtime_.next_state < JobState::kDone) {
       enter_next_state();
     } else if (!std::exchange(is_finishing_, true)) {
       finish_job().detach();
@@ -210,10 +210,16 @@ void Job::advance_stopped_job() {
 Future<> Job::record_state() {
   const AsyncMutex::Lock lock = co_await state_recording_mutex_.lock();
   while (true) {
-    const JobState state = is_awaiting_program() ? JobState::kRunning : record_.state;
-    const uint64_t program_hash =
+    RecordedJobState recorded;
+    recorded.state = is_finishing_ && is_ending() ? runtime_.next_state
+                     : is_awaiting_program()      ? JobState::kRunning
+                                                  : record_.state;
+    recorded.program_hash =
         record_.pending_program_hash != 0 ? record_.pending_program_hash : hash_program_files(record_.accepted_files);
-    Future<> recording = cluster_.record_job_state(record_.id, is_finishing_ ? JobState::kDone : state, program_hash);
+    if (recorded.state == JobState::kFailed && record_.reason != kCancelledReason) {
+      recorded.failure_reason = record_.reason;
+    }
+    Future<> recording = cluster_.record_job_state(record_.id, recorded);
     const Result<> result = co_await recording.as_result();
     if (result) {
       co_return Ok{};

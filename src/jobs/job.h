@@ -150,7 +150,7 @@ class Job : public AsyncScope {
   void advance_running_job();
   void advance_stopped_job();
   void enter_next_state();
-  /// Enters kDone once that is recorded, so that no automatic rollback reruns a job that was reported as done.
+  /// Enters kDone or kFailed once that is recorded, so that no automatic rollback reruns a job whose end was reported.
   Future<> finish_job();
   /// Whether a stopped job must wait for its starting processes or its cut callbacks before its next action.
   bool is_awaiting_processes() const;

@@ -21,6 +21,14 @@ inline bool can_resume(wire::JobState state) {
   return state == wire::JobState::kRunning || state == wire::JobState::kPaused;
 }
 
+/// What users have been told of a job, and an automatic rollback must preserve.
+struct RecordedJobState {
+  wire::JobState state = wire::JobState::kRunning;
+  uint64_t program_hash = 0;
+  /// Empty unless the job has failed without being cancelled.
+  std::string failure_reason;
+};
+
 /// What jobs need to know of the cluster.
 class JobCluster {
  public:
@@ -47,13 +55,9 @@ class JobCluster {
   /// Whether a reassignment or a drop may have a job on its way between two homes.
   virtual bool are_homes_changing() const { return false; }
   /// Succeeds once no automatic rollback can remove the job or put it in another state than `state`.
-  virtual Future<> record_job_state(uint64_t /*job_id*/, wire::JobState /*state*/, uint64_t /*program_hash*/) {
-    return Ok{};
-  }
+  virtual Future<> record_job_state(uint64_t /*job_id*/, const RecordedJobState& /*state*/) { return Ok{}; }
   /// During an automatic rollback, the state of the job's last `record_job_state` after the cut.
-  virtual std::optional<wire::JobStateChange> find_recorded_job_state(uint64_t /*job_id*/) const {
-    return std::nullopt;
-  }
+  virtual std::optional<RecordedJobState> find_recorded_job_state(uint64_t /*job_id*/) const { return std::nullopt; }
   /// Whether a completed freeze locks the jobs until a thaw, which may never come.
   virtual bool is_cluster_frozen() const { return false; }
   /// Whether several jobs of the cut that is being restored have an append-only file with `path_hash`.

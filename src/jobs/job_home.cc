@@ -13,16 +13,17 @@ namespace {
 /// How long after the start of a lock a hand-over is expected to have delivered its jobs.
 constexpr Duration kAdoptionTimeout = 10s;
 
-/// Repeats on the `record` of a cut the last pause, resumption or cancellation since that cut.
-void apply_recorded_state(wire::JobRecordT& record, const std::optional<wire::JobStateChange>& change) {
+/// Repeats on the `record` of a cut the last pause, resumption, cancellation or failure since that cut.
+void apply_recorded_state(wire::JobRecordT& record, const std::optional<RecordedJobState>& change) {
   if (!change) {
     return;
   }
-  const wire::JobState state = change->state();
+  const wire::JobState state = change->state;
   if (state == wire::JobState::kFailed ? record.state < wire::JobState::kDone : can_resume(record.state)) {
     record.state = state;
-    record.pending_program_hash = change->program_hash();
-    record.reason = state == wire::JobState::kFailed ? kCancelledReason : "";
+    record.pending_program_hash = change->program_hash;
+    record.reason =
+        state == wire::JobState::kFailed && change->failure_reason.empty() ? kCancelledReason : change->failure_reason;
     record.blocking_node = NodeId::kNone;
   }
 }

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "coherence/region_map.h"
+#include "control/job_state_changes.h"
 #include "control/timing.h"
 #include "leader/drop_policy.h"
 #include "leader/power_supervisor.h"
@@ -18,6 +19,8 @@ constexpr Duration kImageTimeout = 24h;
 constexpr Duration kMaxRebuildWaitTime = 2s;
 constexpr Duration kMaxCheckpointRetryDelay = 30s;
 constexpr Duration kMinOverdueTime = 5s;
+/// How long an automatic rollback must have been barred before the periodic checkpoint is taken early.
+constexpr Duration kEarlyCheckpointDelay = 1s;
 /// Each round of a compaction outdates the image again.
 constexpr Duration kMinHandoverImageInterval = 5s;
 
@@ -89,8 +92,11 @@ Future<> CutScheduler::run() {
   while (interval > 0s) {
     next_time = std::max(next_time, last_completed_start_time_ + interval);
     if (context_.clock.now() < next_time) {
-      co_await sleep_for(context_.clock, next_time - context_.clock.now());
-      continue;
+      const bool was_needed = needs_early_checkpoint();
+      co_await sleep_for(context_.clock, std::min<Duration>(next_time - context_.clock.now(), kEarlyCheckpointDelay));
+      if (!was_needed || !needs_early_checkpoint()) {
+        continue;
+      }
     }
     if (!due_checkpoint_) {
       due_checkpoint_ = DueCheckpoint{.time = next_time};
@@ -110,6 +116,10 @@ Future<> CutScheduler::run() {
     next_time = context_.clock.now() + (due_checkpoint_ ? std::min(interval, kMaxCheckpointRetryDelay) : interval);
   }
   co_return Ok{};
+}
+
+bool CutScheduler::needs_early_checkpoint() const {
+  return !due_checkpoint_ && !is_saving_cut() && !stops_.is_frozen() && needs_cut_for_rollback(context_.get_record());
 }
 
 // This is no attempt, so it has no deadline and delays no other operation. Any attempt takes the hold over, and ends

@@ -59,6 +59,8 @@ class CutScheduler : public AsyncScope {
   Future<> wait_for_nodes(std::vector<NodeId> nodes);
   /// Saves the whole space as a hand-over image whenever the record lacks one. Never completes.
   Future<> replace_missing_handover_images();
+  /// Whether the start or the end of a job bars the automatic rollback of a running job until the next cut.
+  bool needs_early_checkpoint() const;
   /// Completes once all jobs are held for `due_checkpoint_`, or it needs no attempt.
   Future<> wait_for_boundaries();
   Future<wire::CutReplyT> checkpoint(TimePoint deadline);

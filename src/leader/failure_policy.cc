@@ -25,7 +25,8 @@ Result<> add_write(ClusterRecord& record, NodeId node, wire::RecordWriteRequestT
     change_epoch = std::max({change_epoch, request.epoch, record.epoch});
   }
   if (request.job_state) {
-    add_job_state_change(record, {request.job_id, request.program_hash, request.epoch, *request.job_state});
+    add_job_state_change(record, {request.job_id, request.program_hash, request.epoch, *request.job_state},
+                         request.failure_reason);
   }
   if (request.is_recomputable) {
     return Ok{};

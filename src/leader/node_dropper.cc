@@ -42,9 +42,9 @@ bool are_saved_jobs_paused(const ClusterRecord& record) {
 
 /// Whether `job`, of the base cut, has continued from that cut without a command.
 bool has_run_since_base_cut(const ClusterRecord& record, const wire::JobSummaryT& job) {
-  const std::optional<wire::JobStateChange> change = find_changed_job_state(record, job.id);
+  const std::optional<RecordedJobState> change = find_changed_job_state(record, job.id);
   const bool is_stopped_by_rollback = find_cut(record, record.base_cut)->generation != record.generation && change &&
-                                      change->state() != wire::JobState::kRunning;
+                                      change->state != wire::JobState::kRunning;
   return job.state == wire::JobState::kRunning && !are_saved_jobs_paused(record) && !is_stopped_by_rollback;
 }
 

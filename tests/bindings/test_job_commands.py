@@ -10,9 +10,9 @@ BLOCKING_STEP = "if task.step_index == 1: wait_for_file('continue')"
 
 
 @pytest.fixture
-def writer(cluster, jobs):
-    """A job that makes the loss of node 4 need a rollback."""
-    cluster.create(5, node_timeout="5s")
+def writer(cluster, jobs, request):
+    """A job that makes the loss of node 4 need a rollback. Its parameter is the checkpoint interval."""
+    cluster.create(5, node_timeout="5s", checkpoint_interval=getattr(request, "param", "5m"))
     jobs.start_job("writer", "--tasks=1", "--on=4", setup="data = client.open_array('data', 1)", step="data[0] += 1")
 
 
@@ -61,22 +61,26 @@ def test_rollback_removes_no_accepted_job(cluster, jobs, writer):
     assert cluster.run_json("logs", "c")["state"] == "running"
 
 
+@pytest.mark.parametrize("writer", ["off"], indirect=True)
 def test_rollback_reruns_no_finished_job(cluster, jobs, writer):
-    cluster.run("run", "--name=report", "--tasks=1", "--on=3", "--", "true")
+    jobs.start_job("report", "--tasks=1", "--on=3")
+    cluster.run("checkpoint")
+    jobs.create_files("report.done")
+    cluster.run("wait", "report")
     cluster.kill_nodes(4)
     assert "job report finished after the last cut" in wait_for_failure_decision(cluster)["reason"]
 
 
-@pytest.mark.xfail(reason="L70: an automatic rollback reruns a job that has failed", strict=False)
 def test_rollback_reruns_no_failed_job(cluster, jobs, writer):
     jobs.start_job("model", "--tasks=1", "--on=3", setup="import os", step="assert not os.path.exists('fail')")
     cluster.run("checkpoint")
     jobs.create_files("fail")
-    cluster.run("wait", "model", exit_code=1)
+    reason = cluster.run_json("wait", "model", exit_code=1)["reason"]
     (jobs.directory / "fail").unlink()
     cluster.kill_nodes(4)
-    status = wait_for_failure_decision(cluster)
-    assert status["state"] != "running" or cluster.run_json("logs", "model")["state"] == "failed"
+    assert wait_for_failure_decision(cluster)["state"] == "running"
+    job = cluster.run_json("logs", "model")
+    assert (job["state"], job["reason"]) == ("failed", reason)
 
 
 def test_rollback_interrupts_no_running_job(cluster, jobs, writer):

@@ -1,0 +1,81 @@
+// The start, the end or the failure of one job does not cost the others their automatic rollback.
+#include "sim/scripted_cluster.h"
+
+namespace floe::sim {
+namespace {
+
+/// The job "job" runs on node 4, and the job "other" on node 3.
+class JobRollbackTest : public ScriptedCluster {
+ protected:
+  JobRollbackTest() {
+    options.node.checkpoint_interval = 1h;
+    step = [this](SimulatedProcess& /*process*/, SimulatedTask& /*task*/,
+                  SimulatedMachine& machine) -> Future<wire::StepResult> {
+      if (&machine == &cluster->get_machine(kNode4)) {
+        return sleep_through_step(machine, step_time);
+      }
+      if (other_result != wire::StepResult::kNext) {
+        return other_result;
+      }
+      return sleep_through_step(machine, 100ms);
+    };
+    start_cluster();
+  }
+
+  wire::JobSummaryT get_job(const std::string& name) {
+    return *call<wire::WatchJobReplyT>(wire::WatchJobRequestT{.name = name}).job;
+  }
+  void start_jobs() {
+    run_job({kNode4});
+    run_for(2s);
+    run_job({kNode3}, "other");
+    run_for(2s);
+  }
+  void end_other_job(wire::StepResult result) {
+    other_result = result;
+    run_for(5s);
+    other_result = wire::StepResult::kNext;
+  }
+  void expect_rollback() {
+    const Generation generation = cluster->get_record().generation;
+    cluster->cut_power(kNode4);
+    ASSERT_TRUE(wait_until([&] {
+      return cluster->get_record().generation > generation && cluster->get_record().mode == wire::Mode::kRunning;
+    }));
+    run_for(5s);
+    EXPECT_EQ(get_job("job").state, wire::JobState::kRunning);
+  }
+
+  Duration step_time = 100ms;
+  wire::StepResult other_result = wire::StepResult::kNext;
+};
+
+TEST_F(JobRollbackTest, FinishedJobIsSavedEarly) {
+  start_jobs();
+  end_other_job(wire::StepResult::kDone);
+  const CutId cut = cluster->get_record().base_cut;
+  run_for(1min);
+  EXPECT_EQ(cluster->get_record().base_cut, cut);
+  expect_rollback();
+  EXPECT_EQ(get_job("other").state, wire::JobState::kDone);
+}
+
+TEST_F(JobRollbackTest, JobWhoseFirstCheckpointFailsIsSavedEarly) {
+  step_time = 25s;
+  start_jobs();
+  run_for(1min);
+  expect_rollback();
+  EXPECT_EQ(get_job("other").state, wire::JobState::kRunning);
+}
+
+TEST_F(JobRollbackTest, FailedJobStaysFailed) {
+  start_jobs();
+  end_other_job(wire::StepResult::kFailed);
+  const std::string reason = get_job("other").reason;
+  expect_rollback();
+  EXPECT_EQ(get_job("other").state, wire::JobState::kFailed);
+  EXPECT_EQ(get_job("other").reason, reason);
+}
+
+}  // namespace
+}  // namespace floe::sim
