@@ -360,6 +360,17 @@ bool Participant::is_append_file_shared(uint64_t path_hash) const {
   return cut != nullptr && std::ranges::count_if(cut->jobs, has_file) > 1;
 }
 
+bool Participant::has_abandoned_cut() const {
+  CutId previous_cut = kNoCut;
+  for (const auto& cut : replica_.get_record().cuts) {
+    if (cut->parent_cut >= 0 && static_cast<CutId>(cut->parent_cut) != previous_cut) {
+      return true;
+    }
+    previous_cut = cut->id;
+  }
+  return previous_cut != replica_.get_record().base_cut;
+}
+
 std::vector<NodeId> Participant::get_task_hosts() const {
   std::vector<NodeId> hosts = list_active_nodes(replica_.get_record());
   std::erase_if(hosts, [this](NodeId node) {

@@ -30,6 +30,10 @@ struct AppendFileTruncation {
   std::vector<uint64_t> versions;
   /// If not 0, the file must be known to have been created since. An older one only had another path at the cut.
   int64_t absence_time = 0;
+  /// A retained cut of another history may need the removed bytes, so they are saved beside the file.
+  bool must_save_tail = false;
+  /// The file is changed only if it lacks bytes of the cut that an earlier truncation has saved.
+  bool is_rebuild_only = false;
 };
 
 }  // namespace floe

@@ -216,7 +216,8 @@ class Job : public AsyncScope {
   };
   /// The job's hosts, or else those that it last had, or else this node.
   std::vector<NodeId> list_file_hosts() const;
-  Future<FileSurvey> survey_files(std::vector<NodeId> hosts, bool must_truncate, Duration timeout);
+  enum class FileAction : uint8_t { kMeasure, kRebuild, kRebuildOrTruncate };
+  Future<FileSurvey> survey_files(std::vector<NodeId> hosts, FileAction action, Duration timeout);
   /// Whether a file that must be truncated has not been reachable since the restore.
   bool has_unseen_file() const;
   Future<> observe_unseen_files(std::vector<NodeId> hosts, Duration timeout);

@@ -62,6 +62,8 @@ class JobCluster {
   virtual bool is_cluster_frozen() const { return false; }
   /// Whether several jobs of the cut that is being restored have an append-only file with `path_hash`.
   virtual bool is_append_file_shared(uint64_t /*path_hash*/) const { return false; }
+  /// Whether a cut is retained that the live space does not descend from.
+  virtual bool has_abandoned_cut() const { return false; }
   /// Called at the job's home once a new job exists. Its first step waits for the result, whether or not it is an
   /// error; until then the job is at the boundary before step 0.
   virtual Future<> checkpoint_new_job() = 0;

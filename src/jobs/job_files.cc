@@ -29,16 +29,18 @@ std::vector<NodeId> Job::list_file_hosts() const {
   return hosts.empty() ? std::vector{messenger_.get_self()} : hosts;
 }
 
-Future<Job::FileSurvey> Job::survey_files(std::vector<NodeId> hosts, bool must_truncate, Duration timeout) {
+Future<Job::FileSurvey> Job::survey_files(std::vector<NodeId> hosts, FileAction action, Duration timeout) {
   wire::MeasureFilesRequestT request;
   request.paths = record_.request->append_files;
   for (const auto& file : record_.append_files) {
-    if (must_truncate) {
+    if (action != FileAction::kMeasure) {
       request.truncations.push_back(std::make_unique<wire::FileTruncationT>(
           wire::FileTruncationT{.size = file->must_truncate ? file->size : UINT64_MAX,
                                 .fingerprints = file->fingerprints,
                                 .versions = file->restored_versions,
-                                .absence_time = file->absence_time}));
+                                .absence_time = file->absence_time,
+                                .must_save_tail = cluster_.has_abandoned_cut(),
+                                .is_rebuild_only = action == FileAction::kRebuild}));
     }
   }
   std::vector<Future<wire::MeasureFilesReplyT>> calls;
@@ -77,7 +79,7 @@ Future<> Job::measure_files(Duration timeout) {
   if (!runtime_.is_stopped) {
     co_return Ok{};
   }
-  const FileSurvey survey = co_await survey_files(list_file_hosts(), false, timeout);
+  const FileSurvey survey = co_await survey_files(list_file_hosts(), FileAction::kMeasure, timeout);
   if (measurement_count != measurement_count_ || round != runtime_.round) {
     co_return Ok{};
   }
@@ -108,7 +110,7 @@ Future<> Job::observe_unseen_files(std::vector<NodeId> hosts, Duration timeout) 
   if (!has_unseen_file()) {
     co_return Ok{};
   }
-  const FileSurvey survey = co_await survey_files(std::move(hosts), false, timeout);
+  const FileSurvey survey = co_await survey_files(std::move(hosts), FileAction::kMeasure, timeout);
   for (size_t index = 0; index < survey.files.size(); ++index) {
     if (is_unseen(*record_.append_files[index])) {
       record_restored_file(*record_.append_files[index], survey.files[index]);
@@ -124,6 +126,17 @@ Future<> Job::observe_restored_files() {
     if (is_unseen(*record_.append_files[index]) &&
         cluster_.is_append_file_shared(record_.append_files[index]->path_hash)) {
       skip_truncation(record_, index);
+    }
+  }
+  if (!has_unseen_file() && can_resume(record_.state) &&
+      std::ranges::any_of(record_.append_files, &wire::AppendFileRecordT::must_truncate)) {
+    // If this outlasts its timeout, the launch finds the file rebuilt.
+    const std::vector<NodeId> hosts{list_file_hosts().front()};
+    const FileSurvey survey = co_await survey_files(hosts, FileAction::kRebuild, kFileMeasurementTimeout);
+    for (size_t index = 0; index < survey.files.size(); ++index) {
+      wire::AppendFileRecordT& file = *record_.append_files[index];
+      const bool has_changed = std::ranges::count(file.restored_versions, survey.files[index].front().version()) == 0;
+      file.must_truncate = file.must_truncate && !(has_changed && is_file_at_cut(file, survey.files[index]));
     }
   }
   co_return co_await publish_restored_files();
@@ -166,7 +179,7 @@ Future<> Job::prepare_launch(std::vector<NodeId> hosts) {
     co_return Ok{};
   }
   co_await observe_unseen_files(hosts, kForever);
-  const FileSurvey survey = co_await survey_files(hosts, true, kForever);
+  const FileSurvey survey = co_await survey_files(hosts, FileAction::kRebuildOrTruncate, kForever);
   const std::string& name = record_.request->name;
   std::string reason =
       survey.failure.empty() ? "" : fmt::format("{}: fix the cause and run `floe resume {}`", survey.failure, name);

@@ -82,8 +82,8 @@ TaskHost::TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random
         std::vector<AppendFileTruncation> truncations;
         truncations.reserve(request.truncations.size());
         for (const auto& truncation : request.truncations) {
-          truncations.push_back(
-              {truncation->size, truncation->fingerprints, truncation->versions, truncation->absence_time});
+          truncations.push_back({truncation->size, truncation->fingerprints, truncation->versions,
+                                 truncation->absence_time, truncation->must_save_tail, truncation->is_rebuild_only});
         }
         return make_status_reply(launcher_.measure_files(request.paths, std::move(truncations)));
       });

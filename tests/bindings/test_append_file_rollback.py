@@ -226,3 +226,28 @@ def test_drop_of_a_home_keeps_a_pending_truncation(installation, cluster, tmp_pa
     wait_until(lambda: cluster.get_status()["nodes"][3]["dropped"], "node 3 is dropped")
     cluster.run("resume", "ocean")
     history.check_one_record_per_step("ocean")
+
+
+def test_each_cut_of_a_branching_history_has_its_own_records(cluster, jobs):
+    def save_cut():
+        jobs.wait_for_progress("job")
+        cut = cluster.run_json("freeze")["cut"]
+        cluster.run("pin", cut)
+        records_by_cut[cut] = path.read_text()
+        assert records_by_cut[cut].count("\n") == 2 * cluster.get_job("job")["step_index"]
+        cluster.run("thaw")
+        return cut
+
+    cluster.create(2, checkpoint_interval="off")
+    path, records_by_cut = jobs.directory / "log", {}
+    step = "print(os.urandom(100).hex(), file=log)"
+    jobs.start_job("job", "--tasks=2", "--append-file=log", setup="log = open('log', 'a')", step=step)
+    for _ in range(2):
+        fork_cut = save_cut()
+        save_cut()
+        cluster.run("restore", "--cut", fork_cut)
+    cuts = list(records_by_cut)
+    for cut in [cuts[1], cuts[3], cuts[0], cuts[2]]:
+        cluster.run("restore", "--cut", cut)
+        assert records_by_cut[save_cut()].startswith(records_by_cut[cut])
+        assert cluster.get_job("job")["untruncated_files"] == []

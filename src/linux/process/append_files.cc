@@ -15,6 +15,7 @@
 #include "base/system_error.h"
 #include "linux/disk/file_system_sync.h"
 #include "linux/disk/mount_table.h"
+#include "linux/process/saved_tails.h"
 
 namespace floe {
 namespace {
@@ -38,6 +39,17 @@ uint64_t hash_bytes(std::string_view bytes) {
     hash = mix_bits(hash ^ static_cast<uint8_t>(byte));
   }
   return hash;
+}
+
+/// Returns the fingerprint of the first `size` bytes of `file`, which is open on `path`. `size` is not 0.
+Result<uint64_t> read_fingerprint(int file, const std::string& path, uint64_t size) {
+  std::string bytes(std::min(size, kFingerprintSize), '\0');
+  const ssize_t byte_count = ::pread(file, bytes.data(), bytes.size(), static_cast<off_t>(size - bytes.size()));
+  if (byte_count < 0) {
+    return make_system_error("cannot read the append-only file {}", path);
+  }
+  bytes.resize(byte_count);
+  return hash_bytes(bytes);
 }
 
 /// An append-only file, or the absence of one.
@@ -64,34 +76,95 @@ class AppendFile {
     return read_status();
   }
 
-  Result<bool> needs_truncation(int access_mode, const AppendFileTruncation& truncation) {
-    const Result<AppendFileStatus> status = open_file(access_mode);
-    FLOE_RETURN_IF_ERROR(status);
-    if (status->size <= truncation.size || std::ranges::count(truncation.versions, status->version) == 0 ||
-        (truncation.absence_time != 0 && !is_created_since(truncation.absence_time))) {
-      return false;
-    }
-    const Result<uint64_t> fingerprint = compute_fingerprint(truncation.size);
-    FLOE_RETURN_IF_ERROR(fingerprint);
-    return truncation.fingerprints.empty() || std::ranges::count(truncation.fingerprints, *fingerprint) > 0;
-  }
-
   Result<> apply_truncation(const AppendFileTruncation& truncation) {
     // The first check takes no lock, which the tasks of a job that has already truncated the file may hold.
+    Result<AppendFileStatus> status = AppendFileStatus();
+    std::optional<Tails> tails;
     for (const int access_mode : {O_RDONLY, O_RDWR}) {
-      const Result<bool> is_needed = needs_truncation(access_mode, truncation);
-      FLOE_RETURN_IF_ERROR(is_needed);
-      if (!*is_needed) {
+      status = open_file(access_mode);
+      FLOE_RETURN_IF_ERROR(status);
+      tails = plan_truncation(*status, truncation);
+      if (!tails) {
         return Ok{};
       }
     }
+    // A rebuild does not wait for the job's start, so it must destroy nothing.
+    const uint64_t kept_size = tails->empty() ? truncation.size : get_base_size(tails->front());
+    if ((truncation.must_save_tail || !tails->empty()) && status->size > kept_size) {
+      const Result<> saved = save_tail(resolved_path_, file_.get(), kept_size - std::min(kept_size, kFingerprintSize),
+                                       status->size, status->version);
+      // The copy may have outlasted another node's wait for the lock.
+      const Result<AppendFileStatus> current = measure_append_file(path_);
+      FLOE_RETURN_IF_ERROR(current);
+      if (current->version != status->version) {
+        return Ok{};
+      }
+      FLOE_RETURN_IF_ERROR(saved);
+    }
+    // The size comes first, so that no tail overwrites a record that is appended meanwhile.
     if (::ftruncate(file_.get(), static_cast<off_t>(truncation.size)) != 0) {
       return make_system_error("cannot truncate {} to {} bytes", path_, truncation.size);
+    }
+    for (const SavedTail& tail : *tails) {
+      FLOE_RETURN_IF_ERROR(write_tail(tail, file_.get()));
+    }
+    if (!truncation.must_save_tail && !truncation.is_rebuild_only) {
+      remove_saved_tails(resolved_path_);
     }
     return Ok{};
   }
 
  private:
+  using Tails = std::vector<SavedTail>;
+
+  /// The size of the file that `tail` continues. Unless that is 0, the tail begins with the bytes of its fingerprint.
+  static uint64_t get_base_size(const SavedTail& tail) { return tail.offset == 0 ? 0 : tail.offset + kFingerprintSize; }
+
+  /// Returns the tails to write after `truncation`, or nothing if the file must stay as it is.
+  std::optional<Tails> plan_truncation(const AppendFileStatus& status, const AppendFileTruncation& truncation) const {
+    if (!status.exists || std::ranges::count(truncation.versions, status.version) == 0 ||
+        (truncation.absence_time != 0 && !is_created_since(truncation.absence_time))) {
+      return std::nullopt;
+    }
+    if (has_prefix(status, truncation.size, truncation.fingerprints)) {
+      return truncation.is_rebuild_only || status.size == truncation.size ? std::nullopt : std::optional(Tails());
+    }
+    return find_tails(status, list_saved_tails(resolved_path_), truncation.size, truncation.fingerprints);
+  }
+
+  bool has_prefix(const AppendFileStatus& status, uint64_t size, const std::vector<uint64_t>& fingerprints) const {
+    if (status.size < size) {
+      return false;
+    }
+    const Result<uint64_t> fingerprint = compute_fingerprint(size);
+    return fingerprint && (fingerprints.empty() || std::ranges::count(fingerprints, *fingerprint) > 0);
+  }
+
+  /// Returns the parts of `candidates` that extend a prefix of the file to `size` bytes with one of `fingerprints`.
+  std::optional<Tails> find_tails(const AppendFileStatus& status, const Tails& candidates, uint64_t size,
+                                  const std::vector<uint64_t>& fingerprints) const {
+    for (const SavedTail& tail : candidates) {
+      const uint64_t base_size = get_base_size(tail);
+      if (size <= base_size || size > tail.end_offset) {
+        continue;
+      }
+      const FileDescriptor source(::open(tail.path.c_str(), O_RDONLY | O_CLOEXEC));
+      const Result<uint64_t> fingerprint = read_fingerprint(source.get(), tail.path, size - tail.offset);
+      const Result<uint64_t> base_fingerprint = read_fingerprint(source.get(), tail.path, kFingerprintSize);
+      if (!fingerprint || !base_fingerprint || std::ranges::count(fingerprints, *fingerprint) == 0) {
+        continue;
+      }
+      std::optional<Tails> tails = base_size == 0 || has_prefix(status, base_size, {*base_fingerprint})
+                                       ? Tails()
+                                       : find_tails(status, candidates, base_size, {*base_fingerprint});
+      if (tails) {
+        tails->push_back({tail.path, tail.offset, size});
+        return tails;
+      }
+    }
+    return std::nullopt;
+  }
+
   bool is_created_since(int64_t time) const {
     struct statx status {};
     return ::statx(file_.get(), "", AT_EMPTY_PATH, STATX_BTIME, &status) == 0 && (status.stx_mask & STATX_BTIME) != 0 &&
@@ -131,14 +204,7 @@ class AppendFile {
       const Mount* mount = find_mount(*mounts, resolved_path_);
       return hash_bytes(mount == nullptr ? "" : mount->type + mount->directory.native());
     }
-    std::string bytes(std::min(size, kFingerprintSize), '\0');
-    const ssize_t byte_count =
-        ::pread(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(size - bytes.size()));
-    if (byte_count < 0) {
-      return make_system_error("cannot read the append-only file {}", path_);
-    }
-    bytes.resize(byte_count);
-    return hash_bytes(bytes);
+    return read_fingerprint(file_.get(), path_, size);
   }
 
   std::string path_;

@@ -1,0 +1,87 @@
+#include "linux/process/saved_tails.h"
+
+#include <absl/strings/numbers.h>
+#include <fcntl.h>
+#include <sys/sendfile.h>
+
+#include <algorithm>
+
+#include "base/file_descriptor.h"
+#include "base/system_error.h"
+
+namespace floe {
+namespace {
+
+std::filesystem::path get_tail_directory(const std::filesystem::path& path) { return path.native() + ".floe-removed"; }
+
+/// Writes at the position of `destination`. Sets errno on failure.
+bool copy_and_sync(int source, uint64_t offset, uint64_t end_offset, int destination) {
+  for (auto position = static_cast<off_t>(offset); static_cast<uint64_t>(position) < end_offset;) {
+    errno = ENODATA;
+    if (::sendfile(destination, source, &position, end_offset - position) <= 0) {
+      return false;
+    }
+  }
+  return ::fsync(destination) == 0;
+}
+
+/// Some file systems cannot sync a directory.
+bool sync_entries(const std::filesystem::path& path) {
+  const FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return directory && (::fsync(directory.get()) == 0 || errno == EINVAL);
+}
+
+}  // namespace
+
+std::vector<SavedTail> list_saved_tails(const std::filesystem::path& path) {
+  std::vector<SavedTail> tails;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(get_tail_directory(path), error), end; !error && entry != end;
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    std::error_code size_error;
+    const uint64_t size = entry->file_size(size_error);
+    if (uint64_t offset = 0; !size_error && absl::SimpleAtoi(name.substr(0, name.find('-')), &offset)) {
+      tails.push_back({entry->path(), offset, offset + size});
+    }
+  }
+  std::ranges::sort(tails, std::greater(), &SavedTail::offset);
+  return tails;
+}
+
+Result<> save_tail(const std::filesystem::path& path, int file, uint64_t offset, uint64_t end_offset,
+                   uint64_t version) {
+  const std::filesystem::path directory = get_tail_directory(path);
+  const std::filesystem::path tail_path = directory / fmt::format("{}-{:016x}", offset, version);
+  std::error_code error;
+  std::filesystem::create_directory(directory, error);
+  std::string temporary_path = directory / "partial.XXXXXX";
+  errno = error.value();
+  const FileDescriptor tail(error ? -1 : ::mkostemp(temporary_path.data(), O_CLOEXEC));
+  if (tail && copy_and_sync(file, offset, end_offset, tail.get()) &&
+      ::rename(temporary_path.c_str(), tail_path.c_str()) == 0 && sync_entries(directory) &&
+      sync_entries(directory.parent_path())) {
+    return Ok{};
+  }
+  Error failure = make_system_error("cannot save the records of later cuts in {}", directory.native());
+  ::unlink(temporary_path.c_str());
+  return failure;
+}
+
+Result<> write_tail(const SavedTail& tail, int file) {
+  const FileDescriptor source(::open(tail.path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!source || ::lseek(file, static_cast<off_t>(tail.offset), SEEK_SET) < 0 ||
+      !copy_and_sync(source.get(), 0, tail.end_offset - tail.offset, file)) {
+    return make_system_error("cannot copy back the records in {}", tail.path.native());
+  }
+  return Ok{};
+}
+
+void remove_saved_tails(const std::filesystem::path& path) {
+  for (const SavedTail& tail : list_saved_tails(path)) {
+    ::unlink(tail.path.c_str());
+  }
+  ::rmdir(get_tail_directory(path).c_str());
+}
+
+}  // namespace floe

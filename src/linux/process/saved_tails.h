@@ -1,0 +1,26 @@
+// The bytes that truncations have removed from an append-only file FILE. Each *tail* is a file
+// FILE.floe-removed/OFFSET-VERSION, which holds the bytes of one version of FILE from OFFSET to its end.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "base/result.h"
+
+namespace floe {
+
+struct SavedTail {
+  std::filesystem::path path;
+  uint64_t offset = 0;
+  uint64_t end_offset = 0;
+};
+
+/// Returns the tails of `path`, by descending `offset`.
+std::vector<SavedTail> list_saved_tails(const std::filesystem::path& path);
+/// Durably saves the bytes of `path`, which is open as `file`, from `offset` to `end_offset`.
+Result<> save_tail(const std::filesystem::path& path, int file, uint64_t offset, uint64_t end_offset, uint64_t version);
+/// Durably writes the bytes of `tail` to `file`, at their offsets.
+Result<> write_tail(const SavedTail& tail, int file);
+void remove_saved_tails(const std::filesystem::path& path);
+
+}  // namespace floe
