@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from harness import wait_until
+from harness import get_program, wait_until
 from harness.workload import make_workload_command
 
 
@@ -51,9 +51,32 @@ def test_last_good_cut_is_kept_if_the_job_fails_while_a_checkpoint_is_written(cl
     assert checkpoint.wait() == 0
 
 
-@pytest.mark.xfail(reason="K54: a job that never connects blocks every checkpoint", strict=True)
 def test_job_that_never_connects_blocks_no_checkpoint(cluster):
     cluster.create(3, checkpoint_interval="off")
     cluster.run("run", "--name=job", "--tasks=1", "--background", "--", "sh", "-c", "echo started; exec sleep 600")
     wait_until(lambda: cluster.run("logs", "job").stdout == "started\n", "the job runs")
     cluster.run("checkpoint", "--deadline=20s")
+
+
+def test_job_that_never_connects_restarts_from_a_checkpoint(cluster, tmp_path):
+    cluster.create(3, checkpoint_interval="off")
+    script = f"echo started; [ $FLOE_TASK_INDEX = 0 -o -e {tmp_path}/done ] || exec sleep 600"
+    cluster.run("run", "--name=script", "--tasks=2", "--background", "--", "sh", "-c", script)
+    wait_until(lambda: cluster.run("logs", "script").stdout == "started\n" * 2, "the job runs")
+    start_job(cluster)
+    cluster.run("checkpoint")
+    (tmp_path / "done").touch()
+    cluster.run("restore")
+    assert cluster.get_job("job")["step_index"] >= 2
+    cluster.run("wait", "script")
+    assert cluster.run("logs", "script").stdout == "started\n" * 2
+
+
+def test_checkpoint_waits_for_a_script_that_has_changed_the_space(cluster, tmp_path):
+    cluster.create(3, checkpoint_interval="off")
+    (tmp_path / "data").write_text("data")
+    command = [get_program("floe"), "--cluster", cluster.directory, "import", "data", tmp_path / "data"]
+    script = '"$@" > /dev/null && echo imported; exec sleep 600'
+    cluster.run("run", "--name=job", "--tasks=1", "--on=2", "--background", "--", "sh", "-c", script, "sh", *command)
+    wait_until(lambda: cluster.run("logs", "job").stdout == "imported\n", "the job imports the region")
+    assert cluster.run_json("checkpoint", "--deadline=10s", exit_code=1)["result"] == "failed"

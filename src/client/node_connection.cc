@@ -1,5 +1,6 @@
 #include "client/node_connection.h"
 
+#include <absl/strings/numbers.h>
 #include <poll.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -8,6 +9,7 @@
 
 #include "client/cancellation_blocker.h"
 #include "ipc/unix_socket.h"
+#include "wire/task_protocol.h"
 
 namespace floe {
 namespace {
@@ -25,9 +27,25 @@ void poll_socket(int socket, short events, std::optional<TimePoint> deadline) {
   ::poll(&entry, 1, timeout_ms);
 }
 
+/// A failure means that the task, or its node, has ended.
+void report_task_connection() {
+  static std::atomic<bool> is_reported = false;
+  const char* token = std::getenv(kTaskTokenVariable);
+  const char* socket_path = std::getenv("FLOE_SOCKET");
+  wire::ReportConnectionRequestT request;
+  if (is_reported || token == nullptr || socket_path == nullptr || !absl::SimpleAtoi(token, &request.token)) {
+    return;
+  }
+  if (Result<FileDescriptor> socket = ipc::connect_unix_socket(socket_path)) {
+    std::ignore = NodeConnection(*std::move(socket), socket_path).call(request);
+  }
+  is_reported = true;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<NodeConnection>> NodeConnection::open(const std::string& socket_path) {
+  report_task_connection();
   Result<FileDescriptor> socket = ipc::connect_unix_socket(socket_path);
   if (!socket) {
     return Error{ErrorCode::kDisconnected, socket.error().message};

@@ -74,6 +74,7 @@ class Participant : public AsyncScope, private JobCluster {
   bool is_append_file_shared(uint64_t path_hash) const override;
   bool has_abandoned_cut() const override;
   bool is_cluster_frozen() const override { return replica_.get_record().mode == wire::Mode::kFrozen; }
+  bool is_holding_for_checkpoint() const override { return directive_.must_hold_jobs && !directive_.is_freezing; }
   bool are_homes_changing() const override;
   Future<> record_job_state(uint64_t job_id, const RecordedJobState& state) override;
   std::optional<RecordedJobState> find_recorded_job_state(uint64_t job_id) const override;

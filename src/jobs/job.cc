@@ -14,6 +14,8 @@ constexpr Duration kCutCallbackTimeout = 1s;
 /// The least time for which a job that must stop waits at a boundary for a process to exit.
 constexpr Duration kMinExitTimeout = 2s;
 constexpr Duration kMaxExitTimeout = 60s;
+/// How long after its launch a checkpoint waits for a job to connect or to end.
+constexpr Duration kConnectionTimeout = 2s;
 
 }  // namespace
 
@@ -89,6 +91,12 @@ void Job::advance_job() {
   } else {
     advance_running_job();
   }
+}
+
+bool Job::can_save_as_unstarted() const {
+  return cluster_.is_holding_for_checkpoint() && !runtime_.is_stopped && !is_ending() && !record_.has_connected &&
+         record_.step_index == 0 && record_.started_tasks.empty() && record_.append_files.empty() &&
+         clock_.now() - release_time_ >= kConnectionTimeout;
 }
 
 bool Job::must_stop() const {
@@ -330,6 +338,9 @@ void Job::handle_event(const wire::TaskEventT& event) {
                                      event.task_index);
       }
       break;
+    case wire::TaskEventKind::kConnected:
+      record_.has_connected = true;
+      break;
     case wire::TaskEventKind::kHasCutCallback:
       runtime_.has_cut_callback = true;
       break;
@@ -385,6 +396,12 @@ wire::JobRecordT Job::capture_record(size_t max_output_size) const {
   record.generation = messenger_.get_generation();
   if (is_ending()) {
     record.state = runtime_.next_state;
+  } else if (can_save_as_unstarted()) {
+    for (wire::TaskRecord& task : record.tasks) {
+      set_task_progress(task, TaskProgress::kPending);
+    }
+    *record.output = {};
+    record.output->reader_cursor = output_.has_reader() ? 0 : -1;
   } else if (!runtime_.is_stopped) {
     const bool are_all_done = std::ranges::all_of(record.tasks, is_task_done);
     interrupt_step(record, std::max(get_end_step_index(record), are_all_done ? 0 : runtime_.end_step_index));

@@ -60,6 +60,8 @@ class Job : public AsyncScope {
   bool is_stopped() const {
     return runtime_.is_stopped && !start_timer_.is_pending() && !callback_timer_.is_pending() && !must_release_host();
   }
+  /// Whether a checkpoint need not wait for the job, because it has run without reading or changing the space.
+  bool can_save_as_unstarted() const;
   StepTiming get_step_timing() const { return step_timer_.estimate_timing(clock_.now()); }
   bool is_assigning() const { return is_placing_ || is_assigning_; }
   /// Unlike the summary of the record, it includes the measured speed.

@@ -115,7 +115,7 @@ Future<std::vector<std::string>> JobHome::hold_jobs(Duration timeout) {
   while (true) {
     std::vector<std::string> running_jobs;
     for (const auto& [name, job] : jobs_) {
-      if (!job->is_stopped() && (!state_.is_holding || state_.is_holding_job(name))) {
+      if (!job->is_stopped() && !job->can_save_as_unstarted() && (!state_.is_holding || state_.is_holding_job(name))) {
         running_jobs.push_back(name);
       }
     }
@@ -129,7 +129,7 @@ Future<std::vector<std::string>> JobHome::hold_jobs(Duration timeout) {
 std::map<std::string, StepTiming> JobHome::list_step_timings() const {
   std::map<std::string, StepTiming> timings;
   for (const auto& [name, job] : jobs_) {
-    if (job->get_record().state == wire::JobState::kRunning) {
+    if (job->get_record().state == wire::JobState::kRunning && !job->can_save_as_unstarted()) {
       timings[name] = job->get_step_timing();
     }
   }
@@ -190,7 +190,7 @@ JobCapture JobHome::capture_jobs(uint64_t max_output_bytes) const {
       std::ranges::transform(records.back().append_files, std::back_inserter(capture.jobs.back().append_file_hashes),
                              &wire::AppendFileRecordT::path_hash);
     }
-    capture.has_unheld_job |= !job->is_stopped();
+    capture.has_unheld_job |= !job->is_stopped() && !job->can_save_as_unstarted();
   }
   capture.snapshot = serialize_snapshot(records);
   return capture;

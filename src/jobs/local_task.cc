@@ -213,6 +213,14 @@ Future<> LocalTask::handle_drain_request() {
   return reports_.wait_for_capacity();
 }
 
+Future<> LocalTask::report_connection() {
+  if (assignment_.has_started()) {
+    return Ok{};
+  }
+  reports_.push_event(index_, wire::TaskEventKind::kConnected);
+  return reports_.flush_events();
+}
+
 void LocalTask::start_cut_callback() {
   if (has_cut_callback_ && stage_ == Stage::kStepping && !join_ &&
       segment_->load_position(index_).state() != wire::TaskState::kJoining &&

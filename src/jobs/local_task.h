@@ -53,6 +53,7 @@ class LocalTask {
   std::optional<ClientId> get_client() const { return client_; }
   Future<> handle_end_request(const std::string& failure_cause);
   Future<> handle_drain_request();
+  Future<> report_connection();
 
   /// Does nothing if the process has set no cut callback.
   void start_cut_callback();

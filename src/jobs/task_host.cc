@@ -126,6 +126,8 @@ void TaskHost::serve_task_requests() {
   serve_task_request<wire::JoinGroupRequestT>([](LocalTask& task, ClientId client, auto request) {
     return task.handle_join_request(client, std::move(request));
   });
+  serve_task_request<wire::ReportConnectionRequestT>(
+      [](LocalTask& task, ClientId /*client*/, const auto& /*request*/) { return task.report_connection(); });
   serve_task_request<wire::EndTaskRequestT>([](LocalTask& task, ClientId /*client*/, const auto& request) {
     return task.handle_end_request(request.failure_cause);
   });

@@ -46,7 +46,8 @@ std::unique_ptr<wire::DirectiveT> StopController::get_directive() const {
       .keeps_write_access = keeps_write_access_ && !is_frozen() && early_flush_ != EarlyFlush::kWithWritesStopped,
       .hold_scope = holds_all_jobs ? std::vector<std::string>() : hold_scope_,
       .yielding_nodes = yielding_nodes_,
-      .must_pause_reads = are_reads_paused_});
+      .must_pause_reads = are_reads_paused_,
+      .is_freezing = holds_all_jobs});
 }
 
 std::unique_ptr<wire::DirectiveT> StopController::take_directive() {
