@@ -195,6 +195,30 @@ TEST_F(PowerExecution, PowerOnDuringAnOutageBeginsNoStep) {
   EXPECT_TRUE(wait_for_mode(wire::Mode::kRunning));
 }
 
+TEST_F(PowerExecution, PowerOnAfterAnOutageWaitsForTheUpsServer) {
+  options.node.deadline = 1min;
+  uint64_t step_count = 0;
+  step = [&](auto& /*process*/, auto& /*task*/, SimulatedMachine& machine) {
+    ++step_count;
+    return sleep_through_step(machine, 1s);
+  };
+  for (const bool stays_silent : {false, true}) {
+    start_cluster();
+    run_job({kNode1, kNode2});
+    run_for(3s);
+    freeze_in_outage();
+    run_for(1s);
+    cluster->cut_all_power();
+    get_ups().set_silent(true);
+    step_count = 0;
+    cluster->start_all();
+    run_for(20s);
+    get_ups().set_silent(stays_silent);
+    run_for(30s);
+    EXPECT_EQ(step_count > 0, stays_silent);
+  }
+}
+
 TEST_F(PowerExecution, OperatorFreezesJustAfterThawingAnOutage) {
   options.world.metadata.latency = 300ms;
   for (Duration delay = 0s; delay < 4s; delay += 500ms) {

@@ -16,6 +16,8 @@
 namespace floe {
 namespace {
 
+constexpr Duration kUpsStartTimeout = 30s;
+
 /// Lets a later leader finish the restore of `record.base_cut`, and recognize a repetition of `request`.
 void record_restore_request(ClusterRecord& record, const wire::RestoreRequestT& request) {
   if (request.ticket.id() != 0 && request.ticket.id() != record.restore_request_id) {
@@ -85,6 +87,7 @@ Future<wire::RestoreReplyT> Restore::run_steps(Duration known_silence, bool is_p
     }
     root = *std::move(loaded);
     co_await check_other_cuts();
+    co_await wait_for_ups_servers();
   }
   co_await commit(std::move(root));
   co_await publish_record();
@@ -313,6 +316,25 @@ Future<> Restore::fail_for_unreadable_cut(CutId cut, Error cause) {
                          describe_nodes(readmitted_nodes));
   }
   co_return co_await report_unreadable_cut(*this, context_, get_store_(), cut, cause.message, std::vector<NodeId>());
+}
+
+Future<> Restore::wait_for_ups_servers() {
+  const ClusterRecord& record = context_.get_record();
+  if (!record.is_power_freeze || request_.is_paused ||
+      std::ranges::count(find_cut(record, record.base_cut)->jobs, wire::JobState::kRunning,
+                         &wire::JobSummaryT::state) == 0) {
+    co_return Ok{};
+  }
+  for (const TimePoint deadline = context_.clock.now() + kUpsStartTimeout; context_.clock.now() < deadline;) {
+    const wire::PowerSummaryT summary = summarize_power(context_);
+    const auto unread = std::ranges::find(summary.ups, std::string(), &wire::UpsReportT::status);
+    if (unread == summary.ups.end() || find_outage(summary, false) != nullptr) {
+      break;
+    }
+    progress_ = fmt::format("waiting for {} to tell whether the outage has ended", (*unread)->url);
+    co_await context_.monitor.wait_for_reports();
+  }
+  co_return Ok{};
 }
 
 Future<> Restore::commit(wire::CutRootT root) {

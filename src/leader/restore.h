@@ -52,6 +52,8 @@ class Restore : public AsyncScope {
   Future<std::vector<NodeId>> readmit_former_holders();
   /// Always fails: with kUnavailable if a node has just died, and otherwise with kDataLoss.
   Future<> fail_for_unreadable_cut(CutId cut, Error cause);
+  /// After an outage's freeze, a UPS server may be booting too, and the outage may not have ended.
+  Future<> wait_for_ups_servers();
   Future<> commit(wire::CutRootT root);
 
   const LeaderContext& context_;

@@ -1,7 +1,7 @@
 """Moves of tasks that meet a broken node, a slow process or a failure."""
 
 import subprocess
-import time
+import threading
 
 import pytest
 
@@ -128,7 +128,6 @@ def test_death_of_the_host_of_a_finished_task_defeats_no_freeze(cluster, jobs):
     assert cluster.run_json("freeze", "--alarm", exit_code=None)["result"] == "completed"
 
 
-@pytest.mark.xfail(reason="L87: a power-on begins a step before a late UPS server reports the outage", strict=False)
 def test_power_on_before_the_ups_server_answers_interrupts_no_job(cluster, jobs):
     def wait_for_freeze():
         wait_until(lambda: cluster.get_status()["state"] == "frozen", "the cluster is frozen", timeout=20)
@@ -141,9 +140,10 @@ def test_power_on_before_the_ups_server_answers_interrupts_no_job(cluster, jobs)
         cluster.cut_power()
         jobs.create_files("is_slow")
         ups.variables = {}
+        driver_start = threading.Timer(10, setattr, (ups, "variables", {"ups.status": "OB"}))
+        driver_start.start()
         cluster.power_on()
-        time.sleep(3)  # The start-up time of the UPS driver.
-        ups.variables = {"ups.status": "OB"}
+        driver_start.join()
         wait_for_freeze()
         cluster.cut_power()
         ups.variables = {"ups.status": "OL"}
