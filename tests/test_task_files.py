@@ -146,7 +146,6 @@ def test_failed_sync_stays_named_after_the_tasks_have_left_the_node(cluster, ser
     assert path in cluster.run_json("detach", 3, "--deadline=10s", exit_code=1)["nodes"][0]["reason"]
 
 
-@pytest.mark.xfail(reason="L59: cuts stop naming a failed sync once its node restarts", strict=True)
 def test_failed_sync_stays_named_after_its_node_restarts(cluster, server):
     create_beside_server(cluster, server, 1)
     path = start_job_on_server(cluster, server)
@@ -156,6 +155,10 @@ def test_failed_sync_stays_named_after_its_node_restarts(cluster, server):
     cluster.cut_power()
     subprocess.run([*server.command_prefix, get_program("floe"), "up", "--cluster", cluster.directory], check=True)
     assert cluster.run_json("checkpoint")["unsynced_files"] == [path]
+    assert cluster.get_status()["unsynced_files"] == [path]
+    cluster.run("restore")
+    cluster.run("checkpoint")
+    wait_until(lambda: cluster.get_status()["unsynced_files"] == [], "the status names no file")
 
 
 def test_node_is_not_detached_until_its_files_are_synced(cluster, server):

@@ -147,6 +147,7 @@ Future<wire::FlushReplyT> CutAgent::finish_flush(wire::FlushRequestT request) {
   wire::FlushReplyT reply = co_await std::move(flushing);
   co_await std::move(syncing);
   reply.unsynced_files = files_.is_cut_synced() ? std::vector<std::string>() : files_.list_unsynced_files();
+  reply.failed_files = files_.list_failed_files();
   reply.has_nonlocal_disk = !disk_.describe_durability_problem().empty();
   co_return std::move(reply);
 }

@@ -25,6 +25,12 @@ std::vector<std::string> FileSyncAgent::list_unsynced_files() const {
   return paths;
 }
 
+std::vector<std::string> FileSyncAgent::list_failed_files() const {
+  std::vector<std::string> paths = files_ != nullptr ? files_->list_failed_files() : std::vector<std::string>();
+  paths.resize(std::min(paths.size(), kMaxUnsyncedFileCount));
+  return paths;
+}
+
 void FileSyncAgent::add_to_report(wire::NodeReportT& report) {
   report.unsynced_files = list_unsynced_files();
   if (report.unsynced_files.empty()) {

@@ -21,6 +21,7 @@ class FileSyncAgent : public AsyncScope {
   /// Fails unless every file is durable.
   Future<> sync_for_detach();
   std::vector<std::string> list_unsynced_files() const;
+  std::vector<std::string> list_failed_files() const;
   /// Whether the last `sync_for_cut` has made its files durable. A later sync may be running.
   bool is_cut_synced() const { return started_epoch_ != 0 && synced_epoch_ == started_epoch_; }
   void add_to_report(wire::NodeReportT& report);

@@ -18,6 +18,8 @@ class TaskFiles {
   /// The paths that the last `sync_files` has not made durable so far, because it has not ended or has failed. A path
   /// that ends in a slash is a mount point, and stands for the closed files of its file system.
   virtual std::vector<std::string> list_unsynced_files() const = 0;
+  /// Those of them whose sync has failed, and that no later sync makes durable.
+  virtual std::vector<std::string> list_failed_files() const { return {}; }
 };
 
 }  // namespace floe

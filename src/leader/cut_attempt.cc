@@ -23,6 +23,15 @@ namespace {
 /// How often the leader reconsiders whether it can still wait for a step boundary.
 constexpr Duration kHoldPollPeriod = 250ms;
 
+/// A node forgets its failed syncs when it restarts.
+std::set<std::string> list_inherited_failed_files(const ClusterRecord& record) {
+  const wire::StoredCutT* cut = find_cut(record, record.base_cut);
+  if (cut == nullptr || (record.restore_request_id != 0 && record.restored_cut == cut->id)) {
+    return {};
+  }
+  return {cut->failed_files.begin(), cut->failed_files.end()};
+}
+
 /// Makes the writes that `record` shows after its base cut count as made after the stop point of `epoch`.
 void extend_recorded_writes(ClusterRecord& record, Epoch epoch) {
   const auto extend = [&](Epoch write_epoch) {
@@ -386,6 +395,7 @@ Future<wire::StoredCutT> CutAttempt::flush(wire::CutRootT root, Duration file_sy
   cut.generation = context_.get_record().generation;
   cut.epoch = epoch_;
   std::set<std::string> unsynced_files;
+  std::set<std::string> failed_files = list_inherited_failed_files(context_.get_record());
   for (size_t index = 0; index < nodes_.size(); ++index) {
     wire::FlushReplyT& reply = replies[index];
     flushed_bytes_ += reply.flushed_bytes;
@@ -401,6 +411,7 @@ Future<wire::StoredCutT> CutAttempt::flush(wire::CutRootT root, Duration file_sy
       cut.unsynced_file_nodes.push_back(nodes_[index]);
       unsynced_files.insert(reply.unsynced_files.begin(), reply.unsynced_files.end());
     }
+    failed_files.insert(reply.failed_files.begin(), reply.failed_files.end());
     std::ranges::move(reply.jobs, std::back_inserter(cut.jobs));
     if (reply.manifest) {
       wire::ManifestReferenceT& reference = *root.manifests.emplace_back(std::make_unique<wire::ManifestReferenceT>());
@@ -408,6 +419,9 @@ Future<wire::StoredCutT> CutAttempt::flush(wire::CutRootT root, Duration file_sy
       reference.blob = std::move(reply.manifest);
     }
   }
+  std::copy_n(failed_files.begin(), std::min(failed_files.size(), kMaxUnsyncedFileCount),
+              std::back_inserter(cut.failed_files));
+  unsynced_files.merge(failed_files);
   std::copy_n(unsynced_files.begin(), std::min(unsynced_files.size(), kMaxUnsyncedFileCount),
               std::back_inserter(cut.unsynced_files));
   begin_phase("writing the root");

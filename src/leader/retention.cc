@@ -116,6 +116,7 @@ void shorten_text(std::string& text) {
 
 void shorten_texts(wire::StoredCutT& cut) {
   std::ranges::for_each(cut.unsynced_files, shorten_text);
+  std::ranges::for_each(cut.failed_files, shorten_text);
   for (const auto& job : cut.jobs) {
     shorten_text(job->reason);
   }

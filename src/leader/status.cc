@@ -134,7 +134,7 @@ void add_reports(const LeaderContext& context, const PageCounts& added_credit, w
   if (const wire::StoredCutT* cut = find_cut(context.get_record(), status.last_cut)) {
     add_disk_reports(context, *cut, *status.cut_health);
     if (are_files_synced(context, *cut)) {
-      status.unsynced_files.clear();
+      status.unsynced_files = cut->failed_files;
     }
   }
   if (context.get_record().mode == wire::Mode::kRunning) {

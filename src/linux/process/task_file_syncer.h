@@ -24,6 +24,7 @@ class TaskFileSyncer final : public TaskFiles, public AsyncScope {
 
   Future<> sync_files() override;
   std::vector<std::string> list_unsynced_files() const override;
+  std::vector<std::string> list_failed_files() const override { return {failed_paths_.begin(), failed_paths_.end()}; }
 
  private:
   /// A file system has one thread at a time, so a hung server cannot accumulate them.
