@@ -237,7 +237,8 @@ void Participant::apply_directive(wire::DirectiveT directive) {
   space_.get_writeback().set_eager(directive_.must_flush_eagerly);
   store_.set_reads_paused(directive_.must_pause_reads);
   update_detach_priority();
-  const bool is_flushing_cut = directive_.capture_epoch != 0 && directive_.capture_epoch == directive_.cut_epoch;
+  const bool is_flushing_cut =
+      directive_.capture_epoch != 0 && (directive_.capture_epoch == directive_.cut_epoch || directive_.is_saving_image);
   storage_.set_reservation_open(is_flushing_cut || directive_.must_flush_eagerly);
 
   const StopLevel level = get_stop_level(directive_);

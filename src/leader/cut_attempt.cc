@@ -366,7 +366,7 @@ Future<wire::CutRootT> CutAttempt::stop_and_capture(PageRun range) {
   omitted_nodes_ = subtract_nodes(list_participants(context_.get_record()), nodes_);
   // A transfer in `range` may wait for an omitted node, and an image must not stall all writers for that long.
   const Duration stop_timeout = is_image_ && !omitted_nodes_.empty() ? kMaxStopTime : get_remaining_time();
-  epoch_ = co_await stops_.stop(nodes_, StopLevel::kWritesStopped, stop_timeout, false, range);
+  epoch_ = co_await stops_.stop(nodes_, StopLevel::kWritesStopped, stop_timeout, false, range, is_image_);
 
   begin_phase("capturing the nodes");
   const Duration measurement_timeout =

@@ -47,7 +47,8 @@ std::unique_ptr<wire::DirectiveT> StopController::get_directive() const {
       .hold_scope = holds_all_jobs ? std::vector<std::string>() : hold_scope_,
       .yielding_nodes = yielding_nodes_,
       .must_pause_reads = are_reads_paused_,
-      .is_freezing = holds_all_jobs});
+      .is_freezing = holds_all_jobs,
+      .is_saving_image = is_saving_image_});
 }
 
 std::unique_ptr<wire::DirectiveT> StopController::take_directive() {
@@ -80,14 +81,15 @@ void StopController::end_turn() {
 }
 
 Future<Epoch> StopController::stop(std::vector<NodeId> nodes, StopLevel level, Duration timeout,
-                                   bool keeps_write_access, PageRun range) {
+                                   bool keeps_write_access, PageRun range, bool is_image) {
   FLOE_CHECK(context_.get_record().epoch > epoch_, "epoch {} has had its stop point", epoch_);
   epoch_ = context_.get_record().epoch;
   capture_epoch_ = epoch_;
   omitted_nodes_.clear();
   std::ranges::set_difference(list_participants(context_.get_record()), nodes, std::back_inserter(omitted_nodes_));
   omission_round_ = context_.monitor.get_round();
-  cut_epoch_ = level >= StopLevel::kWritesStopped && !keeps_write_access ? epoch_ : cut_epoch_;
+  cut_epoch_ = level >= StopLevel::kWritesStopped && !keeps_write_access && !is_image ? epoch_ : cut_epoch_;
+  is_saving_image_ = is_image;
   level_ = level;
   keeps_write_access_ = keeps_write_access;
   stop_time_ = context_.clock.now();

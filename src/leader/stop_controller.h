@@ -37,9 +37,10 @@ class StopController : public AsyncScope {
   /// Begins that epoch, and completes once all of `nodes` are stopped at `level`. Call it once for each Permit.
   /// Nodes keep a capture of this epoch until the Permit is destroyed.
   /// With `keeps_write_access`, pages that are already writable stay so, and only faults wait.
+  /// With `is_image`, the stop point becomes no cut, so the writes that nodes have had recorded stay valid.
   /// Unless `range` is empty, transfers of pages outside it may still be in flight.
   Future<Epoch> stop(std::vector<NodeId> nodes, StopLevel level, Duration timeout, bool keeps_write_access = false,
-                     PageRun range = {});
+                     PageRun range = {}, bool is_image = false);
   /// When the last stop began.
   TimePoint get_stop_time() const { return stop_time_; }
   /// Ends the stop while keeping the Permit.
@@ -92,6 +93,7 @@ class StopController : public AsyncScope {
   uint64_t sent_sequence_ = 0;
   Epoch epoch_;
   Epoch cut_epoch_ = epoch_;
+  bool is_saving_image_ = false;
   Epoch capture_epoch_ = 0;
   std::optional<Epoch> freeze_epoch_;
   StopLevel level_ = StopLevel::kRunning;
