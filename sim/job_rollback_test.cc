@@ -38,6 +38,7 @@ class JobRollbackTest : public ScriptedCluster {
   }
   void expect_rollback() {
     const Generation generation = cluster->get_record().generation;
+    cluster->get_cut_oracle().record_node_loss();
     cluster->cut_power(kNode4);
     ASSERT_TRUE(wait_until([&] {
       return cluster->get_record().generation > generation && cluster->get_record().mode == wire::Mode::kRunning;

@@ -206,7 +206,8 @@ TEST_F(PowerExecution, PowerOnAfterAnOutageWaitsForTheUpsServer) {
     start_cluster();
     run_job({kNode1, kNode2});
     run_for(3s);
-    freeze_in_outage();
+    get_ups().begin_outage();
+    ASSERT_TRUE(wait_for_mode(wire::Mode::kFrozen));
     run_for(1s);
     cluster->cut_all_power();
     get_ups().set_silent(true);

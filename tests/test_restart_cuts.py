@@ -3,8 +3,6 @@
 import os
 import signal
 
-import pytest
-
 from harness import get_program, wait_until
 from harness.workload import make_workload_command
 

@@ -1,6 +1,6 @@
 # L59: A failed flush or sync was forgotten
 
-State: partly fixed
+State: fixed
 
 Found by an independent tester (a model). After a writeback error a detach exited 0 and the status said `SAFE`. On a
 full file system, a Fortran job lost 63 of 200 records and exited 0.
@@ -23,5 +23,5 @@ only at the disk directory is skipped unless a task is known to use it
 (`test_host_of_a_task_is_detached_after_its_dedicated_disk_fails`). One that is mounted above it may hold closed files of
 tasks, so its failure still prevents a detach.
 
-**Open.** Cuts stop naming a failed sync once its node restarts. The expected failure
-`test_failed_sync_stays_named_after_its_node_restarts` in tests/test_task_files.py shows it.
+**Follow-up.** Cuts stopped naming a failed sync once its node restarted, as at any power cut. Each cut inherits the failed paths
+of the one before it, until an operator restores a cut. The test is `test_failed_sync_stays_named_after_its_node_restarts`.

@@ -1,18 +1,20 @@
 # L70: An automatic rollback reran a finished job, or interrupted a healthy one
 
-State: partly fixed
+State: fixed
 
 Found by an independent tester (a model). The death of another job's node truncated a finished job's file, or restored a
 mid-step freeze that had been thawed.
 
 **Cause.** The policy considered only jobs that had written without being in the cut.
 
-**Fix.** A job is reported as done only once the leader has recorded that. This, or a cut that would interrupt a running job,
-forbids an automatic rollback.
+**Fix.** A job is reported as done or failed only once the leader has recorded that. A job that is done, or a cut that would
+interrupt a running job, forbids an automatic rollback. A failed job stays failed through one, with its reason and its files.
 
-**Cost.** The loss of a writer between a job's end and the next cut is `degraded`. A job's end waits for a leader.
+At first that prohibition lasted until the next periodic checkpoint, so any short job cost the others their rollback for
+minutes. While a job runs, the leader takes that checkpoint early. Keeping a done job through a rollback was rejected, since
+its results in the space would be gone.
 
-**Test.** `test_rollback_reruns_no_finished_job` and `test_rollback_interrupts_no_running_job`.
+**Cost.** The loss of a writer between a job's end and the end of that checkpoint is `degraded`. A job's end waits for a leader.
 
-**Open.** A job's failure is not recorded, so an automatic rollback truncates its append-only files and reruns it. No fix was
-attempted. `test_rollback_reruns_no_failed_job` is expected to fail.
+**Test.** `test_rollback_reruns_no_finished_job`, `test_rollback_reruns_no_failed_job`, `test_rollback_interrupts_no_running_job`
+and sim/job_rollback_test.cc.

@@ -1,6 +1,6 @@
 # L87: A power-on during an outage replaced a good freeze with one in mid-step
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester (a model). The machines booted with 15 s of battery. The job began a step of 20 s, and was
 saved as `interrupted`.
@@ -9,9 +9,10 @@ saved as `interrupted`.
 
 **Fix.** A restore that ends during an outage commits with the alarm raised, so no step begins and no write is admitted.
 
-**Cost.** None.
+A UPS server that boots with the machines could answer only after the restore. After an outage's freeze, the restore therefore
+waits for each server's first answer. The wait ends after 30 s, since a dead server must not keep the jobs from running.
 
-**Test.** `PowerExecution.PowerOnDuringAnOutageBeginsNoStep`.
+**Cost.** With a dead server, such a power-on takes 30 s longer.
 
-**Open.** A step still begins if the UPS server answers only after the restore. The expected failure
-`test_power_on_before_the_ups_server_answers_interrupts_no_job` in tests/bindings/test_job_moves.py shows it.
+**Test.** `PowerExecution.PowerOnDuringAnOutageBeginsNoStep`, `PowerExecution.PowerOnAfterAnOutageWaitsForTheUpsServer` and
+`test_power_on_before_the_ups_server_answers_interrupts_no_job`.
