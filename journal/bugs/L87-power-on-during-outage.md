@@ -12,6 +12,9 @@ saved as `interrupted`.
 A UPS server that boots with the machines could answer only after the restore. After an outage's freeze, the restore therefore
 waits for each server's first answer. The wait ends after 30 s, since a dead server must not keep the jobs from running.
 
+A UPS server that boots with the machines could answer only after the restore. After an outage's freeze, the restore therefore
+waits for each server's first answer. The wait ends after 30 s, since a dead server must not keep the jobs from running.
+
 **Cost.** With a dead server, such a power-on takes 30 s longer.
 
 **Test.** `PowerExecution.PowerOnDuringAnOutageBeginsNoStep`, `PowerExecution.PowerOnAfterAnOutageWaitsForTheUpsServer` and

@@ -63,7 +63,6 @@ def test_a_recursive_mutex_excludes_a_thread_with_the_same_id(cluster, program):
     assert cluster.start_client(1, *machine, "try_held_mutex").wait(timeout=20) == 0
 
 
-@pytest.mark.xfail(reason="K10: a restore's truncation of an append-only file is permanent", strict=True)
 def test_a_later_cut_has_its_records_after_the_restore_of_an_earlier_one(cluster, jobs):
     cluster.create(1)
     step = "print(os.getpid(), file=log)"
@@ -80,7 +79,6 @@ def test_a_later_cut_has_its_records_after_the_restore_of_an_earlier_one(cluster
     assert (jobs.directory / "log").read_text().startswith(records)
 
 
-@pytest.mark.xfail(reason="K18: a job resumes with a changed module that it did not name", strict=True)
 def test_a_changed_module_pauses_the_restored_job(cluster, jobs):
     cluster.create(1)
     (jobs.directory / "physics.py").write_text("GRAVITY = 9.81\n")
@@ -88,7 +86,7 @@ def test_a_changed_module_pauses_the_restored_job(cluster, jobs):
     cluster.run("down")
     (jobs.directory / "physics.py").write_text("GRAVITY = 1.625\n")
     cluster.power_on()
-    wait_until(lambda: jobs.get_states()["job"] == "paused", "the job pauses", timeout=5)
+    wait_until(lambda: jobs.get_states()["job"] == "paused", "the job pauses")
 
 
 @pytest.mark.xfail(reason="K22: a repeated step repeats its output", strict=False)
