@@ -14,6 +14,8 @@ constexpr Duration kSettleTimeout = 30s;
 constexpr Duration kAlarmDeadline = 1min;
 /// A real link needs this long to abandon its connection and to dial through a relay.
 constexpr Duration kRelayFailoverTime = 7s;
+/// The delay that docs/outages.md gives for a hung disk.
+constexpr Duration kHangDetectionTime = 9s;
 
 enum class AlarmFault : uint8_t {
   kSilentNodes,
@@ -26,6 +28,19 @@ enum class AlarmFault : uint8_t {
 };
 constexpr std::array kAlarmFaultNames{"silent nodes", "a silent rack", "silent laptops", "reboots",
                                       "a hung disk",  "packet loss",   "a broken link"};
+
+/// Hangs the disk of `node`, or fails all its operations, until the faults are healed.
+void break_disk(CheckedCluster& cluster, FaultInjector& faults, Random& random, NodeId node) {
+  DiskOptions& options = cluster.get_machine(node).disk.get_options();
+  faults.schedule_repair(1h, [&options, healthy_options = options] { options = healthy_options; });
+  if (draw_chance(random, 0.5)) {
+    spdlog::info("sim: the disk of node {} hangs", node);
+    options.sync_latency = 1h;
+  } else {
+    spdlog::info("sim: the disk of node {} fails", node);
+    options.write_failure_probability = options.sync_failure_probability = options.read_failure_probability = 1;
+  }
+}
 
 class FaultyAlarm {
  public:
@@ -183,8 +198,7 @@ class FaultyAlarm {
         cluster_.cut_power(node);
         faults_.schedule_repair(draw_duration(random_, 2s), [&cluster = cluster_, node] { cluster.start(node); });
       } else if (fault_ == AlarmFault::kHungDisk) {
-        Duration& latency = cluster_.get_machine(node).disk.get_options().sync_latency;
-        faults_.schedule_repair(1h, [&latency, previous = std::exchange(latency, 1h)] { latency = previous; });
+        break_disk(cluster_, faults_, random_, node);
       } else if (loses_memory()) {
         silence_node(node);
       } else {
@@ -241,9 +255,17 @@ void run_protected_alarm(CheckedCluster& cluster, Operator& cluster_operator, Fa
         cluster.get_cut_oracle().has_open_restore_or_thaw()) {
       continue;
     }
+    const std::vector<NodeId> holders = list_holders(cluster.get_record());
+    const NodeId victim = draw_element(random, holders);
+    Duration deadline = from_seconds(status->deadline_seconds);
+    if (holders.size() >= 3 && faults.may_lose_disk(victim) && !faults.has_corrupt_disk()) {
+      cluster.get_cut_oracle().record_node_loss();
+      break_disk(cluster, faults, random, victim);
+      deadline += kHangDetectionTime;
+    }
     cluster_operator.set_entry_node(status->leader);  // A node that is still joining refuses requests.
     const Result<wire::CutReplyT> reply = cluster.run(cluster_operator.save_cut(
-        {.kind = wire::CutKind::kFreeze, .deadline_seconds = status->deadline_seconds, .is_alarm = true}));
+        {.kind = wire::CutKind::kFreeze, .deadline_seconds = to_seconds(deadline), .is_alarm = true}));
     cluster_operator.set_entry_node(NodeId::kNone);
     FLOE_CHECK(reply && reply->outcome == wire::CutOutcome::kCompleted,
                "the status was PROTECTED, with {:.1f} s of {:.1f} s, but: {}", status->predicted_freeze_seconds,

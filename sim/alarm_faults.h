@@ -10,7 +10,8 @@ namespace floe::sim {
 void run_faulty_alarm(CheckedCluster& cluster, Operator& cluster_operator, FaultInjector& faults, ClientPool& clients);
 
 /// Raises an alarm as soon as `floe status` would print PROTECTED, whatever the cluster is doing. Aborts unless the
-/// freeze completes in the time that the status gives as available. No fault may be in progress.
+/// freeze completes in the time that the status gives as available. One disk may break at the alarm, and no other fault
+/// may be in progress.
 void run_protected_alarm(CheckedCluster& cluster, Operator& cluster_operator, FaultInjector& faults, Random& random);
 
 }  // namespace floe::sim
