@@ -139,6 +139,25 @@ TEST_F(StaleState, NodeThatWasDroppedAtTheAlarmWaitsForTheOnlyDiskWithTheFreeze)
   expect_power_on(2);
 }
 
+TEST_F(StaleState, RepairedDiskWaitsForTheFreezeThatItMissedWithoutItsLeader) {
+  start_with_cut();
+  store(kNode0, first_page, 2);
+  DiskOptions& disk = cluster->get_machine(kNode2).disk.get_options();
+  disk.write_failure_probability = disk.sync_failure_probability = 1;
+  expect_completed(start_cut(wire::CutKind::kFreeze, true));
+  cluster->cut_all_power();
+  disk = options.world.disk;
+  const Disks disks = copy_disks({kNode1});
+  cluster->wipe_disk(kNode0);
+  cluster->get_machine(kNode0).member_file.remove_file();
+  cluster->wipe_disk(kNode1);
+  cluster->start_all();
+  cluster_operator->set_entry_node(kNode2);
+  expect_lasting_wait("waiting for the disks of nodes 0, 1");
+  restart_with_disks(disks);
+  expect_power_on(2);
+}
+
 TEST_F(StaleState, CorruptDiskWaitsForTwoUnmountedOnes) {
   start_cluster();
   cluster->get_cut_oracle().record_node_loss();

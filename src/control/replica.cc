@@ -15,8 +15,6 @@ namespace {
 constexpr Duration kFetchTimeout = 2s;
 constexpr Duration kFetchRetryDelay = 100ms;
 constexpr Duration kSealRetryDelay = 1s;
-/// The member file is on another disk than the seal, and no freeze may fail because that disk hangs.
-constexpr Duration kMemberFileTimeout = 500ms;
 
 }  // namespace
 
@@ -192,12 +190,6 @@ void Replica::record_publication(uint64_t term, uint64_t version) {
   }
 }
 
-Future<> Replica::store_publication(uint64_t version) {
-  seeds_.record_publication(version);
-  co_await with_timeout(clock_, seeds_.write_file(), kMemberFileTimeout).as_result();
-  co_return Ok{};
-}
-
 Result<> Replica::adopt_update(ClusterRecord record, const wire::RecordDeltaT* delta) {
   if (is_fork(record.term, record.ancestry)) {
     return make_error(ErrorCode::kConflict, "node {} has cuts that the record of node {} lacks", seal_.node,
@@ -213,7 +205,12 @@ Result<> Replica::adopt_update(ClusterRecord record, const wire::RecordDeltaT* d
 }
 
 Future<> Replica::handle_publish(NodeId sender, wire::PublishRequestT request) {
+  const uint64_t published_version = request.is_published ? request.record->version : 0;
   co_await adopt_from_leader(sender, std::move(request));
+  if (published_version != 0) {
+    seeds_.record_publication(published_version);
+    co_return co_await seeds_.write_file();
+  }
   const SealVersion seal{get_record().lineage_id, get_record().term, get_record().version};
   // Until a restore or a join has admitted this process, the member file keeps its evidence of a later record.
   const bool is_admitted = find_own_member() != nullptr && get_record().mode != wire::Mode::kRestoring;

@@ -15,6 +15,9 @@
 
 namespace floe {
 
+/// The member file is on another disk than the seal, and no freeze may fail because that disk hangs.
+inline constexpr Duration kMemberFileTimeout = 500ms;
+
 /// This node's copy of the cluster record, the seal that keeps it on disk, and its knowledge of the leader.
 ///
 /// Only a record that etcd has committed is ever adopted. Seals are therefore enough to power a cluster on: the newest
@@ -69,8 +72,6 @@ class Replica : public AsyncScope {
   Future<> abandon_failed_formation(NodeId node, wire::ProbeReplyT reply);
   /// The leader of `term` has published `version`.
   void record_publication(uint64_t term, uint64_t version);
-  /// This node, as the leader, has published `version`. Completes once its member file shows that.
-  Future<> store_publication(uint64_t version);
   uint64_t get_published_version() const { return seal_.published_version; }
 
   /// Adopts `record` if it is newer, and starts to seal it.

@@ -47,7 +47,10 @@ Future<> Broadcaster::publish() {
         select_stalled(unsealed_nodes).size() <= max_stalled_count) {
       // So few seals can all be on unmounted disks at a power-on.
       if (sealed_count < kMinSealCount && request.record->mode != wire::Mode::kRestoring) {
-        co_await replica_.store_publication(request.record->version);
+        wire::PublishRequestT confirmation = request;
+        confirmation.is_published = true;
+        co_await tree_.gather(subtract_nodes(participants, monitor_.select_unreachable(participants)), confirmation,
+                              kAnyGeneration, kMemberFileTimeout);
       }
       published_version_ = std::max(published_version_, request.record->version);
       publish_time_ = std::min(publish_time_.value_or(kForever), router_.get_clock().now() - start_time);
