@@ -3,6 +3,7 @@
 import argparse
 import collections
 import itertools
+import os
 import random
 import shutil
 import signal
@@ -21,9 +22,9 @@ from campaign.history import Status, ViolationError
 from campaign.network import Network
 from campaign.scenarios import BASIC_SCENARIOS
 from campaign.stencil_scenarios import StencilRound
-from campaign.target import Target
+from campaign.target import DISK_FAULT_LIBRARIES, Target
 from campaign.ups import Ups
-from harness import LocalCluster
+from harness import LocalCluster, get_build_directory
 
 SCENARIOS: dict[str, Callable[[AlarmRound], None]] = {
     **CONTROL_SCENARIOS,
@@ -80,6 +81,9 @@ def run_rounds(target: Target, arguments: argparse.Namespace) -> None:
 
 def run_campaign(arguments: argparse.Namespace, network: Network, output_directory: Path) -> list[Violation]:
     """Writes the history and the nodes' logs to `output_directory`. Returns the failure that ended the run, if any."""
+    if "alarm-disk" in arguments.scenarios:
+        libraries = [f"{get_build_directory()}/lib/lib{name}.so" for name in DISK_FAULT_LIBRARIES.values()]
+        os.environ["LD_PRELOAD"] = ":".join(libraries)
     ups = Ups()
     with ups, LocalCluster(arguments.directory) as cluster:
         timeout = f"{round(arguments.node_timeout * 1000)}ms"

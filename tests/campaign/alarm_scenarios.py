@@ -9,7 +9,7 @@ from typing import Optional
 from campaign.history import SECOND, ViolationError
 from campaign.stencil import run_stencil
 from campaign.stencil_scenarios import StencilRound
-from campaign.target import RECOVERY_TIMEOUT_SECONDS
+from campaign.target import DISK_FAULT_LIBRARIES, RECOVERY_TIMEOUT_SECONDS
 from harness import wait_until
 
 ALARM_DEADLINE_SECONDS = 60.0
@@ -189,6 +189,12 @@ class AlarmRound(StencilRound):
         with self._draw_job():
             self._survive_alarm(self._target.break_link(first_node, second_node), [])
 
+    def run_disk_alarm(self) -> None:
+        """The disk of a writer fails, hangs or fills up, at the alarm or before it."""
+        fault = self._target.break_disk(self._draw_node_or_leader(), self._random.choice(list(DISK_FAULT_LIBRARIES)))
+        with self._draw_job():
+            self._survive_alarm(fault, [], self._random.choice((0, self._random.uniform(0, DROP_DELAY_SECONDS))))
+
     def run_laptop_alarm(self) -> None:
         """A battery node that has written, and still reads, fails."""
         laptop = self._target.allocate_node()
@@ -271,6 +277,7 @@ ALARM_SCENARIOS: dict[str, Callable[[AlarmRound], None]] = {
     "alarm-reboot": AlarmRound.run_reboot_alarm,
     "alarm-detach": AlarmRound.run_detach_alarm,
     "alarm-broken-link": AlarmRound.run_broken_link_alarm,
+    "alarm-disk": AlarmRound.run_disk_alarm,
     "alarm-laptop": AlarmRound.run_laptop_alarm,
     "alarm-writer-loss": AlarmRound.run_writer_loss_alarm,
     "cold-writer-loss": AlarmRound.run_cold_writer_loss,

@@ -32,6 +32,7 @@ GROUPS = {
     # The node timeout exceeds the alarm's deadline, so a freeze that waits for it fails.
     "alarm": Group(["alarm", "alarm-staggered", "alarm-broken-link", "alarm-laptop", "alarm-writer-loss"], 2, 120),
     "alarm-membership": Group(["alarm-reboot", "alarm-detach"], 3, 120),
+    "alarm-disk": Group(["alarm-disk"], 6, 120),
     "cold": Group(["cold-writer-loss", "cold-holder-loss"]),
     "stencil": Group(["stencil", "stencil", "alarm"], 2, has_dedicated_cores=True),
 }

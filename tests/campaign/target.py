@@ -26,6 +26,8 @@ CHECKPOINT_RATE_PER_CLUSTER = 0.1
 # Operations a second of one recorder, and of all those of one kind: more would starve a large cluster of CPU.
 MAX_OPERATION_RATE = 1000
 MAX_OPERATION_RATE_PER_CLUSTER = 20_000
+# The libraries that break a node's disk, by the file in its directory that makes them do so.
+DISK_FAULT_LIBRARIES = {"fail-syncs": "failing_sync", "hang-syncs": "hanging_sync", "fill-disk": "full_disk"}
 
 
 class Target:
@@ -146,6 +148,17 @@ class Target:
         process_id = self.cluster.get_process_group(node)
         assert b"\0node\0" in Path(f"/proc/{process_id}/cmdline").read_bytes(), f"{process_id} is not `floe node`"
         os.kill(process_id, signal.SIGKILL)
+
+    @contextlib.contextmanager
+    def break_disk(self, node: int, fault: str) -> Iterator[None]:
+        """`fault` is a key of DISK_FAULT_LIBRARIES."""
+        self.log_message(f"{fault} on node {node}")
+        trigger = self.cluster.get_node_directory(node) / fault
+        trigger.touch()
+        try:
+            yield
+        finally:
+            trigger.unlink()
 
     def _get_disk_copy(self, node: int) -> Path:
         return self.cluster.directory / f"old-disk-{node}"
