@@ -257,15 +257,15 @@ void run_protected_alarm(CheckedCluster& cluster, Operator& cluster_operator, Fa
     }
     const std::vector<NodeId> holders = list_holders(cluster.get_record());
     const NodeId victim = draw_element(random, holders);
-    Duration deadline = from_seconds(status->deadline_seconds);
-    if (holders.size() >= 3 && faults.may_lose_disk(victim) && !faults.has_corrupt_disk()) {
+    const Duration spare_time = from_seconds(status->deadline_seconds - status->predicted_freeze_seconds);
+    if (holders.size() >= 3 && spare_time > kHangDetectionTime && faults.may_lose_disk(victim) &&
+        !faults.has_corrupt_disk()) {
       cluster.get_cut_oracle().record_node_loss();
       break_disk(cluster, faults, random, victim);
-      deadline += kHangDetectionTime;
     }
     cluster_operator.set_entry_node(status->leader);  // A node that is still joining refuses requests.
     const Result<wire::CutReplyT> reply = cluster.run(cluster_operator.save_cut(
-        {.kind = wire::CutKind::kFreeze, .deadline_seconds = to_seconds(deadline), .is_alarm = true}));
+        {.kind = wire::CutKind::kFreeze, .deadline_seconds = status->deadline_seconds, .is_alarm = true}));
     cluster_operator.set_entry_node(NodeId::kNone);
     FLOE_CHECK(reply && reply->outcome == wire::CutOutcome::kCompleted,
                "the status was PROTECTED, with {:.1f} s of {:.1f} s, but: {}", status->predicted_freeze_seconds,
