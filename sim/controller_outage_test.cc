@@ -74,6 +74,20 @@ TEST_F(ControllerOutageTest, RestoreRecordsTheNewAddressOfARestartedNode) {
   EXPECT_EQ(find_member(cluster->get_record(), kNode3)->address, "moved:7000");
 }
 
+TEST(ControllerChoiceTest, DetachedAndBatteryNodesGiveNoEighthAMajority) {
+  ClusterRecord record;
+  for (size_t index = 0; index < 200; ++index) {
+    wire::MemberT& member = find_or_add_member(record, to_node_id(index));
+    member.is_battery = index >= 100;
+    member.state = index >= 24 && index < 100 ? wire::MemberState::kDetached : wire::MemberState::kActive;
+  }
+  const std::vector<NodeId> controllers = choose_controllers(record, list_attached_nodes(record));
+  ASSERT_EQ(controllers.size(), 5);
+  for (size_t last = 2; last < controllers.size(); ++last) {
+    EXPECT_GE(to_index(controllers[last]) - to_index(controllers[last - 2]), 24 / 8);
+  }
+}
+
 TEST(ControllerChoiceTest, SmallRackGetsNoMajority) {
   ClusterRecord record;
   for (size_t index = 0; index < 24; ++index) {

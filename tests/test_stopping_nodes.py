@@ -82,13 +82,24 @@ def test_refused_restart_leaves_every_node_active(cluster, nodes):
     assert list_nodes(cluster, "active") == [0, 1, 2, 3]
 
 
-@pytest.mark.xfail(reason="H62: an interrupted restart leaves its nodes detached", strict=False)
 def test_interrupted_restart_leaves_every_node_active(cluster):
     cluster.create(4)
     run_workload(cluster, 0, "dirty", size="1MiB", count=256)
     cluster.run("checkpoint")
     cluster.run("up", "--node", "1-3", "--timeout", "50ms", exit_code=1)
-    wait_until(lambda: list_nodes(cluster, "active") == [0, 1, 2, 3], "every node is active", timeout=10)
+    wait_until(lambda: list_nodes(cluster, "active") == [0, 1, 2, 3], "every node is active")
+
+
+def test_sigint_during_the_detach_of_a_restart_leaves_every_node_active(cluster):
+    cluster.create(5, node_timeout="2m")
+    run_workload(cluster, 0, "dirty", size="1MiB", count=256)
+    cluster.pause_nodes(1)  # The detach waits for it.
+    up = cluster.start("up", "--node", "3-4")
+    wait_until(lambda: list_nodes(cluster, "leaving") == [3, 4], "nodes 3 and 4 are leaving")
+    up.send_signal(signal.SIGINT)
+    cluster.resume_nodes(1)
+    assert up.wait(120) == 1
+    wait_until(lambda: list_nodes(cluster, "active") == [0, 1, 2, 3, 4], "every node is active")
 
 
 def test_restart_of_an_idle_node_of_three_leaves_a_long_step_running(cluster):

@@ -1,12 +1,10 @@
-# H62: An interrupted `floe up --node` leaves its nodes detached
+# H62: An interrupted `floe up --node` left its nodes detached
 
-State: open
+State: fixed
 
-**Found by** an independent tester (a model). After Ctrl-C or a timeout of a restart of three nodes of four, every cut is on one
-disk. The status says so.
-
-**Cause.** The command detaches the nodes first, and ends those that it has started if it fails.
-
-**Proposed fix.** Leave the restarted nodes running. Not tried yet: a failed `floe up` also promises to leave no process.
-
-**Test.** `test_interrupted_restart_leaves_every_node_active`, an expected failure.
+- **Found by** an independent tester (a model). After Ctrl-C or a timeout of a restart of three nodes of four, every cut was on one disk.
+- **Cause.** The command detached the nodes first, and ended those that it had started if it failed.
+- **Fix.** A member that it restarts outlives the command from its start. After an interrupt or any other failure, the command lets
+  the detach end and starts those members again.
+- **Cost.** Ctrl-C waits for the detach. A second one, or SIGKILL during the detach, leaves the nodes detached, as `floe detach` would.
+- **Tests.** `test_interrupted_restart_leaves_every_node_active` and `test_sigint_during_the_detach_of_a_restart_leaves_every_node_active`.

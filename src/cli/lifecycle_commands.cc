@@ -83,6 +83,12 @@ Result<> prepare_restart(const ClusterDirectory& cluster, const std::vector<Node
                       format_node_list(members));
   }
   const Result<Report> report = detach_nodes(cluster, {.nodes = members});
+  if (Result<> interrupt = check_interrupt(); !interrupt) {
+    print_message("floe: the nodes start again once their detach has ended; another interrupt leaves them detached");
+    clear_interrupt();
+    FLOE_RETURN_IF_ERROR(detach_nodes(cluster, {.nodes = members}));
+    return interrupt;
+  }
   FLOE_RETURN_IF_ERROR(report);
   if (report->exit_code != ExitCode::kSuccess) {
     return make_error(ErrorCode::kConflict, "node {} is running, and cannot be restarted before it is detached:\n{}{}",
@@ -99,15 +105,33 @@ Result<wire::StatusReplyT> join_nodes(NodeLauncher& launcher, const std::vector<
   return status;
 }
 
-/// Starts those of `members` that a refused restart has detached, since the cuts would have fewer disks without them.
-Result<> undo_partial_detach(NodeLauncher& launcher, const std::vector<NodeId>& members, Duration timeout) {
-  const Result<std::vector<NodeId>> detached = select_running_nodes(launcher.get_cluster(), members, true);
-  FLOE_RETURN_IF_ERROR(detached);
-  if (detached->empty()) {
+/// Starts those of `members` that a failed restart has detached, since the cuts would have fewer disks without them.
+Result<> undo_partial_detach(const ClusterDirectory& cluster, const std::vector<NodeId>& members, Duration timeout) {
+  clear_interrupt();
+  const Result<std::vector<NodeId>> attached = select_running_nodes(cluster, members, false);
+  FLOE_RETURN_IF_ERROR(attached);
+  const std::vector<NodeId> detached = subtract_nodes(members, *attached);
+  if (detached.empty()) {
     return Ok{};
   }
-  FLOE_RETURN_IF_ERROR(join_nodes(launcher, *detached, timeout));
-  return launcher.commit();
+  NodeLauncher launcher(cluster);
+  launcher.set_persistent_nodes(detached);
+  FLOE_RETURN_IF_ERROR(cluster.set_absent(detached, false));
+  FLOE_RETURN_IF_ERROR(join_nodes(launcher, detached, timeout));
+  return Ok{};
+}
+
+/// `members` are the named nodes that run and are attached. They keep running even if this fails.
+Result<wire::StatusReplyT> restart_nodes(NodeLauncher& launcher, const UpOptions& options,
+                                         const std::vector<NodeId>& members) {
+  const ClusterDirectory& cluster = launcher.get_cluster();
+  FLOE_RETURN_IF_ERROR(prepare_restart(cluster, options.named_nodes));
+  for (const NodeId node : options.named_nodes) {
+    FLOE_RETURN_IF_ERROR(configure_node(cluster, node, options.configuration));
+  }
+  launcher.set_persistent_nodes(members);
+  FLOE_RETURN_IF_ERROR(cluster.set_absent(members, false));
+  return join_nodes(launcher, options.named_nodes, options.timeout);
 }
 
 Result<wire::StatusReplyT> start_named_nodes(NodeLauncher& launcher, const UpOptions& options) {
@@ -119,17 +143,15 @@ Result<wire::StatusReplyT> start_named_nodes(NodeLauncher& launcher, const UpOpt
   }
   const Result<std::vector<NodeId>> members = select_running_nodes(cluster, options.named_nodes, false);
   FLOE_RETURN_IF_ERROR(members);
-  if (const Result<> result = prepare_restart(cluster, options.named_nodes); !result) {
-    if (const Result<> undone = undo_partial_detach(launcher, *members, options.timeout); !undone) {
-      print_message("floe: the detached nodes were not started again: " + undone.error().message);
+  Result<wire::StatusReplyT> status = restart_nodes(launcher, options, *members);
+  if (!status) {
+    if (const Result<> undone =
+            undo_partial_detach(cluster, subtract_nodes(*members, launcher.get_nodes()), options.timeout);
+        !undone) {
+      print_message("floe: the detached nodes may not have joined again: " + undone.error().message);
     }
-    return result.error();
+    return status;
   }
-  for (const NodeId node : options.named_nodes) {
-    FLOE_RETURN_IF_ERROR(configure_node(cluster, node, options.configuration));
-  }
-  Result<wire::StatusReplyT> status = join_nodes(launcher, options.named_nodes, options.timeout);
-  FLOE_RETURN_IF_ERROR(status);
   FLOE_RETURN_IF_ERROR(cluster.update_seeds());
   return status;
 }

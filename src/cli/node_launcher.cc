@@ -38,7 +38,14 @@ std::string quote_log(const Path& path, off_t offset) {
 
 }  // namespace
 
+void NodeLauncher::release_persistent_nodes() {
+  for (const NodeId node : persistent_nodes_) {
+    processes_.erase(node);
+  }
+}
+
 NodeLauncher::~NodeLauncher() {
+  release_persistent_nodes();
   if (processes_.empty()) {
     return;
   }
@@ -79,12 +86,14 @@ Result<> NodeLauncher::start_node(NodeId node, const std::vector<NodeId>& absent
     return make_system_error("open {}", log_path.native());
   }
   const off_t log_offset = ::lseek(log.get(), 0, SEEK_END);
-  ChildOptions options{.arguments = {get_executable_path(), "node", "--config", cluster_.get_configuration_path(node),
-                                     "--launcher-descriptor", std::to_string(kExtraDescriptor)},
+  ChildOptions options{.arguments = {get_executable_path(), "node", "--config", cluster_.get_configuration_path(node)},
                        .environment = get_environment(),
                        .output_descriptor = log.get(),
-                       .extra_descriptor = read_end_.get(),
                        .is_daemon = true};
+  if (std::ranges::count(persistent_nodes_, node) == 0) {
+    options.arguments.insert(options.arguments.end(), {"--launcher-descriptor", std::to_string(kExtraDescriptor)});
+    options.extra_descriptor = read_end_.get();
+  }
   if (!absent_nodes.empty()) {
     options.arguments.insert(options.arguments.end(), {"--without", format_node_list(absent_nodes)});
   }
@@ -111,6 +120,7 @@ Result<> NodeLauncher::check_nodes_running() const {
 }
 
 Result<> NodeLauncher::stop_nodes() {
+  release_persistent_nodes();
   write_end_.reset();
   clear_interrupt();
   const Result<NodeConfiguration> defaults = cluster_.read_defaults();

@@ -24,6 +24,9 @@ class NodeLauncher {
   /// Makes the nodes that start later power on with `cut` instead of the last cut.
   void set_power_on_cut(CutId cut) { power_on_cut_ = cut; }
 
+  /// Makes `nodes` outlive this process with no `commit`.
+  void set_persistent_nodes(std::vector<NodeId> nodes) { persistent_nodes_ = std::move(nodes); }
+
   /// Kills what remains of the earlier processes of `nodes`, then starts them. Call it once.
   Result<> start_nodes(const std::vector<NodeId>& nodes, const std::vector<NodeId>& absent_nodes);
 
@@ -42,9 +45,11 @@ class NodeLauncher {
   };
 
   Result<> start_node(NodeId node, const std::vector<NodeId>& absent_nodes);
+  void release_persistent_nodes();
 
   ClusterDirectory cluster_;
   CutId power_on_cut_ = kNoCut;
+  std::vector<NodeId> persistent_nodes_;
   FileDescriptor read_end_;
   FileDescriptor write_end_;
   std::map<NodeId, NodeProcess> processes_;

@@ -26,6 +26,24 @@ FailureDomain get_failure_domain(const ClusterRecord& record, NodeId node) {
   return {(*member)->rack, !(*member)->rack.empty() ? 0 : range_size <= 2 ? index : index / range_size};
 }
 
+/// Whether three of `nodes` are within a consecutive eighth of `unracked_nodes`. The failure domains do not rule that
+/// out, since they also span detached and battery nodes, so that a detach does not shift them.
+bool are_three_in_one_eighth(const std::vector<NodeId>& unracked_nodes, std::vector<NodeId> nodes) {
+  std::ranges::sort(nodes);
+  std::vector<size_t> indexes;
+  for (const NodeId node : nodes) {
+    if (const auto found = std::ranges::equal_range(unracked_nodes, node); !found.empty()) {
+      indexes.push_back(found.begin() - unracked_nodes.begin());
+    }
+  }
+  for (size_t last = 2; last < indexes.size(); ++last) {
+    if (indexes[last] - indexes[last - 2] < unracked_nodes.size() / 8) {
+      return true;
+    }
+  }
+  return false;
+}
+
 bool is_active(const wire::MemberT& member) { return get_member_status(member) == MemberStatus::kActive; }
 
 }  // namespace
@@ -198,6 +216,10 @@ std::vector<NodeId> choose_controllers(const ClusterRecord& record, std::vector<
   const size_t count = max_count % 2 == 0 && max_count > 0 ? max_count - 1 : max_count;
   std::map<FailureDomain, size_t> size_by_domain;
   size_t max_domain_size = 0;
+  const std::vector<NodeId> unracked_nodes = list_members(record, [](const wire::MemberT& member) {
+    return member.state != wire::MemberState::kDetached && !member.is_battery && member.rack.empty();
+  });
+  std::vector<NodeId> controllers;
   for (const NodeId node : list_attached_nodes(record)) {
     if (!find_member(record, node)->is_battery) {
       max_domain_size = std::max(max_domain_size, ++size_by_domain[get_failure_domain(record, node)]);
@@ -208,17 +230,20 @@ std::vector<NodeId> choose_controllers(const ClusterRecord& record, std::vector<
     const FailureDomain domain = get_failure_domain(record, node);
     const bool gives_small_domain_majority =
         2 * (count_by_domain[domain] + 1) > count && size_by_domain[domain] < max_domain_size;
-    return std::tuple(find_member(record, node)->is_battery, gives_small_domain_majority, count_by_domain[domain]);
+    std::vector<NodeId> nodes = controllers;
+    nodes.push_back(node);
+    return std::tuple(find_member(record, node)->is_battery, are_three_in_one_eighth(unracked_nodes, std::move(nodes)),
+                      gives_small_domain_majority, count_by_domain[domain]);
   };
   for (size_t index = 0; index < count; ++index) {
     const std::span<NodeId> rest = std::span(candidates).subspan(index);
     const auto best = index == 0 ? rest.begin() : std::ranges::min_element(rest, {}, get_cost);
     ++count_by_domain[get_failure_domain(record, *best)];
+    controllers.push_back(*best);
     std::rotate(rest.begin(), best, best + 1);
   }
-  candidates.resize(count);
-  std::ranges::sort(candidates);
-  return candidates;
+  std::ranges::sort(controllers);
+  return controllers;
 }
 
 std::vector<NodeId> subtract_nodes(std::vector<NodeId> nodes, const std::vector<NodeId>& removed_nodes) {

@@ -87,8 +87,9 @@ Future<> ControllerSelector::adjust_controllers() {
     if (has_working_member(successor)) {
       const StopController::Permit permit = co_await stops_.acquire();
       // Machines halt after a freeze, and a successor that lacks their seals could not tell the others that they are
-      // safe.
-      if (!cuts_.is_busy() && (!stops_.is_frozen() || contains_node(list_leaving_nodes(context_.get_record()), self))) {
+      // safe. Checkpoints and exports may always be waiting, and their requests are repeated at the successor.
+      if (!cuts_.is_freezing() &&
+          (!stops_.is_frozen() || contains_node(list_leaving_nodes(context_.get_record()), self))) {
         count_probe<"control.leadership_transfer">();
         const wire::CampaignRequestT request;
         co_await permit->make_preemptible(messenger_.call(successor, request, 2 * kMetadataTimeout));

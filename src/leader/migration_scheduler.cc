@@ -66,7 +66,13 @@ std::vector<NodeId> MigrationScheduler::choose_nodes_to_evacuate(const PendingMi
   std::ranges::set_intersection(list_leaving_nodes(record), migration.source_only_holders,
                                 std::back_inserter(leaving_nodes));
   std::vector<NodeId> urgent_nodes = departures_.select_most_urgent(leaving_nodes);
-  return urgent_nodes == leaving_nodes && !migration.is_rebuild ? std::vector<NodeId>() : urgent_nodes;
+  if (urgent_nodes.empty() || migration.is_rebuild) {
+    return urgent_nodes;
+  }
+  const MigrationStep step{migration.step.set_index, migration.step.layout_version, urgent_nodes};
+  return urgent_nodes == leaving_nodes || would_expose_rack(*record.placement, step, get_racks(record))
+             ? std::vector<NodeId>()
+             : urgent_nodes;
 }
 
 bool MigrationScheduler::is_current(const RunPointer& run) const {

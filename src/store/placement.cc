@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
 
 #include "store/layout.h"
 
@@ -284,6 +285,18 @@ int count_spare_parities(const HolderSet& set) {
   return spare_count;
 }
 
+/// Returns the racks that have more of `nodes` than a stripe can lose.
+absl::btree_set<std::string> list_overloaded_racks(const auto& nodes, const std::map<NodeId, std::string>& racks) {
+  std::map<std::string_view, size_t> count_by_rack;
+  absl::btree_set<std::string> overloaded_racks;
+  for (const NodeId node : nodes) {
+    if (const auto rack = racks.find(node); rack != racks.end() && ++count_by_rack[rack->second] > kMaxParityCount) {
+      overloaded_racks.insert(rack->second);
+    }
+  }
+  return overloaded_racks;
+}
+
 }  // namespace
 }  // namespace store
 
@@ -406,6 +419,36 @@ bool can_lose_disks(const wire::PlacementMapT& map, const std::vector<NodeId>& n
     }
     return store::count_spare_parities(reduced_set) >= static_cast<int>(unlocated_damage_count);
   });
+}
+
+bool would_expose_rack(const wire::PlacementMapT& map, const MigrationStep& step,
+                       const std::map<NodeId, std::string>& racks) {
+  HolderSet set = Placement::decode(map)->sets.at(step.set_index);
+  store::finish_step(set, step);
+  const auto holders = store::list_set_holders(set);
+  absl::btree_set<std::string> exposed_racks = store::list_overloaded_racks(std::views::keys(holders), racks);
+  for (const Layout& layout : set) {
+    for (const std::string& rack : store::list_overloaded_racks(layout.members, racks)) {
+      exposed_racks.erase(rack);
+    }
+  }
+  return !exposed_racks.empty();
+}
+
+std::string find_exposed_rack(const wire::PlacementMapT& map, const PlacementGoal& goal) {
+  const store::Racks racks(store::NodeSet(goal.holders.begin(), goal.holders.end()), goal.racks);
+  const Placement placement = *Placement::decode(map);
+  for (const HolderSet& set : placement.sets) {
+    for (size_t index = 0; index + 1 < set.size(); ++index) {
+      for (const std::string& rack : store::list_overloaded_racks(set[index].members, goal.racks)) {
+        const size_t size = std::ranges::count(goal.holders, rack, [&](NodeId node) { return racks.get_rack(node); });
+        if (std::max<size_t>(size, store::kMaxParityCount + 1) * store::kMinRackCount <= goal.holders.size()) {
+          return rack;
+        }
+      }
+    }
+  }
+  return "";
 }
 
 double get_write_amplification(const wire::PlacementMapT& map) {

@@ -86,6 +86,13 @@ std::vector<std::vector<NodeId>> list_writable_sets(const wire::PlacementMapT& m
 bool can_lose_disks(const wire::PlacementMapT& map, const std::vector<NodeId>& nodes,
                     uint32_t unlocated_damage_count = 0, const std::vector<NodeId>& damaged_nodes = {});
 
+/// Whether the evacuation `step` could leave a stripe with more fragments in one rack than it can lose, although no
+/// layout of its set has that many.
+bool would_expose_rack(const wire::PlacementMapT& map, const MigrationStep& step,
+                       const std::map<NodeId, std::string>& racks);
+/// Returns a rack that must be able to fail among `goal.holders`, and cannot until a migration ends. Otherwise "".
+std::string find_exposed_rack(const wire::PlacementMapT& map, const PlacementGoal& goal);
+
 /// Disk bytes written for each byte of a new stripe: 1.25 for 8+2.
 double get_write_amplification(const wire::PlacementMapT& map);
 

@@ -93,6 +93,62 @@ TEST(PlacementTest, RackToleranceSurvivesRandomMembershipChanges) {
   }
 }
 
+TEST(PlacementTest, RackToleranceHoldsAtEveryStepOfDetachesAndJoins) {
+  Random random(1);
+  for (size_t round = 0; round < 20; ++round) {
+    const size_t rack_size = 3 + round % 5;
+    PlacementGoal goal{.holders = make_node_range(0, 100)};
+    for (const NodeId node : goal.holders) {
+      goal.racks[node] = std::to_string(to_index(node) / rack_size);
+    }
+    wire::PlacementMapT map = plan_placement({}, goal);
+    const auto check_racks = [&] {
+      for (size_t first = 0; first < 100; first += rack_size) {
+        std::vector<NodeId> nodes = make_node_range(first, first + rack_size);
+        std::erase_if(nodes, [&](NodeId node) { return !depends_on_node(map, node); });
+        ASSERT_TRUE(can_lose_disks(map, nodes)) << "a rack of " << rack_size << " among " << goal.holders.size()
+                                                << ", evacuations " << map.evacuations.size();
+      }
+    };
+    const auto migrate_map = [&](NodeId node) {
+      map = plan_placement(map, goal);
+      check_racks();
+      for (PendingMigration& migration : list_pending_migrations(map)) {
+        if (std::ranges::count(migration.source_only_holders, node) != 0) {
+          migration.step.nodes_to_evacuate = {node};
+          map =
+              would_expose_rack(map, migration.step, goal.racks) ? map : finish_migration_steps(map, {migration.step});
+        }
+      }
+      check_racks();
+      map = finish_migration(map);
+      check_racks();
+    };
+    std::vector<NodeId> detached_nodes;
+    while (goal.holders.size() > 8 * rack_size) {
+      detached_nodes.push_back(goal.holders[random() % goal.holders.size()]);
+      std::erase(goal.holders, detached_nodes.back());
+      migrate_map(detached_nodes.back());
+    }
+    for (const NodeId node : detached_nodes) {
+      goal.holders.push_back(node);
+      migrate_map(node);
+    }
+  }
+}
+
+TEST(PlacementTest, RackIsReportedAsExposedUntilTheMigrationAfterGrowthEnds) {
+  PlacementGoal goal{.holders = make_node_range(0, 18)};
+  for (const NodeId node : make_node_range(0, 24)) {
+    goal.racks[node] = std::to_string(to_index(node) / 3);
+  }
+  wire::PlacementMapT map = plan_placement({}, goal);
+  goal.holders = make_node_range(0, 24);
+  map = plan_placement(map, goal);
+  EXPECT_EQ(find_exposed_rack(map, goal), "0");
+  EXPECT_EQ(find_exposed_rack(finish_migration(map), goal), "");
+}
+
 TEST(PlacementTest, DamagedDiskCountsOnlyInItsOwnSets) {
   const std::vector<NodeId> lost_nodes = {NodeId{0}, NodeId{2}};
   EXPECT_TRUE(can_lose_disks(make_map(32), lost_nodes, 0, {NodeId{1}}));
