@@ -1,11 +1,17 @@
 # K22: A repeated step repeats its output
 
-State: open
+State: partly fixed
 
 **Found by** an independent tester (a model). A restartable job that was frozen in mid-step had a line twice in its log.
 
 **Cause.** The cut holds the output of the unfinished step.
 
-**Proposed fix.** Remove the output since the last boundary when the step restarts. Not tried yet.
+**Fix.** A host labels a restartable task's output with the step in which the task is while the bytes are still in the pipe. A cut
+that repeats a step omits the output at the log's end that has its label.
 
-**Test.** `test_a_step_that_a_freeze_interrupts_prints_its_lines_once`, an expected failure.
+**Cost.** Such a cut copies the job's log once.
+
+**Test.** `test_a_step_that_a_freeze_interrupts_prints_its_lines_once`.
+
+**Open.** A filter such as `tee`, or a task with neighbours, can deliver a line after the next step has begun. A label would then
+lose the line, so such output has none and may repeat. `test_filtered_output_of_a_repeated_step_appears_once` is expected to fail.

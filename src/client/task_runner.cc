@@ -4,6 +4,7 @@
 #include <pthread.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -47,6 +48,11 @@ Result<> TaskRunner::run_task(floe_task task, uint64_t token, Program program) {
                                   .has_neighbors = program_.neighbors.has_value(),
                                   .neighbors = program_.neighbors.value_or(std::vector<uint32_t>()),
                                   .has_cut_callback = program_.cut_callback != nullptr};
+  for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO}) {
+    if (struct stat status{}; ::fstat(descriptor, &status) == 0) {
+      request.output_inodes.push_back(status.st_ino);
+    }
+  }
   for (flush_standard_streams();; request.is_rejoining = true) {
     const Result<wire::JoinGroupReplyT> reply = task_.client->connection->call<wire::JoinGroupReplyT>(request);
     FLOE_RETURN_IF_ERROR(reply);

@@ -90,6 +90,8 @@ struct TaskCallbacks {
   /// Called after `on_output`. Until it completes, only `drain_output` and the exit need read that stream, so that a
   /// process that keeps writing blocks.
   Function<Future<>()> wait_for_capacity = []() -> Future<> { return Ok{}; };
+  /// May precede `on_output`, while its bytes are still in the pipe with `inode`.
+  Function<void(uint64_t inode)> on_readable = [](uint64_t /*inode*/) {};
 };
 
 /// A started process, whose stdin is empty. The destructor kills it, if it is still running, and does not block.

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/probe.h"
+#include "jobs/job_record.h"
 #include "wire/task_protocol.h"
 
 namespace floe {
@@ -51,8 +52,16 @@ bool LocalTask::launch_process(TaskLauncher& launcher, uint64_t job_id, const wi
   set_variable(command.environment, kTaskTokenVariable, token_);
   TaskCallbacks callbacks;
   callbacks.on_output = [this](bool is_stderr, std::string_view text) {
-    reports_.push_event(index_, is_stderr ? wire::TaskEventKind::kStderr : wire::TaskEventKind::kStdout, text);
+    reports_.push_event(index_, is_stderr ? wire::TaskEventKind::kStderr : wire::TaskEventKind::kStdout, text,
+                        std::exchange(output_step_index_, std::nullopt).value_or(kUnknownStepIndex));
   };
+  if (request.is_restartable) {
+    callbacks.on_readable = [this](uint64_t inode) {
+      if (stage_ == Stage::kStarting || (stage_ <= Stage::kDone && std::ranges::count(drained_inodes_, inode) > 0)) {
+        output_step_index_ = get_step_index();
+      }
+    };
+  }
   callbacks.on_exit = [this, on_exit = std::move(on_exit)](ExitStatus status) mutable {
     report_exit(status);
     std::exchange(on_exit, nullptr)();
@@ -168,6 +177,7 @@ Future<wire::JoinGroupReplyT> LocalTask::handle_join_request(ClientId client, wi
   }
   stage_ = Stage::kStepping;
   client_ = client;
+  drained_inodes_ = request.has_neighbors ? std::vector<uint64_t>() : request.output_inodes;
   if (!std::exchange(has_started_, true)) {
     reports_.push_event(index_, wire::TaskEventKind::kStarted);
   }

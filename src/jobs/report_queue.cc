@@ -30,7 +30,7 @@ void ReportQueue::push_event(uint32_t task_index, wire::TaskEventKind kind, std:
                              uint64_t step_index) {
   wire::TaskEventT* last = events_.empty() ? nullptr : &events_.back().event;
   if (last != nullptr && is_output(kind) && last->kind == kind && last->task_index == task_index &&
-      last->text.size() < kTargetReportSize) {
+      last->step_index == step_index && last->text.size() < kTargetReportSize) {
     last->text += text;
     queued_size_ += text.size();
   } else {

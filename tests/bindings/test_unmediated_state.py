@@ -89,22 +89,31 @@ def test_a_changed_module_pauses_the_restored_job(cluster, jobs):
     wait_until(lambda: jobs.get_states()["job"] == "paused", "the job pauses")
 
 
-@pytest.mark.xfail(reason="K22: a repeated step repeats its output", strict=False)
-def test_a_step_that_a_freeze_interrupts_prints_its_lines_once(cluster, jobs):
-    cluster.create(1, deadline="4s")
+def check_output_of_repeated_step(cluster, jobs, node_count, setup=""):
+    cluster.create(node_count, deadline="15s")
     step = """
+        print(task.step_index, flush=True)
         if task.step_index == 5:
-            print("line", flush=True)
             open("has_printed", "w")
             wait_for_file("job.done")
     """
-    jobs.start_job("job", "--tasks=1", "--restartable", step=step)
+    jobs.start_job("job", "--tasks=2", "--restartable", setup=setup, step=step)
     jobs.wait_for_file("has_printed")
     cluster.run("down")
     jobs.create_files("job.done")
     cluster.power_on()
     cluster.run("wait", "job")
-    assert cluster.run("logs", "job").stdout == "line\n"
+    assert cluster.run("logs", "job").stdout == "".join(f"{step_index}\n" * 2 for step_index in range(6))
+
+
+@pytest.mark.parametrize("node_count", [1, 2])
+def test_a_step_that_a_freeze_interrupts_prints_its_lines_once(cluster, jobs, node_count):
+    check_output_of_repeated_step(cluster, jobs, node_count)
+
+
+@pytest.mark.xfail(reason="K22: a repeated step repeats output that passes through a filter", strict=False)
+def test_filtered_output_of_a_repeated_step_appears_once(cluster, jobs):
+    check_output_of_repeated_step(cluster, jobs, 1, setup="pipe = os.popen('cat', 'w'); os.dup2(pipe.fileno(), 1)")
 
 
 @pytest.mark.xfail(reason="K30: a step that never ends blocks every checkpoint", strict=True)

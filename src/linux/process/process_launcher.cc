@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/ioctl.h>
+#include <sys/stat.h>
 
 #include "base/pipe.h"
 #include "base/system_error.h"
@@ -27,6 +28,9 @@ class PipeReader : public AsyncScope {
   PipeReader(EventLoop& loop, FileDescriptor read_end, bool is_stderr, TaskCallbacks& callbacks)
       : pipe_(loop.get_context(), read_end.release()), is_stderr_(is_stderr), callbacks_(callbacks) {
     ::fcntl(pipe_.native_handle(), F_SETFL, O_NONBLOCK);
+    if (struct stat status{}; ::fstat(pipe_.native_handle(), &status) == 0) {
+      inode_ = status.st_ino;
+    }
     wait_for_text();
   }
 
@@ -36,6 +40,7 @@ class PipeReader : public AsyncScope {
     if (!pipe_.is_open() || ::ioctl(pipe_.native_handle(), FIONREAD, &byte_count) != 0 || byte_count == 0) {
       return 0;
     }
+    callbacks_.on_readable(inode_);
     std::string text(byte_count, '\0');
     text.resize(std::max<ssize_t>(0, ::read(pipe_.native_handle(), text.data(), text.size())));
     callbacks_.on_output(is_stderr_, text);
@@ -68,6 +73,7 @@ class PipeReader : public AsyncScope {
   }
 
   asio::posix::stream_descriptor pipe_;
+  uint64_t inode_ = 0;
   bool is_stderr_;
   TaskCallbacks& callbacks_;
 };
