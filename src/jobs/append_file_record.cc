@@ -55,6 +55,12 @@ void record_restored_file(wire::AppendFileRecordT& file, const FileViews& views)
   file.must_truncate = !is_file_at_cut(file, views) || (versions.empty() && !has_recorded_fingerprint(file, views));
 }
 
+bool has_file_changed(const wire::AppendFileRecordT& file, const FileViews& views) {
+  return !file.restored_versions.empty() && std::ranges::all_of(views, [&](const wire::FileStatus& view) {
+    return view.exists() && std::ranges::count(file.restored_versions, view.version()) == 0;
+  });
+}
+
 bool is_file_at_cut(const wire::AppendFileRecordT& file, const FileViews& views) {
   return std::ranges::all_of(views, &wire::FileStatus::is_known) && get_max_view_size(views) == file.size &&
          (file.size == 0 || file.fingerprints.empty() || has_recorded_fingerprint(file, views));
@@ -71,6 +77,9 @@ void plan_truncations(wire::JobRecordT& record, Generation generation, bool is_r
     if (!file.is_size_current) {
       skip_truncation(record, index);
       continue;
+    }
+    if (file.may_repeat_records) {
+      add_untruncated_files(record, {record.request->append_files[index]});
     }
     // If a truncation was pending at the cut and the file had changed, its end holds records of the cut.
     if (!file.must_truncate || file.is_unchanged) {

@@ -87,6 +87,11 @@ Future<> Job::measure_files(Duration timeout) {
     wire::AppendFileRecordT& file = *record_.append_files[index];
     if (file.must_truncate) {
       record_restored_file(file, survey.files[index]);
+      if (file.must_truncate && has_file_changed(file, survey.files[index])) {
+        skip_truncation(record_, index);
+        record_file_size(file, survey.files[index]);
+        file.may_repeat_records = true;
+      }
     } else if (!was_pending[index]) {
       record_file_size(file, survey.files[index]);
       if (record_.step_index == 0 && record_.started_tasks.empty()) {
@@ -135,8 +140,8 @@ Future<> Job::observe_restored_files() {
     const FileSurvey survey = co_await survey_files(hosts, FileAction::kRebuild, kFileMeasurementTimeout);
     for (size_t index = 0; index < survey.files.size(); ++index) {
       wire::AppendFileRecordT& file = *record_.append_files[index];
-      const bool has_changed = std::ranges::count(file.restored_versions, survey.files[index].front().version()) == 0;
-      file.must_truncate = file.must_truncate && !(has_changed && is_file_at_cut(file, survey.files[index]));
+      file.must_truncate = file.must_truncate &&
+                           !(has_file_changed(file, survey.files[index]) && is_file_at_cut(file, survey.files[index]));
     }
   }
   co_return co_await publish_restored_files();

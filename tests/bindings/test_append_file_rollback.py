@@ -110,6 +110,23 @@ def test_jobs_that_share_a_file_lose_and_repeat_no_record(cluster, history):
     history.check_one_record_per_step("fast", "slow")
 
 
+def test_cut_measures_a_shared_file_whose_truncation_another_job_has_done(cluster, history):
+    history.start_job("first")
+    history.start_job("second", nodes="1")
+    cluster.run("pause", "first")
+    cluster.run("checkpoint")
+    history.wait_for_steps("second")
+    cluster.run("restore")
+    history.wait_for_steps("second")
+    cluster.run("cancel", "second")
+    cluster.run("checkpoint")
+    cluster.run("resume", "first")
+    history.wait_for_steps("first")
+    cluster.run("restore")
+    cluster.run("resume", "first")
+    history.check_one_record_per_step("first")
+
+
 def test_lock_of_another_program_does_not_block_the_truncation(cluster, history):
     history.start_job()
     cluster.run("checkpoint")
