@@ -77,6 +77,8 @@ struct ExitStatus {
   int exit_code = 0;
   /// The signal that terminated the process, or 0.
   int signal = 0;
+  /// The node has got SIGTERM, which may also have reached the process.
+  bool is_node_exiting = false;
 
   bool is_success() const { return signal == 0 && exit_code == 0; }
 };

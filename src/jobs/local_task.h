@@ -29,7 +29,7 @@ class LocalTask {
   uint64_t get_token() const { return token_; }
 
   /// Starts the process. `on_exit` runs once it has exited and that is reported, and may destroy this object.
-  /// Returns false, after reporting the failure, if it cannot be started.
+  /// Returns false, after reporting the failure, if it cannot be started. `request` outlives this object.
   bool launch_process(TaskLauncher& launcher, uint64_t job_id, const wire::RunJobRequestT& request,
                       uint32_t local_task_count, Callback on_exit);
   /// Completes once the process has called floe_run_task, where it then waits for `admit_process`. If it fails before
@@ -90,6 +90,7 @@ class LocalTask {
   uint64_t token_;
   /// Whether any process of the task has called floe_run_task.
   bool has_started_;
+  bool is_relaunched_ = false;
   Stage stage_ = Stage::kStarting;
   std::shared_ptr<const TaskSegment> segment_;
   wire::AssignedTask assignment_;

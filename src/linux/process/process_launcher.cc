@@ -94,7 +94,7 @@ class LaunchedProcess final : public TaskProcess, public AsyncScope {
 
   /// Reports the exit. While the node is exiting, a task lasts until its last process ends.
   Future<> watch_exit(Clock& clock, ProcessSupervisor& supervisor, std::string task_token) {
-    const ExitStatus status = co_await supervisor.supervise_process(process_);
+    ExitStatus status = co_await supervisor.supervise_process(process_);
     while (std::shared_ptr<ChildProcess> survivor = supervisor.find_surviving_process(task_token)) {
       process_ = std::move(survivor);
       if (is_killed_) {
@@ -105,6 +105,7 @@ class LaunchedProcess final : public TaskProcess, public AsyncScope {
     if (status.is_success()) {
       (void)co_await wait_for_output_end(clock).as_result();
     }
+    status.is_node_exiting = supervisor.is_node_exiting();
     post(guard([this, status] { report_exit(status); }));  // The callback may destroy this object.
     co_return Ok{};
   }

@@ -28,6 +28,7 @@ class ProcessSupervisor : public AsyncScope {
   Future<ExitStatus> supervise_process(const std::shared_ptr<ChildProcess>& process);
   /// If the node is exiting, returns an adopted process of the task with `task_token`. Otherwise returns null.
   std::shared_ptr<ChildProcess> find_surviving_process(const std::string& task_token);
+  bool is_node_exiting() const;
 
  private:
   /// A read of a process's environment. It takes the process's mmap_lock, which a hung application may hold, so it runs
@@ -37,7 +38,6 @@ class ProcessSupervisor : public AsyncScope {
     TimePoint deadline;
   };
 
-  bool is_node_exiting() const;
   Future<ExitStatus> watch_process(pid_t process_id, Future<ExitStatus> exit);
   std::vector<std::weak_ptr<ChildProcess>> adopt_orphans();
 
