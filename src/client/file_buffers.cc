@@ -28,13 +28,13 @@ Result<> flush_unguarded_buffers(bool is_cut_waiting) {
   if (!has_dataset_libraries() && !has_unflushed_cpp_streams()) {
     return Ok{};
   }
-  const Result<std::vector<std::string>> paths = list_writable_descriptors();
-  FLOE_RETURN_IF_ERROR(paths);
+  const Result<std::vector<WritableFile>> files = list_writable_descriptors();
+  FLOE_RETURN_IF_ERROR(files);
   const auto flush = []() -> Result<> {
     FLOE_RETURN_IF_ERROR(flush_dataset_files());
     return flush_cpp_streams();
   };
-  if (!paths->empty()) {
+  if (!files->empty()) {
     FLOE_RETURN_IF_ERROR(run_while_threads_are_idle(flush, is_cut_waiting, true));
   }
   return Ok{};

@@ -15,6 +15,7 @@
 #include <array>
 #include <cstdint>
 #include <filesystem>
+#include <map>
 
 namespace floe {
 namespace {
@@ -54,22 +55,28 @@ bool is_read_by_copying(int descriptor) {
                                        : std::ranges::count(kCopyingFileSystems, type) != 0;
 }
 
-Result<std::vector<std::string>> list_writable_descriptors() {
-  std::vector<std::string> links;
+Result<std::vector<WritableFile>> list_writable_descriptors() {
+  std::map<std::pair<dev_t, ino_t>, std::vector<std::string>> links_by_file;
   std::error_code error;
   for (std::filesystem::directory_iterator entry("/proc/self/fd", error), end; !error && entry != end;
        entry.increment(error)) {
-    // The permissions of the link are the access mode of the descriptor.
-    struct stat status {};
-    if (::stat(entry->path().c_str(), &status) == 0 && S_ISREG(status.st_mode) &&
-        ::lstat(entry->path().c_str(), &status) == 0 && (status.st_mode & S_IWUSR) != 0) {
-      links.push_back(entry->path());
+    if (struct stat status{}; ::stat(entry->path().c_str(), &status) == 0 && S_ISREG(status.st_mode)) {
+      links_by_file[{status.st_dev, status.st_ino}].push_back(entry->path());
     }
   }
   if (error) {
     return make_error(ErrorCode::kSystem, "cannot list the open files to flush: {}", error.message());
   }
-  return links;
+  std::vector<WritableFile> files;
+  for (const auto& [identity, links] : links_by_file) {
+    for (const std::string& link : links) {
+      // The permissions of the link are the access mode of the descriptor.
+      if (struct stat status{}; ::lstat(link.c_str(), &status) == 0 && (status.st_mode & S_IWUSR) != 0) {
+        files.push_back({link, links.size() > 1});
+      }
+    }
+  }
+  return files;
 }
 
 }  // namespace floe

@@ -12,7 +12,12 @@ namespace floe {
 /// the mount's choice, which no flag of the descriptor shows.
 bool is_read_by_copying(int descriptor);
 
-/// Returns the links in /proc of the regular files that are open for writing.
-Result<std::vector<std::string>> list_writable_descriptors();
+struct WritableFile {
+  std::string path;  ///< The link in /proc of a descriptor.
+  bool has_other_descriptors = false;
+};
+
+/// Returns an entry for each descriptor of a regular file that is open for writing.
+Result<std::vector<WritableFile>> list_writable_descriptors();
 
 }  // namespace floe

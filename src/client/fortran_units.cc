@@ -1,13 +1,18 @@
 #include "client/fortran_units.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <cstring>
 #include <vector>
 
 #include "base/system_error.h"
 #include "client/file_kinds.h"
+#include "client/import_table.h"
 #include "client/loaded_libraries.h"
+#include "client/machine_code.h"
 
 namespace floe {
 
@@ -15,7 +20,11 @@ namespace floe {
 struct FortranStatement {
   static constexpr int32_t kHasIostat = 1 << 5;
   static constexpr int32_t kHasNumber = 1 << 9;
+  static constexpr int32_t kHasRecordLength = 1 << 12;
   static constexpr int32_t kHasFile = 1 << 14;
+  static constexpr int32_t kHasAccess = 1 << 15;
+  static constexpr int32_t kHasForm = 1 << 16;
+  static constexpr int32_t kHasAction = 1 << 19;
 
   int32_t flags = 0;
   int32_t unit = 0;
@@ -25,9 +34,18 @@ struct FortranStatement {
   int32_t* iostat = nullptr;
   std::array<void*, 2> unused_state_fields{};
   int32_t* number = nullptr;
-  std::array<void*, 4> unused_record_fields{};
+  std::array<void*, 2> unused_record_fields{};
+  int64_t* record_length = nullptr;
+  void* unused_position_field = nullptr;
   const char* file = nullptr;
   size_t file_size = 0;
+  size_t access_size = 0;
+  char* access = nullptr;
+  char* form = nullptr;
+  size_t form_size = 0;
+  std::array<void*, 4> unused_mode_fields{};
+  size_t action_size = 0;
+  char* action = nullptr;
   std::array<void*, 64> unused_trailing_fields{};
 };
 
@@ -80,7 +98,7 @@ Result<> check_fortran_flush(auto flush) {
   return errno == 0 || errno == EINTR ? Result<>(Ok{}) : make_system_error("cannot flush a Fortran unit");
 }
 
-Result<> flush_unit_of_file(const FortranRuntime& runtime, const std::string& path) {
+std::optional<int32_t> find_unit_of_file(const FortranRuntime& runtime, const std::string& path) {
   constexpr int32_t kNoUnit = -1;
   int32_t status = 0;
   int32_t unit = kNoUnit;
@@ -91,14 +109,90 @@ Result<> flush_unit_of_file(const FortranRuntime& runtime, const std::string& pa
       .file = path.data(),
       .file_size = path.size()};
   runtime.run_inquire(&inquiry);
-  if (status != 0 || unit == kNoUnit) {
-    return Ok{};
-  }
+  return status != 0 || unit == kNoUnit ? std::nullopt : std::optional(unit);
+}
+
+Result<> flush_unit(const FortranRuntime& runtime, int32_t unit) {
+  int32_t status = 0;
   FortranStatement flush{.flags = FortranStatement::kHasIostat, .unit = unit, .iostat = &status};
   return check_fortran_flush([&] { runtime.run_flush(&flush); });
 }
 
+/// A finished internal unit stays open without a stream, and its flush would crash. It is always sequential, formatted
+/// and open for reading and writing, with the length of its variable as the record length.
+bool is_external_output_unit(const FortranRuntime& runtime, int32_t unit) {
+  int32_t status = 0;
+  int64_t record_length = 0;
+  char access = 0;
+  char form = 0;
+  std::array<char, 5> action{};
+  FortranStatement inquiry{.flags = FortranStatement::kHasIostat | FortranStatement::kHasRecordLength |
+                                    FortranStatement::kHasAccess | FortranStatement::kHasForm |
+                                    FortranStatement::kHasAction,
+                           .unit = unit,
+                           .iostat = &status,
+                           .record_length = &record_length,
+                           .access_size = 1,
+                           .access = &access,
+                           .form = &form,
+                           .form_size = 1,
+                           .action_size = action.size(),
+                           .action = action.data()};
+  runtime.run_inquire(&inquiry);
+  const std::string_view action_prefix(action.data(), action.size());
+  const bool may_be_internal = access == 'S' && form == 'F' && record_length < INT32_MAX;
+  return status == 0 && (action_prefix == "WRITE" || (action_prefix == "READW" && !may_be_internal));
+}
+
+/// INQUIRE names only one of the units of a file. NEWUNIT= gives the first free number from -10 down.
+Result<> flush_negative_units(const FortranRuntime& runtime) {
+  constexpr int32_t kFirstNewUnit = -10;
+  constexpr int32_t kLastNewUnit = -1024;
+  for (int32_t unit = kFirstNewUnit; unit >= kLastNewUnit; --unit) {
+    if (is_external_output_unit(runtime, unit)) {
+      FLOE_RETURN_IF_ERROR(flush_unit(runtime, unit));
+    }
+  }
+  return Ok{};
+}
+
+/// Whether the libgfortran that contains `address` exports what `flush_fortran_units` calls.
+bool is_reachable_runtime(const void* address) {
+  Dl_info caller{};
+  link_map* map = nullptr;
+  if (::dladdr1(address, &caller, reinterpret_cast<void**>(&map), RTLD_DL_LINKMAP) == 0) {
+    return false;
+  }
+  // `dlopen` could run other libraries' constructors before that of libgfortran has returned.
+  const auto has_entry_points = [](dl_phdr_info* object, size_t /*size*/, void* base) {
+    const std::string_view names = get_symbol_names(*object);
+    return static_cast<int>(object->dlpi_addr == reinterpret_cast<uintptr_t>(base) &&
+                            names.find("_gfortran_st_inquire") != std::string_view::npos &&
+                            names.find("_gfortran_st_flush") != std::string_view::npos &&
+                            (*object->dlpi_name == 0 || names.find("GFORTRAN_8") != std::string_view::npos));
+  };
+  return ::dl_iterate_phdr(has_entry_points, reinterpret_cast<void*>(map->l_addr)) != 0;
+}
+
+/// Replaces getenv.
+const char* get_environment_variable(const char* name) {
+  const std::string_view key = name;
+  if (key == "GFORTRAN_UNBUFFERED_ALL" && !is_reachable_runtime(__builtin_return_address(0))) {
+    return "y";
+  }
+  for (char** entry = environ; !key.empty() && entry != nullptr && *entry != nullptr; ++entry) {
+    if (std::strncmp(*entry, name, key.size()) == 0 && (*entry)[key.size()] == '=') {
+      return *entry + key.size() + 1;
+    }
+  }
+  return nullptr;
+}
+
 }  // namespace
+
+void unbuffer_hidden_fortran_runtimes() {
+  static_cast<void>(redirect_function("getenv", reinterpret_cast<uintptr_t>(&get_environment_variable)));
+}
 
 Result<> flush_fortran_units() {
   thread_local uint64_t load_count = 0;
@@ -109,12 +203,19 @@ Result<> flush_fortran_units() {
   if (runtimes.empty()) {
     return Ok{};
   }
-  const Result<std::vector<std::string>> paths = list_writable_descriptors();
-  FLOE_RETURN_IF_ERROR(paths);
+  const Result<std::vector<WritableFile>> files = list_writable_descriptors();
+  FLOE_RETURN_IF_ERROR(files);
   for (const FortranRuntime& runtime : runtimes) {
     if (runtime.run_inquire != nullptr && runtime.run_flush != nullptr) {
-      for (const std::string& path : *paths) {
-        FLOE_RETURN_IF_ERROR(flush_unit_of_file(runtime, path));
+      bool has_shared_file = false;
+      for (const WritableFile& file : *files) {
+        if (const std::optional<int32_t> unit = find_unit_of_file(runtime, file.path)) {
+          FLOE_RETURN_IF_ERROR(flush_unit(runtime, *unit));
+          has_shared_file |= file.has_other_descriptors;
+        }
+      }
+      if (has_shared_file) {
+        FLOE_RETURN_IF_ERROR(flush_negative_units(runtime));
       }
     }
     if (runtime.call_flush != nullptr) {

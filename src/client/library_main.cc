@@ -2,6 +2,7 @@
 #include <cstdlib>
 
 #include "client/cpp_streams.h"
+#include "client/fortran_units.h"
 #include "client/inline_call_trap.h"
 #include "client/system_calls.h"
 #include "wire/task_protocol.h"
@@ -16,6 +17,7 @@ namespace {
   prepare_futex_trap();
   if (std::getenv(kTaskTokenVariable) != nullptr) {
     track_cpp_streams();
+    unbuffer_hidden_fortran_runtimes();
   }
 }
 

@@ -20,10 +20,17 @@ constexpr int kPollCount = 100;
 constexpr int kPollPeriodMs = 10;
 
 std::array<char, PATH_MAX> exit_marker_path{};
+pid_t task_process_id = 0;
+
+/// A forked child inherits the handler, and its task must still be able to end it.
+bool is_sent_by_task(pid_t sender) {
+  const bool is_parent_in_task = ::getpid() != task_process_id && ::getpgid(::getppid()) == ::getpgrp();
+  return sender == ::getpid() || sender == task_process_id || (is_parent_in_task && sender == ::getppid());
+}
 
 void handle_termination(int signal_number, siginfo_t* information, void* /*context*/) {
   const int saved_errno = errno;
-  for (int count = 0; information->si_pid != ::getpid() && count < kPollCount; ++count) {
+  for (int count = 0; !is_sent_by_task(information->si_pid) && count < kPollCount; ++count) {
     if (::access(exit_marker_path.data(), F_OK) == 0) {
       std::signal(SIGPIPE, SIG_IGN);  // The same signal has ended any filter of the output, as in `program | tee log`.
       errno = saved_errno;

@@ -45,6 +45,19 @@ def test_fortran_library_that_is_loaded_in_a_step_is_flushed(installation, clust
     check_record_of_every_frozen_step(installation, cluster, tmp_path, command)
 
 
+def test_fortran_file_with_several_units_is_flushed(installation, cluster, tmp_path):
+    sources = [DIRECTORY / "new_unit_history.f90", DIRECTORY / "reread_kernel.f90"]
+    program = installation.compile_program(*sources, "-std=gnu")
+    check_record_of_every_frozen_step(installation, cluster, tmp_path, [program])
+
+
+def test_static_libgfortran_in_a_c_program_loses_no_record(installation, cluster, tmp_path):
+    sources = [DIRECTORY / "kernel_history.c", DIRECTORY / "history_kernel.f90"]
+    libraries = installation.run("pkg-config", "--cflags", "--libs", "floe").stdout.split()
+    installation.run("gfortran", "-static-libgfortran", *sources, *libraries, "-o", tmp_path / "program")
+    check_record_of_every_frozen_step(installation, cluster, tmp_path, [tmp_path / "program"])
+
+
 @pytest.mark.parametrize(
     "mode", ["reused_descriptor", "late_object", "late_wrapper", "frozen", "subclass", "closed_gzip_reader"]
 )
