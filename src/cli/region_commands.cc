@@ -12,6 +12,7 @@
 #include "cli/cluster_client.h"
 #include "cli/output_file.h"
 #include "cli/quoting.h"
+#include "client/export_resumption.h"
 #include "store/fragment.h"
 #include "wire/transfer_limit.h"
 #include "wire/write_watch.fbs.h"
@@ -26,6 +27,8 @@ constexpr uint64_t kBlockSize = 128 * kPageSize;
 /// After this wait for a page, an export turns to an image, which needs no owner once it is saved.
 constexpr double kMemoryReadTimeoutSeconds = 10;
 constexpr size_t kMaxOutstandingBlockCount = 8;
+/// The limit on the attempts to continue an export through another node that bring no block.
+constexpr uint64_t kMaxResumptionCount = 3;
 static_assert(kBlockSize <= wire::kMaxTransferSize);
 
 /// Calls `start(offset, size)` for each block of `total_size` bytes, with several blocks outstanding, and then
@@ -175,12 +178,31 @@ Result<uint64_t> export_image(const ClusterDirectory& cluster, const std::string
       wire::OpenExportRequestT{.region = name, .cut = cut},
       {.activity = "capturing region " + name, .is_idempotent = true, .reply_timeout = kForever});
   FLOE_RETURN_IF_ERROR(image);
-  const auto start = [&](uint64_t offset, size_t size) {
-    return client.start_call<Block>(wire::ReadExportRequestT{.offset = offset, .size = size}, kForever);
-  };
-  const auto finish = [&](const Block& block, size_t size) { return append_block(file, block, size); };
-  FLOE_RETURN_IF_ERROR(transfer_blocks<Block>("exporting", image->size, start, finish));
-  return image->size;
+  for (uint64_t done_size = 0, failure_count = 0;;) {
+    const auto start = [&client, first_offset = done_size](uint64_t offset, size_t size) {
+      return client.start_call<Block>(wire::ReadExportRequestT{.offset = first_offset + offset, .size = size},
+                                      kForever);
+    };
+    const auto finish = [&](const Block& block, size_t size) -> Result<> {
+      FLOE_RETURN_IF_ERROR(append_block(file, block, size));
+      done_size += size;
+      failure_count = 0;
+      return Ok{};
+    };
+    const Result<> result = transfer_blocks<Block>("exporting", image->size - done_size, start, finish);
+    if (result) {
+      return image->size;
+    }
+    FLOE_RETURN_IF_ERROR(check_interrupt());
+    if (!may_resume_export(result.error()) || ++failure_count > kMaxResumptionCount) {
+      return result.error();
+    }
+    ClusterClient next_client(cluster);  // Closing the previous connection first could release the image.
+    FLOE_RETURN_IF_ERROR(next_client.call<wire::OpenExportReplyT>(
+        make_resume_request(name, *image), {.activity = "resuming the export", .is_idempotent = true}));
+    client.disconnect();
+    client = std::move(next_client);
+  }
 }
 
 Result<uint64_t> copy_region(const ClusterDirectory& cluster, const std::string& name, CutId cut, OutputFile& file) {

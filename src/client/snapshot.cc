@@ -1,17 +1,23 @@
 // A region as of a cut. The node keeps the image for as long as the snapshot's own connection is open.
 #include <algorithm>
+#include <atomic>
 #include <cstdlib>
+#include <mutex>
 
 #include "base/pages.h"
 #include "client/cancellation_blocker.h"
 #include "client/client.h"
+#include "client/export_resumption.h"
 #include "client/retry.h"
 #include "wire/admin.fbs.h"
 #include "wire/client.fbs.h"
 #include "wire/transfer_limit.h"
 
 struct floe_snapshot {  // NOLINT(readability-identifier-naming): the C API fixes the name.
-  std::unique_ptr<floe::NodeConnection> connection;
+  std::atomic<floe::NodeConnection*> connection = nullptr;         ///< The last of `connections`.
+  std::mutex mutex;                                                ///< Guards `connections`.
+  std::vector<std::unique_ptr<floe::NodeConnection>> connections;  ///< Another thread may still use an earlier one.
+  floe::wire::ResumeExportRequestT resume_request;
   uint64_t cut_id = FLOE_NOW;
   size_t size = 0;
 };
@@ -32,17 +38,19 @@ Result<uint64_t> resolve_cut(NodeConnection& connection, uint64_t cut_id) {
 }
 
 Result<> open_image(floe_snapshot& snapshot, const char* name, uint64_t cut_id) {
-  Result<uint64_t> cut = resolve_cut(*snapshot.connection, cut_id);
+  Result<uint64_t> cut = resolve_cut(*snapshot.connection.load(), cut_id);
   while (cut) {
     snapshot.cut_id = *cut;
     const auto reply =
-        snapshot.connection->call<wire::OpenExportReplyT>(wire::OpenExportRequestT{.region = name, .cut = *cut});
+        snapshot.connection.load()->call<wire::OpenExportReplyT>(wire::OpenExportRequestT{.region = name, .cut = *cut});
     if (reply) {
       snapshot.size = reply->size;
+      snapshot.resume_request = make_resume_request(name, *reply);
       return Ok{};
     }
     if (reply.has_error(ErrorCode::kNotFound)) {
-      cut = resolve_cut(*snapshot.connection, cut_id);  // The last cut may have expired between the two requests.
+      cut =
+          resolve_cut(*snapshot.connection.load(), cut_id);  // The last cut may have expired between the two requests.
     }
     if (cut && *cut == snapshot.cut_id) {
       return reply.error();
@@ -59,10 +67,35 @@ Result<> open_snapshot(const char* socket_path, const char* name, uint64_t cut_i
   FLOE_RETURN_IF_ERROR(check_not_null(socket_path, "$FLOE_SOCKET is not set, and socket_path"));
   auto connection = NodeConnection::open(socket_path);
   FLOE_RETURN_IF_ERROR(connection);
-  auto snapshot = std::make_unique<floe_snapshot>(*std::move(connection));
+  auto snapshot = std::make_unique<floe_snapshot>();
+  snapshot->connection = snapshot->connections.emplace_back(*std::move(connection)).get();
   FLOE_RETURN_IF_ERROR(retry_while_unavailable([&] { return open_image(*snapshot, name, cut_id); }));
   *result = snapshot.release();
   return Ok{};
+}
+
+Result<> resume_snapshot(floe_snapshot& snapshot, const NodeConnection& failed_connection) {
+  const std::scoped_lock lock(snapshot.mutex);
+  if (snapshot.connection != &failed_connection) {
+    return Ok{};
+  }
+  auto connection = NodeConnection::open(failed_connection.get_socket_path());
+  FLOE_RETURN_IF_ERROR(connection);
+  FLOE_RETURN_IF_ERROR((*connection)->call<wire::OpenExportReplyT>(snapshot.resume_request));
+  snapshot.connection = snapshot.connections.emplace_back(*std::move(connection)).get();
+  return Ok{};
+}
+
+/// Repeats `request` once if the node has left the cluster and rejoined it.
+template <typename Reply = Ok, typename Request>
+Result<Reply> call_snapshot_node(floe_snapshot& snapshot, const Request& request) {
+  NodeConnection& connection = *snapshot.connection.load();
+  Result<Reply> reply = connection.call<Reply>(request);
+  if (reply || !may_resume_export(reply.error()) || !connection.check_not_inherited()) {
+    return reply;
+  }
+  FLOE_RETURN_IF_ERROR(retry_while_unavailable([&] { return resume_snapshot(snapshot, connection); }));
+  return snapshot.connection.load()->call<Reply>(request);
 }
 
 Result<> read_snapshot(floe_snapshot* snapshot, size_t offset, std::byte* destination, size_t size) {
@@ -76,7 +109,7 @@ Result<> read_snapshot(floe_snapshot* snapshot, size_t offset, std::byte* destin
     const size_t skipped_size = offset % kPageSize;
     const wire::ReadExportRequestT request{.offset = offset - skipped_size,
                                            .size = std::min(end - offset + skipped_size, wire::kMaxTransferSize)};
-    const auto reply = snapshot->connection->call<wire::WithPayload<wire::AcknowledgementT>>(request);
+    const auto reply = call_snapshot_node<wire::WithPayload<wire::AcknowledgementT>>(*snapshot, request);
     FLOE_RETURN_IF_ERROR(reply);
     if (reply->payload.size() != request.size) {
       return make_error(ErrorCode::kSystem, "the node returned {} bytes, expected {}", reply->payload.size(),
@@ -92,7 +125,7 @@ Result<> check_snapshot_layout(floe_snapshot* snapshot, size_t size, const floe_
   FLOE_RETURN_IF_ERROR(check_not_null(snapshot, "snapshot"));
   wire::CheckExportLayoutRequestT request{.size = size};
   FLOE_RETURN_IF_ERROR(set_layout(request, layout));
-  return snapshot->connection->call(request);
+  return call_snapshot_node(*snapshot, request);
 }
 
 }  // namespace
@@ -107,11 +140,12 @@ void floe_close_snapshot(floe_snapshot* snapshot) {
     return;
   }
   const floe::CancellationBlocker cancellation_blocker;
-  if (snapshot->connection->check_not_inherited()) {
-    snapshot->connection->shut_down();  // A forked child's copy of the socket must not keep the image.
+  if (snapshot->connection.load()->check_not_inherited()) {
+    snapshot->connection.load()->shut_down();  // A forked child's copy of the socket must not keep the image.
     delete snapshot;
   } else {
-    snapshot->connection->close_after_fork();  // The destructor would wait for the calls of the parent's threads.
+    snapshot->connection.load()
+        ->close_after_fork();  // The destructor would wait for the calls of the parent's threads.
   }
 }
 

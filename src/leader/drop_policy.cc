@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "coherence/home_map.h"
 #include "control/timing.h"
+#include "leader/export_leases.h"
 #include "store/placement.h"
 
 namespace floe {
@@ -46,7 +47,7 @@ void drop_member(ClusterRecord& record, NodeId node, uint64_t process_id) {
   }
   member.state = wire::MemberState::kDetached;
   member.dropped_process_id = process_id;
-  std::erase_if(record.exports, [node](const auto& lease) { return lease->node == node; });
+  orphan_export_leases(record, node);
 }
 
 }  // namespace

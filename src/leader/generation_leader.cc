@@ -3,6 +3,7 @@
 #include "control/timing.h"
 #include "leader/cut_readability.h"
 #include "leader/disk_health.h"
+#include "leader/export_leases.h"
 #include "leader/holder_disks.h"
 #include "leader/power_supervisor.h"
 #include "leader/retention.h"
@@ -54,6 +55,7 @@ Future<> GenerationLeader::start() {
   run_in_background("recording failed disks", record_failed_disks(*this, context_));
   run_in_background("probing the links", link_probes_.run());
   run_in_background("reclaiming disk space", reclaimer_.run());
+  run_in_background("expiring orphaned exports", expire_orphaned_leases(*this, context_, reclaimer_));
   rebalancer_.start();
   run_in_background("excluding full disks", excluder_.run());
   run_in_background("enforcing detach deadlines", membership_.run());
@@ -158,7 +160,9 @@ void GenerationLeader::serve_requests() {
         *this, leases_, [this, sender, request] { return cuts_.lease_export(sender, request); });
   });
   messenger_.serve<wire::ReleaseExportRequestT>(
-      [this](NodeId /*sender*/, auto request) { return release_export(request.lease_id); });
+      [this](NodeId sender, auto request) { return release_export(sender, request.lease_id); });
+  messenger_.serve<wire::ResumeExportRequestT>(
+      [this](NodeId sender, auto request) { return resume_export_lease(context_, sender, request); });
   messenger_.serve<wire::JoinRequestT>(
       [this](NodeId sender, auto request) { return membership_.join(sender, std::move(request)); });
   messenger_.serve<wire::PrepareExitRequestT>(
@@ -189,9 +193,9 @@ Future<> GenerationLeader::pin_cut(wire::PinCutRequestT request) {
   co_return co_await context_.broadcaster.commit_and_publish(apply_once(request.ticket, std::move(pin)));
 }
 
-Future<> GenerationLeader::release_export(uint64_t lease_id) {
-  return context_.writer.update([lease_id](ClusterRecord& record) -> Result<> {
-    std::erase_if(record.exports, [lease_id](const auto& lease) { return lease->id == lease_id; });
+Future<> GenerationLeader::release_export(NodeId node, uint64_t lease_id) {
+  return context_.writer.update([node, lease_id](ClusterRecord& record) -> Result<> {
+    std::erase_if(record.exports, [&](const auto& lease) { return lease->id == lease_id && lease->node == node; });
     return Ok{};
   });
 }

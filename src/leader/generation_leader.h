@@ -42,7 +42,7 @@ class GenerationLeader : public AsyncScope {
   void serve_requests();
   Future<wire::CutReplyT> handle_cut_request(wire::CutRequestT request);
   Future<> pin_cut(wire::PinCutRequestT request);
-  Future<> release_export(uint64_t lease_id);
+  Future<> release_export(NodeId node, uint64_t lease_id);
 
   const LeaderContext& context_;
   Store& store_;

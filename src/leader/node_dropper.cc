@@ -7,6 +7,7 @@
 #include "control/job_state_changes.h"
 #include "control/timing.h"
 #include "leader/cut_reader.h"
+#include "leader/export_leases.h"
 #include "leader/handover_image.h"
 #include "store/placement.h"
 
@@ -320,7 +321,9 @@ Future<> NodeDropper::commit_drop(std::vector<NodeId> removed_nodes, Epoch epoch
                                       ClusterRecord& record) mutable -> Result<> {
     const std::vector<NodeId> nodes = std::exchange(record.dropping_nodes, {});
     FLOE_RETURN_IF_ERROR(drop(record));
-    std::erase_if(record.exports, [&](const auto& lease) { return contains_node(nodes, lease->node); });
+    for (const NodeId node : nodes) {
+      orphan_export_leases(record, node);
+    }
     record.homes = subtract_nodes(record.homes, nodes);
     record.directory_epoch = epoch;
     *record.placement = plan_placement(

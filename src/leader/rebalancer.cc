@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "control/timing.h"
 #include "leader/cut_reader.h"
+#include "leader/export_leases.h"
 #include "leader/handover_image.h"
 #include "store/placement.h"
 
@@ -33,7 +34,7 @@ Result<> commit_reassignment(ClusterRecord& record) {
     if (member.state == wire::MemberState::kLeaving && member.leave_version <= record.reassignment_version &&
         !is_needed_by_record(record, node)) {
       member.state = wire::MemberState::kDetached;
-      std::erase_if(record.exports, [node](const auto& lease) { return lease->node == node; });
+      orphan_export_leases(record, node);
     }
   }
   record.homes = record.next_homes;

@@ -23,6 +23,7 @@ class Reclaimer : public AsyncScope {
   bool may_have_much_garbage() const;
   /// Names what holds the space that writers wait for, once nothing more can be freed. Otherwise it is empty.
   std::string describe_shortage() const;
+  bool is_short_of_space() const { return measure_pressure() != SpacePressure::kNone || lacks_reserved_space(); }
 
   /// Held while the placement map changes, so that marks and sweeps see one map.
   AsyncMutex& get_placement_mutex() { return placement_mutex_; }

@@ -46,6 +46,8 @@ RegionService::RegionService(wire::Router& router, wire::ClientDispatcher& clien
       [this](ClientId client, auto request) { return delete_region(client, std::move(request)); });
   handlers_.serve<wire::OpenExportRequestT>(
       [this](ClientId client, auto request) { return open_export(client, std::move(request)); });
+  handlers_.serve<wire::ResumeExportRequestT>(
+      [this](ClientId client, auto request) { return resume_export(client, std::move(request)); });
   handlers_.serve<wire::ReadExportRequestT>(
       [this](ClientId client, auto request) { return read_export(client, request); });
   handlers_.serve<wire::CheckExportLayoutRequestT>([this](ClientId client, auto request) -> Future<> {
@@ -133,13 +135,29 @@ Future<> RegionService::delete_region(ClientId client, wire::DeleteRegionRequest
 
 Future<wire::OpenExportReplyT> RegionService::open_export(ClientId client, wire::OpenExportRequestT request) {
   handle_client_closed(client);
-  const auto opened = std::make_shared<Export>(Export{.lease_id = random_()});
+  const wire::LeaseExportRequestT lease_request{.region = request.region, .cut = request.cut, .lease_id = random_()};
+  return load_export(client, lease_request,
+                     leader_.call<wire::LeaseExportReplyT>(lease_request, participant_.get_generation(), kForever));
+}
+
+Future<wire::OpenExportReplyT> RegionService::resume_export(ClientId client, wire::ResumeExportRequestT request) {
+  std::erase_if(exports_, [&](const auto& entry) { return entry.second->lease_id == request.lease_id; });
+  handle_client_closed(client);
+  return load_export(client, {.region = request.region, .lease_id = request.lease_id}, resume_lease(request));
+}
+
+Future<wire::LeaseExportReplyT> RegionService::resume_lease(wire::ResumeExportRequestT request) {
+  co_await leader_.call(request, participant_.get_generation(), kForever);
+  wire::LeaseExportReplyT reply;
+  reply.root = std::move(request.root);
+  co_return std::move(reply);
+}
+
+Future<wire::OpenExportReplyT> RegionService::load_export(ClientId client, wire::LeaseExportRequestT request,
+                                                          Future<wire::LeaseExportReplyT> leasing) {
+  const auto opened = std::make_shared<Export>(Export{.lease_id = request.lease_id});
   exports_[client] = opened;
-  const wire::LeaseExportRequestT lease_request{
-      .region = request.region, .cut = request.cut, .lease_id = opened->lease_id};
-  const Result<wire::LeaseExportReplyT> reply =
-      co_await leader_.call<wire::LeaseExportReplyT>(lease_request, participant_.get_generation(), kForever)
-          .as_result();
+  const Result<wire::LeaseExportReplyT> reply = co_await std::move(leasing).as_result();
   if (opened.use_count() == 1) {  // The client closed before the lease existed.
     co_await release_export(opened->lease_id);
     co_return make_error(ErrorCode::kDisconnected, "the export was closed");
@@ -167,7 +185,11 @@ Future<wire::OpenExportReplyT> RegionService::open_export(ClientId client, wire:
   }
   std::ranges::sort(opened->extents, {}, &wire::OwnedExtent::first_page);
   opened->region = *region;
-  co_return wire::OpenExportReplyT{.size = region->size};
+  wire::OpenExportReplyT image;
+  image.size = region->size;
+  image.lease_id = request.lease_id;
+  image.root = std::make_unique<wire::BlobT>(*lease.root);
+  co_return std::move(image);
 }
 
 Future<wire::WithPayload<wire::AcknowledgementT>> RegionService::read_export(ClientId client,

@@ -5,6 +5,7 @@
 #include "control/participant.h"
 #include "node/leader_client.h"
 #include "wire/admin.fbs.h"
+#include "wire/export_lease.fbs.h"
 
 namespace floe {
 
@@ -28,6 +29,11 @@ class RegionService : public AsyncScope {
   wire::FindRegionUsersReplyT find_users(uint64_t creation_id);
   Future<> delete_region(ClientId client, wire::DeleteRegionRequestT request);
   Future<wire::OpenExportReplyT> open_export(ClientId client, wire::OpenExportRequestT request);
+  Future<wire::OpenExportReplyT> resume_export(ClientId client, wire::ResumeExportRequestT request);
+  Future<wire::LeaseExportReplyT> resume_lease(wire::ResumeExportRequestT request);
+  /// Makes the image of `leasing` the export of `client`.
+  Future<wire::OpenExportReplyT> load_export(ClientId client, wire::LeaseExportRequestT request,
+                                             Future<wire::LeaseExportReplyT> leasing);
   /// Repeats the request until a leader has applied it, or the generation has ended.
   Future<> release_export(uint64_t lease_id);
   Future<wire::WithPayload<wire::AcknowledgementT>> read_export(ClientId client, wire::ReadExportRequestT request);

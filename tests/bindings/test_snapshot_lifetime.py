@@ -2,8 +2,6 @@
 
 import os
 
-import pytest
-
 from harness.battery import wait_for_node_states
 from harness.workload import run_workload
 
@@ -20,7 +18,6 @@ def test_snapshot_that_a_restore_has_ended_reports_the_rollback(cluster, run_scr
     """, cluster)
 
 
-@pytest.mark.xfail(reason="H8: a snapshot ends when its node is dropped", strict=True)
 def test_snapshot_outlasts_a_drop_of_its_node(cluster, installation):
     cluster.create(4, node_timeout="3s")
     run_workload(cluster, 0, "fill", region="data", size="4KiB")
@@ -37,7 +34,6 @@ def test_snapshot_outlasts_a_drop_of_its_node(cluster, installation):
     assert reader.returncode == 0, errors
 
 
-@pytest.mark.xfail(reason="H45: an export fails when the node that serves it detaches", strict=True)
 def test_export_outlasts_a_detach_of_its_node(cluster, tmp_path):
     cluster.create(4)
     run_workload(cluster, 1, "fill", region="data", size="128MiB", page_count=16)
