@@ -258,8 +258,8 @@ void run_protected_alarm(CheckedCluster& cluster, Operator& cluster_operator, Fa
     const std::vector<NodeId> holders = list_holders(cluster.get_record());
     const NodeId victim = draw_element(random, holders);
     const Duration spare_time = from_seconds(status->deadline_seconds - status->predicted_freeze_seconds);
-    if (holders.size() >= 3 && spare_time > kHangDetectionTime && faults.may_lose_disk(victim) &&
-        !faults.has_corrupt_disk()) {
+    if (std::min(holders.size(), cluster.get_record().controllers.size()) >= 3 && spare_time > kHangDetectionTime &&
+        faults.may_lose_disk(victim) && !faults.has_corrupt_disk()) {
       cluster.get_cut_oracle().record_node_loss();
       break_disk(cluster, faults, random, victim);
     }
