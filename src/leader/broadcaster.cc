@@ -82,6 +82,7 @@ bool Broadcaster::has_failed_disk(NodeId node) const {
 bool Broadcaster::is_bypassed(NodeId node) const {
   const ClusterRecord& record = writer_.get_record();
   return contains_node(bypassed_nodes_, node) || has_failed_disk(node) ||
+         (full_nodes_.contains(node) && find_member(record, node)->is_disk_excluded) ||
          (record.mode == wire::Mode::kFrozen &&
           std::min(monitor_.get_silence(node), monitor_.get_quorum_contact_time()) >= kLeaderlessTimeout);
 }
@@ -92,12 +93,15 @@ Future<std::vector<NodeId>> Broadcaster::request_seals(std::vector<NodeId> nodes
   std::vector<NodeId> sealed_nodes;
   for (const auto& [node, result] : replies) {
     stalled_nodes_.erase(node);
+    full_nodes_.erase(node);
     if (result) {
       sealed_nodes.push_back(node);
     } else if (!result.has_error(ErrorCode::kTimeout)) {
       spdlog::warn("node {} did not seal the cluster record: {}", node, result.error().message);
       if (result.has_error(ErrorCode::kSystem)) {
         seal_failure_round_by_node_[node] = monitor_.get_round();
+      } else if (result.has_error(ErrorCode::kNoSpace)) {
+        full_nodes_.insert(node);
       }
     } else if (monitor_.is_reachable(node)) {
       stalled_nodes_.insert(node);

@@ -122,6 +122,8 @@ class Broadcaster : public AsyncScope {
   std::vector<NodeId> bypassed_nodes_;
   /// The reachable nodes whose last seal timed out. A publication does not wait for them if it has enough others.
   std::set<NodeId> stalled_nodes_;
+  /// The nodes whose last seal failed for lack of space. Those that get no fragments either are not awaited.
+  std::set<NodeId> full_nodes_;
   std::map<NodeId, uint64_t> seal_failure_round_by_node_;
   Condition published_;
 };
