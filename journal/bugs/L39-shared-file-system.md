@@ -1,6 +1,6 @@
 # L39: A file system was counted once for each node
 
-State: partly fixed
+State: fixed
 
 Found by an independent tester (a model). Twelve local nodes admitted a region as large as their one file system, and its
 freeze failed under `PROTECTED`.
@@ -9,8 +9,12 @@ freeze failed under `PROTECTED`.
 
 **Fix.** Nodes report an id of their file system, from the kernel's boot id and the device number. The leader tells each how
 many holders share it, and the node divides the free space. A `disk_size` counts only if the file system has room for it.
-Btrfs subvolumes, ZFS datasets and thin volumes of one pool have different device numbers, and still need `disk_size`.
+Btrfs subvolumes and ZFS datasets have a device number each, so their id comes from the mount table: the Btrfs device, or the ZFS pool.
 
-**Cost.** Regions that could never be written are refused.
+**Cost.** Regions that could never be written are refused. ZFS datasets with a quota each count as one of them.
 
-**Test.** `test_nodes_divide_the_free_space_of_their_file_system` in `tests/test_shared_resources.py`.
+**What cannot be fixed.** A file system on a thin volume or a sparse image reports free blocks that the device below may lack, and
+nothing tells an unprivileged process or a guest so. When the pool runs out, its writes fail or hang, and Floe reports a failed disk.
+
+**Tests.** `test_nodes_divide_the_free_space_of_their_file_system` in `tests/test_shared_resources.py`, and `NamesThePoolThatMountsShare`
+in `src/linux/disk/mount_table_test.cc`. ZFS was not tried on a real pool.

@@ -284,7 +284,10 @@ uint64_t DiskDirectory::compute_file_system_id() const {
   if (!(std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id) || ::fstat(descriptor_.get(), &status) != 0) {
     return 0;
   }
-  return std::hash<std::string>()(fmt::format("{} {}", boot_id, status.st_dev));
+  const Result<std::vector<Mount>> mounts = read_mount_table();
+  const Mount* mount = mounts ? find_mount(*mounts, canonical_path_) : nullptr;
+  const std::string pool_name = mount != nullptr ? get_pool_name(*mount) : "";
+  return std::hash<std::string>()(fmt::format("{} {} {}", boot_id, pool_name.empty() ? status.st_dev : 0, pool_name));
 }
 
 std::string DiskDirectory::describe_durability_problem() {

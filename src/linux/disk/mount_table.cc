@@ -79,6 +79,13 @@ const Mount* find_mount(const std::vector<Mount>& mounts, const std::filesystem:
   return deepest;
 }
 
+std::string get_pool_name(const Mount& mount) {
+  if (mount.type == "zfs") {
+    return mount.source.substr(0, mount.source.find('/'));
+  }
+  return mount.type == "btrfs" ? mount.source : "";
+}
+
 Result<std::string> describe_nonlocal_directory(const std::filesystem::path& directory) {
   std::error_code error;
   const std::filesystem::path path = std::filesystem::canonical(directory, error);

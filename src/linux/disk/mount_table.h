@@ -28,6 +28,10 @@ Result<std::vector<Mount>> read_mount_table(const std::filesystem::path& table_p
 /// Returns the mount that holds the canonical `path`, or null.
 const Mount* find_mount(const std::vector<Mount>& mounts, const std::filesystem::path& path);
 
+/// Returns a name that is equal for the Btrfs subvolumes or ZFS datasets that share their free space, although their
+/// device numbers differ. Returns "" for any other file system.
+std::string get_pool_name(const Mount& mount);
+
 /// Returns why an outage may lose synced writes under the existing `directory`, or "" if it is on a local disk.
 Result<std::string> describe_nonlocal_directory(const std::filesystem::path& directory);
 

@@ -39,5 +39,16 @@ overlay /mnt/volatile overlay rw,lowerdir=/image,upperdir=/var/upper,workdir=/va
   EXPECT_TRUE(find_mount(*mounts, "/mnt/rbd")->is_read_only);
 }
 
+TEST(MountTableTest, NamesThePoolThatMountsShare) {
+  const auto get_name = [](const char* type, const char* source, const char* directory) {
+    return get_pool_name({.source = source, .directory = directory, .type = type});
+  };
+  EXPECT_EQ(get_name("zfs", "tank", "/tank"), "tank");
+  EXPECT_EQ(get_name("zfs", "tank/floe/node1", "/srv/node1"), "tank");
+  EXPECT_EQ(get_name("btrfs", "/dev/sdb", "/srv/node0"), get_name("btrfs", "/dev/sdb", "/srv/node1"));
+  EXPECT_NE(get_name("btrfs", "/dev/sdb", "/srv/node0"), get_name("btrfs", "/dev/sdc", "/srv/node1"));
+  EXPECT_EQ(get_name("tmpfs", "none", "/run"), "");
+}
+
 }  // namespace
 }  // namespace floe
