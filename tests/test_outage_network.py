@@ -131,7 +131,6 @@ def test_writers_behind_one_uplink_share_its_rate():
         assert json.loads(machines.run("--json", "freeze", "--alarm", exit_code=None).stdout)["result"] == "completed"
 
 
-@pytest.mark.xfail(reason="L57: a node that is cut off from a machine accepts a second one with its id", strict=False)
 def test_copy_of_a_node_behind_a_broken_link_defeats_no_freeze():
     with NamespacedMachines(5) as machines:
         start_cluster(machines, deadline="8s", node_count=4)

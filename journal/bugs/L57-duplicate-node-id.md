@@ -1,14 +1,18 @@
 # L57: A second machine with the id of a running node stalled clients or aborted the leader
 
-State: partly fixed
+State: fixed
 
 - **Found by:** An independent tester (a model).
 - **How it showed:** A copy of a node started at another address under load. `floe invite` in a directory from a backup issued such an id.
 - **Cause:** A link adopted any newer connection, and discarded the packets in transit. `invite` took the next id from the directory alone.
 - **Fix:** A connection from an unknown process that is not at the peer's known address waits for a handshake with that address. It is refused if another process answers there, or listens and is paused. `invite` also counts the cluster's members and revoked ids.
 - **Cost:** The first connection of a renumbered or relayed node can take 2 s longer.
-- **Limit:** A node that is cut off from the first machine at that moment takes the second for its restart.
 - **Test:** `SecondNodeWithAnIdIsAdmittedOnlyOnceTheFirstHasStopped` in src/linux/network/tls_network_test.cc, and tests/test_revocation.py. `ClosesOnlyTheConnectionThatViolatesTheProtocol` closes the listener of its raw node 1 before it starts another, since two listeners are this fault.
 
-**Open.** A copy of a node that starts while the leader's link to the original is broken fails a freeze. The expected
-failure `test_copy_of_a_node_behind_a_broken_link_defeats_no_freeze` in tests/test_outage_network.py shows it.
+**Behind a broken link.** A copy that started while the leader's link to the original was broken still failed a freeze. If the known
+address does not answer, the handshake is repeated through a third node: `test_copy_of_a_node_behind_a_broken_link_defeats_no_freeze`
+in tests/test_outage_network.py. A node that moves to another address while the cluster runs, and whose old machine is off, waits up to
+10 s longer for its first connection.
+
+**What cannot be fixed.** If no path leads to the original, a node receives the same messages as if that machine were off and its
+disk had been moved to another, which must work. It admits the copy as a restart.

@@ -25,6 +25,11 @@ void LinkHandshake::dial(NodeId peer, Lane lane, const std::string& address, Nod
   context_.loop.post(bind_weak(this, [this, address] { resolve(address); }));
 }
 
+void LinkHandshake::identify_through_relay(NodeId peer, NodeId relay, const std::string& relay_address) {
+  is_relayed_identification_ = true;
+  dial(relay, Lane::kControl, relay_address, peer);
+}
+
 void LinkHandshake::accept(TcpSocket socket) {
   connection_ = std::make_unique<TlsConnection>(*context_.tls, std::move(socket), TlsConnection::Role::kAcceptor);
   context_.loop.post(bind_weak(this, [this] { advance(); }));
@@ -89,7 +94,7 @@ void LinkHandshake::advance() {
 }
 
 void LinkHandshake::start_relayed_handshake() {
-  dialed_peer_ = std::exchange(relay_target_, NodeId::kNone);
+  dialed_peer_ = std::exchange(relay_target_, is_relayed_identification_ ? relay_target_ : NodeId::kNone);
   connection_ = std::make_unique<TlsConnection>(*context_.tls, std::move(connection_->get_socket()),
                                                 TlsConnection::Role::kDialer);
   authenticated_peer_.reset();

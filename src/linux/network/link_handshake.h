@@ -34,6 +34,8 @@ class LinkHandshake : public std::enable_shared_from_this<LinkHandshake> {
   void dial(NodeId peer, Lane lane, const std::string& address, NodeId relay_target = NodeId::kNone);
   /// Learns which process of `peer` listens at `address`. That process does not use the connection.
   void identify(NodeId peer, const std::string& address) { dial(peer, Lane::kControl, address, peer); }
+  /// The same through `relay`, which connects to the address that it knows for `peer`.
+  void identify_through_relay(NodeId peer, NodeId relay, const std::string& relay_address);
   void accept(TcpSocket socket);
   bool has_started_tls() const { return has_started_tls_; }
   bool has_completed_tls() const { return authenticated_peer_.has_value(); }
@@ -60,6 +62,7 @@ class LinkHandshake : public std::enable_shared_from_this<LinkHandshake> {
   std::optional<NodeId> dialed_peer_;
   NodeId relay_target_ = NodeId::kNone;
   Lane lane_ = Lane::kControl;
+  bool is_relayed_identification_ = false;
   bool has_started_tls_ = false;
   std::optional<NodeId> authenticated_peer_;
   Hello peer_hello_;

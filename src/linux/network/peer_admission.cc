@@ -15,7 +15,7 @@ void PeerAdmission::admit_connection(EstablishedConnection established, const as
   waiting_connections_.insert_or_assign(lane, std::move(established));
   if (!identification_) {
     identification_ = std::make_shared<LinkHandshake>(
-        context_, [this](const Result<EstablishedConnection>& listener) { handle_identification(listener); });
+        context_, [this](const Result<EstablishedConnection>& listener) { handle_identification(listener, false); });
     identification_->identify(peer_.id, peer_.address);
   }
 }
@@ -29,11 +29,18 @@ bool PeerAdmission::is_from_known_address(const EstablishedConnection& establish
   return endpoint && endpoint->address() == source;
 }
 
-void PeerAdmission::handle_identification(const Result<EstablishedConnection>& listener) {
+void PeerAdmission::handle_identification(const Result<EstablishedConnection>& listener, bool is_relayed) {
   // The kernel completes a TCP connection for a paused process.
-  const bool is_paused = listener.has_error(ErrorCode::kTimeout) && identification_->has_started_tls();
+  const bool is_paused = !is_relayed && listener.has_error(ErrorCode::kTimeout) && identification_->has_started_tls();
   identification_.reset();
   const EstablishedConnection& candidate = waiting_connections_.begin()->second;
+  const bool may_hide_known_process =
+      !listener && !is_paused && peer_.incarnation != 0 && candidate.peer_address != peer_.address;
+  if (const LinkPeer* relay = may_hide_known_process && !is_relayed ? choose_relay_() : nullptr) {
+    identification_ = std::make_shared<LinkHandshake>(
+        context_, [this](const Result<EstablishedConnection>& result) { handle_identification(result, true); });
+    return identification_->identify_through_relay(peer_.id, relay->id, relay->address);
+  }
   if (listener ? listener->peer_incarnation != candidate.peer_incarnation
                : is_paused && candidate.peer_address != peer_.address) {
     return context_.log_failure(make_error(

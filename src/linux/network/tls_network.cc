@@ -289,10 +289,15 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
       return nullptr;
     }
     next_relay_time_ = context_.loop.now() + kMinRelayDialInterval;
+    return choose_connected_peer(target.id);
+  }
+
+  /// Returns a peer other than `target` with a direct connection, or null.
+  const LinkPeer* choose_connected_peer(NodeId target) {
     std::vector<const LinkPeer*> relays;
     for (const auto& [id, peer] : peers_) {
       const std::unique_ptr<Link>& link = peer.link_by_lane[static_cast<size_t>(Lane::kControl)];
-      if (id != target.id && link && link->is_connected() && peer.shared.relay == NodeId::kNone) {
+      if (id != target && link && link->is_connected() && peer.shared.relay == NodeId::kNone) {
         relays.push_back(&peer.shared);
       }
     }
@@ -329,8 +334,9 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
     }
     std::unique_ptr<PeerAdmission>& admission = get_peer(peer).admission;
     if (!admission) {
-      admission = std::make_unique<PeerAdmission>(context_, get_peer(peer).shared,
-                                                  std::bind_front(&TlsNetworkImpl::adopt_accepted, this));
+      admission = std::make_unique<PeerAdmission>(
+          context_, get_peer(peer).shared, [this, peer] { return choose_connected_peer(peer); },
+          std::bind_front(&TlsNetworkImpl::adopt_accepted, this));
     }
     admission->admit_connection(std::move(established), source);
   }
