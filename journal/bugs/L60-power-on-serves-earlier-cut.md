@@ -1,6 +1,6 @@
 # L60: A node that missed a seal, or machines from a backup, served an earlier cut
 
-State: partly fixed
+State: no fix possible
 
 **Found by** an independent tester (a model), from the documented limit K1.
 
@@ -25,7 +25,9 @@ A node with an unreadable seal could also overwrite it with an older record. It 
 **What cannot be fixed.** Take machines whose disks, member files and seeds all come from one backup, and that are a majority of the
 members in it, while every other node is off. Their state and every message that they receive equal those after a power cut at the time
 of the backup, after which they must start. They restore the backup's cut. The other nodes keep the newer one, and refuse to join.
+Neither inode numbers nor the clock tell the two apart: a disk image keeps the former, and a cluster may be off for any time.
 
 **Tests.** `StaleState.NodeThatMissedTheLastSealWaitsForTheUnmountedDisks`, `NodeThatWasDroppedAtTheAlarmWaitsForTheOnlyDiskWithTheFreeze`,
 `CorruptDiskWaitsForTwoUnmountedOnes`, and `Formation.TwoMachinesFromABackupWaitForTheSeedsThatWereAddedLater`.
-`test_stale_state.py` has the open case, as an expected failure.
+`NodeWithALaterRecordKeepsItsDiskFromALeaderWithAnOldOne` shows the refusal once a node with the newer cut is on, which is the first
+moment at which the case can be detected. `test_stale_state.py` has the remaining case, as an expected failure.

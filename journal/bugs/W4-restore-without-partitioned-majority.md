@@ -1,6 +1,6 @@
 # W4: Two generations acknowledged writes after a restore without a partitioned majority
 
-State: partly fixed
+State: no fix possible
 
 **Found by** the fault campaign (K5), and again by an independent tester (a model). `floe restore --without 0,1` on the cut-off node 2
 started a generation, while nodes 0 and 1 went on with the old one.
@@ -19,5 +19,6 @@ showed that a crashed node can restart and form a majority with a cut-off one.
 cannot tell the majority from dead machines. No message passes between them, so only the operator or a third party can decide. A false
 `--powered-off`, or a firewall that answers for running nodes with refusals, still gives two generations.
 
-**Tests.** `test_restore_without_a_silent_majority_of_the_controllers_needs_confirmation`. `test_stale_state.py` also has the false
+**Tests.** `test_restore_without_a_silent_majority_of_the_controllers_needs_confirmation` and
+`test_a_crashed_controller_counts_towards_a_silent_majority` show the refusal. `test_stale_state.py` also has the false
 confirmation, as an expected failure.
