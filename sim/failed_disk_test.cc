@@ -192,6 +192,48 @@ TEST_F(FailedDisk, RestoreChecksTheDiskOfARestartedNode) {
   }
 }
 
+/// The parameter tells whether the one disk that the cut depends on is corrupt too.
+class RestoreCheck : public FailedDisk, public testing::WithParamInterface<bool> {
+ protected:
+  void start_with_corrupt_disks() {
+    options.node_count = 3;
+    start_with_saved_pages();
+    expect_completed(start_cut());
+    corrupt_blocks(GetParam() ? std::vector{kNode0, kNode1, kNode2} : std::vector{kNode0, kNode1});
+  }
+  void expect_verdict(NodeId entry_node, std::vector<NodeId> absent_nodes) {
+    const wire::RestoreRequestT request{.absent_nodes = std::move(absent_nodes), .is_dry_run = true};
+    const Result<wire::RestoreReplyT> reply = cluster->run(cluster->call<wire::RestoreReplyT>(entry_node, request));
+    EXPECT_TRUE(GetParam() ? reply.has_error(ErrorCode::kDataLoss) : static_cast<bool>(reply))
+        << (reply ? "accepted" : reply.error().message);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, RestoreCheck, testing::Bool());
+
+TEST_P(RestoreCheck, ReadsTheDiskOfADroppedNode) {
+  start_with_corrupt_disks();
+  cluster->pause(kNode2);
+  run_for(2 * kNodeTimeout);
+  // A node that is to detach answers, but does not rejoin.
+  wait_for(cluster->call<wire::DetachReplyT>(kNode0, wire::DetachRequestT{.nodes = {kNode2}, .deadline_seconds = 1}));
+  cluster->resume(kNode2);
+  run_for(5s);
+  ASSERT_TRUE(is_awaiting_rebuild(cluster->get_record(), *find_member(cluster->get_record(), kNode2)));
+  expect_verdict(kNode0, {});
+}
+
+TEST_P(RestoreCheck, ReadsTheDiskOfARestartedNodeWithoutALeader) {
+  for (const NodeId entry_node : {kNode0, kNode2}) {
+    start_with_corrupt_disks();
+    cluster->crash(kNode1);
+    cluster->crash(kNode2);
+    run_for(15s);
+    cluster->start(kNode2);
+    run_for(1s);
+    expect_verdict(entry_node, {kNode1});
+  }
+}
+
 TEST_F(FailedDisk, AccessWaitsForADroppedNodeWithTheOnlyIntactFragment) {
   options.node_count = 3;
   start_with_saved_pages(600, kNode2);

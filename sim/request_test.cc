@@ -210,6 +210,35 @@ TEST_F(Request, WaitingThawDoesNotEndALaterFreeze) {
   EXPECT_TRUE(is_frozen());
 }
 
+TEST_F(Request, WaitingThawDoesNotEndALaterFreezeAfterAChangeOfLeader) {
+  for (const bool is_frozen_first : {true, false}) {
+    start_cluster();
+    if (is_frozen_first) {
+      freeze_cluster();
+    }
+    get_fabric().block(sender, kNode0);
+    Future<> thaw = cluster->call(sender, wire::ThawRequestT());
+    run_for(100ms);
+    cluster->get_machine(sender).network.disconnect(kNode0);  // The first leader never gets the thaw.
+    get_fabric().heal();
+    freeze_cluster();
+    replace_leader();
+    EXPECT_TRUE(cluster->run(std::move(thaw)).has_error(ErrorCode::kConflict));
+    EXPECT_TRUE(is_frozen());
+    wait_for(cluster_operator->thaw());
+  }
+}
+
+TEST_F(Request, UnpinThatIsInterruptedAtOnceHasNoEffect) {
+  start_cluster();
+  const CutId cut = expect_completed(start_cut());
+  call(wire::PinCutRequestT{.cut = cut, .is_pinned = true});
+  block_sender(false);
+  send_and_disconnect(wire::PinCutRequestT{.cut = cut, .is_pinned = false}, 100ms);
+  heal_network();
+  EXPECT_TRUE(find_cut(get_record(), cut)->is_pinned);
+}
+
 TEST_F(Request, ResentThawDoesNotWithdrawALaterAlarm) {
   start_cluster();
   store(sender, first_page, 1);

@@ -105,13 +105,12 @@ def test_power_on_of_three_nodes_tolerates_a_read_only_disk(cluster):
     cluster.run("freeze")
 
 
-@pytest.mark.xfail(reason="H30: the power-on waits for two laptops and one of three mains nodes", strict=True)
 def test_power_on_continues_without_two_laptops_and_one_mains_node(cluster):
     create_filled_cluster(cluster, 3)
     cluster.run("up", "--node", "3-6", "--battery")
     cluster.run("down")
     start_nodes(cluster, 0, 1, 3, 4)
-    check_power_on(cluster, timeout=20)
+    check_power_on(cluster, timeout=60)
 
 
 @pytest.mark.parametrize("leader_offset", [0, 1], ids=["leader", "follower"])

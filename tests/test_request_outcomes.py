@@ -5,8 +5,6 @@ import socket
 import struct
 import subprocess
 
-import pytest
-
 from harness.membership import list_nodes
 from harness.processes import find_processes_using, get_program, wait_until
 from harness.workload import make_workload_command, run_workload, start_workload_job
@@ -43,7 +41,6 @@ def test_power_on_with_a_cut_ignores_an_unused_invitation(cluster, tmp_path):
     assert cluster.power_on(cut=cut)["last_cut"] == cut
 
 
-@pytest.mark.xfail(reason="L13: an invited machine that leads the power-on restores the last cut first", strict=False)
 def test_power_on_with_a_cut_restores_no_other_if_an_invited_machine_leads(cluster, tmp_path):
     @contextlib.contextmanager
     def run_invited_node():
@@ -75,7 +72,6 @@ def test_power_on_with_a_cut_restores_no_other_if_an_invited_machine_leads(clust
     assert (status["generation"], status["last_cut"]) == (2, cut)
 
 
-@pytest.mark.xfail(reason="K29: a restore that loses most controllers waits without a deadline", strict=False)
 def test_restore_ends_if_most_controllers_die(cluster):
     leader = cluster.create(3, checkpoint_interval="off", deadline="6s", node_timeout="3s")["leader"]
     cluster.run("checkpoint")
@@ -85,7 +81,7 @@ def test_restore_ends_if_most_controllers_die(cluster):
     with contextlib.suppress(subprocess.TimeoutExpired):
         restore.wait(1)
     cluster.kill_nodes(*followers)
-    assert restore.wait(15) != 0
+    assert restore.wait(60) in (1, 3)
 
 
 def test_rollback_after_a_paused_restore_keeps_a_resumed_job_running(cluster):

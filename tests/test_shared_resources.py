@@ -77,7 +77,6 @@ def test_freeze_saves_the_output_of_a_nearly_full_home(cluster, create_with_sepa
     assert cluster.run("logs", "a").stdout == expected_output
 
 
-@pytest.mark.xfail(reason="H18: the abandoned later cut keeps its space until the next cut", strict=False)
 def test_region_is_rewritable_after_the_restore_of_an_older_cut(cluster):
     cluster.create(4, disk_size="64MiB", checkpoint_interval="off")
     run_workload(cluster, 0, "fill", size="39MiB", seed=1)
@@ -88,7 +87,6 @@ def test_region_is_rewritable_after_the_restore_of_an_older_cut(cluster):
     assert "error" not in start_workload(cluster, 0, "fill", seed=3, calls=True, timeout_ms=8000).wait(exit_code=None)
 
 
-@pytest.mark.xfail(reason="W22: a freeze without --alarm fails if another program fills one disk", strict=False)
 def test_freeze_completes_without_a_full_disk(cluster, create_with_separate_disk, run_in_namespace):
     create_with_separate_disk(3)
     run_workload(cluster, 1, "fill", size="24MiB")

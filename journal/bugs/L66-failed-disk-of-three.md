@@ -1,6 +1,6 @@
 # L66: One failing disk of three, or one failed directory sync, defeated the freeze
 
-State: partly fixed
+State: fixed
 
 - **Found by:** an independent tester (a model).
 - **How it showed:** The status was `PROTECTED`, and the alarm's freeze failed.
@@ -13,5 +13,12 @@ State: partly fixed
   shorter deadline. `Member` has a new field.
 - **Test:** `FreezeCompletesIfTheDiskFailsAtTheAlarm` in `sim/failed_disk_test.cc`; the first two tests in
   `tests/test_failed_disks.py`.
-- **Open:** On two nodes, a failure of the only controller's disk ends its etcd, no leader forms, and the freeze fails. No fix was
-  attempted. `test_freeze_completes_without_the_disk_of_the_only_controller` is expected to fail.
+
+**The disks of most controllers.** On two nodes, a failure of the only controller's disk ended its etcd. No leader formed, because that
+node could not store a promise. Two failed disks of three or four nodes had the same effect. If every member answers, such a node
+promises in memory, stops its etcd members, and marks its disk as old in `members.json`. A later formation that hears from it then
+waits for every silent node. With two members that holds anyway, so the file is not needed. The freeze takes the time of a formation longer.
+
+With five or more nodes, two failed disks leave a majority of the controllers. `ControllerDiskFault.FreezeCompletes` in
+`sim/controller_disk_test.cc` covers 2, 3, 4, 5 and 7 nodes, and `RepairedMajorityWaitsForTheOnlyDiskWithTheFreeze` the later power-on.
+`test_freeze_completes_without_the_disk_of_the_only_controller` shuts a real ext4 down.

@@ -1,6 +1,6 @@
 # W22: `PROTECTED` although the dirty pages did not fit
 
-State: partly fixed
+State: fixed
 
 Found by an independent tester (a model). Another program left 4 MiB on one disk of three, or took every inode. The status
 said `PROTECTED`, and the freeze failed.
@@ -15,8 +15,8 @@ said `PROTECTED`, and the freeze failed.
 **Test.** `UnequalDisks.AlarmFreezesWithoutADiskThatAnotherProgramHasFilled` in `sim/unequal_disks_test.cc`, and
 `test_freeze_needs_no_free_inode` in `tests/test_shared_resources.py`.
 
-**Open.** A freeze without `--alarm` fails if another program has filled one disk of three. The expected failure
-`test_freeze_completes_without_a_full_disk` in tests/test_shared_resources.py shows it.
+**Other freezes.** The first fix applied only to alarms, so `floe freeze` and `floe down` still failed. The exclusion applies to every
+freeze, at the same cost: `test_freeze_completes_without_a_full_disk` in tests/test_shared_resources.py.
 
 **Regression.** An independent tester (a model) found that an alarm excluded disks with under 128 MiB free, on which the flush fit,
 and so left every cut with redundancy 0. The estimate omits etcd's reserve (H14), which a flush may use. Such a disk is excluded only

@@ -16,7 +16,7 @@ constexpr Duration kJoinTimeout = 30s;
 
 Bootstrap::Bootstrap(wire::Router& router, Random& random, const NodeOptions& options,
                      const CreationToken& creation_token, const SeedList& seeds, Replica& replica,
-                     EnsembleHost& ensembles, Function<Epoch()> get_highest_epoch,
+                     EnsembleHost& ensembles, Function<bool()> has_failed_disk, Function<Epoch()> get_highest_epoch,
                      Function<void(StoredRecord)> on_formed)
     : messenger_(router, kAnyGeneration),
       clock_(router.get_clock()),
@@ -25,7 +25,7 @@ Bootstrap::Bootstrap(wire::Router& router, Random& random, const NodeOptions& op
       seeds_(seeds),
       replica_(replica),
       discovery_(router, options, replica),
-      formation_(router, random, options, creation_token, replica, ensembles, discovery_),
+      formation_(router, random, options, creation_token, replica, ensembles, discovery_, std::move(has_failed_disk)),
       get_highest_epoch_(std::move(get_highest_epoch)),
       on_formed_(std::move(on_formed)) {}
 
@@ -72,6 +72,7 @@ void Bootstrap::report_obstacle(std::string obstacle) {
 void Bootstrap::declare_absent(const std::vector<NodeId>& nodes) {
   if (!std::exchange(must_coordinate_, true)) {
     previous_absent_nodes_ = discovery_.get_absent_nodes();
+    formation_.clear_quorum_verdict();
   }
   discovery_.set_absent_nodes(nodes);
 }
@@ -89,7 +90,9 @@ Future<wire::ProbeReplyT> Bootstrap::answer_probe(NodeId sender, wire::ProbeRequ
   // A node of an unrelated lineage gets no promise, but learns of this lineage from the reply.
   if (replica_.check_peer_lineage(request.lineage)) {
     discovery_.record_probe(sender, request);
-    if (request.term != 0) {
+    if (request.term != 0 && contains_node(request.failed_disks, options_.id) && replica_.is_generation_member()) {
+      co_await formation_.promise_term_without_disk(request.term);
+    } else if (request.term != 0) {
       co_await formation_.promise_term(request.term);
     }
   } else if (request.term != 0) {
@@ -113,6 +116,7 @@ Future<wire::ProbeReplyT> Bootstrap::answer_probe(NodeId sender, wire::ProbeRequ
   reply.later_members = seeds_.list_later_members(request.lineage.id(), request.record_term, request.record_version);
   const SealVersion last_seal = seeds_.get_last_seal(request.lineage.id());
   reply.formation_obstacle = formation_obstacle_;
+  formation_.report_faults(reply);
   reply.sealed_term = last_seal.term;
   reply.sealed_version = last_seal.version;
   reply.published_version = replica_.get_published_version();

@@ -15,8 +15,8 @@ namespace floe {
 class Bootstrap : public AsyncScope {
  public:
   Bootstrap(wire::Router& router, Random& random, const NodeOptions& options, const CreationToken& creation_token,
-            const SeedList& seeds, Replica& replica, EnsembleHost& ensembles, Function<Epoch()> get_highest_epoch,
-            Function<void(StoredRecord)> on_formed);
+            const SeedList& seeds, Replica& replica, EnsembleHost& ensembles, Function<bool()> has_failed_disk,
+            Function<Epoch()> get_highest_epoch, Function<void(StoredRecord)> on_formed);
 
   /// Never completes.
   Future<> run();
@@ -29,6 +29,7 @@ class Bootstrap : public AsyncScope {
     return formation_.check_absent_controllers(std::move(nodes));
   }
   void set_powered_off_nodes(std::vector<NodeId> nodes) { formation_.set_powered_off_nodes(std::move(nodes)); }
+  bool lacks_quorum() const { return formation_.lacks_quorum(); }
 
   /// Adds nodes that formation does not wait for, and makes this node attempt it whatever its id.
   void declare_absent(const std::vector<NodeId>& nodes);

@@ -8,6 +8,7 @@
 #include "base/probe.h"
 #include "control/cut_format.h"
 #include "control/manifest_packing.h"
+#include "control/quorum.h"
 
 namespace floe {
 namespace {
@@ -172,6 +173,7 @@ Future<wire::VerifyManifestsReplyT> CutAgent::verify_manifests(wire::VerifyManif
   OwnershipChecksum owned;
   OwnershipChecksum directory;
   std::vector<wire::Location> stripes;
+  const std::shared_ptr<void> read_permit = participant_.get_store().permit_reads(request.former_holders);
   for (const auto& reference : request.manifests) {
     const Result<wire::ManifestT> manifest = co_await read_manifest(participant_.get_store(), *reference).as_result();
     if (!manifest) {
@@ -187,7 +189,7 @@ Future<wire::VerifyManifestsReplyT> CutAgent::verify_manifests(wire::VerifyManif
   Store& store = participant_.get_store();
   store.retry_silent_holders();
   const std::vector<NodeId> present_nodes =
-      subtract_nodes(list_participants(replica_.get_record()), request.absent_nodes);
+      list_present_holders(replica_.get_record(), request.absent_nodes, request.former_holders);
   std::deque<Future<StripeHealth>> checks;
   for (size_t next = 0; next < stripes.size() || !checks.empty();) {
     if (next < stripes.size() && checks.size() < kMaxConcurrentVerifyCount) {

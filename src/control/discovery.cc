@@ -51,8 +51,10 @@ std::vector<NodeId> Discovery::list_known_nodes() const {
   return {nodes.begin(), nodes.end()};
 }
 
-Future<wire::ProbeReplyT> Discovery::probe_node(NodeId node, uint64_t term, Duration timeout) {
+Future<wire::ProbeReplyT> Discovery::probe_node(NodeId node, uint64_t term, Duration timeout,
+                                                std::vector<NodeId> failed_disks) {
   const wire::ProbeRequestT request{.term = term,
+                                    .failed_disks = std::move(failed_disks),
                                     .lineage = replica_.get_sealed_lineage(),
                                     .record_term = replica_.get_record().term,
                                     .record_version = replica_.get_record().version,
@@ -66,11 +68,12 @@ Future<wire::ProbeReplyT> Discovery::probe_node(NodeId node, uint64_t term, Dura
   co_return std::move(reply);
 }
 
-Future<ProbeReplies> Discovery::probe_nodes(std::vector<NodeId> nodes, uint64_t term, Duration timeout) {
+Future<ProbeReplies> Discovery::probe_nodes(std::vector<NodeId> nodes, uint64_t term, Duration timeout,
+                                            std::vector<NodeId> failed_disks) {
   std::vector<Future<wire::ProbeReplyT>> calls;
   calls.reserve(nodes.size());
   for (const NodeId node : nodes) {
-    calls.push_back(probe_node(node, term, timeout));
+    calls.push_back(probe_node(node, term, timeout, failed_disks));
   }
   ProbeReplies replies;
   for (size_t index = 0; index < nodes.size(); ++index) {

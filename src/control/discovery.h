@@ -31,10 +31,12 @@ class Discovery : public AsyncScope {
   /// Returns this node, the attached members, and the seeds that may be members, in ascending order.
   std::vector<NodeId> list_known_nodes() const;
 
-  /// A nonzero `term` asks for a promise. Fails if `node` is of an unrelated lineage.
-  Future<wire::ProbeReplyT> probe_node(NodeId node, uint64_t term, Duration timeout);
+  /// A nonzero `term` asks for a promise: see ProbeRequest. Fails if `node` is of an unrelated lineage.
+  Future<wire::ProbeReplyT> probe_node(NodeId node, uint64_t term, Duration timeout,
+                                       std::vector<NodeId> failed_disks = {});
   /// Omits the nodes for which `probe_node` fails.
-  Future<ProbeReplies> probe_nodes(std::vector<NodeId> nodes, uint64_t term, Duration timeout);
+  Future<ProbeReplies> probe_nodes(std::vector<NodeId> nodes, uint64_t term, Duration timeout,
+                                   std::vector<NodeId> failed_disks = {});
   /// Returns the nodes whose last reply named an unrelated lineage.
   std::vector<NodeId> list_unrelated_nodes() const { return {unrelated_nodes_.begin(), unrelated_nodes_.end()}; }
 

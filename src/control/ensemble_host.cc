@@ -67,6 +67,12 @@ bool EnsembleHost::is_any_member_running() const {
                              [this](uint64_t id) { return id != 0 && metadata_.is_member_running(id); });
 }
 
+bool EnsembleHost::has_new_member_exited() const {
+  return std::ranges::any_of(ensemble_by_slot_, [this](uint64_t id) {
+    return id != 0 && id != current_ensemble_ && !metadata_.is_member_running(id);
+  });
+}
+
 void EnsembleHost::stop_members() {
   stop_member(0);
   stop_member(1);

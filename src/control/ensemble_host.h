@@ -38,6 +38,8 @@ class EnsembleHost : public AsyncScope {
 
   /// Also counts the member of an ensemble that is still being formed.
   bool is_any_member_running() const;
+  /// Whether the member of an ensemble that was being formed has exited by itself, or did not start.
+  bool has_new_member_exited() const;
 
   /// Names a new ensemble of `controllers`, which include this node, in `record`, and completes once it serves.
   Future<ClusterRecord> form_ensemble(ClusterRecord record, std::vector<NodeId> controllers);

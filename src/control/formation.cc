@@ -41,7 +41,7 @@ Error make_old_disks_error(const std::vector<NodeId>& awaited_nodes) {
 
 Formation::Formation(wire::Router& router, Random& random, const NodeOptions& options,
                      const CreationToken& creation_token, Replica& replica, EnsembleHost& ensembles,
-                     Discovery& discovery)
+                     Discovery& discovery, Function<bool()> has_failed_disk)
     : clock_(router.get_clock()),
       network_(router.get_network()),
       random_(random),
@@ -49,24 +49,50 @@ Formation::Formation(wire::Router& router, Random& random, const NodeOptions& op
       creation_token_(creation_token),
       replica_(replica),
       ensembles_(ensembles),
-      discovery_(discovery) {}
+      discovery_(discovery),
+      has_failed_disk_(std::move(has_failed_disk)) {}
 
 bool Formation::is_leaderless() const { return replica_.get_leader_silence() >= kLeaderlessTimeout; }
 
 bool Formation::can_coordinate() const {
   return clock_.now() - promise_start_time_.value_or(clock_.now()) < kPromiseTimeout &&
-         (!member_failure_time_ ||
-          clock_.now() - *member_failure_time_ - kMemberFailureBackoff >= options_.node_timeout);
+         !is_within_backoff(member_failure_time_) && !has_failed_disk_();
 }
 
-Future<> Formation::promise_term(uint64_t term) {
+bool Formation::is_within_backoff(std::optional<TimePoint> failure_time) const {
+  return failure_time && clock_.now() - *failure_time - kMemberFailureBackoff < options_.node_timeout;
+}
+
+void Formation::report_faults(wire::ProbeReplyT& reply) const {
+  reply.has_failed_disk = has_failed_disk_();
+  reply.has_member_exited = is_within_backoff(member_exit_time_);
+}
+
+Result<> Formation::begin_promise(uint64_t term) {
   if (term <= replica_.get_promised_term() || !is_leaderless()) {
-    co_return make_error(ErrorCode::kConflict, "node {} has a leader, or has promised a higher term", options_.id);
+    return make_error(ErrorCode::kConflict, "node {} has a leader, or has promised a higher term", options_.id);
   }
   if (get_forming_node(term) != options_.id) {
     backoff_end_time_ = clock_.now() + kLeaderlessTimeout;
   }
+  if (ensembles_.has_new_member_exited()) {
+    member_exit_time_ = clock_.now();
+  }
   ensembles_.stop_members();
+  return Ok{};
+}
+
+Future<> Formation::promise_term_without_disk(uint64_t term) {
+  FLOE_RETURN_IF_ERROR(begin_promise(term));
+  replica_.promise_term(term).detach();
+  if (list_attached_nodes(replica_.get_record()).size() <= 2) {
+    return Ok{};
+  }
+  return replica_.mark_disk_as_old(term);
+}
+
+Future<> Formation::promise_term(uint64_t term) {
+  co_await begin_promise(term);
   promise_start_time_ = promise_start_time_.value_or(clock_.now());
   co_await replica_.promise_term(term);
   promise_start_time_.reset();
@@ -79,7 +105,7 @@ bool Formation::is_candidate() const {
 }
 
 void Formation::reset_search() {
-  is_excluded_ = false;
+  is_excluded_ = lacks_quorum_ = false;
   quorum_start_time_.reset();
   promise_start_time_.reset();
 }
@@ -97,7 +123,13 @@ Future<StoredRecord> Formation::form_leader(ProbeReplies replies, Callback on_qu
   std::vector<NodeId> voters;
   std::ranges::copy(std::views::keys(replies), std::back_inserter(voters));
   on_quorum();
-  replies = co_await discovery_.probe_nodes(std::move(voters), term, kPromiseTimeout);
+  const std::vector<NodeId> diskless_voters = list_diskless_voters(replies);
+  replies = co_await discovery_.probe_nodes(voters, term, kPromiseTimeout, diskless_voters);
+  std::erase_if(voters, [&](NodeId node) { return replies.contains(node); });
+  if (!diskless_voters.empty() && !voters.empty()) {
+    co_return make_error(ErrorCode::kUnavailable, "waiting for {}, since the disks of {} have failed",
+                         describe_nodes(voters), describe_nodes(diskless_voters));
+  }
   co_await adopt_newest_record(replies);
   co_await check_quorum(replies, silent_seeds);
   if (replica_.get_record().term >= term) {
@@ -105,11 +137,13 @@ Future<StoredRecord> Formation::form_leader(ProbeReplies replies, Callback on_qu
   }
 
   ClusterRecord record = make_first_record(replies, term);
-  voters = list_attached_nodes(record);
+  voters = subtract_nodes(list_attached_nodes(record), diskless_voters);
   std::erase_if(voters, [&](NodeId node) { return !replies.contains(node); });
   std::ranges::stable_sort(
       voters, {}, [&](NodeId node) { return std::pair(node != options_.id, find_member(record, node)->is_battery); });
-  std::vector<NodeId> controllers = choose_controllers(record, voters);
+  std::vector<NodeId> faulty_nodes = voters;
+  std::erase_if(faulty_nodes, [&](NodeId node) { return !replies.at(node).has_member_exited; });
+  std::vector<NodeId> controllers = choose_working_controllers(record, voters, faulty_nodes);
   std::ranges::stable_partition(voters, [&](NodeId node) { return contains_node(controllers, node); });
   Result<ClusterRecord> formed =
       co_await ensembles_.form_ensemble(std::move(record), std::move(controllers)).as_result();
@@ -124,6 +158,21 @@ Future<StoredRecord> Formation::form_leader(ProbeReplies replies, Callback on_qu
   const uint64_t revision = co_await ensembles_.write_record(record.ensemble_id, 0, record);
   count_probe<"control.formation">();
   co_return StoredRecord{std::move(record), revision};
+}
+
+std::vector<NodeId> Formation::list_diskless_voters(const ProbeReplies& replies) const {
+  const ClusterRecord& record = replica_.get_record();
+  const std::vector<NodeId> members = list_attached_nodes(record);
+  if (!replica_.is_generation_member() ||
+      !std::ranges::all_of(members, [&](NodeId node) { return replies.contains(node); })) {
+    return {};
+  }
+  std::vector<NodeId> nodes = members;
+  std::erase_if(
+      nodes, [&](NodeId node) { return !replies.at(node).has_failed_disk || !replies.at(node).is_generation_member; });
+  const bool are_needed = nodes.size() > kMaxSilentCount || !has_majority_without(members, nodes) ||
+                          !has_majority_without(record.controllers, nodes);
+  return are_needed && !contains_node(nodes, options_.id) ? nodes : std::vector<NodeId>();
 }
 
 Future<> Formation::check_absent_controllers(std::vector<NodeId> absent_nodes) {
@@ -357,6 +406,7 @@ Result<> Formation::check_added_seeds(const ProbeReplies& replies, std::vector<N
 }
 
 Result<> Formation::check_quorum(const ProbeReplies& replies, const std::vector<NodeId>& silent_seeds) {
+  lacks_quorum_ = false;
   FLOE_RETURN_IF_ERROR(check_disks(replies));
   FLOE_RETURN_IF_ERROR(check_later_members(replies));
   if (is_created(replica_.get_record())) {
@@ -388,6 +438,7 @@ Result<> Formation::check_quorum(const ProbeReplies& replies, const std::vector<
       silent_nodes.empty() ||
       (is_created(record) && (has_quorum || has_mains_quorum(replies, silent_nodes)) &&
        2 * silent_controller_count <= record.controllers.size() && replies.contains(options_.id));
+  lacks_quorum_ = !can_proceed_without;
   // The silence of a node means nothing while this one may have been the first to start, or cut off itself.
   quorum_start_time_ = can_proceed_without ? std::optional(quorum_start_time_.value_or(clock_.now())) : std::nullopt;
   // A generation that continues keeps its silent nodes, and may have a freeze to complete.
@@ -429,6 +480,7 @@ ClusterRecord Formation::make_first_record(const ProbeReplies& promises, uint64_
   }
   record.term = term;
   record.leader = options_.id;
+  record.has_two_mains_seals = true;
   append_formation(record, random_);
   // A majority of the controllers seals each change mark and the start of each reassignment. If the record may lack
   // some, any node may have written and the directory may have moved, so the space stays stopped until a reassignment

@@ -17,16 +17,21 @@ namespace floe {
 class Formation : public AsyncScope {
  public:
   Formation(wire::Router& router, Random& random, const NodeOptions& options, const CreationToken& creation_token,
-            Replica& replica, EnsembleHost& ensembles, Discovery& discovery);
+            Replica& replica, EnsembleHost& ensembles, Discovery& discovery, Function<bool()> has_failed_disk);
 
   // The voter's part.
 
   bool is_leaderless() const;
-  /// False if the disk has not taken a promise in time, or this node's etcd member failed in a recent formation.
-  /// Another node then coordinates.
+  /// False if the disk has failed or has not taken a promise in time, or this node's etcd member failed in a recent
+  /// formation. Another node then coordinates.
   bool can_coordinate() const;
   /// Completes once the promise is durable. Fails with kConflict if this node has a leader or a higher promise.
   Future<> promise_term(uint64_t term);
+  /// The same for a node whose data disk has failed. The member file marks the disk as old instead, so that a later
+  /// formation that hears from this node waits for all others. With two members, every formation does that anyway.
+  Future<> promise_term_without_disk(uint64_t term);
+  /// Sets `has_failed_disk` and `has_member_exited`.
+  void report_faults(wire::ProbeReplyT& reply) const;
 
   // The coordinator's part.
 
@@ -35,6 +40,9 @@ class Formation : public AsyncScope {
   /// `replies` are those of all known nodes. Calls `on_quorum` if they suffice, and otherwise fails with what is
   /// awaited.
   Future<StoredRecord> form_leader(ProbeReplies replies, Callback on_quorum);
+  /// Whether too many nodes were silent in the last attempt for any wait to end it.
+  bool lacks_quorum() const { return lacks_quorum_; }
+  void clear_quorum_verdict() { lacks_quorum_ = false; }
   /// Ends the current search, because this node has a leader.
   void reset_search();
 
@@ -45,6 +53,11 @@ class Formation : public AsyncScope {
   void set_powered_off_nodes(std::vector<NodeId> nodes) { powered_off_nodes_ = std::move(nodes); }
 
  private:
+  /// Checks that `term` may be promised, and stops this node's etcd members.
+  Result<> begin_promise(uint64_t term);
+  bool is_within_backoff(std::optional<TimePoint> failure_time) const;
+  /// Returns the voters with failed disks if the formation cannot do without them, and every voter answers.
+  std::vector<NodeId> list_diskless_voters(const ProbeReplies& replies) const;
   Future<> adopt_newest_record(ProbeReplies replies);
   /// Returns the silent ones among the seeds that are no attached members. Fails if one has a record with other
   /// members.
@@ -78,7 +91,9 @@ class Formation : public AsyncScope {
   Replica& replica_;
   EnsembleHost& ensembles_;
   Discovery& discovery_;
+  mutable Function<bool()> has_failed_disk_;
   std::vector<NodeId> powered_off_nodes_;
+  bool lacks_quorum_ = false;
   /// The newest record of all the nodes that answered does not have this node as an attached member.
   bool is_excluded_ = false;
   /// Since when the nodes that answer have been enough to proceed without the others.
@@ -88,6 +103,8 @@ class Formation : public AsyncScope {
   /// Until then this node starts no formation, which would preempt the one to which it last gave its promise.
   TimePoint backoff_end_time_;
   std::optional<TimePoint> member_failure_time_;
+  /// When a promise last found that the member of the previous formation had exited.
+  std::optional<TimePoint> member_exit_time_;
 };
 
 }  // namespace floe

@@ -8,6 +8,9 @@ namespace floe {
 size_t get_min_mains_seal_count(const ClusterRecord& record) {
   const size_t mains_count = std::ranges::count_if(list_participants(record),
                                                    [&](NodeId node) { return !find_member(record, node)->is_battery; });
+  if (record.has_two_mains_seals && mains_count == kMinSealCount) {
+    return 2;
+  }
   return std::min(mains_count - std::min(mains_count, kMaxSilentCount), kMinSealCount);
 }
 
@@ -15,14 +18,35 @@ bool has_enough_mains_seals(const ClusterRecord& record, const std::vector<NodeI
                             const std::vector<NodeId>& unsealed_nodes) {
   std::vector<NodeId> mains_nodes = awaited_nodes;
   std::erase_if(mains_nodes, [&](NodeId node) { return find_member(record, node)->is_battery; });
-  return subtract_nodes(mains_nodes, unsealed_nodes).size() >=
-         std::min(get_min_mains_seal_count(record), mains_nodes.size());
+  // Also with two mains nodes, since a formation may judge by an earlier record that has three.
+  const size_t required_count = std::max<size_t>(get_min_mains_seal_count(record), 2);
+  return subtract_nodes(mains_nodes, unsealed_nodes).size() >= std::min(required_count, mains_nodes.size());
 }
 
 size_t count_needed_nodes(const ClusterRecord& record, const std::vector<NodeId>& nodes) {
   return std::ranges::count_if(nodes, [&](NodeId node) {
     return !find_member(record, node)->is_battery || contains_node(record.homes, node) ||
            (record.placement && depends_on_node(*record.placement, node));
+  });
+}
+
+std::vector<NodeId> choose_working_controllers(const ClusterRecord& record, std::vector<NodeId> candidates,
+                                               const std::vector<NodeId>& faulty_nodes) {
+  if (!candidates.empty() && !has_majority_without(choose_controllers(record, candidates), faulty_nodes)) {
+    candidates = subtract_nodes(candidates, subtract_nodes(faulty_nodes, {candidates.front()}));
+  }
+  return choose_controllers(record, std::move(candidates));
+}
+
+bool has_majority_without(const std::vector<NodeId>& nodes, const std::vector<NodeId>& omitted_nodes) {
+  return 2 * subtract_nodes(nodes, omitted_nodes).size() > nodes.size();
+}
+
+std::vector<NodeId> list_present_holders(const ClusterRecord& record, const std::vector<NodeId>& absent_nodes,
+                                         const std::vector<NodeId>& former_holders) {
+  return list_members(record, [&](const wire::MemberT& member) {
+    return (is_participant(member) && !contains_node(absent_nodes, member.id)) ||
+           contains_node(former_holders, member.id);
   });
 }
 

@@ -8,7 +8,8 @@
 
 namespace floe {
 
-/// At most kMinSealCount, and so few that kMaxSilentCount silent mains nodes do not prevent a publication.
+/// At most kMinSealCount, and so few that kMaxSilentCount silent mains nodes do not prevent a publication. Of three,
+/// which are the controllers, two must answer anyway.
 size_t get_min_mains_seal_count(const ClusterRecord& record);
 
 /// `awaited_nodes` are the participants that have not been given up as lost.
@@ -17,5 +18,15 @@ bool has_enough_mains_seals(const ClusterRecord& record, const std::vector<NodeI
 
 /// Counts the members among `nodes`, except battery nodes that are no home and store no fragment.
 size_t count_needed_nodes(const ClusterRecord& record, const std::vector<NodeId>& nodes);
+
+/// Like `choose_controllers`, but without `faulty_nodes` if they would leave the ensemble no majority. The first
+/// candidate is always chosen.
+std::vector<NodeId> choose_working_controllers(const ClusterRecord& record, std::vector<NodeId> candidates,
+                                               const std::vector<NodeId>& faulty_nodes);
+bool has_majority_without(const std::vector<NodeId>& nodes, const std::vector<NodeId>& omitted_nodes);
+
+/// Returns the participants that are not in `absent_nodes`, and `former_holders`, in ascending order.
+std::vector<NodeId> list_present_holders(const ClusterRecord& record, const std::vector<NodeId>& absent_nodes,
+                                         const std::vector<NodeId>& former_holders);
 
 }  // namespace floe

@@ -316,6 +316,15 @@ Future<> Replica::promise_term(uint64_t term) {
   return write_seal();
 }
 
+Future<> Replica::mark_disk_as_old(uint64_t term) {
+  const SealVersion seal{get_record().lineage_id, term, get_record().version};
+  co_await seeds_.record_seal(seal);
+  if (seeds_.has_write_failed()) {
+    co_return make_error(ErrorCode::kSystem, "node {} cannot write its member file", seal_.node);
+  }
+  co_return Ok{};
+}
+
 Result<> Replica::record_leader_contact(NodeId leader, uint64_t term) {
   if (term < seal_.promised_term) {
     return make_error(ErrorCode::kConflict, "node {} has promised term {}, not term {}", seal_.node,

@@ -101,6 +101,8 @@ class Replica : public AsyncScope {
 
   uint64_t get_promised_term() const { return seal_.promised_term; }
   Future<> promise_term(uint64_t term);
+  /// Completes once the member file shows that the data disk may lack records of `term`.
+  Future<> mark_disk_as_old(uint64_t term);
 
   /// Notes a message from the leader of `term`. Fails with kConflict if this node has promised a higher term.
   Result<> record_leader_contact(NodeId leader, uint64_t term);

@@ -67,7 +67,7 @@ bool Broadcaster::has_unreported_seal_failure(NodeId node) const {
   return found != seal_failure_round_by_node_.end() && monitor_.get_health(node).last_round <= found->second;
 }
 
-// A new leader and a restore publish before they can record a failure. They may only do without a minority.
+// A restore publishes before it can record a failure. It may only do without a minority.
 bool Broadcaster::has_failed_disk(NodeId node) const {
   const auto has_failed = [this](NodeId other) { return !monitor_.get_report(other).disk_failure.empty(); };
   if (!has_failed(node)) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "control/quorum.h"
 #include "control/timing.h"
 
 namespace floe {
@@ -12,6 +13,17 @@ namespace {
 constexpr uint64_t kMaxEnsembleWrittenBytes = uint64_t{8} << 20;
 /// A member on a full disk exits again in each new ensemble, so the same controllers form one at most this often.
 constexpr Duration kMinRepairInterval = 10s;
+
+/// Whether too few controllers can seal a first write or a change of controllers, and a formation could replace them.
+bool needs_formation(const LeaderContext& context, const std::vector<NodeId>& failed_disks) {
+  const ClusterRecord& record = context.get_record();
+  const std::vector<NodeId> nodes = list_attached_nodes(record);
+  return !has_majority_without(record.controllers, failed_disks) && failed_disks.size() < nodes.size() &&
+         std::ranges::all_of(nodes, [&](NodeId node) {
+           return context.monitor.is_answering(node) && !context.monitor.has_restarted(node) &&
+                  find_member(record, node)->has_failed_disk == contains_node(failed_disks, node);
+         });
+}
 
 }  // namespace
 
@@ -47,6 +59,13 @@ Future<> ControllerSelector::adjust_controllers() {
   if (stops_.get_freeze_state() == FreezeState::kAlarmFreezing) {
     co_return Ok{};
   }
+  std::vector<NodeId> failed_disks = list_participants(record);
+  std::erase_if(failed_disks, [&](NodeId node) { return context_.monitor.get_report(node).disk_failure.empty(); });
+  if (needs_formation(context_, failed_disks) && !cuts_.is_freezing() && !stops_.is_frozen()) {
+    spdlog::warn("giving up the ensemble, since the disks of {} have failed", describe_nodes(failed_disks));
+    context_.writer.leave_ensemble();
+    co_return Ok{};
+  }
   std::vector<NodeId> candidates = list_controller_candidates(record);
   std::erase_if(candidates, [&](NodeId node) {
     // A controller that is silent for a short time keeps its role.
@@ -62,7 +81,7 @@ Future<> ControllerSelector::adjust_controllers() {
   std::ranges::stable_sort(candidates, {}, [&](NodeId node) {
     return std::tuple(node != self, !has_working_member(node), failure_round_by_node_[node]);
   });
-  std::vector<NodeId> controllers = choose_controllers(record, candidates);
+  std::vector<NodeId> controllers = choose_working_controllers(record, candidates, failed_disks);
   // Machines halt in turn after a freeze. A power-on needs a majority of the controllers, so with fewer of them it
   // would depend on the machines that halted last.
   if (record.mode == wire::Mode::kFrozen && list_leaving_nodes(record).empty() &&

@@ -1,6 +1,7 @@
 #include "leader/cut_reader.h"
 
 #include "control/cut_format.h"
+#include "control/quorum.h"
 #include "store/placement.h"
 
 namespace floe {
@@ -33,8 +34,10 @@ uint32_t count_volatile_disks(const LeaderContext& context, const wire::StoredCu
 namespace {
 
 Future<wire::VerifyReplyT> verify_root(AsyncScope& /*scope*/, const LeaderContext& context, Store& store,
-                                       wire::StoredCutT cut, VerifyDepth depth, std::vector<NodeId> absent_nodes) {
+                                       wire::StoredCutT cut, VerifyDepth depth, std::vector<NodeId> absent_nodes,
+                                       std::vector<NodeId> former_holders) {
   wire::VerifyReplyT verdict{.cut = cut.id};
+  const std::shared_ptr<void> read_permit = store.permit_reads(former_holders);
   const bool was_migrating = has_pending_migration(*context.get_record().placement);
   const Result<wire::CutRootT> root = co_await read_cut_root(store, *cut.root).as_result();
   if (!root) {
@@ -42,8 +45,8 @@ Future<wire::VerifyReplyT> verify_root(AsyncScope& /*scope*/, const LeaderContex
     co_return std::move(verdict);
   }
 
-  const std::vector<NodeId> present_nodes = subtract_nodes(list_participants(context.get_record()), absent_nodes);
-  std::vector<NodeId> nodes = present_nodes;
+  const std::vector<NodeId> present_nodes = list_present_holders(context.get_record(), absent_nodes, former_holders);
+  std::vector<NodeId> nodes = subtract_nodes(present_nodes, former_holders);
   std::erase_if(
       nodes, [&](NodeId node) { return !context.monitor.is_reachable(node) || context.monitor.has_restarted(node); });
   if (nodes.empty()) {
@@ -54,6 +57,7 @@ Future<wire::VerifyReplyT> verify_root(AsyncScope& /*scope*/, const LeaderContex
   for (auto& [node, request] : requests) {
     request.is_index_only = depth == VerifyDepth::kIndexes;
     request.absent_nodes = absent_nodes;
+    request.former_holders = former_holders;
   }
   auto replies = co_await context.broadcaster.supervise(
       nodes, context.options.node_timeout,
@@ -113,11 +117,12 @@ std::shared_ptr<const wire::BlobT> retain_root(const LeaderContext& context, con
 
 // A compaction may give the cut a new root meanwhile, and a sweep then deletes stripes of the old one.
 Future<wire::VerifyReplyT> verify_cut(AsyncScope& scope, const LeaderContext& context, Store& store,
-                                      wire::StoredCutT cut, VerifyDepth depth, std::vector<NodeId> absent_nodes) {
+                                      wire::StoredCutT cut, VerifyDepth depth, std::vector<NodeId> absent_nodes,
+                                      std::vector<NodeId> former_holders) {
   const std::shared_ptr<void> verification = context.verification_token;
   while (true) {
     const std::shared_ptr<const wire::BlobT> retained_root = retain_root(context, cut);
-    wire::VerifyReplyT verdict = co_await verify_root(scope, context, store, cut, depth, absent_nodes);
+    wire::VerifyReplyT verdict = co_await verify_root(scope, context, store, cut, depth, absent_nodes, former_holders);
     const wire::StoredCutT* current = find_cut(context.get_record(), cut.id);
     if (verdict.problems.empty() || (current != nullptr && *current->root == *cut.root)) {
       co_return std::move(verdict);

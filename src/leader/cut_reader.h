@@ -35,10 +35,11 @@ enum class VerifyDepth : uint8_t {
   kChecksums,  ///< Reads every fragment.
 };
 
-/// Checks `cut` on all reachable nodes, as if `absent_nodes`, which is sorted, and their disks were gone.
+/// Checks `cut` on all reachable nodes, as if `absent_nodes`, which is sorted, and their disks were gone. It also
+/// reads the disks of the dropped `former_holders`.
 /// `scope` must not outlive `context` or `store`.
 Future<wire::VerifyReplyT> verify_cut(AsyncScope& scope, const LeaderContext& context, Store& store,
                                       wire::StoredCutT cut, VerifyDepth depth = VerifyDepth::kChecksums,
-                                      std::vector<NodeId> absent_nodes = {});
+                                      std::vector<NodeId> absent_nodes = {}, std::vector<NodeId> former_holders = {});
 
 }  // namespace floe

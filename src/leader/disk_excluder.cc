@@ -114,8 +114,9 @@ Future<> DiskExcluder::run() {
 std::vector<NodeId> DiskExcluder::choose_holders(const std::vector<NodeId>& holders) {
   const ClusterRecord& record = context_.get_record();
   const auto fits_flush = [this](const std::vector<NodeId>& nodes) { return can_store_flush(context_, nodes); };
+  const bool is_freezing = context_.monitor.is_alarmed() || awaits_cut(stops_.get_freeze_state());
   // A cut with less redundancy is better than none.
-  if (context_.monitor.is_alarmed() && !fits_flush(holders)) {
+  if (is_freezing && !fits_flush(holders)) {
     shortage_start_time_ = shortage_start_time_.value_or(context_.clock.now());
     if (context_.clock.now() - *shortage_start_time_ < kMaxShortageTime) {
       return holders;
@@ -131,7 +132,7 @@ std::vector<NodeId> DiskExcluder::choose_holders(const std::vector<NodeId>& hold
     return remaining;
   }
   shortage_start_time_.reset();
-  if (context_.monitor.is_alarmed()) {
+  if (is_freezing) {
     return holders;
   }
 

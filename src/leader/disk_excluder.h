@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "leader/leader_context.h"
+#include "leader/stop_controller.h"
 
 namespace floe {
 
@@ -12,7 +12,7 @@ namespace floe {
 /// full disk can block a flush or a migration for which the other disks have room. The Rebalancer acts on the result.
 class DiskExcluder : public AsyncScope {
  public:
-  explicit DiskExcluder(const LeaderContext& context) : context_(context) {}
+  DiskExcluder(const LeaderContext& context, const StopController& stops) : context_(context), stops_(stops) {}
 
   /// Never completes.
   Future<> run();
@@ -22,9 +22,10 @@ class DiskExcluder : public AsyncScope {
   std::vector<NodeId> choose_holders(const std::vector<NodeId>& holders);
 
   const LeaderContext& context_;
+  const StopController& stops_;
   /// The holders of the previous call of `choose_holders`.
   std::vector<NodeId> previous_holders_;
-  /// Since when the flush of an alarm has lacked space.
+  /// Since when the flush of a freeze has lacked space.
   std::optional<TimePoint> shortage_start_time_;
 };
 

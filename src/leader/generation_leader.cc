@@ -22,7 +22,7 @@ GenerationLeader::GenerationLeader(const LeaderContext& context, Store& store, L
       cuts_(context, stops_, store, reclaimer_),
       regions_(context, stops_),
       rebalancer_(context, stops_, store, reclaimer_),
-      excluder_(context),
+      excluder_(context, stops_),
       membership_(context, stops_, credit_, leases, cuts_, reclaimer_, rebalancer_),
       shutdowns_(context, store, stops_, cuts_, membership_),
       controllers_(context, stops_, cuts_),
@@ -37,6 +37,7 @@ GenerationLeader::GenerationLeader(const LeaderContext& context, Store& store, L
 Future<> GenerationLeader::start() {
   run_in_background("handling node failures", failures_.run());
   run_in_background("dropping lost nodes", dropper_.run());
+  run_in_background("recording failed disks", record_failed_disks(*this, context_));
   RecordWriter::Mutation fail_open_cut = [](ClusterRecord& record) -> Result<> {
     record.preparing_cut = kNoCut;
     return Ok{};
@@ -52,7 +53,6 @@ Future<> GenerationLeader::start() {
   serve_requests();
   is_serving_ = true;
   run_in_background("scheduling checkpoints", cuts_.run());
-  run_in_background("recording failed disks", record_failed_disks(*this, context_));
   run_in_background("probing the links", link_probes_.run());
   run_in_background("reclaiming disk space", reclaimer_.run());
   run_in_background("expiring orphaned exports", expire_orphaned_leases(*this, context_, reclaimer_));
@@ -93,7 +93,7 @@ Future<wire::CutReplyT> GenerationLeader::handle_cut_request(wire::CutRequestT r
   const wire::RequestTicket& ticket = request.ticket;
   const bool is_freeze = request.kind == wire::CutKind::kFreeze;
   if (is_freeze && !request.is_alarm) {
-    co_await messenger_.get_requests().confirm_ticket_unless_recent(ticket);
+    co_await messenger_.get_requests().confirm_ticket(ticket);
     if (const ClusterRecord& record = context_.get_record(); ticket.repeat_count() > 0 &&
                                                              record.freeze_version > ticket.record_version() &&
                                                              record.mode != wire::Mode::kFrozen) {
@@ -104,9 +104,10 @@ Future<wire::CutReplyT> GenerationLeader::handle_cut_request(wire::CutRequestT r
   if (is_freeze && ticket.repeat_count() == 0) {
     context_.request_gate.record_freeze_request();
   }
-  // An existing freeze answers the request with no commit, and a successor may have thawed it.
+  // An existing freeze answers the request with no new cut, and a successor may have thawed it.
   if (context_.get_record().mode == wire::Mode::kFrozen) {
     co_await leases_.confirm_leadership();
+    co_await context_.writer.wait_for_queued_updates();  // Commits the time of the request.
   }
   Future<> takeover = Ok{};
   if (is_freeze) {  // The freeze is now the operator's to end.
@@ -172,7 +173,7 @@ void GenerationLeader::serve_requests() {
 }
 
 Future<> GenerationLeader::pin_cut(wire::PinCutRequestT request) {
-  co_await messenger_.get_requests().confirm_ticket_unless_recent(request.ticket);
+  co_await messenger_.get_requests().confirm_ticket(request.ticket);
   reclaimer_.request_sweep();
   RecordWriter::Mutation pin = [request](ClusterRecord& record) -> Result<> {
     const Result<wire::StoredCutT> cut = select_cut(record, request.cut);

@@ -123,13 +123,8 @@ Future<> Leader::run(StartOptions start) {
 
   // Formation has already waited for every node that it left out.
   const Duration known_silence = start.has_formed ? context_.options.node_timeout : 0s;
-  wire::RestoreRequestT request{.cut = start.power_on_cut, .absent_nodes = start.absent_nodes};
+  wire::RestoreRequestT request{.absent_nodes = start.absent_nodes};
   if (is_powering_on()) {
-    // The last cut must not replace one that does not exist: its jobs would run, and cuts could expire.
-    if (const auto cut = select_cut(context_.get_record(), request.cut); !cut && request.cut != kNoCut) {
-      restore_error_ = cut.error();
-      co_return Ok{};
-    }
     co_await restore(std::move(request), known_silence, Restore::Precondition::kNoMemory);
   } else if (context_.get_record().mode == wire::Mode::kRestoring) {
     request = get_recorded_restore(context_.get_record());

@@ -24,8 +24,6 @@ class Leader : public AsyncScope {
     std::vector<NodeId> absent_nodes;
     /// False if an election chose this leader.
     bool has_formed = false;
-    /// As in NodeOptions.
-    CutId power_on_cut = kNoCut;
     /// The operator's request for which this leader was formed.
     std::optional<wire::RestoreRequestT> restore;
   };

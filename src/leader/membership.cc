@@ -113,7 +113,7 @@ Future<wire::DetachReplyT> Membership::detach(wire::DetachRequestT request) {
     co_await context_.monitor.poll(std::min<Duration>(kAnswerTimeout, timeout / 4));
     plan = plan_detach(context_, request.nodes);
   } else {
-    co_await context_.router.get_requests().confirm_ticket_unless_recent(request.ticket);
+    co_await context_.router.get_requests().confirm_ticket(request.ticket);
     plan = co_await admit(request.nodes, deadline, request.command_id);
   }
 

@@ -23,6 +23,7 @@ Future<> RecordWriter::commit(Mutation mutation, bool is_replicated) {
   const AsyncMutex::Lock lock = co_await mutex_.lock();
   ClusterRecord record = get_record();
   co_await mutation(record);
+  record.freeze_request_time = freeze_request_time_;
   if (record == get_record()) {
     co_return Ok{};
   }

@@ -29,6 +29,8 @@ class RecordWriter : public AsyncScope {
   Future<> wait_for_queued_updates() {
     return update([](ClusterRecord& /*record*/) -> Result<> { return Ok{}; });
   }
+  /// The next update, even one that changes nothing else, stores `time` in the record.
+  void set_freeze_request_time(wire::LeaderTime time) { freeze_request_time_ = time; }
 
   /// Completes once a majority of the controllers has sealed the record. Every formation hears from one of them.
   Future<> seal_on_controllers();
@@ -38,6 +40,8 @@ class RecordWriter : public AsyncScope {
 
   /// Moves the record to a new ensemble on `controllers`, which include this node.
   Future<> replace_ensemble(std::vector<NodeId> controllers);
+  /// Stops this node's etcd member, which ends its leadership.
+  void leave_ensemble() { ensembles_.stop_members(); }
 
  private:
   Future<> commit(Mutation mutation, bool is_replicated);
@@ -54,6 +58,7 @@ class RecordWriter : public AsyncScope {
   /// Concurrent calls of `seal_on_controllers` share their seals.
   AsyncMutex seal_mutex_;
   uint64_t sealed_version_ = 0;
+  wire::LeaderTime freeze_request_time_ = get_record().freeze_request_time;
 };
 
 }  // namespace floe

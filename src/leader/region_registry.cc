@@ -377,7 +377,7 @@ Future<> RegionRegistry::delete_region(wire::DeleteRegionRequestT request) {
 }
 
 Future<> RegionRegistry::admit_change(wire::RequestTicket ticket) {
-  co_await context_.router.get_requests().confirm_ticket_unless_recent(ticket);
+  co_await context_.router.get_requests().confirm_ticket(ticket);
   while (stops_.are_writes_stopped()) {
     co_await wait_until_writable();
     co_await context_.router.get_requests().confirm_ticket(ticket);

@@ -7,6 +7,10 @@ namespace {
 
 constexpr size_t kMaxAppliedRequestCount = 128;
 
+bool is_known_earlier(const wire::LeaderTime& time, const wire::LeaderTime& other) {
+  return time.term() != 0 && std::pair(time.term(), time.nanoseconds()) < std::pair(other.term(), other.nanoseconds());
+}
+
 }  // namespace
 
 Error make_overtaken_error(std::string_view event) {
@@ -52,9 +56,15 @@ RecordWriter::Mutation apply_once(const wire::RequestTicket& ticket, RecordWrite
   };
 }
 
+void RequestGate::record_freeze_request() {
+  freeze_request_time_ = router_.get_clock().now();
+  writer_.set_freeze_request_time({writer_.get_record().term, freeze_request_time_->time_since_epoch().count()});
+}
+
 Future<> RequestGate::check_no_later_freeze_request(wire::RequestTicket ticket) {
   const Duration age = co_await router_.get_requests().confirm_ticket(ticket);
-  if (freeze_request_time_ && router_.get_clock().now() - *freeze_request_time_ < age) {
+  if (freeze_request_time_ ? router_.get_clock().now() - *freeze_request_time_ < age
+                           : is_known_earlier(ticket.issue_time(), writer_.get_record().freeze_request_time)) {
     co_return make_overtaken_error("a freeze was requested");
   }
   co_return Ok{};

@@ -24,10 +24,10 @@ RecordWriter::Mutation apply_once(const wire::RequestTicket& ticket, RecordWrite
 /// gone, or if a later command has overtaken the request.
 class RequestGate : public AsyncScope {
  public:
-  RequestGate(wire::Router& router, const RecordWriter& writer) : router_(router), writer_(writer) {}
+  RequestGate(wire::Router& router, RecordWriter& writer) : router_(router), writer_(writer) {}
 
-  /// An operator has asked for a freeze, which an existing one answers without a change to the record.
-  void record_freeze_request() { freeze_request_time_ = router_.get_clock().now(); }
+  /// An operator has asked for a freeze, which an existing one may answer. The next commit tells later leaders.
+  void record_freeze_request();
 
   Future<> check_thaw(wire::RequestTicket ticket);
   Future<> check_restore(wire::RequestTicket ticket);
@@ -36,7 +36,7 @@ class RequestGate : public AsyncScope {
   Future<> check_no_later_freeze_request(wire::RequestTicket ticket);
 
   wire::Router& router_;
-  const RecordWriter& writer_;
+  RecordWriter& writer_;
   std::optional<TimePoint> freeze_request_time_;
 };
 

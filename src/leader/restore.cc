@@ -63,6 +63,7 @@ Future<wire::RestoreReplyT> Restore::run_steps(Duration known_silence, bool is_p
                            node, get_last_cut(context_.get_record()));
     }
   }
+  co_await apply_power_on_cut(precondition);
   progress_ = "waiting for the leases of lost nodes to end";
   co_await sleep_for(context_.clock, get_remaining_lease_time(is_power_on));
   if (precondition == Precondition::kReadableCut) {
@@ -138,6 +139,22 @@ Future<> Restore::find_present_nodes(Duration known_silence) {
                             needs_operator ? "; name nodes that will not come back in --without" : "");
     co_await sleep_for(context_.clock, kRetryDelay);
   }
+}
+
+// `floe up --cut` gives its cut only to the nodes that it starts, and this leader may be another.
+Result<> Restore::apply_power_on_cut(Precondition precondition) {
+  for (const auto& [node, report] : reports_) {
+    if (request_.ticket.id() != 0 || report.power_on_cut == kNoCut) {
+      continue;
+    }
+    if (const Result<wire::StoredCutT> cut = select_cut(context_.get_record(), report.power_on_cut)) {
+      request_.cut = cut->id;
+    } else if (precondition == Precondition::kNoMemory) {
+      // Not kNotFound, after which the leader restores the last cut.
+      return Error{ErrorCode::kInvalidArgument, cut.error().message};
+    }
+  }
+  return Ok{};
 }
 
 Duration Restore::get_remaining_lease_time(bool is_power_on) const {

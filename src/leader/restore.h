@@ -39,6 +39,8 @@ class Restore : public AsyncScope {
   Future<wire::RestoreReplyT> run_steps(Duration known_silence, bool is_power_on, Precondition precondition);
   /// Fills `reports_`.
   Future<> find_present_nodes(Duration known_silence);
+  /// Unless an operator has requested this restore, makes it use the power-on cut that a node reports.
+  Result<> apply_power_on_cut(Precondition precondition);
   Future<> check_cut();
   Future<> begin_generation();
   Future<> publish_record();

@@ -6,6 +6,7 @@
 #include "control/timing.h"
 #include "leader/retention.h"
 #include "store/placement.h"
+#include "wire/store.fbs.h"
 
 namespace floe {
 namespace {
@@ -14,6 +15,14 @@ std::vector<NodeId> list_silent_nodes(const LeaderContext& context) {
   std::vector<NodeId> nodes = list_attached_nodes(context.get_record());
   std::erase_if(nodes, [&](NodeId node) { return context.monitor.is_answering(node); });
   return nodes;
+}
+
+Future<> wait_for_holders(std::vector<Future<>> calls) {
+  const Result<std::vector<Ok>> result = co_await wait_for_all(std::move(calls)).as_result();
+  if (!result) {
+    co_return Error{ErrorCode::kUnavailable, result.error().message};
+  }
+  co_return Ok{};
 }
 
 }  // namespace
@@ -54,15 +63,25 @@ Future<> check_restorable(AsyncScope& scope, const LeaderContext& context, Store
     return nodes;
   };
   const std::vector<NodeId> lost_disks = list_lost_disks();
+  const std::vector<NodeId> participants = list_participants(context.get_record());
   // A small cut can be whole although the placement map has lost too many disks, so only its fragments can refuse it.
-  const wire::VerifyReplyT verdict = co_await verify_cut(scope, context, store, cut, depth, lost_disks);
+  wire::VerifyReplyT verdict = co_await verify_cut(scope, context, store, cut, depth, lost_disks);
   if (verdict.is_restorable) {
     co_return Ok{};
   }
-  // A dropped node serves its disk only in the next generation, so the placement map must decide.
+  // The restore attaches a dropped node again if the cut needs its disk.
   const std::vector<NodeId> former_holders = co_await find_former_holders(scope, context, absent_nodes);
-  if (!former_holders.empty() && predict_redundancy(*context.get_record().placement, lost_disks, former_holders) >= 0) {
-    co_return Ok{};
+  if (!former_holders.empty()) {
+    co_await request_fragment_service(context.router, context.get_record(), former_holders);
+    verdict = co_await verify_cut(scope, context, store, cut, depth, lost_disks, former_holders);
+    if (verdict.is_restorable) {
+      co_return Ok{};
+    }
+  }
+  if (const std::vector<NodeId> nodes = subtract_nodes(list_participants(context.get_record()), participants);
+      !nodes.empty()) {
+    co_return make_error(ErrorCode::kUnavailable, "{} joined during the check of cut {}", describe_nodes(nodes),
+                         cut.id);
   }
   co_await select_cut(context.get_record(), cut.id);  // It may have expired and been swept meanwhile.
   co_return co_await report_unreadable_cut(scope, context, store, cut.id, describe_unreadable_cut(verdict, lost_disks),
@@ -122,6 +141,15 @@ Future<std::vector<NodeId>> find_former_holders(AsyncScope& /*scope*/, const Lea
     }
   }
   co_return std::move(nodes);
+}
+
+Future<> request_fragment_service(wire::Router& router, const ClusterRecord& record, const std::vector<NodeId>& nodes) {
+  std::vector<Future<>> calls;
+  for (const NodeId node : nodes) {
+    const wire::ServeFragmentsRequestT request{.disk_id = find_member(record, node)->disk_id};
+    calls.push_back(wire::Messenger(router, kAnyGeneration).call(node, request, kAnswerTimeout));
+  }
+  return wait_for_holders(std::move(calls));
 }
 
 // With no parity left, one corrupt fragment makes a page depend on a disk that may be only late or unmounted.

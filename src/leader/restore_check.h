@@ -30,6 +30,10 @@ Future<wire::RestoreReplyT> delegate_restore_check(AsyncScope& scope, const Lead
 Future<std::vector<NodeId>> find_former_holders(AsyncScope& scope, const LeaderContext& context,
                                                 std::vector<NodeId> absent_nodes);
 
+/// Makes `nodes`, which have restarted or been dropped, serve reads of the disks that `record` names for them. Fails
+/// with kUnavailable if one does not.
+Future<> request_fragment_service(wire::Router& router, const ClusterRecord& record, const std::vector<NodeId>& nodes);
+
 /// Returns how thoroughly a restore without `lost_disk_count` disks must check its cut.
 VerifyDepth choose_verify_depth(const ClusterRecord& record, size_t lost_disk_count);
 

@@ -211,6 +211,10 @@ void expire_optional_cuts(ClusterRecord& record) { retain_cuts(record, 1, find_r
 
 void expire_one_restart_cut(ClusterRecord& record) {
   RestartCuts cuts = find_restart_cuts(record, 1);
+  if (!record.cuts.empty() && !is_required(record, *record.cuts.back())) {
+    retain_cuts(record, 0, cuts);
+    return;
+  }
   std::erase_if(cuts, [&](const auto& entry) { return find_cut(record, entry.first)->is_pinned; });
   if (cuts.size() > 1) {
     cuts.erase(std::ranges::min_element(cuts, {}, [](const auto& entry) { return entry.second.step_index; }));

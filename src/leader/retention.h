@@ -25,7 +25,8 @@ void expire_cuts(ClusterRecord& record);
 /// Also removes the cut before the newest and its parent, and the restart cuts in which their jobs have not completed a
 /// step.
 void expire_optional_cuts(ClusterRecord& record);
-/// Also removes the restart cut with the fewest completed steps, unless it is the only one.
+/// Also removes the newest cut if a restore has abandoned it, and otherwise the restart cut with the fewest completed
+/// steps, unless it is the only one.
 void expire_one_restart_cut(ClusterRecord& record);
 
 /// Names the exports, and the pinned and restart cuts that `expire_optional_cuts` retains.

@@ -8,6 +8,11 @@ namespace {
 /// A request that waits this long for a ready leader is refused, whatever its timeout, unless it may have had effect.
 constexpr Duration kMaxRefusalTime = 60s;
 
+/// An operator's request that has no timeout ends after this long without a leader. A formation takes less.
+Duration get_max_leader_silence(const ClusterRecord& record) {
+  return kMaxRefusalTime + from_seconds(record.node_timeout_seconds);
+}
+
 }  // namespace
 
 std::shared_ptr<wire::OpenRequest> LeaderClient::open_request(std::optional<ClientId> client) {
@@ -44,6 +49,11 @@ Future<Packet> LeaderClient::call_packet(std::shared_ptr<wire::OpenRequest> open
     }
     if (replica_.has_detached()) {
       obstacle = "this node is detached";
+      break;
+    }
+    if (generation == kAnyGeneration && timeout == kForever && open->repeat_count > 0 &&
+        replica_.get_leader_silence() >= get_max_leader_silence(replica_.get_record())) {
+      obstacle = "the cluster has lost its leader";
       break;
     }
     if (replica_.get_leader_silence() < kAnswerTimeout) {
@@ -85,7 +95,8 @@ Future<> LeaderClient::watch_membership(std::shared_ptr<Promise<Packet>> reply) 
   const auto is_detached_by_drop = [this] {
     return replica_.has_detached() && is_dropped(*replica_.find_own_member());
   };
-  while (reply->is_pending() && replica_.get_join_count() == join_count && !is_detached_by_drop()) {
+  while (reply->is_pending() && replica_.get_join_count() == join_count && !is_detached_by_drop() &&
+         replica_.get_leader_silence() < get_max_leader_silence(replica_.get_record())) {
     co_await sleep_for(router_.get_clock(), kRetryDelay);
   }
   reply->set(wire::encode_error(make_error(

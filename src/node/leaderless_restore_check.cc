@@ -5,9 +5,20 @@
 #include "control/record_validation.h"
 #include "control/timing.h"
 #include "leader/restore_check.h"
-#include "store/placement.h"
 
 namespace floe {
+namespace {
+
+/// Returns the nodes that have their memory of the generation of `record`, and so a store.
+std::vector<NodeId> list_cut_readers(const ClusterRecord& record, const std::map<NodeId, wire::ProbeReplyT>& replies) {
+  return list_members(record, [&](const wire::MemberT& member) {
+    const auto reply = replies.find(member.id);
+    return is_participant(member) && reply != replies.end() && reply->second.disk_id == member.disk_id &&
+           reply->second.is_generation_member;
+  });
+}
+
+}  // namespace
 
 LeaderlessRestoreCheck::LeaderlessRestoreCheck(wire::Router& router, const NodeOptions& options, const Replica& replica,
                                                Function<Store*()> find_store)
@@ -32,14 +43,25 @@ Future<wire::RestoreReplyT> LeaderlessRestoreCheck::validate_restore(wire::Resto
   const ClusterRecord record = co_await fetch_newest_record(replies);
   co_await check_restore_arguments(record, request, options_);
   const wire::StoredCutT cut = co_await select_cut(record, request.cut);
-  // Otherwise this node has no store to read the cut with.
-  if (record.mode != wire::Mode::kRestoring && replica_.is_generation_member()) {
+  // Otherwise there is no live space to lose.
+  if (const std::vector<NodeId> readers = list_cut_readers(record, replies);
+      record.mode != wire::Mode::kRestoring && (replica_.is_generation_member() || !readers.empty())) {
     std::vector<NodeId> silent_nodes = subtract_nodes(list_attached_nodes(record), request.absent_nodes);
     std::erase_if(silent_nodes, [&](NodeId node) { return replies.contains(node); });
     co_await check_silent_count(record, silent_nodes);
-    co_await check_cut(record, cut, replies, NodeId::kNone);
+    Future<> check = replica_.is_generation_member()
+                         ? check_cut(record, cut, replies, NodeId::kNone)
+                         : delegate_check(readers, {.cut = cut.id, .absent_nodes = request.absent_nodes});
+    co_await std::move(check);
   }
   co_return wire::RestoreReplyT{.cut = cut.id};
+}
+
+Future<> LeaderlessRestoreCheck::delegate_check(std::vector<NodeId> readers, const wire::CheckCutRequestT& request) {
+  readers.resize(1);
+  return supervise_future(*this, messenger_.call(readers.front(), request, kForever), [this, readers, request] {
+    return check_readers(readers, request.absent_nodes, NodeId::kNone);
+  });
 }
 
 Future<LeaderlessRestoreCheck::Replies> LeaderlessRestoreCheck::probe_members(std::vector<NodeId> absent_nodes,
@@ -95,22 +117,14 @@ Future<> LeaderlessRestoreCheck::check_cut(ClusterRecord record, wire::StoredCut
     return replies.contains(member.id) && replies.at(member.id).disk_id == member.disk_id;
   };
   const std::vector<NodeId> intact_disks = list_members(record, has_disk);
-  const std::vector<NodeId> readers = list_members(record, [&](const wire::MemberT& member) {
-    return is_participant(member) && has_disk(member) && replies.at(member.id).is_generation_member;
-  });
+  const std::vector<NodeId> readers = list_cut_readers(record, replies);
   const std::vector<NodeId> attached_nodes = list_attached_nodes(record);
   const std::vector<NodeId> lost_disks = subtract_nodes(attached_nodes, intact_disks);
-  // A dropped node does not serve its disk, nor does a restarted one without a leader. The map must then decide.
-  const std::vector<NodeId> served_disks =
-      leader == NodeId::kNone ? readers : subtract_nodes(attached_nodes, lost_disks);
-  if (served_disks != intact_disks &&
-      predict_redundancy(*record.placement, lost_disks, subtract_nodes(intact_disks, attached_nodes)) >= 0) {
-    co_return Ok{};
-  }
+  co_await request_fragment_service(router_, record, subtract_nodes(intact_disks, readers));
   const std::vector<NodeId> other_nodes =
-      list_members(record, [&](const wire::MemberT& member) { return !contains_node(served_disks, member.id); });
+      list_members(record, [&](const wire::MemberT& member) { return !contains_node(intact_disks, member.id); });
   Future<bool> reading =
-      supervise_future(*this, read_cut(cut, readers, other_nodes),
+      supervise_future(*this, read_cut(cut, readers, other_nodes, subtract_nodes(intact_disks, attached_nodes)),
                        [this, readers, other_nodes, leader] { return check_readers(readers, other_nodes, leader); });
   const Result<bool> is_readable = co_await reading.as_result();
   if (!is_readable) {
@@ -137,13 +151,17 @@ Future<> LeaderlessRestoreCheck::check_readers(std::vector<NodeId> readers, std:
 }
 
 Future<bool> LeaderlessRestoreCheck::read_cut(wire::StoredCutT cut, std::vector<NodeId> readers,
-                                              std::vector<NodeId> unreadable_disks) {
+                                              std::vector<NodeId> unreadable_disks,
+                                              std::vector<NodeId> former_holders) {
   const auto get_store = [&]() -> Result<Store*> {
     if (find_store_() == nullptr || readers.empty()) {
       return make_error(ErrorCode::kUnavailable, "node {} has left its generation", router_.get_self());
     }
     return find_store_();
   };
+  co_await get_store();
+  const std::shared_ptr<void> read_permit = find_store_()->permit_reads(former_holders);
+  find_store_()->retry_silent_holders();
   for (const wire::Location& stripe : cut.root->stripes) {
     Store* const store = co_await get_store();
     const StripeHealth health = co_await store->verify_stripe(stripe, unreadable_disks);
@@ -158,6 +176,7 @@ Future<bool> LeaderlessRestoreCheck::read_cut(wire::StoredCutT cut, std::vector<
   std::vector<Future<wire::VerifyManifestsReplyT>> calls;
   for (auto& [node, request] : requests) {
     request.absent_nodes = unreadable_disks;
+    request.former_holders = former_holders;
     calls.push_back(wire::Messenger(router_, replica_.get_record().generation)
                         .call<wire::VerifyManifestsReplyT>(node, request, kForever));
   }

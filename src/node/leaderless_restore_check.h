@@ -8,7 +8,7 @@ namespace floe {
 
 /// Checks a restore while the cluster has no leader, and changes nothing. A leader that was formed just for the check
 /// would replace that of the absent nodes, which may only be cut off, even if the restore were then refused.
-/// It also serves the CheckCutRequest of a leader that has no store.
+/// It also serves the CheckCutRequest of a node that has no store.
 class LeaderlessRestoreCheck : public AsyncScope {
  public:
   /// `find_store` returns this node's store, or null while it takes part in no generation.
@@ -26,11 +26,14 @@ class LeaderlessRestoreCheck : public AsyncScope {
   /// Fails if a node has a leader other than `leader`.
   Future<Replies> probe_members(std::vector<NodeId> absent_nodes, NodeId leader);
   Future<ClusterRecord> fetch_newest_record(Replies replies);
+  /// Has the first of `readers` check the cut.
+  Future<> delegate_check(std::vector<NodeId> readers, const wire::CheckCutRequestT& request);
   Future<> check_cut(ClusterRecord record, wire::StoredCutT cut, Replies replies, NodeId leader);
   /// Waits briefly, and then fails if one of `readers` is silent or has restarted.
   Future<> check_readers(std::vector<NodeId> readers, std::vector<NodeId> other_nodes, NodeId leader);
-  /// Returns whether `readers` can read every stripe of `cut` without `unreadable_disks`.
-  Future<bool> read_cut(wire::StoredCutT cut, std::vector<NodeId> readers, std::vector<NodeId> unreadable_disks);
+  /// Returns whether `readers` can read every stripe of `cut` without `unreadable_disks`, and with `former_holders`.
+  Future<bool> read_cut(wire::StoredCutT cut, std::vector<NodeId> readers, std::vector<NodeId> unreadable_disks,
+                        std::vector<NodeId> former_holders);
 
   wire::Router& router_;
   const NodeOptions& options_;

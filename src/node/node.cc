@@ -43,7 +43,8 @@ class Node::Components : public AsyncScope {
         ensembles_(router_, environment.random, environment.metadata, replica_),
         bootstrap_(
             router_, environment.random, options_, environment.creation_token, seeds_, replica_, ensembles_,
-            [this] { return get_highest_epoch(); }, [this](StoredRecord stored) { lead(std::move(stored), true); }),
+            [this] { return !storage_.get_disk().describe_failure().empty(); }, [this] { return get_highest_epoch(); },
+            [this](StoredRecord stored) { lead(std::move(stored), true); }),
         election_(router_, replica_, ensembles_, [this](StoredRecord stored) { lead(std::move(stored), false); }),
         leader_client_(router_, replica_),
         admin_(options_, environment.clock, clients_, replica_, bootstrap_, leader_client_),
@@ -71,6 +72,13 @@ class Node::Components : public AsyncScope {
     messenger_.serve<wire::HeartbeatT>([this](NodeId leader, const auto& heartbeat) -> Future<wire::NodeReportT> {
       FLOE_RETURN_IF_ERROR(replica_.check_peer_lineage(heartbeat.lineage));
       return handle_heartbeat(leader, heartbeat);
+    });
+    messenger_.serve<wire::ServeFragmentsRequestT>([this](NodeId /*sender*/, auto request) -> Future<> {
+      if (request.disk_id != replica_.get_disk_id()) {
+        return make_error(ErrorCode::kNotFound, "node {} has another disk", options_.id);
+      }
+      start_standby_holder();
+      return Ok{};
     });
     election_.run().detach();
     watch_power();
@@ -204,6 +212,12 @@ class Node::Components : public AsyncScope {
     }
   }
 
+  void start_standby_holder() {
+    if (!generation_ && !standby_holder_) {
+      standby_holder_.emplace(router_, storage_);
+    }
+  }
+
   void apply_halt_permit() {
     if (generation_) {
       generation_->participant.set_halting(safety_.has_halt_permit());
@@ -264,7 +278,6 @@ class Node::Components : public AsyncScope {
     }
     Leader::StartOptions start{.absent_nodes = bootstrap_.get_absent_nodes(),
                                .has_formed = has_formed,
-                               .power_on_cut = restores_.get_power_on_cut(),
                                .restore = has_formed ? restores_.get_formation_request() : std::nullopt};
     leader_->run(std::move(start)).detach();
   }
@@ -282,9 +295,7 @@ class Node::Components : public AsyncScope {
         storage_.set_sharing_count(heartbeat.sharing_counts[index]);
       }
       // Only a heartbeat shows that the fragments are of the leader's lineage.
-      if (!generation_ && !standby_holder_) {
-        standby_holder_.emplace(router_, storage_);
-      }
+      start_standby_holder();
       replica_.record_publication(heartbeat.term, heartbeat.record_version);
       if (heartbeat.term == replica_.get_record().term) {
         seeds_.record_publication(heartbeat.record_version);
@@ -321,6 +332,7 @@ class Node::Components : public AsyncScope {
     report.has_orphaned_clients = !generation_ && environment_.mapping.has_orphaned_clients();
     report.initial_generation = initial_generation_;
     report.initial_base_cut = initial_base_cut_;
+    report.power_on_cut = restores_.get_power_on_cut();
     const wire::MemberT* member = find_member(replica_.get_record(), options_.id);
     report.is_reconfigured = member == nullptr || member->address != options_.address ||
                              member->rack != options_.rack || member->is_battery != options_.is_battery;

@@ -4,11 +4,20 @@
 #include "control/timing.h"
 
 namespace floe {
+namespace {
+
+/// Returns `error`, as an unknown outcome if a leader may have got the request.
+Error make_restore_error(const wire::OpenRequest& open, const Error& error) {
+  return {open.is_awaiting_reply || open.repeat_count > 0 ? ErrorCode::kTimeout : error.code, error.message};
+}
+
+}  // namespace
 
 RestoreForwarder::RestoreForwarder(wire::Router& router, wire::ClientDispatcher& clients, const NodeOptions& options,
                                    const Replica& replica, Bootstrap& bootstrap, LeaderClient& leader,
                                    Function<Store*()> find_store)
     : clock_(router.get_clock()),
+      options_(options),
       handlers_(clients, kAnyGeneration),
       replica_(replica),
       bootstrap_(bootstrap),
@@ -66,11 +75,17 @@ Future<wire::RestoreReplyT> RestoreForwarder::form_leader(wire::RestoreRequestT 
                                                           std::shared_ptr<wire::OpenRequest> open) {
   const Result<wire::RestoreReplyT> verdict = co_await validate_without_leader(request, open).as_result();
   if (!verdict) {
-    const bool may_have_effect = open->is_awaiting_reply || open->repeat_count > 0;
-    co_return Error{may_have_effect ? ErrorCode::kTimeout : verdict.error().code, verdict.error().message};
+    co_return make_restore_error(*open, verdict.error());
   }
   request.ticket = open->make_ticket();
+  const uint64_t first_term = replica_.get_record().term;
+  TimePoint quorum_time = clock_.now();
   while (!open->is_cancelled) {
+    if (has_leader() || !bootstrap_.lacks_quorum()) {
+      quorum_time = clock_.now();
+    } else if (clock_.now() - quorum_time >= options_.node_timeout) {
+      break;
+    }
     if (!has_leader()) {
       formation_request_ = request;
       bootstrap_.declare_absent(request.absent_nodes);
@@ -78,12 +93,18 @@ Future<wire::RestoreReplyT> RestoreForwarder::form_leader(wire::RestoreRequestT 
     }
     co_await sleep_for(clock_, kRetryDelay);
   }
+  const std::string obstacle = bootstrap_.get_progress();
   const auto is_declared = [&] { return formation_request_ && formation_request_->ticket.id() == open->id; };
   if (is_declared()) {
     co_await bootstrap_.withdraw_absence();
   }
   if (is_declared()) {
     formation_request_.reset();
+  }
+  if (!open->is_cancelled) {
+    // A leader that this node has formed starts the request by itself.
+    const ErrorCode code = replica_.get_record().term == first_term ? ErrorCode::kConflict : ErrorCode::kTimeout;
+    co_return make_restore_error(*open, make_error(code, "too few nodes answer to form a leader: {}", obstacle));
   }
   co_return make_error(ErrorCode::kDisconnected, "the caller of the restore has disconnected");
 }

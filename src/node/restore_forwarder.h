@@ -27,11 +27,12 @@ class RestoreForwarder : public AsyncScope {
   /// Completes with the verdict on `request` once there is no leader, or fails once `open` is cancelled.
   Future<wire::RestoreReplyT> validate_without_leader(wire::RestoreRequestT request,
                                                       std::shared_ptr<wire::OpenRequest> open);
-  /// Fails if the check of the cut does, or once `open` is cancelled.
+  /// Fails if the check of the cut does, if too few nodes answer for the node timeout, or once `open` is cancelled.
   Future<wire::RestoreReplyT> form_leader(wire::RestoreRequestT request, std::shared_ptr<wire::OpenRequest> open);
   bool has_leader() const;
 
   Clock& clock_;
+  const NodeOptions& options_;
   wire::ClientHandlers handlers_;
   const Replica& replica_;
   Bootstrap& bootstrap_;

@@ -16,7 +16,7 @@ constexpr Duration kMinPingInterval = 200ms;
 
 Future<Packet> HolderClient::call_holder(NodeId holder, Packet request, Generation generation, Duration timeout,
                                          Lane lane) {
-  if (has_departed(holder)) {
+  if (has_departed(holder) && (generation != kAnyGeneration || !has_read_permit(holder))) {
     return make_error(ErrorCode::kUnavailable, "node {} has left the cluster", holder);
   }
   Peer& peer = peers_[holder];
@@ -131,19 +131,37 @@ bool HolderClient::has_departed_within(NodeId holder, Duration max_age) const {
 }
 
 bool HolderClient::is_suspected(NodeId holder) {
-  if (has_departed(holder)) {
+  if (has_departed(holder) && !has_read_permit(holder)) {
     return true;
   }
   const auto found = peers_.find(holder);
   if (found == peers_.end() || !found->second.suspicion_time) {
-    return false;
+    return has_departed(holder);
   }
   ping_holder(holder).detach();
   return true;
 }
 
 Duration HolderClient::get_silence(NodeId holder) const {
-  return has_departed(holder) ? kForever : clock_.now() - *peers_.at(holder).suspicion_time;
+  return has_departed(holder) && !has_read_permit(holder)
+             ? kForever
+             : clock_.now() - peers_.at(holder).suspicion_time.value_or(clock_.now());
+}
+
+std::shared_ptr<void> HolderClient::permit_reads(const std::vector<NodeId>& holders) {
+  auto permits = std::make_shared<std::vector<std::shared_ptr<void>>>();
+  for (const NodeId holder : holders) {
+    Peer& peer = peers_[holder];
+    peer.read_permit =
+        permits->emplace_back(has_read_permit(holder) ? peer.read_permit.lock() : std::make_shared<Ok>());
+    peer.suspicion_time.reset();
+  }
+  return permits;
+}
+
+bool HolderClient::has_read_permit(NodeId holder) const {
+  const auto found = peers_.find(holder);
+  return found != peers_.end() && !found->second.read_permit.expired();
 }
 
 void HolderClient::limit_silences(Duration max_silence) {

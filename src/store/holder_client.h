@@ -76,6 +76,10 @@ class HolderClient : public AsyncScope {
   /// Whether `holder` departed less than `max_age` ago, and has not joined again.
   bool has_departed_within(NodeId holder, Duration max_age) const;
 
+  /// See Store::permit_reads.
+  std::shared_ptr<void> permit_reads(const std::vector<NodeId>& holders);
+  bool has_read_permit(NodeId holder) const;
+
   std::optional<Report> find_report(NodeId holder) const;
   void record_status(NodeId holder, const wire::HolderStatus& status);
   /// Asks for the holder's status, unless that was done a moment ago. It does not fail.
@@ -95,6 +99,7 @@ class HolderClient : public AsyncScope {
     bool is_watched = false;
     /// A StandbyHolder answered the last ping. It is suspected, since it takes no writes, but is not silent.
     bool is_standby = false;
+    std::weak_ptr<void> read_permit;
   };
 
   template <typename Reply>

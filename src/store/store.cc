@@ -281,6 +281,10 @@ Future<> Store::sweep_stripes(Epoch epoch, bool is_short_of_space) {
 
 void Store::set_departed_nodes(std::vector<NodeId> nodes) { components_->client.set_departed_nodes(std::move(nodes)); }
 
+std::shared_ptr<void> Store::permit_reads(const std::vector<NodeId>& holders) {
+  return components_->client.permit_reads(holders);
+}
+
 void Store::suspect_holders(const std::vector<NodeId>& holders) {
   for (const NodeId holder : holders) {
     components_->client.suspect_holder(holder);

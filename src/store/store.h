@@ -41,6 +41,8 @@ class Store : public PageStore, public AsyncScope {
   void set_writes_paused(bool is_paused);
   /// Calls to `nodes`, which are sorted and take no part in the generation, fail at once instead of timing out.
   void set_departed_nodes(std::vector<NodeId> nodes);
+  /// While the result exists, reads and verifications also use `holders`, which have departed but have just answered.
+  std::shared_ptr<void> permit_reads(const std::vector<NodeId>& holders);
   /// Reads and writes avoid `holders` until they answer a ping.
   void suspect_holders(const std::vector<NodeId>& holders);
   /// Fails the open calls to `holders`, which have restarted. A new process answers pings, but none of those calls.

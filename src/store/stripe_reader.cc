@@ -312,7 +312,9 @@ Future<Buffer> StripeReader::read_blocks(AttemptPointer attempt, const Coding& c
   const std::vector<Source> sources = coding.sources[index];
   for (const Source& source : sources) {
     const bool is_suspected = client_.is_suspected(source.node);
-    if (source.is_lost && is_suspected) {
+    const bool is_expected_to_answer =
+        !source.is_lost || (client_.has_read_permit(source.node) && client_.get_silence(source.node) < kRetryDuration);
+    if (!is_expected_to_answer && is_suspected) {
       attempt->errors.emplace(source.node, "the node is silent");
       continue;
     }
@@ -329,7 +331,7 @@ Future<Buffer> StripeReader::read_blocks(AttemptPointer attempt, const Coding& c
       co_return std::move(bytes);
     }
     attempt->errors.emplace(source.node, bytes.error().message);
-    attempt->has_transient_error |= !is_permanent(bytes.error().code) && !source.is_lost;
+    attempt->has_transient_error |= !is_permanent(bytes.error().code) && is_expected_to_answer;
   }
   co_return make_unreadable_error();
 }

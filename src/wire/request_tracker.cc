@@ -25,7 +25,7 @@ RequestTracker::RequestTracker(Router& router, uint64_t first_id)
 std::shared_ptr<OpenRequest> RequestTracker::open_request(std::optional<ClientId> client) {
   std::erase_if(requests_, [](const auto& entry) { return entry.second.expired(); });
   auto request = std::make_shared<OpenRequest>(OpenRequest{.id = next_id_++,
-                                                           .issue_time = heartbeat_send_time_,
+                                                           .issue_time = estimate_leader_time(),
                                                            .sender = router_.get_self(),
                                                            .client = client,
                                                            .start_time = router_.get_clock().now()});

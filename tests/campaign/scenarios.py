@@ -188,14 +188,13 @@ class Round:
     def _interrupt_command(self, run_command: Callable[[], Json], nodes: Sequence[int]) -> Json:
         """Kills `nodes` shortly after the command starts, then recovers them. The command may have any result.
 
-        It must return while they are down, unless they are a majority of the controllers.
+        It must return while they are down.
         """
-        is_majority = len(nodes) > self._get_minority_size()
         with concurrent.futures.ThreadPoolExecutor() as executor:
             command = executor.submit(run_command)
             time.sleep(self._random.uniform(0.02, 0.3))
             self._target.kill_machines(nodes)
-            concurrent.futures.wait([command], timeout=DEADLINE_SECONDS if is_majority else None)
+            concurrent.futures.wait([command])
             self._recover_nodes(nodes, may_restore=True)
         self._target.log_message(f"interrupted command: {command.result()}")
         return command.result()

@@ -1,0 +1,92 @@
+// The disks of most controllers fail, or have no room for etcd, and the other nodes take over.
+#include "sim/scripted_cluster.h"
+
+namespace floe::sim {
+namespace {
+
+class ControllerDisk : public ScriptedCluster {
+ protected:
+  void start_with_saved_pages(size_t node_count) {
+    options.node_count = node_count;
+    start_cluster(100);
+    pages = {first_page, 100};
+    store_pages(kNode0, pages, 1);
+    expect_completed(start_cut());
+    run_for(5s);
+  }
+  void set_disks_failing(const std::vector<NodeId>& nodes, bool are_failing) {
+    cluster->get_cut_oracle().record_node_loss();
+    for (const NodeId node : nodes) {
+      DiskOptions& disk = cluster->get_machine(node).disk.get_options();
+      disk.write_failure_probability = disk.sync_failure_probability = are_failing ? 1 : 0;
+    }
+  }
+  /// Freezes the value 2 without the disks and the etcd members of `nodes`, and cuts the power, which repairs them.
+  void freeze_without_disks(const std::vector<NodeId>& nodes) {
+    store_pages(kNode0, pages, 2);
+    set_disks_failing(nodes, true);
+    for (const NodeId node : nodes) {
+      cluster->get_machine(node).metadata.stop_all_members();
+    }
+    expect_completed(start_cut(wire::CutKind::kFreeze, true));
+    cluster->cut_all_power();
+    set_disks_failing(nodes, false);
+  }
+
+  PageRun pages;
+};
+
+/// The parameter is the number of nodes.
+class ControllerDiskFault : public ControllerDisk, public testing::WithParamInterface<size_t> {
+ protected:
+  const std::vector<NodeId> failed_disks = GetParam() == 2 ? std::vector{kNode0} : std::vector{kNode0, kNode1};
+};
+INSTANTIATE_TEST_SUITE_P(, ControllerDiskFault, testing::Values(2, 3, 4, 5, 7));
+
+TEST_P(ControllerDiskFault, FreezeCompletes) {
+  start_with_saved_pages(GetParam());
+  freeze_without_disks(failed_disks);
+  recover();
+  expect_pages(kNode1, pages, 2);
+}
+
+TEST_P(ControllerDiskFault, FirstWritesContinue) {
+  start_with_saved_pages(GetParam());
+  const size_t controller_count = cluster->get_record().controllers.size();
+  set_disks_failing(failed_disks, true);
+  for (uint64_t value = 2; value < 5; ++value) {
+    store_pages(kNode1, pages, value);
+    expect_completed(start_cut());
+    expect_completed(start_cut());
+    run_for(20s);
+  }
+  EXPECT_LE(get_probe_count("control.formation"), 1);
+  set_disks_failing(failed_disks, false);
+  EXPECT_TRUE(wait_until([&] { return cluster->get_record().controllers.size() == controller_count; }));
+}
+
+TEST_F(ControllerDisk, RepairedMajorityWaitsForTheOnlyDiskWithTheFreeze) {
+  start_with_saved_pages(3);
+  freeze_without_disks({kNode0, kNode1});
+  cluster->start(kNode0);
+  cluster->start(kNode1);
+  EXPECT_FALSE(cluster->wait_until_running(3 * kNodeTimeout));
+  recover();
+  expect_pages(kNode1, pages, 2);
+}
+
+TEST_F(ControllerDisk, PowerOnAvoidsNodesWhoseEtcdExits) {
+  start_with_saved_pages(3);
+  cluster->cut_all_power();
+  cluster->start_all();
+  EXPECT_TRUE(wait_until([&] {
+    cluster->get_machine(kNode1).metadata.stop_all_members();
+    cluster->get_machine(kNode2).metadata.stop_all_members();
+    return cluster->get_record().generation == 2 && cluster->get_record().mode == wire::Mode::kRunning;
+  }));
+  recover();
+  expect_pages(kNode1, pages, 1);
+}
+
+}  // namespace
+}  // namespace floe::sim
