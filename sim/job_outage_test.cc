@@ -64,6 +64,19 @@ TEST_F(JobOutageTest, HostOfAFinishedTaskDies) {
   EXPECT_EQ(get_job().state, wire::JobState::kRunning);
 }
 
+TEST_F(JobOutageTest, HostOfAFinishedTaskDiesBeforeTheNextCut) {
+  step = [](SimulatedProcess& /*process*/, SimulatedTask& task, SimulatedMachine& machine) {
+    return task.get_index() == 1 ? Future<wire::StepResult>(wire::StepResult::kDone)
+                                 : sleep_through_step(machine, 50ms);
+  };
+  start_with_unsaved_writes({kNode3});
+  ASSERT_NE(get_job_home(), kNode3);
+  run_job({kWriter, kNode3});
+  run_for(1s);
+  expect_freeze_without({kNode3});
+  EXPECT_EQ(get_job().state, wire::JobState::kRunning);
+}
+
 TEST_F(JobOutageTest, TwoSuccessiveHomesOfAFinishedJobDie) {
   start_with_unsaved_writes({});
   save_finished_job();

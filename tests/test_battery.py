@@ -211,29 +211,30 @@ def test_doctor_names_a_logind_file_that_overrides_that_of_unattended_upgrades(c
     assert re.findall(r"InhibitDelayMaxSec=(\d+)", subprocess.check_output(command, text=True)) == ["30", "60"]
 
 
-@pytest.mark.xfail(reason="L15: a laptop beside two mains nodes detaches with its fragments", strict=False)
-def test_a_low_battery_keeps_the_redundancy_of_the_last_cut(cluster):
+def test_a_laptop_beside_two_mains_nodes_leaves_the_last_cut_on_both(cluster):
     cluster.create(2, checkpoint_interval="off")
     cluster.run("up", "--node", 2, "--battery")
     run_workload(cluster, 0, "fill", size="1MiB")
     assert cluster.run_json("checkpoint")["redundancy"] == 2
     write_supply(cluster, 2, status="Discharging", capacity=3)
-
-    def has_reacted():
-        status = cluster.get_status()
-        return status["state"] == "frozen" or status["nodes"][2]["state"] == "detached"
-
-    wait_until(has_reacted, "node 2 detaches or the cluster freezes", timeout=20)
-    assert cluster.run_json("verify")["redundancy"] == 2
+    wait_for_node_states(cluster, [2], "detached")
+    assert cluster.run_json("verify")["redundancy"] == cluster.get_status()["redundancy"] == 1
 
 
-@pytest.mark.xfail(reason="K14: a laptop whose step outlasts logind's delay suspends with sole copies", strict=False)
-def test_a_suspend_during_a_long_step_defeats_no_freeze(cluster, logind):
+READ_COPY_XFAIL = pytest.mark.xfail(reason="K14: a writer awaits the read copy of a suspended task host", strict=False)
+
+
+@pytest.mark.parametrize("has_waiting_writer", [False, pytest.param(True, marks=READ_COPY_XFAIL)])
+def test_a_suspend_during_a_long_step_defeats_no_freeze(cluster, logind, has_waiting_writer):
     cluster.create(3, deadline="8s", checkpoint_interval="off")
     add_laptop_with_logind(cluster, 3)
+    run_workload(cluster, 0, "fill", region="read", size="4KiB")
+    run_workload(cluster, 3, "verify", region="read")
     start_workload_job(cluster, "slow", 1, "dirty", "--on=3", size="1MiB", steps=2, rate=100, count=6000)
     wait_until(lambda: cluster.get_status()["dirty_bytes"] > 0, "the job is in its step")
     logind.EmitSignal(MANAGER, "PrepareForSleep", "b", [True], signature="sssav")
-    time.sleep(5)  # InhibitDelayMaxUSec, after which logind suspends the machine.
+    wait_until(lambda: cluster.get_status()["nodes"][3]["owned_pages"] == 0, "node 3 owns no page", timeout=20)
     cluster.pause_nodes(3)
+    if has_waiting_writer:
+        start_workload(cluster, 1, "fill", region="read")
     assert cluster.run_json("freeze", "--alarm", exit_code=None)["result"] == "completed"

@@ -12,6 +12,12 @@ from harness.processes import find_processes_using, list_live_groups, run_floe, 
 from harness.workload import run_workload, start_workload_job
 
 
+def terminate_node(cluster, node):
+    group = cluster.get_process_group(node)
+    os.kill(group, signal.SIGTERM)
+    wait_until(lambda: group not in list_live_groups(), f"node {node} exits")
+
+
 def test_down_loses_no_write_of_a_cluster_whose_directory_was_renamed(cluster):
     cluster.create(3, checkpoint_interval="off")
     run_workload(cluster, 1, "dirty", size="1MiB", count=256)
@@ -106,12 +112,20 @@ def test_restart_of_an_idle_node_of_three_leaves_a_long_step_running(cluster):
     cluster.create(3, deadline="6s", checkpoint_interval="off")
     start_workload_job(cluster, "job", 1, "dirty", "--on=0", size="4KiB", count=1, steps=2, step_seconds=600)
     wait_until(lambda: cluster.get_status()["nodes"][0]["task_count"], "the task runs")
-    group = cluster.get_process_group(2)
-    os.kill(group, signal.SIGTERM)
-    wait_until(lambda: group not in list_live_groups(), "node 2 exits")
-    cluster.run("up", "--node", 2, "--timeout", "10s", exit_code=None)
-    cluster.run("thaw")
+    terminate_node(cluster, 2)
+    assert cluster.run_json("up", "--node", 2)["state"] == "running"
     assert cluster.get_job("job")["state"] == "running"
+
+
+@pytest.mark.parametrize("node_count", [2, 3])
+def test_down_ends_a_frozen_cluster_whose_controllers_have_exited(cluster, node_count):
+    cluster.create(node_count, deadline="20s")
+    run_workload(cluster, 1, "dirty", size="1MiB", count=256)
+    for node in range(node_count - 1):
+        terminate_node(cluster, node)
+    assert cluster.run_json("down")["result"] == "completed"
+    cluster.power_on()
+    assert run_workload(cluster, 0, "verify")["versions"] == [256]
 
 
 def test_halt_waits_for_its_timeout_if_the_directory_is_inaccessible(tmp_path):

@@ -81,6 +81,25 @@ def test_former_host_is_dropped_only_if_its_files_are_synced(cluster, tmp_path):
     assert unwritten_page_count == 0 or cluster.get_status()["state"] == "degraded"
 
 
+@pytest.mark.parametrize("has_sync_ended", [False, True])
+def test_cut_names_the_unsynced_files_of_a_dropped_laptop(cluster, server, has_sync_ended):
+    cluster.create(3, checkpoint_interval="off", node_timeout="5s")
+    command = [get_program("floe"), "up", "--cluster", cluster.directory, "--node=3", "--battery"]
+    subprocess.run([*server.command_prefix, *command], check=True)
+    start_job_on_server(cluster, server, node=3)
+    server.stall_file.touch()
+    assert cluster.run_json("checkpoint")["unsynced_files"] != []
+    cluster.run("pause", "job")
+    if has_sync_ended:
+        server.stall_file.unlink()
+        cluster.run("detach", 3)
+    else:
+        os.kill(cluster.get_process_group(3), signal.SIGKILL)
+        wait_until(lambda: cluster.get_status()["nodes"][3]["dropped"], "node 3 is dropped")
+    assert (f"{server.mount_point}/" in cluster.run_json("checkpoint")["unsynced_files"]) != has_sync_ended
+    assert cluster.run_json("checkpoint")["unsynced_files"] == []
+
+
 def test_cut_syncs_the_files_of_a_finished_job(cluster, tmp_path):
     cluster.create(2, checkpoint_interval="off")
     task = shlex.join(map(str, make_workload_command("fill", size="1MiB", steps=1)))

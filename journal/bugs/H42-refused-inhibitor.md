@@ -11,3 +11,6 @@ State: fixed
 **Cost.** While logind hangs, each attempt blocks the node for up to 500 ms a call.
 
 **Test.** `test_a_refused_inhibitor_is_requested_again`.
+
+A restart of dbus, which a tester named as a lead, closes the bus and so takes this path. A suspend in those 10 s is not delayed. That was
+settled by reading, and not run.

@@ -1,14 +1,14 @@
 # L15: Stopping the machines in turn left every cut on one disk
 
-State: partly fixed
+State: fixed
 
 - **Found by:** An independent tester (a model).
 - **How it showed:** Six nodes exited with 0, one after another. The loss of the last disk then lost every cut.
 - **Cause:** The leader compared the exiting nodes only with those that were still members, so each one detached.
 - **Fix:** A node that holds fragments detaches on SIGTERM only if three holders remain that answer and are neither leaving nor exiting. Otherwise the cluster freezes.
-- **Cost:** Rebooting one of three mains machines freezes the cluster until `floe thaw`, unless `floe detach` came first.
-- **Limit:** In a cluster with fewer than three mains nodes, a laptop that holds fragments still detaches for a low battery or when logind announces a suspend or a shutdown.
-- **Test:** `Shutdown.MachinesThatStopInTurnKeepTheRedundancy` in sim/shutdown_test.cc.
-
-**Open.** Such a laptop's detach lowers the last cut's redundancy. The expected failure
-`test_a_low_battery_keeps_the_redundancy_of_the_last_cut` in tests/test_battery.py shows it.
+- **Cost:** Rebooting one of three mains machines freezes the cluster until it is back (L96).
+- **No fix is possible** for a laptop that holds fragments, beside fewer than three mains nodes, and leaves for a low battery, a suspend or a
+  shutdown. It must detach, a detached disk may be wiped, and no code on two disks survives the loss of two. Freezing instead was
+  rejected: each closed lid would stop the cluster. The status and `floe verify` report the lower redundancy.
+- **Tests:** `Shutdown.MachinesThatStopInTurnKeepTheRedundancy` in sim/shutdown_test.cc;
+  `test_a_laptop_beside_two_mains_nodes_leaves_the_last_cut_on_both`.

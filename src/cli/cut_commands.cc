@@ -12,6 +12,17 @@ namespace {
 
 constexpr size_t kMaxProblemLineCount = 20;
 
+Json convert_summary_to_json(const wire::CutSummaryT& cut) {
+  return {{"id", cut.id},
+          {"kind", get_name(cut.kind)},
+          {"generation", cut.generation},
+          {"pinned", cut.is_pinned},
+          {"stored_bytes", cut.stored_bytes},
+          {"jobs", convert_to_json(cut.jobs)}};
+}
+
+}  // namespace
+
 Report report_cut(wire::CutKind kind, const wire::CutReplyT& reply) {
   Report report{.json = {{"result", get_name(reply.outcome)},
                          {"cut", convert_cut_to_json(reply.cut)},
@@ -40,17 +51,6 @@ Report report_cut(wire::CutKind kind, const wire::CutReplyT& reply) {
   }
   return report;
 }
-
-Json convert_summary_to_json(const wire::CutSummaryT& cut) {
-  return {{"id", cut.id},
-          {"kind", get_name(cut.kind)},
-          {"generation", cut.generation},
-          {"pinned", cut.is_pinned},
-          {"stored_bytes", cut.stored_bytes},
-          {"jobs", convert_to_json(cut.jobs)}};
-}
-
-}  // namespace
 
 Report save_cut(const ClusterDirectory& cluster, wire::CutRequestT request) {
   const TimePoint start = get_time();

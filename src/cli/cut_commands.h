@@ -7,6 +7,7 @@
 
 namespace floe::cli {
 
+Report report_cut(wire::CutKind kind, const wire::CutReplyT& reply);
 /// `floe freeze` and `floe checkpoint`. Returns by the deadline, whatever has failed.
 Report save_cut(const ClusterDirectory& cluster, wire::CutRequestT request);
 Result<Report> thaw_cluster(const ClusterDirectory& cluster);

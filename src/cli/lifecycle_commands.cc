@@ -16,6 +16,7 @@
 #include "cli/wait_safe_command.h"
 #include "control/cluster_record.h"
 #include "control/timing.h"
+#include "leader/cut_attempt.h"
 
 namespace floe::cli {
 namespace {
@@ -213,16 +214,32 @@ Result<Report> take_halt_permits(const ClusterDirectory& cluster, const std::vec
   return report;
 }
 
+/// A frozen cluster may have no leader once members have exited. If all its members are local, no thaw can follow the
+/// permits of all `running_nodes`. Returns whether it has taken those.
+bool take_permits_without_leader(const ClusterDirectory& cluster, const std::vector<NodeId>& running_nodes,
+                                 const std::vector<Path>& sockets) {
+  const ClusterRecord record = read_newest_record(cluster);
+  const std::vector<NodeId> stopped_members = subtract_nodes(list_attached_nodes(record), running_nodes);
+  const std::vector<NodeId> nodes = cluster.list_nodes();
+  if (record.mode != wire::Mode::kFrozen || stopped_members.empty() ||
+      std::ranges::any_of(stopped_members,
+                          [&](NodeId node) { return !contains_node(nodes, node) || cluster.is_invited(node); })) {
+    return false;
+  }
+  const auto replies = query_safety(sockets, {.will_halt = true}, get_time() + kRequestTimeout);
+  return replies && replies->size() == sockets.size() &&
+         std::ranges::all_of(*replies, [](const auto& reply) { return reply && reply->is_safe; });
+}
+
 /// Freezes and takes the halt permits of `nodes`. Cancels them if it then fails.
 Result<Report> prepare_halt(const ClusterDirectory& cluster, const std::vector<NodeId>& nodes) {
-  Report freeze = save_cut(cluster, {.kind = wire::CutKind::kFreeze});
-  if (freeze.exit_code != ExitCode::kSuccess) {
-    return freeze;
-  }
   std::vector<Path> sockets;
   std::ranges::transform(nodes, std::back_inserter(sockets),
                          [&](NodeId node) { return cluster.get_socket_path(node); });
-  Result<Report> report = take_halt_permits(cluster, sockets, std::move(freeze));
+  if (take_permits_without_leader(cluster, nodes, sockets)) {
+    return report_cut(wire::CutKind::kFreeze, describe_last_cut(read_newest_record(cluster)));
+  }
+  Result<Report> report = take_halt_permits(cluster, sockets, save_cut(cluster, {.kind = wire::CutKind::kFreeze}));
   if (!report || report->exit_code != ExitCode::kSuccess) {
     static_cast<void>(query_safety(sockets, {.cancels_halt = true}, get_time()));  // A thaw names any that remains.
   }

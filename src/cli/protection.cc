@@ -86,6 +86,10 @@ std::string describe_freeze_risk(const wire::StatusReplyT& status) {
   if (const auto& health = status.cut_health; health && health->redundancy < health->target_redundancy) {
     return describe_redundancy(status.last_cut, health->redundancy) + " until its fragments are rebuilt";
   }
+  if (!status.exposed_rack.empty()) {
+    return fmt::format("no cut survives the loss of rack {} until its fragments have moved",
+                       make_printable(status.exposed_rack));
+  }
   return status.overdue_checkpoint_reason;
 }
 

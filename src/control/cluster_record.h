@@ -122,4 +122,7 @@ std::vector<NodeId> subtract_nodes(std::vector<NodeId> nodes, const std::vector<
 /// Returns "node 3" or "nodes 3, 7", abbreviating a long list.
 std::string describe_nodes(const std::vector<NodeId>& nodes);
 
+/// See leader/handover_image.h.
+inline bool is_handover_image(const wire::ExportLeaseT& lease) { return lease.node == NodeId::kNone; }
+
 }  // namespace floe

@@ -1,10 +1,12 @@
 #include "control/page_returner.h"
 
 #include <deque>
+#include <numeric>
 
 #include "base/async_background.h"
 #include "base/probe.h"
 #include "coherence/extents.h"
+#include "control/cut_format.h"
 #include "control/directory_rebuilder.h"
 #include "control/timing.h"
 
@@ -31,25 +33,65 @@ PageReturner::PageReturner(const NodeOptions& options, wire::Router& router, Rep
 }
 
 Future<> PageReturner::run(Duration period) {
+  Future<> returning = Ok{};
+  Future<> storing = Ok{};
+  std::optional<std::vector<PageRun>> previous_runs;
   while (true) {
     co_await sleep_for(clock_, period);
-    if (should_return_pages()) {
-      const Result<> result = co_await return_idle_pages().as_result();
-      failure_count_ += result.has_error(ErrorCode::kTimeout) ? 1 : 0;
+    if (!should_return_pages()) {
+      previous_runs.reset();
+      continue;
+    }
+    const std::vector<PageRun> runs = participant_.get_space().get_mover().protect_and_list_idle_pages();
+    const wire::DirectiveT& directive = participant_.get_directive();
+    const uint64_t idle_count =
+        std::transform_reduce(runs.begin(), runs.end(), uint64_t{0}, std::plus(), std::mem_fn(&PageRun::count));
+    if (std::exchange(previous_runs, runs) == runs && idle_count == participant_.get_space().get_owned_count() &&
+        directive.capture_epoch == 0 && storing.is_ready()) {
+      storing = record_unchanged(true);
+    }
+    if (directive.stop_level == static_cast<uint8_t>(StopLevel::kRunning) && returning.is_ready()) {
+      returning = return_idle_pages(runs);
     }
   }
 }
 
+void PageReturner::set_suspend_imminent(bool is_suspend_imminent) {
+  if (!std::exchange(is_suspend_imminent_, is_suspend_imminent) && is_suspend_imminent) {
+    run_in_background("returning all pages", return_all_pages());
+  }
+}
+
+Future<> PageReturner::return_all_pages() {
+  while (is_suspend_imminent_ && !contains_node(replica_.get_record().homes, messenger_.get_self())) {
+    if (participant_.get_space().get_owned_count() != 0) {
+      co_await return_idle_pages(participant_.get_space().get_mover().protect_and_list_idle_pages()).as_result();
+    }
+    co_await sleep_for(clock_, kRetryDelay / 2);
+  }
+  co_return Ok{};
+}
+
+Future<wire::BlobT> PageReturner::write_image(std::vector<wire::OwnedExtent> extents) {
+  const wire::ManifestT manifest{.owned = std::move(extents)};
+  wire::BlobT blob = co_await participant_.get_store().write_blob(wire::serialize(manifest));
+  wire::CutRootT root;
+  root.format_version = kCutFormatVersion;
+  root.regions = ClusterRecord(replica_.get_record()).regions;
+  wire::ManifestReferenceT& reference = *root.manifests.emplace_back(std::make_unique<wire::ManifestReferenceT>());
+  reference.node = messenger_.get_self();
+  reference.blob = std::make_unique<wire::BlobT>(std::move(blob));
+  co_return co_await participant_.get_store().write_blob(wire::serialize(root));
+}
+
 bool PageReturner::should_return_pages() const {
-  return participant_.get_write_recorder().may_be_recorded_as_changed() &&
-         participant_.get_directive().stop_level == static_cast<uint8_t>(StopLevel::kRunning) &&
+  return participant_.get_write_recorder().may_be_recorded_as_changed() && participant_.is_serving() &&
          participant_.get_jobs().get_task_count() == 0 &&
          replica_.find_own_member()->state == wire::MemberState::kActive &&
          !contains_node(replica_.get_record().homes, messenger_.get_self());
 }
 
-Future<> PageReturner::return_idle_pages() {
-  const std::vector<PageRun> runs = participant_.get_space().get_mover().protect_and_list_idle_pages();
+Future<> PageReturner::return_idle_pages(std::vector<PageRun> runs) {
   if (!runs.empty()) {
     co_await replica_.refresh();  // Publications do not follow each change mark.
     const NodeId receiver = co_await choose_receiver();
@@ -59,12 +101,14 @@ Future<> PageReturner::return_idle_pages() {
         request.runs.emplace_back(run->first, run->count, messenger_.get_self());
         page_count += run->count;
       }
-      co_await messenger_.call(receiver, request, kReturnTimeout);
+      const Result<> result = co_await messenger_.call(receiver, request, kReturnTimeout).as_result();
+      failure_count_ += result.has_error(ErrorCode::kTimeout) ? 1 : 0;
+      co_await result;
     }
     count_probe<"control.idle_pages_returned">();
   }
   if (participant_.get_space().get_owned_count() == 0) {
-    co_await record_unchanged();
+    co_await record_unchanged(false);
   }
   co_return Ok{};
 }
@@ -87,18 +131,31 @@ Result<NodeId> PageReturner::choose_receiver() const {
 }
 
 // A page that is on its way from or to this node would be lost with it.
-Future<> PageReturner::record_unchanged() {
+Future<> PageReturner::record_unchanged(bool may_store_pages) {
   WriteRecorder& recorder = participant_.get_write_recorder();
   Space& space = participant_.get_space();
   const uint64_t request_count = co_await recorder.close_gate();
   co_await space.get_mover().wait_for_incoming_pages();
+  wire::RecordUnchangedRequestT request;
+  std::vector<wire::OwnedExtent> extents;
   if (space.get_owned_count() != 0) {
-    co_return Ok{};
+    if (!may_store_pages) {
+      co_return Ok{};
+    }
+    space.get_mover().protect_and_list_idle_pages();
+    co_await space.get_writeback().flush_all();
+    co_await replica_.refresh();
+    request.epoch = participant_.get_directive().epoch;
+    request.image_count = static_cast<uint32_t>(std::ranges::count_if(
+        replica_.get_record().exports, [](const auto& lease) { return is_handover_image(*lease); }));
+    extents = space.get_reassignment().list_owned_extents();
+    wire::BlobT image = co_await write_image(extents);
+    request.image = std::make_unique<wire::BlobT>(std::move(image));
   }
   const std::vector<NodeId> grantees = space.get_mover().select_grantees(list_participants(replica_.get_record()));
   co_await flush_links(messenger_, grantees, kAnswerTimeout);
-  if (should_return_pages()) {
-    co_await recorder.record_unchanged(request_count);
+  if (should_return_pages() && extents == space.get_reassignment().list_owned_extents()) {
+    co_await recorder.record_unchanged(request_count, std::move(request));
     co_await replica_.refresh();  // Otherwise the local record may keep the mark, and the request is repeated.
   }
   co_return Ok{};

@@ -8,17 +8,26 @@ namespace floe {
 ///
 /// In each period the battery node write-protects its pages, and asks a mains node to take those that no client has
 /// written since the last period. Once it owns nothing, it has the leader record it as unchanged. A node that hosts
-/// tasks keeps its pages, since it cannot be dropped anyway.
+/// tasks keeps its pages, since it cannot be dropped anyway, until it is about to suspend.
+///
+/// A silent receiver, home or reader, or an alarm's early stop, blocks the transfers. If no page has left in a period,
+/// the node instead writes its pages back, and has their locations recorded as a hand-over image.
 class PageReturner : public AsyncScope {
  public:
   PageReturner(const NodeOptions& options, wire::Router& router, Replica& replica, Participant& participant);
 
+  /// While this is set, the node returns all its pages, so that a freeze can leave it out. The caller stops its writes.
+  void set_suspend_imminent(bool is_suspend_imminent);
+
  private:
+  Future<> return_all_pages();
   Future<> run(Duration period);
   bool should_return_pages() const;
-  Future<> return_idle_pages();
+  Future<> return_idle_pages(std::vector<PageRun> runs);
   Result<NodeId> choose_receiver() const;
-  Future<> record_unchanged();
+  /// Unless `may_store_pages`, it does nothing while the node owns a page.
+  Future<> record_unchanged(bool may_store_pages);
+  Future<wire::BlobT> write_image(std::vector<wire::OwnedExtent> extents);
 
   bool may_take_pages();
   Future<> take_pages(wire::TakePagesRequestT request);
@@ -27,6 +36,7 @@ class PageReturner : public AsyncScope {
   wire::Messenger messenger_;
   Replica& replica_;
   Participant& participant_;
+  bool is_suspend_imminent_ = false;
   /// Each failure selects another receiver.
   size_t failure_count_ = 0;
 };

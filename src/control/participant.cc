@@ -342,10 +342,27 @@ std::optional<RecordedJobState> Participant::find_recorded_job_state(uint64_t jo
 
 Future<> Participant::protect_task_files() {
   if (task_files_ != nullptr) {
-    co_await with_timeout(clock_, task_files_->sync_files(), kTaskFileSyncTimeout).as_result();
+    Future<> syncing = with_timeout(clock_, task_files_->sync_files(), kTaskFileSyncTimeout);
+    co_await record_unsynced_files();
+    co_await syncing.as_result();
+    co_await record_unsynced_files();
     if (!task_files_->list_unsynced_files().empty()) {
       co_await write_recorder_.record_node_change();  // The next cut syncs the files, or names them.
     }
+  }
+  co_return Ok{};
+}
+
+// A battery node without pages is dropped or left out of a cut even if it counts as changed.
+Future<> Participant::record_unsynced_files() {
+  const AsyncMutex::Lock lock = co_await file_recording_mutex_.lock();
+  const std::vector<std::string> paths = task_files_->list_unsynced_files();
+  if (options_.is_battery && paths != recorded_unsynced_files_) {
+    co_await write_recorder_.record_unsynced_files(paths);
+    recorded_unsynced_files_ = paths;
+  }
+  if (!recorded_unsynced_files_.empty()) {
+    file_recording_timer_.start(1s, [this] { record_unsynced_files().detach(); });
   }
   co_return Ok{};
 }

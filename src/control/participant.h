@@ -84,6 +84,7 @@ class Participant : public AsyncScope, private JobCluster {
   Future<> stop(NodeId leader, wire::DirectiveT directive, PageRun range);
   Future<wire::HoldJobsReplyT> hold_jobs(NodeId leader, wire::HoldJobsRequestT request);
   Future<wire::FindOwnersReplyT> find_owners(NodeId leader, wire::DirectiveT directive);
+  Future<> record_unsynced_files();
   void forget_departed_nodes();
   void update_detach_priority();
 
@@ -104,6 +105,9 @@ class Participant : public AsyncScope, private JobCluster {
   wire::Messenger messenger_;
   CreditAccount credit_;
 
+  AsyncMutex file_recording_mutex_;
+  Timer file_recording_timer_{clock_};
+  std::vector<std::string> recorded_unsynced_files_;
   bool is_halting_ = false;
   bool is_measuring_link_ = false;
   bool has_measured_link_ = false;

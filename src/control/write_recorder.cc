@@ -69,11 +69,24 @@ Result<uint64_t> WriteRecorder::close_gate() {
   return request_count_;
 }
 
-Future<> WriteRecorder::record_unchanged(uint64_t request_count) {
+Future<> WriteRecorder::record_unsynced_files(std::vector<std::string> paths) {
+  constexpr size_t kMaxPathCount = 4;
+  paths.resize(std::min(paths.size(), kMaxPathCount));
+  const wire::RecordUnsyncedFilesRequestT request{.paths = std::move(paths)};
+  while (true) {
+    const Result<> result = co_await messenger_.call(replica_.get_leader(), request, kAnswerTimeout).as_result();
+    if (result) {
+      co_return Ok{};
+    }
+    co_await sleep_for(clock_, kRetryDelay);
+  }
+}
+
+Future<> WriteRecorder::record_unchanged(uint64_t request_count, wire::RecordUnchangedRequestT request) {
   if (request_count != request_count_) {
     co_return make_error(ErrorCode::kConflict, "a client has written again");
   }
-  const wire::RecordUnchangedRequestT request{.term = replica_.get_promised_term()};
+  request.term = replica_.get_promised_term();
   co_await messenger_.call(replica_.get_leader(), request, kAnswerTimeout);
   if (request_count == request_count_) {
     requested_change_epoch_ = 0;

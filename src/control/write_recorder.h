@@ -48,7 +48,9 @@ class WriteRecorder : public AsyncScope {
   Result<uint64_t> close_gate();
   /// Has the leader record that this node is unchanged. Fails if a recording has begun since `close_gate` returned
   /// `request_count`.
-  Future<> record_unchanged(uint64_t request_count);
+  Future<> record_unchanged(uint64_t request_count, wire::RecordUnchangedRequestT request);
+  /// Completes once the record has `paths` as this node's unsynced files.
+  Future<> record_unsynced_files(std::vector<std::string> paths);
 
  private:
   wire::RecordWriteRequestT describe_write(uint64_t job_id, bool changes_node) const;

@@ -50,6 +50,7 @@ Job::Job(wire::Messenger& messenger, Clock& clock, JobCluster& cluster, HomeStat
   for (uint32_t index = 0; index < record_.tasks.size(); ++index) {
     if (is_task_done(record_.tasks[index])) {
       record_done_task(index);
+      schedule_idle_host_check();
     }
   }
 }
@@ -100,7 +101,8 @@ bool Job::can_save_as_unstarted() const {
 }
 
 bool Job::must_stop() const {
-  return home_.is_holding_job(record_.request->name) || runtime_.is_pause_requested || runtime_.is_rebalance_requested;
+  return home_.is_holding_job(record_.request->name) || runtime_.is_pause_requested ||
+         runtime_.is_rebalance_requested || (has_idle_host_ && can_stop());
 }
 
 bool Job::must_await_exit() {
@@ -360,6 +362,7 @@ void Job::handle_event(const wire::TaskEventT& event) {
       if (event.kind == wire::TaskEventKind::kExited) {
         set_task_progress(task, TaskProgress::kExited);
         output_.flush_task(event.task_index);
+        schedule_idle_host_check();
         if (!is_ending() && std::ranges::all_of(record_.tasks, [](const wire::TaskRecord& other) {
               return other.progress() == TaskProgress::kExited;
             })) {

@@ -189,6 +189,8 @@ class Job : public AsyncScope {
   void set_hosts(const std::vector<NodeId>& hosts);
   /// Whether all tasks of a host are done. The stopped job then gives that host up, so that it can be dropped.
   bool must_release_host() const;
+  /// Updates `has_idle_host_` shortly, once for all the tasks that exit together.
+  void schedule_idle_host_check();
   /// Returns whether each node of the planned placement answers.
   Future<bool> probe_expected_hosts();
   Future<> place_job();
@@ -271,6 +273,9 @@ class Job : public AsyncScope {
   /// The length of the last wait of `must_await_exit` since the job was stopped.
   Duration exit_timeout_{};
   bool has_unawaited_exit_ = true;
+  /// `must_release_host` has held, so the job stops at its next boundary.
+  bool has_idle_host_ = false;
+  Timer idle_host_timer_{clock_};
   /// All tasks have ended the step, and `complete_step` waits for `must_await_exit`.
   bool is_step_end_pending_ = false;
 

@@ -61,6 +61,7 @@ std::vector<NodeId> Job::get_hosts() const { return list_keys(hosts_); }
 
 void Job::set_hosts(const std::vector<NodeId>& hosts) {
   absl::erase_if(hosts_, [&](const auto& entry) { return !std::ranges::binary_search(hosts, entry.first); });
+  has_idle_host_ = false;
   children_.clear();
   last_host_by_child_.clear();
   for (const std::span<const NodeId> subtree : split_into_subtrees(hosts)) {
@@ -97,6 +98,18 @@ bool Job::must_release_host() const {
   }
   return std::ranges::any_of(has_work_by_node,
                              [this](const auto& entry) { return !entry.second && hosts_.contains(entry.first); });
+}
+
+void Job::schedule_idle_host_check() {
+  constexpr Duration kDelay = 20ms;
+  if (!idle_host_timer_.is_pending() && !hosts_.empty()) {
+    idle_host_timer_.start(kDelay, [this] {
+      has_idle_host_ = must_release_host();
+      if (has_idle_host_) {
+        advance_job();
+      }
+    });
+  }
 }
 
 Future<bool> Job::probe_expected_hosts() {

@@ -15,6 +15,7 @@
 #include "leader/drop_policy.h"
 #include "leader/handover_image.h"
 #include "leader/retention.h"
+#include "leader/unsynced_files.h"
 #include "store/placement.h"
 
 namespace floe {
@@ -192,6 +193,7 @@ Future<wire::CutReplyT> CutAttempt::run_phases(wire::CutKind kind, bool is_alarm
   // The other half of the time is for the root and the commit, which may share a disk with the files.
   const Duration file_sync_timeout = std::max<Duration>((wait_deadline_ - context_.clock.now()) / 2, 1ms);
   wire::StoredCutT cut = co_await flush(std::move(root), file_sync_timeout);
+  add_files_of_omitted_nodes(context_, nodes_, cut);
   cut.id = *cut_;
   cut.is_freeze = kind == wire::CutKind::kFreeze;
   co_await commit(std::move(cut));
@@ -458,6 +460,7 @@ Future<> CutAttempt::commit(wire::StoredCutT cut) {
       }
     }
     record.preparing_cut = kNoCut;
+    erase_named_files(record, cut);
     add_cut(record, cut);
     if (cut.is_freeze) {
       record.mode = wire::Mode::kFrozen;

@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "control/timing.h"
 #include "leader/detach_planner.h"
+#include "leader/unsynced_files.h"
 #include "store/placement.h"
 
 namespace floe {
@@ -143,6 +144,10 @@ Future<> Departures::drain_node(NodeId node, uint64_t leave_version) {
             .as_result();
     if (Departure* departure = find_departure(node, leave_version); departure != nullptr && result) {
       spdlog::info("node {} has no tasks and no dirty pages", node);
+      RecordWriter::Mutation clear_files = [node](ClusterRecord& record) {
+        return set_unsynced_files(record, node, {});
+      };
+      run_in_background("recording the sync of a leaving node's files", context_.writer.update(std::move(clear_files)));
       departure->stage = Stage::kDrained;
       update_priorities();
       on_drained_();

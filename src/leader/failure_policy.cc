@@ -6,7 +6,9 @@
 #include "control/job_state_changes.h"
 #include "control/quorum.h"
 #include "control/timing.h"
+#include "leader/handover_image.h"
 #include "leader/restore_check.h"
+#include "leader/unsynced_files.h"
 #include "store/placement.h"
 
 namespace floe {
@@ -147,7 +149,12 @@ FailurePolicy::FailurePolicy(const LeaderContext& context, Store& store, StopCon
   messenger_.serve<wire::RecordWriteRequestT>(
       [this](NodeId node, auto request) { return record_write(node, request); });
   messenger_.serve<wire::RecordUnchangedRequestT>(
-      [this](NodeId node, auto request) { return record_unchanged(node, request.term); });
+      [this](NodeId node, auto request) { return record_unchanged(node, std::move(request)); });
+  messenger_.serve<wire::RecordUnsyncedFilesRequestT>([this](NodeId node, wire::RecordUnsyncedFilesRequestT request) {
+    return context_.writer.update([node, paths = std::move(request.paths)](ClusterRecord& record) {
+      return set_unsynced_files(record, node, paths);
+    });
+  });
 }
 
 Future<> FailurePolicy::run() {
@@ -225,17 +232,29 @@ Future<> FailurePolicy::record_write(NodeId node, wire::RecordWriteRequestT requ
 }
 
 // A later RecordWriteRequest follows this one on its link, and so in the queue of mutations.
-Future<> FailurePolicy::record_unchanged(NodeId node, uint64_t term) {
-  return context_.writer.update_unreplicated([node, term](ClusterRecord& record) -> Result<> {
+Future<> FailurePolicy::record_unchanged(NodeId node, wire::RecordUnchangedRequestT request) {
+  // A cut or a sweep between the listing of the pages and the commit would outdate or free the image.
+  StopController::Permit permit;
+  if (request.image) {
+    permit = stops_.enqueue(OperationPriority::kRoutine);
+    if (!stops_.is_active() || !permit->has_turn() || stops_.get_directive()->epoch != request.epoch) {
+      co_return make_error(ErrorCode::kConflict, "a stop point has begun since epoch {}", request.epoch);
+    }
+  }
+  RecordWriter::Mutation clear_mark = [node, term = request.term, request](ClusterRecord& record) -> Result<> {
     // A reassignment gives pages to its homes without asking them, and its commit reads the departing nodes' marks.
     if (record.term != term || find_member(record, node) == nullptr || contains_node(record.homes, node) ||
         contains_node(record.next_homes, node) || contains_node(record.departing_nodes, node)) {
       return make_error(ErrorCode::kConflict, "node {} is a home, departing or no member, or term {} has ended", node,
                         term);
     }
+    if (request.image) {
+      FLOE_RETURN_IF_ERROR(append_handover_image(record, *request.image, request.image_count));
+    }
     find_member(record, node)->change_epoch = 0;
     return Ok{};
-  });
+  };
+  co_return co_await context_.writer.update_unreplicated(std::move(clear_mark));
 }
 
 // The homes defer the suspects' requests for ownership, so what they report stays true.

@@ -33,7 +33,7 @@ class FailurePolicy : public AsyncScope {
   /// Fails with the reason why the space is not rolled back automatically after the loss of `lost_nodes`.
   Result<> check_rollback(const std::vector<NodeId>& lost_nodes) const;
   Future<> record_write(NodeId node, wire::RecordWriteRequestT request);
-  Future<> record_unchanged(NodeId node, uint64_t term);
+  Future<> record_unchanged(NodeId node, wire::RecordUnchangedRequestT request);
   /// Does nothing unless every one of `nodes` is known to have had no page, directory entry, fragment or task.
   Future<> drop_readers(std::vector<NodeId> nodes);
   Future<> roll_back_if_safe();

@@ -39,13 +39,21 @@ Future<std::optional<wire::BlobT>> save_handover_image(const AsyncScope& /*scope
 }
 
 void record_handover(ClusterRecord& record, const Result<std::optional<wire::BlobT>>& root) {
-  if (!root || list_handover_images(record).size() >= kMaxHandoverImageCount) {
+  if (!root) {
     record.lacks_handover_image = true;
   } else if (const std::optional<wire::BlobT>& blob = *root) {
-    wire::ExportLeaseT& lease = *record.exports.emplace_back(std::make_unique<wire::ExportLeaseT>());
-    lease.node = NodeId::kNone;
-    lease.root = std::make_unique<wire::BlobT>(*blob);
+    record.lacks_handover_image |= !append_handover_image(record, *blob, list_handover_images(record).size());
   }
+}
+
+Result<> append_handover_image(ClusterRecord& record, const wire::BlobT& root, size_t image_count) {
+  if (image_count >= kMaxHandoverImageCount || image_count != list_handover_images(record).size()) {
+    return make_error(ErrorCode::kConflict, "no hand-over image can follow the first {}", image_count);
+  }
+  wire::ExportLeaseT& lease = *record.exports.emplace_back(std::make_unique<wire::ExportLeaseT>());
+  lease.node = NodeId::kNone;
+  lease.root = std::make_unique<wire::BlobT>(root);
+  return Ok{};
 }
 
 std::vector<wire::BlobT> list_handover_images(const ClusterRecord& record) {

@@ -19,7 +19,9 @@ Future<std::optional<wire::BlobT>> save_handover_image(const AsyncScope& scope, 
 /// Adds the result of `save_handover_image` to `record`. For an error, it sets `lacks_handover_image`.
 void record_handover(ClusterRecord& record, const Result<std::optional<wire::BlobT>>& root);
 
-inline bool is_handover_image(const wire::ExportLeaseT& lease) { return lease.node == NodeId::kNone; }
+/// Fails at the limit of images, or unless `record` has `image_count` of them: a later one may have newer pages.
+Result<> append_handover_image(ClusterRecord& record, const wire::BlobT& root, size_t image_count);
+
 /// Returns the roots of the images, newest first.
 std::vector<wire::BlobT> list_handover_images(const ClusterRecord& record);
 /// For a new base cut or image of the whole space, which holds the pages.

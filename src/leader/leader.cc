@@ -10,6 +10,7 @@
 #include "leader/restore_check.h"
 #include "leader/status.h"
 #include "power/power_summary.h"
+#include "store/placement.h"
 
 namespace floe {
 namespace {
@@ -478,6 +479,9 @@ Future<wire::StatusReplyT> Leader::get_status() {
   if (generation_) {
     status.overdue_checkpoint_reason = generation_->describe_overdue_checkpoint();
     status.space_shortage = generation_->describe_space_shortage();
+    const ClusterRecord& record = context_.get_record();
+    status.exposed_rack =
+        find_exposed_rack(*record.placement, {.holders = list_holders(record), .racks = get_racks(record)});
   }
 
   status.restored_cut = context_.get_record().restored_cut;

@@ -17,12 +17,19 @@ constexpr Duration kDetachRetryDelay = 10s;
 constexpr Duration kOverdueMargin = 5s;
 constexpr Duration kMaxJoinWait = 5s;
 constexpr Duration kJoinPollPeriod = 50ms;
+/// For the recording of the receiver's change, and for the report that shows the leader a node without pages.
+constexpr Duration kPageReturnMargin = 2s;
 
 }  // namespace
 
 BatteryAgent::BatteryAgent(Clock& clock, PowerSupply& power, const NodeOptions& options, Replica& replica,
-                           AdminService& admin)
-    : clock_(clock), power_(power), options_(options), replica_(replica), admin_(admin) {}
+                           AdminService& admin, Callback on_suspend_change)
+    : clock_(clock),
+      power_(power),
+      options_(options),
+      replica_(replica),
+      admin_(admin),
+      on_suspend_change_(std::move(on_suspend_change)) {}
 
 Future<> BatteryAgent::run() {
   power_.set_suspend_handler([this, lifetime = get_lifetime()](bool is_suspending) -> Future<> {
@@ -63,9 +70,10 @@ void BatteryAgent::handle_report(wire::NodeReportT& report) {
   if (report.drain_rate > 0) {
     const auto held_bytes = static_cast<double>(report.dirty_count * kPageSize + report.disk_used_bytes);
     drain_share_ = shared_drain_rate_ > 0 ? std::min(shared_drain_rate_ / report.drain_rate, 1.0) : 1;
-    detach_time_ = from_seconds(kPredictionMargin * held_bytes / (drain_share_ * report.drain_rate) +
-                                report.boundary_delay_seconds);
+    transfer_time_ = from_seconds(kPredictionMargin * held_bytes / (drain_share_ * report.drain_rate));
+    detach_time_ = transfer_time_ + from_seconds(report.boundary_delay_seconds);
   }
+  task_count_ = report.task_count;
   report.power->battery_charge = battery_.charge.value_or(-1);
 }
 
@@ -76,7 +84,10 @@ bool BatteryAgent::is_attached() const {
 
 Future<> BatteryAgent::handle_suspend(bool is_suspending) {
   is_suspending_ = is_suspending;
+  ++announcement_count_;
   if (!is_suspending) {
+    is_suspend_imminent_ = false;
+    on_suspend_change_();
     forget_failed_detach().detach();
     return Ok{};
   }
@@ -92,7 +103,23 @@ Future<> BatteryAgent::leave_for_suspend() {
   if (is_suspending_ && is_attached()) {
     spdlog::info("the machine is about to suspend or shut down: detaching");
     has_left_for_suspend_ = true;
+    Future<> watch = watch_suspend_deadline(clock_.now() + std::min(power_.get_suspend_delay(), 2 * options_.deadline));
     co_await leave(std::min(options_.deadline, power_.get_suspend_delay()));
+    co_await std::move(watch);
+  }
+  co_return Ok{};
+}
+
+Future<> BatteryAgent::watch_suspend_deadline(TimePoint deadline) {
+  const uint64_t announcement_count = announcement_count_;
+  const Duration max_return_time = (deadline - clock_.now()) / 2;
+  while (announcement_count == announcement_count_ && is_attached() && task_count_ > 0 && clock_.now() < deadline) {
+    if (deadline - clock_.now() <= std::min(max_return_time, transfer_time_ + kPageReturnMargin) &&
+        !std::exchange(is_suspend_imminent_, true)) {
+      spdlog::warn("the tasks cannot move before the suspend, so the node stops their writes and returns their pages");
+      on_suspend_change_();
+    }
+    co_await sleep_for(clock_, kJoinPollPeriod);
   }
   co_return Ok{};
 }

@@ -174,7 +174,8 @@ class Node::Components : public AsyncScope {
     }
     ups_.emplace(router_, environment_.random, *environment_.power, options_, replica_).start();
     if (options_.is_battery) {
-      battery_.emplace(environment_.clock, *environment_.power, options_, replica_, admin_)
+      battery_
+          .emplace(environment_.clock, *environment_.power, options_, replica_, admin_, [this] { apply_halt_permit(); })
           .run()
           .then(guard([this](Result<> result) { request_rejoin(std::move(result)).detach(); }));
     }
@@ -220,7 +221,9 @@ class Node::Components : public AsyncScope {
 
   void apply_halt_permit() {
     if (generation_) {
-      generation_->participant.set_halting(safety_.has_halt_permit());
+      const bool is_suspend_imminent = battery_ && battery_->is_suspend_imminent();
+      generation_->participant.set_halting(safety_.has_halt_permit() || is_suspend_imminent);
+      generation_->returner.set_suspend_imminent(is_suspend_imminent);
     }
   }
 
