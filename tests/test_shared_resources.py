@@ -148,11 +148,20 @@ def test_output_of_many_jobs_does_not_defeat_the_freeze(cluster, options):
     for index in range(16):
         cluster.run("run", "--name", f"job{index}", "--tasks", 1, "--", "seq", 580_000)
     run_workload(cluster, 0, "fill", size="64KiB")
-    cluster.run("freeze", "--alarm")
+    assert cluster.run_json("freeze", "--alarm")["truncated_output_jobs"]
     cluster.cut_power()
     cluster.power_on()
     assert run_workload(cluster, 1, "verify")["filled_page_count"] == 16
     assert cluster.run("logs", "job0").stdout.endswith("579999\n580000\n")
+
+
+@pytest.mark.xfail(reason="L41: a cut on small disks omits the oldest output of a job", strict=True)
+def test_cut_on_small_disks_holds_all_kept_output(cluster):
+    cluster.create(3, disk_size="48MiB", checkpoint_interval="off")
+    output_size = len(cluster.run("run", "--name=job", "--tasks=1", "--", "seq", 400_000).stdout)
+    cluster.run("freeze")
+    cluster.run("restore")
+    assert len(cluster.run("logs", "job").stdout) == output_size
 
 
 def test_oom_killer_prefers_the_processes_of_a_job(cluster):

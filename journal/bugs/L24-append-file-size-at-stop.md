@@ -16,7 +16,8 @@ the records of the newer ones.
 
 **Cost and limits.** A hung file server stalls all writes for 2 s at each cut. The second job of a shared file may name
 it in `untruncated_files` although the first has truncated it. Cuts of earlier releases have only each job's own size:
-those of paused jobs count as unknown, but two running jobs that shared a file still truncate it to the smaller size.
+those of paused jobs count as unknown, and running jobs that name one path use the greatest
+(`JobRestoreTest.SharedFileOfAnEarlierReleaseKeepsItsGreatestSize`).
 
 **Test.** `test_paused_job_keeps_the_records_of_others`, `test_jobs_that_share_a_file_lose_and_repeat_no_record` and
 `test_drop_of_a_home_truncates_nothing` in tests/bindings/test_append_file_rollback.py.

@@ -18,3 +18,7 @@ would still fill small disks.
 **Regression.** An independent tester (a model) found that a home with under 128 MiB free saved no output, and that unfinished lines
 bypassed the limit. A full file system leaves a limit of 4 MiB, and unfinished lines count. The tests are
 `test_freeze_saves_the_output_of_a_nearly_full_home` and `OutputLogTest.UnterminatedLinesCountTowardsTheLimitOfACut`.
+
+**Open.** Output beyond the limit is still missing after a restore. The cut's result names those jobs in `truncated_output_jobs`.
+Saving all of it is what defeated the freeze. A remedy must write output back under credit, as pages are, and was not tried.
+`test_cut_on_small_disks_holds_all_kept_output` is expected to fail.

@@ -31,6 +31,7 @@ Report report_cut(wire::CutKind kind, const wire::CutReplyT& reply) {
                          {"redundancy", reply.redundancy},
                          {"interrupted_jobs", reply.interrupted_jobs},
                          {"unsynced_files", reply.unsynced_files},
+                         {"truncated_output_jobs", reply.truncated_output_jobs},
                          {"reason", reply.reason}}};
   if (reply.outcome == wire::CutOutcome::kCompleted) {
     report.text =
@@ -44,6 +45,14 @@ Report report_cut(wire::CutKind kind, const wire::CutReplyT& reply) {
   }
   for (const std::string& job : reply.interrupted_jobs) {
     report.text += fmt::format("job {} was cut in the middle of a step, and cannot resume from this cut\n", job);
+  }
+  for (const std::string& job : reply.truncated_output_jobs) {
+    report.text +=
+        fmt::format("the cut omits the oldest output of job {0}; `floe logs {0}` has it until a restore\n", job);
+  }
+  for (const std::string& job : reply.truncated_output_jobs) {
+    report.text +=
+        fmt::format("the cut omits the oldest output of job {0}; `floe logs {0}` has it until a restore\n", job);
   }
   for (const std::string& path : reply.unsynced_files) {
     report.text += fmt::format("not synced, so an outage may lose what tasks wrote: {}{}\n",

@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include <algorithm>
+#include <filesystem>
 
 namespace floe {
 namespace {
@@ -133,6 +134,19 @@ void convert_file_sizes(wire::JobRecordT& record) {
                            record.state == wire::JobState::kRunning && (file.size > 0 || record.step_index == 0);
   }
   record.file_sizes.clear();
+}
+
+void raise_converted_sizes(wire::JobRecordT& record, const wire::StoreStopSizesRequestT& other) {
+  const auto normalize_path = [](const std::string& path) { return std::filesystem::path(path).lexically_normal(); };
+  for (size_t index = 0; index < record.append_files.size(); ++index) {
+    wire::AppendFileRecordT& file = *record.append_files[index];
+    for (size_t other_index = 0; other_index < std::min(other.paths.size(), other.sizes.size()); ++other_index) {
+      if (file.must_truncate && file.fingerprints.empty() &&
+          normalize_path(record.request->append_files[index]) == normalize_path(other.paths[other_index])) {
+        file.size = std::max(file.size, other.sizes[other_index]);
+      }
+    }
+  }
 }
 
 }  // namespace floe

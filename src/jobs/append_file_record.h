@@ -36,5 +36,7 @@ void add_untruncated_files(wire::JobRecordT& record, const std::vector<std::stri
 
 /// Gives a record that has only `file_sizes` its `append_files`.
 void convert_file_sizes(wire::JobRecordT& record);
+/// Raises each such size that a truncation would use to the greatest that any job of the cut has for the same path.
+void raise_converted_sizes(wire::JobRecordT& record, const wire::StoreStopSizesRequestT& other);
 
 }  // namespace floe

@@ -117,6 +117,7 @@ class Job : public AsyncScope {
   Future<> measure_files(Duration timeout);
   /// Records the versions of the files that a restore will truncate. No job may start before it completes. Never fails.
   Future<> observe_restored_files();
+  void apply_stop_sizes(const wire::StoreStopSizesRequestT& sizes) { raise_converted_sizes(record_, sizes); }
   /// Returns the record from which a restore continues.
   wire::JobRecordT capture_record(size_t max_output_size) const;
   /// Returns the job for its next home. Requires `!is_assigning()`. The caller then destroys this object.

@@ -48,6 +48,13 @@ JobHome::JobHome(wire::Router& router, JobCluster& cluster, Generation generatio
     restored_files_[request.job_id] = request;
     return Ok{};
   });
+  messenger_.serve<wire::StoreStopSizesRequestT>([this](NodeId /*sender*/, const auto& request) -> Future<> {
+    stop_sizes_.push_back(request);
+    for (const auto& [name, job] : jobs_) {
+      job->apply_stop_sizes(request);
+    }
+    return Ok{};
+  });
   messenger_.serve<wire::TaskReportT>([this](NodeId host, const auto& report) -> Future<> {
     Job* job = find_job_by_id(report.job_id);
     if (job == nullptr) {
@@ -186,6 +193,7 @@ JobCapture JobHome::capture_jobs(uint64_t max_output_bytes) const {
     capture.jobs.push_back(summarize_record(records.back()));
     capture.jobs.back().is_interrupted_by_cut =
         records.back().state == wire::JobState::kInterrupted && job->get_record().state == wire::JobState::kRunning;
+    capture.jobs.back().is_output_truncated = job->get_output().get_stored_size() > max_output_size;
     if (can_resume(records.back().state)) {
       std::ranges::transform(records.back().append_files, std::back_inserter(capture.jobs.back().append_file_hashes),
                              &wire::AppendFileRecordT::path_hash);
@@ -223,6 +231,14 @@ Future<> JobHome::restore_jobs(Buffer snapshot, bool is_paused, std::optional<st
     if (can_resume(record.state)) {
       plan_truncations(record, messenger_.get_generation(), !names);
     }
+    if (!names && record.generation == 0 && !record.append_files.empty()) {
+      wire::StoreStopSizesRequestT sizes;
+      sizes.paths = record.request->append_files;
+      std::ranges::transform(record.append_files, std::back_inserter(sizes.sizes), &wire::AppendFileRecordT::size);
+      for (const NodeId node : cluster_.get_task_hosts()) {
+        adoptions.push_back(call_until_served(*this, messenger_, clock_, node, sizes));
+      }
+    }
     const NodeId home = cluster_.get_job_home(record.request->name);
     wire::AdoptJobRequestT request;
     request.is_rollback = !names;
@@ -242,6 +258,9 @@ Future<> JobHome::adopt_job(wire::AdoptJobRequestT request) {
   }
   if (const auto restored = restored_files_.find(request.record->id); restored != restored_files_.end()) {
     apply_restored_files(*request.record, restored->second);
+  }
+  for (const wire::StoreStopSizesRequestT& sizes : stop_sizes_) {
+    raise_converted_sizes(*request.record, sizes);
   }
   Job& job = add_job(std::move(*request.record), std::move(*request.runtime));
   if (!request.is_saved) {

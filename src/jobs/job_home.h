@@ -80,6 +80,7 @@ class JobHome : public AsyncScope {
   absl::btree_map<std::string, std::unique_ptr<Job>> jobs_;
   /// By job id, for the jobs of every home.
   absl::btree_map<uint64_t, wire::StoreRestoredFilesRequestT> restored_files_;
+  std::vector<wire::StoreStopSizesRequestT> stop_sizes_;
   AsyncMutex hand_over_mutex_;
   AsyncMutex recovery_mutex_;
 };

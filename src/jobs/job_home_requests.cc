@@ -39,6 +39,12 @@ bool is_finished(const Job& job) {
   return job.get_record().state == JobState::kDone || job.get_record().state == JobState::kFailed;
 }
 
+wire::JobSummaryT summarize_for_user(const wire::JobRecordT& record) {
+  wire::JobSummaryT summary = summarize_record(record);
+  summary.untruncated_files = record.untruncated_files;
+  return summary;
+}
+
 Error make_not_found_error(const std::string& name) {
   return make_error(ErrorCode::kNotFound, "there is no job named '{}'", name);
 }
@@ -137,7 +143,7 @@ Future<wire::JobSummaryT> JobHome::create_job(wire::CreateJobRequestT request) {
 }
 
 Future<wire::JobSummaryT> JobHome::confirm_job(Job& job) {
-  wire::JobSummaryT summary = summarize_record(job.get_record());
+  wire::JobSummaryT summary = summarize_for_user(job.get_record());
   Future<> pending_recording = job.record_state();
   const Result<> replication = co_await job.replicate_job().as_result();
   const Result<> recording = co_await pending_recording.as_result();
@@ -257,8 +263,7 @@ Future<wire::WatchJobReplyT> JobHome::watch_job(wire::WatchJobRequestT request) 
     const bool has_output = request.include_output && request.cursor < job->get_replicated_output_offset();
     if (has_output || job->get_record().state != JobState::kRunning || clock_.now() >= deadline) {
       wire::WatchJobReplyT reply;
-      reply.job = std::make_unique<wire::JobSummaryT>(summarize_record(job->get_record()));
-      reply.job->untruncated_files = job->get_record().untruncated_files;
+      reply.job = std::make_unique<wire::JobSummaryT>(summarize_for_user(job->get_record()));
       reply.next_cursor = request.cursor;
       reply.restores = restores;
       if (has_output) {

@@ -57,6 +57,9 @@ wire::CutReplyT describe_last_cut(const ClusterRecord& record) {
       .redundancy = redundancy - std::min(redundancy, cut.damaged_disk_count + cut.nonlocal_disk_count),
       .unsynced_files = cut.unsynced_files};
   for (const auto& job : cut.jobs) {
+    if (job->is_output_truncated) {
+      reply.truncated_output_jobs.push_back(job->name);
+    }
     if (job->state == wire::JobState::kInterrupted) {
       reply.interrupted_jobs.push_back(job->name);
     }

@@ -99,6 +99,8 @@ def test_file_that_changes_between_the_restore_and_the_resume_is_kept_and_named(
     history.wait_for_steps()
     assert history.list_steps("note") == [0]
     assert cluster.get_job("job")["untruncated_files"] == [str(history.path)]
+    for command in ["logs", "pause"]:
+        assert cluster.run_json(command, "job")["untruncated_files"] == [str(history.path)]
 
 
 def test_jobs_that_share_a_file_lose_and_repeat_no_record(cluster, history):
