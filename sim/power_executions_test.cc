@@ -216,7 +216,13 @@ TEST_F(PowerExecution, PowerOnAfterAnOutageWaitsForTheUpsServer) {
     run_for(20s);
     get_ups().set_silent(stays_silent);
     run_for(30s);
-    EXPECT_EQ(step_count > 0, stays_silent);
+    EXPECT_EQ(step_count, 0);
+    if (stays_silent) {
+      wait_for(cluster_operator->thaw());
+    } else {
+      get_ups().end_outage();
+    }
+    EXPECT_TRUE(wait_until([&] { return step_count > 20; }));
   }
 }
 

@@ -9,13 +9,11 @@ saved as `interrupted`.
 
 **Fix.** A restore that ends during an outage commits with the alarm raised, so no step begins and no write is admitted.
 
-A UPS server that boots with the machines could answer only after the restore. After an outage's freeze, the restore therefore
-waits for each server's first answer. The wait ends after 30 s, since a dead server must not keep the jobs from running.
+A UPS server that boots with the machines could answer only after the restore. After an outage's freeze of a running job, a
+power-on therefore waits 5 s for each server, and then assumes that the outage continues. Resuming after a wait of 30 s was tried
+first, and only moved the window.
 
-A UPS server that boots with the machines could answer only after the restore. After an outage's freeze, the restore therefore
-waits for each server's first answer. The wait ends after 30 s, since a dead server must not keep the jobs from running.
-
-**Cost.** With a dead server, such a power-on takes 30 s longer.
+**Cost.** If every server stays dead after an outage, the jobs wait for `floe thaw`.
 
 **Test.** `PowerExecution.PowerOnDuringAnOutageBeginsNoStep`, `PowerExecution.PowerOnAfterAnOutageWaitsForTheUpsServer` and
 `test_power_on_before_the_ups_server_answers_interrupts_no_job`.

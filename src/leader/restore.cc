@@ -16,7 +16,7 @@
 namespace floe {
 namespace {
 
-constexpr Duration kUpsStartTimeout = 30s;
+constexpr Duration kUpsStartTimeout = 5s;
 
 /// Lets a later leader finish the restore of `record.base_cut`, and recognize a repetition of `request`.
 void record_restore_request(ClusterRecord& record, const wire::RestoreRequestT& request) {
@@ -337,7 +337,7 @@ Future<> Restore::fail_for_unreadable_cut(CutId cut, Error cause) {
 
 Future<> Restore::wait_for_ups_servers() {
   const ClusterRecord& record = context_.get_record();
-  if (!record.is_power_freeze || request_.is_paused ||
+  if (!record.is_power_freeze || request_.is_paused || request_.ticket.id() != 0 ||
       std::ranges::count(find_cut(record, record.base_cut)->jobs, wire::JobState::kRunning,
                          &wire::JobSummaryT::state) == 0) {
     co_return Ok{};
@@ -346,18 +346,20 @@ Future<> Restore::wait_for_ups_servers() {
     const wire::PowerSummaryT summary = summarize_power(context_);
     const auto unread = std::ranges::find(summary.ups, std::string(), &wire::UpsReportT::status);
     if (unread == summary.ups.end() || find_outage(summary, false) != nullptr) {
-      break;
+      co_return Ok{};
     }
     progress_ = fmt::format("waiting for {} to tell whether the outage has ended", (*unread)->url);
     co_await context_.monitor.wait_for_reports();
   }
+  may_outage_continue_ = true;
   co_return Ok{};
 }
 
 Future<> Restore::commit(wire::CutRootT root) {
   return context_.writer.update([reports = reports_, lost_disks = list_lost_disks(),
                                  node_timeout_seconds = to_seconds(context_.options.node_timeout),
-                                 is_outage = find_outage(summarize_power(context_), false) != nullptr,
+                                 is_outage =
+                                     may_outage_continue_ || find_outage(summarize_power(context_), false) != nullptr,
                                  root = std::move(root)](ClusterRecord& record) mutable -> Result<> {
     for (const auto& member : record.members) {
       if (const auto report = reports.find(member->id); report != reports.end()) {

@@ -62,6 +62,8 @@ class Restore : public AsyncScope {
   LeaseGranter& leases_;
   Function<Store&()> get_store_;
   wire::RestoreRequestT request_;
+  /// A UPS server has not answered `wait_for_ups_servers`.
+  bool may_outage_continue_ = false;
   std::map<NodeId, wire::NodeReportT> reports_;  ///< Of the nodes that take part.
   std::string progress_;
   Promise<wire::RestoreReplyT> reply_;
