@@ -89,4 +89,4 @@ only while `st_blksize` shows huge pages. It asks before each allocation (0.5 us
 Under `vm.overcommit_memory=2` each frame is charged when it is allocated, and any process can exhaust the limit.
 Reserving the node's memory limit in advance would cover the frames but not its heap or etcd's, so the node refuses to
 start. If the kernel refuses a frame all the same, as after a later change of the setting, the node waits and retries. It
-then counts as paused, and keeps its dirty pages. A refused heap allocation still aborts it.
+then counts as paused, and keeps its dirty pages. So it does for [most heap allocations](bugs/K36-refused-heap-allocation.md).

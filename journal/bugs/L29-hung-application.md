@@ -1,6 +1,6 @@
 # L29: An application that hung in munmap blocked its node and the freeze
 
-State: partly fixed
+State: fixed
 
 An independent tester (a model) found it. The application waited for a silent FUSE server, and the freeze failed with
 "node 2 did not answer".
@@ -28,5 +28,6 @@ pages. The memfd's sparse size is 64 TiB. A node that is killed while a thread i
 **Tests.** `test_client_that_hangs_in_munmap_blocks_no_freeze` in `tests/bindings/test_faulty_clients.py`, and the two `Blocked` cases
 of `tests/client/client_test.cc`.
 
-**Open.** `floe down` waits for the node of a hung application, and then fails. The expected failure
-`test_client_that_hangs_in_munmap_blocks_no_shutdown` in tests/bindings/test_faulty_clients.py shows it.
+**Shutdown.** The blocked thread kept the killed node's sockets and disk lock, so `floe down` failed. Each such thread has a descriptor
+table of its own, and `floe down` does not wait for it, as in [K31](K31-unanswered-fsync.md).
+`test_client_that_hangs_in_munmap_blocks_no_shutdown` shows it.

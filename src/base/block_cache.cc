@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <new>
 #include <utility>
 
 #include "base/check.h"
@@ -19,8 +20,11 @@ constexpr size_t kBlockMappingSize = 4 * kMaxSharedBlockSize;
 constexpr size_t kSizeClassesPerDoubling = 8;
 
 std::span<std::byte> map_huge_pages(size_t size) {
-  void* const address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  FLOE_CHECK(address != MAP_FAILED, "cannot map {} bytes for buffers", size);
+  void* address = nullptr;
+  while ((address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)) == MAP_FAILED) {
+    FLOE_CHECK(std::get_new_handler() != nullptr, "cannot map {} bytes for buffers", size);
+    std::get_new_handler()();
+  }
   ::madvise(address, size, MADV_HUGEPAGE);  // Small pages are only slower.
   return {static_cast<std::byte*>(address), size};
 }

@@ -13,6 +13,7 @@
 #include <fstream>
 
 #include "base/block_cache.h"
+#include "base/memory_shortage.h"
 #include "base/system_error.h"
 #include "cli/disk_mount.h"
 #include "cli/json_member_file.h"
@@ -82,6 +83,7 @@ Result<NodeConfiguration> load_configuration(const NodeCommandOptions& options) 
 
 Result<> prepare_process() {
   std::signal(SIGPIPE, SIG_IGN);
+  std::set_new_handler(wait_for_memory);
   // By default glibc returns the buffers of a transfer to the kernel after each burst, and faults them in again.
   constexpr int kRetainedHeapSize = 32 << 20;
   ::mallopt(M_MMAP_THRESHOLD, kRetainedHeapSize / 2);

@@ -14,6 +14,7 @@
 #include "cli/waiting.h"
 #include "ipc/process_tree.h"
 #include "ipc/unix_socket.h"
+#include "linux/isolated_thread.h"
 #include "linux/process/child_process.h"
 #include "wire/task_protocol.h"
 
@@ -29,6 +30,21 @@ struct Process {
   bool is_exiting = false;
 };
 
+/// Whether each thread but the first is one that can hang without holding anything that a new node needs.
+bool has_only_isolated_threads(pid_t id, int thread_count) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/task", id), error), end; !error && entry != end;
+       entry.increment(error)) {
+    const Result<std::string> line = read_text_file(entry->path() / "comm");
+    const std::string name = line ? line->substr(0, line->find('\n')) : "";
+    if (entry->path().filename() != std::to_string(id) && name != kPageTableThreadName && name != kFileSyncThreadName) {
+      return false;
+    }
+    --thread_count;
+  }
+  return thread_count == 0;  // A listing can end early at a thread that exits.
+}
+
 /// Returns nothing for a zombie, which holds no resources and which a container's init process may never reap.
 std::optional<Process> read_process(pid_t id) {
   // Indices of the fields of proc_pid_stat(5), counted from the one after the command name.
@@ -39,7 +55,9 @@ std::optional<Process> read_process(pid_t id) {
     return std::nullopt;
   }
   const std::vector<std::string> fields = absl::StrSplit(stat->substr(stat->rfind(')') + 2), ' ');
-  const bool is_zombie = (fields[kState] == "Z" || fields[kState] == "X") && std::stoi(fields[kThreadCount]) <= 1;
+  const int thread_count = std::stoi(fields[kThreadCount]);
+  const bool is_zombie = (fields[kState] == "Z" || fields[kState] == "X") &&
+                         (thread_count <= 1 || has_only_isolated_threads(id, thread_count));
   if (is_zombie) {
     return std::nullopt;
   }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/memory_shortage.h"
 #include "base/signal_blocker.h"
 
 namespace floe {
@@ -35,7 +36,7 @@ void WorkerPool::submit(Job job) {
   has_work_.notify_one();
   if (threads_.size() < std::min(job_count, thread_limit_)) {
     const SignalBlocker signal_blocker;
-    threads_.emplace_back(&WorkerPool::run_jobs, this);
+    threads_.push_back(create_thread([this] { run_jobs(); }));
   }
 }
 

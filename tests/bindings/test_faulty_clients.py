@@ -101,9 +101,10 @@ def hung_client(cluster, faulty_client, exchange_word, tmp_path):
         yield client, server
 
 
-@pytest.mark.xfail(reason="L29: a node with a hung application cannot exit, so `floe down` fails", strict=False)
-def test_client_that_hangs_in_munmap_blocks_no_shutdown(cluster, hung_client):
-    cluster.run("down", timeout=12)
+def test_client_that_hangs_in_munmap_blocks_no_shutdown(cluster, hung_client, exchange_word):
+    cluster.run("down")
+    cluster.power_on()
+    assert exchange_word(2, 0) == 2
 
 
 def test_client_that_hangs_in_munmap_blocks_no_freeze(cluster, hung_client, exchange_word, tmp_path):

@@ -7,10 +7,12 @@
 #include <thread>
 
 #include "base/file_descriptor.h"
+#include "base/memory_shortage.h"
 #include "base/signal_blocker.h"
 #include "base/system_error.h"
 #include "ipc/process_tree.h"
 #include "linux/disk/mount_table.h"
+#include "linux/isolated_thread.h"
 
 namespace floe {
 namespace {
@@ -85,9 +87,8 @@ Result<> sync_file_system(const SyncPlan& plan) {
 std::map<std::string, Error> run_plan(const SyncPlan& plan) {
   // The thread takes a descriptor table of its own. If it hangs, it then keeps neither the sockets nor the disk's lock
   // of a node that has exited, and no new task inherits a descriptor whose close would hang.
-  if (::close_range(plan.descriptor + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0 ||
-      (plan.descriptor > 0 && ::close_range(0, plan.descriptor - 1, 0) != 0)) {
-    return {{plan.mount_point, make_system_error("unsharing the descriptor table")}};
+  if (const Result<> isolation = isolate_thread(kFileSyncThreadName, plan.descriptor); !isolation) {
+    return {{plan.mount_point, isolation.error()}};
   }
   std::map<std::string, Error> error_by_path;
   for (const auto& [path, link] : plan.link_by_path) {
@@ -175,7 +176,7 @@ std::future<std::map<std::string, Error>> start_sync(SyncPlan plan) {
   std::packaged_task task([plan = std::move(plan)] { return run_plan(plan); });
   auto result = task.get_future();
   const SignalBlocker signal_blocker;
-  std::thread(std::move(task)).detach();
+  create_thread(std::move(task)).detach();
   return result;
 }
 

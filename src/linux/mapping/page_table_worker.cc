@@ -1,6 +1,5 @@
 #include "linux/mapping/page_table_worker.h"
 
-#include <fcntl.h>
 #include <sched.h>
 #include <sys/ioctl.h>
 
@@ -15,6 +14,7 @@
 #include "base/system_error.h"
 #include "ipc/lease.h"
 #include "ipc/userfault.h"
+#include "linux/isolated_thread.h"
 #include "linux/wakeup_priority.h"
 
 namespace floe {
@@ -88,7 +88,7 @@ void WaitBudget::record_wait(TimePoint start_time, TimePoint end_time) {
 
 /// What the event loop shares with the thread, which may outlive the PageTableWorker.
 struct PageTableWorker::Channel {
-  FileDescriptor userfault;
+  int userfault = -1;  ///< In the descriptor table of the thread.
   std::promise<std::optional<Error>> start_error;
   std::condition_variable changed;
   std::mutex mutex;  ///< Guards the members below.
@@ -99,10 +99,7 @@ struct PageTableWorker::Channel {
 
 Result<std::unique_ptr<PageTableWorker>> PageTableWorker::start(const FileDescriptor& userfault, WaitBudget& budget) {
   auto worker = std::make_unique<PageTableWorker>(budget);
-  worker->channel_->userfault.reset(::fcntl(userfault.get(), F_DUPFD_CLOEXEC, 0));
-  if (!worker->channel_->userfault) {
-    return make_system_error("the node cannot duplicate the client's userfaultfd");
-  }
+  worker->channel_->userfault = userfault.get();
   std::future<std::optional<Error>> start_error = worker->channel_->start_error.get_future();
   try {
     const SignalBlocker blocker;  // The new thread inherits the mask.
@@ -154,7 +151,9 @@ std::optional<PageTableWorker::Outcome> PageTableWorker::take_late_outcome() {
 }
 
 void PageTableWorker::serve_calls(Channel& channel) {
-  ::pthread_setname_np(::pthread_self(), "floe-page-table");
+  if (const Result<> isolation = isolate_thread(kPageTableThreadName, channel.userfault); !isolation) {
+    return channel.start_error.set_value(isolation.error());
+  }
   const WakeupPriority priority;
   const Result<std::unique_ptr<ipc::SignalTimer>> timer = create_lease_timer();
   if (!timer) {
@@ -172,7 +171,7 @@ void PageTableWorker::serve_calls(Channel& channel) {
     if (call->lease_expiry && std::exchange(armed_expiry, call->lease_expiry) != call->lease_expiry) {
       (*timer)->set(*call->lease_expiry, 0s);
     }
-    const Outcome outcome = make_ioctl(channel.userfault.get(), *call);
+    const Outcome outcome = make_ioctl(channel.userfault, *call);
     lock.lock();
     channel.outcome = outcome;
     lock.unlock();

@@ -9,6 +9,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/memory_shortage.h"
 #include "base/signal_blocker.h"
 
 namespace floe {
@@ -80,7 +81,7 @@ class HostCache : public std::enable_shared_from_this<HostCache> {
     if (thread_count_ < kMaxThreadCount) {
       ++thread_count_;
       const SignalBlocker signal_blocker;  // A new thread inherits the mask.
-      std::thread([self = shared_from_this()] { self->run_lookups(); }).detach();
+      create_thread([self = shared_from_this()] { self->run_lookups(); }).detach();
     }
   }
 

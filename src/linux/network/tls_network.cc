@@ -8,6 +8,7 @@
 #include <random>
 #include <thread>
 
+#include "base/memory_shortage.h"
 #include "base/signal_blocker.h"
 #include "linux/network/bind_weak.h"
 #include "linux/network/host_cache.h"
@@ -36,7 +37,7 @@ class Worker {
   asio::io_context& get_context() {
     if (!thread_.joinable()) {
       const SignalBlocker signal_blocker;  // A new thread inherits the mask.
-      thread_ = std::thread([this] {
+      thread_ = create_thread([this] {
         ::pthread_setname_np(::pthread_self(), "floe-bulk");
         const auto work = asio::make_work_guard(context_);
         context_.run();

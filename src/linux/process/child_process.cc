@@ -13,6 +13,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/memory_shortage.h"
 #include "base/pointer_array.h"
 #include "base/signal_blocker.h"
 #include "base/system_error.h"
@@ -247,7 +248,7 @@ ChildProcess::~ChildProcess() {
     kill();
     owned_process_ids.erase(process_id_);
     const SignalBlocker signal_blocker;
-    std::thread([process_id = process_id_] { reap_process(process_id); }).detach();
+    create_thread([process_id = process_id_] { reap_process(process_id); }).detach();
   }
 }
 

@@ -1,0 +1,17 @@
+# K36: A node aborts if the kernel refuses it memory
+
+State: partly fixed
+
+**Found by** a developer (a model), for `vm.overcommit_memory=2` set while a node runs. A lowered `RLIMIT_DATA` shows the same.
+
+**Cause.** A failed `new`, a failed mapping of buffers, or a thread with no stack ended the process, and its dirty pages with it.
+
+**Fix.** Each of them sleeps and retries, as the allocation of a frame does, so the node counts as paused. If 256 MiB can be mapped and
+the failure still repeats, its size is absurd, and the node aborts.
+
+**Open.** Libraries that call `malloc` themselves, such as Asio, OpenSSL and zstd, are not covered. Replacing `malloc` would also replace
+that of the sanitizers.
+
+**Tests.** `AllocationsWaitForMemory` in src/base/memory_shortage_test.cc. `test_node_outlasts_a_refusal_of_heap_memory` in
+tests/test_kernel_refusals.py failed before the fix, and has passed 12 of 12 runs since. It is marked as an expected failure because it
+does not control which allocation fails first.

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <memory>
+#include <system_error>
+#include <thread>
+
+namespace floe {
+
+/// A handler for std::set_new_handler that sleeps while the kernel refuses memory, so that a node pauses and keeps its
+/// dirty pages. It throws std::bad_alloc if only an excessive size explains the failure.
+void wait_for_memory();
+
+/// Like the constructor of std::thread, but waits while the kernel refuses the stack.
+template <typename Body>
+std::thread create_thread(Body body) {
+  const auto shared_body = std::make_shared<Body>(std::move(body));
+  while (true) {
+    try {
+      return std::thread([shared_body] { (*shared_body)(); });
+    } catch (const std::system_error&) {
+      wait_for_memory();
+    }
+  }
+}
+
+}  // namespace floe
