@@ -12,3 +12,6 @@ an overwritten value.
 **Cost.** A task without a lease handles SIGTERM only after the renewal.
 
 **Test.** `test_signal_handler_reads_no_stale_page_after_a_stop` in `tests/bindings/test_faulty_clients.py`.
+
+**Tasks.** Tried on real processes, and not seen. Eight stopped tasks got SIGUSR1 and SIGCONT after their stopped node's lease had ended,
+and no handler ran.

@@ -11,3 +11,6 @@ An independent tester (a model) found it. With a boot time 600 s behind, the cli
 `floe_connect` fails.
 
 **Test.** The second case of `test_signal_handler_reads_no_stale_page_after_a_stop` in `tests/bindings/test_faulty_clients.py`.
+
+**Tasks.** Tried on real processes, and not seen. Eight tasks with a boot time 600 s behind stayed suspended after their node's lease had
+ended.
