@@ -87,6 +87,28 @@ def test_compressed_file_is_whole_after_its_close(cluster, jobs, codec, options)
     assert codec.decompress((jobs.directory / "log").read_bytes()) == b"1\n3\n5\n7\n"
 
 
+def test_thread_may_close_its_compressed_file_after_the_step(cluster, jobs):
+    cluster.create(1)
+    setup = """
+        import concurrent.futures, gzip
+        writer = concurrent.futures.ThreadPoolExecutor(1)
+
+        def finish_file(file):
+            time.sleep(0.03)
+            file.write(b"record")
+            file.close()
+    """
+    step = """
+        writer.submit(int).result()
+        if task.step_index == 20:
+            return floe.Step.DONE
+        writer.submit(finish_file, gzip.open("log", "ab"))
+        return floe.Step.NEXT
+    """
+    assert jobs.start_job("job", "--tasks=1", setup=setup, step=step).wait(60) == 0
+    assert gzip.decompress((jobs.directory / "log").read_bytes()) == b"record" * 20
+
+
 @pytest.mark.parametrize(
     "source_name, message", [("history.c", "cannot flush the stream"), ("history.f90", "cannot flush a Fortran unit")]
 )

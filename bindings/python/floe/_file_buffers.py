@@ -25,17 +25,17 @@ def _list_layers(file: Any) -> list[Any]:
     return [file] if inner is file else [file, *_list_layers(inner)]
 
 
-def _can_flush(file: Optional[io.IOBase]) -> bool:
-    """Whether `file` writes to a regular file, and it and every object that it wraps are open."""
+def _list_open_layers(file: Optional[io.IOBase]) -> list[Any]:
+    """Empty unless `file` writes to a regular file, and it and every object that it wraps are open."""
     try:
         if file is None or file.closed:
-            return False
+            return []
         layers = _list_layers(file)
         raw = layers[-1]
         is_writable = all(layer.writable() for layer in layers if layer is raw or is_compressed_file(layer))
-        return isinstance(raw, io.FileIO) and is_writable and os.path.isfile(raw.fileno())
+        return layers if isinstance(raw, io.FileIO) and is_writable and os.path.isfile(raw.fileno()) else []
     except (ValueError, AttributeError):  # One of them is closed, detached or not initialized.
-        return False
+        return []
 
 
 def _list_writable_files() -> set[_OpenFile]:
@@ -70,9 +70,13 @@ class FileBuffers:
         candidates = [*gc.get_objects(), *(reference() for reference in self._files)]
         file_types = (*_FILE_TYPES, *list_compressed_file_types())
         file_by_id = {id(item): cast(io.IOBase, item) for item in candidates if issubclass(type(item), file_types)}
-        files = [file for file in file_by_id.values() if _can_flush(file)]
+        files = [file for file in file_by_id.values() if _list_open_layers(file)]
         self._files = [weakref.ref(file) for file in files]
-        return {file.fileno() for file in files}
+        descriptors = set()
+        for file in files:
+            with contextlib.suppress(ValueError, AttributeError):  # Another thread has closed it.
+                descriptors.add(file.fileno())
+        return descriptors
 
     def _count_references(self) -> list[int]:
         """A new wrapper around a known binary file raises no audit event, but holds a reference to that file."""
@@ -84,7 +88,8 @@ class FileBuffers:
         writable_files = _list_writable_files()
         new_descriptors = {file[0] for file in writable_files - self._writable_files}
         self._writable_files = writable_files
-        if not new_descriptors and not self._must_search and all(_can_flush(reference()) for reference in self._files):
+        are_all_open = all(_list_open_layers(reference()) for reference in self._files)
+        if not new_descriptors and not self._must_search and are_all_open:
             return
         self._must_search = False
         if new_descriptors - self._search_objects() and gc.get_freeze_count() > 0:
@@ -95,17 +100,22 @@ class FileBuffers:
             gc.freeze()
         self._reference_counts = self._count_references()
 
+    def _list_files(self, is_compressed: bool) -> list[Any]:
+        """Returns each wrapper before the objects that it wraps."""
+        stacks = sorted((_list_open_layers(reference()) for reference in self._files), key=len, reverse=True)
+        return [layers[0] for layers in stacks if layers and any(map(is_compressed_file, layers)) == is_compressed]
+
     def flush_files(self, are_other_threads_idle: Callable[[], bool]) -> None:
         self._update_files()
-        files = [file for reference in self._files if _can_flush(file := reference())]
-        compressed_stacks = []
-        for layers in map(_list_layers, files):
-            if any(map(is_compressed_file, layers)):
-                compressed_stacks.append(layers)
-            else:
-                layers[0].flush()
-        if compressed_stacks and are_other_threads_idle():  # A compressor is not thread-safe.
-            for layers in sorted(compressed_stacks, key=len, reverse=True):
-                layers[0].flush()
-                if is_compressed_file(layers[0]):
-                    end_member(layers[0])
+        if self._list_files(is_compressed=True) and are_other_threads_idle():  # A compressor is not thread-safe.
+            self._update_files()  # Those threads may have opened or closed files before they became idle.
+            for file in self._list_files(is_compressed=True):
+                file.flush()
+                if is_compressed_file(file):
+                    end_member(file)
+        for file in self._list_files(is_compressed=False):
+            try:
+                file.flush()
+            except ValueError:
+                if _list_open_layers(file):  # Otherwise another thread has closed it.
+                    raise
