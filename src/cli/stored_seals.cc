@@ -74,7 +74,10 @@ std::vector<NodeId> list_absent_nodes(const ClusterDirectory& cluster) {
   std::vector<NodeId> nodes = cluster.list_nodes();
   std::erase_if(nodes, [&](NodeId node) { return !cluster.is_absent(node); });
   // The seal of a node that was left out still names it as a member.
-  const ClusterRecord newest = read_newest_record(cluster, nodes);
+  ClusterRecord newest = read_newest_record(cluster, nodes);
+  if (newest.version == 0) {
+    newest = read_newest_record(cluster);  // The last member may be one that has rejoined.
+  }
   std::erase_if(nodes, [&](NodeId node) {
     const wire::MemberT* member = find_member(newest, node);
     return (cluster.is_invited(node) || (member != nullptr && is_participant(*member))) && !cluster.is_revoked(node);

@@ -199,10 +199,12 @@ Future<> Leader::retry_restore_after_restart(wire::RestoreRequestT request) {
   };
   co_await monitor_.wait_for_reports();
   while (is_still_failed()) {
-    const std::vector<NodeId> holders = co_await find_former_holders(*this, context_, request.absent_nodes);
+    const std::vector<NodeId> holders = co_await find_former_holders(*this, context_, std::vector<NodeId>());
     if (!is_still_failed()) {
       break;
     }
+    std::erase_if(request.absent_nodes,
+                  [&](NodeId node) { return contains_node(holders, node) || monitor_.is_answering(node); });
     const bool has_new_holder = !subtract_nodes(holders, std::exchange(known_former_holders_, holders)).empty();
     const std::vector<NodeId> nodes = list_members(context_.get_record(), [&](const wire::MemberT& member) {
       // The restore has left out a member without a process id, whose last report may be older than that.

@@ -1,0 +1,10 @@
+# H102: `floe up` did not start a rejoined node that was the last member
+
+State: fixed
+
+- **Found by:** An independent tester (a model).
+- **How it showed:** `floe up` exited with `no node is left to start`.
+- **Cause:** Only the seals of nodes that were never named in `--without` could show that a node had rejoined.
+- **Fix:** If none of those has a record, the newest of all seals decides.
+- **Cost:** None.
+- **Test:** `test_up_starts_a_rejoined_node_that_is_the_last_member` in tests/test_absent_nodes.py.
