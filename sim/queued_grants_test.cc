@@ -57,6 +57,16 @@ TEST_P(QueuedGrantsTest, OwnersLinkIsFreeForTheFreeze) {
   expect_freeze_during_copies({kNode1, kNode2, kNode3, kNode4});
 }
 
+TEST_P(QueuedGrantsTest, RequestersLinkIsFreeForTheFreeze) {
+  options.node.deadline = 10s;
+  start_cluster((kSliceCount + 1) * kSlicePageCount);
+  const NodeId slow_node = cluster_operator->join(false, false);
+  cluster->get_machine(slow_node).network.set_rate(kSlowLinkRate);
+  run_for(10s);
+  fill_slices();
+  expect_freeze_during_copies({slow_node});
+}
+
 INSTANTIATE_TEST_SUITE_P(ReadAndWrite, QueuedGrantsTest, testing::Values(Access::kRead, Access::kWrite));
 
 }  // namespace

@@ -9,6 +9,8 @@ the alarm. No freeze completed in 20 s on links of 10 MB/s.
 
 **Fix.** `GrantWindow` estimates the bytes of an owner's grants that wait for its link, from the link's rate and from receipts. Above
 200 ms, a grant has only the page that is needed. No request waits, so a stop point and other nodes' faults get through.
+Such a grant also pauses its reader's prefetches, which would otherwise continue in many short requests. A requester bounds its
+prefetches by its own link, which may be the slower one.
 
 **Rejected.** A queue of requests at the owner: a stop point would have to refuse them, and a fault would wait behind prefetches.
 

@@ -10,7 +10,7 @@ constexpr Duration kMaxPrefetchQueueTime = 500ms;
 constexpr double kMinGrantWindowSize = 1 << 20;
 /// Assumed until the link is measured, which precedes the first dirty page.
 constexpr double kUnmeasuredLinkRate = 100e6;
-/// A smaller grant is not worth a receipt, and is not counted.
+/// A smaller grant is not worth a receipt, and counts with the next ones to its requester.
 constexpr size_t kMinCountedGrantSize = 8 * kPageSize;
 /// The grants to a silent requester take no bandwidth, so they stop counting.
 constexpr Duration kGrantReceiptTimeout = 2s;
@@ -22,12 +22,13 @@ GrantWindow::GrantWindow(wire::Router& router, Generation generation, const Page
   messenger_.serve<wire::GrantReceiptRequestT>([](NodeId /*owner*/, auto /*request*/) -> Future<> { return Ok{}; });
 }
 
-PageRun GrantWindow::limit_run(PageRun run) const {
-  return {run.first, estimate_queued_size() < get_capacity(kMaxGrantQueueTime) ? run.count : 1};
-}
+bool GrantWindow::is_full() const { return estimate_queued_size() >= get_capacity(kMaxGrantQueueTime); }
 
 void GrantWindow::record_grant(NodeId requester, Lane lane, size_t payload_size) {
+  size_t& uncounted_size = uncounted_size_by_requester_[requester];
+  payload_size += std::exchange(uncounted_size, 0);
   if (payload_size < kMinCountedGrantSize) {
+    uncounted_size = payload_size;
     return;
   }
   const double previous_size = estimate_queued_size();

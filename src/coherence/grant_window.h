@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include "base/pages.h"
 #include "store/page_store.h"
 #include "wire/router.h"
@@ -15,8 +17,9 @@ class GrantWindow : public AsyncScope {
  public:
   GrantWindow(wire::Router& router, Generation generation, const PageStore& store);
 
+  bool is_full() const;
   /// Returns the prefix of `run` whose contents may be sent now.
-  PageRun limit_run(PageRun run) const;
+  PageRun limit_run(PageRun run) const { return {run.first, is_full() ? 1 : run.count}; }
   /// Call it after sending a grant with `payload_size` bytes on `lane`.
   void record_grant(NodeId requester, Lane lane, size_t payload_size);
   /// Whether this node may prefetch while it awaits `requested_size` bytes, which its own link has to carry too.
@@ -33,6 +36,7 @@ class GrantWindow : public AsyncScope {
   const PageStore& store_;
   double queued_size_ = 0;  ///< At `update_time_`.
   TimePoint update_time_;
+  absl::btree_map<NodeId, size_t> uncounted_size_by_requester_;
   uint64_t unconfirmed_size_ = 0;  ///< Of the grants whose receipts are awaited.
 };
 

@@ -172,9 +172,11 @@ void Owner::serve_read(const wire::ReadRequestT& request) {
     was_reader = was_reader || pages_.table.has_reader(page, request.requester);
     pages_.table.add_reader(page, request.requester);
   }
-  const wire::WithPayload<wire::ReadGrantT> grant{
-      {.first_page = run.first, .page_count = static_cast<uint32_t>(run.count), .request_id = request.request_id},
-      is_zero ? Buffer() : pages_.copy_frames(run)};
+  const wire::WithPayload<wire::ReadGrantT> grant{{.first_page = run.first,
+                                                   .page_count = static_cast<uint32_t>(run.count),
+                                                   .request_id = request.request_id,
+                                                   .is_congested = grants_.is_full()},
+                                                  is_zero ? Buffer() : pages_.copy_frames(run)};
   const Lane lane = choose_grant_lane(run, request.is_prefetch, was_reader, grant.payload);
   messenger_.send(request.requester, grant, lane);
   grants_.record_grant(request.requester, lane, grant.payload.size());

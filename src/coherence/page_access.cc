@@ -8,8 +8,8 @@
 namespace floe {
 
 PageAccess::PageAccess(LocalPages& pages, PageLoader& loader, Owner& owner, Requester& requester,
-                       const RegionMap& regions)
-    : pages_(pages), loader_(loader), owner_(owner), requester_(requester), regions_(regions) {}
+                       const GrantWindow& grants, const RegionMap& regions)
+    : pages_(pages), loader_(loader), owner_(owner), requester_(requester), grants_(grants), regions_(regions) {}
 
 void PageAccess::acquire(std::shared_ptr<AccessRequest> request) {
   if (!request->on_ready) {
@@ -92,6 +92,9 @@ void PageAccess::prefetch(PageRun range, Access access, uint64_t request_page_co
   for (const PageIndex page : range.get_pages()) {
     // The loader reads ahead of stored pages. Allocating zero pages blocks the event loop, so one run is the limit.
     const PageEntry& entry = pages_.table[page];
+    if (entry.is_idle() && entry.role == Role::kNone && is_link_full()) {
+      return;
+    }
     if (entry.is_idle() && !entry.is_local_for(access) &&
         (!entry.is_owned() || (entry.storage == Storage::kZero && !std::exchange(has_allocated, true)))) {
       advance({page, std::min({range.end() - page, get_chunk_end(page) - page, request_page_count})}, access,

@@ -33,7 +33,8 @@ struct AccessRequest {
 /// Drives a local access through the protocol until its page allows it.
 class PageAccess : public AsyncScope {
  public:
-  PageAccess(LocalPages& pages, PageLoader& loader, Owner& owner, Requester& requester, const RegionMap& regions);
+  PageAccess(LocalPages& pages, PageLoader& loader, Owner& owner, Requester& requester, const GrantWindow& grants,
+             const RegionMap& regions);
 
   /// May complete `request` before it returns.
   void acquire(std::shared_ptr<AccessRequest> request);
@@ -43,6 +44,8 @@ class PageAccess : public AsyncScope {
   /// writable. Does nothing during a stop, or if frames or dirty credit are scarce. Only for the `on_ready` of a
   /// request for the same access, in whose region `range` lies.
   void prefetch(PageRun range, Access access, uint64_t request_page_count = kMaxRunPageCount);
+  /// Whether so many pages are on their way to this node that `prefetch` requests no more.
+  bool is_link_full() const { return !grants_.admits_prefetch(requester_.get_awaited_page_count() * kPageSize); }
   /// Claims untouched pages around `page`; see `predict_claims`. Does nothing during a stop. Only for the `on_ready` of
   /// a request to write `page`.
   void claim_surrounding_pages(PageIndex page);
@@ -77,6 +80,7 @@ class PageAccess : public AsyncScope {
   PageLoader& loader_;
   Owner& owner_;
   Requester& requester_;
+  const GrantWindow& grants_;
   const RegionMap& regions_;
   Function<bool(ClientId)> may_write_ = [](ClientId /*client*/) { return true; };
   StopLevel level_ = StopLevel::kAllStopped;

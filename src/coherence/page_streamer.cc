@@ -12,17 +12,21 @@ constexpr Duration kBatchTimeout = 10s;
 /// How long a batch may wait for a stop point to end, or for frames or dirty credit.
 constexpr Duration kMaxBlockedTime = 1s;
 constexpr Duration kBlockedRetryDelay = 2ms;
+/// The moved tasks rewrite the streamed pages, so a freeze's early flush leaves the disks to their new hosts, until the
+/// stream has made no progress for this long.
+constexpr Duration kEagerFlushDeferral = 1s;
 
 }  // namespace
 
 PageStreamer::PageStreamer(wire::Router& router, Generation generation, LocalPages& pages, PageAccess& access,
-                           const RegionMap& regions, const WorkingSets& working_sets)
+                           const RegionMap& regions, const WorkingSets& working_sets, Writeback& writeback)
     : messenger_(router, generation),
       clock_(router.get_clock()),
       pages_(pages),
       access_(access),
       regions_(regions),
-      working_sets_(working_sets) {
+      working_sets_(working_sets),
+      writeback_(writeback) {
   messenger_.receive<wire::StreamTaskPagesT>([this](NodeId /*home*/, const auto& message) { start_streams(message); });
   messenger_.serve<wire::FetchPagesRequestT>(
       [this](NodeId /*old_host*/, auto request) { return fetch_pages(std::move(request)); });
@@ -101,6 +105,7 @@ void PageStreamer::send_batches() {
     const Batch batch = std::move(queued_batches_.front());
     queued_batches_.pop_front();
     ++open_batch_count_;
+    writeback_.defer_eager_flush(kEagerFlushDeferral);
     count_probe<"coherence.task_pages_streamed">();
     messenger_.call(batch.destination, batch.request, kBatchTimeout)
         .then(guard([this, destination = batch.destination](const Result<>& result) {
@@ -148,7 +153,7 @@ Future<> PageStreamer::fetch_run(uint64_t job_id, PageRun run, Access access) {
       page += is_requested ? 1 : 0;
       co_await std::move(changed);
     } else if (blocked_time < kMaxBlockedTime) {
-      blocked_time += kBlockedRetryDelay;
+      blocked_time += access_.is_link_full() ? 0s : kBlockedRetryDelay;
       co_await sleep_for(clock_, kBlockedRetryDelay);
     } else {
       co_return make_error(ErrorCode::kUnavailable, "node {} cannot prefetch page {}", messenger_.get_self(), page);

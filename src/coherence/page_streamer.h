@@ -15,7 +15,7 @@ namespace floe {
 class PageStreamer : public AsyncScope {
  public:
   PageStreamer(wire::Router& router, Generation generation, LocalPages& pages, PageAccess& access,
-               const RegionMap& regions, const WorkingSets& working_sets);
+               const RegionMap& regions, const WorkingSets& working_sets, Writeback& writeback);
 
   /// Pages of a job become owned by this node only once `may_write(job_id)` returns true.
   void set_write_gate(Function<bool(uint64_t)> may_write) { may_write_ = std::move(may_write); }
@@ -45,6 +45,7 @@ class PageStreamer : public AsyncScope {
   PageAccess& access_;
   const RegionMap& regions_;
   const WorkingSets& working_sets_;
+  Writeback& writeback_;
   Function<bool(uint64_t)> may_write_ = [](uint64_t /*job_id*/) { return false; };
   std::deque<Batch> queued_batches_;
   size_t open_batch_count_ = 0;

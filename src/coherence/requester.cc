@@ -222,6 +222,7 @@ void Requester::claim_pages(PageRun run) {
 
 void Requester::open_request(const OpenRequest& request, Awaiting awaiting) {
   pages_.frames.charge(request.frame_count);
+  awaited_page_count_ += request.frame_count;
   pages_.dirty.charge(request.credit_count);
   pages_.table.set_awaiting(request.run, awaiting);
   open_requests_.emplace(request.run.first, request);
@@ -233,6 +234,7 @@ Requester::OpenRequest Requester::close_request(PageIndex first, Awaiting awaiti
   FLOE_CHECK(pages_.table[first].awaiting == awaiting, "page {} got the wrong kind of grant", first);
   const OpenRequest request = open_requests_.extract(first).mapped();
   pages_.frames.release(request.frame_count);
+  awaited_page_count_ -= request.frame_count;
   pages_.dirty.release(request.credit_count);
   pages_.table.set_awaiting(request.run, Awaiting::kNothing);
   return request;
@@ -252,6 +254,8 @@ void Requester::install_copies(NodeId owner, const wire::WithPayload<wire::ReadG
   hints_.record_grant(run.first, owner, now);
   if (now - request.read_start_time >= kCongestedReadLatency) {
     congestion_end_time_ = now + kCongestedReadLatency;
+  } else if (grant.message.is_congested) {
+    congestion_end_time_ = std::max(congestion_end_time_, now + (now - request.read_start_time));
   }
   if (request.is_invalidated) {
     count_probe<"coherence.prefetch_invalidated">();

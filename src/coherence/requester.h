@@ -39,6 +39,9 @@ class Requester : public AsyncScope {
   /// Whether a recent read grant took so long that it probably waited for its owner's link.
   bool are_reads_congested() const { return clock_.now() < congestion_end_time_; }
 
+  /// The pages whose contents the open requests await.
+  uint64_t get_awaited_page_count() const { return awaited_page_count_; }
+
   /// `observer` is called before the copies of an invalidated run are dropped.
   void set_invalidation_observer(Function<void(PageRun)> observer) { on_invalidation_ = std::move(observer); }
 
@@ -93,6 +96,7 @@ class Requester : public AsyncScope {
   OwnerHints hints_;
   absl::btree_map<PageIndex, OpenRequest> open_requests_;  ///< By first page.
   std::array<uint32_t, 2> incomplete_count_by_access_{};
+  uint64_t awaited_page_count_ = 0;
   uint64_t last_read_id_ = 0;
   TimePoint congestion_end_time_;
   Condition request_completed_;

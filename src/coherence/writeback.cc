@@ -17,7 +17,8 @@ constexpr Duration kEagerPeriod = 50ms;
 /// After this long with no writeback for lack of credit, the working set is only the dirty pages.
 constexpr Duration kWorkingSetMemory = 5s;
 
-/// A shorter stripe is narrow, and takes up to three times its size on the disks.
+/// A shorter stripe is narrow, and takes up to three times its size on the disks. Only a node's last dirty pages get
+/// one.
 constexpr uint64_t kMinColdPageCount = 32;
 /// Cold pages keep the disks' queues short, so that they delay neither reads nor a freeze.
 constexpr size_t kMaxColdBatchCount = 2;
@@ -102,7 +103,9 @@ void Writeback::set_eager(bool is_eager) {
   if (!is_eager) {
     eager_timer_.cancel();
   } else if (!eager_timer_.is_pending()) {
-    reduce_to(0);
+    if (!eager_deferral_timer_.is_pending()) {
+      reduce_to(0);
+    }
     eager_timer_.start(kEagerPeriod, [this] { set_eager(true); });
   }
 }
@@ -166,7 +169,8 @@ uint64_t Writeback::get_pending_count() const {
 
 bool Writeback::can_write_cold_pages() const {
   return limits_.may_write_cold_pages && !capture_ && batches_.size() < kMaxColdBatchCount &&
-         cold_pages_.get_cold_count() >= (batches_.empty() ? kMinColdPageCount : 1);
+         cold_pages_.get_cold_count() >=
+             (batches_.empty() ? std::clamp<uint64_t>(unbatched_count_, 1, kMinColdPageCount) : 1);
 }
 
 bool Writeback::has_work() const {

@@ -90,6 +90,10 @@ class Writeback : public AsyncScope {
   void reduce_to(uint64_t page_count);
   /// While eager, every dirty page is written back after a short delay.
   void set_eager(bool is_eager);
+  /// Suspends the effect of `set_eager` for `duration`.
+  void defer_eager_flush(Duration duration) {
+    eager_deferral_timer_.start(duration, [] {});
+  }
   /// Completes when nothing is dirty and no image is left. The caller keeps new writes out.
   Future<> flush_all();
 
@@ -167,6 +171,7 @@ class Writeback : public AsyncScope {
   DirtyLimits limits_;
   uint64_t requested_count_ = 0;
   Timer eager_timer_{clock_};
+  Timer eager_deferral_timer_{clock_};
   Timer stall_timer_{clock_};
   Function<Future<>()> credit_requester_ = []() -> Future<> { return Ok{}; };
   bool may_request_credit_ = true;

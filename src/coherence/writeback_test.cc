@@ -255,6 +255,13 @@ TEST_F(ColdWritebackTest, HotSetIsOnlySampledUntilItCools) {
   EXPECT_EQ(pages_.dirty.get_used(), 0);
 }
 
+TEST_F(ColdWritebackTest, LastFewPagesAreWrittenBack) {
+  rewrite_pages({0, 10}, 1s, 1min);
+  EXPECT_EQ(pages_.dirty.get_used(), 10);
+  scheduler_.run_for(2min);
+  EXPECT_EQ(pages_.dirty.get_used(), 0);
+}
+
 TEST_F(ColdWritebackTest, PagesOfLongStepsAreNotCold) {
   writeback_.set_step_time(1min);
   rewrite_pages({0, 800}, 2min, 1h);
