@@ -99,6 +99,7 @@ TEST_P(OmittedNodeTest, WriteBeforeItLearnsOfTheCutIsNeitherDroppedNorRolledBack
     run_for(1s);
   }
   make_thread(laptop);
+  run_for(60ms);  // The link must heal between two heartbeats, or the fetch precedes the acknowledgement.
   get_fabric().block(kNode0, laptop);
   run_for(2500ms);
   expect_completed(start_cut());

@@ -108,7 +108,6 @@ def test_the_link_between_two_writers_drops_large_packets():
         assert run_client(machines, 6, "dirty", "--count=512", "--calls", "--timeout-ms=40000")["count"] == 512
 
 
-@pytest.mark.xfail(reason="L76: nodes behind one uplink each get credit for all of it", strict=False)
 def test_writers_behind_one_uplink_share_its_rate():
     writers = range(4, 12)
     with NamespacedMachines(12) as machines:

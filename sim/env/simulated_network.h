@@ -23,6 +23,9 @@ struct NetworkOptions {
   uint64_t bytes_per_second = 1'250'000'000;  ///< For each node and direction. 0: unlimited.
   /// A node reaches only the peers whose address it was given or that have connected to it, as on a real network.
   bool requires_addresses = false;
+  /// What these nodes send to all others shares one link of `uplink_bytes_per_second`.
+  absl::btree_set<NodeId> uplink_nodes;
+  uint64_t uplink_bytes_per_second = 0;
 };
 
 struct TrafficCounters {
@@ -156,6 +159,7 @@ class NetworkFabric {
   NetworkOptions options_;
   Observer observer_;
   TrafficCounters total_sent_;
+  SimulatedNetwork::Port uplink_{{options_.uplink_bytes_per_second, 0s}, {options_.uplink_bytes_per_second, 0s}};
   std::map<NodeId, SimulatedNetwork> nodes_;
   std::map<std::tuple<NodeId, NodeId, Lane>, Link> links_;
   absl::btree_map<NodeId, absl::btree_set<NodeId>> neighbors_;  ///< The peers with a link in either direction.

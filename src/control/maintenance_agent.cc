@@ -5,6 +5,7 @@
 #include "control/cut_format.h"
 #include "control/manifest_packing.h"
 #include "control/record_validation.h"
+#include "wire/drain_rate.fbs.h"
 
 namespace floe {
 
@@ -15,6 +16,13 @@ MaintenanceAgent::MaintenanceAgent(wire::Router& router, Participant& participan
       files_(files) {
   messenger_.serve<wire::MeasureRatesRequestT>(
       [this](NodeId /*leader*/, auto request) { return participant_.measure_link(request.is_simultaneous); });
+  messenger_.serve<wire::VerifyDrainRateRequestT>([this](NodeId /*leader*/, auto request) {
+    Space& space = participant_.get_space();
+    const uint64_t credit_count =
+        request.assumes_full_memory ? UINT64_MAX : 2 * space.get_writeback().get_credit_count();
+    const auto byte_count = static_cast<double>(std::min(credit_count, space.get_max_dirty_count()) * kPageSize);
+    return participant_.get_store().verify_drain_rate(byte_count / std::max(request.flush_seconds, 1e-3));
+  });
   messenger_.serve<wire::ListRootsRequestT>(
       [this](NodeId /*leader*/, auto request) -> Future<> { return list_roots(request.epoch); });
   messenger_.serve<wire::MarkRequestT>([this](NodeId /*leader*/, auto request) { return mark(std::move(request)); });

@@ -39,9 +39,20 @@ double CreditGranter::get_drain_rate() const {
   return rate_fraction_ * get_credited_drain_rate(context_, list_holders(context_.get_record()));
 }
 
+// While an alarm's freeze waits for a boundary, the credit is at most what half of its remaining time can flush. Less
+// would only keep the jobs from that boundary. A UPS's deadline has already fallen by the time that has passed.
+Duration CreditGranter::get_boundary_discount() const {
+  const ClusterRecord& record = context_.get_record();
+  if (!record.is_alarmed || record.preparing_cut == kNoCut || record.cut_deadline.term() != record.term) {
+    return boundary_discount_.get_value();
+  }
+  const Duration remaining_time = TimePoint(Duration(record.cut_deadline.nanoseconds())) - context_.clock.now();
+  const Duration elapsed_time = std::max<Duration>(deadline_ - remaining_time, 0s);
+  return std::max(boundary_discount_.get_value(), get_boundary_delay(context_) - elapsed_time / 2);
+}
+
 uint64_t CreditGranter::estimate_time_limit(size_t node_count) const {
-  const Duration flush_time =
-      get_flush_time_budget(deadline_, get_boundary_delay(context_) - boundary_discount_.get_value());
+  const Duration flush_time = get_flush_time_budget(deadline_, get_boundary_delay(context_) - get_boundary_discount());
   return std::max(get_max_credit(get_drain_rate(), flush_time, 0), kMinCreditPageCount * node_count);
 }
 
@@ -68,7 +79,7 @@ void CreditGranter::add_grants(wire::HeartbeatT& heartbeat) {
 
   deadline_ = from_seconds(heartbeat.deadline_seconds);
   boundary_discount_.update(get_boundary_delay(context_), stall_fraction, deadline_);
-  heartbeat.boundary_discount_seconds = to_seconds(boundary_discount_.get_value());
+  heartbeat.boundary_discount_seconds = to_seconds(get_boundary_discount());
   if (time_limit_.update(estimate_time_limit(nodes.size()), std::ranges::any_of(demands, &CreditDemand::is_short))) {
     spdlog::info("the cluster can flush {} dirty pages in time, at {:.2f} MB/s", time_limit_.get_value(),
                  get_drain_rate() / 1e6);

@@ -33,6 +33,8 @@ class CreditGranter : public AsyncScope {
 
   CreditDemand get_demand(NodeId node, const NodeGrants& grants) const;
   double get_drain_rate() const;
+  /// The part of the boundary delay that does not lower the credit.
+  Duration get_boundary_discount() const;
   /// The pages that the cluster can flush in time at its present rates.
   uint64_t estimate_time_limit(size_t node_count) const;
   /// The part of `time_limit` that the disks have room for.

@@ -3,16 +3,60 @@
 #include "base/pages.h"
 #include "control/dirty_credit.h"
 #include "control/timing.h"
+#include "leader/power_supervisor.h"
 
 namespace floe {
 namespace {
 
 /// A node is hot if its dirty pages take this long at its shared rate, or are half of what it can flush in time.
 constexpr double kHotFlushSeconds = 1;
+constexpr Duration kMinVerificationGap = 1s;
 
 }  // namespace
 
+wire::VerifyDrainRateRequestT make_drain_rate_verification(const LeaderContext& context, bool assumes_full_memory) {
+  return {.flush_seconds = to_seconds(get_flush_time_budget(get_cluster_deadline(context), 0s)),
+          .assumes_full_memory = assumes_full_memory};
+}
+
+Future<> LinkProbeScheduler::verify_drain_rates() {
+  std::map<NodeId, double> verified_rates;  // The credit of each node for a second of the deadline.
+  Schedule schedule;
+  while (true) {
+    co_await context_.monitor.wait_for_reports();
+    const wire::VerifyDrainRateRequestT request = make_drain_rate_verification(context_, false);
+    const auto get_rate = [&](NodeId node) {
+      return static_cast<double>(context_.monitor.get_report(node).dirty_limit_count) /
+             std::max(request.flush_seconds, 1e-3);
+    };
+    // The stripes of a throttled node measure its path.
+    const auto cannot_verify = [this](NodeId node) {
+      return !context_.monitor.is_reachable(node) || context_.monitor.get_report(node).is_short_of_credit;
+    };
+    bool is_due = false;
+    for (const NodeId node : list_hot_nodes()) {
+      const bool has_grown = get_rate(node) > 1.5 * verified_rates[node];
+      is_due = is_due || (!cannot_verify(node) && (has_grown || schedule.due_time <= context_.clock.now()));
+    }
+    if (!is_due || context_.get_record().preparing_cut != kNoCut) {
+      continue;
+    }
+    std::vector<NodeId> nodes = list_participants(context_.get_record());
+    std::erase_if(nodes, [&](NodeId node) { return !verified_rates.contains(node) || cannot_verify(node); });
+    for (const NodeId node : nodes) {
+      verified_rates[node] = get_rate(node);
+    }
+    co_await context_.broadcaster.gather(nodes, request, context_.options.node_timeout).as_result();
+    co_await sleep_for(context_.clock, kMinVerificationGap);
+    if (schedule.due_time <= context_.clock.now()) {
+      schedule.interval *= 2;
+      schedule.due_time = context_.clock.now() + schedule.interval;
+    }
+  }
+}
+
 Future<> LinkProbeScheduler::run() {
+  verify_drain_rates().detach();
   while (true) {
     std::vector<NodeId> nodes = list_participants(context_.get_record());
     const std::vector<NodeId> hot_nodes = list_hot_nodes();

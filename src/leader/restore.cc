@@ -7,6 +7,7 @@
 #include "control/job_state_changes.h"
 #include "control/quorum.h"
 #include "control/timing.h"
+#include "leader/link_probe_scheduler.h"
 #include "leader/power_supervisor.h"
 #include "leader/restore_check.h"
 #include "leader/unrecorded_jobs.h"
@@ -96,6 +97,8 @@ Future<wire::RestoreReplyT> Restore::run_steps(Duration known_silence, bool is_p
   progress_ = "measuring the disks and links";
   const wire::MeasureRatesRequestT measure;
   co_await context_.gather_supervised(measure);
+  const wire::VerifyDrainRateRequestT verify = make_drain_rate_verification(context_, true);
+  co_await context_.gather_supervised(verify);
   spdlog::info("generation {} starts from cut {}", reply.generation, reply.cut);
   count_probe<"control.restore">();
   co_return reply;

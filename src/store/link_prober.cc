@@ -25,6 +25,12 @@ constexpr double kRepeatedProbeSeconds = 0.05;
 constexpr uint64_t kMaxRepeatedProbeSize = uint64_t{16} << 20;
 constexpr int kRepeatedProbeTransferCount = 4;
 
+constexpr double kSustainedProbeSeconds = 0.5;
+constexpr Duration kMaxSustainedProbeTime = 800ms;
+constexpr uint64_t kMinSustainedMessageSize = uint64_t{16} << 10;
+/// Messages double in size while they take less than this, so that few bytes are queued when a flush begins.
+constexpr Duration kMaxSustainedMessageTime = 150ms;
+
 Buffer make_zeros(uint64_t size) {
   Buffer zeros = Buffer::allocate(size);
   std::ranges::fill(zeros.span(), std::byte{0});
@@ -88,6 +94,54 @@ Future<std::optional<double>> LinkProber::find_higher_rate(std::vector<NodeId> p
     }
   }
   co_return rate;
+}
+
+Future<std::optional<double>> LinkProber::measure_sustained_rate(std::vector<NodeId> peers, size_t spare_count,
+                                                                 double expected_rate) {
+  const double total_size = expected_rate * kSustainedProbeSeconds;
+  const auto probe = std::make_shared<SustainedProbe>();
+  probe->remaining_count = peers.size() - std::min(spare_count, std::min<size_t>(kMaxParityCount, peers.size() - 1));
+  Future<> completion = probe->completion.get_future();
+  for (const NodeId peer : peers) {
+    send_part(probe, peer, static_cast<uint64_t>(total_size) / peers.size() + 1)
+        .then([probe](const Result<double>& result) {
+          if (result && probe->remaining_count > 0) {
+            probe->lowest_rate = std::min(probe->lowest_rate, *result);
+          }
+          if (probe->remaining_count > 0 && (!result || --probe->remaining_count == 0)) {
+            probe->remaining_count = 0;
+            probe->completion.set(result ? Result<>(Ok{}) : Result<>(result.error()));
+          }
+        });
+  }
+  const Result<> result = co_await completion.as_result();
+  const double rate = probe->lowest_rate * static_cast<double>(peers.size());
+  co_return result&& window_.get_in_flight_bytes() == 0 ? std::optional(rate) : std::nullopt;
+}
+
+Future<double> LinkProber::send_part(std::shared_ptr<SustainedProbe> probe, NodeId peer, uint64_t size) {
+  const Clock& clock = client_.get_clock();
+  const TimePoint start = clock.now();
+  uint64_t sent_size = 0;
+  uint64_t message_size = kMinSustainedMessageSize;
+  while (sent_size < size && probe->remaining_count > 0 &&
+         (sent_size == 0 || clock.now() - start < kMaxSustainedProbeTime)) {
+    if (window_.get_in_flight_bytes() != 0) {
+      co_return make_error(ErrorCode::kConflict, "a flush has begun");
+    }
+    message_size = std::min(message_size, size - sent_size);
+    if (probe->zeros.size() < message_size) {
+      probe->zeros = make_zeros(message_size);
+    }
+    const wire::WithPayload<wire::PingHolderRequestT> request{.payload = probe->zeros.slice(0, message_size)};
+    const TimePoint send_time = clock.now();
+    co_await client_.call<wire::HolderReplyT>(peer, request, kAnyGeneration, kProbeTimeout);
+    sent_size += request.payload.size();
+    if (clock.now() - send_time < kMaxSustainedMessageTime) {
+      message_size = std::min(2 * message_size, kMaxProbeSize);
+    }
+  }
+  co_return static_cast<double>(sent_size) / to_seconds(clock.now() - start + kLinkBurst);
 }
 
 Future<double> LinkProber::time_transfer(std::vector<NodeId> peers, uint64_t size) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <limits>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -19,8 +21,21 @@ class LinkProber : public AsyncScope {
   /// Finds a rate above `known_rate`, if the link has one. It ends once the window has a stripe in flight, and its
   /// transfers are short, so that it hardly delays a flush.
   Future<std::optional<double>> find_higher_rate(std::vector<NodeId> peers, double known_rate);
+  /// Sends half a second of `expected_rate` in equal parts to `peers`, as a flush does, and returns the rate at which
+  /// all but the `spare_count` slowest took theirs. It has no result once the window has a stripe in flight.
+  Future<std::optional<double>> measure_sustained_rate(std::vector<NodeId> peers, size_t spare_count,
+                                                       double expected_rate);
 
  private:
+  struct SustainedProbe {
+    size_t remaining_count = 0;  ///< The peers that must still take their part. 0 also after a failure.
+    double lowest_rate = std::numeric_limits<double>::max();
+    Buffer zeros;
+    Promise<> completion;
+  };
+
+  /// Returns the rate at which `peer` took `size` bytes, or as many as it took in a bounded time.
+  Future<double> send_part(std::shared_ptr<SustainedProbe> probe, NodeId peer, uint64_t size);
   /// Sends `size` bytes, divided among `peers`, and returns the rate.
   Future<double> time_transfer(std::vector<NodeId> peers, uint64_t size);
 

@@ -56,7 +56,7 @@ struct Store::Components {
       : network(router.get_network()),
         messenger(router, generation),
         client(router),
-        writer(client, network, random, compute, placement, storage, generation),
+        writer(client, router, random, compute, placement, storage, generation),
         reader(router, client, compute, placement),
         page_reader(compute, reader),
         service(messenger, client, compute, placement, storage, writer.get_window()),
@@ -265,6 +265,8 @@ Future<> Store::probe_drain_rate() {
 Future<> Store::refine_drain_rate(bool is_simultaneous) {
   return components_->writer.refine_drain_rate(is_simultaneous);
 }
+
+Future<> Store::verify_drain_rate(double required_rate) { return components_->writer.verify_drain_rate(required_rate); }
 
 std::vector<wire::Location> Store::get_open_stripes() const { return components_->writer.get_open_stripes(); }
 

@@ -31,6 +31,8 @@ constexpr uint32_t kMaxBackoffExponent = 5;
 constexpr double kLinkLimitedFraction = 0.9;
 
 constexpr size_t kProbePeerCount = 4;
+/// A verification passes at this fraction of its rate. The margin of the flush time covers the rest.
+constexpr double kMinVerifiedFraction = 0.65;
 
 uint32_t count_stripe_pages(const Buffer& pages) {
   FLOE_CHECK(pages.size() % kPageSize == 0 && !pages.empty() && pages.size() <= kMaxStripePageCount * kPageSize,
@@ -40,17 +42,17 @@ uint32_t count_stripe_pages(const Buffer& pages) {
 
 }  // namespace
 
-StripeWriter::StripeWriter(HolderClient& client, const Network& network, Random& random, ComputePool& compute,
+StripeWriter::StripeWriter(HolderClient& client, const wire::Router& router, Random& random, ComputePool& compute,
                            const Placement& placement, const FragmentStorage& storage, Generation generation)
     : client_(client),
       clock_(client.get_clock()),
-      network_(network),
+      router_(router),
       random_(random),
       compute_(compute),
       placement_(placement),
       generation_(generation),
       selector_(client, random, placement, storage),
-      window_(clock_, network_),
+      window_(router),
       prober_(client, window_),
       compressor_(clock_, compute) {}
 
@@ -279,7 +281,7 @@ double StripeWriter::get_disk_rate() const {
 }
 
 double StripeWriter::get_probed_link_rate() const {
-  return apply_rate_limit(probed_link_rate_.value_or(0), network_.get_rate_limit());
+  return apply_rate_limit(probed_link_rate_.value_or(0), router_.get_network().get_rate_limit());
 }
 
 double StripeWriter::get_drain_rate() const {
@@ -287,30 +289,34 @@ double StripeWriter::get_drain_rate() const {
   return std::min(get_disk_rate(), window_.get_path_rate().value_or(selector_.get_typical_disk_rate()));
 }
 
+// The fragments on this node's own disk do not cross the link.
+double StripeWriter::get_link_amplification() const {
+  const size_t holder_count = selector_.list_own_holders().size();
+  const StripeShape shape = StripeShape::fit(kMaxStripePageCount, static_cast<uint32_t>(holder_count));
+  return static_cast<double>(shape.get_width()) / shape.data_count * (1 - 1 / static_cast<double>(holder_count));
+}
+
 double StripeWriter::get_shared_drain_rate() const {
   const size_t holder_count = selector_.list_own_holders().size();
   if (!shared_link_rate_ || holder_count < 2) {
     return get_drain_rate();
   }
-  // The fragments on this node's own disk do not cross the link.
-  const StripeShape shape = StripeShape::fit(kMaxStripePageCount, static_cast<uint32_t>(holder_count));
-  const double sent_bytes_per_byte =
-      static_cast<double>(shape.get_width()) / shape.data_count * (1 - 1 / static_cast<double>(holder_count));
   const double link_rate = std::max(*shared_link_rate_, window_.has_sampled_path() ? *window_.get_path_rate() : 0);
-  return std::min(get_drain_rate(), apply_rate_limit(link_rate, network_.get_rate_limit()) / sent_bytes_per_byte);
+  return std::min(get_drain_rate(),
+                  apply_rate_limit(link_rate, router_.get_network().get_rate_limit()) / get_link_amplification());
 }
 
 // Each node sends to its successors in the set, so simultaneous probes load every link equally.
-std::vector<NodeId> StripeWriter::list_probe_peers() {
+std::vector<NodeId> StripeWriter::list_probe_peers(size_t max_count) {
   std::vector<NodeId> peers = selector_.list_own_holders();
   std::erase_if(peers, [this](NodeId peer) { return peer == client_.get_self() || client_.is_suspected(peer); });
-  peers.resize(std::min(peers.size(), kProbePeerCount));
+  peers.resize(std::min(peers.size(), max_count));
   return peers;
 }
 
 Future<> StripeWriter::probe_drain_rate() {
   co_await ping_own_holders();
-  const std::optional<double> rate = co_await prober_.measure_rate(list_probe_peers());
+  const std::optional<double> rate = co_await prober_.measure_rate(list_probe_peers(kProbePeerCount));
   if (rate) {
     window_.set_path_rate(*rate);
     probed_link_rate_ = shared_link_rate_ = rate;
@@ -324,14 +330,48 @@ Future<> StripeWriter::refine_drain_rate(bool is_simultaneous) {
     co_return Ok{};
   }
   const double known_rate = (is_simultaneous ? shared_link_rate_ : probed_link_rate_).value_or(0);
-  const std::optional<double> rate = co_await prober_.find_higher_rate(list_probe_peers(), known_rate);
+  const std::optional<double> rate = co_await prober_.find_higher_rate(list_probe_peers(kProbePeerCount), known_rate);
   if (rate && is_simultaneous) {
     shared_link_rate_ = rate;
   }
   if (rate > probed_link_rate_ && !window_.has_sampled_path()) {
     count_probe<"store.link_rate_raised">();
-    window_.set_path_rate(*rate);
+    if (!is_path_shared_) {
+      window_.set_path_rate(*rate);
+    }
     probed_link_rate_ = rate;
+  }
+  co_return Ok{};
+}
+
+Future<> StripeWriter::verify_drain_rate(double required_rate) {
+  const std::vector<NodeId> peers = list_probe_peers(SIZE_MAX);
+  if (peers.empty() || !probed_link_rate_ || !(required_rate > 0)) {
+    co_return Ok{};
+  }
+  const size_t holder_count = selector_.list_own_holders().size();
+  const size_t spare_count = holder_count - std::min<size_t>(holder_count, kMaxDataCount + kMaxParityCount);
+  const double amplification = get_link_amplification();
+  const double link_rate = std::max(*window_.get_path_rate(), is_path_shared_ ? get_probed_link_rate() : 0);
+  const double expected_rate = std::min(link_rate, amplification * std::min(required_rate, get_disk_rate()));
+  const double min_rate = kMinVerifiedFraction * expected_rate;
+  double rate = 0;
+  // One low result may be a stall of a process.
+  for (int attempt = 0; attempt < 2 && rate < min_rate; ++attempt) {
+    const TimePoint start = clock_.now();
+    const uint64_t initial_priority_bytes = router_.get_priority_byte_count();
+    const std::optional<double> sample = co_await prober_.measure_sustained_rate(peers, spare_count, expected_rate);
+    if (!sample) {
+      co_return Ok{};
+    }
+    const auto priority_bytes = static_cast<double>(router_.get_priority_byte_count() - initial_priority_bytes);
+    rate = std::clamp(*sample + priority_bytes / to_seconds(clock_.now() - start + 1ms), rate, expected_rate);
+  }
+  if (rate < min_rate) {
+    is_path_shared_ = true;
+  }
+  if (rate < min_rate || (is_path_shared_ && rate / amplification > *window_.get_path_rate())) {
+    window_.set_path_rate(rate / amplification);
   }
   co_return Ok{};
 }

@@ -17,7 +17,7 @@ namespace floe::store {
 /// garbage for the next sweep.
 class StripeWriter : public AsyncScope {
  public:
-  StripeWriter(HolderClient& client, const Network& network, Random& random, ComputePool& compute,
+  StripeWriter(HolderClient& client, const wire::Router& router, Random& random, ComputePool& compute,
                const Placement& placement, const FragmentStorage& storage, Generation generation);
 
   /// Call after each change of the placement. Returns the nodes that a flush writes to first.
@@ -42,6 +42,7 @@ class StripeWriter : public AsyncScope {
   double get_shared_drain_rate() const;
   Future<> probe_drain_rate();
   Future<> refine_drain_rate(bool is_simultaneous);
+  Future<> verify_drain_rate(double required_rate);
 
  private:
   /// Asks each holder of the own set for its status.
@@ -54,11 +55,13 @@ class StripeWriter : public AsyncScope {
   double get_straggler_seconds(bool is_relayed) const;
   std::optional<NodeId> choose_relay(const ScatterRequest& request);
   Future<wire::ScatterReportT> relay_stripe(NodeId relay, StripePlacement target, ScatterRequest request);
-  std::vector<NodeId> list_probe_peers();
+  std::vector<NodeId> list_probe_peers(size_t max_count);
+  /// The bytes that cross this node's link for each byte that it stores without a relay.
+  double get_link_amplification() const;
 
   HolderClient& client_;
   Clock& clock_;
-  const Network& network_;
+  const wire::Router& router_;
   Random& random_;
   ComputePool& compute_;
   const Placement& placement_;
@@ -71,6 +74,8 @@ class StripeWriter : public AsyncScope {
   /// The best result of any probe, and that of the probe that all nodes ran at once.
   std::optional<double> probed_link_rate_;
   std::optional<double> shared_link_rate_;
+  /// Whether a verification has failed, so that a short probe no longer raises the path rate.
+  bool is_path_shared_ = false;
   /// Whether the last stripe spent most of its time elsewhere than at the disks.
   bool has_waited_for_link_ = false;
   std::optional<Epoch> epoch_;

@@ -4,8 +4,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "env/clock.h"
-#include "env/network.h"
+#include "wire/router.h"
 
 namespace floe::store {
 
@@ -33,7 +32,7 @@ class WriteWindow : public AsyncScope {
     uint64_t pending_bytes = 0;
   };
 
-  WriteWindow(Clock& clock, const Network& network) : clock_(clock), network_(network) {}
+  explicit WriteWindow(const wire::Router& router) : clock_(router.get_clock()), router_(router) {}
 
   uint64_t get_size_limit() const { return size_limit_; }
   void set_size_limit(uint64_t byte_count);
@@ -55,7 +54,7 @@ class WriteWindow : public AsyncScope {
   void complete_stripe(const Completion& completion);
 
   /// The stored bytes per second that the link, the processors and the window allow. Competition for the disks does not
-  /// lower it, and neither does light traffic. It is within the network's rate limit.
+  /// lower it, and neither do light traffic and page transfers. It is within the network's rate limit.
   std::optional<double> get_path_rate() const;
   void set_path_rate(double bytes_per_second) { path_rate_ = bytes_per_second; }
   /// Whether stripes have changed the path rate.
@@ -68,6 +67,7 @@ class WriteWindow : public AsyncScope {
     /// Stripes that were in flight at the start. They are not a sample of a full pipeline.
     uint64_t warm_up_bytes = 0;
     uint64_t initial_in_flight_bytes = 0;
+    uint64_t initial_priority_bytes = 0;
     uint32_t stripe_count = 0;
     Completion total;
   };
@@ -78,7 +78,7 @@ class WriteWindow : public AsyncScope {
   void measure_path(const Completion& completion, bool is_window_full);
 
   Clock& clock_;
-  const Network& network_;
+  const wire::Router& router_;
   uint64_t size_limit_ = uint64_t{64} << 20;
   uint64_t stripe_size_ = 1;
   double stripe_count_ = 0;

@@ -40,11 +40,13 @@ void Router::transmit(NodeId peer, Lane lane, Packet packet, Duration time_to_li
   if (peer == self_) {
     post(guard([this, lane, packet = std::move(packet)]() mutable { receive_packet(self_, lane, std::move(packet)); }));
   } else {
+    priority_byte_count_ += lane == Lane::kBulk ? 0 : packet.payload.size();
     network_.send(peer, lane, std::move(packet), time_to_live);
   }
 }
 
 void Router::receive_packet(NodeId sender, Lane lane, Packet packet) {
+  priority_byte_count_ += lane == Lane::kBulk || sender == self_ ? 0 : packet.payload.size();
   const Result<Envelope> envelope = read_envelope(packet);
   if (!envelope) {
     spdlog::warn("dropped a message from node {}: {}", sender, envelope.error().message);

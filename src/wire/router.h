@@ -22,6 +22,8 @@ class Router : public AsyncScope {
   Network& get_network() const { return network_; }
   Dispatcher<NodeId>& get_dispatcher() { return dispatcher_; }
   RequestTracker& get_requests() { return requests_; }
+  /// The payload bytes that this node has sent and received on the lanes that precede the bulk lane.
+  uint64_t get_priority_byte_count() const { return priority_byte_count_; }
 
   /// Sets the lineage that the node serves, or kAnyLineage while it serves none. Two lineages reuse generations and
   /// stripe ids, so they refuse each other's messages, except those of kAnyGeneration on the control lane.
@@ -58,6 +60,7 @@ class Router : public AsyncScope {
   absl::btree_map<uint64_t, PendingCall> pending_calls_;
   uint64_t next_request_id_;
   uint64_t lineage_id_ = kAnyLineage;
+  uint64_t priority_byte_count_ = 0;
   RequestTracker requests_{*this, next_request_id_};
 };
 

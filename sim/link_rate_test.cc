@@ -1,0 +1,93 @@
+// The link rates behind the dirty limits and the prediction are those that a freeze gets.
+#include "sim/scripted_cluster.h"
+
+namespace floe::sim {
+namespace {
+
+class LinkRateTest : public ScriptedCluster {
+ protected:
+  double get_predicted_seconds() { return call<wire::StatusReplyT>(wire::StatusRequestT{}).predicted_freeze_seconds; }
+};
+
+/// The parameter is the seconds between the starts of two writers.
+class SharedUplinkTest : public LinkRateTest, public testing::WithParamInterface<int> {};
+
+TEST_P(SharedUplinkTest, WritersShareItsRate) {
+  constexpr uint64_t kSlicePageCount = 8192;
+  options.node_count = 12;
+  options.node.deadline = 10s;
+  options.world.network.bytes_per_second = 25'000'000;
+  options.world.network.uplink_bytes_per_second = 3'000'000;
+  for (size_t index = 1; index < options.node_count; index += 2) {
+    options.world.network.uplink_nodes.insert(to_node_id(index));
+  }
+  start_cluster(options.node_count * kSlicePageCount);
+  for (const uint64_t percentage : {55, 85}) {
+    for (const NodeId node : options.world.network.uplink_nodes) {
+      const uint64_t page_count = get_space(node).get_writeback().get_credit_count() * percentage / 100;
+      store_pages(node, {first_page + to_index(node) * kSlicePageCount, std::min(page_count, kSlicePageCount)}, 1);
+      run_for(GetParam() * 1s);
+    }
+  }
+  expect_completed(start_cut(wire::CutKind::kFreeze, true));
+}
+
+INSTANTIATE_TEST_SUITE_P(StartSeconds, SharedUplinkTest, testing::Values(0, 1, 3));
+
+Future<wire::StepResult> rewrite_band(SimulatedProcess& process, SimulatedMachine& machine, PageRun band,
+                                      uint64_t value) {
+  for (const PageIndex page : band.get_pages()) {
+    co_await machine.mapping.store({process.get_client(), 0}, page * kPageSize, value);
+  }
+  co_return co_await sleep_through_step(machine, 200ms);
+}
+
+/// The parameter is the milliseconds from the start of the move to the alarm.
+class AlarmDuringMoveTest : public LinkRateTest, public testing::WithParamInterface<int> {};
+
+TEST_P(AlarmDuringMoveTest, JobReachesItsBoundary) {
+  constexpr uint64_t kBandPageCount = 12800;
+  options.node_count = 8;
+  options.node.deadline = 20s;
+  options.world.disk.bytes_per_second = 4'000'000;
+  options.world.network.bytes_per_second = 10'000'000;
+  step = [this](SimulatedProcess& process, SimulatedTask& task, SimulatedMachine& machine) {
+    return rewrite_band(process, machine, {first_page + task.get_index() * kBandPageCount, kBandPageCount},
+                        task.get_step_index() + 1);
+  };
+  start_cluster(2 * kBandPageCount);
+  run_job({kNode1, kNode2});
+  run_for(10s);
+  cluster_operator->detach({.nodes = {kNode1, kNode2}}).detach();
+  ASSERT_TRUE(wait_for_probe("coherence.task_pages_streamed"));
+  run_for(GetParam() * 1ms);
+  const wire::CutReplyT reply = wait_for(start_cut(wire::CutKind::kFreeze, true));
+  EXPECT_EQ(reply.outcome, wire::CutOutcome::kCompleted) << reply.reason;
+  EXPECT_TRUE(reply.interrupted_jobs.empty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, AlarmDuringMoveTest, testing::Values(0, 500, 1000, 2000, 4000, 7000));
+
+TEST_F(LinkRateTest, StartingNodesDoNotInflateThePrediction) {
+  start_cluster();
+  store_pages(kNode1, {first_page, 1000}, 1);
+  const auto expect_short_predictions = [this](const char* phase) {
+    for (int index = 0; index < 1000; ++index) {
+      ASSERT_LT(get_predicted_seconds(), 2) << phase << " " << index;
+      run_for(5ms);
+    }
+  };
+  cluster_operator->join(false, false);
+  expect_short_predictions("join");
+  expect_completed(start_cut());
+  store_pages(kNode1, {first_page, 1000}, 2);
+  cluster->crash(kNode4);
+  cluster->start(kNode4);
+  expect_short_predictions("restart");
+  cluster_operator->set_entry_node(kNode1);
+  cluster->pause(kNode0);
+  expect_short_predictions("election");
+}
+
+}  // namespace
+}  // namespace floe::sim
