@@ -36,8 +36,9 @@ INSTANTIATE_TEST_SUITE_P(StartSeconds, SharedUplinkTest, testing::Values(0, 1, 3
 
 Future<wire::StepResult> rewrite_band(SimulatedProcess& process, SimulatedMachine& machine, PageRun band,
                                       uint64_t value) {
+  const ClientThread thread{process.get_client(), 0};
   for (const PageIndex page : band.get_pages()) {
-    co_await machine.mapping.store({process.get_client(), 0}, page * kPageSize, value);
+    co_await machine.mapping.store(thread, page * kPageSize, value);
   }
   co_return co_await sleep_through_step(machine, 200ms);
 }

@@ -38,7 +38,6 @@ def test_an_alarm_just_after_a_move_does_not_interrupt_the_job(cluster):
     assert cluster.get_job("job")["state"] == "running"
 
 
-@pytest.mark.xfail(reason="L64: a detach moves a job's spooled output inside its stop point", strict=False)
 def test_spooled_output_does_not_delay_a_freeze_during_a_detach(cluster, tmp_path):
     cluster.create(4, deadline="8s", network_rate="6MB/s", checkpoint_interval="off")
     script = '(until [ -e "$0/start" ]; do sleep 0.1; done; seq 10000000; touch "$0/end") & exec "$@"'

@@ -1,7 +1,5 @@
 """A silent node delays only the operations that need it."""
 
-import pytest
-
 from harness.workload import run_workload, start_workload
 
 
@@ -21,7 +19,6 @@ def test_a_silent_laptop_blocks_no_export_of_another_region(cluster):
     assert cluster.run("export", "other", "/dev/null", exit_code=None, timeout=20).returncode == 0
 
 
-@pytest.mark.xfail(reason="K21: a freeze that restarts after a drop reports no flushed bytes", strict=False)
 def test_a_freeze_that_drops_a_node_reports_what_it_flushed(cluster):
     cluster.create(7, checkpoint_interval="off")
     cluster.run("checkpoint")

@@ -1,11 +1,13 @@
-# K21: A freeze that waits for a drop reports `flushed_bytes` 0
+# K21: A freeze that waited for a drop reported `flushed_bytes` 0
 
-State: open
+State: fixed
 
 **Found by** an independent tester (a model). It had written 4 MiB.
 
-**Cause.** Only the pages that are dirty at the stop point count, and the early flush has written them by then.
+**Cause.** Only the pages that were dirty at the stop point counted, and the early flush had written them by then.
 
-**Proposed fix.** Count from the start of the freeze. Not tried yet.
+**Fix.** A node reports at least the pages that were dirty when the freeze began, as far as it has written them.
 
-**Test.** `test_a_freeze_that_drops_a_node_reports_what_it_flushed`, an expected failure.
+**Cost.** None.
+
+**Test.** `test_a_freeze_that_drops_a_node_reports_what_it_flushed`.

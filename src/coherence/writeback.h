@@ -90,6 +90,9 @@ class Writeback : public AsyncScope {
   void reduce_to(uint64_t page_count);
   /// While eager, every dirty page is written back after a short delay.
   void set_eager(bool is_eager);
+  /// Until `forget_freeze_start`, the pages that were dirty at the first call count as flushed by every capture.
+  void record_freeze_start() { freeze_start_ = freeze_start_.value_or(FreezeStart{unbatched_count_, written_count_}); }
+  void forget_freeze_start() { freeze_start_.reset(); }
   /// Suspends the effect of `set_eager` for `duration`.
   void defer_eager_flush(Duration duration) {
     eager_deferral_timer_.start(duration, [] {});
@@ -167,6 +170,11 @@ class Writeback : public AsyncScope {
   Timer evicted_pages_timer_{clock_};
   uint64_t unbatched_count_ = 0;
   uint64_t written_count_ = 0;
+  struct FreezeStart {
+    uint64_t dirty_count;
+    uint64_t written_count;
+  };
+  std::optional<FreezeStart> freeze_start_;
   uint64_t credit_count_ = 0;
   DirtyLimits limits_;
   uint64_t requested_count_ = 0;

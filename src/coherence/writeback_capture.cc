@@ -34,6 +34,10 @@ Future<FlushedPages> Writeback::capture(PageRun range) {
     capture.uncopied_pages.insert(run);
   }
   capture.result.flushed_page_count = capture.remaining_count;
+  if (freeze_start_ && freeze_start_->dirty_count > capture.remaining_count) {
+    capture.result.flushed_page_count =
+        std::min(freeze_start_->dirty_count, capture.remaining_count + written_count_ - freeze_start_->written_count);
+  }
 
   Future<FlushedPages> future = capture.promise.get_future();
   complete_capture_if_durable();

@@ -199,8 +199,20 @@ Future<wire::RebalanceTasksReplyT> MaintenanceAgent::rebalance_tasks() {
 }
 
 Future<> MaintenanceAgent::prepare_reassignment(NodeId leader, wire::PrepareReassignmentRequestT request) {
+  const uint64_t number = ++preparation_count_;
   co_await validate_homes(request.homes);
   co_await participant_.accept_directive(leader, *request.directive);
+  HomeMap homes;
+  homes.set_homes(request.homes);
+  Future<> staging =
+      participant_.get_jobs().prepare_hand_over([homes](const std::string& name) { return homes.get_job_home(name); });
+  co_await std::move(staging);
+  // The leader does not wait for a staging that a freeze or a timeout has overtaken.
+  if (participant_.get_directive().epoch != request.directive->epoch ||
+      participant_.get_directive().departing_nodes != request.directive->departing_nodes ||
+      number != preparation_count_) {
+    co_return make_error(ErrorCode::kConflict, "node {} has a newer directive", messenger_.get_self());
+  }
   const bool is_departing = contains_node(participant_.get_directive().departing_nodes, messenger_.get_self());
   co_await participant_.get_space().get_reassignment().prepare(std::move(request.homes), is_departing);
   co_return Ok{};

@@ -27,6 +27,7 @@ class MaintenanceAgent : public AsyncScope {
   Clock& clock_;
   Participant& participant_;
   FileSyncAgent& files_;
+  uint64_t preparation_count_ = 0;
   Epoch root_epoch_ = 0;
   std::vector<wire::Location> root_stripes_;
   std::vector<wire::OwnedExtent> root_extents_;

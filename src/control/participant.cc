@@ -234,6 +234,11 @@ void Participant::apply_directive(wire::DirectiveT directive) {
   if (directive_.capture_epoch != previous.capture_epoch) {
     space_.get_writeback().abandon_capture();
   }
+  if (is_freeze_pending()) {
+    space_.get_writeback().record_freeze_start();
+  } else if (!directive_.must_hold_jobs) {
+    space_.get_writeback().forget_freeze_start();
+  }
   space_.get_writeback().set_eager(directive_.must_flush_eagerly);
   store_.set_reads_paused(directive_.must_pause_reads);
   update_detach_priority();

@@ -76,6 +76,7 @@ class Participant : public AsyncScope, private JobCluster {
   bool is_cluster_frozen() const override { return replica_.get_record().mode == wire::Mode::kFrozen; }
   bool is_holding_for_checkpoint() const override { return directive_.must_hold_jobs && !directive_.is_freezing; }
   bool are_homes_changing() const override;
+  bool is_freeze_pending() const override { return directive_.must_flush_eagerly || directive_.must_pause_reads; }
   Future<> record_job_state(uint64_t job_id, const RecordedJobState& state) override;
   std::optional<RecordedJobState> find_recorded_job_state(uint64_t job_id) const override;
   Future<> checkpoint_new_job() override;

@@ -418,10 +418,10 @@ wire::JobRecordT Job::capture_record(size_t max_output_size) const {
   return record;
 }
 
-wire::AdoptJobRequestT Job::export_job() {
+wire::AdoptJobRequestT Job::export_job(uint64_t output_offset) {
   FLOE_CHECK(!is_assigning());
   yield_schedule_.cancel_schedule();
-  return copy_job(0);
+  return copy_job(output_offset);
 }
 
 std::vector<NodeId> Job::list_expected_hosts() const {

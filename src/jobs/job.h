@@ -121,7 +121,7 @@ class Job : public AsyncScope {
   /// Returns the record from which a restore continues.
   wire::JobRecordT capture_record(size_t max_output_size) const;
   /// Returns the job for its next home. Requires `!is_assigning()`. The caller then destroys this object.
-  wire::AdoptJobRequestT export_job();
+  wire::AdoptJobRequestT export_job(uint64_t output_offset);
   /// Completes once the job, as it is now, would survive the drop of this home.
   Future<> replicate_job() { return replicator_.replicate_job(); }
   /// Completes once an automatic rollback would keep the job in its present state.
@@ -295,14 +295,14 @@ class Job : public AsyncScope {
   StepWindow step_window_;
   LimitState limit_state_ = LimitState::kUnsent;
   uint64_t step_limit_ = 0;
-  JobReplicator replicator_{
-      messenger_,
-      clock_,
-      cluster_,
-      home_.last_replica_version,
-      record_.request->name,
-      runtime_.backup,
-      {[this] { return list_expected_hosts(); }, [this](uint64_t output_offset) { return copy_job(output_offset); }}};
+  JobReplicator replicator_{messenger_,
+                            clock_,
+                            cluster_,
+                            home_.last_replica_version,
+                            record_.request->name,
+                            runtime_.backup,
+                            {[this] { return list_expected_hosts(); },
+                             [this](uint64_t output_offset) { return copy_job(output_offset); }, record_.id, output_}};
 };
 
 }  // namespace floe

@@ -60,6 +60,8 @@ class JobCluster {
   virtual std::optional<RecordedJobState> find_recorded_job_state(uint64_t /*job_id*/) const { return std::nullopt; }
   /// Whether the jobs are held, and not for a freeze.
   virtual bool is_holding_for_checkpoint() const { return false; }
+  /// Whether a freeze has begun, and has not yet completed or failed.
+  virtual bool is_freeze_pending() const { return false; }
   /// Whether a completed freeze locks the jobs until a thaw, which may never come.
   virtual bool is_cluster_frozen() const { return false; }
   /// Whether several jobs of the cut that is being restored have an append-only file with `path_hash`.

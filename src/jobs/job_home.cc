@@ -40,10 +40,18 @@ JobHome::JobHome(wire::Router& router, JobCluster& cluster, Generation generatio
       [this](NodeId /*sender*/, auto request) { return watch_job(std::move(request)); });
   messenger_.serve<wire::ListTasksRequestT>(
       [this](NodeId /*sender*/, const auto& request) { return list_tasks(request.name); });
-  messenger_.serve<wire::AdoptJobRequestT>(
-      [this](NodeId /*sender*/, auto request) { return adopt_job(std::move(request)); });
-  messenger_.serve<wire::RecoverJobRequestT>(
-      [this](NodeId /*backup*/, auto request) { return recover_job(std::move(*request.job)); });
+  messenger_.serve<wire::StageJobOutputRequestT>(
+      [this](NodeId sender, auto request) -> Future<wire::StageOutputReplyT> {
+        return staged_outputs_.append_piece(sender, request.job_id, std::move(request.output));
+      });
+  messenger_.serve<wire::AdoptJobRequestT>([this](NodeId sender, auto request) {
+    add_staged_output(sender, *request.record);
+    return adopt_job(std::move(request));
+  });
+  messenger_.serve<wire::RecoverJobRequestT>([this](NodeId backup, auto request) {
+    add_staged_output(backup, *request.job->record);
+    return recover_job(std::move(*request.job));
+  });
   messenger_.serve<wire::StoreRestoredFilesRequestT>([this](NodeId /*home*/, const auto& request) -> Future<> {
     restored_files_[request.job_id] = request;
     return Ok{};
@@ -280,9 +288,36 @@ Future<> JobHome::recover_job(wire::AdoptJobRequestT replica) {
   co_return co_await redirect_hosts(job->get_record().id, job->get_record().request->name, job->get_hosts());
 }
 
+Future<uint64_t> JobHome::stage_job_output(const std::string& name, NodeId home) {
+  const Job* job = find_job(name);
+  const uint64_t job_id = job != nullptr ? job->get_record().id : 0;
+  // A later staging supersedes this one, whose `home` may have been dropped.
+  const auto find_output = [this, job_id, number = staging_count_]() -> const OutputLog* {
+    const Job* current_job = find_job_by_id(job_id);
+    return current_job != nullptr && number == staging_count_ ? &current_job->get_output() : nullptr;
+  };
+  return stage_output_at_home(*this, messenger_, clock_, cluster_, home, job_id, find_output);
+}
+
+void JobHome::add_staged_output(NodeId sender, wire::JobRecordT& record) {
+  if (record.output) {
+    staged_outputs_.prepend_staged_output(sender, record.id, *record.output);
+  }
+}
+
+Future<> JobHome::prepare_hand_over(Function<NodeId(const std::string&)> get_next_home) {
+  const uint64_t number = ++staging_count_;
+  const std::vector<wire::JobSummaryT> jobs = list_jobs();
+  for (auto job = jobs.begin(); job != jobs.end() && number == staging_count_; ++job) {
+    co_await stage_job_output(job->name, get_next_home(job->name));
+  }
+  co_return Ok{};
+}
+
 Future<> JobHome::hand_over_jobs() {
   // A repeated reassignment must wait for the jobs that the first one has removed but not yet delivered.
   const AsyncMutex::Lock lock = co_await hand_over_mutex_.lock();
+  ++staging_count_;
   std::vector<Future<>> hand_overs;
   for (const wire::JobSummaryT& job : list_jobs()) {
     hand_overs.push_back(hand_over_job(job.name));
@@ -292,6 +327,7 @@ Future<> JobHome::hand_over_jobs() {
 }
 
 Future<> JobHome::hand_over_job(std::string name) {
+  const uint64_t output_offset = co_await stage_job_output(name, cluster_.get_job_home(name));
   Job* job = nullptr;
   while (true) {
     job = find_job(name);
@@ -309,7 +345,7 @@ Future<> JobHome::hand_over_job(std::string name) {
   }
   const uint64_t job_id = job->get_record().id;
   const std::vector<NodeId> hosts = job->get_hosts();
-  wire::AdoptJobRequestT request = job->export_job();
+  wire::AdoptJobRequestT request = job->export_job(output_offset);
   jobs_.erase(name);
   state_.changed.notify_all();
 

@@ -10,6 +10,7 @@
 
 #include "base/async_mutex.h"
 #include "jobs/job.h"
+#include "jobs/output_staging.h"
 
 namespace floe {
 
@@ -35,6 +36,7 @@ class JobHome : public AsyncScope {
   uint64_t sum_output_bytes() const;
   void set_locked(bool is_locked);
   Future<> restore_jobs(Buffer snapshot, bool is_paused, std::optional<std::vector<std::string>> names);
+  Future<> prepare_hand_over(Function<NodeId(const std::string&)> get_next_home);
   Future<> hand_over_jobs();
   void request_rebalance();
   std::vector<NodeId> list_hosts() const;
@@ -67,6 +69,9 @@ class JobHome : public AsyncScope {
   /// Makes `hosts` report to the present home of `job_name`.
   Future<> redirect_hosts(uint64_t job_id, std::string job_name, std::vector<NodeId> hosts);
   Future<> hand_over_job(std::string name);
+  /// See `stage_output`.
+  Future<uint64_t> stage_job_output(const std::string& name, NodeId home);
+  void add_staged_output(NodeId sender, wire::JobRecordT& record);
   /// Completes when a job changes, at `deadline`, or spuriously.
   Future<> wait_for_change(TimePoint deadline);
 
@@ -81,6 +86,8 @@ class JobHome : public AsyncScope {
   /// By job id, for the jobs of every home.
   absl::btree_map<uint64_t, wire::StoreRestoredFilesRequestT> restored_files_;
   std::vector<wire::StoreStopSizesRequestT> stop_sizes_;
+  StagedOutputs staged_outputs_{clock_};
+  uint64_t staging_count_ = 0;
   AsyncMutex hand_over_mutex_;
   AsyncMutex recovery_mutex_;
 };

@@ -37,6 +37,10 @@ JobReplicaStore::JobReplicaStore(wire::Router& router, JobCluster& cluster, cons
     : messenger_(router, generation), clock_(router.get_clock()), cluster_(cluster), host_(host) {
   messenger_.serve<wire::ReplicateJobRequestT>(
       [this](NodeId home, auto request) -> Future<> { return update_replica(home, std::move(*request.job)); });
+  messenger_.serve<wire::StageReplicaOutputRequestT>(
+      [this](NodeId home, auto request) -> Future<wire::StageOutputReplyT> {
+        return staged_outputs_.append_piece(home, request.job_id, std::move(request.output));
+      });
   messenger_.receive<wire::DiscardJobReplicaT>([this](NodeId home, const auto& message) {
     const auto found = replica_by_name_.find(message.name);
     if (found != replica_by_name_.end() && found->second.runtime.replica_version <= message.version &&
@@ -61,6 +65,7 @@ Result<> JobReplicaStore::update_replica(NodeId home, wire::AdoptJobRequestT job
   if (replica.record.id != job.record->id) {
     replica.output = {};
   }
+  staged_outputs_.prepend_staged_output(home, job.record->id, *output);
   replica.output.append_stored(*output);
   replica.record = std::move(*job.record);
   replica.runtime = std::move(*job.runtime);
@@ -94,17 +99,25 @@ Future<> JobReplicaStore::send_replicas_to_homes(std::vector<std::string> names)
     if (found == replica_by_name_.end()) {
       co_return make_error(ErrorCode::kConflict, "node {} has no replica of job '{}'", messenger_.get_self(), name);
     }
-    wire::RecoverJobRequestT request;
-    request.job = std::make_unique<wire::AdoptJobRequestT>();
-    request.job->record = std::make_unique<wire::JobRecordT>(found->second.record);
-    request.job->record->output =
-        std::make_unique<wire::StoredOutputT>(found->second.output.to_stored(OutputLog::kMaxSpoolSize));
-    request.job->runtime = std::make_unique<wire::JobRuntimeT>(found->second.runtime);
-    request.job->runtime->backup = messenger_.get_self();
-    recoveries.push_back(
-        call_until_served(*this, messenger_, clock_, cluster_.get_job_home(name), std::move(request), Lane::kBulk));
+    recoveries.push_back(send_replica_to_home(name, found->second));
   }
   co_await wait_for_all(std::move(recoveries));
+  co_return Ok{};
+}
+
+Future<> JobReplicaStore::send_replica_to_home(std::string name, JobReplica replica) {
+  const NodeId home = cluster_.get_job_home(name);
+  Future<uint64_t> staging = stage_output_at_home(*this, messenger_, clock_, cluster_, home, replica.record.id,
+                                                  [&replica] { return &replica.output; });
+  const uint64_t offset = co_await std::move(staging);
+  wire::RecoverJobRequestT request;
+  request.job = std::make_unique<wire::AdoptJobRequestT>();
+  request.job->record = std::make_unique<wire::JobRecordT>(replica.record);
+  request.job->record->output =
+      std::make_unique<wire::StoredOutputT>(replica.output.to_stored(OutputLog::kMaxSpoolSize, offset));
+  request.job->runtime = std::make_unique<wire::JobRuntimeT>(replica.runtime);
+  request.job->runtime->backup = messenger_.get_self();
+  co_await call_until_served(*this, messenger_, clock_, home, std::move(request), Lane::kBulk);
   co_return Ok{};
 }
 

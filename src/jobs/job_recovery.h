@@ -5,7 +5,7 @@
 #include <absl/container/btree_map.h>
 
 #include "jobs/job_cluster.h"
-#include "jobs/output_log.h"
+#include "jobs/output_staging.h"
 #include "jobs/task_host.h"
 
 namespace floe {
@@ -31,11 +31,13 @@ class JobReplicaStore : public AsyncScope {
   };
 
   Result<> update_replica(NodeId home, wire::AdoptJobRequestT job);
+  Future<> send_replica_to_home(std::string name, JobReplica replica);
 
   wire::Messenger messenger_;
   Clock& clock_;
   JobCluster& cluster_;
   const TaskHost& host_;
+  StagedOutputs staged_outputs_{clock_};
   absl::btree_map<std::string, JobReplica> replica_by_name_;
 };
 

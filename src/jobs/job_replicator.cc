@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/async_background.h"
+#include "jobs/output_staging.h"
 #include "jobs/retry.h"
 
 namespace floe {
@@ -72,9 +73,16 @@ Future<> JobReplicator::send_update(NodeId backup) {
     co_return cluster_.may_add_job() ? Result<>(Ok{})
                                      : make_error(ErrorCode::kUnavailable, "the change is not recorded yet");
   }
-  const uint64_t known_offset = std::exchange(output_offset_, 0);
+  uint64_t offset = backup == backup_ ? output_offset_ : 0;
+  output_offset_ = 0;
+  if (source_.output.get_end_offset() >
+      std::max(offset, source_.output.get_start_offset()) + OutputLog::kMaxRetainedSize) {
+    Future<uint64_t> staging = stage_output<wire::StageReplicaOutputRequestT>(
+        *this, messenger_, cluster_, backup, source_.job_id, offset, [this] { return &source_.output; });
+    offset = co_await std::move(staging);
+  }
   wire::ReplicateJobRequestT request;
-  request.job = std::make_unique<wire::AdoptJobRequestT>(source_.copy_job(backup == backup_ ? known_offset : 0));
+  request.job = std::make_unique<wire::AdoptJobRequestT>(source_.copy_job(offset));
   const wire::StoredOutputT& output = *request.job->record->output;
   uint64_t size = 0;
   for (const auto& chunk : output.chunks) {

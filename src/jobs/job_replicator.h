@@ -1,6 +1,7 @@
 #pragma once
 
 #include "jobs/job_cluster.h"
+#include "jobs/output_log.h"
 #include "wire/job_protocol.fbs.h"
 #include "wire/router.h"
 
@@ -18,6 +19,8 @@ class JobReplicator : public AsyncScope {
     Function<std::vector<NodeId>()> list_hosts;
     /// Returns the job, with its output from `output_offset` on.
     Function<wire::AdoptJobRequestT(uint64_t output_offset)> copy_job;
+    uint64_t job_id;
+    const OutputLog& output;
   };
 
   /// `last_version` is shared by the jobs of a home. `backup` is that of the previous home, or kNone.

@@ -53,6 +53,10 @@ Future<> JobService::restore_jobs(Buffer snapshot, bool is_paused, std::optional
   return home_->restore_jobs(std::move(snapshot), is_paused, std::move(names));
 }
 
+Future<> JobService::prepare_hand_over(Function<NodeId(const std::string&)> get_next_home) {
+  return home_->prepare_hand_over(std::move(get_next_home));
+}
+
 Future<> JobService::hand_over_jobs() { return home_->hand_over_jobs(); }
 
 void JobService::request_rebalance() { home_->request_rebalance(); }

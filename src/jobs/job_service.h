@@ -58,6 +58,8 @@ class JobService : public AsyncScope {
   /// Sends each job of `snapshot`, from any node of an earlier generation, to its home. Every node is locked.
   /// With `names`, those of a dropped home, it leaves out all other jobs and rolls no file back.
   Future<> restore_jobs(Buffer snapshot, bool is_paused, std::optional<std::vector<std::string>> names = std::nullopt);
+  /// Sends the output of each job to its next home, so that `hand_over_jobs` is short. It ends early for a freeze.
+  Future<> prepare_hand_over(Function<NodeId(const std::string&)> get_next_home);
   /// Sends each job whose home is no longer this node to its new home. Every node is locked; the job may be mid-step.
   /// Until this completes, a job may be in no node's capture.
   Future<> hand_over_jobs();

@@ -70,6 +70,17 @@ wire::StoredOutputT OutputLog::to_stored(size_t max_size, uint64_t min_offset) c
   return stored;
 }
 
+wire::StoredOutputT OutputLog::copy_range(uint64_t start_offset, uint64_t end_offset) const {
+  wire::WatchJobReplyT reply;
+  for (reply.next_cursor = start_offset; reply.next_cursor < end_offset;) {
+    read_output(reply.next_cursor, reply, end_offset);
+  }
+  wire::StoredOutputT stored;
+  stored.dropped_byte_count = start_offset;
+  stored.chunks = std::move(reply.output);
+  return stored;
+}
+
 void OutputLog::append_output(uint32_t task_index, bool is_stderr, std::string_view text) {
   const Stream stream{task_index, is_stderr};
   if (const size_t last_newline = text.rfind('\n'); last_newline != std::string_view::npos) {

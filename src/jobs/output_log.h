@@ -18,7 +18,7 @@ namespace floe {
 class OutputLog {
  public:
   static constexpr size_t kMaxRetainedSize = size_t{4} << 20;
-  /// Replaces kMaxRetainedSize for output that the reader has not consumed. A hand-over sends it in one packet.
+  /// Replaces kMaxRetainedSize for output that the reader has not consumed. It must fit in one packet.
   static constexpr size_t kMaxSpoolSize = size_t{128} << 20;
   /// A longer line is appended in pieces, and is broken if another task prints between them.
   static constexpr size_t kMaxLineSize = size_t{64} << 10;
@@ -48,7 +48,10 @@ class OutputLog {
   uint64_t get_stored_size() const {
     return std::min<uint64_t>(chunks_.empty() ? 0 : get_charged_size(0), kMaxRetainedSize) + partial_byte_count_;
   }
+  uint64_t get_start_offset() const { return chunks_.empty() ? end_offset_ : chunks_.front().offset; }
   uint64_t get_end_offset() const { return end_offset_; }
+  /// Returns only the chunks between two offsets of retained output.
+  wire::StoredOutputT copy_range(uint64_t start_offset, uint64_t end_offset) const;
   /// Sets the output and cursor fields of `reply` to a bounded amount of output between `cursor` and `max_offset`.
   void read_output(uint64_t cursor, wire::WatchJobReplyT& reply, uint64_t max_offset = UINT64_MAX) const;
 
@@ -78,7 +81,6 @@ class OutputLog {
   void drop_old_chunks();
   /// The memory that the chunks from `chunk_index` on are charged for.
   uint64_t get_charged_size(size_t chunk_index) const;
-  uint64_t get_start_offset() const { return chunks_.empty() ? end_offset_ : chunks_.front().offset; }
 
   std::deque<Chunk> chunks_;
   uint64_t end_offset_ = 0;
