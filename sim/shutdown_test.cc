@@ -148,6 +148,27 @@ TEST_F(Shutdown, LaptopBesideTwoMainsNodesDetaches) {
   EXPECT_EQ(cluster->get_record().mode, wire::Mode::kRunning);
 }
 
+// The next machine stops before, during or after the readmission of the previous one.
+TEST_F(Shutdown, OverlappingRebootsLoseNoWriteAndNeedNoOperator) {
+  for (const size_t node_count : {2, 3}) {
+    for (Duration delay = 0s; delay < 10s; delay += 370ms) {
+      SCOPED_TRACE(fmt::format("{} nodes, {} s apart", node_count, to_seconds(delay)));
+      options.node_count = node_count;
+      start_cluster();
+      store(kNode1, first_page, 1);
+      for (size_t index = 1; index <= node_count + 1; ++index) {
+        stop_machines({to_node_id(index % node_count)});
+        cluster->start(to_node_id(index % node_count));
+        run_for(delay + 100ms);
+      }
+      ASSERT_TRUE(wait_for_thaw());
+      ASSERT_TRUE(cluster->wait_until_running());
+      EXPECT_EQ(get_redundancy(*cluster->get_record().placement), node_count - 1);
+      EXPECT_EQ(load(kNode0, first_page), 1);
+    }
+  }
+}
+
 TEST_F(Shutdown, MainsNodesDoNotDetachOntoLaptops) {
   options.node_count = 6;
   battery_nodes = {kNode3, kNode4, kNode5};
