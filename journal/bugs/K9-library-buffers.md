@@ -22,7 +22,8 @@ programs that flush by themselves.
 
 **Cost.** A task with one of those libraries lists its descriptors after each step, and its threads too if a file is open for writing.
 It waits up to 50 ms for a thread that was idle after the previous step, or 1 s if a cut waits. A compressed chunk that several steps
-fill is compressed again in each.
+fill is compressed again in each. An empty Python step took 350 us with an unchanged NetCDF-4 file open, and 160 us without NetCDF (one
+run each, at -O1 on a loaded machine).
 
 **Open.** Nothing is flushed while another thread runs, or can wake by itself. Other libraries, and static copies, are not reached.
 

@@ -29,7 +29,9 @@ if task.step_index == 50:
 ])
 def test_freeze_holds_the_netcdf_records_of_every_step(cluster, jobs, file_format, setup):
     cluster.create(1)
-    step = "steps[task.step_index] = task.step_index; dataset.step_count = task.step_index + 1"
+    statements = ["steps[task.step_index] = task.step_index", "dataset.step_count = task.step_index + 1"]
+    # In the classic formats, the change of an attribute syncs the earlier records.
+    step = "; ".join(statements if file_format == "NETCDF4" else reversed(statements))
     jobs.start_job("job", "--tasks=1", setup=CREATE_DATASET.format(file_format) + setup, step=step)
     jobs.wait_for_progress("job")
     with open_frozen_history(cluster, jobs) as dataset:
