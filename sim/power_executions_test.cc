@@ -223,6 +223,7 @@ TEST_F(PowerExecution, PowerOnAfterAnOutageWaitsForTheUpsServer) {
       get_ups().end_outage();
     }
     EXPECT_TRUE(wait_until([&] { return step_count > 20; }));
+    EXPECT_FALSE(cluster->get_record().is_power_freeze);
   }
 }
 

@@ -15,3 +15,8 @@ that job's records are kept but must be put back by hand.
 
 **Test.** `test_a_later_cut_has_its_records_after_the_restore_of_an_earlier_one` and
 `test_each_cut_of_a_branching_history_has_its_own_records`.
+
+**Regression.** An independent tester (a model) found that a job that had failed on a full disk could not be restored, for lack of room
+for the copy. A cut that holds the job only as failed needs none (`test_restore_of_a_failed_job_needs_no_space_for_its_later_records`).
+The same tester had records that all end alike, and got the tail of another history. If different tails match, the file is left
+and named (`AppendFilesTest.FileIsNotRebuiltIfDifferentTailsHaveItsFingerprint`).

@@ -7,9 +7,10 @@ State: partly fixed
 **Cause.** The cut holds the output of the unfinished step.
 
 **Fix.** A host labels a restartable task's output with the step in which the task is while the bytes are still in the pipe. A cut
-that repeats a step omits the output at the log's end that has its label.
+inside a step stores hashes of its lines, and the home omits those that the repetition prints again. The first fix removed the step's
+output from the cut. An independent tester (a model) showed that this lost the lines of a step that skips work that it has done.
 
-**Cost.** Such a cut copies the job's log once.
+**Cost.** Up to 32 KiB for each such job in the cut.
 
 **Test.** `test_a_step_that_a_freeze_interrupts_prints_its_lines_once`.
 

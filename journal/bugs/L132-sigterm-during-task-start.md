@@ -8,7 +8,8 @@ Found by an independent tester (a model). SIGTERM to a node's process group, jus
 **Cause.** A task ignores its node's SIGTERM only inside `floe_run_task`.
 
 **Fix.** An exiting node starts a resumed task once more if its process ends before that call. The task then reaches a boundary, and
-moves or is frozen. A task that has never made the call is not started again, since its program may not be repeatable.
+moves or is frozen. A task that has never made the call is started again only with `--restartable`, since its
+program may not be repeatable. Its job has done no step.
 
 **Cost.** The node's exit waits for that start and one step.
 

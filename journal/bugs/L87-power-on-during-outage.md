@@ -17,3 +17,6 @@ first, and only moved the window.
 
 **Test.** `PowerExecution.PowerOnDuringAnOutageBeginsNoStep`, `PowerExecution.PowerOnAfterAnOutageWaitsForTheUpsServer` and
 `test_power_on_before_the_ups_server_answers_interrupts_no_job`.
+
+**Regression.** An independent tester (a model) found that the outage's mark outlasted an operator's thaw while the server stayed dead, so
+each automatic rollback froze the cluster. The leader removes the mark once the cluster runs.

@@ -50,10 +50,6 @@ Report report_cut(wire::CutKind kind, const wire::CutReplyT& reply) {
     report.text +=
         fmt::format("the cut omits the oldest output of job {0}; `floe logs {0}` has it until a restore\n", job);
   }
-  for (const std::string& job : reply.truncated_output_jobs) {
-    report.text +=
-        fmt::format("the cut omits the oldest output of job {0}; `floe logs {0}` has it until a restore\n", job);
-  }
   for (const std::string& path : reply.unsynced_files) {
     report.text += fmt::format("not synced, so an outage may lose what tasks wrote: {}{}\n",
                                path.ends_with('/') ? "files under " : "", make_printable(path));

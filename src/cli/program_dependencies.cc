@@ -1,12 +1,12 @@
 #include "cli/program_dependencies.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <fstream>
 #include <map>
 #include <set>
 
@@ -54,15 +54,34 @@ Result<std::vector<std::string>> list_linked_libraries(const wire::RunJobRequest
   return paths;
 }
 
+std::vector<std::string> split_statement(absl::string_view statement) {
+  return absl::StrSplit(statement, absl::ByAnyChar(" \t\r,()"), absl::SkipEmpty());
+}
+
+bool is_from_import(const std::vector<std::string>& words) {
+  return words.size() >= 3 && words[0] == "from" && words[2] == "import";
+}
+
+bool is_python_script(const std::string& path) {
+  std::array<char, 256> first_line{};
+  if (std::error_code ignored; std::filesystem::is_regular_file(path, ignored)) {
+    std::ifstream(path).get(first_line.data(), first_line.size());
+    const std::string_view line = first_line.data();
+    return path.ends_with(".py") || (line.starts_with("#!") && line.find("python") != std::string_view::npos);
+  }
+  return false;
+}
+
 /// Returns the dotted names that the import statements of `source` may refer to.
 std::set<std::string> parse_imports(const std::string& source) {
-  const std::vector<std::string> lines =
-      absl::StrSplit(absl::StrReplaceAll(source, {{"\\\n", " "}, {"\\\r\n", " "}, {"\xEF\xBB\xBF", ""}}), '\n');
+  const std::vector<std::string> lines = absl::StrSplit(
+      absl::StrReplaceAll(source, {{"\\\n", " "}, {"\\\r\n", " "}, {"\xEF\xBB\xBF", ""}, {"import*", "import *"}}),
+      '\n');
   std::string code;
   int depth = 0;
   for (const std::string& line : lines) {
     const std::string text = line.substr(0, line.find('#'));
-    if (depth > 0 || absl::StripLeadingAsciiWhitespace(text).substr(0, 5) == "from ") {
+    if (depth > 0 || is_from_import(split_statement(text))) {
       depth += static_cast<int>(std::ranges::count(text, '(') - std::ranges::count(text, ')'));
     }
     depth = std::max(depth, 0);
@@ -70,8 +89,8 @@ std::set<std::string> parse_imports(const std::string& source) {
   }
   std::set<std::string> names;
   for (const auto statement : absl::StrSplit(code, absl::ByAnyChar("\n;:"))) {
-    const std::vector<std::string> words = absl::StrSplit(statement, absl::ByAnyChar(" \t\r,()"), absl::SkipEmpty());
-    const bool is_from = words.size() > 3 && words[0] == "from" && words[2] == "import";
+    const std::vector<std::string> words = split_statement(statement);
+    const bool is_from = is_from_import(words);
     if (!is_from && (words.empty() || words[0] != "import")) {
       continue;
     }
@@ -172,7 +191,7 @@ Result<std::vector<std::string>> list_program_dependencies(const wire::RunJobReq
   std::vector<std::string> scripts = request.program_files;
   scripts.push_back(request.program);
   for (const std::string& script : scripts) {
-    if (const Result<std::string> source = script.ends_with(".py") ? read_text_file(script) : std::string()) {
+    if (const Result<std::string> source = is_python_script(script) ? read_text_file(script) : std::string()) {
       std::error_code ignored;
       const Path path =
           std::filesystem::is_symlink(script, ignored) ? std::filesystem::canonical(script, ignored) : Path(script);
@@ -183,10 +202,12 @@ Result<std::vector<std::string>> list_program_dependencies(const wire::RunJobReq
   for (size_t index = 0; index + 1 < request.arguments.size() && !request.arguments[index].ends_with(".py"); ++index) {
     const std::string& argument = request.arguments[index];
     is_python = is_python || Path(argument).filename().native().starts_with("python");
-    if (is_python && (argument == "-c" || argument == "-m")) {
+    if (is_python && argument.starts_with('-') &&
+        argument.find_first_not_of("bBdEiIOPqsSuv", 1) == argument.size() - 1 &&
+        (argument.ends_with('c') || argument.ends_with('m'))) {
       const std::string& value = request.arguments[index + 1];
-      add_script_modules(argument == "-c" ? value : fmt::format("import {}.__main__", value), request.working_directory,
-                         *paths);
+      add_script_modules(argument.ends_with('c') ? value : fmt::format("import {}.__main__", value),
+                         request.working_directory, *paths);
       break;
     }
   }

@@ -1,5 +1,7 @@
 #include "control/participant.h"
 
+#include <ranges>
+
 #include "control/job_state_changes.h"
 #include "control/node_survey.h"
 #include "control/timing.h"
@@ -383,15 +385,20 @@ bool Participant::is_append_file_shared(uint64_t path_hash) const {
   return cut != nullptr && std::ranges::count_if(cut->jobs, has_file) > 1;
 }
 
-bool Participant::has_abandoned_cut() const {
-  CutId previous_cut = kNoCut;
-  for (const auto& cut : replica_.get_record().cuts) {
-    if (cut->parent_cut >= 0 && static_cast<CutId>(cut->parent_cut) != previous_cut) {
+bool Participant::is_file_in_abandoned_cut(uint64_t job_id, uint64_t path_hash) const {
+  const auto has_file = [&](const auto& job) {
+    return (job->id == job_id && job->state == wire::JobState::kDone) ||
+           std::ranges::count(job->append_file_hashes, path_hash) > 0;
+  };
+  auto ancestor = static_cast<int64_t>(replica_.get_record().base_cut);
+  for (const auto& cut : std::views::reverse(replica_.get_record().cuts)) {
+    if (ancestor < 0 || static_cast<CutId>(ancestor) == cut->id) {
+      ancestor = cut->parent_cut;
+    } else if (std::ranges::any_of(cut->jobs, has_file)) {
       return true;
     }
-    previous_cut = cut->id;
   }
-  return previous_cut != replica_.get_record().base_cut;
+  return false;
 }
 
 std::vector<NodeId> Participant::get_task_hosts() const {

@@ -111,13 +111,17 @@ Result<> check_new_node_mounts(const wire::JobRecordT& record, const wire::Inspe
     }
   }
   // A directory that is not empty may hold only stray files. On its file server it has the inode that the clients see.
+  const std::vector<std::string> used_paths = list_used_paths(record, files.directory->node);
+  std::map<std::string, uint64_t> inode_by_path;
+  for (size_t index = 0; index < std::min(used_paths.size(), files.path_inodes.size()); ++index) {
+    inode_by_path[used_paths[index]] = files.path_inodes[index];
+  }
   for (const auto& entry : record.directories) {
     for (size_t index = 0; index < std::min(entry->used_mount_points.size(), entry->used_mount_inodes.size());
          ++index) {
       const std::string& path = entry->used_mount_points[index];
       if (std::ranges::count(files.directory->used_mount_points, path) == 0 &&
-          std::ranges::count(files.path_inodes, entry->used_mount_inodes[index]) == 0 &&
-          !may_have_own_copy(*record.request, path)) {
+          inode_by_path[path] != entry->used_mount_inodes[index] && !may_have_own_copy(*record.request, path)) {
         return make_wait_error(record, files.directory->node, path, "it is a mount point on other machines");
       }
     }

@@ -331,8 +331,7 @@ void Job::handle_event(const wire::TaskEventT& event) {
   switch (event.kind) {
     case wire::TaskEventKind::kStdout:
     case wire::TaskEventKind::kStderr:
-      output_.set_step_index(event.step_index == kUnknownStepIndex ? std::nullopt : std::optional(event.step_index));
-      output_.append_output(event.task_index, event.kind == wire::TaskEventKind::kStderr, event.text);
+      append_task_output(event);
       break;
     case wire::TaskEventKind::kStarted:
       record_.startup_seconds = std::max(record_.startup_seconds, to_seconds(clock_.now() - release_time_));
@@ -410,9 +409,7 @@ wire::JobRecordT Job::capture_record(size_t max_output_size) const {
     const bool are_all_done = std::ranges::all_of(record.tasks, is_task_done);
     interrupt_step(record, std::max(get_end_step_index(record), are_all_done ? 0 : runtime_.end_step_index));
     if (record.state == JobState::kRunning) {
-      OutputLog output = output_;
-      output.remove_step_output(record.step_index);
-      *record.output = output.to_stored(max_output_size);
+      add_interrupted_lines(record);
     }
   }
   return record;

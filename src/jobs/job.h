@@ -163,6 +163,11 @@ class Job : public AsyncScope {
   wire::AdoptJobRequestT copy_job(uint64_t output_offset) const;
   std::vector<NodeId> list_expected_hosts() const;
 
+  // job_repeated_output.cc: the lines that a step prints again after a restore.
+  void append_task_output(const wire::TaskEventT& event);
+  /// `record` repeats its step.
+  void add_interrupted_lines(wire::JobRecordT& record) const;
+
   // job_reader.cc: backpressure from the attached reader.
   bool is_output_blocked() const;
   void notify_if_output_unblocked();
@@ -241,6 +246,9 @@ class Job : public AsyncScope {
   std::optional<CreationTime> creation_time_;
   wire::JobRecordT record_;
   OutputLog output_;
+  /// The first lines that the tasks have printed in step `output_step_index_` since the last stop.
+  std::vector<uint64_t> step_line_hashes_;
+  uint64_t output_step_index_ = 0;
   /// Its `hosts` are empty.
   wire::JobRuntimeT runtime_;
   /// The sequence of the last TaskReport from each host.

@@ -66,8 +66,9 @@ class JobCluster {
   virtual bool is_cluster_frozen() const { return false; }
   /// Whether several jobs of the cut that is being restored have an append-only file with `path_hash`.
   virtual bool is_append_file_shared(uint64_t /*path_hash*/) const { return false; }
-  /// Whether a cut is retained that the live space does not descend from.
-  virtual bool has_abandoned_cut() const { return false; }
+  /// Whether a retained cut that the live space does not descend from holds the job as done, or holds a job that can
+  /// resume with the append-only file.
+  virtual bool is_file_in_abandoned_cut(uint64_t /*job_id*/, uint64_t /*path_hash*/) const { return false; }
   /// Called at the job's home once a new job exists. Its first step waits for the result, whether or not it is an
   /// error; until then the job is at the boundary before step 0.
   virtual Future<> checkpoint_new_job() = 0;

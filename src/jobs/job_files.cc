@@ -39,7 +39,7 @@ Future<Job::FileSurvey> Job::survey_files(std::vector<NodeId> hosts, FileAction 
                                 .fingerprints = file->fingerprints,
                                 .versions = file->restored_versions,
                                 .absence_time = file->absence_time,
-                                .must_save_tail = cluster_.has_abandoned_cut(),
+                                .must_save_tail = cluster_.is_file_in_abandoned_cut(record_.id, file->path_hash),
                                 .is_rebuild_only = action == FileAction::kRebuild}));
     }
   }

@@ -65,7 +65,8 @@ bool LocalTask::launch_process(TaskLauncher& launcher, uint64_t job_id, const wi
   callbacks.on_exit = [this, &launcher, job_id, &request, local_task_count,
                        on_exit = std::move(on_exit)](ExitStatus status) mutable {
     // Only floe_run_task makes a process ignore the node's SIGTERM, and the code before it may run again.
-    if (status.is_node_exiting && stage_ == Stage::kStarting && has_started_ && !std::exchange(is_relaunched_, true)) {
+    if (status.is_node_exiting && stage_ == Stage::kStarting && (has_started_ || request.is_restartable) &&
+        !std::exchange(is_relaunched_, true)) {
       process_.reset();
       launch_process(launcher, job_id, request, local_task_count, std::move(on_exit));
       return;

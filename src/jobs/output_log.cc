@@ -100,31 +100,21 @@ void OutputLog::append_output(uint32_t task_index, bool is_stderr, std::string_v
   }
 }
 
-void OutputLog::set_step_index(std::optional<uint64_t> step_index) {
-  if (step_start_ && step_start_->step_index == step_index) {
-    return;
+void OutputLog::append_new_lines(uint32_t task_index, bool is_stderr, std::string_view text,
+                                 absl::FunctionRef<bool(std::string_view line)> is_repeated) {
+  while (const size_t size = text.find('\n') + 1) {
+    std::string line;
+    if (auto partial_line = partial_lines_.extract(Stream(task_index, is_stderr))) {
+      line = std::move(partial_line.mapped());
+      partial_byte_count_ -= line.size();
+    }
+    line += text.substr(0, size);
+    text.remove_prefix(size);
+    if (open_line_tasks_[is_stderr ? 1 : 0] == static_cast<int32_t>(task_index) || !is_repeated(line)) {
+      append_output(task_index, is_stderr, line);
+    }
   }
-  step_start_.reset();
-  if (step_index && partial_byte_count_ <= kMaxLineSize) {  // This bounds the cost of a step.
-    step_start_ = StepStart{*step_index, end_offset_, partial_lines_, partial_byte_count_, open_line_tasks_};
-  }
-}
-
-void OutputLog::remove_step_output(uint64_t step_index) {
-  if (!step_start_ || step_start_->step_index != step_index) {
-    return;
-  }
-  end_offset_ = step_start_->end_offset;
-  partial_lines_ = step_start_->partial_lines;
-  partial_byte_count_ = step_start_->partial_byte_count;
-  open_line_tasks_ = step_start_->open_line_tasks;
-  std::erase_if(chunks_, [this](const Chunk& chunk) { return chunk.offset >= end_offset_; });
-  if (!chunks_.empty()) {
-    chunks_.back().text.resize(end_offset_ - chunks_.back().offset);
-  }
-  if (reader_cursor_) {
-    reader_cursor_ = std::min(*reader_cursor_, end_offset_);
-  }
+  append_output(task_index, is_stderr, text);
 }
 
 void OutputLog::set_reader_cursor(std::optional<uint64_t> cursor) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <array>
 #include <deque>
@@ -31,10 +32,9 @@ class OutputLog {
   void append_stored(const wire::StoredOutputT& stored);
 
   void append_output(uint32_t task_index, bool is_stderr, std::string_view text);
-  /// Attributes the output that follows to `step_index`, or to no step.
-  void set_step_index(std::optional<uint64_t> step_index);
-  /// Removes the output at the end that is attributed to `step_index`.
-  void remove_step_output(uint64_t step_index);
+  /// The same, but omits each line that `text` completes and for which `is_repeated` returns true.
+  void append_new_lines(uint32_t task_index, bool is_stderr, std::string_view text,
+                        absl::FunctionRef<bool(std::string_view line)> is_repeated);
   /// Appends the unterminated lines of one task, or of all.
   void flush_task(uint32_t task_index);
   void flush_all_tasks();
@@ -66,15 +66,6 @@ class OutputLog {
   /// A task index, and whether the stream is stderr.
   using Stream = std::pair<uint32_t, bool>;
 
-  /// The log's state before the output of a step.
-  struct StepStart {
-    uint64_t step_index;
-    uint64_t end_offset;
-    absl::btree_map<Stream, std::string> partial_lines;
-    size_t partial_byte_count;
-    std::array<int32_t, 2> open_line_tasks;
-  };
-
   void flush_stream(Stream stream);
   void append_text(int32_t task_index, bool is_stderr, std::string_view text);
   void append_bytes(bool is_stderr, std::string_view text);
@@ -89,7 +80,6 @@ class OutputLog {
   size_t partial_byte_count_ = 0;
   /// For stdout and stderr, the task whose unterminated line ends `chunks_`.
   std::array<int32_t, 2> open_line_tasks_{kNoTask, kNoTask};
-  std::optional<StepStart> step_start_;
 };
 
 /// Returns the highest `max_size` for `to_stored` with which logs of `sizes` take at most `total_limit` bytes together.

@@ -78,10 +78,13 @@ Future<> PowerSupervisor::run() {
       run_in_background("recording the end of a silent outage", set_ignoring_silent_outages(context_.writer, false));
     }
     const bool includes_silent = !context_.get_record().ignores_silent_outages && thaw_permit_.use_count() == 1;
+    // The mark must not outlast an operator's thaw, since a restore takes it for an outage that may continue.
+    const bool is_thawed = context_.get_record().mode == wire::Mode::kRunning && !context_.get_record().is_alarmed &&
+                           !operations_.is_freezing();
     if (const wire::UpsReportT* outage = find_outage(summary, includes_silent)) {
       handle_outage(outage->remaining_seconds);
     } else if (!is_ending_freeze_ &&
-               (summary.is_power_freeze ? describe_thaw_obstacle(summary).empty()
+               (summary.is_power_freeze ? is_thawed || describe_thaw_obstacle(summary).empty()
                                         : summary.is_restart_complete && !operations_.is_restoring()) &&
                context_.clock.now() - last_outage_time_ > 2 * kAnswerTimeout) {  // The reports postdate every alarm.
       is_ending_freeze_ = true;

@@ -270,3 +270,14 @@ def test_each_cut_of_a_branching_history_has_its_own_records(cluster, jobs):
         cluster.run("restore", "--cut", cut)
         assert records_by_cut[save_cut()].startswith(records_by_cut[cut])
         assert cluster.get_job("job")["untruncated_files"] == []
+
+
+def test_restore_of_a_failed_job_needs_no_space_for_its_later_records(cluster, history):
+    history.start_job()
+    cut = cluster.run_json("checkpoint")["cut"]
+    history.wait_for_steps()
+    cluster.run("cancel", "job")
+    cluster.run("checkpoint")
+    cluster.run("restore", "--cut", cut)
+    history.check_one_record_per_step("job")
+    assert not history.path.with_suffix(".floe-removed").exists()

@@ -89,6 +89,16 @@ def test_a_changed_module_pauses_the_restored_job(cluster, jobs):
     wait_until(lambda: jobs.get_states()["job"] == "paused", "the job pauses")
 
 
+def repeat_step(cluster, jobs):
+    """Returns the job's output after a freeze in mid-step and a power-on."""
+    jobs.wait_for_file("has_printed")
+    cluster.run("down")
+    jobs.create_files("job.done")
+    cluster.power_on()
+    cluster.run("wait", "job")
+    return cluster.run("logs", "job").stdout
+
+
 def check_output_of_repeated_step(cluster, jobs, node_count, setup=""):
     cluster.create(node_count, deadline="15s")
     step = """
@@ -98,17 +108,24 @@ def check_output_of_repeated_step(cluster, jobs, node_count, setup=""):
             wait_for_file("job.done")
     """
     jobs.start_job("job", "--tasks=2", "--restartable", setup=setup, step=step)
-    jobs.wait_for_file("has_printed")
-    cluster.run("down")
-    jobs.create_files("job.done")
-    cluster.power_on()
-    cluster.run("wait", "job")
-    assert cluster.run("logs", "job").stdout == "".join(f"{step_index}\n" * 2 for step_index in range(6))
+    assert repeat_step(cluster, jobs) == "".join(f"{step_index}\n" * 2 for step_index in range(6))
 
 
 @pytest.mark.parametrize("node_count", [1, 2])
 def test_a_step_that_a_freeze_interrupts_prints_its_lines_once(cluster, jobs, node_count):
     check_output_of_repeated_step(cluster, jobs, node_count)
+
+
+def test_repeated_step_keeps_the_lines_of_work_that_it_skips(cluster, jobs):
+    cluster.create(1, deadline="15s")
+    step = """
+        if task.step_index == 5 and not exists("has_printed"):
+            print("result", flush=True)
+            open("has_printed", "w")
+            wait_for_file("job.done")
+    """
+    jobs.start_job("job", "--tasks=1", "--restartable", step=step)
+    assert repeat_step(cluster, jobs) == "result\n"
 
 
 @pytest.mark.xfail(reason="K22: a repeated step repeats output that passes through a filter", strict=False)

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
+#include <optional>
 #include <thread>
 
 #include "base/duration.h"
@@ -141,8 +142,10 @@ class AppendFile {
   }
 
   /// Returns the parts of `candidates` that extend a prefix of the file to `size` bytes with one of `fingerprints`.
+  /// Returns nothing if different ones do, as when all records end alike.
   std::optional<Tails> find_tails(const AppendFileStatus& status, const Tails& candidates, uint64_t size,
                                   const std::vector<uint64_t>& fingerprints) const {
+    std::vector<std::pair<SavedTail, uint64_t>> matches;
     for (const SavedTail& tail : candidates) {
       const uint64_t base_size = get_base_size(tail);
       if (size <= base_size || size > tail.end_offset) {
@@ -154,9 +157,16 @@ class AppendFile {
       if (!fingerprint || !base_fingerprint || std::ranges::count(fingerprints, *fingerprint) == 0) {
         continue;
       }
-      std::optional<Tails> tails = base_size == 0 || has_prefix(status, base_size, {*base_fingerprint})
+      if (!matches.empty() && !have_same_bytes(matches.back().first, tail, size)) {
+        return std::nullopt;
+      }
+      matches.emplace_back(tail, *base_fingerprint);
+    }
+    for (const auto& [tail, base_fingerprint] : matches) {
+      const uint64_t base_size = get_base_size(tail);
+      std::optional<Tails> tails = base_size == 0 || has_prefix(status, base_size, {base_fingerprint})
                                        ? Tails()
-                                       : find_tails(status, candidates, base_size, {*base_fingerprint});
+                                       : find_tails(status, candidates, base_size, {base_fingerprint});
       if (tails) {
         tails->push_back({tail.path, tail.offset, size});
         return tails;

@@ -5,6 +5,7 @@
 #include <sys/sendfile.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "base/file_descriptor.h"
 #include "base/system_error.h"
@@ -63,7 +64,9 @@ Result<> save_tail(const std::filesystem::path& path, int file, uint64_t offset,
       sync_entries(directory.parent_path())) {
     return Ok{};
   }
-  Error failure = make_system_error("cannot save the records of later cuts in {}", directory.native());
+  Error failure = make_system_error(
+      "cannot save the records of later cuts in {} (two checkpoints expire such cuts, unless they are pinned)",
+      directory.native());
   ::unlink(temporary_path.c_str());
   return failure;
 }
@@ -75,6 +78,23 @@ Result<> write_tail(const SavedTail& tail, int file) {
     return make_system_error("cannot copy back the records in {}", tail.path.native());
   }
   return Ok{};
+}
+
+bool have_same_bytes(const SavedTail& left, const SavedTail& right, uint64_t end_offset) {
+  constexpr uint64_t kBlockSize = 1 << 20;
+  for (uint64_t offset = std::max(left.offset, right.offset); offset < end_offset; offset += kBlockSize) {
+    const auto read_block = [offset, size = std::min(kBlockSize, end_offset - offset)](const SavedTail& tail) {
+      std::string block(size, '\0');
+      std::ifstream(tail.path)
+          .seekg(static_cast<std::streamoff>(offset - tail.offset))
+          .read(block.data(), std::ssize(block));
+      return block;
+    };
+    if (read_block(left) != read_block(right)) {
+      return false;
+    }
+  }
+  return true;
 }
 
 void remove_saved_tails(const std::filesystem::path& path) {

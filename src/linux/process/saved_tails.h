@@ -21,6 +21,8 @@ std::vector<SavedTail> list_saved_tails(const std::filesystem::path& path);
 Result<> save_tail(const std::filesystem::path& path, int file, uint64_t offset, uint64_t end_offset, uint64_t version);
 /// Durably writes the bytes of `tail` to `file`, at their offsets.
 Result<> write_tail(const SavedTail& tail, int file);
+/// Whether two tails have the same bytes wherever they overlap before `end_offset`, which both reach.
+bool have_same_bytes(const SavedTail& left, const SavedTail& right, uint64_t end_offset);
 void remove_saved_tails(const std::filesystem::path& path);
 
 }  // namespace floe
