@@ -155,6 +155,15 @@ def test_up_starts_a_member_whose_launcher_left_its_absence_marker(cluster):
     assert list_nodes(cluster, "active") == [0, 1]
 
 
+def test_power_on_of_two_members_does_not_wait_for_an_unused_invitation(cluster, tmp_path):
+    create_filled_cluster(cluster, 1)
+    cluster.run("invite", "guest", "--out", tmp_path / "guest.toml")
+    cluster.run("up", "--node", 2)  # Writes the seeds.
+    cluster.run("down")
+    start_nodes(cluster, 0, 2)
+    check_power_on(cluster)
+
+
 def test_up_restores_the_freeze_while_an_invited_machine_runs(cluster):
     create_cluster_with_invited_machine(cluster)
     cluster.run("down")

@@ -8,3 +8,7 @@ State: fixed
 - **Fix:** If none of those has a record, the newest of all seals decides.
 - **Cost:** None.
 - **Test:** `test_up_starts_a_rejoined_node_that_is_the_last_member` in tests/test_absent_nodes.py.
+
+The markers are not synced, which was examined as a lead and needs no fix. The seals overrule a marker that a power cut brings back
+(`test_up_starts_a_member_whose_launcher_left_its_absence_marker`). Without a lost one, `floe up` starts a dropped node, which rejoins.
+`floe invite` and `floe revoke` sync their files.

@@ -347,6 +347,7 @@ Result<Report> revoke_machine(const ClusterDirectory& cluster, const std::string
     FLOE_RETURN_IF_ERROR(check_revocable(record, request.added_nodes));
   }
   FLOE_RETURN_IF_ERROR(cluster.store_revocation_list(*list, nodes));
+  FLOE_RETURN_IF_ERROR(remove_unused_seeds(cluster));
   return Report{.text = running_cluster
                             ? fmt::format("revoked {} (node {}): the nodes refuse its certificate\n", name, *node)
                             : fmt::format("revoked {} (node {}) in {} only, since {}\nmachines that are already "

@@ -85,4 +85,24 @@ std::vector<NodeId> list_absent_nodes(const ClusterDirectory& cluster) {
   return nodes;
 }
 
+Result<> remove_unused_seeds(const ClusterDirectory& cluster) {
+  std::vector<NodeId> nodes = cluster.is_local() ? cluster.list_nodes() : std::vector<NodeId>();
+  std::erase_if(nodes, [&](NodeId node) { return !cluster.is_absent(node) || !cluster.is_invited(node); });
+  if (nodes.empty()) {
+    return Ok{};
+  }
+  const ClusterRecord newest = read_newest_record(cluster);
+  Result<std::vector<NodeAddress>> seeds = read_seeds(cluster.get_seeds_path());
+  FLOE_RETURN_IF_ERROR(seeds);
+  const size_t removed_count = std::erase_if(*seeds, [&](const NodeAddress& seed) {
+    return contains_node(nodes, seed.id) &&
+           (cluster.is_revoked(seed.id) || (!newest.members.empty() && find_member(newest, seed.id) == nullptr));
+  });
+  if (removed_count == 0) {
+    return Ok{};
+  }
+  FLOE_RETURN_IF_ERROR(write_seeds(cluster.get_seeds_path(), *seeds));
+  return sync_file(cluster.get_seeds_path());
+}
+
 }  // namespace floe::cli

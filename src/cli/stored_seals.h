@@ -20,4 +20,8 @@ std::vector<NodeId> list_sealed_detached_nodes(const ClusterDirectory& cluster);
 /// The marker of an invited machine does not show that it is off, so such a node is returned only if it is revoked.
 std::vector<NodeId> list_absent_nodes(const ClusterDirectory& cluster);
 
+/// Removes from the seeds of a local cluster the invited machines that are revoked, or that have never joined according
+/// to the newest seal. A power-on of one or two members would wait for them.
+Result<> remove_unused_seeds(const ClusterDirectory& cluster);
+
 }  // namespace floe::cli
