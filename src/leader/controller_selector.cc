@@ -14,12 +14,12 @@ constexpr uint64_t kMaxEnsembleWrittenBytes = uint64_t{8} << 20;
 /// A member on a full disk exits again in each new ensemble, so the same controllers form one at most this often.
 constexpr Duration kMinRepairInterval = 10s;
 
-/// Whether too few controllers can seal a first write or a change of controllers, and a formation could replace them.
-bool needs_formation(const LeaderContext& context, const std::vector<NodeId>& failed_disks) {
+/// Whether a formation could replace the controllers: a disk works, every member answers, and the failures are
+/// recorded.
+bool can_form_without_disks(const LeaderContext& context, const std::vector<NodeId>& failed_disks) {
   const ClusterRecord& record = context.get_record();
   const std::vector<NodeId> nodes = list_attached_nodes(record);
-  return !has_majority_without(record.controllers, failed_disks) && failed_disks.size() < nodes.size() &&
-         std::ranges::all_of(nodes, [&](NodeId node) {
+  return failed_disks.size() < nodes.size() && std::ranges::all_of(nodes, [&](NodeId node) {
            return context.monitor.is_answering(node) && !context.monitor.has_restarted(node) &&
                   find_member(record, node)->has_failed_disk == contains_node(failed_disks, node);
          });
@@ -61,9 +61,12 @@ Future<> ControllerSelector::adjust_controllers() {
   }
   std::vector<NodeId> failed_disks = list_participants(record);
   std::erase_if(failed_disks, [&](NodeId node) { return context_.monitor.get_report(node).disk_failure.empty(); });
-  if (needs_formation(context_, failed_disks) && !cuts_.is_freezing() && !stops_.is_frozen()) {
-    spdlog::warn("giving up the ensemble, since the disks of {} have failed", describe_nodes(failed_disks));
-    context_.writer.leave_ensemble();
+  // Too few controllers can then seal a first write, or a change of controllers.
+  if (!has_majority_without(record.controllers, failed_disks)) {
+    if (can_form_without_disks(context_, failed_disks) && !cuts_.is_freezing() && !stops_.is_frozen()) {
+      spdlog::warn("giving up the ensemble, since the disks of {} have failed", describe_nodes(failed_disks));
+      context_.writer.leave_ensemble();
+    }
     co_return Ok{};
   }
   std::vector<NodeId> candidates = list_controller_candidates(record);
