@@ -154,6 +154,7 @@ Result<wire::StatusReplyT> start_named_nodes(NodeLauncher& launcher, const UpOpt
     return status;
   }
   FLOE_RETURN_IF_ERROR(cluster.update_seeds());
+  FLOE_RETURN_IF_ERROR(remove_unused_seeds(cluster));
   return status;
 }
 
@@ -327,6 +328,7 @@ Result<wire::StatusReplyT> power_on_cluster(NodeLauncher& launcher, const UpOpti
       wait_until_serving(launcher, {.cut = options.cut, .absent_nodes = absent_nodes, .timeout = options.timeout});
   FLOE_RETURN_IF_ERROR(status);
   FLOE_RETURN_IF_ERROR(cluster.set_absent(options.absent_nodes, true));
+  FLOE_RETURN_IF_ERROR(remove_unused_seeds(cluster));
   return status;
 }
 
