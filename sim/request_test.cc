@@ -60,6 +60,16 @@ class Request : public ScriptedCluster {
     sender = is_sender_home ? NodeId{5} : sender;
     run_for(1s);
   }
+  /// Loses the reply to the command of `sender` that stops the job.
+  void block_sender_once_job_stops() {
+    ASSERT_TRUE(wait_until([&] {
+      return std::ranges::any_of(cluster->get_world().get_node_ids(), [&](NodeId node) {
+        const auto jobs = cluster->find_participant(node)->get_jobs().list_jobs();
+        return !jobs.empty() && jobs.front().state != wire::JobState::kRunning;
+      });
+    }));
+    block_sender(true);
+  }
   wire::JobState get_job_state() {
     return call<wire::WatchJobReplyT>(wire::WatchJobRequestT{.name = "job"}).job->state;
   }
@@ -352,9 +362,15 @@ TEST_F(Request, ExportIsReleasedAfterALongPartition) {
 TEST_F(Request, CancelSparesALaterJob) {
   for (const bool is_reply_lost : {true, false}) {
     start_endless_job();
-    block_sender(is_reply_lost);
+    if (!is_reply_lost) {
+      block_sender(false);
+    }
     auto cancel = cluster->call<wire::JobSummaryT>(sender, make_job_request(wire::JobAction::kCancel));
+    if (is_reply_lost) {
+      block_sender_once_job_stops();
+    }
     run_for(1s);
+    ASSERT_FALSE(cancel.is_ready());
     call<wire::JobSummaryT>(make_job_request(wire::JobAction::kCancel));
     run_job({kNode1});
     run_for(8s);
@@ -366,9 +382,10 @@ TEST_F(Request, CancelSparesALaterJob) {
 
 TEST_F(Request, ResentPauseDoesNotUndoAResumption) {
   start_endless_job();
-  block_sender(true);
   auto pause = cluster->call<wire::JobSummaryT>(sender, make_job_request(wire::JobAction::kPause));
+  block_sender_once_job_stops();
   ASSERT_EQ(wait_for_job(), wire::JobState::kPaused);
+  ASSERT_FALSE(pause.is_ready());
   call<wire::JobSummaryT>(make_job_request(wire::JobAction::kResume));
   run_for(8s);
   heal_network();

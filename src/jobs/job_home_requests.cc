@@ -122,7 +122,7 @@ Result<> JobHome::check_accepting(const std::string& name) const {
 
 Future<wire::JobSummaryT> JobHome::create_job(wire::CreateJobRequestT request) {
   co_await validate_run_request(*request.request);
-  co_await messenger_.get_requests().confirm_ticket_unless_recent(request.ticket);
+  co_await messenger_.get_requests().confirm_ticket(request.ticket);
   if (Job* job = find_job_by_id(request.id)) {
     co_return co_await confirm_job(*job);
   }
@@ -174,18 +174,10 @@ Result<> JobHome::remove_replaced_job(const std::string& name) {
 }
 
 Future<> JobHome::confirm_control_request(wire::ControlJobRequestT request) {
-  co_await messenger_.get_requests().confirm_ticket_unless_recent(request.ticket);
-  const auto find_creation_time = [&] {
-    const Job* job = find_job(request.name);
-    return job == nullptr ? std::nullopt : job->get_creation_time();
-  };
-  const auto get_order = [](const wire::LeaderTime& time) { return std::pair(time.term(), time.nanoseconds()); };
-  if (const auto creation = find_creation_time();
-      !creation || get_order(creation->leader_time) < get_order(request.ticket.issue_time())) {
-    co_return Ok{};
-  }
   const Duration age = co_await messenger_.get_requests().confirm_ticket(request.ticket);
-  if (const auto creation = find_creation_time(); creation && clock_.now() - creation->local_time < age) {
+  const Job* job = find_job(request.name);
+  if (const auto creation = job == nullptr ? std::nullopt : job->get_creation_time();
+      creation && clock_.now() - creation->local_time < age) {
     co_return make_error(ErrorCode::kConflict,
                          "job '{}' was started after this command; repeat it if it is still meant", request.name);
   }

@@ -5,7 +5,6 @@
 namespace floe::wire {
 namespace {
 
-constexpr Duration kMaxRecentTicketAge = 2s;
 constexpr Duration kConfirmationTimeout = 2s;
 
 }  // namespace
@@ -54,15 +53,6 @@ Future<Duration> RequestTracker::confirm_ticket(RequestTicket ticket) {
   }
   const ConfirmTicketReplyT reply = co_await decode<ConfirmTicketReplyT>(*packet);
   co_return from_seconds(reply.age_seconds);
-}
-
-Future<> RequestTracker::confirm_ticket_unless_recent(RequestTicket ticket) {
-  const LeaderTime now = estimate_leader_time();
-  if (now.term() == 0 || now.term() != ticket.issue_time().term() ||
-      Duration(ticket.issue_time().nanoseconds()) < Duration(now.nanoseconds()) - kMaxRecentTicketAge) {
-    co_await confirm_ticket(ticket);
-  }
-  co_return Ok{};
 }
 
 void RequestTracker::record_heartbeat(const LeaderTime& leader_time) {

@@ -47,8 +47,6 @@ class RequestTracker : public AsyncScope {
   /// Returns a lower bound on the age of the request. Fails with kConflict if it has ended, and with kUnavailable if
   /// its sender does not answer.
   Future<Duration> confirm_ticket(RequestTicket ticket);
-  /// The same, except that it accepts a ticket of the last two seconds without a message.
-  Future<> confirm_ticket_unless_recent(RequestTicket ticket);
 
   void record_heartbeat(const LeaderTime& leader_time);
   /// The present time on the clock of the last leader that was heard, less the latency of its heartbeat.
