@@ -7,7 +7,7 @@ State: fixed
 **Cause.** Thread ids are unique on one machine only.
 
 **Fix.** libfloe rebinds the imported lock functions of each object that opens a region or creates a process-shared lock. For a lock in
-the space, it records the owner's boot and PID namespace in an unused field. It takes a recursive or error-checking mutex itself, and
+the space, it records the owner's boot and PID namespace in an unused field. It takes a shared recursive or error-checking mutex itself, and
 repeats a read-write lock's false EDEADLK. It drops priority inheritance, for which the kernel looks the id up. It cannot replace the
 kernel's part in a robust mutex, so it refuses one that is also recursive or error-checking, with ENOTSUP.
 

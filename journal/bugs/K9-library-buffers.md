@@ -25,6 +25,12 @@ It waits up to 50 ms for a thread that was idle after the previous step, or 1 s 
 fill is compressed again in each. An empty Python step took 350 us with an unchanged NetCDF-4 file open, and 160 us without NetCDF (one
 run each, at -O1 on a loaded machine).
 
+A tester's compressed variable of 365 records, with the default chunks, took over 25 s instead of 0.3 s. Flushing only while a cut waits
+was rejected: a task can end its step before the cut begins, and a cut can fall inside the next step.
+
+**Regression.** The tester also hung a job whose idle thread held HDF5's lock, inside a callback. A helper thread now probes that lock
+first (`test_thread_may_wait_in_a_callback_of_hdf5`).
+
 **Open.** Nothing is flushed while another thread runs, or can wake by itself. Other libraries, and static copies, are not reached.
 
 **Tests.** tests/bindings/test_dataset_buffers.py, with the expected failure `test_netcdf_is_flushed_beside_a_running_thread`, and

@@ -16,7 +16,9 @@ does so only while the other threads are idle, which is the limit of [K9](K9-lib
 **Tried.** A plain flush of each `GzipFile` failed jobs whose threads write such files. It also left the member without a trailer, so
 the restored job's next member made the file unreadable.
 
-**Cost.** Small records compress badly, and a reader must accept several members. Later bzip2 and xz members use the default level.
+**Cost.** Small records compress badly, and a reader must accept several members. Later bzip2 and xz members use the default level,
+as do gzip members of levels other than 1 and 9, because the file objects do not keep theirs.
+A tar archive is left alone, since no job can append to it and `tarfile` reads only one member in stream mode.
 
 **Tests.** `test_hidden_python_file_is_flushed`, `test_open_compressed_file_is_readable_after_a_power_cut` and
 `test_compressed_file_is_whole_after_its_close`, in tests/bindings/test_file_buffers.py.

@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "client/idle_threads.h"
 #include "client/loaded_libraries.h"
 
 namespace floe {
@@ -174,6 +175,13 @@ bool has_dataset_libraries() {
 }
 
 Result<> flush_dataset_files() {
+  for (const Hdf5Library& library : find_library_copies<Hdf5Library>()) {
+    // A thread that waits in a callback of a thread-safe libhdf5 holds that library's lock.
+    if (!can_run_without_waiting(
+            [library] { library.count_objects(Hdf5Library::kAllFiles, Hdf5Library::kFileType); })) {
+      return Ok{};
+    }
+  }
   for (const NetcdfLibrary& library : find_library_copies<NetcdfLibrary>()) {
     FLOE_RETURN_IF_ERROR(flush_netcdf_files(library));
   }

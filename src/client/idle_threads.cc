@@ -208,6 +208,35 @@ Result<bool> run_while_threads_are_idle(const std::function<Result<>()>& action,
   }
 }
 
+bool can_run_without_waiting(const std::function<void()>& probe) {
+  constexpr int kMaxBlockedPollCount = 200;
+  constexpr pid_t kStartingThread = -1;
+  static std::atomic<pid_t> probing_thread_id = 0;
+  if (probing_thread_id != 0) {
+    return false;
+  }
+  if (const auto threads = list_program_threads(); threads && threads->empty()) {
+    return true;
+  }
+  const SignalBlocker blocker;
+  probing_thread_id = kStartingThread;
+  std::thread thread([probe] {
+    probing_thread_id = ::gettid();
+    probe();
+    probing_thread_id = 0;
+  });
+  for (int blocked_count = 0; probing_thread_id != 0; std::this_thread::sleep_for(kIdlePollPeriod)) {
+    const std::optional<BlockedCall> blocked = read_blocked_call(probing_thread_id);
+    blocked_count = blocked && blocked->call.number == SYS_futex ? blocked_count + 1 : 0;
+    if (blocked_count == kMaxBlockedPollCount) {
+      thread.detach();
+      return false;
+    }
+  }
+  thread.join();
+  return true;
+}
+
 void register_watchdog_thread() { watchdog_thread_id = ::gettid(); }
 
 }  // namespace floe

@@ -14,6 +14,10 @@ namespace floe {
 Result<bool> run_while_threads_are_idle(const std::function<Result<>()>& action, bool is_cut_waiting,
                                         bool may_lock_python);
 
+/// For an `action`: whether `probe` returns, and so needs no lock that an idle thread holds. A blocked `probe` stays on
+/// a thread of its own, and until it has returned the result is false.
+bool can_run_without_waiting(const std::function<void()>& probe);
+
 /// Declares that the calling thread, libfloe's watchdog, never runs the program's code.
 void register_watchdog_thread();
 

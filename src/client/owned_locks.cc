@@ -51,7 +51,7 @@ struct LockDeadline {
 std::atomic<uintptr_t> thread_id_scope = 0;
 
 bool needs_owner_scope(pthread_mutex_t* mutex) {
-  if (!is_in_space(mutex)) {
+  if (!is_in_space(mutex) || (mutex->__data.__kind & kSharedMutexFlag) == 0) {
     return false;
   }
   const int type = mutex->__data.__kind & kMutexTypeMask;
@@ -93,9 +93,8 @@ int acquire_mutex(pthread_mutex_t* mutex, std::optional<LockDeadline> deadline) 
       if (const int error = deadline->check_expiry(); error != 0) {
         return error;
       }
-      const int operation = (mutex->__data.__kind & kSharedMutexFlag) != 0 ? FUTEX_WAIT : FUTEX_WAIT_PRIVATE;
       run_futex_call({SYS_futex,
-                      {reinterpret_cast<long>(&mutex->__data.__lock), operation, kLockedWithWaiters,
+                      {reinterpret_cast<long>(&mutex->__data.__lock), FUTEX_WAIT, kLockedWithWaiters,
                        reinterpret_cast<long>(&kLockPollPeriod)}});
     }
   }

@@ -89,6 +89,25 @@ writer.start()
         assert len(dataset["steps"]) > 0 and (dataset["steps"][:] == range(len(dataset["steps"]))).all()
 
 
+def test_thread_may_wait_in_a_callback_of_hdf5(cluster, jobs):
+    cluster.create(1)
+    setup = CREATE_DATASET.format("NETCDF4") + """
+hdf5, file = ctypes.CDLL(netCDF4._netCDF4.__file__), ctypes.c_int64()
+has_entered, may_return = threading.Event(), threading.Event()
+dataset.sync()
+hdf5.H5Fget_obj_ids(ctypes.c_int64(0x1f), 1, ctypes.c_size_t(1), ctypes.byref(file))
+visit_link = ctypes.CFUNCTYPE(ctypes.c_int)(lambda: has_entered.set() or may_return.wait())
+reader = threading.Thread(target=hdf5.H5Giterate, args=[file, b"/", None, visit_link, None])
+reader.start()
+has_entered.wait()
+
+def finish_dataset():
+    may_return.set()
+    reader.join()
+"""
+    assert jobs.start_job("job", "--tasks=1", setup=setup, step=CLOSE_AT_LAST_STEP).wait(60) == 0
+
+
 @pytest.mark.xfail(reason="K9: NetCDF is not flushed while another thread of the task runs", strict=True)
 def test_netcdf_is_flushed_beside_a_running_thread(cluster, jobs):
     cluster.create(1)

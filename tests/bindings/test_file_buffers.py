@@ -3,6 +3,7 @@
 import bz2
 import gzip
 import lzma
+import tarfile
 from pathlib import Path
 
 import pytest
@@ -85,6 +86,20 @@ def test_compressed_file_is_whole_after_its_close(cluster, jobs, codec, options)
     """
     assert jobs.start_job("job", "--tasks=1", setup=setup, step=step).wait(60) == 0
     assert codec.decompress((jobs.directory / "log").read_bytes()) == b"1\n3\n5\n7\n"
+
+
+def test_compressed_tar_archive_stays_one_member(cluster, jobs):
+    cluster.create(1)
+    step = """
+        archive.addfile(tarfile.TarInfo(str(task.step_index)))
+        if task.step_index == 2:
+            archive.close()
+            return floe.Step.DONE
+    """
+    setup = "import tarfile; archive = tarfile.open('archive', 'w:gz')"
+    assert jobs.start_job("job", "--tasks=1", setup=setup, step=step).wait(60) == 0
+    with tarfile.open(jobs.directory / "archive", "r|gz") as archive:
+        assert [member.name for member in archive] == ["0", "1", "2"]
 
 
 def test_thread_may_close_its_compressed_file_after_the_step(cluster, jobs):

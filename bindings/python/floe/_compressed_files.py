@@ -46,6 +46,12 @@ def is_compressed_file(file: object) -> bool:
     return type(file) in list_compressed_file_types()
 
 
+def list_archive_stream_ids(objects: list[Any]) -> set[int]:
+    """No job can append to a compressed tar archive, and tarfile's stream mode reads only its first member."""
+    archive_type = getattr(sys.modules.get("tarfile"), "TarFile", ())
+    return {id(getattr(item, "fileobj", None)) for item in objects if issubclass(type(item), archive_type)}
+
+
 def get_output_file(file: Any) -> Any:
     return file.fileobj if type(file).__module__ == "gzip" else file._fp
 

@@ -11,7 +11,9 @@ import weakref
 from collections.abc import Callable
 from typing import Any, Optional, cast
 
-from floe._compressed_files import end_member, get_output_file, is_compressed_file, list_compressed_file_types
+from floe._compressed_files import (
+    end_member, get_output_file, is_compressed_file, list_archive_stream_ids, list_compressed_file_types
+)
 
 _FILE_TYPES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, io.FileIO)
 
@@ -70,7 +72,8 @@ class FileBuffers:
         candidates = [*gc.get_objects(), *(reference() for reference in self._files)]
         file_types = (*_FILE_TYPES, *list_compressed_file_types())
         file_by_id = {id(item): cast(io.IOBase, item) for item in candidates if issubclass(type(item), file_types)}
-        files = [file for file in file_by_id.values() if _list_open_layers(file)]
+        excluded_ids = list_archive_stream_ids(candidates)
+        files = [file for file in file_by_id.values() if id(file) not in excluded_ids and _list_open_layers(file)]
         self._files = [weakref.ref(file) for file in files]
         descriptors = set()
         for file in files:
