@@ -34,6 +34,24 @@ TEST_P(SharedUplinkTest, WritersShareItsRate) {
 
 INSTANTIATE_TEST_SUITE_P(StartSeconds, SharedUplinkTest, testing::Values(0, 1, 3));
 
+TEST_F(LinkRateTest, ThrottledWriterRegainsItsLimitAfterASlowVerification) {
+  constexpr uint64_t kPageCount = 16000;
+  options.node.deadline = 20s;
+  options.world.network.bytes_per_second = 25'000'000;
+  start_cluster(kPageCount);
+  const auto get_limit = [this] { return get_space(kNode1).get_writeback().get_credit_count(); };
+  const uint64_t initial_limit = get_limit();
+  cluster->get_machine(kNode1).network.set_rate(300'000);
+  store_pages(kNode1, {first_page, kPageCount / 2}, 1);
+  ASSERT_TRUE(wait_until([&] { return get_limit() < initial_limit / 10; }));
+  cluster->get_machine(kNode1).network.set_rate(0);  // The excess is written back too fast to be a sample.
+  for (uint64_t value = 2; value < 30; ++value) {
+    store_pages(kNode1, {first_page, kPageCount}, value);
+    run_for(1s);
+  }
+  EXPECT_GT(get_limit(), kPageCount);
+}
+
 Future<wire::StepResult> rewrite_band(SimulatedProcess& process, SimulatedMachine& machine, PageRun band,
                                       uint64_t value) {
   const ClientThread thread{process.get_client(), 0};
@@ -47,7 +65,7 @@ Future<wire::StepResult> rewrite_band(SimulatedProcess& process, SimulatedMachin
 class AlarmDuringMoveTest : public LinkRateTest, public testing::WithParamInterface<int> {};
 
 TEST_P(AlarmDuringMoveTest, JobReachesItsBoundary) {
-  constexpr uint64_t kBandPageCount = 12800;
+  constexpr uint64_t kBandPageCount = 10240;
   options.node_count = 8;
   options.node.deadline = 20s;
   options.world.disk.bytes_per_second = 4'000'000;

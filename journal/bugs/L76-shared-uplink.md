@@ -10,6 +10,10 @@ rates.
 **Fix.** Nodes verify their rates together, with a sustained transfer to all holders of their sets: all nodes at a restore, and the
 hot ones whenever a limit has grown. A node that falls short takes its share as its rate. This needs no rack names.
 
+The first version let one stalled peer lower a writer's limit for good, as another tester (a model) found. So the slowest peer is left
+out, and a throttled node verifies again (`ThrottledWriterRegainsItsLimitAfterASlowVerification`). Page transfers inside a
+rack also counted as bandwidth of its uplink, so they do not count once a verification has failed.
+
 **Rejected.** A limit for each named rack: a bottleneck need not follow the names.
 
 **Cost.** A power-on or restore takes up to 0.5 s longer, or about 2 s behind such an uplink. It is negligible where memory, and not

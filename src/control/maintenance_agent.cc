@@ -21,7 +21,8 @@ MaintenanceAgent::MaintenanceAgent(wire::Router& router, Participant& participan
     const uint64_t credit_count =
         request.assumes_full_memory ? UINT64_MAX : 2 * space.get_writeback().get_credit_count();
     const auto byte_count = static_cast<double>(std::min(credit_count, space.get_max_dirty_count()) * kPageSize);
-    return participant_.get_store().verify_drain_rate(byte_count / std::max(request.flush_seconds, 1e-3));
+    return participant_.get_store().verify_drain_rate(byte_count / std::max(request.flush_seconds, 1e-3),
+                                                      request.is_retry);
   });
   messenger_.serve<wire::ListRootsRequestT>(
       [this](NodeId /*leader*/, auto request) -> Future<> { return list_roots(request.epoch); });

@@ -11,6 +11,8 @@ namespace {
 /// A node is hot if its dirty pages take this long at its shared rate, or are half of what it can flush in time.
 constexpr double kHotFlushSeconds = 1;
 constexpr Duration kMinVerificationGap = 1s;
+/// A low result may have had a transient cause, so it is checked again while a node is throttled.
+constexpr Duration kVerificationRetryInterval = 5s;
 
 }  // namespace
 
@@ -22,29 +24,32 @@ wire::VerifyDrainRateRequestT make_drain_rate_verification(const LeaderContext& 
 Future<> LinkProbeScheduler::verify_drain_rates() {
   std::map<NodeId, double> verified_rates;  // The credit of each node for a second of the deadline.
   Schedule schedule;
+  TimePoint retry_time;
   while (true) {
     co_await context_.monitor.wait_for_reports();
-    const wire::VerifyDrainRateRequestT request = make_drain_rate_verification(context_, false);
+    wire::VerifyDrainRateRequestT request = make_drain_rate_verification(context_, false);
     const auto get_rate = [&](NodeId node) {
       return static_cast<double>(context_.monitor.get_report(node).dirty_limit_count) /
              std::max(request.flush_seconds, 1e-3);
     };
-    // The stripes of a throttled node measure its path.
-    const auto cannot_verify = [this](NodeId node) {
-      return !context_.monitor.is_reachable(node) || context_.monitor.get_report(node).is_short_of_credit;
-    };
+    const auto is_throttled = [this](NodeId node) { return context_.monitor.get_report(node).is_short_of_credit; };
     bool is_due = false;
+    bool is_retry_due = false;
     for (const NodeId node : list_hot_nodes()) {
       const bool has_grown = get_rate(node) > 1.5 * verified_rates[node];
-      is_due = is_due || (!cannot_verify(node) && (has_grown || schedule.due_time <= context_.clock.now()));
+      is_due = is_due || (!is_throttled(node) && (has_grown || schedule.due_time <= context_.clock.now()));
+      is_retry_due = is_retry_due || (is_throttled(node) && retry_time <= context_.clock.now());
     }
-    if (!is_due || context_.get_record().preparing_cut != kNoCut) {
+    if (!(is_due || is_retry_due) || context_.get_record().preparing_cut != kNoCut) {
       continue;
     }
+    request.is_retry = !is_due;
+    retry_time = context_.clock.now() + kVerificationRetryInterval;
     std::vector<NodeId> nodes = list_participants(context_.get_record());
-    std::erase_if(nodes, [&](NodeId node) { return !verified_rates.contains(node) || cannot_verify(node); });
+    std::erase_if(nodes,
+                  [&](NodeId node) { return !verified_rates.contains(node) || !context_.monitor.is_reachable(node); });
     for (const NodeId node : nodes) {
-      verified_rates[node] = get_rate(node);
+      verified_rates[node] = is_throttled(node) ? verified_rates[node] : get_rate(node);
     }
     co_await context_.broadcaster.gather(nodes, request, context_.options.node_timeout).as_result();
     co_await sleep_for(context_.clock, kMinVerificationGap);

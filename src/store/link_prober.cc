@@ -97,10 +97,11 @@ Future<std::optional<double>> LinkProber::find_higher_rate(std::vector<NodeId> p
 }
 
 Future<std::optional<double>> LinkProber::measure_sustained_rate(std::vector<NodeId> peers, size_t spare_count,
-                                                                 double expected_rate) {
+                                                                 double expected_rate, bool yields_to_stripes) {
   const double total_size = expected_rate * kSustainedProbeSeconds;
   const auto probe = std::make_shared<SustainedProbe>();
   probe->remaining_count = peers.size() - std::min(spare_count, std::min<size_t>(kMaxParityCount, peers.size() - 1));
+  probe->yields_to_stripes = yields_to_stripes;
   Future<> completion = probe->completion.get_future();
   for (const NodeId peer : peers) {
     send_part(probe, peer, static_cast<uint64_t>(total_size) / peers.size() + 1)
@@ -116,7 +117,8 @@ Future<std::optional<double>> LinkProber::measure_sustained_rate(std::vector<Nod
   }
   const Result<> result = co_await completion.as_result();
   const double rate = probe->lowest_rate * static_cast<double>(peers.size());
-  co_return result&& window_.get_in_flight_bytes() == 0 ? std::optional(rate) : std::nullopt;
+  const bool is_disturbed = yields_to_stripes && window_.get_in_flight_bytes() != 0;
+  co_return !is_disturbed && result ? std::optional(rate) : std::nullopt;
 }
 
 Future<double> LinkProber::send_part(std::shared_ptr<SustainedProbe> probe, NodeId peer, uint64_t size) {
@@ -126,7 +128,7 @@ Future<double> LinkProber::send_part(std::shared_ptr<SustainedProbe> probe, Node
   uint64_t message_size = kMinSustainedMessageSize;
   while (sent_size < size && probe->remaining_count > 0 &&
          (sent_size == 0 || clock.now() - start < kMaxSustainedProbeTime)) {
-    if (window_.get_in_flight_bytes() != 0) {
+    if (probe->yields_to_stripes && window_.get_in_flight_bytes() != 0) {
       co_return make_error(ErrorCode::kConflict, "a flush has begun");
     }
     message_size = std::min(message_size, size - sent_size);

@@ -22,14 +22,15 @@ class LinkProber : public AsyncScope {
   /// transfers are short, so that it hardly delays a flush.
   Future<std::optional<double>> find_higher_rate(std::vector<NodeId> peers, double known_rate);
   /// Sends half a second of `expected_rate` in equal parts to `peers`, as a flush does, and returns the rate at which
-  /// all but the `spare_count` slowest took theirs. It has no result once the window has a stripe in flight.
+  /// all but the `spare_count` slowest took theirs. With `yields_to_stripes`, it has no result once one is in flight.
   Future<std::optional<double>> measure_sustained_rate(std::vector<NodeId> peers, size_t spare_count,
-                                                       double expected_rate);
+                                                       double expected_rate, bool yields_to_stripes);
 
  private:
   struct SustainedProbe {
     size_t remaining_count = 0;  ///< The peers that must still take their part. 0 also after a failure.
     double lowest_rate = std::numeric_limits<double>::max();
+    bool yields_to_stripes = true;
     Buffer zeros;
     Promise<> completion;
   };

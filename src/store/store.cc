@@ -266,7 +266,9 @@ Future<> Store::refine_drain_rate(bool is_simultaneous) {
   return components_->writer.refine_drain_rate(is_simultaneous);
 }
 
-Future<> Store::verify_drain_rate(double required_rate) { return components_->writer.verify_drain_rate(required_rate); }
+Future<> Store::verify_drain_rate(double required_rate, bool is_retry) {
+  return components_->writer.verify_drain_rate(required_rate, is_retry);
+}
 
 std::vector<wire::Location> Store::get_open_stripes() const { return components_->writer.get_open_stripes(); }
 

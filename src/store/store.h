@@ -86,7 +86,8 @@ class Store : public PageStore, public AsyncScope {
   Future<> refine_drain_rate(bool is_simultaneous = false);
   /// Checks that the path to the holders sustains the drain rate, up to `required_rate`, and otherwise lowers it. Nodes
   /// that call this at the same time each find their share of a common bottleneck, such as a rack's uplink.
-  Future<> verify_drain_rate(double required_rate);
+  /// With `is_retry`, it does nothing unless an earlier call has lowered the rate.
+  Future<> verify_drain_rate(double required_rate, bool is_retry);
 
   // Reclamation. At the stop point that begins `epoch`, each node lists its roots and calls mark_stripes. Once that has
   // succeeded on every node, each calls sweep_stripes. A node calls set_epoch before it lists its roots, and has by

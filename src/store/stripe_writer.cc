@@ -33,6 +33,7 @@ constexpr double kLinkLimitedFraction = 0.9;
 constexpr size_t kProbePeerCount = 4;
 /// A verification passes at this fraction of its rate. The margin of the flush time covers the rest.
 constexpr double kMinVerifiedFraction = 0.65;
+constexpr double kMaxVerifiedGrowth = 8;
 
 uint32_t count_stripe_pages(const Buffer& pages) {
   FLOE_CHECK(pages.size() % kPageSize == 0 && !pages.empty() && pages.size() <= kMaxStripePageCount * kPageSize,
@@ -344,33 +345,46 @@ Future<> StripeWriter::refine_drain_rate(bool is_simultaneous) {
   co_return Ok{};
 }
 
-Future<> StripeWriter::verify_drain_rate(double required_rate) {
+Future<> StripeWriter::verify_drain_rate(double required_rate, bool is_retry) {
   const std::vector<NodeId> peers = list_probe_peers(SIZE_MAX);
   if (peers.empty() || !probed_link_rate_ || !(required_rate > 0)) {
     co_return Ok{};
   }
   const size_t holder_count = selector_.list_own_holders().size();
-  const size_t spare_count = holder_count - std::min<size_t>(holder_count, kMaxDataCount + kMaxParityCount);
+  // A stripe does without a straggler, unless it needs every holder.
+  const size_t spare_count = holder_count >= kMaxDataCount + 2 * kMaxParityCount ? kMaxParityCount
+                             : holder_count > kMaxParityCount + 1                ? 1
+                                                                                 : 0;
   const double amplification = get_link_amplification();
-  const double link_rate = std::max(*window_.get_path_rate(), is_path_shared_ ? get_probed_link_rate() : 0);
+  const double path_rate = *window_.get_path_rate();
+  const double link_rate = std::max(path_rate, is_path_shared_ ? get_probed_link_rate() : 0);
+  required_rate = std::max(required_rate, is_path_shared_ ? kMaxVerifiedGrowth * path_rate : 0);
   const double expected_rate = std::min(link_rate, amplification * std::min(required_rate, get_disk_rate()));
   const double min_rate = kMinVerifiedFraction * expected_rate;
+  const bool is_lowered = is_path_shared_ && path_rate * amplification < kLinkLimitedFraction * expected_rate;
+  // A low limit keeps the window too empty for stripes to raise the rate, so such a node probes beside them.
+  const bool has_stripes = window_.get_in_flight_bytes() != 0;
+  if ((is_retry || has_stripes) && !is_lowered) {
+    co_return Ok{};
+  }
+  const bool may_lower = !is_retry && !has_stripes;
   double rate = 0;
   // One low result may be a stall of a process.
-  for (int attempt = 0; attempt < 2 && rate < min_rate; ++attempt) {
+  for (int attempt = 0; attempt < (may_lower ? 2 : 1) && rate < min_rate; ++attempt) {
     const TimePoint start = clock_.now();
     const uint64_t initial_priority_bytes = router_.get_priority_byte_count();
-    const std::optional<double> sample = co_await prober_.measure_sustained_rate(peers, spare_count, expected_rate);
+    const std::optional<double> sample =
+        co_await prober_.measure_sustained_rate(peers, spare_count, expected_rate, may_lower);
     if (!sample) {
       co_return Ok{};
     }
-    const auto priority_bytes = static_cast<double>(router_.get_priority_byte_count() - initial_priority_bytes);
-    rate = std::clamp(*sample + priority_bytes / to_seconds(clock_.now() - start + 1ms), rate, expected_rate);
+    // Page transfers excuse a shortfall only on this node's own link, since they may not cross a shared one.
+    const uint64_t priority_bytes = is_path_shared_ ? 0 : router_.get_priority_byte_count() - initial_priority_bytes;
+    rate = std::clamp(*sample + static_cast<double>(priority_bytes) / to_seconds(clock_.now() - start + 1ms), rate,
+                      expected_rate);
   }
-  if (rate < min_rate) {
+  if ((may_lower && rate < min_rate) || (is_path_shared_ && rate / amplification > *window_.get_path_rate())) {
     is_path_shared_ = true;
-  }
-  if (rate < min_rate || (is_path_shared_ && rate / amplification > *window_.get_path_rate())) {
     window_.set_path_rate(rate / amplification);
   }
   co_return Ok{};

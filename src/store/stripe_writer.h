@@ -42,7 +42,7 @@ class StripeWriter : public AsyncScope {
   double get_shared_drain_rate() const;
   Future<> probe_drain_rate();
   Future<> refine_drain_rate(bool is_simultaneous);
-  Future<> verify_drain_rate(double required_rate);
+  Future<> verify_drain_rate(double required_rate, bool is_retry);
 
  private:
   /// Asks each holder of the own set for its status.
