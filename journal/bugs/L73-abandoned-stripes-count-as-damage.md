@@ -10,4 +10,5 @@ State: fixed
   holder sets, as it does in the status.
 - **Cost.** None.
 - **Tests.** `AbandonedStripesCostARebuildNoTimeoutsAndVerifyBlamesNoHealthyNode` in `src/store/migrator_test.cc`, and
-  `DamagedDiskCountsOnlyInItsOwnSets` in `src/store/placement_test.cc`.
+  `DamagedDiskCountsOnlyInItsOwnSets` in `src/store/placement_test.cc`. `sim/alarm_during_migration_test.cc` covers an
+  alarm during a detach, a join and a rebuild.
