@@ -128,6 +128,18 @@ def test_down_ends_a_frozen_cluster_whose_controllers_have_exited(cluster, node_
     assert run_workload(cluster, 0, "verify")["versions"] == [256]
 
 
+def test_down_beside_a_dead_node_refuses_an_unreadable_freeze(cluster):
+    cluster.create(6, deadline="15s", checkpoint_interval="off")
+    run_workload(cluster, 0, "fill", size="4MiB")
+    cluster.run("freeze")
+    cluster.kill_nodes(2)
+    for node in (3, 4, 5):
+        for path in cluster.get_disk_directory(node).rglob("fragments-*.data"):
+            path.unlink()
+    wait_until(lambda: cluster.run("freeze", exit_code=None).returncode != 0, "the loss is noticed", timeout=60)
+    cluster.run("down", exit_code=1)
+
+
 def test_halt_waits_for_its_timeout_if_the_directory_is_inaccessible(tmp_path):
     (tmp_path / "loop").symlink_to("loop")  # Unlike a lack of permission, this also stops root.
     start_time = time.monotonic()

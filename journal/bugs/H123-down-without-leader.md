@@ -4,5 +4,7 @@ State: fixed
 
 - **Found by** an independent tester (a model). The cluster was frozen, `floe down` failed at its deadline, and `floe up` was refused.
 - **Cause.** The command asked a leader for the freeze. Since the fix of L15, controllers exit without handing over their role.
-- **Fix.** If the newest seal is frozen and the stopped members are all local, the halt permits of the running nodes suffice.
+- **Fix.** If SIGTERM caused the freeze, most controllers have stopped, and the stopped members are all local, the halt permits of the
+  running nodes suffice. A first version allowed that after any member's death, and a tester showed that it skipped the check of L50.
+- **Cost.** As with `floe wait-safe`, nothing then notices disks that were lost after the freeze.
 - **Test.** `test_down_ends_a_frozen_cluster_whose_controllers_have_exited`.

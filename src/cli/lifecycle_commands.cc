@@ -215,14 +215,16 @@ Result<Report> take_halt_permits(const ClusterDirectory& cluster, const std::vec
   return report;
 }
 
-/// A frozen cluster may have no leader once members have exited. If all its members are local, no thaw can follow the
-/// permits of all `running_nodes`. Returns whether it has taken those.
+/// A small cluster that SIGTERM has frozen has no leader once most controllers have exited. If all its members are
+/// local, no thaw can follow the permits of all `running_nodes`. Returns whether it has taken those. In any other case
+/// the leader must check that the cut is readable.
 bool take_permits_without_leader(const ClusterDirectory& cluster, const std::vector<NodeId>& running_nodes,
                                  const std::vector<Path>& sockets) {
   const ClusterRecord record = read_newest_record(cluster);
   const std::vector<NodeId> stopped_members = subtract_nodes(list_attached_nodes(record), running_nodes);
   const std::vector<NodeId> nodes = cluster.list_nodes();
-  if (record.mode != wire::Mode::kFrozen || stopped_members.empty() ||
+  if (record.mode != wire::Mode::kFrozen || record.exiting_process_id == 0 ||
+      2 * subtract_nodes(record.controllers, stopped_members).size() > record.controllers.size() ||
       std::ranges::any_of(stopped_members,
                           [&](NodeId node) { return !contains_node(nodes, node) || cluster.is_invited(node); })) {
     return false;
