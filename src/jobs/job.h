@@ -90,14 +90,9 @@ class Job : public AsyncScope {
   }
   void request_rebalance();
 
-  /// On this node's clock and on the leader's.
-  struct CreationTime {
-    TimePoint local_time;
-    wire::LeaderTime leader_time;
-  };
   /// Known only on the home that created the job.
-  const std::optional<CreationTime>& get_creation_time() const { return creation_time_; }
-  void set_creation_time(const CreationTime& creation_time) { creation_time_ = creation_time; }
+  const std::optional<TimePoint>& get_creation_time() const { return creation_time_; }
+  void set_creation_time(TimePoint creation_time) { creation_time_ = creation_time; }
   /// Adds to `JobRecord.applied_request_ids`. With `supersedes_earlier`, the ids that are there become superseded.
   void record_request(uint64_t request_id, bool supersedes_earlier);
 
@@ -243,7 +238,7 @@ class Job : public AsyncScope {
   JobCluster& cluster_;
   HomeState& home_;
   /// Its `output` is null.
-  std::optional<CreationTime> creation_time_;
+  std::optional<TimePoint> creation_time_;
   wire::JobRecordT record_;
   OutputLog output_;
   /// The first lines that the tasks have printed in step `output_step_index_` since the last stop.

@@ -138,7 +138,7 @@ Future<wire::JobSummaryT> JobHome::create_job(wire::CreateJobRequestT request) {
   wire::JobRecordT record = create_record(request.id, creation_index, std::move(*request.request));
   record.superseded_request_ids = std::move(inherited_ids);
   Job& job = add_job(std::move(record), {.needs_checkpoint = true});
-  job.set_creation_time({clock_.now(), messenger_.get_requests().estimate_leader_time()});
+  job.set_creation_time(clock_.now());
   co_return co_await confirm_job(job);
 }
 
@@ -177,7 +177,7 @@ Future<> JobHome::confirm_control_request(wire::ControlJobRequestT request) {
   const Duration age = co_await messenger_.get_requests().confirm_ticket(request.ticket);
   const Job* job = find_job(request.name);
   if (const auto creation = job == nullptr ? std::nullopt : job->get_creation_time();
-      creation && clock_.now() - creation->local_time < age) {
+      creation && clock_.now() - *creation < age) {
     co_return make_error(ErrorCode::kConflict,
                          "job '{}' was started after this command; repeat it if it is still meant", request.name);
   }
