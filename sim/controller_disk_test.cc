@@ -19,21 +19,25 @@ class ControllerDisk : public ScriptedCluster {
     for (const NodeId node : nodes) {
       DiskOptions& disk = cluster->get_machine(node).disk.get_options();
       disk.write_failure_probability = disk.sync_failure_probability = are_failing ? 1 : 0;
+      cluster->get_machine(node).member_file.set_failing(are_failing && is_member_file_on_data_disk);
     }
   }
   /// Freezes the value 2 without the disks and the etcd members of `nodes`, and cuts the power, which repairs them.
-  void freeze_without_disks(const std::vector<NodeId>& nodes) {
+  /// Returns whether the freeze completed.
+  bool freeze_without_disks(const std::vector<NodeId>& nodes) {
     store_pages(kNode0, pages, 2);
     set_disks_failing(nodes, true);
     for (const NodeId node : nodes) {
       cluster->get_machine(node).metadata.stop_all_members();
     }
-    expect_completed(start_cut(wire::CutKind::kFreeze, true));
+    const wire::CutReplyT reply = wait_for(start_cut(wire::CutKind::kFreeze, true));
     cluster->cut_all_power();
     set_disks_failing(nodes, false);
+    return reply.outcome == wire::CutOutcome::kCompleted;
   }
 
   PageRun pages;
+  bool is_member_file_on_data_disk = false;
 };
 
 /// The parameter is the number of nodes.
@@ -45,7 +49,8 @@ INSTANTIATE_TEST_SUITE_P(, ControllerDiskFault, testing::Values(2, 3, 4, 5, 7));
 
 TEST_P(ControllerDiskFault, FreezeCompletes) {
   start_with_saved_pages(GetParam());
-  freeze_without_disks(failed_disks);
+  is_member_file_on_data_disk = GetParam() != 3;
+  ASSERT_TRUE(freeze_without_disks(failed_disks));
   recover();
   expect_pages(kNode1, pages, 2);
 }
@@ -67,12 +72,20 @@ TEST_P(ControllerDiskFault, FirstWritesContinue) {
 
 TEST_F(ControllerDisk, RepairedMajorityWaitsForTheOnlyDiskWithTheFreeze) {
   start_with_saved_pages(3);
-  freeze_without_disks({kNode0, kNode1});
+  ASSERT_TRUE(freeze_without_disks({kNode0, kNode1}));
   cluster->start(kNode0);
   cluster->start(kNode1);
   EXPECT_FALSE(cluster->wait_until_running(3 * kNodeTimeout));
   recover();
   expect_pages(kNode1, pages, 2);
+}
+
+TEST_F(ControllerDisk, NoFreezeCompletesThatAMajorityCannotRemember) {
+  start_with_saved_pages(3);
+  is_member_file_on_data_disk = true;
+  EXPECT_FALSE(freeze_without_disks({kNode0, kNode1}));
+  recover();
+  expect_pages(kNode1, pages, 1);
 }
 
 TEST_F(ControllerDisk, PowerOnAvoidsNodesWhoseEtcdExits) {

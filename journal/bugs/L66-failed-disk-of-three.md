@@ -17,8 +17,14 @@ State: fixed
 **The disks of most controllers.** On two nodes, a failure of the only controller's disk ended its etcd. No leader formed, because that
 node could not store a promise. Two failed disks of three or four nodes had the same effect. If every member answers, such a node
 promises in memory, stops its etcd members, and marks its disk as old in `members.json`. A later formation that hears from it then
-waits for every silent node. With two members that holds anyway, so the file is not needed. The freeze takes the time of a formation longer.
+waits for every silent node. If such nodes are no quorum by themselves, the file is not needed.
+The freeze takes the time of a formation longer.
 
 With five or more nodes, two failed disks leave a majority of the controllers. `ControllerDiskFault.FreezeCompletes` in
 `sim/controller_disk_test.cc` covers 2, 3, 4, 5 and 7 nodes, and `RepairedMajorityWaitsForTheOnlyDiskWithTheFreeze` the later power-on.
 `test_freeze_completes_without_the_disk_of_the_only_controller` shuts a real ext4 down.
+
+**What cannot be fixed.** An independent tester (a model) failed two disks of three that also held `members.json`. Those machines can
+store nothing. If their disks work again at a power-on while the third is off, they are in the same state as after a power cut before
+the failure, from which they must start. A freeze on the third disk alone could thus be replaced by an earlier cut, so none is
+reported as completed: `NoFreezeCompletesThatAMajorityCannotRemember`.

@@ -14,6 +14,9 @@ class SimulatedMemberFile : public MemberFile, public AsyncScope {
   Future<> write_members(MemberList members) override {
     const uint64_t abandon_count = abandon_count_;
     co_await sleep_for(clock_, kSyncLatency);
+    if (is_failing_) {
+      co_return make_error(ErrorCode::kSystem, "members.json: Input/output error");
+    }
     if (abandon_count == abandon_count_) {
       members_ = std::move(members);
     }
@@ -21,6 +24,7 @@ class SimulatedMemberFile : public MemberFile, public AsyncScope {
   }
 
   void abandon_writes() { ++abandon_count_; }
+  void set_failing(bool is_failing) { is_failing_ = is_failing; }
   /// Models the reinstallation of the machine.
   void remove_file() { members_ = {}; }
 
@@ -30,6 +34,7 @@ class SimulatedMemberFile : public MemberFile, public AsyncScope {
   Clock& clock_;
   MemberList members_;
   uint64_t abandon_count_ = 0;
+  bool is_failing_ = false;
 };
 
 }  // namespace floe::sim

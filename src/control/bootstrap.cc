@@ -91,7 +91,7 @@ Future<wire::ProbeReplyT> Bootstrap::answer_probe(NodeId sender, wire::ProbeRequ
   if (replica_.check_peer_lineage(request.lineage)) {
     discovery_.record_probe(sender, request);
     if (request.term != 0 && contains_node(request.failed_disks, options_.id) && replica_.is_generation_member()) {
-      co_await formation_.promise_term_without_disk(request.term);
+      co_await formation_.promise_term_without_disk(request.term, request.failed_disks.size());
     } else if (request.term != 0) {
       co_await formation_.promise_term(request.term);
     }

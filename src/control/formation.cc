@@ -82,10 +82,17 @@ Result<> Formation::begin_promise(uint64_t term) {
   return Ok{};
 }
 
-Future<> Formation::promise_term_without_disk(uint64_t term) {
+Future<> Formation::promise_term_without_disk(uint64_t term, size_t failed_disk_count) {
   FLOE_RETURN_IF_ERROR(begin_promise(term));
   replica_.promise_term(term).detach();
-  if (list_attached_nodes(replica_.get_record()).size() <= 2) {
+  const ClusterRecord& record = replica_.get_record();
+  const std::vector<NodeId> members = list_attached_nodes(record);
+  // Without its battery nodes, a minority can be a quorum.
+  const bool needs_majority = members.size() <= 2 || std::ranges::none_of(members, [&](NodeId node) {
+                                return find_member(record, node)->is_battery;
+                              });
+  if (needs_majority && 2 * failed_disk_count <= members.size()) {
+    replica_.mark_disk_as_old(term).detach();
     return Ok{};
   }
   return replica_.mark_disk_as_old(term);

@@ -28,8 +28,9 @@ class Formation : public AsyncScope {
   /// Completes once the promise is durable. Fails with kConflict if this node has a leader or a higher promise.
   Future<> promise_term(uint64_t term);
   /// The same for a node whose data disk has failed. The member file marks the disk as old instead, so that a later
-  /// formation that hears from this node waits for all others. With two members, every formation does that anyway.
-  Future<> promise_term_without_disk(uint64_t term);
+  /// formation that hears from this node waits for all others. That write is awaited only if such nodes could start a
+  /// cluster by themselves.
+  Future<> promise_term_without_disk(uint64_t term, size_t failed_disk_count);
   /// Sets `has_failed_disk` and `has_member_exited`.
   void report_faults(wire::ProbeReplyT& reply) const;
 
