@@ -10,7 +10,8 @@ State: partly fixed
 inside a step stores hashes of its lines, and the home omits those that the repetition prints again. The first fix removed the step's
 output from the cut. An independent tester (a model) showed that this lost the lines of a step that skips work that it has done.
 
-**Cost.** Up to 32 KiB for each such job in the cut.
+**Cost.** Up to 32 KiB for each such job in the cut. A text that a task printed more than once in the step is never omitted, since each
+may report other work. If it had printed that text only once at the cut, one later line with it is taken for the repetition.
 
 **Test.** `test_a_step_that_a_freeze_interrupts_prints_its_lines_once`.
 

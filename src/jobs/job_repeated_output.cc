@@ -50,6 +50,9 @@ void Job::add_interrupted_lines(wire::JobRecordT& record) const {
     hashes.insert(hashes.end(), step_line_hashes_.begin(), step_line_hashes_.end());
     hashes.resize(std::min(hashes.size(), kMaxStepLineCount));
     std::ranges::sort(hashes);
+    // Equal lines may each report another item of work, so their repetition cannot be recognized.
+    std::erase_if(
+        hashes, [all_hashes = hashes](uint64_t hash) { return std::ranges::equal_range(all_hashes, hash).size() > 1; });
   }
 }
 

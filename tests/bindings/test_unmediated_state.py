@@ -119,13 +119,15 @@ def test_a_step_that_a_freeze_interrupts_prints_its_lines_once(cluster, jobs, no
 def test_repeated_step_keeps_the_lines_of_work_that_it_skips(cluster, jobs):
     cluster.create(1, deadline="15s")
     step = """
-        if task.step_index == 5 and not exists("has_printed"):
-            print("result", flush=True)
+        if exists("has_printed"):
+            print("converged")
+        elif task.step_index == 5:
+            print("result", "converged", "converged", sep=os.linesep, flush=True)
             open("has_printed", "w")
             wait_for_file("job.done")
     """
     jobs.start_job("job", "--tasks=1", "--restartable", step=step)
-    assert repeat_step(cluster, jobs) == "result\n"
+    assert repeat_step(cluster, jobs) == "result\n" + "converged\n" * 3
 
 
 @pytest.mark.xfail(reason="K22: a repeated step repeats output that passes through a filter", strict=False)
