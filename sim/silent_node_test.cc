@@ -39,7 +39,7 @@ TEST_F(BoundedWaitTest, LaptopBlocksNoExportOfAnotherRegionWhileAWriterAwaitsIts
 TEST_F(BoundedWaitTest, ExportOfTheLaptopsRegionFailsInBoundedTime) {
   battery_nodes = {kNode4};
   pause_writer();
-  const auto result = open_export("shared", 3 * kNodeTimeout);
+  const auto result = open_export("shared", kNodeTimeout + 5s);
   ASSERT_FALSE(result);
   EXPECT_THAT(result.error().message, testing::HasSubstr("node 4 did not answer"));
   cluster->resume(kNode4);
