@@ -10,26 +10,51 @@ class LinkRateTest : public ScriptedCluster {
 };
 
 /// The parameter is the seconds between the starts of two writers.
-class SharedUplinkTest : public LinkRateTest, public testing::WithParamInterface<int> {};
+class SharedUplinkTest : public LinkRateTest, public testing::WithParamInterface<int> {
+ protected:
+  static constexpr uint64_t kSlicePageCount = 8192;
 
-TEST_P(SharedUplinkTest, WritersShareItsRate) {
-  constexpr uint64_t kSlicePageCount = 8192;
-  options.node_count = 12;
-  options.node.deadline = 10s;
-  options.world.network.bytes_per_second = 25'000'000;
-  options.world.network.uplink_bytes_per_second = 3'000'000;
-  for (size_t index = 1; index < options.node_count; index += 2) {
-    options.world.network.uplink_nodes.insert(to_node_id(index));
+  void SetUp() override {
+    options.node_count = 12;
+    options.node.deadline = 10s;
+    options.world.network.bytes_per_second = 25'000'000;
+    options.world.network.uplink_bytes_per_second = 3'000'000;
+    for (size_t index = 7; index < options.node_count; ++index) {
+      options.world.network.uplink_nodes.insert(to_node_id(index));
+    }
+    start_cluster(options.node_count * kSlicePageCount);
   }
-  start_cluster(options.node_count * kSlicePageCount);
-  for (const uint64_t percentage : {55, 85}) {
-    for (const NodeId node : options.world.network.uplink_nodes) {
-      const uint64_t page_count = get_space(node).get_writeback().get_credit_count() * percentage / 100;
-      store_pages(node, {first_page + to_index(node) * kSlicePageCount, std::min(page_count, kSlicePageCount)}, 1);
-      run_for(GetParam() * 1s);
+
+  void expect_freeze_of_full_limits() {
+    for (const uint64_t percentage : {55, 85}) {
+      for (const NodeId node : options.world.network.uplink_nodes) {
+        const uint64_t page_count = get_space(node).get_writeback().get_credit_count() * percentage / 100;
+        store_pages(node, {first_page + to_index(node) * kSlicePageCount, std::min(page_count, kSlicePageCount)}, 1);
+        run_for(GetParam() * 1s);
+      }
+    }
+    expect_completed(start_cut(wire::CutKind::kFreeze, true));
+  }
+};
+
+Future<> contend_for_pages(SimulatedMachine& machine, ClientThread thread, PageRun run) {
+  for (uint64_t index = 0;; ++index) {
+    co_await machine.mapping.store(thread, (run.first + index % run.count) * kPageSize, index + 1);
+    if (index % run.count == 0) {
+      co_await sleep_for(machine.clock, 20ms);
     }
   }
-  expect_completed(start_cut(wire::CutKind::kFreeze, true));
+}
+
+TEST_P(SharedUplinkTest, WritersShareItsRate) { expect_freeze_of_full_limits(); }
+
+TEST_P(SharedUplinkTest, PageTransfersInsideTheRackDoNotHideIt) {
+  for (const NodeId node : options.world.network.uplink_nodes) {
+    contend_for_pages(cluster->get_machine(node), make_thread(node),
+                      {first_page + to_index(node) / 2 * kChunkPageCount, 64})
+        .detach();
+  }
+  expect_freeze_of_full_limits();
 }
 
 INSTANTIATE_TEST_SUITE_P(StartSeconds, SharedUplinkTest, testing::Values(0, 1, 3));

@@ -1,5 +1,8 @@
 """A detach and exports compete for the same disks."""
 
+import functools
+import time
+
 import pytest
 
 from harness.workload import run_workload
@@ -8,11 +11,12 @@ from harness.workload import run_workload
 @pytest.mark.xfail(reason="H111: a node's copies for a detach queue behind its exports' reads", strict=False)
 def test_exports_do_not_make_a_detach_miss_its_deadline(cluster):
     cluster.create(6, disk_rate="2MB/s", checkpoint_interval="off")
-    run_workload(cluster, 0, "fill", size="12MiB")
+    run_workload(cluster, 0, "fill", size="16MiB")
     cluster.run("checkpoint")
-    exports = [cluster.start("export", "workload", "/dev/null") for _ in range(3)]
+    start_export = functools.partial(cluster.start, "export", "workload", "/dev/null")
+    exports = [start_export() for _ in range(8)]
     detach = cluster.start("detach", 4, "--deadline=20s")
     while detach.poll() is None:
-        exports.pop(0).wait()
-        exports.append(cluster.start("export", "workload", "/dev/null"))
+        exports = [export if export.poll() is None else start_export() for export in exports]
+        time.sleep(0.1)
     assert detach.returncode == 0

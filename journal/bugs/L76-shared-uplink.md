@@ -12,7 +12,8 @@ hot ones whenever a limit has grown. A node that falls short takes its share as 
 
 The first version let one stalled peer lower a writer's limit for good, as another tester (a model) found. So the slowest peer is left
 out, and a throttled node verifies again (`ThrottledWriterRegainsItsLimitAfterASlowVerification`). Page transfers inside a
-rack also counted as bandwidth of its uplink, so they do not count once a verification has failed.
+rack also counted as bandwidth of its uplink, so they only keep a rate that was verified without them
+(`PageTransfersInsideTheRackDoNotHideIt`).
 
 **Rejected.** A limit for each named rack: a bottleneck need not follow the names.
 

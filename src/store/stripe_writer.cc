@@ -34,6 +34,8 @@ constexpr size_t kProbePeerCount = 4;
 /// A verification passes at this fraction of its rate. The margin of the flush time covers the rest.
 constexpr double kMinVerifiedFraction = 0.65;
 constexpr double kMaxVerifiedGrowth = 8;
+/// A verified node that is this many times faster alone than with all others shares a bottleneck with them.
+constexpr double kMaxUnverifiedGrowth = 2;
 
 uint32_t count_stripe_pages(const Buffer& pages) {
   FLOE_CHECK(pages.size() % kPageSize == 0 && !pages.empty() && pages.size() <= kMaxStripePageCount * kPageSize,
@@ -337,6 +339,9 @@ Future<> StripeWriter::refine_drain_rate(bool is_simultaneous) {
   }
   if (rate > probed_link_rate_ && !window_.has_sampled_path()) {
     count_probe<"store.link_rate_raised">();
+    if (sustained_link_rate_ > 0 && *rate > kMaxUnverifiedGrowth * shared_link_rate_.value_or(*rate)) {
+      is_path_shared_ = true;
+    }
     if (!is_path_shared_) {
       window_.set_path_rate(*rate);
     }
@@ -378,10 +383,11 @@ Future<> StripeWriter::verify_drain_rate(double required_rate, bool is_retry) {
     if (!sample) {
       co_return Ok{};
     }
-    // Page transfers excuse a shortfall only on this node's own link, since they may not cross a shared one.
-    const uint64_t priority_bytes = is_path_shared_ ? 0 : router_.get_priority_byte_count() - initial_priority_bytes;
-    rate = std::clamp(*sample + static_cast<double>(priority_bytes) / to_seconds(clock_.now() - start + 1ms), rate,
-                      expected_rate);
+    // Page transfers may not cross a shared link, so they only keep a rate that a probe has attained before.
+    const auto priority_bytes = static_cast<double>(router_.get_priority_byte_count() - initial_priority_bytes);
+    const double total_rate = *sample + priority_bytes / to_seconds(clock_.now() - start + 1ms);
+    sustained_link_rate_ = std::max(*sample, is_path_shared_ ? 0 : sustained_link_rate_);
+    rate = std::clamp(std::min(total_rate, sustained_link_rate_), rate, expected_rate);
   }
   if ((may_lower && rate < min_rate) || (is_path_shared_ && rate / amplification > *window_.get_path_rate())) {
     is_path_shared_ = true;

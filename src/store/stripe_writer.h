@@ -74,7 +74,8 @@ class StripeWriter : public AsyncScope {
   /// The best result of any probe, and that of the probe that all nodes ran at once.
   std::optional<double> probed_link_rate_;
   std::optional<double> shared_link_rate_;
-  /// Whether a verification has failed, so that a short probe no longer raises the path rate.
+  double sustained_link_rate_ = 0;  ///< The highest sample of a verification.
+  /// Whether a bottleneck seems to be shared, so that only verifications and stripes may raise the path rate.
   bool is_path_shared_ = false;
   /// Whether the last stripe spent most of its time elsewhere than at the disks.
   bool has_waited_for_link_ = false;
