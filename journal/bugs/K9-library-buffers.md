@@ -28,8 +28,12 @@ run each, at -O1 on a loaded machine).
 A tester's compressed variable of 365 records, with the default chunks, took over 25 s instead of 0.3 s. Flushing only while a cut waits
 was rejected: a task can end its step before the cut begins, and a cut can fall inside the next step.
 
-**Regression.** The tester also hung a job whose idle thread held HDF5's lock, inside a callback. A helper thread now probes that lock
-first (`test_thread_may_wait_in_a_callback_of_hdf5`).
+With an unflushed stream, 32 idle threads cost 870 us a step, and a thread that works for under 50 ms after each step does not overlap the
+next. A program that flushes its streams pays neither.
+
+**Regressions.** The tester also hung a job whose idle thread held HDF5's lock, inside a callback. A helper thread now probes that lock
+first (`test_thread_may_wait_in_a_callback_of_hdf5`). A stream that was freed without its destructor crashed the task, so each has a
+marker that is checked first. A wide stream with a character that its locale lacks failed the job, and is skipped.
 
 **Open.** Nothing is flushed while another thread runs, or can wake by itself. Other libraries, and static copies, are not reached.
 

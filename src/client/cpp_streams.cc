@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <sys/stat.h>
 
+#include <cstring>
 #include <fstream>
 #include <mutex>
 #include <set>
@@ -10,6 +11,7 @@
 
 #include "base/system_error.h"
 #include "client/machine_code.h"
+#include "client/readable_memory.h"
 #include "client/space_pointers.h"
 
 namespace floe {
@@ -20,8 +22,15 @@ using StreamFile = std::__basic_file<char>;
 
 /// Reaches the protected members. Their layout is the same for every character type.
 struct FileBufferAccess : std::filebuf {
+  /// False if the memory of `buffer` was freed without its destructor, as an arena does, and unmapped or reused.
   static bool has_unwritten_bytes(const std::filebuf& buffer) {
-    return (buffer.*&FileBufferAccess::pptr)() > (buffer.*&FileBufferAccess::pbase)();
+    const void* const marker = &(buffer.*&FileBufferAccess::_M_lock);
+    if (!is_readable(&buffer, sizeof(buffer))) {
+      return false;
+    }
+    const char* const start = (buffer.*&FileBufferAccess::pbase)();
+    return std::memcmp(marker, static_cast<const void*>(&marker), sizeof(marker)) == 0 &&
+           start == buffer.*&FileBufferAccess::_M_buf && (buffer.*&FileBufferAccess::pptr)() > start;
   }
   static StreamFile& get_file(std::filebuf& buffer) { return buffer.*&FileBufferAccess::_M_file; }
 };
@@ -40,6 +49,8 @@ StreamList& get_stream_list() {
 void construct_stream_file(StreamFile* file, std::__c_lock* lock) {
   std::fill_n(reinterpret_cast<std::byte*>(file), sizeof(FILE*) + sizeof(bool), std::byte{0});
   if (reinterpret_cast<uintptr_t>(lock) + sizeof(*lock) == reinterpret_cast<uintptr_t>(file) && !is_in_space(file)) {
+    const auto marker = reinterpret_cast<uintptr_t>(lock);
+    std::memcpy(lock, &marker, sizeof(marker));  // libstdc++ does not use the lock.
     const std::scoped_lock guard(get_stream_list().mutex);
     get_stream_list().files.insert(file);
   }
@@ -97,8 +108,13 @@ Result<> flush_cpp_streams() {
   for (std::filebuf* buffer : list_unflushed_buffers()) {
     StreamFile& file = FileBufferAccess::get_file(*buffer);
     struct stat status {};
-    if (file.is_open() && ::fstat(file.fd(), &status) == 0 && S_ISREG(status.st_mode) && buffer->pubsync() != 0) {
-      return make_system_error("cannot flush the C++ stream of descriptor {}", file.fd());
+    try {
+      if (file.is_open() && ::fstat(file.fd(), &status) == 0 && S_ISREG(status.st_mode) && buffer->pubsync() != 0) {
+        return make_system_error("cannot flush the C++ stream of descriptor {}", file.fd());
+      }
+    } catch (const std::ios_base::failure&) {
+      continue;  // Its locale cannot encode a character. That stays in the buffer, so the program's own flush reports
+                 // it.
     }
   }
   return Ok{};

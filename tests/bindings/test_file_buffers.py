@@ -28,7 +28,7 @@ def test_file_has_a_record_of_every_frozen_step(installation, cluster, tmp_path,
     check_record_of_every_frozen_step(installation, cluster, tmp_path, command)
 
 
-@pytest.mark.parametrize("mode", ["plain", "moved", "wide"])
+@pytest.mark.parametrize("mode", ["plain", "moved", "wide", "beside_unencodable_text", "beside_freed_stream"])
 def test_cpp_stream_is_flushed_beside_idle_threads(installation, cluster, tmp_path, mode):
     program = installation.compile_program(DIRECTORY / "stream_history.cc", "-fopenmp")
     check_record_of_every_frozen_step(installation, cluster, tmp_path, ["env", "OMP_WAIT_POLICY=active", program, mode])

@@ -1,5 +1,6 @@
 // Appends the index of each step to the file argv[2], with no flush, through the kind of stream that argv[1] names.
 #include <floe/floe.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -15,6 +16,14 @@ int main(int /*argument_count*/, char** arguments) {
   std::wofstream wide_stream(arguments[2], std::ios::app);
   std::vector<std::ofstream> moved_streams;
   moved_streams.emplace_back(arguments[2], std::ios::app);
+  if (mode == "beside_unencodable_text") {
+    wide_stream << L'\u00b0';
+  } else if (mode == "beside_freed_stream") {
+    void* const arena =
+        ::mmap(nullptr, sizeof(std::ifstream), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    new (arena) std::ifstream();
+    ::mprotect(arena, sizeof(std::ifstream), PROT_NONE);
+  }
   std::promise<void> end_of_task;
   std::jthread idle_thread([future = end_of_task.get_future()] { future.wait(); });
 
