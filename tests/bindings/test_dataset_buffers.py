@@ -120,3 +120,19 @@ threading.Thread(target=hashlib.pbkdf2_hmac, args=("sha256", b"", b"", 2**31 - 1
     jobs.wait_for_progress("job")
     with open_frozen_history(cluster, jobs) as dataset:
         assert len(dataset["steps"]) == cluster.get_job("job")["step_index"]
+
+
+@pytest.mark.xfail(reason="H142: the flush after each step compresses and writes a chunk again", strict=True)
+def test_chunk_that_several_steps_fill_is_not_written_in_each(cluster, jobs):
+    cluster.create(1)
+    setup = CREATE_DATASET.format("NETCDF4") + """
+import numpy
+field = dataset.createVariable("field", "f8", ["time", dataset.createDimension("x", 1000).name], zlib=True,
+                               chunksizes=[50, 1000])
+
+def finish_dataset():
+    print(open("/proc/self/io").read().split()[3])
+"""
+    step = CLOSE_AT_LAST_STEP + "field[task.step_index] = numpy.random.default_rng(task.step_index).random(1000)"
+    assert jobs.start_job("job", "--tasks=1", setup=setup, step=step).wait(60) == 0
+    assert int(jobs.read_output("job")) < 5 * 50 * 8000
