@@ -128,6 +128,15 @@ def test_down_ends_a_frozen_cluster_whose_controllers_have_exited(cluster, node_
     assert run_workload(cluster, 0, "verify")["versions"] == [256]
 
 
+@pytest.mark.xfail(reason="H123: floe down needs a leader after an operator's freeze", strict=False)
+def test_down_ends_an_operator_freeze_whose_controllers_have_exited(cluster):
+    cluster.create(3, deadline="10s")
+    cluster.run("freeze")
+    for node in (0, 1):
+        terminate_node(cluster, node)
+    assert cluster.run("down", exit_code=None).returncode == 0
+
+
 def test_down_beside_a_dead_node_refuses_an_unreadable_freeze(cluster):
     cluster.create(6, deadline="15s", checkpoint_interval="off")
     run_workload(cluster, 0, "fill", size="4MiB")

@@ -1,6 +1,6 @@
 # H123: `floe down` failed after SIGTERM had ended most controllers
 
-State: fixed
+State: partly fixed
 
 - **Found by** an independent tester (a model). The cluster was frozen, `floe down` failed at its deadline, and `floe up` was refused.
 - **Cause.** The command asked a leader for the freeze. Since the fix of L15, controllers exit without handing over their role.
@@ -8,3 +8,5 @@ State: fixed
   running nodes suffice. A first version allowed that after any member's death, and a tester showed that it skipped the check of L50.
 - **Cost.** As with `floe wait-safe`, nothing then notices disks that were lost after the freeze.
 - **Test.** `test_down_ends_a_frozen_cluster_whose_controllers_have_exited`.
+- **Remains.** After `floe freeze`, the command still fails once most controllers have exited. Allowing it would skip the check of L50
+  in clusters of any size. `test_down_ends_an_operator_freeze_whose_controllers_have_exited` is an expected failure.
