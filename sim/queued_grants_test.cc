@@ -22,6 +22,7 @@ class QueuedGrantsTest : public ScriptedCluster, public testing::WithParamInterf
   /// The slices take 17 s on a slow link.
   void expect_freeze_during_copies(const std::vector<NodeId>& nodes) {
     std::vector<Future<>> copies;
+    copies.reserve(kSliceCount);
     for (uint64_t index = 0; index < kSliceCount; ++index) {
       copies.push_back(copy_slice(nodes[index % nodes.size()], index, GetParam()));
     }
