@@ -106,11 +106,12 @@ Future<std::optional<double>> LinkProber::measure_sustained_rate(std::vector<Nod
   for (const NodeId peer : peers) {
     send_part(probe, peer, static_cast<uint64_t>(total_size) / peers.size() + 1)
         .then([probe](const Result<double>& result) {
-          if (result && probe->remaining_count > 0) {
-            probe->lowest_rate = std::min(probe->lowest_rate, *result);
+          if (probe->remaining_count == 0) {
+            return;
           }
-          if (probe->remaining_count > 0 && (!result || --probe->remaining_count == 0)) {
-            probe->remaining_count = 0;
+          probe->lowest_rate = result ? std::min(probe->lowest_rate, *result) : 0;
+          probe->remaining_count = result ? probe->remaining_count - 1 : 0;
+          if (probe->remaining_count == 0) {
             probe->completion.set(result ? Result<>(Ok{}) : Result<>(result.error()));
           }
         });
