@@ -110,8 +110,19 @@ class ModuleFinder {
   ModuleFinder(std::vector<Path> search_path, std::vector<std::string>& paths)
       : search_path_(std::move(search_path)), paths_(paths) {}
 
-  /// `directory` holds the file of `source`.
+  /// `directory` holds the file of `source`. The search is breadth-first, so that the limit omits the farthest modules.
   void add_imports(const std::string& source, const Path& directory) {
+    size_t index = paths_.size();
+    for (add_direct_imports(source, directory); index < paths_.size(); ++index) {
+      const Path path = paths_[index];
+      if (const Result<std::string> text = path.extension() == ".py" ? read_text_file(path) : std::string()) {
+        add_direct_imports(*text, path.parent_path());
+      }
+    }
+  }
+
+ private:
+  void add_direct_imports(const std::string& source, const Path& directory) {
     for (const std::string& name : parse_imports(source)) {
       if (name.starts_with('.')) {
         Path package = directory;
@@ -125,7 +136,6 @@ class ModuleFinder {
     }
   }
 
- private:
   /// Adds the module and its packages. Returns whether `directory` has any of them.
   bool add_module(Path directory, const std::string& dotted_name) {
     bool is_found = false;
@@ -159,9 +169,6 @@ class ModuleFinder {
     if (paths_.size() < kMaxDependencyCount && std::ranges::count(paths_, path.native()) == 0 &&
         !is_system_file(path)) {
       paths_.push_back(path);
-      if (const Result<std::string> source = path.extension() == ".py" ? read_text_file(path) : std::string()) {
-        add_imports(*source, path.parent_path());
-      }
     }
     return true;
   }

@@ -22,6 +22,17 @@ def test_changed_module_of_a_package_keeps_the_job_paused(cluster, jobs):
     jobs.wait_for_progress("job")
 
 
+def test_large_package_does_not_displace_a_module_of_the_script(cluster, jobs):
+    cluster.create(1)
+    names = [f"part{index}" for index in range(300)]
+    jobs.create_files("solver.py", *(f"{name}.py" for name in names))
+    (jobs.directory / "library.py").write_text(f"import {', '.join(names)}\n")
+    jobs.start_job("job", "--tasks=1", setup="import library, solver")
+    cluster.run("pause", "job")
+    (jobs.directory / "solver.py").write_text("VERSION = 2\n")
+    assert "solver.py has changed" in cluster.run("resume", "job", exit_code=1).stderr
+
+
 @pytest.mark.xfail(reason="K18: a module that no import statement names is not checked", strict=True)
 def test_module_that_is_loaded_by_name_keeps_the_job_paused(cluster, jobs):
     cluster.create(1)
