@@ -73,10 +73,14 @@ def create_with_output_mount(cluster, jobs, hidden_files):
     return output_directory
 
 
-def test_job_waits_for_its_output_mount_on_one_of_its_first_nodes(cluster, jobs):
+@pytest.mark.parametrize("name", ["output", pytest.param("link", marks=pytest.mark.xfail(
+    reason="L83: a job's first nodes are not compared for a mount behind a symbolic link", strict=True))])
+def test_job_waits_for_its_output_mount_on_one_of_its_first_nodes(cluster, jobs, name):
     output_directory = create_with_output_mount(cluster, jobs, [])
     cluster.power_on(node=3)
-    cluster.run("run", "--name=model", "--tasks=2", "--on=0,3", "--background", "--", "touch", output_directory / "log")
+    (jobs.directory / "link").symlink_to(output_directory)
+    path = jobs.directory / name / "log"
+    cluster.run("run", "--name=model", "--tasks=2", "--on=0,3", "--background", "--", "touch", path)
     wait_until(lambda: jobs.get_states()["model"] != "running", "the job pauses or ends")
     assert f"{output_directory} is mounted on node 3" in cluster.get_job("model")["reason"]
     cluster.run("resume", "--accept-program", "model")
