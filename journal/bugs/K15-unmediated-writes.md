@@ -7,10 +7,11 @@ bytes.
 
 **Cause.** The kernel pins the page, and writes to it after the node has given it up.
 
-**Fix.** The seccomp filter traps `readv`, `preadv` and `preadv2`, the vectored calls that can write to pinned frames. An unprivileged
-process gets the filter if code that opens a region has such an inline call.
+**Fix.** The seccomp filter traps `readv`, `preadv` and `preadv2`, the vectored calls that can write to pinned frames. It does so only in
+code that opens a region and is found to have such an inline call. Trapping all code killed a tester's static child process, which
+inherited the filter and had its parent's addresses.
 
-**Open.** An unprivileged process whose inline calls libfloe does not find has no filter: see [K35](K35-inline-madvise.md).
+**Open.** Inline calls that libfloe does not find are not trapped if they are vectored, or if the process is unprivileged.
 
 **No fix is possible** for a device or another process. A pin outlives the page table entry, which is all that a node controls. No
 userfaultfd event reports it, and no interface says which frames are pinned, so Floe can neither refuse nor detect the write.

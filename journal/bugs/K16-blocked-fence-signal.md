@@ -7,7 +7,8 @@ State: fixed
 **Cause.** The lease fence is a signal handler.
 
 **Fix.** libfloe removes the signal from the masks that `syscall` passes, and unblocks it in the thread that connects. If code that opens a
-region has an inline `rt_sigprocmask`, a seccomp filter traps that code's calls too.
+region has an inline `rt_sigprocmask`, a seccomp filter traps that code's calls too. libfloe then keeps SIGSYS out of
+the masks of signal handlers, in which a trapped call would be fatal.
 
 **Rejected.** Trapping every library's calls: the runtimes of Go and the sanitizers make them with SIGSYS blocked, which is fatal. Such
 code is part of [K15](K15-unmediated-writes.md).

@@ -6,7 +6,7 @@ State: fixed
 
 **Cause.** libfloe refuses that call only through the C library.
 
-**Fix.** The seccomp filter also traps `madvise`, `process_madvise`, `mremap` and `remap_file_pages`. Without privilege the filter needs
+**Fix.** The seccomp filter also traps `madvise`, `mremap` and `remap_file_pages` at an address in the space. Without privilege the filter needs
 `no_new_privs`, which libfloe sets if it finds such an inline `madvise` in code that opens a region.
 
 **Rejected.** Setting it for every client would disable setuid programs, such as `sendmail`, in their children. The kernel refuses

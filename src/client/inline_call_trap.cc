@@ -6,7 +6,6 @@
 #include <linux/futex.h>
 #include <linux/seccomp.h>
 #include <pthread.h>
-#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
@@ -72,7 +71,8 @@ struct SegmentSearch {
   ProgramTraits& traits;
   std::vector<CodeSegment> new_segments;
   bool has_unsafe_calls = false;  ///< `new_segments` make calls that can lose data unless they are trapped.
-  std::vector<CodeSegment> signal_mask_segments;  ///< Those of `new_segments` that call rt_sigprocmask.
+  std::vector<CodeSegment> vectored_read_segments;  ///< No others, since an executed child may have their addresses.
+  std::vector<CodeSegment> signal_mask_segments;    ///< Those of `new_segments` that call rt_sigprocmask.
   std::vector<CodeSegment> c_library_segments;
 };
 
@@ -172,6 +172,26 @@ Result<bool> unblock_trap_signal_in_all_threads() {
   return !is_blocked_anywhere;
 }
 
+int set_action_without_trap_signal(int signal_number, const struct sigaction* action, struct sigaction* previous) {
+  struct sigaction copy {};
+  if (action != nullptr) {
+    copy = *action;
+    sigdelset(&copy.sa_mask, SIGSYS);
+  }
+  return ::sigaction(signal_number, action != nullptr ? &copy : nullptr, previous);
+}
+
+Result<> unblock_trap_signal_in_handlers() {
+  for (int signal_number = 1; signal_number < NSIG; ++signal_number) {
+    if (struct sigaction action{};
+        ::sigaction(signal_number, nullptr, &action) == 0 && sigismember(&action.sa_mask, SIGSYS) == 1) {
+      set_action_without_trap_signal(signal_number, &action, nullptr);
+    }
+  }
+  const Redirection redirection("sigaction", &set_action_without_trap_signal);
+  return redirect_imports({&redirection, 1}, opens_regions);
+}
+
 void collect_traits(const dl_phdr_info& object, ProgramTraits& traits) {
   const std::string_view names = get_symbol_names(object);
   const auto has_name = [&](std::string_view name) { return names.find(name) != std::string_view::npos; };
@@ -193,8 +213,12 @@ void find_direct_calls(const dl_phdr_info& object, const CodeSegment& segment, S
   const auto has_call = [&](uint16_t number) {
     return has_direct_call({reinterpret_cast<const char*>(segment.start), segment.size}, number);
   };
-  search.has_unsafe_calls |= has_call(SYS_madvise) || std::ranges::any_of(kVectoredReadNumbers, has_call);
-  if (has_call(SYS_rt_sigprocmask)) {
+  search.has_unsafe_calls |= has_call(SYS_madvise);
+  if (std::ranges::any_of(kVectoredReadNumbers, has_call)) {
+    search.has_unsafe_calls = true;
+    search.vectored_read_segments.push_back(segment);
+  }
+  if (has_call(SYS_rt_sigprocmask) && !has_call(SYS_rt_sigaction)) {
     search.has_unsafe_calls = true;
     search.signal_mask_segments.push_back(segment);
   }
@@ -224,7 +248,7 @@ int collect_new_segments(dl_phdr_info* object, size_t /*size*/, void* context) {
   return 0;
 }
 
-enum class TrappedCalls : uint8_t { kIo, kFutex, kSignalMask };
+enum class TrappedCalls : uint8_t { kIo, kFutex, kSignalMask, kVectoredRead };
 
 // libseccomp cannot match the instruction pointer. Both architectures are little-endian.
 std::vector<sock_filter> build_filter(std::span<const CodeSegment> segments, TrappedCalls calls) {
@@ -255,12 +279,12 @@ std::vector<sock_filter> build_filter(std::span<const CodeSegment> segments, Tra
     add_pointer_match(SYS_futex, 0);
   } else if (calls == TrappedCalls::kSignalMask) {
     match_indexes.push_back(add_jump(BPF_JEQ, SYS_rt_sigprocmask, 0, 0));
-  } else {
+  } else if (calls == TrappedCalls::kVectoredRead) {
     for (const int number : kVectoredReadNumbers) {
       match_indexes.push_back(add_jump(BPF_JEQ, number, 0, 0));
     }
-    for (const int number :
-         {SYS_process_madvise, SYS_io_submit, SYS_io_uring_setup, SYS_io_uring_enter, SYS_io_uring_register}) {
+  } else {
+    for (const int number : {SYS_io_submit, SYS_io_uring_setup, SYS_io_uring_enter, SYS_io_uring_register}) {
       match_indexes.push_back(add_jump(BPF_JEQ, number, 0, 0));
     }
     for (const IoSignature& signature : kIoSignatures) {
@@ -270,11 +294,6 @@ std::vector<sock_filter> build_filter(std::span<const CodeSegment> segments, Tra
     }
     add_pointer_match(SYS_mremap, 0);
     add_pointer_match(SYS_remap_file_pages, 0);
-    // The range of MADV_REMOVE may begin below the space.
-    add_jump(BPF_JEQ, SYS_madvise, 0, 3);
-    add_load(offsetof(seccomp_data, args) + 2 * sizeof(uint64_t));
-    match_indexes.push_back(add_jump(BPF_JEQ, MADV_REMOVE, 0, 0));
-    add_load(offsetof(seccomp_data, nr));
     add_pointer_match(SYS_madvise, 0);
   }
   add_return(SECCOMP_RET_ALLOW);
@@ -390,6 +409,12 @@ Result<> trap_inline_calls() {
   if (search.has_unsafe_calls) {
     const Result<bool> is_unblocked = unblock_trap_signal_in_all_threads();
     FLOE_RETURN_IF_ERROR(is_unblocked);
+    if (!install_filters(search.vectored_read_segments, TrappedCalls::kVectoredRead)) {
+      return make_system_error("cannot install the seccomp filter that checks this program's vectored reads");
+    }
+    if (!search.signal_mask_segments.empty()) {
+      FLOE_RETURN_IF_ERROR(unblock_trap_signal_in_handlers());
+    }
     if (*is_unblocked && !install_filters(search.signal_mask_segments, TrappedCalls::kSignalMask)) {
       return make_system_error("cannot install the seccomp filter that checks this program's signal masks");
     }

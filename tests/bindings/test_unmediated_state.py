@@ -18,7 +18,8 @@ def program(installation):
 
 
 @pytest.mark.parametrize(
-    "case", ["remove_page", "read_invalid_vector", "block_fence_signal", "create_robust_recursive_mutex"]
+    "case", ["remove_page", "read_invalid_vector", "block_fence_signal", "block_fence_signal_in_handler",
+             "create_robust_recursive_mutex"]
 )
 def test_an_invalid_call_is_refused(cluster, program, launcher, case):
     cluster.create(1)
@@ -28,6 +29,12 @@ def test_an_invalid_call_is_refused(cluster, program, launcher, case):
 def test_an_inline_vectored_read_is_mediated(cluster, program, launcher):
     cluster.create(1)
     assert cluster.start_client(0, *launcher, program, "read_vector_inline").wait(timeout=20) == 0
+
+
+def test_a_static_child_at_the_clients_addresses_can_read_a_vector(installation, run_script, tmp_path):
+    (tmp_path / "child.c").write_text("#include <sys/uio.h>\nint main(void) { return readv(-1, 0, 0) != -1; }\n")
+    installation.run("cc", "-static", "-Wl,-Ttext-segment=0x500000", tmp_path / "child.c", "-o", tmp_path / "child")
+    run_script(f"client = floe.connect(); subprocess.run([{str(tmp_path / 'child')!r}], check=True)")
 
 
 @pytest.mark.xfail(reason="K15: an unprivileged process may get no filter for its inline calls", strict=False)

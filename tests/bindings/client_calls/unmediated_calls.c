@@ -66,6 +66,16 @@ static void block_fence_signal(void) {
   EXPECT((blocked_mask >> 32 & 1) == 0 && (blocked_mask >> (SIGUSR1 - 1) & 1) == 1);
 }
 
+static void block_signals_in_handler(int signal_number) {
+  EXPECT(signal_number == SIGUSR2);
+  block_fence_signal();
+}
+
+static void block_fence_signal_in_handler(void) {
+  struct sigaction action = {.sa_handler = block_signals_in_handler};
+  EXPECT(sigfillset(&action.sa_mask) == 0 && sigaction(SIGUSR2, &action, NULL) == 0 && raise(SIGUSR2) == 0);
+}
+
 static int initialize_recursive_mutex(int robustness) {
   pthread_mutexattr_t attributes;
   pthread_mutexattr_init(&attributes);
@@ -96,6 +106,7 @@ int main(int argument_count, char** arguments) {
                             TEST_CASE(hold_recursive_mutex),
                             TEST_CASE(try_held_mutex),
                             TEST_CASE(block_fence_signal),
+                            TEST_CASE(block_fence_signal_in_handler),
                             TEST_CASE(create_robust_recursive_mutex),
                             {NULL, NULL}};
   floe_region region;
