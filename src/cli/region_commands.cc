@@ -198,8 +198,13 @@ Result<uint64_t> export_image(const ClusterDirectory& cluster, const std::string
       return result.error();
     }
     ClusterClient next_client(cluster);  // Closing the previous connection first could release the image.
-    FLOE_RETURN_IF_ERROR(next_client.call<wire::OpenExportReplyT>(
-        make_resume_request(name, *image), {.activity = "resuming the export", .is_idempotent = true}));
+    // Not `is_idempotent`, which would also repeat the request after a restore has ended the image.
+    const auto resumed = next_client.call<wire::OpenExportReplyT>(make_resume_request(name, *image),
+                                                                  {.activity = "resuming the export"});
+    if (!resumed && is_outcome_unknown(resumed.error())) {
+      continue;
+    }
+    FLOE_RETURN_IF_ERROR(resumed);
     client.disconnect();
     client = std::move(next_client);
   }
