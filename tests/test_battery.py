@@ -233,7 +233,7 @@ def test_a_suspend_during_a_long_step_defeats_no_freeze(cluster, logind, has_wai
     start_workload_job(cluster, "slow", 1, "dirty", "--on=3", size="1MiB", steps=2, rate=100, count=6000)
     wait_until(lambda: cluster.get_status()["nodes"][3]["dirty_bytes"] > 0, "the job is in its step")
     logind.EmitSignal(MANAGER, "PrepareForSleep", "b", [True], signature="sssav")
-    wait_until(lambda: cluster.get_status()["nodes"][3]["owned_pages"] == 0, "node 3 owns no page", timeout=20)
+    time.sleep(5)  # InhibitDelayMaxUSec, after which logind suspends the machine.
     cluster.pause_nodes(3)
     if has_waiting_writer:
         start_workload(cluster, 1, "fill", region="read")
