@@ -1,6 +1,6 @@
 # K10: A restore's truncation of an append-only file is permanent
 
-State: fixed
+State: partly fixed
 
 **Found by** an independent tester (a model). After the restore of an earlier cut and then of a later one, the file lacks the
 records between them. The status names it.

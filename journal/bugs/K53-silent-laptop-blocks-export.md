@@ -1,6 +1,6 @@
 # K53: A silent laptop with one written page blocked every export
 
-State: fixed
+State: partly fixed
 
 - **Found by** an independent tester (a model). The export of a region that the laptop had never touched failed.
 - **Cause.** An export's stop point waited for every transfer, and checked the ownership of the whole space.
@@ -9,3 +9,4 @@ State: fixed
 - **No fix is possible** for cuts, or for the laptop's own region: they need the only copy of a write (K7).
 - **Tests.** `LaptopBlocksNoExportOfAnotherRegionWhileAWriterAwaitsItsPage` and `ExportOfTheLaptopsRegionFailsInBoundedTime` in
   `sim/silent_node_test.cc`; `test_a_silent_laptop_blocks_no_export_of_another_region`.
+- **Remains.** The node repeats that refusal for 60 s, so `floe export` took 61 s to fail with a node timeout of 8 s. It has no expected-failure test.

@@ -1,6 +1,6 @@
 # L1: Growth, or one node's restart, ended the tolerance of a rack's loss
 
-State: fixed
+State: partly fixed
 
 - **Found by** an independent tester (a model). A cluster grew from 18 to 24 nodes, or one of 24 restarted. Wiping a rack of
   three then lost a completed freeze.

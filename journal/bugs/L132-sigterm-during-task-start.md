@@ -1,6 +1,6 @@
 # L132: A shutdown during the start of a resumed task failed its job
 
-State: fixed
+State: partly fixed
 
 Found by an independent tester (a model). SIGTERM to a node's process group, just after a resume or a power-on, left the job
 `failed`.

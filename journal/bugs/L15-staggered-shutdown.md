@@ -1,6 +1,6 @@
 # L15: Stopping the machines in turn left every cut on one disk
 
-State: fixed
+State: partly fixed
 
 - **Found by:** An independent tester (a model).
 - **How it showed:** Six nodes exited with 0, one after another. The loss of the last disk then lost every cut.

@@ -1,6 +1,6 @@
 # L39: A file system was counted once for each node
 
-State: fixed
+State: partly fixed
 
 Found by an independent tester (a model). Twelve local nodes admitted a region as large as their one file system, and its
 freeze failed under `PROTECTED`.

@@ -1,6 +1,6 @@
 # L57: A second machine with the id of a running node stalled clients or aborted the leader
 
-State: fixed
+State: partly fixed
 
 - **Found by:** An independent tester (a model).
 - **How it showed:** A copy of a node started at another address under load. `floe invite` in a directory from a backup issued such an id.

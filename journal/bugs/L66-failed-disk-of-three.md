@@ -1,6 +1,6 @@
 # L66: One failing disk of three, or one failed directory sync, defeated the freeze
 
-State: fixed
+State: partly fixed
 
 - **Found by:** an independent tester (a model).
 - **How it showed:** The status was `PROTECTED`, and the alarm's freeze failed.

@@ -11,13 +11,13 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L4](L4-freeze-omits-region.md) | A completed freeze lacked an acknowledged region | fixed |
 | [L5](L5-down-after-rename.md) | `floe down` skipped the freeze of a cluster whose directory was renamed | fixed |
 | [L6](L6-hung-etcd-member.md) | A hung etcd member was never replaced | fixed |
-| [L7](L7-homes-undroppable-after-detach.md) | No home could be dropped after a writer's detach | partly fixed |
+| [L7](L7-homes-undroppable-after-detach.md) | No home could be dropped after a writer's detach | fixed |
 | [L8](L8-formation-marks-every-node.md) | After most controllers had rebooted, no node could be dropped | fixed |
 | [L9](L9-power-on-discards-paused-writer.md) | A power-on discarded the writes of a paused node | fixed |
 | [L10](L10-resent-restore.md) | One restore ran twice, and discarded a later freeze | fixed |
 | [L11](L11-interrupted-thaw.md) | An interrupted thaw ended a later freeze | fixed |
 | [L12](L12-refused-restore.md) | A refused restore made a minority lead | fixed |
-| [L13](L13-power-on-with-a-cut.md) | `floe up --cut` restored the last cut first | partly fixed |
+| [L13](L13-power-on-with-a-cut.md) | `floe up --cut` restored the last cut first | fixed |
 | [L14](L14-sigterm-gives-up.md) | SIGTERM gave up at the first failed freeze attempt | fixed |
 | [L15](L15-staggered-shutdown.md) | Stopping the machines in turn left every cut on one disk | partly fixed |
 | [L16](L16-shutdown-onto-laptops.md) | A shutdown of the mains machines moved every cut onto laptops | fixed |
@@ -28,12 +28,12 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L21](L21-unheld-job-at-stop-point.md) | A change of membership made a cut save a job in mid-step | fixed |
 | [L22](L22-snapshot-in-step.md) | A snapshot inside a step deadlocked with a cut | fixed |
 | [L23](L23-unmounted-append-file.md) | An append-only file that was unmounted at a cut was emptied | fixed |
-| [L24](L24-append-file-size-at-stop.md) | An append-only file was truncated to its size at the job's stop | partly fixed |
-| [L25](L25-gfortran-units.md) | gfortran units were not flushed | partly fixed |
+| [L24](L24-append-file-size-at-stop.md) | An append-only file was truncated to its size at the job's stop | fixed |
+| [L25](L25-gfortran-units.md) | gfortran units were not flushed | fixed |
 | [L26](L26-hidden-python-files.md) | Some Python files were never flushed | fixed |
 | [L27](L27-last-good-cut.md) | `last_good_cut` named an abandoned cut, or one that then expired | fixed |
 | [L28](L28-dead-clients-write.md) | A killed client's waiting write overwrote a later acknowledged write | fixed |
-| [L29](L29-hung-application.md) | An application that hung in munmap blocked its node and the freeze | partly fixed |
+| [L29](L29-hung-application.md) | An application that hung in munmap blocked its node and the freeze | fixed |
 | [L30](L30-asynchronous-fuse-read.md) | An io_uring read from a FUSE file missed the freeze | fixed |
 | [L31](L31-old-disks-replace-newer-cut.md) | Old disks started a history that replaced a newer cut | fixed |
 | [L32](L32-job-placed-on-dead-node.md) | A job was placed on a dead node, which could then not be dropped | fixed |
@@ -46,13 +46,13 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L39](L39-shared-file-system.md) | A file system was counted once for each node | partly fixed |
 | [L40](L40-small-third-disk.md) | A small disk among three holders made every freeze fail | fixed |
 | [L41](L41-job-output-defeats-freeze.md) | Jobs' kept output defeated the freeze | partly fixed |
-| [L42](L42-readers-starve-the-flush.md) | Readers starved the flush of a freeze | partly fixed |
+| [L42](L42-readers-starve-the-flush.md) | Readers starved the flush of a freeze | fixed |
 | [L43](L43-one-fast-disk.md) | Above 12 nodes, one fast disk inflated every dirty limit | fixed |
 | [L44](L44-detach-ignores-ups-runtime.md) | A detach was admitted by the configured deadline, not the UPS's runtime | fixed |
 | [L45](L45-two-deaths-of-five.md) | Two idle deaths among five nodes left too little rate | fixed |
 | [L46](L46-joined-slow-link.md) | The writers never measured their link to a joined holder | fixed |
 | [L47](L47-laptops-leave-together.md) | Laptops that left together ran out of battery | fixed |
-| [L48](L48-alarm-after-task-move.md) | An alarm just after a task's move interrupts the job | open |
+| [L48](L48-alarm-after-task-move.md) | An alarm just after a task's move interrupts the job | partly fixed |
 | [L49](L49-restarted-freeze-deadline.md) | A freeze that restarted forgot the UPS's shorter runtime | fixed |
 | [L50](L50-unreadable-cut-completed.md) | `down` and `verify` exited with 0 for a cut that was known to be unreadable | fixed |
 | [L51](L51-drained-ups-forgotten.md) | A power-on forgot that the UPS was drained | fixed |
@@ -63,46 +63,56 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L56](L56-session-sighup.md) | Rebooting a machine with a `floe up` cluster failed its job | fixed |
 | [L57](L57-duplicate-node-id.md) | A second machine with the id of a running node stalled clients or aborted the leader | partly fixed |
 | [L58](L58-invite-replaces-file.md) | `floe invite --out` replaced any file | fixed |
-| [L59](L59-forgotten-flush-errors.md) | A failed flush or sync was forgotten | partly fixed |
-| [L60](L60-power-on-serves-earlier-cut.md) | A node that missed a seal, or machines from a backup, served an earlier cut | partly fixed |
+| [L59](L59-forgotten-flush-errors.md) | A failed flush or sync was forgotten | fixed |
+| [L60](L60-power-on-serves-earlier-cut.md) | A node that missed a seal, or machines from a backup, served an earlier cut | no fix possible |
 | [L61](L61-leader-dies-in-ensemble-change.md) | The leader's death while it replaced the etcd ensemble failed a freeze | fixed |
 | [L62](L62-record-overflow.md) | Failed jobs overflowed the cluster record | fixed |
 | [L63](L63-oom-killer-prefers-node.md) | The OOM killer chose etcd and the node over a job | fixed |
-| [L64](L64-spool-in-stop-point.md) | A detach moves a job's spooled output inside its stop point | open |
+| [L64](L64-spool-in-stop-point.md) | A detach moved a job's spooled output inside its stop point | fixed |
 | [L65](L65-compaction-over-repair.md) | Compaction overwrote a repaired fragment with its corrupt copy | fixed |
 | [L66](L66-failed-disk-of-three.md) | One failing disk of three, or one failed directory sync, defeated the freeze | partly fixed |
-| [L67](L67-restore-of-corrupt-cut.md) | `restore` discarded a readable space for a cut that `verify` had refused | partly fixed |
+| [L67](L67-restore-of-corrupt-cut.md) | `restore` discarded a readable space for a cut that `verify` had refused | fixed |
 | [L68](L68-power-on-with-corrupt-disk.md) | A power-on went ahead with one corrupt disk and two late nodes | fixed |
 | [L69](L69-partial-nut-reply.md) | A partial NUT reply raised the deadline from 10 s to 240 s | fixed |
-| [L70](L70-rollback-reruns-finished-job.md) | An automatic rollback reran a finished job, or interrupted a healthy one | partly fixed |
+| [L70](L70-rollback-reruns-finished-job.md) | An automatic rollback reran a finished job, or interrupted a healthy one | fixed |
 | [L71](L71-picture-overwrites-input.md) | floe-ocean's picture overwrote an input | fixed |
 | [L72](L72-hot-writers-share-holder-sets.md) | A few hot writers shared four holder sets, and missed the deadline | fixed |
 | [L73](L73-abandoned-stripes-count-as-damage.md) | Abandoned stripes counted as damaged disks, and barred a drop | fixed |
 | [L74](L74-small-rack-holds-controller-majority.md) | A small rack held three of the five controllers | fixed |
 | [L75](L75-slow-holder-links.md) | Slow links of holders were in no dirty limit | fixed |
-| [L76](L76-shared-uplink.md) | Nodes behind one uplink each get credit for all of it | open |
+| [L76](L76-shared-uplink.md) | Nodes behind one uplink each got credit for all of it | fixed |
 | [L77](L77-leaving-nodes-reboot.md) | Leaving nodes that rebooted with their disks failed an alarm's freeze | fixed |
-| [L78](L78-large-packets-dropped.md) | A link that drops only large packets is never relayed | open |
+| [L78](L78-large-packets-dropped.md) | A link that dropped only large packets was never relayed | fixed |
 | [L79](L79-newunit.md) | A gfortran unit from NEWUNIT= was never flushed | fixed |
-| [L80](L80-dropped-host-loses-task-files.md) | A former host was dropped with its tasks' unsynced files | partly fixed |
+| [L80](L80-dropped-host-loses-task-files.md) | A former host was dropped with its tasks' unsynced files | fixed |
 | [L81](L81-resume-on-broken-node.md) | A power-on or a resume moved tasks to a node that could not start them, and the job failed | fixed |
 | [L82](L82-unlistable-mount.md) | Files below an unlistable root, or in memory, were neither synced nor named | fixed |
 | [L83](L83-task-moved-to-bare-mount-point.md) | A task moved to a node without the job's output mount | partly fixed |
-| [L84](L84-wrapped-python-files.md) | Wrapped Python files were never flushed | partly fixed |
+| [L84](L84-wrapped-python-files.md) | Wrapped Python files were never flushed | fixed |
 | [L85](L85-exiting-task-skips-boundary.md) | A freeze passed over each boundary at which a process was exiting | fixed |
 | [L86](L86-silent-ups-raises-dirty-limit.md) | A server that fell silent in an outage raised the dirty limits | fixed |
-| [L87](L87-power-on-during-outage.md) | A power-on during an outage replaced a good freeze with one in mid-step | partly fixed |
+| [L87](L87-power-on-during-outage.md) | A power-on during an outage replaced a good freeze with one in mid-step | fixed |
 | [L88](L88-late-outage-report.md) | After a long silence, a freeze got more time than the battery had | fixed |
 | [L89](L89-detached-primary-halts-early.md) | A detached node permitted its halt in mid-freeze after the members had changed | fixed |
-| [L90](L90-reloaded-rate.md) | A rate that SIGHUP lowers does not reach the dirty limits | open |
+| [L90](L90-reloaded-rate.md) | A rate that SIGHUP lowered did not reach the dirty limits | fixed |
 | [L91](L91-old-copy-under-mount-point.md) | A node started on an old copy under its unmounted disk | fixed |
 | [L92](L92-detach-onto-lost-disk.md) | `floe detach` moved every cut onto a disk that the status reported as lost | fixed |
 | [L93](L93-revoke-in-stopped-cluster.md) | `floe revoke` in a stopped local cluster made its freeze unrestorable | fixed |
 | [L94](L94-detach-during-home-reboot.md) | A host detached in mid-step when its job's idle home rebooted | fixed |
 | [L95](L95-reads-of-hung-disk.md) | Every read from a hung disk waited 15 s | fixed |
-| [L96](L96-restart-of-one-of-three.md) | Restarting an idle node of three freezes the cluster | open |
+| [L96](L96-restart-of-one-of-three.md) | Restarting an idle node of three froze the cluster | fixed |
 | [L97](L97-up-omits-invited-machine.md) | `floe up` discarded the writes of a paused invited machine | fixed |
-| [L98](L98-queued-grants.md) | Grants that are queued before the alarm delay a node's flush | open |
+| [L98](L98-queued-grants.md) | Grants that were queued before the alarm delayed a node's flush | fixed |
+| [L100](L100-sweep-blocks-flush.md) | A sweep kept a freeze from leaving out a hung disk | fixed |
+| [L101](L101-publication-known-only-to-leader.md) | A repaired disk served an earlier cut after the leader's reinstallation | fixed |
+| [L102](L102-no-space-for-a-seal.md) | A disk with no space for its seal defeated the freeze of three nodes | fixed |
+| [L120](L120-controllers-in-one-eighth.md) | Detached and battery nodes put most controllers into one eighth of the cluster | fixed |
+| [L122](L122-laptop-cannot-return-pages.md) | An idle node's death kept a laptop from returning its pages | fixed |
+| [L130](L130-snapshots-starve-writes.md) | A loop of snapshots starved a new job's writes | fixed |
+| [L131](L131-stale-pending-truncation.md) | A pending truncation kept later cuts from measuring a file | fixed |
+| [L132](L132-sigterm-during-task-start.md) | A shutdown during the start of a resumed task failed its job | partly fixed |
+| [L140](L140-fortran-file-with-several-units.md) | A Fortran file with a second unit was not flushed | fixed |
+| [L141](L141-forked-child-ignores-sigterm.md) | A task could not terminate its forked children during a shutdown | fixed |
 | [X1](X1-revocation-withdrawn.md) | A revocation withdrew an earlier one | fixed |
 | [X2](X2-predictable-temporary-file.md) | `floe invite` wrote its key into a file of another account | fixed |
 | [X3](X3-unbounded-metrics-port.md) | Any local account could abort a node or exhaust its memory through the metrics port | fixed |
@@ -110,7 +120,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [W1](W1-overlapping-transfer.md) | An overlapping floe_write of over 8 MiB stored wrong bytes | fixed |
 | [W2](W2-snapshot-after-fork.md) | Forked workers that read the parent's snapshot got another range's bytes | fixed |
 | [W3](W3-python-layouts.md) | Python ignored or misrecorded an array's type and order | fixed |
-| [W4](W4-restore-without-partitioned-majority.md) | Two generations acknowledged writes after a restore without a partitioned majority | partly fixed |
+| [W4](W4-restore-without-partitioned-majority.md) | Two generations acknowledged writes after a restore without a partitioned majority | no fix possible |
 | [W5](W5-cut-off-node-reports-thawed-freeze.md) | A cut-off node said SAFE after a thaw and a lost write | fixed |
 | [W6](W6-second-outage-deadline.md) | The status offered 28 s after an early thaw, but the next outage got 2 s | fixed |
 | [W7](W7-overloaded-ups-protected.md) | `OL OVER`, and `OL LB` with no runtime, gave `PROTECTED` | fixed |
@@ -128,7 +138,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [W19](W19-region-address.md) | An unprivileged recvfrom with its address in a region lost the datagram | fixed |
 | [W20](W20-stopped-client-reads-ended-generation.md) | A client that was stopped across a power-on loaded an overwritten value | fixed |
 | [W21](W21-shorter-node-timeout.md) | A leader with a shorter node timeout allowed stale reads | fixed |
-| [W22](W22-full-disk-is-protected.md) | `PROTECTED` although the dirty pages did not fit | partly fixed |
+| [W22](W22-full-disk-is-protected.md) | `PROTECTED` although the dirty pages did not fit | fixed |
 | [W23](W23-silent-disk-counts-as-empty.md) | A new leader refused a region that fits | fixed |
 | [W24](W24-failed-disk-intact.md) | A disk that failed all I/O counted as intact | fixed |
 | [W25](W25-verify-batch-header.md) | `verify` missed a damaged batch header | fixed |
@@ -149,6 +159,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [W40](W40-moved-fragment-files.md) | A disk directory that was emptied by `mv` counted as intact | fixed |
 | [W41](W41-wait-fails-at-node-restart.md) | `run` and `wait` exited with 1 when the local node restarted | fixed |
 | [W42](W42-stale-suspicion.md) | An old suspicion made `verify` call an intact cut unreadable | fixed |
+| [W150](W150-interrupted-command.md) | An interrupted or overtaken command took effect | fixed |
 | [H1](H1-failed-power-on-ignores-late-nodes.md) | A failed power-on ignored the nodes that started late | fixed |
 | [H2](H2-drop-of-only-intact-copy.md) | A reader got SIGBUS after the drop of the node with the only intact fragment | fixed |
 | [H3](H3-leader-undoes-thaw.md) | A new leader undid the operator's thaw | fixed |
@@ -156,29 +167,29 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H5](H5-python-reconnect.md) | Python's connect() after a restore returned the ended generation | fixed |
 | [H6](H6-lock-waiter-hangs.md) | sem_wait hung after setuid, or when its node died | fixed |
 | [H7](H7-lock-call-killed.md) | An unprivileged lock call died with signals blocked, or on a small signal stack | fixed |
-| [H8](H8-snapshot-ends-at-drop.md) | A snapshot ends when its node is dropped | partly fixed |
+| [H8](H8-snapshot-ends-at-drop.md) | A snapshot ends when its node is dropped | fixed |
 | [H9](H9-paused-restore-resumes.md) | A new leader ran the jobs of a paused restore | fixed |
 | [H10](H10-checkpoint-interval-restarts.md) | Each new leader restarted the checkpoint interval | fixed |
 | [H11](H11-closed-snapshot-keeps-space.md) | A closed snapshot kept its disk space | fixed |
 | [H12](H12-event-loop-destruction.md) | A node with a pending `floe_write` used freed memory at its exit | fixed |
 | [H13](H13-halt-waits-for-join.md) | `floe wait-safe --halt` waited for a join to a halted leader | fixed |
-| [H14](H14-no-room-for-etcd.md) | Floe filled the space that etcd needs at a power-on | partly fixed |
+| [H14](H14-no-room-for-etcd.md) | Floe filled the space that etcd needs at a power-on | fixed |
 | [H15](H15-detach-leaves-region-unwritable.md) | A detach left a region unwritable | fixed |
 | [H16](H16-rebuild-keeps-both-codings.md) | A rebuild kept both codings and filled every disk | fixed |
 | [H17](H17-small-disk-blocks-rebuild.md) | One small disk blocked a rebuild | fixed |
-| [H18](H18-later-cut-never-expires.md) | After the restore of an earlier cut, the later one never expired | partly fixed |
+| [H18](H18-later-cut-never-expires.md) | After the restore of an earlier cut, the later one never expired | fixed |
 | [H19](H19-compaction-blocks-join.md) | A compaction with no space blocked a rejoin | fixed |
-| [H20](H20-failed-disk-stops-sweeps.md) | One failed or hung disk stopped all reclamation and every detach | partly fixed |
+| [H20](H20-failed-disk-stops-sweeps.md) | One failed or hung disk stopped all reclamation and every detach | fixed |
 | [H21](H21-unreadable-second-battery.md) | An unreadable second battery disabled the detach | fixed |
 | [H22](H22-suspend-during-join.md) | A suspend during a join was ignored | fixed |
 | [H23](H23-highest-runtime.md) | The thaw waited for half of the highest runtime ever seen | fixed |
-| [H24](H24-task-children-outlive-node.md) | Tasks' children kept writing after a crash of their node, or after `floe down` | partly fixed |
+| [H24](H24-task-children-outlive-node.md) | Tasks' children kept writing after a crash of their node, or after `floe down` | fixed |
 | [H25](H25-lines-broken-with-many-tasks.md) | Lines of 40 KB were broken when 48 tasks printed at once | fixed |
 | [H26](H26-staggered-halt.md) | A power-on needed the machine that had halted last | fixed |
 | [H27](H27-up-omits-rejoined-nodes.md) | `floe up` left off nodes that had rejoined | fixed |
 | [H28](H28-idle-laptop-blocks-rollback.md) | An idle laptop that stayed on made a power-on `degraded` | fixed |
 | [H29](H29-read-only-disk-blocks-power-on.md) | One read-only disk of three blocked the power-on | fixed |
-| [H30](H30-absent-laptops-block-power-on.md) | A power-on waits for two laptops and one of three mains nodes | open |
+| [H30](H30-absent-laptops-block-power-on.md) | A power-on waits for two laptops and one of three mains nodes | fixed |
 | [H31](H31-three-frozen-nodes-stall.md) | Three frozen nodes stalled after the death of one | fixed |
 | [H32](H32-up-ignores-configuration.md) | `floe up` failed beside an invited machine, and ignored edited configurations | fixed |
 | [H33](H33-mixed-address-families.md) | A cluster of IPv4 and IPv6 hosts never formed | fixed |
@@ -193,7 +204,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H42](H42-refused-inhibitor.md) | A refused `Inhibit` was never retried | fixed |
 | [H43](H43-alarm-thaw-and-expired-shutdown.md) | `floe freeze --alarm` thawed by itself, and a joining node revived an expired `FSD` | fixed |
 | [H44](H44-unsynced-disk-mount.md) | `disk_mount` was empty after a power cut | fixed |
-| [H45](H45-export-ends-at-detach.md) | An export fails when its node detaches, and `FLOE_LAST_CUT` was not found | partly fixed |
+| [H45](H45-export-ends-at-detach.md) | An export fails when its node detaches, and `FLOE_LAST_CUT` was not found | fixed |
 | [H46](H46-wrong-statuses.md) | Concurrent floe_connect calls gave a wrong status, and a Fortran extent of 0 ignored status | fixed |
 | [H47](H47-one-writer-fills-its-set.md) | One writer filled its own holder set | fixed |
 | [H48](H48-sweep-blocks-detach.md) | A sweep under hot writers blocked every detach | fixed |
@@ -210,26 +221,50 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H59](H59-refused-restart.md) | A refused `floe up --node` of all nodes left every cut on one disk | fixed |
 | [H60](H60-wait-safe-without-permission.md) | `floe wait-safe --halt --timeout` exited at once without access to the directory | fixed |
 | [H61](H61-killed-join-leaves-members-absent.md) | After SIGKILL of `floe up --node`, `floe up` left the new members off | fixed |
-| [H62](H62-interrupted-restart.md) | An interrupted `floe up --node` leaves its nodes detached | open |
+| [H62](H62-interrupted-restart.md) | An interrupted `floe up --node` left its nodes detached | fixed |
 | [H63](H63-done-task-on-detached-node.md) | A restored job waited forever for the detached node of a task that was done | fixed |
-| [K9](K9-library-buffers.md) | A cut omits what a library has buffered | open |
-| [K10](K10-permanent-truncation.md) | A restore's truncation of an append-only file is permanent | open |
-| [K14](K14-suspend-during-a-long-step.md) | A laptop suspends with the only copies of pages | open |
-| [K15](K15-unmediated-writes.md) | Inline vectored calls, devices and other processes bypass the page protocol | open |
-| [K16](K16-blocked-fence-signal.md) | A thread that blocks signal 33 reads stale pages | open |
-| [K18](K18-changed-module.md) | A job resumes with a changed library or module | open |
-| [K19](K19-thread-id-locks.md) | A lock that records a thread id can have two owners | open |
-| [K21](K21-no-flushed-bytes.md) | A freeze that waits for a drop reports `flushed_bytes` 0 | open |
-| [K22](K22-repeated-output.md) | A repeated step repeats its output | open |
-| [K28](K28-detach-waits-for-silent-home.md) | Every detach waits for any silent home | open |
-| [K29](K29-restore-without-a-deadline.md) | `floe restore` waits indefinitely if most controllers die | open |
-| [K30](K30-endless-step.md) | A step that never ends blocks every checkpoint | open |
-| [K34](K34-invalid-iovec.md) | An invalid `iovec` kills the program | open |
-| [K35](K35-inline-madvise.md) | An inline `MADV_REMOVE` destroys a page | open |
+| [H100](H100-restore-during-readmission.md) | A restore that began during a drop never ended | fixed |
+| [H101](H101-failed-restore-without.md) | A failed `restore --without` blocked the power-on | fixed |
+| [H102](H102-last-member-marked-absent.md) | `floe up` did not start a rejoined node that was the last member | fixed |
+| [H103](H103-filter-kills-static-child.md) | The signal mask filter of a non-PIE client kills a static child | open |
+| [H110](H110-rebuild-on-slowed-disks.md) | A rebuild made no progress on disks that had become much slower | fixed |
+| [H111](H111-exports-slow-a-detach.md) | Exports can make a detach miss its deadline | open |
+| [H121](H121-checkpoints-block-leader-detach.md) | The leader could not detach while checkpoints or exports overlapped | fixed |
+| [H123](H123-down-without-leader.md) | `floe down` failed after SIGTERM had ended most controllers | partly fixed |
+| [H142](H142-flush-slows-steps.md) | The flush after each step slows some tasks | open |
+| [H151](H151-unused-invitation.md) | An unused invitation blocked every power-on of one or two members | fixed |
+| [K7](K7-dead-writer.md) | A writer dies with the only copy of its writes | no fix possible |
+| [K9](K9-library-buffers.md) | A cut omits what a library has buffered | partly fixed |
+| [K10](K10-permanent-truncation.md) | A restore's truncation of an append-only file is permanent | partly fixed |
+| [K14](K14-suspend-during-a-long-step.md) | A laptop suspended with the only copies of pages | partly fixed |
+| [K15](K15-unmediated-writes.md) | Inline vectored calls, devices and other processes bypass the page protocol | partly fixed |
+| [K16](K16-blocked-fence-signal.md) | A thread that blocks signal 33 reads stale pages | fixed |
+| [K18](K18-changed-module.md) | A job resumed with a changed library or module | partly fixed |
+| [K19](K19-thread-id-locks.md) | A lock that records a thread id can have two owners | fixed |
+| [K20](K20-prediction-after-a-start.md) | `predicted_freeze_seconds` was over 100 s just after a node had started | not seen |
+| [K21](K21-no-flushed-bytes.md) | A freeze that waited for a drop reported `flushed_bytes` 0 | fixed |
+| [K22](K22-repeated-output.md) | A repeated step repeats its output | partly fixed |
+| [K23](K23-slow-steps-after-restore.md) | A restored job seemed to hang | not seen |
+| [K24](K24-starved-node-overruns-timeouts.md) | `floe_read` and `floe_write` overrun their timeout on a starved node | open |
+| [K26](K26-writers-on-tiny-disks.md) | Writers might never resume on tiny disks | not seen |
+| [K27](K27-full-holder-set-refuses-detach.md) | One full holder set refused a detach | not seen |
+| [K28](K28-detach-waits-for-silent-home.md) | Every detach waited for any silent home | fixed |
+| [K29](K29-restore-without-a-deadline.md) | `floe restore` waits indefinitely if most controllers die | fixed |
+| [K30](K30-endless-step.md) | A step that never ends blocks every checkpoint | no fix possible |
+| [K31](K31-unanswered-fsync.md) | `floe down` failed after a FUSE server left an `fsync` unanswered | fixed |
+| [K32](K32-protocol-violation.md) | A node aborts on a peer's message that contradicts its ownership of a page | no fix possible |
+| [K33](K33-empty-writeback-batch.md) | Nodes aborted on an empty stripe | fixed |
+| [K34](K34-invalid-iovec.md) | An invalid `iovec` kills the program | fixed |
+| [K35](K35-inline-madvise.md) | An inline `MADV_REMOVE` destroys a page | fixed |
+| [K36](K36-refused-heap-allocation.md) | A node aborts if the kernel refuses it memory | partly fixed |
+| [K37](K37-very-slow-machines.md) | A cluster of very slow machines makes no progress | open |
 | [K41](K41-broken-link-of-the-leader.md) | A broken link of the leader delays a freeze by more than 7 s | open |
+| [K42](K42-starved-command-returns-late.md) | `floe freeze` returns after its deadline on an overloaded machine | no fix possible |
+| [K46](K46-last-cold-pages.md) | Up to 31 cold pages stayed dirty | fixed |
 | [K48](K48-battery-ends-before-halt.md) | The UPS battery ended before every machine was safe | fixed |
 | [K49](K49-older-cut-on-unmounted-disks.md) | A power-on gave up unmounted disks that an older cut needed | fixed |
 | [K50](K50-silent-node-and-damaged-disk.md) | One silent node and one damaged disk failed an alarm's freeze | not seen |
 | [K52](K52-not-charging-while-unplugged.md) | A laptop whose battery said `Not charging` with its charger offline stayed active | fixed |
-| [K53](K53-silent-laptop-blocks-export.md) | A silent laptop with one written page blocks every cut and export | open |
-| [K54](K54-unconnected-job-blocks-checkpoints.md) | A job that never uses the space blocks all checkpoints | open |
+| [K53](K53-silent-laptop-blocks-export.md) | A silent laptop with one written page blocked every export | partly fixed |
+| [K54](K54-unconnected-job-blocks-checkpoints.md) | A job that never uses the space blocks all checkpoints | fixed |
+| [K55](K55-plain-write-bars-rollback.md) | After a plain client's write, no job recovers by itself until the next cut | no fix possible |

@@ -37,6 +37,17 @@ def test_a_static_child_at_the_clients_addresses_can_read_a_vector(installation,
     run_script(f"client = floe.connect(); subprocess.run([{str(tmp_path / 'child')!r}], check=True)")
 
 
+@pytest.mark.xfail(reason="H103: the signal mask filter of a non-PIE client kills a static child", strict=True)
+def test_a_static_child_at_the_clients_addresses_can_block_signals(cluster, installation, tmp_path):
+    source = tmp_path / "fixed_address_calls.c"
+    source.write_text(f'#include "{SOURCE.name}"\n__asm__(".text; .skip 1000000");\n')  # Covers the child's code.
+    program = installation.compile_program(source, "-D_GNU_SOURCE", "-no-pie", f"-I{SOURCE.parent}")
+    (tmp_path / "child.c").write_text("#include <signal.h>\nint main(void) { return sigprocmask(SIG_BLOCK, 0, 0); }\n")
+    installation.run("cc", "-static", tmp_path / "child.c", "-o", tmp_path / "child")
+    cluster.create(1)
+    assert cluster.start_client(0, "env", f"CHILD_PROGRAM={tmp_path}/child", program, "run_child").wait(timeout=20) == 0
+
+
 @pytest.mark.xfail(reason="K15: an unprivileged process may get no filter for its inline calls", strict=False)
 @pytest.mark.parametrize("launcher", ["unprivileged"], indirect=True)
 def test_an_inline_call_with_a_computed_number_is_refused(cluster, installation, launcher, tmp_path):

@@ -66,6 +66,11 @@ static void block_fence_signal(void) {
   EXPECT((blocked_mask >> 32 & 1) == 0 && (blocked_mask >> (SIGUSR1 - 1) & 1) == 1);
 }
 
+static void run_child(void) {
+  const char* path = getenv("CHILD_PROGRAM");
+  EXPECT(path != NULL && execl(path, path, NULL) == 0);
+}
+
 static void block_signals_in_handler(int signal_number) {
   EXPECT(signal_number == SIGUSR2);
   block_fence_signal();
@@ -108,6 +113,7 @@ int main(int argument_count, char** arguments) {
                             TEST_CASE(block_fence_signal),
                             TEST_CASE(block_fence_signal_in_handler),
                             TEST_CASE(create_robust_recursive_mutex),
+                            TEST_CASE(run_child),
                             {NULL, NULL}};
   floe_region region;
   EXPECT(argument_count == 2 && floe_connect(NULL, &client) == FLOE_OK &&
