@@ -1,5 +1,7 @@
 """A silent node delays only the operations that need it."""
 
+import pytest
+
 from harness.workload import run_workload, start_workload
 
 
@@ -17,6 +19,15 @@ def test_a_silent_laptop_blocks_no_export_of_another_region(cluster):
     start_workload(cluster, 3, "dirty", size=4096).wait_for_count(1)
     cluster.pause_nodes(3)
     assert cluster.run("export", "other", "/dev/null", exit_code=None, timeout=20).returncode == 0
+
+
+@pytest.mark.xfail(reason="K53: the node repeats a refused export for 60 s", strict=False)
+def test_an_export_fails_soon_after_the_loss_of_a_laptop_with_its_page(cluster):
+    cluster.create(3, node_timeout="3s")
+    cluster.run("up", "--node", 3, "--battery")
+    start_workload(cluster, 3, "dirty", region="data", size=4096).wait_for_count(1)
+    cluster.pause_nodes(3)
+    assert "did not answer" in cluster.run("export", "data", "/dev/null", exit_code=1, timeout=25).stderr
 
 
 def test_a_freeze_that_drops_a_node_reports_what_it_flushed(cluster):

@@ -9,4 +9,4 @@ State: partly fixed
 - **No fix is possible** for cuts, or for the laptop's own region: they need the only copy of a write (K7).
 - **Tests.** `LaptopBlocksNoExportOfAnotherRegionWhileAWriterAwaitsItsPage` and `ExportOfTheLaptopsRegionFailsInBoundedTime` in
   `sim/silent_node_test.cc`; `test_a_silent_laptop_blocks_no_export_of_another_region`.
-- **Remains.** The node repeats that refusal for 60 s, so `floe export` took 61 s to fail with a node timeout of 8 s. It has no expected-failure test.
+- **Remains.** The node repeats that refusal for 60 s, so `floe export` took 61 s to fail with a node timeout of 8 s. tests/test_silent_nodes.py has it as an expected failure.

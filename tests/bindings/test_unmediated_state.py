@@ -97,6 +97,25 @@ def test_a_later_cut_has_its_records_after_the_restore_of_an_earlier_one(cluster
     assert (jobs.directory / "log").read_text().startswith(records)
 
 
+@pytest.mark.xfail(reason="K10: a restore does not put back the records of a job that is done", strict=True)
+def test_a_finished_job_has_its_records_after_the_restore_of_an_earlier_cut(cluster, jobs):
+    cluster.create(1)
+    path = jobs.directory / "log"
+    jobs.start_job("job", "--tasks=1", "--append-file=log", step="print(os.getpid(), file=open('log', 'a'))")
+    cuts = [cluster.run_json("checkpoint")["cut"]]
+    cluster.run("pin", cuts[0])
+    jobs.wait_for_progress("job")
+    jobs.create_files("job.done")
+    cluster.run("wait", "job")
+    cuts.append(cluster.run_json("checkpoint")["cut"])
+    cluster.run("pin", cuts[1])
+    records = path.read_text()
+    for cut in cuts:
+        cluster.run("restore", "--cut", cut)
+        cluster.run("wait", "job")
+    assert path.read_text() == records
+
+
 def test_a_changed_module_pauses_the_restored_job(cluster, jobs):
     cluster.create(1)
     (jobs.directory / "physics.py").write_text("GRAVITY = 9.81\n")
