@@ -393,10 +393,11 @@ A paused node stalls every client until it resumes, because a write waits for ea
 
 Three runs of each commit, alternating, on an idle machine, by the methods of [the performance page](../docs/performance.md).
 
-| Case | 66acf68 | c0a4ac1 |
+| Case | 66acf68 | 1fbe18e |
 |---|---|---|
-| Freeze of 1.2 GB on 4 of 256 nodes, s | 12.31, 12.30, 12.28 | 12.38, 12.33, 12.29 |
-| `ocean`, steps/s | 104.3, 102.6, 95.4 | 92.3, 101.6, 89.2 |
-| A job that rewrites its state, steps/s | 46.2, 50.0, 44.0 | 43.7, 47.5, 45.9 |
+| Freeze of 1.2 GB on 4 of 256 nodes, s | 12.29, 12.31, 12.26 | 12.36, 12.47, 12.40 |
+| The power-on after it, s | 3.5, 3.8, 3.5 | 4.2, 4.0, 4.2 |
+| `ocean`, steps/s | 105.3, 106.2, 107.1 | 99.4, 97.1, 105.7 |
+| A job that rewrites its state, steps/s | 49.9, 51.7, 52.0 | 49.4, 50.5, 50.8 |
 
-The ocean's median is 10% lower and the ranges overlap. The cause is not established; the page-table thread of L29 is a candidate.
+The ocean's median is 6% lower, and it was 10% lower at c0a4ac1. The cause is not established; the page-table thread of L29 is a candidate.

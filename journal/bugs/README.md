@@ -106,6 +106,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L100](L100-sweep-blocks-flush.md) | A sweep kept a freeze from leaving out a hung disk | fixed |
 | [L101](L101-publication-known-only-to-leader.md) | A repaired disk served an earlier cut after the leader's reinstallation | fixed |
 | [L102](L102-no-space-for-a-seal.md) | A disk with no space for its seal defeated the freeze of three nodes | fixed |
+| [L103](L103-alarm-during-a-join.md) | An alarm's freeze fails if a laptop is joining | open |
 | [L120](L120-controllers-in-one-eighth.md) | Detached and battery nodes put most controllers into one eighth of the cluster | fixed |
 | [L122](L122-laptop-cannot-return-pages.md) | An idle node's death kept a laptop from returning its pages | fixed |
 | [L130](L130-snapshots-starve-writes.md) | A loop of snapshots starved a new job's writes | fixed |
@@ -227,6 +228,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H101](H101-failed-restore-without.md) | A failed `restore --without` blocked the power-on | fixed |
 | [H102](H102-last-member-marked-absent.md) | `floe up` did not start a rejoined node that was the last member | fixed |
 | [H103](H103-filter-kills-static-child.md) | The signal mask filter of a non-PIE client kills a static child | open |
+| [H104](H104-drop-before-the-relay.md) | An alarm drops an idle node whose link to the leader has just broken | open |
 | [H110](H110-rebuild-on-slowed-disks.md) | A rebuild made no progress on disks that had become much slower | fixed |
 | [H111](H111-exports-slow-a-detach.md) | Exports can make a detach miss its deadline | open |
 | [H121](H121-checkpoints-block-leader-detach.md) | The leader could not detach while checkpoints or exports overlapped | fixed |
