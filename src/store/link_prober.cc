@@ -102,20 +102,22 @@ Future<std::optional<double>> LinkProber::measure_sustained_rate(std::vector<Nod
   const auto probe = std::make_shared<SustainedProbe>();
   probe->remaining_count = peers.size() - std::min(spare_count, std::min<size_t>(kMaxParityCount, peers.size() - 1));
   probe->yields_to_stripes = yields_to_stripes;
-  Future<> completion = probe->completion.get_future();
+  auto promise = std::make_shared<Promise<>>();
+  Future<> completion = promise->get_future();
   for (const NodeId peer : peers) {
     send_part(probe, peer, static_cast<uint64_t>(total_size) / peers.size() + 1)
-        .then([probe](const Result<double>& result) {
+        .then([probe, promise](const Result<double>& result) {
           if (probe->remaining_count == 0) {
             return;
           }
           probe->lowest_rate = result ? std::min(probe->lowest_rate, *result) : 0;
           probe->remaining_count = result ? probe->remaining_count - 1 : 0;
           if (probe->remaining_count == 0) {
-            probe->completion.set(result ? Result<>(Ok{}) : Result<>(result.error()));
+            promise->set(result ? Result<>(Ok{}) : Result<>(result.error()));
           }
         });
   }
+  promise.reset();  // It owns this coroutine, which must therefore not own it.
   const Result<> result = co_await completion.as_result();
   const double rate = probe->lowest_rate * static_cast<double>(peers.size());
   const bool is_disturbed = yields_to_stripes && window_.get_in_flight_bytes() != 0;

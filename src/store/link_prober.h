@@ -32,7 +32,6 @@ class LinkProber : public AsyncScope {
     double lowest_rate = std::numeric_limits<double>::max();
     bool yields_to_stripes = true;
     Buffer zeros;
-    Promise<> completion;
   };
 
   /// Returns the rate at which `peer` took `size` bytes, or as many as it took in a bounded time.
