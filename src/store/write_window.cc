@@ -28,8 +28,6 @@ constexpr Duration kMinSampleDuration = 800ms;
 constexpr uint32_t kMinSampleStripeCount = 8;
 /// A sample below this fraction of the path rate replaces it. Any other is averaged with it, as noise.
 constexpr double kSlowdownFraction = 0.75;
-/// A page transfer delays stripes on this node's link, and on that of a peer which may be a holder.
-constexpr double kPriorityByteCost = 2;
 
 }  // namespace
 
@@ -117,14 +115,12 @@ std::optional<double> WriteWindow::get_path_rate() const {
 }
 
 // Up to half of the bytes in flight have been sent, so a window that grows leaves a range of possible rates. Returns
-// the one nearest to the path rate. The range includes what page transfers took of the link, since a freeze stops them.
+// the one nearest to the path rate.
 double WriteWindow::get_sample_rate() const {
   const double seconds = to_seconds(clock_.now() - sample_->start);
   const double completion_rate = static_cast<double>(sample_->total.byte_count) / seconds;
   const double growth = static_cast<double>(in_flight_bytes_) - static_cast<double>(sample_->initial_in_flight_bytes);
-  const auto priority_bytes = static_cast<double>(router_.get_priority_byte_count() - sample_->initial_priority_bytes);
-  const double highest_rate =
-      completion_rate + (std::max(0.0, growth) / 2 + kPriorityByteCost * priority_bytes) / seconds;
+  const double highest_rate = completion_rate + std::max(0.0, growth) / 2 / seconds;
   return std::clamp(path_rate_.value_or(0), completion_rate, highest_rate);
 }
 
@@ -136,10 +132,8 @@ void WriteWindow::measure_path(const Completion& completion, bool is_window_full
   if (!sample_ || sample_->warm_up_bytes > 0) {
     const uint64_t remaining_bytes =
         sample_ ? sample_->warm_up_bytes - std::min(sample_->warm_up_bytes, completion.byte_count) : in_flight_bytes_;
-    sample_ = Sample{.start = clock_.now(),
-                     .warm_up_bytes = remaining_bytes,
-                     .initial_in_flight_bytes = in_flight_bytes_,
-                     .initial_priority_bytes = router_.get_priority_byte_count()};
+    sample_ =
+        Sample{.start = clock_.now(), .warm_up_bytes = remaining_bytes, .initial_in_flight_bytes = in_flight_bytes_};
     return;
   }
   Completion& total = sample_->total;
@@ -162,9 +156,7 @@ void WriteWindow::measure_path(const Completion& completion, bool is_window_full
       "wrote {:.2f} MB/s in {} stripes with a window of {} bytes; mean latency {:.0f} ms, {:.0f} at the disks",
       rate / 1e6, sample_->stripe_count, get_size(), 1e3 * to_seconds(total.latency) / sample_->stripe_count,
       1e3 * to_seconds(total.disk_latency) / sample_->stripe_count);
-  sample_ = Sample{.start = clock_.now(),
-                   .initial_in_flight_bytes = in_flight_bytes_,
-                   .initial_priority_bytes = router_.get_priority_byte_count()};
+  sample_ = Sample{.start = clock_.now(), .initial_in_flight_bytes = in_flight_bytes_};
 }
 
 }  // namespace floe::store

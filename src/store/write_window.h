@@ -67,7 +67,6 @@ class WriteWindow : public AsyncScope {
     /// Stripes that were in flight at the start. They are not a sample of a full pipeline.
     uint64_t warm_up_bytes = 0;
     uint64_t initial_in_flight_bytes = 0;
-    uint64_t initial_priority_bytes = 0;
     uint32_t stripe_count = 0;
     Completion total;
   };
