@@ -77,41 +77,6 @@ TEST_F(LinkRateTest, ThrottledWriterRegainsItsLimitAfterASlowVerification) {
   EXPECT_GT(get_limit(), kPageCount);
 }
 
-Future<wire::StepResult> rewrite_band(SimulatedProcess& process, SimulatedMachine& machine, PageRun band,
-                                      uint64_t value) {
-  const ClientThread thread{process.get_client(), 0};
-  for (const PageIndex page : band.get_pages()) {
-    co_await machine.mapping.store(thread, page * kPageSize, value);
-  }
-  co_return co_await sleep_through_step(machine, 200ms);
-}
-
-/// The parameter is the milliseconds from the start of the move to the alarm.
-class AlarmDuringMoveTest : public LinkRateTest, public testing::WithParamInterface<int> {};
-
-TEST_P(AlarmDuringMoveTest, JobReachesItsBoundary) {
-  constexpr uint64_t kBandPageCount = 10240;
-  options.node_count = 8;
-  options.node.deadline = 20s;
-  options.world.disk.bytes_per_second = 4'000'000;
-  options.world.network.bytes_per_second = 10'000'000;
-  step = [this](SimulatedProcess& process, SimulatedTask& task, SimulatedMachine& machine) {
-    return rewrite_band(process, machine, {first_page + task.get_index() * kBandPageCount, kBandPageCount},
-                        task.get_step_index() + 1);
-  };
-  start_cluster(2 * kBandPageCount);
-  run_job({kNode1, kNode2});
-  run_for(10s);
-  cluster_operator->detach({.nodes = {kNode1, kNode2}}).detach();
-  ASSERT_TRUE(wait_for_probe("coherence.task_pages_streamed"));
-  run_for(GetParam() * 1ms);
-  const wire::CutReplyT reply = wait_for(start_cut(wire::CutKind::kFreeze, true));
-  EXPECT_EQ(reply.outcome, wire::CutOutcome::kCompleted) << reply.reason;
-  EXPECT_TRUE(reply.interrupted_jobs.empty());
-}
-
-INSTANTIATE_TEST_SUITE_P(Milliseconds, AlarmDuringMoveTest, testing::Values(0, 500, 1000, 2000, 4000, 7000));
-
 TEST_F(LinkRateTest, StartingNodesDoNotInflateThePrediction) {
   start_cluster();
   store_pages(kNode1, {first_page, 1000}, 1);

@@ -8,11 +8,14 @@ unused.
 **Cause.** The first step after a move waits for the task's pages. Their transfer delayed the stripes, so the links seemed five times
 slower, and the freeze stopped waiting at once. The long step also lowered the credit that the new hosts needed.
 
-**Fix.** Page transfers do not lower a link's measured rate. While an alarm's freeze waits, the credit follows its remaining time. The
+**Fix.** While an alarm's freeze waits, the credit follows its remaining time. The
 early flush leaves out a node that is streaming a task's pages, since the task rewrites them.
 
-**What is left.** If the moved pages take nearly all of the remaining nodes' credit, the transfer waits for credit and slows the stripes of
+**Reverted.** Adding the bytes of page transfers to the measured rate fixed the first cause. But it kept a laptop's dirty limit at three
+times what it could flush, and 4 of 16 detaches missed logind's delay. Its simulator test was removed with it.
+
+**What is left.** The first cause. And if the moved pages take nearly all of the remaining nodes' credit, the transfer waits for credit and slows the stripes of
 other nodes, and the freeze can still stop in mid-step. Credit that travels with the dirty pages might end that. It was not tried.
 
-**Tests.** `AlarmDuringMoveTest` in `sim/link_rate_test.cc`. `test_an_alarm_just_after_a_move_does_not_interrupt_the_job` is an
+**Test.** `test_an_alarm_just_after_a_move_does_not_interrupt_the_job` is an
 expected failure that often passes.

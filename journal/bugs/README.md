@@ -107,6 +107,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L101](L101-publication-known-only-to-leader.md) | A repaired disk served an earlier cut after the leader's reinstallation | fixed |
 | [L102](L102-no-space-for-a-seal.md) | A disk with no space for its seal defeated the freeze of three nodes | fixed |
 | [L103](L103-alarm-during-a-join.md) | An alarm's freeze fails if a laptop is joining | open |
+| [L104](L104-unsampled-laptop-rate.md) | A laptop's first dirty limit is too high | open |
 | [L120](L120-controllers-in-one-eighth.md) | Detached and battery nodes put most controllers into one eighth of the cluster | fixed |
 | [L122](L122-laptop-cannot-return-pages.md) | An idle node's death kept a laptop from returning its pages | fixed |
 | [L130](L130-snapshots-starve-writes.md) | A loop of snapshots starved a new job's writes | fixed |
