@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cmath>
+
 #include "control/timing.h"
 
 namespace floe {
@@ -59,8 +61,8 @@ void CreditAccount::apply_grant(const wire::HeartbeatT& heartbeat, Duration flus
   grant_order_ = order;
   const uint64_t granted_count = heartbeat.credit_grants[to_index(options_.id)];
   // The leader computed the free space from the previous reports.
-  const auto space_count =
-      static_cast<uint64_t>(static_cast<double>(granted_count) * std::clamp(heartbeat.space_factor, 0.0, 1e6));
+  const double space_factor = std::isnan(heartbeat.space_factor) ? 0 : std::clamp(heartbeat.space_factor, 0.0, 1e6);
+  const auto space_count = static_cast<uint64_t>(static_cast<double>(granted_count) * space_factor);
   const uint64_t max_count = get_max_count();
   const uint64_t target_count = std::min(granted_count, max_count);
   Writeback& writeback = space_.get_writeback();
