@@ -231,6 +231,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H103](H103-filter-kills-static-child.md) | The signal mask filter of a non-PIE client kills a static child | open |
 | [H104](H104-drop-before-the-relay.md) | An alarm drops an idle node whose link to the leader has just broken | open |
 | [H105](H105-fuzzer-finds.md) | A heartbeat's NaN was converted to an integer, and a link probe leaked | fixed |
+| [H106](H106-detach-beside-a-slow-one.md) | An urgent detach can miss its deadline beside a slow one | open |
 | [H110](H110-rebuild-on-slowed-disks.md) | A rebuild made no progress on disks that had become much slower | fixed |
 | [H111](H111-exports-slow-a-detach.md) | Exports can make a detach miss its deadline | open |
 | [H121](H121-checkpoints-block-leader-detach.md) | The leader could not detach while checkpoints or exports overlapped | fixed |
