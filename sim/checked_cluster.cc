@@ -8,7 +8,7 @@ namespace floe::sim {
 CheckedCluster::CheckedCluster(const ClusterOptions& options)
     : SimulatedCluster(options),
       memory_(get_world()),
-      cuts_(get_world(), memory_),
+      cuts_(get_world(), memory_, get_exiting_process_ids()),
       ownership_(*this, cuts_.get_record()) {
   get_world().metadata_service.set_observer([this](const Buffer& value) {
     cuts_.handle_commit(*wire::deserialize<ClusterRecord>(Buffer::copy_from(value.span()).span()));

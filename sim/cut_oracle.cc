@@ -6,7 +6,8 @@
 
 namespace floe::sim {
 
-CutOracle::CutOracle(SimulatedWorld& world, MemoryOracle& memory) : world_(world), memory_(memory) {
+CutOracle::CutOracle(SimulatedWorld& world, MemoryOracle& memory, const std::set<uint64_t>& exiting_process_ids)
+    : world_(world), memory_(memory), exiting_process_ids_(exiting_process_ids) {
   cuts_[kNoCut] = {};
 }
 
@@ -47,6 +48,12 @@ void CutOracle::handle_commit(ClusterRecord record) {
   if (record.is_power_freeze && !record_.is_power_freeze) {
     power_freeze_time_ = world_.scheduler.now();
   }
+  if (record.exiting_process_id != 0 && record_.exiting_process_id == 0) {
+    exit_freeze_time_ = world_.scheduler.now();
+  }
+  if (record.mode != wire::Mode::kFrozen) {
+    operator_freeze_ = kNoCut;
+  }
   record_ = std::move(record);
 }
 
@@ -70,16 +77,17 @@ void CutOracle::check_thaw(const ClusterRecord& record) const {
   if (open_thaw_count_ > 0 || (record_.base_cut > last_reported_cut_ && record.base_cut != record_.base_cut)) {
     return;
   }
-  if (!record_.is_power_freeze && record_.exiting_process_id != 0) {
+  FLOE_CHECK(operator_freeze_ == kNoCut, "the operator's freeze {} was thawed with no request", operator_freeze_);
+  const bool is_exit_freeze = !record_.is_power_freeze && exiting_process_ids_.contains(record_.exiting_process_id);
+  if (is_exit_freeze) {
     for (const NodeId node : list_participants(record)) {
       FLOE_CHECK(find_member(record, node)->process_id != record_.exiting_process_id,
                  "cut {} was thawed before node {} had restarted", record_.base_cut, node);
     }
-    return;
   }
-  FLOE_CHECK(record_.is_power_freeze, "cut {} was thawed with no request", record_.base_cut);
-  FLOE_CHECK(!world_.ups.has_been_on_battery_since(power_freeze_time_), "cut {} was thawed during its outage",
-             record_.base_cut);
+  FLOE_CHECK(record_.is_power_freeze || is_exit_freeze, "cut {} was thawed with no request", record_.base_cut);
+  FLOE_CHECK(!world_.ups.has_been_on_battery_since(is_exit_freeze ? exit_freeze_time_ : power_freeze_time_),
+             "cut {} was thawed during its outage", record_.base_cut);
 }
 
 void CutOracle::add_cut(const wire::StoredCutT& stored) {
@@ -109,15 +117,18 @@ void CutOracle::check_restore(const ClusterRecord& record) {
   }
   FLOE_CHECK(cut == kNoCut || !failed_cuts_.contains(cut), "cut {} is restored, but it was reported as failed", cut);
   cuts_.erase(cuts_.upper_bound(get_newest_cut(record)), cuts_.end());
-  if (safely_halted_generation_ == live_generation_ && live_generation_ != kAnyGeneration && open_restores_.empty()) {
+  if (safely_halted_generation_ == live_generation_ && live_generation_ != kAnyGeneration &&
+      (cut == kNoCut || !open_restores_.contains(cut))) {
     const Instant& saved = get_cut_instant(cut);
     const Instant last = memory_.get_instant(live_generation_);
     FLOE_CHECK(saved.generation == live_generation_ ? saved.version == last.version
                                                     : saved.last_plain_store == last.last_plain_store,
                "every machine was safe to halt, but cut {} lacks a store", cut);
   }
-  is_loss_allowed_ = is_loss_allowed_ || !open_restores_.empty() || live_generation_ == kAnyGeneration ||
-                     !has_surviving_memory(record);
+  const bool is_requested = open_restores_.contains(cut) || (open_restores_.contains(kNoCut) &&
+                                                             (cut == record_.base_cut || cut == get_last_cut(record)));
+  is_loss_allowed_ =
+      is_loss_allowed_ || is_requested || live_generation_ == kAnyGeneration || !has_surviving_memory(record);
   if (is_loss_allowed_) {
     return;
   }
@@ -142,6 +153,9 @@ void CutOracle::check_cut_reply(wire::CutKind kind, const Instant& start, const 
   FLOE_CHECK(std::pair(instant.generation, instant.version) >= std::pair(start.generation, start.version),
              "cut {} lacks a store that preceded its request", reply.cut);
   FLOE_CHECK(kind != wire::CutKind::kFreeze || cut->second.is_freeze, "checkpoint {} answered a freeze", reply.cut);
+  if (kind == wire::CutKind::kFreeze && record_.mode == wire::Mode::kFrozen && record_.base_cut == reply.cut) {
+    operator_freeze_ = reply.cut;
+  }
   last_reported_cut_ = std::max(last_reported_cut_, reply.cut);
   std::erase_if(base_cut_by_generation_, [&](const auto& entry) { return entry.first <= instant.generation; });
   if (find_cut(record_, reply.cut) != nullptr) {

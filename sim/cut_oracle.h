@@ -23,7 +23,7 @@ namespace floe::sim {
 /// It starts each generation of the MemoryOracle from the instant of its cut, so loads check the restored contents.
 class CutOracle {
  public:
-  CutOracle(SimulatedWorld& world, MemoryOracle& memory);
+  CutOracle(SimulatedWorld& world, MemoryOracle& memory, const std::set<uint64_t>& exiting_process_ids);
   CutOracle(const CutOracle&) = delete;
   CutOracle& operator=(const CutOracle&) = delete;
 
@@ -79,6 +79,7 @@ class CutOracle {
 
   SimulatedWorld& world_;
   MemoryOracle& memory_;
+  const std::set<uint64_t>& exiting_process_ids_;
   ClusterRecord record_;
   Generation live_generation_ = kAnyGeneration;
   Epoch capture_epoch_ = 0;
@@ -106,6 +107,10 @@ class CutOracle {
   Generation safely_halted_generation_ = kAnyGeneration;
   /// When the record began to say that an outage caused the freeze.
   TimePoint power_freeze_time_;
+  /// When the record began to say that a node's exit caused the freeze.
+  TimePoint exit_freeze_time_;
+  /// The freeze that continues, and that the operator has requested.
+  CutId operator_freeze_ = kNoCut;
 };
 
 }  // namespace floe::sim

@@ -130,7 +130,10 @@ void SimulatedCluster::start_all() {
   }
 }
 
-Future<> SimulatedCluster::prepare_exit(NodeId node) { return processes_.at(node)->prepare_exit(); }
+Future<> SimulatedCluster::prepare_exit(NodeId node) {
+  exiting_process_ids_.insert(get_replica(node).get_process_id());
+  return processes_.at(node)->prepare_exit();
+}
 
 std::vector<Future<>> SimulatedCluster::prepare_all_exits() {
   std::vector<Future<>> exits;

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <memory>
 
 #include "control/node_options.h"
@@ -64,6 +65,8 @@ class SimulatedCluster : public AsyncScope {
   Future<> prepare_exit(NodeId node);
   /// Calls `prepare_exit` for every node.
   std::vector<Future<>> prepare_all_exits();
+  /// The processes for which `prepare_exit` has been called.
+  const std::set<uint64_t>& get_exiting_process_ids() const { return exiting_process_ids_; }
   void crash(NodeId node);
   void cut_power(NodeId node);
   void cut_all_power();
@@ -137,6 +140,7 @@ class SimulatedCluster : public AsyncScope {
   std::map<NodeId, uint64_t> start_counts_;
   std::map<NodeId, std::unique_ptr<NodeProcess>> processes_;
   uint64_t last_client_id_ = static_cast<uint64_t>(kOperatorClient);
+  std::set<uint64_t> exiting_process_ids_;
 };
 
 }  // namespace floe::sim
