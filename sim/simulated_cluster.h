@@ -2,8 +2,8 @@
 
 #include <functional>
 #include <map>
-#include <set>
 #include <memory>
+#include <set>
 
 #include "control/node_options.h"
 #include "control/participant.h"

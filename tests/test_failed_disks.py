@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness import get_build_directory, get_program, wait_until
+from harness.workload import run_workload
 from test_disk_faults import check_region, corrupt_running_disks, import_region
 from test_task_files import start_shell_job
 
@@ -64,6 +65,21 @@ def test_node_answers_while_its_new_etcd_member_waits_for_a_hung_disk(cluster, m
         assert "dropped" not in cluster.run("status").stdout
     finally:
         trigger.unlink()
+
+
+def test_writer_whose_log_is_blocked_completes_a_freeze(cluster):
+    cluster.create(3, checkpoint_interval="off")
+    cluster.run("detach", 2)
+    cluster.kill_nodes(2)
+    node = cluster.start("node", "--config", cluster.get_node_directory(2) / "node.toml")
+    wait_until(lambda: cluster.get_status()["nodes"][2]["state"] == "active", "node 2 has rejoined")
+    run_workload(cluster, 2, "fill", size="1MiB")
+    with open(os.open(f"/proc/{node.pid}/fd/2", os.O_WRONLY | os.O_NONBLOCK), "wb", buffering=0) as log_pipe:
+        while log_pipe.write(b"\n"):
+            pass
+    node.send_signal(signal.SIGHUP)  # Logs the reloaded rates.
+    assert cluster.run_json("freeze", "--alarm", "--deadline=20s", exit_code=None)["result"] == "completed"
+    assert any("reloaded the rates" in line for line in node.stderr)
 
 
 def create_with_dedicated_disk(cluster, tmp_path, node_count, node):

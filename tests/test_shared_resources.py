@@ -24,14 +24,20 @@ def power_on(cluster, run_in_namespace):
 def create_on_tmpfs(cluster, run_in_namespace, tmp_path):
     """Returns a function that creates the cluster with all its disks on one tmpfs, which is mounted at `tmp_path`."""
 
-    def create_cluster(node_count, mount_options):
+    def create_cluster(node_count, mount_options, is_overlay=False):
         cluster.create(node_count, checkpoint_interval="off", deadline="30s")
         cluster.run("down", "--force")
         run_in_namespace("mount", "-t", "tmpfs", "-o", mount_options, "none", tmp_path)
         for node in range(node_count):
             run_in_namespace("cp", "-RT", cluster.get_disk_directory(node), tmp_path / str(node))
             run_in_namespace("rm", "-rf", tmp_path / str(node) / "etcd")
-            run_in_namespace("mount", "--bind", tmp_path / str(node), cluster.get_disk_directory(node))
+            source = tmp_path / str(node)
+            mount_arguments = ["--bind", source]
+            if is_overlay:
+                run_in_namespace("mkdir", f"{source}.lower", f"{source}.work")
+                layers = f"lowerdir={source}.lower,upperdir={source},workdir={source}.work"
+                mount_arguments = ["-t", "overlay", "-o", layers, "none"]
+            run_in_namespace("mount", *mount_arguments, cluster.get_disk_directory(node))
         power_on(cluster, run_in_namespace)
 
     return create_cluster
@@ -107,8 +113,9 @@ def test_idle_home_is_dropped_after_a_detach_and_a_space_shortage(cluster, creat
     assert cluster.run_json("freeze", "--alarm", "--deadline=10s", exit_code=None)["result"] == "completed"
 
 
-def test_nodes_divide_the_free_space_of_their_file_system(cluster, create_on_tmpfs):
-    create_on_tmpfs(4, "size=1g")
+@pytest.mark.parametrize("is_overlay", [False, True])
+def test_nodes_divide_the_free_space_of_their_file_system(cluster, create_on_tmpfs, is_overlay):
+    create_on_tmpfs(4, "size=1g", is_overlay)
     report = start_workload(cluster, 0, "open", size="256MiB").wait(exit_code=None)  # Three copies take 1.5 GiB.
     assert "does not fit" in report.get("error", "")
     run_workload(cluster, 0, "fill", size="32MiB")

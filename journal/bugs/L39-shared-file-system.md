@@ -10,8 +10,10 @@ freeze failed under `PROTECTED`.
 **Fix.** Nodes report an id of their file system, from the kernel's boot id and the device number. The leader tells each how
 many holders share it, and the node divides the free space. A `disk_size` counts only if the file system has room for it.
 Btrfs subvolumes and ZFS datasets have a device number each, so their id comes from the mount table: the Btrfs device, or the ZFS pool.
+A second tester showed the same for containers, so the overlay mounts of one kernel that report the same size share an id too.
 
-**Cost.** Regions that could never be written are refused. ZFS datasets with a quota each count as one of them.
+**Cost.** Regions that could never be written are refused. ZFS datasets with a quota each count as one of them, and so do overlays on
+different file systems of exactly one size.
 
 **What cannot be fixed.** A file system on a thin volume or a sparse image reports free blocks that the device below may lack, and
 nothing tells an unprivileged process or a guest so. When the pool runs out, its writes fail or hang, and Floe reports a failed disk.

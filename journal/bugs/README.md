@@ -115,6 +115,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L132](L132-sigterm-during-task-start.md) | A shutdown during the start of a resumed task failed its job | partly fixed |
 | [L140](L140-fortran-file-with-several-units.md) | A Fortran file with a second unit was not flushed | fixed |
 | [L141](L141-forked-child-ignores-sigterm.md) | A task could not terminate its forked children during a shutdown | fixed |
+| [L200](L200-blocked-log.md) | A blocked log defeated the freeze | fixed |
 | [X1](X1-revocation-withdrawn.md) | A revocation withdrew an earlier one | fixed |
 | [X2](X2-predictable-temporary-file.md) | `floe invite` wrote its key into a file of another account | fixed |
 | [X3](X3-unbounded-metrics-port.md) | Any local account could abort a node or exhaust its memory through the metrics port | fixed |

@@ -1,6 +1,7 @@
 #include "cli/node_command.h"
 
 #include <malloc.h>
+#include <spdlog/async.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -14,6 +15,7 @@
 
 #include "base/block_cache.h"
 #include "base/memory_shortage.h"
+#include "base/signal_blocker.h"
 #include "base/system_error.h"
 #include "cli/disk_mount.h"
 #include "cli/json_member_file.h"
@@ -42,6 +44,7 @@ namespace floe::cli {
 namespace {
 
 constexpr Duration kHeapTrimPeriod = 2s;
+constexpr size_t kMaxQueuedLogLineCount = 2048;
 
 /// Writes the credentials that an invitation carries. An existing revocation list may be newer, and stays.
 Result<> unpack_credentials(const NodeConfiguration& configuration) {
@@ -81,6 +84,18 @@ Result<NodeConfiguration> load_configuration(const NodeCommandOptions& options) 
   return configuration;
 }
 
+/// A write to stderr can block without bound, so a thread does it. Destroying the result writes the queued lines.
+std::shared_ptr<spdlog::details::thread_pool> start_log_writer() {
+  const SignalBlocker blocker;  // The new thread inherits the mask.
+  auto writer = std::make_shared<spdlog::details::thread_pool>(kMaxQueuedLogLineCount, 1);
+  spdlog::set_default_logger(
+      std::make_shared<spdlog::async_logger>("floe", std::make_shared<spdlog::sinks::stderr_sink_st>(), writer,
+                                             spdlog::async_overflow_policy::overrun_oldest));
+  spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v");
+  spdlog::cfg::load_env_levels();
+  return writer;
+}
+
 Result<> prepare_process() {
   std::signal(SIGPIPE, SIG_IGN);
   std::set_new_handler(wait_for_memory);
@@ -89,9 +104,6 @@ Result<> prepare_process() {
   ::mallopt(M_MMAP_THRESHOLD, kRetainedHeapSize / 2);
   ::mallopt(M_TRIM_THRESHOLD, kRetainedHeapSize);
   ::mallopt(M_ARENA_MAX, 1);  // malloc_trim cannot shrink the end of any other arena.
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("floe"));
-  spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v");
-  spdlog::cfg::load_env_levels();
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
@@ -191,6 +203,7 @@ Result<Report> run_node(const NodeCommandOptions& options) {
     watch_launcher(options.launcher_descriptor);
   }
   FLOE_RETURN_IF_ERROR(prepare_process());
+  const auto log_writer = start_log_writer();
   Result<NodeConfiguration> configuration = load_configuration(options);
   FLOE_RETURN_IF_ERROR(configuration);
   if (!configuration->cores.empty() && !set_allowed_cores(0, configuration->cores)) {

@@ -286,7 +286,12 @@ uint64_t DiskDirectory::compute_file_system_id() const {
   }
   const Result<std::vector<Mount>> mounts = read_mount_table();
   const Mount* mount = mounts ? find_mount(*mounts, canonical_path_) : nullptr;
-  const std::string pool_name = mount != nullptr ? get_pool_name(*mount) : "";
+  std::string pool_name = mount != nullptr ? get_pool_name(*mount) : "";
+  // An overlay has its own device number, and a container cannot see the upper file system, but it reports that size.
+  if (struct statvfs space{};
+      mount != nullptr && mount->type == "overlay" && ::fstatvfs(descriptor_.get(), &space) == 0) {
+    pool_name = fmt::format("overlay of {} blocks", space.f_blocks);
+  }
   return std::hash<std::string>()(fmt::format("{} {} {}", boot_id, pool_name.empty() ? status.st_dev : 0, pool_name));
 }
 
