@@ -57,9 +57,11 @@ void record_restored_file(wire::AppendFileRecordT& file, const FileViews& views)
 }
 
 bool has_file_changed(const wire::AppendFileRecordT& file, const FileViews& views) {
-  return !file.restored_versions.empty() && std::ranges::all_of(views, [&](const wire::FileStatus& view) {
-    return view.exists() && std::ranges::count(file.restored_versions, view.version()) == 0;
-  });
+  // A shorter file may be that of an unfinished rebuild.
+  return !file.restored_versions.empty() && get_max_view_size(views) >= file.size &&
+         std::ranges::all_of(views, [&](const wire::FileStatus& view) {
+           return view.exists() && std::ranges::count(file.restored_versions, view.version()) == 0;
+         });
 }
 
 bool is_file_at_cut(const wire::AppendFileRecordT& file, const FileViews& views) {

@@ -21,6 +21,7 @@ void record_file_size(wire::AppendFileRecordT& file, const FileViews& views);
 /// For a `file` that `must_truncate`: records its first versions, and whether it still has them.
 void record_restored_file(wire::AppendFileRecordT& file, const FileViews& views);
 /// Whether every node has seen a write to `file` since the restore, which forbids its truncation for good.
+/// False while the file is shorter than at the cut.
 bool has_file_changed(const wire::AppendFileRecordT& file, const FileViews& views);
 /// Whether the file ends as it did at the cut.
 bool is_file_at_cut(const wire::AppendFileRecordT& file, const FileViews& views);

@@ -1,6 +1,7 @@
 """A restore removes from an `--append-file` only what was written between the cut and the restore."""
 
 import fcntl
+import os
 from pathlib import Path
 
 import pytest
@@ -281,3 +282,43 @@ def test_restore_of_a_failed_job_needs_no_space_for_its_later_records(cluster, h
     cluster.run("restore", "--cut", cut)
     history.check_one_record_per_step("job")
     assert not history.path.with_suffix(".floe-removed").exists()
+
+
+@pytest.mark.parametrize("command", ["checkpoint", "restore"])
+def test_rebuild_on_a_full_disk_leaves_a_prefix_and_continues_later(cluster, jobs, command):
+    mount_point = jobs.directory / "output"
+    mount_point.mkdir()
+    with create_mount_namespace() as run_command:
+        run_command("mount", "-t", "tmpfs", "-o", "size=2m", "tmpfs", mount_point)
+        run_command(get_program("floe"), "--cluster", cluster.directory, "up", "--nodes=1", "--checkpoint-interval=off")
+    directory = Path(f"/proc/{cluster.get_process_group(0)}/root{mount_point}")
+    path = directory / "log"
+    path.write_bytes(b"header")
+    step = """
+        if exists("must_write"):
+            with open("output/log", "ab") as log:
+                log.write(os.urandom(400_000) + bytes(1000))  # A hole would have the same fingerprint.
+            os.rename("must_write", "has_written")
+    """
+    jobs.start_job("job", "--tasks=1", "--append-file=output/log", step=step)
+    earlier_cut = cluster.run_json("checkpoint")["cut"]
+    jobs.create_files("must_write")
+    jobs.wait_for_file("has_written")
+    later_cut = cluster.run_json("freeze")["cut"]
+    cluster.run("pin", later_cut)
+    records = path.read_bytes()
+    cluster.run("restore", "--cut", earlier_cut)
+    wait_until(lambda: path.read_bytes() == b"header", "the file is truncated")
+    status = os.statvfs(directory)
+    (directory / "filler").write_bytes(os.urandom(status.f_bavail * status.f_frsize - 100_000))
+
+    cluster.run("restore", "--cut", later_cut)
+    assert records.startswith(path.read_bytes())
+    wait_until(lambda: jobs.get_states()["job"] == "paused", "the job pauses")
+    assert "No space left" in cluster.get_job("job")["reason"]
+    cluster.run(command, *(["--paused"] if command == "restore" else []))
+    (directory / "filler").unlink()
+    cluster.run("resume", "job")
+    jobs.wait_for_progress("job")
+    assert path.read_bytes() == records
+    assert cluster.get_job("job")["untruncated_files"] == []

@@ -80,34 +80,36 @@ class AppendFile {
   Result<> apply_truncation(const AppendFileTruncation& truncation) {
     // The first check takes no lock, which the tasks of a job that has already truncated the file may hold.
     Result<AppendFileStatus> status = AppendFileStatus();
-    std::optional<Tails> tails;
+    std::optional<Plan> plan;
     for (const int access_mode : {O_RDONLY, O_RDWR}) {
       status = open_file(access_mode);
       FLOE_RETURN_IF_ERROR(status);
-      tails = plan_truncation(*status, truncation);
-      if (!tails) {
+      plan = plan_truncation(*status, truncation);
+      if (!plan) {
         return Ok{};
       }
     }
     // A rebuild does not wait for the job's start, so it must destroy nothing.
-    const uint64_t kept_size = tails->empty() ? truncation.size : get_base_size(tails->front());
-    if ((truncation.must_save_tail || !tails->empty()) && status->size > kept_size) {
+    uint64_t kept_size = plan->kept_size;
+    if ((truncation.must_save_tail || !plan->tails.empty()) && status->size > kept_size) {
       const Result<> saved = save_tail(resolved_path_, file_.get(), kept_size - std::min(kept_size, kFingerprintSize),
                                        status->size, status->version);
       // The copy may have outlasted another node's wait for the lock.
       const Result<AppendFileStatus> current = measure_append_file(path_);
       FLOE_RETURN_IF_ERROR(current);
       if (current->version != status->version) {
-        return Ok{};
+        return apply_truncation(truncation);  // That node may have begun a rebuild.
       }
       FLOE_RETURN_IF_ERROR(saved);
     }
-    // The size comes first, so that no tail overwrites a record that is appended meanwhile.
-    if (::ftruncate(file_.get(), static_cast<off_t>(truncation.size)) != 0) {
-      return make_system_error("cannot truncate {} to {} bytes", path_, truncation.size);
+    if (status->size > kept_size && ::ftruncate(file_.get(), static_cast<off_t>(kept_size)) != 0) {
+      return make_system_error("cannot truncate {} to {} bytes", path_, kept_size);
     }
-    for (const SavedTail& tail : *tails) {
-      FLOE_RETURN_IF_ERROR(write_tail(tail, file_.get()));
+    // From here on the file is a prefix of the cut's. A job's launch completes a rebuild that has failed or is still
+    // running, with the same bytes at the same offsets, so no tail overwrites a new record.
+    for (const SavedTail& tail : plan->tails) {
+      FLOE_RETURN_IF_ERROR(write_tail(tail, kept_size, file_.get()));
+      kept_size = std::max(kept_size, tail.end_offset);
     }
     if (!truncation.must_save_tail && !truncation.is_rebuild_only) {
       remove_saved_tails(resolved_path_);
@@ -117,20 +119,38 @@ class AppendFile {
 
  private:
   using Tails = std::vector<SavedTail>;
+  /// The file is truncated to `kept_size`, and then extended from `tails`.
+  struct Plan {
+    uint64_t kept_size = 0;
+    Tails tails;
+  };
 
   /// The size of the file that `tail` continues. Unless that is 0, the tail begins with the bytes of its fingerprint.
   static uint64_t get_base_size(const SavedTail& tail) { return tail.offset == 0 ? 0 : tail.offset + kFingerprintSize; }
 
-  /// Returns the tails to write after `truncation`, or nothing if the file must stay as it is.
-  std::optional<Tails> plan_truncation(const AppendFileStatus& status, const AppendFileTruncation& truncation) const {
-    if (!status.exists || std::ranges::count(truncation.versions, status.version) == 0 ||
+  /// Returns nothing if the file must stay as it is.
+  std::optional<Plan> plan_truncation(const AppendFileStatus& status, const AppendFileTruncation& truncation) const {
+    const bool may_remove_bytes = std::ranges::count(truncation.versions, status.version) > 0;
+    if (!status.exists || (!may_remove_bytes && status.size >= truncation.size) ||
         (truncation.absence_time != 0 && !is_created_since(truncation.absence_time))) {
       return std::nullopt;
     }
     if (has_prefix(status, truncation.size, truncation.fingerprints)) {
-      return truncation.is_rebuild_only || status.size == truncation.size ? std::nullopt : std::optional(Tails());
+      return truncation.is_rebuild_only || status.size == truncation.size ? std::nullopt
+                                                                          : std::optional(Plan{truncation.size});
     }
-    return find_tails(status, list_saved_tails(resolved_path_), truncation.size, truncation.fingerprints);
+    const std::optional<Tails> tails =
+        find_tails(status, list_saved_tails(resolved_path_), truncation.size, truncation.fingerprints);
+    if (!tails) {
+      return std::nullopt;
+    }
+    const auto matches_file = [&](const SavedTail& tail) {
+      return have_same_bytes({.path = resolved_path_}, tail, std::min(status.size, tail.end_offset));
+    };
+    if (status.size < truncation.size && std::ranges::all_of(*tails, matches_file)) {
+      return Plan{status.size, *tails};
+    }
+    return may_remove_bytes ? std::optional(Plan{get_base_size(tails->front()), *tails}) : std::nullopt;
   }
 
   bool has_prefix(const AppendFileStatus& status, uint64_t size, const std::vector<uint64_t>& fingerprints) const {

@@ -71,10 +71,15 @@ Result<> save_tail(const std::filesystem::path& path, int file, uint64_t offset,
   return failure;
 }
 
-Result<> write_tail(const SavedTail& tail, int file) {
+Result<> write_tail(const SavedTail& tail, uint64_t first_offset, int file) {
+  if (first_offset >= tail.end_offset) {
+    return Ok{};
+  }
+  const uint64_t size = tail.end_offset - tail.offset;
   const FileDescriptor source(::open(tail.path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!source || ::lseek(file, static_cast<off_t>(tail.offset), SEEK_SET) < 0 ||
-      !copy_and_sync(source.get(), 0, tail.end_offset - tail.offset, file)) {
+  if (!source || ::lseek(file, static_cast<off_t>(first_offset), SEEK_SET) < 0 ||
+      !copy_and_sync(source.get(), first_offset - tail.offset, size - 1, file) ||
+      !copy_and_sync(source.get(), size - 1, size, file)) {
     return make_system_error("cannot copy back the records in {}", tail.path.native());
   }
   return Ok{};

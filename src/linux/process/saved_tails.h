@@ -19,8 +19,9 @@ struct SavedTail {
 std::vector<SavedTail> list_saved_tails(const std::filesystem::path& path);
 /// Durably saves the bytes of `path`, which is open as `file`, from `offset` to `end_offset`.
 Result<> save_tail(const std::filesystem::path& path, int file, uint64_t offset, uint64_t end_offset, uint64_t version);
-/// Durably writes the bytes of `tail` to `file`, at their offsets.
-Result<> write_tail(const SavedTail& tail, int file);
+/// Durably writes the bytes of `tail` from `first_offset` on to `file`, at their offsets. The last byte is written once
+/// the others are durable, so a file that reaches `end_offset` has them all, even after a power cut.
+Result<> write_tail(const SavedTail& tail, uint64_t first_offset, int file);
 /// Whether two tails have the same bytes wherever they overlap before `end_offset`, which both reach.
 bool have_same_bytes(const SavedTail& left, const SavedTail& right, uint64_t end_offset);
 void remove_saved_tails(const std::filesystem::path& path);
