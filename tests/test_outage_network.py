@@ -8,8 +8,9 @@ import time
 import pytest
 
 from harness.namespaces import NamespacedMachines
-from harness.processes import get_program, make_environment
+from harness.processes import get_program, make_environment, wait_until
 from harness.ups import NutServer
+from harness.workload import make_workload_command
 
 NODE_COUNT = 7
 WRITE_COUNT = 4096
@@ -98,6 +99,29 @@ def test_the_link_between_two_writers_is_broken():
         assert json.loads(machines.run("--json", "freeze", "--alarm").stdout)["redundancy"] == 2
         cycle_power(machines)
         assert run_client(machines, 5, "verify")["versions"] == [2 * WRITE_COUNT]
+
+
+def test_freeze_measures_an_append_only_file_behind_a_broken_link():
+    with NamespacedMachines(NODE_COUNT) as machines:
+        start_cluster(machines, checkpoint_interval="off")
+        path = machines.directory / "history"
+        path.write_text("before the cut\n")
+        program = make_workload_command("dirty", size="1MiB", count=1, steps=10**6, step_seconds=0.02)
+        options = ["--name=job", "--tasks=1", "--on=6", "--background", "--append-file", path]
+        machines.run("run", *options, "--", *program)
+        wait_until(lambda: machines.get_status()["jobs"][0]["step_index"] > 0, "the job ends a step")
+        machines.run("pause", "job")
+        leader = machines.get_status()["leader"]
+        peers = ", ".join(machines.get_host(node) for node in range(6) if node != leader)  # With the job's home.
+        set_input_rules(machines, 6, f"ip saddr {{ {peers} }} drop")
+        machines.run("freeze", "--alarm")
+        set_input_rules(machines, 6, "")
+        with path.open("a") as file:
+            file.write("after the cut\n")
+        machines.run("restore")
+        machines.run("resume", "job")
+        assert machines.get_status()["jobs"][0]["untruncated_files"] == []
+        assert path.read_text() == "before the cut\n"
 
 
 def test_the_link_between_two_writers_drops_large_packets():

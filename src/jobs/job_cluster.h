@@ -16,6 +16,8 @@ namespace floe {
 
 /// How long a hung file server can delay a cut or a restore.
 inline constexpr Duration kFileMeasurementTimeout = 2s;
+/// How long a cut may first wait for the links to a job's hosts. A link that has just broken finds a relay in 7 s.
+inline constexpr Duration kFileHostLinkTimeout = 8s;
 
 inline bool can_resume(wire::JobState state) {
   return state == wire::JobState::kRunning || state == wire::JobState::kPaused;

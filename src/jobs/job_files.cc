@@ -79,7 +79,19 @@ Future<> Job::measure_files(Duration timeout) {
   if (!runtime_.is_stopped) {
     co_return Ok{};
   }
-  const FileSurvey survey = co_await survey_files(list_file_hosts(), FileAction::kMeasure, timeout);
+  const TimePoint deadline = clock_.now() + timeout;
+  const std::vector<NodeId> hosts = list_file_hosts();
+  // A broken link gets more time than a file server that does not answer.
+  const wire::GetTaskGroupStateRequestT probe{.job_id = record_.id};
+  std::vector<Future<wire::TaskGroupStateT>> probes;
+  probes.reserve(hosts.size());
+  for (const NodeId host : hosts) {
+    probes.push_back(
+        messenger_.call<wire::TaskGroupStateT>(host, probe, timeout - std::min(timeout / 2, kFileMeasurementTimeout)));
+  }
+  co_await wait_for_all(std::move(probes)).as_result();
+  const FileSurvey survey = co_await survey_files(
+      hosts, FileAction::kMeasure, std::clamp<Duration>(deadline - clock_.now(), 1ms, kFileMeasurementTimeout));
   if (measurement_count != measurement_count_ || round != runtime_.round) {
     co_return Ok{};
   }

@@ -374,8 +374,10 @@ Future<wire::CutRootT> CutAttempt::stop_and_capture(PageRun range) {
   epoch_ = co_await stops_.stop(nodes_, StopLevel::kWritesStopped, stop_timeout, false, range, is_image_);
 
   begin_phase("capturing the nodes");
-  const Duration measurement_timeout =
-      is_image_ ? 0s : std::clamp<Duration>((wait_deadline_ - context_.clock.now()) / 8, 1ms, kFileMeasurementTimeout);
+  const Duration measurement_timeout = is_image_
+                                           ? 0s
+                                           : std::clamp<Duration>((wait_deadline_ - context_.clock.now()) / 8, 1ms,
+                                                                  kFileHostLinkTimeout + kFileMeasurementTimeout);
   const wire::CaptureRequestT request{.is_image = is_image_,
                                       .epoch = epoch_,
                                       .first_page = range.first,
