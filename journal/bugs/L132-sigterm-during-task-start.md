@@ -5,12 +5,18 @@ State: partly fixed
 Found by an independent tester (a model). SIGTERM to a node's process group, just after a resume or a power-on, left the job
 `failed`.
 
-**Cause.** A task ignores its node's SIGTERM only inside `floe_run_task`.
+**Cause.** A task ignored its node's SIGTERM only inside `floe_run_task`.
 
-**Fix.** An exiting node starts a resumed task once more if its process ends before that call. The task then reaches a boundary, and
-moves or is frozen. A task that has never made the call is started again only with `--restartable`, since its
-program may not be repeatable. Its job has done no step.
+**Fix.** It ignores the signal from the loading of libfloe on. An exiting node starts a resumed or `--restartable` task once more if its
+process ends before `floe_run_task`. The task then reaches a boundary, and moves or is frozen.
 
 **Cost.** The node's exit waits for that start and one step.
 
 **Test.** tests/bindings/test_task_startup.py.
+
+**Lead: a second start that fails.** It skips the exit callback, as a first start that fails does, and nothing waits for that. The job fails
+with the cause, and the node exits (`test_failed_restart_of_a_task_after_sigterm_ends_its_job_and_its_node`).
+
+**Open.** A new job that is not restartable still fails if the signal ends a program that has not loaded libfloe. Running it again
+could repeat its effects, and [it cannot be made to ignore the signal](L232-shutdown-ends-workers.md). The job has done no step.
+`test_sigterm_to_a_machine_during_the_first_start_of_a_task_keeps_the_job` is expected to fail.

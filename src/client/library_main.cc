@@ -5,6 +5,7 @@
 #include "client/fortran_units.h"
 #include "client/inline_call_trap.h"
 #include "client/system_calls.h"
+#include "client/termination_filter.h"
 #include "wire/task_protocol.h"
 
 namespace floe {
@@ -16,6 +17,7 @@ namespace {
   static_cast<void>(prepare_interception());
   prepare_futex_trap();
   if (std::getenv(kTaskTokenVariable) != nullptr) {
+    install_initial_termination_filter();
     track_cpp_streams();
     unbuffer_hidden_fortran_runtimes();
   }

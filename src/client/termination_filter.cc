@@ -10,6 +10,7 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "client/output_filters.h"
 #include "wire/task_protocol.h"
 
 namespace floe {
@@ -20,12 +21,13 @@ constexpr int kPollCount = 100;
 constexpr int kPollPeriodMs = 10;
 
 std::array<char, PATH_MAX> exit_marker_path{};
-pid_t task_process_id = 0;
+/// The process that has called floe_run_task, if this is that process or a fork of it.
+pid_t task_process_id = -1;
 
-/// A forked child inherits the handler, and its task must still be able to end it.
+/// A task must still be able to end its other processes. A wrapper script only forwards the shutdown's signal.
 bool is_sent_by_task(pid_t sender) {
-  const bool is_parent_in_task = ::getpid() != task_process_id && ::getpgid(::getppid()) == ::getpgrp();
-  return sender == ::getpid() || sender == task_process_id || (is_parent_in_task && sender == ::getppid());
+  return sender == ::getpid() || sender == task_process_id ||
+         (::getpid() != task_process_id && sender > 0 && (sender == ::getppid() || ::getpgid(sender) == ::getpgrp()));
 }
 
 void handle_termination(int signal_number, siginfo_t* information, void* /*context*/) {
@@ -33,6 +35,7 @@ void handle_termination(int signal_number, siginfo_t* information, void* /*conte
   for (int count = 0; !is_sent_by_task(information->si_pid) && count < kPollCount; ++count) {
     if (::access(exit_marker_path.data(), F_OK) == 0) {
       std::signal(SIGPIPE, SIG_IGN);  // The same signal has ended any filter of the output, as in `program | tee log`.
+      bypass_exited_output_filters();
       errno = saved_errno;
       return;
     }
@@ -44,20 +47,28 @@ void handle_termination(int signal_number, siginfo_t* information, void* /*conte
 
 }  // namespace
 
-void install_termination_filter() {
+void install_initial_termination_filter() {
   const char* socket_path = std::getenv("FLOE_SOCKET");
   if (socket_path == nullptr) {
     return;
   }
   fmt::format_to_n(exit_marker_path.data(), exit_marker_path.size() - 1, "{}{}", socket_path, kExitMarkerSuffix);
+  open_node_output_pipes();
   for (const int signal_number : {SIGTERM, SIGHUP}) {
     struct sigaction action {};
     if (::sigaction(signal_number, nullptr, &action) == 0 && action.sa_handler == SIG_DFL) {
       action.sa_sigaction = handle_termination;
       action.sa_flags = SA_SIGINFO | SA_RESTART;
+      ::sigaddset(&action.sa_mask, SIGTERM);
+      ::sigaddset(&action.sa_mask, SIGHUP);
       ::sigaction(signal_number, &action, nullptr);
     }
   }
+}
+
+void install_termination_filter() {
+  task_process_id = ::getpid();
+  install_initial_termination_filter();
 }
 
 }  // namespace floe

@@ -13,6 +13,8 @@ inline constexpr const char* kJobIdVariable = "FLOE_JOB_ID";
 inline constexpr const char* kTaskIndexVariable = "FLOE_TASK_INDEX";
 inline constexpr const char* kTaskCountVariable = "FLOE_TASK_COUNT";
 inline constexpr const char* kTaskTokenVariable = "FLOE_TASK_TOKEN";
+/// "PATH INODE PATH INODE" of the pipes from which the node reads the task's stdout and stderr.
+inline constexpr const char* kOutputPipesVariable = "FLOE_TASK_OUTPUT";
 
 /// A longer reduction takes several requests, so that it does not delay other control messages.
 inline constexpr size_t kMaxCollectiveValueCount = 8192;

@@ -2,6 +2,11 @@
 
 import os
 import signal
+import textwrap
+
+import pytest
+
+from harness import wait_until
 
 
 def test_task_can_terminate_its_forked_child_while_the_node_exits(cluster, jobs):
@@ -20,3 +25,90 @@ def test_task_can_terminate_its_forked_child_while_the_node_exits(cluster, jobs)
     jobs.wait_for_file("has_forked")
     os.kill(cluster.get_process_group(0), signal.SIGTERM)
     jobs.wait_for_file("has_joined")
+
+
+# Task 0 stays in step 5 until its node has got SIGTERM.
+MODEL = textwrap.dedent("""
+    import os, sys, time
+    import floe
+
+    def run_step(task):
+        if task.step_index == 5:
+            open(sys.argv[1], "w")
+            while not os.path.exists(os.environ["FLOE_SOCKET"] + ".exiting"):
+                time.sleep(0.01)
+            time.sleep(0.1)
+        print(task.step_index, "x" * 100_000, flush=True)
+        print("error", task.step_index, file=sys.stderr, flush=True)
+        time.sleep(0.2 * (task.step_index > 5))
+        return floe.Step.DONE if task.step_index == 20 else floe.Step.NEXT
+
+    floe.connect().run_task(run_step)
+""")
+
+
+@pytest.mark.parametrize(
+    "script",
+    ['"$@" | cat', '"$@" 2>&1 | cat', 'exec "$@" 2> >(cat >&2)', '"$@" & trap "kill $!" TERM; wait $! || wait $!']
+)
+def test_sigterm_to_a_machine_keeps_the_output_of_a_wrapped_task(installation, cluster, tmp_path, script):
+    cluster.create(4)
+    marker = tmp_path / "is_waiting"
+    command = ["bash", "-c", script, "-", installation.python, "-c", MODEL, marker]
+    installation.run_job(cluster.directory, "--name=job", "--tasks=1", "--on=3", "--background", "--", *command)
+
+    def list_lines():
+        result = cluster.run("logs", "job")
+        return sorted((result.stdout + result.stderr).replace("x" * 100_000, "output").splitlines())
+
+    wait_until(lambda: marker.exists() and len(list_lines()) == 10, "the output of steps 0 to 4 arrives")
+    os.killpg(cluster.get_process_group(3), signal.SIGTERM)
+    cluster.run("wait", "job")
+    assert list_lines() == sorted(line for index in range(21) for line in (f"{index} output", f"error {index}"))
+
+
+WORKER_MODEL = textwrap.dedent("""
+    import multiprocessing, os, subprocess, sys, time
+    import floe
+
+    def run_worker(marker):
+        open(marker, "w")
+        time.sleep(1000)
+
+    def run_step(task):
+        if task.step_index == 0:
+            while not os.path.exists(sys.argv[2] + ".continue"):
+                time.sleep(0.01)
+            assert worker.poll() is None if sys.argv[1] == "exec" else worker.is_alive()
+            worker.terminate()
+            worker.wait() if sys.argv[1] == "exec" else worker.join()
+        return floe.Step.DONE
+
+    if __name__ == "__main__":
+        if sys.argv[1] == "exec":
+            worker = subprocess.Popen(["sh", "-c", 'touch "$0"; exec sleep 1000', sys.argv[2]])
+        else:
+            worker = multiprocessing.get_context(sys.argv[1]).Process(target=run_worker, args=[sys.argv[2]])
+            worker.start()
+        floe.connect().run_task(run_step)
+""")
+
+
+@pytest.mark.parametrize("method, send_signal", [
+    ("fork", os.killpg),
+    ("spawn", os.killpg),
+    ("forkserver", os.kill),  # The worker's parent is not the process that terminates it.
+    pytest.param("exec", os.killpg, marks=pytest.mark.xfail(
+        reason="L232: SIGTERM to a node's process group ends children that have not loaded libfloe", strict=True)),
+])
+def test_sigterm_to_a_machine_spares_the_workers_of_a_task(installation, cluster, tmp_path, method, send_signal):
+    cluster.create(4)
+    script, marker = tmp_path / "model.py", tmp_path / "has_worker"
+    script.write_text(WORKER_MODEL)
+    command = [installation.python, script, method, marker]
+    installation.run_job(cluster.directory, "--name=job", "--tasks=1", "--on=3", "--background", "--", *command)
+    wait_until(marker.exists, "the worker starts")
+    send_signal(cluster.get_process_group(3), signal.SIGTERM)
+    wait_until(lambda: cluster.get_status()["nodes"][3]["state"] != "active", "node 3 is leaving")
+    marker.with_suffix(".continue").touch()
+    cluster.run("wait", "job")

@@ -5,22 +5,59 @@ import signal
 
 import pytest
 
-from harness.processes import wait_until
+from harness.processes import list_live_groups, wait_until
+from harness.workload import make_workload_command
 
 
-def test_sigterm_to_a_machine_during_the_start_of_a_resumed_task_keeps_the_job(cluster, jobs):
+def test_sigterm_to_a_machine_during_the_start_of_a_resumed_task_keeps_the_job(cluster, tmp_path):
     cluster.create(4)
-    setup = "if exists('is_slow'): os.rename('is_slow', 'is_starting'); time.sleep(1000)"
-    jobs.start_job("job", "--tasks=1", "--on=3", setup=setup)
+    script = 'cd "$0"; if [ -e is_slow ]; then mv is_slow is_starting; exec sleep 1000; fi; exec "$@"'
+    program = make_workload_command("dirty", size="1MiB", count=1, steps=10**6, step_seconds=0.02)
+    options = ["--background", "--name=job", "--tasks=1", "--on=3"]
+    cluster.run("run", *options, "--", "sh", "-c", script, tmp_path, *program)
+    cluster.wait_for_step("job", 1)
     cluster.run("pause", "job")
-    jobs.create_files("is_slow", "job.done")
+    (tmp_path / "is_slow").touch()
     cluster.run("resume", "job")
-    jobs.wait_for_file("is_starting")
+    wait_until((tmp_path / "is_starting").exists, "the task starts")
+    os.killpg(cluster.get_process_group(3), signal.SIGTERM)
+    cluster.wait_for_step("job", cluster.get_job("job")["step_index"] + 5)
+
+
+def test_sigterm_to_a_machine_during_the_first_start_of_a_model_keeps_the_job(installation, cluster, tmp_path):
+    cluster.create(4)
+    marker = tmp_path / "has_started"
+    source = """if True:
+        import os, sys, time
+        import floe
+        open(sys.argv[1], "w")
+        while not os.path.exists(os.environ["FLOE_SOCKET"] + ".exiting"):
+            time.sleep(0.01)
+        floe.connect().run_task(lambda task: floe.Step.DONE)
+    """
+    options = ["--background", "--name=job", "--tasks=1", "--on=3"]
+    installation.run_job(cluster.directory, *options, "--", installation.python, "-c", source, marker)
+    wait_until(marker.exists, "the task starts")
     os.killpg(cluster.get_process_group(3), signal.SIGTERM)
     cluster.run("wait", "job")
 
 
-@pytest.mark.xfail(reason="L132: SIGTERM during the first start fails a job that is not restartable", strict=True)
+def test_failed_restart_of_a_task_after_sigterm_ends_its_job_and_its_node(cluster, tmp_path):
+    cluster.create(4)
+    program = tmp_path / "model"
+    program.write_text('#!/bin/sh\nrm "$0"\nexec sleep 1000\n')
+    program.chmod(0o755)
+    cluster.run("run", "--background", "--name=job", "--tasks=1", "--on=3", "--restartable", "--", program)
+    wait_until(lambda: not program.exists(), "the task starts")
+    group = cluster.get_process_group(3)
+    os.killpg(group, signal.SIGTERM)
+    cluster.run("wait", "job", exit_code=1)
+    assert "could not be started" in cluster.get_job("job")["reason"]
+    wait_until(lambda: group not in list_live_groups(), "node 3 exits")
+    cluster.run("checkpoint")
+
+
+@pytest.mark.xfail(reason="L132: SIGTERM fails a new job whose program has not loaded libfloe", strict=True)
 def test_sigterm_to_a_machine_during_the_first_start_of_a_task_keeps_the_job(cluster, tmp_path):
     cluster.create(4)
     marker = tmp_path / "has_started"

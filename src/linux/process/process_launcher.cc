@@ -158,6 +158,13 @@ std::string get_task_token(const TaskCommand& command) {
   return entry == command.environment.end() ? "" : entry->substr(prefix.size());
 }
 
+/// Returns one half of the value of kOutputPipesVariable.
+std::string format_pipe_reference(const FileDescriptor& read_end) {
+  struct stat status {};
+  ::fstat(read_end.get(), &status);
+  return fmt::format("/proc/{}/fd/{} {}", ::getpid(), read_end.get(), status.st_ino);
+}
+
 Result<JobFiles> read_job_files(const std::string& working_directory, const std::vector<std::string>& paths,
                                 const std::vector<std::string>& used_paths) {
   const Result<DirectoryIdentity> directory = identify_directory(working_directory);
@@ -244,7 +251,12 @@ Result<std::unique_ptr<TaskProcess>> ProcessLauncher::launch(const TaskCommand& 
                                 .resource_limits = command.resource_limits,
                                 .umask = command.umask,
                                 .cores = binder_.choose_cores(command)};
-  std::erase_if(options.environment, [](const std::string& entry) { return entry.starts_with(kSocketVariablePrefix); });
+  const std::string pipes_prefix = fmt::format("{}=", kOutputPipesVariable);
+  std::erase_if(options.environment, [&](const std::string& entry) {
+    return entry.starts_with(kSocketVariablePrefix) || entry.starts_with(pipes_prefix);
+  });
+  options.environment.push_back(fmt::format("{}{} {}", pipes_prefix, format_pipe_reference(output->read_end),
+                                            format_pipe_reference(errors->read_end)));
   options.environment.push_back(fmt::format("{}{}", kSocketVariablePrefix, socket_path_.native()));
   FLOE_RETURN_IF_ERROR(supervisor_.register_task(get_task_token(command), options.resource_limits));
   auto spawned = ChildProcess::spawn(loop_, options);

@@ -1,0 +1,18 @@
+# L232: A shutdown ended a task's child processes
+
+State: partly fixed
+
+Found by an independent tester (a model). After SIGTERM to the nodes' process groups, a job with a `multiprocessing.Pool` was `interrupted`,
+and jobs with a `ProcessPoolExecutor` or `subprocess.run` had failed. The service unit signals only the node, and is not affected.
+
+**Cause.** Only `floe_run_task` installed the handler that ignores the signal, so earlier forks and new programs lacked it.
+
+**Fix.** Every process of a task installs it when it loads libfloe. The task's own processes can still end it with SIGTERM.
+
+**Cost.** A SIGTERM from outside the task takes 1 s to end such a process.
+
+**Test.** `test_sigterm_to_a_machine_spares_the_workers_of_a_task`.
+
+**Open.** A child that has not loaded libfloe, such as a shell command or Python's fork server, still ends. Only an ignored or blocked signal
+survives `execve`, and then no task could terminate its children. A process group for tasks would not cover the end of a login session, and a
+node's group would no longer stand for its machine. The test's `exec` case is expected to fail.

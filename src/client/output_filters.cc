@@ -1,0 +1,85 @@
+#include "client/output_filters.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+#include <cstdlib>
+#include <sstream>
+
+#include "base/file_descriptor.h"
+#include "wire/task_protocol.h"
+
+namespace floe {
+namespace {
+
+constexpr int kFilterExitTimeoutMs = 1000;
+
+struct OutputStream {
+  int descriptor;
+  const char* path;
+  /// A write end of the node's pipe. It stays open, since the node stops reading a pipe that has no writer.
+  int node_descriptor = -1;
+  ino_t node_inode = 0;
+};
+
+std::array output_streams{OutputStream{STDOUT_FILENO, "/proc/self/fd/1"},
+                          OutputStream{STDERR_FILENO, "/proc/self/fd/2"}};
+/// Those of the node's pipes for stdout and stderr.
+std::array<ino_t, 2> node_inodes{};
+
+/// Returns 0 unless `descriptor` is a pipe.
+ino_t get_pipe_inode(int descriptor) {
+  struct stat status {};
+  return ::fstat(descriptor, &status) == 0 && S_ISFIFO(status.st_mode) ? status.st_ino : 0;
+}
+
+bool is_filtered(const OutputStream& stream) {
+  const ino_t inode = get_pipe_inode(stream.descriptor);
+  return inode != 0 && inode != node_inodes[0] && inode != node_inodes[1];
+}
+
+}  // namespace
+
+void open_node_output_pipes() {
+  const char* variable = std::getenv(kOutputPipesVariable);
+  std::istringstream fields(variable != nullptr ? variable : "");
+  std::array<std::string, 2> paths;
+  if (!(fields >> paths[0] >> node_inodes[0] >> paths[1] >> node_inodes[1])) {
+    return;
+  }
+  for (OutputStream& stream : output_streams) {
+    // After `2>&1`, both streams go to stdout.
+    const size_t index = get_pipe_inode(stream.descriptor) == get_pipe_inode(STDOUT_FILENO) ? 0 : 1;
+    // The node reuses the descriptor in the path after the task's end. O_PATH does not open the other file.
+    const FileDescriptor pipe(::open(paths[index].c_str(), O_PATH | O_CLOEXEC));
+    if (stream.node_descriptor < 0 && is_filtered(stream) && get_pipe_inode(pipe.get()) == node_inodes[index]) {
+      stream.node_inode = node_inodes[index];
+      stream.node_descriptor = ::open(fmt::format("/proc/self/fd/{}", pipe.get()).c_str(), O_WRONLY | O_CLOEXEC);
+    }
+  }
+}
+
+void bypass_exited_output_filters() {
+  for (const OutputStream& stream : output_streams) {
+    pollfd request{.fd = stream.descriptor};
+    // The program may have closed `node_descriptor`.
+    if (!is_filtered(stream) || stream.node_descriptor < 0 ||
+        get_pipe_inode(stream.node_descriptor) != stream.node_inode ||
+        TEMP_FAILURE_RETRY(::poll(&request, 1, kFilterExitTimeoutMs)) != 1) {
+      continue;
+    }
+    const FileDescriptor read_end(::open(stream.path, O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+    std::array<char, PIPE_BUF> bytes{};
+    for (ssize_t byte_count = 0; (byte_count = ::read(read_end.get(), bytes.data(), bytes.size())) > 0;) {
+      TEMP_FAILURE_RETRY(::write(stream.node_descriptor, bytes.data(), byte_count));
+    }
+    ::dup2(stream.node_descriptor, stream.descriptor);
+  }
+}
+
+}  // namespace floe

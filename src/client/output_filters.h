@@ -1,0 +1,13 @@
+// A task's stdout or stderr may be a pipe to a filter, as in `program | tee log`. The SIGTERM of a shutdown ends that
+// filter while the task still has a step to finish.
+#pragma once
+
+namespace floe {
+
+/// Opens the node's pipe for each of stdout and stderr that is another pipe. Not thread-safe.
+void open_node_output_pipes();
+/// Waits up to 1 s for the readers of those other pipes to exit. Then replaces each pipe that has no reader by the
+/// node's, and copies its unread bytes there. Async-signal-safe.
+void bypass_exited_output_filters();
+
+}  // namespace floe
