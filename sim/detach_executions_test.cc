@@ -97,6 +97,32 @@ TEST_F(DetachExecution, HolderWithLittleTimeOvertakesASlowOne) {
   expect_pages(kNode2, pages, 1);
 }
 
+TEST_F(DetachExecution, SweepThatWaitsForASlowHolderYieldsToAnEvacuation) {
+  options.node_count = 14;
+  start_cluster();
+  const PageRun pages{first_page, 4096};
+  store_pages(kNode0, pages, 1);
+  call<wire::RegionT>(wire::OpenRegionRequestT{.name = "garbage", .size = kPageSize});
+  expect_completed(start_cut());
+  run_for(2s);
+  const NodeId slow_node{12};
+  store_pages(slow_node, {first_page + pages.count, 2048}, 2);
+  cluster->get_machine(slow_node).network.set_rate(50'000);
+  Future<wire::DetachReplyT> slow_detach = cluster_operator->detach({.nodes = {slow_node}, .deadline_seconds = 280});
+  run_for(1s);
+  // The deletion requests a sweep, whose marks queue behind the fragments on the link of `slow_node`.
+  call(wire::DeleteRegionRequestT{.name = "garbage"});
+  cluster->get_machine(NodeId{13}).network.set_rate(1'000'000);
+  expect_detached(cluster_operator->detach({.nodes = {NodeId{13}}, .deadline_seconds = 10}));
+  EXPECT_EQ(get_probe_count("control.sweep"), 1);
+  cluster->get_machine(slow_node).network.set_rate(options.world.network.bytes_per_second);
+  expect_detached(std::move(slow_detach));
+  EXPECT_TRUE(wait_for_probe("control.sweep", 2));
+  expect_completed(start_cut());
+  cycle_power();
+  expect_pages(kNode2, pages, 1);
+}
+
 TEST_F(DetachExecution, MigrationThatBeginsDuringTheCommitOfAnEvacuationOutlastsTheEvacuatedHolder) {
   options.node_count = 14;
   start_cluster();

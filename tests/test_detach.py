@@ -120,7 +120,6 @@ def test_overlapping_requests_detach_a_destination_of_the_first(cluster: LocalCl
     assert cluster.run_json("verify")["redundancy"] == 2
 
 
-@pytest.mark.xfail(reason="H106: an urgent detach can miss its deadline beside a slow one", strict=False)
 def test_earlier_deadline_overtakes_a_slow_detach_and_every_cut_restores(cluster: LocalCluster) -> None:
     cluster.create(13, checkpoint_interval="off")
     cuts = {}

@@ -20,6 +20,7 @@ class AsyncMutex {
     }
     return future;
   }
+  bool has_waiters() const { return !state_->waiters.empty(); }
 
  private:
   struct State {

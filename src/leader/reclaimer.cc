@@ -18,19 +18,20 @@ constexpr Duration kRetryAfterFailure = 5s;
 /// Writers are blocked once they have waited for space this long, with no change on the disks.
 constexpr Duration kBlockedWriterTime = 3s;
 
-/// Completes as `step` of a sweep does, or fails with kConflict once the placement map must change. A cut may be unable
-/// to flush until a failed disk has left that map, while the step waits for that cut's turn or for the reads it pauses.
+}  // namespace
+
+// A cut may be unable to flush until a failed disk has left the map, while `step` waits for that cut's turn or for the
+// reads it pauses. A detach cannot commit its copies while `step` waits for the link of a slow holder.
 template <typename T>
-Future<T> yield_to_placement_change(const AsyncScope& scope, const LeaderContext& context, Future<T> step) {
-  return supervise_future(scope, std::move(step), [&context]() -> Future<> {
-    if (!is_placement_planned(context.get_record())) {
+Future<T> Reclaimer::yield_to_placement_change(Future<T> step) {
+  return supervise_future(*this, std::move(step), [this]() -> Future<> {
+    const ClusterRecord& record = context_.get_record();
+    if (!is_placement_planned(record) || (placement_mutex_.has_waiters() && !list_leaving_nodes(record).empty())) {
       return make_error(ErrorCode::kConflict, "the placement map must change before the sweep");
     }
-    return context.monitor.wait_for_reports();
+    return context_.monitor.wait_for_reports();
   });
 }
-
-}  // namespace
 
 Future<> Reclaimer::run() {
   uint64_t previous_occupancy = 0;
@@ -169,7 +170,7 @@ Future<Epoch> Reclaimer::list_roots(std::vector<NodeId>& nodes, std::vector<wire
       return context_.monitor.wait_for_reports();
     };
     // A drop needs the placement lock in its turn.
-    Future<> turn = yield_to_placement_change(*this, context_, permit->make_preemptible(stops_.wait_for_turn(permit)));
+    Future<> turn = yield_to_placement_change(permit->make_preemptible(stops_.wait_for_turn(permit)));
     co_await supervise_future(*this, std::move(turn), std::move(update_priority));
   }
   is_requested_ = false;
@@ -221,7 +222,7 @@ Future<UsageReports> Reclaimer::mark_and_sweep() {
     marks[node].must_list_usage = must_list_usage;
   }
   for (const wire::BlobT& blob : roots) {
-    const wire::CutRootT root = co_await yield_to_placement_change(*this, context_, read_cut_root(store_, blob));
+    const wire::CutRootT root = co_await yield_to_placement_change(read_cut_root(store_, blob));
     std::vector<wire::Location>& stripes = marks[context_.options.id].stripes;
     std::ranges::copy(blob.stripes, std::back_inserter(stripes));
     if (std::ranges::count(handover_roots, blob) == 0) {
@@ -234,8 +235,7 @@ Future<UsageReports> Reclaimer::mark_and_sweep() {
   }
   // The drop of a silent node needs `placement_lock` as soon as its lease has ended.
   const Duration silence_limit = get_lease_time(context_.options.node_timeout, nodes.size());
-  auto marking =
-      yield_to_placement_change(*this, context_, context_.broadcaster.call_each<wire::MarkReplyT>(marks, kForever));
+  auto marking = yield_to_placement_change(context_.broadcaster.call_each<wire::MarkReplyT>(marks, kForever));
   auto replies = co_await context_.broadcaster.supervise(nodes, silence_limit, std::move(marking));
   const wire::SweepRequestT request{
       .epoch = epoch, .is_short_of_space = measure_pressure() == SpacePressure::kExhausted || lacks_reserved_space()};

@@ -37,6 +37,9 @@ class Reclaimer : public AsyncScope {
   bool are_writers_blocked() const;
   bool may_expire_restart_cut() const;
   Future<> reclaim_space();
+  /// Completes as `step` of a sweep does, or fails with kConflict once the placement map must change.
+  template <typename T>
+  Future<T> yield_to_placement_change(Future<T> step);
   /// Has `nodes` list their roots at a stop point, and returns its epoch. Adds the record's roots to `roots`, and those
   /// of its hand-over images to `handover_roots` too.
   Future<Epoch> list_roots(std::vector<NodeId>& nodes, std::vector<wire::BlobT>& roots,
