@@ -3,12 +3,9 @@
 import functools
 import time
 
-import pytest
-
 from harness.workload import run_workload
 
 
-@pytest.mark.xfail(reason="H111: a node's copies for a detach queue behind its exports' reads", strict=False)
 def test_exports_do_not_make_a_detach_miss_its_deadline(cluster):
     cluster.create(6, disk_rate="2MB/s", checkpoint_interval="off")
     run_workload(cluster, 0, "fill", size="16MiB")

@@ -194,6 +194,11 @@ Future<wire::OpenExportReplyT> RegionService::load_export(ClientId client, wire:
 
 Future<wire::WithPayload<wire::AcknowledgementT>> RegionService::read_export(ClientId client,
                                                                              wire::ReadExportRequestT request) {
+  // A holder serves this node's reads in order, so the copies for a detach would wait behind all of these.
+  AsyncMutex::Lock lock;
+  if (!list_leaving_nodes(replica_.get_record()).empty()) {
+    lock = co_await export_read_mutex_.lock();
+  }
   const auto found = exports_.find(client);
   if (found == exports_.end()) {
     co_return make_ended_export_error();

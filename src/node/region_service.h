@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/async_mutex.h"
 #include "control/participant.h"
 #include "node/leader_client.h"
 #include "wire/admin.fbs.h"
@@ -46,6 +47,8 @@ class RegionService : public AsyncScope {
   Participant& participant_;
   LeaderClient& leader_;
   std::map<ClientId, std::shared_ptr<Export>> exports_;
+  /// Held by each read of an export while a node is leaving.
+  AsyncMutex export_read_mutex_;
   /// The `creation_id` of the region that each client has last asked to create for an import.
   std::map<ClientId, uint64_t> import_id_by_client_;
 };
