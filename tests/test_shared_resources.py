@@ -47,10 +47,10 @@ def create_on_tmpfs(cluster, run_in_namespace, tmp_path):
 def create_with_separate_disk(cluster, create_on_tmpfs, run_in_namespace, tmp_path):
     """Returns a function that creates the cluster with the disk of node 0 on its own tmpfs."""
 
-    def create_cluster(node_count):
+    def create_cluster(node_count, mount_options="size=384m"):
         create_on_tmpfs(node_count, "size=2g")
         cluster.run("down")
-        run_in_namespace("mount", "-t", "tmpfs", "-o", "size=384m", "none", cluster.get_disk_directory(0))
+        run_in_namespace("mount", "-t", "tmpfs", "-o", mount_options, "none", cluster.get_disk_directory(0))
         run_in_namespace("cp", "-aT", tmp_path / "0", cluster.get_disk_directory(0))
         power_on(cluster, run_in_namespace)
 
@@ -98,6 +98,22 @@ def test_freeze_completes_without_a_full_disk(cluster, create_with_separate_disk
     run_workload(cluster, 1, "fill", size="24MiB")
     fill_separate_disk(cluster, run_in_namespace)
     assert cluster.run_json("freeze", "--deadline=8s", exit_code=None)["result"] == "completed"
+
+
+@pytest.mark.parametrize("node_count", [2, 3])
+def test_freeze_completes_without_a_disk_that_has_no_free_inode(
+    cluster, create_with_separate_disk, run_in_namespace, node_count
+):
+    create_with_separate_disk(node_count, "size=384m,nr_inodes=256")
+    run_workload(cluster, 1, "fill", size="24MiB")  # More than one segment file of that disk.
+    other_directory = cluster.get_disk_directory(0) / "other"
+    run_in_namespace("mkdir", other_directory)
+    run_in_namespace("sh", "-c", 'cd "$0" && ! touch $(seq 256) 2> /dev/null', other_directory)
+    assert cluster.run_json("freeze", "--alarm", exit_code=None)["result"] == "completed"
+    cluster.cut_power()
+    run_in_namespace("rm", "-r", other_directory)
+    power_on(cluster, run_in_namespace)
+    assert run_workload(cluster, 1, "verify")["filled_page_count"] == 24 * 256
 
 
 def test_idle_home_is_dropped_after_a_detach_and_a_space_shortage(cluster, create_on_tmpfs, run_in_namespace, tmp_path):

@@ -85,7 +85,8 @@ Future<> FragmentStorage::erase_all() {
 }
 
 uint64_t FragmentStorage::get_total_bytes(uint64_t withheld_bytes) const {
-  const uint64_t free_bytes = subtract_saturating(disk_.get_free_bytes(), withheld_bytes) / sharing_count_;
+  const uint64_t reported_bytes = clock_.now() < unreported_shortage_end_time_ ? 0 : disk_.get_free_bytes();
+  const uint64_t free_bytes = subtract_saturating(reported_bytes, withheld_bytes) / sharing_count_;
   return std::min(size_limit_, used_bytes_ + std::min(free_bytes, UINT64_MAX - used_bytes_));
 }
 
@@ -258,6 +259,9 @@ Future<> FragmentStorage::write_batch() {
     result = co_await monitored_disk_.sync(name).as_result();
   }
   rate_meter_.end_batch(static_cast<bool>(result));
+  if (result.has_error(ErrorCode::kNoSpace) && disk_.get_free_bytes() > header_size + data_size) {
+    unreported_shortage_end_time_ = clock_.now() + kRefusalLifetime;
+  }
   backlog_bytes_ -= data_size;
   add_file_bytes(open_segment_, header_size + data_size);
 

@@ -158,6 +158,8 @@ class FragmentStorage : public AsyncScope {
   uint64_t migration_reserved_bytes_ = 0;
   uint32_t sharing_count_ = 1;
   TimePoint migration_blocked_until_;
+  /// Until then the disk counts as full: it has refused a batch despite free blocks, for lack of inodes or of quota.
+  TimePoint unreported_shortage_end_time_;
   bool is_reservation_open_ = false;
   bool is_short_of_space_ = false;
   Epoch highest_epoch_ = 0;
