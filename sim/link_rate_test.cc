@@ -77,6 +77,25 @@ TEST_F(LinkRateTest, ThrottledWriterRegainsItsLimitAfterASlowVerification) {
   EXPECT_GT(get_limit(), kPageCount);
 }
 
+TEST_F(LinkRateTest, FirstLimitOfALaptopCountsEveryCopyOfAPage) {
+  constexpr uint64_t kLinkRate = 2'000'000;
+  options.node_count = 4;
+  options.node.deadline = 60s;
+  options.world.network.bytes_per_second = kLinkRate;
+  battery_nodes = {kNode3};
+  start_cluster();
+  run_for(2s);
+  const uint64_t limit = get_space(kNode3).get_writeback().get_credit_count();
+  const double flush_seconds = static_cast<double>(3 * limit * kPageSize) / kLinkRate;
+  EXPECT_LT(flush_seconds, to_seconds(SimulatedPowerSupply::kSuspendDelay) / 2);
+  EXPECT_GT(flush_seconds, to_seconds(SimulatedPowerSupply::kSuspendDelay) / 6);
+
+  store_pages(kNode3, {first_page, limit * 7 / 8}, 1);
+  cluster->get_machine(kNode3).power.announce_suspend(true).detach();
+  run_for(SimulatedPowerSupply::kSuspendDelay);
+  EXPECT_TRUE(has_left(*find_member(cluster->get_record(), kNode3)));
+}
+
 TEST_F(LinkRateTest, StartingNodesDoNotInflateThePrediction) {
   start_cluster();
   store_pages(kNode1, {first_page, 1000}, 1);

@@ -5,7 +5,7 @@ import time
 import pytest
 
 from harness.processes import wait_until
-from harness.workload import make_workload_command, start_workload_job
+from harness.workload import make_workload_command, run_workload, start_workload_job
 
 
 @pytest.mark.parametrize("key", ["disk_rate", "network_rate"])
@@ -17,6 +17,18 @@ def test_a_reloaded_rate_lowers_the_dirty_limits(cluster, key):
     wait_until(
         lambda: sum(node["dirty_limit_bytes"] for node in cluster.get_status()["nodes"]) < 10_000_000,
         "the limits have fallen",
+    )
+
+
+def test_a_raised_network_rate_raises_the_dirty_limits(cluster):
+    cluster.create(4, network_rate="1MB/s", deadline="10s", checkpoint_interval="off")
+    run_workload(cluster, 0, "fill", size="6MiB")
+    cluster.run("checkpoint")
+    for node in range(4):
+        cluster.set_rates(node, network_rate="30MB/s")
+    wait_until(
+        lambda: sum(node["dirty_limit_bytes"] for node in cluster.get_status()["nodes"]) > 30_000_000,
+        "the limits have risen",
     )
 
 
