@@ -1,8 +1,12 @@
-# L103: An alarm's freeze fails if a laptop is joining
+# L103: An alarm's freeze failed if a node was joining
 
-State: open
+State: fixed
 
 - **Found by:** The simulator: seed 41009064 at 1fbe18e.
 - **How it showed:** The status was `PROTECTED`. An alarm came 19 ms before a battery node's join ended, and its freeze was reported as failed 0.2 s later.
-- **Cause:** The freeze contacted the new member, which refused because it was still starting. Whether a later attempt completes was not checked. No fix was tried.
-- **Test:** That seed in tests/test_failing_seeds.py, an expected failure. It needs a scripted test before a fix.
+  A mains node's join did the same.
+- **Cause:** A freeze polls for held jobs before it has the stop point, so it does not wait for a join. The record already named the new
+  member, which refused because it had not fetched that record yet.
+- **Fix:** After a refusal the freeze has the nodes adopt the record, and polls again, once for each version.
+- **Cost:** Two more round trips before a freeze fails because of a restarted node.
+- **Test:** `sim/alarm_during_join_test.cc`.

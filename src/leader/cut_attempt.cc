@@ -262,6 +262,7 @@ Duration CutAttempt::get_remaining_wait_time(wire::CutKind kind) const {
 }
 
 Future<std::vector<std::string>> CutAttempt::poll_unheld_jobs() {
+  uint64_t synced_version = 0;
   while (true) {
     // A request to a dead node would outlast its drop by up to kAnswerTimeout.
     while (get_remaining_time() > kAnswerTimeout && is_drop_expected(context_) &&
@@ -283,6 +284,13 @@ Future<std::vector<std::string>> CutAttempt::poll_unheld_jobs() {
         std::ranges::copy(reply.unheld_jobs, std::back_inserter(unheld_jobs));
       }
       co_return std::move(unheld_jobs);
+    }
+    // A node that is joining refuses until it has adopted the record that admits it.
+    if (const uint64_t version = context_.get_record().version;
+        replies.has_error(ErrorCode::kUnavailable) && std::exchange(synced_version, version) != version) {
+      const std::vector<NodeId> nodes = subtract_nodes(list_needed_nodes(context_), list_unavailable_nodes(context_));
+      co_await context_.broadcaster.sync_record(nodes, std::min(kAnswerTimeout, get_remaining_time())).as_result();
+      continue;
     }
     // A silent node would fail the stop as well, so it is awaited until it answers, can be left out or is lost.
     const bool is_any_lost = std::ranges::any_of(list_needed_nodes(context_), [this](NodeId node) {
