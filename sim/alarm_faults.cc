@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "cli/protection.h"
+#include "control/timing.h"
 #include "sim/env/sampling.h"
 #include "store/placement.h"
 
@@ -12,8 +13,6 @@ namespace {
 
 constexpr Duration kSettleTimeout = 30s;
 constexpr Duration kAlarmDeadline = 1min;
-/// A real link needs this long to abandon its connection and to dial through a relay.
-constexpr Duration kRelayFailoverTime = 7s;
 /// The delay that docs/outages.md gives for a hung disk.
 constexpr Duration kHangDetectionTime = 9s;
 
@@ -129,9 +128,7 @@ class FaultyAlarm {
         return list_participants(record);
       case AlarmFault::kBrokenLink:
         victims = {draw_element(random_, holders), draw_element(random_, holders)};
-        // A relay needs a third node, and a cut waits for a node that the leader cannot reach only for the node
-        // timeout.
-        if (holders.size() < 3 || cluster_.get_node_options(record.leader).node_timeout <= kRelayFailoverTime) {
+        if (holders.size() < 3) {  // A relay needs a third node.
           victims.erase(record.leader);
         }
         return victims.size() == 2 ? std::vector(victims.begin(), victims.end()) : std::vector<NodeId>();

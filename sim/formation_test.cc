@@ -182,8 +182,10 @@ TEST_F(Formation, LeaderWithoutMemoryRestoresOnceTheLastNodeWithMemoryHasRestart
 
 TEST_F(Formation, PowerOnStopsIfANodeWithMemoryAnswersAtTheLastMoment) {
   size_t stop_count = 0;
-  // At some of these times the answer arrives between the leader's first poll and the restore's own.
-  for (Duration advance = 0us; advance < 1ms; advance += 50us) {
+  // At some of these times the answer arrives between the leader's first poll and the restore's own. It races with that
+  // of node 2, so each run also draws other packet delays.
+  for (Duration advance = 0us; advance < 1ms; advance += 10us) {
+    ++options.world.seed;
     start_cluster();
     save_value(kNode0, 1);
     ASSERT_TRUE(form_leader_without_memory());

@@ -14,6 +14,9 @@ constexpr Duration get_heartbeat_period(size_t node_count) { return std::max<Dur
 /// A node that does not answer a heartbeat or a probe in this time is unreachable until it answers one.
 inline constexpr Duration kAnswerTimeout = 2s;
 
+/// A link needs this long to abandon a broken connection and to dial through a relay.
+inline constexpr Duration kRelayFailoverTime = 7s;
+
 /// A node that has had no heartbeat for this long no longer vouches for the leader.
 constexpr Duration get_election_timeout(size_t node_count) { return 600ms + 2 * get_heartbeat_period(node_count); }
 

@@ -3,8 +3,17 @@
 #include <spdlog/spdlog.h>
 
 #include "control/timing.h"
+#include "wire/proxy.fbs.h"
 
 namespace floe {
+namespace {
+
+/// The time for the first probes through other nodes, after a heartbeat has timed out.
+constexpr Duration kFirstGraceTime = 400ms;
+/// No grace lasts beyond this silence, since the relay may never connect.
+constexpr Duration kMaxGraceTime = kRelayFailoverTime + kAnswerTimeout;
+
+}  // namespace
 
 Monitor::Monitor(wire::Router& router, wire::FanoutTree& tree, RecordWriter& writer,
                  Function<void(wire::HeartbeatT&)> prepare_heartbeat)
@@ -22,8 +31,34 @@ Future<> Monitor::run() {
       quorum_loss_time_ = clock_.now();
     }
     send_heartbeat(kAnswerTimeout, false, true).detach();
+    probe_unreachable_nodes();
     co_await sleep_for(clock_, get_heartbeat_period(writer_.get_record().members.size()));
   }
+}
+
+void Monitor::probe_unreachable_nodes() {
+  std::vector<NodeId> proxies = list_participants(writer_.get_record());
+  const std::vector<NodeId> nodes = select_unreachable(proxies);
+  std::erase_if(proxies, [this](NodeId node) { return !is_answering(node) || node == messenger_.get_self(); });
+  for (const NodeId node : nodes) {
+    // A node that `mark_unreachable` named has no grace, since an election or a formation has also found it silent.
+    const NodeHealth& health = get_health(node);
+    if (!proxies.empty() && health.silence_start_time && health.grace_end_time > *health.silence_start_time &&
+        clock_.now() < *health.silence_start_time + kMaxGraceTime) {
+      probe_through_proxy(node, proxies[(round_ + to_index(node)) % proxies.size()]).detach();
+    }
+  }
+}
+
+Future<> Monitor::probe_through_proxy(NodeId node, NodeId proxy) {
+  const TimePoint send_time = clock_.now();
+  const wire::ProxyProbeRequestT request{.node = node};
+  const auto reply = co_await messenger_.call<wire::ProbeReplyT>(proxy, request, kAnswerTimeout);
+  if (NodeHealth& health = health_[node]; reply.is_generation_member && health.silence_start_time) {
+    health.grace_end_time = std::min(std::max(health.grace_end_time, send_time + kAnswerTimeout),
+                                     *health.silence_start_time + kMaxGraceTime);
+  }
+  co_return Ok{};
 }
 
 Future<Monitor::Jobs> Monitor::poll(Duration timeout, bool include_jobs) {
@@ -51,8 +86,9 @@ const wire::NodeReportT& Monitor::get_report(NodeId node) const {
 }
 
 Duration Monitor::get_silence(NodeId node) const {
-  const std::optional<TimePoint> start_time = get_health(node).silence_start_time;
-  return start_time ? clock_.now() - *start_time : Duration::zero();
+  const NodeHealth& health = get_health(node);
+  const TimePoint now = clock_.now();
+  return health.silence_start_time && now >= health.grace_end_time ? now - *health.silence_start_time : 0s;
 }
 
 bool Monitor::has_restarted(NodeId node) const {
@@ -128,6 +164,7 @@ void Monitor::record_reply(NodeId node, uint64_t round, TimePoint send_time, Res
     // A refusal comes from a new process that is still starting.
     spdlog::warn("node {} is unreachable: {}", node, reply.error().message);
     health.silence_start_time = send_time;
+    health.grace_end_time = clock_.now() + kFirstGraceTime;
   }
 }
 

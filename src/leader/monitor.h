@@ -13,6 +13,8 @@ struct NodeHealth {
   std::optional<wire::NodeReportT> report;
   /// Since when the node has not answered, if it has missed a heartbeat.
   std::optional<TimePoint> silence_start_time;
+  /// Until then the silence counts as 0, because another node may reach the node, or does.
+  TimePoint grace_end_time;
   uint64_t last_round = 0;
   /// From the last report of the process that takes part in the generation.
   uint32_t last_task_count = 0;
@@ -56,6 +58,7 @@ class Monitor : public AsyncScope {
   bool is_reachable(NodeId node) const { return !get_health(node).silence_start_time; }
   /// Also false for a node that died before the election, and that this leader has not yet timed out.
   bool is_answering(NodeId node) const { return get_health(node).report && is_reachable(node); }
+  /// 0 while only the leader's link to `node` is broken, for as long as a relay may need to replace that link.
   Duration get_silence(NodeId node) const;
   /// Whether the node's process has been replaced, so that the memory of this generation is gone.
   bool has_restarted(NodeId node) const;
@@ -68,6 +71,9 @@ class Monitor : public AsyncScope {
 
  private:
   Future<Jobs> send_heartbeat(Duration timeout, bool include_jobs, bool is_periodic);
+  /// Extends the `grace_end_time` of the unreachable `node` if `proxy` reaches it.
+  Future<> probe_through_proxy(NodeId node, NodeId proxy);
+  void probe_unreachable_nodes();
   void record_reply(NodeId node, uint64_t round, TimePoint send_time, Result<wire::NodeReportT> reply,
                     Duration timeout);
 

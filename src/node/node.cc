@@ -20,6 +20,7 @@
 #include "node/ups_watcher.h"
 #include "node/write_watcher.h"
 #include "store/standby_holder.h"
+#include "wire/proxy.fbs.h"
 
 namespace floe {
 namespace {
@@ -79,6 +80,12 @@ class Node::Components : public AsyncScope {
       }
       start_standby_holder();
       return Ok{};
+    });
+    messenger_.serve<wire::ProxyProbeRequestT>([this](NodeId /*leader*/, auto request) -> Future<wire::ProbeReplyT> {
+      if (find_member(replica_.get_record(), request.node) == nullptr) {
+        return make_error(ErrorCode::kNotFound, "the cluster has no node {}", request.node);
+      }
+      return messenger_.call<wire::ProbeReplyT>(request.node, wire::ProbeRequestT{}, kAnswerTimeout);
     });
     election_.run().detach();
     watch_power();
