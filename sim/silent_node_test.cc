@@ -47,6 +47,18 @@ TEST_F(BoundedWaitTest, ExportOfTheLaptopsRegionFailsInBoundedTime) {
   EXPECT_TRUE(open_export("shared", kNodeTimeout));
 }
 
+class LostWriterTest : public BoundedWaitTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, LostWriterTest, testing::Bool());
+
+// `floe export` repeats its request after kUnavailable, and after an unknown outcome.
+TEST_P(LostWriterTest, ExportFailsWithAnErrorThatIsNotRepeated) {
+  battery_nodes.assign(GetParam() ? 1 : 0, kNode4);
+  pause_writer();
+  const auto result = open_export("shared", kNodeTimeout + 5s);
+  ASSERT_TRUE(result.has_error(ErrorCode::kConflict));
+  EXPECT_THAT(result.error().message, testing::HasSubstr("node 4 did not answer"));
+}
+
 TEST_F(BoundedWaitTest, DeadWriterFailsEveryCutByItsDeadline) {
   pause_writer();
   cluster->cut_power(kNode4);

@@ -1,7 +1,5 @@
 """A silent node delays only the operations that need it."""
 
-import pytest
-
 from harness.workload import run_workload, start_workload
 
 
@@ -21,7 +19,6 @@ def test_a_silent_laptop_blocks_no_export_of_another_region(cluster):
     assert cluster.run("export", "other", "/dev/null", exit_code=None, timeout=20).returncode == 0
 
 
-@pytest.mark.xfail(reason="K53: the node repeats a refused export for 60 s", strict=False)
 def test_an_export_fails_soon_after_the_loss_of_a_laptop_with_its_page(cluster):
     cluster.create(3, node_timeout="3s")
     cluster.run("up", "--node", 3, "--battery")

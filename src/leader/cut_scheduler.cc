@@ -458,11 +458,7 @@ Future<CutScheduler::ImageOutcome> CutScheduler::try_save_image(PageRun range, w
 
 Future<> CutScheduler::wait_for_nodes(std::vector<NodeId> nodes) {
   while (subtract_nodes(nodes, list_unavailable_nodes(context_)) != nodes) {
-    if (const Result<> result = check_none_lost(context_, nodes); !result) {
-      // The sender repeats its request for a minute after kUnavailable.
-      co_return Error{is_drop_expected(context_) ? ErrorCode::kUnavailable : ErrorCode::kTimeout,
-                      result.error().message};
-    }
+    co_await check_none_lost(context_, nodes);
     co_await context_.monitor.wait_for_reports();
   }
   co_return Ok{};

@@ -3,6 +3,7 @@
 #include "control/timing.h"
 #include "leader/cut_readability.h"
 #include "leader/disk_health.h"
+#include "leader/drop_policy.h"
 #include "leader/export_leases.h"
 #include "leader/holder_disks.h"
 #include "leader/power_supervisor.h"
@@ -92,8 +93,10 @@ Future<> GenerationLeader::thaw(ThawCause cause, const wire::RequestTicket& tick
 Future<wire::CutReplyT> GenerationLeader::handle_cut_request(wire::CutRequestT request) {
   const wire::RequestTicket& ticket = request.ticket;
   const bool is_freeze = request.kind == wire::CutKind::kFreeze;
-  if (is_freeze && !request.is_alarm) {
+  if (!request.is_alarm) {
     co_await messenger_.get_requests().confirm_ticket(ticket);
+  }
+  if (is_freeze && !request.is_alarm) {
     if (const ClusterRecord& record = context_.get_record(); ticket.repeat_count() > 0 &&
                                                              record.freeze_version > ticket.record_version() &&
                                                              record.mode != wire::Mode::kFrozen) {
@@ -158,7 +161,7 @@ void GenerationLeader::serve_requests() {
   });
   messenger_.serve<wire::LeaseExportRequestT>([this](NodeId sender, auto request) {
     return LeaseGranter::answer_as_leader<wire::LeaseExportReplyT>(
-        *this, leases_, [this, sender, request] { return cuts_.lease_export(sender, request); });
+        *this, leases_, [this, sender, request] { return lease_export(sender, request); });
   });
   messenger_.serve<wire::ReleaseExportRequestT>(
       [this](NodeId sender, auto request) { return release_export(sender, request.lease_id); });
@@ -192,6 +195,23 @@ Future<> GenerationLeader::pin_cut(wire::PinCutRequestT request) {
     return Ok{};
   };
   co_return co_await context_.broadcaster.commit_and_publish(apply_once(request.ticket, std::move(pin)));
+}
+
+// The node and the command repeat the request for a minute after kUnavailable, which a drop or a rollback would end.
+Future<wire::LeaseExportReplyT> GenerationLeader::lease_export(NodeId node, wire::LeaseExportRequestT request) {
+  Result<wire::LeaseExportReplyT> reply = co_await cuts_.lease_export(node, std::move(request)).as_result();
+  if (reply.has_error(ErrorCode::kUnavailable) && !describe_degradation().empty()) {
+    // A lost node that had only read copies is still dropped, once its lease has ended.
+    Duration lease_time{};
+    for (const NodeId lost_node : list_lost_nodes(context_)) {
+      lease_time = std::max(lease_time, leases_.get_remaining_time(lost_node));
+    }
+    co_await sleep_for(context_.clock, lease_time + kAnswerTimeout);
+    if (const std::string degradation = describe_degradation(); !degradation.empty()) {
+      co_return make_error(ErrorCode::kConflict, "{}: {}", reply.error().message, degradation);
+    }
+  }
+  co_return std::move(reply);
 }
 
 Future<> GenerationLeader::release_export(NodeId node, uint64_t lease_id) {

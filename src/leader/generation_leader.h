@@ -42,6 +42,8 @@ class GenerationLeader : public AsyncScope {
   void serve_requests();
   Future<wire::CutReplyT> handle_cut_request(wire::CutRequestT request);
   Future<> pin_cut(wire::PinCutRequestT request);
+  /// Fails with kConflict, which no caller repeats, if the export needs a node that only the operator can replace.
+  Future<wire::LeaseExportReplyT> lease_export(NodeId node, wire::LeaseExportRequestT request);
   Future<> release_export(NodeId node, uint64_t lease_id);
 
   const LeaderContext& context_;
