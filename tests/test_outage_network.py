@@ -5,8 +5,6 @@ import shutil
 import subprocess
 import time
 
-import pytest
-
 from harness.namespaces import NamespacedMachines
 from harness.processes import get_program, make_environment, wait_until
 from harness.ups import NutServer
@@ -167,7 +165,6 @@ def test_copy_of_a_node_behind_a_broken_link_defeats_no_freeze():
         assert json.loads(machines.run("--json", "freeze", "--alarm", exit_code=None).stdout)["result"] == "completed"
 
 
-@pytest.mark.xfail(reason="K41: etcd's traffic is not relayed around a broken link of the leader", strict=False)
 def test_broken_link_of_the_leader_delays_a_freeze_by_at_most_7_seconds():
     with NamespacedMachines(NODE_COUNT) as machines:
         start_cluster(machines, deadline="20s")

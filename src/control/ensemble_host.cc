@@ -9,7 +9,6 @@
 namespace floe {
 namespace {
 
-constexpr const char* kRecordKey = "floe/record";
 constexpr Duration kFormationTimeout = 20s;
 /// Never written.
 constexpr const char* kProbeKey = "floe/probe";
@@ -23,7 +22,8 @@ EnsembleHost::EnsembleHost(wire::Router& router, Random& random, MetadataStore& 
       network_(router.get_network()),
       random_(random),
       metadata_(metadata),
-      replica_(replica) {
+      replica_(replica),
+      record_store_(router, metadata, replica) {
   messenger_.serve<wire::StartMemberRequestT>([this](NodeId sender, const auto& request) -> Future<> {
     FLOE_RETURN_IF_ERROR(replica_.record_leader_contact(sender, request.term));
     return start_member(request);
@@ -39,6 +39,9 @@ Future<> EnsembleHost::probe_member() {
     Result<VersionedValue> result = VersionedValue();
     if (is_member_running()) {
       result = co_await metadata_.get(ensemble_id, kProbeKey, kMetadataTimeout).as_result();
+    }
+    if (result) {
+      record_store_.clear_proxy();
     }
     // One failure may be a pause of this machine, and failures without a leader may be a partition.
     const bool has_failed = !result && replica_.get_leader_silence() < kAnswerTimeout;
@@ -127,12 +130,12 @@ Future<ClusterRecord> EnsembleHost::form_ensemble(ClusterRecord record, std::vec
       co_await result;
     }
   }
-  co_await metadata_.get(record.ensemble_id, kRecordKey, kFormationTimeout);
+  co_await record_store_.read_value(record.ensemble_id, kFormationTimeout);
   co_return std::move(record);
 }
 
 Future<StoredRecord> EnsembleHost::read_record(uint64_t ensemble_id) {
-  const Result<VersionedValue> result = co_await metadata_.get(ensemble_id, kRecordKey, kMetadataTimeout).as_result();
+  const Result<VersionedValue> result = co_await record_store_.read_value(ensemble_id, kMetadataTimeout).as_result();
   outage_start_time_ = result ? std::nullopt : std::optional(outage_start_time_.value_or(clock_.now()));
   const VersionedValue stored = co_await result;
   if (stored.revision == 0) {
@@ -146,8 +149,7 @@ Future<StoredRecord> EnsembleHost::read_record(uint64_t ensemble_id) {
 
 Future<uint64_t> EnsembleHost::write_record(uint64_t ensemble_id, uint64_t revision, ClusterRecord record) {
   const Buffer value = wire::serialize(record);
-  Result<uint64_t> written =
-      co_await metadata_.compare_and_swap(ensemble_id, kRecordKey, revision, value, kMetadataTimeout).as_result();
+  Result<uint64_t> written = co_await record_store_.compare_and_swap(ensemble_id, revision, value).as_result();
   if (written || written.has_error(ErrorCode::kConflict)) {
     outage_start_time_.reset();
     co_return written;
@@ -164,8 +166,7 @@ Future<uint64_t> EnsembleHost::write_record(uint64_t ensemble_id, uint64_t revis
     if (!stored) {
       written = stored.error();
     } else if (stored->revision == revision) {
-      written =
-          co_await metadata_.compare_and_swap(ensemble_id, kRecordKey, revision, value, kMetadataTimeout).as_result();
+      written = co_await record_store_.compare_and_swap(ensemble_id, revision, value).as_result();
     } else if (stored->record == record) {
       written = stored->revision;
     } else {

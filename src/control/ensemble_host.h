@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "control/record_store.h"
 #include "control/replica.h"
 #include "env/metadata_store.h"
 
@@ -69,6 +70,7 @@ class EnsembleHost : public AsyncScope {
   Random& random_;
   MetadataStore& metadata_;
   Replica& replica_;
+  RecordStore record_store_;
   std::array<uint64_t, 2> ensemble_by_slot_{};
   uint64_t current_ensemble_ = 0;
   /// The ensemble whose local member has failed its last probes, or 0.

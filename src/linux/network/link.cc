@@ -1,5 +1,6 @@
 #include "linux/network/link.h"
 
+#include <algorithm>
 #include <asio/post.hpp>
 
 #include "linux/network/bind_weak.h"
@@ -29,9 +30,14 @@ Link::Link(LinkContext& context, LinkPeer& peer, Lane lane, asio::io_context& th
       channel_(std::make_shared<LinkChannel>(context, thread, lane, static_cast<LinkChannel::Observer&>(*this))),
       dial_timer_(context.loop),
       backoff_timer_(context.loop),
-      jitter_(context.incarnation + to_index(peer.id)) {}
+      jitter_(context.incarnation + to_index(peer.id)) {
+  peer_.links.push_back(this);
+}
 
-Link::~Link() { channel_->close(); }
+Link::~Link() {
+  std::erase(peer_.links, this);
+  channel_->close();
+}
 
 void Link::run_on_channel(auto action) {
   if (lane_ == Lane::kControl) {
@@ -164,11 +170,23 @@ void Link::dial_relay_if_due() {
   }
   relay_time_ = now + relay_backoff_;
   relay_backoff_ = std::min(2 * relay_backoff_, kMaxRelayBackoff);
+  dial_relay(*relay);
+}
+
+void Link::switch_to_relay() {
+  if (is_connected_ ? !latest_connection_.is_relayed : has_demand_) {
+    if (const LinkPeer* relay = choose_relay_()) {
+      dial_relay(*relay);
+    }
+  }
+}
+
+void Link::dial_relay(const LinkPeer& relay) {
   relay_dial_ =
-      std::make_shared<LinkHandshake>(context_, [this, relay = relay->id](Result<EstablishedConnection> result) {
-        handle_relay_result(relay, std::move(result));
+      std::make_shared<LinkHandshake>(context_, [this, relay_id = relay.id](Result<EstablishedConnection> result) {
+        handle_relay_result(relay_id, std::move(result));
       });
-  relay_dial_->dial(relay->id, lane_, relay->address, peer_.id);
+  relay_dial_->dial(relay.id, lane_, relay.address, peer_.id);
 }
 
 void Link::handle_relay_result(NodeId relay, Result<EstablishedConnection> result) {
@@ -176,18 +194,22 @@ void Link::handle_relay_result(NodeId relay, Result<EstablishedConnection> resul
   if (!result || !adopt(std::move(*result))) {
     return;
   }
+  latest_connection_.is_relayed = true;
   if (std::exchange(peer_.relay, relay) == NodeId::kNone) {
     spdlog::warn("node {} at {} is reachable only through node {}", peer_.id, peer_.address, relay);
+    std::ranges::for_each(peer_.links, &Link::switch_to_relay);
   }
-  latest_connection_.is_relayed = true;
   backoff_timer_.start(kDirectDialInterval, [this] { dial_if_needed(); });
 }
 
 void Link::handle_dial_result(Result<EstablishedConnection> result) {
   dial_.reset();
   if (result) {
-    peer_.relay = NodeId::kNone;
+    const bool was_relayed = std::exchange(peer_.relay, NodeId::kNone) != NodeId::kNone;
     adopt(std::move(*result));
+    if (was_relayed) {
+      std::ranges::for_each(peer_.links, &Link::retry_now);
+    }
   } else if (!is_connected_) {
     record_failure(result.error());
   }

@@ -3,11 +3,14 @@
 #include <memory>
 #include <random>
 #include <string>
+#include <vector>
 
 #include "linux/network/link_channel.h"
 #include "linux/network/link_handshake.h"
 
 namespace floe {
+
+class Link;
 
 /// What the links to one node share.
 struct LinkPeer {
@@ -20,6 +23,8 @@ struct LinkPeer {
   TimePoint refusal_end_time;
   /// Of the connection that was last adopted on any lane, or 0.
   uint64_t incarnation = 0;
+  /// They share a path, so they change to a relay and back together.
+  std::vector<Link*> links;
 };
 
 /// One lane to one peer: decides when to dial and which connection its LinkChannel uses. Lives on the event loop.
@@ -64,6 +69,9 @@ class Link final : private LinkChannel::Observer {
   /// Tries a relay while a dial has passed the small packets of TLS, and waits for the large ones of the hellos.
   void watch_dial();
   void dial_relay_if_due();
+  void dial_relay(const LinkPeer& relay);
+  /// Another lane has found the direct path broken, which this one would detect only by its own timeouts.
+  void switch_to_relay();
   void handle_relay_result(NodeId relay, Result<EstablishedConnection> result);
   void record_failure(const Error& error);
   void start_backoff();
