@@ -119,6 +119,12 @@ def test_encoding_does_not_change_the_result(tmp_path: Path, expected_digest: st
     {"relief": RELIEF.map_values(np.negative, attributes={"positive": "down"})},
     {"relief": RELIEF.map_values(np.negative), "relief_positive": "down"},
     {"relief": InputFile({"depth": -HEIGHTS}, {})},
+    {"relief": InputFile({"depth": -HEIGHTS}, {"standard_name": "bathymetry"})},
+    {"relief": RELIEF.map_values(np.negative, attributes={"positive": "downward"})},
+    {"winds": WINDS.map_values(lambda values: values.astype("i1").view("u1"), data_type="u1",
+                               attributes={"_Unsigned": "false"})},
+    {"winds": WINDS.map_values(lambda values: values.astype("i2").view("u2"), data_type="u2",
+                               attributes={"_Unsigned": "false"})},
     {"relief": InputFile({"Band1": HEIGHTS}, {}), "relief_variable": "Band1"},
     {"relief": RELIEF.map_values(lambda values: values / 1000, attributes={"units": "km"})},
     {"relief": InputFile({"z": np.where(HEIGHTS > 0, -1e34, HEIGHTS)}, {"missing_value": -1e34})},
@@ -207,6 +213,10 @@ def test_regional_relief_across_the_prime_meridian_is_closed(tmp_path: Path) -> 
     ({"relief": InputFile({"depth": HEIGHTS}, {"positive": "down"})}, 1, "sign of variable depth is ambiguous"),
     ({"relief": InputFile({"bathymetry": -HEIGHTS}, {})}, 1, "sign of variable bathymetry is ambiguous"),
     ({"relief": InputFile({"depth": -HEIGHTS}, {}).select_columns(COLUMNS[:9], LONGITUDES[:9])}, 1, "is ambiguous"),
+    ({"relief": InputFile({"z": -HEIGHTS[:, :9]}, {"standard_name": "bathymetry"}, LONGITUDES[:9])}, 1, "is ambiguous"),
+    ({"relief": replace(RELIEF, attributes={"positive": "true"})}, 1, "has positive = 'true'"),
+    ({"winds": InputFile(dict(zip("uv", WINDS.variables.values())), {"standard_name": "sea_water_velocity"})},
+     1, "set --eastward-wind-variable"),
     ({"relief": replace(RELIEF, attributes={"scale_factor": "half"})}, 1, "scale_factor of variable elevation"),
     ({"relief": replace(RELIEF, attributes={"valid_range": 1})}, 1, "has 1 values; expected 2"),
     ({"winds": InputFile(dict(zip(["taux", "tauy"], WINDS.variables.values())), {})}, 1, "taux is a stress"),
@@ -265,6 +275,15 @@ def test_upward_stress_has_the_opposite_sign(tmp_path):
     downward = WINDS.map_values(lambda values: (values + 0.5) / 64, attributes={"units": "Pa"})
     upward = downward.map_values(np.negative, attributes={"units": "Pa", "positive": "up"})
     assert get_digest(run_model(tmp_path, winds=upward)) == get_digest(run_model(tmp_path, winds=downward))
+
+
+def test_stress_is_preferred_to_variables_that_may_be_currents(tmp_path):
+    stress = InputFile({"taux": WINDS.variables["u10"] / 64, "tauy": WINDS.variables["v10"] / 64}, {"units": "Pa"})
+    expected_digest = get_digest(run_model(tmp_path, winds=stress))
+    with netCDF4.Dataset(tmp_path / "winds.nc", "a") as dataset:
+        for name in "uv":
+            dataset.createVariable(name, "f4", ["y", "x"])[:] = 0.2
+    assert get_digest(run_program(tmp_path, "--reference")) == expected_digest
 
 
 def test_job_outside_floe_run_is_refused(tmp_path: Path) -> None:

@@ -142,8 +142,10 @@ Result<const VariableInfo*> find_variable(const InputFile& file, const VariableQ
   }
   for (const std::string_view name : query.default_names) {
     for (const VariableInfo& variable : file.get_variables()) {
-      if (variable.dimensions.size() >= 2 && (absl::AsciiStrToLower(variable.name) == name ||
-                                              file.get_text_attribute(variable, "standard_name") == name)) {
+      const std::string standard_name = file.get_text_attribute(variable, "standard_name");
+      const bool is_current = absl::StrContains(standard_name, "sea_") && absl::StrContains(standard_name, "velocity");
+      if (variable.dimensions.size() >= 2 && !is_current &&
+          (absl::AsciiStrToLower(variable.name) == name || standard_name == name)) {
         return &variable;
       }
     }

@@ -31,7 +31,7 @@ double get_default_fill_value(nc_type type) {
 /// Converts an attribute's `value` for comparison with packed values. Some files give a float variable a double
 /// attribute.
 double convert_to_packed(double value, const VariableInfo& variable, const ValueEncoding& encoding) {
-  return variable.type == NC_FLOAT ? static_cast<float>(value) : encoding.convert_to_unsigned(value);
+  return variable.type == NC_FLOAT ? static_cast<float>(value) : encoding.apply_signedness(value);
 }
 
 }  // namespace
@@ -144,6 +144,10 @@ Result<ValueEncoding> InputFile::read_encoding(const VariableInfo& variable) con
   if (get_text_attribute(variable, "_Unsigned") == "true" && !is_floating_point(variable.type)) {
     encoding.unsigned_modulus = std::pow(256.0, nctypelen(variable.type));
   }
+  if (get_text_attribute(variable, "_Unsigned") == "false" &&
+      std::ranges::count(std::array{NC_UBYTE, NC_USHORT, NC_UINT}, variable.type) > 0) {
+    encoding.signed_modulus = std::pow(256.0, nctypelen(variable.type));
+  }
   // The classic formats have no unsigned byte, and mark one by a valid range beyond that of a signed byte.
   for (const char* name : {"valid_max", "valid_range"}) {
     if (nc_type type = NC_NAT; variable.type == NC_BYTE && nc_inq_atttype(id_, variable.id, name, &type) == NC_NOERR &&
@@ -154,8 +158,9 @@ Result<ValueEncoding> InputFile::read_encoding(const VariableInfo& variable) con
       }
     }
   }
-  // The default fill value of a signed type is in the middle of the unsigned range.
-  double fill_value = encoding.unsigned_modulus == 0 ? get_default_fill_value(variable.type) : NAN;
+  // The default fill value of a signed type is in the middle of the unsigned range, and the other way round.
+  double fill_value =
+      encoding.unsigned_modulus == 0 && encoding.signed_modulus == 0 ? get_default_fill_value(variable.type) : NAN;
   for (const auto& [name, destination] :
        {std::pair("scale_factor", &encoding.scale_factor), std::pair("add_offset", &encoding.add_offset),
         std::pair("_FillValue", &fill_value)}) {

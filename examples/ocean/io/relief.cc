@@ -4,6 +4,7 @@
 #include <absl/strings/match.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "ocean/io/gridded_variable.h"
@@ -16,13 +17,25 @@ constexpr double kMinDepth = 20;
 /// No relief on Earth, in m, is larger. A larger value is an undeclared fill value or has wrong units.
 constexpr double kMaxRelief = 12000;
 
-bool is_positive_down(const GriddedVariable& relief, const ReliefOptions& options) {
+/// False for a `standard_name` that CF does not define, such as "bathymetry" or "unknown".
+bool has_signed_standard_name(const GriddedVariable& relief) {
+  const std::string name = relief.get_text_attribute("standard_name");
+  return std::ranges::any_of(std::array{"depth", "altitude", "height", "elevation"},
+                             [&](const char* word) { return absl::StrContains(name, word); });
+}
+
+Result<bool> is_positive_down(const GriddedVariable& relief, const ReliefOptions& options) {
   const std::string positive = options.positive.empty() ? relief.get_text_attribute("positive") : options.positive;
-  if (!positive.empty()) {
-    return positive == "down";
+  if (positive.starts_with("down") || positive.starts_with("up")) {
+    return positive.starts_with("down");
   }
-  const std::string standard_name = relief.get_text_attribute("standard_name");
-  return absl::StrContains(standard_name.empty() ? absl::AsciiStrToLower(relief.get_name()) : standard_name, "depth");
+  if (!positive.empty()) {
+    return relief.get_file().make_file_error("variable {} has positive = '{}'; set --relief-positive up or down",
+                                             relief.get_name(), positive);
+  }
+  return absl::StrContains(has_signed_standard_name(relief) ? relief.get_text_attribute("standard_name")
+                                                            : absl::AsciiStrToLower(relief.get_name()),
+                           "depth");
 }
 
 /// Returns the factor that converts a value to a depth in metres.
@@ -37,7 +50,9 @@ Result<double> get_depth_factor(const InputFile& file, const GriddedVariable& re
     return file.make_file_error("variable {} has units '{}'; expected m, km, cm, feet or fathoms", relief.get_name(),
                                 relief.get_text_attribute("units"));
   }
-  return is_positive_down(relief, options) ? *factor : -*factor;
+  const Result<bool> is_down = is_positive_down(relief, options);
+  FLOE_RETURN_IF_ERROR(is_down);
+  return *is_down ? *factor : -*factor;
 }
 
 /// The rows of the relief that the model uses, and their grid.
@@ -84,10 +99,9 @@ Result<> check_sign(const InputFile& file, const GriddedVariable& relief, std::s
   const std::vector<double>& latitudes = relief.get_latitudes().coordinates;
   const bool is_global = relief.get_longitudes().is_periodic && latitudes.back() - latitudes.front() >= 90;
   // Published files use these names with either sign.
-  const std::string name = absl::AsciiStrToLower(relief.get_name());
+  const std::string name = absl::AsciiStrToLower(relief.get_name()) + " " + relief.get_text_attribute("standard_name");
   const bool is_ambiguous = (absl::StrContains(name, "depth") || absl::StrContains(name, "bath")) &&
-                            relief.get_text_attribute("positive").empty() &&
-                            relief.get_text_attribute("standard_name").empty();
+                            relief.get_text_attribute("positive").empty() && !has_signed_standard_name(relief);
   const bool is_contradicted = (is_global || depth_factor > 0) && height_sum > depth_sum;
   if (is_contradicted || (is_ambiguous && !is_global && height_sum > 0)) {
     return file.make_file_error(

@@ -61,7 +61,7 @@ Result<WindUnit> get_wind_unit(const GriddedVariable& variable) {
   }
   if (const std::optional<double> factor = variable.find_unit_factor(stress_units)) {
     // An upward stress is that of the sea on the air.
-    return WindUnit{variable.get_text_attribute("positive") == "up" ? -*factor : *factor, true};
+    return WindUnit{variable.get_text_attribute("positive").starts_with("up") ? -*factor : *factor, true};
   }
   return file.make_file_error("variable {} has units '{}'; expected m/s, cm/s, km/h, knots, Pa, N/m2 or dyn/cm2",
                               variable.get_name(), variable.get_text_attribute("units"));
@@ -175,14 +175,15 @@ Result<double> read_winds(const WindOptions& options, Basin& basin) {
     FLOE_RETURN_IF_ERROR(opened_file);
     files.push_back(*std::move(opened_file));
   }
+  // "u" and "v" come last, since an ocean model's output has currents of these names.
   const Result<GriddedVariable> eastward = open_component(
       files, {options.eastward_variable_name,
-              {"uwnd", "u10", "uas", "eastward_wind", "u", "taux", "tauu", "surface_downward_eastward_stress"},
+              {"uwnd", "u10", "uas", "eastward_wind", "taux", "tauu", "surface_downward_eastward_stress", "u"},
               "--eastward-wind-variable"});
   FLOE_RETURN_IF_ERROR(eastward);
   const Result<GriddedVariable> northward = open_component(
       files, {options.northward_variable_name,
-              {"vwnd", "v10", "vas", "northward_wind", "v", "tauy", "tauv", "surface_downward_northward_stress"},
+              {"vwnd", "v10", "vas", "northward_wind", "tauy", "tauv", "surface_downward_northward_stress", "v"},
               "--northward-wind-variable"});
   FLOE_RETURN_IF_ERROR(northward);
   const InputFile& file = eastward->get_file();
