@@ -6,7 +6,8 @@ State: partly fixed
 
 **Cause.** Only the program files that `floe run` names were checked.
 
-**Fix.** `floe run` adds the libraries that `ldd` lists and the modules that the script's import statements lead to. Those of the
+**Fix.** `floe run` adds the libraries that `ldd` lists and the modules that the script's import statements lead to. It also follows a literal
+name in `import_module` or `__import__`, and a binary program that is an argument of a wrapper such as `env`. Those of the
 system and of Floe are left out, since each upgrade would pause every job. A list of what a process has loaded was rejected: it
 misses a module that a later step imports.
 
@@ -14,5 +15,6 @@ misses a module that a later step imports.
 
 **Test.** tests/bindings/test_program_dependencies.py and `test_a_changed_module_pauses_the_restored_job`.
 
-**Open.** What a wrapper script starts, `dlopen`, `importlib` and installed Python packages are not followed.
-`test_module_that_is_loaded_by_name_keeps_the_job_paused` is expected to fail.
+**Open.** A program that only a script's text names, `dlopen`, a computed module name and installed Python packages are not followed.
+A script's words are only guesses, and a path that one node lacks would pause a working job. The rest needs a record of what running
+processes load, which is a new mechanism. The last case of `test_module_that_is_loaded_by_name_keeps_the_job_paused` is expected to fail.

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <elf.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 
@@ -30,13 +31,14 @@ bool is_system_file(const Path& path) {
                              [&](const char* prefix) { return resolved_path.starts_with(prefix); });
 }
 
-Result<std::vector<std::string>> list_linked_libraries(const wire::RunJobRequestT& request) {
+Result<std::vector<std::string>> list_linked_libraries(const wire::RunJobRequestT& request,
+                                                       const std::string& program) {
   const FileDescriptor file(::memfd_create("ldd", MFD_CLOEXEC));
   if (!file) {
     return make_system_error("cannot create a file for the output of ldd");
   }
   const Result<pid_t> child =
-      start_child({.arguments = {"/usr/bin/env", "-C", request.working_directory, "/usr/bin/ldd", request.program},
+      start_child({.arguments = {"/usr/bin/env", "-C", request.working_directory, "/usr/bin/ldd", program},
                    .environment = request.environment,
                    .output_descriptor = file.get()});
   FLOE_RETURN_IF_ERROR(child);
@@ -49,6 +51,34 @@ Result<std::vector<std::string>> list_linked_libraries(const wire::RunJobRequest
     const Path path = Path(request.working_directory) / fields.second.substr(0, fields.second.rfind(" ("));
     if (fields.second.ends_with(')') && !path.filename().native().starts_with("libfloe.") && !is_system_file(path)) {
       paths.push_back(path);
+    }
+  }
+  return paths;
+}
+
+bool is_binary_program(const Path& path) {
+  std::array<char, SELFMAG> magic{};
+  if (std::error_code ignored; std::filesystem::is_regular_file(path, ignored) && ::access(path.c_str(), X_OK) == 0) {
+    std::ifstream(path).read(magic.data(), magic.size());
+  }
+  return std::string_view(magic.data(), magic.size()) == ELFMAG;
+}
+
+/// Returns the program's libraries. For a wrapper such as `env` or `numactl`, adds the first argument that is the path
+/// of a binary program, and its libraries.
+Result<std::vector<std::string>> list_binary_dependencies(const wire::RunJobRequestT& request) {
+  Result<std::vector<std::string>> paths = list_linked_libraries(request, request.program);
+  if (!paths || (!is_system_file(request.program) && is_binary_program(request.program))) {
+    return paths;
+  }
+  for (size_t index = 1; index < request.arguments.size(); ++index) {
+    const Path path = Path(request.working_directory) / request.arguments[index];
+    if (std::ranges::count(request.arguments[index], '/') > 0 && is_binary_program(path) && !is_system_file(path)) {
+      const Result<std::vector<std::string>> libraries = list_linked_libraries(request, path);
+      FLOE_RETURN_IF_ERROR(libraries);
+      paths->push_back(path);
+      paths->insert(paths->end(), libraries->begin(), libraries->end());
+      break;
     }
   }
   return paths;
@@ -72,7 +102,21 @@ bool is_python_script(const std::string& path) {
   return false;
 }
 
-/// Returns the dotted names that the import statements of `source` may refer to.
+/// Returns the absolute names that `code` passes as literals to `import_module` or `__import__`.
+std::set<std::string> parse_import_calls(const std::string& code) {
+  std::set<std::string> names;
+  for (const std::string_view call : {"import_module(", "__import__("}) {
+    for (size_t position = code.find(call); position != std::string::npos; position = code.find(call, position + 1)) {
+      const size_t quote = code.find_first_not_of(" \t\r\n", position + call.size());
+      if (quote != std::string::npos && (code[quote] == '"' || code[quote] == '\'') && code[quote + 1] != '.') {
+        names.insert(code.substr(quote + 1, code.find_first_of("\"'\n/", quote + 1) - quote - 1));
+      }
+    }
+  }
+  return names;
+}
+
+/// Returns the dotted names that the imports of `source` may refer to.
 std::set<std::string> parse_imports(const std::string& source) {
   const std::vector<std::string> lines = absl::StrSplit(
       absl::StrReplaceAll(source, {{"\\\n", " "}, {"\\\r\n", " "}, {"\xEF\xBB\xBF", ""}, {"import*", "import *"}}),
@@ -87,7 +131,7 @@ std::set<std::string> parse_imports(const std::string& source) {
     depth = std::max(depth, 0);
     code += text + (depth > 0 ? " " : "\n");
   }
-  std::set<std::string> names;
+  std::set<std::string> names = parse_import_calls(code);
   for (const auto statement : absl::StrSplit(code, absl::ByAnyChar("\n;:"))) {
     const std::vector<std::string> words = split_statement(statement);
     const bool is_from = is_from_import(words);
@@ -193,7 +237,7 @@ void add_script_modules(const std::string& source, const Path& directory, std::v
 }  // namespace
 
 Result<std::vector<std::string>> list_program_dependencies(const wire::RunJobRequestT& request) {
-  Result<std::vector<std::string>> paths = list_linked_libraries(request);
+  Result<std::vector<std::string>> paths = list_binary_dependencies(request);
   FLOE_RETURN_IF_ERROR(paths);
   std::vector<std::string> scripts = request.program_files;
   scripts.push_back(request.program);

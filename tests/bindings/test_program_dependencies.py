@@ -33,17 +33,23 @@ def test_large_package_does_not_displace_a_module_of_the_script(cluster, jobs):
     assert "solver.py has changed" in cluster.run("resume", "job", exit_code=1).stderr
 
 
-@pytest.mark.xfail(reason="K18: a module that no import statement names is not checked", strict=True)
-def test_module_that_is_loaded_by_name_keeps_the_job_paused(cluster, jobs):
+@pytest.mark.parametrize("setup", [
+    "__import__('physics')",
+    'import importlib; module = importlib.import_module(\n    "physics")',
+    pytest.param("__import__('PHYSICS'.lower())", marks=pytest.mark.xfail(
+        reason="K18: a module whose name is computed is not checked", strict=True)),
+])
+def test_module_that_is_loaded_by_name_keeps_the_job_paused(cluster, jobs, setup):
     cluster.create(1)
     (jobs.directory / "physics.py").write_text("GRAVITY = 9.81\n")
-    jobs.start_job("job", "--tasks=1", setup="__import__('physics')")
+    jobs.start_job("job", "--tasks=1", setup=setup)
     cluster.run("pause", "job")
     (jobs.directory / "physics.py").write_text("GRAVITY = 1.625\n")
     assert "physics.py has changed" in cluster.run("resume", "job", exit_code=None).stderr
 
 
-def test_changed_library_pauses_the_restored_job(cluster, tmp_path):
+@pytest.mark.parametrize("wrapper", [[], ["env", "A=1", "nice"]], ids=["direct", "wrapped"])
+def test_changed_library_pauses_the_restored_job(cluster, tmp_path, wrapper):
     def compile_source(source, *options):
         subprocess.run(["cc", "-xc", "-", *options], input=source, text=True, cwd=tmp_path, check=True)
 
@@ -54,7 +60,7 @@ def test_changed_library_pauses_the_restored_job(cluster, tmp_path):
     build_library(600)
     source = "#include <unistd.h>\nint get_seconds(void);\nint main(void) { return sleep(get_seconds()); }"
     compile_source(source, "-omodel", "-L.", "-lphysics", "-Wl,-rpath,$ORIGIN")
-    cluster.run("run", "--name=job", "--tasks=1", "--background", "--", tmp_path / "model")
+    cluster.run("run", "--name=job", "--tasks=1", "--background", "--", *wrapper, tmp_path / "model")
     wait_until(lambda: cluster.run_json("tasks", "job")["tasks"][0]["pid"], "the job's process starts")
     cluster.run("checkpoint")
     build_library(700)
