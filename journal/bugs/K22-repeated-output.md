@@ -17,3 +17,7 @@ may report other work. If it had printed that text only once at the cut, one lat
 
 **Open.** A filter such as `tee`, or a task with neighbours, can deliver a line after the next step has begun. A label would then
 lose the line, so such output has none and may repeat. `test_filtered_output_of_a_repeated_step_appears_once` is expected to fail.
+
+**Rejected, by reading.** Labelling such output anyway would omit a line that every step prints, if the previous step's copy arrived late: a lost
+line in place of a repeated one. Waiting for a filter at each step cannot work, since it may buffer without bound. Tasks with neighbours would
+need a round trip to their node in each step that prints, and hashes for several steps at once.

@@ -20,5 +20,6 @@ bypassed the limit. A full file system leaves a limit of 4 MiB, and unfinished l
 `test_freeze_saves_the_output_of_a_nearly_full_home` and `OutputLogTest.UnterminatedLinesCountTowardsTheLimitOfACut`.
 
 **Open.** Output beyond the limit is still missing after a restore. The cut's result names those jobs in `truncated_output_jobs`.
-Saving all of it is what defeated the freeze. A remedy must write output back under credit, as pages are, and was not tried.
+Saving all of it is what defeated the freeze. A remedy must write output back under credit, as pages are, which is a new cut format, and was not tried.
+Compressing the output would only move the limit, and a higher limit would put pages at risk for the sake of logs.
 `test_cut_on_small_disks_holds_all_kept_output` is expected to fail.

@@ -20,5 +20,10 @@ the restored job's next member made the file unreadable.
 as do gzip members of levels other than 1 and 9, because the file objects do not keep theirs.
 A tar archive is left alone, since no job can append to it and `tarfile` reads only one member in stream mode.
 
+**Lead: readers of one member.** A file of five members was read whole by `zcat`, `bzcat`, `xzcat`, zlib's `gzread`, `numpy.loadtxt` and Python's
+`open` and `decompress` of all three modules. `zlib.decompress` returns only the first member, with no error, and `gzip -l` gives the last one's size.
+They misread any file that a resumed job has appended to, too. One member would need its trailer overwritten in each step, which changes bytes that
+a cut has saved. So the members stay.
+
 **Tests.** `test_hidden_python_file_is_flushed`, `test_open_compressed_file_is_readable_after_a_power_cut` and
 `test_compressed_file_is_whole_after_its_close`, in tests/bindings/test_file_buffers.py.
