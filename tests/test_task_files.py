@@ -198,6 +198,18 @@ def test_open_file_in_memory_is_named(cluster, tmp_path):
         assert cluster.run_json("freeze")["unsynced_files"] == [str(tmp_path / "history")]
 
 
+@pytest.mark.parametrize("link_name, file_name", [("", "link/history"), ("history", "link")])
+def test_append_file_behind_a_link_to_memory_is_named(cluster, tmp_path, link_name, file_name):
+    cluster.create(1, checkpoint_interval="off")
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        (tmp_path / "link").symlink_to(Path(directory) / link_name)
+        path = tmp_path / file_name
+        command = ["sh", "-c", f'echo record >> "$0"; exec {TASK_COMMAND}', path]
+        cluster.run("run", "--name=job", "--tasks=1", "--background", "--append-file", path, "--", *command)
+        cluster.wait_for_step("job", 2)
+        assert cluster.run_json("freeze")["unsynced_files"] == [str(path.resolve())]
+
+
 def test_append_file_in_memory_is_not_named_long_after_its_job_has_ended(cluster):
     cluster.create(1, checkpoint_interval="off")
     start_shell_job(cluster, "")

@@ -50,9 +50,7 @@ CutAgent::CutAgent(wire::Router& router, const Replica& replica, Participant& pa
       disk_(disk),
       files_(files) {
   messenger_.serve<wire::CheckOwnershipRequestT>(
-      [this](NodeId /*leader*/, auto /*request*/) -> Future<wire::OwnershipSummaryT> {
-        return summarize_ownership(kWholeSpace);
-      });
+      [this](NodeId /*leader*/, auto /*request*/) { return check_ownership(); });
   messenger_.serve<wire::CaptureRequestT>(
       [this](NodeId /*leader*/, auto request) { return measure_and_capture(request); });
   messenger_.serve<wire::FlushRequestT>([this](NodeId /*leader*/, auto request) { return finish_flush(request); });
@@ -60,6 +58,14 @@ CutAgent::CutAgent(wire::Router& router, const Replica& replica, Participant& pa
       [this](NodeId /*leader*/, auto request) { return load_manifests(std::move(request)); });
   messenger_.serve<wire::VerifyManifestsRequestT>(
       [this](NodeId /*leader*/, auto request) { return verify_manifests(std::move(request)); });
+}
+
+// Every node answers before a restore commits, so no task starts while its old process, on any node, holds its files.
+Future<wire::OwnershipSummaryT> CutAgent::check_ownership() {
+  if (replica_.get_record().mode == wire::Mode::kRestoring) {
+    co_await participant_.get_jobs().wait_for_killed_processes();
+  }
+  co_return summarize_ownership(kWholeSpace);
 }
 
 wire::OwnershipSummaryT CutAgent::summarize_ownership(PageRun range) {

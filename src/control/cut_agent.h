@@ -19,6 +19,7 @@ class CutAgent : public AsyncScope {
     Future<wire::FlushReplyT> reply;
   };
 
+  Future<wire::OwnershipSummaryT> check_ownership();
   wire::OwnershipSummaryT summarize_ownership(PageRun range);
   Future<wire::OwnershipSummaryT> measure_and_capture(wire::CaptureRequestT request);
   Result<wire::OwnershipSummaryT> capture(const wire::CaptureRequestT& request);

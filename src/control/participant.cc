@@ -379,10 +379,24 @@ bool Participant::is_node_dropped(NodeId node) const {
          std::ranges::binary_search(disconnected_nodes_, node);
 }
 
-bool Participant::is_append_file_shared(uint64_t path_hash) const {
+size_t Participant::count_append_file_jobs(uint64_t path_hash) const {
   const wire::StoredCutT* cut = find_cut(replica_.get_record(), replica_.get_record().base_cut);
   const auto has_file = [&](const auto& job) { return std::ranges::count(job->append_file_hashes, path_hash) > 0; };
-  return cut != nullptr && std::ranges::count_if(cut->jobs, has_file) > 1;
+  return cut != nullptr ? std::ranges::count_if(cut->jobs, has_file) : 0;
+}
+
+bool Participant::is_restoring_abandoned_cut() const {
+  const ClusterRecord& record = replica_.get_record();
+  // A cut without `parent_cut` descends from the one before it.
+  auto ancestor = static_cast<int64_t>(get_last_cut(record));
+  for (const auto& cut : std::views::reverse(record.cuts)) {
+    const bool is_ancestor = ancestor < 0 || static_cast<CutId>(ancestor) == cut->id;
+    if (cut->id == record.base_cut) {
+      return !is_ancestor;
+    }
+    ancestor = is_ancestor ? cut->parent_cut : ancestor;
+  }
+  return false;
 }
 
 bool Participant::is_file_in_abandoned_cut(uint64_t job_id, uint64_t path_hash) const {

@@ -71,7 +71,8 @@ class Participant : public AsyncScope, private JobCluster {
   Epoch get_epoch() const override { return directive_.epoch; }
   bool is_epoch_saved(Epoch epoch) const override { return !is_after_base_cut(replica_.get_record(), epoch); }
   bool is_node_dropped(NodeId node) const override;
-  bool is_append_file_shared(uint64_t path_hash) const override;
+  size_t count_append_file_jobs(uint64_t path_hash) const override;
+  bool is_restoring_abandoned_cut() const override;
   bool is_file_in_abandoned_cut(uint64_t job_id, uint64_t path_hash) const override;
   bool is_cluster_frozen() const override { return replica_.get_record().mode == wire::Mode::kFrozen; }
   bool is_holding_for_checkpoint() const override { return directive_.must_hold_jobs && !directive_.is_freezing; }

@@ -70,6 +70,8 @@ struct JobFiles {
   /// The inode number of each of `used_mount_points` and of `used_paths`, or 0.
   std::vector<uint64_t> used_mount_inodes;
   std::vector<uint64_t> path_inodes;
+  /// Each of `used_paths`, absolute and without symbolic links, or "" if it cannot be resolved.
+  std::vector<std::string> resolved_paths;
 };
 
 struct ExitStatus {
@@ -115,6 +117,8 @@ class TaskLauncher {
 
   /// Fails, naming the path, if the program cannot be executed or the working directory cannot be entered.
   virtual Result<std::unique_ptr<TaskProcess>> launch(const TaskCommand& command, TaskCallbacks callbacks) = 0;
+  /// Completes once the processes of every destroyed TaskProcess have released their files, or after a timeout.
+  virtual Future<> wait_for_killed_processes() { return Ok{}; }
   /// Returns memory that this machine's tasks can map. `on_notification` runs on the event loop after their calls of
   /// `notify_node`.
   virtual Result<std::shared_ptr<SharedMemory>> create_shared_memory(size_t size, Callback on_notification) = 0;

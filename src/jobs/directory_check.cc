@@ -3,7 +3,7 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
-#include <filesystem>
+#include <climits>
 #include <map>
 #include <set>
 
@@ -53,6 +53,14 @@ std::vector<std::string> list_used_paths(const wire::JobRecordT& record, NodeId 
       }
     }
   }
+  // An argument or an option's value may also name an entry of the working directory.
+  for (size_t index = 1; index < record.request->arguments.size() && paths.size() < kMaxArgumentPathCount; ++index) {
+    const std::string& argument = record.request->arguments[index];
+    const std::string name = argument.substr(argument.find('=') + 1);
+    if (!name.empty() && name.size() <= NAME_MAX && !name.starts_with('-') && std::ranges::count(name, '/') == 0) {
+      paths.insert(name);
+    }
+  }
   paths.insert(record.request->append_files.begin(), record.request->append_files.end());
   const bool is_new = is_new_node(record, node);
   for (const auto& entry : record.directories) {
@@ -61,6 +69,15 @@ std::vector<std::string> list_used_paths(const wire::JobRecordT& record, NodeId 
     }
   }
   return {paths.begin(), paths.end()};
+}
+
+std::vector<std::string> select_named_mount_points(std::vector<std::string> mount_points,
+                                                   const std::vector<std::string>& resolved_paths) {
+  std::erase_if(mount_points, [&](const std::string& mount_point) {
+    return std::ranges::none_of(resolved_paths,
+                                [&](const std::string& path) { return is_ancestor_path(mount_point, path + "/"); });
+  });
+  return mount_points;
 }
 
 Result<> check_directory_mounted(const wire::JobRecordT& record, const wire::DirectoryRecordT& directory,
@@ -145,11 +162,8 @@ const wire::DirectoryRecordT* find_reference_directory(const wire::JobRecordT& r
     return entry.second.size() == new_node_count || may_have_own_copy(*record.request, entry.first);
   });
   for (const auto& [mount_point, mounted] : directories_by_mount) {
-    for (const std::string& path : list_used_paths(record, mounted.front()->node)) {
-      const auto absolute_path = std::filesystem::path(record.request->working_directory) / path / "";
-      if (is_ancestor_path(mount_point, absolute_path.lexically_normal())) {
-        return mounted.front();
-      }
+    if (std::ranges::count(mounted.front()->named_mount_points, mount_point) > 0) {
+      return mounted.front();
     }
   }
   return nullptr;

@@ -12,6 +12,10 @@ namespace floe {
 /// node if `node` is new to it.
 std::vector<std::string> list_used_paths(const wire::JobRecordT& record, NodeId node);
 
+/// Returns those of `mount_points` that are, or are ancestors of, one of `resolved_paths`.
+std::vector<std::string> select_named_mount_points(std::vector<std::string> mount_points,
+                                                   const std::vector<std::string>& resolved_paths);
+
 /// Fails, with the reason for a pause, if `directory` seems not to be the one that the job of `record` has used.
 Result<> check_directory_mounted(const wire::JobRecordT& record, const wire::DirectoryRecordT& directory,
                                  bool is_empty);

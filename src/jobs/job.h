@@ -227,6 +227,10 @@ class Job : public AsyncScope {
   bool has_unseen_file() const;
   Future<> observe_unseen_files(std::vector<NodeId> hosts, Duration timeout);
   Future<> poll_unseen_files();
+  /// Records how the files end now that every task is done. Never fails.
+  Future<> measure_final_files();
+  /// For a job that is done: puts back the records that the restore of an earlier cut has removed. Never fails.
+  Future<> rebuild_final_files();
   Future<> publish_restored_files();
   /// Runs `check_program`, and then the truncation that a restore calls for. Starts to pause the job if either fails.
   Future<> prepare_launch(std::vector<NodeId> hosts);

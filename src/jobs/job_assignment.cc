@@ -200,6 +200,10 @@ Future<> Job::assign_hosts() {
     replies.push_back(prepare_launch(new_hosts));
   }
   const Result<std::vector<Ok>> result = co_await wait_for_all(std::move(replies)).as_result();
+  if (result && new_hosts.empty() && (!is_ending() || runtime_.next_state == wire::JobState::kDone) &&
+      !record_.append_files.empty()) {
+    co_await measure_final_files();
+  }
   is_assigning_ = false;
   set_hosts(new_hosts);
   home_.changed.notify_all();

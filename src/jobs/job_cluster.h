@@ -66,8 +66,10 @@ class JobCluster {
   virtual bool is_freeze_pending() const { return false; }
   /// Whether a completed freeze locks the jobs until a thaw, which may never come.
   virtual bool is_cluster_frozen() const { return false; }
-  /// Whether several jobs of the cut that is being restored have an append-only file with `path_hash`.
-  virtual bool is_append_file_shared(uint64_t /*path_hash*/) const { return false; }
+  /// The number of jobs that can resume from the cut that is being restored, with an append-only file of `path_hash`.
+  virtual size_t count_append_file_jobs(uint64_t /*path_hash*/) const { return 0; }
+  /// Whether the space did not descend from the cut that is being restored.
+  virtual bool is_restoring_abandoned_cut() const { return false; }
   /// Whether a retained cut that the live space does not descend from holds the job as done, or holds a job that can
   /// resume with the append-only file.
   virtual bool is_file_in_abandoned_cut(uint64_t /*job_id*/, uint64_t /*path_hash*/) const { return false; }

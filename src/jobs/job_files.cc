@@ -136,12 +136,54 @@ Future<> Job::observe_unseen_files(std::vector<NodeId> hosts, Duration timeout) 
   co_return Ok{};
 }
 
+Future<> Job::measure_final_files() {
+  const FileSurvey survey = co_await survey_files(list_file_hosts(), FileAction::kMeasure, kFileMeasurementTimeout);
+  ++measurement_count_;
+  for (size_t index = 0; index < survey.files.size(); ++index) {
+    wire::AppendFileRecordT& file = *record_.append_files[index];
+    record_file_size(file, survey.files[index]);
+    file.is_final = file.is_size_current && file.size > 0;
+  }
+  co_return Ok{};
+}
+
+Future<> Job::rebuild_final_files() {
+  const std::vector<NodeId> hosts{list_file_hosts().front()};
+  const FileSurvey before = co_await survey_files(hosts, FileAction::kMeasure, kFileMeasurementTimeout);
+  for (size_t index = 0; index < before.files.size(); ++index) {
+    wire::AppendFileRecordT& file = *record_.append_files[index];
+    file.restored_versions = {before.files[index].front().version()};
+    // A job that can resume has the file's size at the cut, which includes these records.
+    file.must_truncate = file.is_final && cluster_.count_append_file_jobs(file.path_hash) == 0;
+  }
+  // No launch would complete the rebuild, so the restore waits for it, unless the file server is hung.
+  FileSurvey after = before;
+  if (before.failure.empty()) {
+    after = co_await survey_files(hosts, FileAction::kRebuild, kForever);
+  }
+  if (!after.failure.empty()) {
+    spdlog::warn("job {}: its append-only files may lack records: {}", record_.request->name, after.failure);
+  }
+  for (size_t index = 0; index < after.files.size(); ++index) {
+    wire::AppendFileRecordT& file = *record_.append_files[index];
+    if (std::exchange(file.must_truncate, false) && after.files[index].front().size() < file.size) {
+      add_untruncated_files(record_, {record_.request->append_files[index]});
+    }
+  }
+  co_return Ok{};
+}
+
 Future<> Job::observe_restored_files() {
+  // Within one history, only the user can have changed a finished job's file.
+  if (record_.state == wire::JobState::kDone && cluster_.is_restoring_abandoned_cut() &&
+      std::ranges::any_of(record_.append_files, &wire::AppendFileRecordT::is_final)) {
+    co_return co_await rebuild_final_files();
+  }
   co_await observe_unseen_files(list_file_hosts(), kFileMeasurementTimeout);
   for (size_t index = 0; index < record_.append_files.size(); ++index) {
     // Once the file is reachable, the other job may append to it before this one has seen it.
     if (is_unseen(*record_.append_files[index]) &&
-        cluster_.is_append_file_shared(record_.append_files[index]->path_hash)) {
+        cluster_.count_append_file_jobs(record_.append_files[index]->path_hash) > 1) {
       skip_truncation(record_, index);
     }
   }

@@ -10,7 +10,8 @@ namespace floe {
 
 JobService::JobService(wire::Router& router, wire::ClientDispatcher& clients, Random& random, TaskLauncher& launcher,
                        JobCluster& cluster, BarrierObserver& observer, Generation generation)
-    : home_(std::make_unique<JobHome>(router, cluster, generation)),
+    : launcher_(launcher),
+      home_(std::make_unique<JobHome>(router, cluster, generation)),
       host_(std::make_unique<TaskHost>(router, clients, random, launcher, cluster, observer, generation)),
       placement_agent_(std::make_unique<PlacementAgent>(router, launcher, cluster, *host_, generation)),
       forwarder_(std::make_unique<JobForwarder>(router, clients, random, cluster, generation)),

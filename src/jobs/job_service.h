@@ -38,6 +38,9 @@ class JobService : public AsyncScope {
   /// Limits `hold_jobs` to the jobs in `names`, and releases the others. An empty list means all jobs.
   void set_hold_scope(std::vector<std::string> names);
 
+  /// Completes once the tasks of earlier generations on this node have released their files, or after a timeout.
+  Future<> wait_for_killed_processes() { return launcher_.wait_for_killed_processes(); }
+
   /// Measures the append-only files of the jobs whose home is this node, for at most `timeout`. Called at a cut's stop
   /// point before `capture_jobs`, so that each size includes what every job has written.
   Future<> measure_files(Duration timeout);
@@ -87,6 +90,7 @@ class JobService : public AsyncScope {
   Duration predict_boundary_wait(Duration lead_time) const;
 
  private:
+  TaskLauncher& launcher_;
   std::unique_ptr<JobHome> home_;
   std::unique_ptr<TaskHost> host_;
   std::unique_ptr<PlacementAgent> placement_agent_;

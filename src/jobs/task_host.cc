@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "jobs/directory_check.h"
 #include "wire/task_protocol.h"
 
 namespace floe {
@@ -176,6 +177,7 @@ Future<wire::InspectFilesReplyT> TaskHost::inspect_files(wire::InspectFilesReque
   reply.is_directory_empty = files.directory.is_empty;
   reply.empty_paths = files.empty_paths;
   reply.directory->used_mount_inodes = files.used_mount_inodes;
+  reply.directory->named_mount_points = select_named_mount_points(files.used_mount_points, files.resolved_paths);
   reply.path_inodes = files.path_inodes;
   co_return std::move(reply);
 }

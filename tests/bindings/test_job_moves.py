@@ -73,14 +73,24 @@ def create_with_output_mount(cluster, jobs, hidden_files):
     return output_directory
 
 
-@pytest.mark.parametrize("name", ["output", pytest.param("link", marks=pytest.mark.xfail(
-    reason="L83: a job's first nodes are not compared for a mount behind a symbolic link", strict=True))])
-def test_job_waits_for_its_output_mount_on_one_of_its_first_nodes(cluster, jobs, name):
+@pytest.mark.parametrize("command", [
+    ["touch", "{}/output/log"],
+    ["touch", "{}/link/log"],
+    ["touch", "{}/file_link"],
+    ["touch", "link"],
+    ["touch", "output"],
+    pytest.param(["sh", "-c", "cd output; touch log"], marks=pytest.mark.xfail(
+        reason="L83: a job's first nodes are not compared for a mount that no argument names", strict=True)),
+], ids=" ".join)
+def test_job_waits_for_its_output_mount_on_one_of_its_first_nodes(cluster, jobs, monkeypatch, command):
     output_directory = create_with_output_mount(cluster, jobs, [])
     cluster.power_on(node=3)
     (jobs.directory / "link").symlink_to(output_directory)
-    path = jobs.directory / name / "log"
-    cluster.run("run", "--name=model", "--tasks=2", "--on=0,3", "--background", "--", "touch", path)
+    (jobs.directory / "file_link").symlink_to(output_directory / "log")
+    if not any("/" in word for word in command):
+        monkeypatch.chdir(jobs.directory)
+    command = [word.format(jobs.directory) for word in command]
+    cluster.run("run", "--name=model", "--tasks=2", "--on=0,3", "--background", "--", *command)
     wait_until(lambda: jobs.get_states()["model"] != "running", "the job pauses or ends")
     assert f"{output_directory} is mounted on node 3" in cluster.get_job("model")["reason"]
     cluster.run("resume", "--accept-program", "model")

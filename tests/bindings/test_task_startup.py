@@ -1,5 +1,6 @@
 """A task's process that has not reached floe_run_task."""
 
+import fcntl
 import os
 import signal
 
@@ -66,3 +67,26 @@ def test_sigterm_to_a_machine_during_the_first_start_of_a_task_keeps_the_job(clu
     wait_until(marker.exists, "the task starts")
     os.killpg(cluster.get_process_group(3), signal.SIGTERM)
     assert cluster.run("wait", "job", exit_code=None).returncode == 0
+
+
+@pytest.mark.parametrize("command", [["restore", "--paused"], ["cancel", "job"]], ids=" ".join)
+def test_killed_task_has_released_its_locks_when_the_command_returns(installation, cluster, tmp_path, command):
+    cluster.create(2, checkpoint_interval="off")
+    source = """if True:
+        import fcntl, mmap, os, sys, time
+        import floe
+        file = open(sys.argv[1], "w")
+        fcntl.flock(file, fcntl.LOCK_EX)
+        # The kernel unmaps these before it closes the file. They all share 64 MiB.
+        memory = os.memfd_create("memory")
+        os.ftruncate(memory, 64 << 20)
+        mappings = [mmap.mmap(memory, 0, mmap.MAP_SHARED | mmap.MAP_POPULATE) for _ in range(400)]
+        floe.connect().run_task(lambda task: time.sleep(0.02) or floe.Step.NEXT)
+    """
+    program = ["sh", "-c", '"$@"; true', "-", installation.python, "-c", source, tmp_path / "lock"]
+    installation.run_job(cluster.directory, "--name=job", "--tasks=1", "--on=1", "--background", "--", *program)
+    cluster.wait_for_step("job", 1)
+    cluster.run("checkpoint")
+    with (tmp_path / "lock").open() as file:
+        cluster.run(*command)
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)

@@ -97,7 +97,6 @@ def test_a_later_cut_has_its_records_after_the_restore_of_an_earlier_one(cluster
     assert (jobs.directory / "log").read_text().startswith(records)
 
 
-@pytest.mark.xfail(reason="K10: a restore does not put back the records of a job that is done", strict=True)
 def test_a_finished_job_has_its_records_after_the_restore_of_an_earlier_cut(cluster, jobs):
     cluster.create(1)
     path = jobs.directory / "log"
@@ -114,6 +113,10 @@ def test_a_finished_job_has_its_records_after_the_restore_of_an_earlier_cut(clus
         cluster.run("restore", "--cut", cut)
         cluster.run("wait", "job")
     assert path.read_text() == records
+
+    path.write_text(records.splitlines(keepends=True)[0])  # A restore within one history leaves a finished job's file.
+    cluster.run("restore")
+    assert path.read_text().count("\n") == 1
 
 
 def test_a_changed_module_pauses_the_restored_job(cluster, jobs):

@@ -26,8 +26,13 @@ bool is_mount_point(const fs::path& path) {
 }
 
 /// Also triggers the automount of `path`, and of each of its ancestors.
-fs::path resolve_path(const fs::path& path) {
+fs::path resolve_path(fs::path path) {
+  constexpr int kMaxLinkCount = 40;
   std::error_code error;
+  // weakly_canonical does not follow a link to a file that the job has yet to create.
+  for (int link_count = 0; link_count < kMaxLinkCount && fs::is_symlink(path, error); ++link_count) {
+    path = path.parent_path() / fs::read_symlink(path, error);
+  }
   [[maybe_unused]] const int access_result = ::access((path / ".").c_str(), F_OK);
   return fs::weakly_canonical(path, error);
 }
@@ -52,17 +57,22 @@ Result<DirectoryIdentity> identify_directory(const std::string& path) {
   return DirectoryIdentity{mount_point, information.st_ino, fs::is_empty(directory, error)};
 }
 
-Result<std::vector<std::string>> list_used_mount_points(const std::string& working_directory,
-                                                        const std::vector<std::string>& paths) {
-  const fs::path directory = resolve_path(working_directory);
-  std::set<fs::path> resolved_paths;
+std::vector<std::string> resolve_paths(const std::string& working_directory, const std::vector<std::string>& paths) {
+  std::vector<std::string> resolved_paths;
+  resolved_paths.reserve(paths.size());
   for (const std::string& path : paths) {
-    resolved_paths.insert(resolve_path(directory / path));
+    resolved_paths.push_back(resolve_path(fs::path(working_directory) / path));
   }
+  return resolved_paths;
+}
+
+Result<std::vector<std::string>> list_used_mount_points(const std::string& working_directory,
+                                                        const std::vector<std::string>& resolved_paths) {
+  const fs::path directory = resolve_path(working_directory);
   const Result<std::vector<Mount>> mounts = read_mount_table();
   FLOE_RETURN_IF_ERROR(mounts);
   std::set<std::string> mount_points;
-  for (const fs::path& path : resolved_paths) {
+  for (const std::string& path : resolved_paths) {
     if (const Mount* mount = find_mount(*mounts, path)) {
       mount_points.insert(mount->directory);
     }

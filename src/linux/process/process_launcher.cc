@@ -81,8 +81,9 @@ class PipeReader : public AsyncScope {
 class LaunchedProcess final : public TaskProcess, public AsyncScope {
  public:
   LaunchedProcess(EventLoop& loop, std::shared_ptr<ChildProcess> process, FileDescriptor output, FileDescriptor errors,
-                  TaskCallbacks callbacks, CoreBinder& binder)
+                  TaskCallbacks callbacks, CoreBinder& binder, ExitWaiter& exit_waiter)
       : binder_(binder),
+        exit_waiter_(exit_waiter),
         callbacks_(std::move(callbacks)),
         output_(loop, std::move(output), false, callbacks_),
         errors_(loop, std::move(errors), true, callbacks_),
@@ -98,9 +99,12 @@ class LaunchedProcess final : public TaskProcess, public AsyncScope {
     while (std::shared_ptr<ChildProcess> survivor = supervisor.find_surviving_process(task_token)) {
       process_ = std::move(survivor);
       if (is_killed_) {
-        process_->kill();
+        kill_process_tree();
       }
       co_await process_->wait_for_exit();
+    }
+    if (is_killed_) {
+      co_await exit_waiter_.wait_for_exits();
     }
     if (status.is_success()) {
       (void)co_await wait_for_output_end(clock).as_result();
@@ -113,7 +117,7 @@ class LaunchedProcess final : public TaskProcess, public AsyncScope {
   // Before the pipes close: SIGPIPE must not end the process before its descendants.
   ~LaunchedProcess() override {
     binder_.remove_process(process_->get_process_id());
-    process_->kill();
+    kill_process_tree();
   }
 
   void drain_output() override {
@@ -122,10 +126,17 @@ class LaunchedProcess final : public TaskProcess, public AsyncScope {
   }
   void kill() override {
     is_killed_ = true;
-    process_->kill();
+    kill_process_tree();
   }
 
  private:
+  void kill_process_tree() {
+    if (process_->is_running()) {
+      exit_waiter_.add_process_tree(process_->get_process_id());
+      process_->kill();
+    }
+  }
+
   // A filter, as in `exec > >(tee log)`, still holds output when the process exits.
   Future<> wait_for_output_end(Clock& clock) {
     for (Duration time = 0s; time < kOutputEndTimeout && (output_.has_writer() || errors_.has_writer());
@@ -144,6 +155,7 @@ class LaunchedProcess final : public TaskProcess, public AsyncScope {
   }
 
   CoreBinder& binder_;
+  ExitWaiter& exit_waiter_;
   TaskCallbacks callbacks_;
   PipeReader output_;
   PipeReader errors_;
@@ -169,9 +181,10 @@ Result<JobFiles> read_job_files(const std::string& working_directory, const std:
                                 const std::vector<std::string>& used_paths) {
   const Result<DirectoryIdentity> directory = identify_directory(working_directory);
   FLOE_RETURN_IF_ERROR(directory);
-  const Result<std::vector<std::string>> mount_points = list_used_mount_points(working_directory, used_paths);
+  const std::vector<std::string> resolved_paths = resolve_paths(working_directory, used_paths);
+  const Result<std::vector<std::string>> mount_points = list_used_mount_points(working_directory, resolved_paths);
   FLOE_RETURN_IF_ERROR(mount_points);
-  JobFiles files{.directory = *directory, .used_mount_points = *mount_points};
+  JobFiles files{.directory = *directory, .used_mount_points = *mount_points, .resolved_paths = resolved_paths};
   files.used_mount_inodes = list_inodes(working_directory, *mount_points);
   files.path_inodes = list_inodes(working_directory, used_paths);
   std::ranges::copy_if(used_paths, std::back_inserter(files.empty_paths), [&](const std::string& path) {
@@ -204,8 +217,17 @@ Future<T> ProcessLauncher::run_file_operation(std::function<Result<T>()> operati
 
 Future<JobFiles> ProcessLauncher::inspect_files(std::string working_directory, std::vector<std::string> paths,
                                                 std::vector<std::string> used_paths) {
-  return run_file_operation<JobFiles>(
+  Future<JobFiles> inspection = run_file_operation<JobFiles>(
       [working_directory, paths, used_paths] { return read_job_files(working_directory, paths, used_paths); });
+  JobFiles files = co_await std::move(inspection);
+  for (size_t index = 0; index < used_paths.size(); ++index) {
+    const std::string path = (std::filesystem::path(working_directory) / used_paths[index]).lexically_normal();
+    link_targets_.erase(path);
+    if (!files.resolved_paths[index].empty() && path != files.resolved_paths[index]) {
+      link_targets_[path] = files.resolved_paths[index];
+    }
+  }
+  co_return std::move(files);
 }
 
 Future<std::vector<AppendFileStatus>> ProcessLauncher::measure_files(std::vector<std::string> paths,
@@ -264,10 +286,11 @@ Result<std::unique_ptr<TaskProcess>> ProcessLauncher::launch(const TaskCommand& 
   const std::shared_ptr<ChildProcess> process = *std::move(spawned);
   binder_.add_process(command, process->get_process_id(), options.cores);
   if (launch_observer_) {
-    launch_observer_(process->get_process_id(), command);
+    launch_observer_(process->get_process_id(), command, link_targets_);
   }
-  auto launched = std::make_unique<LaunchedProcess>(loop_, process, std::move(output->read_end),
-                                                    std::move(errors->read_end), std::move(callbacks), binder_);
+  auto launched =
+      std::make_unique<LaunchedProcess>(loop_, process, std::move(output->read_end), std::move(errors->read_end),
+                                        std::move(callbacks), binder_, exit_waiter_);
   launched->watch_exit(loop_, supervisor_, get_task_token(command)).detach();
   return std::unique_ptr<TaskProcess>(std::move(launched));
 }

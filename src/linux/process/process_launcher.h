@@ -4,8 +4,10 @@
 #include <functional>
 
 #include "env/task_launcher.h"
+#include "linux/disk/directory_identity.h"
 #include "linux/event_loop.h"
 #include "linux/process/core_binder.h"
+#include "linux/process/exit_waiter.h"
 #include "linux/process/process_supervisor.h"
 #include "linux/worker_pool.h"
 
@@ -21,14 +23,16 @@ class ProcessLauncher final : public TaskLauncher, public AsyncScope {
         socket_path_(std::filesystem::absolute(socket_path)),
         workers_(loop, kFileThreadCount),
         supervisor_(loop, lease, socket_path_),
-        binder_(loop) {}
+        binder_(loop),
+        exit_waiter_(loop) {}
 
-  using LaunchObserver = Function<void(pid_t process_id, const TaskCommand& command)>;
+  using LaunchObserver = Function<void(pid_t process_id, const TaskCommand& command, const LinkTargets& targets)>;
   /// `observer` is called for each task that has started.
   void set_launch_observer(LaunchObserver observer) { launch_observer_ = std::move(observer); }
   CoreBinder& get_binder() { return binder_; }
 
   Result<std::unique_ptr<TaskProcess>> launch(const TaskCommand& command, TaskCallbacks callbacks) override;
+  Future<> wait_for_killed_processes() override { return exit_waiter_.wait_for_exits(); }
   Result<std::shared_ptr<SharedMemory>> create_shared_memory(size_t size, Callback on_notification) override;
   Future<JobFiles> inspect_files(std::string working_directory, std::vector<std::string> paths,
                                  std::vector<std::string> used_paths) override;
@@ -54,6 +58,9 @@ class ProcessLauncher final : public TaskLauncher, public AsyncScope {
   WorkerPool workers_;
   ProcessSupervisor supervisor_;
   CoreBinder binder_;
+  ExitWaiter exit_waiter_;
+  /// As `inspect_files`, which precedes each launch, last saw them.
+  LinkTargets link_targets_;
   LaunchObserver launch_observer_;
   size_t pending_operation_count_ = 0;
 };

@@ -27,13 +27,18 @@ bool has_task_exited(const std::pair<const pid_t, FileDescriptor>& task) {
   return ::poll(&request, 1, 0) == 1;
 }
 
+std::string find_link_target(const LinkTargets& targets, const std::filesystem::path& path) {
+  const auto found = targets.find(path.lexically_normal());
+  return found != targets.end() ? found->second : path.lexically_normal().native();
+}
+
 /// Returns the working directory, and the words of the arguments as paths. It accesses none of them.
-std::set<std::string> list_command_paths(const TaskCommand& command) {
+std::set<std::string> list_command_paths(const TaskCommand& command, const LinkTargets& targets) {
   std::set<std::string> paths{command.working_directory};
   for (const std::string& argument : command.arguments) {
     for (const auto word : absl::StrSplit(argument, absl::ByAnyChar("=,;<>'\" \t\n"))) {
       if (paths.size() < kMaxCommandPathCount) {
-        paths.insert((std::filesystem::path(command.working_directory) / std::string(word)).lexically_normal());
+        paths.insert(find_link_target(targets, std::filesystem::path(command.working_directory) / std::string(word)));
       }
     }
   }
@@ -42,12 +47,14 @@ std::set<std::string> list_command_paths(const TaskCommand& command) {
 
 }  // namespace
 
-void TaskFileSyncer::add_task(pid_t process_id, const TaskCommand& command) {
+void TaskFileSyncer::add_task(pid_t process_id, const TaskCommand& command, const LinkTargets& targets) {
   remove_exited_tasks();
   tasks_.insert_or_assign(process_id, open_process(process_id));
   used_directories_.insert(command.working_directory);
-  append_files_[process_id] = command.append_files;
-  if (const Result<SyncPlans> plans = plan_syncs({}, list_command_paths(command))) {
+  for (std::string& path : append_files_[process_id] = command.append_files) {
+    path = find_link_target(targets, path);
+  }
+  if (const Result<SyncPlans> plans = plan_syncs({}, list_command_paths(command, targets))) {
     for (const auto& [key, plan] : *plans) {
       watch_file_system(key, plan);
     }

@@ -5,6 +5,7 @@
 #include "base/file_descriptor.h"
 #include "env/task_files.h"
 #include "env/task_launcher.h"
+#include "linux/disk/directory_identity.h"
 #include "linux/disk/file_system_sync.h"
 #include "linux/worker_pool.h"
 
@@ -20,7 +21,7 @@ class TaskFileSyncer final : public TaskFiles, public AsyncScope {
       : clock_(loop), planner_(loop, 1), disk_directory_(std::move(disk_directory)) {}
 
   /// `process_id` is a child of this process that has not been reaped.
-  void add_task(pid_t process_id, const TaskCommand& command);
+  void add_task(pid_t process_id, const TaskCommand& command, const LinkTargets& targets);
 
   Future<> sync_files() override;
   std::vector<std::string> list_unsynced_files() const override;
