@@ -1,6 +1,9 @@
 """`floe revoke` and `floe invite` with silent nodes, a stopped cluster, and a directory from a backup."""
 
+import os
 import shutil
+
+import pytest
 
 from harness.machines import Machines
 from harness.processes import wait_until
@@ -78,3 +81,26 @@ def test_directory_from_a_backup_neither_reuses_an_id_nor_withdraws_a_revocation
         machines.start(1)
         wait_until(lambda: "revoked" in machines.read_log(1), "the others refuse node 1")
         assert machines.get_status()["nodes"][1]["state"] == "detached"
+
+
+@pytest.mark.parametrize("create_obstacle", [os.mkdir, os.mkfifo], ids=["write_fails", "write_blocks"])
+def test_node_that_cannot_store_a_revocation_refuses_the_certificate(create_obstacle):
+    with Machines() as machines:
+        machines.initialize(2, node_timeout="10s")
+        (machines.authority_directory / "node0/socket").symlink_to(machines.get_directory(0) / "socket")
+        for node in range(2):
+            machines.start(node)
+        machines.wait_for_active_nodes(2)
+        list_path = machines.get_directory(0) / "credentials/ca.crl"
+        initial_list = list_path.read_text()
+        temporary_path = list_path.with_suffix(".crl.new")
+        create_obstacle(temporary_path)
+        machines.run_authority("revoke", 1)
+        machines.cut_power(1)
+        log_size = len(machines.read_log(0))
+        machines.start(1)
+        wait_until(lambda: "certificate revoked" in machines.read_log(0)[log_size:], "node 0 refuses the handshake")
+        assert [node["state"] for node in machines.get_status()["nodes"]] == ["active", "detached"]
+        if temporary_path.is_dir():
+            temporary_path.rmdir()
+            wait_until(lambda: list_path.read_text() != initial_list, "node 0 stores the list")

@@ -53,7 +53,7 @@ Future<> EnsembleHost::probe_member() {
 void EnsembleHost::handle_record_change() {
   if (revocation_list_ != replica_.get_record().revocation_list) {
     revocation_list_ = replica_.get_record().revocation_list;
-    if (const Result<> result = metadata_.reload_revocation_list(); !result) {
+    if (const Result<> result = metadata_.reload_revocation_list(revocation_list_); !result) {
       spdlog::error("{}", result.error().message);
     }
   }

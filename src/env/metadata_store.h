@@ -40,8 +40,8 @@ class MetadataStore {
 
   /// Returns the secret with which the members of one new ensemble authenticate each other, if the store needs one.
   virtual Result<std::string> create_authority() { return std::string(); }
-  /// Makes the running members refuse the nodes that `Network::set_revocation_list` has revoked.
-  virtual Result<> reload_revocation_list() { return Ok{}; }
+  /// Makes the running and all later members refuse the nodes in `text`, as `Network::set_revocation_list` does.
+  virtual Result<> reload_revocation_list(const std::string& /*text*/) { return Ok{}; }
 
   /// Starts this node's member with no data, replacing any other member in the same slot. Does nothing if it is
   /// already running. The ensemble serves once a majority of its members run.

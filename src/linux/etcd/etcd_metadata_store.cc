@@ -23,12 +23,30 @@ std::string qualify_key(uint64_t ensemble_id, const std::string& key) { return f
 
 }  // namespace
 
+/// The workers read it while they hold `export_mutex`, for which the event loop must not wait.
+class EtcdMetadataStore::SharedRevocationList {
+ public:
+  std::string get_text() {
+    const std::scoped_lock lock(mutex_);
+    return text_;
+  }
+  void set_text(std::string text) {
+    const std::scoped_lock lock(mutex_);
+    text_ = std::move(text);
+  }
+
+ private:
+  std::mutex mutex_;
+  std::string text_;
+};
+
 EtcdMetadataStore::EtcdMetadataStore(EventLoop& loop, NodeId self, std::filesystem::path directory,
                                      CredentialPaths credentials)
     : loop_(loop),
       self_(self),
       directory_(std::move(directory)),
       credentials_(std::move(credentials)),
+      revocation_list_(std::make_shared<SharedRevocationList>()),
       slots_{Slot(loop), Slot(loop)} {
   for (size_t slot = 0; slot < slots_.size(); ++slot) {
     if (const Result<> removed = remove_directory(get_slot_directory(slot)); !removed) {
@@ -54,23 +72,24 @@ Future<> EtcdMetadataStore::start_member(Ensemble ensemble) {
   slot.ensemble_id = ensemble.id;
   slot.client = std::make_shared<EtcdClient>(command->client_endpoint, member_credentials);
   slot.member = std::make_unique<EtcdMember>(loop_, slot.workers, directory);
-  auto write_credentials = [=, credentials = credentials_, self = self_,
+  auto write_credentials = [=, credentials = credentials_, self = self_, list = revocation_list_,
                             host = command->client_endpoint.host]() -> Result<> {
     FLOE_RETURN_IF_ERROR(issue_member_credentials(ensemble.authority, credentials, self, host, directory));
     const std::scoped_lock lock(export_mutex);
-    return export_revocation_list(credentials, member_credentials.revocation_list);
+    return export_revocation_list(credentials, list->get_text(), member_credentials.revocation_list);
   };
   return slot.member->start(*std::move(command), std::move(write_credentials), wait_for_retirements(ensemble.slot));
 }
 
 // etcd reads the file at each handshake.
-Result<> EtcdMetadataStore::reload_revocation_list() {
+Result<> EtcdMetadataStore::reload_revocation_list(const std::string& text) {
+  revocation_list_->set_text(text);
   for (size_t slot = 0; slot < slots_.size(); ++slot) {
     const std::filesystem::path path = get_credential_paths(get_slot_directory(slot)).revocation_list;
-    const auto export_list = [path, credentials = credentials_]() -> Result<> {
+    const auto export_list = [path, credentials = credentials_, list = revocation_list_]() -> Result<> {
       const std::scoped_lock lock(export_mutex);
       if (std::error_code ignored; std::filesystem::exists(path, ignored)) {
-        if (const Result<> result = export_revocation_list(credentials, path); !result) {
+        if (const Result<> result = export_revocation_list(credentials, list->get_text(), path); !result) {
           spdlog::error("{}", result.error().message);
         }
       }

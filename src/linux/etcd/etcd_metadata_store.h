@@ -29,7 +29,7 @@ class EtcdMetadataStore final : public MetadataStore, public AsyncScope {
   EtcdMetadataStore(EventLoop& loop, NodeId self, std::filesystem::path directory, CredentialPaths credentials);
 
   Result<std::string> create_authority() override { return create_ensemble_authority(); }
-  Result<> reload_revocation_list() override;
+  Result<> reload_revocation_list(const std::string& text) override;
   Future<> start_member(Ensemble ensemble) override;
   void stop_member(uint8_t slot) override;
   bool is_member_running(uint64_t ensemble_id) const override { return static_cast<bool>(find_slot(ensemble_id)); }
@@ -38,6 +38,8 @@ class EtcdMetadataStore final : public MetadataStore, public AsyncScope {
                                     Duration timeout) override;
 
  private:
+  class SharedRevocationList;
+
   struct Slot {
     explicit Slot(EventLoop& loop) : workers(loop, 6) {}
 
@@ -67,6 +69,8 @@ class EtcdMetadataStore final : public MetadataStore, public AsyncScope {
   const NodeId self_;
   const std::filesystem::path directory_;
   const CredentialPaths credentials_;
+  /// The list of the cluster record, which the file of `credentials_` may lack.
+  const std::shared_ptr<SharedRevocationList> revocation_list_;
   std::array<Slot, 2> slots_;
   std::set<uint64_t> started_ensemble_ids_;
   TimePoint next_compaction_time_;

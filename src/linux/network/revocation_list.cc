@@ -17,16 +17,16 @@ namespace {
 using Bio = OpenSslPointer<BIO, BIO_free>;
 
 /// Returns an empty string if the file is unreadable.
-std::string read_list_file(const CredentialPaths& credentials) {
+std::string read_pem_file(const std::filesystem::path& path) {
   std::ostringstream text;
-  text << std::ifstream(credentials.revocation_list).rdbuf();
+  text << std::ifstream(path).rdbuf();
   return text.str();
 }
 
 /// Returns the first list of `text`, with the entries of any further lists added.
-Result<OpenSslPointer<X509_CRL, X509_CRL_free>> merge_lists(const std::string& text,
+Result<OpenSslPointer<X509_CRL, X509_CRL_free>> merge_lists(const std::string& text, const std::string& authority_text,
                                                             const CredentialPaths& credentials) {
-  const Bio authority_file(BIO_new_file(credentials.authority_certificate.c_str(), "re"));
+  const Bio authority_file(BIO_new_mem_buf(authority_text.data(), static_cast<int>(authority_text.size())));
   const OpenSslPointer<X509, X509_free> authority(
       authority_file ? PEM_read_bio_X509(authority_file.get(), nullptr, nullptr, nullptr) : nullptr);
   const Bio input(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
@@ -60,10 +60,9 @@ Result<> replace_file(const std::filesystem::path& path, const std::string& text
   return Ok{};
 }
 
-}  // namespace
-
-Result<absl::btree_set<NodeId>> parse_revoked_nodes(const std::string& text, const CredentialPaths& credentials) {
-  const auto list = merge_lists(text, credentials);
+Result<absl::btree_set<NodeId>> parse_lists(const std::string& text, const std::string& authority_text,
+                                            const CredentialPaths& credentials) {
+  const auto list = merge_lists(text, authority_text, credentials);
   FLOE_RETURN_IF_ERROR(list);
   absl::btree_set<NodeId> nodes;
   const auto* entries = X509_CRL_get_REVOKED(list->get());
@@ -75,30 +74,40 @@ Result<absl::btree_set<NodeId>> parse_revoked_nodes(const std::string& text, con
   return nodes;
 }
 
+}  // namespace
+
+Result<absl::btree_set<NodeId>> parse_revoked_nodes(const std::string& text, const CredentialPaths& credentials) {
+  return parse_lists(text, read_pem_file(credentials.authority_certificate), credentials);
+}
+
 Result<RevocationList> RevocationList::load(const CredentialPaths& credentials) {
-  auto nodes = parse_revoked_nodes(read_list_file(credentials), credentials);
-  FLOE_RETURN_IF_ERROR(nodes);
   RevocationList list(credentials);
-  list.nodes_ = *std::move(nodes);
+  list.authority_text_ = read_pem_file(credentials.authority_certificate);
+  FLOE_RETURN_IF_ERROR(list.update(read_pem_file(credentials.revocation_list)));
   return list;
 }
 
 Result<std::vector<NodeId>> RevocationList::update(const std::string& text) {
-  const auto nodes = parse_revoked_nodes(text, credentials_);
+  const auto nodes = parse_lists(text, authority_text_, credentials_);
   FLOE_RETURN_IF_ERROR(nodes);
   std::vector<NodeId> added_nodes;
   std::ranges::set_difference(*nodes, nodes_, std::back_inserter(added_nodes));
-  if (!added_nodes.empty()) {
-    const std::string earlier_lists = std::ranges::includes(*nodes, nodes_) ? "" : read_list_file(credentials_);
-    FLOE_RETURN_IF_ERROR(replace_file(credentials_.revocation_list, text + earlier_lists, /*must_sync=*/true));
+  if (!added_nodes.empty() || text_.empty()) {
+    text_ = std::ranges::includes(*nodes, nodes_) ? text : text + text_;
     nodes_.insert(added_nodes.begin(), added_nodes.end());
   }
   return added_nodes;
 }
 
-Result<> export_revocation_list(const CredentialPaths& credentials, const std::filesystem::path& path) {
+Result<> RevocationList::write_file() const {
+  return replace_file(credentials_.revocation_list, text_, /*must_sync=*/true);
+}
+
+Result<> export_revocation_list(const CredentialPaths& credentials, const std::string& later_list,
+                                const std::filesystem::path& path) {
   // etcd reads only one list, and does not check its signature.
-  const auto list = merge_lists(read_list_file(credentials), credentials);
+  const auto list = merge_lists(later_list + read_pem_file(credentials.revocation_list),
+                                read_pem_file(credentials.authority_certificate), credentials);
   FLOE_RETURN_IF_ERROR(list);
   const Bio output(BIO_new(BIO_s_mem()));
   if (!output || i2d_X509_CRL_bio(output.get(), list->get()) != 1) {

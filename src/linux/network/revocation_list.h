@@ -17,20 +17,26 @@ class RevocationList {
   const absl::btree_set<NodeId>& get_nodes() const { return nodes_; }
 
   /// Adds the nodes of the PEM `text`, if the authority has signed it, and returns the new ones. A node cannot sign a
-  /// union, so the file also keeps its earlier lists unless `text` has all their nodes.
+  /// union, so the earlier lists are kept too unless `text` has all their nodes. Accesses no file.
   Result<std::vector<NodeId>> update(const std::string& text);
+  /// Makes the updates durable. It may block.
+  Result<> write_file() const;
 
  private:
   explicit RevocationList(CredentialPaths credentials) : credentials_(std::move(credentials)) {}
 
   CredentialPaths credentials_;
+  std::string authority_text_;
+  std::string text_;
   absl::btree_set<NodeId> nodes_;
 };
 
 /// Returns the nodes that the PEM `text` revokes. Fails unless the authority of `credentials` has signed it.
 Result<absl::btree_set<NodeId>> parse_revoked_nodes(const std::string& text, const CredentialPaths& credentials);
 
-/// Replaces `path` with `credentials.revocation_list` in DER, the only encoding that every etcd from 3.4 to 3.6 parses.
-Result<> export_revocation_list(const CredentialPaths& credentials, const std::filesystem::path& path);
+/// Replaces `path` with the union of `credentials.revocation_list` and the PEM `later_list`, which may be empty. It
+/// writes DER, the only encoding that every etcd from 3.4 to 3.6 parses.
+Result<> export_revocation_list(const CredentialPaths& credentials, const std::string& later_list,
+                                const std::filesystem::path& path);
 
 }  // namespace floe

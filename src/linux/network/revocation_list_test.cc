@@ -15,15 +15,17 @@ TEST(RevocationListTest, ListThatIsNoSupersetWithdrawsNoRevocation) {
   ASSERT_TRUE(create_certificate_authority(authority));
   const CredentialPaths paths = *issue_node_credentials(authority, NodeId{0}, "host", directory.get_path() / "node");
   for (const NodeId node : {NodeId{1}, NodeId{2}}) {
-    ASSERT_TRUE(RevocationList::load(paths)->update(*create_revocation_list(authority, {node})));
+    RevocationList list = *RevocationList::load(paths);
+    ASSERT_TRUE(list.update(*create_revocation_list(authority, {node})));
+    ASSERT_TRUE(list.write_file());
   }
   EXPECT_THAT(RevocationList::load(paths)->get_nodes(), testing::ElementsAre(NodeId{1}, NodeId{2}));
 
   const std::filesystem::path exported_path = directory.get_path() / "etcd.crl";
-  ASSERT_TRUE(export_revocation_list(paths, exported_path));
+  ASSERT_TRUE(export_revocation_list(paths, *create_revocation_list(authority, {NodeId{3}}), exported_path));
   const OpenSslPointer<BIO, BIO_free> file(BIO_new_file(exported_path.c_str(), "re"));
   const OpenSslPointer<X509_CRL, X509_CRL_free> exported(d2i_X509_CRL_bio(file.get(), nullptr));
-  EXPECT_EQ(sk_X509_REVOKED_num(X509_CRL_get_REVOKED(exported.get())), 2);
+  EXPECT_EQ(sk_X509_REVOKED_num(X509_CRL_get_REVOKED(exported.get())), 3);
 }
 
 }  // namespace

@@ -15,6 +15,7 @@
 #include "linux/network/link.h"
 #include "linux/network/peer_admission.h"
 #include "linux/network/socket_forwarder.h"
+#include "linux/worker_pool.h"
 
 namespace floe {
 namespace {
@@ -27,6 +28,7 @@ constexpr size_t kMaxIncomingHandshakeCount = 1024;
 constexpr size_t kMinBulkTransferSize = 64 << 10;
 constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr Duration kAddressCheckInterval = 1s;
+constexpr Duration kRevocationRetryDelay = 1s;
 /// Bounds the handshakes that a node spends on relays while many of its peers are dead.
 constexpr Duration kMinRelayDialInterval = 250ms;
 
@@ -141,7 +143,8 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
                  LinkThrottle(options.bytes_per_second),
                  LinkThrottle(options.bytes_per_second)},
         workers_(choose_worker_count(options.bytes_per_second)),
-        address_timer_(loop) {
+        address_timer_(loop),
+        revocation_writer_(loop, 1) {
     refuse_revoked_nodes(*context_.tls, revoked_nodes_);
     start_listener(std::move(socket));
     follow_own_address();
@@ -210,6 +213,9 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
       spdlog::info("the certificate of node {} is revoked", node);
       context_.loop.post(guard([this, node] { disconnect(node); }));  // Not inside the link's receiver.
     }
+    if (!added_nodes->empty() && !std::exchange(is_saving_revocations_, true)) {
+      save_revocations().detach();
+    }
     return Ok{};
   }
 
@@ -227,6 +233,26 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
     std::unique_ptr<PeerAdmission> admission;
     std::array<std::unique_ptr<Link>, kLanes.size()> link_by_lane;
   };
+
+  /// Until this succeeds, only the sealed cluster record brings the list back after a restart.
+  Future<> save_revocations() {
+    std::string last_error;
+    for (size_t saved_count = 0; saved_count < revoked_nodes_.get_nodes().size();) {
+      const size_t count = revoked_nodes_.get_nodes().size();
+      Future<> write = revocation_writer_.run<Ok>([list = revoked_nodes_] { return list.write_file(); });
+      const Result<> result = co_await write.as_result();
+      if (result) {
+        saved_count = count;
+        continue;
+      }
+      if (std::exchange(last_error, result.error().message) != result.error().message) {
+        spdlog::error("{}", last_error);
+      }
+      co_await sleep_for(context_.loop, kRevocationRetryDelay);
+    }
+    is_saving_revocations_ = false;
+    co_return Ok{};
+  }
 
   void start_listener(TcpSocket socket) {
     listener_ = std::make_shared<Listener>(context_, std::move(socket),
@@ -362,6 +388,8 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
   absl::node_hash_map<NodeId, Peer> peers_;
   std::shared_ptr<Listener> listener_;
   Timer address_timer_;
+  WorkerPool revocation_writer_;
+  bool is_saving_revocations_ = false;
 };
 
 Result<TcpEndpoint> resolve_listening_address(EventLoop& loop, const std::string& address) {
