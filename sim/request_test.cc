@@ -153,6 +153,48 @@ TEST_F(Request, DeletionOutlastsTheDeathOfAnIdleNode) {
   EXPECT_FALSE(has_region("result"));
 }
 
+// The clients of a node get their replies when it detaches.
+TEST_F(Request, DeletionDoesNotFollowTheDetachOfItsNode) {
+  std::set<bool> outcomes;
+  for (Duration delay = 0ms; delay < 200ms; delay += 4ms) {
+    start_cluster();
+    call<wire::RegionT>(creation);
+    // Unlike the operator's detach, this one leaves the node running.
+    auto detach = cluster->call<wire::DetachReplyT>(kNode0, wire::DetachRequestT{.nodes = {sender}});
+    run_for(delay);
+    cluster->call(sender, deletion).detach();
+    ASSERT_TRUE(wait_until([&] { return cluster->get_replica(sender).has_detached(); }));
+    const bool is_visible = has_region("result");
+    expect_detached(std::move(detach));
+    run_for(5s);
+    EXPECT_EQ(has_region("result"), is_visible) << to_seconds(delay);
+    outcomes.insert(is_visible);
+  }
+  EXPECT_EQ(outcomes.size(), 2);
+}
+
+TEST_F(Request, DeletionThatIsResentDuringItsCommitSucceeds) {
+  start_cluster();
+  call<wire::RegionT>(creation);
+  std::optional<Packet> request;
+  size_t failure_count = 0;
+  get_fabric().set_observer([&](NodeId /*sender*/, NodeId receiver, Lane /*lane*/, const Packet& packet) {
+    const wire::TypeId type = wire::read_envelope(packet)->type;
+    if (type == wire::get_type_id<wire::DeleteRegionRequestT>()) {
+      request = packet;
+    }
+    failure_count += receiver == sender && type == wire::get_type_id<wire::FailureT>() ? 1 : 0;
+  });
+  Future<> reply = cluster->call(sender, deletion);
+  ASSERT_TRUE(wait_until([&] { return request.has_value(); }));
+  cluster->get_machine(sender).network.send(kNode0, Lane::kControl, *request, kForever);
+  wait_for(std::move(reply));
+  run_for(5s);
+  get_fabric().set_observer(nullptr);
+  EXPECT_FALSE(has_region("result"));
+  EXPECT_EQ(failure_count, 0);
+}
+
 TEST_F(Request, FreezeHoldsEveryAcknowledgedRegion) {
   std::set<bool> outcomes;
   for (Duration delay = -20ms; delay < 60ms; delay += 1ms) {

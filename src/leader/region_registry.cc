@@ -51,6 +51,14 @@ Result<> check_not_deleted(const ClusterRecord& record, const wire::OpenRegionRe
   return Ok{};
 }
 
+/// A node that has left still confirms its tickets, but has answered their callers, and records no write for them.
+Result<> check_sender_participates(const ClusterRecord& record, const wire::RequestTicket& ticket) {
+  if (ticket.id() != 0 && !contains_node(list_participants(record), ticket.sender())) {
+    return make_error(ErrorCode::kUnavailable, "node {} has left the cluster", ticket.sender());
+  }
+  return Ok{};
+}
+
 /// Whether an earlier attempt of `request` has deleted a region.
 Result<bool> is_deletion_applied(const ClusterRecord& record, const wire::DeleteRegionRequestT& request) {
   const wire::RegionT* region = find_region(record.regions, request.name);
@@ -210,7 +218,8 @@ Future<> RegionRegistry::create_region(wire::OpenRegionRequestT request, uint64_
   }
   co_await wait_for_disk_sizes(request);
   co_await admit_change(request.ticket);
-  RecordWriter::Mutation create = [request, space = measure_disk_space(context_)](ClusterRecord& record) {
+  RecordWriter::Mutation create = [request, space = measure_disk_space(context_)](ClusterRecord& record) -> Result<> {
+    FLOE_RETURN_IF_ERROR(check_sender_participates(record, request.ticket));
     return add_region(record, request, space);
   };
   co_await context_.writer.update(std::move(create));
@@ -340,6 +349,11 @@ Future<> RegionRegistry::delete_region(wire::DeleteRegionRequestT request) {
     co_await wait_until_writable();
     permit = co_await stops_.acquire();
   }
+  // An earlier attempt of this request may have held the permit.
+  if (is_request_recorded(context_.get_record(), request.ticket.id())) {
+    permit.reset();
+    co_return co_await context_.broadcaster.publish();
+  }
   const wire::RegionT checked = co_await select_region_to_delete(context_.get_record(), request);
   if (checked.creation_id != target.creation_id) {
     co_return make_error(ErrorCode::kNotFound, "another request has deleted region \"{}\"", request.name);
@@ -361,6 +375,7 @@ Future<> RegionRegistry::delete_region(wire::DeleteRegionRequestT request) {
   co_await permit->make_preemptible(context_.router.get_requests().confirm_ticket(request.ticket),
                                     ErrorCode::kUnavailable);
   RecordWriter::Mutation remove = [request, checked](ClusterRecord& record) -> Result<> {
+    FLOE_RETURN_IF_ERROR(check_sender_participates(record, request.ticket));
     const Result<wire::RegionT> live = select_region_to_delete(record, request);
     FLOE_RETURN_IF_ERROR(live);
     const auto is_checked = [&](uint64_t job_id) { return is_job_recorded(checked, job_id); };
