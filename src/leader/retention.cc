@@ -7,6 +7,7 @@
 
 #include "env/metadata_store.h"
 #include "jobs/job_cluster.h"
+#include "leader/export_leases.h"
 #include "wire/codec.h"
 
 namespace floe {
@@ -233,7 +234,9 @@ std::vector<std::string> describe_extra_cuts(const ClusterRecord& record) {
     }
   }
   for (const auto& lease : record.exports) {
-    if (lease->node != NodeId::kNone) {
+    if (lease->node == kOrphanedLeaseNode) {
+      descriptions.emplace_back("an export whose node has left");
+    } else if (lease->node != NodeId::kNone) {
       descriptions.push_back(fmt::format("an export on node {}", lease->node));
     }
   }

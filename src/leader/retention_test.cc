@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "env/metadata_store.h"
+#include "leader/export_leases.h"
 #include "wire/codec.h"
 
 namespace floe {
@@ -37,6 +38,15 @@ class RetentionTest : public testing::Test {
   ClusterRecord record;
   std::vector<wire::JobSummaryT> jobs;
 };
+
+TEST_F(RetentionTest, DescriptionOfAnOrphanedExportNamesNoNode) {
+  record.exports.resize(1);
+  record.exports[0] = std::make_unique<wire::ExportLeaseT>();
+  record.exports[0]->node = NodeId{3};
+  EXPECT_THAT(describe_extra_cuts(record), testing::ElementsAre("an export on node 3"));
+  orphan_export_leases(record, NodeId{3});
+  EXPECT_THAT(describe_extra_cuts(record), testing::ElementsAre("an export whose node has left"));
+}
 
 TEST_F(RetentionTest, RestartCutIsInTheRestoredHistory) {
   start_job(10);
