@@ -177,6 +177,46 @@ TEST_F(FailedDisk, NoCutWithUnreadablePagesIsReportedAsCompleted) {
   EXPECT_EQ(get_status().state, wire::ClusterState::kFrozen);
 }
 
+TEST_F(FailedDisk, ThawDoesNotRestoreAnUnreadableFreeze) {
+  for (const NodeId restarted_node : {kNode0, kNode2, NodeId{5}}) {
+    options.node_count = 6;
+    start_with_saved_pages(600, kNode1);
+    cluster_operator->set_entry_node(kNode1);
+    expect_completed(start_cut(wire::CutKind::kFreeze));
+    corrupt_blocks({kNode2, kNode3, kNode4});
+    ASSERT_FALSE(verify_last_cut().is_restorable);
+    cluster->crash(restarted_node);
+    cluster->start(restarted_node);
+    run_for(20s);
+    wait_for(cluster_operator->thaw());
+    ASSERT_EQ(cluster->get_record().generation, 1) << "node " << to_index(restarted_node);
+    expect_pages(kNode1, pages, 1);
+  }
+}
+
+TEST_F(FailedDisk, ThawIsRefusedIfItNeedsAnUnreadableFreeze) {
+  start_with_saved_pages();
+  expect_completed(start_cut(wire::CutKind::kFreeze));
+  corrupt_blocks({kNode1, kNode2, kNode3});
+  ASSERT_FALSE(verify_last_cut().is_restorable);
+  cluster->cut_power(kNode4);
+  run_for(kNodeTimeout + 10s);
+  EXPECT_TRUE(cluster->run(cluster_operator->thaw(), 5min).has_error(ErrorCode::kDataLoss));
+  EXPECT_EQ(get_status().state, wire::ClusterState::kFrozen);
+}
+
+TEST_F(FailedDisk, ThawRestoresAReadableFreezeWithADamagedDisk) {
+  start_with_saved_pages(600, kNode1);
+  expect_completed(start_cut(wire::CutKind::kFreeze));
+  corrupt_blocks({kNode2});
+  ASSERT_TRUE(verify_last_cut().is_restorable);
+  cluster->crash(kNode1);
+  cluster->start(kNode1);
+  run_for(20s);
+  wait_for(cluster_operator->thaw());
+  expect_pages(kNode1, pages, 1);
+}
+
 TEST_F(FailedDisk, RestoreChecksTheDiskOfARestartedNode) {
   for (const NodeId restarted_node : {kNode0, kNode4}) {
     start_with_saved_pages(600, kNode1);

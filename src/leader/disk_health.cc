@@ -44,6 +44,16 @@ std::vector<NodeId> list_displaced_disks(const LeaderContext& context) {
   return nodes;
 }
 
+std::string add_disk_failures(const LeaderContext& context, std::string reason) {
+  std::vector<NodeId> nodes = list_attached_nodes(context.get_record());
+  std::erase_if(nodes, [&](NodeId node) { return context.monitor.get_report(node).disk_failure.empty(); });
+  if (!nodes.empty()) {
+    reason += fmt::format("; the disks of {} have failed: {}", describe_nodes(nodes),
+                          context.monitor.get_report(nodes.front()).disk_failure);
+  }
+  return reason;
+}
+
 Future<> record_failed_disks(AsyncScope& /*scope*/, const LeaderContext& context) {
   while (true) {
     co_await context.monitor.wait_for_reports();

@@ -11,6 +11,9 @@ std::vector<NodeId> list_faulty_disks(const LeaderContext& context);
 /// Returns the attached nodes that still serve their fragments, from files that their next process would not find.
 std::vector<NodeId> list_displaced_disks(const LeaderContext& context);
 
+/// Returns `reason`, followed by the nodes that report a failed disk, if any, and the first one's error.
+std::string add_disk_failures(const LeaderContext& context, std::string reason);
+
 /// Keeps `Member::has_failed_disk` equal to the nodes' reports, so that the Rebalancer takes a failed disk out of the
 /// placement map until it works again. Never completes. `scope` must not outlive `context`.
 Future<> record_failed_disks(AsyncScope& scope, const LeaderContext& context);

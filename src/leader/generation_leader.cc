@@ -82,7 +82,7 @@ Future<wire::CutReplyT> GenerationLeader::save_cut(wire::CutRequestT request) {
   if (request.is_alarm) {
     context_.monitor.note_unrecorded_alarm();
   }
-  return make_error(ErrorCode::kUnavailable, "the leader is starting");
+  return Error{ErrorCode::kUnavailable, add_disk_failures(context_, "the leader is starting")};
 }
 
 Future<> GenerationLeader::thaw(ThawCause cause, const wire::RequestTicket& ticket) {

@@ -7,6 +7,7 @@
 #include "control/revocation.h"
 #include "control/term.h"
 #include "control/timing.h"
+#include "leader/disk_health.h"
 #include "leader/restore_check.h"
 #include "leader/status.h"
 #include "power/power_summary.h"
@@ -429,13 +430,31 @@ Future<> Leader::drop_lost_nodes_before_thaw(ThawCause cause, wire::RequestTicke
   co_return Ok{};
 }
 
+// The memory of the other nodes may have the only readable copies of the freeze's pages.
+Future<> Leader::check_freeze_restorable() {
+  if (!has_freeze_lost_memory(context_) || restore_ || restore_error_ ||
+      (list_faulty_disks(context_).empty() && list_displaced_disks(context_).empty())) {
+    co_return Ok{};
+  }
+  const wire::RestoreRequestT request{.cut = context_.get_record().base_cut, .is_dry_run = true};
+  const Result<wire::RestoreReplyT> reply = co_await handle_restore(request).as_result();
+  if (!reply) {
+    co_return make_error(reply.has_error(ErrorCode::kDataLoss) ? ErrorCode::kDataLoss : ErrorCode::kUnavailable,
+                         "the cluster stays frozen, since a node has lost its memory and {}", reply.error().message);
+  }
+  co_return Ok{};
+}
+
 Future<> Leader::thaw(ThawCause cause, wire::RequestTicket ticket) {
-  if (has_freeze_lost_memory(context_) && should_thaw_keep_generation(context_.get_record()) &&
+  const Result<> restorability = co_await check_freeze_restorable().as_result();
+  if (has_freeze_lost_memory(context_) &&
+      (restorability.has_error(ErrorCode::kDataLoss) || should_thaw_keep_generation(context_.get_record())) &&
       replica_.find_own_member() != nullptr && !restore_ && !restore_error_) {
     co_await drop_lost_nodes_before_thaw(cause, ticket);
   }
   // Nothing has been written since the freeze, so restoring it is the thaw of nodes that were powered off.
   if (has_freeze_lost_memory(context_)) {
+    co_await restorability;
     HaltGate::Closure closure = co_await halt_gate_.close_and_confirm();
     co_await request_gate_.check_thaw(ticket);
     co_await check_thaw_cause(context_.get_record(), cause);
@@ -498,7 +517,7 @@ Future<wire::StatusReplyT> Leader::get_status() {
     status.reason = restore_error_->message;
   } else if (restore_) {
     status.state = wire::ClusterState::kRestoring;
-    status.reason = restore_->get_progress();
+    status.reason = add_disk_failures(context_, restore_->get_progress());
   } else if (generation_ && (generation_->is_freezing() || generation_->is_freeze_pending())) {
     status.state = wire::ClusterState::kFreezing;
   } else if (status.state != wire::ClusterState::kFrozen && !degradation.empty() && !is_powering_on()) {
@@ -506,7 +525,7 @@ Future<wire::StatusReplyT> Leader::get_status() {
     status.reason = degradation;
   } else if (has_restored_ ? !generation_->is_serving() : replica_.find_own_member() == nullptr && !awaits_thaw) {
     status.state = wire::ClusterState::kRestoring;
-    status.reason = "starting the generation";
+    status.reason = add_disk_failures(context_, "starting the generation");
   }
   co_return std::move(status);
 }
