@@ -40,6 +40,30 @@ class ControllerDisk : public ScriptedCluster {
   bool is_member_file_on_data_disk = false;
 };
 
+TEST_F(ControllerDisk, EveryNodeNamesTheFailedDisksThatBlockAPowerOn) {
+  start_with_saved_pages(3);
+  set_disks_failing({kNode0, kNode1, kNode2}, true);
+  cluster->cut_all_power();
+  cluster->start_all();
+  run_for(30s);
+  for (const NodeId node : {kNode0, kNode1, kNode2}) {
+    const std::string reason = wait_for(cluster->call<wire::StatusReplyT>(node, wire::StatusRequestT())).reason;
+    EXPECT_NE(reason.find("cannot write to its disk"), std::string::npos) << reason;
+  }
+}
+
+TEST_F(ControllerDisk, LeaderThatCannotPublishNamesTheFailedDisks) {
+  start_with_saved_pages(5);
+  set_disks_failing({kNode2, kNode3, kNode4}, true);
+  run_for(3s);
+  cluster->pause(kNode0);
+  run_for(8s);
+  cluster->resume(kNode0);
+  run_for(30s);
+  const wire::CutReplyT reply = wait_for(cluster->call<wire::CutReplyT>(kNode1, wire::CutRequestT()));
+  EXPECT_NE(reply.reason.find("the disks of nodes 2, 3, 4 have failed"), std::string::npos) << reply.reason;
+}
+
 /// The parameter is the number of nodes.
 class ControllerDiskFault : public ControllerDisk, public testing::WithParamInterface<size_t> {
  protected:

@@ -54,6 +54,42 @@ TEST_F(ControllerOutageTest, LeaderDiesWhileItReplacesTheEnsemble) {
   expect_restored({kNode0});
 }
 
+TEST_F(ControllerOutageTest, RackDiesAndAnotherControllerFails) {
+  options.node_count = 24;
+  const std::vector<NodeId> rack = {kNode3, kNode4, NodeId{5}};
+  for (const bool is_reboot : {true, false}) {
+    start_with_unsaved_writes(rack);
+    std::vector<NodeId> controllers = subtract_nodes(cluster->get_record().controllers, rack);
+    controllers.erase(controllers.begin(), controllers.begin() + 2);
+    ASSERT_FALSE(contains_node(controllers, kWriter));
+    for (const NodeId node : rack) {
+      cluster->cut_power(node);
+    }
+    for (const NodeId node : controllers) {
+      is_reboot ? reboot_nodes({node}) : cluster->get_machine(node).metadata.stop_all_members();
+    }
+    expect_completed(raise_alarm());
+    ASSERT_EQ(get_probe_count("control.formation"), 1);
+    expect_restored(rack);
+  }
+}
+
+// Otherwise the other nodes could form a second leader while the new controllers are cut off.
+TEST_F(ControllerOutageTest, FormationOfALargeClusterIsSealedBeyondOneRack) {
+  options.node_count = 48;
+  start_cluster();
+  const uint64_t ensemble_id = cluster->get_record().ensemble_id;
+  cluster->get_cut_oracle().record_node_loss();
+  for (const NodeId node : std::vector(cluster->get_record().controllers)) {
+    cluster->get_machine(node).metadata.stop_all_members();
+  }
+  ASSERT_TRUE(wait_for_probe("control.formation"));
+  const auto has_record = [&](NodeId node) {
+    return cluster->get_replica(node).get_record().ensemble_id != ensemble_id;
+  };
+  EXPECT_GT(std::ranges::count_if(cluster->get_world().get_node_ids(), has_record), 48 / 8);
+}
+
 TEST_F(ControllerOutageTest, HungEtcdMemberIsReplaced) {
   start_with_unsaved_writes({kNode3, kNode4});
   cluster->get_machine(kNode1).metadata.hang_member(cluster->get_record().ensemble_id);

@@ -59,13 +59,24 @@ Future<wire::ProbeReplyT> Discovery::probe_node(NodeId node, uint64_t term, Dura
                                     .record_term = replica_.get_record().term,
                                     .record_version = replica_.get_record().version,
                                     .address = options_.address};
-  wire::ProbeReplyT reply = co_await messenger_.call<wire::ProbeReplyT>(node, request, timeout);
+  Result<wire::ProbeReplyT> result = co_await messenger_.call<wire::ProbeReplyT>(node, request, timeout).as_result();
+  if (result.has_error(ErrorCode::kSystem) || result.has_error(ErrorCode::kNoSpace)) {
+    promise_error_by_node_[node] = result.error().message;
+  } else if (term != 0 || !result) {
+    promise_error_by_node_.erase(node);
+  }
+  wire::ProbeReplyT reply = co_await std::move(result);
   if (const Result<> relation = replica_.check_peer_lineage(reply.lineage); !relation) {
     unrelated_nodes_.insert(node);
     co_return relation.error();
   }
   unrelated_nodes_.erase(node);
   co_return std::move(reply);
+}
+
+std::string Discovery::get_promise_error(NodeId node) const {
+  const auto found = promise_error_by_node_.find(node);
+  return found == promise_error_by_node_.end() ? "" : found->second;
 }
 
 Future<ProbeReplies> Discovery::probe_nodes(std::vector<NodeId> nodes, uint64_t term, Duration timeout,

@@ -39,6 +39,8 @@ class Discovery : public AsyncScope {
                                    std::vector<NodeId> failed_disks = {});
   /// Returns the nodes whose last reply named an unrelated lineage.
   std::vector<NodeId> list_unrelated_nodes() const { return {unrelated_nodes_.begin(), unrelated_nodes_.end()}; }
+  /// Returns the disk error with which `node` refused the last request for a promise, or an empty string.
+  std::string get_promise_error(NodeId node) const;
 
  private:
   wire::Messenger messenger_;
@@ -48,6 +50,7 @@ class Discovery : public AsyncScope {
   std::vector<NodeId> absent_nodes_;
   absl::btree_set<NodeId> learned_seeds_;
   absl::btree_set<NodeId> unrelated_nodes_;
+  absl::btree_map<NodeId, std::string> promise_error_by_node_;
 };
 
 }  // namespace floe

@@ -30,6 +30,31 @@ bool has_all_seals(const wire::MemberT& member, const wire::ProbeReplyT& reply) 
           std::pair(reply.record_term, reply.record_version) >= std::pair(reply.sealed_term, reply.sealed_version));
 }
 
+size_t count_witnesses(const ClusterRecord& record, const ProbeReplies& replies) {
+  return std::ranges::count_if(record.controllers, [&](NodeId node) {
+    return replies.contains(node) && has_all_seals(*find_member(record, node), replies.at(node));
+  });
+}
+
+size_t count_missing_mains_disks(const ClusterRecord& record, const ProbeReplies& replies) {
+  return std::ranges::count_if(list_attached_nodes(record), [&](NodeId node) {
+    const wire::MemberT& member = *find_member(record, node);
+    return !member.is_battery && (!replies.contains(node) || !has_recorded_disk(member, replies.at(node)));
+  });
+}
+
+/// Whether `replies` show every later record, although a whole rack is silent. A majority of the controllers seals
+/// each change of the ensemble, and more mains nodes than a rack seal each publication and formation.
+bool has_quorum_without_rack(const ClusterRecord& record, const ProbeReplies& replies) {
+  const size_t rack_size = get_max_silent_rack_size(record);
+  return rack_size > 0 && count_missing_mains_disks(record, replies) <= rack_size &&
+         2 * count_witnesses(record, replies) > record.controllers.size();
+}
+
+std::string describe_promise_error(NodeId node, const std::string& error) {
+  return fmt::format("node {} cannot write to its disk: {}", node, error);
+}
+
 Error make_old_disks_error(const std::vector<NodeId>& awaited_nodes) {
   return make_error(ErrorCode::kUnavailable,
                     "waiting for the disks of {}, which may have newer cuts than the old disks that answer; name "
@@ -101,7 +126,9 @@ Future<> Formation::promise_term_without_disk(uint64_t term, size_t failed_disk_
 Future<> Formation::promise_term(uint64_t term) {
   co_await begin_promise(term);
   promise_start_time_ = promise_start_time_.value_or(clock_.now());
-  co_await replica_.promise_term(term);
+  const Result<> result = co_await replica_.promise_term(term).as_result();
+  own_promise_error_ = result ? "" : result.error().message;
+  co_await result;
   promise_start_time_.reset();
   co_return Ok{};
 }
@@ -123,13 +150,14 @@ Future<StoredRecord> Formation::form_leader(ProbeReplies replies, Callback on_qu
   co_await check_quorum(replies, silent_seeds);
   co_await check_absent_controllers(discovery_.get_absent_nodes());
   if (clock_.now() < backoff_end_time_) {
-    co_return make_error(ErrorCode::kUnavailable, "waiting for node {} to start the cluster",
-                         get_forming_node(replica_.get_promised_term()));
+    co_return make_error(
+        ErrorCode::kUnavailable, "waiting for node {} to start the cluster{}",
+        get_forming_node(replica_.get_promised_term()),
+        own_promise_error_.empty() ? "" : "; " + describe_promise_error(options_.id, own_promise_error_));
   }
   const uint64_t term = choose_term(replies);
   std::vector<NodeId> voters;
   std::ranges::copy(std::views::keys(replies), std::back_inserter(voters));
-  on_quorum();
   const std::vector<NodeId> diskless_voters = list_diskless_voters(replies);
   replies = co_await discovery_.probe_nodes(voters, term, kPromiseTimeout, diskless_voters);
   std::erase_if(voters, [&](NodeId node) { return replies.contains(node); });
@@ -143,6 +171,7 @@ Future<StoredRecord> Formation::form_leader(ProbeReplies replies, Callback on_qu
     co_return make_error(ErrorCode::kConflict, "node {} has started the cluster", replica_.get_record().leader);
   }
 
+  on_quorum();
   ClusterRecord record = make_first_record(replies, term);
   voters = subtract_nodes(list_attached_nodes(record), diskless_voters);
   std::erase_if(voters, [&](NodeId node) { return !replies.contains(node); });
@@ -159,8 +188,11 @@ Future<StoredRecord> Formation::form_leader(ProbeReplies replies, Callback on_qu
     member_failure_time_ = clock_.now();
   }
   record = co_await std::move(formed);
-  const size_t required_count = std::min(voters.size(), kMinSealCount);
-  voters.resize(std::max(required_count, record.controllers.size()));
+  // One more than a publication needs, since this node may have a battery. Two further voters may fail.
+  const size_t rack_size = get_max_silent_rack_size(record);
+  const size_t required_count = std::min(voters.size(), std::max(kMinSealCount, rack_size + 2));
+  voters.resize(std::max(
+      {required_count, record.controllers.size(), rack_size > 0 ? std::min(voters.size(), required_count + 2) : 0}));
   co_await ensembles_.replicate_record(record, voters, required_count, Replication::kSeal);
   const uint64_t revision = co_await ensembles_.write_record(record.ensemble_id, 0, record);
   count_probe<"control.formation">();
@@ -280,11 +312,7 @@ size_t Formation::count_intact_disks(const ProbeReplies& replies) const {
 
 bool Formation::has_mains_quorum(const ProbeReplies& replies, const std::vector<NodeId>& silent_nodes) const {
   const ClusterRecord& record = replica_.get_record();
-  const size_t missing_count = std::ranges::count_if(list_attached_nodes(record), [&](NodeId node) {
-    const wire::MemberT& member = *find_member(record, node);
-    return !member.is_battery && (!replies.contains(node) || !has_recorded_disk(member, replies.at(node)));
-  });
-  return missing_count < get_min_mains_seal_count(record) &&
+  return count_missing_mains_disks(record, replies) < get_min_mains_seal_count(record) &&
          count_needed_nodes(record, silent_nodes) <= kMaxSilentCount;
 }
 
@@ -439,8 +467,11 @@ Result<> Formation::check_quorum(const ProbeReplies& replies, const std::vector<
 
   const size_t silent_controller_count =
       std::ranges::count_if(record.controllers, [&](NodeId node) { return contains_node(silent_nodes, node); });
+  // A generation that continues keeps its silent nodes, and may have a freeze to complete.
+  const bool continues_generation = replica_.is_generation_member() && record.mode == wire::Mode::kRunning;
   const bool has_quorum =
-      silent_nodes.size() <= kMaxSilentCount && 2 * count_intact_disks(replies) > expected_nodes.size();
+      (silent_nodes.size() <= kMaxSilentCount && 2 * count_intact_disks(replies) > expected_nodes.size()) ||
+      (continues_generation && has_quorum_without_rack(record, replies));
   const bool can_proceed_without =
       silent_nodes.empty() ||
       (is_created(record) && (has_quorum || has_mains_quorum(replies, silent_nodes)) &&
@@ -448,8 +479,6 @@ Result<> Formation::check_quorum(const ProbeReplies& replies, const std::vector<
   lacks_quorum_ = !can_proceed_without;
   // The silence of a node means nothing while this one may have been the first to start, or cut off itself.
   quorum_start_time_ = can_proceed_without ? std::optional(quorum_start_time_.value_or(clock_.now())) : std::nullopt;
-  // A generation that continues keeps its silent nodes, and may have a freeze to complete.
-  const bool continues_generation = replica_.is_generation_member() && record.mode == wire::Mode::kRunning;
   const Duration wait_time =
       continues_generation ? get_lease_time(options_.node_timeout, record.members.size()) : options_.node_timeout;
   if (quorum_start_time_ && clock_.now() - *quorum_start_time_ >= wait_time) {
@@ -460,7 +489,12 @@ Result<> Formation::check_quorum(const ProbeReplies& replies, const std::vector<
                       "waiting, for at most the node timeout, for {}, which may have newer cuts",
                       describe_nodes(silent_seeds));
   }
-  const std::string cause = network_.get_last_error(silent_nodes.front());
+  std::string cause = network_.get_last_error(silent_nodes.front());
+  for (const NodeId node : std::views::reverse(silent_nodes)) {
+    if (const std::string error = discovery_.get_promise_error(node); !error.empty()) {
+      cause = describe_promise_error(node, error);
+    }
+  }
   return make_error(ErrorCode::kUnavailable, "waiting for {}{}{}", describe_nodes(silent_nodes),
                     cause.empty() ? "" : fmt::format(" ({})", cause),
                     can_proceed_without ? "" : "; name nodes that will not come back in --without");
@@ -492,10 +526,7 @@ ClusterRecord Formation::make_first_record(const ProbeReplies& promises, uint64_
   // A majority of the controllers seals each change mark and the start of each reassignment. If the record may lack
   // some, any node may have written and the directory may have moved, so the space stays stopped until a reassignment
   // has checked it or a restore has replaced it.
-  const size_t witness_count = std::ranges::count_if(record.controllers, [&](NodeId node) {
-    return promises.contains(node) && has_all_seals(*find_member(record, node), promises.at(node));
-  });
-  const bool may_lack_marks = 2 * witness_count < record.controllers.size();
+  const bool may_lack_marks = 2 * count_witnesses(record, promises) < record.controllers.size();
   // Only the first plain write since the base cut is sealed before it is granted, and only on controllers. That is all
   // that a power-on needs, but a generation that continues relies on the later ones too.
   if (record.plain_write_epoch != 0 && (may_lack_marks || is_after_base_cut(record, record.plain_write_epoch)) &&

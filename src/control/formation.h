@@ -13,7 +13,8 @@ namespace floe {
 /// timeout, from all but two and a majority, not counting battery nodes), and takes the newest record that any of them
 /// has. A node that promises stops its etcd members, so the old ensemble can never commit again. The new ensemble gets
 /// the record only once three of the voters, or all if there are fewer, have sealed it, so a later formation either
-/// preempts this one or learns of it. If no voter has a record, every founder must answer with its creation token.
+/// preempts this one or learns of it. In a large cluster, both limits grow to a rack: see control/quorum.h. If no voter
+/// has a record, every founder must answer with its creation token.
 class Formation : public AsyncScope {
  public:
   Formation(wire::Router& router, Random& random, const NodeOptions& options, const CreationToken& creation_token,
@@ -101,6 +102,8 @@ class Formation : public AsyncScope {
   std::optional<TimePoint> quorum_start_time_;
   /// Since when no promise has become durable, although one was requested.
   std::optional<TimePoint> promise_start_time_;
+  /// Why the last promise did not become durable, or an empty string.
+  std::string own_promise_error_;
   /// Until then this node starts no formation, which would preempt the one to which it last gave its promise.
   TimePoint backoff_end_time_;
   std::optional<TimePoint> member_failure_time_;

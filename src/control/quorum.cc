@@ -4,14 +4,27 @@
 #include "store/placement.h"
 
 namespace floe {
+namespace {
+
+size_t count_mains_participants(const ClusterRecord& record) {
+  return std::ranges::count_if(record.members,
+                               [](const auto& member) { return is_participant(*member) && !member->is_battery; });
+}
+
+}  // namespace
 
 size_t get_min_mains_seal_count(const ClusterRecord& record) {
-  const size_t mains_count = std::ranges::count_if(list_participants(record),
-                                                   [&](NodeId node) { return !find_member(record, node)->is_battery; });
+  const size_t mains_count = count_mains_participants(record);
   if (record.has_two_mains_seals && mains_count == kMinSealCount) {
     return 2;
   }
   return std::min(mains_count - std::min(mains_count, kMaxSilentCount), kMinSealCount);
+}
+
+size_t get_max_silent_rack_size(const ClusterRecord& record) {
+  const size_t node_count = list_participants(record).size();
+  const size_t rack_size = node_count / 8;
+  return rack_size > kMaxSilentCount && 2 * count_mains_participants(record) >= node_count ? rack_size : 0;
 }
 
 bool has_enough_mains_seals(const ClusterRecord& record, const std::vector<NodeId>& awaited_nodes,
@@ -19,7 +32,8 @@ bool has_enough_mains_seals(const ClusterRecord& record, const std::vector<NodeI
   std::vector<NodeId> mains_nodes = awaited_nodes;
   std::erase_if(mains_nodes, [&](NodeId node) { return find_member(record, node)->is_battery; });
   // Also with two mains nodes, since a formation may judge by an earlier record that has three.
-  const size_t required_count = std::max<size_t>(get_min_mains_seal_count(record), 2);
+  const size_t required_count =
+      std::max<size_t>({get_min_mains_seal_count(record), 2, get_max_silent_rack_size(record) + 1});
   return subtract_nodes(mains_nodes, unsealed_nodes).size() >= std::min(required_count, mains_nodes.size());
 }
 

@@ -12,6 +12,11 @@ namespace floe {
 /// which are the controllers, two must answer anyway.
 size_t get_min_mains_seal_count(const ClusterRecord& record);
 
+/// Returns the number of mains nodes, an eighth of the participants, without which a formation may continue a running
+/// generation. More mains nodes than that seal every publication and every formation's record. Returns 0 if it is at
+/// most kMaxSilentCount, or if most participants have a battery.
+size_t get_max_silent_rack_size(const ClusterRecord& record);
+
 /// `awaited_nodes` are the participants that have not been given up as lost.
 bool has_enough_mains_seals(const ClusterRecord& record, const std::vector<NodeId>& awaited_nodes,
                             const std::vector<NodeId>& unsealed_nodes);
