@@ -105,6 +105,19 @@ def test_power_on_of_three_nodes_tolerates_a_read_only_disk(cluster):
     cluster.run("freeze")
 
 
+@pytest.mark.parametrize("node_count, read_only_nodes", [(1, [0]), (2, [1]), (3, [0, 1, 2]), (5, [2, 3, 4])])
+def test_status_names_the_read_only_disks_that_block_a_power_on(cluster, node_count, read_only_nodes):
+    def has_cause():
+        return "Read-only file system" in cluster.run_json("status", exit_code=None).get("reason", "")
+
+    create_filled_cluster(cluster, node_count)
+    cluster.run("down")
+    for node in range(node_count):
+        prefix = (*READ_ONLY_DISK_PREFIX, cluster.get_disk_directory(node))
+        start_nodes(cluster, node, prefix=prefix if node in read_only_nodes else ())
+    wait_until(has_cause, "the status names the cause", timeout=45)
+
+
 def test_power_on_continues_without_two_laptops_and_one_mains_node(cluster):
     create_filled_cluster(cluster, 3)
     cluster.run("up", "--node", "3-6", "--battery")
@@ -124,13 +137,13 @@ def test_three_frozen_nodes_serve_commands_after_the_death_of_one(cluster, leade
     assert cluster.run_json("freeze")["cut"] == cut
 
 
-def create_cluster_with_invited_machine(cluster):
-    create_filled_cluster(cluster, 3)
+def create_cluster_with_invited_machine(cluster, local_node_count=3):
+    create_filled_cluster(cluster, local_node_count)
     configuration = cluster.directory / "edge" / "node.toml"
     configuration.parent.mkdir()
     cluster.run("invite", "edge", "--out", configuration)
     process = cluster.start("node", "--config", configuration)
-    wait_until(lambda: 3 in list_nodes(cluster, "active"), "the invited machine joins")
+    wait_until(lambda: local_node_count in list_nodes(cluster, "active"), "the invited machine joins")
     return process
 
 
@@ -169,6 +182,16 @@ def test_up_restores_the_freeze_while_an_invited_machine_runs(cluster):
     cluster.run("down")
     cluster.power_on(timeout="60s")
     assert cluster.list_started_nodes() == [0, 1, 2]
+    check_power_on(cluster)
+
+
+def test_down_ends_the_local_nodes_while_an_invited_machine_leads(cluster):
+    create_cluster_with_invited_machine(cluster, local_node_count=2)
+    cluster.run("up", "--node", "0-1")
+    assert cluster.get_status()["leader"] == 2
+    cluster.run("down")
+    assert cluster.list_started_nodes() == []
+    cluster.power_on(timeout="60s")
     check_power_on(cluster)
 
 

@@ -128,13 +128,30 @@ def test_down_ends_a_frozen_cluster_whose_controllers_have_exited(cluster, node_
     assert run_workload(cluster, 0, "verify")["versions"] == [256]
 
 
-@pytest.mark.xfail(reason="H123: floe down needs a leader after an operator's freeze", strict=False)
-def test_down_ends_an_operator_freeze_whose_controllers_have_exited(cluster):
-    cluster.create(3, deadline="10s")
+def freeze_and_terminate_most_controllers(cluster, node_count):
+    cluster.create(node_count, deadline="10s")
+    run_workload(cluster, node_count - 1, "dirty", size="1MiB", count=256)
     cluster.run("freeze")
-    for node in (0, 1):
+    controllers = [node["id"] for node in cluster.get_status()["nodes"] if node["controller"]]
+    nodes = controllers[: len(controllers) // 2 + 1]
+    for node in nodes:
         terminate_node(cluster, node)
-    assert cluster.run("down", exit_code=None).returncode == 0
+    return nodes
+
+
+@pytest.mark.parametrize("node_count", [3, 6])
+def test_down_ends_an_operator_freeze_whose_controllers_have_exited(cluster, node_count):
+    freeze_and_terminate_most_controllers(cluster, node_count)
+    cluster.run("down")
+    assert find_processes_using(cluster.directory) == []
+    cluster.power_on()
+    assert run_workload(cluster, 0, "verify")["versions"] == [256]
+
+
+def test_down_without_a_leader_refuses_an_unreadable_freeze(cluster):
+    cluster.wipe_disks(*freeze_and_terminate_most_controllers(cluster, 6))
+    assert "the cluster keeps running" in cluster.run("down", exit_code=1).stderr
+    assert cluster.get_process_group(5) in list_live_groups()
 
 
 def test_down_beside_a_dead_node_refuses_an_unreadable_freeze(cluster):
@@ -147,6 +164,12 @@ def test_down_beside_a_dead_node_refuses_an_unreadable_freeze(cluster):
             path.unlink()
     wait_until(lambda: cluster.run("freeze", exit_code=None).returncode != 0, "the loss is noticed", timeout=60)
     cluster.run("down", exit_code=1)
+
+
+@pytest.mark.xfail(reason="L56: the default deadline exceeds the 90 s that a login scope's processes get", strict=True)
+def test_default_freeze_of_a_local_cluster_ends_before_a_login_scope_kills_it(cluster):
+    cluster.create(1, checkpoint_interval="off")
+    assert cluster.get_status()["deadline_seconds"] <= 90  # A freeze may wait this long for steps and disks.
 
 
 def test_halt_waits_for_its_timeout_if_the_directory_is_inaccessible(tmp_path):

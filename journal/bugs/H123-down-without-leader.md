@@ -1,6 +1,6 @@
 # H123: `floe down` failed after SIGTERM had ended most controllers
 
-State: partly fixed
+State: fixed
 
 - **Found by** an independent tester (a model). The cluster was frozen, `floe down` failed at its deadline, and `floe up` was refused.
 - **Cause.** The command asked a leader for the freeze. Since the fix of L15, controllers exit without handing over their role.
@@ -8,5 +8,6 @@ State: partly fixed
   running nodes suffice. A first version allowed that after any member's death, and a tester showed that it skipped the check of L50.
 - **Cost.** As with `floe wait-safe`, nothing then notices disks that were lost after the freeze.
 - **Test.** `test_down_ends_a_frozen_cluster_whose_controllers_have_exited`.
-- **Remains.** After `floe freeze`, the command still fails once most controllers have exited. Allowing it would skip the check of L50
-  in clusters of any size. `test_down_ends_an_operator_freeze_whose_controllers_have_exited` is an expected failure.
+- **After `floe freeze`.** The command starts the stopped local members, so that a leader forms and makes the check of L50 with their
+  disks. That costs a formation. If the check fails, they keep running. Tests: `test_down_ends_an_operator_freeze_whose_controllers_have_exited`
+  and `test_down_without_a_leader_refuses_an_unreadable_freeze`.

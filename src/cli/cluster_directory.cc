@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <random>
@@ -211,18 +212,39 @@ Result<> ClusterDirectory::check_nodes_exist(const std::vector<NodeId>& nodes) c
   return Ok{};
 }
 
-bool ClusterDirectory::is_absent(NodeId node) const { return fs::exists(get_absence_marker_path(node)); }
-
-Result<> ClusterDirectory::set_absent(const std::vector<NodeId>& nodes, bool is_absent) const {
-  for (const NodeId node : nodes) {
-    if (!is_absent || machine_) {
-      fs::remove(get_absence_marker_path(node));
-    } else {
-      FLOE_RETURN_IF_ERROR(create_private_directory(get_node_directory(node)));
-      FLOE_RETURN_IF_ERROR(write_text_file(get_absence_marker_path(node), ""));
-    }
+Result<> ClusterDirectory::check_node_directory(NodeId node) const {
+  if (::access(get_configuration_path(node).c_str(), R_OK) != 0) {
+    return make_system_error("read {}", get_configuration_path(node).native());
+  }
+  if (::access(get_node_directory(node).c_str(), W_OK) != 0) {
+    return make_system_error("write to {}", get_node_directory(node).native());
   }
   return Ok{};
+}
+
+bool ClusterDirectory::is_absent(NodeId node) const {
+  std::error_code ignored;
+  return fs::exists(get_absence_marker_path(node), ignored);
+}
+
+Result<> ClusterDirectory::write_absence_marker(NodeId node, bool must_exist) const {
+  const Path path = get_absence_marker_path(node);
+  if (must_exist) {
+    FLOE_RETURN_IF_ERROR(create_private_directory(get_node_directory(node)));
+    return write_text_file(path, "");
+  }
+  if (is_absent(node) && ::unlink(path.c_str()) != 0) {
+    return make_system_error("remove {}", path.native());
+  }
+  return Ok{};
+}
+
+void ClusterDirectory::set_absent(const std::vector<NodeId>& nodes, bool is_absent) const {
+  for (const NodeId node : nodes) {
+    if (const Result<> result = write_absence_marker(node, is_absent && !machine_); !result) {
+      print_message("floe: warning: " + result.error().message);
+    }
+  }
 }
 
 Result<> ClusterDirectory::set_machine_name(NodeId node, const std::string& name) const {
@@ -288,11 +310,12 @@ Result<std::string> ClusterDirectory::extend_revocation_list(absl::btree_set<Nod
 Result<> ClusterDirectory::store_revocation_list(const std::string& list, const absl::btree_set<NodeId>& nodes) const {
   FLOE_RETURN_IF_ERROR(write_text_file(get_credential_paths(get_authority_directory()).revocation_list, list));
   for (const NodeId node : list_nodes()) {
-    if (const Path path = get_credential_paths(get_credentials_directory(node)).revocation_list; fs::exists(path)) {
+    const Path path = get_credential_paths(get_credentials_directory(node)).revocation_list;
+    if (std::error_code ignored; check_node_directory(node) && fs::exists(path, ignored)) {
       FLOE_RETURN_IF_ERROR(write_text_file(path, list));
     }
   }
-  FLOE_RETURN_IF_ERROR(set_absent({nodes.begin(), nodes.end()}, true));
+  set_absent({nodes.begin(), nodes.end()}, true);
   return sync_file_system();
 }
 

@@ -65,10 +65,13 @@ class ClusterDirectory {
   std::vector<NodeId> list_nodes() const;
   /// Fails with kNotFound, naming those of `nodes` that the cluster does not have.
   Result<> check_nodes_exist(const std::vector<NodeId>& nodes) const;
+  /// Fails if `node` cannot start, because its directory is deleted, unreadable or read-only.
+  Result<> check_node_directory(NodeId node) const;
 
   /// An absent node is detached, or was named in --without. A power-on neither starts it nor waits for it.
   bool is_absent(NodeId node) const;
-  Result<> set_absent(const std::vector<NodeId>& nodes, bool is_absent) const;
+  /// Only warns if it cannot change a marker, since the node may be absent because its directory has failed.
+  void set_absent(const std::vector<NodeId>& nodes, bool is_absent) const;
 
   /// Makes hosts/NAME a symbolic link to the node's directory.
   Result<> set_machine_name(NodeId node, const std::string& name) const;
@@ -96,6 +99,7 @@ class ClusterDirectory {
   Path get_absence_marker_path(NodeId node) const { return get_node_directory(node) / "absent"; }
 
   Result<> remove_uncommitted_cluster() const;
+  Result<> write_absence_marker(NodeId node, bool must_exist) const;
 
   Path path_;
   std::optional<NodeConfiguration> machine_;

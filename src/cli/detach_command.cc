@@ -193,7 +193,7 @@ Result<Report> detach_nodes(const ClusterDirectory& cluster, wire::DetachRequest
   if (const Result<> result = wait_for_admitted_nodes(client, request, start, *reply); !result) {
     return report_detach_error(request, result.error(), get_time() - start);
   }
-  FLOE_RETURN_IF_ERROR(cluster.set_absent(select_detached_nodes(*reply), true));
+  cluster.set_absent(select_detached_nodes(*reply), true);
   return report_detach(request, *reply);
 }
 

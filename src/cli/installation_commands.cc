@@ -287,7 +287,7 @@ Result<Report> invite_machine(const ClusterDirectory& cluster, const InviteOptio
     return make_system_error("--out must name a new file: create {}", options.output_path);
   }
   absl::Cleanup remove_output = [&] { ::unlink(options.output_path.c_str()); };
-  FLOE_RETURN_IF_ERROR(cluster.set_absent({node}, true));
+  cluster.set_absent({node}, true);
   FLOE_RETURN_IF_ERROR(cluster.write_node(configuration));
   for (const auto& entry : fs::directory_iterator(cluster.get_credentials_directory(node))) {
     const Result<std::string> contents = read_text_file(entry.path());

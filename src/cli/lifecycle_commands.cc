@@ -15,11 +15,24 @@
 #include "cli/stored_seals.h"
 #include "cli/wait_safe_command.h"
 #include "control/cluster_record.h"
+#include "control/quorum.h"
 #include "control/timing.h"
 #include "leader/cut_attempt.h"
 
 namespace floe::cli {
 namespace {
+
+/// Returns those of `nodes` whose directories are deleted or have failed, and prints the causes.
+std::vector<NodeId> select_unstartable_nodes(const ClusterDirectory& cluster, std::vector<NodeId> nodes) {
+  std::erase_if(nodes, [&](NodeId node) {
+    const Result<> result = cluster.check_node_directory(node);
+    if (!result) {
+      print_message(fmt::format("floe: node {} cannot start: {}", node, result.error().message));
+    }
+    return static_cast<bool>(result);
+  });
+  return nodes;
+}
 
 /// Writes the configuration of a new node, or applies the options of `overrides` to that of an existing one.
 Result<> configure_node(const ClusterDirectory& cluster, NodeId node, const NodeConfiguration& overrides) {
@@ -40,7 +53,7 @@ Result<> configure_node(const ClusterDirectory& cluster, NodeId node, const Node
     }
     configuration->is_founder = false;
     // Until it has joined, a power-on must not start it.
-    FLOE_RETURN_IF_ERROR(cluster.set_absent({node}, true));
+    cluster.set_absent({node}, true);
   }
   if (configuration->node.is_battery) {
     FLOE_RETURN_IF_ERROR(create_private_directory(cluster.get_node_directory(node) / "power_supply"));
@@ -102,7 +115,7 @@ Result<wire::StatusReplyT> join_nodes(NodeLauncher& launcher, const std::vector<
   FLOE_RETURN_IF_ERROR(launcher.start_nodes(nodes, {}));
   Result<wire::StatusReplyT> status = wait_until_serving(launcher, {.is_joining = true, .timeout = timeout});
   FLOE_RETURN_IF_ERROR(status);
-  FLOE_RETURN_IF_ERROR(launcher.get_cluster().set_absent(nodes, false));
+  launcher.get_cluster().set_absent(nodes, false);
   return status;
 }
 
@@ -117,7 +130,7 @@ Result<> undo_partial_detach(const ClusterDirectory& cluster, const std::vector<
   }
   NodeLauncher launcher(cluster);
   launcher.set_persistent_nodes(detached);
-  FLOE_RETURN_IF_ERROR(cluster.set_absent(detached, false));
+  cluster.set_absent(detached, false);
   FLOE_RETURN_IF_ERROR(join_nodes(launcher, detached, timeout));
   return Ok{};
 }
@@ -131,7 +144,7 @@ Result<wire::StatusReplyT> restart_nodes(NodeLauncher& launcher, const UpOptions
     FLOE_RETURN_IF_ERROR(configure_node(cluster, node, options.configuration));
   }
   launcher.set_persistent_nodes(members);
-  FLOE_RETURN_IF_ERROR(cluster.set_absent(members, false));
+  cluster.set_absent(members, false);
   return join_nodes(launcher, options.named_nodes, options.timeout);
 }
 
@@ -144,6 +157,9 @@ Result<wire::StatusReplyT> start_named_nodes(NodeLauncher& launcher, const UpOpt
   }
   const Result<std::vector<NodeId>> members = select_running_nodes(cluster, options.named_nodes, false);
   FLOE_RETURN_IF_ERROR(members);
+  for (const NodeId node : *members) {  // Otherwise it would stay detached.
+    FLOE_RETURN_IF_ERROR(cluster.check_node_directory(node));
+  }
   Result<wire::StatusReplyT> status = restart_nodes(launcher, options, *members);
   if (!status) {
     if (const Result<> undone =
@@ -174,30 +190,36 @@ Report report_started_nodes(const NodeLauncher& launcher, const wire::StatusRepl
 
 /// Makes a later power-on start exactly the members, and the dropped nodes whose disks are needed.
 /// Without a status, the records stay as they are.
-Result<> record_membership(const ClusterDirectory& cluster) {
+void record_membership(const ClusterDirectory& cluster) {
   const Result<wire::StatusReplyT> status = ClusterClient(cluster).get_status(1s);
   if (!status) {
-    return Ok{};
+    return;
   }
   for (const auto& node : status->nodes) {
     if (node->state == wire::NodeState::kDetached && !node->is_disk_needed) {
-      FLOE_RETURN_IF_ERROR(cluster.set_absent({node->id}, true));
+      cluster.set_absent({node->id}, true);
     }
   }
-  return cluster.set_absent(find_running_nodes(cluster, select_nodes(*status, wire::NodeState::kActive)), false);
+  cluster.set_absent(find_running_nodes(cluster, select_nodes(*status, wire::NodeState::kActive)), false);
 }
 
-/// Repeats the freeze of `report` until the leader has a halt permit, after which no thaw can admit a write.
+bool are_all_safe(const std::vector<Result<wire::SafetyReplyT>>& replies, const std::vector<Path>& sockets) {
+  return replies.size() == sockets.size() &&
+         std::ranges::all_of(replies, [](const auto& reply) { return reply && reply->is_safe; });
+}
+
+/// Repeats the freeze of `report` until the leader has a halt permit, or all local nodes have one, since an invited
+/// machine may lead. No thaw can then admit a write on them.
 /// Returns the report of the last freeze, which may be one of failure.
 Result<Report> take_halt_permits(const ClusterDirectory& cluster, const std::vector<Path>& sockets, Report report) {
   const TimePoint deadline = get_time() + kRequestTimeout;
   while (report.exit_code == ExitCode::kSuccess) {
-    FLOE_RETURN_IF_ERROR(record_membership(cluster));
+    record_membership(cluster);
     const auto replies = query_safety(sockets, {.will_halt = true}, get_time() + kAnswerTimeout);
     FLOE_RETURN_IF_ERROR(replies);
     const bool has_permit =
         std::ranges::any_of(*replies, [](const auto& reply) { return reply && reply->is_leader && reply->is_safe; });
-    if (has_permit) {
+    if (has_permit || are_all_safe(*replies, sockets)) {
       break;
     }
     if (get_time() >= deadline) {
@@ -230,18 +252,39 @@ bool take_permits_without_leader(const ClusterDirectory& cluster, const std::vec
     return false;
   }
   const auto replies = query_safety(sockets, {.will_halt = true}, get_time() + kRequestTimeout);
-  return replies && replies->size() == sockets.size() &&
-         std::ranges::all_of(*replies, [](const auto& reply) { return reply && reply->is_safe; });
+  return replies && are_all_safe(*replies, sockets);
 }
 
-/// Freezes and takes the halt permits of `nodes`. Cancels them if it then fails.
-Result<Report> prepare_halt(const ClusterDirectory& cluster, const std::vector<NodeId>& nodes) {
+/// Starts the stopped local members of a frozen cluster that has no leader without them. Only a leader can check that
+/// the cut is readable, and it needs their disks for that.
+Result<> start_nodes_for_leader(NodeLauncher& launcher, const std::vector<NodeId>& running_nodes) {
+  const ClusterDirectory& cluster = launcher.get_cluster();
+  const ClusterRecord record = read_newest_record(cluster);
+  const std::vector<NodeId> members = list_attached_nodes(record);
+  std::vector<NodeId> nodes = subtract_nodes(members, running_nodes);
+  const bool is_any_member_running = nodes.size() < members.size();
+  std::erase_if(nodes, [&](NodeId node) { return cluster.is_invited(node) || cluster.is_revoked(node); });
+  if (record.mode != wire::Mode::kFrozen || !is_any_member_running || has_majority_without(record.controllers, nodes)) {
+    return Ok{};
+  }
+  FLOE_RETURN_IF_ERROR(cluster.check_is_owner());
+  FLOE_RETURN_IF_ERROR(launcher.start_nodes(subtract_nodes(nodes, select_unstartable_nodes(cluster, nodes)), {}));
+  const Duration timeout = kRequestTimeout + from_seconds(record.node_timeout_seconds);
+  FLOE_RETURN_IF_ERROR(wait_until_serving(launcher, {.is_joining = true, .timeout = timeout}));
+  return Ok{};
+}
+
+/// Freezes and takes the halt permits of `nodes`, and of those that it starts. Cancels them if it then fails.
+Result<Report> prepare_halt(NodeLauncher& launcher, const std::vector<NodeId>& nodes) {
+  const ClusterDirectory& cluster = launcher.get_cluster();
+  const auto get_socket_path = [&](NodeId node) { return cluster.get_socket_path(node); };
   std::vector<Path> sockets;
-  std::ranges::transform(nodes, std::back_inserter(sockets),
-                         [&](NodeId node) { return cluster.get_socket_path(node); });
+  std::ranges::transform(nodes, std::back_inserter(sockets), get_socket_path);
   if (take_permits_without_leader(cluster, nodes, sockets)) {
     return report_cut(wire::CutKind::kFreeze, describe_last_cut(read_newest_record(cluster)));
   }
+  FLOE_RETURN_IF_ERROR(start_nodes_for_leader(launcher, nodes));
+  std::ranges::transform(launcher.get_nodes(), std::back_inserter(sockets), get_socket_path);
   Result<Report> report = take_halt_permits(cluster, sockets, save_cut(cluster, {.kind = wire::CutKind::kFreeze}));
   if (!report || report->exit_code != ExitCode::kSuccess) {
     static_cast<void>(query_safety(sockets, {.cancels_halt = true}, get_time()));  // A thaw names any that remains.
@@ -260,15 +303,15 @@ Result<> check_is_local(const ClusterDirectory& cluster) {
 }
 
 /// Ends the nodes of a failed `floe up`, which may already have acknowledged writes.
-Result<> stop_started_nodes(NodeLauncher& launcher) {
+Result<> stop_started_nodes(NodeLauncher& launcher, bool is_power_on) {
   const ClusterDirectory& cluster = launcher.get_cluster();
   const std::vector<NodeId> nodes = launcher.get_nodes();
   Result<> result = launcher.stop_nodes();
-  if (!nodes.empty()) {
+  if (!nodes.empty() && !is_power_on) {
     // A power-on needs the new nodes that a freeze has kept as members.
     std::vector<NodeId> members = list_attached_nodes(read_newest_record(cluster));
     std::erase_if(members, [&](NodeId node) { return !contains_node(nodes, node); });
-    FLOE_RETURN_IF_ERROR(cluster.set_absent(members, false));
+    cluster.set_absent(members, false);
   }
   return result;
 }
@@ -322,14 +365,19 @@ Result<wire::StatusReplyT> power_on_cluster(NodeLauncher& launcher, const UpOpti
                       cluster.get_path().native(), format_node_list(running));
   }
   FLOE_RETURN_IF_ERROR(check_stored_state_exists(cluster, present_nodes));
+  // These count as silent, not as absent: their directories may only be unmounted, and hold newer cuts.
+  const std::vector<NodeId> unstartable_nodes = select_unstartable_nodes(cluster, present_nodes);
+  FLOE_RETURN_IF_ERROR(check_quorum_without(cluster, unstartable_nodes, absent_nodes));
+  present_nodes = subtract_nodes(std::move(present_nodes), unstartable_nodes);
   FLOE_RETURN_IF_ERROR(kill_nodes(cluster, absent_nodes));
-  FLOE_RETURN_IF_ERROR(cluster.set_absent(present_nodes, false));
   launcher.set_power_on_cut(options.cut);
   FLOE_RETURN_IF_ERROR(launcher.start_nodes(present_nodes, absent_nodes));
   Result<wire::StatusReplyT> status =
       wait_until_serving(launcher, {.cut = options.cut, .absent_nodes = absent_nodes, .timeout = options.timeout});
   FLOE_RETURN_IF_ERROR(status);
-  FLOE_RETURN_IF_ERROR(cluster.set_absent(options.absent_nodes, true));
+  // Not earlier: while the other disks are unmounted, the stale seal of an absent node looks like that of a rejoin.
+  cluster.set_absent(present_nodes, false);
+  cluster.set_absent(options.absent_nodes, true);
   FLOE_RETURN_IF_ERROR(remove_unused_seeds(cluster));
   return status;
 }
@@ -352,7 +400,7 @@ Result<Report> bring_cluster_up(const Path& directory, const UpOptions& options)
   const auto start = is_creation ? create_cluster : options.named_nodes.empty() ? power_on_cluster : start_named_nodes;
   const Result<wire::StatusReplyT> status = start(launcher, options);
   if (!status && !is_creation) {
-    if (const Result<> stopped = stop_started_nodes(launcher); !stopped) {
+    if (const Result<> stopped = stop_started_nodes(launcher, options.named_nodes.empty()); !stopped) {
       return make_error(status.error().code, "{}\n{}", status.error().message, stopped.error().message);
     }
     if (!options.named_nodes.empty() && read_newest_record(cluster).mode == wire::Mode::kFrozen &&
@@ -373,8 +421,12 @@ Result<Report> bring_cluster_down(const ClusterDirectory& cluster, bool is_force
   FLOE_RETURN_IF_ERROR(lock);
   const std::vector<NodeId> running = find_running_nodes(cluster, cluster.list_nodes());
   Report report;
+  NodeLauncher launcher(cluster);
   if (!is_forced && !running.empty()) {
-    Result<Report> freeze = prepare_halt(cluster, running);
+    Result<Report> freeze = prepare_halt(launcher, running);
+    if ((!freeze || freeze->exit_code != ExitCode::kSuccess) && !launcher.get_nodes().empty()) {
+      FLOE_RETURN_IF_ERROR(launcher.commit());  // The cluster keeps running, and their disks may be needed.
+    }
     FLOE_RETURN_IF_ERROR(freeze);
     report = *std::move(freeze);
     if (report.exit_code != ExitCode::kSuccess) {

@@ -199,8 +199,9 @@ Result<> kill_nodes(const ClusterDirectory& cluster, const std::vector<NodeId>& 
     show_progress(fmt::format("waiting for the processes of node {} to exit", format_node_list(remaining)));
   }
   for (const NodeId node : nodes) {
-    std::filesystem::remove(cluster.get_pid_path(node));
-    std::filesystem::remove(cluster.get_socket_path(node));
+    std::error_code ignored;  // The node's directory may have failed, and stale files do no harm.
+    std::filesystem::remove(cluster.get_pid_path(node), ignored);
+    std::filesystem::remove(cluster.get_socket_path(node), ignored);
   }
   return Ok{};
 }

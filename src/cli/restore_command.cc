@@ -91,7 +91,7 @@ Result<Report> restore_cut(const ClusterDirectory& cluster, wire::RestoreRequest
   if (!reply) {
     return report_call_error(reply.error());
   }
-  FLOE_RETURN_IF_ERROR(cluster.set_absent(request.absent_nodes, true));
+  cluster.set_absent(request.absent_nodes, true);
   return Report{.text = fmt::format("restored cut {} as generation {}\n", reply->cut, reply->generation),
                 .json = {{"cut", reply->cut}, {"generation", reply->generation}}};
 }

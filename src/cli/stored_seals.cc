@@ -11,7 +11,8 @@ namespace {
 
 Path find_disk_directory(const ClusterDirectory& cluster, NodeId node) {
   // The read of a FIFO could block. The node itself reports a configuration that is invalid.
-  if (const Path path = cluster.get_configuration_path(node); std::filesystem::is_regular_file(path)) {
+  const Path path = cluster.get_configuration_path(node);
+  if (std::error_code ignored; std::filesystem::is_regular_file(path, ignored)) {
     if (const Result<NodeConfiguration> configuration = load_node_configuration(path)) {
       return configuration->disk_directory;
     }
@@ -48,6 +49,22 @@ Result<> check_stored_state_exists(const ClusterDirectory& cluster, const std::v
   if (unreadable_nodes.size() >= std::min(kMinSealCount, nodes.size() - lost_count)) {
     return make_error(ErrorCode::kSystem, "the seals of node {} are unreadable: {}", format_node_list(unreadable_nodes),
                       cause);
+  }
+  return Ok{};
+}
+
+Result<> check_quorum_without(const ClusterDirectory& cluster, const std::vector<NodeId>& unstartable_nodes,
+                              const std::vector<NodeId>& absent_nodes) {
+  const ClusterRecord record = read_newest_record(cluster);
+  const std::vector<NodeId> voters = subtract_nodes(list_attached_nodes(record), absent_nodes);
+  std::vector<NodeId> nodes = voters;
+  std::erase_if(nodes, [&](NodeId node) { return !contains_node(unstartable_nodes, node); });
+  const size_t needed_count = count_needed_nodes(record, nodes);
+  if (!nodes.empty() && (needed_count > kMaxSilentCount || 2 * needed_count >= voters.size())) {
+    return make_error(ErrorCode::kUnavailable,
+                      "node {0} may have newer cuts than the others; repair the directories, or run `floe up "
+                      "--without {0}`",
+                      format_node_list(nodes));
   }
   return Ok{};
 }

@@ -9,6 +9,10 @@ namespace floe::cli {
 /// Fails if a power-on of `nodes` would wait indefinitely, because their seals are all lost or too many are unreadable.
 Result<> check_stored_state_exists(const ClusterDirectory& cluster, const std::vector<NodeId>& nodes);
 
+/// Fails if a power-on would wait indefinitely for `unstartable_nodes`, which cannot start.
+Result<> check_quorum_without(const ClusterDirectory& cluster, const std::vector<NodeId>& unstartable_nodes,
+                              const std::vector<NodeId>& absent_nodes);
+
 /// Returns the record of the newest seal on the cluster's disks, except those of `ignored_nodes`, or an empty one.
 ClusterRecord read_newest_record(const ClusterDirectory& cluster, const std::vector<NodeId>& ignored_nodes = {});
 
