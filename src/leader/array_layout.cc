@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <functional>
 #include <numeric>
+#include <ranges>
 
 namespace floe {
 namespace {
@@ -22,21 +23,33 @@ std::vector<uint64_t> list_slice_sizes(std::vector<uint64_t> shape, bool is_colu
   return shape;
 }
 
+/// Whether the shape of `request`, in the order `is_column_major`, has only whole slices of that of `region`.
+bool has_whole_slices(const wire::RegionT& region, const wire::OpenRegionRequestT& request, bool is_column_major) {
+  const std::vector<uint64_t> recorded = list_slice_sizes(region.shape, is_column_major);
+  const std::vector<uint64_t> requested = list_slice_sizes(request.shape, is_column_major);
+  return requested.size() <= recorded.size() && std::equal(requested.begin(), requested.end() - 1, recorded.begin()) &&
+         requested.back() <= recorded[requested.size() - 1];
+}
+
 bool is_shape_compatible(const wire::RegionT& region, const wire::OpenRegionRequestT& request) {
   std::vector<uint64_t> recorded = list_slice_sizes(region.shape, region.is_column_major);
   std::vector<uint64_t> requested = list_slice_sizes(request.shape, request.is_column_major);
-  if (recorded.size() > 1 && region.shape == request.shape) {
-    return region.is_column_major == request.is_column_major;
+  const bool is_transposed =
+      recorded.size() > 1 && requested.size() > 1 && region.is_column_major != request.is_column_major;
+  const bool is_reversed =
+      region.shape != request.shape && std::ranges::equal(region.shape, request.shape | std::views::reverse);
+  // If the shape also fits with both in one order, the caller may have mistaken the order.
+  if (is_transposed && !is_reversed &&
+      (has_whole_slices(region, request, false) || has_whole_slices(region, request, true))) {
+    return false;
   }
   if (request.size < region.size && !requested.empty()) {
-    const bool is_symmetric = std::equal(region.shape.begin(), region.shape.end(), region.shape.rbegin());
-    if (is_symmetric && recorded.size() > 1 && requested.size() == recorded.size() &&
-        region.is_column_major != request.is_column_major) {
-      return false;
-    }
     // A part may have any number of its largest slices.
     std::erase_if(recorded, [&](uint64_t size) { return size >= requested.back(); });
     requested.pop_back();
+    if (is_transposed) {
+      return std::ranges::includes(recorded, requested);
+    }
   }
   return std::ranges::includes(recorded, requested) || std::ranges::includes(requested, recorded);
 }

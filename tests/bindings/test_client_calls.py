@@ -101,6 +101,29 @@ def test_snapshot_refuses_a_layout_that_conflicts_with_its_cut(run_script):
     """)
 
 
+@pytest.mark.parametrize("order, other_order", ["CF", "FC"])
+def test_partial_snapshot_read_refuses_the_wrong_order(run_script, order, other_order):
+    run_script(f"""
+        client = floe.connect()
+        # The shapes are for C order, and each part has the first elements.
+        for shape, part, refused_parts in [
+            ((10, 8, 8), (2, 8, 8), [(8, 8), (1, 8, 8)]), ((1, 8, 8), (1, 8, 8), [(8, 8)]), ((6, 4), (3, 4), [(4, 4)]),
+            ((3, 100), (2, 100), [(3, 10), (2, 10)]), ((5, 4, 6), (4, 6), [(4, 6), (2, 3)]), ((4, 8), (3, 8), [(4, 2)]),
+        ]:
+            direction = 1 if "{order}" == "C" else -1
+            name = f"{order} {{shape}}"
+            array = client.open_array(name, shape[::direction], order="{order}")
+            array[:] = np.arange(array.size).reshape(array.shape, order="{order}")
+            expected = np.arange(np.prod(part)).reshape(part[::direction], order="{order}")
+            with floe.open_snapshot(name, floe.NOW) as snapshot:
+                assert np.array_equal(snapshot.read(expected.shape, order="{order}"), expected)
+                assert np.array_equal(snapshot.read(expected.shape[::-1], order="{other_order}"), expected.T)
+                for refused_part in refused_parts:
+                    with pytest.raises(floe.InvalidArgumentError, match="is an array of"):
+                        snapshot.read(refused_part[::direction], order="{other_order}")
+    """)
+
+
 def test_order_is_recorded_in_either_case(run_script):
     run_script("""
         client = floe.connect()
