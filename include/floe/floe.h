@@ -130,6 +130,10 @@ typedef void (*floe_cut_callback)(const floe_task* task, void* user_data);
 floe_status floe_set_cut_callback(floe_client* client, floe_cut_callback callback, void* user_data);
 /* Inside a cut callback: fails the job in place of this process's next step, or when the task moves or pauses. */
 void floe_fail_cut_callback(const floe_task* task);
+/* For bindings whose callbacks can end without a return value: a floe_step_function whose user_data is a
+   floe_step_procedure. The step fails unless that procedure stores another result. */
+typedef void (*floe_step_procedure)(const floe_task* task, floe_step_result* result);
+floe_step_result floe_call_step_procedure(const floe_task* task, void* procedure);
 /* For bindings that flush files: nonzero if no other thread can run the program's code until the caller wakes it. */
 int floe_are_other_threads_idle(const floe_task* task);
 

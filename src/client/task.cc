@@ -171,6 +171,14 @@ void floe_fail_cut_callback(const floe_task* task) {
   }
 }
 
+floe_step_result floe_call_step_procedure(const floe_task* task, void* procedure) {
+  floe_step_result result = FLOE_STEP_FAILED;
+  if (procedure != nullptr) {
+    reinterpret_cast<floe_step_procedure>(procedure)(task, &result);
+  }
+  return result;
+}
+
 int floe_are_other_threads_idle(const floe_task* task) {
   const std::atomic<bool>* flag = floe::find_yield_flag(task);
   const floe::Result<bool> result =

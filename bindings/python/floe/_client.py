@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
 from floe._arrays import Array, Shape, check_dtype, check_shape, count_bytes, get_address, resolve_shape
-from floe._errors import InvalidArgumentError
+from floe._errors import Error, InvalidArgumentError
 from floe._layout import RegionInfo, decode_region, encode_layout
 from floe._library import (
     CutCallback,
@@ -19,7 +19,7 @@ from floe._library import (
     RegionStruct,
     RegionVisitor,
     SocketPath,
-    StepCallback,
+    StepProcedure,
     check_unsigned,
     encode_socket_path,
     encode_text,
@@ -86,7 +86,11 @@ class Client:
         def add_region(name: bytes, size: int, layout_address: int, user_data: None) -> None:
             regions.append(decode_region(name, size, LayoutStruct.from_address(layout_address)))
 
-        mapping.check_status(library.floe_list_regions(mapping.handle, RegionVisitor(add_region), None))
+        # A signal handler can raise at the entry of `add_region`. This wrapper counts the calls, and runs no bytecode.
+        visit = functools.lru_cache(maxsize=0)(add_region)
+        mapping.check_status(library.floe_list_regions(mapping.handle, RegionVisitor(visit), None))
+        if len(regions) != visit.cache_info().misses:
+            raise Error("list_regions was interrupted by an exception, which ctypes has printed to stderr")
         return {region.name: region for region in regions}
 
     def open_array(
@@ -197,7 +201,7 @@ class Client:
         if self._cut_callback is not None:
             on_cut = CutCallback(functools.partial(runner.run_cut_callback, self._cut_callback))
             mapping.check_status(library.floe_set_cut_callback(mapping.handle, on_cut, None))
-        status = library.floe_run_task(mapping.handle, StepCallback(runner.run_step), None)
+        status = library.floe_run_task(mapping.handle, library.floe_call_step_procedure, StepProcedure(runner.run_step))
         if runner.exception is not None:
             raise runner.exception
         mapping.check_status(status)

@@ -34,7 +34,7 @@ class TaskStruct(ctypes.Structure):
 
 
 RegionVisitor = ctypes.CFUNCTYPE(None, c_char_p, c_size_t, c_void_p, c_void_p)
-StepCallback = ctypes.CFUNCTYPE(c_int, c_void_p, c_void_p)
+StepProcedure = ctypes.CFUNCTYPE(None, c_void_p, c_void_p)
 CutCallback = ctypes.CFUNCTYPE(None, c_void_p, c_void_p)
 
 # The result type, then the parameter types.
@@ -59,7 +59,8 @@ _SIGNATURES: dict[str, list[Any]] = {
     "floe_get_task_identity": [c_int, c_void_p, c_void_p, c_void_p],
     "floe_set_neighbors": [c_int, c_void_p, c_void_p, c_size_t],
     "floe_set_cut_callback": [c_int, c_void_p, CutCallback, c_void_p],
-    "floe_run_task": [c_int, c_void_p, StepCallback, c_void_p],
+    "floe_run_task": [c_int, c_void_p, c_void_p, StepProcedure],
+    "floe_call_step_procedure": [c_int, c_void_p, StepProcedure],
     "floe_fail_cut_callback": [None, c_void_p],
     "floe_are_other_threads_idle": [c_int, c_void_p],
     "floe_should_yield": [c_int, c_void_p],

@@ -23,9 +23,6 @@ class Step(enum.IntEnum):
     YIELD = 2
 
 
-_STEP_FAILED = 3
-
-
 class Reduction(enum.IntEnum):
     SUM = 0
     MIN = 1
@@ -108,9 +105,10 @@ class StepRunner:
             self.exception = exception
             library.floe_fail_cut_callback(ctypes.c_void_p(task_address))
 
-    def run_step(self, task_address: int, _user_data: None) -> int:
+    def run_step(self, task_address: int, result_address: int) -> None:
+        """The step fails unless its result is stored: a signal handler can also raise outside the `try` block."""
         if self.exception is not None:
-            return _STEP_FAILED
+            return
         task = Task(task_address)
         try:
             self.result = self._step(task)
@@ -118,9 +116,9 @@ class StepRunner:
                 raise TypeError(f"the step function returned {self.result!r}, not a floe.Step")
             _flush_streams()
             self._file_buffers.flush_files(lambda: bool(library.floe_are_other_threads_idle(task_address)))
-            return self.result
         except BaseException as exception:
             self.exception = exception
-            return _STEP_FAILED
+            return
         finally:
             task._address = None
+        ctypes.c_int.from_address(result_address).value = self.result
