@@ -1,6 +1,7 @@
 #include "sync/task_segment.h"
 
 #include <algorithm>
+#include <cfenv>
 
 #include "base/check.h"
 #include "sync/reduction_tree.h"
@@ -150,6 +151,10 @@ void TaskSegment::complete_collective(wire::CollectiveSignature signature, uint6
   if (uint64_t expected = completed_count; !header_->claimed_count.compare_exchange_strong(expected, expected + 1)) {
     return;
   }
+  // This may run in a task, whose rounding mode, traps and flush-to-zero must not make the result differ from a node's.
+  std::fenv_t environment{};
+  std::fegetenv(&environment);
+  std::fesetenv(FE_DFL_ENV);
   ReductionTree tree;
   for (const uint32_t task_index : layout_.local_tasks) {
     if (signature.count() > 0 && slots_[task_index].collective_number > completed_count) {
@@ -158,6 +163,7 @@ void TaskSegment::complete_collective(wire::CollectiveSignature signature, uint6
     }
   }
   publish_result(std::move(tree).take_result(signature.kind()));
+  std::fesetenv(&environment);
   wake_tasks();
 }
 
