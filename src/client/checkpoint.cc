@@ -7,9 +7,10 @@ namespace {
 Result<> take_checkpoint(floe_client* client, uint64_t* cut_id) {
   FLOE_RETURN_IF_ERROR(check_not_null(client, "client"));
   FLOE_RETURN_IF_ERROR(check_not_null(cut_id, "cut_id"));
-  if (is_task_running()) {
+  if (has_run_task()) {
     return Error{ErrorCode::kInvalidArgument,
-                 "floe_checkpoint cannot be called inside floe_run_task: the checkpoint would wait for this step"};
+                 "floe_checkpoint cannot be called inside floe_run_task or after it: the checkpoint would wait for "
+                 "this step, or for the exit of this process"};
   }
   const auto reply = client->connection->call<wire::CutReplyT>(wire::CutRequestT{.kind = wire::CutKind::kCheckpoint});
   FLOE_RETURN_IF_ERROR(reply);

@@ -42,8 +42,8 @@ Result<> set_layout(auto& request, const floe_array_layout* layout) {
   return Ok{};
 }
 
-/// Whether any thread of this process is in floe_run_task.
-bool is_task_running();
+/// Whether this process has called floe_run_task. Its job then cannot stop while it is in a step or is exiting.
+bool has_run_task();
 
 }  // namespace floe
 

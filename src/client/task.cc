@@ -27,8 +27,8 @@ static_assert(static_cast<int>(wire::CollectiveKind::kSum) == FLOE_SUM &&
 /// A process runs one task, once. This is not reached through floe_task, which callers and bindings may copy.
 struct TaskState {
   std::atomic<bool> is_running = false;
-  std::mutex mutex;  ///< Guards `has_run` and `program`.
-  bool has_run = false;
+  std::mutex mutex;  ///< Guards `program`, and changes of `has_run`.
+  std::atomic<bool> has_run = false;
   TaskRunner::Program program;
   TaskRunner runner;
 };
@@ -101,7 +101,7 @@ Result<> run_task(floe_client* client, floe_step_function step, void* user_data)
   FLOE_RETURN_IF_ERROR(task);
   TaskState& state = get_task_state();
   std::unique_lock lock(state.mutex);
-  if (std::exchange(state.has_run, true)) {
+  if (state.has_run.exchange(true)) {
     return make_error(ErrorCode::kInvalidArgument, "floe_run_task {} in this process",
                       state.is_running ? "is already running" : "was already called");
   }
@@ -131,7 +131,7 @@ Result<> run_collective(const floe_task* task, std::span<double> values, wire::C
 
 }  // namespace
 
-bool is_task_running() { return get_task_state().is_running; }
+bool has_run_task() { return get_task_state().has_run; }
 
 }  // namespace floe
 
