@@ -1,7 +1,6 @@
 #include "client/cpp_streams.h"
 
 #include <pthread.h>
-#include <sys/stat.h>
 
 #include <cstring>
 #include <fstream>
@@ -10,6 +9,7 @@
 #include <vector>
 
 #include "base/system_error.h"
+#include "client/file_kinds.h"
 #include "client/machine_code.h"
 #include "client/readable_memory.h"
 #include "client/space_pointers.h"
@@ -107,9 +107,9 @@ bool has_unflushed_cpp_streams() { return !list_unflushed_buffers().empty(); }
 Result<> flush_cpp_streams() {
   for (std::filebuf* buffer : list_unflushed_buffers()) {
     StreamFile& file = FileBufferAccess::get_file(*buffer);
-    struct stat status {};
+    const OutputKind kind = file.is_open() ? classify_output(file.fd()) : OutputKind::kOther;
     try {
-      if (file.is_open() && ::fstat(file.fd(), &status) == 0 && S_ISREG(status.st_mode) && buffer->pubsync() != 0) {
+      if (kind != OutputKind::kOther && buffer->pubsync() != 0 && kind == OutputKind::kRegularFile) {
         return make_system_error("cannot flush the C++ stream of descriptor {}", file.fd());
       }
     } catch (const std::ios_base::failure&) {

@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <stdio_ext.h>
-#include <sys/stat.h>
 
 #include <cstdio>
 
@@ -30,7 +29,7 @@ Result<> flush_unguarded_buffers(bool is_cut_waiting) {
     FLOE_RETURN_IF_ERROR(flush_dataset_files());
     return flush_cpp_streams();
   };
-  if (!files->empty()) {
+  if (!files->empty() || has_unflushed_cpp_streams()) {
     FLOE_RETURN_IF_ERROR(run_while_threads_are_idle(flush, is_cut_waiting, true));
   }
   return Ok{};
@@ -42,10 +41,9 @@ Result<> flush_guarded_buffers() {
   lock_stream_list();
   const absl::Cleanup unlock = [] { unlock_stream_list(); };
   for (FILE* stream = get_first_stream(); stream != nullptr; stream = get_next_stream(stream)) {
-    struct stat status {};
+    const OutputKind kind = ::__fpending(stream) > 0 ? classify_output(::fileno_unlocked(stream)) : OutputKind::kOther;
     // A failed flush empties the buffer, so the program's fclose would not report the loss.
-    if (::__fpending(stream) > 0 && ::fstat(::fileno_unlocked(stream), &status) == 0 && S_ISREG(status.st_mode) &&
-        std::fflush(stream) != 0) {
+    if (kind != OutputKind::kOther && std::fflush(stream) != 0 && kind == OutputKind::kRegularFile) {
       return make_system_error("cannot flush the stream of descriptor {}", ::fileno_unlocked(stream));
     }
   }

@@ -55,6 +55,23 @@ bool is_read_by_copying(int descriptor) {
                                        : std::ranges::count(kCopyingFileSystems, type) != 0;
 }
 
+OutputKind classify_output(int descriptor) {
+  struct stat status {};
+  if (::fstat(descriptor, &status) != 0) {
+    return OutputKind::kOther;
+  }
+  if (S_ISREG(status.st_mode)) {
+    return OutputKind::kRegularFile;
+  }
+  for (const int standard_descriptor : {STDOUT_FILENO, STDERR_FILENO}) {
+    if (struct stat other{};
+        ::fstat(standard_descriptor, &other) == 0 && other.st_dev == status.st_dev && other.st_ino == status.st_ino) {
+      return OutputKind::kStandardStream;
+    }
+  }
+  return OutputKind::kOther;
+}
+
 Result<std::vector<WritableFile>> list_writable_descriptors() {
   std::map<std::pair<dev_t, ino_t>, std::vector<std::string>> links_by_file;
   std::error_code error;

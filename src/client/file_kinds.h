@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <vector>
 
@@ -11,6 +12,11 @@ namespace floe {
 /// the buffer's frames and fill them later. O_DIRECT is only one cause: FUSE, 9p, SMB and Ceph do so at the server's or
 /// the mount's choice, which no flag of the descriptor shows.
 bool is_read_by_copying(int descriptor);
+
+enum class OutputKind : uint8_t { kRegularFile, kStandardStream, kOther };
+
+/// kStandardStream: a pipe or a device that is also this process's stdout or stderr, as /dev/stdout is.
+OutputKind classify_output(int descriptor);
 
 struct WritableFile {
   std::string path;  ///< The link in /proc of a descriptor.

@@ -16,6 +16,7 @@ from floe._compressed_files import (
 )
 
 _FILE_TYPES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, io.FileIO)
+_STANDARD_DESCRIPTORS = frozenset({1, 2})
 
 # The descriptor, device and inode.
 _OpenFile = tuple[int, int, int]
@@ -27,16 +28,30 @@ def _list_layers(file: Any) -> list[Any]:
     return [file] if inner is file else [file, *_list_layers(inner)]
 
 
+def _is_standard_output(status: os.stat_result) -> bool:
+    """Whether `status` is that of the process's stdout or stderr, which /dev/stdout and `os.dup` also reach."""
+    for descriptor in _STANDARD_DESCRIPTORS:
+        with contextlib.suppress(OSError):
+            if os.path.samestat(status, os.fstat(descriptor)):
+                return True
+    return False
+
+
 def _list_open_layers(file: Optional[io.IOBase]) -> list[Any]:
-    """Empty unless `file` writes to a regular file, and it and every object that it wraps are open."""
+    """Empty unless `file` writes to a regular file or, uncompressed, to the output, and all its layers are open."""
     try:
         if file is None or file.closed:
             return []
         layers = _list_layers(file)
         raw = layers[-1]
         is_writable = all(layer.writable() for layer in layers if layer is raw or is_compressed_file(layer))
-        return layers if isinstance(raw, io.FileIO) and is_writable and os.path.isfile(raw.fileno()) else []
-    except (ValueError, AttributeError):  # One of them is closed, detached or not initialized.
+        if not isinstance(raw, io.FileIO) or not is_writable:
+            return []
+        status = os.fstat(raw.fileno())
+        if stat.S_ISREG(status.st_mode) or (_is_standard_output(status) and not any(map(is_compressed_file, layers))):
+            return layers
+        return []
+    except (ValueError, AttributeError, OSError):  # One of them is closed, detached or not initialized.
         return []
 
 
@@ -45,7 +60,8 @@ def _list_writable_files() -> set[_OpenFile]:
     for descriptor in map(int, os.listdir("/proc/self/fd")):
         with contextlib.suppress(OSError):  # It has been closed since.
             status = os.fstat(descriptor)
-            if stat.S_ISREG(status.st_mode) and fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY:
+            is_flushed = stat.S_ISREG(status.st_mode) or _is_standard_output(status)
+            if is_flushed and fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY:
                 files.add((descriptor, status.st_dev, status.st_ino))
     return files
 
@@ -73,6 +89,9 @@ class FileBuffers:
         file_types = (*_FILE_TYPES, *list_compressed_file_types())
         file_by_id = {id(item): cast(io.IOBase, item) for item in candidates if issubclass(type(item), file_types)}
         excluded_ids = list_archive_stream_ids(candidates)
+        for stream in sys.__stdout__, sys.__stderr__:  # The caller flushes these.
+            with contextlib.suppress(ValueError):
+                excluded_ids.update(map(id, _list_layers(stream) if stream and not stream.closed else []))
         files = [file for file in file_by_id.values() if id(file) not in excluded_ids and _list_open_layers(file)]
         self._files = [weakref.ref(file) for file in files]
         descriptors = set()
@@ -95,7 +114,7 @@ class FileBuffers:
         if not new_descriptors and not self._must_search and are_all_open:
             return
         self._must_search = False
-        if new_descriptors - self._search_objects() and gc.get_freeze_count() > 0:
+        if new_descriptors - self._search_objects() - _STANDARD_DESCRIPTORS and gc.get_freeze_count() > 0:
             # gc.get_objects omits frozen objects. The collection keeps garbage from being frozen with them.
             gc.collect()
             gc.unfreeze()
@@ -119,6 +138,8 @@ class FileBuffers:
         for file in self._list_files(is_compressed=False):
             try:
                 file.flush()
+            except BrokenPipeError:
+                pass  # A filter of the output has exited.
             except ValueError:
                 if _list_open_layers(file):  # Otherwise another thread has closed it.
                     raise

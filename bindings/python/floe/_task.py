@@ -1,5 +1,6 @@
 """Steps and collectives."""
 
+import contextlib
 import ctypes
 import enum
 import sys
@@ -33,6 +34,10 @@ def _flush_streams() -> None:
     """The node collects a task's output when it reaches a barrier, and libfloe flushes only the buffers of C."""
     sys.stdout.flush()
     sys.stderr.flush()
+    for original, current in [(sys.__stdout__, sys.stdout), (sys.__stderr__, sys.stderr)]:
+        if original is not None and original is not current:
+            with contextlib.suppress(ValueError, OSError):  # The program has closed or detached it.
+                original.flush()
 
 
 class Task:
