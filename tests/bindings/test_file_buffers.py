@@ -88,6 +88,23 @@ def test_compressed_file_is_whole_after_its_close(cluster, jobs, codec, options)
     assert codec.decompress((jobs.directory / "log").read_bytes()) == b"1\n3\n5\n7\n"
 
 
+@pytest.mark.parametrize("preset, record_size", [(0, 3 << 20), (6, 100)])
+def test_later_xz_member_needs_no_larger_dictionary_than_its_preset_or_data(cluster, jobs, preset, record_size):
+    cluster.create(1)
+    step = f"""
+        if task.step_index == 3:
+            log.close()
+            return floe.Step.DONE
+        for _ in range(4):
+            log.write(b"%d" % task.step_index * {record_size // 4})
+    """
+    setup = f"import lzma; log = lzma.open('log', 'wb', preset={preset})"
+    assert jobs.start_job("job", "--tasks=1", setup=setup, step=step).wait(60) == 0
+    decompressor = lzma.LZMADecompressor()
+    assert decompressor.decompress((jobs.directory / "log").read_bytes()) == b"0" * record_size
+    assert lzma.decompress(decompressor.unused_data, memlimit=1 << 20) == b"1" * record_size + b"2" * record_size
+
+
 def test_compressed_tar_archive_stays_one_member(cluster, jobs):
     cluster.create(1)
     step = """

@@ -15,6 +15,38 @@ _TYPE_NAME_BY_MODULE = {"gzip": "GzipFile", "bz2": "BZ2File", "lzma": "LZMAFile"
 _GZIP_HEADER = b"\x1f\x8b\x08\0\0\0\0\0\0\xff"
 _GZIP_LEVEL_BY_EXTRA_FLAGS = {2: 9, 4: 1}
 _XZ_MAGIC = b"\xfd7zXZ\0"
+# The stream header, and the first block's header up to the dictionary size of its filter.
+_XZ_HEADER_SIZE = 17
+_XZ_PRESET_BY_BLOCK_HEADER = {b"\0\x21\1" + bytes([code]): preset for preset, code in enumerate([12, 16, 18, 20])}
+_XZ_MIN_DICTIONARY_SIZE = 4 << 10
+_XZ_SMALL_MEMBER_SIZE = 256 << 10
+
+
+class _XzCompressor:
+    """Gives a small member a dictionary of its own size, since clearing that of the preset takes milliseconds."""
+
+    def __init__(self, module: Any, header: bytes) -> None:
+        self._module = module
+        self._check = header[7]
+        self._preset = _XZ_PRESET_BY_BLOCK_HEADER.get(header[13:], module.PRESET_DEFAULT)
+        self._input = bytearray()
+        self._compressor: Any = None
+
+    def _start_member(self, **options: int) -> bytes:
+        filters = [{"id": self._module.FILTER_LZMA2, "preset": self._preset, **options}]
+        self._compressor = self._module.LZMACompressor(check=self._check, filters=filters)
+        return self.compress(self._input)
+
+    def compress(self, data: Any) -> bytes:
+        if self._compressor:
+            return bytes(self._compressor.compress(data))
+        self._input += memoryview(data)
+        return self._start_member() if len(self._input) > _XZ_SMALL_MEMBER_SIZE else b""
+
+    def flush(self) -> bytes:
+        dictionary_size = max(len(self._input), _XZ_MIN_DICTIONARY_SIZE)
+        output = b"" if self._compressor else self._start_member(dict_size=dictionary_size)
+        return output + bytes(self._compressor.flush())
 
 
 class _NextMember:
@@ -59,7 +91,7 @@ def get_output_file(file: Any) -> Any:
 def _read_header(output: Any) -> bytes:
     output.flush()
     with contextlib.suppress(PermissionError), open(f"/proc/self/fd/{output.fileno()}", "rb") as reader:
-        return reader.read(len(_GZIP_HEADER))
+        return reader.read(max(len(_GZIP_HEADER), _XZ_HEADER_SIZE))
     return b""
 
 
@@ -76,7 +108,7 @@ def end_member(file: Any) -> None:
     if module_name == "bz2":
         next_member = _NextMember(module.BZ2Compressor)
     elif module_name == "lzma" and header.startswith(_XZ_MAGIC):
-        next_member = _NextMember(functools.partial(module.LZMACompressor, check=header[7]))
+        next_member = _NextMember(functools.partial(_XzCompressor, module, header))
     elif module_name == "gzip" and header.startswith(_GZIP_HEADER[:3]):
         level = _GZIP_LEVEL_BY_EXTRA_FLAGS.get(header[8], -1)
         next_member = _NextMember(functools.partial(module.zlib.compressobj, level, wbits=-15), _GZIP_HEADER)
