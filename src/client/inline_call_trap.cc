@@ -55,6 +55,7 @@ struct CodeSegment {
   uintptr_t start = 0;
   size_t size = 0;
   bool is_library = false;
+  bool is_at_fixed_address = false;  ///< It is readable, and belongs to a program that is not position-independent.
 
   auto operator<=>(const CodeSegment&) const = default;
 };
@@ -229,7 +230,8 @@ int collect_new_segments(dl_phdr_info* object, size_t /*size*/, void* context) {
   SegmentSearch& search = *static_cast<SegmentSearch*>(context);
   const std::string_view name = object->dlpi_name;
   for (const ElfW(Phdr) & header : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
-    const CodeSegment segment{object->dlpi_addr + header.p_vaddr, header.p_memsz, !name.empty()};
+    const CodeSegment segment{object->dlpi_addr + header.p_vaddr, header.p_memsz, !name.empty(),
+                              object->dlpi_addr == 0 && (header.p_flags & PF_R) != 0};
     if (header.p_type != PT_LOAD || (header.p_flags & PF_X) == 0 || search.known_segments.contains(segment)) {
       continue;
     }
@@ -332,8 +334,31 @@ std::vector<sock_filter> build_filter(std::span<const CodeSegment> segments, Tra
   return filter;
 }
 
+/// Replaces each segment at a fixed address, where an executed program has its code too, by its system call
+/// instructions. The last range of a segment with very many extends to its end.
+std::vector<CodeSegment> narrow_fixed_segments(std::span<const CodeSegment> segments) {
+  std::vector<CodeSegment> ranges;
+  for (const CodeSegment& segment : segments) {
+    if (!segment.is_at_fixed_address) {
+      ranges.push_back(segment);
+      continue;
+    }
+    const std::vector<uintptr_t> addresses = list_call_return_addresses(
+        {reinterpret_cast<const char*>(segment.start), segment.size}, kMaxFilterSegmentCount);
+    for (const uintptr_t address : addresses) {
+      ranges.push_back({.start = address});
+    }
+    if (addresses.size() == kMaxFilterSegmentCount) {
+      ranges.back().size = segment.start + segment.size - addresses.back();
+    }
+  }
+  return ranges;
+}
+
 /// Applies to every thread. Returns false, and sets errno, on failure.
-bool install_filters(std::span<const CodeSegment> segments, TrappedCalls calls) {
+bool install_filters(std::span<const CodeSegment> whole_segments, TrappedCalls calls) {
+  const std::vector<CodeSegment> ranges = narrow_fixed_segments(whole_segments);
+  std::span<const CodeSegment> segments = ranges;
   constexpr long kFlags = SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_TSYNC_ESRCH | SECCOMP_FILTER_FLAG_SPEC_ALLOW;
   while (!segments.empty()) {
     const size_t segment_count = std::min(segments.size(), kMaxFilterSegmentCount);
@@ -382,6 +407,29 @@ void prepare_futex_trap() {
   ::dl_iterate_phdr(visit_object, &traits);
   if (must_trap_futexes(traits)) {
     static_cast<void>(keep_trap_signal_unblocked());  // `trap_inline_calls` reports a failure.
+  }
+}
+
+void handle_inherited_traps() {
+  if (::prctl(PR_GET_SECCOMP) != SECCOMP_MODE_FILTER) {
+    return;
+  }
+  const std::set<CodeSegment> known_segments;
+  ProgramTraits traits;
+  SegmentSearch search{known_segments, traits};
+  const auto visit_program = [](dl_phdr_info* object, size_t size, void* context) {
+    if (object->dlpi_addr == 0) {
+      collect_new_segments(object, size, context);
+    }
+    return 1;  // The program is the first object.
+  };
+  ::dl_iterate_phdr(visit_program, &search);
+  if (search.has_unsafe_calls) {  // `trap_inline_calls` reports the failures.
+    install_trap_handler(traits);
+    static_cast<void>(keep_trap_signal_unblocked());
+    if (!search.signal_mask_segments.empty()) {
+      static_cast<void>(unblock_trap_signal_in_handlers());
+    }
   }
 }
 

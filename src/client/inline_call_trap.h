@@ -22,4 +22,8 @@ bool trap_futex_calls_if_needed();
 /// now on, so that no thread has to be interrupted for that later.
 void prepare_futex_trap();
 
+/// For the same time. A program at fixed addresses that a client of the same program has executed is trapped by that
+/// client's filters, so it needs the handler before it connects.
+void handle_inherited_traps();
+
 }  // namespace floe

@@ -16,6 +16,7 @@ namespace {
 [[gnu::constructor]] void initialize_library() {
   static_cast<void>(prepare_interception());
   prepare_futex_trap();
+  handle_inherited_traps();
   if (std::getenv(kTaskTokenVariable) != nullptr) {
     install_initial_termination_filter();
     track_cpp_streams();

@@ -277,6 +277,16 @@ bool has_direct_call(std::string_view code, uint16_t number) {
   return false;
 }
 
+std::vector<uintptr_t> list_call_return_addresses(std::string_view code, size_t max_count) {
+  std::vector<uintptr_t> addresses;
+  for (size_t offset = code.find(kSystemCallInstruction);
+       offset != std::string_view::npos && addresses.size() < max_count;
+       offset = code.find(kSystemCallInstruction, offset + 1)) {
+    addresses.push_back(reinterpret_cast<uintptr_t>(code.data()) + offset + kSystemCallInstruction.size());
+  }
+  return addresses;
+}
+
 void complete_trapped_call(long number, ucontext_t& context, long (*run_call)(const SystemCall&)) {
   set_result(context.uc_mcontext, run_call({number, get_arguments(context.uc_mcontext)}));
 }

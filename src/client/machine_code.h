@@ -8,6 +8,7 @@
 #include <array>
 #include <cstdint>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 
@@ -44,6 +45,10 @@ bool has_inline_call(std::string_view code, uint16_t number);
 /// The same, but only for a load into the register from which the kernel takes the number. Small constants are common,
 /// so `has_inline_call` would find one in any large program.
 bool has_direct_call(std::string_view code, uint16_t number);
+
+/// Returns the addresses that follow the first `max_count` byte sequences in `code` that may be system call
+/// instructions.
+std::vector<uintptr_t> list_call_return_addresses(std::string_view code, size_t max_count);
 
 /// Decodes the call that raised SIGSYS, and makes `run_call` supply its result.
 void complete_trapped_call(long number, ucontext_t& context, long (*run_call)(const SystemCall&));

@@ -37,15 +37,31 @@ def test_a_static_child_at_the_clients_addresses_can_read_a_vector(installation,
     run_script(f"client = floe.connect(); subprocess.run([{str(tmp_path / 'child')!r}], check=True)")
 
 
-@pytest.mark.xfail(reason="H103: the signal mask filter of a non-PIE client kills a static child", strict=True)
-def test_a_static_child_at_the_clients_addresses_can_block_signals(cluster, installation, tmp_path):
-    source = tmp_path / "fixed_address_calls.c"
+@pytest.fixture(scope="module")
+def fixed_address_program(installation, tmp_path_factory):
+    source = tmp_path_factory.mktemp("source") / "fixed_address_calls.c"
     source.write_text(f'#include "{SOURCE.name}"\n__asm__(".text; .skip 1000000");\n')  # Covers the child's code.
-    program = installation.compile_program(source, "-D_GNU_SOURCE", "-no-pie", f"-I{SOURCE.parent}")
-    (tmp_path / "child.c").write_text("#include <signal.h>\nint main(void) { return sigprocmask(SIG_BLOCK, 0, 0); }\n")
+    return installation.compile_program(source, "-D_GNU_SOURCE", "-no-pie", f"-I{SOURCE.parent}")
+
+
+@pytest.mark.parametrize(
+    "expression", ["sigprocmask(SIG_BLOCK, 0, 0)", "readv(-1, 0, 0) != -1", "syscall(SYS_io_submit, 0, 0, 0) != -1"]
+)
+def test_a_static_child_at_the_clients_addresses_is_not_trapped(
+    cluster, installation, fixed_address_program, tmp_path, expression
+):
+    includes = "".join(f"#include <{name}.h>\n" for name in ["signal", "sys/syscall", "sys/uio", "unistd"])
+    (tmp_path / "child.c").write_text(f"{includes}int main(void) {{ return {expression}; }}\n")
     installation.run("cc", "-static", tmp_path / "child.c", "-o", tmp_path / "child")
     cluster.create(1)
-    assert cluster.start_client(0, "env", f"CHILD_PROGRAM={tmp_path}/child", program, "run_child").wait(timeout=20) == 0
+    client = cluster.start_client(0, "env", f"CHILD_PROGRAM={tmp_path}/child", fixed_address_program, "run_child")
+    assert client.wait(timeout=20) == 0
+
+
+@pytest.mark.parametrize("case", ["remove_page", "read_vector_inline", "block_fence_signal", "run_own_program"])
+def test_calls_of_a_client_at_fixed_addresses_are_trapped(cluster, fixed_address_program, launcher, case):
+    cluster.create(1)
+    assert cluster.start_client(0, *launcher, fixed_address_program, case).wait(timeout=20) == 0
 
 
 @pytest.mark.xfail(reason="K15: an unprivileged process may get no filter for its inline calls", strict=False)

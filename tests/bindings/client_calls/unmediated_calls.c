@@ -71,6 +71,8 @@ static void run_child(void) {
   EXPECT(path != NULL && execl(path, path, NULL) == 0);
 }
 
+static void run_own_program(void) { EXPECT(execl("/proc/self/exe", "program", NULL) == 0); }
+
 static void block_signals_in_handler(int signal_number) {
   EXPECT(signal_number == SIGUSR2);
   block_fence_signal();
@@ -114,7 +116,12 @@ int main(int argument_count, char** arguments) {
                             TEST_CASE(block_fence_signal_in_handler),
                             TEST_CASE(create_robust_recursive_mutex),
                             TEST_CASE(run_child),
+                            TEST_CASE(run_own_program),
                             {NULL, NULL}};
+  if (argument_count == 1) { /* It has the filters of run_own_program, and no client. */
+    block_fence_signal();
+    return EXIT_SUCCESS;
+  }
   floe_region region;
   EXPECT(argument_count == 2 && floe_connect(NULL, &client) == FLOE_OK &&
          floe_open_region(client, "word", kPageSize, &region) == FLOE_OK);
