@@ -48,10 +48,10 @@ bool has_run_task();
 }  // namespace floe
 
 struct floe_client {  // NOLINT(readability-identifier-naming): the C API fixes the name.
-  /// Attached: its requests carry the client's generation.
-  std::unique_ptr<floe::NodeConnection> connection;
   floe::TransferWindow read_window{floe::TransferWindow::kReadCapacity};
   floe::TransferWindow write_window{floe::TransferWindow::kWriteCapacity};
+  /// Attached: its requests carry the client's generation. Its abandoned reads hold room in `read_window`.
+  std::unique_ptr<floe::NodeConnection> connection;
   /// Declared last, because it polls the socket of `connection`.
   std::shared_ptr<floe::SpaceMapping> mapping;
 };

@@ -71,7 +71,8 @@ Result<> NodeConnection::check_not_inherited() const {
 
 void NodeConnection::shut_down() { ::shutdown(socket_.get(), SHUT_RDWR); }
 
-Result<Packet> NodeConnection::call_packet(Packet request, Duration timeout, ipc::Descriptors descriptors) {
+Result<Packet> NodeConnection::call_packet(Packet request, Duration timeout, ipc::Descriptors descriptors,
+                                           std::shared_ptr<void> reservation) {
   ::pthread_testcancel();
   const CancellationBlocker cancellation_blocker;
   FLOE_RETURN_IF_ERROR(check_not_inherited());
@@ -89,6 +90,9 @@ Result<Packet> NodeConnection::call_packet(Packet request, Duration timeout, ipc
     record_failure(is_sent.error());
   } else if (*is_sent) {
     wait_for_reply(lock, call, deadline);
+    if (reservation && !call.reply && !failure_) {
+      abandoned_reservations_[request_id] = std::move(reservation);
+    }
   }
   std::optional<Packet> reply = std::move(call.reply);
   pending_calls_.erase(request_id);
@@ -153,16 +157,29 @@ void NodeConnection::wait_for_reply(std::unique_lock<std::mutex>& lock, PendingC
       call.wakeup.wait_until(lock, deadline.value_or(std::chrono::steady_clock::now() + kForever));
       continue;
     }
-    is_receiving_ = true;
-    lock.unlock();
-    Result<std::optional<Packet>> packet = receive_packet(deadline);
-    lock.lock();
-    is_receiving_ = false;
-    if (!packet) {
-      record_failure(packet.error());
-    } else if (packet->has_value()) {
-      deliver_reply(**std::move(packet));
-    }
+    receive_reply(lock, deadline);
+  }
+}
+
+void NodeConnection::receive_late_replies(Duration timeout) {
+  const CancellationBlocker cancellation_blocker;
+  std::unique_lock lock(mutex_);
+  if (!abandoned_reservations_.empty() && !is_receiving_) {
+    receive_reply(lock, std::chrono::steady_clock::now() + timeout);
+    wake_next_receiver();
+  }
+}
+
+void NodeConnection::receive_reply(std::unique_lock<std::mutex>& lock, Deadline deadline) {
+  is_receiving_ = true;
+  lock.unlock();
+  Result<std::optional<Packet>> packet = receive_packet(deadline);
+  lock.lock();
+  is_receiving_ = false;
+  if (!packet) {
+    record_failure(packet.error());
+  } else if (packet->has_value()) {
+    deliver_reply(**std::move(packet));
   }
 }
 
@@ -173,6 +190,8 @@ void NodeConnection::deliver_reply(Packet reply) {
   } else if (const auto call = pending_calls_.find(envelope->request_id); call != pending_calls_.end()) {
     call->second.reply = std::move(reply);
     call->second.wakeup.notify_one();
+  } else {
+    abandoned_reservations_.erase(envelope->request_id);
   }
 }
 
@@ -192,6 +211,7 @@ void NodeConnection::record_failure(const Error& cause) {
     return;
   }
   failure_ = make_error(ErrorCode::kDisconnected, "lost the node at {}: {}", socket_path_, cause.message);
+  abandoned_reservations_.clear();
   shut_down();
   if (disconnect_handler_) {
     disconnect_handler_();

@@ -38,6 +38,17 @@ class NodeConnection {
     return wire::decode<Reply>(*reply);
   }
 
+  /// The same for a request that has no effect. `reservation` is released once the node no longer has the request:
+  /// after a timeout, that is when any call or `receive_late_replies` has received the reply, or the connection fails.
+  template <typename Reply, typename Request>
+  Result<Reply> call_abandonable(const Request& request, Duration timeout, std::shared_ptr<void> reservation) {
+    const Result<Packet> reply = call_packet(wire::encode(request), timeout, {}, std::move(reservation));
+    FLOE_RETURN_IF_ERROR(reply);
+    return wire::decode<Reply>(*reply);
+  }
+  /// If a `call_abandonable` has timed out and no call is receiving, receives for up to `timeout`.
+  void receive_late_replies(Duration timeout);
+
   /// Fails with kDisconnected in the child of a fork, where the socket is the parent's and any lock may be held.
   Result<> check_not_inherited() const;
 
@@ -69,7 +80,8 @@ class NodeConnection {
   /// Empty: no timeout.
   using Deadline = std::optional<TimePoint>;
 
-  Result<Packet> call_packet(Packet request, Duration timeout, ipc::Descriptors descriptors);
+  Result<Packet> call_packet(Packet request, Duration timeout, ipc::Descriptors descriptors,
+                             std::shared_ptr<void> reservation = nullptr);
   /// Returns false at `deadline`.
   Result<bool> send_frame(ipc::OutgoingFrame frame, Deadline deadline);
   /// Returns nothing at `deadline`.
@@ -78,6 +90,8 @@ class NodeConnection {
 
   // These require `mutex_`.
   void wait_for_reply(std::unique_lock<std::mutex>& lock, PendingCall& call, Deadline deadline);
+  /// Unlocks `lock` while it receives at most one reply.
+  void receive_reply(std::unique_lock<std::mutex>& lock, Deadline deadline);
   void deliver_reply(Packet reply);
   void wake_next_receiver();
   void record_failure(const Error& cause);
@@ -94,6 +108,8 @@ class NodeConnection {
 
   std::mutex mutex_;  ///< Guards the members below.
   std::map<uint64_t, PendingCall> pending_calls_;
+  /// By the id of a request that was sent and has timed out.
+  std::map<uint64_t, std::shared_ptr<void>> abandoned_reservations_;
   uint64_t request_count_ = 0;
   bool is_receiving_ = false;
   std::optional<Error> failure_;

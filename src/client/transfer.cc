@@ -1,9 +1,8 @@
-// floe_read and floe_write. Once a request is sent, only the node enforces the timeout, because only it can guarantee
-// that the request has no later effect. A local buffer that lies in the space goes through the node too, since a load
-// or a store could stall past the timeout.
-#include <absl/cleanup/cleanup.h>
-
+// floe_read and floe_write. Once a write is sent, only the node enforces its timeout, because only it can guarantee
+// that the request has no later effect. A read is abandoned if the node does not answer in time. A local buffer that
+// lies in the space goes through the node too, since a load or a store could stall past the timeout.
 #include <algorithm>
+#include <memory>
 
 #include "base/pages.h"
 #include "client/client.h"
@@ -13,6 +12,11 @@
 
 namespace floe {
 namespace {
+
+/// How long after its timeout a read waits for the node, which may be sending the data.
+constexpr Duration kReadGracePeriod = 500ms;
+/// How often a transfer that waits for its window receives the replies to abandoned reads, which hold room in it.
+constexpr Duration kLateReplyPollPeriod = 10ms;
 
 uint64_t get_space_offset(const void* pointer) { return reinterpret_cast<uintptr_t>(pointer) - kSpaceAddress; }
 
@@ -26,27 +30,35 @@ struct Transfer {
   TimePoint deadline = std::chrono::steady_clock::now() + (timeout_ms < 0 ? kForever : timeout_ms * 1ms);
 };
 
-/// Returns `send_request(timeout_seconds)`, called once `window` has room for `size` bytes.
+/// Returns `send_request(timeout_seconds, reservation)`, called once `window` has room for `size` bytes. The last copy
+/// of `reservation` releases that room.
 template <typename SendRequest>
 auto call_in_window(const Transfer& transfer, TransferWindow& window, size_t size, SendRequest send_request)
-    -> decltype(send_request(0.0)) {
-  if (!window.acquire(size, transfer.deadline)) {
-    return make_error(ErrorCode::kUnavailable, "timed out after {} ms behind this process's other transfers",
-                      transfer.timeout_ms);
+    -> decltype(send_request(0.0, nullptr)) {
+  while (!window.acquire(size, std::min(transfer.deadline, std::chrono::steady_clock::now() + kLateReplyPollPeriod))) {
+    transfer.client->connection->receive_late_replies(kLateReplyPollPeriod);
+    if (std::chrono::steady_clock::now() >= transfer.deadline) {
+      return make_error(ErrorCode::kUnavailable, "timed out after {} ms behind this process's other transfers",
+                        transfer.timeout_ms);
+    }
   }
-  const absl::Cleanup release_room = [&] { window.release(size); };
+  const std::shared_ptr<void> reservation(&window, [size](TransferWindow* owner) { owner->release(size); });
   const Duration remaining_time = transfer.deadline - std::chrono::steady_clock::now();
-  return send_request(transfer.timeout_ms < 0 ? -1 : std::max(0.0, to_seconds(remaining_time)));
+  return send_request(transfer.timeout_ms < 0 ? -1 : std::max(0.0, to_seconds(remaining_time)), reservation);
 }
 
 Result<Buffer> read_piece(const Transfer& transfer, std::span<const std::byte> source) {
   if (!is_in_space(source.data())) {
     return Buffer::copy_from(source);
   }
-  const auto reply = call_in_window(transfer, transfer.client->read_window, source.size(), [&](double timeout_seconds) {
-    return transfer.client->connection->call<wire::WithPayload<wire::AcknowledgementT>>(wire::ReadMemoryRequestT{
-        .offset = get_space_offset(source.data()), .size = source.size(), .timeout_seconds = timeout_seconds});
-  });
+  const auto send_request = [&](double timeout_seconds, const std::shared_ptr<void>& reservation) {
+    const wire::ReadMemoryRequestT request{
+        .offset = get_space_offset(source.data()), .size = source.size(), .timeout_seconds = timeout_seconds};
+    const Duration timeout = transfer.timeout_ms < 0 ? kForever : from_seconds(timeout_seconds) + kReadGracePeriod;
+    return transfer.client->connection->call_abandonable<wire::WithPayload<wire::AcknowledgementT>>(request, timeout,
+                                                                                                    reservation);
+  };
+  const auto reply = call_in_window(transfer, transfer.client->read_window, source.size(), send_request);
   FLOE_RETURN_IF_ERROR(reply);
   if (reply->payload.size() != source.size()) {
     return make_error(ErrorCode::kSystem, "the node returned {} bytes, expected {}", reply->payload.size(),
@@ -60,10 +72,11 @@ Result<> write_piece(const Transfer& transfer, std::byte* destination, const Buf
     std::ranges::copy(data.span(), destination);
     return Ok{};
   }
-  return call_in_window(transfer, transfer.client->write_window, data.size(), [&](double timeout_seconds) {
-    return transfer.client->connection->call(wire::WithPayload<wire::WriteMemoryRequestT>{
-        {.offset = get_space_offset(destination), .timeout_seconds = timeout_seconds}, data});
-  });
+  return call_in_window(transfer, transfer.client->write_window, data.size(),
+                        [&](double timeout_seconds, const auto& /*reservation*/) {
+                          return transfer.client->connection->call(wire::WithPayload<wire::WriteMemoryRequestT>{
+                              {.offset = get_space_offset(destination), .timeout_seconds = timeout_seconds}, data});
+                        });
 }
 
 /// Copies as memmove does, in pieces that are split at the page boundaries of `shared_pointer`, until one fails.

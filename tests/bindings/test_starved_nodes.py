@@ -1,5 +1,6 @@
 """Nodes that get too little processor time. A pause stands for the starvation."""
 
+import select
 import time
 
 import pytest
@@ -18,7 +19,6 @@ print("blocked" if reader.is_alive() else "returned")
 """
 
 
-@pytest.mark.xfail(reason="K24: only the node enforces the timeout of a call", strict=True)
 def test_a_read_returns_by_its_timeout_on_a_starved_node(installation, cluster):
     cluster.create(1)
     command = ["env", f"FLOE_LIBRARY={installation.prefix}/lib/libfloe.so", installation.python, "-uc"]
@@ -27,6 +27,32 @@ def test_a_read_returns_by_its_timeout_on_a_starved_node(installation, cluster):
     cluster.pause_nodes(0)
     print(file=reader.stdin, flush=True)
     assert reader.stdout.readline() == "returned\n"
+
+
+def test_late_replies_to_reads_disturb_no_later_call(installation, cluster):
+    script = """
+client = floe.connect()
+array = client.open_array("array", 8 << 20, "u1")
+input("ready\\n")
+for _ in range(12):
+    pytest.raises(floe.UnavailableError, client.read, array, 0.1)
+input("returned\\n")
+for value in range(1, 6):
+    client.write(array, np.full_like(array, value))
+    assert (client.read(array) == value).all()
+"""
+    cluster.create(1, node_timeout="60s")
+    command = ["env", f"FLOE_LIBRARY={installation.prefix}/lib/libfloe.so", installation.python, "-uc"]
+    for first_call in ["pass", "client.read(array)"]:
+        source = PYTHON_PREAMBLE + script.replace("for value", f"{first_call}\nfor value")
+        reader = cluster.start_client(0, *command, source)
+        assert reader.stdout.readline() == "ready\n"
+        cluster.pause_nodes(0)
+        print(file=reader.stdin, flush=True)
+        assert select.select([reader.stdout], [], [], 20)[0] and reader.stdout.readline() == "returned\n"
+        cluster.resume_nodes(0)
+        print(file=reader.stdin, flush=True)
+        assert reader.wait(30) == 0
 
 
 @pytest.mark.xfail(reason="K37: the timeouts of etcd and of the leader do not adapt to slow machines", strict=False)
