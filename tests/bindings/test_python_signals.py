@@ -8,7 +8,7 @@ from harness.processes import wait_until
 
 
 def test_signal_between_steps_fails_the_job(cluster, jobs):
-    cluster.create(1)
+    cluster.create(2)
     setup = "import signal; signal.signal(signal.SIGUSR1, lambda *_: sys.exit(0))"
     step = """
         if task.step_index == 5 and task.index == 0:
@@ -22,7 +22,7 @@ def test_signal_between_steps_fails_the_job(cluster, jobs):
     process = jobs.start_job("job", "--tasks=2", setup=setup, step=step)
     jobs.wait_for_file("has_ended")
     process_id = int((jobs.directory / "process_id").read_text())
-    wait_until(lambda: "futex" in Path(f"/proc/{process_id}/wchan").read_text(), "task 0 waits for task 1")
+    wait_until(lambda: ") S " in Path(f"/proc/{process_id}/stat").read_text(), "task 0 waits for task 1")
     os.kill(process_id, signal.SIGUSR1)
     jobs.create_files("job.done")
     assert process.wait(60) == 1 and "task 0" in cluster.get_job("job")["reason"]
@@ -38,7 +38,7 @@ def test_signal_during_list_regions_hides_no_region(cluster, run_script):
         os.kill({cluster.get_process_group(0)}, signal.SIGSTOP)
 
         def interrupt_call():
-            while open(f"/proc/{{os.getpid()}}/wchan").read() not in ["unix_stream_data_wait", "unix_stream_read_generic"]:
+            while sys._current_frames()[threading.main_thread().ident].f_code.co_name != "list_regions":
                 time.sleep(0.01)
             signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
             os.kill({cluster.get_process_group(0)}, signal.SIGCONT)

@@ -50,4 +50,5 @@ import floe, io, sys, time
 {statement}
 floe.connect().run_task(lambda task: print(task.step_index, file=output) or time.sleep(0.01) or floe.Step.NEXT)
 """
-    check_output_of_every_frozen_step(installation, cluster, installation.python, "-c", script)
+    command = [installation.python, "-c", script]
+    check_output_of_every_frozen_step(installation, cluster, "env", "-u", "PYTHONUNBUFFERED", *command)
