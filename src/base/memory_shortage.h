@@ -10,6 +10,17 @@ namespace floe {
 /// dirty pages. It throws std::bad_alloc if only an excessive size explains the failure.
 void wait_for_memory();
 
+/// Repeats a C library's `T* allocate()` until it returns a block.
+template <typename Allocate>
+auto* retry_allocation(Allocate allocate) {
+  while (true) {
+    if (auto* const block = allocate()) {
+      return block;
+    }
+    wait_for_memory();
+  }
+}
+
 /// Like the constructor of std::thread, but waits while the kernel refuses the stack.
 template <typename Body>
 std::thread create_thread(Body body) {

@@ -6,7 +6,7 @@
 #include <cstring>
 #include <memory>
 
-#include "base/check.h"
+#include "base/memory_shortage.h"
 #include "base/pages.h"
 #include "store/word_filter.h"
 
@@ -22,15 +22,14 @@ constexpr int kThoroughLevel = 1;
 constexpr size_t kMinSeparatePlaneSize = 256;
 
 struct Workspace {
-  std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> compressor{ZSTD_createCCtx(), ZSTD_freeCCtx};
-  std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> decompressor{ZSTD_createDCtx(), ZSTD_freeDCtx};
+  std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> compressor{retry_allocation(ZSTD_createCCtx), ZSTD_freeCCtx};
+  std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> decompressor{retry_allocation(ZSTD_createDCtx), ZSTD_freeDCtx};
   std::array<std::byte, kUnitSize + kNoisePaddingSize> noise{};
   std::array<std::byte, kUnitSize + kUnitSize / 32> signal{};
 };
 
 Workspace& get_workspace() {
   thread_local const auto workspace = std::make_unique<Workspace>();
-  FLOE_CHECK(workspace->compressor && workspace->decompressor);
   return *workspace;
 }
 
