@@ -13,6 +13,10 @@ inherited the filter and had its parent's addresses.
 
 **Open.** Inline calls that libfloe does not find are not trapped if they are vectored, or if the process is unprivileged.
 
+Treating the bytes of any system call instruction as such a call was examined. floe-ocean, bash and python3 have no such instruction, but
+those bytes occur in them 1, 3 and 8 times. Nearly every client would get `no_new_privs`, which disables setuid programs in its children.
+Trapping every vectored read of a privileged client would kill one that makes it on private memory with SIGSYS blocked.
+
 **No fix is possible** for a device or another process. A pin outlives the page table entry, which is all that a node controls. No
 userfaultfd event reports it, and no interface says which frames are pinned, so Floe can neither refuse nor detect the write.
 

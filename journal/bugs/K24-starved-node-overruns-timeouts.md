@@ -1,12 +1,17 @@
 # K24: `floe_read` and `floe_write` overrun their timeout on a starved node
 
-State: open
+State: partly fixed
 
 **Found by** the fault campaign, with 256 nodes on 8 cores. Calls returned up to 30 s late after a drop.
 
-**Cause.** Only the node enforces the timeout, and the handshakes of the drop left it no processor time.
+**Cause.** Only the node enforced the timeout, and the handshakes of the drop left it no processor time.
 
-**Not tried.** The library could abandon a read by itself. It cannot abandon a write: `FLOE_UNAVAILABLE` promises that the write had
-no effect, which only the node knows.
+**Fix.** libfloe abandons a read 0.5 s after its timeout. The read keeps its room in the transfer window until the late reply has been
+received, since the node would otherwise reach its limits, stop reading, and block a later write for good.
 
-**Test.** `test_a_read_returns_by_its_timeout_on_a_starved_node`, an expected failure.
+**Cost.** A read that a slow node would have answered over 0.5 s late now returns `FLOE_UNAVAILABLE`.
+
+**No fix is possible** for a write. `FLOE_UNAVAILABLE` promises that it had no effect, and the node can stop between applying it and replying.
+
+**Tests.** `test_a_transfer_returns_by_its_timeout_on_a_starved_node`, whose write is an expected failure, and
+`test_late_replies_to_reads_disturb_no_later_call`.

@@ -122,7 +122,9 @@ threading.Thread(target=hashlib.pbkdf2_hmac, args=("sha256", b"", b"", 2**31 - 1
         assert len(dataset["steps"]) == cluster.get_job("job")["step_index"]
 
 
-def test_chunk_that_several_steps_fill_is_not_written_in_each(cluster, jobs):
+@pytest.mark.parametrize("run_options", [[], pytest.param(["--restartable"], marks=pytest.mark.xfail(
+    reason="H142: a restartable job compresses and writes a chunk again after each step", strict=True))])
+def test_chunk_that_several_steps_fill_is_not_written_in_each(cluster, jobs, run_options):
     cluster.create(1)
     setup = CREATE_DATASET.format("NETCDF4") + """
 import numpy
@@ -133,7 +135,7 @@ def finish_dataset():
     print(open("/proc/self/io").read().split()[3])
 """
     step = CLOSE_AT_LAST_STEP + "field[task.step_index] = numpy.random.default_rng(task.step_index).random(1000)"
-    assert jobs.start_job("job", "--tasks=1", setup=setup, step=step).wait(60) == 0
+    assert jobs.start_job("job", "--tasks=1", *run_options, setup=setup, step=step).wait(60) == 0
     assert int(jobs.read_output("job")) < 5 * 50 * 8000
 
 

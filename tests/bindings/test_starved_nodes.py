@@ -8,21 +8,23 @@ import pytest
 from harness.installation import PYTHON_PREAMBLE
 from harness.workload import run_workload
 
-READER_SCRIPT = """
+TRANSFER_SCRIPT = """
 client = floe.connect()
 array = client.open_array("array", 4096, "u1")
 input("ready\\n")
-reader = threading.Thread(target=client.read, args=(array, 0.1), daemon=True)
+reader = threading.Thread(target=lambda: {}, daemon=True)
 reader.start()
 reader.join(3)
 print("blocked" if reader.is_alive() else "returned")
 """
 
 
-def test_a_read_returns_by_its_timeout_on_a_starved_node(installation, cluster):
+@pytest.mark.parametrize("call", ["client.read(array, 0.1)", pytest.param(
+    "client.write(array, 1, 0.1)", marks=pytest.mark.xfail(reason="K24: only the node can end a write", strict=True))])
+def test_a_transfer_returns_by_its_timeout_on_a_starved_node(installation, cluster, call):
     cluster.create(1)
     command = ["env", f"FLOE_LIBRARY={installation.prefix}/lib/libfloe.so", installation.python, "-uc"]
-    reader = cluster.start_client(0, *command, PYTHON_PREAMBLE + READER_SCRIPT)
+    reader = cluster.start_client(0, *command, PYTHON_PREAMBLE + TRANSFER_SCRIPT.format(call))
     assert reader.stdout.readline() == "ready\n"
     cluster.pause_nodes(0)
     print(file=reader.stdin, flush=True)

@@ -28,13 +28,14 @@ def _list_layers(file: Any) -> list[Any]:
     return [file] if inner is file else [file, *_list_layers(inner)]
 
 
-def _is_standard_output(status: os.stat_result) -> bool:
-    """Whether `status` is that of the process's stdout or stderr, which /dev/stdout and `os.dup` also reach."""
+def _list_output_inodes() -> set[tuple[int, int]]:
+    """Returns the devices and inodes of the process's stdout and stderr, which /dev/stdout and `os.dup` also reach."""
+    inodes = set()
     for descriptor in _STANDARD_DESCRIPTORS:
         with contextlib.suppress(OSError):
-            if os.path.samestat(status, os.fstat(descriptor)):
-                return True
-    return False
+            status = os.fstat(descriptor)
+            inodes.add((status.st_dev, status.st_ino))
+    return inodes
 
 
 def _list_open_layers(file: Optional[io.IOBase]) -> list[Any]:
@@ -48,19 +49,21 @@ def _list_open_layers(file: Optional[io.IOBase]) -> list[Any]:
         if not isinstance(raw, io.FileIO) or not is_writable:
             return []
         status = os.fstat(raw.fileno())
-        if stat.S_ISREG(status.st_mode) or (_is_standard_output(status) and not any(map(is_compressed_file, layers))):
+        if stat.S_ISREG(status.st_mode):
             return layers
-        return []
+        is_output = (status.st_dev, status.st_ino) in _list_output_inodes()
+        return layers if is_output and not any(map(is_compressed_file, layers)) else []
     except (ValueError, AttributeError, OSError):  # One of them is closed, detached or not initialized.
         return []
 
 
 def _list_writable_files() -> set[_OpenFile]:
     files = set()
+    output_inodes = _list_output_inodes()
     for descriptor in map(int, os.listdir("/proc/self/fd")):
         with contextlib.suppress(OSError):  # It has been closed since.
             status = os.fstat(descriptor)
-            is_flushed = stat.S_ISREG(status.st_mode) or _is_standard_output(status)
+            is_flushed = stat.S_ISREG(status.st_mode) or (status.st_dev, status.st_ino) in output_inodes
             if is_flushed and fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY:
                 files.add((descriptor, status.st_dev, status.st_ino))
     return files
