@@ -52,6 +52,14 @@ def test_fortran_file_with_several_units_is_flushed(installation, cluster, tmp_p
     check_record_of_every_frozen_step(installation, cluster, tmp_path, [program])
 
 
+def test_flush_leaves_a_fortran_unit_that_reads_a_pipe_alone(installation, cluster):
+    program = installation.compile_program(DIRECTORY / "pipe_reader.f90")
+    command = ["bash", "-c", 'exec "$0" <(printf abcdefghijkl)', program]
+    cluster.create(1)
+    result = installation.run_job(cluster.directory, "--name=job", "--tasks=1", "--", *command)
+    assert result.stdout == "abcd\nefgh\nijkl\n"
+
+
 def test_static_libgfortran_in_a_c_program_loses_no_record(installation, cluster, tmp_path):
     sources = [DIRECTORY / "kernel_history.c", DIRECTORY / "history_kernel.f90"]
     libraries = installation.run("pkg-config", "--cflags", "--libs", "floe").stdout.split()
