@@ -21,7 +21,9 @@ def test_sigterm_to_a_machine_during_the_start_of_a_resumed_task_keeps_the_job(c
     (tmp_path / "is_slow").touch()
     cluster.run("resume", "job")
     wait_until((tmp_path / "is_starting").exists, "the task starts")
-    os.killpg(cluster.get_process_group(3), signal.SIGTERM)
+    group = cluster.get_process_group(3)
+    os.killpg(group, signal.SIGTERM)
+    wait_until(lambda: group not in list_live_groups(), "node 3 exits")
     cluster.wait_for_step("job", cluster.get_job("job")["step_index"] + 5)
 
 
@@ -52,8 +54,7 @@ def test_failed_restart_of_a_task_after_sigterm_ends_its_job_and_its_node(cluste
     wait_until(lambda: not program.exists(), "the task starts")
     group = cluster.get_process_group(3)
     os.killpg(group, signal.SIGTERM)
-    cluster.run("wait", "job", exit_code=1)
-    assert "could not be started" in cluster.get_job("job")["reason"]
+    assert "could not be started" in cluster.run("wait", "job", exit_code=1).stderr
     wait_until(lambda: group not in list_live_groups(), "node 3 exits")
     cluster.run("checkpoint")
 
