@@ -78,5 +78,23 @@ TEST_F(JobRollbackTest, FailedJobStaysFailed) {
   EXPECT_EQ(get_job("other").reason, reason);
 }
 
+TEST_F(JobRollbackTest, ManyJobsThatFailTogetherDoNotDelayAFreeze) {
+  cluster->get_world().metadata_service.get_options().latency = 50ms;
+  std::vector<Future<wire::JobSummaryT>> submissions;
+  for (int index = 0; index < 200; ++index) {
+    const wire::RunJobRequestT request{.name = fmt::format("sweep-{}", index),
+                                       .task_count = 1,
+                                       .program = "/missing",
+                                       .arguments = {"/missing"},
+                                       .working_directory = "/"};
+    submissions.push_back(cluster->call<wire::JobSummaryT>(kNode0, request));
+  }
+  run_for(10s);
+  const TimePoint start_time = cluster->get_scheduler().now();
+  expect_completed(start_cut(wire::CutKind::kFreeze, true));
+  EXPECT_LT(cluster->get_scheduler().now() - start_time, 3s);
+  EXPECT_EQ(get_job("sweep-199").state, wire::JobState::kFailed);
+}
+
 }  // namespace
 }  // namespace floe::sim

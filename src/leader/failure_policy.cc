@@ -188,14 +188,20 @@ Future<> FailurePolicy::record_write(NodeId node, wire::RecordWriteRequestT requ
     co_return make_error(ErrorCode::kUnavailable, "the space is being rolled back");
   }
   // Every writing node asks after a cut, so one transaction takes all the requests that are queued by then.
-  queued_writes_->emplace_back(node, request);
-  RecordWriter::Mutation add = [queued_writes = queued_writes_, node, request](ClusterRecord& record) {
-    for (const auto& [writer, write] : std::exchange(*queued_writes, {})) {
-      static_cast<void>(add_write(record, writer, write));  // Each has its own mutation, which reports a failure.
-    }
-    return add_write(record, node, request);
+  const auto own_write = std::make_shared<wire::RecordWriteRequestT>(request);
+  const auto batch = std::make_shared<Writes>();
+  queued_writes_->emplace_back(node, own_write);
+  RecordWriter::Mutation add = [queued_writes = queued_writes_, batch, node, own_write](ClusterRecord& record) {
+    Result<> result = add_write(record, node, *own_write);
+    *batch = std::exchange(*queued_writes, {});
+    // Each has its own mutation, which reports a failure.
+    std::erase_if(*batch, [&](const auto& entry) { return !add_write(record, entry.first, *entry.second); });
+    return result;
   };
   co_await context_.writer.update_unreplicated(std::move(add));
+  for (const auto& [writer, write] : *batch) {
+    write->job_state.reset();  // Unlike a write, a job's state changes the record each time that it is added.
+  }
   if (request.changes_node) {
     co_await context_.writer.seal_on_controllers();  // A formation relies on the change marks in the seals.
   }

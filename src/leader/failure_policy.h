@@ -26,7 +26,7 @@ class FailurePolicy : public AsyncScope {
   std::string describe_degradation() const;
 
  private:
-  using Writes = std::vector<std::pair<NodeId, wire::RecordWriteRequestT>>;
+  using Writes = std::vector<std::pair<NodeId, std::shared_ptr<wire::RecordWriteRequestT>>>;
 
   /// Names a write since the base cut that cannot be recomputed, or returns an empty string.
   std::string describe_irreplaceable_write() const;
