@@ -11,7 +11,6 @@
 
 #include <asio/signal_set.hpp>
 #include <csignal>
-#include <fstream>
 
 #include "base/block_cache.h"
 #include "base/memory_shortage.h"
@@ -39,7 +38,6 @@
 #include "linux/worker_pool.h"
 #include "node/node.h"
 #include "node/orderly_exit.h"
-#include "wire/task_protocol.h"
 
 namespace floe::cli {
 namespace {
@@ -173,22 +171,20 @@ Result<> run_on_linux(NodeConfiguration& configuration, const Path& configuratio
   spdlog::info("floe {}: node {} of cluster {} listens on {}", FLOE_VERSION, options.id, options.cluster_id,
                options.address);
 
-  const Path exit_marker = configuration.socket.native() + kExitMarkerSuffix;
-  ::unlink(exit_marker.c_str());
   Promise<> exit;
   const auto complete_exit = [&exit](Result<> result) { exit.set(std::move(result)); };
   // The set stays registered after the first signal, so that a second one changes nothing.
   asio::signal_set signals(loop.get_context(), SIGTERM);
   signals.async_wait([&](std::error_code error, int /*signal_number*/) {
     if (!error) {
-      std::ofstream{exit_marker};  // NOLINT(bugprone-unused-raii): only creates the file.
+      launcher.get_supervisor().mark_node_exiting();
       const auto stop_timeout = std::chrono::duration_cast<std::chrono::microseconds>(get_exit_timeout(options) + 1min);
       ::sd_notify(0, fmt::format("STOPPING=1\nEXTEND_TIMEOUT_USEC={}", stop_timeout.count()).c_str());
       node.prepare_exit().then(complete_exit);
     }
   });
   node.wait_for_rejoin().then([&](const Result<>& result) {
-    must_rejoin = result && !std::filesystem::exists(exit_marker);
+    must_rejoin = result && !launcher.get_supervisor().is_node_exiting();
     configuration.node.detached_process_id = node.get_detached_process_id();
     complete_exit(result);
   });

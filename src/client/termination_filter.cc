@@ -48,11 +48,11 @@ void handle_termination(int signal_number, siginfo_t* information, void* /*conte
 }  // namespace
 
 void install_initial_termination_filter() {
-  const char* socket_path = std::getenv("FLOE_SOCKET");
-  if (socket_path == nullptr) {
+  const char* marker_path = std::getenv(kExitMarkerVariable);
+  if (marker_path == nullptr) {
     return;
   }
-  fmt::format_to_n(exit_marker_path.data(), exit_marker_path.size() - 1, "{}{}", socket_path, kExitMarkerSuffix);
+  fmt::format_to_n(exit_marker_path.data(), exit_marker_path.size() - 1, "{}", marker_path);
   open_node_output_pipes();
   for (const int signal_number : {SIGTERM, SIGHUP}) {
     struct sigaction action {};

@@ -19,7 +19,7 @@ inline constexpr const char* kOutputPipesVariable = "FLOE_TASK_OUTPUT";
 /// A longer reduction takes several requests, so that it does not delay other control messages.
 inline constexpr size_t kMaxCollectiveValueCount = 8192;
 
-/// The file with this suffix after the path of the client socket exists once the node has got SIGTERM.
-inline constexpr const char* kExitMarkerSuffix = ".exiting";
+/// The file at the path in this variable of a task exists once its node has got SIGTERM.
+inline constexpr const char* kExitMarkerVariable = "FLOE_EXIT_MARKER";
 
 }  // namespace floe

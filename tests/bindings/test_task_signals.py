@@ -6,7 +6,8 @@ import textwrap
 
 import pytest
 
-from harness import wait_until
+from harness import get_program, wait_until
+from harness.namespaces import create_mount_namespace
 
 
 def test_task_can_terminate_its_forked_child_while_the_node_exits(cluster, jobs):
@@ -16,7 +17,7 @@ def test_task_can_terminate_its_forked_child_while_the_node_exits(cluster, jobs)
             child = multiprocessing.Process(target=time.sleep, args=[1000])
             child.start()
             open("has_forked", "w")
-            wait_for_file(os.environ["FLOE_SOCKET"] + ".exiting")
+            wait_for_file(os.environ["FLOE_EXIT_MARKER"])
             child.terminate()
             child.join()
             open("has_joined", "w")
@@ -35,7 +36,7 @@ MODEL = textwrap.dedent("""
     def run_step(task):
         if task.step_index == 5:
             open(sys.argv[1], "w")
-            while not os.path.exists(os.environ["FLOE_SOCKET"] + ".exiting"):
+            while not os.path.exists(os.environ["FLOE_EXIT_MARKER"]):
                 time.sleep(0.01)
             time.sleep(0.1)
         print(task.step_index, "x" * 100_000, flush=True)
@@ -65,6 +66,28 @@ def test_sigterm_to_a_machine_keeps_the_output_of_a_wrapped_task(installation, c
     os.killpg(cluster.get_process_group(3), signal.SIGTERM)
     cluster.run("wait", "job")
     assert list_lines() == sorted(line for index in range(21) for line in (f"{index} output", f"error {index}"))
+
+
+def test_task_ignores_the_sigterm_of_a_node_whose_directory_is_read_only(cluster, jobs):
+    cluster.create(4)
+    cluster.run("down")
+    with create_mount_namespace() as run_in_namespace:
+        run_in_namespace(get_program("floe"), "--cluster", cluster.directory, "up")
+        step = """
+            if task.step_index == 5:
+                open("is_waiting", "w")
+                wait_for_file("may_continue")
+        """
+        jobs.start_job("job", "--tasks=1", "--on=3", step=step)
+        jobs.wait_for_file("is_waiting")
+        directory = cluster.get_node_directory(3)
+        run_in_namespace("mount", "--bind", directory / "disk", directory / "disk")
+        run_in_namespace("mount", "--rbind", directory, directory)
+        run_in_namespace("mount", "-o", "remount,bind,ro", directory)
+    os.killpg(cluster.get_process_group(3), signal.SIGTERM)
+    wait_until(lambda: cluster.get_status()["nodes"][3]["state"] != "active", "node 3 begins to leave")
+    (jobs.directory / "may_continue").touch()
+    cluster.wait_for_step("job", 10)
 
 
 WORKER_MODEL = textwrap.dedent("""

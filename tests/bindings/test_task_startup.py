@@ -34,7 +34,7 @@ def test_sigterm_to_a_machine_during_the_first_start_of_a_model_keeps_the_job(in
         import os, sys, time
         import floe
         open(sys.argv[1], "w")
-        while not os.path.exists(os.environ["FLOE_SOCKET"] + ".exiting"):
+        while not os.path.exists(os.environ["FLOE_EXIT_MARKER"]):
             time.sleep(0.01)
         floe.connect().run_task(lambda task: floe.Step.DONE)
     """

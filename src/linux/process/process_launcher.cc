@@ -274,9 +274,12 @@ Result<std::unique_ptr<TaskProcess>> ProcessLauncher::launch(const TaskCommand& 
                                 .umask = command.umask,
                                 .cores = binder_.choose_cores(command)};
   const std::string pipes_prefix = fmt::format("{}=", kOutputPipesVariable);
+  const std::string marker_prefix = fmt::format("{}=", kExitMarkerVariable);
   std::erase_if(options.environment, [&](const std::string& entry) {
-    return entry.starts_with(kSocketVariablePrefix) || entry.starts_with(pipes_prefix);
+    return entry.starts_with(kSocketVariablePrefix) || entry.starts_with(pipes_prefix) ||
+           entry.starts_with(marker_prefix);
   });
+  options.environment.push_back(marker_prefix + supervisor_.get_exit_marker_path());
   options.environment.push_back(fmt::format("{}{} {}", pipes_prefix, format_pipe_reference(output->read_end),
                                             format_pipe_reference(errors->read_end)));
   options.environment.push_back(fmt::format("{}{}", kSocketVariablePrefix, socket_path_.native()));

@@ -22,13 +22,14 @@ class ProcessLauncher final : public TaskLauncher, public AsyncScope {
       : loop_(loop),
         socket_path_(std::filesystem::absolute(socket_path)),
         workers_(loop, kFileThreadCount),
-        supervisor_(loop, lease, socket_path_),
+        supervisor_(loop, lease),
         binder_(loop),
         exit_waiter_(loop) {}
 
   using LaunchObserver = Function<void(pid_t process_id, const TaskCommand& command, const LinkTargets& targets)>;
   /// `observer` is called for each task that has started.
   void set_launch_observer(LaunchObserver observer) { launch_observer_ = std::move(observer); }
+  ProcessSupervisor& get_supervisor() { return supervisor_; }
   CoreBinder& get_binder() { return binder_; }
 
   Result<std::unique_ptr<TaskProcess>> launch(const TaskCommand& command, TaskCallbacks callbacks) override;

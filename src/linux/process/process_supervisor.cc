@@ -1,12 +1,16 @@
 #include "linux/process/process_supervisor.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <csignal>
+#include <random>
 #include <thread>
 
 #include "base/signal_blocker.h"
+#include "base/system_error.h"
 #include "wire/task_protocol.h"
 
 namespace floe {
@@ -17,12 +21,17 @@ constexpr Duration kSignalDeliveryTime = 1s;
 
 constexpr Duration kTokenReadTimeout = 1s;
 
+/// The node's own directory may be hung or read-only at a shutdown. No other account can guess the name.
+std::string make_exit_marker_path() {
+  std::random_device entropy;
+  return fmt::format("/dev/shm/floe-exit-{:08x}{:08x}", entropy(), entropy());
+}
+
 }  // namespace
 
-ProcessSupervisor::ProcessSupervisor(EventLoop& loop, const MappingLease& lease,
-                                     const std::filesystem::path& socket_path)
+ProcessSupervisor::ProcessSupervisor(EventLoop& loop, const MappingLease& lease)
     : loop_(loop),
-      exit_marker_path_(socket_path.native() + kExitMarkerSuffix),
+      exit_marker_path_(make_exit_marker_path()),
       inherited_ids_(ChildProcess::list_unowned_children()),
       watchdog_(lease) {
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
@@ -31,6 +40,8 @@ ProcessSupervisor::ProcessSupervisor(EventLoop& loop, const MappingLease& lease,
     group_kill_guard_.emplace();
   }
 }
+
+ProcessSupervisor::~ProcessSupervisor() { ::unlink(exit_marker_path_.c_str()); }
 
 Result<> ProcessSupervisor::register_task(const std::string& task_token, std::vector<ResourceLimit>& resource_limits) {
   if (task_token.empty()) {
@@ -73,7 +84,12 @@ Future<ExitStatus> ProcessSupervisor::watch_process(pid_t process_id, Future<Exi
   co_return status;
 }
 
-bool ProcessSupervisor::is_node_exiting() const { return ::access(exit_marker_path_.c_str(), F_OK) == 0; }
+void ProcessSupervisor::mark_node_exiting() {
+  is_node_exiting_ = true;
+  if (::mknod(exit_marker_path_.c_str(), S_IFREG | 0600, 0) != 0) {
+    spdlog::error("{}", make_system_error("create {}", exit_marker_path_).message);
+  }
+}
 
 std::shared_ptr<ChildProcess> ProcessSupervisor::find_surviving_process(const std::string& task_token) {
   if (!is_node_exiting()) {

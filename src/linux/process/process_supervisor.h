@@ -18,7 +18,8 @@ namespace floe {
 /// wrapper script, whose program must still reach a step boundary. The destructor kills all processes.
 class ProcessSupervisor : public AsyncScope {
  public:
-  ProcessSupervisor(EventLoop& loop, const MappingLease& lease, const std::filesystem::path& socket_path);
+  ProcessSupervisor(EventLoop& loop, const MappingLease& lease);
+  ~ProcessSupervisor();
 
   /// Has the processes of the task with `task_token` killed even if the node crashes. Call it before they start.
   /// Adds to the task's `resource_limits`.
@@ -28,7 +29,10 @@ class ProcessSupervisor : public AsyncScope {
   Future<ExitStatus> supervise_process(const std::shared_ptr<ChildProcess>& process);
   /// If the node is exiting, returns an adopted process of the task with `task_token`. Otherwise returns null.
   std::shared_ptr<ChildProcess> find_surviving_process(const std::string& task_token);
-  bool is_node_exiting() const;
+  /// Tells the tasks, through the file at `get_exit_marker_path`, that the node has got SIGTERM.
+  void mark_node_exiting();
+  bool is_node_exiting() const { return is_node_exiting_; }
+  const std::string& get_exit_marker_path() const { return exit_marker_path_; }
 
  private:
   /// A read of a process's environment. It takes the process's mmap_lock, which a hung application may hold, so it runs
@@ -43,6 +47,7 @@ class ProcessSupervisor : public AsyncScope {
 
   EventLoop& loop_;
   const std::string exit_marker_path_;
+  bool is_node_exiting_ = false;
   /// The children that the node had before, such as those of a shell that ran `exec floe node`, and the sweeper.
   std::set<pid_t> inherited_ids_;
   std::map<pid_t, std::shared_ptr<ChildProcess>> processes_;
