@@ -419,6 +419,7 @@ TEST_F(RestoreRaceTest, RestoreOfAnExpiredCutLetsTheSupersededOneEnd) {
   expect_completed(start_cut());
   store(kNode1, first_page, 2);
   expect_completed(cluster_operator->save_cut({.kind = wire::CutKind::kFreeze}));
+  cluster->get_cut_oracle().record_node_loss();
   cluster->crash(kNode1);
   cluster->start(kNode1);
   run_for(10s);

@@ -56,6 +56,36 @@ TEST_F(HandoverImageTest, ImageThatAChangeOfLeaderPreventedIsReplaced) {
   }
 }
 
+TEST_F(HandoverImageTest, IdleHomeDiesDuringACompaction) {
+  constexpr uint64_t kPageCount = 8 * kChunkPageCount;
+  options.node.disk_size = 12 << 20;
+  options.node.deadline = 2s;
+  options.world.disk.bytes_per_second = 1'000'000;  // The dirty limit is below the size of the region.
+  start_cluster(kPageCount);
+  cluster_operator->set_entry_node(kWriter);
+  store_pages(kWriter, {first_page, kPageCount}, 1);
+  expect_completed(start_cut());
+  const PageIndex adopted_page = find_page(kNode3);
+  store(NodeId{7}, adopted_page, 2);
+  expect_detached(cluster_operator->detach({.nodes = {NodeId{7}}, .deadline_seconds = 200}));
+
+  Random random(1);
+  const uint64_t compaction_count = get_probe_count("coherence.compaction");
+  for (uint64_t count = 0; get_probe_count("coherence.compaction") < compaction_count + 3; ++count) {
+    ASSERT_LT(count, 100 * kPageCount);
+    if (const PageIndex page = first_page + random() % kPageCount; page != adopted_page) {
+      store(kWriter, page, 3 + count);
+    }
+    ASSERT_FALSE(cluster->get_record().lacks_handover_image);
+  }
+  cluster->get_cut_oracle().record_node_loss();
+  cluster->cut_power(kNode3);
+  expect_completed(
+      cluster_operator->save_cut({.kind = wire::CutKind::kFreeze, .deadline_seconds = 30, .is_alarm = true}));
+  cycle_power();
+  EXPECT_EQ(load(kWriter, adopted_page), 2);
+}
+
 TEST_F(HandoverImageTest, NextCutReleasesTheImages) {
   detach_two_writers();
   ASSERT_EQ(list_handover_images(cluster->get_record()).size(), 2);

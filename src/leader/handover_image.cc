@@ -72,15 +72,9 @@ void erase_handover_images(ClusterRecord& record) {
   record.lacks_handover_image = false;
 }
 
-Result<> expire_handover_images(ClusterRecord& record) {
-  if (!record.dropping_nodes.empty()) {
-    return make_error(ErrorCode::kConflict, "a drop is running");
-  }
-  if (!list_handover_images(record).empty()) {
-    erase_handover_images(record);
-    record.lacks_handover_image = true;
-  }
-  return Ok{};
+void expire_handover_images(ClusterRecord& record) {
+  erase_handover_images(record);
+  record.lacks_handover_image = true;
 }
 
 }  // namespace floe

@@ -26,7 +26,7 @@ Result<> append_handover_image(ClusterRecord& record, const wire::BlobT& root, s
 std::vector<wire::BlobT> list_handover_images(const ClusterRecord& record);
 /// For a new base cut or image of the whole space, which holds the pages.
 void erase_handover_images(ClusterRecord& record);
-/// For a compaction, which changes the locations. Fails during a drop, which reads the images.
-Result<> expire_handover_images(ClusterRecord& record);
+/// For a compaction, which changes the locations. No drop may be running, since it reads the images.
+void expire_handover_images(ClusterRecord& record);
 
 }  // namespace floe
