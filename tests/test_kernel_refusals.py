@@ -20,7 +20,7 @@ def test_unanswered_fsync_blocks_no_shutdown(cluster, tmp_path):
         assert cluster.power_on()["last_cut"] == cut
 
 
-@pytest.mark.xfail(reason="K36: a node can abort if an allocation inside glibc is the first to fail", strict=False)
+@pytest.mark.xfail(reason="K36: a node can abort if a library's own malloc is the first to fail", strict=False)
 def test_node_outlasts_a_refusal_of_heap_memory(cluster, tmp_path):
     cluster.create(1, checkpoint_interval="off")
     run_workload(cluster, 0, "fill", region="data", size="128MiB")

@@ -9,14 +9,17 @@ State: partly fixed
 **Fix.** Each of them sleeps and retries, as the allocation of a frame does, so the node counts as paused. If 256 MiB can be mapped and
 the failure still repeats, its size is absurd, and the node aborts.
 
-OpenSSL gets an allocator that waits too, and so does the creation of zstd's contexts. Asio uses `new`. zstd's other allocations only
+The creation of zstd's contexts waits too. Asio uses `new`. zstd's other allocations only
 make it store a unit uncompressed.
 
-**Open.** Allocations inside glibc and libsystemd are not covered, and glibc aborts if it cannot register a thread-local destructor. Only a
+**Tried.** `CRYPTO_set_mem_functions` refuses an allocator that waits, because cpp-httplib initializes OpenSSL before `main`. A call from
+`.preinit_array` would come early enough, but would apply to every command, and run before the libraries' constructors.
+
+**Open.** Allocations inside OpenSSL, glibc and libsystemd are not covered, and glibc aborts if it cannot register a thread-local destructor. Only a
 replacement of `malloc` reaches those. It would also run in the child of a `vfork`, and displace the allocator of a sanitizer or of
 `LD_PRELOAD`, in every node, for a setting that a node refuses at its start.
 
-**Tests.** `AllocationsWaitForMemory` in src/base/memory_shortage_test.cc, and `AllocationWaitsForMemory` for OpenSSL. None fails zstd's own allocation.
+**Tests.** `AllocationsWaitForMemory` in src/base/memory_shortage_test.cc. It does not fail zstd's own allocation.
 `test_node_outlasts_a_refusal_of_heap_memory` in
 tests/test_kernel_refusals.py failed before the fix, and has passed 12 of 12 runs since. It is marked as an expected failure because it
 does not control which allocation fails first.

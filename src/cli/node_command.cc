@@ -29,7 +29,6 @@
 #include "linux/mapping/client_server.h"
 #include "linux/mapping/memory_limit.h"
 #include "linux/mapping/userfault_mapping.h"
-#include "linux/network/openssl_memory.h"
 #include "linux/network/revocation_list.h"
 #include "linux/network/tls_network.h"
 #include "linux/power/system_power_supply.h"
@@ -98,7 +97,6 @@ std::shared_ptr<spdlog::details::thread_pool> start_log_writer() {
 Result<> prepare_process() {
   std::signal(SIGPIPE, SIG_IGN);
   std::set_new_handler(wait_for_memory);
-  install_openssl_allocator();
   // By default glibc returns the buffers of a transfer to the kernel after each burst, and faults them in again.
   constexpr int kRetainedHeapSize = 32 << 20;
   ::mallopt(M_MMAP_THRESHOLD, kRetainedHeapSize / 2);
