@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <limits>
 
 #include "base/probe.h"
 #include "base/rate_limiter.h"
@@ -32,10 +31,6 @@ constexpr uint32_t kMaxBackoffExponent = 5;
 constexpr double kLinkLimitedFraction = 0.9;
 
 constexpr size_t kProbePeerCount = 4;
-constexpr Duration kRateLimitPollPeriod = 1s;
-/// The probes after a rise of the rate limit end at this interval. Each must exceed the last result by this factor.
-constexpr Duration kMaxProbeInterval = 5min;
-constexpr double kMinProbeGrowth = 1.5;
 /// A verification passes at this fraction of its rate. The margin of the flush time covers the rest.
 constexpr double kMinVerifiedFraction = 0.65;
 constexpr double kMaxVerifiedGrowth = 8;
@@ -334,7 +329,6 @@ std::vector<NodeId> StripeWriter::list_probe_peers(size_t max_count) {
 }
 
 Future<> StripeWriter::probe_drain_rate() {
-  follow_rate_limit().detach();
   co_await ping_own_holders();
   const std::optional<double> rate = co_await prober_.measure_rate(list_probe_peers(kProbePeerCount));
   if (rate) {
@@ -342,39 +336,6 @@ Future<> StripeWriter::probe_drain_rate() {
     probed_link_rate_ = shared_link_rate_ = rate;
   }
   co_return Ok{};
-}
-
-// No other probe reaches a holder that writes nothing, although the rate of its link limits the credit of all nodes.
-// The peers may get their limits later, so the probe is repeated.
-Future<> StripeWriter::follow_rate_limit() {
-  const auto get_limit = [this] {
-    return apply_rate_limit(std::numeric_limits<double>::max(), router_.get_network().get_rate_limit());
-  };
-  double limit = get_limit();
-  double min_rate = limit;
-  Duration probe_interval = kForever;
-  TimePoint probe_time;
-  while (true) {
-    co_await sleep_for(clock_, kRateLimitPollPeriod);
-    if (const double previous_limit = std::exchange(limit, get_limit()); limit > previous_limit) {
-      min_rate = probe_interval > kMaxProbeInterval ? previous_limit : std::min(min_rate, previous_limit);
-      probe_interval = kRateLimitPollPeriod;
-      probe_time = clock_.now();
-    }
-    if (probe_interval > kMaxProbeInterval || clock_.now() < probe_time || min_rate >= limit) {
-      continue;
-    }
-    const std::optional<double> rate = co_await prober_.measure_rate(list_probe_peers(kProbePeerCount));
-    if (rate > min_rate) {
-      min_rate = kMinProbeGrowth * *rate;
-      probed_link_rate_ = shared_link_rate_ = rate;
-      if (!is_path_shared_ && rate > window_.get_path_rate()) {
-        window_.reset_path_rate(*rate);
-      }
-    }
-    probe_interval *= 2;
-    probe_time = clock_.now() + probe_interval;
-  }
 }
 
 // Stripes measure the whole path, so a probe never overrides them.

@@ -47,8 +47,6 @@ class StripeWriter : public AsyncScope {
  private:
   /// Asks each holder of the own set for its status.
   Future<> ping_own_holders();
-  /// Measures the link again whenever the network's rate limit has risen. Never completes.
-  Future<> follow_rate_limit();
   bool is_holder() const;
   double get_disk_rate() const;
   /// 0 until a probe has succeeded.

@@ -114,12 +114,6 @@ std::optional<double> WriteWindow::get_path_rate() const {
                     : std::nullopt;
 }
 
-void WriteWindow::reset_path_rate(double bytes_per_second) {
-  path_rate_ = bytes_per_second;
-  has_sampled_path_ = false;
-  sample_.reset();
-}
-
 // Up to half of the bytes in flight have been sent, so a window that grows leaves a range of possible rates. Returns
 // the one nearest to the path rate.
 double WriteWindow::get_sample_rate() const {

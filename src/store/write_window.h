@@ -57,8 +57,6 @@ class WriteWindow : public AsyncScope {
   /// lower it, and neither do light traffic and page transfers. It is within the network's rate limit.
   std::optional<double> get_path_rate() const;
   void set_path_rate(double bytes_per_second) { path_rate_ = bytes_per_second; }
-  /// The same, for a path that has changed since stripes sampled it.
-  void reset_path_rate(double bytes_per_second);
   /// Whether stripes have changed the path rate.
   bool has_sampled_path() const { return has_sampled_path_; }
 
