@@ -9,5 +9,5 @@
 | T5 | Six fixes had no test. | 840b073 ([K33](bugs/README.md)) and 8d2dfa2 (`LinkLatency`) have one. Tests written for 5d430e5 and 83fe691 also passed without those fixes, and were discarded. f588f74 and a2d6cb6 were not tried. |
 | T6 | The campaign had no full, failed, hung or corrupt disk, and no rack. | `alarm-disk` has the first three, and found [L102](bugs/L102-no-space-for-a-seal.md). |
 
-At a protected alarm a disk breaks only with three controllers and 9 s to spare. A hung disk of a sole controller defeated a freeze of 15 s
-while the cluster was changing to three controllers.
+At a protected alarm a disk breaks only with three controllers and 9 s to spare. The hung disk of a sole controller can need 35 s
+([L220](bugs/L220-sole-controller-hangs-in-a-change.md)).

@@ -67,10 +67,14 @@ Future<> RecordWriter::seal_on_majority(const ClusterRecord& record, const std::
 }
 
 Future<> RecordWriter::replace_ensemble(std::vector<NodeId> controllers) {
-  // Disks that take no seal would leave the cluster with neither ensemble.
-  Future<> seals = seal_on_majority(get_record(), get_record().controllers);
   const ClusterRecord formed = co_await ensembles_.form_ensemble(get_record(), std::move(controllers));
-  co_await std::move(seals);
+  // Disks that take no seal would leave the cluster with neither ensemble. Only a new version makes them write.
+  Mutation begin_version = [](ClusterRecord& record) -> Result<> {
+    ++record.ensemble_written_bytes;
+    return Ok{};
+  };
+  co_await update_unreplicated(std::move(begin_version));
+  co_await seal_on_controllers();
   const AsyncMutex::Lock lock = co_await mutex_.lock();
   ClusterRecord record = get_record();
   const std::vector<NodeId> old_controllers = std::exchange(record.controllers, formed.controllers);
