@@ -34,6 +34,52 @@ TEST_F(DiskOutageTest, TwoIdleNodesDieAfterARepair) {
   expect_freeze_without({kNode3, kNode4});
 }
 
+/// The last cut names the disk of kDamagedNode as damaged.
+class KnownDamageTest : public DiskOutageTest {
+ protected:
+  static constexpr NodeId kDamagedNode{7};
+
+  void SetUp() override {
+    start_with_unsaved_writes({kNode3, kNode4});
+    expect_completed(start_cut());
+    healthy_options = cluster->get_machine(kDamagedNode).disk.get_options();
+    save_cut_with_damage(kDamagedNode);
+  }
+  int get_redundancy() { return call<wire::StatusReplyT>(wire::StatusRequestT{}).cut_health->redundancy; }
+
+  DiskOptions healthy_options;
+};
+
+TEST_F(KnownDamageTest, PowerOnKeepsTheDamageUntilTheScrubEnds) {
+  cluster->cut_all_power();
+  cluster->get_machine(kDamagedNode).disk.get_options() = healthy_options;
+  cluster->start_all();
+  ASSERT_TRUE(cluster->wait_until_running());
+  ASSERT_FALSE(cluster->find_participant(kDamagedNode)->get_store().has_scrubbed_disk());
+  EXPECT_EQ(get_redundancy(), 1);
+  EXPECT_EQ(wait_for(start_cut()).redundancy, 1);
+  ASSERT_TRUE(wait_until([this] {
+    return cluster->find_participant(kDamagedNode)->get_store().has_scrubbed_disk() && !is_damaged(kDamagedNode);
+  }));
+  EXPECT_EQ(get_redundancy(), 2);
+  EXPECT_EQ(wait_for(start_cut()).redundancy, 2);
+}
+
+TEST_F(KnownDamageTest, TwoIdleNodesDieAfterARepairAndAnotherNodesReboot) {
+  cluster->get_machine(kDamagedNode).disk.get_options() = healthy_options;
+  ASSERT_TRUE(wait_until([this] { return !is_damaged(kDamagedNode); }));
+  reboot_nodes({NodeId{6}});
+  ASSERT_TRUE(wait_for_probe("control.restarted_node_readmitted"));
+  cluster->get_machine(NodeId{6}).disk.get_options().read_latency = 200ms;  // Its scrub outlasts the freeze.
+  run_for(1s);
+  ASSERT_EQ(get_redundancy(), 2);
+  cluster->cut_power(kNode3);
+  cluster->cut_power(kNode4);
+  expect_frozen(raise_alarm());
+  EXPECT_FALSE(cluster->find_participant(NodeId{6})->get_store().has_scrubbed_disk());
+  expect_restored({kNode3, kNode4});
+}
+
 TEST_F(DiskOutageTest, IdleNodeDiesWhileAnotherDiskIsDamaged) {
   start_with_unsaved_writes({kNode3});
   expect_completed(start_cut());

@@ -418,7 +418,10 @@ Future<wire::StoredCutT> CutAttempt::flush(wire::CutRootT root, Duration file_sy
       saved_nodes_.push_back(nodes_[index]);
     }
     cut.stored_bytes += reply.stored_bytes;
-    cut.damaged_disk_count += reply.has_damaged_fragments ? 1 : 0;
+    if (reply.has_damaged_fragments || has_recorded_damage(context_, nodes_[index])) {
+      ++cut.damaged_disk_count;
+      cut.damaged_disk_ids.push_back(find_member(context_.get_record(), nodes_[index])->disk_id);
+    }
     if (reply.has_nonlocal_disk && depends_on_node(*context_.get_record().placement, nodes_[index])) {
       ++cut.nonlocal_disk_count;
     }

@@ -71,6 +71,17 @@ std::vector<NodeId> list_unavailable_nodes(const LeaderContext& context) {
   return list_failed_nodes(context, [&](NodeId node) { return !context.monitor.is_reachable(node); });
 }
 
+bool is_recorded_as_damaged(const ClusterRecord& record, uint64_t disk_id) {
+  return !record.cuts.empty() && std::ranges::count(record.cuts.back()->damaged_disk_ids, disk_id) > 0;
+}
+
+bool has_recorded_damage(const LeaderContext& context, NodeId node) {
+  const ClusterRecord& record = context.get_record();
+  const wire::NodeReportT& report = context.monitor.get_report(node);
+  return is_recorded_as_damaged(record, find_member(record, node)->disk_id) && !report.has_scrubbed_disk &&
+         (report.has_damaged_fragments || !reports_earlier_damage(context, node, *record.cuts.back()));
+}
+
 std::vector<wire::JobSummaryT> list_saved_jobs(const ClusterRecord& record, const std::vector<NodeId>& nodes) {
   std::vector<wire::JobSummaryT> jobs;
   if (const wire::StoredCutT* cut = find_cut(record, record.base_cut); cut != nullptr && !cut->jobs.empty()) {
@@ -94,12 +105,12 @@ std::vector<NodeId> DropPlan::list_removed_nodes() const {
 DropPlan plan_drop(const LeaderContext& context, std::vector<NodeId> nodes) {
   DropPlan plan{.nodes = std::move(nodes)};
   const wire::StoredCutT* cut = find_cut(context.get_record(), context.get_record().base_cut);
-  const uint32_t cut_damage_count = cut == nullptr ? 0 : cut->damaged_disk_count;
+  const uint32_t cut_damage_count = cut == nullptr || !cut->damaged_disk_ids.empty() ? 0 : cut->damaged_disk_count;
   uint32_t unscrubbed_disk_count = 0;
   for (const NodeId node : list_participants(context.get_record())) {
     const wire::NodeReportT& report = context.monitor.get_report(node);
     if (!contains_node(plan.nodes, node)) {
-      if (report.has_damaged_fragments) {
+      if (report.has_damaged_fragments || has_recorded_damage(context, node)) {
         plan.damaged_nodes.push_back(node);
       } else if (cut != nullptr && !reports_earlier_damage(context, node, *cut)) {
         ++unscrubbed_disk_count;
