@@ -58,6 +58,17 @@ def test_up_creates_no_cluster_in_the_directory_of_an_invited_machine(lab, clust
     assert os.listdir(cluster.directory) == ["node.toml"]
 
 
+@pytest.mark.parametrize("redirection", ["/dev/fd/3 3>>", "/proc/self/fd/3 3>>", "/dev/stderr 2>>"])
+def test_export_appends_to_the_file_of_an_inherited_descriptor(cluster, tmp_path, redirection):
+    cluster.create(1)
+    path = tmp_path / "archive"
+    path.write_text("first")
+    cluster.run("import", "data", path)
+    script = f'"$0" --json export data {redirection} "$1"'
+    assert cluster.start_client(0, "sh", "-c", script, get_program("floe"), path).wait() == 0
+    assert path.read_text() == "firstfirst"
+
+
 def test_import_refuses_a_file_that_changes_through_a_mapping(cluster):
     cluster.create(1, memory="16MiB", disk_rate="8MB/s")  # The import takes seconds.
     # No writeback protects the pages of a memory file again, so later stores leave its modification time alone.

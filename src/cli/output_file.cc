@@ -19,6 +19,10 @@ Result<OutputFile> OutputFile::open(const Path& path) {
                              target.st_dev == standard_output.st_dev && target.st_ino == standard_output.st_ino;
   if (file.is_standard_output_) {
     file.descriptor_.reset(::dup(STDOUT_FILENO));
+  } else if (std::error_code ignored;
+             exists && S_ISREG(target.st_mode) &&
+             (path == "/dev/stderr" || std::filesystem::equivalent(path.parent_path(), "/proc/self/fd", ignored))) {
+    file.descriptor_.reset(::open(path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
   } else if (exists && !S_ISREG(target.st_mode)) {
     file.descriptor_.reset(::open(path.c_str(), O_WRONLY | O_CLOEXEC));
   } else {
