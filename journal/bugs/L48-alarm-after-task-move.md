@@ -14,6 +14,10 @@ early flush leaves out a node that is streaming a task's pages, since the task r
 **Reverted.** Adding the bytes of page transfers to the measured rate fixed the first cause. But it kept a laptop's dirty limit at three
 times what it could flush, and 4 of 16 detaches missed logind's delay. Its simulator test was removed with it.
 
+**Tried, and left out.** The job stayed at its boundary until the old hosts had under an eighth of their credit left to stream. A scripted
+simulation of the test's case then passed. On real processes, alarms 0.5 s after the move passed 2 of 2, but those after 3 and 6 s failed
+4 of 4. The stream probably ends early, because its new host has no free credit for 1 s, and the step then begins. It would have stalled every large move.
+
 **What is left.** The first cause. And if the moved pages take nearly all of the remaining nodes' credit, the transfer waits for credit and slows the stripes of
 other nodes, and the freeze can still stop in mid-step. Credit that travels with the dirty pages might end that. It was not tried.
 
