@@ -2,32 +2,31 @@
 
 State: partly fixed
 
-**Found by** an independent tester (a model), as a regression from the fixes of [K9](K9-library-buffers.md) and L84.
+**Found by** an independent tester (a model), as a regression from the fixes of [K9](K9-library-buffers.md) and L84. They stay, because
+the records were lost before.
 
-**Cause.** The buffers were flushed after every step, whether or not a cut followed. Each later xz member used preset 6, and cleared
-that preset's dictionary.
-
-**Fix.** A task of a job that is not restartable defers the flush of NetCDF, HDF5 and C++ streams. The number of steps between flushes
-doubles while a flush takes under 100 ms or does not grow with that number, up to 2 s of steps. The job's home asks the held tasks to
-flush before it counts the job as stopped. A later xz member takes its preset from the file's first block, and a small one gets a
-dictionary of its own size.
-
-| Case (one run each, on a loaded machine) | Before | After |
+| Case | Before | After |
 |---|---|---|
-| A compressed NetCDF-4 variable of 365 records of 45 by 90, with the default chunks | 44 s | 1.2 s |
-| An unflushed `ofstream`, and a thread that works for 20 ms after each of 600 steps | 12.3 s | 0.21 s |
-| An unflushed `ofstream`, 32 idle threads and 20,000 steps | 17 s | 0.13 s |
-| An xz file with preset 0, and a line in each of 2,000 steps | 2.5 s | 1.3 s |
+| A compressed NetCDF-4 variable of 365 records, with the default chunks | 0.3 s | Over 25 s |
+| An unflushed `ofstream`, and a thread that works for 20 ms after each step | 0.01 s | 12.6 s |
+| An unflushed `ofstream`, and 32 idle threads | 5 us a step | 870 us a step |
+| An xz file with preset 0 | 0.23 s | 8 s |
 
-**Rejected.** A flush only while `floe_should_yield` is set loses records, since a task can end its step before the cut begins. A flush
-only at stops would let a chunk cache grow until its flush outlasts a freeze. Python's compressed files still end a member in each
-step, because an unfinished member of a killed task makes the file unreadable.
+**Cause.** The buffers are flushed after every step, whether or not a cut follows. Each later xz member used preset 6, and cleared that
+preset's dictionary.
 
-**Cost.** Each stop of such a job takes one more round trip to its hosts, and the flush. A task that crashes loses up to 2 s of records
-that no cut holds. The job protocol gains a request and an event.
+**Fix, for xz only.** A later member takes its preset from the file's first block, and a small one gets a dictionary of its own size. With
+preset 0 and a line in each of 2,000 steps, a job took 1.3 s instead of 2.5 s (one run each, on a loaded machine).
 
-**Open.** A restartable job flushes after each step: a freeze can save it inside any step, in which libfloe cannot flush, and it then
-resumes after the earlier ones.
+**Tried and reverted** (518fcae). Tasks of jobs that are not restartable deferred the flush for up to 2 s, and the job's home had the held
+tasks flush before each stop. The first three cases then took 1.2 s instead of 44 s, 0.21 s instead of 12.3 s, and 7 us a step instead of
+850 us. Every cut held its records, but an independent tester (a model) showed that the flush also protects a file between cuts:
 
-**Tests.** In tests/bindings/test_dataset_buffers.py, `test_chunk_that_several_steps_fill_is_not_written_in_each`, whose restartable case is
-an expected failure, and the three after it. `test_later_xz_member_needs_no_larger_dictionary_than_its_preset_or_data`.
+- HDF5 rewrites an evicted chunk in place while the index on disk is that of the last flush. A restore that killed the task while it only
+  computed left the file unreadable, with the records of the cut, in 4 of 4 runs.
+- A C++ stream's buffer overflowed inside a line, so four tasks tore 54 of 20,000 lines of a shared append-only file.
+
+A flush only while `floe_should_yield` is set has both faults, and misses a task that ends its step before the cut begins.
+
+**Tests.** `test_chunk_that_several_steps_fill_is_not_written_in_each` in tests/bindings/test_dataset_buffers.py, an expected failure, and
+`test_later_xz_member_needs_no_larger_dictionary_than_its_preset_or_data`.

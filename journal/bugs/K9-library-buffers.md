@@ -6,7 +6,7 @@ State: partly fixed
 
 **Cause.** libfloe flushed only C, gfortran and Python files.
 
-**Fix.** Between steps, [as often as cuts need](H142-flush-slows-steps.md), it also flushes these:
+**Fix.** After each step it also flushes these:
 
 - NetCDF, whose file identifiers it probes. `nc_sync` would end a NetCDF-4 file's define mode, so libfloe enters that mode again, and
   leaves a file with an unfinished variable to the HDF5 flush.
@@ -20,10 +20,16 @@ other thread can run the program's code (`client/idle_threads`).
 calls through `dlsym` and those already under way. Naming each such file in `unsynced_files` would make the status `UNPROTECTED` for
 programs that flush by themselves.
 
-**Cost.** A task with one of those libraries lists its descriptors at each flush, and its threads too if a file is open for writing.
+**Cost.** A task with one of those libraries lists its descriptors after each step, and its threads too if a file is open for writing.
 It waits up to 50 ms for a thread that was idle after the previous step, or 1 s if a cut waits. A compressed chunk that several steps
 fill is compressed again in each. An empty Python step took 350 us with an unchanged NetCDF-4 file open, and 160 us without NetCDF (one
 run each, at -O1 on a loaded machine).
+
+A tester's compressed variable of 365 records, with the default chunks, took over 25 s instead of 0.3 s. Flushing only while a cut waits
+was rejected: a task can end its step before the cut begins, and a cut can fall inside the next step.
+
+With an unflushed stream, 32 idle threads cost 870 us a step, and a thread that works for under 50 ms after each step does not overlap the
+next. A program that flushes its streams pays neither.
 
 **Regressions.** The tester also hung a job whose idle thread held HDF5's lock, inside a callback. A helper thread now probes that lock
 first (`test_thread_may_wait_in_a_callback_of_hdf5`). A stream that was freed without its destructor crashed the task, so each has a
@@ -31,9 +37,9 @@ marker that is checked first. A wide stream with a character that its locale lac
 
 **Open.** Nothing is flushed while another thread runs, or can wake by itself. Other libraries, and static copies, are not reached.
 
-Now that a stop has its own flush, a busy thread could be held in a signal handler for that flush alone. That was not built. The thread may
-be inside a stream's inline code, which no backtrace reveals, or hold a lock of the allocator, and the signal fails its sleeps with EINTR.
-A corrupt file or a hung job is worse than records that the program can flush by itself.
+Holding a busy thread in a signal handler for the flush was examined, and not built. The thread may be inside a stream's inline code, which
+no backtrace reveals, or hold a lock of the allocator, and the signal fails its sleeps with EINTR. A corrupt file or a hung job is worse
+than records that the program can flush by itself.
 
 **Tests.** tests/bindings/test_dataset_buffers.py, with the expected failure `test_netcdf_is_flushed_beside_a_running_thread`, and
 `test_cpp_stream_is_flushed_beside_idle_threads`.

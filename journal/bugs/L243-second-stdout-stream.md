@@ -10,5 +10,6 @@ State: fixed
 **Fix.** C, C++ and Python streams are also flushed if they have the inode of stdout or stderr, as are `sys.__stdout__` and `sys.__stderr__`.
 
 **Cost and limits.** Every Python task searches its objects once. Such streams are not flushed before a collective, and a compressed one not at all.
+Fortran units were not changed, so only those with a nonnegative number are reached.
 
 **Tests.** `test_second_stream_on_stdout_is_flushed` and `test_second_python_stream_on_stdout_is_flushed`.

@@ -20,9 +20,13 @@ extern "C" void unlock_stream_list() __asm__("_IO_list_unlock");
 extern "C" FILE* get_first_stream() __asm__("_IO_iter_begin");
 extern "C" FILE* get_next_stream(FILE* stream) __asm__("_IO_iter_next");
 
-bool has_unguarded_buffers() { return has_dataset_libraries() || has_unflushed_cpp_streams(); }
+namespace {
 
+/// Flushes the buffers that no lock guards.
 Result<> flush_unguarded_buffers(bool is_cut_waiting) {
+  if (!has_dataset_libraries() && !has_unflushed_cpp_streams()) {
+    return Ok{};
+  }
   const Result<std::vector<WritableFile>> files = list_writable_descriptors();
   FLOE_RETURN_IF_ERROR(files);
   const auto flush = []() -> Result<> {
@@ -35,8 +39,11 @@ Result<> flush_unguarded_buffers(bool is_cut_waiting) {
   return Ok{};
 }
 
+}  // namespace
+
 // fflush(nullptr) would wait for the lock of a stream that another thread is blocked on, such as a pipe.
-Result<> flush_guarded_buffers() {
+Result<> flush_file_buffers(bool is_cut_waiting) {
+  FLOE_RETURN_IF_ERROR(flush_unguarded_buffers(is_cut_waiting));
   FLOE_RETURN_IF_ERROR(flush_fortran_units());
   lock_stream_list();
   const absl::Cleanup unlock = [] { unlock_stream_list(); };

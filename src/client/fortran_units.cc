@@ -207,9 +207,8 @@ Result<> flush_fortran_units() {
   const Result<std::vector<WritableFile>> files = list_writable_descriptors();
   FLOE_RETURN_IF_ERROR(files);
   for (const FortranRuntime& runtime : runtimes) {
-    const bool can_inquire = runtime.run_inquire != nullptr && runtime.run_flush != nullptr;
-    bool has_shared_file = false;
-    if (can_inquire) {
+    if (runtime.run_inquire != nullptr && runtime.run_flush != nullptr) {
+      bool has_shared_file = false;
       for (const WritableFile& file : *files) {
         if (const std::optional<int32_t> unit = find_unit_of_file(runtime, file.path)) {
           FLOE_RETURN_IF_ERROR(flush_unit(runtime, *unit));
@@ -220,8 +219,7 @@ Result<> flush_fortran_units() {
         FLOE_RETURN_IF_ERROR(flush_negative_units(runtime));
       }
     }
-    // The flush of all units is the last resort, since it discards the read-ahead of an unformatted pipe.
-    if (runtime.call_flush != nullptr && (!can_inquire || has_shared_file)) {
+    if (runtime.call_flush != nullptr) {
       FLOE_RETURN_IF_ERROR(check_fortran_flush([&] { runtime.call_flush(nullptr); }));
     }
   }

@@ -31,18 +31,6 @@ void flush_standard_streams() {
   std::fflush(stderr);
 }
 
-/// Returns false, and prints the cause, if `result` or the flush of the guarded buffers has failed.
-bool finish_flush(Result<> result) {
-  if (result) {
-    result = flush_guarded_buffers();
-  }
-  if (!result) {
-    fmt::print(stderr, "floe: {}\n", result.error().message);
-  }
-  flush_standard_streams();
-  return static_cast<bool>(result);
-}
-
 /// FIONREAD also works on the write end of a pipe.
 bool has_unread_bytes(int descriptor) {
   int byte_count = 0;
@@ -102,7 +90,6 @@ Result<> TaskRunner::open_segment(const wire::JoinGroupReplyT& reply) {
   slot_ = reinterpret_cast<TaskSegment::Slot*>(static_cast<std::byte*>(header) +
                                                TaskSegment::get_slot_offset(task_.task_index));
   yield_flag_ = &static_cast<const TaskSegment::Header*>(header)->should_yield;
-  may_defer_flush_ = reply.may_defer_flush;
   synchronizer_.emplace(*std::move(memory), task_.task_index, reply);
   return Ok{};
 }
@@ -164,13 +151,7 @@ Result<bool> TaskRunner::run_steps() {
     FLOE_RETURN_IF_ERROR(status);
     task_.step_index = synchronizer_->get_step_index();
     if (*status == Status::kClosed) {
-      FLOE_RETURN_IF_ERROR(complete_deferred_flush());
       return false;
-    }
-    if (*status == Status::kMustFlush) {
-      FLOE_RETURN_IF_ERROR(complete_deferred_flush());
-      synchronizer_->end_flush();
-      continue;
     }
     if (*status == Status::kMustRunCallback) {
       FLOE_RETURN_IF_ERROR(run_cut_callback());
@@ -206,37 +187,16 @@ Result<wire::StepResult> TaskRunner::run_step() {
                       task_.task_index);
   }
   record_compute_end();
-  const bool is_flushed = flush_after_step(may_defer_flush_ && result == FLOE_STEP_NEXT && !failure_);
+  const Result<> flushed = flush_file_buffers(*find_yield_flag());
+  if (!flushed) {
+    fmt::print(stderr, "floe: {}\n", flushed.error().message);
+  }
+  flush_standard_streams();
   if (failure_) {
     return *failure_;
   }
-  return is_flushed ? static_cast<wire::StepResult>(std::min<unsigned>(result, FLOE_STEP_FAILED))
-                    : wire::StepResult::kFailed;
-}
-
-bool TaskRunner::flush_after_step(bool may_defer) {
-  is_flush_deferred_ = false;
-  Result<> result = Ok{};
-  if (has_unguarded_buffers()) {
-    const TimePoint start_time = std::chrono::steady_clock::now();
-    const bool is_cut_waiting = *find_yield_flag();
-    is_flush_deferred_ = !flush_schedule_.record_step(start_time) && may_defer && !is_cut_waiting;
-    if (is_flush_deferred_) {
-      synchronizer_->defer_flush();
-    } else {
-      result = flush_unguarded_buffers(is_cut_waiting);
-      flush_schedule_.record_flush(start_time, std::chrono::steady_clock::now());
-    }
-  }
-  return finish_flush(std::move(result));
-}
-
-Result<> TaskRunner::complete_deferred_flush() {
-  if (!std::exchange(is_flush_deferred_, false) || finish_flush(flush_unguarded_buffers(true))) {
-    return Ok{};
-  }
-  return task_.client->connection->call(
-      wire::EndTaskRequestT{.token = token_, .failure_cause = "could not flush its files"});
+  return flushed ? static_cast<wire::StepResult>(std::min<unsigned>(result, FLOE_STEP_FAILED))
+                 : wire::StepResult::kFailed;
 }
 
 Result<> TaskRunner::run_cut_callback() {

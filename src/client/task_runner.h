@@ -5,7 +5,6 @@
 #include <optional>
 
 #include "client/client.h"
-#include "client/flush_schedule.h"
 #include "ipc/poller.h"
 #include "sync/task_synchronizer.h"
 
@@ -45,10 +44,6 @@ class TaskRunner {
   /// Returns false if the segment was closed, and true if the task is done.
   Result<bool> run_steps();
   Result<wire::StepResult> run_step();
-  /// Flushes after a step, and defers what `flush_schedule_` permits if `may_defer`. Prints the cause of a failure.
-  bool flush_after_step(bool may_defer);
-  /// Fails the task if the flush fails.
-  Result<> complete_deferred_flush();
   Result<> run_cut_callback();
   /// Runs `Result<> wait()` as the API function `function_name`.
   Result<> wait_inside_step(std::string_view function_name, auto wait);
@@ -66,9 +61,6 @@ class TaskRunner {
   uint64_t token_ = 0;
   Program program_;
   std::optional<TaskSynchronizer> synchronizer_;
-  bool may_defer_flush_ = false;
-  bool is_flush_deferred_ = false;
-  FlushSchedule flush_schedule_;
   /// It outlasts the wait for a slower task, so that a task keeps its core between steps.
   ipc::Poller poller_{10ms, 20ms, ipc::Poller::read_task_load};
   std::atomic<Activity> activity_ = Activity::kOutsideStep;

@@ -137,35 +137,6 @@ void Job::advance_running_job() {
   }
 }
 
-bool Job::must_await_flush(bool is_yielded) {
-  const HoldVersion version{runtime_.round, runtime_.limit_sequence,
-                            is_yielded ? std::optional(runtime_.yield_sequence) : std::nullopt};
-  if (!runtime_.has_deferred_flush || flushed_version_ == version) {
-    return false;
-  }
-  if (!std::exchange(is_awaiting_flush_, true)) {
-    flush_task_buffers(version).detach();
-  }
-  return true;
-}
-
-Future<> Job::flush_task_buffers(HoldVersion version) {
-  const wire::FlushTaskBuffersRequestT request{.job_id = record_.id};
-  std::vector<Future<>> replies;
-  for (const NodeId host : get_hosts()) {
-    replies.push_back(call_until_served(*this, messenger_, clock_, host, request));
-  }
-  const Result<std::vector<Ok>> result = co_await wait_for_all(std::move(replies)).as_result();
-  if (result) {
-    flushed_version_ = version;
-  } else {
-    co_await sleep_for(clock_, kJobRetryDelay);
-  }
-  is_awaiting_flush_ = false;
-  advance_job();
-  co_return Ok{};
-}
-
 void Job::stop_job(bool is_yielded) {
   step_timer_.record_stop(clock_.now(), is_yielded);
   runtime_.is_stopped = true;
@@ -371,9 +342,6 @@ void Job::handle_event(const wire::TaskEventT& event) {
       break;
     case wire::TaskEventKind::kConnected:
       record_.has_connected = true;
-      break;
-    case wire::TaskEventKind::kDeferredFlush:
-      runtime_.has_deferred_flush = true;
       break;
     case wire::TaskEventKind::kHasCutCallback:
       runtime_.has_cut_callback = true;

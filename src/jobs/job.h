@@ -134,16 +134,6 @@ class Job : public AsyncScope {
     kStopping,  ///< The limit is the step at which the job will stop.
   };
 
-  /// The sequence numbers of the messages that hold the tasks. No task runs a step until one of them changes.
-  struct HoldVersion {
-    uint64_t round = 0;
-    uint64_t limit_sequence = 0;
-    /// Only if tasks have yielded.
-    std::optional<uint64_t> yield_sequence;
-
-    bool operator==(const HoldVersion&) const = default;
-  };
-
   // job.cc: the life cycle.
   bool is_ending() const { return runtime_.next_state != wire::JobState::kRunning; }
   bool must_stop() const;
@@ -152,9 +142,6 @@ class Job : public AsyncScope {
   /// At a boundary: whether to withhold the next step, so that the job can stop once a process has exited. The wait is
   /// bounded, and is repeated only after another task is done.
   bool must_await_exit();
-  /// Before `stop_job`: whether the held tasks have yet to complete their deferred flushes, which this call requests.
-  bool must_await_flush(bool is_yielded);
-  Future<> flush_task_buffers(HoldVersion version);
   void stop_job(bool is_yielded);
   Future<> run_cut_callbacks(bool must_start);
   void record_done_task(uint32_t task_index);
@@ -287,8 +274,6 @@ class Job : public AsyncScope {
   bool is_polling_files_ = false;
   /// The task that was done in the highest step. No collective of that step may wait for it.
   std::optional<uint32_t> last_done_task_;
-  bool is_awaiting_flush_ = false;
-  std::optional<HoldVersion> flushed_version_;
   bool is_awaiting_callbacks_ = false;
   /// Pending while a cut waits for the cut callbacks.
   Timer callback_timer_{clock_};
@@ -299,7 +284,7 @@ class Job : public AsyncScope {
   /// `must_release_host` has held, so the job stops at its next boundary.
   bool has_idle_host_ = false;
   Timer idle_host_timer_{clock_};
-  /// All tasks have ended the step, and `complete_step` waits for `must_await_exit` or `must_await_flush`.
+  /// All tasks have ended the step, and `complete_step` waits for `must_await_exit`.
   bool is_step_end_pending_ = false;
 
   /// The last host of each child's subtree, which is a range of the ascending hosts.

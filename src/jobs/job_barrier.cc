@@ -98,7 +98,7 @@ void Job::complete_round() {
 }
 
 void Job::complete_step() {
-  is_step_end_pending_ = must_await_exit() || (must_stop() && can_stop() && must_await_flush(false));
+  is_step_end_pending_ = must_await_exit();
   if (is_step_end_pending_) {
     return;
   }

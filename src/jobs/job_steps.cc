@@ -78,9 +78,7 @@ void Job::stop_at_common_step(const std::optional<ProgressSummary>& summary) {
     return;
   }
   if (can_stop()) {
-    if (!must_await_flush(false)) {
-      stop_job(false);
-    }
+    stop_job(false);
   } else if (!must_await_exit()) {
     send_step_limit(LimitState::kStopping, step_limit_ + 1);
   }
@@ -122,7 +120,7 @@ void Job::stop_if_yielded() {
     return;
   }
   const auto positions = progress_.find_yield_positions(runtime_.has_neighbors ? step_limit_ : record_.step_index + 1);
-  if (!positions || !can_stop() || must_await_flush(true)) {
+  if (!positions || !can_stop()) {
     return;
   }
   count_probe<"jobs.stopped_at_yield">();

@@ -200,13 +200,12 @@ Future<wire::JoinGroupReplyT> LocalTask::handle_join_request(ClientId client, wi
   return join_->reply.get_future();
 }
 
-void LocalTask::admit_process(std::span<const uint32_t> neighbors, bool has_remote_neighbor, bool may_defer_flush) {
+void LocalTask::admit_process(std::span<const uint32_t> neighbors, bool has_remote_neighbor) {
   wire::JoinGroupReplyT reply;
   reply.memory_id = segment_->get_memory().get_id();
   reply.layout = std::make_unique<wire::SegmentLayoutT>(segment_->get_layout());
   reply.neighbors.assign(neighbors.begin(), neighbors.end());
   reply.has_remote_neighbor = has_remote_neighbor;
-  reply.may_defer_flush = may_defer_flush;
   std::exchange(join_, {})->reply.set(std::move(reply));
 }
 
@@ -238,19 +237,6 @@ Future<> LocalTask::report_connection() {
   }
   reports_.push_event(index_, wire::TaskEventKind::kConnected);
   return reports_.flush_events();
-}
-
-void LocalTask::report_deferred_flush() {
-  if (segment_->get_slot(index_).has_deferred_flush && !std::exchange(has_reported_deferral_, true)) {
-    reports_.push_event(index_, wire::TaskEventKind::kDeferredFlush);
-  }
-}
-
-void LocalTask::request_flush() {
-  if (TaskSegment::Slot& slot = segment_->get_slot(index_); slot.has_deferred_flush) {
-    slot.must_flush = true;
-    segment_->wake_tasks(TaskSegment::get_wake_mask(index_));
-  }
 }
 
 void LocalTask::start_cut_callback() {

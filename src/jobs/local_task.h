@@ -48,18 +48,12 @@ class LocalTask {
   /// The request whose reply the process waits for, or null.
   const wire::JoinGroupRequestT* find_join_request() const { return join_ ? &join_->request : nullptr; }
   /// Replies to that request, which lets the process run.
-  void admit_process(std::span<const uint32_t> neighbors, bool has_remote_neighbor, bool may_defer_flush);
+  void admit_process(std::span<const uint32_t> neighbors, bool has_remote_neighbor);
   /// The connection on which the process has joined.
   std::optional<ClientId> get_client() const { return client_; }
   Future<> handle_end_request(const std::string& failure_cause);
   Future<> handle_drain_request();
   Future<> report_connection();
-
-  /// Queues kDeferredFlush once the process has deferred its first flush.
-  void report_deferred_flush();
-  /// Does nothing unless the process has deferred a flush.
-  void request_flush();
-  bool is_flushing() const { return is_stepping() && segment_->get_slot(index_).must_flush; }
 
   /// Does nothing if the process has set no cut callback.
   void start_cut_callback();
@@ -105,7 +99,6 @@ class LocalTask {
   std::vector<uint64_t> drained_inodes_;
   /// The step that has printed the output that is about to be read.
   std::optional<uint64_t> output_step_index_;
-  bool has_reported_deferral_ = false;
   bool has_cut_callback_ = false;
   bool is_in_cut_callback_ = false;
   bool has_callback_failed_ = false;

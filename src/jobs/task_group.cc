@@ -31,10 +31,7 @@ Result<> TaskGroup::create_segment(const wire::AssignTasksRequestT& assignment) 
                       layout.task_count);
   }
   Result<std::shared_ptr<SharedMemory>> memory =
-      launcher_.create_shared_memory(TaskSegment::compute_size(layout), guard([this] {
-                                       task_changed_.notify_all();
-                                       advance_round();
-                                     }));
+      launcher_.create_shared_memory(TaskSegment::compute_size(layout), guard([this] { advance_round(); }));
   FLOE_RETURN_IF_ERROR(memory);
   segment_ = std::make_shared<TaskSegment>(*std::move(memory), layout);
   segment_->get_header().released_step = assignment.step_index;
@@ -121,16 +118,6 @@ Future<> TaskGroup::start_tasks(NodeId home) {
   co_return start_ ? *start_->result : Result<>(Ok{});
 }
 
-Future<> TaskGroup::flush_task_buffers() {
-  for (const auto& [index, task] : tasks_) {
-    task->request_flush();
-  }
-  while (std::ranges::any_of(tasks_, [](const auto& entry) { return entry.second->is_flushing(); })) {
-    co_await task_changed_.wait();
-  }
-  co_return co_await flush_output();  // The home learns of a failed flush before the reply.
-}
-
 Future<> TaskGroup::run_cut_callbacks(bool must_start) {
   for (const auto& [index, task] : tasks_) {
     if (must_start) {
@@ -204,9 +191,9 @@ void TaskGroup::admit_processes() {
   for (const auto& [index, task] : tasks_) {
     const wire::JoinGroupRequestT* request = round_ ? task->find_join_request() : nullptr;
     if (request != nullptr && links_) {
-      task->admit_process(links_->get_neighbors(index), links_->has_remote_neighbor(index), !request_.is_restartable);
+      task->admit_process(links_->get_neighbors(index), links_->has_remote_neighbor(index));
     } else if (request != nullptr && !request->has_neighbors) {
-      task->admit_process({}, false, !request_.is_restartable);
+      task->admit_process({}, false);
     }
   }
 }
@@ -256,7 +243,6 @@ LocalTask* TaskGroup::find_task(uint64_t token) const {
 Future<> TaskGroup::flush_output() {
   for (const auto& [index, task] : tasks_) {
     task->drain_output();
-    task->report_deferred_flush();
   }
   return reports_.flush_events();
 }

@@ -30,8 +30,6 @@ class TaskGroup : public AsyncScope, private PhaseSource, private CollectiveExch
   Future<> assign_tasks(NodeId home, wire::AssignTasksRequestT assignment);
   /// Serves a StartTasksRequest, which a new home may repeat.
   Future<> start_tasks(NodeId home);
-  /// Serves a FlushTaskBuffersRequest.
-  Future<> flush_task_buffers();
   /// Serves a RunCutCallbacksRequest.
   Future<> run_cut_callbacks(bool must_start);
   void redirect_to_home(NodeId home);
@@ -120,7 +118,7 @@ class TaskGroup : public AsyncScope, private PhaseSource, private CollectiveExch
   Tasks tasks_;
   /// Tasks that have left this node, until their processes exit.
   Tasks retired_tasks_;
-  /// Notified when a task has exited, has made a request or has signaled through the segment.
+  /// Notified when a task has exited or has made a request.
   Condition task_changed_;
   bool is_launch_allowed_ = false;
   /// Exists from a StartTasksRequest to the next assignment.

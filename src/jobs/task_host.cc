@@ -114,11 +114,6 @@ TaskHost::TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random
   messenger_.receive<wire::NeighborSignalT>([this](NodeId peer, const auto& signal) {
     visit_group(signal.job_id, [&](TaskGroup& group) { group.handle_signal(peer, signal); });
   });
-  messenger_.serve<wire::FlushTaskBuffersRequestT>([this](NodeId home, const auto& request) {
-    Future<> reply = Ok{};
-    visit_group_for_home(home, request.job_id, [&](TaskGroup& group) { reply = group.flush_task_buffers(); });
-    return reply;
-  });
   messenger_.serve<wire::RunCutCallbacksRequestT>([this](NodeId home, const auto& request) {
     Future<> reply = Ok{};
     visit_group_for_home(home, request.job_id,

@@ -57,10 +57,6 @@ class TaskSegment {
     std::atomic<wire::CollectiveKind> collective_kind;
     /// Set by the node and cleared by the task.
     std::atomic<bool> must_run_callback;
-    /// Set by the task before it ends a step with records in its buffers, and never cleared.
-    std::atomic<bool> has_deferred_flush;
-    /// Set by the node, and cleared by the task once it has flushed them.
-    std::atomic<bool> must_flush;
 
     /// As in wire::TaskTimes.
     alignas(SharedMemory::kAlignment) std::atomic<uint64_t> step_count;

@@ -70,11 +70,6 @@ void TaskSynchronizer::notify_node_if(bool is_needed) const {
   }
 }
 
-void TaskSynchronizer::end_flush() const {
-  slot_.must_flush = false;
-  notify_node_if(true);
-}
-
 void TaskSynchronizer::end_step() {
   previous_wait_count_ = std::exchange(wait_count_, 0);
   add_to_counter(slot_.step_count, 1);
@@ -99,9 +94,6 @@ bool TaskSynchronizer::is_step_allowed() const {
 }
 
 TaskSynchronizer::Status TaskSynchronizer::poll_step() {
-  if (slot_.must_flush) {
-    return Status::kMustFlush;
-  }
   if (slot_.must_run_callback) {
     slot_.must_run_callback = false;
     return Status::kMustRunCallback;

@@ -17,7 +17,6 @@ class TaskSynchronizer {
     kReady,
     kClosed,           ///< The segment is no longer used.
     kMustRunCallback,  ///< Run the cut callback, send an EndCutCallbackRequest, and poll again.
-    kMustFlush,        ///< Complete the deferred flush, call `end_flush`, and poll again.
     kMismatch          ///< Fail the task with `describe_mismatch`.
   };
 
@@ -33,10 +32,6 @@ class TaskSynchronizer {
   /// Called around the application's code. `cpu_time` is a reading of its thread's CPU clock.
   void record_compute_start(TimePoint now, Duration cpu_time);
   void record_compute_end(TimePoint now, Duration cpu_time) const;
-
-  /// Before `end_step`: the job must not stop until this task has handled kMustFlush.
-  void defer_flush() const { slot_.has_deferred_flush = true; }
-  void end_flush() const;
 
   void end_step();
   void yield_step();

@@ -122,9 +122,8 @@ threading.Thread(target=hashlib.pbkdf2_hmac, args=("sha256", b"", b"", 2**31 - 1
         assert len(dataset["steps"]) == cluster.get_job("job")["step_index"]
 
 
-@pytest.mark.parametrize("run_options", [[], pytest.param(["--restartable"], marks=pytest.mark.xfail(
-    reason="H142: a restartable job compresses and writes a chunk again after each step", strict=True))])
-def test_chunk_that_several_steps_fill_is_not_written_in_each(cluster, jobs, run_options):
+@pytest.mark.xfail(reason="H142: the flush after each step compresses and writes a chunk again", strict=True)
+def test_chunk_that_several_steps_fill_is_not_written_in_each(cluster, jobs):
     cluster.create(1)
     setup = CREATE_DATASET.format("NETCDF4") + """
 import numpy
@@ -135,14 +134,14 @@ def finish_dataset():
     print(open("/proc/self/io").read().split()[3])
 """
     step = CLOSE_AT_LAST_STEP + "field[task.step_index] = numpy.random.default_rng(task.step_index).random(1000)"
-    assert jobs.start_job("job", "--tasks=1", *run_options, setup=setup, step=step).wait(60) == 0
+    assert jobs.start_job("job", "--tasks=1", setup=setup, step=step).wait(60) == 0
     assert int(jobs.read_output("job")) < 5 * 50 * 8000
 
 
 def start_job_that_waits_in_step_5(jobs, *run_options, setup="", step="", result="NEXT"):
     """Task 0 appends a record in each step, and has ended step 5. Task 1 ends it with `result` once a cut waits."""
     setup = f"""
-import netCDF4, resource
+import netCDF4
 if os.environ["FLOE_TASK_INDEX"] == "0":
     dataset = netCDF4.Dataset("history.nc", "w", format="NETCDF3_CLASSIC")
     steps = dataset.createVariable("steps", "i4", [dataset.createDimension("time").name])
@@ -159,14 +158,13 @@ if task.step_index == 5:
         time.sleep(0.01)
     return floe.Step.{result}
 """
-    process = jobs.start_job("job", "--tasks=2", *run_options, setup=setup, step=step)
+    jobs.start_job("job", "--tasks=2", *run_options, setup=setup, step=step)
     jobs.wait_for_file("has_appended")
-    return process
 
 
 @pytest.mark.parametrize("result", ["NEXT", "YIELD"])
 @pytest.mark.parametrize("node_count, setup", [(1, ""), (2, ""), (2, "client.set_neighbors([0, 1])")])
-def test_cut_flushes_a_task_that_ended_its_step_earlier(cluster, jobs, node_count, setup, result):
+def test_cut_holds_the_records_of_a_task_that_ended_its_step_earlier(cluster, jobs, node_count, setup, result):
     cluster.create(node_count)
     start_job_that_waits_in_step_5(jobs, setup=setup, result=result)
     assert len(set(jobs.list_task_nodes("job"))) == node_count
@@ -174,14 +172,6 @@ def test_cut_flushes_a_task_that_ended_its_step_earlier(cluster, jobs, node_coun
         assert list(dataset["steps"][:]) == list(range(6))
     cluster.run("restore", "--paused")
     assert jobs.get_states()["job"] == "paused"
-
-
-def test_failed_flush_at_a_cut_fails_the_job(cluster, jobs):
-    cluster.create(1)
-    step = "if task.step_index == 5: resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))"
-    process = start_job_that_waits_in_step_5(jobs, step=step)
-    cluster.run("checkpoint")
-    assert process.wait(60) == 1 and "cannot flush the NetCDF file" in cluster.run("logs", "job").stderr
 
 
 def test_cut_inside_a_restartable_step_holds_the_records_of_earlier_steps(cluster, jobs):

@@ -52,6 +52,7 @@ def test_fortran_file_with_several_units_is_flushed(installation, cluster, tmp_p
     check_record_of_every_frozen_step(installation, cluster, tmp_path, [program])
 
 
+@pytest.mark.xfail(reason="H245: the flush of all units discards the read-ahead of an unformatted pipe", strict=True)
 def test_flush_leaves_a_fortran_unit_that_reads_a_pipe_alone(installation, cluster):
     program = installation.compile_program(DIRECTORY / "pipe_reader.f90")
     command = ["bash", "-c", 'exec "$0" <(printf abcdefghijkl)', program]

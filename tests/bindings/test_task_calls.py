@@ -42,7 +42,7 @@ def test_second_stream_on_stdout_is_flushed(installation, cluster, source_name, 
 @pytest.mark.parametrize("statement", [
     "output = open('/dev/stdout', 'w')", "output = open(1, 'w', closefd=False)",
     "output = io.TextIOWrapper(sys.stdout.buffer)", "output, sys.stdout = sys.stdout, io.StringIO()",
-    "output = sys.stdout = io.TextIOWrapper(sys.stdout.detach())",
+    "output = sys.stdout = io.TextIOWrapper(sys.stdout.detach())", "output, sys.__stdout__ = sys.stdout, object()",
 ])
 def test_second_python_stream_on_stdout_is_flushed(installation, cluster, statement):
     script = f"""

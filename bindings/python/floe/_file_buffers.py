@@ -93,7 +93,7 @@ class FileBuffers:
         file_by_id = {id(item): cast(io.IOBase, item) for item in candidates if issubclass(type(item), file_types)}
         excluded_ids = list_archive_stream_ids(candidates)
         for stream in sys.__stdout__, sys.__stderr__:  # The caller flushes these.
-            with contextlib.suppress(ValueError):
+            with contextlib.suppress(ValueError, AttributeError):  # The program may have replaced them by any object.
                 excluded_ids.update(map(id, _list_layers(stream) if stream and not stream.closed else []))
         files = [file for file in file_by_id.values() if id(file) not in excluded_ids and _list_open_layers(file)]
         self._files = [weakref.ref(file) for file in files]

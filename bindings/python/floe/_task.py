@@ -36,7 +36,7 @@ def _flush_streams() -> None:
     sys.stderr.flush()
     for original, current in [(sys.__stdout__, sys.stdout), (sys.__stderr__, sys.stderr)]:
         if original is not None and original is not current:
-            with contextlib.suppress(ValueError, OSError):  # The program has closed or detached it.
+            with contextlib.suppress(ValueError, OSError, AttributeError):  # It is closed, detached or no file.
                 original.flush()
 
 
