@@ -151,6 +151,36 @@ TEST_F(Halt, AutomaticThawDoesNotRestartTheRestoreOfAPowerOn) {
   EXPECT_EQ(cluster->get_record().generation, 2);
 }
 
+TEST_F(Halt, NodesWithAFailedAndAHungDiskMayHaltAfterAFreeze) {
+  options.node_count = 7;
+  start_cluster();
+  store(kNode1, first_page, 1);
+  constexpr NodeId kFailedNode{5};
+  constexpr NodeId kHungNode{6};
+  DiskOptions& failed_disk = cluster->get_machine(kFailedNode).disk.get_options();
+  failed_disk.write_failure_probability = failed_disk.sync_failure_probability = 1;
+  cluster->get_machine(kHungNode).disk.get_options().sync_latency = 1h;
+  expect_completed(start_cut(wire::CutKind::kFreeze, true));
+  run_for(1s);
+  for (const NodeId node : {kFailedNode, kHungNode}) {
+    EXPECT_TRUE(request_permit(node));
+    EXPECT_TRUE(cluster->run(cluster->prepare_exit(node), 10s));
+  }
+}
+
+TEST_F(Halt, NodeThatCannotSealAnUnpublishedFreezeGetsNoPermit) {
+  start_cluster();
+  store(kNode1, first_page, 1);
+  start_cut(wire::CutKind::kFreeze).detach();
+  ASSERT_TRUE(wait_until([this] { return cluster->get_replica(kNode4).get_record().mode == wire::Mode::kFrozen; }));
+  DiskOptions& disk = cluster->get_machine(kNode4).disk.get_options();
+  disk.write_failure_probability = disk.sync_failure_probability = 1;
+  isolate_node(kNode4);
+  run_for(10s);
+  const wire::SafetyRequestT request{.will_halt = true};
+  EXPECT_TRUE(cluster->run(cluster->call<wire::SafetyReplyT>(kNode4, request)).has_error(ErrorCode::kSystem));
+}
+
 TEST_F(Halt, ThawRacesTheExitOfEveryNode) {
   for (Duration delay = 1ms; delay < 1s; delay = delay * 3 / 2) {
     start_cluster();

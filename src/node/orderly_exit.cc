@@ -57,7 +57,7 @@ Future<> prepare_exit(const AsyncScope& scope, const NodeOptions& options, Clock
       co_return make_error(result.error().code, "exiting without a detach or a freeze: {}", result.error().message);
     }
     co_await safety.answer(permit_request);
-    co_await replica.write_seal();
+    co_await safety.write_seal_before_halt();
     co_await sleep_for(clock, kRetryDelay);  // Replies to other nodes and to clients may still be queued.
   } while (!can_exit(replica, safety) || (safety.is_safe() && !safety.has_halt_permit()));
   co_return Ok{};

@@ -10,6 +10,8 @@ namespace {
 
 /// Long enough for the controllers that remain to elect a leader.
 constexpr Duration kLeaderHaltTimeout = 5s;
+/// How long a halt waits for a seal that no cut depends on. The leader's publication waits as long for a hung disk.
+constexpr Duration kOptionalSealTimeout = kAnswerTimeout;
 
 }  // namespace
 
@@ -145,12 +147,22 @@ Future<wire::SafetyReplyT> SafetyService::answer_client(wire::SafetyRequestT req
   co_return co_await answer(request);
 }
 
+Future<> SafetyService::write_seal_before_halt() {
+  const Result<> result = co_await with_timeout(clock_, replica_.write_seal(), kOptionalSealTimeout).as_result();
+  // Until a freeze is published, this node's seal may be the only one.
+  if (!result && replica_.is_generation_member() && mode_ == wire::Mode::kFrozen &&
+      published_version_ < change_version_) {
+    co_await replica_.write_seal();
+  }
+  co_return Ok{};
+}
+
 Future<wire::SafetyReplyT> SafetyService::answer(wire::SafetyRequestT request) {
   if (request.cancels_halt) {
     set_halt_permit(false);
   }
   if (is_safe()) {
-    co_await replica_.write_seal();
+    co_await write_seal_before_halt();
     if (request.will_halt) {
       co_await stop_joining();
     }

@@ -21,6 +21,8 @@ class SafetyService : public AsyncScope {
   bool is_safe() const { return assess().is_safe; }
   bool has_halt_permit() const { return has_halt_permit_; }
   Future<wire::SafetyReplyT> answer(wire::SafetyRequestT request);
+  /// Seals the record. A failed or hung disk is ignored, unless this node takes part in an unpublished freeze.
+  Future<> write_seal_before_halt();
   /// The process is about to exit. Completes once it can no longer join a cluster.
   Future<> begin_exit();
   /// Completes once there is no halt permit. The machine is then unsafe, since a new node is to replace this one.
