@@ -10,4 +10,4 @@ State: fixed
   record. A formation that continues the generation may thus do without an eighth, if a majority of the controllers has its seals.
 - **Cost:** A formation sends its record to an eighth of the nodes and four more, not five. A publication already went to all.
 - **Test:** `RackDiesAndAnotherControllerFails` and `FormationOfALargeClusterIsSealedBeyondOneRack` in
-  sim/controller_outage_test.cc.
+  sim/controller_outage_test.cc. sim/dead_rack_test.cc has the death of the leader's rack in a change of the ensemble, and the limits.

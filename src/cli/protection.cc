@@ -87,7 +87,7 @@ std::string describe_freeze_risk(const wire::StatusReplyT& status) {
     return describe_redundancy(status.last_cut, health->redundancy) + " until its fragments are rebuilt";
   }
   if (!status.exposed_rack.empty()) {
-    return fmt::format("no cut survives the loss of rack {} until its fragments have moved",
+    return fmt::format("no cut survives the loss of rack {} until its fragments have moved to other usable disks",
                        make_printable(status.exposed_rack));
   }
   return status.overdue_checkpoint_reason;

@@ -3,7 +3,6 @@
 #include <span>
 
 #include "control/timing.h"
-#include "store/placement.h"
 
 namespace floe {
 namespace {
@@ -209,6 +208,14 @@ std::map<NodeId, std::string> get_racks(const ClusterRecord& record) {
     }
   }
   return racks;
+}
+
+PlacementGoal make_placement_goal(const ClusterRecord& record, std::vector<NodeId> holders,
+                                  std::vector<NodeId> lost_nodes) {
+  return {.holders = std::move(holders),
+          .lost_nodes = std::move(lost_nodes),
+          .racks = get_racks(record),
+          .node_count = list_controller_candidates(record).size()};
 }
 
 std::vector<NodeId> choose_controllers(const ClusterRecord& record, std::vector<NodeId> candidates) {

@@ -10,6 +10,7 @@
 #include "base/duration.h"
 #include "base/ids.h"
 #include "base/result.h"
+#include "store/placement.h"
 #include "wire/cluster_record.fbs.h"
 
 namespace floe {
@@ -107,6 +108,8 @@ std::vector<NodeId> list_holders(const ClusterRecord& record);
 
 /// Returns the rack of each member that has one.
 std::map<NodeId, std::string> get_racks(const ClusterRecord& record);
+PlacementGoal make_placement_goal(const ClusterRecord& record, std::vector<NodeId> holders,
+                                  std::vector<NodeId> lost_nodes = {});
 
 /// Returns 5, 3 or 1 of the members `candidates`, in ascending order. It prefers mains nodes, then nodes whose rack has
 /// the fewest controllers, then those that come first. Only a largest rack gets a majority, if that can be avoided.

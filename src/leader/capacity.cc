@@ -51,7 +51,7 @@ double get_even_share(const LeaderContext& context, double page_bytes) {
 double sum_set_rates(const LeaderContext& context, const std::vector<NodeId>& holders, size_t lost_count = 0) {
   const double amplification = get_amplification(context);
   double total_rate = 0;
-  for (const auto& set : list_writable_sets(plan_placement(*context.get_record().placement, {.holders = holders}))) {
+  for (const auto& set : list_writable_sets(plan_holders(context.get_record(), holders))) {
     std::vector<double> rates;
     for (const NodeId node : set) {
       // A holder's link is assumed to receive as fast as it sends.

@@ -17,7 +17,7 @@ constexpr Duration kDeadlineTolerance = 1s;
 }  // namespace
 
 bool is_placement_planned(const ClusterRecord& record) {
-  return plan_placement(*record.placement, {.holders = list_holders(record), .racks = get_racks(record)}).version ==
+  return plan_placement(*record.placement, make_placement_goal(record, list_holders(record))).version ==
          record.placement->version;
 }
 

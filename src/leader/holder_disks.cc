@@ -20,8 +20,7 @@ wire::NodeReportT make_recorded_report(const ClusterRecord& record, NodeId node)
 }  // namespace
 
 wire::PlacementMapT plan_holders(const ClusterRecord& record, const std::vector<NodeId>& holders) {
-  return holders.empty() ? *record.placement
-                         : plan_placement(*record.placement, {.holders = holders, .racks = get_racks(record)});
+  return holders.empty() ? *record.placement : plan_placement(*record.placement, make_placement_goal(record, holders));
 }
 
 HolderSpace measure_holders(const LeaderContext& context, const wire::PlacementMapT& placement,

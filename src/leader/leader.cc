@@ -97,9 +97,23 @@ Leader::Leader(const NodeOptions& options, wire::Router& router, wire::FanoutTre
           return apply_revocation(request, network, record);
         });
   });
-  messenger_.serve<wire::RestoreRequestT>(
-      [this](NodeId /*sender*/, auto request) { return restore_unless_halting(std::move(request)); });
-  messenger_.serve<wire::ThawRequestT>([this](NodeId /*sender*/, auto request) { return handle_thaw(request.ticket); });
+  messenger_.serve<wire::RestoreRequestT>([this](NodeId /*sender*/, auto request) {
+    const uint64_t request_id = request.ticket.id();
+    return supervise_future(*this, restore_unless_halting(std::move(request)),
+                            [this, request_id] { return check_restore_progress(request_id); });
+  });
+  messenger_.serve<wire::ThawRequestT>([this](NodeId /*sender*/, auto request) {
+    return supervise_future(*this, handle_thaw(request.ticket),
+                            [this, request_id = request.ticket.id()] { return check_restore_progress(request_id); });
+  });
+}
+
+Future<> Leader::check_restore_progress(uint64_t request_id) {
+  if (request_id != 0 && restore_ && restore_->get_request().ticket.id() == request_id &&
+      !restore_->get_silence_error().empty()) {
+    return make_error(ErrorCode::kTimeout, "the restore is still waiting: {}", restore_->get_silence_error());
+  }
+  return monitor_.wait_for_reports();
 }
 
 Future<> Leader::run(StartOptions start) {
@@ -501,8 +515,7 @@ Future<wire::StatusReplyT> Leader::get_status() {
     status.overdue_checkpoint_reason = generation_->describe_overdue_checkpoint();
     status.space_shortage = generation_->describe_space_shortage();
     const ClusterRecord& record = context_.get_record();
-    status.exposed_rack =
-        find_exposed_rack(*record.placement, {.holders = list_holders(record), .racks = get_racks(record)});
+    status.exposed_rack = find_exposed_rack(*record.placement, make_placement_goal(record, list_holders(record)));
   }
 
   status.restored_cut = context_.get_record().restored_cut;

@@ -53,6 +53,9 @@ class Leader : public AsyncScope {
   Result<bool> has_request_begun(const wire::RequestTicket& ticket) const;
   /// Answers the repetition of a restore that has begun.
   Future<wire::RestoreReplyT> wait_for_restore(wire::RequestTicket ticket);
+  /// Fails with kTimeout, an unknown outcome, if the restore of `request_id` is blocked by silent nodes. That restore
+  /// continues if they return. Otherwise completes with the next reports.
+  Future<> check_restore_progress(uint64_t request_id);
   Future<HaltGate::Closure> admit_restore(wire::RequestTicket ticket);
   Future<wire::RestoreReplyT> handle_restore(wire::RestoreRequestT request);
   Future<wire::RestoreReplyT> restore(wire::RestoreRequestT request, Duration known_silence,

@@ -283,7 +283,7 @@ Future<> Membership::mark_leaving(std::vector<NodeId> nodes, TimePoint deadline,
       return make_last_node_error();
     }
     if (may_plan) {
-      *record.placement = plan_placement(*record.placement, {.holders = holders, .racks = get_racks(record)});
+      *record.placement = plan_placement(*record.placement, make_placement_goal(record, holders));
     }
     return Ok{};
   };

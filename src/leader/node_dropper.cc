@@ -326,8 +326,8 @@ Future<> NodeDropper::commit_drop(std::vector<NodeId> removed_nodes, Epoch epoch
     }
     record.homes = subtract_nodes(record.homes, nodes);
     record.directory_epoch = epoch;
-    *record.placement = plan_placement(
-        *record.placement, {.holders = list_holders(record), .lost_nodes = removed_nodes, .racks = get_racks(record)});
+    *record.placement =
+        plan_placement(*record.placement, make_placement_goal(record, list_holders(record), removed_nodes));
     return Ok{};
   };
   return context_.broadcaster.commit_and_publish(std::move(commit));

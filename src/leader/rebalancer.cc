@@ -161,8 +161,7 @@ Future<bool> Rebalancer::plan_stripes() {
     co_return co_await retry_after_reports();
   }
   RecordWriter::Mutation replan = [](ClusterRecord& record) -> Result<> {
-    *record.placement =
-        plan_placement(*record.placement, {.holders = list_holders(record), .racks = get_racks(record)});
+    *record.placement = plan_placement(*record.placement, make_placement_goal(record, list_holders(record)));
     return Ok{};
   };
   co_await context_.broadcaster.commit_and_publish(std::move(replan));

@@ -5,7 +5,6 @@
 #include "base/probe.h"
 #include "control/cut_format.h"
 #include "control/job_state_changes.h"
-#include "control/quorum.h"
 #include "control/timing.h"
 #include "leader/link_probe_scheduler.h"
 #include "leader/power_supervisor.h"
@@ -133,7 +132,9 @@ Future<> Restore::find_present_nodes(Duration known_silence) {
       co_await context_.monitor.wait_for_reports();
       continue;
     }
-    const bool needs_operator = count_needed_nodes(context_.get_record(), silent_nodes) > kMaxSilentCount;
+    const Result<> silence = check_silent_count(context_.get_record(), silent_nodes);
+    const bool needs_operator = !silence;
+    silence_error_ = have_timed_out && needs_operator ? silence.error().message : "";
     if (have_timed_out && !needs_operator && reports_.contains(context_.options.id)) {
       context_.monitor.mark_unreachable(silent_nodes);
       co_return Ok{};
@@ -238,7 +239,7 @@ Future<> Restore::begin_generation() {
     if (record.cuts.empty()) {
       wire::PlacementMapT empty_map;
       empty_map.version = record.placement ? record.placement->version : 0;
-      const PlacementGoal goal{.holders = list_holders(record), .racks = get_racks(record)};
+      const PlacementGoal goal = make_placement_goal(record, list_holders(record));
       record.placement = std::make_unique<wire::PlacementMapT>(plan_placement(empty_map, goal));
     }
     return Ok{};
@@ -372,8 +373,8 @@ Future<> Restore::commit(wire::CutRootT root) {
         member->state = wire::MemberState::kDetached;
       }
     }
-    *record.placement = plan_placement(
-        *record.placement, {.holders = list_holders(record), .lost_nodes = lost_disks, .racks = get_racks(record)});
+    *record.placement =
+        plan_placement(*record.placement, make_placement_goal(record, list_holders(record), lost_disks));
     record.regions = std::move(root.regions);
     add_unrecorded_jobs(record, root.format_version);
     record.mode = wire::Mode::kRunning;

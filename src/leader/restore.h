@@ -34,6 +34,8 @@ class Restore : public AsyncScope {
 
   const wire::RestoreRequestT& get_request() const { return request_; }
   const std::string& get_progress() const { return progress_; }
+  /// Empty unless more nodes have been silent for the node timeout than the restore may leave out.
+  const std::string& get_silence_error() const { return silence_error_; }
 
  private:
   Future<wire::RestoreReplyT> run_steps(Duration known_silence, bool is_power_on, Precondition precondition);
@@ -66,6 +68,7 @@ class Restore : public AsyncScope {
   bool may_outage_continue_ = false;
   std::map<NodeId, wire::NodeReportT> reports_;  ///< Of the nodes that take part.
   std::string progress_;
+  std::string silence_error_;
   Promise<wire::RestoreReplyT> reply_;
   HaltGate::Closure halt_gate_closure_ = context_.halt_gate.close();
 };

@@ -20,13 +20,14 @@ constexpr size_t kMinSetSize = kMaxStripeWidth + kMaxParityCount;
 constexpr size_t kPreferredSetSize = 16;
 constexpr size_t kMaxMeanSetSize = 20;
 
-/// A rack of up to 1 in this many holders must be able to fail.
+/// A rack of up to 1 in this many nodes must be able to fail.
 constexpr size_t kMinRackCount = 8;
 
 /// The racks of the holders. Those without a rack form the rack "", which has no limit.
 class Racks {
  public:
-  Racks(const NodeSet& holders, const std::map<NodeId, std::string>& rack_by_node) : rack_by_node_(rack_by_node) {
+  Racks(const NodeSet& holders, const PlacementGoal& goal)
+      : rack_by_node_(goal.racks), node_count_(std::max(holders.size(), goal.node_count)) {
     for (const NodeId node : holders) {
       ++size_by_rack_[get_rack(node)];
     }
@@ -46,27 +47,33 @@ class Racks {
     return !get_rack(node).empty() && size_by_rack_.at(get_rack(node)) <= set_count * kMaxParityCount &&
            count_rack_members(nodes, node) + added_count > kMaxParityCount;
   }
-  /// Whether `set_count` sets have room for every rack that must be able to fail.
-  bool fit_into_sets(size_t set_count, size_t node_count) const {
-    return std::ranges::all_of(size_by_rack_, [&](const auto& rack) {
-      return rack.first.empty() || rack.second * kMinRackCount > node_count ||
-             rack.second <= set_count * kMaxParityCount;
-    });
+  bool must_tolerate_rack(size_t rack_size) const { return rack_size * kMinRackCount <= node_count_; }
+  /// Returns the fewest sets that have room for every rack that must be able to fail.
+  size_t get_min_set_count() const {
+    size_t set_count = 0;
+    for (const auto& [rack, size] : size_by_rack_) {
+      if (!rack.empty() && must_tolerate_rack(size)) {
+        set_count = std::max(set_count, (size + kMaxParityCount - 1) / kMaxParityCount);
+      }
+    }
+    return set_count;
   }
 
  private:
   const std::map<NodeId, std::string>& rack_by_node_;
+  size_t node_count_;
   std::map<std::string_view, size_t> size_by_rack_;
 };
 
-size_t choose_writable_set_count(const Placement& placement, size_t node_count, const Racks& racks) {
+size_t choose_writable_set_count(const Placement& placement, size_t holder_count, const Racks& racks) {
   const size_t count =
       std::ranges::count_if(placement.sets, [](const HolderSet& set) { return set.back().writable_slots != 0; });
-  if (node_count >= count * kMinSetSize && node_count <= count * kMaxMeanSetSize &&
-      racks.fit_into_sets(count, node_count)) {
+  // For a rack, a set may have fewer than kMinSetSize holders, but never too few for a full stripe.
+  const size_t min_count = std::min(racks.get_min_set_count(), holder_count / kMaxStripeWidth);
+  if (holder_count >= count * kMinSetSize && holder_count <= count * kMaxMeanSetSize && count >= min_count) {
     return count;
   }
-  return std::max<size_t>(1, (node_count + kPreferredSetSize / 2) / kPreferredSetSize);
+  return std::max<size_t>({1, min_count, (holder_count + kPreferredSetSize / 2) / kPreferredSetSize});
 }
 
 /// Moves a node of `source` to the smaller `target`. It is of a rack of which `source` has more, so no limit is newly
@@ -85,8 +92,8 @@ void move_holder(NodeList& source, NodeList& target, const Racks& racks) {
   std::erase(source, target.back());
 }
 
-/// Moves nodes until no part exceeds the limit of a rack, and each has the size of a set.
-void balance_parts(std::vector<NodeList>& parts, const Racks& racks) {
+/// Moves nodes until no part exceeds the limit of a rack, and each has `min_size` to kMaxSlotCount nodes.
+void balance_parts(std::vector<NodeList>& parts, const Racks& racks, size_t min_size) {
   for (NodeList& part : parts) {
     for (size_t index = part.size(); index-- > 0;) {
       if (const NodeId node = part[index]; racks.exceeds_limit(part, node, 0, parts.size())) {
@@ -101,7 +108,7 @@ void balance_parts(std::vector<NodeList>& parts, const Racks& racks) {
   while (parts.size() > 1) {
     const auto [smallest, largest] =
         std::ranges::minmax_element(parts, {}, [](const NodeList& part) { return part.size(); });
-    if (smallest->size() >= kMinSetSize && largest->size() <= kMaxSlotCount) {
+    if (smallest->size() >= min_size && largest->size() <= kMaxSlotCount) {
       break;
     }
     move_holder(*largest, *smallest, racks);
@@ -128,7 +135,7 @@ std::vector<NodeList> partition_holders(const Placement& placement, const NodeSe
     };
     std::ranges::min_element(parts, {}, get_load)->push_back(node);
   }
-  balance_parts(parts, racks);
+  balance_parts(parts, racks, std::min(kMinSetSize, holders.size() / parts.size()));
   return parts;
 }
 
@@ -313,7 +320,7 @@ wire::PlacementMapT plan_placement(const wire::PlacementMapT& current, const Pla
   FLOE_CHECK(!goal.holders.empty());
   const Placement previous = *Placement::decode(current);
   const store::NodeSet holders(goal.holders.begin(), goal.holders.end());
-  const store::Racks racks(holders, goal.racks);
+  const store::Racks racks(holders, goal);
   const std::vector<store::NodeList> parts = store::partition_holders(previous, holders, racks);
 
   Placement next{.version = previous.version + 1, .sets = previous.sets};
@@ -436,13 +443,13 @@ bool would_expose_rack(const wire::PlacementMapT& map, const MigrationStep& step
 }
 
 std::string find_exposed_rack(const wire::PlacementMapT& map, const PlacementGoal& goal) {
-  const store::Racks racks(store::NodeSet(goal.holders.begin(), goal.holders.end()), goal.racks);
+  const store::Racks racks(store::NodeSet(goal.holders.begin(), goal.holders.end()), goal);
   const Placement placement = *Placement::decode(map);
   for (const HolderSet& set : placement.sets) {
-    for (size_t index = 0; index + 1 < set.size(); ++index) {
-      for (const std::string& rack : store::list_overloaded_racks(set[index].members, goal.racks)) {
+    for (const Layout& layout : set) {
+      for (const std::string& rack : store::list_overloaded_racks(layout.members, goal.racks)) {
         const size_t size = std::ranges::count(goal.holders, rack, [&](NodeId node) { return racks.get_rack(node); });
-        if (std::max<size_t>(size, store::kMaxParityCount + 1) * store::kMinRackCount <= goal.holders.size()) {
+        if (racks.must_tolerate_rack(std::max<size_t>(size, store::kMaxParityCount + 1))) {
           return rack;
         }
       }

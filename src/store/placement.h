@@ -19,6 +19,9 @@ struct PlacementGoal {
   std::vector<NodeId> lost_nodes;
   /// No set gets more holders of a rack than a stripe can lose, if there are enough sets for that rack.
   std::map<NodeId, std::string> racks;
+  /// Also counts the nodes whose disks are excluded or have failed. A rack of an eighth of this many nodes, or of
+  /// `holders` if those are more, must be able to fail.
+  size_t node_count = 0;
 };
 
 /// The fragments that the holders of one set copy in one go.
@@ -90,7 +93,8 @@ bool can_lose_disks(const wire::PlacementMapT& map, const std::vector<NodeId>& n
 /// layout of its set has that many.
 bool would_expose_rack(const wire::PlacementMapT& map, const MigrationStep& step,
                        const std::map<NodeId, std::string>& racks);
-/// Returns a rack that must be able to fail among `goal.holders`, and cannot until a migration ends. Otherwise "".
+/// Returns a rack that must be able to fail and cannot until a migration ends or more nodes hold fragments.
+/// Otherwise "".
 std::string find_exposed_rack(const wire::PlacementMapT& map, const PlacementGoal& goal);
 
 /// Disk bytes written for each byte of a new stripe: 1.25 for 8+2.

@@ -149,6 +149,30 @@ TEST(PlacementTest, RackIsReportedAsExposedUntilTheMigrationAfterGrowthEnds) {
   EXPECT_EQ(find_exposed_rack(finish_migration(map), goal), "");
 }
 
+TEST(PlacementTest, RackToleranceSurvivesDiskExclusionsOrIsReported) {
+  Random random(1);
+  for (const size_t rack_size : {3, 4, 5, 7}) {
+    const size_t node_count = 8 * rack_size;
+    PlacementGoal goal{.holders = make_node_range(0, node_count), .node_count = node_count};
+    for (const NodeId node : goal.holders) {
+      goal.racks[node] = std::to_string(to_index(node) / rack_size);
+    }
+    wire::PlacementMapT map = plan_placement({}, goal);
+    while (goal.holders.size() > 1) {
+      goal.holders.erase(goal.holders.begin() + static_cast<ptrdiff_t>(random() % goal.holders.size()));
+      SCOPED_TRACE(fmt::format("{} holders among {} nodes", goal.holders.size(), node_count));
+      map = finish_migration(plan_placement(map, goal));
+      ASSERT_EQ(plan_placement(map, goal).version, map.version);
+      bool can_lose_any_rack = true;
+      for (size_t first = 0; first < node_count; first += rack_size) {
+        can_lose_any_rack &= can_lose_disks(map, make_node_range(first, first + rack_size));
+      }
+      EXPECT_TRUE(can_lose_any_rack || goal.holders.size() < kMaxStripeWidth * ((rack_size + 1) / 2));
+      EXPECT_TRUE(goal.holders.size() <= kMaxParityCount || can_lose_any_rack == find_exposed_rack(map, goal).empty());
+    }
+  }
+}
+
 TEST(PlacementTest, DamagedDiskCountsOnlyInItsOwnSets) {
   const std::vector<NodeId> lost_nodes = {NodeId{0}, NodeId{2}};
   EXPECT_TRUE(can_lose_disks(make_map(32), lost_nodes, 0, {NodeId{1}}));
