@@ -80,6 +80,20 @@ def test_up_asks_for_without_if_most_node_directories_are_deleted(cluster):
     check_power_on(cluster)
 
 
+def test_up_starts_no_absent_node_while_the_directory_of_the_last_member_is_unmounted(cluster):
+    create_filled_cluster(cluster, 3)
+    cluster.run("down")
+    cluster.power_on(without="1-2")
+    cut = cluster.run_json("freeze")["cut"]
+    cluster.run("down")
+    directory = cluster.get_node_directory(0)
+    moved_directory = directory.rename(cluster.directory / "moved")
+    directory.mkdir()
+    assert "floe up --without 0" in cluster.run("up", exit_code=1).stderr
+    moved_directory.replace(directory)
+    assert cluster.power_on()["last_cut"] == cut
+
+
 def test_commands_continue_without_an_unreadable_node_directory(cluster):
     create_filled_cluster(cluster, 4)
     cluster.run("checkpoint")

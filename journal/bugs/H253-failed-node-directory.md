@@ -10,4 +10,6 @@ State: fixed
   warn. `floe up --node` checks a member's directory before it detaches the node.
 - **Cost:** That power-on waits for `node_timeout`. Creating the directory again was rejected, since it may be only unmounted, or
   belong to an invited machine.
-- **Test:** The last four tests in tests/test_absent_nodes.py.
+- **Regression:** An independent tester (a model) unmounted the directory of the last member. `floe up` then believed the stale seals of the
+  absent nodes, and restored their earlier cut. Those seals count only if every other directory is usable or named in `--without`.
+- **Test:** The last five tests in tests/test_absent_nodes.py.

@@ -9,7 +9,10 @@ and jobs with a `ProcessPoolExecutor` or `subprocess.run` had failed. The servic
 
 **Fix.** Every process of a task installs it when it loads libfloe. The task's own processes can still end it with SIGTERM.
 
-**Cost.** A SIGTERM from outside the task takes 1 s to end such a process.
+**Cost.** A SIGTERM from outside the task takes 1 s to end such a process. A program that installs its handler only over `SIG_DFL` installs none.
+
+**Regression.** An independent tester (a model) crashed a task whose handler called the previous one with one argument. libfloe's handler
+returns at once unless it is the installed one (`test_handler_of_a_task_may_call_the_previous_handler`).
 
 **Test.** `test_sigterm_to_a_machine_spares_the_workers_of_a_task`.
 

@@ -340,7 +340,7 @@ Result<wire::StatusReplyT> power_on_cluster(NodeLauncher& launcher, const UpOpti
   const ClusterDirectory& cluster = launcher.get_cluster();
   FLOE_RETURN_IF_ERROR(cluster.check_nodes_exist(options.absent_nodes));
   const std::vector<NodeId> detached_nodes = list_sealed_detached_nodes(cluster);
-  const std::vector<NodeId> marked_nodes = list_absent_nodes(cluster);
+  const std::vector<NodeId> marked_nodes = list_absent_nodes(cluster, options.absent_nodes);
   std::vector<NodeId> present_nodes;
   std::vector<NodeId> absent_nodes;
   for (const NodeId node : cluster.list_nodes()) {
@@ -364,10 +364,10 @@ Result<wire::StatusReplyT> power_on_cluster(NodeLauncher& launcher, const UpOpti
                       "`floe down` stops all",
                       cluster.get_path().native(), format_node_list(running));
   }
-  FLOE_RETURN_IF_ERROR(check_stored_state_exists(cluster, present_nodes));
   // These count as silent, not as absent: their directories may only be unmounted, and hold newer cuts.
   const std::vector<NodeId> unstartable_nodes = select_unstartable_nodes(cluster, present_nodes);
   FLOE_RETURN_IF_ERROR(check_quorum_without(cluster, unstartable_nodes, absent_nodes));
+  FLOE_RETURN_IF_ERROR(check_stored_state_exists(cluster, present_nodes));
   present_nodes = subtract_nodes(std::move(present_nodes), unstartable_nodes);
   FLOE_RETURN_IF_ERROR(kill_nodes(cluster, absent_nodes));
   launcher.set_power_on_cut(options.cut);

@@ -87,12 +87,15 @@ std::vector<NodeId> list_sealed_detached_nodes(const ClusterDirectory& cluster) 
                       [&](const auto& member) { return has_left(member) && !is_awaiting_rebuild(newest, member); });
 }
 
-std::vector<NodeId> list_absent_nodes(const ClusterDirectory& cluster) {
+std::vector<NodeId> list_absent_nodes(const ClusterDirectory& cluster, const std::vector<NodeId>& omitted_nodes) {
   std::vector<NodeId> nodes = cluster.list_nodes();
   std::erase_if(nodes, [&](NodeId node) { return !cluster.is_absent(node); });
   // The seal of a node that was left out still names it as a member.
   ClusterRecord newest = read_newest_record(cluster, nodes);
-  if (newest.version == 0) {
+  const auto may_have_newer_seal = [&](NodeId node) {
+    return !cluster.is_absent(node) && !contains_node(omitted_nodes, node) && !cluster.check_node_directory(node);
+  };
+  if (newest.version == 0 && std::ranges::none_of(cluster.list_nodes(), may_have_newer_seal)) {
     newest = read_newest_record(cluster);  // The last member may be one that has rejoined.
   }
   std::erase_if(nodes, [&](NodeId node) {

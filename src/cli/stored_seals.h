@@ -22,7 +22,8 @@ std::vector<NodeId> list_sealed_detached_nodes(const ClusterDirectory& cluster);
 
 /// Returns the nodes with an absence marker, except those that have joined since, which no command may have recorded.
 /// The marker of an invited machine does not show that it is off, so such a node is returned only if it is revoked.
-std::vector<NodeId> list_absent_nodes(const ClusterDirectory& cluster);
+/// `omitted_nodes` are those that the operator has given up.
+std::vector<NodeId> list_absent_nodes(const ClusterDirectory& cluster, const std::vector<NodeId>& omitted_nodes);
 
 /// Removes from the seeds of a local cluster the invited machines that are revoked, or that have never joined according
 /// to the newest seal. A power-on of one or two members would wait for them.

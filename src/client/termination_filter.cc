@@ -31,8 +31,14 @@ bool is_sent_by_task(pid_t sender) {
 }
 
 void handle_termination(int signal_number, siginfo_t* information, void* /*context*/) {
+  // A program that has replaced this handler may still call it, or reinstall it, without `information`.
+  struct sigaction action {};
+  if (::sigaction(signal_number, nullptr, &action) != 0 || action.sa_sigaction != handle_termination) {
+    return;
+  }
+  const pid_t sender = (action.sa_flags & SA_SIGINFO) != 0 ? information->si_pid : 0;
   const int saved_errno = errno;
-  for (int count = 0; !is_sent_by_task(information->si_pid) && count < kPollCount; ++count) {
+  for (int count = 0; !is_sent_by_task(sender) && count < kPollCount; ++count) {
     if (::access(exit_marker_path.data(), F_OK) == 0) {
       std::signal(SIGPIPE, SIG_IGN);  // The same signal has ended any filter of the output, as in `program | tee log`.
       bypass_exited_output_filters();

@@ -90,6 +90,24 @@ def test_task_ignores_the_sigterm_of_a_node_whose_directory_is_read_only(cluster
     cluster.wait_for_step("job", 10)
 
 
+def test_handler_of_a_task_may_call_the_previous_handler(installation, cluster, tmp_path):
+    source = """if True:
+        import ctypes, signal
+        import floe
+        libc = ctypes.CDLL(None)
+        handler_type = ctypes.CFUNCTYPE(None, ctypes.c_int, ctypes.c_void_p)
+        libc.signal.restype = handler_type
+        client = floe.connect()
+        handler = handler_type(lambda number, information: None)
+        previous_handler = libc.signal(signal.SIGTERM, handler)
+        previous_handler(signal.SIGTERM, None)  # A handler with one parameter passes no siginfo_t.
+        client.run_task(lambda task: floe.Step.DONE)
+    """
+    cluster.create(1)
+    installation.run_job(cluster.directory, "--name=job", "--tasks=1", "--", installation.python, "-c", source)
+    assert cluster.get_job("job")["state"] == "done"
+
+
 WORKER_MODEL = textwrap.dedent("""
     import multiprocessing, os, subprocess, sys, time
     import floe
