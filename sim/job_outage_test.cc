@@ -101,6 +101,40 @@ TEST_F(JobOutageTest, HomeDiesAfterAPausedRestore) {
   EXPECT_EQ(get_job().state, wire::JobState::kPaused);
 }
 
+TEST_F(JobOutageTest, HomeDiesWhenOnlyOneHostHasLearnedItsNeighbors) {
+  has_ring_neighbors = true;
+  std::map<uint32_t, uint64_t> step_count_by_task;
+  step = [&](SimulatedProcess& /*process*/, SimulatedTask& task, SimulatedMachine& machine) {
+    ++step_count_by_task[task.get_index()];
+    return sleep_through_step(machine, 50ms);
+  };
+  const std::vector hosts{kWriter, kNode3, NodeId{6}};
+  // Bisects for a delay after which the blocked hosts get the first release, but not the one with the edges.
+  for (Duration min_delay = 0s, max_delay = 100ms; step_count_by_task.size() != 1;) {
+    ASSERT_GT(max_delay - min_delay, 1us);
+    const Duration delay = (min_delay + max_delay) / 2;
+    start_with_unsaved_writes({});
+    ASSERT_FALSE(contains_node(hosts, get_job_home()));
+    step_count_by_task.clear();
+    run_job(hosts);
+    run_for(delay);
+    get_fabric().block(get_job_home(), hosts[1]);
+    get_fabric().block(get_job_home(), hosts[2]);
+    run_for(500ms);
+    (step_count_by_task.empty() ? min_delay : max_delay) = delay;
+  }
+  cluster->cut_power(get_job_home());
+  EXPECT_TRUE(wait_until([&] { return step_count_by_task[1] > 20 && step_count_by_task[2] > 20; }));
+  EXPECT_EQ(get_job().state, wire::JobState::kRunning);
+  // Task 2 shares an edge with each other task, so they wait for it.
+  cluster->pause(hosts[2]);
+  const uint64_t paused_count = step_count_by_task[2];
+  run_for(1s);
+  EXPECT_LE(std::max(step_count_by_task[0], step_count_by_task[1]), paused_count + 1);
+  cluster->resume(hosts[2]);
+  expect_freeze_without({});
+}
+
 TEST_F(JobOutageTest, DetachOfTheBackupLeavesAFinishedJobWithItsHome) {
   done_task_count = 1;
   start_with_unsaved_writes({});

@@ -1,7 +1,10 @@
 #include "jobs/job_recovery.h"
 
+#include <set>
+
 #include "base/probe.h"
 #include "jobs/job_record.h"
+#include "jobs/neighbor_graph.h"
 #include "jobs/retry.h"
 #include "jobs/task_placement.h"
 
@@ -12,6 +15,23 @@ std::vector<NodeId> list_host_nodes(const wire::JobRuntimeT& runtime) {
   std::vector<NodeId> nodes;
   std::ranges::transform(runtime.hosts, std::back_inserter(nodes), &wire::HostRecord::node);
   return nodes;
+}
+
+/// Returns the declarations in `states`, without neighbours that declared nothing. Those were done, which the replica
+/// may not show.
+std::vector<wire::NeighborPair> merge_neighbor_pairs(const std::vector<wire::TaskGroupStateT>& states) {
+  std::vector<wire::NeighborPair> pairs;
+  std::set<uint32_t> declaring_tasks;
+  for (const wire::TaskGroupStateT& state : states) {
+    for (const wire::NeighborPair& pair : state.neighbor_pairs) {
+      pairs.push_back(pair);
+      declaring_tasks.insert(pair.task());
+    }
+  }
+  std::erase_if(pairs, [&](const wire::NeighborPair& pair) {
+    return pair.task() == pair.neighbor() || !declaring_tasks.contains(pair.neighbor());
+  });
+  return pairs;
 }
 
 /// Puts a job whose tasks have been released into the round of `latest`, the state of its most advanced host.
@@ -157,8 +177,12 @@ Future<wire::AdoptJobRequestT> reconcile_with_hosts(const AsyncScope& scope, wir
   enter_round(record, runtime, *latest);
   // The home had stopped the job. The same stop is repeated, and waits for the callbacks.
   runtime.is_rebalance_requested |= std::ranges::any_of(states, &wire::TaskGroupStateT::is_in_cut_callback);
+  Result<std::vector<wire::NeighborEdge>> edges = std::vector<wire::NeighborEdge>();
   if (release.has_neighbors && !std::ranges::all_of(states, &wire::TaskGroupStateT::has_neighbors)) {
-    record.reason = "its home was lost while the tasks exchanged their neighbour lists";
+    edges = build_neighbor_edges(merge_neighbor_pairs(states), record.tasks);
+  }
+  if (!edges) {
+    record.reason = edges.error().message;
     runtime.next_state = wire::JobState::kFailed;
     co_return std::move(job);
   }
@@ -167,6 +191,7 @@ Future<wire::AdoptJobRequestT> reconcile_with_hosts(const AsyncScope& scope, wir
   const wire::YieldRequestT withdrawal{
       .job_id = record.id, .round = runtime.round, .sequence = ++runtime.yield_sequence};
   for (const std::span<const NodeId> subtree : split_into_subtrees(hosts)) {
+    release.neighbor_edges = select_neighbor_edges(*edges, subtree.front(), subtree.back());
     messenger.send(subtree.front(), release);
     for (const NodeId host : subtree) {
       messenger.send(host, withdrawal);

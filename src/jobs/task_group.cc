@@ -59,6 +59,7 @@ Future<> TaskGroup::assign_tasks(NodeId home, wire::AssignTasksRequestT assignme
   observer_.set_phase_source(job_id_, nullptr);
   reporter_.reset();
   links_.reset();
+  neighbor_pairs_.clear();
   exchange_.reset();
   conditions_ = {.limit_sequence = step_limit_.sequence};
   const std::shared_ptr<const TaskSegment> previous_segment = std::exchange(segment_, nullptr);
@@ -141,6 +142,7 @@ wire::TaskGroupStateT TaskGroup::get_state() const {
   state.yield_sequence = yield_sequence_;
   state.limit_sequence = step_limit_.sequence;
   state.has_neighbors = links_ || (delayed_release_ && delayed_release_->has_neighbors);
+  state.neighbor_pairs = neighbor_pairs_;
   state.is_in_cut_callback = is_in_cut_callback();
   return state;
 }

@@ -147,6 +147,8 @@ class TaskGroup : public AsyncScope, private PhaseSource, private CollectiveExch
   std::shared_ptr<const TaskSegment> segment_;
   /// Exists once the tasks have exchanged their declarations.
   std::optional<NeighborLinks> links_;
+  /// See TaskGroupState. A new home rebuilds the edges from them.
+  std::vector<wire::NeighborPair> neighbor_pairs_;
   std::optional<CollectiveExchange> exchange_;
   /// Exists with `segment_`.
   std::optional<ProgressReporter> reporter_;

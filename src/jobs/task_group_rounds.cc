@@ -189,6 +189,10 @@ Future<> TaskGroup::handle_local_arrival() {
     }
     if (const wire::JoinGroupRequestT* request = task->find_join_request()) {
       arrivals.add_neighbors(index, request->neighbors);
+      neighbor_pairs_.emplace_back(index, index);
+      for (const uint32_t neighbor : request->neighbors) {
+        neighbor_pairs_.emplace_back(index, neighbor);
+      }
     }
   }
   const uint64_t round_number = round_number_;
