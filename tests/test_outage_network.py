@@ -152,6 +152,29 @@ def test_writers_behind_one_uplink_share_its_rate():
         assert json.loads(machines.run("--json", "freeze", "--alarm", exit_code=None).stdout)["result"] == "completed"
 
 
+def test_restarted_node_uses_the_member_and_not_the_refused_node_that_its_seeds_name():
+    with NamespacedMachines(6) as machines:
+        start_cluster(machines, node_count=5)
+        run_client(machines, 0, "dirty", "--size=16MiB", f"--count={WRITE_COUNT}")
+        machines.run("checkpoint")
+        shutil.copytree(machines.authority_directory / "hosts" / machines.get_host(3), machines.get_directory(5))
+        configuration = machines.get_directory(5) / "node.toml"
+        configuration.write_text(configuration.read_text().replace(machines.get_host(3), machines.get_host(5)))
+        machines.cut_power(3)
+        machines.start(5)
+        wait_until(lambda: machines.get_host(5) in machines.get_status()["nodes"][3]["address"], "the copy has joined")
+        machines.wait_for_active_nodes(5)
+        machines.start(3)
+        wait_until(lambda: "refusing a second node 3" in machines.read_log(0), "the original is refused")
+        machines.run("checkpoint")
+        machines.cut_power(2)
+        machines.start(2)
+        wait_until(lambda: machines.run("status", node=2, exit_code=None).returncode == 0, "node 2 answers")
+        machines.wait_for_active_nodes(5)
+        run_client(machines, 2, "dirty", f"--count={2 * WRITE_COUNT}")
+        assert json.loads(machines.run("--json", "freeze", "--alarm").stdout)["result"] == "completed"
+
+
 def test_copy_of_a_node_behind_a_broken_link_defeats_no_freeze():
     with NamespacedMachines(5) as machines:
         start_cluster(machines, deadline="8s", node_count=4)

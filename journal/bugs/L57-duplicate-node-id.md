@@ -14,5 +14,10 @@ address does not answer, the handshake is repeated through a third node: `test_c
 in tests/test_outage_network.py. A node that moves to another address while the cluster runs, and whose old machine is off, waits up to
 10 s longer for its first connection.
 
+**After a restart.** An independent tester (a model) found that a restarted node followed its seeds to the refused machine, and refused
+the member. Its clients stalled, and the freeze failed. A node now takes the record's addresses when it is admitted, and closes any
+connection to a process that listens at another address. Tests: `MemberAddressReplacesTheConnectionToASecondNodeWithTheId`, and
+`test_restarted_node_uses_the_member_and_not_the_refused_node_that_its_seeds_name` in tests/test_outage_network.py.
+
 **What cannot be fixed.** If no path leads to the original, a node receives the same messages as if that machine were off and its
 disk had been moved to another, which must work. It admits the copy as a restart.

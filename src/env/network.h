@@ -48,6 +48,9 @@ class Network {
 
   /// Sets the HOST:PORT of `peer`. The address of a peer that connects to this node is learned from its handshake.
   virtual void set_address(NodeId peer, const std::string& address) = 0;
+  /// Like `set_address`, and also closes any connection to a process of `peer` that listens at another address. Unsent
+  /// packets are kept.
+  virtual void set_member_address(NodeId peer, const std::string& address) { set_address(peer, address); }
 
   /// Returns the HOST:PORT `address` with the last known IP address of its host, or unchanged if none is known.
   virtual std::string get_numeric_address(const std::string& address) { return address; }

@@ -82,6 +82,21 @@ void Link::handle_address_change() {
   }
 }
 
+void Link::detach_if_at_other_address() {
+  if (latest_connection_.number == 0 || connected_address_ == peer_.address) {
+    return;
+  }
+  if (peer_.incarnation == latest_connection_.peer_incarnation) {
+    peer_.incarnation = 0;  // PeerAdmission would accept its next connection.
+  }
+  if (std::exchange(is_connected_, false)) {
+    dial_.reset();
+    relay_dial_.reset();
+    run_on_channel([this] { channel_->detach(); });
+    retry_now();
+  }
+}
+
 bool Link::adopt(EstablishedConnection established) {
   const ConnectionInfo candidate{latest_connection_.number + 1, established.peer_incarnation,
                                  established.is_dialed == (context_.self < peer_.id), context_.loop.now()};
@@ -100,6 +115,7 @@ bool Link::adopt(EstablishedConnection established) {
   }
   relay_time_.reset();
   latest_connection_ = candidate;
+  connected_address_ = established.peer_address;
   peer_.incarnation = candidate.peer_incarnation;
   is_connected_ = true;
   backoff_timer_.cancel();

@@ -46,6 +46,9 @@ class Link final : private LinkChannel::Observer {
   void retry_now();
   /// Abandons an attempt to reach the peer's previous address.
   void handle_address_change();
+  /// Closes the connection if its process listens at another address than the peer's, as a second node with its id
+  /// does.
+  void detach_if_at_other_address();
   /// Uses `established`, unless the current connection takes precedence. Returns whether it is used.
   bool adopt(EstablishedConnection established);
   bool is_connected() const { return is_connected_; }
@@ -88,6 +91,7 @@ class Link final : private LinkChannel::Observer {
   bool has_demand_ = false;
   bool is_connected_ = false;
   ConnectionInfo latest_connection_;
+  std::string connected_address_;  ///< The listening address in the peer's hello on `latest_connection_`.
   std::shared_ptr<LinkHandshake> dial_;
   std::shared_ptr<LinkHandshake> relay_dial_;
   /// Empty until a dial with waiting packets has begun since the last connection.

@@ -70,6 +70,10 @@ void LinkChannel::send(Packet packet, TimePoint expiry) {
 void LinkChannel::discard_packets() {
   outgoing_.discard_expired(TimePoint::max());
   outgoing_.discard_in_transit();
+  detach();
+}
+
+void LinkChannel::detach() {
   close();
   report_demand();
 }

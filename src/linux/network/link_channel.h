@@ -34,6 +34,8 @@ class LinkChannel : public std::enable_shared_from_this<LinkChannel> {
   /// Replaces the current connection. `connection_number` increases with each call.
   void attach(std::unique_ptr<TlsConnection> connection, uint64_t connection_number, uint64_t peer_incarnation);
   void send(Packet packet, TimePoint expiry);
+  /// Closes the connection, and keeps the outgoing packets for the next.
+  void detach();
   /// Discards all outgoing packets, and closes the connection.
   void discard_packets();
   void close();

@@ -178,6 +178,11 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
     }
   }
 
+  void set_member_address(NodeId peer_id, const std::string& address) override {
+    set_address(peer_id, address);
+    get_peer(peer_id).apply_to_links(&Link::detach_if_at_other_address);
+  }
+
   std::string get_numeric_address(const std::string& address) override {
     const Result<HostAndPort> parsed = parse_host_and_port(address);
     Result<TcpEndpoint> endpoint = parsed ? find_endpoint(*parsed, context_.source_address) : parsed.error();

@@ -235,6 +235,20 @@ TEST_F(TlsNetworkTest, SecondNodeWithAnIdIsAdmittedOnlyOnceTheFirstHasStopped) {
   EXPECT_TRUE(wait_until([&] { return nodes[0].received[Lane::kControl].back() == 999; }));
 }
 
+TEST_F(TlsNetworkTest, MemberAddressReplacesTheConnectionToASecondNodeWithTheId) {
+  start_node(0);
+  start_node(1);
+  introduce(1, 0);
+  const std::unique_ptr<TlsNetwork> duplicate = *TlsNetwork::open(loop, {to_node_id(1), host + ":0", issue(1)});
+  duplicate->set_address(to_node_id(0), nodes[0].network->get_address());
+  duplicate->connect(to_node_id(0), Lane::kControl);
+  duplicate->send(to_node_id(0), Lane::kControl, {Buffer::copy_from(std::to_string(999)), Buffer()}, kForever);
+  ASSERT_TRUE(wait_until([&] { return !nodes[0].received.empty(); }));
+  nodes[0].received.clear();
+  nodes[0].network->set_member_address(to_node_id(1), nodes[1].network->get_address());
+  check_exchange([] {});
+}
+
 TEST_F(TlsNetworkTest, DisconnectDiscardsQueuedPackets) {
   start_node(0);
   start_node(1);
