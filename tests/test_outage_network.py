@@ -198,3 +198,17 @@ def test_broken_link_of_the_leader_delays_a_freeze_by_at_most_7_seconds():
         start_time = time.monotonic()
         machines.run("freeze", "--alarm")
         assert time.monotonic() - start_time < 7.5
+
+
+def test_a_healed_link_relays_for_the_next_broken_one():
+    with NamespacedMachines(3) as machines:
+        start_cluster(machines, node_count=3, checkpoint_interval="off")
+        leader = machines.get_status()["leader"]
+        reader, owner = (node for node in range(3) if node != leader)
+        break_link(machines, leader, owner)
+        wait_until(lambda: "only through" in machines.read_log(leader) + machines.read_log(owner), "a relay connects")
+        for node in (leader, owner):
+            set_input_rules(machines, node, "")
+        run_client(machines, owner, "dirty", "--size=1MiB", "--count=256")
+        break_link(machines, reader, owner)
+        assert run_client(machines, reader, "verify")["versions"] == [256]

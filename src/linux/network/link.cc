@@ -119,6 +119,11 @@ bool Link::adopt(EstablishedConnection established) {
   peer_.incarnation = candidate.peer_incarnation;
   is_connected_ = true;
   backoff_timer_.cancel();
+  // An accepted connection may be relayed too, and only a direct dial of this node clears `peer_.relay`.
+  if (!established.is_dialed && peer_.relay != NodeId::kNone) {
+    latest_connection_.is_relayed = true;
+    backoff_timer_.start(kDirectDialInterval, [this] { dial_if_needed(); });
+  }
   peer_.last_error.clear();
   peer_.refusal_end_time = {};
   established.connection->start_batching(thread_);

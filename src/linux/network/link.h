@@ -59,7 +59,7 @@ class Link final : private LinkChannel::Observer {
     uint64_t peer_incarnation = 0;
     bool is_dialed_by_lower_id = false;
     TimePoint adoption_time;
-    bool is_relayed = false;  ///< Known only to the dialer.
+    bool is_relayed = false;  ///< The acceptor assumes it while `LinkPeer::relay` is set.
   };
 
   void handle_packet(Packet packet) override { receiver_(std::move(packet)); }
