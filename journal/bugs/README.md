@@ -60,7 +60,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L53](L53-rollback-undoes-job-commands.md) | An automatic rollback removed an accepted job, or undid `cancel`, `pause` or `resume` | fixed |
 | [L54](L54-run-omits-lines.md) | `floe run` omitted lines and exited with 0 | fixed |
 | [L55](L55-resent-cancel-and-unpin.md) | One cancel killed a later job, and one unpin undid a later pin | fixed |
-| [L56](L56-session-sighup.md) | Rebooting a machine with a `floe up` cluster failed its job | fixed |
+| [L56](L56-session-sighup.md) | Rebooting a machine with a `floe up` cluster failed its job | partly fixed |
 | [L57](L57-duplicate-node-id.md) | A second machine with the id of a running node stalled clients or aborted the leader | partly fixed |
 | [L58](L58-invite-replaces-file.md) | `floe invite --out` replaced any file | fixed |
 | [L59](L59-forgotten-flush-errors.md) | A failed flush or sync was forgotten | fixed |
@@ -106,8 +106,8 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L100](L100-sweep-blocks-flush.md) | A sweep kept a freeze from leaving out a hung disk | fixed |
 | [L101](L101-publication-known-only-to-leader.md) | A repaired disk served an earlier cut after the leader's reinstallation | fixed |
 | [L102](L102-no-space-for-a-seal.md) | A disk with no space for its seal defeated the freeze of three nodes | fixed |
-| [L103](L103-alarm-during-a-join.md) | An alarm's freeze fails if a laptop is joining | open |
-| [L104](L104-unsampled-laptop-rate.md) | A laptop's first dirty limit is too high | open |
+| [L103](L103-alarm-during-a-join.md) | An alarm's freeze failed if a node was joining | fixed |
+| [L104](L104-unsampled-laptop-rate.md) | A laptop's first dirty limit was too high | fixed |
 | [L120](L120-controllers-in-one-eighth.md) | Detached and battery nodes put most controllers into one eighth of the cluster | fixed |
 | [L122](L122-laptop-cannot-return-pages.md) | An idle node's death kept a laptop from returning its pages | fixed |
 | [L130](L130-snapshots-starve-writes.md) | A loop of snapshots starved a new job's writes | fixed |
@@ -116,10 +116,30 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L140](L140-fortran-file-with-several-units.md) | A Fortran file with a second unit was not flushed | fixed |
 | [L141](L141-forked-child-ignores-sigterm.md) | A task could not terminate its forked children during a shutdown | fixed |
 | [L200](L200-blocked-log.md) | A blocked log defeated the freeze | fixed |
+| [L201](L201-burst-of-jobs-blocks-record.md) | Many jobs that ended together blocked every cut | fixed |
+| [L202](L202-exit-marker-in-node-directory.md) | A hung or read-only node directory defeated a shutdown | fixed |
+| [L203](L203-compaction-expires-handover-images.md) | After a writer's detach, each compaction made every node undroppable | partly fixed |
+| [L204](L204-export-replaces-descriptor-file.md) | An export to `/dev/fd/3` replaced a file that was open for appending | fixed |
+| [L205](L205-hung-disk-delays-formation.md) | A hung disk delays the formation after most controllers reboot | open |
+| [L210](L210-disk-without-inodes.md) | One disk without a free inode defeated every freeze | fixed |
+| [L212](L212-death-during-reassignment.md) | A node that dies during a reassignment defeats the freeze | open |
+| [L220](L220-sole-controller-hangs-in-a-change.md) | The only controller's disk hangs while a third node joins | partly fixed |
+| [L221](L221-damage-is-only-counted.md) | A cut counted its damaged disks, but did not name them | fixed |
+| [L222](L222-stale-relay-mark.md) | A link that had been relayed never served as a relay again | fixed |
+| [L230](L230-unfinished-rebuild.md) | An unfinished rebuild left zeros in an append-only file | fixed |
+| [L231](L231-shutdown-ends-output-filter.md) | A shutdown ended the filter of a task's output | fixed |
+| [L232](L232-shutdown-ends-workers.md) | A shutdown ended a task's child processes | partly fixed |
+| [L233](L233-restore-overlaps-old-process.md) | A restore started a task while its old process still held its files | fixed |
+| [L243](L243-second-stdout-stream.md) | A second stream on a task's output is not flushed | fixed |
+| [L256](L256-thaw-restores-unreadable-cut.md) | A thaw discarded readable memory for an unreadable cut | fixed |
+| [L258](L258-dead-rack-blocks-formation.md) | A dead rack and one controller's reboot defeated the freeze | fixed |
+| [L260](L260-excluded-disk-ends-rack-tolerance.md) | One excluded or failed disk ended the tolerance of a rack's loss | fixed |
+| [L263](L263-home-dies-in-neighbor-exchange.md) | The death of an idle home failed a job with neighbours | fixed |
 | [X1](X1-revocation-withdrawn.md) | A revocation withdrew an earlier one | fixed |
 | [X2](X2-predictable-temporary-file.md) | `floe invite` wrote its key into a file of another account | fixed |
 | [X3](X3-unbounded-metrics-port.md) | Any local account could abort a node or exhaust its memory through the metrics port | fixed |
 | [X4](X4-forged-logind-signal.md) | A laptop's node obeyed `PrepareForSleep` from any local account | fixed |
+| [X257](X257-revocation-on-full-file-system.md) | A node that could not store a revocation ignored it | fixed |
 | [W1](W1-overlapping-transfer.md) | An overlapping floe_write of over 8 MiB stored wrong bytes | fixed |
 | [W2](W2-snapshot-after-fork.md) | Forked workers that read the parent's snapshot got another range's bytes | fixed |
 | [W3](W3-python-layouts.md) | Python ignored or misrecorded an array's type and order | fixed |
@@ -163,6 +183,13 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [W41](W41-wait-fails-at-node-restart.md) | `run` and `wait` exited with 1 when the local node restarted | fixed |
 | [W42](W42-stale-suspicion.md) | An old suspicion made `verify` call an intact cut unreadable | fixed |
 | [W150](W150-interrupted-command.md) | An interrupted or overtaken command took effect | fixed |
+| [W230](W230-unmeasured-file-behind-broken-link.md) | A cut during a broken link recorded no size for an append-only file | fixed |
+| [W231](W231-linked-append-file-in-memory.md) | An append-only file on tmpfs was not named if its path had a symbolic link | fixed |
+| [W232](W232-misread-ocean-metadata.md) | floe-ocean misread four kinds of metadata | fixed |
+| [W240](W240-partial-snapshot-order.md) | A part of a snapshot is read in the wrong order | fixed |
+| [W241](W241-python-signal-skips-step.md) | A Python task skips a step if a signal handler raises | fixed |
+| [W242](W242-allreduce-floating-point-modes.md) | `floe_allreduce` uses a task's floating-point modes | fixed |
+| [W250](W250-deletion-outlives-its-reply.md) | A deletion took effect although its caller had got an error | fixed |
 | [H1](H1-failed-power-on-ignores-late-nodes.md) | A failed power-on ignored the nodes that started late | fixed |
 | [H2](H2-drop-of-only-intact-copy.md) | A reader got SIGBUS after the drop of the node with the only intact fragment | fixed |
 | [H3](H3-leader-undoes-thaw.md) | A new leader undid the operator's thaw | fixed |
@@ -229,19 +256,29 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H100](H100-restore-during-readmission.md) | A restore that began during a drop never ended | fixed |
 | [H101](H101-failed-restore-without.md) | A failed `restore --without` blocked the power-on | fixed |
 | [H102](H102-last-member-marked-absent.md) | `floe up` did not start a rejoined node that was the last member | fixed |
-| [H103](H103-filter-kills-static-child.md) | The signal mask filter of a non-PIE client kills a static child | open |
-| [H104](H104-drop-before-the-relay.md) | An alarm drops an idle node whose link to the leader has just broken | open |
+| [H103](H103-filter-kills-static-child.md) | The signal mask filter of a non-PIE client kills a static child | fixed |
+| [H104](H104-drop-before-the-relay.md) | A node whose link to the leader had just broken was dropped or lost | fixed |
 | [H105](H105-fuzzer-finds.md) | A heartbeat's NaN was converted to an integer, and a link probe leaked | fixed |
-| [H106](H106-detach-beside-a-slow-one.md) | An urgent detach can miss its deadline beside a slow one | open |
+| [H106](H106-detach-beside-a-slow-one.md) | An urgent detach missed its deadline beside a slow one | fixed |
 | [H110](H110-rebuild-on-slowed-disks.md) | A rebuild made no progress on disks that had become much slower | fixed |
-| [H111](H111-exports-slow-a-detach.md) | Exports can make a detach miss its deadline | open |
+| [H111](H111-exports-slow-a-detach.md) | Exports made a detach miss its deadline | fixed |
 | [H121](H121-checkpoints-block-leader-detach.md) | The leader could not detach while checkpoints or exports overlapped | fixed |
-| [H123](H123-down-without-leader.md) | `floe down` failed after SIGTERM had ended most controllers | partly fixed |
-| [H142](H142-flush-slows-steps.md) | The flush after each step slows some tasks | open |
+| [H123](H123-down-without-leader.md) | `floe down` failed after SIGTERM had ended most controllers | fixed |
+| [H142](H142-flush-slows-steps.md) | The flush after each step slows some tasks | partly fixed |
 | [H151](H151-unused-invitation.md) | An unused invitation blocked every power-on of one or two members | fixed |
+| [H211](H211-raised-network-rate.md) | The dirty limits stay low after SIGHUP has raised `network_rate` | open |
+| [H244](H244-checkpoint-after-last-step.md) | `floe_checkpoint` after a task's last step waits for itself | fixed |
+| [H245](H245-fortran-pipe-input.md) | The flush after a step breaks a Fortran unit that reads a pipe | open |
+| [H251](H251-failed-up-clears-absence.md) | A failed `floe up` forgot an earlier `--without` | fixed |
+| [H252](H252-read-only-disks-not-named.md) | The status did not name the read-only disks that blocked a power-on | fixed |
+| [H253](H253-failed-node-directory.md) | A deleted or failed node directory broke the commands of a local cluster | fixed |
+| [H254](H254-orphaned-export-node-id.md) | A message named a placeholder as the node of an export | fixed |
+| [H255](H255-down-with-invited-leader.md) | `floe down` failed while an invited machine was the leader | fixed |
+| [H261](H261-failed-disk-never-safe.md) | A machine with a failed disk was never safe to halt | fixed |
+| [H262](H262-restore-waits-for-three-nodes.md) | `floe restore` waited indefinitely if three nodes died during it | fixed |
 | [K7](K7-dead-writer.md) | A writer dies with the only copy of its writes | no fix possible |
 | [K9](K9-library-buffers.md) | A cut omits what a library has buffered | partly fixed |
-| [K10](K10-permanent-truncation.md) | A restore's truncation of an append-only file is permanent | partly fixed |
+| [K10](K10-permanent-truncation.md) | A restore's truncation of an append-only file is permanent | fixed |
 | [K14](K14-suspend-during-a-long-step.md) | A laptop suspended with the only copies of pages | partly fixed |
 | [K15](K15-unmediated-writes.md) | Inline vectored calls, devices and other processes bypass the page protocol | partly fixed |
 | [K16](K16-blocked-fence-signal.md) | A thread that blocks signal 33 reads stale pages | fixed |
@@ -251,7 +288,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [K21](K21-no-flushed-bytes.md) | A freeze that waited for a drop reported `flushed_bytes` 0 | fixed |
 | [K22](K22-repeated-output.md) | A repeated step repeats its output | partly fixed |
 | [K23](K23-slow-steps-after-restore.md) | A restored job seemed to hang | not seen |
-| [K24](K24-starved-node-overruns-timeouts.md) | `floe_read` and `floe_write` overrun their timeout on a starved node | open |
+| [K24](K24-starved-node-overruns-timeouts.md) | `floe_read` and `floe_write` overrun their timeout on a starved node | partly fixed |
 | [K26](K26-writers-on-tiny-disks.md) | Writers might never resume on tiny disks | not seen |
 | [K27](K27-full-holder-set-refuses-detach.md) | One full holder set refused a detach | not seen |
 | [K28](K28-detach-waits-for-silent-home.md) | Every detach waited for any silent home | fixed |
@@ -264,13 +301,13 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [K35](K35-inline-madvise.md) | An inline `MADV_REMOVE` destroys a page | fixed |
 | [K36](K36-refused-heap-allocation.md) | A node aborts if the kernel refuses it memory | partly fixed |
 | [K37](K37-very-slow-machines.md) | A cluster of very slow machines makes no progress | open |
-| [K41](K41-broken-link-of-the-leader.md) | A broken link of the leader delays a freeze by more than 7 s | open |
+| [K41](K41-broken-link-of-the-leader.md) | A broken link of the leader delayed a freeze by more than 7 s | fixed |
 | [K42](K42-starved-command-returns-late.md) | `floe freeze` returns after its deadline on an overloaded machine | no fix possible |
 | [K46](K46-last-cold-pages.md) | Up to 31 cold pages stayed dirty | fixed |
 | [K48](K48-battery-ends-before-halt.md) | The UPS battery ended before every machine was safe | fixed |
 | [K49](K49-older-cut-on-unmounted-disks.md) | A power-on gave up unmounted disks that an older cut needed | fixed |
 | [K50](K50-silent-node-and-damaged-disk.md) | One silent node and one damaged disk failed an alarm's freeze | not seen |
 | [K52](K52-not-charging-while-unplugged.md) | A laptop whose battery said `Not charging` with its charger offline stayed active | fixed |
-| [K53](K53-silent-laptop-blocks-export.md) | A silent laptop with one written page blocked every export | partly fixed |
+| [K53](K53-silent-laptop-blocks-export.md) | A silent laptop with one written page blocked every export | fixed |
 | [K54](K54-unconnected-job-blocks-checkpoints.md) | A job that never uses the space blocks all checkpoints | fixed |
 | [K55](K55-plain-write-bars-rollback.md) | After a plain client's write, no job recovers by itself until the next cut | no fix possible |
