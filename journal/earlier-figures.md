@@ -401,3 +401,12 @@ Three runs of each commit, alternating, on an idle machine, by the methods of [t
 | A job that rewrites its state, steps/s | 49.9, 51.7, 52.0 | 49.4, 50.5, 50.8 |
 
 The ocean's median is 6% lower, and it was 10% lower at c0a4ac1. The cause is not established; the page-table thread of L29 is a candidate.
+
+A later series, by the same method:
+
+| Case | 66acf68 | bd78b9b |
+|---|---|---|
+| Freeze of 1.2 GB on 4 of 256 nodes, s | 12.29, 12.27, 12.28 | 12.46, 12.47, 12.37 |
+| The power-on after it, s | 3.5, 3.4, 3.4 | 4.6, 4.3, 4.1 |
+| `ocean`, steps/s | 98.8, 98.1, 101.9 | 99.2, 95.2, 97.9 |
+| A job that rewrites its state, steps/s | 49.8, 50.0, 48.5 | 48.8, 48.2, 47.2 |
