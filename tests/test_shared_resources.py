@@ -58,8 +58,9 @@ def create_with_separate_disk(cluster, create_on_tmpfs, run_in_namespace, tmp_pa
 
 
 def fill_separate_disk(cluster, run_in_namespace, free_mebibytes=1):
-    script = f'cat /dev/zero > "$0"; truncate --size=-{free_mebibytes}M "$0"'
-    run_in_namespace("sh", "-c", script, cluster.get_disk_directory(0) / "other")
+    """Never leaves less space on the way: etcd would exit, and its replacement would take the rest."""
+    script = f'fallocate --length=$(($(df --output=avail -B1 "$0" | tail -1) - {free_mebibytes << 20})) "$0/other"'
+    run_in_namespace("sh", "-c", script, cluster.get_disk_directory(0))
 
 
 def test_alarm_keeps_a_disk_whose_reserve_fits_the_flush(cluster, create_with_separate_disk, run_in_namespace):
