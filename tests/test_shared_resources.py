@@ -8,6 +8,7 @@ import pytest
 from harness import get_program, wait_until
 from harness.namespaces import create_mount_namespace
 from harness.workload import run_workload, start_workload
+from test_failed_disks import kill_etcd_member
 
 
 @pytest.fixture
@@ -57,16 +58,22 @@ def create_with_separate_disk(cluster, create_on_tmpfs, run_in_namespace, tmp_pa
     return create_cluster
 
 
-def fill_separate_disk(cluster, run_in_namespace, free_mebibytes=1):
+def fill_separate_disk(cluster, run_in_namespace, free_mebibytes):
     """Never leaves less space on the way: etcd would exit, and its replacement would take the rest."""
     script = f'fallocate --length=$(($(df --output=avail -B1 "$0" | tail -1) - {free_mebibytes << 20})) "$0/other"'
     run_in_namespace("sh", "-c", script, cluster.get_disk_directory(0))
 
 
-def test_alarm_keeps_a_disk_whose_reserve_fits_the_flush(cluster, create_with_separate_disk, run_in_namespace):
+@pytest.mark.parametrize("kills_etcd", [False, pytest.param(True, marks=pytest.mark.xfail(
+    reason="H206: a new etcd member makes an alarm omit a nearly full disk", strict=False))])
+def test_alarm_keeps_a_disk_whose_reserve_fits_the_flush(
+    cluster, create_with_separate_disk, run_in_namespace, kills_etcd
+):
     create_with_separate_disk(3)
     run_workload(cluster, 1, "fill", size="24MiB")
     fill_separate_disk(cluster, run_in_namespace, free_mebibytes=120)
+    if kills_etcd:
+        kill_etcd_member(cluster, 0)
     cluster.set_rates(2, disk_rate="5MB/s")  # The flush outlasts the delay of an exclusion.
     cluster.run("freeze", "--alarm")
     assert "gets no fragments" not in cluster.format_logs(line_count=1000)  # The redundancy on tmpfs is always 0.
@@ -97,7 +104,8 @@ def test_region_is_rewritable_after_the_restore_of_an_older_cut(cluster):
 def test_freeze_completes_without_a_full_disk(cluster, create_with_separate_disk, run_in_namespace):
     create_with_separate_disk(3)
     run_workload(cluster, 1, "fill", size="24MiB")
-    fill_separate_disk(cluster, run_in_namespace)
+    script = 'cat /dev/zero > "$0"; truncate --size=-1M "$0"'
+    run_in_namespace("sh", "-c", script, cluster.get_disk_directory(0) / "other")
     assert cluster.run_json("freeze", "--deadline=8s", exit_code=None)["result"] == "completed"
 
 

@@ -266,6 +266,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H123](H123-down-without-leader.md) | `floe down` failed after SIGTERM had ended most controllers | fixed |
 | [H142](H142-flush-slows-steps.md) | The flush after each step slows some tasks | partly fixed |
 | [H151](H151-unused-invitation.md) | An unused invitation blocked every power-on of one or two members | fixed |
+| [H206](H206-new-etcd-member-fills-disk.md) | A new etcd member makes an alarm omit a nearly full disk | open |
 | [H211](H211-raised-network-rate.md) | The dirty limits stay low after SIGHUP has raised `network_rate` | open |
 | [H244](H244-checkpoint-after-last-step.md) | `floe_checkpoint` after a task's last step waits for itself | fixed |
 | [H245](H245-fortran-pipe-input.md) | The flush after a step breaks a Fortran unit that reads a pipe | open |
