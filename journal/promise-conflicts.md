@@ -11,3 +11,15 @@ In each case two promises could not both hold. Floe keeps the one that protects 
 | A power-on continues without two silent nodes. | Not if one may have a plain client's unsaved write, or the only seals of the last cut. | Acknowledged writes, and the last cut ([L9](bugs/L9-power-on-discards-paused-writer.md)) |
 | A task gets the resource limits of `floe run`. | Not `ulimit -x`, which Linux does not enforce. | A task's children end with it ([H24](bugs/H24-task-children-outlive-node.md)) |
 | A failed `floe up` leaves no process. | A node of an existing cluster first detaches or freezes. | Writes that it has acknowledged ([L18](bugs/L18-interrupted-up.md)) |
+| A cut survives any two lost disks. | Not if it had to be saved without a full, small or failed disk. Its `redundancy` says so. | Every write since the last cut ([W22](bugs/W22-full-disk-is-protected.md), [L40](bugs/L40-small-third-disk.md), [L66](bugs/L66-failed-disk-of-three.md)) |
+| A power-on waits at most `node_timeout` for a few absent nodes. | Not if they may have a newer cut, or an older retained cut needs their disks. | Completed cuts ([L60](bugs/L60-power-on-serves-earlier-cut.md), [K49](bugs/K49-older-cut-on-unmounted-disks.md)) |
+| A power-on resumes the jobs. | Not after an outage, until a UPS server confirms the mains. | A freeze from which every job resumes ([L87](bugs/L87-power-on-during-outage.md)) |
+| Only an outage's freeze thaws by itself. | So does the freeze for a node's restart in a cluster of up to three. | The redundancy of the cuts, with no command at each restart ([L15](bugs/L15-staggered-shutdown.md), [L96](bugs/L96-restart-of-one-of-three.md)) |
+| The cluster stays frozen if a UPS server falls silent in an outage. | Not once another node has seen the mains return at the same URL. | The thaw, if one node has lost a server that all share ([W27](bugs/W27-one-url-for-two-servers.md)) |
+| As many nodes detach as leave the disks at most 75% full. | Not if a region could then not be rewritten, or the cuts would need disks that are not durable. | Every region stays writable, and every cut restorable ([H15](bugs/H15-detach-leaves-region-unwritable.md), [L92](bugs/L92-detach-onto-lost-disk.md)) |
+| `floe revoke` shuts a machine out. | Not while its memory or its disk is needed. | Its unsaved writes ([L17](bugs/L17-revoke-skips-detach.md)) |
+| A restore truncates each append-only file. | Not if its size at the cut is unknown, or it has been replaced or written since the restore. The status names it. | Records that no step writes again ([L23](bugs/L23-unmounted-append-file.md), [L24](bugs/L24-append-file-size-at-stop.md)) |
+| A snapshot lasts until a restore. | Not if its node has left, and it is unread for an hour or the disks are short of space. | Writers' disk space ([H8](bugs/H8-snapshot-ends-at-drop.md)) |
+| No line of up to 64 KiB is broken. | Not while a job's unterminated lines exceed 64 MiB. | The memory of the job's home, and its hand-over ([H25](bugs/H25-lines-broken-with-many-tasks.md)) |
+| Buffered asynchronous reads accept region pointers. | Not from FUSE and other file systems that may pin the pages. | The bytes of those reads, in cuts and on other nodes ([L30](bugs/L30-asynchronous-fuse-read.md)) |
+| An array may be read with its shape reversed in the other order. | Not a part whose shape also fits without reversing. | The order of its elements ([W240](bugs/W240-partial-snapshot-order.md)) |

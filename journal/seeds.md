@@ -12,11 +12,11 @@ empty cluster before there were creation tokens.
 | From which records? | Those of a running leader, once published. | Any adopted record: an old seal would overwrite the list. Unpublished ones: a power cut can lose them, and a power-on would wait for a record that no disk has. |
 | Whom does an invitation name? | Every machine with valid credentials, less those that a local node reports detached. | Only the status: the authority's directory is often on a machine without a node. |
 | What does the file prove? | That a later record exists, so a power-on from an older one waits for its members. | Waiting for every silent seed: an invitation that was never used would block a small cluster. |
-| Is it written for each cut? | No, only when the members change. | It would expose every old disk, but also block each deliberate return to copies of the disks while one node is off. Not tried. |
+| Is it written for each cut? | Yes, since [L31](bugs/L31-old-disks-replace-newer-cut.md): that exposes every old disk. | Only when the members change, as at first. A deliberate return to copies of the disks then needed no `--without` while one node was off. |
 
 ## The model
 
-`models/formation.pml` has 3,399,777 states, and Spin checks it in 16 s. With four nodes it did not finish in 100 s, so it has three, and
+`models/formation.pml` has 3,671,223 states, and Spin checks it in 39 s on a busy machine. With four nodes it did not finish in 100 s, so it has three, and
 the limit of two lost disks is scaled to one. It fails without each of its 13 rules.
 
 - Found by reading, and now a rule of the model: a node that was dropped long ago has an intact disk and a record in which it is a member. If the present members boot with their disks

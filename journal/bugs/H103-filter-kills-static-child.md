@@ -1,4 +1,4 @@
-# H103: The signal mask filter of a non-PIE client kills a static child
+# H103: The signal mask filter of a non-PIE client killed a static child
 
 State: fixed
 

@@ -1,4 +1,4 @@
-# H244: `floe_checkpoint` after a task's last step waits for itself
+# H244: `floe_checkpoint` after a task's last step waited for itself
 
 State: fixed
 

@@ -1,4 +1,4 @@
-# H30: A power-on waits for two laptops and one of three mains nodes
+# H30: A power-on waited for two laptops and one of three mains nodes
 
 State: fixed
 

@@ -1,4 +1,4 @@
-# H45: An export fails when its node detaches, and `FLOE_LAST_CUT` was not found
+# H45: An export failed when its node detached, and `FLOE_LAST_CUT` was not found
 
 State: fixed
 

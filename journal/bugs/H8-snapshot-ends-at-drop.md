@@ -1,4 +1,4 @@
-# H8: A snapshot ends when its node is dropped
+# H8: A snapshot ended when its node was dropped
 
 State: fixed
 

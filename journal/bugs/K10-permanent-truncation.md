@@ -1,4 +1,4 @@
-# K10: A restore's truncation of an append-only file is permanent
+# K10: A restore's truncation of an append-only file was permanent
 
 State: fixed
 

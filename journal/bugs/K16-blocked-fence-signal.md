@@ -1,4 +1,4 @@
-# K16: A thread that blocks signal 33 reads stale pages
+# K16: A thread that blocked signal 33 read stale pages
 
 State: fixed
 

@@ -1,4 +1,4 @@
-# K19: A lock that records a thread id can have two owners
+# K19: A lock that records a thread id could have two owners
 
 State: fixed
 

@@ -1,4 +1,4 @@
-# K29: `floe restore` waits indefinitely if most controllers die
+# K29: `floe restore` waited indefinitely if most controllers died
 
 State: fixed
 

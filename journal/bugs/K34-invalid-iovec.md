@@ -1,4 +1,4 @@
-# K34: An invalid `iovec` kills the program
+# K34: An invalid `iovec` killed the program
 
 State: fixed
 

@@ -1,4 +1,4 @@
-# K35: An inline `MADV_REMOVE` destroys a page
+# K35: An inline `MADV_REMOVE` destroyed a page
 
 State: fixed
 

@@ -1,4 +1,4 @@
-# K54: A job that never uses the space blocks all checkpoints
+# K54: A job that never used the space blocked all checkpoints
 
 State: fixed
 

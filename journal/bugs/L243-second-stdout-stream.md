@@ -1,4 +1,4 @@
-# L243: A second stream on a task's output is not flushed
+# L243: A second stream on a task's output was not flushed
 
 State: fixed
 

@@ -1,4 +1,4 @@
-# W240: A part of a snapshot is read in the wrong order
+# W240: A part of a snapshot was read in the wrong order
 
 State: fixed
 

@@ -1,4 +1,4 @@
-# W241: A Python task skips a step if a signal handler raises
+# W241: A Python task skipped a step if a signal handler raised
 
 State: fixed
 

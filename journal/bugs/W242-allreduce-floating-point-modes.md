@@ -1,4 +1,4 @@
-# W242: `floe_allreduce` uses a task's floating-point modes
+# W242: `floe_allreduce` used a task's floating-point modes
 
 State: fixed
 
