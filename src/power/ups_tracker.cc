@@ -34,7 +34,7 @@ void UpsTracker::record_reading(TimePoint now, const Result<UpsReading>& result)
   if (reading.runtime != reading_.runtime) {
     runtime_change_time_ = now;
   }
-  if (!error_.empty() && is_recovering_ && !is_on_battery_) {
+  if (is_silent(now) && is_recovering_ && !is_on_battery_) {
     reserve_ = get_reserve(now);
     source_change_time_ = now;  // The mains may have failed during the silence.
   }
@@ -185,16 +185,19 @@ bool UpsTracker::has_recovered(TimePoint now) const {
          get_remaining_time(now) >= std::min(deadline_, full_runtime_.value_or(deadline_)) / 2;
 }
 
+bool UpsTracker::is_silent(TimePoint now) const {
+  return !error_.empty() && (!reading_time_ || now - *reading_time_ >= kSilenceTimeout);
+}
+
 wire::UpsReportT UpsTracker::get_report(TimePoint now) const {
-  const bool is_silent = !error_.empty() && (!reading_time_ || now - *reading_time_ >= kSilenceTimeout);
   const Duration remaining_time = get_remaining_time(now);
   return {.url = url_,
           .status = reading_.status,
-          .is_silent = is_silent,
+          .is_silent = is_silent(now),
           .is_on_battery = is_on_battery_,
           .is_recovered = !is_recovering_ && !reading_.is_battery_low,
           .remaining_seconds = to_seconds(remaining_time - get_report_delay(remaining_time)),
-          .problem = is_silent ? error_ : reading_.defect,
+          .problem = is_silent(now) ? error_ : reading_.defect,
           .outage_cause = outage_cause_,
           .source_age_seconds = outage_start_time_ ? to_seconds(now - source_change_time_) : -1,
           .drained_fraction = get_drained_fraction(now),

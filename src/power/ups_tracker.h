@@ -45,6 +45,7 @@ class UpsTracker {
   double get_drained_fraction(TimePoint now) const;
   Duration get_remaining_time(TimePoint now) const;
   bool has_recovered(TimePoint now) const;
+  bool is_silent(TimePoint now) const;
 
   std::string url_;
   Duration deadline_;

@@ -147,6 +147,21 @@ TEST_F(UpsTrackerTest, AMissingValueKeepsTheDeadline) {
   EXPECT_EQ(poll(3s, UpsReading{.source = Source::kBattery}).remaining_seconds, 7);
 }
 
+TEST_F(UpsTrackerTest, OnlySilenceRestartsTheWaitForStableMains) {
+  const UpsReading mains{.source = Source::kMains, .runtime = 600s};
+  poll(1s, UpsReading{.source = Source::kBattery, .runtime = 600s});
+  poll(4s, mains);
+  poll(2s, silence_);
+  EXPECT_FALSE(poll(1s, mains).is_recovered);
+  for (int index = 0; index < 4; ++index) {
+    EXPECT_FALSE(tracker_.get_report(now_).is_recovered);
+    now_ += 400ms;
+    tracker_.record_reading(now_, silence_);
+    poll(1s, mains);
+  }
+  EXPECT_TRUE(tracker_.get_report(now_).is_recovered);
+}
+
 TEST_F(UpsTrackerTest, TheChargeTakesOverFromARuntimeThatVanishes) {
   poll(1s, UpsReading{.source = Source::kMains, .runtime = 600s, .charge = 1});
   poll(1s, UpsReading{.source = Source::kBattery, .runtime = 600s, .charge = 1});
