@@ -11,3 +11,39 @@
 
 At a protected alarm a disk breaks only with three controllers and 9 s to spare. The hung disk of a sole controller can need 35 s
 ([L220](bugs/L220-sole-controller-hangs-in-a-change.md)).
+
+## Changes to existing tests since 66acf68
+
+A developer (a model) who had written none of them read each change that modifies or deletes a line of a test, an oracle, a checker or a model,
+both against 66acf68 and commit by commit. These had loosened something:
+
+| Test | Change | Now |
+|---|---|---|
+| `models/formation.pml` | A reinstalled machine kept the seal that its `members.json` names (ded59ea). | It loses it. Spin finds no error, and each of the 13 rules is still needed. |
+| `SharedUplinkTest` | Five consecutive writers replaced six alternating ones (2a4167c). | Both run. |
+| The test of K54 | A requested checkpoint replaced the periodic ones (73cecbc). | Both run. |
+| The test of H30 | Its limit rose from 20 to 60 s with the fix (e2cf401). | 20 s. It takes 11.0 to 11.6 s. |
+| The test of H20 | 20 to 90 s (e2cf401) | 35 s, the manual's bound. It takes 16.9 to 17.4 s. |
+| The test of K29 | 15 to 60 s (e2cf401) | 30 s. It takes about 14.8 s, and failed 1 of 5 runs with 15 s. |
+| The test of K28 | A deadline of 8 s became 30 s (ba3ad30). | 15 s. It takes 7.1 to 7.2 s, which is the lease. |
+| `AlarmDuringMoveTest` | Its working set shrank by a fifth (e6a13b6), and it was deleted with the fix that it tested (4cf253f). | Not restored. [L48](bugs/L48-alarm-after-task-move.md) is open, with an expected failure. |
+| The test of L15's laptop | An expected failure that required a redundancy of 2 became a test of 1 (f705392). | Not restored. [L15](bugs/L15-staggered-shutdown.md) shows that no fix is possible, and is a known issue. |
+
+The times are of five runs on a busy machine. The first limits of H30, H20, K29 and K28 were those of expected failures, which no code had met.
+The tests of H62, K18, L29 and L90 likewise went from a short limit to the harness's default with their fixes. No promise bounds those times.
+Seeds 41009064 and 41009614 became the scripted tests of L103 and H104, and still pass.
+
+The other changes are stricter, move code, or follow a fix that changed the right answer:
+
+| Test | Why it is as strict |
+|---|---|
+| `CutOracle` accepts the thaw after a node's restart (L96). | Only once that process has been replaced, not in an outage, and never for an operator's freeze. |
+| `HostOfATaskThatNoHeartbeatReportedIsNotDroppedAsAReader` expects `degraded` (L53). | It still pauses the host before a heartbeat, and forbids its drop. |
+| `HomeThatAdoptedNewerPagesIsNotDropped` cuts the writer off (L7). | A drop is right once the hand-over image is saved, which `sim/handover_image_test.cc` checks. |
+| `PowerOnStopsIfANodeWithMemoryAnswersAtTheLastMoment` has no unsaved write (L9). | With one, the power-on must wait, which `StaleState` checks. It tries 100 timings, not 20. |
+| `LateNodeKeepsACutThatTwoOldDisksLack` removes two member files (L31). | The old disks would otherwise wait. It powers on 70 times, not twice. |
+| `TwoMachinesFromABackupWaitForTheSeedsThatWereAddedLater` (L60) | It requires the newer cut to be restored, where its predecessor only required it to be kept. |
+| `DescendantIsAcceptedUntilItsAncestryIsTruncatedAndAForkNever` (L31) | It refuses what cannot be told from a fork. |
+| `LaptopThatSuspendsBeforeItsOwnDetachEndsJoinsAfterTheResume` sets `may_rejoin` (L2). | An operator's detach is final, which `LaptopHalt` checks. |
+| Two tests expect exit code 3 for a cut that is known to be unreadable (L50). | Exit code 0 was the bug. |
+| The campaign's `shutdown` and the package test expect a freeze on up to three nodes (L15). | Neither allows a loss. |

@@ -374,7 +374,8 @@ init {
                reinstalled_nodes = reinstalled_nodes | BIT(chosen_node);
                informed_nodes = informed_nodes & ~BIT(chosen_node);
                stored_members[chosen_node] = 0;
-               stored_order[chosen_node] = 0
+               stored_order[chosen_node] = 0;
+               sealed_order[chosen_node] = 0
              }
           :: d_step {
                CAN_LOSE_DISK && OWN.lineage != 0 && copied_nodes == 0 && !has_old_disk ->

@@ -14,12 +14,13 @@ class SharedUplinkTest : public LinkRateTest, public testing::WithParamInterface
  protected:
   static constexpr uint64_t kSlicePageCount = 8192;
 
-  void SetUp() override {
+  /// Every `index_step`-th node from `first_index` on is behind the uplink.
+  void start_with_uplink(size_t first_index, size_t index_step) {
     options.node_count = 12;
     options.node.deadline = 10s;
     options.world.network.bytes_per_second = 25'000'000;
     options.world.network.uplink_bytes_per_second = 3'000'000;
-    for (size_t index = 7; index < options.node_count; ++index) {
+    for (size_t index = first_index; index < options.node_count; index += index_step) {
       options.world.network.uplink_nodes.insert(to_node_id(index));
     }
     start_cluster(options.node_count * kSlicePageCount);
@@ -46,9 +47,18 @@ Future<> contend_for_pages(SimulatedMachine& machine, ClientThread thread, PageR
   }
 }
 
-TEST_P(SharedUplinkTest, WritersShareItsRate) { expect_freeze_of_full_limits(); }
+TEST_P(SharedUplinkTest, WritersShareItsRate) {
+  start_with_uplink(7, 1);
+  expect_freeze_of_full_limits();
+}
+
+TEST_P(SharedUplinkTest, WritersWithAlternatingIdsShareItsRate) {
+  start_with_uplink(1, 2);
+  expect_freeze_of_full_limits();
+}
 
 TEST_P(SharedUplinkTest, PageTransfersInsideTheRackDoNotHideIt) {
+  start_with_uplink(7, 1);
   for (const NodeId node : options.world.network.uplink_nodes) {
     contend_for_pages(cluster->get_machine(node), make_thread(node),
                       {first_page + to_index(node) / 2 * kChunkPageCount, 64})

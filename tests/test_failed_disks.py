@@ -148,7 +148,7 @@ def test_write_continues_without_the_disk_of_the_only_controller(cluster, monkey
     create_with_preload(cluster, monkeypatch, "hanging_sync", node_count=2)
     (cluster.get_node_directory(cluster.get_status()["leader"]) / "hang-syncs").touch()
     (tmp_path / "input").write_bytes(b"page")
-    assert cluster.start("import", "data", tmp_path / "input").wait(timeout=90) == 0
+    assert cluster.start("import", "data", tmp_path / "input").wait(timeout=35) == 0
 
 
 def test_restore_checks_the_disk_of_a_dropped_node(cluster):

@@ -123,7 +123,7 @@ def test_power_on_continues_without_two_laptops_and_one_mains_node(cluster):
     cluster.run("up", "--node", "3-6", "--battery")
     cluster.run("down")
     start_nodes(cluster, 0, 1, 3, 4)
-    check_power_on(cluster, timeout=60)
+    check_power_on(cluster, timeout=20)
 
 
 @pytest.mark.parametrize("leader_offset", [0, 1], ids=["leader", "follower"])

@@ -81,7 +81,7 @@ def test_restore_ends_if_most_controllers_die(cluster):
     with contextlib.suppress(subprocess.TimeoutExpired):
         restore.wait(1)
     cluster.kill_nodes(*followers)
-    assert restore.wait(60) in (1, 3)
+    assert restore.wait(30) in (1, 3)
 
 
 def test_rollback_after_a_paused_restore_keeps_a_resumed_job_running(cluster):

@@ -56,6 +56,14 @@ def test_job_that_never_connects_blocks_no_checkpoint(cluster):
     cluster.run("checkpoint", "--deadline=20s")
 
 
+def test_job_that_never_connects_blocks_no_periodic_checkpoint(cluster):
+    cluster.create(3, checkpoint_interval="1s")
+    cluster.run("run", "--name=job", "--tasks=1", "--background", "--", "sh", "-c", "echo started; exec sleep 600")
+    wait_until(lambda: cluster.run("logs", "job").stdout == "started\n", "the job runs")
+    last_cut = cluster.get_status()["last_cut"] or 0
+    wait_until(lambda: (cluster.get_status()["last_cut"] or 0) > last_cut + 1, "periodic checkpoints complete")
+
+
 def test_job_that_never_connects_restarts_from_a_checkpoint(cluster, tmp_path):
     cluster.create(3, checkpoint_interval="off")
     script = f"echo started; [ $FLOE_TASK_INDEX = 0 -o -e {tmp_path}/done ] || exec sleep 600"

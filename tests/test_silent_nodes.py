@@ -7,7 +7,7 @@ def test_an_idle_laptop_detaches_beside_a_silent_node(cluster):
     cluster.create(4, node_timeout="60s")
     cluster.run("up", "--node", 4, "--battery")
     cluster.pause_nodes(3)
-    assert cluster.run("detach", 4, "--deadline=30s", exit_code=None).returncode == 0
+    assert cluster.run("detach", 4, "--deadline=15s", exit_code=None).returncode == 0
 
 
 def test_a_silent_laptop_blocks_no_export_of_another_region(cluster):
