@@ -52,3 +52,25 @@ def test_script_of_a_python_launcher_is_a_program_file(cluster, tmp_path):
     cluster.run("pause", "model")
     script.write_text("version = 2")
     assert f"{script} has changed" in cluster.run("resume", "model", exit_code=1).stderr
+
+
+@pytest.mark.xfail(reason="K17: a child without libfloe can run before its woken node stops it", strict=True)
+def test_child_that_wakes_before_its_node_writes_nothing_after_a_rollback(cluster, tmp_path):
+    cluster.create(4, node_timeout="3s")
+    os.mkfifo(tmp_path / "fifo")
+    script = """cd "$0"; [ -e pid ] || { sh -c 'echo $$ > pid; read line < fifo; : > record' & }; exec "$@" """
+    command = make_workload_command("dirty", size="1MiB", count=1, steps=10**6, step_seconds=0.02)
+    options = ["--name=model", "--tasks=1", "--on=3", "--background"]
+    cluster.run("run", *options, "--", "sh", "-c", script, tmp_path, *command)
+    pid_path = tmp_path / "pid"
+    process_id = int(wait_until(lambda: pid_path.exists() and pid_path.read_text(), "the child starts"))
+    cluster.wait_for_step("model", 1)
+    cluster.run("checkpoint")
+    cluster.pause_nodes(3)
+    wait_until(lambda: cluster.get_status()["generation"] == 2, "the job is rolled back")
+    with open(tmp_path / "fifo", "rb+", buffering=0) as fifo:
+        fifo.write(b"\n")
+        os.kill(process_id, signal.SIGCONT)
+        with contextlib.suppress(TimeoutError):
+            wait_until((tmp_path / "record").exists, "the child writes", timeout=20)
+    assert not (tmp_path / "record").exists()
