@@ -207,8 +207,14 @@ void Job::advance_stopped_job() {
     place_job().detach();
   } else if (must_release_host()) {
     assign_hosts().detach();
-  } else if (!hosts_.empty() && !home_.is_holding_job(record_.request->name) && !runtime_.needs_checkpoint &&
-             !(home_.is_locked && runtime_.needs_launch)) {
+  } else if (home_.is_holding_job(record_.request->name) || (home_.is_locked && runtime_.needs_launch)) {
+    if (!cluster_.is_holding_for_checkpoint()) {
+      launch_check_expiry_.reset();
+    }
+  } else if (!hosts_.empty() && !runtime_.needs_checkpoint) {
+    if (runtime_.needs_launch && (!launch_check_expiry_ || clock_.now() > *launch_check_expiry_)) {
+      return assign_hosts().detach();
+    }
     if (!record_.is_moving) {
       release_stopped_job();
     } else {

@@ -256,6 +256,8 @@ class Job : public AsyncScope {
   bool is_placing_ = false;
   bool is_assigning_ = false;
   uint64_t assignment_count_ = 0;
+  /// Until then the processes may start without another `prepare_launch`. A freeze resets it.
+  std::optional<TimePoint> launch_check_expiry_;
   /// Whether `start_moved_tasks` runs for the latest assignment.
   bool is_starting_tasks_ = false;
   /// Pending while a cut, a pause or another move waits for `start_moved_tasks`.

@@ -16,6 +16,8 @@ namespace {
 /// The placements that one move tries before the job pauses.
 constexpr uint32_t kMaxPlacementCount = 3;
 constexpr Duration kHostProbeTimeout = 2s;
+/// Longer than the hold of an ordinary checkpoint, so that frequent checkpoints cannot postpone a launch for ever.
+constexpr Duration kLaunchCheckLifetime = 5s;
 /// How long a cut, a pause or another move waits for the new processes of a move.
 constexpr Duration kStartWaitTimeout = 3s;
 
@@ -205,6 +207,7 @@ Future<> Job::assign_hosts() {
     co_await measure_final_files();
   }
   is_assigning_ = false;
+  launch_check_expiry_ = clock_.now() + kLaunchCheckLifetime;
   set_hosts(new_hosts);
   home_.changed.notify_all();
   if (!result) {
