@@ -54,30 +54,45 @@ Result<> ProcessSupervisor::register_task(const std::string& task_token, std::ve
     sweeper_.emplace(*std::move(sweeper));
   }
   sweeper_->add_task_token(task_token);
-  resource_limits.push_back(sweeper_->get_marker_limit());
+  resource_limits.push_back(sweeper_->make_marker_limit());
   return Ok{};
 }
 
 Future<ExitStatus> ProcessSupervisor::supervise_process(const std::shared_ptr<ChildProcess>& process) {
-  const pid_t process_id = process->get_process_id();
-  processes_[process_id] = process;
-  watchdog_.add_process(process_id);
-  return watch_process(process_id, process->wait_for_exit());
+  return watch_process(process, false);
 }
 
-Future<ExitStatus> ProcessSupervisor::watch_process(pid_t process_id, Future<ExitStatus> exit) {
+std::optional<uint64_t> ProcessSupervisor::read_marker(pid_t process_id) const {
+  return sweeper_ ? sweeper_->read_marker(process_id) : std::nullopt;
+}
+
+Future<ExitStatus> ProcessSupervisor::watch_process(std::shared_ptr<ChildProcess> process, bool is_adopted) {
+  const pid_t process_id = process->get_process_id();
+  const std::optional<uint64_t> marker = read_marker(process_id);
+  Future<ExitStatus> exit = process->wait_for_exit();
+  processes_[process_id] = std::move(process);
+  watchdog_.add_process(process_id);
   const ExitStatus status = co_await std::move(exit);
   watchdog_.remove_process(process_id);
   processes_.erase(process_id);
   token_reads_.erase(process_id);
-  const std::vector<std::weak_ptr<ChildProcess>> orphans = adopt_orphans();
+  // If several tasks exit together, the first exit to be handled adopts the orphans of all.
+  const std::set<pid_t> adopted_ids = adopt_orphans();
+  std::vector<std::weak_ptr<ChildProcess>> orphans;
+  for (const auto& [other_id, other] : processes_) {
+    const bool is_new = adopted_ids.contains(other_id);
+    const std::optional<uint64_t> other_marker = read_marker(other_id);
+    if (marker && other_marker ? marker == other_marker && (is_new || !is_adopted) : is_new) {
+      orphans.push_back(other);
+    }
+  }
   if (status.signal == SIGTERM || status.signal == SIGHUP || (status.exit_code != 0 && !orphans.empty())) {
     co_await sleep_for(loop_, kSignalDeliveryTime);
   }
   if (!status.is_success() && !is_node_exiting()) {
     for (const std::weak_ptr<ChildProcess>& orphan : orphans) {
-      if (const std::shared_ptr<ChildProcess> process = orphan.lock()) {
-        process->kill();
+      if (const std::shared_ptr<ChildProcess> child = orphan.lock()) {
+        child->kill();
       }
     }
   }
@@ -116,18 +131,16 @@ std::shared_ptr<ChildProcess> ProcessSupervisor::find_surviving_process(const st
   return survivor;
 }
 
-std::vector<std::weak_ptr<ChildProcess>> ProcessSupervisor::adopt_orphans() {
+std::set<pid_t> ProcessSupervisor::adopt_orphans() {
   std::erase_if(inherited_ids_, [](pid_t process_id) { return ::waitpid(process_id, nullptr, WNOHANG) != 0; });
   std::set<pid_t> orphan_ids = ChildProcess::list_unowned_children();
   std::erase_if(orphan_ids, [this](pid_t process_id) { return inherited_ids_.contains(process_id); });
-  std::vector<std::weak_ptr<ChildProcess>> orphans;
   for (const pid_t process_id : orphan_ids) {
     if (const std::shared_ptr<ChildProcess> orphan = ChildProcess::adopt(loop_, process_id)) {
-      supervise_process(orphan).detach();
-      orphans.push_back(orphan);
+      watch_process(orphan, true).detach();
     }
   }
-  return orphans;
+  return orphan_ids;
 }
 
 }  // namespace floe

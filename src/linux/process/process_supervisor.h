@@ -42,8 +42,9 @@ class ProcessSupervisor : public AsyncScope {
     TimePoint deadline;
   };
 
-  Future<ExitStatus> watch_process(pid_t process_id, Future<ExitStatus> exit);
-  std::vector<std::weak_ptr<ChildProcess>> adopt_orphans();
+  Future<ExitStatus> watch_process(std::shared_ptr<ChildProcess> process, bool is_adopted);
+  std::optional<uint64_t> read_marker(pid_t process_id) const;
+  std::set<pid_t> adopt_orphans();
 
   EventLoop& loop_;
   const std::string exit_marker_path_;

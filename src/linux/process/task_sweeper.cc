@@ -14,6 +14,8 @@
 namespace floe {
 namespace {
 
+constexpr uint64_t kMarkerSuffixCount = 1'000'000;
+
 /// It repeats the search, because a process may fork before the signal reaches it.
 constexpr const char* kScript = R"(
 exec >/dev/null 2>&1
@@ -21,7 +23,7 @@ cd /
 entries=$(cat)
 list_matches() {
   echo "$entries" | grep -lzxFf - /proc/[0-9]*/environ
-  grep -l "^Max file locks  *$1 " /proc/[0-9]*/limits
+  grep -l "^Max file locks  *$1[0-9]\{6\} " /proc/[0-9]*/limits
 }
 while [ "$entries" ] && ids=$(list_matches "$1" | cut -d/ -f3) && [ "$ids" ]; do
   kill -KILL $ids
@@ -45,8 +47,9 @@ Result<TaskSweeper> TaskSweeper::spawn() {
   ::posix_spawnattr_init(&attributes);
   ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
   std::random_device entropy;
-  const uint64_t marker = std::uniform_int_distribution<uint64_t>(uint64_t{1} << 62, INT64_MAX - 1)(entropy);
-  const std::vector<std::string> arguments{"floe-task-sweeper", "-c", kScript, "sh", std::to_string(marker)};
+  const uint64_t marker_prefix =
+      std::uniform_int_distribution<uint64_t>(uint64_t{1} << 62, INT64_MAX)(entropy) / kMarkerSuffixCount - 1;
+  const std::vector<std::string> arguments{"floe-task-sweeper", "-c", kScript, "sh", std::to_string(marker_prefix)};
   const std::vector<std::string> environment{"PATH=/usr/bin:/bin"};
   pid_t process_id = 0;
   const int error_number = ::posix_spawn(&process_id, "/bin/sh", &actions, &attributes,
@@ -57,10 +60,21 @@ Result<TaskSweeper> TaskSweeper::spawn() {
     errno = error_number;
     return make_system_error("starting /bin/sh as the task sweeper");
   }
-  return TaskSweeper(process_id, std::move(socket), marker);
+  return TaskSweeper(process_id, std::move(socket), marker_prefix);
 }
 
-ResourceLimit TaskSweeper::get_marker_limit() const { return {RLIMIT_LOCKS, marker_, RLIM_INFINITY}; }
+ResourceLimit TaskSweeper::make_marker_limit() {
+  return {RLIMIT_LOCKS, marker_prefix_ * kMarkerSuffixCount + marker_count_++ % kMarkerSuffixCount, RLIM_INFINITY};
+}
+
+std::optional<uint64_t> TaskSweeper::read_marker(pid_t process_id) const {
+  rlimit limit{};
+  if (::prlimit(process_id, RLIMIT_LOCKS, nullptr, &limit) != 0 ||
+      limit.rlim_cur / kMarkerSuffixCount != marker_prefix_) {
+    return std::nullopt;
+  }
+  return limit.rlim_cur;
+}
 
 void TaskSweeper::add_task_token(std::string_view token) const {
   const std::string line = fmt::format("{}={}\n", kTaskTokenVariable, token);

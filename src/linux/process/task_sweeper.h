@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <optional>
 #include <string_view>
 
 #include "base/file_descriptor.h"
@@ -19,15 +20,19 @@ class TaskSweeper {
   pid_t get_process_id() const { return process_id_; }
   void add_task_token(std::string_view token) const;
   /// A random value of RLIMIT_LOCKS, which Linux does not enforce. Unlike the environment, every child inherits it.
-  ResourceLimit get_marker_limit() const;
+  /// The last six digits of this marker differ from call to call.
+  ResourceLimit make_marker_limit();
+  /// Returns the marker that the process has inherited, unless it has replaced the limit or belongs to another account.
+  std::optional<uint64_t> read_marker(pid_t process_id) const;
 
  private:
-  TaskSweeper(pid_t process_id, FileDescriptor socket, uint64_t marker)
-      : process_id_(process_id), socket_(std::move(socket)), marker_(marker) {}
+  TaskSweeper(pid_t process_id, FileDescriptor socket, uint64_t marker_prefix)
+      : process_id_(process_id), socket_(std::move(socket)), marker_prefix_(marker_prefix) {}
 
   pid_t process_id_;
   FileDescriptor socket_;
-  uint64_t marker_;
+  uint64_t marker_prefix_;
+  uint64_t marker_count_ = 0;
 };
 
 }  // namespace floe
