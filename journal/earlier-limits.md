@@ -18,3 +18,12 @@ Each other id from K1 to K55 has a file in [bugs/](bugs/README.md).
 | K43, K44, K45 | Targets of speed are missed. | Unchanged, and marked in [Performance](../docs/performance.md) |
 | K47 | Linux 6.6 is required. AArch64, etcd 3.5 and several NUMA nodes were never run. | Unchanged |
 | K51 | LeakSanitizer reported a writeback batch in `AdmissionGivesWayToAnEarlierDeadline`. | It was on code that was never released. `scripts/test-sanitized address` runs that test. |
+
+## Seen once at 66acf68
+
+| What was seen | Outcome |
+|---|---|
+| An export's reads made a detach miss its deadline. | [H111](bugs/H111-exports-slow-a-detach.md) |
+| Idle connections to the link ports held up a power-on. | [X350](bugs/X350-idle-link-connections.md) |
+| Creating 2,123 regions with long names and layouts took 280 s, and etcd was renewed every 2 s. | Repeated on three nodes of a busy machine: 512 took 38 s, and 1,818 took 330 s. Each creation writes the whole record. A freeze then took 0.6 s, and a power-on had every region. It stays a limit of speed. |
+| A freeze of 4 MiB took 16 s on nearly full disks after joins, on an overloaded machine. | Not seen in that tester's (a model's) 53 later freezes, and not tried again. |
