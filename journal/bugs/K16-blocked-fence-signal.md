@@ -1,6 +1,6 @@
 # K16: A thread that blocked signal 33 read stale pages
 
-State: fixed
+State: partly fixed
 
 **Found by** an independent tester (a model). After a stop that outlasted the lease, it loaded an overwritten value.
 
@@ -13,6 +13,6 @@ the masks of signal handlers, in which a trapped call would be fatal.
 **Rejected.** Trapping every library's calls: the runtimes of Go and the sanitizers make them with SIGSYS blocked, which is fatal. Such
 code is part of [K15](K15-unmediated-writes.md).
 
-**Limit.** The spare timers still cover 64 threads that are under 100 ms old.
+**Remains.** The spare timers cover only 64 threads that are under 100 ms old. That case has no test.
 
 **Tests.** `test_a_thread_that_blocks_every_signal_reads_no_stale_page` and `test_an_invalid_call_is_refused`.
