@@ -118,6 +118,26 @@ TEST_P(TaskMoveTest, FreezeDuringAStreamSavesEveryPage) {
   time_steps(3);
 }
 
+TEST_P(TaskMoveTest, AlarmDuringALongStreamFindsTheJobAtABoundary) {
+  band_page_count = 6400;
+  options.node.deadline = 10s;
+  options.world.network.bytes_per_second = 10'000'000;
+  options.world.disk.bytes_per_second = 4'000'000;
+  start_job(8, 2);
+  expect_completed(start_cut());
+  time_steps(6);
+  wire::DetachRequestT request{.nodes = list_participants(cluster->get_record()), .deadline_seconds = 200};
+  std::erase_if(request.nodes, [this](NodeId node) { return get_task_count(node) == 0; });
+  cluster_operator->detach(request).detach();
+  ASSERT_TRUE(wait_for_probe("coherence.task_pages_streamed"));
+  run_for(1s);
+  const wire::CutReplyT reply = wait_for(start_cut(wire::CutKind::kFreeze, true));
+  ASSERT_EQ(reply.outcome, wire::CutOutcome::kCompleted) << reply.reason;
+  ASSERT_TRUE(reply.interrupted_jobs.empty());
+  cycle_power();
+  time_steps(2);
+}
+
 TEST_P(TaskMoveTest, FreezeCompletesIfADestinationDiesBeforeTheMove) {
   const NodeId destination = join_during_long_step();
   cluster->get_cut_oracle().record_node_loss();

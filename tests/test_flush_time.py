@@ -34,7 +34,6 @@ def test_a_raised_network_rate_raises_the_dirty_limits(cluster):
     )
 
 
-@pytest.mark.xfail(reason="L48: near the dirty limits, a moved task may get its pages too late", strict=False)
 def test_an_alarm_just_after_a_move_does_not_interrupt_the_job(cluster):
     cluster.create(8, disk_rate="4MB/s", network_rate="10MB/s", deadline="20s")
     start_workload_job(cluster, "job", 2, "dirty", size="100MiB", count=12800, steps=10**6, step_seconds="0.2")

@@ -1,25 +1,26 @@
 # L48: An alarm just after a task's move interrupts the job
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester (a model). The freeze saved the job in mid-step under `PROTECTED`, with half of the deadline
 unused.
 
-**Cause.** The first step after a move waits for the task's pages. Their transfer delayed the stripes, so the links seemed five times
-slower, and the freeze stopped waiting at once. The long step also lowered the credit that the new hosts needed.
+**Cause.** The first step after a move began at once, and waited for the task's pages: 12 s, for a job with steps of 0.2 s. Their transfer
+delayed the stripes, so the links seemed five times slower, and the freeze stopped waiting for a boundary. The pages came slowly because
+the old hosts held nearly all credit. The stream needs credit at the new host, but did not ask for it, and ended after 1 s without it.
 
-**Fix.** While an alarm's freeze waits, the credit follows its remaining time. The
-early flush leaves out a node that is streaming a task's pages, since the task rewrites them.
+**Fix.** The job stays at its boundary until the rest of each stream would take under a twentieth of the deadline, at the rate that it has had.
+Meanwhile the stream waits for credit as a writer does, so the leader moves the credit along with the pages. The old hosts are in the job's
+runtime state, so the wait survives a change of home. Also, while an alarm's freeze waits, the credit follows its remaining time, and the early flush
+leaves out a node that is streaming.
 
-**Reverted.** Adding the bytes of page transfers to the measured rate fixed the first cause. But it kept a laptop's dirty limit at three
-times what it could flush, and 4 of 16 detaches missed logind's delay. Its simulator test was removed with it.
+**Measured.** In the tester's case, 12 alarms from 0.3 to 14 s after the detach all left a job that resumed. The status was still `UNPROTECTED`
+at two of them, since the links can seem slow during the transfer.
 
-**Tried, and left out.** The job stayed at its boundary until the old hosts had under an eighth of their credit left to stream. A scripted
-simulation of the test's case then passed. On real processes, alarms 0.5 s after the move passed 2 of 2, but those after 3 and 6 s failed
-4 of 4. The stream probably ends early, because its new host has no free credit for 1 s, and the step then begins. It would have stalled every large move.
+**Cost.** The first step no longer overlaps most of a long transfer. A job whose steps use few of the pages that it has ever touched now stalls
+for that transfer too. So the wait ends after one deadline, and a step that needs the rest counts as any other long step. The protocol has a new request.
 
-**What is left.** The first cause. And if the moved pages take nearly all of the remaining nodes' credit, the transfer waits for credit and slows the stripes of
-other nodes, and the freeze can still stop in mid-step. Credit that travels with the dirty pages might end that. It was not tried.
+**What failed.** Adding the bytes of page transfers to the measured rate kept a laptop's dirty limit at three times what it could flush, and 4 of 16
+detaches missed logind's delay. The wait alone, with a stream that did not ask for credit, failed for alarms after 3 and 6 s.
 
-**Test.** `test_an_alarm_just_after_a_move_does_not_interrupt_the_job` is an
-expected failure that often passes.
+**Tests.** `AlarmDuringALongStreamFindsTheJobAtABoundary` in sim/task_move_test.cc, and `test_an_alarm_just_after_a_move_does_not_interrupt_the_job`.

@@ -78,10 +78,11 @@ PageRun PageAccess::try_acquire(PageRun window, Access access, ClientId client) 
   return run;
 }
 
-void PageAccess::prefetch(PageRun range, Access access, uint64_t request_page_count) {
+void PageAccess::prefetch(PageRun range, Access access, uint64_t request_page_count, bool uses_all_credit) {
   const bool is_write = access == Access::kWrite;
   if (level_ >= (is_write ? StopLevel::kTransfersStopped : StopLevel::kAllStopped) ||
-      pages_.frames.get_available() < 4 * range.count || (is_write && pages_.dirty.get_available() < 4 * range.count)) {
+      pages_.frames.get_available() < 4 * range.count ||
+      (is_write && !uses_all_credit && pages_.dirty.get_available() < 4 * range.count)) {
     return;
   }
   // A freeze cannot recall the grants that wait for an owner's link, so no prefetch may lengthen that queue.

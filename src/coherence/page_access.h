@@ -42,8 +42,9 @@ class PageAccess : public AsyncScope {
   PageRun try_acquire(PageRun window, Access access, ClientId client);
   /// Starts to give frames to the pages of `range`, and for a write to make this node their owner, but makes none
   /// writable. Does nothing during a stop, or if frames or dirty credit are scarce. Only for the `on_ready` of a
-  /// request for the same access, in whose region `range` lies.
-  void prefetch(PageRun range, Access access, uint64_t request_page_count = kMaxRunPageCount);
+  /// request for the same access, in whose region `range` lies. With `uses_all_credit`, scarce credit does not stop it.
+  void prefetch(PageRun range, Access access, uint64_t request_page_count = kMaxRunPageCount,
+                bool uses_all_credit = false);
   /// Whether so many pages are on their way to this node that `prefetch` requests no more.
   bool is_link_full() const { return !grants_.admits_prefetch(requester_.get_awaited_page_count() * kPageSize); }
   /// Claims untouched pages around `page`; see `predict_claims`. Does nothing during a stop. Only for the `on_ready` of

@@ -15,6 +15,9 @@ constexpr Duration kBlockedRetryDelay = 2ms;
 /// The moved tasks rewrite the streamed pages, so a freeze's early flush leaves the disks to their new hosts, until the
 /// stream has made no progress for this long.
 constexpr Duration kEagerFlushDeferral = 1s;
+/// A freeze always waits for a step boundary for twice this fraction of its deadline.
+constexpr double kMaxStepDelayFraction = 0.05;
+constexpr Duration kMaxReplyDelay = 1s;
 
 }  // namespace
 
@@ -28,6 +31,8 @@ PageStreamer::PageStreamer(wire::Router& router, Generation generation, LocalPag
       working_sets_(working_sets),
       writeback_(writeback) {
   messenger_.receive<wire::StreamTaskPagesT>([this](NodeId /*home*/, const auto& message) { start_streams(message); });
+  messenger_.serve<wire::WaitForTaskPagesRequestT>(
+      [this](NodeId /*home*/, const auto& request) { return wait_for_pages(request.job_id); });
   messenger_.serve<wire::FetchPagesRequestT>(
       [this](NodeId /*old_host*/, auto request) { return fetch_pages(std::move(request)); });
 }
@@ -92,6 +97,8 @@ void PageStreamer::start_streams(const wire::StreamTaskPagesT& message) {
   for (auto& [destination, batches] : plan_batches(job->second, message)) {
     for (size_t index = 0; index < batches.size(); ++index) {
       batches[index].position = static_cast<double>(index) / static_cast<double>(batches.size());
+      progress_by_job_.try_emplace(message.job_id, Progress{clock_.now()}).first->second.remaining_page_count +=
+          batches[index].page_count;
       queued_batches_.push_back(std::move(batches[index]));
     }
   }
@@ -102,23 +109,65 @@ void PageStreamer::start_streams(const wire::StreamTaskPagesT& message) {
 
 void PageStreamer::send_batches() {
   while (!queued_batches_.empty() && open_batch_count_ < kMaxOpenBatchCount) {
-    const Batch batch = std::move(queued_batches_.front());
+    Batch batch = std::move(queued_batches_.front());
     queued_batches_.pop_front();
+    batch.request.is_job_waiting = must_job_wait(batch.request.job_id);
     ++open_batch_count_;
     writeback_.defer_eager_flush(kEagerFlushDeferral);
     count_probe<"coherence.task_pages_streamed">();
-    messenger_.call(batch.destination, batch.request, kBatchTimeout)
-        .then(guard([this, destination = batch.destination](const Result<>& result) {
-          if (!result) {
-            std::erase_if(queued_batches_, [&](const Batch& queued) { return queued.destination == destination; });
+    messenger_.call(batch.destination, batch.request, kBatchTimeout).then(guard([this, batch](const Result<>& result) {
+      record_batch_end(batch);
+      if (!result) {
+        const auto is_cancelled = [&](const Batch& queued) { return queued.destination == batch.destination; };
+        for (const Batch& queued : queued_batches_) {
+          if (is_cancelled(queued)) {
+            record_batch_end(queued);
           }
-          --open_batch_count_;
-          send_batches();
-        }));
+        }
+        std::erase_if(queued_batches_, is_cancelled);
+      }
+      --open_batch_count_;
+      send_batches();
+      batch_ended_.notify_all();
+    }));
   }
   if (open_batch_count_ == 0) {
     streams_ended_.notify_all();
   }
+}
+
+void PageStreamer::record_batch_end(const Batch& batch) {
+  Progress& progress = progress_by_job_.at(batch.request.job_id);
+  progress.sent_page_count += batch.page_count;
+  progress.remaining_page_count -= batch.page_count;
+  if (progress.remaining_page_count == 0) {
+    progress_by_job_.erase(batch.request.job_id);
+  }
+}
+
+// The wait is bounded, since a step may need few of the pages that its task has ever used.
+bool PageStreamer::must_job_wait(uint64_t job_id) const {
+  const auto found = progress_by_job_.find(job_id);
+  if (found == progress_by_job_.end()) {
+    return false;
+  }
+  const Progress& progress = found->second;
+  const Duration elapsed_time = clock_.now() - progress.start_time;
+  return elapsed_time < deadline_ &&
+         to_seconds(elapsed_time) * static_cast<double>(progress.remaining_page_count) >=
+             kMaxStepDelayFraction * to_seconds(deadline_) * static_cast<double>(progress.sent_page_count);
+}
+
+Future<> PageStreamer::wait_for_pages(uint64_t job_id) {
+  const TimePoint reply_time = clock_.now() + kMaxReplyDelay;
+  while (must_job_wait(job_id)) {
+    if (clock_.now() >= reply_time) {
+      co_return make_error(ErrorCode::kBusy, "node {} is still streaming the pages of job {}", messenger_.get_self(),
+                           job_id);
+    }
+    co_await with_timeout(clock_, batch_ended_.wait(), reply_time - clock_.now()).as_result();
+  }
+  co_return Ok{};
 }
 
 Future<> PageStreamer::fetch_pages(wire::FetchPagesRequestT request) {
@@ -126,13 +175,14 @@ Future<> PageStreamer::fetch_pages(wire::FetchPagesRequestT request) {
   std::vector<Future<>> fetches;
   fetches.reserve(request.runs.size());
   for (const wire::StreamedRun& run : request.runs) {
-    fetches.push_back(fetch_run(request.job_id, get_run(run), run.takes_ownership() ? Access::kWrite : Access::kRead));
+    const Access access = run.takes_ownership() ? Access::kWrite : Access::kRead;
+    fetches.push_back(fetch_run(request.job_id, get_run(run), access, request.is_job_waiting));
   }
   co_await wait_for_all(std::move(fetches));
   co_return Ok{};
 }
 
-Future<> PageStreamer::fetch_run(uint64_t job_id, PageRun run, Access access) {
+Future<> PageStreamer::fetch_run(uint64_t job_id, PageRun run, Access access, bool is_job_waiting) {
   Duration blocked_time = 0s;
   for (PageIndex page = run.first; page < run.end();) {
     const uint64_t region_page_count = count_pages(get_bytes_to_region_end(regions_, page * kPageSize));
@@ -141,7 +191,8 @@ Future<> PageStreamer::fetch_run(uint64_t job_id, PageRun run, Access access) {
       continue;
     }
     if (pages_.mapping.has_lease() && (access == Access::kRead || may_write_(job_id))) {
-      access_.prefetch({page, std::min({run.end() - page, region_page_count, kMaxRunPageCount})}, access);
+      access_.prefetch({page, std::min({run.end() - page, region_page_count, kMaxRunPageCount})}, access,
+                       kMaxRunPageCount, is_job_waiting);
     }
     if (!pages_.table[page].is_idle()) {
       // The page is requested only once, since it may be unreadable or contended. An open read of the new process
@@ -152,6 +203,12 @@ Future<> PageStreamer::fetch_run(uint64_t job_id, PageRun run, Access access) {
       pages_.waiters.wait(page, [change = std::move(change)]() mutable { change.set(Ok{}); });
       page += is_requested ? 1 : 0;
       co_await std::move(changed);
+    } else if (is_job_waiting && access == Access::kWrite && pages_.dirty.get_available() == 0) {
+      // Only a waiter makes the leader move credit here.
+      Promise<> release;
+      Future<> released = release.get_future();
+      pages_.dirty.wait([release = std::move(release)]() mutable { release.set(Ok{}); });
+      co_await std::move(released);
     } else if (blocked_time < kMaxBlockedTime) {
       blocked_time += access_.is_link_full() ? 0s : kBlockedRetryDelay;
       co_await sleep_for(clock_, kBlockedRetryDelay);

@@ -12,6 +12,7 @@ namespace floe {
 ///
 /// The old host names the pages in batches, of which a fixed number are open, and the new host prefetches them with
 /// ordinary requests. So a stream that ends early costs only time: the task's own faults fetch the remaining pages.
+/// The job stays at its boundary while the rest of a stream would take more than a small part of a freeze's deadline.
 class PageStreamer : public AsyncScope {
  public:
   PageStreamer(wire::Router& router, Generation generation, LocalPages& pages, PageAccess& access,
@@ -19,6 +20,7 @@ class PageStreamer : public AsyncScope {
 
   /// Pages of a job become owned by this node only once `may_write(job_id)` returns true.
   void set_write_gate(Function<bool(uint64_t)> may_write) { may_write_ = std::move(may_write); }
+  void set_deadline(Duration deadline) { deadline_ = deadline; }
   /// Completes when no stream leaves this node.
   Future<> wait_for_streams();
 
@@ -31,13 +33,22 @@ class PageStreamer : public AsyncScope {
     double position = 0;
   };
   using Batches = std::map<NodeId, std::vector<Batch>>;
+  /// The progress of the streams of one job.
+  struct Progress {
+    TimePoint start_time;
+    uint64_t sent_page_count = 0;
+    uint64_t remaining_page_count = 0;
+  };
 
   Batches plan_batches(const WorkingSets::Job& job, const wire::StreamTaskPagesT& message);
   void start_streams(const wire::StreamTaskPagesT& message);
   void send_batches();
+  void record_batch_end(const Batch& batch);
+  bool must_job_wait(uint64_t job_id) const;
+  Future<> wait_for_pages(uint64_t job_id);
 
   Future<> fetch_pages(wire::FetchPagesRequestT request);
-  Future<> fetch_run(uint64_t job_id, PageRun run, Access access);
+  Future<> fetch_run(uint64_t job_id, PageRun run, Access access, bool is_job_waiting);
 
   wire::Messenger messenger_;
   Clock& clock_;
@@ -50,6 +61,9 @@ class PageStreamer : public AsyncScope {
   std::deque<Batch> queued_batches_;
   size_t open_batch_count_ = 0;
   Condition streams_ended_;
+  std::map<uint64_t, Progress> progress_by_job_;
+  Condition batch_ended_;
+  Duration deadline_{};
 };
 
 }  // namespace floe

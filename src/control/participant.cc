@@ -178,6 +178,7 @@ void Participant::handle_heartbeat(const wire::HeartbeatT& heartbeat, Duration d
   credit_.apply_grant(heartbeat, has_measured_link_ ? get_flush_time_budget(deadline, discounted_delay) : 0s,
                       std::min(max_output_bytes_, jobs_.sum_output_bytes()));
   space_.get_writeback().set_step_time(boundary_delay);
+  space_.get_streamer().set_deadline(deadline);
   storage_.reserve_free_space(heartbeat.reserved_space_fraction);
   storage_.reserve_from_migrations(heartbeat.flush_share_bytes, heartbeat.credit_share_bytes);
   const Duration boundary_wait = jobs_.predict_boundary_wait(kFreezeLeadTime);

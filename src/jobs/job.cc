@@ -141,6 +141,7 @@ void Job::stop_job(bool is_yielded) {
   step_timer_.record_stop(clock_.now(), is_yielded);
   runtime_.is_stopped = true;
   runtime_.is_yielded = is_yielded;
+  runtime_.streaming_nodes.clear();  // A replica may have those of an earlier stop.
   exit_timer_.cancel();
   exit_timeout_ = {};
   placer_.handle_job_stop();
@@ -215,10 +216,12 @@ void Job::advance_stopped_job() {
     if (runtime_.needs_launch && (!launch_check_expiry_ || clock_.now() > *launch_check_expiry_)) {
       return assign_hosts().detach();
     }
-    if (!record_.is_moving) {
-      release_stopped_job();
-    } else {
+    if (record_.is_moving) {
       start_moved_tasks().detach();
+    } else if (runtime_.streaming_nodes.empty()) {
+      release_stopped_job();
+    } else if (!is_awaiting_pages_) {
+      wait_for_moved_pages().detach();
     }
   }
 }

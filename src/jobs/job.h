@@ -199,6 +199,9 @@ class Job : public AsyncScope {
   Future<> assign_hosts();
   /// Starts the new processes of moved tasks while the job stays stopped, so that a failure to start loses no work.
   Future<> start_moved_tasks();
+  /// Removes from `runtime_.streaming_nodes` those that have few pages left to send, or do not answer. A step that
+  /// waits for many pages could not end in time for a freeze.
+  Future<> wait_for_moved_pages();
   /// Places the tasks again, without the excluded nodes, or else pauses the job with `reason`.
   void retry_placement(const std::string& reason);
 
@@ -262,6 +265,7 @@ class Job : public AsyncScope {
   bool is_starting_tasks_ = false;
   /// Pending while a cut, a pause or another move waits for `start_moved_tasks`.
   Timer start_timer_{clock_};
+  bool is_awaiting_pages_ = false;
   bool is_finishing_ = false;
   AsyncMutex state_recording_mutex_;
   /// Valid while `replicator_` has a pending update.

@@ -20,6 +20,8 @@ constexpr Duration kHostProbeTimeout = 2s;
 constexpr Duration kLaunchCheckLifetime = 5s;
 /// How long a cut, a pause or another move waits for the new processes of a move.
 constexpr Duration kStartWaitTimeout = 3s;
+/// The old host replies within a second.
+constexpr Duration kStreamReplyTimeout = 3s;
 
 /// Returns the time after which a new process that has not called floe_run_task counts as failed.
 Duration get_start_timeout(const wire::JobRecordT& record) {
@@ -152,7 +154,7 @@ Future<> Job::place_job() {
     runtime_.needs_launch = !has_processes || *tasks != record_.tasks;
     if (has_processes && *tasks != record_.tasks) {
       record_.is_moving = true;
-      placer_.stream_pages(*tasks);
+      std::ranges::copy(placer_.stream_pages(*tasks), std::back_inserter(runtime_.streaming_nodes));
     }
     for (uint32_t index = 0; index < tasks->size(); ++index) {
       record_.is_moving |= (*tasks)[index].node() != record_.tasks[index].node() && has_task_started(record_, index);
@@ -266,6 +268,31 @@ Future<> Job::start_moved_tasks() {
     }
     retry_placement(failure_reason);
   }
+  advance_job();
+  co_return Ok{};
+}
+
+Future<> Job::wait_for_moved_pages() {
+  is_awaiting_pages_ = true;
+  const wire::WaitForTaskPagesRequestT request{.job_id = record_.id};
+  const std::vector<NodeId> nodes = runtime_.streaming_nodes;
+  const uint64_t assignment_count = assignment_count_;
+  std::vector<Future<>> replies;
+  replies.reserve(nodes.size());
+  for (const NodeId node : nodes) {
+    replies.push_back(messenger_.call(node, request, kStreamReplyTimeout));
+  }
+  std::vector<NodeId> busy_nodes;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    const Result<> result = co_await replies[index].as_result();
+    if (result.has_error(ErrorCode::kBusy)) {
+      busy_nodes.push_back(nodes[index]);
+    }
+  }
+  if (assignment_count == assignment_count_) {
+    runtime_.streaming_nodes = std::move(busy_nodes);
+  }
+  is_awaiting_pages_ = false;
   advance_job();
   co_return Ok{};
 }

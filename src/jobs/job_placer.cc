@@ -226,7 +226,7 @@ Result<std::vector<wire::TaskRecord>> JobPlacer::plan_placement() const {
   return tasks;
 }
 
-void JobPlacer::stream_pages(const std::vector<wire::TaskRecord>& new_tasks) {
+std::vector<NodeId> JobPlacer::stream_pages(const std::vector<wire::TaskRecord>& new_tasks) {
   std::map<NodeId, std::vector<wire::TaskMove>> moves_by_source;
   for (uint32_t index = 0; index < new_tasks.size(); ++index) {
     if (new_tasks[index].node() != record_.tasks[index].node()) {
@@ -234,9 +234,12 @@ void JobPlacer::stream_pages(const std::vector<wire::TaskRecord>& new_tasks) {
       move_start_time_ = clock_.now();
     }
   }
+  std::vector<NodeId> sources;
   for (const auto& [source, moves] : moves_by_source) {
     messenger_.send(source, wire::StreamTaskPagesT{.job_id = record_.id, .moves = moves});
+    sources.push_back(source);
   }
+  return sources;
 }
 
 void JobPlacer::end_placement() {

@@ -33,8 +33,8 @@ class JobPlacer : public AsyncScope {
   Future<> begin_placement();
   /// Returns the tasks with their new nodes. Fails with kUnavailable if there is no destination.
   Result<std::vector<wire::TaskRecord>> plan_placement() const;
-  /// Has the hosts in the record send the pages of their tasks to the nodes of `new_tasks`.
-  void stream_pages(const std::vector<wire::TaskRecord>& new_tasks);
+  /// Has the hosts in the record send the pages of their tasks to the nodes of `new_tasks`. Returns those hosts.
+  std::vector<NodeId> stream_pages(const std::vector<wire::TaskRecord>& new_tasks);
   void end_placement();
   /// Call it once the assignment has been sent.
   void release_lock();
