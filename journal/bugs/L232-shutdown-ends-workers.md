@@ -19,3 +19,7 @@ returns at once unless it is the installed one (`test_handler_of_a_task_may_call
 **Open.** A child that has not loaded libfloe, such as a shell command or Python's fork server, still ends. Only an ignored or blocked signal
 survives `execve`, and then no task could terminate its children. A process group for tasks would not cover the end of a login session, and a
 node's group would no longer stand for its machine. The test's `exec` case is expected to fail.
+
+**Tried.** A library in `LD_PRELOAD` that installs a handler in every process, in an experiment without a cluster. It saved `sleep`, `tee` and bash scripts. It did not save
+scripts of Debian's `sh`, static programs or children with a cleared environment. And a program built with AddressSanitizer refused to start, which would fail jobs
+that run today with no shutdown at all.

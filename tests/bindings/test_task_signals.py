@@ -28,6 +28,22 @@ def test_task_can_terminate_its_forked_child_while_the_node_exits(cluster, jobs)
     jobs.wait_for_file("has_joined")
 
 
+def test_node_that_is_killed_during_its_exit_leaves_no_exit_marker(cluster, jobs):
+    cluster.create(1)
+    step = """
+        if task.step_index == 5:
+            os.symlink(os.environ["FLOE_EXIT_MARKER"], "marker")
+            time.sleep(1000)
+    """
+    jobs.start_job("job", "--tasks=1", step=step)
+    marker = jobs.directory / "marker"
+    wait_until(marker.is_symlink, "the task is in its long step")
+    os.kill(cluster.get_process_group(0), signal.SIGTERM)
+    wait_until(marker.exists, "the node creates its exit marker")
+    cluster.cut_power()
+    wait_until(lambda: not marker.exists(), "the exit marker is removed", timeout=20)
+
+
 # Task 0 stays in step 5 until its node has got SIGTERM.
 MODEL = textwrap.dedent("""
     import os, sys, time
@@ -66,6 +82,18 @@ def test_sigterm_to_a_machine_keeps_the_output_of_a_wrapped_task(installation, c
     os.killpg(cluster.get_process_group(3), signal.SIGTERM)
     cluster.run("wait", "job")
     assert list_lines() == sorted(line for index in range(21) for line in (f"{index} output", f"error {index}"))
+
+
+@pytest.mark.xfail(reason="H347: SIGTERM to a node's process group ends the filter of a task's output", strict=True)
+def test_sigterm_to_a_machine_keeps_the_file_of_an_output_filter_whole(installation, cluster, tmp_path):
+    cluster.create(4)
+    marker, log = tmp_path / "is_waiting", tmp_path / "log"
+    command = ["bash", "-c", '"$@" | tee -a "$0"', log, installation.python, "-c", MODEL, marker]
+    installation.run_job(cluster.directory, "--name=job", "--tasks=1", "--on=3", "--background", "--", *command)
+    wait_until(marker.exists, "the task is in step 5")
+    os.killpg(cluster.get_process_group(3), signal.SIGTERM)
+    cluster.run("wait", "job")
+    assert [line.split()[0] for line in log.read_text().splitlines()] == [str(index) for index in range(21)]
 
 
 def test_task_ignores_the_sigterm_of_a_node_whose_directory_is_read_only(cluster, jobs):

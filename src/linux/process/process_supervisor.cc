@@ -48,10 +48,11 @@ Result<> ProcessSupervisor::register_task(const std::string& task_token, std::ve
     return Ok{};
   }
   if (!sweeper_) {
-    Result<TaskSweeper> sweeper = TaskSweeper::spawn();
+    Result<TaskSweeper> sweeper = TaskSweeper::spawn(exit_marker_path_);
     FLOE_RETURN_IF_ERROR(sweeper);
     inherited_ids_.insert(sweeper->get_process_id());
     sweeper_.emplace(*std::move(sweeper));
+    update_exit_marker();
   }
   sweeper_->add_task_token(task_token);
   resource_limits.push_back(sweeper_->make_marker_limit());
@@ -101,7 +102,12 @@ Future<ExitStatus> ProcessSupervisor::watch_process(std::shared_ptr<ChildProcess
 
 void ProcessSupervisor::mark_node_exiting() {
   is_node_exiting_ = true;
-  if (::mknod(exit_marker_path_.c_str(), S_IFREG | 0600, 0) != 0) {
+  update_exit_marker();
+}
+
+// Only tasks read the marker, and only their sweeper removes it if the node is killed.
+void ProcessSupervisor::update_exit_marker() {
+  if (is_node_exiting_ && sweeper_ && ::mknod(exit_marker_path_.c_str(), S_IFREG | 0600, 0) != 0) {
     spdlog::error("{}", make_system_error("create {}", exit_marker_path_).message);
   }
 }

@@ -42,6 +42,7 @@ class ProcessSupervisor : public AsyncScope {
     TimePoint deadline;
   };
 
+  void update_exit_marker();
   Future<ExitStatus> watch_process(std::shared_ptr<ChildProcess> process, bool is_adopted);
   std::optional<uint64_t> read_marker(pid_t process_id) const;
   std::set<pid_t> adopt_orphans();

@@ -28,11 +28,12 @@ list_matches() {
 while [ "$entries" ] && ids=$(list_matches "$1" | cut -d/ -f3) && [ "$ids" ]; do
   kill -KILL $ids
   sleep 0.1
-done)";
+done
+rm -f "$2")";
 
 }  // namespace
 
-Result<TaskSweeper> TaskSweeper::spawn() {
+Result<TaskSweeper> TaskSweeper::spawn(const std::string& exit_marker_path) {
   std::array<int, 2> descriptors{};
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, descriptors.data()) != 0) {
     return make_system_error("creating the socket of the task sweeper");
@@ -49,7 +50,8 @@ Result<TaskSweeper> TaskSweeper::spawn() {
   std::random_device entropy;
   const uint64_t marker_prefix =
       std::uniform_int_distribution<uint64_t>(uint64_t{1} << 62, INT64_MAX)(entropy) / kMarkerSuffixCount - 1;
-  const std::vector<std::string> arguments{"floe-task-sweeper", "-c", kScript, "sh", std::to_string(marker_prefix)};
+  const std::vector<std::string> arguments{"floe-task-sweeper", "-c", kScript, "sh", std::to_string(marker_prefix),
+                                           exit_marker_path};
   const std::vector<std::string> environment{"PATH=/usr/bin:/bin"};
   pid_t process_id = 0;
   const int error_number = ::posix_spawn(&process_id, "/bin/sh", &actions, &attributes,

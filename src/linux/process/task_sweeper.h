@@ -13,9 +13,10 @@ namespace floe {
 
 /// A shell in a session of its own, which waits for the end of this object or of this process. It then kills every
 /// process that has inherited a task's token or the marker limit, even one that has left the node's process group.
+/// At last it removes the file `exit_marker_path`.
 class TaskSweeper {
  public:
-  static Result<TaskSweeper> spawn();
+  static Result<TaskSweeper> spawn(const std::string& exit_marker_path);
 
   pid_t get_process_id() const { return process_id_; }
   void add_task_token(std::string_view token) const;
