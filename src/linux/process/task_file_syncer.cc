@@ -45,6 +45,16 @@ std::set<std::string> list_command_paths(const TaskCommand& command, const LinkT
   return paths;
 }
 
+/// Whether `path` is `own_directory`, or the disk directory of another node of the same local cluster. It accesses
+/// neither, since that disk may hang.
+bool is_disk_directory(const std::filesystem::path& path, const std::filesystem::path& own_directory) {
+  const auto is_local_disk = [](const std::filesystem::path& directory) {
+    return directory.filename() == "disk" && directory.parent_path().filename().native().starts_with("node");
+  };
+  return path == own_directory || (is_local_disk(path) && is_local_disk(own_directory) &&
+                                   path.parent_path().parent_path() == own_directory.parent_path().parent_path());
+}
+
 }  // namespace
 
 void TaskFileSyncer::add_task(pid_t process_id, const TaskCommand& command, const LinkTargets& targets) {
@@ -163,8 +173,8 @@ Future<> TaskFileSyncer::start_syncs() {
   for (const auto& [key, plan] : *plans) {
     if (plan.is_used) {
       used_directories_.insert(plan.mount_point);
-    } else if (plan.directories.size() == 1 && plan.directories.contains(disk_directory_)) {
-      continue;  // It holds only the node's own files, and its failure must not prevent a detach.
+    } else if (plan.directories.size() == 1 && is_disk_directory(*plan.directories.begin(), disk_directory_)) {
+      continue;  // It holds only a node's own files, and its failure must not prevent a detach.
     }
     watch_file_system(key, plan);
     queue_sync(key, plan, true);

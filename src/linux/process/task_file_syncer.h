@@ -15,8 +15,8 @@ namespace floe {
 /// whole file systems, each on its own thread. It does nothing if no task has run since the last sync.
 class TaskFileSyncer final : public TaskFiles, public AsyncScope {
  public:
-  /// A file system that is mounted only at `disk_directory`, a canonical path, is synced only if a task is known to use
-  /// it.
+  /// A file system that is mounted only at `disk_directory`, a canonical path, or at that of another node of the same
+  /// local cluster, is synced only if a task is known to use it.
   explicit TaskFileSyncer(EventLoop& loop, std::string disk_directory = {})
       : clock_(loop), planner_(loop, 1), disk_directory_(std::move(disk_directory)) {}
 
