@@ -10,6 +10,5 @@ Testers and developers (all models) saw each of these, but none is diagnosed or 
 | Controllers | The leader kept choosing a controller whose directory had been emptied. The status was `UNPROTECTED`, and the freeze did not end in 40 s. |
 | Status | With all disks read-only it stayed `PROTECTED` for 30 s. It omitted a job whose home was changing. `floe down` reported a redundancy of 2 seconds after a node was killed and wiped. |
 | Commands | `floe down` exits 0 but leaves a node whose directory was deleted while it ran. `floe revoke` exits 1 after its detach if a local node's credentials are read-only. `floe up --node` fails if only an invited machine is active. |
-| Task files | An h5py file with `libver="latest"` needed `h5clear` after a freeze and a power cut. After a shutdown, `model \| tee log` leaves the last lines only in `floe logs`. One node's failed disk keeps other nodes of its machine `UNPROTECTED`. |
 | Formation | By reading: a record of 23 nodes needs three seals, while a formation from the previous record of 24 may miss three nodes ([L258](bugs/README.md)). No lost cut was found. `models/formation.pml` lacks that rule. |
 | Disks | After `fsfreeze` of its disk, a node that may halt has not exited 45 s after SIGTERM. |

@@ -1,12 +1,18 @@
 # H245: The flush after a step breaks a Fortran unit that reads a pipe
 
-State: open
+State: fixed
 
 **Found by** an independent tester (a model). From the second step on, each READ of an unformatted stream from a pipe failed with ESPIPE.
 
 **Cause.** libgfortran's flush of all units also flushes input units, which discards their read-ahead and seeks.
 
-**Tried and reverted** (a279dff). Flushing only the units of regular files fixed the read. But libgfortran also buffers an unformatted unit
-that writes to a pipe, and a freeze then lost 42 of 46 lines that a task had written to /dev/stdout. That is worse than a failed READ.
+**Fix.** While the process has a pipe open for reading, libfloe flushes the output units one by one. It finds them through their files and by their
+numbers up to 1,024, and checks with `fnum` that each writable descriptor of those files has its unit. If one may be missing, it flushes all
+units as before: a failed READ is better than lost output.
 
-**Test.** `test_flush_leaves_a_fortran_unit_that_reads_a_pipe_alone`, an expected failure.
+**What failed.** Flushing only the units of regular files lost 42 of 46 lines that an unformatted unit had written to /dev/stdout.
+
+**Cost and limits.** Such a task makes up to 1,024 inquiries after a step if two units share a file. A named pipe that a unit opens without
+`action='read'` counts as output.
+
+**Tests.** `test_flush_leaves_a_fortran_unit_that_reads_a_pipe_alone` and `test_fortran_stream_unit_of_stdout_is_flushed_beside_an_input_unit`.

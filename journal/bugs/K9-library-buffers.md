@@ -8,8 +8,7 @@ State: partly fixed
 
 **Fix.** After each step it also flushes these:
 
-- NetCDF, whose file identifiers it probes. `nc_sync` would end a NetCDF-4 file's define mode, so libfloe enters that mode again, and
-  leaves a file with an unfinished variable to the HDF5 flush.
+- NetCDF, whose file identifiers it probes. `nc_sync` would end a NetCDF-4 file's define mode, so libfloe enters that mode again.
 - HDF5, which lists its files.
 - libstdc++'s file streams. In a task, libfloe redirects the constructors and the destructor that each of them calls, and keeps a list.
 

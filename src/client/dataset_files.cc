@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "client/hdf5_write_flags.h"
 #include "client/idle_threads.h"
 #include "client/loaded_libraries.h"
 
@@ -18,7 +19,6 @@ struct NetcdfLibrary {
   static constexpr int kReadOnlyError = -37;
   static constexpr int kDataModeError = -38;
   static constexpr int kDefineModeError = -39;
-  static constexpr int kLateDefinitionError = -123;
   static constexpr int kClassicFormat = 1;
   static constexpr int kHdf5Format = 2;
 
@@ -27,25 +27,14 @@ struct NetcdfLibrary {
   int (*sync_file)(int file) = nullptr;
   int (*leave_define_mode)(int file) = nullptr;
   int (*enter_define_mode)(int file) = nullptr;
-  int (*count_variables)(int group, int* count) = nullptr;
   const char* (*describe_error)(int code) = nullptr;
-  // Null in a library without kHdf5Format.
-  int (*list_groups)(int parent, int* count, int* groups) = nullptr;
-  int (*get_checksum)(int group, int variable, int* is_enabled) = nullptr;
-  int (*set_checksum)(int group, int variable, int is_enabled) = nullptr;
 
   bool find_functions(void* library) {
-    if (!find_function(library, "nc_sync", sync_file)) {
-      return false;
-    }
-    find_function(library, "nc_inq_grps", list_groups);
-    find_function(library, "nc_inq_var_fletcher32", get_checksum);
-    find_function(library, "nc_def_var_fletcher32", set_checksum);
-    return find_function(library, "nc_inq_format_extended", get_format) &&
+    return find_function(library, "nc_sync", sync_file) &&
+           find_function(library, "nc_inq_format_extended", get_format) &&
            find_function(library, "nc_set_fill", set_fill_mode) &&
            find_function(library, "nc_enddef", leave_define_mode) &&
            find_function(library, "nc_redef", enter_define_mode) &&
-           find_function(library, "nc_inq_nvars", count_variables) &&
            find_function(library, "nc_strerror", describe_error);
   }
 
@@ -93,20 +82,6 @@ const std::vector<Library>& find_library_copies() {
   return copies;
 }
 
-/// Whether the program can still set the storage of a variable, which the end of define mode would prevent.
-bool has_unfinished_variable(const NetcdfLibrary& library, int group) {
-  int count = 0;
-  int has_checksum = 0;
-  if (library.count_variables(group, &count) == 0 && count > 0 &&
-      (library.get_checksum(group, count - 1, &has_checksum) != 0 ||
-       library.set_checksum(group, count - 1, has_checksum) != NetcdfLibrary::kLateDefinitionError)) {
-    return true;
-  }
-  std::vector<int> children(library.list_groups(group, &count, nullptr) == 0 ? count : 0);
-  library.list_groups(group, nullptr, children.data());
-  return std::ranges::any_of(children, [&](int child) { return has_unfinished_variable(library, child); });
-}
-
 /// Returns an error code. The file stays in the mode that it has.
 int sync_netcdf_file(const NetcdfLibrary& library, int file, int format) {
   // nc_sync reloads the header of a read-only file. An invalid fill mode reveals such a file, and changes no other.
@@ -117,9 +92,7 @@ int sync_netcdf_file(const NetcdfLibrary& library, int file, int format) {
     return 0;
   }
   if (format == NetcdfLibrary::kHdf5Format) {
-    if (has_unfinished_variable(library, file)) {
-      return 0;  // libhdf5 has the records, and is flushed next.
-    }
+    // Until the end of define mode, new dimensions and variables are only in the library's memory.
     if (const int code = library.leave_define_mode(file); code != NetcdfLibrary::kDataModeError) {  // It also syncs.
       return code != 0 ? code : library.enter_define_mode(file);
     }
@@ -174,7 +147,7 @@ bool has_dataset_libraries() {
   return !find_library_copies<NetcdfLibrary>().empty() || !find_library_copies<Hdf5Library>().empty();
 }
 
-Result<> flush_dataset_files() {
+Result<> flush_dataset_files(const std::vector<OpenDescriptor>& descriptors, bool includes_netcdf) {
   for (const Hdf5Library& library : find_library_copies<Hdf5Library>()) {
     // A thread that waits in a callback of a thread-safe libhdf5 holds that library's lock.
     if (!can_run_without_waiting(
@@ -183,10 +156,15 @@ Result<> flush_dataset_files() {
     }
   }
   for (const NetcdfLibrary& library : find_library_copies<NetcdfLibrary>()) {
-    FLOE_RETURN_IF_ERROR(flush_netcdf_files(library));
+    if (includes_netcdf) {
+      FLOE_RETURN_IF_ERROR(flush_netcdf_files(library));
+    }
   }
   for (const Hdf5Library& library : find_library_copies<Hdf5Library>()) {
     FLOE_RETURN_IF_ERROR(flush_hdf5_files(library));
+  }
+  if (!find_library_copies<Hdf5Library>().empty()) {
+    clear_hdf5_write_flags(descriptors);
   }
   return Ok{};
 }

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <stdio_ext.h>
 
+#include <algorithm>
 #include <cstdio>
 
 #include "base/system_error.h"
@@ -10,6 +11,7 @@
 #include "client/dataset_files.h"
 #include "client/file_kinds.h"
 #include "client/fortran_units.h"
+#include "client/hdf5_write_flags.h"
 #include "client/idle_threads.h"
 
 namespace floe {
@@ -27,10 +29,10 @@ Result<> flush_unguarded_buffers(bool is_cut_waiting) {
   if (!has_dataset_libraries() && !has_unflushed_cpp_streams()) {
     return Ok{};
   }
-  const Result<std::vector<WritableFile>> files = list_writable_descriptors();
+  const Result<std::vector<OpenDescriptor>> files = list_writable_descriptors();
   FLOE_RETURN_IF_ERROR(files);
-  const auto flush = []() -> Result<> {
-    FLOE_RETURN_IF_ERROR(flush_dataset_files());
+  const auto flush = [&files]() -> Result<> {
+    FLOE_RETURN_IF_ERROR(flush_dataset_files(*files));
     return flush_cpp_streams();
   };
   if (!files->empty() || has_unflushed_cpp_streams()) {
@@ -40,6 +42,16 @@ Result<> flush_unguarded_buffers(bool is_cut_waiting) {
 }
 
 }  // namespace
+
+void flush_initial_hdf5_files() {
+  if (!has_dataset_libraries()) {
+    return;
+  }
+  const Result<std::vector<OpenDescriptor>> files = list_writable_descriptors();
+  if (files && std::ranges::any_of(*files, has_hdf5_write_flags)) {
+    std::ignore = run_while_threads_are_idle([&files] { return flush_dataset_files(*files, false); }, false, true);
+  }
+}
 
 // fflush(nullptr) would wait for the lock of a stream that another thread is blocked on, such as a pipe.
 Result<> flush_file_buffers(bool is_cut_waiting) {

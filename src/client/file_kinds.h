@@ -18,12 +18,18 @@ enum class OutputKind : uint8_t { kRegularFile, kStandardStream, kOther };
 /// kStandardStream: a pipe or a device that is also this process's stdout or stderr, as /dev/stdout is.
 OutputKind classify_output(int descriptor);
 
-struct WritableFile {
-  std::string path;  ///< The link in /proc of a descriptor.
-  bool has_other_descriptors = false;
+struct OpenDescriptor {
+  int number = -1;
+  std::string path;  ///< The link in /proc.
+  OutputKind kind = OutputKind::kOther;
+  bool is_writable = false;
+  /// Whether its file is a pipe that this process has open only for reading, or also for both directions.
+  bool is_input_pipe = false;
+  bool has_other_descriptors = false;  ///< Of the same file.
 };
 
-/// Returns an entry for each descriptor of a regular file that is open for writing.
-Result<std::vector<WritableFile>> list_writable_descriptors();
+Result<std::vector<OpenDescriptor>> list_open_descriptors();
+/// Returns those of regular files that are open for writing.
+Result<std::vector<OpenDescriptor>> list_writable_descriptors();
 
 }  // namespace floe

@@ -1,12 +1,16 @@
 #include "client/fortran_units.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <chrono>
 #include <cstdint>
 #include <cstring>
 #include <optional>
+#include <set>
+#include <thread>
 #include <vector>
 
 #include "base/system_error.h"
@@ -26,6 +30,11 @@ struct FortranStatement {
   static constexpr int32_t kHasAccess = 1 << 15;
   static constexpr int32_t kHasForm = 1 << 16;
   static constexpr int32_t kHasAction = 1 << 19;
+  static constexpr int32_t kHasMoreFlags = INT32_MIN;
+  // Of `more_flags`.
+  static constexpr int32_t kHasAsynchronous = 1 << 0;
+  static constexpr int32_t kHasPending = 1 << 5;
+  static constexpr int32_t kHasSize = 1 << 6;
 
   int32_t flags = 0;
   int32_t unit = 0;
@@ -47,7 +56,14 @@ struct FortranStatement {
   std::array<void*, 4> unused_mode_fields{};
   size_t action_size = 0;
   char* action = nullptr;
-  std::array<void*, 64> unused_trailing_fields{};
+  std::array<void*, 22> unused_text_fields{};
+  int32_t more_flags = 0;
+  char* asynchronous = nullptr;
+  size_t asynchronous_size = 0;
+  std::array<void*, 8> unused_editing_fields{};
+  int32_t* is_pending = nullptr;
+  int64_t* size = nullptr;
+  std::array<void*, 32> unused_trailing_fields{};
 };
 
 // A program that links libgfortran statically exports those of these that it contains, because libfloe names them.
@@ -57,8 +73,16 @@ extern "C" [[gnu::weak, gnu::visibility("default")]] void run_fortran_flush(Fort
     "_gfortran_st_flush");
 extern "C" [[gnu::weak, gnu::visibility("default")]] void run_fortran_inquire(FortranStatement* statement) __asm__(
     "_gfortran_st_inquire");
+extern "C" [[gnu::weak, gnu::visibility("default")]] int32_t get_fortran_descriptor(const int32_t* unit) __asm__(
+    "_gfortran_fnum_i4");
 
 namespace {
+
+/// NEWUNIT= gives the first free number from this one down.
+constexpr int32_t kFirstNewUnit = -10;
+constexpr int32_t kMaxSearchedUnit = 1024;
+
+using Descriptors = std::vector<OpenDescriptor>;
 
 /// The entry points of one copy of libgfortran. Each may be null.
 struct FortranRuntime {
@@ -66,6 +90,8 @@ struct FortranRuntime {
   decltype(&call_fortran_flush) call_flush = nullptr;
   decltype(&run_fortran_flush) run_flush = nullptr;
   decltype(&run_fortran_inquire) run_inquire = nullptr;
+  /// `fnum(unit)`, which is -1 unless the unit is open. It crashes on an internal unit.
+  decltype(&get_fortran_descriptor) get_descriptor = nullptr;
 
   bool operator==(const FortranRuntime&) const = default;
 };
@@ -78,7 +104,8 @@ std::vector<FortranRuntime> find_fortran_runtimes() {
     const FortranRuntime runtime{
         reinterpret_cast<decltype(&call_fortran_flush)>(::dlsym(library, "_gfortran_flush_i4")),
         reinterpret_cast<decltype(&run_fortran_flush)>(::dlvsym(library, "_gfortran_st_flush", kAbiVersion)),
-        reinterpret_cast<decltype(&run_fortran_inquire)>(::dlvsym(library, "_gfortran_st_inquire", kAbiVersion))};
+        reinterpret_cast<decltype(&run_fortran_inquire)>(::dlvsym(library, "_gfortran_st_inquire", kAbiVersion)),
+        reinterpret_cast<decltype(&get_fortran_descriptor)>(::dlsym(library, "_gfortran_fnum_i4"))};
     if (runtime.call_flush == nullptr || std::ranges::count(runtimes, runtime) != 0) {
       return false;
     }
@@ -87,7 +114,7 @@ std::vector<FortranRuntime> find_fortran_runtimes() {
     return true;
   });
   if (is_linked_statically) {
-    runtimes.push_back({call_fortran_flush, run_fortran_flush, run_fortran_inquire});
+    runtimes.push_back({call_fortran_flush, run_fortran_flush, run_fortran_inquire, get_fortran_descriptor});
   }
   return runtimes;
 }
@@ -113,10 +140,50 @@ std::optional<int32_t> find_unit_of_file(const FortranRuntime& runtime, const st
   return status != 0 || unit == kNoUnit ? std::nullopt : std::optional(unit);
 }
 
+// FLUSH would take the status of an asynchronous READ from the program's WAIT, and at the end of the file it would
+// leave the unit locked. An inquiry of the size also flushes, and does neither.
+Result<> flush_asynchronous_unit(const FortranRuntime& runtime, int32_t unit) {
+  constexpr auto kPollPeriod = std::chrono::microseconds(100);
+  int32_t status = 0;
+  int32_t is_pending = 0;
+  int64_t size = 0;
+  FortranStatement inquiry{.flags = FortranStatement::kHasIostat | FortranStatement::kHasMoreFlags,
+                           .unit = unit,
+                           .iostat = &status,
+                           .more_flags = FortranStatement::kHasPending,
+                           .is_pending = &is_pending,
+                           .size = &size};
+  for (runtime.run_inquire(&inquiry); status == 0 && is_pending != 0; runtime.run_inquire(&inquiry)) {
+    std::this_thread::sleep_for(kPollPeriod);
+  }
+  inquiry.more_flags = FortranStatement::kHasSize;
+  return check_fortran_flush([&] { runtime.run_inquire(&inquiry); });
+}
+
 Result<> flush_unit(const FortranRuntime& runtime, int32_t unit) {
   int32_t status = 0;
-  FortranStatement flush{.flags = FortranStatement::kHasIostat, .unit = unit, .iostat = &status};
-  return check_fortran_flush([&] { runtime.run_flush(&flush); });
+  char action = 0;
+  char asynchronous = 0;
+  FortranStatement statement{
+      .flags = FortranStatement::kHasIostat | FortranStatement::kHasAction | FortranStatement::kHasMoreFlags,
+      .unit = unit,
+      .iostat = &status,
+      .action_size = 1,
+      .action = &action,
+      .more_flags = FortranStatement::kHasAsynchronous,
+      .asynchronous = &asynchronous,
+      .asynchronous_size = 1};
+  runtime.run_inquire(&statement);
+  if (asynchronous == 'Y' && action == 'R') {
+    return flush_asynchronous_unit(runtime, unit);
+  }
+  statement.flags = FortranStatement::kHasIostat;
+  Result<> result = check_fortran_flush([&] { runtime.run_flush(&statement); });
+  if (asynchronous == 'Y' && status != 0) {
+    return make_error(ErrorCode::kSystem, "an asynchronous WRITE to Fortran unit {} failed with iostat {}", unit,
+                      status);
+  }
+  return result;
 }
 
 /// A finished internal unit stays open without a stream, and its flush would crash. It is always sequential, formatted
@@ -145,14 +212,87 @@ bool is_external_output_unit(const FortranRuntime& runtime, int32_t unit) {
   return status == 0 && (action_prefix == "WRITE" || (action_prefix == "READW" && !may_be_internal));
 }
 
-/// INQUIRE names only one of the units of a file. NEWUNIT= gives the first free number from -10 down.
-Result<> flush_negative_units(const FortranRuntime& runtime) {
-  constexpr int32_t kFirstNewUnit = -10;
-  constexpr int32_t kLastNewUnit = -1024;
-  for (int32_t unit = kFirstNewUnit; unit >= kLastNewUnit; --unit) {
-    if (is_external_output_unit(runtime, unit)) {
-      FLOE_RETURN_IF_ERROR(flush_unit(runtime, unit));
+bool is_unit_of_input_pipe(const FortranRuntime& runtime, int32_t unit, const Descriptors& descriptors) {
+  const int number = runtime.get_descriptor != nullptr ? runtime.get_descriptor(&unit) : -1;
+  const auto found = std::ranges::find(descriptors, number, &OpenDescriptor::number);
+  return found != descriptors.end() && found->is_input_pipe;
+}
+
+/// INQUIRE names only one of the units of a file, so the others must be searched by their numbers.
+std::vector<int32_t> find_output_units(const FortranRuntime& runtime, int32_t first_unit, int32_t last_unit,
+                                       const Descriptors& descriptors) {
+  std::vector<int32_t> units;
+  for (int32_t unit = first_unit; unit <= last_unit; ++unit) {
+    const bool is_reserved = unit < 0 && unit > kFirstNewUnit;
+    if (!is_reserved && is_external_output_unit(runtime, unit) && !is_unit_of_input_pipe(runtime, unit, descriptors)) {
+      units.push_back(unit);
     }
+  }
+  return units;
+}
+
+/// Returns the units of all writable descriptors but input pipes, or nothing if one of them may have been missed.
+/// `units` are known already.
+std::optional<std::vector<int32_t>> find_all_output_units(const FortranRuntime& runtime, std::vector<int32_t> units,
+                                                          const Descriptors& descriptors) {
+  std::set<int> unmatched_descriptors;
+  for (const OpenDescriptor& descriptor : descriptors) {
+    // The node gives a task /dev/null as a writable stdin.
+    if (descriptor.is_writable && !descriptor.is_input_pipe && descriptor.number != STDIN_FILENO) {
+      if (const std::optional<int32_t> unit = find_unit_of_file(runtime, descriptor.path)) {
+        units.push_back(*unit);
+        // libgfortran opens no file without O_CLOEXEC.
+        if (descriptor.number <= STDERR_FILENO || ::fcntl(descriptor.number, F_GETFD) == FD_CLOEXEC) {
+          unmatched_descriptors.insert(descriptor.number);
+        }
+      }
+    }
+  }
+  const auto match_descriptors = [&] {
+    for (const int32_t unit : units) {
+      unmatched_descriptors.erase(runtime.get_descriptor(&unit));
+    }
+    return unmatched_descriptors.empty();
+  };
+  if (!match_descriptors()) {
+    std::ranges::copy(find_output_units(runtime, 0, kMaxSearchedUnit, descriptors), std::back_inserter(units));
+  }
+  return match_descriptors() ? std::optional(std::move(units)) : std::nullopt;
+}
+
+Result<> flush_units(const FortranRuntime& runtime, const Descriptors& descriptors) {
+  const bool can_inquire = runtime.run_inquire != nullptr && runtime.run_flush != nullptr;
+  std::vector<int32_t> units;
+  bool has_shared_file = false;
+  for (const OpenDescriptor& descriptor : descriptors) {
+    if (descriptor.kind == OutputKind::kStandardStream) {
+      has_shared_file |= descriptor.number > STDERR_FILENO;
+    } else if (descriptor.kind == OutputKind::kRegularFile && descriptor.is_writable && can_inquire) {
+      if (const std::optional<int32_t> unit = find_unit_of_file(runtime, descriptor.path)) {
+        units.push_back(*unit);
+        has_shared_file |= descriptor.has_other_descriptors;
+      }
+    }
+  }
+  if (has_shared_file && can_inquire) {
+    const int32_t last_unit = runtime.call_flush != nullptr ? kFirstNewUnit : kMaxSearchedUnit;
+    std::ranges::copy(find_output_units(runtime, -kMaxSearchedUnit, last_unit, descriptors), std::back_inserter(units));
+  }
+  for (const int32_t unit : units) {
+    FLOE_RETURN_IF_ERROR(flush_unit(runtime, unit));
+  }
+  if (runtime.call_flush == nullptr) {
+    return Ok{};
+  }
+  // The flush of all units discards the read-ahead of an unformatted pipe, whose next READ then fails.
+  const bool must_select_units = can_inquire && runtime.get_descriptor != nullptr &&
+                                 std::ranges::any_of(descriptors, &OpenDescriptor::is_input_pipe);
+  const auto output_units = must_select_units ? find_all_output_units(runtime, units, descriptors) : std::nullopt;
+  if (!output_units) {
+    return check_fortran_flush([&] { runtime.call_flush(nullptr); });
+  }
+  for (const int32_t unit : *output_units) {
+    FLOE_RETURN_IF_ERROR(check_fortran_flush([&] { runtime.call_flush(&unit); }));
   }
   return Ok{};
 }
@@ -204,24 +344,10 @@ Result<> flush_fortran_units() {
   if (runtimes.empty()) {
     return Ok{};
   }
-  const Result<std::vector<WritableFile>> files = list_writable_descriptors();
-  FLOE_RETURN_IF_ERROR(files);
+  const Result<Descriptors> descriptors = list_open_descriptors();
+  FLOE_RETURN_IF_ERROR(descriptors);
   for (const FortranRuntime& runtime : runtimes) {
-    if (runtime.run_inquire != nullptr && runtime.run_flush != nullptr) {
-      bool has_shared_file = false;
-      for (const WritableFile& file : *files) {
-        if (const std::optional<int32_t> unit = find_unit_of_file(runtime, file.path)) {
-          FLOE_RETURN_IF_ERROR(flush_unit(runtime, *unit));
-          has_shared_file |= file.has_other_descriptors;
-        }
-      }
-      if (has_shared_file) {
-        FLOE_RETURN_IF_ERROR(flush_negative_units(runtime));
-      }
-    }
-    if (runtime.call_flush != nullptr) {
-      FLOE_RETURN_IF_ERROR(check_fortran_flush([&] { runtime.call_flush(nullptr); }));
-    }
+    FLOE_RETURN_IF_ERROR(flush_units(runtime, *descriptors));
   }
   return Ok{};
 }

@@ -13,6 +13,7 @@
 
 #include "base/system_error.h"
 #include "client/file_buffers.h"
+#include "client/hdf5_write_flags.h"
 #include "ipc/mapped_memory.h"
 
 namespace floe {
@@ -53,6 +54,7 @@ Result<> TaskRunner::run_task(floe_task task, uint64_t token, Program program) {
       request.output_inodes.push_back(status.st_ino);
     }
   }
+  flush_initial_hdf5_files();
   for (flush_standard_streams();; request.is_rejoining = true) {
     const Result<wire::JoinGroupReplyT> reply = task_.client->connection->call<wire::JoinGroupReplyT>(request);
     FLOE_RETURN_IF_ERROR(reply);
@@ -179,6 +181,7 @@ Result<wire::StepResult> TaskRunner::run_step() {
   if (has_callback_failed_) {
     return wire::StepResult::kFailed;
   }
+  restore_hdf5_write_flags();
   record_compute_start();
   activity_ = Activity::kInStep;
   const auto result = static_cast<unsigned>(program_.step(&task_, program_.step_data));

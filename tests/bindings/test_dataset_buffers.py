@@ -5,16 +5,14 @@ import shutil
 import netCDF4
 import pytest
 
+from harness import wait_until
+
 CREATE_DATASET = """
 import ctypes, netCDF4, threading
 dataset = netCDF4.Dataset("history.nc", "w", format="{}")
 steps = dataset.createVariable("steps", "i4", [dataset.createDimension("time").name], zlib=True)
 """
 SLEEPING_THREAD = "threading.Thread(target=time.sleep, args=[1000], daemon=True).start()\n"
-UNFINISHED_VARIABLE = """
-netcdf, variable = ctypes.CDLL(netCDF4._netCDF4.__file__), ctypes.c_int()
-assert netcdf.nc_def_var(dataset._grpid, b"late", 4, 1, ctypes.byref(ctypes.c_int(0)), ctypes.byref(variable)) == 0
-"""
 CLOSE_AT_LAST_STEP = """
 if task.step_index == 50:
     finish_dataset()
@@ -58,13 +56,75 @@ def test_freeze_holds_the_hdf5_groups_of_every_step(cluster, jobs):
         assert len(dataset.groups) == cluster.get_job("job")["step_index"]
 
 
-def test_definition_of_a_variable_may_span_steps(cluster, jobs):
+# As h5py.File(name, "a", libver="latest").
+OPEN_LATEST_HDF5_FILE = """
+import ctypes, netCDF4
+hdf5, default = ctypes.CDLL(netCDF4._netCDF4.__file__), ctypes.c_int64(0)
+hdf5.H5Pcreate.restype = hdf5.H5Fcreate.restype = hdf5.H5Fopen.restype = hdf5.H5Gcreate2.restype = ctypes.c_int64
+hdf5.H5open()
+access = ctypes.c_int64(hdf5.H5Pcreate(ctypes.c_int64.in_dll(hdf5, "H5P_CLS_FILE_ACCESS_ID_g")))
+assert hdf5.H5Pset_libver_bounds(access, 2, 2) == 0
+name = f"{node}.h5".encode()
+file = ctypes.c_int64(hdf5.H5Fopen(name, 1, access) if exists(name) else hdf5.H5Fcreate(name, 0, default, access))
+assert file.value > 0
+"""
+
+
+def test_job_resumes_with_an_hdf5_file_of_the_latest_format(cluster, jobs):
     cluster.create(1)
-    setup = CREATE_DATASET.format("NETCDF4") + UNFINISHED_VARIABLE + """
+    step = """
+        with open(name, "rb") as raw_file:
+            assert raw_file.read(12)[11] == 1, "inside a step the superblock has its write flag"
+        assert hdf5.H5Gcreate2(file, b"step%d" % task.step_index, default, default, default) > 0
+    """
+    jobs.start_job("job", "--tasks=1", setup=OPEN_LATEST_HDF5_FILE, step=step)
+    jobs.wait_for_progress("job")
+    cluster.run("freeze")
+    step_count = cluster.get_job("job")["step_index"]
+    cluster.cut_power()
+    with netCDF4.Dataset(shutil.copy(jobs.directory / "node0.h5", jobs.directory / "copy.h5")) as dataset:
+        assert len(dataset.groups) == step_count
+    cluster.power_on()
+    jobs.wait_for_progress("job")
+
+
+def test_hdf5_file_of_the_latest_format_is_readable_before_the_first_step_after_a_move(cluster, jobs):
+    cluster.create(4)
+    jobs.start_job("job", "--tasks=2", setup=OPEN_LATEST_HDF5_FILE)
+    old_nodes = jobs.list_task_nodes("job")
+    started_node, hung_node = sorted(set(range(4)) - set(old_nodes))
+    jobs.create_files(f"node{hung_node}.hung")
+    cluster.start("detach", ",".join(map(str, old_nodes)))
+
+    def can_open_file():
+        try:
+            netCDF4.Dataset(shutil.copy(jobs.directory / f"node{started_node}.h5", jobs.directory / "copy.h5")).close()
+        except OSError:
+            return False
+        return True
+
+    wait_until(can_open_file, "the file of the started task has no write flag", timeout=30)
+
+
+def test_define_mode_may_span_steps(cluster, jobs):
+    cluster.create(1)
+    setup = CREATE_DATASET.format("NETCDF4") + """
+netcdf, variable = ctypes.CDLL(netCDF4._netCDF4.__file__), ctypes.c_int()
+
 def finish_dataset():
+    assert netcdf.nc_def_var(dataset._grpid, b"late", 4, 1, ctypes.byref(ctypes.c_int(0)), ctypes.byref(variable)) == 0
     assert netcdf.nc_def_var_deflate(dataset._grpid, variable, 0, 1, 5) == 0 and netcdf.nc_enddef(dataset._grpid) == 0
 """
     assert jobs.start_job("job", "--tasks=1", setup=setup, step=CLOSE_AT_LAST_STEP).wait(60) == 0
+
+
+def test_freeze_holds_the_unchanged_definition_of_a_variable_without_records(cluster, jobs):
+    cluster.create(1)
+    setup = CREATE_DATASET.format("NETCDF4") + 'dataset.createVariable("sst", "f4", [dataset.createDimension("x", 9)])'
+    jobs.start_job("job", "--tasks=1", setup=setup)
+    with open_frozen_history(cluster, jobs) as dataset:
+        assert list(dataset.variables) == ["steps", "sst"]
+        assert dataset["sst"].chunking() == "contiguous" and not dataset["sst"].filters()["fletcher32"]
 
 
 def test_thread_that_writes_across_steps_is_not_disturbed(cluster, jobs):

@@ -52,13 +52,32 @@ def test_fortran_file_with_several_units_is_flushed(installation, cluster, tmp_p
     check_record_of_every_frozen_step(installation, cluster, tmp_path, [program])
 
 
-@pytest.mark.xfail(reason="H245: the flush of all units discards the read-ahead of an unformatted pipe", strict=True)
 def test_flush_leaves_a_fortran_unit_that_reads_a_pipe_alone(installation, cluster):
     program = installation.compile_program(DIRECTORY / "pipe_reader.f90")
     command = ["bash", "-c", 'exec "$0" <(printf abcdefghijkl)', program]
     cluster.create(1)
     result = installation.run_job(cluster.directory, "--name=job", "--tasks=1", "--", *command)
     assert result.stdout == "abcd\nefgh\nijkl\n"
+
+
+@pytest.mark.parametrize("flags", [[], ["-static-libgfortran"]], ids=["shared", "static"])
+@pytest.mark.parametrize("unit", ["14", "new"])
+@pytest.mark.parametrize("script", ['exec "$0" "$1" <(yes)', 'yes | "$0" "$1" /dev/stdin', 'exec "$0" "$1" /dev/zero'])
+def test_fortran_stream_unit_of_stdout_is_flushed_beside_an_input_unit(installation, cluster, flags, unit, script):
+    program = installation.compile_program(DIRECTORY / "stream_writer.f90", *flags)
+    cluster.create(1)
+    options = ["--name=job", "--tasks=1", "--background"]
+    installation.run_job(cluster.directory, *options, "--", "bash", "-c", script, program, unit)
+    cluster.wait_for_step("job", 5)
+    cluster.run("freeze")
+    step_count = cluster.get_job("job")["step_index"]
+    assert cluster.run("logs", "job").stdout.split() == [str(index) for index in range(step_count)]
+
+
+@pytest.mark.parametrize("flags", [[], ["-static-libgfortran"]], ids=["shared", "static"])
+def test_flush_leaves_the_status_of_an_asynchronous_read_to_the_program(installation, cluster, tmp_path, flags):
+    program = installation.compile_program(DIRECTORY / "asynchronous_history.f90", "-pthread", *flags)
+    check_record_of_every_frozen_step(installation, cluster, tmp_path, [program])
 
 
 def test_static_libgfortran_in_a_c_program_loses_no_record(installation, cluster, tmp_path):

@@ -1,0 +1,46 @@
+! Prints the index of each step through an unformatted unit, whose number the first argument gives, or else "new".
+! Each step also reads a byte of the file that the second argument names.
+module stream_steps
+  use floe
+  implicit none
+  integer :: output_stream
+contains
+  integer function run_step(task)
+    type(floe_task), intent(in) :: task
+    character(len=16) :: text
+    read (10) text(1:1)
+    write (text, '(i0)') task%step_index
+    write (output_stream) trim(text)//new_line(text)
+    call sleep_microseconds(20000)
+    run_step = floe_step_next
+  end function
+
+  subroutine sleep_microseconds(microseconds)
+    integer, intent(in) :: microseconds
+    interface
+      subroutine usleep(duration) bind(c)
+        use, intrinsic :: iso_c_binding
+        integer(c_int), value :: duration
+      end subroutine
+    end interface
+    call usleep(microseconds)
+  end subroutine
+end module
+
+program stream_writer
+  use stream_steps
+  implicit none
+  type(floe_client) :: client
+  character(len=4096) :: argument
+  call get_command_argument(1, argument)
+  if (argument == 'new') then
+    open (newunit=output_stream, file='/dev/stdout', access='stream')
+  else
+    read (argument, *) output_stream
+    open (output_stream, file='/dev/stdout', access='stream')
+  end if
+  call get_command_argument(2, argument)
+  open (10, file=argument, access='stream', action='read')
+  call floe_connect(client)
+  call floe_run_task(client, run_step)
+end program
