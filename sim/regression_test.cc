@@ -93,9 +93,11 @@ TEST_F(RareExecution, OnlyNodeWithMemoryAnswersJustAfterAFormation) {
   cluster->start_all();
   ASSERT_TRUE(wait_for_probe("control.formation"));
   cluster->resume(kNode0);
-  run_for(5s);
-  EXPECT_EQ(call<wire::StatusReplyT>(wire::StatusRequestT{}).state, wire::ClusterState::kDegraded);
-  recover();
+  run_for(30s);
+  const auto status = call<wire::StatusReplyT>(wire::StatusRequestT{});
+  EXPECT_EQ(status.state, wire::ClusterState::kRunning);
+  EXPECT_EQ(status.generation, Generation{1});
+  EXPECT_EQ(load(kNode1, first_page), 1);
 }
 
 TEST_F(RareExecution, NodeMissesTheRecordThatBeginsARestore) {

@@ -128,6 +128,7 @@ Future<> Leader::run(StartOptions start) {
       !is_request_recorded(context_.get_record(), start.restore->ticket.id())) {
     handle_restore(*std::move(start.restore)).detach();
   }
+  run_in_background("looking for a node with memory", yield_to_generation_member());
   // A leader without memory can only restore, which it does by itself once no other node has memory either.
   while (replica_.find_own_member() == nullptr && !is_powering_on() &&
          context_.get_record().mode != wire::Mode::kRestoring) {
@@ -195,6 +196,39 @@ Future<> Leader::resign_when_obsolete() {
       "no longer the leader: the local etcd member has stopped, most controllers are silent, or a node has promised a "
       "later term");
   hooks_.on_deposed();
+  co_return Ok{};
+}
+
+// Only a node with memory can save the writes since the last cut. One that has no etcd member needs a new formation, in
+// which it has precedence. Each successor without memory stops its member too, until the ensemble has no majority.
+Future<> Leader::yield_to_generation_member() {
+  const auto must_yield = [this] {
+    return replica_.find_own_member() == nullptr && context_.get_record().mode == wire::Mode::kRunning && !restore_ &&
+           !restore_error_;
+  };
+  while (must_yield()) {
+    const std::vector<NodeId> nodes = subtract_nodes(list_participants(context_.get_record()), absent_nodes_);
+    for (const NodeId node : nodes) {
+      if (!contains_node(list_participants(context_.get_record()), node) || !monitor_.is_answering(node) ||
+          monitor_.has_restarted(node)) {
+        continue;
+      }
+      const wire::ProbeRequestT probe;
+      const auto reply = co_await messenger_.call<wire::ProbeReplyT>(node, probe, kAnswerTimeout).as_result();
+      if (!reply || !reply->is_generation_member || !must_yield()) {
+        continue;
+      }
+      if (reply->is_candidate) {
+        ensembles_.stop_members();
+        co_return Ok{};
+      }
+      if (contains_node(context_.get_record().controllers, node)) {
+        const wire::CampaignRequestT request;
+        co_await messenger_.call(node, request, 2 * kMetadataTimeout).as_result();
+      }
+    }
+    co_await sleep_for(context_.clock, 1s);
+  }
   co_return Ok{};
 }
 

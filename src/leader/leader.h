@@ -41,6 +41,7 @@ class Leader : public AsyncScope {
   PowerSupervisor::Operations make_power_operations();
   void prepare_heartbeat(wire::HeartbeatT& heartbeat);
   Future<> resign_when_obsolete();
+  Future<> yield_to_generation_member();
   uint64_t get_highest_promised_term() const;
   bool has_quorum_contact() const;
   Future<> retry_restore_after_restart(wire::RestoreRequestT request);
