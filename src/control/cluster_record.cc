@@ -215,7 +215,10 @@ PlacementGoal make_placement_goal(const ClusterRecord& record, std::vector<NodeI
   return {.holders = std::move(holders),
           .lost_nodes = std::move(lost_nodes),
           .racks = get_racks(record),
-          .node_count = list_controller_candidates(record).size()};
+          .node_count = list_controller_candidates(record).size(),
+          .unracked_nodes =
+              list_members(record, [](const auto& member) { return !member.is_battery && member.rack.empty(); }),
+          .has_leaving_nodes = !list_leaving_nodes(record).empty()};
 }
 
 std::vector<NodeId> choose_controllers(const ClusterRecord& record, std::vector<NodeId> candidates) {

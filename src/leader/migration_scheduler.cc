@@ -70,7 +70,8 @@ std::vector<NodeId> MigrationScheduler::choose_nodes_to_evacuate(const PendingMi
     return urgent_nodes;
   }
   const MigrationStep step{migration.step.set_index, migration.step.layout_version, urgent_nodes};
-  return urgent_nodes == leaving_nodes || would_expose_rack(*record.placement, step, get_racks(record))
+  return urgent_nodes == leaving_nodes ||
+                 would_expose_rack(*record.placement, step, make_placement_goal(record, list_holders(record)))
              ? std::vector<NodeId>()
              : urgent_nodes;
 }

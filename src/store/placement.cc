@@ -1,6 +1,7 @@
 #include "store/placement.h"
 
 #include <absl/container/btree_set.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <bit>
@@ -23,11 +24,14 @@ constexpr size_t kMaxMeanSetSize = 20;
 /// A rack of up to 1 in this many nodes must be able to fail.
 constexpr size_t kMinRackCount = 8;
 
-/// The racks of the holders. Those without a rack form the rack "", which has no limit.
+/// The racks of the holders. Those without a rack form the rack "", which is limited only in each window.
 class Racks {
  public:
   Racks(const NodeSet& holders, const PlacementGoal& goal)
-      : rack_by_node_(goal.racks), node_count_(std::max(holders.size(), goal.node_count)) {
+      : rack_by_node_(goal.racks),
+        unracked_nodes_(goal.unracked_nodes),
+        node_count_(std::max(holders.size(), goal.node_count)),
+        window_size_(std::min(node_count_ / kMinRackCount, unracked_nodes_.size())) {
     for (const NodeId node : holders) {
       ++size_by_rack_[get_rack(node)];
     }
@@ -48,9 +52,9 @@ class Racks {
            count_rack_members(nodes, node) + added_count > kMaxParityCount;
   }
   bool must_tolerate_rack(size_t rack_size) const { return rack_size * kMinRackCount <= node_count_; }
-  /// Returns the fewest sets that have room for every rack that must be able to fail.
+  /// Returns the fewest sets that have room for every rack and window that must be able to fail.
   size_t get_min_set_count() const {
-    size_t set_count = 0;
+    size_t set_count = (window_size_ + kMaxParityCount - 1) / kMaxParityCount;
     for (const auto& [rack, size] : size_by_rack_) {
       if (!rack.empty() && must_tolerate_rack(size)) {
         set_count = std::max(set_count, (size + kMaxParityCount - 1) / kMaxParityCount);
@@ -59,9 +63,44 @@ class Racks {
     return set_count;
   }
 
+  /// Returns the index of `node` in `PlacementGoal::unracked_nodes`.
+  std::optional<size_t> find_unracked_index(NodeId node) const {
+    const auto found = std::ranges::equal_range(unracked_nodes_, node);
+    return found.empty() ? std::nullopt : std::optional<size_t>(found.begin() - unracked_nodes_.begin());
+  }
+  /// Returns the first and the last of each group of `nodes` that lies in one window and is too large for a stripe.
+  std::vector<std::pair<NodeId, NodeId>> list_overloaded_windows(const auto& nodes) const {
+    std::vector<size_t> indexes;
+    for (const NodeId node : nodes) {
+      if (const std::optional<size_t> index = find_unracked_index(node)) {
+        indexes.push_back(*index);
+      }
+    }
+    std::ranges::sort(indexes);
+    std::vector<std::pair<NodeId, NodeId>> windows;
+    for (size_t last = kMaxParityCount; last < indexes.size(); ++last) {
+      if (const size_t first = last - kMaxParityCount; indexes[last] - indexes[first] < window_size_) {
+        windows.emplace_back(unracked_nodes_[indexes[first]], unracked_nodes_[indexes[last]]);
+      }
+    }
+    return windows;
+  }
+  bool has_room_for_windows(size_t set_count) const { return window_size_ <= set_count * kMaxParityCount; }
+  /// Whether adding `node` to `nodes` overloads a window of `node`, although `set_count` sets have room for it.
+  bool would_overload_window(NodeList nodes, NodeId node, size_t set_count) const {
+    if (!has_room_for_windows(set_count) || !find_unracked_index(node)) {
+      return false;
+    }
+    nodes.push_back(node);
+    return std::ranges::any_of(list_overloaded_windows(nodes),
+                               [node](const auto& window) { return window.first <= node && node <= window.second; });
+  }
+
  private:
   const std::map<NodeId, std::string>& rack_by_node_;
+  const NodeList& unracked_nodes_;
   size_t node_count_;
+  size_t window_size_;
   std::map<std::string_view, size_t> size_by_rack_;
 };
 
@@ -77,16 +116,17 @@ size_t choose_writable_set_count(const Placement& placement, size_t holder_count
 }
 
 /// Moves a node of `source` to the smaller `target`. It is of a rack of which `source` has more, so no limit is newly
-/// exceeded, and among those its id is the farthest from the ids in `target`.
-void move_holder(NodeList& source, NodeList& target, const Racks& racks) {
+/// exceeded. Among those it overloads no window, if possible, and its id is the farthest from the ids in `target`.
+void move_holder(NodeList& source, NodeList& target, const Racks& racks, size_t set_count) {
   const auto get_benefit = [&](NodeId node) {
     size_t distance = SIZE_MAX;
     for (const NodeId other : target) {
       distance = std::min<size_t>(distance, to_index(std::max(node, other)) - to_index(std::min(node, other)));
     }
-    return std::tuple(static_cast<int>(racks.count_rack_members(source, node)) -
-                          static_cast<int>(racks.count_rack_members(target, node)),
-                      distance, node);
+    const int surplus_count = static_cast<int>(racks.count_rack_members(source, node)) -
+                              static_cast<int>(racks.count_rack_members(target, node));
+    return std::tuple(surplus_count > 0, !racks.would_overload_window(target, node, set_count), surplus_count, distance,
+                      node);
   };
   target.push_back(std::ranges::max(source, {}, get_benefit));
   std::erase(source, target.back());
@@ -111,14 +151,15 @@ void balance_parts(std::vector<NodeList>& parts, const Racks& racks, size_t min_
     if (smallest->size() >= min_size && largest->size() <= kMaxSlotCount) {
       break;
     }
-    move_holder(*largest, *smallest, racks);
+    move_holder(*largest, *smallest, racks, parts.size());
   }
 }
 
-/// Partitions `holders` into the writable nodes of the first sets, changing the set of as few nodes as possible.
-/// Consecutive nodes get different sets, since they tend to be hot, or to leave, together.
-std::vector<NodeList> partition_holders(const Placement& placement, const NodeSet& holders, const Racks& racks) {
-  std::vector<NodeList> parts(choose_writable_set_count(placement, holders.size(), racks));
+/// Partitions `holders` into the writable nodes of the first `set_count` sets, changing the set of as few nodes as
+/// possible. Consecutive nodes get different sets, since they tend to be hot, to leave or to fail together.
+std::vector<NodeList> partition_holders(const Placement& placement, const NodeSet& holders, const Racks& racks,
+                                        size_t set_count) {
+  std::vector<NodeList> parts(set_count);
   NodeSet unassigned = holders;
   for (size_t index = 0; index < std::min(parts.size(), placement.sets.size()); ++index) {
     for (const NodeId node : placement.sets[index].back().get_writable_nodes()) {
@@ -130,12 +171,28 @@ std::vector<NodeList> partition_holders(const Placement& placement, const NodeSe
   NodeList new_holders(unassigned.begin(), unassigned.end());
   std::ranges::stable_sort(new_holders, {}, [&](NodeId node) { return racks.get_rack(node); });
   for (const NodeId node : new_holders) {
+    // A round-robin by index overloads no window, in whichever order the nodes join.
+    const std::optional<size_t> index = racks.find_unracked_index(node);
     const auto get_load = [&](const NodeList& part) {
-      return std::pair(part.size(), racks.count_rack_members(part, node));
+      return std::tuple(racks.would_overload_window(part, node, set_count),
+                        index && &part != &parts[*index % set_count], part.size(),
+                        racks.count_rack_members(part, node));
     };
     std::ranges::min_element(parts, {}, get_load)->push_back(node);
   }
   balance_parts(parts, racks, std::min(kMinSetSize, holders.size() / parts.size()));
+  return parts;
+}
+
+/// Returns the writable nodes of each set. It ignores `placement` if a partition that keeps it overloads a window.
+std::vector<NodeList> plan_writable_sets(const Placement& placement, const NodeSet& holders, const Racks& racks,
+                                         bool may_repartition) {
+  const size_t set_count = choose_writable_set_count(placement, holders.size(), racks);
+  const auto has_overloaded_window = [&](const NodeList& part) { return !racks.list_overloaded_windows(part).empty(); };
+  std::vector<NodeList> parts = partition_holders(placement, holders, racks, set_count);
+  if (may_repartition && racks.has_room_for_windows(set_count) && std::ranges::any_of(parts, has_overloaded_window)) {
+    return partition_holders({}, holders, racks, set_count);
+  }
   return parts;
 }
 
@@ -180,7 +237,8 @@ Layout plan_layout(const HolderSet& set, const NodeSet& holders, const NodeList&
   NodeList admitted_nodes = writable_nodes;
   const auto admit_node = [&](NodeId node) {
     if (std::ranges::count(admitted_nodes, node) == 0) {
-      if (!holders.contains(node) || racks.exceeds_limit(admitted_nodes, node, 1, set_count)) {
+      if (!holders.contains(node) || racks.exceeds_limit(admitted_nodes, node, 1, set_count) ||
+          racks.would_overload_window(admitted_nodes, node, set_count)) {
         return false;
       }
       admitted_nodes.push_back(node);
@@ -321,7 +379,8 @@ wire::PlacementMapT plan_placement(const wire::PlacementMapT& current, const Pla
   const Placement previous = *Placement::decode(current);
   const store::NodeSet holders(goal.holders.begin(), goal.holders.end());
   const store::Racks racks(holders, goal);
-  const std::vector<store::NodeList> parts = store::partition_holders(previous, holders, racks);
+  const std::vector<store::NodeList> parts =
+      store::plan_writable_sets(previous, holders, racks, !goal.has_leaving_nodes);
 
   Placement next{.version = previous.version + 1, .sets = previous.sets};
   next.sets.resize(std::max(parts.size(), previous.sets.size()));
@@ -428,18 +487,20 @@ bool can_lose_disks(const wire::PlacementMapT& map, const std::vector<NodeId>& n
   });
 }
 
-bool would_expose_rack(const wire::PlacementMapT& map, const MigrationStep& step,
-                       const std::map<NodeId, std::string>& racks) {
+bool would_expose_rack(const wire::PlacementMapT& map, const MigrationStep& step, const PlacementGoal& goal) {
+  const store::Racks racks(store::NodeSet(goal.holders.begin(), goal.holders.end()), goal);
   HolderSet set = Placement::decode(map)->sets.at(step.set_index);
   store::finish_step(set, step);
   const auto holders = store::list_set_holders(set);
-  absl::btree_set<std::string> exposed_racks = store::list_overloaded_racks(std::views::keys(holders), racks);
+  absl::btree_set<std::string> exposed_racks = store::list_overloaded_racks(std::views::keys(holders), goal.racks);
+  bool exposes_window = !racks.list_overloaded_windows(std::views::keys(holders)).empty();
   for (const Layout& layout : set) {
-    for (const std::string& rack : store::list_overloaded_racks(layout.members, racks)) {
+    for (const std::string& rack : store::list_overloaded_racks(layout.members, goal.racks)) {
       exposed_racks.erase(rack);
     }
+    exposes_window = exposes_window && racks.list_overloaded_windows(layout.members).empty();
   }
-  return !exposed_racks.empty();
+  return exposes_window || !exposed_racks.empty();
 }
 
 std::string find_exposed_rack(const wire::PlacementMapT& map, const PlacementGoal& goal) {
@@ -452,6 +513,9 @@ std::string find_exposed_rack(const wire::PlacementMapT& map, const PlacementGoa
         if (racks.must_tolerate_rack(std::max<size_t>(size, store::kMaxParityCount + 1))) {
           return rack;
         }
+      }
+      if (const auto windows = racks.list_overloaded_windows(layout.members); !windows.empty()) {
+        return fmt::format("(nodes {} to {})", windows.front().first, windows.front().second);
       }
     }
   }

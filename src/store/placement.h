@@ -22,6 +22,11 @@ struct PlacementGoal {
   /// Also counts the nodes whose disks are excluded or have failed. A rack of an eighth of this many nodes, or of
   /// `holders` if those are more, must be able to fail.
   size_t node_count = 0;
+  /// In ascending order, the nodes that have no rack. Any consecutive ones, up to that eighth, count as a rack: a
+  /// *window*. Former holders stay listed, so that the removal of a holder shifts no window.
+  std::vector<NodeId> unracked_nodes;
+  /// Forbids a new partition of all holders for the windows, because a detach would wait for its migration.
+  bool has_leaving_nodes = false;
 };
 
 /// The fragments that the holders of one set copy in one go.
@@ -91,9 +96,8 @@ bool can_lose_disks(const wire::PlacementMapT& map, const std::vector<NodeId>& n
 
 /// Whether the evacuation `step` could leave a stripe with more fragments in one rack than it can lose, although no
 /// layout of its set has that many.
-bool would_expose_rack(const wire::PlacementMapT& map, const MigrationStep& step,
-                       const std::map<NodeId, std::string>& racks);
-/// Returns a rack that must be able to fail and cannot until a migration ends or more nodes hold fragments.
+bool would_expose_rack(const wire::PlacementMapT& map, const MigrationStep& step, const PlacementGoal& goal);
+/// Returns a rack or a window that must be able to fail and cannot until a migration ends or more nodes hold fragments.
 /// Otherwise "".
 std::string find_exposed_rack(const wire::PlacementMapT& map, const PlacementGoal& goal);
 

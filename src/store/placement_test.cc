@@ -1,5 +1,6 @@
 #include "store/placement.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -116,8 +117,7 @@ TEST(PlacementTest, RackToleranceHoldsAtEveryStepOfDetachesAndJoins) {
       for (PendingMigration& migration : list_pending_migrations(map)) {
         if (std::ranges::count(migration.source_only_holders, node) != 0) {
           migration.step.nodes_to_evacuate = {node};
-          map =
-              would_expose_rack(map, migration.step, goal.racks) ? map : finish_migration_steps(map, {migration.step});
+          map = would_expose_rack(map, migration.step, goal) ? map : finish_migration_steps(map, {migration.step});
         }
       }
       check_racks();
@@ -171,6 +171,87 @@ TEST(PlacementTest, RackToleranceSurvivesDiskExclusionsOrIsReported) {
       EXPECT_TRUE(goal.holders.size() <= kMaxParityCount || can_lose_any_rack == find_exposed_rack(map, goal).empty());
     }
   }
+}
+
+PlacementGoal make_unracked_goal(std::vector<NodeId> holders, size_t member_count) {
+  return {.holders = std::move(holders), .unracked_nodes = make_node_range(0, member_count)};
+}
+
+/// Plans and migrates `map` for `goal`, and checks that any consecutive eighth of `goal.unracked_nodes` can fail.
+void expect_window_tolerance(wire::PlacementMapT& map, const PlacementGoal& goal) {
+  map = plan_placement(map, goal);
+  ASSERT_EQ(plan_placement(map, goal).version, map.version);
+  map = finish_migration(map);
+  ASSERT_EQ(plan_placement(map, goal).version, map.version);
+  ASSERT_EQ(find_exposed_rack(map, goal), "") << goal.holders.size() << " holders";
+  const Placement placement = *Placement::decode(map);
+  for (const HolderSet& set : placement.sets) {
+    ASSERT_GE(set.back().get_node_count(), kMaxStripeWidth);
+  }
+  const auto window_size = static_cast<ptrdiff_t>(goal.holders.size() / 8);
+  for (auto first = goal.unracked_nodes.begin(); goal.unracked_nodes.end() - first >= window_size; ++first) {
+    ASSERT_TRUE(can_lose_disks(map, {first, first + window_size}))
+        << "first node " << to_index(*first) << " among " << goal.holders.size() << " holders";
+  }
+}
+
+TEST(PlacementTest, ConsecutiveUnrackedNodesCanFailAfterGrowthAndRestarts) {
+  wire::PlacementMapT map;
+  for (size_t node_count = 14; node_count <= 100; ++node_count) {
+    for (const size_t first : {0, 1, 0, 3, 0}) {
+      ASSERT_NO_FATAL_FAILURE(
+          expect_window_tolerance(map, make_unracked_goal(make_node_range(first, node_count), node_count)));
+    }
+  }
+}
+
+TEST(PlacementTest, ConsecutiveUnrackedNodesCanFailAfterRandomMembershipChanges) {
+  Random random(1);
+  wire::PlacementMapT map;
+  for (size_t round = 0; round < 500; ++round) {
+    const size_t member_count = 30 + random() % 100;
+    PlacementGoal goal = make_unracked_goal(make_node_range(0, member_count), member_count);
+    for (const NodeId node : make_node_range(0, round % 2 == 0 ? 0 : random() % member_count)) {
+      goal.racks[node] = std::to_string(to_index(node) / 3);
+      std::erase(goal.unracked_nodes, node);
+    }
+    std::erase_if(goal.holders, [&](NodeId /*node*/) { return random() % 8 == 0; });
+    ASSERT_NO_FATAL_FAILURE(expect_window_tolerance(map, goal)) << "round " << round;
+  }
+}
+
+TEST(PlacementTest, ReturnOfConsecutiveUnrackedNodesMovesNoOtherNode) {
+  Random random(1);
+  PlacementGoal goal = make_unracked_goal(make_node_range(0, 256), 256);
+  wire::PlacementMapT map = plan_placement({}, goal);
+  const std::vector<std::vector<NodeId>> initial_sets = list_writable_sets(map);
+  std::vector<NodeId> rack = make_node_range(100, 132);
+  std::erase_if(goal.holders, [&](NodeId node) { return std::ranges::binary_search(rack, node); });
+  map = finish_migration(plan_placement(map, goal));
+  std::ranges::shuffle(rack, random);
+  for (const NodeId node : rack) {
+    goal.holders.push_back(node);
+    map = finish_migration(plan_placement(map, goal));
+    const std::vector<std::vector<NodeId>> sets = list_writable_sets(map);
+    ASSERT_EQ(sets.size(), initial_sets.size());
+    for (size_t index = 0; index < sets.size(); ++index) {
+      ASSERT_THAT(sets[index], testing::IsSubsetOf(initial_sets[index]));
+    }
+  }
+}
+
+TEST(PlacementTest, DetachOfAnUnrackedNodePostponesTheRepartition) {
+  wire::PlacementMapT map = plan_placement({}, make_unracked_goal(make_node_range(0, 40), 40));
+  PlacementGoal goal = make_unracked_goal(make_node_range(0, 35), 40);
+  goal.has_leaving_nodes = true;
+  map = plan_placement(map, goal);
+  for (const PendingMigration& migration : list_pending_migrations(map)) {
+    EXPECT_THAT(migration.source_only_holders, testing::IsSubsetOf(make_node_range(35, 40)));
+  }
+  map = finish_migration(map);
+  EXPECT_THAT(find_exposed_rack(map, goal), testing::StartsWith("(nodes "));
+  goal.has_leaving_nodes = false;
+  expect_window_tolerance(map, goal);
 }
 
 TEST(PlacementTest, DamagedDiskCountsOnlyInItsOwnSets) {
