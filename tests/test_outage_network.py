@@ -200,6 +200,18 @@ def test_broken_link_of_the_leader_delays_a_freeze_by_at_most_7_seconds():
         assert time.monotonic() - start_time < 7.5
 
 
+def test_eight_broken_links_of_the_leader_lose_no_writer():
+    with NamespacedMachines(13) as machines:
+        start_cluster(machines, node_count=13, node_timeout="3s")
+        status = machines.get_status()
+        writers = [node["id"] for node in status["nodes"] if not node["controller"]]
+        assert len(writers) == 8
+        for node in writers:
+            run_client(machines, node, "dirty", f"--region=data{node}", "--size=1MiB", "--count=16")
+        set_input_rules(machines, status["leader"], f"ip saddr {{ {', '.join(map(machines.get_host, writers))} }} drop")
+        assert json.loads(machines.run("--json", "freeze", "--alarm", node=status["leader"]).stdout)["redundancy"] == 2
+
+
 def test_a_healed_link_relays_for_the_next_broken_one():
     with NamespacedMachines(3) as machines:
         start_cluster(machines, node_count=3, checkpoint_interval="off")

@@ -13,6 +13,9 @@ constexpr Duration kMaxBackoff = 500ms;
 /// A peer that cannot be reached is usually dead, and each attempt costs the relay a TLS handshake.
 constexpr Duration kMinRelayBackoff = 2s;
 constexpr Duration kMaxRelayBackoff = 16s;
+/// A relay may lack the path too. The control lane tries this many, kDialWatchInterval apart, before it backs off, so
+/// that one connects before the leader counts the peer as lost.
+constexpr size_t kInitialRelayCount = 5;
 /// How often a relayed link tries the direct path again.
 constexpr Duration kDirectDialInterval = 10s;
 constexpr Duration kDialWatchInterval = 500ms;
@@ -20,7 +23,7 @@ constexpr Duration kDialWatchInterval = 500ms;
 }  // namespace
 
 Link::Link(LinkContext& context, LinkPeer& peer, Lane lane, asio::io_context& thread, Function<void(Packet)> receiver,
-           Function<const LinkPeer*()> choose_relay)
+           RelayChooser choose_relay)
     : context_(context),
       peer_(peer),
       lane_(lane),
@@ -61,8 +64,9 @@ void Link::disconnect() {
   is_kept_open_ = false;
   is_connected_ = false;
   dial_.reset();
-  relay_dial_.reset();
+  dial_by_relay_.clear();
   relay_time_.reset();
+  tried_relays_.clear();
   backoff_timer_.cancel();
   backoff_ = {};
   run_on_channel([this] { channel_->discard_packets(); });
@@ -91,7 +95,7 @@ void Link::detach_if_at_other_address() {
   }
   if (std::exchange(is_connected_, false)) {
     dial_.reset();
-    relay_dial_.reset();
+    dial_by_relay_.clear();
     run_on_channel([this] { channel_->detach(); });
     retry_now();
   }
@@ -111,9 +115,12 @@ bool Link::adopt(EstablishedConnection established) {
   }
   if (candidate.is_dialed_by_lower_id) {
     dial_.reset();
-    relay_dial_.reset();
+  }
+  if (candidate.is_dialed_by_lower_id || established.is_dialed) {
+    dial_by_relay_.clear();
   }
   relay_time_.reset();
+  tried_relays_.clear();
   latest_connection_ = candidate;
   connected_address_ = established.peer_address;
   peer_.incarnation = candidate.peer_incarnation;
@@ -143,6 +150,9 @@ void Link::handle_connection_loss(uint64_t connection_number, Error error) {
     return;
   }
   is_connected_ = false;
+  if (latest_connection_.is_relayed) {
+    tried_relays_ = {peer_.relay};  // It may be the cause.
+  }
   // A peer that violates the protocol would do so again at once.
   backoff_ = error.code == ErrorCode::kInvalidArgument ? kMaxBackoff : Duration{};
   record_failure(error);
@@ -172,7 +182,7 @@ void Link::watch_dial() {
     if (!dial_) {
       return;
     }
-    if (!is_connected_ && has_demand_ && dial_->has_completed_tls()) {
+    if (!is_connected_ && has_demand_ && (!dial_->has_started_tls() || dial_->has_completed_tls())) {
       dial_relay_if_due();
     }
     watch_dial();
@@ -185,33 +195,42 @@ void Link::dial_relay_if_due() {
     relay_backoff_ = kMinRelayBackoff;
     relay_time_ = peer_.relay == NodeId::kNone ? now + relay_backoff_ : now;
   }
-  const LinkPeer* relay = now >= *relay_time_ ? choose_relay_() : nullptr;
+  const LinkPeer* relay = now >= *relay_time_ ? choose_relay_(tried_relays_) : nullptr;
   if (relay == nullptr) {
     return;
   }
-  relay_time_ = now + relay_backoff_;
-  relay_backoff_ = std::min(2 * relay_backoff_, kMaxRelayBackoff);
+  const bool is_new_relay = std::ranges::count(tried_relays_, relay->id) == 0;
   dial_relay(*relay);
+  if (lane_ == Lane::kControl && is_new_relay && tried_relays_.size() < kInitialRelayCount &&
+      now >= peer_.refusal_end_time) {
+    relay_time_ = now + kDialWatchInterval;
+  } else {
+    relay_time_ = now + relay_backoff_;
+    relay_backoff_ = std::min(2 * relay_backoff_, kMaxRelayBackoff);
+  }
 }
 
 void Link::switch_to_relay() {
   if (is_connected_ ? !latest_connection_.is_relayed : has_demand_) {
-    if (const LinkPeer* relay = choose_relay_()) {
+    if (const LinkPeer* relay = choose_relay_({})) {
       dial_relay(*relay);
     }
   }
 }
 
 void Link::dial_relay(const LinkPeer& relay) {
-  relay_dial_ =
+  if (std::ranges::count(tried_relays_, relay.id) == 0) {
+    tried_relays_.push_back(relay.id);
+  }
+  const auto& relay_dial = dial_by_relay_[relay.id] =
       std::make_shared<LinkHandshake>(context_, [this, relay_id = relay.id](Result<EstablishedConnection> result) {
         handle_relay_result(relay_id, std::move(result));
       });
-  relay_dial_->dial(relay.id, lane_, relay.address, peer_.id);
+  relay_dial->dial(relay.id, lane_, relay.address, peer_.id);
 }
 
 void Link::handle_relay_result(NodeId relay, Result<EstablishedConnection> result) {
-  relay_dial_.reset();
+  dial_by_relay_.erase(relay);
   if (!result || !adopt(std::move(*result))) {
     return;
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <random>
 #include <string>
@@ -33,10 +34,12 @@ struct LinkPeer {
 /// nothing. TLS and the stream are end to end, so the relay is no more than a path.
 class Link final : private LinkChannel::Observer {
  public:
+  /// Returns null if no relay is to be tried now. It returns one of `tried_relays` only if there is no other.
+  using RelayChooser = Function<const LinkPeer*(const std::vector<NodeId>& tried_relays)>;
+
   /// `thread` runs the channel. If it is not the event loop, it must have ended before the link is destroyed.
-  /// `choose_relay` returns null if no relay is to be tried now.
   Link(LinkContext& context, LinkPeer& peer, Lane lane, asio::io_context& thread, Function<void(Packet)> receiver,
-       Function<const LinkPeer*()> choose_relay);
+       RelayChooser choose_relay);
   ~Link();
 
   void send(Packet packet, Duration time_to_live);
@@ -69,7 +72,7 @@ class Link final : private LinkChannel::Observer {
   void run_on_channel(auto action);
   void dial_if_needed();
   void handle_dial_result(Result<EstablishedConnection> result);
-  /// Tries a relay while a dial has passed the small packets of TLS, and waits for the large ones of the hellos.
+  /// Tries relays while a dial waits for its TCP connection, or for the hellos, whose packets are larger than TLS's.
   void watch_dial();
   void dial_relay_if_due();
   void dial_relay(const LinkPeer& relay);
@@ -84,7 +87,7 @@ class Link final : private LinkChannel::Observer {
   const Lane lane_;
   asio::io_context& thread_;
   Function<void(Packet)> receiver_;
-  Function<const LinkPeer*()> choose_relay_;
+  RelayChooser choose_relay_;
   const std::shared_ptr<LinkChannel> channel_;
 
   bool is_kept_open_ = false;
@@ -93,7 +96,9 @@ class Link final : private LinkChannel::Observer {
   ConnectionInfo latest_connection_;
   std::string connected_address_;  ///< The listening address in the peer's hello on `latest_connection_`.
   std::shared_ptr<LinkHandshake> dial_;
-  std::shared_ptr<LinkHandshake> relay_dial_;
+  std::map<NodeId, std::shared_ptr<LinkHandshake>> dial_by_relay_;
+  /// The relays that were dialed since the last connection.
+  std::vector<NodeId> tried_relays_;
   /// Empty until a dial with waiting packets has begun since the last connection.
   std::optional<TimePoint> relay_time_;
   Duration relay_backoff_{};

@@ -31,6 +31,8 @@ constexpr Duration kAddressCheckInterval = 1s;
 constexpr Duration kRevocationRetryDelay = 1s;
 /// Bounds the handshakes that a node spends on relays while many of its peers are dead.
 constexpr Duration kMinRelayDialInterval = 250ms;
+/// Links that break together need their relays together, so this many dials may exceed that rate.
+constexpr int kRelayDialBurstCount = 16;
 
 /// A thread that runs the channels of lanes other than the control lane.
 class Worker {
@@ -303,8 +305,9 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
           (*receiver)(peer_id, lane, std::move(packet));
         }
       };
-      link = std::make_unique<Link>(context_, peer.shared, lane, thread, receive,
-                                    [this, &peer] { return choose_relay(peer.shared); });
+      link = std::make_unique<Link>(
+          context_, peer.shared, lane, thread, receive,
+          [this, &peer](const std::vector<NodeId>& tried_relays) { return choose_relay(peer.shared, tried_relays); });
     }
     return *link;
   }
@@ -315,25 +318,32 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
     }
   }
 
-  /// Returns a random peer with a direct control connection.
-  const LinkPeer* choose_relay(const LinkPeer& target) {
-    if (target.relay == NodeId::kNone && context_.loop.now() < next_relay_time_) {
-      return nullptr;
+  const LinkPeer* choose_relay(const LinkPeer& target, const std::vector<NodeId>& tried_relays) {
+    if (target.relay == NodeId::kNone) {
+      const TimePoint now = context_.loop.now();
+      if (now + kRelayDialBurstCount * kMinRelayDialInterval < next_relay_time_) {
+        return nullptr;
+      }
+      next_relay_time_ = std::max(next_relay_time_, now) + kMinRelayDialInterval;
     }
-    next_relay_time_ = context_.loop.now() + kMinRelayDialInterval;
-    return choose_connected_peer(target.id);
+    return choose_connected_peer(target, tried_relays);
   }
 
-  /// Returns a peer other than `target` with a direct connection, or null.
-  const LinkPeer* choose_connected_peer(NodeId target) {
+  /// Returns a peer other than `target` with a direct control connection, or null. It avoids `tried_relays`, then
+  /// prefers the current relay of `target`, and otherwise chooses at random.
+  const LinkPeer* choose_connected_peer(const LinkPeer& target, const std::vector<NodeId>& tried_relays) {
     std::vector<const LinkPeer*> relays;
     for (const auto& [id, peer] : peers_) {
       const std::unique_ptr<Link>& link = peer.link_by_lane[static_cast<size_t>(Lane::kControl)];
-      if (id != target && link && link->is_connected() && peer.shared.relay == NodeId::kNone) {
+      if (id != target.id && link && link->is_connected() && peer.shared.relay == NodeId::kNone) {
         relays.push_back(&peer.shared);
       }
     }
-    return relays.empty() ? nullptr : relays[random_() % relays.size()];
+    std::ranges::shuffle(relays, random_);
+    const auto get_cost = [&](const LinkPeer* relay) {
+      return std::pair(std::ranges::count(tried_relays, relay->id), relay->id != target.relay);
+    };
+    return relays.empty() ? nullptr : std::ranges::min(relays, {}, get_cost);
   }
 
   Result<> relay_connection(TcpSocket socket, NodeId target) {
@@ -367,7 +377,7 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
     std::unique_ptr<PeerAdmission>& admission = get_peer(peer).admission;
     if (!admission) {
       admission = std::make_unique<PeerAdmission>(
-          context_, get_peer(peer).shared, [this, peer] { return choose_connected_peer(peer); },
+          context_, get_peer(peer).shared, [this, peer] { return choose_connected_peer(get_peer(peer).shared, {}); },
           std::bind_front(&TlsNetworkImpl::adopt_accepted, this));
     }
     admission->admit_connection(std::move(established), source);
