@@ -46,6 +46,31 @@ TEST_P(ShortNodeTimeoutTest, FreezeWaitsForTheRelayToAWriter) {
   expect_freeze_despite_break(raise_alarm(), kWriter);
 }
 
+TEST_P(ShortNodeTimeoutTest, FreezeWaitsForTheRelayToAWriterAfterAnIdleNodeIsLost) {
+  start_with_unsaved_writes({kNode3});
+  cluster_operator->set_entry_node(kNode1);
+  cluster->cut_power(kNode3);
+  break_leader_link(kWriter);
+  Future<wire::CutReplyT> freeze = raise_alarm();
+  run_for(kRelayFailoverTime);
+  get_fabric().heal();
+  expect_frozen(std::move(freeze));
+  expect_restored({kNode3});
+}
+
+TEST_F(BrokenLinkTest, FreezeWaitsForTheRelayToAWriterAfterAnIdleNodeHasRebooted) {
+  start_with_unsaved_writes({kNode3});
+  cluster_operator->set_entry_node(kNode1);
+  break_leader_link(kWriter);
+  reboot_nodes({kNode3});
+  run_for(3s);
+  Future<wire::CutReplyT> freeze = raise_alarm();
+  run_for(kRelayFailoverTime - 3s);
+  get_fabric().heal();
+  expect_frozen(std::move(freeze));
+  expect_restored({kNode3});
+}
+
 TEST_F(BrokenLinkTest, AlarmDropsAnIdleNodeThatNoRelayReaches) {
   start_with_unsaved_writes({kNode3});
   break_leader_link(kNode3);

@@ -147,11 +147,15 @@ Result<> check_droppable(const ClusterRecord& record, const DropPlan& plan) {
 }
 
 bool is_drop_expected(const LeaderContext& context) {
+  const auto can_drop = [&](const DropPlan& plan) {
+    return !plan.nodes.empty() && check_droppable(context.get_record(), plan);
+  };
+  const std::vector<NodeId> lost_nodes = list_lost_nodes(context);
   DropPlan plan = plan_drop(context, list_unavailable_nodes(context));
-  for (const NodeId node : subtract_nodes(plan.nodes, list_lost_nodes(context))) {
+  for (const NodeId node : subtract_nodes(plan.nodes, lost_nodes)) {
     plan.readmitted_process_ids.emplace(node, 0);
   }
-  return !plan.nodes.empty() && check_droppable(context.get_record(), plan);
+  return can_drop(plan) || (!lost_nodes.empty() && can_drop(plan_drop(context, lost_nodes)));
 }
 
 RecordWriter::Mutation make_drop_mutation(const LeaderContext& context, const std::vector<NodeId>& nodes) {

@@ -44,7 +44,7 @@ DropPlan plan_drop(const LeaderContext& context, std::vector<NodeId> nodes);
 Result<> check_droppable(const ClusterRecord& record, const DropPlan& plan);
 
 /// Whether some nodes are unavailable, and a drop can remove them all if those that are not yet lost return with their
-/// disks.
+/// disks, or can remove the lost ones if the others answer again.
 bool is_drop_expected(const LeaderContext& context);
 
 /// Returns a mutation that takes the lost `nodes` out of the generation. A process that still runs joins again with no
