@@ -334,7 +334,12 @@ std::string DiskDirectory::describe_displaced_files() {
 Result<FileDescriptor> DiskDirectory::open_file(const std::string& name, int flags) const {
   FileDescriptor file(::openat(descriptor_.get(), name.c_str(), flags | O_CLOEXEC, 0600));
   if (!file) {
-    return make_system_error("opening {}", get_path(name));
+    Error error = make_system_error("opening {}", get_path(name));
+    // With O_CREAT, ENOENT means that the directory was deleted. The disk has then failed, and must be probed.
+    if ((flags & O_CREAT) != 0 && error.code == ErrorCode::kNotFound) {
+      error.code = ErrorCode::kSystem;
+    }
+    return error;
   }
   return file;
 }

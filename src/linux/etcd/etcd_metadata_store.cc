@@ -74,9 +74,13 @@ Future<> EtcdMetadataStore::start_member(Ensemble ensemble) {
   slot.member = std::make_unique<EtcdMember>(loop_, slot.workers, directory);
   auto write_credentials = [=, credentials = credentials_, self = self_, list = revocation_list_,
                             host = command->client_endpoint.host]() -> Result<> {
-    FLOE_RETURN_IF_ERROR(issue_member_credentials(ensemble.authority, credentials, self, host, directory));
-    const std::scoped_lock lock(export_mutex);
-    return export_revocation_list(credentials, list->get_text(), member_credentials.revocation_list);
+    Result<> result = issue_member_credentials(ensemble.authority, credentials, self, host, directory);
+    if (result) {
+      const std::scoped_lock lock(export_mutex);
+      result = export_revocation_list(credentials, list->get_text(), member_credentials.revocation_list);
+    }
+    // Missing or damaged files of `credentials` are a fault of this machine, which the other members can do without.
+    return result.has_error(ErrorCode::kInvalidArgument) ? Error{ErrorCode::kSystem, result.error().message} : result;
   };
   return slot.member->start(*std::move(command), std::move(write_credentials), wait_for_retirements(ensemble.slot));
 }
