@@ -81,6 +81,31 @@ TEST_F(FreezePredictionTest, RecoversFromLowStartUpProbesBeforeTheFirstFreeze) {
   expect_prediction_holds();
 }
 
+/// The parameter is the node count.
+class DegradedFlushTest : public ScriptedCluster, public testing::WithParamInterface<size_t> {};
+INSTANTIATE_TEST_SUITE_P(, DegradedFlushTest, testing::Values(5, 6, 8));
+
+// The prediction assumes that every disk works. The dirty bound must also cover the narrower stripes without two.
+TEST_P(DegradedFlushTest, MeetsTheDeadlineWithoutTheLeadersDiskAndAnIdleNode) {
+  constexpr uint64_t kPageCount = 5000;  // Three writers together reach the dirty limit.
+  options.node_count = GetParam();
+  options.world.disk.bytes_per_second = 300'000;
+  options.world.disk.sync_latency = 2ms;
+  options.world.network.bytes_per_second = 4 * kMegabyte;
+  start_cluster();
+  cluster_operator->set_entry_node(kNode2);
+  expect_completed(start_cut());
+  for (const NodeId node : {kNode1, kNode2, kNode3}) {
+    store_pages(node, {first_page + (to_index(node) - 1) * kPageCount, kPageCount}, 1);
+  }
+  cluster->get_cut_oracle().record_node_loss();
+  SimulatedMachine& leader = cluster->get_machine(kNode0);
+  leader.disk.get_options().write_failure_probability = leader.disk.get_options().sync_failure_probability = 1;
+  leader.metadata.stop_all_members();
+  cluster->cut_power(kNode4);
+  expect_completed(start_cut(wire::CutKind::kFreeze, true));
+}
+
 TEST_F(FreezePredictionTest, CountsOnlyTheRestOfAStep) {
   step = [](SimulatedProcess& /*process*/, SimulatedTask& /*task*/, SimulatedMachine& machine) {
     return sleep_through_step(machine.clock);

@@ -47,6 +47,18 @@ Duration predict_rebuild_time(const LeaderContext& context, const std::vector<No
   return from_seconds(seconds);
 }
 
+/// The page bytes that the migration to `holders` re-codes: all, if the stripes get fewer data fragments.
+double estimate_recoded_bytes(const LeaderContext& context, const std::vector<NodeId>& holders) {
+  const ClusterRecord& record = context.get_record();
+  const double old_amplification = get_write_amplification(*record.placement);
+  // Up to three holders store replicas, which have one data fragment each.
+  const bool has_replicas = std::ranges::all_of(
+      list_writable_sets(*record.placement), [](const auto& set) { return set.size() <= store::kMaxParityCount + 1; });
+  return has_replicas || get_amplification(holders) == old_amplification
+             ? 0
+             : sum_reports(context, list_participants(record), &wire::NodeReportT::disk_used_bytes) / old_amplification;
+}
+
 /// The disk bytes that each of `holders` receives. A fragment stays in its set, whose holders get equal shares.
 std::map<NodeId, double> estimate_received_bytes(const LeaderContext& context, const std::vector<NodeId>& holders) {
   const ClusterRecord& record = context.get_record();
@@ -210,6 +222,13 @@ Duration predict_detach_time(const LeaderContext& context, const DetachPlan& pla
     link_seconds =
         std::max(link_seconds + fragment_bytes / link_rate, fragment_bytes / std::max(report.disk_rate, 1.0));
     disk_seconds += estimate_migrated_bytes(context, plan.holders) / get_amplification(plan.holders) / disk_rate;
+    // A re-coding reads each stripe once for the new data fragments, and once for each parity. The busiest disk serves
+    // up to twice its share of that, and one holder may compute a parity of every stripe.
+    const double recoded_bytes = estimate_recoded_bytes(context, plan.holders);
+    const auto source_count = static_cast<double>(list_holders(record).size());
+    disk_seconds += kPredictionMargin * 2 * (1 + store::kMaxParityCount) * recoded_bytes / source_count /
+                    std::max(report.disk_rate, 1.0);
+    link_seconds = std::max(link_seconds, recoded_bytes / link_rate);
   }
   const Duration copy_time = from_seconds(std::max(link_seconds, disk_seconds) + report.boundary_delay_seconds);
   return std::max(copy_time, contains_node(record.controllers, node) ? kControllerHandoverTime : 0s) + kProtocolTime;
