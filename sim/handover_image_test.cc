@@ -1,6 +1,8 @@
 // Idle nodes die with pages that they took over from detached writers.
 #include "leader/handover_image.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/outage_fixture.h"
 
 namespace floe::sim {
@@ -84,6 +86,38 @@ TEST_F(HandoverImageTest, IdleHomeDiesDuringACompaction) {
       cluster_operator->save_cut({.kind = wire::CutKind::kFreeze, .deadline_seconds = 30, .is_alarm = true}));
   cycle_power();
   EXPECT_EQ(load(kWriter, adopted_page), 2);
+}
+
+// An expected failure, for L203: only the image's stripes have waste, so their compaction expires the image.
+TEST_F(HandoverImageTest, IdleHomeDiesDuringACompactionOfTheImageOnFullDisks) {
+  constexpr uint64_t kPageCount = 8 * kChunkPageCount;
+  options.node.disk_size = 24 << 20;
+  options.node.deadline = 5s;
+  options.world.disk.bytes_per_second = 1'000'000;
+  start_cluster(kPageCount);
+  cluster_operator->set_entry_node(kWriter);
+  store_pages(kWriter, {first_page, kPageCount}, 1);
+  expect_completed(start_cut());
+  store_pages(NodeId{7}, {first_page, kPageCount}, 2);
+  expect_detached(cluster_operator->detach({.nodes = {NodeId{7}}, .deadline_seconds = 200}));
+
+  for (const NodeId node : list_participants(cluster->get_record())) {
+    SimulatedDisk& disk = cluster->get_machine(node).disk;
+    disk.get_options().capacity = disk.get_used_bytes() + (2500 << 10);
+  }
+
+  // The pages are written once each, so the new stripes have no waste.
+  const auto lacks_image = [this] { return cluster->get_record().lacks_handover_image; };
+  for (uint64_t count = 0; count < kPageCount && !lacks_image(); ++count) {
+    const Future<uint64_t> write = start_store(kWriter, first_page + count * 7 % kPageCount, 3);
+    ASSERT_TRUE(wait_until([&] { return write.is_ready() || lacks_image(); }));
+  }
+  cluster->get_cut_oracle().record_node_loss();
+  cluster->cut_power(kNode3);
+  const wire::CutReplyT reply =
+      wait_for(cluster_operator->save_cut({.kind = wire::CutKind::kFreeze, .deadline_seconds = 30, .is_alarm = true}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply.outcome, wire::CutOutcome::kCompleted) << reply.reason,
+                          "node 3 did not answer");
 }
 
 TEST_F(HandoverImageTest, NextCutReleasesTheImages) {
