@@ -4,10 +4,6 @@ Testers and developers (all models) saw each of these, but none is diagnosed or 
 
 | Area | What was seen |
 |---|---|
-| Racks | On 24 nodes without rack names, after an outage had dropped ids 0 to 2, the death of ids 9 to 11 defeated a freeze under `PROTECTED`. Placement uses only named racks. |
-| Links | With `node_timeout` 3 s, a broken link of the leader and an idle node's death made a freeze report `failed` before its retry completed. Four broken links of the leader failed it twice: a relay is chosen at random. |
-| Predictions | A failed disk of the leader and a dead node made a freeze take 36.7 s, where 18 s were predicted. A detach that re-codes its stripes takes four to six times its prediction. |
-| Controllers | The leader kept choosing a controller whose directory had been emptied. The status was `UNPROTECTED`, and the freeze did not end in 40 s. |
 | Status | With all disks read-only it stayed `PROTECTED` for 30 s. It omitted a job whose home was changing. `floe down` reported a redundancy of 2 seconds after a node was killed and wiped. |
 | Commands | `floe down` exits 0 but leaves a node whose directory was deleted while it ran. `floe revoke` exits 1 after its detach if a local node's credentials are read-only. `floe up --node` fails if only an invited machine is active. |
 | Formation | By reading: a record of 23 nodes needs three seals, while a formation from the previous record of 24 may miss three nodes ([L258](bugs/README.md)). No lost cut was found. `models/formation.pml` lacks that rule. |

@@ -14,3 +14,4 @@ State: partly fixed
 - **No fix is possible** for the time of the migration after a cluster reaches the size that the promise needs: the stripes were written
   when it had too few nodes for that rack, and copying them takes time. The status is `UNPROTECTED` meanwhile, and names the rack.
 - **Tests.** The four `PlacementTest.Rack*` tests of growth, restarts, detaches and that report in `src/store/placement_test.cc`.
+  `FreezeCompletesDuringTheMigrationAfterGrowth` in `sim/unnamed_rack_test.cc` is the expected failure for what remains.

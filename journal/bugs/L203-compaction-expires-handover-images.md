@@ -10,3 +10,4 @@ State: partly fixed
 - **Remains.** If writers are blocked for space and only those stripes have waste, they are compacted, and no node can be dropped until the
   next image is saved. Rewriting the images would make them retain old pages, on disks that are full.
 - **Tests.** `IdleHomeDiesDuringACompaction` in sim/handover_image_test.cc. `HomeThatAdoptedNewerPagesIsNotDropped` shows the refusal.
+  `IdleHomeDiesDuringACompactionOfTheImageOnFullDisks` is the expected failure for what remains.
