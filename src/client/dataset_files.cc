@@ -65,18 +65,17 @@ struct Hdf5Library {
   bool operator==(const Hdf5Library&) const = default;
 };
 
+/// The result is valid until a library is unloaded.
 template <typename Library>
 const std::vector<Library>& find_library_copies() {
   thread_local uint64_t load_count = 0;
   thread_local std::vector<Library> copies;
   if (const uint64_t count = count_library_loads(); std::exchange(load_count, count) != count) {
+    copies.clear();
     visit_loaded_libraries([](void* handle) {
-      Library library;
-      const bool is_new = library.find_functions(handle) && std::ranges::count(copies, library) == 0;
-      if (is_new) {
+      if (Library library; library.find_functions(handle) && std::ranges::count(copies, library) == 0) {
         copies.push_back(library);
       }
-      return is_new;
     });
   }
   return copies;

@@ -92,8 +92,8 @@ struct FortranRuntime {
   decltype(&run_fortran_inquire) run_inquire = nullptr;
   /// `fnum(unit)`, which is -1 unless the unit is open. It crashes on an internal unit.
   decltype(&get_fortran_descriptor) get_descriptor = nullptr;
-
-  bool operator==(const FortranRuntime&) const = default;
+  /// Of the shared library that contains them, or empty for a static copy.
+  std::string path;
 };
 
 std::vector<FortranRuntime> find_fortran_runtimes() {
@@ -101,17 +101,20 @@ std::vector<FortranRuntime> find_fortran_runtimes() {
   std::vector<FortranRuntime> runtimes;
   bool is_linked_statically = run_fortran_flush != nullptr || call_fortran_flush != nullptr;
   visit_loaded_libraries([&](void* library) {
-    const FortranRuntime runtime{
+    FortranRuntime runtime{
         reinterpret_cast<decltype(&call_fortran_flush)>(::dlsym(library, "_gfortran_flush_i4")),
         reinterpret_cast<decltype(&run_fortran_flush)>(::dlvsym(library, "_gfortran_st_flush", kAbiVersion)),
         reinterpret_cast<decltype(&run_fortran_inquire)>(::dlvsym(library, "_gfortran_st_inquire", kAbiVersion)),
         reinterpret_cast<decltype(&get_fortran_descriptor)>(::dlsym(library, "_gfortran_fnum_i4"))};
-    if (runtime.call_flush == nullptr || std::ranges::count(runtimes, runtime) != 0) {
-      return false;
+    Dl_info object{};
+    if (runtime.call_flush == nullptr ||
+        std::ranges::count(runtimes, runtime.call_flush, &FortranRuntime::call_flush) != 0 ||
+        ::dladdr(reinterpret_cast<void*>(runtime.call_flush), &object) == 0) {
+      return;
     }
+    runtime.path = object.dli_fname;
     runtimes.push_back(runtime);
     is_linked_statically = is_linked_statically && runtime.call_flush != call_fortran_flush;
-    return true;
   });
   if (is_linked_statically) {
     runtimes.push_back({call_fortran_flush, run_fortran_flush, run_fortran_inquire, get_fortran_descriptor});
@@ -347,7 +350,12 @@ Result<> flush_fortran_units() {
   const Result<Descriptors> descriptors = list_open_descriptors();
   FLOE_RETURN_IF_ERROR(descriptors);
   for (const FortranRuntime& runtime : runtimes) {
-    FLOE_RETURN_IF_ERROR(flush_units(runtime, *descriptors));
+    // Another thread may unload the library, which closes its units.
+    const LibraryHandle library = open_loaded_library(runtime.path);
+    if (runtime.path.empty() ||
+        (library && ::dlsym(library.get(), "_gfortran_flush_i4") == reinterpret_cast<void*>(runtime.call_flush))) {
+      FLOE_RETURN_IF_ERROR(flush_units(runtime, *descriptors));
+    }
   }
   return Ok{};
 }

@@ -103,7 +103,6 @@ Result<> redirect_imports(std::span<const Redirection> redirections, bool (*is_s
           return 0;
         },
         &visit_object);
-    return false;
   };
   visit_library(::dlopen(nullptr, RTLD_LAZY));
   visit_loaded_libraries(visit_library);

@@ -1,6 +1,7 @@
 """A cut includes the records that its steps left in the buffers of C, C++, Fortran or Python files."""
 
 import bz2
+import fcntl
 import gzip
 import lzma
 import tarfile
@@ -44,6 +45,29 @@ def test_fortran_library_that_is_loaded_in_a_step_is_flushed(installation, clust
     installation.run("gfortran", "-shared", "-fPIC", "-o", tmp_path / "kernel.so", DIRECTORY / "history_kernel.f90")
     command = [installation.python, DIRECTORY / "hidden_history.py", tmp_path / "kernel.so"]
     check_record_of_every_frozen_step(installation, cluster, tmp_path, command)
+
+
+def test_flush_keeps_no_library_loaded(installation, cluster, tmp_path):
+    plugin = tmp_path / "plugin.so"
+    flags = ["-shared", "-fPIC", "-Wl,--no-as-needed", "-lnetcdf"]
+    installation.run("gfortran", "-o", plugin, DIRECTORY / "history_kernel.f90", *flags)
+    program = installation.compile_program(DIRECTORY / "plugin_history.c")
+    cluster.create(1)
+    installation.run_job(cluster.directory, "--name=job", "--tasks=1", "--", program, plugin, tmp_path / "log")
+    assert (tmp_path / "log").read_text().split() == ["0", "3", "6"]
+
+
+@pytest.mark.parametrize("codec", [gzip, bz2, lzma])
+def test_flush_of_a_compressed_file_keeps_its_lock(cluster, jobs, codec):
+    cluster.create(1)
+    setup = f"import fcntl, {codec.__name__}; log = {codec.__name__}.open('log', 'wt'); fcntl.lockf(log, fcntl.LOCK_EX)"
+    jobs.start_job("job", "--tasks=1", setup=setup, step="print(task.step_index, file=log)")
+    jobs.wait_for_progress("job")
+    cluster.run("freeze")
+    with (jobs.directory / "log").open("r+b") as log:
+        assert len(codec.decompress(log.read()).split()) == cluster.get_job("job")["step_index"]
+        with pytest.raises(BlockingIOError):
+            fcntl.lockf(log, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
 def test_fortran_file_with_several_units_is_flushed(installation, cluster, tmp_path):

@@ -6,7 +6,9 @@ restored job appends.
 
 import contextlib
 import functools
+import os
 import struct
+import subprocess
 import sys
 from collections.abc import Callable
 from typing import Any
@@ -15,7 +17,7 @@ _TYPE_NAME_BY_MODULE = {"gzip": "GzipFile", "bz2": "BZ2File", "lzma": "LZMAFile"
 _GZIP_HEADER = b"\x1f\x8b\x08\0\0\0\0\0\0\xff"
 _GZIP_LEVEL_BY_EXTRA_FLAGS = {2: 9, 4: 1}
 _XZ_MAGIC = b"\xfd7zXZ\0"
-# The stream header, and the first block's header up to the dictionary size of its filter.
+# The stream header, and the first block's header up to the dictionary size of its filter. A gzip header is shorter.
 _XZ_HEADER_SIZE = 17
 _XZ_PRESET_BY_BLOCK_HEADER = {b"\0\x21\1" + bytes([code]): preset for preset, code in enumerate([12, 16, 18, 20])}
 _XZ_MIN_DICTIONARY_SIZE = 4 << 10
@@ -88,10 +90,22 @@ def get_output_file(file: Any) -> Any:
     return file.fileobj if type(file).__module__ == "gzip" else file._fp
 
 
+def _has_posix_lock() -> bool:
+    for name in os.listdir("/proc/self/fdinfo"):
+        with contextlib.suppress(OSError), open(f"/proc/self/fdinfo/{name}", "rb") as information:
+            if b" POSIX " in information.read():
+                return True
+    return False
+
+
 def _read_header(output: Any) -> bytes:
     output.flush()
-    with contextlib.suppress(PermissionError), open(f"/proc/self/fd/{output.fileno()}", "rb") as reader:
-        return reader.read(max(len(_GZIP_HEADER), _XZ_HEADER_SIZE))
+    path = f"/proc/{os.readlink('/proc/self')}/fd/{output.fileno()}"
+    if _has_posix_lock():  # Closing any descriptor of a file releases the process's POSIX locks on it.
+        command = ["head", "-c", str(_XZ_HEADER_SIZE), path]
+        return subprocess.run(command, capture_output=True, env={"PATH": os.defpath}, check=False).stdout
+    with contextlib.suppress(PermissionError), open(path, "rb") as reader:
+        return reader.read(_XZ_HEADER_SIZE)
     return b""
 
 
@@ -104,7 +118,9 @@ def end_member(file: Any) -> None:
         return
     if module_name == "lzma" and not isinstance(compressor, _NextMember) and file.tell() == 0:
         return
-    header, trailer = _read_header(output), b""
+    header, trailer = getattr(file, "_floe_header", b""), b""
+    if module_name != "bz2" and len(header) < _XZ_HEADER_SIZE:
+        header = file._floe_header = _read_header(output)
     if module_name == "bz2":
         next_member = _NextMember(module.BZ2Compressor)
     elif module_name == "lzma" and header.startswith(_XZ_MAGIC):
