@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kConnectTimeout = 2s;
 /// Long, because an overloaded peer that is abandoned has to repeat its work.
 constexpr Duration kHandshakeTimeout = 10s;
+/// A dialer sends its first bytes as soon as it has connected.
+constexpr Duration kMinIdleTime = 1s;
 
 }  // namespace
 
@@ -33,6 +35,11 @@ void LinkHandshake::identify_through_relay(NodeId peer, NodeId relay, const std:
 void LinkHandshake::accept(TcpSocket socket) {
   connection_ = std::make_unique<TlsConnection>(*context_.tls, std::move(socket), TlsConnection::Role::kAcceptor);
   context_.loop.post(bind_weak(this, [this] { advance(); }));
+}
+
+bool LinkHandshake::is_idle() const {
+  return context_.loop.now() - start_time_ >= kMinIdleTime && connection_ && connection_->get_received_size() == 0 &&
+         connection_->get_available_size() == 0;
 }
 
 void LinkHandshake::resolve(const std::string& address) {

@@ -39,6 +39,8 @@ class LinkHandshake : public std::enable_shared_from_this<LinkHandshake> {
   void accept(TcpSocket socket);
   bool has_started_tls() const { return has_started_tls_; }
   bool has_completed_tls() const { return authenticated_peer_.has_value(); }
+  /// For an accepted connection: whether the peer has had time to start TLS, and has sent no byte.
+  bool is_idle() const;
 
  private:
   void resolve(const std::string& address);

@@ -79,6 +79,7 @@ class Listener : public std::enable_shared_from_this<Listener> {
  private:
   void accept() {
     if (handshakes_.size() >= std::min<size_t>(kMaxIncomingHandshakeCount, ::sysconf(_SC_OPEN_MAX) / 4)) {
+      absl::erase_if(handshakes_, [](const auto& entry) { return entry.second->is_idle(); });
       return retry_later();
     }
     auto accepted = accept_connection(socket_);
