@@ -36,11 +36,13 @@ Future<> BatteryAgent::run() {
     return lifetime.expired() ? Ok{} : handle_suspend(is_suspending);
   });
   TimePoint retry_time;
+  WeakChargerDetector weak_charger;
   while (true) {
     // A battery that has become unreadable keeps its last state.
     const Result<BatteryReading> reading = co_await power_.read_battery().as_result();
     if (reading) {
       battery_ = *reading;
+      battery_.is_discharging |= battery_.charge && weak_charger.record_charge(*battery_.charge);
     }
     const bool is_low = must_leave(battery_, detach_time_);
     if (replica_.has_detached()) {

@@ -1,14 +1,35 @@
 // When a node that runs on its own battery leaves the cluster, and when it returns.
 #pragma once
 
+#include <utility>
+
 #include "env/power_supply.h"
 
 namespace floe {
 
+/// Above the levels at which desktops hibernate or shut down.
+inline constexpr double kLowCharge = 0.10;
+
+/// Detects a charger that supplies less than the machine draws, although the driver reports no discharge.
+class WeakChargerDetector {
+ public:
+  /// Returns whether `charge` is low, and has fallen by more than one step of 1% since it last rose.
+  bool record_charge(double charge) {
+    constexpr double kMinDecrease = 0.015;
+    if (charge > std::exchange(last_charge_, charge)) {
+      peak_charge_ = charge;
+    }
+    return charge <= kLowCharge && peak_charge_ - charge > kMinDecrease;
+  }
+
+ private:
+  double last_charge_ = 0;
+  double peak_charge_ = 0;
+};
+
 /// `detach_time` is the time that the node needs to hand over what it holds.
 constexpr bool must_leave(const BatteryReading& battery, Duration detach_time) {
-  // Both are above the levels at which desktops hibernate or shut down.
-  constexpr double kLowCharge = 0.10;
+  // This too is above the levels at which desktops hibernate or shut down.
   constexpr Duration kRuntimeReserve = 2min;
   return battery.is_discharging && (battery.charge.value_or(1) <= kLowCharge ||
                                     battery.runtime.value_or(kForever) <= kRuntimeReserve + 2 * detach_time);
