@@ -115,6 +115,16 @@ def test_checkpoints_leave_no_lasting_growth(cluster):
     wait_until(lambda: read_memory_size(node_process, "RssAnon") < idle_size + 8 * MIB, "the node frees its buffers")
 
 
+def test_concurrent_exports_stay_within_the_memory_overhead(cluster):
+    cluster.create(4, memory="16MiB")
+    run_workload(cluster, 1, "fill", region="data", size="64MiB")
+    cut = cluster.run_json("checkpoint")["cut"]
+    exports = [cluster.start("export", "data", "/dev/null", f"--cut={cut}") for _ in range(32)]
+    assert [export.wait() for export in exports] == [0] * 32
+    peak_size = read_memory_size(cluster.get_process_group(0), "VmHWM")
+    assert peak_size < MEMORY_OVERHEAD + 16 * MIB
+
+
 def test_ensemble_is_replaced_before_its_log_grows_large(cluster):
     cluster.create(3, checkpoint_interval="off")
     run_workload(cluster, 1, "fill", size="1MiB")

@@ -194,11 +194,24 @@ Future<wire::OpenExportReplyT> RegionService::load_export(ClientId client, wire:
 
 Future<wire::WithPayload<wire::AcknowledgementT>> RegionService::read_export(ClientId client,
                                                                              wire::ReadExportRequestT request) {
+  const size_t size = std::min<size_t>(request.size, wire::kMaxTransferSize);
+  AsyncMutex::Lock lock = co_await export_read_mutex_.lock();
   // A holder serves this node's reads in order, so the copies for a detach would wait behind all of these.
-  AsyncMutex::Lock lock;
-  if (!list_leaving_nodes(replica_.get_record()).empty()) {
-    lock = co_await export_read_mutex_.lock();
+  while (export_read_size_ > 0 &&
+         (export_read_size_ + size > wire::kMaxTransferSize || !list_leaving_nodes(replica_.get_record()).empty())) {
+    co_await export_read_finished_.wait();
   }
+  export_read_size_ += size;
+  Future<wire::WithPayload<wire::AcknowledgementT>> read = read_export_block(client, request);
+  lock.reset();
+  auto result = co_await read.as_result();
+  export_read_size_ -= size;
+  export_read_finished_.notify_all();
+  co_return std::move(result);
+}
+
+Future<wire::WithPayload<wire::AcknowledgementT>> RegionService::read_export_block(ClientId client,
+                                                                                   wire::ReadExportRequestT request) {
   const auto found = exports_.find(client);
   if (found == exports_.end()) {
     co_return make_ended_export_error();

@@ -38,6 +38,8 @@ class RegionService : public AsyncScope {
   /// Repeats the request until a leader has applied it, or the generation has ended.
   Future<> release_export(uint64_t lease_id);
   Future<wire::WithPayload<wire::AcknowledgementT>> read_export(ClientId client, wire::ReadExportRequestT request);
+  Future<wire::WithPayload<wire::AcknowledgementT>> read_export_block(ClientId client,
+                                                                      wire::ReadExportRequestT request);
 
   wire::ClientHandlers handlers_;
   wire::Messenger messenger_;
@@ -47,8 +49,10 @@ class RegionService : public AsyncScope {
   Participant& participant_;
   LeaderClient& leader_;
   std::map<ClientId, std::shared_ptr<Export>> exports_;
-  /// Held by each read of an export while a node is leaving.
+  /// Orders the reads of exports that wait for those in progress, which have `export_read_size_` bytes in total.
   AsyncMutex export_read_mutex_;
+  size_t export_read_size_ = 0;
+  Condition export_read_finished_;
   /// The `creation_id` of the region that each client has last asked to create for an import.
   std::map<ClientId, uint64_t> import_id_by_client_;
 };
