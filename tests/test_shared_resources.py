@@ -64,8 +64,7 @@ def fill_separate_disk(cluster, run_in_namespace, free_mebibytes):
     run_in_namespace("sh", "-c", script, cluster.get_disk_directory(0))
 
 
-@pytest.mark.parametrize("kills_etcd", [False, pytest.param(True, marks=pytest.mark.xfail(
-    reason="H206: a new etcd member makes an alarm omit a nearly full disk", strict=False))])
+@pytest.mark.parametrize("kills_etcd", [False, True])
 def test_alarm_keeps_a_disk_whose_reserve_fits_the_flush(
     cluster, create_with_separate_disk, run_in_namespace, kills_etcd
 ):

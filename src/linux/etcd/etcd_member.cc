@@ -21,7 +21,7 @@ constexpr uintmax_t kMaxLogSize = 1 << 20;
 constexpr uintmax_t kReserveSize = 2 << 20;
 constexpr size_t kMaxQuotedLength = 500;
 
-/// Bounds the member's disk usage. etcd preallocates two write-ahead log segments of 64 MB, but reads them only when
+/// Bounds the member's disk usage. etcd creates two write-ahead log segments of 64 MB, but reads them only when
 /// it restarts, which a member never does, so their contents can be discarded.
 Result<> trim_files(const std::filesystem::path& directory) {
   std::error_code error;
@@ -136,12 +136,14 @@ Future<> EtcdMember::wait_for_first_peer(EtcdCommand command) {
   co_return Ok{};
 }
 
+// Without fallocate, etcd creates sparse log segments. Otherwise it would take 128 MB that a flush may need.
 Result<> EtcdMember::spawn_process(const EtcdCommand& command, const FileDescriptor& log) {
   auto process = ChildProcess::spawn(loop_, {.program = "etcd",
                                              .arguments = command.arguments,
                                              .environment = {"GOMAXPROCS=2", "GOGC=25"},
                                              .output_descriptor = log.get(),
-                                             .error_descriptor = log.get()});
+                                             .error_descriptor = log.get(),
+ .disables_preallocation = true});
   if (process.has_error(ErrorCode::kNotFound)) {
     return make_error(ErrorCode::kNotFound, "etcd is not in PATH: install the package etcd-server");
   }

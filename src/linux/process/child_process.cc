@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -9,6 +11,7 @@
 #include <sys/wait.h>
 
 #include <array>
+#include <cstddef>
 #include <cstdlib>
 #include <fstream>
 #include <thread>
@@ -89,10 +92,25 @@ void maximize_oom_score() {
   }
 }
 
+// A failure is ignored, since the program can run without the filter. It is no sandbox, so it assumes the native ABI.
+void disable_preallocation() {
+  std::array<sock_filter, 4> instructions = {{{BPF_LD | BPF_ABS, 0, 0, offsetof(seccomp_data, nr)},
+                                              {BPF_JMP | BPF_JEQ, 0, 1, SYS_fallocate},
+                                              {BPF_RET, 0, 0, SECCOMP_RET_ERRNO | EOPNOTSUPP},
+                                              {BPF_RET, 0, 0, SECCOMP_RET_ALLOW}}};
+  const sock_fprog program{instructions.size(), instructions.data()};
+  if (::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0) {
+    ::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_SPEC_ALLOW, &program);
+  }
+}
+
 /// Runs in the child. Returns only on failure, with its errno.
 [[gnu::noinline]] int execute_plan(ExecutionPlan& plan) {
   if (plan.options.is_preferred_oom_victim) {
     maximize_oom_score();
+  }
+  if (plan.options.disables_preallocation) {
+    disable_preallocation();
   }
   // The node may have died before the parent-death signal was set.
   if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != plan.parent_id ||

@@ -41,6 +41,8 @@ class ChildProcess : public AsyncScope {
     bool kills_descendants = false;
     /// The kernel's OOM killer selects the child and its descendants before the node and etcd, whatever their sizes.
     bool is_preferred_oom_victim = false;
+    /// The child's `fallocate` fails with EOPNOTSUPP, if the kernel accepts a seccomp filter.
+    bool disables_preallocation = false;
     /// Each is lowered to the node's hard limit.
     std::vector<ResourceLimit> resource_limits;
     std::optional<mode_t> umask;
