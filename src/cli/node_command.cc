@@ -11,6 +11,7 @@
 
 #include <asio/signal_set.hpp>
 #include <csignal>
+#include <thread>
 
 #include "base/block_cache.h"
 #include "base/memory_shortage.h"
@@ -42,6 +43,7 @@ namespace floe::cli {
 namespace {
 
 constexpr Duration kHeapTrimPeriod = 2s;
+constexpr Duration kTeardownTimeout = 10s;
 constexpr size_t kMaxQueuedLogLineCount = 2048;
 
 /// Writes the credentials that an invitation carries. An existing revocation list may be newer, and stays.
@@ -120,6 +122,15 @@ void trim_heap_periodically(Timer& timer) {
   });
 }
 
+/// Ends the process with `exit_code` after kTeardownTimeout. The destructors join threads that may wait for a hung disk.
+void start_exit_timer(ExitCode exit_code) {
+  const SignalBlocker blocker;
+  create_thread([exit_code] {
+    std::this_thread::sleep_for(kTeardownTimeout);
+    ::_exit(static_cast<int>(exit_code));
+  }).detach();
+}
+
 /// Sets `must_rejoin`, and updates `configuration`, if a new node is to replace this one.
 Result<> run_on_linux(NodeConfiguration& configuration, const Path& configuration_path, bool& must_rejoin) {
   const NodeOptions& options = configuration.node;
@@ -189,7 +200,11 @@ Result<> run_on_linux(NodeConfiguration& configuration, const Path& configuratio
   // The node is ready before the cluster is, since the other machines may start much later.
   ::sd_notifyf(0, "READY=1\nSTATUS=Node %zu listens on %s", to_index(options.id), options.address.c_str());
   node.run().then(complete_exit);
-  return loop.run_until_ready(exit.get_future());
+  Result<> result = loop.run_until_ready(exit.get_future());
+  if (!must_rejoin) {
+    start_exit_timer(result ? ExitCode::kSuccess : ExitCode::kFailure);
+  }
+  return result;
 }
 
 }  // namespace

@@ -44,6 +44,9 @@ class Disk {
   virtual Future<> replace_file(std::string name, Buffer contents) = 0;
   virtual Future<Buffer> read_file(std::string name) = 0;
 
+  /// Fails with kSystem if the file system has become read-only or was shut down. It writes nothing.
+  virtual Future<> check_writable() { return Ok{}; }
+
   /// The configured limit in bytes per second, or 0 for none. It may change at any time.
   virtual uint64_t get_rate_limit() const { return 0; }
 

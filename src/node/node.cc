@@ -215,6 +215,7 @@ class Node::Components : public AsyncScope {
   }
 
   void add_disk_health(wire::NodeReportT& report) {
+    storage_.get_disk().check_writable().detach();  // An idle disk has no operation that could fail.
     report.has_displaced_files = !report.disk_problem.empty() && environment_.disk.has_displaced_files();
     report.has_damaged_fragments |= storage_.get_disk().is_suspected() && !storage_.get_index().empty();
     report.has_damaged_fragments |=

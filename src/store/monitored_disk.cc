@@ -40,8 +40,8 @@ Future<T> MonitoredDisk::track_operation(PendingOperations& pending, Future<T> o
   if (!is_overdue(pending)) {
     pending.progress_tick = tick_count_;
   }
-  if (result.has_error(ErrorCode::kSystem) && !std::exchange(is_probing_, true)) {
-    run_probes().detach();
+  if (result.has_error(ErrorCode::kSystem)) {
+    start_probes();
   }
   co_return std::move(result);
 }
@@ -70,6 +70,25 @@ Future<> MonitoredDisk::replace_file(std::string name, Buffer contents) {
 
 Future<Buffer> MonitoredDisk::read_file(std::string name) {
   return track_operation(reads_, disk_.read_file(std::move(name)));
+}
+
+Future<> MonitoredDisk::check_writable() {
+  if (clock_.now() < next_check_time_) {
+    co_return Ok{};
+  }
+  next_check_time_ = TimePoint::max();
+  const Result<> result = co_await disk_.check_writable().as_result();
+  next_check_time_ = clock_.now() + kTickPeriod;
+  if (result.has_error(ErrorCode::kSystem)) {
+    start_probes();
+  }
+  co_return result;
+}
+
+void MonitoredDisk::start_probes() {
+  if (!std::exchange(is_probing_, true)) {
+    run_probes().detach();
+  }
 }
 
 Future<> MonitoredDisk::count_ticks() {

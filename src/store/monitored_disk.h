@@ -35,6 +35,8 @@ class MonitoredDisk final : public Disk, public AsyncScope {
   Future<> remove_file(std::string name) override;
   Future<> replace_file(std::string name, Buffer contents) override;
   Future<Buffer> read_file(std::string name) override;
+  /// Completes at once if another check is pending or was recent, so each heartbeat may call it.
+  Future<> check_writable() override;
   uint64_t get_rate_limit() const override { return disk_.get_rate_limit(); }
   uint64_t get_free_bytes() override { return disk_.get_free_bytes(); }
   std::string describe_durability_problem() const override { return disk_.describe_durability_problem(); }
@@ -49,6 +51,7 @@ class MonitoredDisk final : public Disk, public AsyncScope {
   bool is_overdue(const PendingOperations& pending) const;
   template <typename T>
   Future<T> track_operation(PendingOperations& pending, Future<T> operation);
+  void start_probes();
   Future<> count_ticks();
   Future<> run_probes();
   Future<> write_probe_segment();
@@ -62,6 +65,7 @@ class MonitoredDisk final : public Disk, public AsyncScope {
   PendingOperations reads_;
   bool is_counting_ticks_ = false;
   bool is_probing_ = false;
+  TimePoint next_check_time_;
   std::string probe_failure_;
 };
 

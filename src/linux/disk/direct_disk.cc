@@ -8,6 +8,8 @@ namespace floe {
 
 using Queue = DiskPacer::Queue;
 
+constexpr const char* kReserveFileName = ".reserve";
+
 Result<std::unique_ptr<DirectDisk>> DirectDisk::open(EventLoop& loop, std::filesystem::path directory,
                                                      uint64_t bytes_per_second) {
   auto opened = DiskDirectory::open(directory);
@@ -17,7 +19,7 @@ Result<std::unique_ptr<DirectDisk>> DirectDisk::open(EventLoop& loop, std::files
 
 DirectDisk::DirectDisk(EventLoop& loop, std::unique_ptr<DiskDirectory> directory, uint64_t bytes_per_second)
     : directory_(std::move(directory)),
-      reserve_(directory_->get_path(".reserve")),
+      reserve_(directory_->get_path(kReserveFileName)),
       pacer_(loop, bytes_per_second),
       urgent_workers_(loop, 1),
       read_workers_(loop, 2),
@@ -151,6 +153,10 @@ Future<Buffer> DirectDisk::read_file(std::string name) {
   return run_in_order<Buffer>({Operation::Kind::kRead, name}, [=, this] {
     return read_and_pace(Queue::kUrgent, [=, this] { return directory_->read_file(name); });
   });
+}
+
+Future<> DirectDisk::check_writable() {
+  return metadata_workers_.run<Ok>([this] { return directory_->check_writable(kReserveFileName); });
 }
 
 }  // namespace floe

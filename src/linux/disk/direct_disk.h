@@ -39,6 +39,7 @@ class DirectDisk final : public Disk, public AsyncScope {
   Future<> remove_file(std::string name) override;
   Future<> replace_file(std::string name, Buffer contents) override;
   Future<Buffer> read_file(std::string name) override;
+  Future<> check_writable() override;
   uint64_t get_free_bytes() override { return directory_->get_free_bytes(); }
   uint64_t get_power_on_reserve_bytes(uint32_t node_count) override {
     return directory_->get_power_on_reserve_bytes(node_count);

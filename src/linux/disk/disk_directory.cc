@@ -17,7 +17,7 @@
 namespace floe {
 namespace {
 
-/// A new etcd member preallocates two log segments of 64 MB.
+/// A new etcd member preallocates two log segments of 64 MB, if the kernel refuses its seccomp filter.
 constexpr uint64_t kEtcdStartSize = 128 << 20;
 constexpr uint32_t kMaxEtcdMemberCount = 5;
 /// For the files of an etcd member, a seal and the segments of a flush.
@@ -258,6 +258,18 @@ Result<Buffer> DiskDirectory::read_file(const std::string& name) const {
   const auto file = open_file(name, O_RDONLY);
   FLOE_RETURN_IF_ERROR(file);
   return read_fully(*file, get_path(name), 0, UINT64_MAX);
+}
+
+// After an error, ext4 since Linux 6.6 and XFS stay mounted read-write, and only an open shows their state.
+Result<> DiskDirectory::check_writable(const std::string& name) const {
+  if (::faccessat(descriptor_.get(), ".", W_OK, AT_EACCESS) != 0) {
+    return make_system_error("writing to {}", path_.native());
+  }
+  const FileDescriptor file(::openat(descriptor_.get(), name.c_str(), O_WRONLY | O_CLOEXEC));
+  if (!file && (errno == EROFS || errno == EIO)) {
+    return make_system_error("opening {}", get_path(name));
+  }
+  return Ok{};
 }
 
 uint64_t DiskDirectory::get_free_bytes() const {

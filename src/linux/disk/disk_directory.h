@@ -36,6 +36,8 @@ class DiskDirectory {
   Result<> remove_file(const std::string& name);
   Result<> replace_file(const std::string& name, const Buffer& contents);
   Result<Buffer> read_file(const std::string& name) const;
+  /// See Disk::check_writable. It opens the file `name`, if that exists, and does not change it.
+  Result<> check_writable(const std::string& name) const;
   uint64_t get_free_bytes() const;
   uint64_t get_power_on_reserve_bytes(uint32_t node_count) const;
   uint64_t get_file_system_id() const { return file_system_id_; }
