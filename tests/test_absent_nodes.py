@@ -5,11 +5,14 @@ import subprocess
 
 import pytest
 
+from harness.cluster import LocalCluster
 from harness.membership import list_nodes
-from harness.processes import get_program, make_environment, wait_until
+from harness.processes import get_program, list_live_groups, make_environment, wait_until
+from harness.workload import run_workload
 from test_power_on_progress import (
     READ_ONLY_DISK_PREFIX,
     check_power_on,
+    create_cluster_with_invited_machine,
     create_filled_cluster,
     start_nodes,
     wait_for_status,
@@ -122,3 +125,41 @@ def test_read_only_node_directory_fails_no_restore_and_detaches_no_node(cluster)
     cluster.kill_nodes(3)
     restore = run_with_read_only_directory(3, "restore", "--without", "3")
     assert restore.returncode == 0, restore.stderr
+
+
+def delete_directory_of_running_node(cluster, node):
+    """Returns the process group of `node`."""
+    group = cluster.get_process_group(node)
+    shutil.rmtree(cluster.get_node_directory(node).rename(cluster.directory / "deleted"), ignore_errors=True)
+    return group
+
+
+@pytest.mark.parametrize("is_leader", [False, True])
+def test_down_stops_a_node_whose_directory_was_deleted(cluster, is_leader):
+    create_filled_cluster(cluster, 4)
+    group = delete_directory_of_running_node(cluster, cluster.get_status()["leader"] if is_leader else 3)
+    assert cluster.run_json("down")["stopped_node_count"] == 4
+    assert group not in list_live_groups()
+    cluster.power_on()
+    check_power_on(cluster)
+
+
+def test_new_cluster_spares_the_nodes_of_one_that_was_moved_from_its_path(cluster):
+    create_filled_cluster(cluster, 1)
+    group = cluster.get_process_group(0)
+    with LocalCluster() as moved_cluster:
+        cluster.directory.replace(moved_cluster.directory)
+        cluster.create(1)
+        cluster.run("down")
+        assert group in list_live_groups()
+
+
+@pytest.mark.parametrize("stops_local_nodes, node", [(False, 0), (True, 0), (True, 3)])
+def test_up_adds_a_node_while_only_an_invited_machine_is_active(cluster, stops_local_nodes, node):
+    create_cluster_with_invited_machine(cluster, local_node_count=2)
+    cluster.run("detach", "0-1")
+    if stops_local_nodes:
+        cluster.kill_nodes(0, 1)
+    cluster.run("up", "--node", node)
+    assert list_nodes(cluster, "active") == sorted([node, 2])
+    run_workload(cluster, node, "verify")

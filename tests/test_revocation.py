@@ -2,12 +2,14 @@
 
 import os
 import shutil
+import subprocess
 
 import pytest
 
 from harness.machines import Machines
-from harness.processes import wait_until
+from harness.processes import get_program, wait_until
 from harness.workload import run_workload
+from test_power_on_progress import READ_ONLY_DISK_PREFIX
 
 
 def test_revoke_detaches_a_silent_writer_first(cluster):
@@ -104,3 +106,19 @@ def test_node_that_cannot_store_a_revocation_refuses_the_certificate(create_obst
         if temporary_path.is_dir():
             temporary_path.rmdir()
             wait_until(lambda: list_path.read_text() != initial_list, "node 0 stores the list")
+
+
+@pytest.mark.parametrize("is_running", [True, False])
+def test_revoke_continues_after_a_read_only_credentials_directory(cluster, is_running):
+    cluster.create(4)
+    if not is_running:
+        cluster.run("detach", 3)
+        cluster.run("down")
+    lists = [cluster.get_node_directory(node) / "credentials/ca.crl" for node in (0, 2)]
+    old_list = lists[1].read_text()
+    command = [*READ_ONLY_DISK_PREFIX, lists[0].parent, get_program("floe"), "--cluster", cluster.directory]
+    result = subprocess.run([*command, "revoke", "3"], capture_output=True, text=True, timeout=120)
+    # A running cluster has the list in its record. A stopped one has only the files.
+    assert result.returncode == (0 if is_running else 1), result.stderr
+    assert f"{lists[0]}: Read-only file system" in result.stderr
+    assert lists[1].read_text() != old_list

@@ -113,6 +113,10 @@ bool ClusterClient::prepare_retry(const Error& error, const CallOptions& options
   return static_cast<bool>(sleep_for(kRetryDelay));
 }
 
+bool is_node_detached(NodeConnection& connection) {
+  return connection.call(wire::PingRequestT{}, 1s).has_error(ErrorCode::kDisconnected);
+}
+
 Report report_call_error(const Error& error) {
   return is_outcome_unknown(error)
              ? make_error_report(ExitCode::kOutcomeUnknown, "the outcome is unknown: " + error.message)

@@ -134,4 +134,7 @@ class ClusterClient {
 /// Returns the report for the error of a request that is not idempotent.
 Report report_call_error(const Error& error);
 
+/// Whether the node behind `connection` says that it is detached. Such a node relays no request.
+bool is_node_detached(NodeConnection& connection);
+
 }  // namespace floe::cli

@@ -307,16 +307,22 @@ Result<std::string> ClusterDirectory::extend_revocation_list(absl::btree_set<Nod
   return create_revocation_list(get_authority_directory(), nodes);
 }
 
-Result<> ClusterDirectory::store_revocation_list(const std::string& list, const absl::btree_set<NodeId>& nodes) const {
+Result<> ClusterDirectory::store_revocation_list(const std::string& list, const absl::btree_set<NodeId>& nodes, bool is_distributed) const {
   FLOE_RETURN_IF_ERROR(write_text_file(get_credential_paths(get_authority_directory()).revocation_list, list));
+  Result<> result = Ok{};
   for (const NodeId node : list_nodes()) {
     const Path path = get_credential_paths(get_credentials_directory(node)).revocation_list;
     if (std::error_code ignored; check_node_directory(node) && fs::exists(path, ignored)) {
-      FLOE_RETURN_IF_ERROR(write_text_file(path, list));
+      if (const Result<> written = write_text_file(path, list); !written && is_distributed) {
+        print_message("floe: warning: " + written.error().message);
+      } else if (!written) {
+        result = written;
+      }
     }
   }
   set_absent({nodes.begin(), nodes.end()}, true);
-  return sync_file_system();
+  FLOE_RETURN_IF_ERROR(sync_file_system());
+  return result;
 }
 
 bool ClusterDirectory::is_revoked(NodeId node) const {

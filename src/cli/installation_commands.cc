@@ -106,9 +106,7 @@ Result<ClusterDirectory> find_running_cluster(const ClusterDirectory& cluster, c
     }
     for (const NodeId node : candidate->list_nodes()) {
       const Result<std::unique_ptr<NodeConnection>> connection = NodeConnection::open(candidate->get_socket_path(node));
-      // A detached node answers a ping with kDisconnected, and relays nothing.
-      if (connection && !candidate->is_absent(node) &&
-          !(*connection)->call(wire::PingRequestT{}, 1s).has_error(ErrorCode::kDisconnected)) {
+      if (connection && !candidate->is_absent(node) && !is_node_detached(**connection)) {
         return candidate;
       }
       if (connection.has_error(ErrorCode::kConflict)) {  // It serves another account.
@@ -139,7 +137,7 @@ Result<> import_revocations(const ClusterDirectory& cluster, const wire::StatusR
   }
   const Result<std::string> list = cluster.extend_revocation_list(*nodes);
   FLOE_RETURN_IF_ERROR(list);
-  return cluster.store_revocation_list(*list, *nodes);
+  return cluster.store_revocation_list(*list, *nodes, /*is_distributed=*/true);
 }
 
 /// Returns the seeds of an invitation: the nodes with valid credentials, except those that are detached in `status`.
@@ -346,7 +344,7 @@ Result<Report> revoke_machine(const ClusterDirectory& cluster, const std::string
     }
     FLOE_RETURN_IF_ERROR(check_revocable(record, request.added_nodes));
   }
-  FLOE_RETURN_IF_ERROR(cluster.store_revocation_list(*list, nodes));
+  FLOE_RETURN_IF_ERROR(cluster.store_revocation_list(*list, nodes, static_cast<bool>(running_cluster)));
   FLOE_RETURN_IF_ERROR(remove_unused_seeds(cluster));
   return Report{.text = running_cluster
                             ? fmt::format("revoked {} (node {}): the nodes refuse its certificate\n", name, *node)

@@ -1,5 +1,7 @@
 #include "cli/lifecycle_commands.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "base/units.h"
@@ -17,7 +19,6 @@
 #include "control/cluster_record.h"
 #include "control/quorum.h"
 #include "control/timing.h"
-#include "leader/cut_attempt.h"
 
 namespace floe::cli {
 namespace {
@@ -61,11 +62,28 @@ Result<> configure_node(const ClusterDirectory& cluster, NodeId node, const Node
   return is_new ? cluster.add_node(*configuration, node) : write_node_configuration(path, *configuration);
 }
 
+/// Whether every local node that runs says that it is detached, so that none can give a status.
+bool are_running_nodes_detached(const ClusterDirectory& cluster) {
+  return std::ranges::all_of(find_running_nodes(cluster, cluster.list_nodes()), [&](NodeId node) {
+    const auto connection = NodeConnection::open(cluster.get_socket_path(node));
+    return connection && is_node_detached(**connection);
+  });
+}
+
+/// Whether all members are invited machines, according to the newest local seal.
+bool has_only_invited_members(const ClusterDirectory& cluster) {
+  const std::vector<NodeId> members = list_attached_nodes(read_newest_record(cluster));
+  return !members.empty() && std::ranges::all_of(members, [&](NodeId node) { return cluster.is_invited(node); });
+}
+
 /// Returns those of `nodes` that run, and that are detached or, unless `is_detached`, are not.
 Result<std::vector<NodeId>> select_running_nodes(const ClusterDirectory& cluster, const std::vector<NodeId>& nodes,
                                                  bool is_detached) {
   std::vector<NodeId> running = find_running_nodes(cluster, nodes);
   if (!running.empty()) {
+    if (has_only_invited_members(cluster) && are_running_nodes_detached(cluster)) {
+      return is_detached ? running : std::vector<NodeId>();
+    }
     const Result<wire::StatusReplyT> status = ClusterClient(cluster, nodes).get_status();
     FLOE_RETURN_IF_ERROR(status);
     const std::vector<NodeId> detached = select_nodes(*status, wire::NodeState::kDetached);
@@ -150,7 +168,10 @@ Result<wire::StatusReplyT> restart_nodes(NodeLauncher& launcher, const UpOptions
 
 Result<wire::StatusReplyT> start_named_nodes(NodeLauncher& launcher, const UpOptions& options) {
   const ClusterDirectory& cluster = launcher.get_cluster();
-  if (find_running_nodes(cluster, cluster.list_nodes()).empty()) {
+  if (has_only_invited_members(cluster)) {
+    FLOE_RETURN_IF_ERROR(cluster.update_seeds());  // No other seed could admit a new node.
+    FLOE_RETURN_IF_ERROR(remove_unused_seeds(cluster));
+  } else if (find_running_nodes(cluster, cluster.list_nodes()).empty()) {
     return make_error(ErrorCode::kUnavailable,
                       "the cluster in {} is not running; `floe up` without --node powers it on",
                       cluster.get_path().native());
@@ -245,7 +266,7 @@ bool take_permits_without_leader(const ClusterDirectory& cluster, const std::vec
   const ClusterRecord record = read_newest_record(cluster);
   const std::vector<NodeId> stopped_members = subtract_nodes(list_attached_nodes(record), running_nodes);
   const std::vector<NodeId> nodes = cluster.list_nodes();
-  if (record.mode != wire::Mode::kFrozen || record.exiting_process_id == 0 ||
+  if (running_nodes.empty() || record.mode != wire::Mode::kFrozen || record.exiting_process_id == 0 ||
       2 * subtract_nodes(record.controllers, stopped_members).size() > record.controllers.size() ||
       std::ranges::any_of(stopped_members,
                           [&](NodeId node) { return !contains_node(nodes, node) || cluster.is_invited(node); })) {
@@ -275,13 +296,17 @@ Result<> start_nodes_for_leader(NodeLauncher& launcher, const std::vector<NodeId
 }
 
 /// Freezes and takes the halt permits of `nodes`, and of those that it starts. Cancels them if it then fails.
-Result<Report> prepare_halt(NodeLauncher& launcher, const std::vector<NodeId>& nodes) {
+Result<Report> prepare_halt(NodeLauncher& launcher, std::vector<NodeId> nodes) {
   const ClusterDirectory& cluster = launcher.get_cluster();
   const auto get_socket_path = [&](NodeId node) { return cluster.get_socket_path(node); };
+  // A node whose directory was deleted cannot be asked. The permit of any other node bars a thaw too.
+  std::erase_if(nodes, [&](NodeId node) {
+    return ::access(get_socket_path(node).c_str(), F_OK) != 0 && !cluster.check_node_directory(node);
+  });
   std::vector<Path> sockets;
   std::ranges::transform(nodes, std::back_inserter(sockets), get_socket_path);
   if (take_permits_without_leader(cluster, nodes, sockets)) {
-    return report_cut(wire::CutKind::kFreeze, describe_last_cut(read_newest_record(cluster)));
+    return report_cut(wire::CutKind::kFreeze, describe_sealed_cut(cluster));
   }
   FLOE_RETURN_IF_ERROR(start_nodes_for_leader(launcher, nodes));
   std::ranges::transform(launcher.get_nodes(), std::back_inserter(sockets), get_socket_path);

@@ -100,8 +100,7 @@ Result<> NodeLauncher::start_node(NodeId node, const std::vector<NodeId>& absent
   if (power_on_cut_ != kNoCut) {
     options.arguments.insert(options.arguments.end(), {"--power-on-cut", std::to_string(power_on_cut_)});
   }
-  std::erase_if(options.environment, [](const std::string& entry) { return entry.starts_with("FLOE_SOCKET="); });
-  options.environment.push_back(get_process_marker(cluster_, node));
+  set_process_markers(cluster_, node, options.environment);
   const Result<pid_t> id = start_child(options);
   FLOE_RETURN_IF_ERROR(id);
   processes_[node] = {*id, log_offset};

@@ -22,12 +22,15 @@ namespace floe::cli {
 namespace {
 
 constexpr Duration kExitTimeout = 60s;
+/// Tells a node from one of another cluster that had the same path, or has it in another mount namespace.
+constexpr const char* kClusterIdVariable = "FLOE_LAUNCHER_CLUSTER_ID";
 
 struct Process {
   pid_t id = 0;
   pid_t session = 0;
   /// It runs no more user code, but may still hold its sockets and files.
   bool is_exiting = false;
+  std::string name;
 };
 
 /// Whether each thread but the first is one that can hang without holding anything that a new node needs.
@@ -62,7 +65,9 @@ std::optional<Process> read_process(pid_t id) {
     return std::nullopt;
   }
   const bool is_killed = (std::stoull(fields[kPendingSignals]) & (uint64_t{1} << (SIGKILL - 1))) != 0;
-  return Process{id, std::stoi(fields[kSession]), is_killed || (std::stoull(fields[kFlags]) & kExitingFlag) != 0};
+  const size_t name_offset = stat->find('(') + 1;
+  return Process{id, std::stoi(fields[kSession]), is_killed || (std::stoull(fields[kFlags]) & kExitingFlag) != 0,
+                 stat->substr(name_offset, stat->rfind(')') - name_offset)};
 }
 
 std::vector<Process> list_processes() {
@@ -102,6 +107,40 @@ std::optional<pid_t> read_group_id(const ClusterDirectory& cluster, NodeId node)
   return id ? std::optional(static_cast<pid_t>(*id)) : std::nullopt;
 }
 
+std::string read_cluster_id(const ClusterDirectory& cluster) {
+  const Result<NodeConfiguration> defaults = cluster.read_defaults();
+  return defaults ? defaults->node.cluster_id : "";
+}
+
+/// Returns the group that the pid file of each of `nodes` names, or else that of its running process, if any.
+std::map<NodeId, pid_t> find_group_ids(const ClusterDirectory& cluster, const std::vector<NodeId>& nodes) {
+  std::map<NodeId, pid_t> group_by_node;
+  std::map<std::string, NodeId> missing_node_by_socket;
+  for (const NodeId node : nodes) {
+    if (const std::optional<pid_t> group = read_group_id(cluster, node)) {
+      group_by_node[node] = *group;
+    } else {
+      missing_node_by_socket[cluster.get_socket_path(node)] = node;
+    }
+  }
+  if (missing_node_by_socket.empty()) {
+    return group_by_node;
+  }
+  const std::string cluster_id = read_cluster_id(cluster);
+  for (const Process& process : list_processes()) {
+    // A read of the environment waits for the process's mmap_lock, so unrelated programs are skipped first.
+    if (process.id != process.session || !process.name.starts_with("floe") ||
+        read_process_variable(process.id, kClusterIdVariable) != cluster_id) {
+      continue;
+    }
+    const auto found = missing_node_by_socket.find(read_process_variable(process.id, "FLOE_SOCKET").value_or(""));
+    if (found != missing_node_by_socket.end() && is_node_process(cluster, found->second, process.id)) {
+      group_by_node[found->second] = process.id;
+    }
+  }
+  return group_by_node;
+}
+
 /// Returns the process that listens on the socket of `node`, unless it is being killed. Its arguments name another
 /// path if the cluster's directory was renamed, or if `floe up` did not start it.
 std::optional<pid_t> find_listening_process(const ClusterDirectory& cluster, NodeId node) {
@@ -118,27 +157,31 @@ void kill_process_group(pid_t group) {
 
 }  // namespace
 
-std::string get_process_marker(const ClusterDirectory& cluster, NodeId node) {
-  return "FLOE_SOCKET=" + cluster.get_socket_path(node).native();
+void set_process_markers(const ClusterDirectory& cluster, NodeId node, std::vector<std::string>& environment) {
+  const auto set_variable = [&](const std::string& name, const std::string& value) {
+    std::erase_if(environment, [&](const std::string& entry) { return entry.starts_with(name + "="); });
+    environment.push_back(name + "=" + value);
+  };
+  set_variable("FLOE_SOCKET", cluster.get_socket_path(node));
+  set_variable(kClusterIdVariable, read_cluster_id(cluster));
 }
 
 std::vector<NodeId> find_running_nodes(const ClusterDirectory& cluster, const std::vector<NodeId>& nodes) {
+  const std::map<NodeId, pid_t> groups = find_group_ids(cluster, nodes);
   std::vector<NodeId> running = nodes;
   std::erase_if(running, [&](NodeId node) {
-    const std::optional<pid_t> id = read_group_id(cluster, node);
-    const std::optional<Process> leader = id ? read_process(*id) : std::nullopt;
-    return (!leader || leader->is_exiting || !is_node_process(cluster, node, *id)) &&
+    const std::optional<Process> leader = groups.contains(node) ? read_process(groups.at(node)) : std::nullopt;
+    return (!leader || leader->is_exiting || !is_node_process(cluster, node, leader->id)) &&
            !find_listening_process(cluster, node);
   });
   return running;
 }
 
 void terminate_nodes(const ClusterDirectory& cluster, const std::vector<NodeId>& nodes, Duration timeout) {
+  std::map<NodeId, pid_t> groups = find_group_ids(cluster, nodes);
   for (const NodeId node : find_running_nodes(cluster, nodes)) {
-    std::optional<pid_t> id = find_listening_process(cluster, node);
-    id = id ? id : read_group_id(cluster, node);
-    if (id && *id > 0) {
-      ::kill(*id, SIGTERM);
+    if (const pid_t id = find_listening_process(cluster, node).value_or(groups[node]); id > 0) {
+      ::kill(id, SIGTERM);
     }
   }
   const TimePoint deadline = get_time() + timeout;
@@ -149,10 +192,8 @@ void terminate_nodes(const ClusterDirectory& cluster, const std::vector<NodeId>&
 
 Result<> kill_nodes(const ClusterDirectory& cluster, const std::vector<NodeId>& nodes) {
   std::map<pid_t, std::vector<NodeId>> nodes_by_group;
-  for (const NodeId node : nodes) {
-    if (const std::optional<pid_t> group = read_group_id(cluster, node)) {
-      nodes_by_group[*group].push_back(node);
-    }
+  for (const auto& [node, group] : find_group_ids(cluster, nodes)) {
+    nodes_by_group[group].push_back(node);
   }
   std::set<pid_t> killed_groups;
   for (const TimePoint deadline = get_time() + kExitTimeout;; std::this_thread::sleep_for(10ms)) {

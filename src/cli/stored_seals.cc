@@ -5,6 +5,8 @@
 #include "control/cut_format.h"
 #include "control/quorum.h"
 #include "control/timing.h"
+#include "leader/cut_attempt.h"
+#include "store/placement.h"
 
 namespace floe::cli {
 namespace {
@@ -79,6 +81,15 @@ ClusterRecord read_newest_record(const ClusterDirectory& cluster, const std::vec
     }
   }
   return newest;
+}
+
+wire::CutReplyT describe_sealed_cut(const ClusterDirectory& cluster) {
+  const ClusterRecord record = read_newest_record(cluster);
+  std::vector<NodeId> lost_disks = list_attached_nodes(record);
+  std::erase_if(lost_disks, [&](NodeId node) { return cluster.is_invited(node) || read_seal(cluster, node); });
+  wire::CutReplyT reply = describe_last_cut(record);
+  reply.redundancy = std::min<uint32_t>(reply.redundancy, std::max(predict_redundancy(*record.placement, lost_disks), 0));
+  return reply;
 }
 
 std::vector<NodeId> list_sealed_detached_nodes(const ClusterDirectory& cluster) {

@@ -3,6 +3,7 @@
 
 #include "cli/cluster_directory.h"
 #include "control/cluster_record.h"
+#include "wire/admin.fbs.h"
 
 namespace floe::cli {
 
@@ -15,6 +16,9 @@ Result<> check_quorum_without(const ClusterDirectory& cluster, const std::vector
 
 /// Returns the record of the newest seal on the cluster's disks, except those of `ignored_nodes`, or an empty one.
 ClusterRecord read_newest_record(const ClusterDirectory& cluster, const std::vector<NodeId>& ignored_nodes = {});
+
+/// Describes the last cut of the newest seal, which has one. The disks of members without a seal count as lost.
+wire::CutReplyT describe_sealed_cut(const ClusterDirectory& cluster);
 
 /// Returns the nodes that left cleanly according to the newest seal on the cluster's disks. A node may have left on
 /// SIGTERM or on a low battery, with no command to record that.
