@@ -11,6 +11,7 @@
 #include "cli/cluster_directory.h"
 #include "cli/waiting.h"
 #include "ipc/userfault.h"
+#include "linux/disk/disk_quota.h"
 #include "linux/disk/mount_table.h"
 #include "linux/etcd/etcd_program.h"
 #include "linux/mapping/memory_limit.h"
@@ -96,7 +97,7 @@ Finding check_disk(Path directory) {
   }
   return {"disk", Severity::kOk,
           fmt::format("{} has {} free, and syncs {:.0f} MB/s", directory.native(),
-                      format_size(fs::space(directory).available), *rate / 1e6)};
+                      format_size(measure_free_bytes(directory)), *rate / 1e6)};
 }
 
 Finding check_credentials(const NodeConfiguration& configuration) {

@@ -50,7 +50,7 @@ class Disk {
   /// The configured limit in bytes per second, or 0 for none. It may change at any time.
   virtual uint64_t get_rate_limit() const { return 0; }
 
-  /// The bytes that the file system can still allocate.
+  /// The bytes that the file system can still allocate, within any quota.
   virtual uint64_t get_free_bytes() = 0;
   /// How many of those the next power-on needs, if `node_count` nodes have their disks on this file system. All of them
   /// if the file system can create no more files.

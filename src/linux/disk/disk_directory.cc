@@ -148,6 +148,7 @@ Result<std::unique_ptr<DiskDirectory>> DiskDirectory::open(const std::filesystem
   // A killed predecessor may have renamed a file without syncing: what this process reads must be durable.
   FLOE_RETURN_IF_ERROR(directory->sync_directory(0));
   FLOE_RETURN_IF_ERROR(directory->check_permissions());
+  directory->refresh_quota();
   return directory;
 }
 
@@ -187,7 +188,9 @@ Result<std::vector<FileInfo>> DiskDirectory::list_files() const {
 Result<> DiskDirectory::write(const std::string& name, uint64_t offset, const std::vector<Buffer>& parts) {
   const auto file = get_cached_file(name, O_CREAT);
   FLOE_RETURN_IF_ERROR(file);
-  return write_fully((*file)->descriptor, get_path(name), offset, align_parts(parts));
+  Result<> result = write_fully((*file)->descriptor, get_path(name), offset, align_parts(parts));
+  refresh_existing_quota(/*has_freed_space=*/false);
+  return result;
 }
 
 Result<> DiskDirectory::sync(const std::string& name) {
@@ -222,6 +225,7 @@ Result<> DiskDirectory::punch_hole(const std::string& name, uint64_t offset, uin
                               static_cast<off_t>(offset), static_cast<off_t>(size)) != 0) {
     return make_system_error("freeing {} bytes at offset {} of {}", size, offset, get_path(name));
   }
+  refresh_existing_quota(/*has_freed_space=*/true);
   return Ok{};
 }
 
@@ -231,6 +235,7 @@ Result<> DiskDirectory::remove_file(const std::string& name) {
   if (::unlinkat(descriptor_.get(), name.c_str(), 0) != 0) {
     return make_system_error("removing {}", get_path(name));
   }
+  refresh_existing_quota(/*has_freed_space=*/true);
   clear_sync_error(name);
   return sync_directory(error_count);
 }
@@ -272,21 +277,42 @@ Result<> DiskDirectory::check_writable(const std::string& name) const {
   return Ok{};
 }
 
+void DiskDirectory::refresh_quota() {
+  const DiskQuota quota = read_disk_quota(descriptor_);
+  const std::scoped_lock lock(quota_mutex_);
+  quota_ = quota;
+}
+
+DiskQuota DiskDirectory::get_quota() const {
+  const std::scoped_lock lock(quota_mutex_);
+  return quota_;
+}
+
+void DiskDirectory::refresh_existing_quota(bool has_freed_space) {
+  if (get_quota() != DiskQuota()) {
+    if (has_freed_space) {
+      start_quota_update(descriptor_);
+    }
+    refresh_quota();
+  }
+}
+
 uint64_t DiskDirectory::get_free_bytes() const {
   struct statvfs status {};
-  return ::fstatvfs(descriptor_.get(), &status) == 0 ? status.f_bavail * status.f_frsize : 0;
+  return ::fstatvfs(descriptor_.get(), &status) == 0 ? std::min<uint64_t>(status.f_bavail * status.f_frsize, get_quota().free_bytes) : 0;
 }
 
 uint64_t DiskDirectory::get_power_on_reserve_bytes(uint32_t node_count) const {
   struct statvfs status {};
+  const DiskQuota quota = get_quota();
   // A file system that allocates inodes on demand, such as Btrfs, reports none at all.
-  if (::fstatvfs(descriptor_.get(), &status) != 0 || (status.f_files > 0 && status.f_favail < kMinFreeInodeCount)) {
+  if (::fstatvfs(descriptor_.get(), &status) != 0 || (status.f_files > 0 && status.f_favail < kMinFreeInodeCount) || quota.free_inode_count < kMinFreeInodeCount) {
     return UINT64_MAX;
   }
   // An ensemble has an odd size. Nothing is reserved for members that the empty file system could not host.
   const uint64_t member_count = std::min(node_count % 2 == 0 ? node_count - 1 : node_count, kMaxEtcdMemberCount);
-  return kEtcdStartSize *
-         std::min<uint64_t>(member_count, status.f_blocks * status.f_frsize / (kEtcdStartSize / 4 * 5));
+  const uint64_t total_bytes = std::min<uint64_t>(status.f_blocks * status.f_frsize, quota.limit_bytes);
+  return kEtcdStartSize * std::min(member_count, total_bytes / (kEtcdStartSize / 4 * 5));
 }
 
 // A device number is unique within one running kernel, which containers share. Cloned machines have equal UUIDs.

@@ -9,6 +9,7 @@
 
 #include "base/file_descriptor.h"
 #include "env/disk.h"
+#include "linux/disk/disk_quota.h"
 
 namespace floe {
 
@@ -38,6 +39,8 @@ class DiskDirectory {
   Result<Buffer> read_file(const std::string& name) const;
   /// See Disk::check_writable. It opens the file `name`, if that exists, and does not change it.
   Result<> check_writable(const std::string& name) const;
+  /// Reads the quota that the next two functions use. A change of a file does that too, if there is a quota.
+  void refresh_quota();
   uint64_t get_free_bytes() const;
   uint64_t get_power_on_reserve_bytes(uint32_t node_count) const;
   uint64_t get_file_system_id() const { return file_system_id_; }
@@ -57,6 +60,8 @@ class DiskDirectory {
   };
 
   Result<> check_permissions() const;
+  DiskQuota get_quota() const;
+  void refresh_existing_quota(bool has_freed_space);
   uint64_t compute_file_system_id() const;
   Result<FileDescriptor> open_file(const std::string& name, int flags) const;
   Result<std::shared_ptr<OpenFile>> get_cached_file(const std::string& name, int creation_flags = 0);
@@ -79,6 +84,9 @@ class DiskDirectory {
   std::list<std::shared_ptr<OpenFile>> cached_files_;
   /// Linux reports a writeback error once, and a second sync would succeed without the data.
   std::map<std::string, Error> sync_errors_;
+
+  mutable std::mutex quota_mutex_;
+  DiskQuota quota_;
 
   std::mutex directory_sync_mutex_;
   std::atomic<uint64_t> directory_error_count_ = 0;

@@ -7,6 +7,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/system_error.h"
+#include "linux/disk/disk_quota.h"
 #include "linux/etcd/etcd_client.h"
 
 namespace floe {
@@ -43,7 +44,7 @@ Result<> trim_files(const std::filesystem::path& directory) {
 void maintain_reserve(const std::filesystem::path& directory) {
   std::error_code ignored;
   const std::filesystem::path path = directory / "reserve";
-  const uintmax_t free_size = std::filesystem::space(directory, ignored).available;
+  const uintmax_t free_size = measure_free_bytes(directory);
   if (free_size < kReserveSize) {
     std::filesystem::remove(path, ignored);
   } else if (free_size > 4 * kReserveSize) {
