@@ -307,7 +307,8 @@ Result<std::string> ClusterDirectory::extend_revocation_list(absl::btree_set<Nod
   return create_revocation_list(get_authority_directory(), nodes);
 }
 
-Result<> ClusterDirectory::store_revocation_list(const std::string& list, const absl::btree_set<NodeId>& nodes, bool is_distributed) const {
+Result<> ClusterDirectory::store_revocation_list(const std::string& list, const absl::btree_set<NodeId>& nodes,
+                                                 bool is_distributed) const {
   FLOE_RETURN_IF_ERROR(write_text_file(get_credential_paths(get_authority_directory()).revocation_list, list));
   Result<> result = Ok{};
   for (const NodeId node : list_nodes()) {

@@ -87,7 +87,8 @@ class ClusterDirectory {
   Result<std::string> extend_revocation_list(absl::btree_set<NodeId>& nodes) const;
   /// Gives `list`, which revokes `nodes`, to the authority and to every node's directory. If `is_distributed`, the
   /// cluster record has it, so a node's copy that cannot be written is only a warning.
-  Result<> store_revocation_list(const std::string& list, const absl::btree_set<NodeId>& nodes, bool is_distributed) const;
+  Result<> store_revocation_list(const std::string& list, const absl::btree_set<NodeId>& nodes,
+                                 bool is_distributed) const;
   bool is_revoked(NodeId node) const;
 
   Result<> sync_file_system() const;

@@ -122,7 +122,8 @@ void trim_heap_periodically(Timer& timer) {
   });
 }
 
-/// Ends the process with `exit_code` after kTeardownTimeout. The destructors join threads that may wait for a hung disk.
+/// Ends the process with `exit_code` after kTeardownTimeout. The destructors join threads that may wait for a hung
+/// disk.
 void start_exit_timer(ExitCode exit_code) {
   const SignalBlocker blocker;
   create_thread([exit_code] {

@@ -88,7 +88,8 @@ wire::CutReplyT describe_sealed_cut(const ClusterDirectory& cluster) {
   std::vector<NodeId> lost_disks = list_attached_nodes(record);
   std::erase_if(lost_disks, [&](NodeId node) { return cluster.is_invited(node) || read_seal(cluster, node); });
   wire::CutReplyT reply = describe_last_cut(record);
-  reply.redundancy = std::min<uint32_t>(reply.redundancy, std::max(predict_redundancy(*record.placement, lost_disks), 0));
+  reply.redundancy =
+      std::min<uint32_t>(reply.redundancy, std::max(predict_redundancy(*record.placement, lost_disks), 0));
   return reply;
 }
 

@@ -87,7 +87,13 @@ Future<wire::CutReplyT> save_readable_cut(AsyncScope& scope, const LeaderContext
     }
     request.deadline_seconds = to_seconds(std::max<Duration>(deadline - context.clock.now(), 1ms));
   }
+  const bool was_frozen = context.get_record().mode == wire::Mode::kFrozen;
   wire::CutReplyT reply = co_await cuts.save_cut(request);
+  // An existing freeze answers without asking any node, and one may just have died with its disk.
+  if (const Duration poll_timeout = std::min<Duration>(kAnswerTimeout, (deadline - context.clock.now()) / 2);
+      was_frozen && !request.is_alarm && poll_timeout > 0s) {
+    co_await context.monitor.poll(poll_timeout);
+  }
   if (reply.outcome == wire::CutOutcome::kCompleted && may_have_unreadable_stripes(context)) {
     Future<> check =
         when_any(wait_for_repairs(scope, context, deadline), check_readable(scope, context, store, reply.cut));

@@ -47,22 +47,24 @@ wire::CutHealthT describe_cut_health(const ClusterRecord& record, const wire::St
   return health;
 }
 
+std::vector<NodeId> list_faulty_or_silent_disks(const LeaderContext& context) {
+  std::vector<NodeId> nodes = list_faulty_disks(context);
+  std::ranges::copy_if(list_attached_nodes(context.get_record()), std::back_inserter(nodes),
+                       [&](NodeId node) { return !context.monitor.is_answering(node); });
+  return nodes;
+}
+
 void add_disk_reports(const LeaderContext& context, const wire::StoredCutT& cut, wire::CutHealthT& health) {
-  const std::vector<NodeId> faulty_disks = list_faulty_disks(context);
-  std::vector<NodeId> faulty_or_silent_disks = faulty_disks;
   MigrationProgress progress;
   for (const NodeId node : list_attached_nodes(context.get_record())) {
     const wire::NodeReportT& report = context.monitor.get_report(node);
-    if (!context.monitor.is_answering(node)) {
-      faulty_or_silent_disks.push_back(node);
-    }
     progress.stripe_count += report.migration_stripe_count;
     progress.done_count += report.migrated_stripe_count;
   }
-  health.redundancy =
-      get_cut_redundancy(context.get_record(), count_volatile_disks(context, cut), faulty_or_silent_disks);
+  health.redundancy = get_cut_redundancy(context.get_record(), count_volatile_disks(context, cut),
+                                         list_faulty_or_silent_disks(context));
   health.redundancy_with_silent_nodes =
-      get_cut_redundancy(context.get_record(), count_volatile_disks(context, cut), faulty_disks);
+      get_cut_redundancy(context.get_record(), count_volatile_disks(context, cut), list_faulty_disks(context));
   if (health.rebuilt_fraction >= 0 && progress.stripe_count > 0) {
     health.rebuilt_fraction = static_cast<double>(progress.done_count) / static_cast<double>(progress.stripe_count);
   }
@@ -152,8 +154,8 @@ void add_reports(const LeaderContext& context, const PageCounts& added_credit, w
 
 void limit_redundancy(const LeaderContext& context, wire::CutReplyT& reply) {
   if (const wire::StoredCutT* cut = find_cut(context.get_record(), reply.cut)) {
-    const int redundancy =
-        get_cut_redundancy(context.get_record(), count_volatile_disks(context, *cut), list_faulty_disks(context));
+    const int redundancy = get_cut_redundancy(context.get_record(), count_volatile_disks(context, *cut),
+                                              list_faulty_or_silent_disks(context));
     reply.redundancy = std::min<uint32_t>(reply.redundancy, std::max(redundancy, 0));
   }
 }

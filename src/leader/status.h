@@ -11,7 +11,7 @@ wire::StatusReplyT describe_record(const ClusterRecord& record, const NodeOption
 /// Adds the nodes' reports. See `predict_flush_time` for `added_credit`.
 void add_reports(const LeaderContext& context, const PageCounts& added_credit, wire::StatusReplyT& status);
 
-/// Allows in `reply` for the disks that have been emptied or found damaged since its cut was saved.
+/// Allows in `reply` for the disks that are silent, or have been emptied or found damaged since its cut was saved.
 void limit_redundancy(const LeaderContext& context, wire::CutReplyT& reply);
 
 wire::ListCutsReplyT list_cuts(const ClusterRecord& record, CutId pending_cut);

@@ -157,8 +157,9 @@ Future<Buffer> DirectDisk::read_file(std::string name) {
 
 Future<> DirectDisk::check_writable() {
   return metadata_workers_.run<Ok>([this] {
- directory_->refresh_quota();  // Its limit may change, and other programs may use it.
- return directory_->check_writable(kReserveFileName); });
+    directory_->refresh_quota();  // Its limit may change, and other programs may use it.
+    return directory_->check_writable(kReserveFileName);
+  });
 }
 
 }  // namespace floe

@@ -299,14 +299,17 @@ void DiskDirectory::refresh_existing_quota(bool has_freed_space) {
 
 uint64_t DiskDirectory::get_free_bytes() const {
   struct statvfs status {};
-  return ::fstatvfs(descriptor_.get(), &status) == 0 ? std::min<uint64_t>(status.f_bavail * status.f_frsize, get_quota().free_bytes) : 0;
+  return ::fstatvfs(descriptor_.get(), &status) == 0
+             ? std::min<uint64_t>(status.f_bavail * status.f_frsize, get_quota().free_bytes)
+             : 0;
 }
 
 uint64_t DiskDirectory::get_power_on_reserve_bytes(uint32_t node_count) const {
   struct statvfs status {};
   const DiskQuota quota = get_quota();
   // A file system that allocates inodes on demand, such as Btrfs, reports none at all.
-  if (::fstatvfs(descriptor_.get(), &status) != 0 || (status.f_files > 0 && status.f_favail < kMinFreeInodeCount) || quota.free_inode_count < kMinFreeInodeCount) {
+  if (::fstatvfs(descriptor_.get(), &status) != 0 || (status.f_files > 0 && status.f_favail < kMinFreeInodeCount) ||
+      quota.free_inode_count < kMinFreeInodeCount) {
     return UINT64_MAX;
   }
   // An ensemble has an odd size. Nothing is reserved for members that the empty file system could not host.

@@ -38,7 +38,8 @@ void add_byte_limit(DiskQuota& quota, uint64_t limit_bytes, uint64_t used_bytes)
 void add_owner_limits(DiskQuota& quota, const FileDescriptor& directory, unsigned int type, uint32_t id) {
   constexpr uint64_t kBlockSize = 512;
   fs_disk_quota usage{};
-  if (::syscall(SYS_quotactl_fd, directory.get(), QCMD(static_cast<unsigned int>(Q_XGETQUOTA), type), id, &usage) != 0) {
+  if (::syscall(SYS_quotactl_fd, directory.get(), QCMD(static_cast<unsigned int>(Q_XGETQUOTA), type), id, &usage) !=
+      0) {
     return;
   }
   for (const uint64_t limit : {usage.d_blk_softlimit, usage.d_blk_hardlimit}) {
@@ -103,7 +104,8 @@ void start_quota_update(const FileDescriptor& directory) {
 uint64_t measure_free_bytes(const std::filesystem::path& directory) {
   std::error_code ignored;
   const FileDescriptor descriptor(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  return std::min<uint64_t>(std::filesystem::space(directory, ignored).available, read_disk_quota(descriptor).free_bytes);
+  return std::min<uint64_t>(std::filesystem::space(directory, ignored).available,
+                            read_disk_quota(descriptor).free_bytes);
 }
 
 }  // namespace floe

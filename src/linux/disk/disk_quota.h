@@ -1,4 +1,5 @@
-// The quotas that statvfs does not show: those of users, of groups and of Btrfs subvolumes. It does show project quotas.
+// The quotas that statvfs does not show: those of users, of groups and of Btrfs subvolumes. It does show project
+// quotas.
 #pragma once
 
 #include <cstdint>

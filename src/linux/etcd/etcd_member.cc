@@ -144,7 +144,7 @@ Result<> EtcdMember::spawn_process(const EtcdCommand& command, const FileDescrip
                                              .environment = {"GOMAXPROCS=2", "GOGC=25"},
                                              .output_descriptor = log.get(),
                                              .error_descriptor = log.get(),
- .disables_preallocation = true});
+                                             .disables_preallocation = true});
   if (process.has_error(ErrorCode::kNotFound)) {
     return make_error(ErrorCode::kNotFound, "etcd is not in PATH: install the package etcd-server");
   }
