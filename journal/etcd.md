@@ -53,8 +53,8 @@ retention lets it send a request too early. A longer retention would only have m
 | 10,000 to 15,000 back-to-back writes of 50 KiB | 19 to 21 MiB | 700 MiB | 10 |
 
 Limits that remain:
-- The preallocation exists until the next truncation: two segments at start-up, and one after each 64 MB written
-  (81 MiB in 2 of 200 samples).
+- A seccomp filter makes the segments sparse (H206). Without it, the preallocation exists until the next truncation: two segments
+  at start-up, and one after each 64 MB written (81 MiB in 2 of 200 samples).
 - The memory is presumably the Raft log, of which etcd keeps 5,000 entries past a snapshot, with no flag to change
   that. It grows with the size of the record, so the record should stay small.
 - A 50 KiB compare-and-swap takes 13 ms on 3 members and 10.5 ms on one (medians of 300), so the cost is not

@@ -1,4 +1,6 @@
 // The disks of most controllers fail, or have no room for etcd, and the other nodes take over.
+#include <gtest/gtest-spi.h>
+
 #include "sim/scripted_cluster.h"
 
 namespace floe::sim {
@@ -110,6 +112,14 @@ TEST_F(ControllerDisk, NoFreezeCompletesThatAMajorityCannotRemember) {
   EXPECT_FALSE(freeze_without_disks({kNode0, kNode1}));
   recover();
   expect_pages(kNode1, pages, 1);
+}
+
+// An expected failure, for L66: two of three machines can store nothing, so they could later restore an earlier cut.
+TEST_F(ControllerDisk, FreezeCompletesWithoutTheMemberFilesOfAMajority) {
+  start_with_saved_pages(3);
+  is_member_file_on_data_disk = true;
+  const bool has_completed = freeze_without_disks({kNode0, kNode1});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_completed), "has_completed");
 }
 
 TEST_F(ControllerDisk, PowerOnAvoidsNodesWhoseEtcdExits) {

@@ -211,14 +211,24 @@ def test_doctor_names_a_logind_file_that_overrides_that_of_unattended_upgrades(c
     assert re.findall(r"InhibitDelayMaxSec=(\d+)", subprocess.check_output(command, text=True)) == ["30", "60"]
 
 
-def test_a_laptop_beside_two_mains_nodes_leaves_the_last_cut_on_both(cluster):
+def drain_laptop_beside_two_mains_nodes(cluster):
     cluster.create(2, checkpoint_interval="off")
     cluster.run("up", "--node", 2, "--battery")
     run_workload(cluster, 0, "fill", size="1MiB")
     assert cluster.run_json("checkpoint")["redundancy"] == 2
     write_supply(cluster, 2, status="Discharging", capacity=3)
     wait_for_node_states(cluster, [2], "detached")
+
+
+def test_a_laptop_beside_two_mains_nodes_leaves_the_last_cut_on_both(cluster):
+    drain_laptop_beside_two_mains_nodes(cluster)
     assert cluster.run_json("verify")["redundancy"] == cluster.get_status()["redundancy"] == 1
+
+
+@pytest.mark.xfail(reason="L15: a laptop that leaves two mains nodes lowers the redundancy", strict=True)
+def test_a_laptop_that_leaves_two_mains_nodes_keeps_the_redundancy(cluster):
+    drain_laptop_beside_two_mains_nodes(cluster)
+    assert cluster.run_json("verify")["redundancy"] == 2
 
 
 READ_COPY_XFAIL = pytest.mark.xfail(reason="K14: a writer awaits the read copy of a suspended task host", strict=False)

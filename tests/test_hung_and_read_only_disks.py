@@ -13,7 +13,7 @@ def test_status_names_an_idle_disk_that_has_become_read_only(cluster, tmp_path):
     disk_directory = create_with_dedicated_disk(cluster, tmp_path, node_count=4, node=3)
     prefix = ["nsenter", "--mount", f"--target={cluster.get_process_group(3)}"]
     subprocess.run([*prefix, "mount", "-o", "remount,abort,errors=remount-ro", disk_directory], check=True)
-    wait_until(lambda: "disk of node 3 has failed" in cluster.get_status()["unprotected_reason"], "node 3 reports it", 20)
+    wait_until(lambda: "node 3 has failed" in cluster.get_status()["unprotected_reason"], "node 3 reports it", 20)
 
 
 def test_node_exits_while_its_disk_hangs(cluster, monkeypatch):

@@ -128,6 +128,14 @@ def test_down_ends_a_frozen_cluster_whose_controllers_have_exited(cluster, node_
     assert run_workload(cluster, 0, "verify")["versions"] == [256]
 
 
+def test_down_without_a_leader_counts_a_wiped_disk(cluster):
+    cluster.create(3, deadline="20s")
+    for node in (0, 1):
+        terminate_node(cluster, node)
+    cluster.wipe_disks(0)
+    assert cluster.run_json("down")["redundancy"] == 1
+
+
 def freeze_and_terminate_most_controllers(cluster, node_count):
     cluster.create(node_count, deadline="10s")
     run_workload(cluster, node_count - 1, "dirty", size="1MiB", count=256)

@@ -11,4 +11,5 @@ State: partly fixed
   shutdown. It must detach, a detached disk may be wiped, and no code on two disks survives the loss of two. Freezing instead was
   rejected: each closed lid would stop the cluster. The status and `floe verify` report the lower redundancy.
 - **Tests:** `Shutdown.MachinesThatStopInTurnKeepTheRedundancy` in sim/shutdown_test.cc;
-  `test_a_laptop_beside_two_mains_nodes_leaves_the_last_cut_on_both`.
+  `test_a_laptop_beside_two_mains_nodes_leaves_the_last_cut_on_both`. `test_a_laptop_that_leaves_two_mains_nodes_keeps_the_redundancy`
+  is the expected failure.

@@ -27,4 +27,4 @@ With five or more nodes, two failed disks leave a majority of the controllers. `
 **What cannot be fixed.** An independent tester (a model) failed two disks of three that also held `members.json`. Those machines can
 store nothing. If their disks work again at a power-on while the third is off, they are in the same state as after a power cut before
 the failure, from which they must start. A freeze on the third disk alone could thus be replaced by an earlier cut, so none is
-reported as completed: `NoFreezeCompletesThatAMajorityCannotRemember`.
+reported as completed: `NoFreezeCompletesThatAMajorityCannotRemember`. `FreezeCompletesWithoutTheMemberFilesOfAMajority` is the expected failure.
