@@ -12,7 +12,10 @@ units as before: a failed READ is better than lost output.
 
 **What failed.** Flushing only the units of regular files lost 42 of 46 lines that an unformatted unit had written to /dev/stdout.
 
-**Cost and limits.** Such a task makes up to 1,024 inquiries after a step if two units share a file. A named pipe that a unit opens without
+**Cost and limits.** Such a task makes up to 1,024 inquiries after a step if two units share a file. A named pipe that a numbered unit opens without
 `action='read'` counts as output.
+
+**Regression.** An independent tester (a model) found that the search also flushed a `NEWUNIT=` unit that read such a pipe. Those units are flushed only if
+they belong to a regular file, stdout or stderr.
 
 **Tests.** `test_flush_leaves_a_fortran_unit_that_reads_a_pipe_alone` and `test_fortran_stream_unit_of_stdout_is_flushed_beside_an_input_unit`.

@@ -8,6 +8,7 @@
 #include <chrono>
 #include <cstdint>
 #include <cstring>
+#include <functional>
 #include <optional>
 #include <set>
 #include <thread>
@@ -215,20 +216,23 @@ bool is_external_output_unit(const FortranRuntime& runtime, int32_t unit) {
   return status == 0 && (action_prefix == "WRITE" || (action_prefix == "READW" && !may_be_internal));
 }
 
-bool is_unit_of_input_pipe(const FortranRuntime& runtime, int32_t unit, const Descriptors& descriptors) {
-  const int number = runtime.get_descriptor != nullptr ? runtime.get_descriptor(&unit) : -1;
-  const auto found = std::ranges::find(descriptors, number, &OpenDescriptor::number);
-  return found != descriptors.end() && found->is_input_pipe;
-}
-
-/// INQUIRE names only one of the units of a file, so the others must be searched by their numbers.
+/// INQUIRE names only one of the units of a file, so the others must be searched by their numbers. Omits the units of
+/// the descriptors for which `is_omitted` holds.
 std::vector<int32_t> find_output_units(const FortranRuntime& runtime, int32_t first_unit, int32_t last_unit,
-                                       const Descriptors& descriptors) {
+                                       const Descriptors& descriptors, auto is_omitted) {
   std::vector<int32_t> units;
   for (int32_t unit = first_unit; unit <= last_unit; ++unit) {
     const bool is_reserved = unit < 0 && unit > kFirstNewUnit;
-    if (!is_reserved && is_external_output_unit(runtime, unit) && !is_unit_of_input_pipe(runtime, unit, descriptors)) {
+    if (!is_reserved && is_external_output_unit(runtime, unit)) {
       units.push_back(unit);
+    }
+  }
+  for (const OpenDescriptor& descriptor : descriptors) {
+    if (descriptor.is_writable && std::invoke(is_omitted, descriptor)) {
+      std::erase_if(units, [&](int32_t unit) {
+        return runtime.get_descriptor != nullptr ? runtime.get_descriptor(&unit) == descriptor.number
+                                                 : find_unit_of_file(runtime, descriptor.path) == unit;
+      });
     }
   }
   return units;
@@ -258,7 +262,8 @@ std::optional<std::vector<int32_t>> find_all_output_units(const FortranRuntime& 
     return unmatched_descriptors.empty();
   };
   if (!match_descriptors()) {
-    std::ranges::copy(find_output_units(runtime, 0, kMaxSearchedUnit, descriptors), std::back_inserter(units));
+    std::ranges::copy(find_output_units(runtime, 0, kMaxSearchedUnit, descriptors, &OpenDescriptor::is_input_pipe),
+                      std::back_inserter(units));
   }
   return match_descriptors() ? std::optional(std::move(units)) : std::nullopt;
 }
@@ -279,7 +284,10 @@ Result<> flush_units(const FortranRuntime& runtime, const Descriptors& descripto
   }
   if (has_shared_file && can_inquire) {
     const int32_t last_unit = runtime.call_flush != nullptr ? kFirstNewUnit : kMaxSearchedUnit;
-    std::ranges::copy(find_output_units(runtime, -kMaxSearchedUnit, last_unit, descriptors), std::back_inserter(units));
+    // A named pipe is open for both directions by default, and may be input.
+    const auto is_other_file = [](const OpenDescriptor& descriptor) { return descriptor.kind == OutputKind::kOther; };
+    std::ranges::copy(find_output_units(runtime, -kMaxSearchedUnit, last_unit, descriptors, is_other_file),
+                      std::back_inserter(units));
   }
   for (const int32_t unit : units) {
     FLOE_RETURN_IF_ERROR(flush_unit(runtime, unit));
@@ -295,7 +303,9 @@ Result<> flush_units(const FortranRuntime& runtime, const Descriptors& descripto
     return check_fortran_flush([&] { runtime.call_flush(nullptr); });
   }
   for (const int32_t unit : *output_units) {
-    FLOE_RETURN_IF_ERROR(check_fortran_flush([&] { runtime.call_flush(&unit); }));
+    if (unit >= 0) {  // As in the flush of all units.
+      FLOE_RETURN_IF_ERROR(check_fortran_flush([&] { runtime.call_flush(&unit); }));
+    }
   }
   return Ok{};
 }

@@ -86,12 +86,17 @@ def test_flush_leaves_a_fortran_unit_that_reads_a_pipe_alone(installation, clust
 
 @pytest.mark.parametrize("flags", [[], ["-static-libgfortran"]], ids=["shared", "static"])
 @pytest.mark.parametrize("unit", ["14", "new"])
-@pytest.mark.parametrize("script", ['exec "$0" "$1" <(yes)', 'yes | "$0" "$1" /dev/stdin', 'exec "$0" "$1" /dev/zero'])
-def test_fortran_stream_unit_of_stdout_is_flushed_beside_an_input_unit(installation, cluster, flags, unit, script):
+@pytest.mark.parametrize("script", [
+    'exec "$0" "$1" <(yes)', 'yes | "$0" "$1" /dev/stdin', 'exec "$0" "$1" /dev/zero',
+    'mkfifo "$2"; yes > "$2" & echo | "$0" "$1" "$2" new',
+])
+def test_fortran_stream_unit_of_stdout_is_flushed_beside_an_input_unit(
+    installation, cluster, tmp_path, flags, unit, script
+):
     program = installation.compile_program(DIRECTORY / "stream_writer.f90", *flags)
     cluster.create(1)
     options = ["--name=job", "--tasks=1", "--background"]
-    installation.run_job(cluster.directory, *options, "--", "bash", "-c", script, program, unit)
+    installation.run_job(cluster.directory, *options, "--", "bash", "-c", script, program, unit, tmp_path / "pipe")
     cluster.wait_for_step("job", 5)
     cluster.run("freeze")
     step_count = cluster.get_job("job")["step_index"]

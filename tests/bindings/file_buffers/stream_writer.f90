@@ -1,14 +1,15 @@
 ! Prints the index of each step through an unformatted unit, whose number the first argument gives, or else "new".
-! Each step also reads a byte of the file that the second argument names.
+! Each step also reads a byte of the file that the second argument names. With a third argument, it does so through a unit
+! from NEWUNIT= with the default action.
 module stream_steps
   use floe
   implicit none
-  integer :: output_stream
+  integer :: output_stream, input_stream = 10
 contains
   integer function run_step(task)
     type(floe_task), intent(in) :: task
     character(len=16) :: text
-    read (10) text(1:1)
+    read (input_stream) text(1:1)
     write (text, '(i0)') task%step_index
     write (output_stream) trim(text)//new_line(text)
     call sleep_microseconds(20000)
@@ -40,7 +41,11 @@ program stream_writer
     open (output_stream, file='/dev/stdout', access='stream')
   end if
   call get_command_argument(2, argument)
-  open (10, file=argument, access='stream', action='read')
+  if (command_argument_count() > 2) then
+    open (newunit=input_stream, file=argument, access='stream')
+  else
+    open (input_stream, file=argument, access='stream', action='read')
+  end if
   call floe_connect(client)
   call floe_run_task(client, run_step)
 end program
