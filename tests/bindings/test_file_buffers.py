@@ -9,6 +9,8 @@ from pathlib import Path
 
 import pytest
 
+from harness import wait_until
+
 DIRECTORY = Path(__file__).parent / "file_buffers"
 
 
@@ -107,6 +109,19 @@ def test_fortran_stream_unit_of_stdout_is_flushed_beside_an_input_unit(
 def test_flush_leaves_the_status_of_an_asynchronous_read_to_the_program(installation, cluster, tmp_path, flags):
     program = installation.compile_program(DIRECTORY / "asynchronous_history.f90", "-pthread", *flags)
     check_record_of_every_frozen_step(installation, cluster, tmp_path, [program])
+
+
+@pytest.mark.xfail(reason="H245: a numbered unit of a named pipe with the default action is flushed", strict=True)
+def test_flush_leaves_a_numbered_fortran_unit_of_a_named_pipe_alone(installation, cluster, tmp_path):
+    program = installation.compile_program(DIRECTORY / "stream_writer.f90")
+    command = ["bash", "-c", 'mkfifo "$1"; yes > "$1" & exec "$0" 14 "$1" numbered', program, tmp_path / "pipe"]
+    cluster.create(1)
+    installation.run_job(cluster.directory, "--name=job", "--tasks=1", "--background", "--", *command)
+    wait_until(
+        lambda: (job := cluster.get_job("job"))["state"] != "running" or job["step_index"] >= 5,
+        "the job fails or ends five steps",
+    )
+    assert cluster.get_job("job")["state"] == "running"
 
 
 def test_static_libgfortran_in_a_c_program_loses_no_record(installation, cluster, tmp_path):

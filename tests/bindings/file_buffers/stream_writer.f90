@@ -1,6 +1,6 @@
 ! Prints the index of each step through an unformatted unit, whose number the first argument gives, or else "new".
-! Each step also reads a byte of the file that the second argument names. With a third argument, it does so through a unit
-! from NEWUNIT= with the default action.
+! Each step also reads a byte of the file that the second argument names. With a third argument, that unit has the default
+! action, and comes from NEWUNIT= if the argument is "new".
 module stream_steps
   use floe
   implicit none
@@ -32,7 +32,7 @@ program stream_writer
   use stream_steps
   implicit none
   type(floe_client) :: client
-  character(len=4096) :: argument
+  character(len=4096) :: argument, input_kind
   call get_command_argument(1, argument)
   if (argument == 'new') then
     open (newunit=output_stream, file='/dev/stdout', access='stream')
@@ -41,8 +41,11 @@ program stream_writer
     open (output_stream, file='/dev/stdout', access='stream')
   end if
   call get_command_argument(2, argument)
-  if (command_argument_count() > 2) then
+  call get_command_argument(3, input_kind)
+  if (input_kind == 'new') then
     open (newunit=input_stream, file=argument, access='stream')
+  else if (input_kind /= '') then
+    open (input_stream, file=argument, access='stream')
   else
     open (input_stream, file=argument, access='stream', action='read')
   end if
