@@ -26,27 +26,36 @@ std::string qualify_key(uint64_t ensemble_id, const std::string& key) { return f
 /// The workers read it while they hold `export_mutex`, for which the event loop must not wait.
 class EtcdMetadataStore::SharedRevocationList {
  public:
-  std::string get_text() {
+  explicit SharedRevocationList(const CredentialPaths& credentials) : list_(RevocationList::load(credentials)) {}
+
+  Result<RevocationList> copy_list() {
     const std::scoped_lock lock(mutex_);
-    return text_;
+    return list_;
   }
-  void set_text(std::string text) {
+  Result<> update_list(const std::string& text) {
     const std::scoped_lock lock(mutex_);
-    text_ = std::move(text);
+    FLOE_RETURN_IF_ERROR(list_);
+    if (!text.empty()) {
+      FLOE_RETURN_IF_ERROR(list_->update(text));
+    }
+    return Ok{};
+  }
+  Result<> export_list(const std::filesystem::path& path) {
+    const Result<RevocationList> list = copy_list();
+    return list ? list->export_file(path) : list.error();
   }
 
  private:
   std::mutex mutex_;
-  std::string text_;
+  Result<RevocationList> list_;
 };
 
 EtcdMetadataStore::EtcdMetadataStore(EventLoop& loop, NodeId self, std::filesystem::path directory,
-                                     CredentialPaths credentials)
+                                     const CredentialPaths& credentials)
     : loop_(loop),
       self_(self),
       directory_(std::move(directory)),
-      credentials_(std::move(credentials)),
-      revocation_list_(std::make_shared<SharedRevocationList>()),
+      revocation_list_(std::make_shared<SharedRevocationList>(credentials)),
       slots_{Slot(loop), Slot(loop)} {
   for (size_t slot = 0; slot < slots_.size(); ++slot) {
     if (const Result<> removed = remove_directory(get_slot_directory(slot)); !removed) {
@@ -72,28 +81,29 @@ Future<> EtcdMetadataStore::start_member(Ensemble ensemble) {
   slot.ensemble_id = ensemble.id;
   slot.client = std::make_shared<EtcdClient>(command->client_endpoint, member_credentials);
   slot.member = std::make_unique<EtcdMember>(loop_, slot.workers, directory);
-  auto write_credentials = [=, credentials = credentials_, self = self_, list = revocation_list_,
+  auto write_credentials = [=, self = self_, list = revocation_list_,
                             host = command->client_endpoint.host]() -> Result<> {
-    Result<> result = issue_member_credentials(ensemble.authority, credentials, self, host, directory);
-    if (result) {
-      const std::scoped_lock lock(export_mutex);
-      result = export_revocation_list(credentials, list->get_text(), member_credentials.revocation_list);
+    const Result<RevocationList> loaded = list->copy_list();
+    if (!loaded) {  // A fault of this machine, which the other members can do without.
+      return Error{ErrorCode::kSystem, loaded.error().message};
     }
-    // Missing or damaged files of `credentials` are a fault of this machine, which the other members can do without.
-    return result.has_error(ErrorCode::kInvalidArgument) ? Error{ErrorCode::kSystem, result.error().message} : result;
+    FLOE_RETURN_IF_ERROR(
+        issue_member_credentials(ensemble.authority, loaded->get_authority_text(), self, host, directory));
+    const std::scoped_lock lock(export_mutex);
+    return list->export_list(member_credentials.revocation_list);
   };
   return slot.member->start(*std::move(command), std::move(write_credentials), wait_for_retirements(ensemble.slot));
 }
 
 // etcd reads the file at each handshake.
 Result<> EtcdMetadataStore::reload_revocation_list(const std::string& text) {
-  revocation_list_->set_text(text);
+  FLOE_RETURN_IF_ERROR(revocation_list_->update_list(text));
   for (size_t slot = 0; slot < slots_.size(); ++slot) {
     const std::filesystem::path path = get_credential_paths(get_slot_directory(slot)).revocation_list;
-    const auto export_list = [path, credentials = credentials_, list = revocation_list_]() -> Result<> {
+    const auto export_list = [path, list = revocation_list_]() -> Result<> {
       const std::scoped_lock lock(export_mutex);
       if (std::error_code ignored; std::filesystem::exists(path, ignored)) {
-        if (const Result<> result = export_revocation_list(credentials, list->get_text(), path); !result) {
+        if (const Result<> result = list->export_list(path); !result) {
           spdlog::error("{}", result.error().message);
         }
       }

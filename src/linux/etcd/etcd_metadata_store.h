@@ -25,8 +25,8 @@ namespace floe {
 class EtcdMetadataStore final : public MetadataStore, public AsyncScope {
  public:
   /// Slot s keeps its files in `directory`/etcd<s>. Construction deletes those two subdirectories and nothing else,
-  /// so lock the data directory, by opening its DirectDisk, first.
-  EtcdMetadataStore(EventLoop& loop, NodeId self, std::filesystem::path directory, CredentialPaths credentials);
+  /// so lock the data directory, by opening its DirectDisk, first. Only construction reads `credentials`.
+  EtcdMetadataStore(EventLoop& loop, NodeId self, std::filesystem::path directory, const CredentialPaths& credentials);
 
   Result<std::string> create_authority() override { return create_ensemble_authority(); }
   Result<> reload_revocation_list(const std::string& text) override;
@@ -68,8 +68,7 @@ class EtcdMetadataStore final : public MetadataStore, public AsyncScope {
   EventLoop& loop_;
   const NodeId self_;
   const std::filesystem::path directory_;
-  const CredentialPaths credentials_;
-  /// The list of the cluster record, which the file of `credentials_` may lack.
+  /// The node's own list and those of the cluster record, in memory, since the node's directory may fail.
   const std::shared_ptr<SharedRevocationList> revocation_list_;
   std::array<Slot, 2> slots_;
   std::set<uint64_t> started_ensemble_ids_;

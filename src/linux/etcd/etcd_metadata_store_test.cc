@@ -170,6 +170,13 @@ TEST_F(EtcdMetadataStoreTest, ConstructionDeletesOnlyItsLeftovers) {
   EXPECT_TRUE(std::filesystem::exists(credentials[0].certificate));
 }
 
+TEST_F(EtcdMetadataStoreTest, MemberStartsAfterTheNodesCredentialsBecomeUnreadable) {
+  ASSERT_TRUE(std::filesystem::remove(credentials[0].authority_certificate));
+  ASSERT_TRUE(std::filesystem::remove(credentials[0].revocation_list));
+  ASSERT_TRUE(start_ensemble(make_ensemble(1, 0, 1)));
+  EXPECT_TRUE(commit_record(0, 1, 0, "value"));
+}
+
 TEST_F(EtcdMetadataStoreTest, NamesTheCauseOfFailedStart) {
   EXPECT_THAT(start_ensemble({1, 0, {{to_node_id(0), "host"}}}).error().message,
               HasSubstr("\"host\" is not HOST:PORT"));

@@ -236,16 +236,16 @@ Result<std::string> create_ensemble_authority() {
   return get_memory_contents(*output);
 }
 
-Result<> issue_member_credentials(const std::string& ensemble_authority, const CredentialPaths& node_credentials,
+Result<> issue_member_credentials(const std::string& ensemble_authority, const std::string& cluster_authority,
                                   NodeId node, const std::string& host, const std::filesystem::path& output_directory) {
   const Bio input(BIO_new_mem_buf(ensemble_authority.data(), static_cast<int>(ensemble_authority.size())));
   const Identity authority{read_certificate(input),
                            Key(PEM_read_bio_PrivateKey(input.get(), nullptr, nullptr, nullptr))};
   const Certificate cluster_certificate =
-      read_certificate(Bio(BIO_new_file(node_credentials.authority_certificate.c_str(), "re")));
+      read_certificate(Bio(BIO_new_mem_buf(cluster_authority.data(), static_cast<int>(cluster_authority.size()))));
   if (!authority.certificate || !authority.key || !cluster_certificate) {
-    return make_error(ErrorCode::kInvalidArgument, "cannot read the authority of the ensemble, or {}: {}",
-                      node_credentials.authority_certificate.native(), take_openssl_error());
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cannot read the authority of the ensemble, or that of the cluster: {}", take_openssl_error());
   }
   const auto identity = create_node_identity(authority, node, host);
   FLOE_RETURN_IF_ERROR(identity);

@@ -39,8 +39,8 @@ Result<std::string> create_ensemble_authority();
 
 /// Writes the credentials of the etcd member of `node` to `get_credential_paths(output_directory)`, except the
 /// revocation list. etcd requires a certificate to name the host, which may have changed since the node's own was
-/// issued. The member trusts both `ensemble_authority` and the authority of `node_credentials`.
-Result<> issue_member_credentials(const std::string& ensemble_authority, const CredentialPaths& node_credentials,
+/// issued. The member trusts both `ensemble_authority` and the PEM certificate `cluster_authority`.
+Result<> issue_member_credentials(const std::string& ensemble_authority, const std::string& cluster_authority,
                                   NodeId node, const std::string& host, const std::filesystem::path& output_directory);
 
 /// Every certificate of a node has the same serial number, so that revoking the node revokes them all.

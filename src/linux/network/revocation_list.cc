@@ -103,16 +103,14 @@ Result<> RevocationList::write_file() const {
   return replace_file(credentials_.revocation_list, text_, /*must_sync=*/true);
 }
 
-Result<> export_revocation_list(const CredentialPaths& credentials, const std::string& later_list,
-                                const std::filesystem::path& path) {
+Result<> RevocationList::export_file(const std::filesystem::path& path) const {
   // etcd reads only one list, and does not check its signature.
-  const auto list = merge_lists(later_list + read_pem_file(credentials.revocation_list),
-                                read_pem_file(credentials.authority_certificate), credentials);
+  const auto list = merge_lists(text_, authority_text_, credentials_);
   FLOE_RETURN_IF_ERROR(list);
   const Bio output(BIO_new(BIO_s_mem()));
   if (!output || i2d_X509_CRL_bio(output.get(), list->get()) != 1) {
     return make_error(ErrorCode::kInvalidArgument, "cannot convert the revocation list {}: {}",
-                      credentials.revocation_list.native(), take_openssl_error());
+                      credentials_.revocation_list.native(), take_openssl_error());
   }
   return replace_file(path, get_memory_contents(*output), /*must_sync=*/false);
 }

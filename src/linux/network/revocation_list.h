@@ -21,6 +21,10 @@ class RevocationList {
   Result<std::vector<NodeId>> update(const std::string& text);
   /// Makes the updates durable. It may block.
   Result<> write_file() const;
+  /// Replaces `path` with the list in DER, the only encoding that every etcd from 3.4 to 3.6 parses. Reads no file.
+  Result<> export_file(const std::filesystem::path& path) const;
+  /// The PEM certificate of the authority.
+  const std::string& get_authority_text() const { return authority_text_; }
 
  private:
   explicit RevocationList(CredentialPaths credentials) : credentials_(std::move(credentials)) {}
@@ -33,10 +37,5 @@ class RevocationList {
 
 /// Returns the nodes that the PEM `text` revokes. Fails unless the authority of `credentials` has signed it.
 Result<absl::btree_set<NodeId>> parse_revoked_nodes(const std::string& text, const CredentialPaths& credentials);
-
-/// Replaces `path` with the union of `credentials.revocation_list` and the PEM `later_list`, which may be empty. It
-/// writes DER, the only encoding that every etcd from 3.4 to 3.6 parses.
-Result<> export_revocation_list(const CredentialPaths& credentials, const std::string& later_list,
-                                const std::filesystem::path& path);
 
 }  // namespace floe

@@ -22,7 +22,9 @@ TEST(RevocationListTest, ListThatIsNoSupersetWithdrawsNoRevocation) {
   EXPECT_THAT(RevocationList::load(paths)->get_nodes(), testing::ElementsAre(NodeId{1}, NodeId{2}));
 
   const std::filesystem::path exported_path = directory.get_path() / "etcd.crl";
-  ASSERT_TRUE(export_revocation_list(paths, *create_revocation_list(authority, {NodeId{3}}), exported_path));
+  RevocationList list = *RevocationList::load(paths);
+  ASSERT_TRUE(list.update(*create_revocation_list(authority, {NodeId{3}})));
+  ASSERT_TRUE(list.export_file(exported_path));
   const OpenSslPointer<BIO, BIO_free> file(BIO_new_file(exported_path.c_str(), "re"));
   const OpenSslPointer<X509_CRL, X509_CRL_free> exported(d2i_X509_CRL_bio(file.get(), nullptr));
   EXPECT_EQ(sk_X509_REVOKED_num(X509_CRL_get_REVOKED(exported.get())), 3);
