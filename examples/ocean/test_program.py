@@ -26,6 +26,7 @@ class InputFile:
     longitudes: Any = field(default_factory=lambda: LONGITUDES)
     latitudes: Any = field(default_factory=lambda: LATITUDES)
     longitude_units: str = "degrees_east"
+    latitude_units: str = "degrees_north"
     data_type: str = "f4"
     is_transposed: bool = False
     extra_dimensions: tuple[tuple[str, int], ...] = ()
@@ -40,7 +41,7 @@ class InputFile:
     def write_file(self, path: Path) -> None:
         with netCDF4.Dataset(path, "w", format=self.file_format) as dataset:
             for name, values, units in [("x", self.longitudes, self.longitude_units),
-                                        ("y", self.latitudes, "degrees_north")]:
+                                        ("y", self.latitudes, self.latitude_units)]:
                 dataset.createDimension(name, len(values))
                 dataset.createVariable(name, "f8", [name])[:] = values
                 dataset[name].units = units
@@ -94,6 +95,11 @@ ENCODINGS = {
     "descending longitudes": lambda file: file.select_columns(COLUMNS[::-1], LONGITUDES[::-1]),
     "duplicate wrap column": lambda file: file.select_columns([*COLUMNS, 0], [*LONGITUDES, 362.5]),
     "degrees west": lambda file: replace(file, longitudes=-LONGITUDES, longitude_units="degrees_west"),
+    "deg_west": lambda file: replace(file, longitudes=-LONGITUDES, longitude_units="deg_west"),
+    "deg_south": lambda file: replace(file, latitudes=-LATITUDES, latitude_units="deg_south"),
+    "degree_S": lambda file: replace(file, latitudes=-LATITUDES, latitude_units="degree_S"),
+    "capitalized attributes": lambda file: file.map_values(lambda values: values * 2,
+                                                           attributes=file.attributes | {"Scale_Factor": 0.5}),
     "descending latitudes": lambda file: file.map_values(np.flipud, latitudes=LATITUDES[::-1]),
     "transposed": lambda file: replace(file, is_transposed=True),
     "single time and level": lambda file: replace(file, extra_dimensions=(("time", 1), ("level", 1))),
@@ -142,6 +148,8 @@ def test_encoding_does_not_change_the_result(tmp_path: Path, expected_digest: st
     {"winds": WINDS.map_values(lambda values: (values + 128).astype("u1").view("i1"), data_type="i1",
                                attributes={"add_offset": -128.0, "valid_range": np.array([0, 254], "i2")})},
     {"winds": WINDS.map_values(lambda values: values * 100, attributes={"units": "cm/s"})},
+    {"winds": WINDS.map_values(lambda values: values * 100, attributes={"Units": "cm/s"})},
+    {"winds": replace(WINDS, attributes={"UNITS": "cm/s", "units": "m/s", "Units": "cm/s"})},
     {"winds": replace(WINDS, extra_dimensions=(("time", 2),))},
     {"winds": replace(WINDS, variables=dict(zip("ab", WINDS.variables.values()))),
      "eastward_wind_variable": "a", "northward_wind_variable": "b"},

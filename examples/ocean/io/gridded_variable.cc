@@ -5,6 +5,7 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 
+#include <array>
 #include <cmath>
 #include <initializer_list>
 
@@ -37,10 +38,16 @@ DimensionKind classify_name(const std::string& name) {
   return is_one_of(lower_name, {"time", "month", "t"}) ? DimensionKind::kTime : DimensionKind::kOther;
 }
 
-bool is_westward(std::string_view units) {
-  return is_one_of(units, {"degreeswest", "degreewest", "degreesw", "degreew"});
+/// Whether `coordinate` is in degrees toward `direction`, such as degrees_west, deg_west or degW for "west".
+bool has_direction(const InputFile& file, const VariableInfo& coordinate, std::string_view direction) {
+  const std::string units = file.get_text_attribute(coordinate, "units");
+  return std::ranges::any_of(std::array<std::string_view, 4>{"degrees", "degree", "degs", "deg"}, [&](auto prefix) {
+    std::string suffix = units.starts_with(prefix) ? units.substr(prefix.size()) : "";
+    const bool is_plural = suffix.starts_with('s') && !prefix.ends_with('s');
+    std::erase_if(suffix, [](char character) { return !absl::ascii_isalpha(character); });
+    return suffix.starts_with(direction) || (suffix == direction.substr(0, 1) && !is_plural);
+  });
 }
-bool is_southward(std::string_view units) { return is_one_of(units, {"degreessouth", "degreesouth", "degreess"}); }
 
 DimensionKind classify_coordinate(const InputFile& file, const VariableInfo& coordinate) {
   const std::string units = get_normalized_units(file, coordinate);
@@ -48,10 +55,10 @@ DimensionKind classify_coordinate(const InputFile& file, const VariableInfo& coo
   if (standard_name.starts_with("grid_") || standard_name.starts_with("projection_")) {
     return DimensionKind::kOther;
   }
-  if (is_westward(units) || is_one_of(units, {"degreeseast", "degreeeast", "degreese", "degreee"})) {
+  if (has_direction(file, coordinate, "east") || has_direction(file, coordinate, "west")) {
     return DimensionKind::kLongitude;
   }
-  if (is_southward(units) || is_one_of(units, {"degreesnorth", "degreenorth", "degreesn", "degreen"})) {
+  if (has_direction(file, coordinate, "north") || has_direction(file, coordinate, "south")) {
     return DimensionKind::kLatitude;
   }
   if (absl::StrContains(units, "since")) {
@@ -93,8 +100,7 @@ Result<std::vector<double>> read_degrees(const InputFile& file, const VariableIn
   std::vector<size_t> count(variable.dimensions.size());
   std::ranges::transform(variable.dimensions, count.begin(), &Dimension::length);
   Result<std::vector<double>> values = file.read_values(variable, std::vector<size_t>(count.size()), count);
-  if (const std::string units = get_normalized_units(file, variable);
-      values && (is_westward(units) || is_southward(units))) {
+  if (values && (has_direction(file, variable, "west") || has_direction(file, variable, "south"))) {
     std::ranges::transform(*values, values->begin(), std::negate());
   }
   return values;

@@ -1,6 +1,7 @@
 #include "ocean/io/input_file.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <netcdf.h>
@@ -32,6 +33,31 @@ double get_default_fill_value(nc_type type) {
 /// attribute.
 double convert_to_packed(double value, const VariableInfo& variable, const ValueEncoding& encoding) {
   return variable.type == NC_FLOAT ? static_cast<float>(value) : encoding.apply_signedness(value);
+}
+
+/// Returns the spelling that `variable` has for the attribute `name`. An exact match precedes one in another case.
+std::string find_attribute_name(int file_id, const VariableInfo& variable, const std::string& name) {
+  std::string spelling = name;
+  std::array<char, NC_MAX_NAME + 1> candidate{};
+  int count = 0;
+  nc_inq_varnatts(file_id, variable.id, &count);
+  for (int index = 0; index < count && nc_inq_attname(file_id, variable.id, index, candidate.data()) == NC_NOERR;
+       ++index) {
+    if (name == candidate.data()) {
+      return name;
+    }
+    if (absl::EqualsIgnoreCase(name, candidate.data())) {
+      spelling = candidate.data();
+    }
+  }
+  return spelling;
+}
+
+/// Returns NC_NAT if `variable` has no attribute `name`.
+nc_type get_attribute_type(int file_id, const VariableInfo& variable, const std::string& name) {
+  nc_type type = NC_NAT;
+  nc_inq_atttype(file_id, variable.id, find_attribute_name(file_id, variable, name).c_str(), &type);
+  return type;
 }
 
 }  // namespace
@@ -100,18 +126,19 @@ Result<> InputFile::check_file_size() const {
 }
 
 std::string InputFile::get_text_attribute(const VariableInfo& variable, const char* name) const {
+  const std::string spelling = find_attribute_name(id_, variable, name);
   nc_type type = NC_NAT;
   size_t length = 0;
-  if (nc_inq_att(id_, variable.id, name, &type, &length) != NC_NOERR) {
+  if (nc_inq_att(id_, variable.id, spelling.c_str(), &type, &length) != NC_NOERR) {
     return {};
   }
   std::string text;
   if (type == NC_CHAR) {
     std::vector<char> characters(length + 1);
-    nc_get_att_text(id_, variable.id, name, characters.data());
+    nc_get_att_text(id_, variable.id, spelling.c_str(), characters.data());
     text = characters.data();
-  } else if (char* value = nullptr;
-             type == NC_STRING && length == 1 && nc_get_att_string(id_, variable.id, name, &value) == NC_NOERR) {
+  } else if (char* value = nullptr; type == NC_STRING && length == 1 &&
+                                    nc_get_att_string(id_, variable.id, spelling.c_str(), &value) == NC_NOERR) {
     text = value != nullptr ? value : "";
     nc_free_string(1, &value);
   }
@@ -119,15 +146,16 @@ std::string InputFile::get_text_attribute(const VariableInfo& variable, const ch
 }
 
 Result<std::vector<double>> InputFile::read_numeric_attribute(const VariableInfo& variable, const char* name) const {
+  const std::string spelling = find_attribute_name(id_, variable, name);
   std::vector<double> values;
   nc_type type = NC_NAT;
   size_t length = 0;
-  if (nc_inq_att(id_, variable.id, name, &type, &length) != NC_NOERR) {
+  if (nc_inq_att(id_, variable.id, spelling.c_str(), &type, &length) != NC_NOERR) {
     return values;
   }
   if (type != NC_CHAR && type != NC_STRING) {
     values.resize(length);
-    FLOE_RETURN_IF_ERROR(check_status(nc_get_att_double(id_, variable.id, name, values.data())));
+    FLOE_RETURN_IF_ERROR(check_status(nc_get_att_double(id_, variable.id, spelling.c_str(), values.data())));
     return values;
   }
   const std::string text = get_text_attribute(variable, name);
@@ -150,8 +178,8 @@ Result<ValueEncoding> InputFile::read_encoding(const VariableInfo& variable) con
   }
   // The classic formats have no unsigned byte, and mark one by a valid range beyond that of a signed byte.
   for (const char* name : {"valid_max", "valid_range"}) {
-    if (nc_type type = NC_NAT; variable.type == NC_BYTE && nc_inq_atttype(id_, variable.id, name, &type) == NC_NOERR &&
-                               !is_floating_point(type)) {
+    if (const nc_type type = get_attribute_type(id_, variable, name);
+        variable.type == NC_BYTE && type != NC_NAT && !is_floating_point(type)) {
       const Result<std::vector<double>> bounds = read_numeric_attribute(variable, name);
       if (bounds && !bounds->empty() && bounds->front() >= 0 && bounds->back() > NC_MAX_BYTE) {
         encoding.unsigned_modulus = NC_MAX_UBYTE + 1;
@@ -170,10 +198,8 @@ Result<ValueEncoding> InputFile::read_encoding(const VariableInfo& variable) con
   }
   Result<std::vector<double>> missing_values = read_numeric_attribute(variable, "missing_value");
   FLOE_RETURN_IF_ERROR(missing_values);
-  nc_type missing_type = NC_NAT;
-  encoding.has_float_missing_values = variable.type == NC_DOUBLE &&
-                                      nc_inq_atttype(id_, variable.id, "missing_value", &missing_type) == NC_NOERR &&
-                                      missing_type == NC_FLOAT;
+  encoding.has_float_missing_values =
+      variable.type == NC_DOUBLE && get_attribute_type(id_, variable, "missing_value") == NC_FLOAT;
   missing_values->push_back(fill_value);
   for (const double value : *missing_values) {
     encoding.missing_values.push_back(convert_to_packed(value, variable, encoding));
@@ -188,8 +214,8 @@ Result<ValueEncoding> InputFile::read_encoding(const VariableInfo& variable) con
 Result<> InputFile::read_valid_ranges(const VariableInfo& variable, ValueEncoding& encoding) const {
   const bool is_packed = !is_floating_point(variable.type) && (encoding.scale_factor != 1 || encoding.add_offset != 0);
   for (const std::string name : {"valid_min", "valid_max", "valid_range"}) {
-    nc_type type = NC_NAT;
-    if (nc_inq_atttype(id_, variable.id, name.c_str(), &type) != NC_NOERR) {
+    const nc_type type = get_attribute_type(id_, variable, name);
+    if (type == NC_NAT) {
       continue;
     }
     const Result<std::vector<double>> bounds = read_numeric_attribute(variable, name.c_str());
