@@ -5,6 +5,7 @@ import os
 import stat
 import subprocess
 import tempfile
+import time
 import tomllib
 
 import pytest
@@ -67,6 +68,51 @@ def test_export_appends_to_the_file_of_an_inherited_descriptor(cluster, tmp_path
     script = f'"$0" --json export data {redirection} "$1"'
     assert cluster.start_client(0, "sh", "-c", script, get_program("floe"), path).wait() == 0
     assert path.read_text() == "firstfirst"
+
+
+@pytest.mark.parametrize("path, redirection", [("/proc/$$/fd/3", ">>"), ("/proc/thread-self/fd/3", ">"),
+                                               ("link", ">"), ("/dev/fd/3", ">")])
+def test_export_keeps_the_other_output_of_a_descriptor(cluster, tmp_path, path, redirection):
+    cluster.create(1)
+    (tmp_path / "input").write_text("body")
+    (tmp_path / "link").symlink_to("/dev/fd/3")
+    cluster.run("import", "data", tmp_path / "input")
+    script = f'cd "$1"; exec 3{redirection} archive; echo head >&3; "$0" export data {path} && echo tail >&3'
+    assert cluster.start_client(0, "sh", "-c", script, get_program("floe"), tmp_path).wait() == 0
+    assert (tmp_path / "archive").read_text() == "head\nbodytail\n"
+
+
+def test_export_creates_the_target_of_a_symbolic_link(cluster, tmp_path):
+    cluster.create(1)
+    (tmp_path / "input").write_text("body")
+    cluster.run("import", "data", tmp_path / "input")
+    for name, target in [("link", "target"), ("loop", "loop")]:
+        (tmp_path / name).symlink_to(target)
+    cluster.run("export", "data", tmp_path / "link")
+    assert (tmp_path / "target").read_text() == "body"
+    assert "symbolic links" in cluster.run("export", "data", tmp_path / "loop", exit_code=1).stderr
+    assert (tmp_path / "link").is_symlink() and (tmp_path / "loop").is_symlink()
+
+
+def test_up_syncs_a_configuration_before_it_replaces_the_old_one(cluster, monkeypatch):
+    cluster.create(4)
+    cluster.kill_nodes(3)
+    monkeypatch.setenv("LD_PRELOAD", str(get_build_directory() / "lib/liblogging_sync.so"))
+    assert f"synced {cluster.get_node_directory(3)}/node.toml." in cluster.run("up", "--node", 3).stderr
+
+
+def test_import_that_a_restore_interrupts_does_not_fail_with_a_complete_region(cluster, tmp_path):
+    cluster.create(3)
+    (tmp_path / "input").write_bytes(os.urandom(50000))
+    for round_index in range(12):
+        names = [f"data-{round_index}-{index}" for index in range(6)]
+        imports = {name: cluster.start("import", name, tmp_path / "input") for name in names}
+        time.sleep(round_index / 100)  # Varies the phase of the imports in which the freeze begins.
+        cluster.run("freeze")
+        cluster.run("restore", "--yes")
+        failed_names = {name for name, command in imports.items() if command.wait() == 1}
+        assert not failed_names & {region["name"] for region in cluster.get_status()["regions"]
+                                   if not region["incomplete"]}
 
 
 def test_import_refuses_a_file_that_changes_through_a_mapping(cluster):

@@ -39,6 +39,10 @@ Result<> write_text_file(const Path& path, std::string_view text, mode_t mode) {
     return make_system_error("create {}", path.native());
   }
   Result<> result = write_all(file.get(), text, path);
+  // XFS may commit the rename before the data, and a power cut would then leave an empty file.
+  if (result && ::access(path.c_str(), F_OK) == 0 && ::fsync(file.get()) != 0) {
+    result = make_system_error("sync {}", path.native());
+  }
   if (result && ::rename(temporary.c_str(), path.c_str()) != 0) {
     result = make_system_error("replace {}", path.native());
   }

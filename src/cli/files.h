@@ -18,7 +18,7 @@ inline constexpr size_t kMaxConfigurationSize = size_t{1} << 20;
 /// Fails as soon as it has read more than `max_size` bytes.
 Result<std::string> read_text_file(const Path& path, size_t max_size = size_t{256} << 20);
 
-/// Replaces the file atomically. It is not synced.
+/// Replaces the file atomically: a power cut leaves the old text or the new one. A new file is not synced.
 Result<> write_text_file(const Path& path, std::string_view text, mode_t mode = 0644);
 
 /// Makes the file or directory `path`, and its name, durable.

@@ -104,6 +104,7 @@ Result<> NodeLauncher::start_node(NodeId node, const std::vector<NodeId>& absent
   const Result<pid_t> id = start_child(options);
   FLOE_RETURN_IF_ERROR(id);
   processes_[node] = {*id, log_offset};
+  ::unlink(cluster_.get_pid_path(node).c_str());  // Replacing the file would delay the next node by an fsync.
   return write_text_file(cluster_.get_pid_path(node), fmt::format("{}\n", *id));
 }
 

@@ -6,7 +6,7 @@
 namespace floe::cli {
 
 /// A file that is written sequentially, and that appears at its path only when it is complete and durable.
-/// If the path names a pipe, a device or a descriptor of this process, that is written directly.
+/// If the path names a pipe, a device or a descriptor of a process, that is written directly.
 class OutputFile {
  public:
   static Result<OutputFile> open(const Path& path);

@@ -220,6 +220,14 @@ Result<uint64_t> copy_region(const ClusterDirectory& cluster, const std::string&
   return export_image(cluster, name, cut, file);
 }
 
+/// If a restore ends a request, the restored cut may already hold the request's change.
+Report report_change_error(Error error) {
+  if (error.code == ErrorCode::kRolledBack) {
+    error = {ErrorCode::kDisconnected, "a restore interrupted the command; `floe status` lists the regions"};
+  }
+  return report_call_error(error);
+}
+
 Report report_transfer(std::string text, const std::string& name, const Path& path, uint64_t size) {
   return {.text = std::move(text), .json = {{"region", name}, {"file", path}, {"size", size}}};
 }
@@ -258,7 +266,7 @@ Result<Report> import_region(const ClusterDirectory& cluster, const std::string&
   const wire::CompleteImportRequestT completion{.name = name, .creation_id = region->creation_id};
   if (const Result<> completed = wait_for_result(client.start_call(completion, kForever), check_interrupt);
       !completed) {
-    return report_call_error(completed.error());
+    return report_change_error(completed.error());
   }
   return report_transfer(fmt::format("imported {} into region {}\n", format_size(region->size), make_printable(name)),
                          name, path, region->size);
@@ -292,7 +300,7 @@ Result<Report> delete_region(const ClusterDirectory& cluster, const std::string&
   const Result<> deleted = client.call(wire::DeleteRegionRequestT{.name = name, .must_be_unused = !is_forced},
                                        {.activity = "deleting the region", .reply_timeout = kForever});
   if (!deleted) {
-    return report_call_error(deleted.error());
+    return report_change_error(deleted.error());
   }
   return Report{.text = fmt::format("deleted region {}\n", make_printable(name)), .json = {{"region", name}}};
 }
