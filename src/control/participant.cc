@@ -194,7 +194,7 @@ void Participant::handle_heartbeat(const wire::HeartbeatT& heartbeat, Duration d
   report.migrated_stripe_count = migration.done_count;
   report.task_count = jobs_.get_task_count();
   if (heartbeat.include_jobs) {
-    for (wire::JobSummaryT& job : jobs_.list_jobs()) {
+    for (wire::JobSummaryT& job : jobs_.list_jobs_and_copies()) {
       report.jobs.push_back(std::make_unique<wire::JobSummaryT>(std::move(job)));
     }
   }

@@ -319,10 +319,13 @@ Future<> JobHome::hand_over_jobs() {
   const AsyncMutex::Lock lock = co_await hand_over_mutex_.lock();
   ++staging_count_;
   std::vector<Future<>> hand_overs;
-  for (const wire::JobSummaryT& job : list_jobs()) {
+  departing_jobs_ = list_jobs();
+  hand_overs.reserve(departing_jobs_.size());
+  for (const wire::JobSummaryT& job : departing_jobs_) {
     hand_overs.push_back(hand_over_job(job.name));
   }
   co_await wait_for_all(std::move(hand_overs));
+  departing_jobs_.clear();
   co_return Ok{};
 }
 

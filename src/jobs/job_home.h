@@ -42,6 +42,8 @@ class JobHome : public AsyncScope {
   std::vector<NodeId> list_hosts() const;
   std::vector<NodeId> list_former_hosts() const;
   std::vector<wire::JobSummaryT> list_jobs() const;
+  /// While `hand_over_jobs` runs, returns the jobs as they were at its start.
+  const std::vector<wire::JobSummaryT>& get_departing_jobs() const { return departing_jobs_; }
 
   void handle_arrival(NodeId host, wire::BarrierArrivalT arrival);
 
@@ -89,6 +91,7 @@ class JobHome : public AsyncScope {
   StagedOutputs staged_outputs_{clock_};
   uint64_t staging_count_ = 0;
   AsyncMutex hand_over_mutex_;
+  std::vector<wire::JobSummaryT> departing_jobs_;
   AsyncMutex recovery_mutex_;
 };
 

@@ -112,6 +112,16 @@ std::vector<wire::JobReplicaSummaryT> JobReplicaStore::list_replicas() const {
   return summaries;
 }
 
+std::vector<wire::JobSummaryT> JobReplicaStore::list_unsaved_jobs() const {
+  std::vector<wire::JobSummaryT> jobs;
+  for (const auto& [name, replica] : replica_by_name_) {
+    if (replica.record.request && !cluster_.is_epoch_saved(replica.epoch)) {
+      jobs.push_back(summarize_record(replica.record));
+    }
+  }
+  return jobs;
+}
+
 Future<> JobReplicaStore::send_replicas_to_homes(std::vector<std::string> names) {
   std::vector<Future<>> recoveries;
   for (const std::string& name : names) {

@@ -18,6 +18,8 @@ class JobReplicaStore : public AsyncScope {
   /// Discards the replicas that are no newer than the last cut, unless their job has tasks on this node.
   void discard_saved_replicas();
   std::vector<wire::JobReplicaSummaryT> list_replicas() const;
+  /// Returns the jobs whose replicas are newer than the last cut.
+  std::vector<wire::JobSummaryT> list_unsaved_jobs() const;
   /// Completes once the homes of the jobs `names` have recovered them. It is idempotent.
   Future<> send_replicas_to_homes(std::vector<std::string> names);
 

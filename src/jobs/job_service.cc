@@ -70,6 +70,16 @@ void JobService::handle_client_closed(ClientId client) { forwarder_->handle_clie
 
 std::vector<wire::JobSummaryT> JobService::list_jobs() const { return home_->list_jobs(); }
 
+std::vector<wire::JobSummaryT> JobService::list_jobs_and_copies() const {
+  std::vector<wire::JobSummaryT> jobs = home_->list_jobs();
+  for (const auto& copies : {home_->get_departing_jobs(), replicas_->list_unsaved_jobs()}) {
+    for (const wire::JobSummaryT& job : copies) {
+      jobs.emplace_back(job).is_copy = true;
+    }
+  }
+  return jobs;
+}
+
 uint32_t JobService::get_task_count() const { return host_->get_task_count(); }
 
 Duration JobService::get_boundary_delay() const { return host_->get_boundary_delay(); }

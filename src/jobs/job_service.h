@@ -82,6 +82,8 @@ class JobService : public AsyncScope {
 
   /// The jobs whose home is this node.
   std::vector<wire::JobSummaryT> list_jobs() const;
+  /// Also returns, with `is_copy`, the jobs that this node backs up or is handing over.
+  std::vector<wire::JobSummaryT> list_jobs_and_copies() const;
   /// The tasks that this node hosts.
   uint32_t get_task_count() const;
   /// A recent upper estimate of the time that this node's tasks take to reach a boundary or to yield.

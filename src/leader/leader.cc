@@ -539,7 +539,9 @@ Future<wire::StatusReplyT> Leader::get_status() {
     known_jobs_.clear();
   }
   for (const auto& job : jobs) {
-    known_jobs_[job->name] = *job;
+    if (!job->is_copy) {
+      known_jobs_[job->name] = *job;
+    }
   }
   for (const auto& [name, job] : known_jobs_) {
     status.jobs.push_back(std::make_unique<wire::JobSummaryT>(job));
@@ -573,6 +575,9 @@ Future<wire::StatusReplyT> Leader::get_status() {
   } else if (has_restored_ ? !generation_->is_serving() : replica_.find_own_member() == nullptr && !awaits_thaw) {
     status.state = wire::ClusterState::kRestoring;
     status.reason = add_disk_failures(context_, "starting the generation");
+  }
+  if (status.state != wire::ClusterState::kRestoring) {
+    add_missing_jobs(context_.get_record(), jobs, status);
   }
   co_return std::move(status);
 }

@@ -1,5 +1,7 @@
 #include "leader/status.h"
 
+#include <map>
+
 #include "base/pages.h"
 #include "control/timing.h"
 #include "leader/cut_reader.h"
@@ -149,6 +151,29 @@ void add_reports(const LeaderContext& context, const PageCounts& added_credit, w
     const Duration deadline = get_cluster_deadline(context);
     const Duration total_time = deadline - get_report_margin(deadline);
     status.may_cut_mid_step = predict_boundary_wait(context) + get_freeze_reserve(context, total_time) > total_time;
+  }
+}
+
+void add_missing_jobs(const ClusterRecord& record, const Monitor::Jobs& reported_jobs, wire::StatusReplyT& status) {
+  std::map<std::string, wire::JobSummaryT> job_by_name;
+  for (const auto& job : status.jobs) {
+    job_by_name.try_emplace(job->name, *job);
+  }
+  for (const auto& job : reported_jobs) {
+    job_by_name.try_emplace(job->name, *job);
+  }
+  if (const wire::StoredCutT* cut = find_cut(record, status.last_cut)) {
+    for (const auto& job : cut->jobs) {
+      const auto [entry, is_added] = job_by_name.try_emplace(job->name, *job);
+      if (is_added && job->is_interrupted_by_cut && cut->generation == record.generation) {
+        entry->second.state = wire::JobState::kRunning;
+        entry->second.reason.clear();
+      }
+    }
+  }
+  status.jobs.clear();
+  for (auto& [name, job] : job_by_name) {
+    status.jobs.push_back(std::make_unique<wire::JobSummaryT>(std::move(job)));
   }
 }
 
