@@ -9,6 +9,7 @@ State: fixed
   reads them about once a second, and after each change of a file if there is a quota. A deletion under a Btrfs quota starts a commit,
   without which the space came back only after 30 s.
 - **Cost:** Regions that could never be written are refused. A soft limit counts as a hard one.
-- **Limits:** Only root can list the parents of a Btrfs qgroup, so their limits need `disk_size`. The code for users and groups follows
-  the kernel's interface, but was not run against a real quota: the test kernel has none.
-- **Test:** The two Btrfs tests in `tests/test_disk_space_limits.py`.
+- **Limits:** Only root can list the parents of a Btrfs qgroup, so their limits need `disk_size`.
+- **Test:** The two Btrfs tests in `tests/test_disk_space_limits.py`. Quotas of users and groups have no automated test. `read_disk_quota`
+  alone was run as an ordinary user on ext4 and XFS, under an emulated Linux 6.12. It matched hard, soft and inode limits, EDQUOT came
+  within 1 MiB of its figure, and it did not block on a frozen file system.
