@@ -23,3 +23,4 @@ In each case two promises could not both hold. Floe keeps the one that protects 
 | No line of up to 64 KiB is broken. | Not while a job's unterminated lines exceed 64 MiB. | The memory of the job's home, and its hand-over ([H25](bugs/H25-lines-broken-with-many-tasks.md)) |
 | Buffered asynchronous reads accept region pointers. | Not from FUSE and other file systems that may pin the pages. | The bytes of those reads, in cuts and on other nodes ([L30](bugs/L30-asynchronous-fuse-read.md)) |
 | An array may be read with its shape reversed in the other order. | Not a part whose shape also fits without reversing. | The order of its elements ([W240](bugs/W240-partial-snapshot-order.md)) |
+| `predicted_freeze_seconds` is an upper estimate. | Not if disks are lost after it was made. | A prediction that is near the time of every other freeze ([H315](bugs/H315-freeze-without-two-disks-exceeds-prediction.md)) |

@@ -26,8 +26,8 @@ both against 66acf68 and commit by commit. These had loosened something:
 | The test of H20 | 20 to 90 s (e2cf401) | 35 s, the manual's bound. It takes 16.9 to 17.4 s. |
 | The test of K29 | 15 to 60 s (e2cf401) | 30 s. It takes about 14.8 s, and failed 1 of 5 runs with 15 s. |
 | The test of K28 | A deadline of 8 s became 30 s (ba3ad30). | 15 s. It takes 7.1 to 7.2 s, which is the lease. |
-| `AlarmDuringMoveTest` | Its working set shrank by a fifth (e6a13b6), and it was deleted with the fix that it tested (4cf253f). | Not restored. [L48](bugs/L48-alarm-after-task-move.md) is open, with an expected failure. |
-| The test of L15's laptop | An expected failure that required a redundancy of 2 became a test of 1 (f705392). | Not restored. [L15](bugs/L15-staggered-shutdown.md) shows that no fix is possible, and is a known issue. |
+| `AlarmDuringMoveTest` | Its working set shrank by a fifth (e6a13b6), and it was deleted with the fix that it tested (4cf253f). | [L48](bugs/L48-alarm-after-task-move.md) has since been fixed, and its test on real processes is no longer an expected failure. |
+| The test of L15's laptop | An expected failure that required a redundancy of 2 became a test of 1 (f705392). | Both run. [L15](bugs/L15-staggered-shutdown.md) shows that no fix is possible. |
 
 The times are of five runs on a busy machine. The first limits of H30, H20, K29 and K28 were those of expected failures, which no code had met.
 The tests of H62, K18, L29 and L90 likewise went from a short limit to the harness's default with their fixes. No promise bounds those times.
@@ -47,3 +47,5 @@ The other changes are stricter, move code, or follow a fix that changed the righ
 | `LaptopThatSuspendsBeforeItsOwnDetachEndsJoinsAfterTheResume` sets `may_rejoin` (L2). | An operator's detach is final, which `LaptopHalt` checks. |
 | Two tests expect exit code 3 for a cut that is known to be unreadable (L50). | Exit code 0 was the bug. |
 | The campaign's `shutdown` and the package test expect a freeze on up to three nodes (L15). | Neither allows a loss. |
+| `OnlyNodeWithMemoryAnswersJustAfterAFormation` waits 30 s, not 5 s (L303). | It requires the unsaved write in the first generation, where it accepted a restore. |
+| `test_define_mode_may_span_steps` replaced a test that set a filter in a later step (L341). | It is not: that call now fails, and the changelog says so. The probe that allowed it changed the file (L340), and a pause always broke it. |
