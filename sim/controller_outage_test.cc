@@ -87,20 +87,40 @@ TEST_F(ControllerOutageTest, RackDiesAndAnotherControllerFails) {
   }
 }
 
-// Otherwise the other nodes could form a second leader while the new controllers are cut off.
-TEST_F(ControllerOutageTest, FormationOfALargeClusterIsSealedBeyondOneRack) {
-  options.node_count = 48;
-  start_cluster();
-  const uint64_t ensemble_id = cluster->get_record().ensemble_id;
-  cluster->get_cut_oracle().record_node_loss();
-  for (const NodeId node : std::vector(cluster->get_record().controllers)) {
-    cluster->get_machine(node).metadata.stop_all_members();
+class LargeFormationTest : public OutageTest {
+ protected:
+  LargeFormationTest() { options.node_count = 48; }
+
+  // Otherwise the other nodes could form a second leader while the new controllers are cut off.
+  void expect_formation_sealed_beyond_one_rack() {
+    const uint64_t ensemble_id = cluster->get_record().ensemble_id;
+    cluster->get_cut_oracle().record_node_loss();
+    for (const NodeId node : std::vector(cluster->get_record().controllers)) {
+      cluster->get_machine(node).metadata.stop_all_members();
+    }
+    ASSERT_TRUE(wait_for_probe("control.formation"));
+    const auto has_record = [&](NodeId node) {
+      return cluster->get_replica(node).get_record().ensemble_id != ensemble_id;
+    };
+    EXPECT_GT(std::ranges::count_if(list_participants(cluster->get_record()), has_record), 48 / 8);
   }
-  ASSERT_TRUE(wait_for_probe("control.formation"));
-  const auto has_record = [&](NodeId node) {
-    return cluster->get_replica(node).get_record().ensemble_id != ensemble_id;
-  };
-  EXPECT_GT(std::ranges::count_if(cluster->get_world().get_node_ids(), has_record), 48 / 8);
+};
+
+TEST_F(LargeFormationTest, FormationOfALargeClusterIsSealedBeyondOneRack) {
+  start_cluster();
+  expect_formation_sealed_beyond_one_rack();
+}
+
+TEST_F(LargeFormationTest, FormationIsSealedBeyondOneRackOfAnEarlierRecord) {
+  for (size_t index = 24; index < 48; ++index) {
+    battery_nodes.push_back(to_node_id(index));
+  }
+  start_cluster();
+  for (size_t index = 23; index < 48; ++index) {
+    cluster->cut_power(to_node_id(index));
+  }
+  ASSERT_TRUE(wait_until([this] { return list_participants(cluster->get_record()).size() == 23; }));
+  expect_formation_sealed_beyond_one_rack();
 }
 
 TEST_F(ControllerOutageTest, HungEtcdMemberIsReplaced) {

@@ -102,6 +102,50 @@ TEST_F(DeadRackTest, CutThatOnlyTheLeadersRackHasSealedIsNotReported) {
   EXPECT_FALSE(cut.is_ready());
 }
 
+// The cut's record has 23 participants, but the other nodes judge by that of 24, which lets them do without three.
+TEST_F(DeadRackTest, CutThatOnlyTheLeadersRackHasSealedAfterADropIsNotReported) {
+  constexpr NodeId kLaptop{23};
+  const std::vector<NodeId> rack = list_nodes(0, 3);
+  const std::vector<NodeId> other_nodes = list_nodes(3, 20);
+  const auto set_lane_blocked = [&](const std::vector<NodeId>& senders, Lane lane, bool is_blocked) {
+    for (const NodeId sender : senders) {
+      for (const NodeId receiver : other_nodes) {
+        get_fabric().set_lane_blocked(sender, receiver, lane, is_blocked);
+      }
+    }
+  };
+  battery_nodes = {kLaptop};
+  start_with_unsaved_writes({});
+  const CutId old_cut = cluster->get_record().base_cut;
+  cluster_operator->set_entry_node(kNode0);
+  // A laptop that counts as changed and has no page is dropped without a stop point, which would restart the cut.
+  store(kLaptop, first_page, 2);
+  store(kWriter, first_page, 2);
+  cluster->cut_power(kLaptop);
+  run_for(kNodeTimeout - 5s);
+  // The cut's flush ends while etcd commits the drop, so the two commits follow each other.
+  set_lane_blocked({kWriter}, Lane::kBulk, true);
+  Future<wire::CutReplyT> cut = start_cut();
+  run_for(4s);
+  MetadataOptions& metadata = cluster->get_world().metadata_service.get_options();
+  const MetadataOptions usual_metadata = metadata;
+  metadata.latency = 1s;
+  ASSERT_TRUE(wait_for_probe("control.reader_dropped"));
+  metadata = usual_metadata;
+  set_lane_blocked({kWriter}, Lane::kBulk, false);
+  ASSERT_TRUE(wait_until([&] { return list_participants(cluster->get_replica(kNode0).get_record()).size() == 23; }));
+  set_lane_blocked(rack, Lane::kControl, true);
+  set_lane_blocked(rack, Lane::kBulk, true);
+  ASSERT_TRUE(wait_until([&] { return cluster->get_replica(kNode0).get_record().base_cut != old_cut; }));
+  const CutId new_cut = cluster->get_record().base_cut;
+  ASSERT_EQ(list_participants(cluster->get_replica(kNode3).get_record()).size(), 24);
+  partition_nodes(rack);
+  stop_etcd_members(rack);
+  ASSERT_TRUE(wait_for_probe("control.formation"));
+  ASSERT_EQ(find_cut(cluster->get_replica(kNode3).get_record(), new_cut), nullptr);
+  EXPECT_FALSE(cut.is_ready());
+}
+
 TEST_F(DeadRackTest, NoFormationWithoutMoreThanAnEighthOfTheNodes) {
   start_with_unsaved_writes({});
   cut_power(list_nodes(20, 4));

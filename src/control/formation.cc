@@ -189,7 +189,7 @@ Future<StoredRecord> Formation::form_leader(ProbeReplies replies, Callback on_qu
   }
   record = co_await std::move(formed);
   // One more than a publication needs, since this node may have a battery. Two further voters may fail.
-  const size_t rack_size = get_max_silent_rack_size(record);
+  const size_t rack_size = get_max_past_rack_size(record);
   const size_t required_count = std::min(voters.size(), std::max(kMinSealCount, rack_size + 2));
   voters.resize(std::max(
       {required_count, record.controllers.size(), rack_size > 0 ? std::min(voters.size(), required_count + 2) : 0}));

@@ -27,13 +27,24 @@ size_t get_max_silent_rack_size(const ClusterRecord& record) {
   return rack_size > kMaxSilentCount && 2 * count_mains_participants(record) >= node_count ? rack_size : 0;
 }
 
+size_t get_max_past_rack_size(const ClusterRecord& record) {
+  const size_t rack_size = record.members.size() / 8;
+  return rack_size > kMaxSilentCount ? rack_size : 0;
+}
+
 bool has_enough_mains_seals(const ClusterRecord& record, const std::vector<NodeId>& awaited_nodes,
                             const std::vector<NodeId>& unsealed_nodes) {
   std::vector<NodeId> mains_nodes = awaited_nodes;
   std::erase_if(mains_nodes, [&](NodeId node) { return find_member(record, node)->is_battery; });
+  // A formation without a rack hears from a majority of the controllers, also if it judges by an earlier, larger
+  // record.
+  const std::vector<NodeId> unsealed_controllers =
+      subtract_nodes(record.controllers, subtract_nodes(awaited_nodes, unsealed_nodes));
+  const size_t rack_size = has_majority_without(record.controllers, unsealed_controllers)
+                               ? get_max_silent_rack_size(record)
+                               : get_max_past_rack_size(record);
   // Also with two mains nodes, since a formation may judge by an earlier record that has three.
-  const size_t required_count =
-      std::max<size_t>({get_min_mains_seal_count(record), 2, get_max_silent_rack_size(record) + 1});
+  const size_t required_count = std::max<size_t>({get_min_mains_seal_count(record), 2, rack_size + 1});
   return subtract_nodes(mains_nodes, unsealed_nodes).size() >= std::min(required_count, mains_nodes.size());
 }
 

@@ -17,6 +17,10 @@ size_t get_min_mains_seal_count(const ClusterRecord& record);
 /// most kMaxSilentCount, or if most participants have a battery.
 size_t get_max_silent_rack_size(const ClusterRecord& record);
 
+/// Returns an upper bound of `get_max_silent_rack_size` over `record` and all earlier records, by any of which a
+/// formation may judge. It counts the detached members too, which no record removes.
+size_t get_max_past_rack_size(const ClusterRecord& record);
+
 /// `awaited_nodes` are the participants that have not been given up as lost.
 bool has_enough_mains_seals(const ClusterRecord& record, const std::vector<NodeId>& awaited_nodes,
                             const std::vector<NodeId>& unsealed_nodes);
