@@ -19,9 +19,9 @@ the member. Its clients stalled, and the freeze failed. A node now takes the rec
 connection to a process that listens at another address. Tests: `MemberAddressReplacesTheConnectionToASecondNodeWithTheId`, and
 `test_restarted_node_uses_the_member_and_not_the_refused_node_that_its_seeds_name` in tests/test_outage_network.py.
 
-**Open.** An independent tester (a model) started a copy and then the original within 0.5 s, while the leader was paused. A running peer had
-accepted the copy, and refused the member that the leader admitted. The freeze failed under `PROTECTED`. Taking the record's address whenever
-a member's process changes might end that. It was not tried, and has no test.
+**On a running peer.** An independent tester (a model) started a copy and then the original within 0.5 s, while the leader was paused. A running peer had
+accepted the copy, and refused the member that the leader admitted. The freeze failed under `PROTECTED`. A node now also takes the record's
+address of a member whenever that member's process changes. Test: tests/test_duplicate_node.py.
 
 **What cannot be fixed.** If no path leads to the original, a node receives the same messages as if that machine were off and its
 disk had been moved to another, which must work. It admits the copy as a restart.

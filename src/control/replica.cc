@@ -229,13 +229,15 @@ void Replica::adopt(ClusterRecord record) {
     spdlog::error("ignored a record: {}", validity.error().message);
     return;
   }
-  // The seeds' addresses serve only until this process is admitted. One may be that of a second node with the same id.
+  // The seeds' addresses serve only until this process is admitted, and an address from a peer's handshake only until
+  // that peer's process is. Either may be that of a second node with the same id.
   const wire::MemberT* own_member = find_member(record, seal_.node);
-  const bool is_admission =
-      find_own_member() == nullptr && own_member != nullptr && own_member->process_id == process_id_;
+  const bool is_admitted = own_member != nullptr && own_member->process_id == process_id_;
+  const bool was_admitted = find_own_member() != nullptr;
   for (const auto& member : record.members) {
     const wire::MemberT* known = find_member(get_record(), member->id);
-    if (member->id != seal_.node && is_admission && is_participant(*member)) {
+    const bool is_new_process = known == nullptr || known->process_id != member->process_id;
+    if (member->id != seal_.node && is_admitted && (!was_admitted || is_new_process) && is_participant(*member)) {
       network_.set_member_address(member->id, member->address);
     } else if (member->id != seal_.node && (known == nullptr || known->address != member->address)) {
       network_.set_address(member->id, member->address);
