@@ -1,6 +1,4 @@
 // Faults of the controllers and of etcd, after which an alarm's freeze must still survive the death of an idle node.
-#include <gtest/gtest-spi.h>
-
 #include "sim/outage_fixture.h"
 
 namespace floe::sim {
@@ -17,15 +15,14 @@ TEST_F(ControllerOutageTest, IdleMajorityReboots) {
   }
 }
 
-// An expected failure, for L205: the formation waits for the node with the hung disk three times in a row.
 TEST_F(ControllerOutageTest, IdleMajorityRebootsBesideAHungDisk) {
   options.node.deadline = 35s;
   start_with_unsaved_writes({});
   cluster->get_machine(kNode0).disk.get_options().sync_latency = 1h;
   reboot_nodes({kNode1, kNode3, kNode4});
-  const Result<wire::CutReplyT> reply = cluster->run(raise_alarm());
-  const bool has_completed = reply && reply->outcome == wire::CutOutcome::kCompleted;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_completed), "has_completed");
+  expect_completed(raise_alarm());
+  cluster->get_machine(kNode0).disk.get_options() = options.world.disk;
+  expect_restored({});
 }
 
 TEST_F(ControllerOutageTest, WriterThatRebootsWithAllControllersIsNotDropped) {

@@ -51,6 +51,10 @@ bool has_quorum_without_rack(const ClusterRecord& record, const ProbeReplies& re
          2 * count_witnesses(record, replies) > record.controllers.size();
 }
 
+bool can_continue_generation(const Replica& replica) {
+  return replica.is_generation_member() && replica.get_record().mode == wire::Mode::kRunning;
+}
+
 std::string describe_promise_error(NodeId node, const std::string& error) {
   return fmt::format("node {} cannot write to its disk: {}", node, error);
 }
@@ -159,6 +163,7 @@ Future<StoredRecord> Formation::form_leader(ProbeReplies replies, Callback on_qu
   std::vector<NodeId> voters;
   std::ranges::copy(std::views::keys(replies), std::back_inserter(voters));
   const std::vector<NodeId> diskless_voters = list_diskless_voters(replies);
+  const TimePoint round_start_time = clock_.now();
   replies = co_await discovery_.probe_nodes(voters, term, kPromiseTimeout, diskless_voters);
   std::erase_if(voters, [&](NodeId node) { return replies.contains(node); });
   if (!diskless_voters.empty() && !voters.empty()) {
@@ -166,6 +171,10 @@ Future<StoredRecord> Formation::form_leader(ProbeReplies replies, Callback on_qu
                          describe_nodes(voters), describe_nodes(diskless_voters));
   }
   co_await adopt_newest_record(replies);
+  // The round has already waited for a node that gave no promise. A power-on waits the whole node timeout after it.
+  if (!voters.empty() && can_continue_generation(replica_)) {
+    quorum_start_time_ = quorum_start_time_.value_or(round_start_time);
+  }
   co_await check_quorum(replies, silent_seeds);
   if (replica_.get_record().term >= term) {
     co_return make_error(ErrorCode::kConflict, "node {} has started the cluster", replica_.get_record().leader);
@@ -468,7 +477,7 @@ Result<> Formation::check_quorum(const ProbeReplies& replies, const std::vector<
   const size_t silent_controller_count =
       std::ranges::count_if(record.controllers, [&](NodeId node) { return contains_node(silent_nodes, node); });
   // A generation that continues keeps its silent nodes, and may have a freeze to complete.
-  const bool continues_generation = replica_.is_generation_member() && record.mode == wire::Mode::kRunning;
+  const bool continues_generation = can_continue_generation(replica_);
   const bool has_quorum =
       (silent_nodes.size() <= kMaxSilentCount && 2 * count_intact_disks(replies) > expected_nodes.size()) ||
       (continues_generation && has_quorum_without_rack(record, replies));
