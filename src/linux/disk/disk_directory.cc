@@ -189,7 +189,7 @@ Result<> DiskDirectory::write(const std::string& name, uint64_t offset, const st
   const auto file = get_cached_file(name, O_CREAT);
   FLOE_RETURN_IF_ERROR(file);
   Result<> result = write_fully((*file)->descriptor, get_path(name), offset, align_parts(parts));
-  refresh_existing_quota(/*has_freed_space=*/false);
+  refresh_existing_quota();
   return result;
 }
 
@@ -225,7 +225,7 @@ Result<> DiskDirectory::punch_hole(const std::string& name, uint64_t offset, uin
                               static_cast<off_t>(offset), static_cast<off_t>(size)) != 0) {
     return make_system_error("freeing {} bytes at offset {} of {}", size, offset, get_path(name));
   }
-  refresh_existing_quota(/*has_freed_space=*/true);
+  refresh_existing_quota();
   return Ok{};
 }
 
@@ -235,7 +235,7 @@ Result<> DiskDirectory::remove_file(const std::string& name) {
   if (::unlinkat(descriptor_.get(), name.c_str(), 0) != 0) {
     return make_system_error("removing {}", get_path(name));
   }
-  refresh_existing_quota(/*has_freed_space=*/true);
+  refresh_existing_quota();
   clear_sync_error(name);
   return sync_directory(error_count);
 }
@@ -288,11 +288,8 @@ DiskQuota DiskDirectory::get_quota() const {
   return quota_;
 }
 
-void DiskDirectory::refresh_existing_quota(bool has_freed_space) {
+void DiskDirectory::refresh_existing_quota() {
   if (get_quota() != DiskQuota()) {
-    if (has_freed_space) {
-      start_quota_update(descriptor_);
-    }
     refresh_quota();
   }
 }

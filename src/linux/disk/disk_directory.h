@@ -61,7 +61,7 @@ class DiskDirectory {
 
   Result<> check_permissions() const;
   DiskQuota get_quota() const;
-  void refresh_existing_quota(bool has_freed_space);
+  void refresh_existing_quota();
   uint64_t compute_file_system_id() const;
   Result<FileDescriptor> open_file(const std::string& name, int flags) const;
   Result<std::shared_ptr<OpenFile>> get_cached_file(const std::string& name, int creation_flags = 0);

@@ -95,12 +95,6 @@ DiskQuota read_disk_quota(const FileDescriptor& directory) {
   return quota;
 }
 
-void start_quota_update(const FileDescriptor& directory) {
-  if (is_on_btrfs(directory)) {
-    ::ioctl(directory.get(), BTRFS_IOC_START_SYNC, nullptr);
-  }
-}
-
 uint64_t measure_free_bytes(const std::filesystem::path& directory) {
   std::error_code ignored;
   const FileDescriptor descriptor(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));

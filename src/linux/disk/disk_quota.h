@@ -19,10 +19,8 @@ struct DiskQuota {
 };
 
 /// Returns the quota for the files that this process creates in `directory`. It may wait for the disk.
+/// Btrfs counts a deletion only at its next commit, in up to 30 s.
 DiskQuota read_disk_quota(const FileDescriptor& directory);
-
-/// Has the quota of `directory` count deletions soon. Btrfs would do that only at its next commit, in up to 30 s.
-void start_quota_update(const FileDescriptor& directory);
 
 /// Returns the bytes that both the file system and the quota leave in `directory`, or UINT64_MAX if that is unknown.
 uint64_t measure_free_bytes(const std::filesystem::path& directory);
