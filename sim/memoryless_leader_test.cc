@@ -7,7 +7,7 @@ namespace {
 class MemorylessLeader : public ScriptedCluster {
  protected:
   /// All other nodes restart and form an ensemble while `writer` is paused with an unsaved write.
-  void restart_others_and_resume(NodeId writer) {
+  void restart_others(NodeId writer) {
     start_cluster();
     cluster->get_cut_oracle().record_node_loss();
     store(writer, first_page, 1);
@@ -22,6 +22,9 @@ class MemorylessLeader : public ScriptedCluster {
       }
     }
     ASSERT_TRUE(wait_for_probe("control.formation"));
+  }
+  void restart_others_and_resume(NodeId writer) {
+    restart_others(writer);
     run_for(10s);
     cluster->resume(writer);
   }
@@ -37,6 +40,15 @@ TEST_F(MemorylessLeader, WriterThatReturnsKeepsItsUnsavedWrite) {
     cycle_power();
     EXPECT_EQ(load(kNode0, first_page), 2);
   }
+}
+
+// The state `restoring` is reported as safe.
+TEST_F(MemorylessLeader, FirstStatusNamesASilentWriter) {
+  restart_others(kNode4);
+  run_for(100ms);
+  const auto status = call<wire::StatusReplyT>(wire::StatusRequestT{});
+  EXPECT_EQ(status.state, wire::ClusterState::kDegraded) << status.reason;
+  EXPECT_TRUE(status.reason.starts_with("waiting for node 4,")) << status.reason;
 }
 
 }  // namespace

@@ -124,6 +124,7 @@ Future<> Leader::run(StartOptions start) {
   run_in_background("watching the leadership", resign_when_obsolete());
   run_in_background("supervising the power", power_.run());
   co_await monitor_.poll(kAnswerTimeout);
+  has_polled_ = true;
   if (start.restore && !restore_ && !generation_ && !restore_error_ &&
       !is_request_recorded(context_.get_record(), start.restore->ticket.id())) {
     handle_restore(*std::move(start.restore)).detach();
@@ -521,6 +522,10 @@ Future<> Leader::thaw(ThawCause cause, wire::RequestTicket ticket) {
 }
 
 Future<wire::StatusReplyT> Leader::get_status() {
+  // Before the first poll ends, a node with unsaved writes is neither known to have memory nor to be silent.
+  if (!has_polled_ && replica_.find_own_member() == nullptr && context_.get_record().mode == wire::Mode::kRunning) {
+    co_await monitor_.poll(kAnswerTimeout);
+  }
   // These states are reported as safe, which they are not if a successor has admitted writes.
   if (context_.get_record().mode != wire::Mode::kRunning || !generation_) {
     co_await leases_.confirm_leadership();

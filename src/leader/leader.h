@@ -88,6 +88,7 @@ class Leader : public AsyncScope {
   std::vector<NodeId> known_former_holders_;
   std::shared_ptr<Restore> restore_;
   std::optional<Error> restore_error_;
+  bool has_polled_ = false;
   bool has_restored_ = false;
   std::string rollback_notice_;
   /// By name, so that a status also lists the jobs of a home that is slow to answer.
