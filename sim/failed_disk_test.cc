@@ -194,6 +194,44 @@ TEST_F(FailedDisk, ThawDoesNotRestoreAnUnreadableFreeze) {
   }
 }
 
+TEST_F(FailedDisk, ThawReadsTheFreezeAlthoughNoDamageIsKnown) {
+  options.node_count = 6;
+  start_with_saved_pages(600, kNode1);
+  cluster_operator->set_entry_node(kNode1);
+  expect_completed(start_cut(wire::CutKind::kFreeze));
+  for (const NodeId node : {kNode2, kNode3, kNode4}) {
+    cluster->crash(node);
+    corrupt_blocks({node});
+    cluster->start(node);
+    run_for(20s);
+  }
+  (void)cluster->run(cluster_operator->thaw(), 5min);
+  ASSERT_EQ(cluster->get_record().generation, 1);
+  expect_pages(kNode1, pages, 1);
+}
+
+TEST_F(FailedDisk, DamageFoundAfterTheLastCutCountsAfterARestart) {
+  options.node_count = 6;
+  start_with_saved_pages(600, kNode1);
+  cluster_operator->set_entry_node(kNode1);
+  expect_completed(start_cut(wire::CutKind::kFreeze));
+  corrupt_blocks({kNode2, kNode3, kNode4});
+  ASSERT_FALSE(verify_last_cut().is_restorable);
+  run_for(2s);
+  cluster->crash(kNode2);
+  cluster->start(kNode2);
+  run_for(20s);
+  EXPECT_LT(get_status().cut_health->redundancy, 0);
+  EXPECT_NE(wait_for(start_cut(wire::CutKind::kFreeze)).outcome, wire::CutOutcome::kCompleted);
+
+  corrupt_blocks({kNode2, kNode3, kNode4});  // A second corruption restores the bytes, so the repairs succeed.
+  wait_for(cluster_operator->thaw());
+  run_for(5min);
+  EXPECT_EQ(get_status().cut_health->redundancy, 2);
+  EXPECT_EQ(find_member(cluster->get_record(), kNode2)->damage_reporter_process_id, 0);
+  expect_pages(kNode1, pages, 1);
+}
+
 TEST_F(FailedDisk, ThawIsRefusedIfItNeedsAnUnreadableFreeze) {
   start_with_saved_pages();
   expect_completed(start_cut(wire::CutKind::kFreeze));

@@ -40,14 +40,34 @@ TEST_F(InterruptedRestoreTest, RequestEndsAndTheRestoreCompletesOnceTheNodesRetu
   EXPECT_EQ(load(kNode2, first_page), 1);
 }
 
-TEST_F(InterruptedRestoreTest, ThawEndsAndALaterRestoreIsNotAffected) {
+TEST_F(InterruptedRestoreTest, ThawThatCannotReadItsCutIsRefusedUntilTheNodesReturn) {
   start_cluster();
   expect_completed(start_cut(wire::CutKind::kFreeze));
   cut_power_of_victims();
   cluster->cut_power(kNode4);
   cluster->start(kNode4);
   run_for(5s);
-  expect_unknown_outcome(cluster_operator->thaw());
+  const Result<> reply = cluster->run(cluster->call<Ok>(kNode0, wire::ThawRequestT{}), 5min);
+  ASSERT_TRUE(reply.has_error(ErrorCode::kUnavailable)) << (reply ? "thawed" : reply.error().message);
+  EXPECT_THAT(reply.error().message, testing::HasSubstr("nodes 5, 6, 7 do not answer"));
+  EXPECT_EQ(cluster->get_record().mode, wire::Mode::kFrozen);
+  cluster->start_all();
+  run_for(5s);
+  wait_for(cluster_operator->thaw());
+  EXPECT_TRUE(cluster->wait_until_running());
+}
+
+TEST_F(InterruptedRestoreTest, ThawEndsAndALaterRestoreIsNotAffected) {
+  start_cluster();
+  expect_completed(start_cut(wire::CutKind::kFreeze));
+  cluster->get_cut_oracle().record_node_loss();
+  cluster->cut_power(kNode4);
+  cluster->start(kNode4);
+  run_for(5s);
+  Future<> thaw = cluster_operator->thaw();
+  ASSERT_TRUE(wait_until([this] { return cluster->get_record().mode == wire::Mode::kRestoring; }));
+  cut_power_of_victims();
+  expect_unknown_outcome(std::move(thaw));
   const Result<wire::RestoreReplyT> reply = cluster->run(cluster_operator->restore({.absent_nodes = {NodeId{7}}}));
   EXPECT_FALSE(reply.has_error(ErrorCode::kTimeout)) << reply.error().message;
 }

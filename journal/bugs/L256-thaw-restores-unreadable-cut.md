@@ -8,7 +8,7 @@ State: fixed
 - **Cause:** The restore that stands in for a thaw did not check its cut.
 - **Fix:** If any disk is known to be damaged, replaced or moved, a thaw first reads the cut. If it is unreadable, the thaw drops or
   readmits the lost nodes, and otherwise fails with the cluster still frozen.
-- **Cost:** One read of the cut for each such thaw, which an automatic thaw repeats while it fails. Damage that no running node has
-  noticed starts no check.
+- **Cost:** One read of the cut for each such thaw, which an automatic thaw repeats while it fails. L360 extends the check to damage that
+  no running node has noticed.
 - **Test:** `ThawDoesNotRestoreAnUnreadableFreeze`, `ThawIsRefusedIfItNeedsAnUnreadableFreeze` and
   `ThawRestoresAReadableFreezeWithADamagedDisk` in sim/failed_disk_test.cc.

@@ -15,7 +15,8 @@ std::vector<NodeId> list_displaced_disks(const LeaderContext& context);
 std::string add_disk_failures(const LeaderContext& context, std::string reason);
 
 /// Keeps `Member::has_failed_disk` equal to the nodes' reports, so that the Rebalancer takes a failed disk out of the
-/// placement map until it works again. Never completes. `scope` must not outlive `context`.
+/// placement map until it works again. Also records their damage, which a restart would forget.
+/// Never completes. `scope` must not outlive `context`.
 Future<> record_failed_disks(AsyncScope& scope, const LeaderContext& context);
 
 }  // namespace floe

@@ -481,8 +481,7 @@ Future<> Leader::drop_lost_nodes_before_thaw(ThawCause cause, wire::RequestTicke
 
 // The memory of the other nodes may have the only readable copies of the freeze's pages.
 Future<> Leader::check_freeze_restorable() {
-  if (!has_freeze_lost_memory(context_) || restore_ || restore_error_ ||
-      (list_faulty_disks(context_).empty() && list_displaced_disks(context_).empty())) {
+  if (!has_freeze_lost_memory(context_) || restore_ || restore_error_) {
     co_return Ok{};
   }
   const wire::RestoreRequestT request{.cut = context_.get_record().base_cut, .is_dry_run = true};
@@ -491,15 +490,28 @@ Future<> Leader::check_freeze_restorable() {
     co_return make_error(reply.has_error(ErrorCode::kDataLoss) ? ErrorCode::kDataLoss : ErrorCode::kUnavailable,
                          "the cluster stays frozen, since a node has lost its memory and {}", reply.error().message);
   }
+  if (find_outage(summarize_power(context_), false) != nullptr) {
+    co_return make_error(ErrorCode::kUnavailable, "an outage has begun during the thaw");
+  }
   co_return Ok{};
 }
 
 Future<> Leader::thaw(ThawCause cause, wire::RequestTicket ticket) {
-  const Result<> restorability = co_await check_freeze_restorable().as_result();
+  // A thaw that keeps the generation, with no faulty disk, reads the cut only if it has to restore after all.
+  const bool is_check_deferred = has_freeze_lost_memory(context_) &&
+                                 should_thaw_keep_generation(context_.get_record()) &&
+                                 list_faulty_disks(context_).empty() && list_displaced_disks(context_).empty();
+  Result<> restorability = Ok{};
+  if (!is_check_deferred) {
+    restorability = co_await check_freeze_restorable().as_result();
+  }
   if (has_freeze_lost_memory(context_) &&
       (restorability.has_error(ErrorCode::kDataLoss) || should_thaw_keep_generation(context_.get_record())) &&
       replica_.find_own_member() != nullptr && !restore_ && !restore_error_) {
     co_await drop_lost_nodes_before_thaw(cause, ticket);
+  }
+  if (is_check_deferred) {
+    restorability = co_await check_freeze_restorable().as_result();
   }
   // Nothing has been written since the freeze, so restoring it is the thaw of nodes that were powered off.
   if (has_freeze_lost_memory(context_)) {

@@ -64,7 +64,7 @@ class Leader : public AsyncScope {
   Future<> lead_generation();
   void roll_back();
   Future<> drop_lost_nodes_before_thaw(ThawCause cause, wire::RequestTicket ticket);
-  /// Fails if a thaw would have to restore the freeze, disks are known to be damaged, and the cut cannot be read.
+  /// Fails if a thaw would have to restore the freeze, and the cut cannot be read.
   Future<> check_freeze_restorable();
   Future<> thaw(ThawCause cause, wire::RequestTicket ticket);
   Future<> handle_thaw(wire::RequestTicket ticket);

@@ -217,9 +217,10 @@ class Node::Components : public AsyncScope {
   void add_disk_health(wire::NodeReportT& report) {
     storage_.get_disk().check_writable().detach();  // An idle disk has no operation that could fail.
     report.has_displaced_files = !report.disk_problem.empty() && environment_.disk.has_displaced_files();
-    report.has_damaged_fragments |= storage_.get_disk().is_suspected() && !storage_.get_index().empty();
     report.has_damaged_fragments |=
         generation_ && generation_->has_inherited_damage && !generation_->participant.get_store().has_scrubbed_disk();
+    report.has_persistent_damage = report.has_damaged_fragments;
+    report.has_damaged_fragments |= storage_.get_disk().is_suspected() && !storage_.get_index().empty();
     report.disk_failure = storage_.get_disk().describe_failure();
     // The leader reserves room for these bytes on the other disks, and a failed disk cannot remove its garbage.
     if (!report.disk_failure.empty()) {
