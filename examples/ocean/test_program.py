@@ -96,6 +96,8 @@ ENCODINGS = {
     "duplicate wrap column": lambda file: file.select_columns([*COLUMNS, 0], [*LONGITUDES, 362.5]),
     "degrees west": lambda file: replace(file, longitudes=-LONGITUDES, longitude_units="degrees_west"),
     "deg_west": lambda file: replace(file, longitudes=-LONGITUDES, longitude_units="deg_west"),
+    "west to east": lambda file: replace(file, longitude_units="degrees_west_east"),
+    "south to north": lambda file: replace(file, latitude_units="degrees south to north"),
     "deg_south": lambda file: replace(file, latitudes=-LATITUDES, latitude_units="deg_south"),
     "degree_S": lambda file: replace(file, latitudes=-LATITUDES, latitude_units="degree_S"),
     "capitalized attributes": lambda file: file.map_values(lambda values: values * 2,

@@ -7,4 +7,6 @@ State: fixed
 - **Causes.** The directions were lists of whole spellings, and any other unit that began with `deg` counted as east or north. Attribute names were
   compared exactly.
 - **Fix.** The direction is parsed after any of `degrees`, `degree`, `degs` and `deg`. An attribute is found in any case, and the exact name comes first.
+- **Regression.** An independent tester (a model) showed that `degrees_west_east` and `degrees south to north` were negated. Only `ward`, `wards`,
+  `longitude` or `latitude` may follow the direction.
 - **Tests.** `test_encoding_does_not_change_the_result` and `test_convention_does_not_change_the_result` in examples/ocean/test_program.py.

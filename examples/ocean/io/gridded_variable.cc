@@ -39,13 +39,18 @@ DimensionKind classify_name(const std::string& name) {
 }
 
 /// Whether `coordinate` is in degrees toward `direction`, such as degrees_west, deg_west or degW for "west".
-bool has_direction(const InputFile& file, const VariableInfo& coordinate, std::string_view direction) {
+/// Other text after it, as in "degrees west to east", names the axis but not its sign, and fails `is_exact`.
+bool has_direction(const InputFile& file, const VariableInfo& coordinate, std::string_view direction,
+                   bool is_exact = false) {
   const std::string units = file.get_text_attribute(coordinate, "units");
   return std::ranges::any_of(std::array<std::string_view, 4>{"degrees", "degree", "degs", "deg"}, [&](auto prefix) {
     std::string suffix = units.starts_with(prefix) ? units.substr(prefix.size()) : "";
     const bool is_plural = suffix.starts_with('s') && !prefix.ends_with('s');
     std::erase_if(suffix, [](char character) { return !absl::ascii_isalpha(character); });
-    return suffix.starts_with(direction) || (suffix == direction.substr(0, 1) && !is_plural);
+    const bool is_named =
+        suffix.starts_with(direction) &&
+        (!is_exact || is_one_of(suffix.substr(direction.size()), {"", "ward", "wards", "longitude", "latitude"}));
+    return is_named || (suffix == direction.substr(0, 1) && !is_plural);
   });
 }
 
@@ -100,7 +105,8 @@ Result<std::vector<double>> read_degrees(const InputFile& file, const VariableIn
   std::vector<size_t> count(variable.dimensions.size());
   std::ranges::transform(variable.dimensions, count.begin(), &Dimension::length);
   Result<std::vector<double>> values = file.read_values(variable, std::vector<size_t>(count.size()), count);
-  if (values && (has_direction(file, variable, "west") || has_direction(file, variable, "south"))) {
+  if (values && (has_direction(file, variable, "west", /*is_exact=*/true) ||
+                 has_direction(file, variable, "south", /*is_exact=*/true))) {
     std::ranges::transform(*values, values->begin(), std::negate());
   }
   return values;
