@@ -16,7 +16,8 @@ class WeakChargerDetector {
   /// Returns whether `charge` is low, and has fallen by more than one step of 1% since it last rose.
   bool record_charge(double charge) {
     constexpr double kMinDecrease = 0.015;
-    if (charge > std::exchange(last_charge_, charge)) {
+    constexpr double kRoundingError = 1e-9;  // A charge that is computed from a voltage varies in its last bit.
+    if (charge > std::exchange(last_charge_, charge) + kRoundingError) {
       peak_charge_ = charge;
     }
     return charge <= kLowCharge && peak_charge_ - charge > kMinDecrease;
