@@ -38,7 +38,7 @@ def import_random_bytes(cluster, tmp_path, size):
 def test_region_that_exceeds_a_btrfs_quota_is_refused(cluster, tmp_path):
     create_on_image(cluster, tmp_path, BTRFS_QUOTA_SCRIPT)
     assert "does not fit" in import_random_bytes(cluster, tmp_path, 320 << 20).stderr
-    assert import_random_bytes(cluster, tmp_path, 32 << 20).returncode == 0
+    assert import_random_bytes(cluster, tmp_path, 64 << 20).returncode == 0
     cluster.run("freeze")
 
 
@@ -46,7 +46,7 @@ def test_status_notices_another_program_that_uses_up_a_btrfs_quota(cluster, tmp_
     create_on_image(cluster, tmp_path, BTRFS_QUOTA_SCRIPT)
     run_workload(cluster, 0, "fill", size="16MiB")
     path = f"/proc/{cluster.get_process_group(0)}/root{tmp_path}/mount/other"
-    subprocess.run(["fallocate", "--length=200M", path], check=True)
+    subprocess.run(["fallocate", "--length=280M", path], check=True)
     wait_until(lambda: "lack the space" in cluster.get_status()["unprotected_reason"], "the status says so", 30)
 
 

@@ -19,6 +19,8 @@ namespace {
 
 /// A new etcd member preallocates two log segments of 64 MB, if the kernel refuses its seccomp filter.
 constexpr uint64_t kEtcdStartSize = 128 << 20;
+/// What a member with sparse log segments needs of a quota.
+constexpr uint64_t kEtcdQuotaSize = 16 << 20;
 constexpr uint32_t kMaxEtcdMemberCount = 5;
 /// For the files of an etcd member, a seal and the segments of a flush.
 constexpr uint64_t kMinFreeInodeCount = 64;
@@ -311,8 +313,15 @@ uint64_t DiskDirectory::get_power_on_reserve_bytes(uint32_t node_count) const {
   }
   // An ensemble has an odd size. Nothing is reserved for members that the empty file system could not host.
   const uint64_t member_count = std::min(node_count % 2 == 0 ? node_count - 1 : node_count, kMaxEtcdMemberCount);
-  const uint64_t total_bytes = std::min<uint64_t>(status.f_blocks * status.f_frsize, quota.limit_bytes);
-  return kEtcdStartSize * std::min(member_count, total_bytes / (kEtcdStartSize / 4 * 5));
+  const uint64_t reserve_bytes =
+      kEtcdStartSize * std::min<uint64_t>(member_count, status.f_blocks * status.f_frsize / (kEtcdStartSize / 4 * 5));
+  const uint64_t free_bytes = status.f_bavail * status.f_frsize;
+  if (quota.free_bytes >= free_bytes) {
+    return reserve_bytes;
+  }
+  // The result is subtracted from the quota's free bytes, and the blocks beyond those count toward `reserve_bytes`.
+  return std::max(reserve_bytes - std::min(reserve_bytes, free_bytes - quota.free_bytes),
+                  std::min(member_count * kEtcdQuotaSize, quota.limit_bytes / 8));
 }
 
 // A device number is unique within one running kernel, which containers share. Cloned machines have equal UUIDs.
