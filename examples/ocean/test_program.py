@@ -123,6 +123,12 @@ def test_encoding_does_not_change_the_result(tmp_path: Path, expected_digest: st
     assert get_digest(run_model(tmp_path, winds=encode(WINDS))) == expected_digest
 
 
+@pytest.mark.xfail(reason="W365: the S of degS is read as a plural", strict=True)
+def test_deg_s_is_southward(tmp_path: Path, expected_digest: str) -> None:
+    relief = replace(RELIEF, latitudes=-LATITUDES, latitude_units="degS")
+    assert get_digest(run_model(tmp_path, relief=relief)) == expected_digest
+
+
 @pytest.mark.parametrize("options", [
     {"relief": RELIEF.map_values(np.negative, attributes={"positive": "down"})},
     {"relief": RELIEF.map_values(np.negative), "relief_positive": "down"},
