@@ -53,6 +53,61 @@ TEST_P(RejoinedRackTest, FreezeCompletesAfterEarlierNodesWereDroppedAndReturned)
   expect_restored({});
 }
 
+/// The parameter gives the racks names.
+class CrowdedGrowthTest : public UnnamedRackTest, public testing::WithParamInterface<bool> {
+ protected:
+  static constexpr uint64_t kPageCount = kChunkCount * kChunkPageCount;
+
+  /// Pins cuts of 21 nodes until a disk is 60% full, and then adds three nodes.
+  void fill_disks_and_grow() {
+    options.node_count = 21;
+    options.node.disk_size = 24 << 20;
+    start_cluster();
+    for (const NodeId node : cluster->get_world().get_node_ids()) {
+      set_rack(node);
+    }
+    expect_completed(start_cut(wire::CutKind::kFreeze));
+    cycle_power();
+    const auto get_used_bytes = [this] {
+      return call<wire::StatusReplyT>(wire::StatusRequestT{}).nodes.front()->disk_used_bytes;
+    };
+    for (uint64_t value = 1; get_used_bytes() < options.node.disk_size / 10 * 6; ++value) {
+      store_pages(kWriter, {first_page, kPageCount}, value);
+      pinned_cuts.push_back(expect_completed(start_cut()));
+      call<Ok>(wire::PinCutRequestT{.cut = pinned_cuts.back(), .is_pinned = true});
+    }
+    for (int index = 0; index < 3; ++index) {
+      const NodeId node = cluster->add_node();
+      set_rack(node);
+      cluster->start(node);
+    }
+  }
+  void set_rack(NodeId node) {
+    cluster->get_node_options(node).rack = GetParam() ? std::to_string(to_index(node) / 3) : "";
+  }
+
+  std::vector<CutId> pinned_cuts;
+};
+
+INSTANTIATE_TEST_SUITE_P(, CrowdedGrowthTest, testing::Bool());
+
+TEST_P(CrowdedGrowthTest, SetShrinksOnlyOnceItsMembersHaveRoom) {
+  fill_disks_and_grow();
+  ASSERT_TRUE(wait_for_migration(24));
+  run_for(30s);
+  ASSERT_FALSE(has_pending_migration(*cluster->get_record().placement));
+  EXPECT_NE(get_exposed_rack(), "");
+  for (const CutId cut : pinned_cuts) {
+    call<Ok>(wire::PinCutRequestT{.cut = cut, .is_pinned = false});
+  }
+  store_pages(kWriter, {first_page, kPageCount}, 9);
+  for (int index = 0; index < 5; ++index) {
+    expect_completed(start_cut());
+    run_for(30s);
+  }
+  EXPECT_EQ(get_exposed_rack(), "");
+}
+
 // An expected failure, for L1: the stripes that 23 nodes stored have three fragments in a rack until they have moved.
 TEST_F(UnnamedRackTest, FreezeCompletesDuringTheMigrationAfterGrowth) {
   constexpr uint64_t kPageCount = kChunkCount * kChunkPageCount;

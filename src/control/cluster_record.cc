@@ -218,7 +218,7 @@ PlacementGoal make_placement_goal(const ClusterRecord& record, std::vector<NodeI
           .node_count = list_controller_candidates(record).size(),
           .unracked_nodes =
               list_members(record, [](const auto& member) { return !member.is_battery && member.rack.empty(); }),
-          .has_leaving_nodes = !list_leaving_nodes(record).empty()};
+          .may_regroup = false};
 }
 
 std::vector<NodeId> choose_controllers(const ClusterRecord& record, std::vector<NodeId> candidates) {

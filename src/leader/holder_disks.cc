@@ -23,6 +23,27 @@ wire::PlacementMapT plan_holders(const ClusterRecord& record, const std::vector<
   return holders.empty() ? *record.placement : plan_placement(*record.placement, make_placement_goal(record, holders));
 }
 
+wire::PlacementMapT plan_regrouping(const LeaderContext& context, const ClusterRecord& record) {
+  constexpr double kMaxFillFraction = 0.9;
+  PlacementGoal goal = make_placement_goal(record, list_holders(record));
+  goal.may_regroup = true;
+  std::map<NodeId, uint64_t> used_bytes_by_node;
+  for (const NodeId node : goal.holders) {
+    if (!context.monitor.is_answering(node) || context.monitor.get_report(node).disk_capacity_bytes == 0) {
+      return *record.placement;
+    }
+    used_bytes_by_node[node] = context.monitor.get_report(node).disk_used_bytes;
+  }
+  const wire::PlacementMapT planned = plan_placement(*record.placement, goal);
+  const auto has_room = [&](const auto& entry) {
+    return entry.second <=
+           static_cast<double>(get_free_bytes(context.monitor.get_report(entry.first), kMaxFillFraction));
+  };
+  return std::ranges::all_of(estimate_migration_bytes(*record.placement, planned, used_bytes_by_node), has_room)
+             ? planned
+             : *record.placement;
+}
+
 HolderSpace measure_holders(const LeaderContext& context, const wire::PlacementMapT& placement,
                             const std::function<uint64_t(const wire::NodeReportT&)>& get_size) {
   HolderSpace space;

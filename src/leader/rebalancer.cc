@@ -7,6 +7,7 @@
 #include "leader/cut_reader.h"
 #include "leader/export_leases.h"
 #include "leader/handover_image.h"
+#include "leader/holder_disks.h"
 #include "store/placement.h"
 
 namespace floe {
@@ -151,7 +152,7 @@ Future<bool> Rebalancer::retry_after_reports() {
 
 Future<bool> Rebalancer::plan_stripes() {
   if (is_placement_planned(context_.get_record())) {
-    co_return false;
+    co_return co_await regroup_holders();
   }
   AsyncMutex::Lock lock = co_await reclaimer_.get_placement_mutex().lock();
   // A silent node that became a holder could no longer be dropped as a reader.
@@ -165,6 +166,29 @@ Future<bool> Rebalancer::plan_stripes() {
     return Ok{};
   };
   co_await context_.broadcaster.commit_and_publish(std::move(replan));
+  co_return true;
+}
+
+// A detach would wait for this migration, and an alarm needs the disks.
+Future<bool> Rebalancer::regroup_holders() {
+  const auto must_regroup = [](const ClusterRecord& record) {
+    return list_leaving_nodes(record).empty() && !list_holders(record).empty() && !record.is_alarmed &&
+           !find_exposed_rack(*record.placement, make_placement_goal(record, list_holders(record))).empty();
+  };
+  if (!must_regroup(context_.get_record())) {
+    co_return false;
+  }
+  if (plan_regrouping(context_, context_.get_record()).version == context_.get_record().placement->version) {
+    co_return co_await retry_after_reports();
+  }
+  const AsyncMutex::Lock lock = co_await reclaimer_.get_placement_mutex().lock();
+  RecordWriter::Mutation regroup = [&context = context_, must_regroup](ClusterRecord& record) -> Result<> {
+    if (must_regroup(record) && is_placement_planned(record)) {
+      *record.placement = plan_regrouping(context, record);
+    }
+    return Ok{};
+  };
+  co_await context_.broadcaster.commit_and_publish(std::move(regroup));
   co_return true;
 }
 

@@ -43,6 +43,7 @@ class Rebalancer : public AsyncScope {
   /// A step returns whether it should be repeated at once.
   Future<> run_loop(Future<bool> (Rebalancer::*step)());
   Future<bool> plan_stripes();
+  Future<bool> regroup_holders();
   Future<bool> move_pages_and_tasks();
 
   bool are_healthy(const std::vector<NodeId>& nodes) const;

@@ -231,14 +231,22 @@ void restore_slots(Layout& target, const HolderSet& set, const auto& admit_node)
 
 /// Returns the next target of `set`, in which `writable_nodes` take the new stripes. Other members that are still in
 /// `holders` keep their fragments, within the limits of `racks` for `set_count` writable sets. Nodes from `substitutes`
-/// are added until a full stripe fits.
+/// are added until a full stripe fits. `merged_nodes` keep their share of a set that takes no more stripes, so they
+/// have no room for that of a vacated slot.
 Layout plan_layout(const HolderSet& set, const NodeSet& holders, const NodeList& writable_nodes,
-                   const NodeList& substitutes, const Racks& racks, size_t set_count) {
+                   const NodeList& substitutes, const NodeSet& merged_nodes, const Racks& racks, size_t set_count,
+                   bool may_regroup) {
   NodeList admitted_nodes = writable_nodes;
+  const auto exceeds_limit = [&](NodeId node) {
+    const bool must_stay = !may_regroup && !set.empty() && set.back().find_slot(node);
+    // A member does give way to a new node of its rack, so that a rack that is not exposed never becomes so.
+    return (racks.exceeds_limit(admitted_nodes, node, 1, set_count) &&
+            !(must_stay && racks.exceeds_limit(set.back().members, node, 0, set_count))) ||
+           (!must_stay && racks.would_overload_window(admitted_nodes, node, set_count));
+  };
   const auto admit_node = [&](NodeId node) {
     if (std::ranges::count(admitted_nodes, node) == 0) {
-      if (!holders.contains(node) || racks.exceeds_limit(admitted_nodes, node, 1, set_count) ||
-          racks.would_overload_window(admitted_nodes, node, set_count)) {
+      if (!holders.contains(node) || exceeds_limit(node)) {
         return false;
       }
       admitted_nodes.push_back(node);
@@ -262,7 +270,7 @@ Layout plan_layout(const HolderSet& set, const NodeSet& holders, const NodeList&
   }
   for (const NodeId node : writable_nodes) {
     if (!layout.find_slot(node)) {
-      layout.writable_slots |= to_mask(assign_slot(layout, node, vacated_slots));
+      layout.writable_slots |= to_mask(assign_slot(layout, node, merged_nodes.contains(node) ? 0 : vacated_slots));
     }
   }
   for (const NodeId node : substitutes) {
@@ -379,16 +387,21 @@ wire::PlacementMapT plan_placement(const wire::PlacementMapT& current, const Pla
   const Placement previous = *Placement::decode(current);
   const store::NodeSet holders(goal.holders.begin(), goal.holders.end());
   const store::Racks racks(holders, goal);
-  const std::vector<store::NodeList> parts =
-      store::plan_writable_sets(previous, holders, racks, !goal.has_leaving_nodes);
+  const std::vector<store::NodeList> parts = store::plan_writable_sets(previous, holders, racks, goal.may_regroup);
+
+  store::NodeSet merged_nodes;
+  for (size_t index = parts.size(); index < previous.sets.size(); ++index) {
+    const store::NodeList nodes = previous.sets[index].back().get_writable_nodes();
+    merged_nodes.insert(nodes.begin(), nodes.end());
+  }
 
   Placement next{.version = previous.version + 1, .sets = previous.sets};
   next.sets.resize(std::max(parts.size(), previous.sets.size()));
   for (size_t index = 0; index < next.sets.size(); ++index) {
     HolderSet& set = next.sets[index];
     const store::NodeList& part = parts[index % parts.size()];
-    Layout target =
-        store::plan_layout(set, holders, index < parts.size() ? part : store::NodeList{}, part, racks, parts.size());
+    Layout target = store::plan_layout(set, holders, index < parts.size() ? part : store::NodeList{}, part,
+                                       merged_nodes, racks, parts.size(), goal.may_regroup);
     set = store::plan_set(set, std::move(target), goal.lost_nodes, next.version);
   }
   return next.sets == previous.sets ? current : next.encode();
@@ -501,6 +514,32 @@ bool would_expose_rack(const wire::PlacementMapT& map, const MigrationStep& step
     exposes_window = exposes_window && racks.list_overloaded_windows(layout.members).empty();
   }
   return exposes_window || !exposed_racks.empty();
+}
+
+std::map<NodeId, double> estimate_migration_bytes(const wire::PlacementMapT& current,
+                                                  const wire::PlacementMapT& planned,
+                                                  const std::map<NodeId, uint64_t>& used_bytes_by_node) {
+  const Placement source = *Placement::decode(current);
+  const Placement target = *Placement::decode(planned);
+  std::map<NodeId, double> bytes_by_node;
+  for (size_t index = 0; index < source.sets.size(); ++index) {
+    const Layout& old_layout = source.sets[index].front();
+    const Layout& new_layout = target.sets.at(index).back();
+    if (source.sets[index].back().members == new_layout.members) {
+      continue;
+    }
+    double old_share = 0;
+    for (const auto& [node, used_bytes] : used_bytes_by_node) {
+      old_share = old_layout.find_slot(node) ? std::max(old_share, static_cast<double>(used_bytes)) : old_share;
+    }
+    const double new_share = old_share * old_layout.get_node_count() / new_layout.get_node_count();
+    for (const NodeId node : new_layout.members) {
+      if (node != NodeId::kNone) {
+        bytes_by_node[node] += std::max(0.0, new_share - (old_layout.find_slot(node) ? old_share : 0));
+      }
+    }
+  }
+  return bytes_by_node;
 }
 
 std::string find_exposed_rack(const wire::PlacementMapT& map, const PlacementGoal& goal) {

@@ -25,8 +25,9 @@ struct PlacementGoal {
   /// In ascending order, the nodes that have no rack. Any consecutive ones, up to that eighth, count as a rack: a
   /// *window*. Former holders stay listed, so that the removal of a holder shifts no window.
   std::vector<NodeId> unracked_nodes;
-  /// Forbids a new partition of all holders for the windows, because a detach would wait for its migration.
-  bool has_leaving_nodes = false;
+  /// Allows a new partition of all holders, and the removal of members from a set, to end the exposure of a rack or a
+  /// window. The remaining members can then need twice the space.
+  bool may_regroup = true;
 };
 
 /// The fragments that the holders of one set copy in one go.
@@ -97,6 +98,10 @@ bool can_lose_disks(const wire::PlacementMapT& map, const std::vector<NodeId>& n
 /// Whether the evacuation `step` could leave a stripe with more fragments in one rack than it can lose, although no
 /// layout of its set has that many.
 bool would_expose_rack(const wire::PlacementMapT& map, const MigrationStep& step, const PlacementGoal& goal);
+/// Returns an upper estimate of the bytes that each holder receives if `planned` replaces `current`.
+std::map<NodeId, double> estimate_migration_bytes(const wire::PlacementMapT& current,
+                                                  const wire::PlacementMapT& planned,
+                                                  const std::map<NodeId, uint64_t>& used_bytes_by_node);
 /// Returns a rack or a window that must be able to fail and cannot until a migration ends or more nodes hold fragments.
 /// Otherwise "".
 std::string find_exposed_rack(const wire::PlacementMapT& map, const PlacementGoal& goal);

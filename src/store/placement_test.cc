@@ -243,15 +243,25 @@ TEST(PlacementTest, ReturnOfConsecutiveUnrackedNodesMovesNoOtherNode) {
 TEST(PlacementTest, DetachOfAnUnrackedNodePostponesTheRepartition) {
   wire::PlacementMapT map = plan_placement({}, make_unracked_goal(make_node_range(0, 40), 40));
   PlacementGoal goal = make_unracked_goal(make_node_range(0, 35), 40);
-  goal.has_leaving_nodes = true;
+  goal.may_regroup = false;
   map = plan_placement(map, goal);
   for (const PendingMigration& migration : list_pending_migrations(map)) {
     EXPECT_THAT(migration.source_only_holders, testing::IsSubsetOf(make_node_range(35, 40)));
   }
   map = finish_migration(map);
   EXPECT_THAT(find_exposed_rack(map, goal), testing::StartsWith("(nodes "));
-  goal.has_leaving_nodes = false;
+  goal.may_regroup = true;
   expect_window_tolerance(map, goal);
+}
+
+TEST(PlacementTest, NodeOfAMergedSetTakesNoVacatedSlot) {
+  const wire::PlacementMapT map = make_map(24);
+  std::vector<NodeId> holders = make_node_range(0, 24);
+  std::erase(holders, NodeId{10});
+  const uint32_t slot = *Placement::decode(map)->sets.at(0).back().find_slot(NodeId{10});
+  const Layout target = Placement::decode(plan_placement(map, {holders}))->sets.at(0).back();
+  EXPECT_EQ(target.get_node_count(), 23);
+  EXPECT_EQ(target.members.at(slot), NodeId::kNone);
 }
 
 TEST(PlacementTest, DamagedDiskCountsOnlyInItsOwnSets) {
