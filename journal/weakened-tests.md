@@ -49,3 +49,6 @@ The other changes are stricter, move code, or follow a fix that changed the righ
 | The campaign's `shutdown` and the package test expect a freeze on up to three nodes (L15). | Neither allows a loss. |
 | `OnlyNodeWithMemoryAnswersJustAfterAFormation` waits 30 s, not 5 s (L303). | It requires the unsaved write in the first generation, where it accepted a restore. |
 | `test_define_mode_may_span_steps` replaced a test that set a filter in a later step (L341). | It is not: that call now fails, and the changelog says so. The probe that allowed it changed the file (L340), and a pause always broke it. |
+| `ThawEndsAndALaterRestoreIsNotAffected` loses its nodes after the restore has begun (L360). | Its assertions are unchanged. The former scenario is a new test, which requires a refusal that discards nothing. |
+| `FormationOfALargeClusterIsSealedBeyondOneRack` shares its body with a second case (L320). | It counts only participants' seals, against the same bound. |
+| Two tests of Btrfs quotas use 64 MiB for 32, and fill 280 MiB for 200 (L330). | etcd's share of the quota fell, so more must fit, and a shortage begins later. |

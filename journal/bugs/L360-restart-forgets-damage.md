@@ -1,6 +1,6 @@
 # L360: A restart forgot damage found after the last cut, and a thaw discarded the only readable copy
 
-State: fixed
+State: partly fixed
 
 - **Found by** an independent tester (a model). `floe verify` found three corrupt disks in a frozen cluster. After one of those nodes restarted, the status
   was `SAFE` and `floe down` exited 0. After all three restarted, a thaw discarded the readable memory for the unreadable cut.
@@ -9,7 +9,7 @@ State: fixed
   cut's outcome, until it has scrubbed its disk. A thaw that would discard live memory always reads the cut first.
 - **Cost.** One read of the cut in each such thaw. With more than two silent nodes it is refused, where it used to begin a restore and wait. One
   commit of the record when a node's damage begins, and one when it ends.
-- **Not covered.** The plan of a drop, and the damaged disks that a new cut names, use the nodes' reports and the last cut, and not the new field.
+- **Remains.** The plan of a drop, and the damaged disks that a new cut names, use the nodes' reports and the last cut, and not the new field. That case has no test.
 - **Tests.** `ThawReadsTheFreezeAlthoughNoDamageIsKnown` and `DamageFoundAfterTheLastCutCountsAfterARestart` in sim/failed_disk_test.cc.
   `ThawThatCannotReadItsCutIsRefusedUntilTheNodesReturn` in sim/interrupted_restore_test.cc has the former scenario of
   `ThawEndsAndALaterRestoreIsNotAffected`, which now loses its nodes after the restore has begun.
