@@ -8,8 +8,7 @@ State: fixed
 - **Fix:** The free bytes and inodes are the least of the file system's and of those quotas (`linux/disk/disk_quota`). A worker thread
   reads them about once a second, and after each change of a file if there is a quota.
 - **Cost:** Regions that could never be written are refused. A soft limit counts as a hard one. Under a Btrfs quota, freed space
-  counts only from the next commit, in up to 30 s.
-  Writers stall for that long if they rewrite more than the quota's free space between two commits (H339).
+  counts only from the next commit (H339).
 - **Regression:** An independent tester (a model) found that the 128 MiB for etcd left a cluster with 167 of 300 MiB unable to write. A quota
   reserves 16 MiB for each member.
 - **What failed:** `BTRFS_IOC_START_SYNC` after a deletion. It can itself wait 30 s for the next periodic commit, which stalled imports and

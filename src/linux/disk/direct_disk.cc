@@ -24,7 +24,8 @@ DirectDisk::DirectDisk(EventLoop& loop, std::unique_ptr<DiskDirectory> directory
       urgent_workers_(loop, 1),
       read_workers_(loop, 2),
       write_workers_(loop, 1),  // One thread keeps appends sequential on a spinning disk.
-      metadata_workers_(loop, 2) {}
+      metadata_workers_(loop, 2),
+      commit_workers_(loop, 1) {}
 
 Result<> DirectDisk::Operation::validate() const {
   if (kind != Kind::kList && (name.empty() || name.starts_with('.') || name.find('/') != std::string::npos)) {
@@ -156,6 +157,14 @@ Future<Buffer> DirectDisk::read_file(std::string name) {
 }
 
 Future<> DirectDisk::check_writable() {
+  if (directory_->needs_commit()) {
+    commit_workers_
+        .run<Ok>([this]() -> Result<> {
+          directory_->commit_deletions();
+          return Ok{};
+        })
+        .detach();
+  }
   return metadata_workers_.run<Ok>([this] {
     directory_->refresh_quota();  // Its limit may change, and other programs may use it.
     return directory_->check_writable(kReserveFileName);

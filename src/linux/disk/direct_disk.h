@@ -82,6 +82,7 @@ class DirectDisk final : public Disk, public AsyncScope {
   WorkerPool read_workers_;
   WorkerPool write_workers_;
   WorkerPool metadata_workers_;
+  WorkerPool commit_workers_;  ///< No operation waits for it.
 };
 
 }  // namespace floe

@@ -227,6 +227,7 @@ Result<> DiskDirectory::punch_hole(const std::string& name, uint64_t offset, uin
                               static_cast<off_t>(offset), static_cast<off_t>(size)) != 0) {
     return make_system_error("freeing {} bytes at offset {} of {}", size, offset, get_path(name));
   }
+  has_uncommitted_deletions_ = true;
   refresh_existing_quota();
   return Ok{};
 }
@@ -237,6 +238,7 @@ Result<> DiskDirectory::remove_file(const std::string& name) {
   if (::unlinkat(descriptor_.get(), name.c_str(), 0) != 0) {
     return make_system_error("removing {}", get_path(name));
   }
+  has_uncommitted_deletions_ = true;
   refresh_existing_quota();
   clear_sync_error(name);
   return sync_directory(error_count);
@@ -283,6 +285,19 @@ void DiskDirectory::refresh_quota() {
   const DiskQuota quota = read_disk_quota(descriptor_);
   const std::scoped_lock lock(quota_mutex_);
   quota_ = quota;
+}
+
+bool DiskDirectory::needs_commit() const {
+  const DiskQuota quota = get_quota();
+  return has_uncommitted_deletions_ && quota.needs_commit_to_free && quota.free_bytes < quota.limit_bytes / 2;
+}
+
+// BTRFS_IOC_START_SYNC would write less, but can wait 30 s for the next periodic commit.
+void DiskDirectory::commit_deletions() {
+  if (has_uncommitted_deletions_.exchange(false)) {
+    ::syncfs(descriptor_.get());
+    refresh_quota();
+  }
 }
 
 DiskQuota DiskDirectory::get_quota() const {

@@ -39,6 +39,9 @@ class DiskDirectory {
   Result<Buffer> read_file(const std::string& name) const;
   /// See Disk::check_writable. It opens the file `name`, if that exists, and does not change it.
   Result<> check_writable(const std::string& name) const;
+  /// Whether a quota is over half used, and does not count the deletions until `commit_deletions`.
+  bool needs_commit() const;
+  void commit_deletions();
   /// Reads the quota that the next two functions use. A change of a file does that too, if there is a quota.
   void refresh_quota();
   uint64_t get_free_bytes() const;
@@ -87,6 +90,7 @@ class DiskDirectory {
 
   mutable std::mutex quota_mutex_;
   DiskQuota quota_;
+  std::atomic<bool> has_uncommitted_deletions_ = false;
 
   std::mutex directory_sync_mutex_;
   std::atomic<uint64_t> directory_error_count_ = 0;

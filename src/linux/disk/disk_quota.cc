@@ -77,6 +77,7 @@ void add_subvolume_limits(DiskQuota& quota, const FileDescriptor& directory) {
       // The reservations for metadata are far above its size, and Btrfs releases them before it refuses a write.
       const uint64_t reserved_bytes = read_value("rsv_data");
       add_byte_limit(quota, limit_bytes, reserved_bytes + read_value(name));
+      quota.needs_commit_to_free = true;
     }
   }
 }

@@ -14,12 +14,13 @@ struct DiskQuota {
   uint64_t limit_bytes = UINT64_MAX;
   uint64_t free_bytes = UINT64_MAX;
   uint64_t free_inode_count = UINT64_MAX;
+  /// Btrfs counts a deletion only at its next commit, in up to 30 s.
+  bool needs_commit_to_free = false;
 
   bool operator==(const DiskQuota&) const = default;
 };
 
 /// Returns the quota for the files that this process creates in `directory`. It may wait for the disk.
-/// Btrfs counts a deletion only at its next commit, in up to 30 s.
 DiskQuota read_disk_quota(const FileDescriptor& directory);
 
 /// Returns the bytes that both the file system and the quota leave in `directory`, or UINT64_MAX if that is unknown.
