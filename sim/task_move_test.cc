@@ -88,6 +88,16 @@ class TaskMoveTest : public ScriptedCluster, public testing::WithParamInterface<
   TimePoint last_step_end_time_;
 };
 
+Future<wire::StepResult> write_pages(SimulatedProcess& process, SimulatedMachine& machine, PageRun pages,
+                                     uint64_t value) {
+  const ClientThread thread{process.get_client(), 0};
+  for (const PageIndex page : pages.get_pages()) {
+    co_await machine.mapping.store(thread, page * kPageSize, value);
+  }
+  co_await sleep_for(machine.clock, 200ms);
+  co_return wire::StepResult::kNext;
+}
+
 TEST_P(TaskMoveTest, PagesOfALeavingNodeGoFromMemoryToMemory) {
   band_page_count = 4096;
   start_job(8, 16);
@@ -136,6 +146,34 @@ TEST_P(TaskMoveTest, AlarmDuringALongStreamFindsTheJobAtABoundary) {
   ASSERT_TRUE(reply.interrupted_jobs.empty());
   cycle_power();
   time_steps(2);
+}
+
+TEST_P(TaskMoveTest, CleanPagesOfAStreamDoNotDelayADetachPastItsDeadline) {
+  constexpr NodeId kLaptop{6};
+  constexpr uint64_t kPageCount = 30'000;
+  constexpr uint64_t kHotPageCount = 4000;
+  options.node_count = 7;
+  options.node.deadline = 20s;
+  options.world.network.bytes_per_second = 10'000'000;
+  options.world.disk.bytes_per_second = 4'000'000;
+  battery_nodes = {kLaptop};
+  uint64_t step_count = 0;
+  step = [&](SimulatedProcess& process, SimulatedTask& task, SimulatedMachine& machine) {
+    step_count = task.get_step_index();
+    const uint64_t count = step_count == 0 ? kPageCount : kHotPageCount;
+    return write_pages(process, machine, {first_page + kPageCount - count, count}, step_count + 1);
+  };
+  start_cluster(kPageCount);
+  run_job({kLaptop});
+  ASSERT_TRUE(wait_until([&] { return step_count >= 2; }));
+  expect_completed(start_cut());
+  const uint64_t checkpoint_step_count = step_count;
+  ASSERT_TRUE(wait_until([&] { return step_count >= checkpoint_step_count + 5; }));
+
+  expect_detached(cluster_operator->detach({.nodes = {kLaptop}, .deadline_seconds = 6}));
+  const uint64_t detach_step_count = step_count;
+  EXPECT_TRUE(wait_until([&] { return step_count >= detach_step_count + 2; }));
+  EXPECT_EQ(load(kNode0, first_page + kPageCount - kHotPageCount - 1), 1);
 }
 
 TEST_P(TaskMoveTest, FreezeCompletesIfADestinationDiesBeforeTheMove) {

@@ -19,6 +19,7 @@ at two of them, since the links can seem slow during the transfer.
 
 **Cost.** The first step no longer overlaps most of a long transfer. A job whose steps use few of the pages that it has ever touched now stalls
 for that transfer too. So the wait ends after one deadline, and a step that needs the rest counts as any other long step. The protocol has a new request.
+This fix made detaches slower, so [H370](H370-stream-delays-detach.md) ends the wait for a leaving node earlier, and lets only dirty pages wait for credit.
 
 **What failed.** Adding the bytes of page transfers to the measured rate kept a laptop's dirty limit at three times what it could flush, and 4 of 16
 detaches missed logind's delay. The wait alone, with a stream that did not ask for credit, failed for alarms after 3 and 6 s.

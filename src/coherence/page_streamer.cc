@@ -39,20 +39,29 @@ PageStreamer::PageStreamer(wire::Router& router, Generation generation, LocalPag
 
 Future<> PageStreamer::wait_for_streams() { return open_batch_count_ > 0 ? streams_ended_.wait() : Future<>(Ok{}); }
 
+void PageStreamer::deprioritize_streams() {
+  cancel_batches([](const Batch& batch) { return !batch.moves_dirty_pages; });
+  for (auto& [job_id, progress] : progress_by_job_) {
+    progress.is_deprioritized = true;
+  }
+  batch_ended_.notify_all();
+}
+
 // A moved task owns what it wrote. It also owns the pages that only moved tasks read, because the copies of a page are
 // dropped when its owner detaches.
 PageStreamer::Batches PageStreamer::plan_batches(const WorkingSets::Job& job, const wire::StreamTaskPagesT& message) {
   Batches batches;
-  const auto add_pages = [&](NodeId destination, PageRun range, bool takes_ownership, auto is_selected) {
+  const auto add_pages = [&](NodeId destination, PageRun range, bool takes_ownership, bool moves_dirty_pages,
+                             auto is_selected) {
     const auto is_streamed = [&](PageIndex page, const PageEntry& entry) {
       return entry.is_resident && is_selected(page, entry);
     };
-    std::vector<Batch>& list = batches[destination];
+    std::vector<Batch>& list = batches[{destination, moves_dirty_pages}];
     for (const PageRun run : pages_.table.find_runs(range, is_streamed)) {
       for (PageIndex page = run.first; page < run.end();) {
         const uint64_t count = std::min(run.end() - page, kMaxRunPageCount - page % kMaxRunPageCount);
         if (list.empty() || list.back().page_count + count > kMaxRunPageCount) {
-          list.push_back({destination, {.job_id = message.job_id}});
+          list.push_back({destination, {.job_id = message.job_id}, 0, moves_dirty_pages});
         }
         list.back().request.runs.emplace_back(page, count, takes_ownership);
         list.back().page_count += count;
@@ -81,8 +90,12 @@ PageStreamer::Batches PageStreamer::plan_batches(const WorkingSets::Job& job, co
       return entry.is_owned() && !claimed_pages.contains(page);
     };
     for (const PageRun run : task->second.touched_pages.find_runs(kWholeSpace)) {
-      add_pages(move.destination(), run, true, is_given);
-      add_pages(move.destination(), run, false, std::not_fn(is_given));
+      for (const bool is_dirty : {true, false}) {
+        add_pages(move.destination(), run, true, is_dirty, [&](PageIndex page, const PageEntry& entry) {
+          return is_given(page, entry) && (entry.storage == Storage::kDirty) == is_dirty;
+        });
+      }
+      add_pages(move.destination(), run, false, false, std::not_fn(is_given));
       claimed_pages.insert(run);
     }
   }
@@ -94,7 +107,7 @@ void PageStreamer::start_streams(const wire::StreamTaskPagesT& message) {
   if (job == working_sets_.get_jobs().end()) {
     return;
   }
-  for (auto& [destination, batches] : plan_batches(job->second, message)) {
+  for (auto& [key, batches] : plan_batches(job->second, message)) {
     for (size_t index = 0; index < batches.size(); ++index) {
       batches[index].position = static_cast<double>(index) / static_cast<double>(batches.size());
       progress_by_job_.try_emplace(message.job_id, Progress{clock_.now()}).first->second.remaining_page_count +=
@@ -102,8 +115,10 @@ void PageStreamer::start_streams(const wire::StreamTaskPagesT& message) {
       queued_batches_.push_back(std::move(batches[index]));
     }
   }
-  // All streams end together, so that a destination with several senders receives at an even rate.
-  std::ranges::stable_sort(queued_batches_, {}, &Batch::position);
+  // Dirty pages go first, since a detach waits for them. All streams end together, so that a destination with several
+  // senders receives at an even rate.
+  std::ranges::stable_sort(queued_batches_, {},
+                           [](const Batch& batch) { return std::pair(!batch.moves_dirty_pages, batch.position); });
   send_batches();
 }
 
@@ -111,20 +126,14 @@ void PageStreamer::send_batches() {
   while (!queued_batches_.empty() && open_batch_count_ < kMaxOpenBatchCount) {
     Batch batch = std::move(queued_batches_.front());
     queued_batches_.pop_front();
-    batch.request.is_job_waiting = must_job_wait(batch.request.job_id);
+    batch.request.is_job_waiting = batch.moves_dirty_pages && must_job_wait(batch.request.job_id);
     ++open_batch_count_;
     writeback_.defer_eager_flush(kEagerFlushDeferral);
     count_probe<"coherence.task_pages_streamed">();
     messenger_.call(batch.destination, batch.request, kBatchTimeout).then(guard([this, batch](const Result<>& result) {
       record_batch_end(batch);
       if (!result) {
-        const auto is_cancelled = [&](const Batch& queued) { return queued.destination == batch.destination; };
-        for (const Batch& queued : queued_batches_) {
-          if (is_cancelled(queued)) {
-            record_batch_end(queued);
-          }
-        }
-        std::erase_if(queued_batches_, is_cancelled);
+        cancel_batches([&](const Batch& queued) { return queued.destination == batch.destination; });
       }
       --open_batch_count_;
       send_batches();
@@ -134,6 +143,15 @@ void PageStreamer::send_batches() {
   if (open_batch_count_ == 0) {
     streams_ended_.notify_all();
   }
+}
+
+void PageStreamer::cancel_batches(Function<bool(const Batch&)> is_cancelled) {
+  for (const Batch& batch : queued_batches_) {
+    if (is_cancelled(batch)) {
+      record_batch_end(batch);
+    }
+  }
+  std::erase_if(queued_batches_, std::ref(is_cancelled));
 }
 
 void PageStreamer::record_batch_end(const Batch& batch) {
@@ -153,7 +171,7 @@ bool PageStreamer::must_job_wait(uint64_t job_id) const {
   }
   const Progress& progress = found->second;
   const Duration elapsed_time = clock_.now() - progress.start_time;
-  return elapsed_time < deadline_ &&
+  return !progress.is_deprioritized && elapsed_time < deadline_ &&
          to_seconds(elapsed_time) * static_cast<double>(progress.remaining_page_count) >=
              kMaxStepDelayFraction * to_seconds(deadline_) * static_cast<double>(progress.sent_page_count);
 }

@@ -23,26 +23,34 @@ class PageStreamer : public AsyncScope {
   void set_deadline(Duration deadline) { deadline_ = deadline; }
   /// Completes when no stream leaves this node.
   Future<> wait_for_streams();
+  /// For the flush of a detach: cancels the queued batches that take no dirty pages from this node. No job waits for
+  /// the other batches, so they no longer wait for credit.
+  void deprioritize_streams();
 
  private:
   struct Batch {
     NodeId destination = NodeId::kNone;
     wire::FetchPagesRequestT request;
     uint64_t page_count = 0;
-    /// The fraction of the destination's batches that precede this one.
+    /// Whether the destination becomes the owner of pages that were dirty when the stream began.
+    bool moves_dirty_pages = false;
+    /// The fraction of the batches in its list of `Batches` that precede this one.
     double position = 0;
   };
-  using Batches = std::map<NodeId, std::vector<Batch>>;
+  /// The key is `destination` and `moves_dirty_pages`.
+  using Batches = std::map<std::pair<NodeId, bool>, std::vector<Batch>>;
   /// The progress of the streams of one job.
   struct Progress {
     TimePoint start_time;
     uint64_t sent_page_count = 0;
     uint64_t remaining_page_count = 0;
+    bool is_deprioritized = false;
   };
 
   Batches plan_batches(const WorkingSets::Job& job, const wire::StreamTaskPagesT& message);
   void start_streams(const wire::StreamTaskPagesT& message);
   void send_batches();
+  void cancel_batches(Function<bool(const Batch&)> is_cancelled);
   void record_batch_end(const Batch& batch);
   bool must_job_wait(uint64_t job_id) const;
   Future<> wait_for_pages(uint64_t job_id);

@@ -177,6 +177,7 @@ Future<> MaintenanceAgent::drain(NodeId leader, wire::DrainRequestT request) {
   std::ignore =
       co_await with_timeout(clock_, std::move(streaming), from_seconds(std::max(0.0, request.max_stream_seconds)))
           .as_result();
+  participant_.get_space().get_streamer().deprioritize_streams();
   co_await participant_.get_space().get_access().wait_until_stopped();
   co_await participant_.get_space().get_writeback().flush_all();
   co_return co_await std::move(syncing);
