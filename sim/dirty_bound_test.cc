@@ -1,4 +1,6 @@
 // Jobs that rewrite their whole state in every step, and pages that are written once.
+#include <gtest/gtest-spi.h>
+
 #include "sim/scripted_cluster.h"
 
 namespace floe::sim {
@@ -62,6 +64,18 @@ class DirtyBoundTest : public ScriptedCluster {
   uint64_t task_page_count_ = 0;
   uint64_t step_count_ = 0;
 };
+
+// An expected failure, for K8: each node has measured the whole rate of a disk that all of them share in a flush.
+TEST_F(DirtyBoundTest, FreezeMeetsItsDeadlineOnASharedDisk) {
+  start_rewriting_job(80);
+  ASSERT_EQ(sum_over_nodes(&Writeback::get_written_count), 0);  // No flush has revealed the contention.
+  for (const NodeId node : cluster->get_world().get_node_ids()) {
+    cluster->get_machine(node).disk.get_options().bytes_per_second /= kNodeCount;
+  }
+  const wire::CutReplyT reply = wait_for(start_cut(wire::CutKind::kFreeze, true));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply.outcome, wire::CutOutcome::kCompleted) << reply.reason,
+                          "did not finish in time");
+}
 
 TEST_F(DirtyBoundTest, CheckpointHardlyStallsAJobThatFits) {
   start_rewriting_job(80);

@@ -1,7 +1,10 @@
-"""A copy of a node that only one running peer has accepted."""
+"""A copy of a node that only some of its peers can reach."""
 
 import json
 import shutil
+import subprocess
+
+import pytest
 
 from harness.namespaces import NamespacedMachines
 from harness.processes import wait_until
@@ -33,3 +36,30 @@ def test_running_node_replaces_a_copy_that_it_accepted_by_the_member_that_the_le
         run_client(machines, 3, "dirty", f"--count={2 * WRITE_COUNT}")
         run_client(machines, 2, "dirty", f"--count={2 * WRITE_COUNT}")
         assert json.loads(machines.run("--json", "freeze", "--alarm").stdout)["result"] == "completed"
+
+
+@pytest.mark.xfail(reason="L57: a node and its copy each complete a majority across a partition", strict=True)
+def test_only_one_side_of_a_partition_with_a_copied_node_acknowledges_writes():
+    with NamespacedMachines(4) as machines:
+        start_cluster(machines, node_count=3, node_timeout="3s")
+        run_client(machines, 0, "increment", "--size=4096", "--count=1")
+        machines.run("freeze")
+        machines.cut_power()
+        # Machine 3 is a clone of node 1, with its address. It shares a separate bridge with node 2.
+        shutil.copytree(machines.get_directory(1), machines.get_directory(3), ignore=shutil.ignore_patterns("socket"))
+        script = "link add switch2 up type bridge\nlink set port2 master switch2\nlink set port3 master switch2\n"
+        subprocess.run([*machines.bridge_prefix, "ip", "-batch", "-"], input=script, text=True, check=True)
+        script = f"address flush dev eth0\naddress add {machines.get_host(1)}/24 dev eth0\n"
+        subprocess.run([*machines.get_command_prefix(3), "ip", "-batch", "-"], input=script, text=True, check=True)
+        for node in range(4):
+            machines.start(node)
+
+        def is_running(node):
+            status = json.loads(machines.run("--json", "status", node=node, exit_code=None).stdout)
+            return status.get("state") == "running"
+
+        try:
+            wait_until(lambda: is_running(0) and is_running(2), "both sides are running", timeout=240)
+        except TimeoutError:
+            return  # A correct cluster runs on at most one side.
+        assert sum(run_client(machines, node, "increment", "--count=1")["count"] for node in (0, 2)) <= 1

@@ -10,6 +10,6 @@ and a power cut, 147 of 200 records remained.
 **Fix.** If such a file has several descriptors, libfloe inquires about each unit from -10 to -1024, and flushes those that write.
 
 **Remains.** The flush of a finished internal unit would crash. So that search omits a unit that looks like one: sequential, formatted, open
-for reading and writing, and with a `RECL=`. That case has no test.
+for reading and writing, and with a `RECL=`. `test_fortran_file_with_several_units_and_a_record_length_is_flushed` is an expected failure.
 
 **Test.** `test_fortran_file_with_several_units_is_flushed` in tests/bindings/test_file_buffers.py.

@@ -9,7 +9,8 @@ State: partly fixed
   cut's outcome, until it has scrubbed its disk. A thaw that would discard live memory always reads the cut first.
 - **Cost.** One read of the cut in each such thaw. With more than two silent nodes it is refused, where it used to begin a restore and wait. One
   commit of the record when a node's damage begins, and one when it ends.
-- **Remains.** The plan of a drop, and the damaged disks that a new cut names, use the nodes' reports and the last cut, and not the new field. That case has no test.
+- **Remains.** The plan of a drop, and the damaged disks that a new cut names, use the nodes' reports and the last cut, and not the new field.
+  `DropAllowsForDamageFoundBeforeARestart` in sim/failed_disk_test.cc is an expected failure for the drop.
 - **Tests.** `ThawReadsTheFreezeAlthoughNoDamageIsKnown` and `DamageFoundAfterTheLastCutCountsAfterARestart` in sim/failed_disk_test.cc.
   `ThawThatCannotReadItsCutIsRefusedUntilTheNodesReturn` in sim/interrupted_restore_test.cc has the former scenario of
   `ThawEndsAndALaterRestoreIsNotAffected`, which now loses its nodes after the restore has begun.

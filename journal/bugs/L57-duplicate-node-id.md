@@ -25,3 +25,4 @@ address of a member whenever that member's process changes. Test: tests/test_dup
 
 **What cannot be fixed.** If no path leads to the original, a node receives the same messages as if that machine were off and its
 disk had been moved to another, which must work. It admits the copy as a restart.
+`test_only_one_side_of_a_partition_with_a_copied_node_acknowledges_writes` in tests/test_duplicate_node.py is an expected failure.

@@ -78,6 +78,14 @@ def test_fortran_file_with_several_units_is_flushed(installation, cluster, tmp_p
     check_record_of_every_frozen_step(installation, cluster, tmp_path, [program])
 
 
+@pytest.mark.xfail(reason="L140: a unit with a RECL= is taken for an internal unit, and is not flushed", strict=True)
+def test_fortran_file_with_several_units_and_a_record_length_is_flushed(installation, cluster, tmp_path):
+    kernel = tmp_path / "kernel.f90"
+    kernel.write_text((DIRECTORY / "reread_kernel.f90").read_text().replace("'append'", "'append', recl=80"))
+    program = installation.compile_program(DIRECTORY / "new_unit_history.f90", kernel, "-std=gnu")
+    check_record_of_every_frozen_step(installation, cluster, tmp_path, [program])
+
+
 def test_flush_leaves_a_fortran_unit_that_reads_a_pipe_alone(installation, cluster):
     program = installation.compile_program(DIRECTORY / "pipe_reader.f90")
     command = ["bash", "-c", 'exec "$0" <(printf abcdefghijkl)', program]
