@@ -66,6 +66,13 @@ TEST_F(ControllerDisk, LeaderThatCannotPublishNamesTheFailedDisks) {
   EXPECT_NE(reply.reason.find("the disks of nodes 2, 3, 4 have failed"), std::string::npos) << reply.reason;
 }
 
+// An expected failure, for L308.
+TEST_F(ControllerDisk, FreezeCompletesIfMostDisksFailWithTheLeaders) {
+  start_with_saved_pages(5);
+  const bool has_completed = freeze_without_disks({kNode0, kNode1, kNode2});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_completed), "has_completed");
+}
+
 /// The parameter is the number of nodes.
 class ControllerDiskFault : public ControllerDisk, public testing::WithParamInterface<size_t> {
  protected:

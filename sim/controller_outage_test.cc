@@ -25,6 +25,20 @@ TEST_F(ControllerOutageTest, IdleMajorityRebootsBesideAHungDisk) {
   expect_restored({});
 }
 
+TEST_F(ControllerOutageTest, DisksOfThreeControllersHang) {
+  options.node.deadline = 50s;
+  start_with_unsaved_writes({});
+  const std::vector nodes{kNode1, kNode3, kNode4};
+  for (const NodeId node : nodes) {
+    cluster->get_machine(node).disk.get_options().sync_latency = 1h;
+  }
+  expect_completed(raise_alarm());
+  for (const NodeId node : nodes) {
+    cluster->get_machine(node).disk.get_options() = options.world.disk;
+  }
+  expect_restored({});
+}
+
 TEST_F(ControllerOutageTest, WriterThatRebootsWithAllControllersIsNotDropped) {
   options.node.deadline = 1min;
   start_with_unsaved_writes({});

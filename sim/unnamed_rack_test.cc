@@ -108,6 +108,23 @@ TEST_P(CrowdedGrowthTest, SetShrinksOnlyOnceItsMembersHaveRoom) {
   EXPECT_EQ(get_exposed_rack(), "");
 }
 
+TEST_F(UnnamedRackTest, PreviousCutExpiresToMakeRoomForAShrinkingSet) {
+  constexpr uint64_t kPageCount = kChunkCount * kChunkPageCount;
+  options.node_count = 23;
+  options.node.disk_size = kPageCount * kPageSize * 5 / options.node_count;  // A cut fills a quarter.
+  start_cluster();
+  for (const uint64_t value : {1, 2}) {
+    store_pages(kWriter, {first_page, kPageCount}, value);
+    expect_completed(start_cut());
+  }
+  run_for(10s);
+  ASSERT_EQ(cluster->get_record().cuts.size(), 2);
+  cluster->start(cluster->add_node());
+  ASSERT_TRUE(wait_for_migration(24));
+  run_for(1min);
+  EXPECT_EQ(get_exposed_rack(), "");
+}
+
 // An expected failure, for L1: the stripes that 23 nodes stored have three fragments in a rack until they have moved.
 TEST_F(UnnamedRackTest, FreezeCompletesDuringTheMigrationAfterGrowth) {
   constexpr uint64_t kPageCount = kChunkCount * kChunkPageCount;

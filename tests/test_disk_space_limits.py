@@ -57,6 +57,15 @@ def test_rewrites_under_a_btrfs_quota_do_not_stall(cluster, tmp_path):
         cluster.run("checkpoint")
 
 
+def test_imports_and_deletions_under_a_btrfs_quota_do_not_stall(cluster, tmp_path):
+    create_on_image(cluster, tmp_path, BTRFS_QUOTA_SCRIPT)
+    for _ in range(12):
+        (tmp_path / "input").write_bytes(os.urandom(32 << 20))
+        cluster.run("import", "data", tmp_path / "input", timeout=10)
+        cluster.run("checkpoint", "--deadline=10s")
+        cluster.run("delete", "data")
+
+
 @pytest.mark.xfail(reason="L39: a file system does not show that its thin volume lacks the space", strict=True)
 def test_region_that_exceeds_the_pool_of_a_thin_volume_is_refused(cluster, tmp_path):
     pool_script = 'mkdir "$0/pool" && mount -t tmpfs -o size=128m none "$0/pool"'

@@ -1,6 +1,6 @@
 # L48: An alarm just after a task's move interrupts the job
 
-State: fixed
+State: partly fixed
 
 **Found by** an independent tester (a model). The freeze saved the job in mid-step under `PROTECTED`, with half of the deadline
 unused.
@@ -25,3 +25,5 @@ This fix made detaches slower, so [H370](H370-stream-delays-detach.md) ends the 
 detaches missed logind's delay. The wait alone, with a stream that did not ask for credit, failed for alarms after 3 and 6 s.
 
 **Tests.** `AlarmDuringALongStreamFindsTheJobAtABoundary` in sim/task_move_test.cc, and `test_an_alarm_just_after_a_move_does_not_interrupt_the_job`.
+
+**Open.** By reading, an alarm can still interrupt a step that began after that shorter wait. No run has shown it, so it has no expected failure.

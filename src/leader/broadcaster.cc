@@ -42,9 +42,11 @@ Future<> Broadcaster::publish() {
     sealed_count += sealed_nodes.size();
     std::vector<NodeId> awaited_nodes = participants;
     std::erase_if(awaited_nodes, [this](NodeId node) { return is_bypassed(node); });
+    std::vector<NodeId> slow_nodes = select_stalled(unsealed_nodes);
+    std::erase_if(slow_nodes, [this](NodeId node) { return has_failed_disk(node); });
     const size_t required_count = std::clamp<size_t>(awaited_nodes.size(), 1, kMinSealCount);
     if (sealed_count >= required_count && has_enough_mains_seals(writer_.get_record(), awaited_nodes, unsealed_nodes) &&
-        select_stalled(unsealed_nodes).size() <= max_stalled_count) {
+        slow_nodes.size() <= max_stalled_count) {
       // So few seals can all be on unmounted disks at a power-on.
       if (sealed_count < kMinSealCount && request.record->mode != wire::Mode::kRestoring) {
         wire::PublishRequestT confirmation = request;

@@ -23,7 +23,7 @@ wire::PlacementMapT plan_holders(const ClusterRecord& record, const std::vector<
   return holders.empty() ? *record.placement : plan_placement(*record.placement, make_placement_goal(record, holders));
 }
 
-wire::PlacementMapT plan_regrouping(const LeaderContext& context, const ClusterRecord& record) {
+std::optional<wire::PlacementMapT> plan_regrouping(const LeaderContext& context, const ClusterRecord& record) {
   constexpr double kMaxFillFraction = 0.9;
   PlacementGoal goal = make_placement_goal(record, list_holders(record));
   goal.may_regroup = true;
@@ -40,8 +40,7 @@ wire::PlacementMapT plan_regrouping(const LeaderContext& context, const ClusterR
            static_cast<double>(get_free_bytes(context.monitor.get_report(entry.first), kMaxFillFraction));
   };
   return std::ranges::all_of(estimate_migration_bytes(*record.placement, planned, used_bytes_by_node), has_room)
-             ? planned
-             : *record.placement;
+             ? std::optional(planned) : std::nullopt;
 }
 
 HolderSpace measure_holders(const LeaderContext& context, const wire::PlacementMapT& placement,

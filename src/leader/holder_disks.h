@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "leader/leader_context.h"
 
@@ -12,9 +13,9 @@ class HolderSpace;
 /// The placement map that `record` would have with `holders`.
 wire::PlacementMapT plan_holders(const ClusterRecord& record, const std::vector<NodeId>& holders);
 
-/// The placement map of `record` with `PlacementGoal::may_regroup`, if the disks have room for that migration.
-/// Otherwise the present map.
-wire::PlacementMapT plan_regrouping(const LeaderContext& context, const ClusterRecord& record);
+/// The placement map of `record` with `PlacementGoal::may_regroup`, or nothing if a disk lacks the room for that
+/// migration. It is the present map while the space of a holder is unknown.
+std::optional<wire::PlacementMapT> plan_regrouping(const LeaderContext& context, const ClusterRecord& record);
 
 /// The room in the sets of `placement`, if each holder can take the bytes that `get_size` returns for its report.
 HolderSpace measure_holders(const LeaderContext& context, const wire::PlacementMapT& placement,

@@ -178,13 +178,17 @@ Future<bool> Rebalancer::regroup_holders() {
   if (!must_regroup(context_.get_record())) {
     co_return false;
   }
-  if (plan_regrouping(context_, context_.get_record()).version == context_.get_record().placement->version) {
+  const std::optional<wire::PlacementMapT> plan = plan_regrouping(context_, context_.get_record());
+  if (!plan && !has_pending_migration(*context_.get_record().placement)) {
+    co_await reclaimer_.free_optional_space();
+  }
+  if (!plan || plan->version == context_.get_record().placement->version) {
     co_return co_await retry_after_reports();
   }
   const AsyncMutex::Lock lock = co_await reclaimer_.get_placement_mutex().lock();
   RecordWriter::Mutation regroup = [&context = context_, must_regroup](ClusterRecord& record) -> Result<> {
     if (must_regroup(record) && is_placement_planned(record)) {
-      *record.placement = plan_regrouping(context, record);
+      *record.placement = plan_regrouping(context, record).value_or(*record.placement);
     }
     return Ok{};
   };

@@ -149,6 +149,14 @@ Future<> Reclaimer::reclaim_space() {
   co_return Ok{};
 }
 
+Future<> Reclaimer::free_optional_space() {
+  if (!stops_.is_frozen() && !stops_.find_freeze_epoch()) {
+    co_await apply_expiry(expire_optional_cuts);
+    is_requested_ |= may_have_much_garbage();
+  }
+  co_return Ok{};
+}
+
 Future<> Reclaimer::sweep() {
   const AsyncMutex::Lock lock = co_await sweep_mutex_.lock();
   co_await mark_and_sweep();

@@ -17,6 +17,8 @@ class Reclaimer : public AsyncScope {
   /// Never completes.
   Future<> run();
   void request_sweep() { is_requested_ = true; }
+  /// Unless the cluster is frozen, expires the optional cuts, and requests a sweep if that may free much.
+  Future<> free_optional_space();
   /// Fails with kConflict if it is preempted before the roots are listed.
   Future<> sweep();
   /// Whether a sweep is requested, or more than a tenth of the used space was written since the last one.
