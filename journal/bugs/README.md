@@ -113,14 +113,14 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L130](L130-snapshots-starve-writes.md) | A loop of snapshots starved a new job's writes | fixed |
 | [L131](L131-stale-pending-truncation.md) | A pending truncation kept later cuts from measuring a file | fixed |
 | [L132](L132-sigterm-during-task-start.md) | A shutdown during the start of a resumed task failed its job | partly fixed |
-| [L140](L140-fortran-file-with-several-units.md) | A Fortran file with a second unit was not flushed | fixed |
+| [L140](L140-fortran-file-with-several-units.md) | A Fortran file with a second unit was not flushed | partly fixed |
 | [L141](L141-forked-child-ignores-sigterm.md) | A task could not terminate its forked children during a shutdown | fixed |
 | [L200](L200-blocked-log.md) | A blocked log defeated the freeze | fixed |
 | [L201](L201-burst-of-jobs-blocks-record.md) | Many jobs that ended together blocked every cut | fixed |
 | [L202](L202-exit-marker-in-node-directory.md) | A hung or read-only node directory defeated a shutdown | fixed |
 | [L203](L203-compaction-expires-handover-images.md) | After a writer's detach, each compaction made every node undroppable | partly fixed |
 | [L204](L204-export-replaces-descriptor-file.md) | An export to `/dev/fd/3` replaced a file that was open for appending | fixed |
-| [L205](L205-hung-disk-delays-formation.md) | A hung disk delays the formation after most controllers reboot | open |
+| [L205](L205-hung-disk-delays-formation.md) | A hung disk delays the formation after most controllers reboot | fixed |
 | [L210](L210-disk-without-inodes.md) | One disk without a free inode defeated every freeze | fixed |
 | [L212](L212-death-during-reassignment.md) | A node that dies during a reassignment defeats the freeze | open |
 | [L220](L220-sole-controller-hangs-in-a-change.md) | The only controller's disk hangs while a third node joins | partly fixed |
@@ -130,16 +130,34 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L231](L231-shutdown-ends-output-filter.md) | A shutdown ended the filter of a task's output | fixed |
 | [L232](L232-shutdown-ends-workers.md) | A shutdown ended a task's child processes | partly fixed |
 | [L233](L233-restore-overlaps-old-process.md) | A restore started a task while its old process still held its files | fixed |
-| [L243](L243-second-stdout-stream.md) | A second stream on a task's output is not flushed | fixed |
+| [L243](L243-second-stdout-stream.md) | A second stream on a task's output was not flushed | fixed |
 | [L256](L256-thaw-restores-unreadable-cut.md) | A thaw discarded readable memory for an unreadable cut | fixed |
 | [L258](L258-dead-rack-blocks-formation.md) | A dead rack and one controller's reboot defeated the freeze | fixed |
 | [L260](L260-excluded-disk-ends-rack-tolerance.md) | One excluded or failed disk ended the tolerance of a rack's loss | fixed |
 | [L263](L263-home-dies-in-neighbor-exchange.md) | The death of an idle home failed a job with neighbours | fixed |
+| [L301](L301-program-changes-before-delayed-launch.md) | A task that moved in a frozen cluster started an unchecked program | fixed |
+| [L303](L303-memoryless-leader-never-yields.md) | A restarted node that had become the leader never gave way | fixed |
+| [L305](L305-weak-charger.md) | A laptop on a weak charger stayed active until its battery was empty | fixed |
+| [L308](L308-three-hung-disks.md) | Three hung or failed disks defeated an alarm's freeze | partly fixed |
+| [L310](L310-unnamed-racks-lose-tolerance.md) | Without rack names, a node's drop and return ended the tolerance of a rack's loss | fixed |
+| [L311](L311-relays-found-too-slowly.md) | Several broken links of the leader found their relays too slowly | fixed |
+| [L312](L312-lost-idle-node-beside-silent-writer.md) | A freeze failed if an idle node was lost while a writer was briefly unreachable | fixed |
+| [L313](L313-deleted-directory-blocks-freeze.md) | A running node's deleted directory blocked freezes and changes of the controllers | fixed |
+| [L320](L320-shrunk-record-has-too-few-seals.md) | A formation could lack a completed cut after the cluster had shrunk | fixed |
+| [L330](L330-quota-defeats-freeze.md) | A disk quota defeated a freeze under `PROTECTED` | fixed |
+| [L340](L340-netcdf-probe-adds-checksum.md) | The flush after a step changed a NetCDF-4 variable | fixed |
+| [L341](L341-netcdf-definitions-miss-cut.md) | A cut omitted the definitions of a NetCDF-4 file without records | fixed |
+| [L343](L343-fortran-stream-unit-of-stdout.md) | A cut omitted what an unformatted Fortran unit wrote to /dev/stdout | fixed |
+| [L360](L360-restart-forgets-damage.md) | A restart forgot damage found after the last cut, and a thaw discarded the only readable copy | partly fixed |
+| [L361](L361-empty-configuration.md) | A power cut during `floe up --node` left node.toml empty | fixed |
+| [L362](L362-etcd-reads-node-directory.md) | With failed node directories, a shutdown could not restart etcd | fixed |
+| [L364](L364-export-paths.md) | An export replaced the file of a descriptor, or a dangling symbolic link | fixed |
 | [X1](X1-revocation-withdrawn.md) | A revocation withdrew an earlier one | fixed |
 | [X2](X2-predictable-temporary-file.md) | `floe invite` wrote its key into a file of another account | fixed |
 | [X3](X3-unbounded-metrics-port.md) | Any local account could abort a node or exhaust its memory through the metrics port | fixed |
 | [X4](X4-forged-logind-signal.md) | A laptop's node obeyed `PrepareForSleep` from any local account | fixed |
 | [X257](X257-revocation-on-full-file-system.md) | A node that could not store a revocation ignored it | fixed |
+| [X350](X350-idle-link-connections.md) | Idle connections to the link port delayed a node's peers | partly fixed |
 | [W1](W1-overlapping-transfer.md) | An overlapping floe_write of over 8 MiB stored wrong bytes | fixed |
 | [W2](W2-snapshot-after-fork.md) | Forked workers that read the parent's snapshot got another range's bytes | fixed |
 | [W3](W3-python-layouts.md) | Python ignored or misrecorded an array's type and order | fixed |
@@ -186,10 +204,17 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [W230](W230-unmeasured-file-behind-broken-link.md) | A cut during a broken link recorded no size for an append-only file | fixed |
 | [W231](W231-linked-append-file-in-memory.md) | An append-only file on tmpfs was not named if its path had a symbolic link | fixed |
 | [W232](W232-misread-ocean-metadata.md) | floe-ocean misread four kinds of metadata | fixed |
-| [W240](W240-partial-snapshot-order.md) | A part of a snapshot is read in the wrong order | fixed |
-| [W241](W241-python-signal-skips-step.md) | A Python task skips a step if a signal handler raises | fixed |
-| [W242](W242-allreduce-floating-point-modes.md) | `floe_allreduce` uses a task's floating-point modes | fixed |
+| [W240](W240-partial-snapshot-order.md) | A part of a snapshot was read in the wrong order | fixed |
+| [W241](W241-python-signal-skips-step.md) | A Python task skipped a step if a signal handler raised | fixed |
+| [W242](W242-allreduce-floating-point-modes.md) | `floe_allreduce` used a task's floating-point modes | fixed |
 | [W250](W250-deletion-outlives-its-reply.md) | A deletion took effect although its caller had got an error | fixed |
+| [W321](W321-new-leader-without-memory-reports-safe.md) | A new leader without memory reported SAFE while a silent node had unsaved writes | fixed |
+| [W331](W331-read-only-disks-stay-protected.md) | Idle read-only disks stayed `PROTECTED` | fixed |
+| [W332](W332-freeze-reports-redundancy-of-dead-node.md) | `floe down` reported the redundancy of a disk that was gone | fixed |
+| [W333](W333-status-omits-job.md) | The status omitted a job whose home was changing | fixed |
+| [W348](W348-flush-keeps-library-loaded.md) | The flush after a step kept a plug-in loaded | fixed |
+| [W363](W363-failed-import-takes-effect.md) | `floe import` exited 1 although its region was complete | fixed |
+| [W365](W365-ocean-spellings.md) | floe-ocean read `deg_west` as east, and ignored a capitalized attribute | partly fixed |
 | [H1](H1-failed-power-on-ignores-late-nodes.md) | A failed power-on ignored the nodes that started late | fixed |
 | [H2](H2-drop-of-only-intact-copy.md) | A reader got SIGBUS after the drop of the node with the only intact fragment | fixed |
 | [H3](H3-leader-undoes-thaw.md) | A new leader undid the operator's thaw | fixed |
@@ -197,7 +222,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H5](H5-python-reconnect.md) | Python's connect() after a restore returned the ended generation | fixed |
 | [H6](H6-lock-waiter-hangs.md) | sem_wait hung after setuid, or when its node died | fixed |
 | [H7](H7-lock-call-killed.md) | An unprivileged lock call died with signals blocked, or on a small signal stack | fixed |
-| [H8](H8-snapshot-ends-at-drop.md) | A snapshot ends when its node is dropped | fixed |
+| [H8](H8-snapshot-ends-at-drop.md) | A snapshot ended when its node was dropped | fixed |
 | [H9](H9-paused-restore-resumes.md) | A new leader ran the jobs of a paused restore | fixed |
 | [H10](H10-checkpoint-interval-restarts.md) | Each new leader restarted the checkpoint interval | fixed |
 | [H11](H11-closed-snapshot-keeps-space.md) | A closed snapshot kept its disk space | fixed |
@@ -219,7 +244,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H27](H27-up-omits-rejoined-nodes.md) | `floe up` left off nodes that had rejoined | fixed |
 | [H28](H28-idle-laptop-blocks-rollback.md) | An idle laptop that stayed on made a power-on `degraded` | fixed |
 | [H29](H29-read-only-disk-blocks-power-on.md) | One read-only disk of three blocked the power-on | fixed |
-| [H30](H30-absent-laptops-block-power-on.md) | A power-on waits for two laptops and one of three mains nodes | fixed |
+| [H30](H30-absent-laptops-block-power-on.md) | A power-on waited for two laptops and one of three mains nodes | fixed |
 | [H31](H31-three-frozen-nodes-stall.md) | Three frozen nodes stalled after the death of one | fixed |
 | [H32](H32-up-ignores-configuration.md) | `floe up` failed beside an invited machine, and ignored edited configurations | fixed |
 | [H33](H33-mixed-address-families.md) | A cluster of IPv4 and IPv6 hosts never formed | fixed |
@@ -234,7 +259,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H42](H42-refused-inhibitor.md) | A refused `Inhibit` was never retried | fixed |
 | [H43](H43-alarm-thaw-and-expired-shutdown.md) | `floe freeze --alarm` thawed by itself, and a joining node revived an expired `FSD` | fixed |
 | [H44](H44-unsynced-disk-mount.md) | `disk_mount` was empty after a power cut | fixed |
-| [H45](H45-export-ends-at-detach.md) | An export fails when its node detaches, and `FLOE_LAST_CUT` was not found | fixed |
+| [H45](H45-export-ends-at-detach.md) | An export failed when its node detached, and `FLOE_LAST_CUT` was not found | fixed |
 | [H46](H46-wrong-statuses.md) | Concurrent floe_connect calls gave a wrong status, and a Fortran extent of 0 ignored status | fixed |
 | [H47](H47-one-writer-fills-its-set.md) | One writer filled its own holder set | fixed |
 | [H48](H48-sweep-blocks-detach.md) | A sweep under hot writers blocked every detach | fixed |
@@ -256,7 +281,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H100](H100-restore-during-readmission.md) | A restore that began during a drop never ended | fixed |
 | [H101](H101-failed-restore-without.md) | A failed `restore --without` blocked the power-on | fixed |
 | [H102](H102-last-member-marked-absent.md) | `floe up` did not start a rejoined node that was the last member | fixed |
-| [H103](H103-filter-kills-static-child.md) | The signal mask filter of a non-PIE client kills a static child | fixed |
+| [H103](H103-filter-kills-static-child.md) | The signal mask filter of a non-PIE client killed a static child | fixed |
 | [H104](H104-drop-before-the-relay.md) | A node whose link to the leader had just broken was dropped or lost | fixed |
 | [H105](H105-fuzzer-finds.md) | A heartbeat's NaN was converted to an integer, and a link probe leaked | fixed |
 | [H106](H106-detach-beside-a-slow-one.md) | An urgent detach missed its deadline beside a slow one | fixed |
@@ -266,10 +291,10 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H123](H123-down-without-leader.md) | `floe down` failed after SIGTERM had ended most controllers | fixed |
 | [H142](H142-flush-slows-steps.md) | The flush after each step slows some tasks | partly fixed |
 | [H151](H151-unused-invitation.md) | An unused invitation blocked every power-on of one or two members | fixed |
-| [H206](H206-new-etcd-member-fills-disk.md) | A new etcd member makes an alarm omit a nearly full disk | open |
+| [H206](H206-new-etcd-member-fills-disk.md) | A new etcd member made an alarm omit a nearly full disk | fixed |
 | [H211](H211-raised-network-rate.md) | The dirty limits stay low after SIGHUP has raised `network_rate` | open |
-| [H244](H244-checkpoint-after-last-step.md) | `floe_checkpoint` after a task's last step waits for itself | fixed |
-| [H245](H245-fortran-pipe-input.md) | The flush after a step breaks a Fortran unit that reads a pipe | open |
+| [H244](H244-checkpoint-after-last-step.md) | `floe_checkpoint` after a task's last step waited for itself | fixed |
+| [H245](H245-fortran-pipe-input.md) | The flush after a step breaks a Fortran unit that reads a pipe | partly fixed |
 | [H251](H251-failed-up-clears-absence.md) | A failed `floe up` forgot an earlier `--without` | fixed |
 | [H252](H252-read-only-disks-not-named.md) | The status did not name the read-only disks that blocked a power-on | fixed |
 | [H253](H253-failed-node-directory.md) | A deleted or failed node directory broke the commands of a local cluster | fixed |
@@ -277,14 +302,35 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H255](H255-down-with-invited-leader.md) | `floe down` failed while an invited machine was the leader | fixed |
 | [H261](H261-failed-disk-never-safe.md) | A machine with a failed disk was never safe to halt | fixed |
 | [H262](H262-restore-waits-for-three-nodes.md) | `floe restore` waited indefinitely if three nodes died during it | fixed |
+| [H300](H300-lost-ups-answers-delay-thaw.md) | Lost answers of a UPS server delayed the thaw | fixed |
+| [H302](H302-orphans-of-simultaneous-exits.md) | A failed task's child survived if another task exited at the same time | fixed |
+| [H304](H304-concurrent-exports-exceed-memory.md) | Concurrent exports exceeded a node's memory bound | fixed |
+| [H306](H306-shrinking-set-fills-disks.md) | The migration that restores rack tolerance filled half of the disks | fixed |
+| [H307](H307-one-holder-takes-vacated-slot.md) | One disk received all fragments of a lost node, and the rebuild never ended | fixed |
+| [H314](H314-recoding-detach-prediction.md) | A detach that re-codes its stripes took several times its prediction | fixed |
+| [H315](H315-freeze-without-two-disks-exceeds-prediction.md) | A freeze that loses two disks of a small cluster takes longer than predicted | no fix possible |
+| [H334](H334-down-misses-node-without-directory.md) | `floe down` left a node whose directory was deleted | fixed |
+| [H335](H335-revoke-fails-on-read-only-credentials.md) | `floe revoke` exited 1 after its effect if a node's credentials were read-only | fixed |
+| [H336](H336-up-node-needs-local-member.md) | `floe up --node` failed if only an invited machine was active | fixed |
+| [H337](H337-no-exit-beside-hung-disk.md) | A node that could halt did not exit while its disk hung | fixed |
+| [H338](H338-no-exit-under-fsfreeze.md) | A node cannot exit while its file system is frozen | no fix possible |
+| [H339](H339-btrfs-quota-stalls-writers.md) | Writers stalled for 30 s under a small Btrfs quota | fixed |
+| [H342](H342-fortran-asynchronous-status.md) | The flush after a step deadlocked an asynchronous Fortran unit | fixed |
+| [H344](H344-hdf5-write-flags.md) | An HDF5 file of the latest format needed `h5clear` after a freeze | fixed |
+| [H345](H345-failed-disk-of-colocated-node.md) | A node's failed disk counted as unsynced files of other nodes of its machine | fixed |
+| [H346](H346-exit-marker-remains.md) | A killed node left its exit marker in /dev/shm | fixed |
+| [H347](H347-shutdown-ends-output-filter.md) | After a shutdown, the file of `model | tee log` lacks lines | open |
+| [H349](H349-compressed-flush-releases-lock.md) | The flush of a compressed Python file released the program's lock on it | fixed |
+| [H370](H370-stream-delays-detach.md) | The page stream of a move makes a detach miss its deadline | fixed |
 | [K7](K7-dead-writer.md) | A writer dies with the only copy of its writes | no fix possible |
 | [K9](K9-library-buffers.md) | A cut omits what a library has buffered | partly fixed |
-| [K10](K10-permanent-truncation.md) | A restore's truncation of an append-only file is permanent | fixed |
+| [K10](K10-permanent-truncation.md) | A restore's truncation of an append-only file was permanent | fixed |
 | [K14](K14-suspend-during-a-long-step.md) | A laptop suspended with the only copies of pages | partly fixed |
 | [K15](K15-unmediated-writes.md) | Inline vectored calls, devices and other processes bypass the page protocol | partly fixed |
-| [K16](K16-blocked-fence-signal.md) | A thread that blocks signal 33 reads stale pages | fixed |
+| [K16](K16-blocked-fence-signal.md) | A thread that blocked signal 33 read stale pages | partly fixed |
+| [K17](K17-child-runs-after-wake.md) | A task's child can write to the job's files after its machine wakes | open |
 | [K18](K18-changed-module.md) | A job resumed with a changed library or module | partly fixed |
-| [K19](K19-thread-id-locks.md) | A lock that records a thread id can have two owners | fixed |
+| [K19](K19-thread-id-locks.md) | A lock that records a thread id could have two owners | fixed |
 | [K20](K20-prediction-after-a-start.md) | `predicted_freeze_seconds` was over 100 s just after a node had started | not seen |
 | [K21](K21-no-flushed-bytes.md) | A freeze that waited for a drop reported `flushed_bytes` 0 | fixed |
 | [K22](K22-repeated-output.md) | A repeated step repeats its output | partly fixed |
@@ -293,13 +339,13 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [K26](K26-writers-on-tiny-disks.md) | Writers might never resume on tiny disks | not seen |
 | [K27](K27-full-holder-set-refuses-detach.md) | One full holder set refused a detach | not seen |
 | [K28](K28-detach-waits-for-silent-home.md) | Every detach waited for any silent home | fixed |
-| [K29](K29-restore-without-a-deadline.md) | `floe restore` waits indefinitely if most controllers die | fixed |
+| [K29](K29-restore-without-a-deadline.md) | `floe restore` waited indefinitely if most controllers died | fixed |
 | [K30](K30-endless-step.md) | A step that never ends blocks every checkpoint | no fix possible |
 | [K31](K31-unanswered-fsync.md) | `floe down` failed after a FUSE server left an `fsync` unanswered | fixed |
 | [K32](K32-protocol-violation.md) | A node aborts on a peer's message that contradicts its ownership of a page | no fix possible |
 | [K33](K33-empty-writeback-batch.md) | Nodes aborted on an empty stripe | fixed |
-| [K34](K34-invalid-iovec.md) | An invalid `iovec` kills the program | fixed |
-| [K35](K35-inline-madvise.md) | An inline `MADV_REMOVE` destroys a page | fixed |
+| [K34](K34-invalid-iovec.md) | An invalid `iovec` killed the program | fixed |
+| [K35](K35-inline-madvise.md) | An inline `MADV_REMOVE` destroyed a page | fixed |
 | [K36](K36-refused-heap-allocation.md) | A node aborts if the kernel refuses it memory | partly fixed |
 | [K37](K37-very-slow-machines.md) | A cluster of very slow machines makes no progress | open |
 | [K41](K41-broken-link-of-the-leader.md) | A broken link of the leader delayed a freeze by more than 7 s | fixed |
@@ -310,5 +356,5 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [K50](K50-silent-node-and-damaged-disk.md) | One silent node and one damaged disk failed an alarm's freeze | not seen |
 | [K52](K52-not-charging-while-unplugged.md) | A laptop whose battery said `Not charging` with its charger offline stayed active | fixed |
 | [K53](K53-silent-laptop-blocks-export.md) | A silent laptop with one written page blocked every export | fixed |
-| [K54](K54-unconnected-job-blocks-checkpoints.md) | A job that never uses the space blocks all checkpoints | fixed |
+| [K54](K54-unconnected-job-blocks-checkpoints.md) | A job that never used the space blocked all checkpoints | fixed |
 | [K55](K55-plain-write-bars-rollback.md) | After a plain client's write, no job recovers by itself until the next cut | no fix possible |
