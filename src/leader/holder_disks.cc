@@ -40,7 +40,8 @@ std::optional<wire::PlacementMapT> plan_regrouping(const LeaderContext& context,
            static_cast<double>(get_free_bytes(context.monitor.get_report(entry.first), kMaxFillFraction));
   };
   return std::ranges::all_of(estimate_migration_bytes(*record.placement, planned, used_bytes_by_node), has_room)
-             ? std::optional(planned) : std::nullopt;
+             ? std::optional(planned)
+             : std::nullopt;
 }
 
 HolderSpace measure_holders(const LeaderContext& context, const wire::PlacementMapT& placement,

@@ -533,7 +533,8 @@ std::map<NodeId, double> estimate_migration_bytes(const wire::PlacementMapT& cur
       old_share = old_layout.find_slot(node) ? std::max(old_share, static_cast<double>(used_bytes)) : old_share;
     }
     // Displaced fragments spread unevenly, so a member may end with a fragment of every stripe.
-    const double new_share = old_share * old_layout.get_node_count() / std::min<uint32_t>(new_layout.get_node_count(), store::kMaxStripeWidth);
+    const double new_share = old_share * old_layout.get_node_count() /
+                             std::min<uint32_t>(new_layout.get_node_count(), store::kMaxStripeWidth);
     for (const NodeId node : new_layout.members) {
       if (node != NodeId::kNone) {
         bytes_by_node[node] += std::max(0.0, new_share - (old_layout.find_slot(node) ? old_share : 0));
