@@ -307,6 +307,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H304](H304-concurrent-exports-exceed-memory.md) | Concurrent exports exceeded a node's memory bound | fixed |
 | [H306](H306-shrinking-set-fills-disks.md) | The migration that restores rack tolerance filled half of the disks | fixed |
 | [H307](H307-one-holder-takes-vacated-slot.md) | One disk received all fragments of a lost node, and the rebuild never ended | fixed |
+| [H309](H309-negative-infinite-duration.md) | A duration of minus infinity in a message was undefined behaviour | fixed |
 | [H314](H314-recoding-detach-prediction.md) | A detach that re-codes its stripes took several times its prediction | fixed |
 | [H315](H315-freeze-without-two-disks-exceeds-prediction.md) | A freeze that loses two disks of a small cluster takes longer than predicted | no fix possible |
 | [H334](H334-down-misses-node-without-directory.md) | `floe down` left a node whose directory was deleted | fixed |

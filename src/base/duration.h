@@ -15,8 +15,11 @@ inline constexpr Duration kForever = std::chrono::years(100);
 
 constexpr double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
-/// Saturates at kForever.
+/// Saturates at kForever and at its negative.
 constexpr Duration from_seconds(double seconds) {
+  if (seconds < -to_seconds(kForever)) {
+    return -kForever;
+  }
   return seconds < to_seconds(kForever) ? std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds))
                                         : kForever;
 }
