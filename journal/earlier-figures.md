@@ -410,3 +410,12 @@ A later series, by the same method:
 | The power-on after it, s | 3.5, 3.4, 3.4 | 4.6, 4.3, 4.1 |
 | `ocean`, steps/s | 98.8, 98.1, 101.9 | 99.2, 95.2, 97.9 |
 | A job that rewrites its state, steps/s | 49.8, 50.0, 48.5 | 48.8, 48.2, 47.2 |
+
+The last series:
+
+| Case | 66acf68 | a3e46ef |
+|---|---|---|
+| Freeze of 1.2 GB on 4 of 256 nodes, s | 12.25, 12.31, 12.27 | 12.34, 12.37, 12.36 |
+| The power-on after it, s | 3.5, 3.4, 3.7 | 4.3, 4.3, 4.3 |
+| `ocean`, steps/s | 103.2, 93.6, 100.0 | 101.2, 94.0, 95.7 |
+| Processor time of both benchmarks, s | 487, 493, 488 | 548, 564, 574 |

@@ -9,3 +9,6 @@ State: open
 **Not tried.** Longer timeouts would delay every freeze whose leader dies. They could grow after repeated elections.
 
 **Test.** `test_controllers_that_run_in_turn_complete_a_freeze`, an expected failure.
+
+The package test on emulated machines showed it again while their host was overloaded: no etcd ensemble started in time, so a laptop suspended
+before it had detached. It was dropped with no loss.
