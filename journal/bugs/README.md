@@ -215,6 +215,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [W348](W348-flush-keeps-library-loaded.md) | The flush after a step kept a plug-in loaded | fixed |
 | [W363](W363-failed-import-takes-effect.md) | `floe import` exited 1 although its region was complete | fixed |
 | [W365](W365-ocean-spellings.md) | floe-ocean read `deg_west` as east, and ignored a capitalized attribute | partly fixed |
+| [W371](W371-alarm-fails-as-rebooted-nodes-return.md) | An alarm's freeze reports a failure as rebooted nodes return | open |
 | [H1](H1-failed-power-on-ignores-late-nodes.md) | A failed power-on ignored the nodes that started late | fixed |
 | [H2](H2-drop-of-only-intact-copy.md) | A reader got SIGBUS after the drop of the node with the only intact fragment | fixed |
 | [H3](H3-leader-undoes-thaw.md) | A new leader undid the operator's thaw | fixed |
