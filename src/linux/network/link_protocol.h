@@ -19,7 +19,7 @@ namespace floe {
 static_assert(std::endian::native == std::endian::little, "the structures below are sent as they are in memory");
 
 inline constexpr uint32_t kLinkMagic = 0x454f4c46;  // "FLOE"
-inline constexpr uint32_t kLinkProtocolVersion = 7;
+inline constexpr uint32_t kLinkProtocolVersion = 8;
 
 /// The dialer sends its hello first, and the acceptor answers even if it then refuses the connection.
 /// A hello ends its TLS record.
