@@ -5,8 +5,7 @@ if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
 endif()
 option(FLOE_BUILD_TESTS "Build the unit tests, the simulator, the test clients and the benchmarks" OFF)
-string(COMPARE EQUAL "${FLOE_BUILD_TESTS}" OFF is_product_build)
-option(FLOE_MERGE_SOURCES "Compile each library as one file: quicker from scratch, slower after an edit" ${is_product_build})
+option(FLOE_MERGE_SOURCES "Compile the sources of each target in batches" ON)
 set(FLOE_SANITIZERS "" CACHE STRING "The value of -fsanitize, such as address,undefined or thread")
 
 set(CMAKE_CXX_STANDARD 20)
@@ -21,6 +20,8 @@ set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
 # GCC 12 reports false positives for std::variant and std::string in optimized builds (GCC bugs 80635 and 105651).
 add_compile_options("$<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-maybe-uninitialized;-Wno-restrict>")
+# Keeps the checkout's path out of __FILE__, so that ccache shares objects between checkouts.
+add_compile_options(-fmacro-prefix-map=${PROJECT_SOURCE_DIR}/=)
 if(FLOE_SANITIZERS)
   add_compile_options(-fsanitize=${FLOE_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${FLOE_SANITIZERS})

@@ -1,3 +1,4 @@
+set(FLOE_BATCH_SIZE 12 CACHE STRING "The mean number of sources in a translation unit, with FLOE_MERGE_SOURCES")
 find_program(FLATC_PROGRAM flatc REQUIRED)
 set(FLOE_GENERATED_DIRECTORY ${PROJECT_BINARY_DIR}/generated)
 
@@ -20,38 +21,28 @@ function(floe_add_schemas target)
   endforeach()
 endfunction()
 
-# Sets `output` to the names that the unindented lines of `text` define.
-function(floe_list_defined_names output text)
-  string(REGEX MATCHALL "\n[A-Za-z][^][\n;(={]*[ *&][A-Za-z0-9_]+ ?[(={]" definitions "${text}")
-  list(TRANSFORM definitions REPLACE "^.*[ *&]([A-Za-z0-9_]+) ?[(={]$" "\\1")
-  set(${output} ${definitions} PARENT_SCOPE)
-endfunction()
-
-# Compiles the sources of `target` as one translation unit, so that each header is parsed and each template instantiated
-# once. A source whose anonymous namespace repeats a name of an earlier source or of a header is compiled by itself.
+# Compiles the sources of `target` in batches of about FLOE_BATCH_SIZE, so that a batch parses each header and
+# instantiates each template once. A hash of its name selects a source's batch, so a new source rarely invalidates the
+# cached objects of the other batches. Names in anonymous namespaces must therefore be unique within the target.
 function(floe_merge_sources target)
-  set_target_properties(${target} PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 0)
-  # GCC takes the merged sources for headers, in which a member's type must not come from an anonymous namespace.
-  target_compile_options(${target} PRIVATE $<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-subobject-linkage>)
-  file(GLOB_RECURSE headers ${PROJECT_SOURCE_DIR}/src/*.h ${CMAKE_CURRENT_SOURCE_DIR}/*.h)
-  foreach(header IN LISTS headers)
-    file(READ ${header} text)
-    floe_list_defined_names(names "${text}")
-    list(APPEND taken_names ${names})
-  endforeach()
   get_target_property(sources ${target} SOURCES)
   list(FILTER sources INCLUDE REGEX "\\.cc$")
+  list(LENGTH sources source_count)
+  if(NOT FLOE_MERGE_SOURCES OR source_count LESS 2)
+    return()
+  endif()
+  math(EXPR batch_count "(${source_count} + ${FLOE_BATCH_SIZE} - 1) / ${FLOE_BATCH_SIZE}")
   foreach(source IN LISTS sources)
-    file(READ ${source} text)
-    string(REGEX MATCH "\nnamespace {\n.*\n}  // namespace\n" anonymous_namespace "${text}")
-    floe_list_defined_names(names "${anonymous_namespace}")
-    foreach(name IN LISTS names)
-      if(name IN_LIST taken_names)
-        set_source_files_properties(${source} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
-      endif()
-    endforeach()
-    list(APPEND taken_names ${names})
+    cmake_path(GET source FILENAME name)
+    string(MD5 hash ${name})
+    string(SUBSTRING ${hash} 0 4 hash)
+    math(EXPR batch_index "0x${hash} % ${batch_count}")
+    set_source_files_properties(${source} PROPERTIES UNITY_GROUP ${batch_index})
   endforeach()
+  set_target_properties(${target} PROPERTIES UNITY_BUILD ON UNITY_BUILD_MODE GROUP
+                        UNITY_BUILD_CODE_BEFORE_INCLUDE "// NOLINTNEXTLINE(bugprone-suspicious-include)")
+  # GCC takes the merged sources for headers, in which a member's type must not come from an anonymous namespace.
+  target_compile_options(${target} PRIVATE $<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-subobject-linkage>)
 endfunction()
 
 # Builds the *.cc files of the current directory as the static library `target`, which links the remaining arguments,
@@ -70,12 +61,11 @@ function(floe_add_library target)
   set_target_properties(${target} PROPERTIES LINKER_LANGUAGE CXX)
   target_link_libraries(${target} PUBLIC ${argument_UNPARSED_ARGUMENTS})
   floe_add_schemas(${target})
-  if(FLOE_MERGE_SOURCES)
-    floe_merge_sources(${target})
-  endif()
+  floe_merge_sources(${target})
   if(FLOE_BUILD_TESTS AND test_sources)
     add_executable(${target}_test ${test_sources})
     target_link_libraries(${target}_test PRIVATE ${target} floe_sim_env GTest::gmock GTest::gtest_main rapidcheck)
+    floe_merge_sources(${target}_test)
     gtest_discover_tests(${target}_test DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 600)
   endif()
 endfunction()

@@ -4,13 +4,13 @@
 namespace floe::sim {
 namespace {
 
-constexpr NodeId kLaptop{5};
+constexpr NodeId kLaptopId{5};
 
 class LaptopExecution : public ScriptedCluster {
  protected:
   LaptopExecution() {
     options.node_count = 6;
-    battery_nodes = {kLaptop};
+    battery_nodes = {kLaptopId};
   }
 };
 
@@ -33,13 +33,13 @@ TEST_F(LaptopExecution, DroppedReaderJoinsBeforeItLearnsOfItsDrop) {
   for (Duration delay = 0ms; delay < 3s; delay += 150ms) {  // Its join races the renewal of its lease.
     start_cluster();
     store(kNode1, first_page, 1);
-    load(kLaptop, first_page);
-    get_fabric().isolate(kLaptop);
+    load(kLaptopId, first_page);
+    get_fabric().isolate(kLaptopId);
     store(kNode1, first_page, 2);
     run_for(delay);
     get_fabric().heal();
     recover();
-    EXPECT_EQ(load(kLaptop, first_page), 2);
+    EXPECT_EQ(load(kLaptopId, first_page), 2);
   }
   EXPECT_GT(get_probe_counts().at("control.dropped_node_told"), 0);
 }
@@ -47,10 +47,10 @@ TEST_F(LaptopExecution, DroppedReaderJoinsBeforeItLearnsOfItsDrop) {
 TEST_F(LaptopExecution, ReadFollowsAHintToANodeThatIsThenDropped) {
   start_cluster();
   store(kNode1, first_page, 1);
-  store(kLaptop, first_page, 2);
+  store(kLaptopId, first_page, 2);
   store(kNode2, first_page, 3);
   run_for(1s);
-  cluster->cut_power(kLaptop);
+  cluster->cut_power(kLaptopId);
   EXPECT_EQ(load(kNode1, first_page), 3);
   EXPECT_EQ(get_probe_count("coherence.read_of_dropped_hint_repeated"), 1);
 }
@@ -58,8 +58,8 @@ TEST_F(LaptopExecution, ReadFollowsAHintToANodeThatIsThenDropped) {
 TEST_F(LaptopExecution, OwnerWritesAPageWhoseOnlyReaderWasDropped) {
   start_cluster();
   store(kNode1, first_page, 1);
-  load(kLaptop, first_page);
-  cluster->cut_power(kLaptop);
+  load(kLaptopId, first_page);
+  cluster->cut_power(kLaptopId);
   ASSERT_TRUE(wait_for_probe("control.reader_dropped"));
   run_for(1s);
   const Future<uint64_t> owner_store = start_store(kNode1, first_page, 2);
@@ -70,8 +70,8 @@ TEST_F(LaptopExecution, OwnerWritesAPageWhoseOnlyReaderWasDropped) {
 TEST_F(LaptopExecution, ExportRunsThroughAReaderThatIsThenDropped) {
   start_cluster();
   const CutId cut = expect_completed(start_cut());
-  get_fabric().block(kNode0, kLaptop);
-  cluster_operator->set_entry_node(kLaptop);
+  get_fabric().block(kNode0, kLaptopId);
+  cluster_operator->set_entry_node(kLaptopId);
   const Future<> result = cluster_operator->export_region(*cluster->get_record().regions.front(), cut);
   ASSERT_TRUE(wait_for_probe("control.reader_dropped"));
   run_for(1s);
@@ -82,14 +82,14 @@ TEST_F(LaptopExecution, ExportRunsThroughAReaderThatIsThenDropped) {
 TEST_F(LaptopExecution, LaptopThatMissedAFreezeTriesToWrite) {
   start_cluster();
   const PageIndex page = find_page(kNode2);
-  store(kLaptop, page, 1);
+  store(kLaptopId, page, 1);
   store(kNode1, page, 2);
   run_for(1s);
-  get_fabric().block(kNode0, kLaptop);
+  get_fabric().block(kNode0, kLaptopId);
   run_for(2500ms);
   expect_completed(start_cut(wire::CutKind::kFreeze));
-  ASSERT_TRUE(cluster->get_machine(kLaptop).mapping.has_lease());
-  const Future<uint64_t> late_store = start_store(kLaptop, page, 3);
+  ASSERT_TRUE(cluster->get_machine(kLaptopId).mapping.has_lease());
+  const Future<uint64_t> late_store = start_store(kLaptopId, page, 3);
   run_for(1s);
   get_fabric().heal();
   run_for(5s);
@@ -104,13 +104,13 @@ TEST_F(LaptopExecution, LaptopRejoinsBeforeAnOwnerHearsOfIt) {
   store(kNode2, page, 1);
   expect_detached(cluster_operator->detach({.nodes = battery_nodes}));
   run_for(1s);
-  cluster->crash(kLaptop);
+  cluster->crash(kLaptopId);
   get_fabric().block(kNode0, kNode2);
   run_for(2500ms);
-  cluster->start(kLaptop);
-  ASSERT_TRUE(wait_until([&] { return cluster->get_machine(kLaptop).mapping.has_lease(); }));
-  Future<uint64_t> first_load = start_load(kLaptop, page);
-  Future<uint64_t> first_store = start_store(kLaptop, page + 1, 7);
+  cluster->start(kLaptopId);
+  ASSERT_TRUE(wait_until([&] { return cluster->get_machine(kLaptopId).mapping.has_lease(); }));
+  Future<uint64_t> first_load = start_load(kLaptopId, page);
+  Future<uint64_t> first_store = start_store(kLaptopId, page + 1, 7);
   run_for(100ms);
   Future<uint64_t> owner_store = start_store(kNode2, page, 2);
   run_for(100ms);
@@ -118,14 +118,14 @@ TEST_F(LaptopExecution, LaptopRejoinsBeforeAnOwnerHearsOfIt) {
   wait_for(std::move(first_load));
   wait_for(std::move(first_store));
   wait_for(std::move(owner_store));
-  EXPECT_EQ(load(kLaptop, page), 2);
+  EXPECT_EQ(load(kLaptopId, page), 2);
 }
 
 TEST_F(LaptopExecution, ReaderIsDroppedWhileAnInvalidationAwaitsIt) {
   start_cluster();
   store(kNode1, first_page, 1);
-  load(kLaptop, first_page);
-  cluster->cut_power(kLaptop);
+  load(kLaptopId, first_page);
+  cluster->cut_power(kLaptopId);
   store(kNode1, first_page, 2);
   EXPECT_GT(get_probe_count("coherence.invalidation_of_dropped_reader"), 0);
 }
@@ -137,13 +137,13 @@ TEST_F(LaptopExecution, NoDropNamesAReaderThatHasJustBeenDetached) {
     start_cluster();
     store(kNode1, first_page, 1);
     expect_completed(start_cut());
-    load(kLaptop, first_page);
-    cluster->cut_power(kLaptop);
+    load(kLaptopId, first_page);
+    cluster->cut_power(kLaptopId);
     EXPECT_FALSE(wait_until([this] {
       const ClusterRecord& record = cluster->get_record();
       return !std::ranges::includes(list_participants(record), record.dropping_nodes);
     }));
-    EXPECT_FALSE(contains_node(list_participants(cluster->get_record()), kLaptop));
+    EXPECT_FALSE(contains_node(list_participants(cluster->get_record()), kLaptopId));
   }
 }
 
@@ -160,7 +160,7 @@ TEST_F(LaptopExecution, LaptopDetachesWhileASweepMarks) {
   const uint64_t sweep_count = get_probe_count("control.sweep");
   call(wire::PinCutRequestT{.cut = cut, .is_pinned = true});
   run_for(400ms);
-  expect_detached(cluster_operator->detach({.nodes = {kLaptop}}));
+  expect_detached(cluster_operator->detach({.nodes = {kLaptopId}}));
   ASSERT_EQ(get_probe_count("control.sweep"), sweep_count);
   EXPECT_TRUE(wait_for_probe("control.sweep", sweep_count + 1));
 }

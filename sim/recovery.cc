@@ -11,7 +11,7 @@ namespace {
 
 constexpr Duration kRecoveryTimeout = 6min;
 constexpr Duration kJoinTimeout = 1min;
-constexpr Duration kPollInterval = 250ms;
+constexpr Duration kRecoveryPollInterval = 250ms;
 
 class Recovery {
  public:
@@ -128,7 +128,7 @@ void recover_cluster(CheckedCluster& cluster, Operator& cluster_operator, Functi
       break;
     }
     FLOE_CHECK(scheduler.now() < deadline, "no recovery: {}", obstacle);
-    scheduler.run_for(kPollInterval);
+    scheduler.run_for(kRecoveryPollInterval);
   }
   spdlog::info("sim: recovered");
   cluster.get_cut_oracle().record_recovery();

@@ -27,7 +27,7 @@ namespace fs = std::filesystem;
 
 uint16_t get_port(const std::string& address) { return std::stoi(address.substr(address.rfind(':') + 1)); }
 
-std::string get_machine_name(const Host& host) {
+std::string to_machine_name(const Host& host) {
   return host.port == 0 ? host.name : fmt::format("{}:{}", host.name, host.port);
 }
 
@@ -228,11 +228,11 @@ Result<Report> initialize_cluster(const InitOptions& options) {
     const Host& host = (*hosts)[to_index(node)];
     const Path directory = cluster.get_node_directory(node);
     FLOE_RETURN_IF_ERROR(cluster.write_node(configure_machine(defaults, node, host)));
-    FLOE_RETURN_IF_ERROR(cluster.set_machine_name(node, get_machine_name(host)));
+    FLOE_RETURN_IF_ERROR(cluster.set_machine_name(node, to_machine_name(host)));
     FLOE_RETURN_IF_ERROR(write_text_file(directory / "floe.service", unit));
     fs::copy_file(cluster.get_seeds_path(), directory / defaults.seeds_file);
     report.json["nodes"].push_back({{"id", to_index(node)},
-                                    {"name", get_machine_name(host)},
+                                    {"name", to_machine_name(host)},
                                     {"address", address},
                                     {"rack", host.rack},
                                     {"battery", host.is_battery},
@@ -293,7 +293,7 @@ Result<Report> invite_machine(const ClusterDirectory& cluster, const InviteOptio
     configuration.credential_files.emplace(entry.path().filename(), *contents);
   }
   FLOE_RETURN_IF_ERROR(write_node_configuration(options.output_path, configuration));
-  FLOE_RETURN_IF_ERROR(cluster.set_machine_name(node, get_machine_name(*name)));
+  FLOE_RETURN_IF_ERROR(cluster.set_machine_name(node, to_machine_name(*name)));
   FLOE_RETURN_IF_ERROR(cluster.sync_file_system());  // A power cut must not make the id available again.
   FLOE_RETURN_IF_ERROR(sync_file(options.output_path));
   std::move(remove_output).Cancel();

@@ -14,10 +14,10 @@
 namespace floe::cli {
 namespace {
 
-constexpr uint32_t kBlockSize = 8192;
+constexpr uint32_t kAddressBlockSize = 8192;
 // 127.1.0.0 to 127.254.255.255: clear of the conventional addresses in 127.0.0.0/16 and of the broadcast address.
-constexpr uint32_t kFirstBlock = 0x7F01'0000 / kBlockSize;
-constexpr uint32_t kLastBlock = 0x7FFE'FFFF / kBlockSize;
+constexpr uint32_t kFirstBlock = 0x7F01'0000 / kAddressBlockSize;
+constexpr uint32_t kLastBlock = 0x7FFE'FFFF / kAddressBlockSize;
 // Below the ephemeral ports, and above those of most services.
 constexpr uint32_t kFirstPortGroup = 10'000 / kNodePortCount;
 constexpr uint32_t kLastPortGroup = 16'384 / kNodePortCount - 1;
@@ -39,7 +39,7 @@ Listeners find_listeners() {
       if (state == kListenState) {
         // HOST:PORT in hexadecimal. The last 32 bits of HOST are an IPv4 address in network byte order.
         const size_t colon = local.find(':');
-        listeners.blocks.insert(ntohl(std::stoul(local.substr(colon - 8, 8), nullptr, 16)) / kBlockSize);
+        listeners.blocks.insert(ntohl(std::stoul(local.substr(colon - 8, 8), nullptr, 16)) / kAddressBlockSize);
         listeners.port_groups.insert(std::stoul(local.substr(colon + 1), nullptr, 16) / kNodePortCount);
       }
     }
@@ -60,7 +60,7 @@ Result<std::string> choose_loopback_range() {
     const uint32_t block = std::uniform_int_distribution(kFirstBlock, kLastBlock)(random);
     const uint32_t port_group = std::uniform_int_distribution(kFirstPortGroup, kLastPortGroup)(random);
     if (!listeners.blocks.contains(block) && !listeners.port_groups.contains(port_group)) {
-      return fmt::format("{}:{}", format_host(block * kBlockSize + 1), port_group * kNodePortCount);
+      return fmt::format("{}:{}", format_host(block * kAddressBlockSize + 1), port_group * kNodePortCount);
     }
   }
   return make_error(ErrorCode::kSystem, "no unused loopback address range was found in {} draws", kMaxDrawCount);

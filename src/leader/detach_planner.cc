@@ -12,9 +12,9 @@ namespace floe {
 namespace {
 
 /// A migration fills the disks unevenly, and writers get dirty credit only for the room below 85% of each.
-constexpr double kMaxFillFraction = 0.75;
+constexpr double kMaxFillAfterDetach = 0.75;
 /// The last cut and the live space may share no page. With less room, a job that rewrites its pages would stall.
-constexpr double kReservedCopyCount = 2;
+constexpr double kRequiredCopyCount = 2;
 
 double sum_reports(const LeaderContext& context, const std::vector<NodeId>& nodes, uint64_t wire::NodeReportT::*field) {
   double sum = 0;
@@ -97,8 +97,8 @@ Result<> check_disk_space(const LeaderContext& context, const std::vector<NodeId
                                                           get_write_amplification(*context.get_record().placement));
 
   const double needed_bytes = std::max(used_bytes + migrated_bytes + dirty_bytes * amplification,
-                                       kReservedCopyCount * written_bytes * amplification) /
-                              kMaxFillFraction;
+                                       kRequiredCopyCount * written_bytes * amplification) /
+                              kMaxFillAfterDetach;
   if (needed_bytes > capacity_bytes) {
     return make_error(ErrorCode::kNoSpace, "not enough disk space: the nodes that would stay are {} short ({} of {})",
                       format_size(static_cast<uint64_t>(needed_bytes - capacity_bytes) + 1),

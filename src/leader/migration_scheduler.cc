@@ -10,7 +10,7 @@
 namespace floe {
 namespace {
 
-constexpr Duration kRetryAfterFailure = 500ms;
+constexpr Duration kMigrationRetryDelay = 500ms;
 
 /// Whether the disks hold over twice what the retained cuts can need. No sweep follows a freeze, so the garbage of
 /// repeated power cuts adds up.
@@ -107,7 +107,7 @@ Future<> MigrationScheduler::run_step(RunPointer run) {
     if (!is_conflict && std::exchange(run->last_error, result.error().message) != result.error().message) {
       spdlog::warn("the migration of holder set {} failed: {}", migration.step.set_index, run->last_error);
     }
-    co_await sleep_for(context_.clock, is_conflict ? kRetryDelay / 10 : kRetryAfterFailure);
+    co_await sleep_for(context_.clock, is_conflict ? kRetryDelay / 10 : kMigrationRetryDelay);
   }
   co_return Ok{};
 }

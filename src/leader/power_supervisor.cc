@@ -10,7 +10,7 @@ namespace floe {
 namespace {
 
 /// A freeze is requested again when its deadline has moved forward by more than this.
-constexpr Duration kDeadlineTolerance = 1s;
+constexpr Duration kAlarmTolerance = 1s;
 constexpr Duration kCheckpointRetryDelay = 5s;
 
 /// Whether the process that needed the freeze has ended, every needed node answers, and none is about to lose power.
@@ -114,7 +114,7 @@ void PowerSupervisor::handle_outage(double remaining_seconds) {
   const Duration timeout = from_seconds(std::max(to_seconds(kMinPowerDeadline), remaining_seconds));
   last_outage_time_ = now;
   if (context_.get_record().mode == wire::Mode::kRunning &&
-      (!freeze_deadline_ || now + timeout + kDeadlineTolerance < *freeze_deadline_)) {
+      (!freeze_deadline_ || now + timeout + kAlarmTolerance < *freeze_deadline_)) {
     run_in_background("the freeze for an outage", freeze(timeout));
   }
 }

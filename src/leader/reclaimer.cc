@@ -14,7 +14,7 @@
 namespace floe {
 namespace {
 
-constexpr Duration kRetryAfterFailure = 5s;
+constexpr Duration kSweepRetryDelay = 5s;
 /// Writers are blocked once they have waited for space this long, with no change on the disks.
 constexpr Duration kBlockedWriterTime = 3s;
 
@@ -57,7 +57,7 @@ Future<> Reclaimer::run() {
         sweep_epoch_ = 0;  // A freeze may still need a sweep at its stop point.
       } else if (!result) {
         spdlog::warn("could not reclaim disk space: {}", result.error().message);
-        co_await sleep_for(context_.clock, kRetryAfterFailure);
+        co_await sleep_for(context_.clock, kSweepRetryDelay);
       }
       last_progress_time_ = context_.clock.now();
     } else if (are_writers_blocked() && may_expire_restart_cut()) {

@@ -18,7 +18,7 @@ constexpr double kProbeSeconds = 0.1;
 constexpr double kLatencyBoundGrowth = 1.5;
 constexpr Duration kProbeTimeout = 10s;
 /// After this gap a throttled link does not make up for an earlier stall, and sends at most `kLinkBurst` ahead.
-constexpr Duration kProbeGap = 25ms;
+constexpr Duration kLinkProbeGap = 25ms;
 constexpr Duration kLinkBurst = 2ms;
 
 constexpr double kRepeatedProbeSeconds = 0.05;
@@ -152,7 +152,7 @@ Future<double> LinkProber::send_part(std::shared_ptr<SustainedProbe> probe, Node
 Future<double> LinkProber::time_transfer(std::vector<NodeId> peers, uint64_t size) {
   Clock& clock = client_.get_clock();
   const wire::WithPayload<wire::PingHolderRequestT> request{.payload = make_zeros(size / kProbeMessageCount)};
-  co_await sleep_for(clock, kProbeGap);
+  co_await sleep_for(clock, kLinkProbeGap);
   const TimePoint start = clock.now();
   std::vector<Future<wire::HolderReplyT>> replies;
   replies.reserve(kProbeMessageCount);

@@ -14,7 +14,7 @@ namespace {
 
 constexpr std::string_view kNamePrefix = "fragments-";
 constexpr size_t kNumberDigitCount = 12;
-constexpr uint64_t kMagic = 0x4741'5246'454f'4c46;  // "FLOEFRAG"
+constexpr uint64_t kSegmentMagic = 0x4741'5246'454f'4c46;  // "FLOEFRAG"
 /// Takes the role of the offset in the checksum of an index file.
 constexpr uint64_t kIndexOffset = ~uint64_t{0};
 /// How much is read at a time in search of the next batch header after a damaged one.
@@ -22,7 +22,7 @@ constexpr size_t kSearchSize = size_t{256} << 10;
 
 /// Precedes a FragmentList. Its layout is the same in every format version.
 struct RecordPrefix {
-  uint64_t magic = kMagic;
+  uint64_t magic = kSegmentMagic;
   /// Covers the rest of the record, and is seeded with the record's segment and offset.
   uint32_t checksum = 0;
   uint32_t format_version = 0;
@@ -60,7 +60,7 @@ std::optional<RecordPrefix> read_prefix(std::span<const std::byte> bytes) {
     return std::nullopt;
   }
   std::memcpy(&prefix, bytes.data(), sizeof(prefix));
-  return prefix.magic == kMagic ? std::optional(prefix) : std::nullopt;
+  return prefix.magic == kSegmentMagic ? std::optional(prefix) : std::nullopt;
 }
 
 struct DecodedRecord {

@@ -25,7 +25,7 @@ constexpr Duration kFlushStartSpread = 20ms;
 constexpr Duration kMinStragglerDelay = 300ms;
 /// An abandoned stripe is garbage until the next stop point, so nearly full disks wait longer for a straggler.
 constexpr double kFullDiskStragglerFactor = 8;
-constexpr Duration kRetryDelay = 20ms;
+constexpr Duration kWriteRetryDelay = 20ms;
 constexpr uint32_t kMaxBackoffExponent = 5;
 /// A link counts as the limit of a flush that needs this fraction of its rate.
 constexpr double kLinkLimitedFraction = 0.9;
@@ -141,7 +141,7 @@ Future<wire::Location> StripeWriter::write_blocks(Buffer blocks) {
   for (uint32_t attempt_index = 0;;) {
     const std::optional<wire::Location> stripe = open_stripe(page_count);
     if (!stripe) {
-      co_await sleep_for(clock_, kRetryDelay);
+      co_await sleep_for(clock_, kWriteRetryDelay);
       continue;
     }
     const auto completion = co_await attempt_write(*stripe, blocks, attempt_index).as_result();
@@ -154,7 +154,7 @@ Future<wire::Location> StripeWriter::write_blocks(Buffer blocks) {
     }
     count_probe<"store.rewritten_stripe">();
     close_stripe(*stripe);
-    co_await sleep_for(clock_, kRetryDelay * (1 << attempt_index));
+    co_await sleep_for(clock_, kWriteRetryDelay * (1 << attempt_index));
     attempt_index = std::min(attempt_index + 1, kMaxBackoffExponent);
   }
 }

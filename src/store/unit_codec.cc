@@ -13,8 +13,8 @@
 namespace floe::store {
 namespace {
 
-constexpr size_t kUnitSize = kUnitPageCount * kPageSize;
-static_assert(kUnitSize <= kMaxFilterInputSize && sizeof(WordFilter) == 3);
+constexpr size_t kMaxUnitSize = kUnitPageCount * kPageSize;
+static_assert(kMaxUnitSize <= kMaxFilterInputSize && sizeof(WordFilter) == 3);
 
 constexpr int kFastLevel = -1;
 constexpr int kThoroughLevel = 1;
@@ -24,8 +24,8 @@ constexpr size_t kMinSeparatePlaneSize = 256;
 struct Workspace {
   std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> compressor{retry_allocation(ZSTD_createCCtx), ZSTD_freeCCtx};
   std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> decompressor{retry_allocation(ZSTD_createDCtx), ZSTD_freeDCtx};
-  std::array<std::byte, kUnitSize + kNoisePaddingSize> noise{};
-  std::array<std::byte, kUnitSize + kUnitSize / 32> signal{};
+  std::array<std::byte, kMaxUnitSize + kNoisePaddingSize> noise{};
+  std::array<std::byte, kMaxUnitSize + kMaxUnitSize / 32> signal{};
 };
 
 Workspace& get_workspace() {
@@ -87,7 +87,7 @@ std::optional<size_t> encode_filtered(CompressionEffort effort, std::span<const 
 
 bool decode_filtered(std::span<const std::byte> input, std::span<std::byte> pages) {
   WordFilter filter;
-  if (input.size() < sizeof(filter) || input.size() > kUnitSize) {
+  if (input.size() < sizeof(filter) || input.size() > kMaxUnitSize) {
     return false;
   }
   std::memcpy(&filter, input.data(), sizeof(filter));

@@ -27,7 +27,7 @@ constexpr Duration kIdleResetDelay = 1s;
 constexpr Duration kMinSampleDuration = 800ms;
 constexpr uint32_t kMinSampleStripeCount = 8;
 /// A sample below this fraction of the path rate replaces it. Any other is averaged with it, as noise.
-constexpr double kSlowdownFraction = 0.75;
+constexpr double kPathSlowdownFraction = 0.75;
 
 }  // namespace
 
@@ -148,7 +148,7 @@ void WriteWindow::measure_path(const Completion& completion, bool is_window_full
   const double rate = get_sample_rate();
   const bool is_limited_by_others = total.is_contended && 2 * total.disk_latency > total.latency;
   if (!path_rate_ || rate > *path_rate_ || !is_limited_by_others) {
-    const bool has_slowed = rate < kSlowdownFraction * path_rate_.value_or(rate);
+    const bool has_slowed = rate < kPathSlowdownFraction * path_rate_.value_or(rate);
     path_rate_ = has_slowed ? rate : (path_rate_.value_or(rate) + rate) / 2;
     has_sampled_path_ = true;
   }

@@ -20,7 +20,7 @@ constexpr Duration kTrimInterval = 250ms;
 constexpr Duration kLogReadTimeout = 1s;
 constexpr uintmax_t kMaxLogSize = 1 << 20;
 constexpr uintmax_t kReserveSize = 2 << 20;
-constexpr size_t kMaxQuotedLength = 500;
+constexpr size_t kMaxLogLineLength = 500;
 
 /// Bounds the member's disk usage. etcd creates two write-ahead log segments of 64 MB, but reads them only when
 /// it restarts, which a member never does, so their contents can be discarded.
@@ -58,7 +58,7 @@ std::string read_last_line(const std::filesystem::path& path) {
   std::ifstream file(path);
   std::string last_line;
   for (std::string line; std::getline(file, line);) {
-    last_line = line.substr(0, kMaxQuotedLength);
+    last_line = line.substr(0, kMaxLogLineLength);
   }
   return last_line;
 }

@@ -8,7 +8,7 @@ namespace floe {
 namespace {
 
 constexpr Duration kIdleBurst = 2ms;
-constexpr Duration kMaxCatchUp = 250ms;
+constexpr Duration kMaxLinkCatchUp = 250ms;
 /// Each quantum costs a timer wake-up, which matters with hundreds of nodes on one machine.
 constexpr Duration kQuantumDuration = 4ms;
 constexpr size_t kMinQuantum = 1024;
@@ -39,7 +39,7 @@ void LinkThrottle::set_rate(uint64_t bytes_per_second) {
 }
 
 TimePoint LinkThrottle::reserve(TimePoint now, size_t byte_count) {
-  return limiter_.reserve(backlogged_count_ > 0 ? now - kMaxCatchUp : now, byte_count);
+  return limiter_.reserve(backlogged_count_ > 0 ? now - kMaxLinkCatchUp : now, byte_count);
 }
 
 TimePoint LinkThrottle::acquire(Client& client, TimePoint now, size_t byte_count) {

@@ -26,7 +26,7 @@ constexpr uint64_t kBytesPerSecondPerWorker = 400'000'000;
 /// Nor do handshakes take more than a quarter of the descriptors. Further connections wait in the kernel's backlog.
 constexpr size_t kMaxIncomingHandshakeCount = 1024;
 constexpr size_t kMinBulkTransferSize = 64 << 10;
-constexpr Duration kAcceptRetryDelay = 100ms;
+constexpr Duration kLinkAcceptRetryDelay = 100ms;
 constexpr Duration kAddressCheckInterval = 1s;
 constexpr Duration kRevocationRetryDelay = 1s;
 /// Bounds the handshakes that a node spends on relays while many of its peers are dead.
@@ -94,7 +94,7 @@ class Listener : public std::enable_shared_from_this<Listener> {
   }
 
   void retry_later() {
-    retry_timer_.start(kAcceptRetryDelay, [this] { accept(); });
+    retry_timer_.start(kLinkAcceptRetryDelay, [this] { accept(); });
   }
 
   void start_handshake(AcceptedSocket accepted) {

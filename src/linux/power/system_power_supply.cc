@@ -12,7 +12,7 @@ namespace floe {
 namespace {
 
 /// One for each source that blocks, so that silent servers do not delay the others.
-constexpr size_t kMaxThreadCount = 64;
+constexpr size_t kMaxReaderCount = 64;
 constexpr Duration kInhibitorRepairPeriod = 10s;
 /// A repair blocks the event loop of a node that may be serving.
 constexpr Duration kInhibitorRepairTimeout = 500ms;
@@ -23,7 +23,7 @@ SystemPowerSupply::SystemPowerSupply(EventLoop& loop, std::filesystem::path batt
     : loop_(loop),
       battery_directory_(std::move(battery_directory)),
       uses_logind_(uses_logind),
-      workers_(loop, kMaxThreadCount) {}
+      workers_(loop, kMaxReaderCount) {}
 
 Future<UpsReading> SystemPowerSupply::read_ups(const std::string& url) {
   return workers_.run<UpsReading>([url] { return query_ups(url, kUpsQueryTimeout); });

@@ -19,7 +19,7 @@ using Stream = asio::ip::tcp::iostream;
 
 constexpr uint16_t kNutPort = 3493;
 constexpr uint16_t kApcupsdPort = 3551;
-constexpr size_t kMaxLineSize = 1024;
+constexpr size_t kMaxReplyLineSize = 1024;
 constexpr size_t kMaxRecordCount = 256;
 
 std::string get_variable(const UpsVariables& variables, std::string_view name) {
@@ -118,7 +118,7 @@ Result<UpsReading> query_nut(Stream& stream, const std::string& ups_name) {
   UpsVariables variables;
   bool is_partial = false;
   for (const std::string_view name : kNames) {
-    std::array<char, kMaxLineSize> buffer{};
+    std::array<char, kMaxReplyLineSize> buffer{};
     stream.getline(buffer.data(), buffer.size());
     // VAR UPS NAME "VALUE", or ERR CODE.
     const std::vector<std::string> parts = absl::StrSplit(buffer.data(), '"');

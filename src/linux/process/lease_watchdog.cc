@@ -11,7 +11,7 @@ namespace floe {
 namespace {
 
 /// While the lease has lapsed, how often it is read and SIGSTOP is repeated, for new or continued processes.
-constexpr Duration kPollInterval = 20ms;
+constexpr Duration kLeasePollInterval = 20ms;
 
 }  // namespace
 
@@ -69,7 +69,7 @@ void LeaseWatchdog::watch_lease() {
         ipc::signal_descendants(process_id, SIGSTOP);
       }
       suspended_ids_ = process_ids_;
-      set_timer(ipc::read_lease_clock() + kPollInterval);
+      set_timer(ipc::read_lease_clock() + kLeasePollInterval);
     }
   }
 }
