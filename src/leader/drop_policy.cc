@@ -19,14 +19,13 @@ std::vector<NodeId> list_failed_nodes(const LeaderContext& context, Predicate is
   return nodes;
 }
 
-// A cut is sealed after its fragments are synced, so a disk whose seal names the base cut has all of them.
 bool can_readmit(const LeaderContext& context, NodeId node) {
   const ClusterRecord& record = context.get_record();
   const wire::NodeReportT& report = context.monitor.get_report(node);
   return (context.monitor.has_restarted(node) || is_being_readmitted(record, node)) &&
          context.monitor.is_answering(node) && !context.monitor.has_new_disk(node) &&
-         report.initial_generation == record.generation && report.initial_base_cut == record.base_cut &&
-         !report.is_reconfigured && !has_halt_permit(report) && depends_on_node(*record.placement, node);
+         report.initial_generation == record.generation && !report.is_reconfigured && !has_halt_permit(report) &&
+         depends_on_node(*record.placement, node);
 }
 
 /// Whether the last report of `node` covers the damage that it knew of when `cut` was saved.

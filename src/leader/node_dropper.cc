@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "base/probe.h"
 #include "control/cut_format.h"
 #include "control/job_state_changes.h"
@@ -177,6 +179,7 @@ Future<> NodeDropper::stop_and_drop() {
 
 Future<> NodeDropper::drop_nodes(std::vector<NodeId> nodes) {
   const DropPlan plan = make_plan(nodes);
+  co_await verify_readmitted_disks(plan);
   const std::vector<NodeId> removed_nodes = plan.list_removed_nodes();
   const JobBackups backups = co_await find_job_backups(nodes);
   co_await begin_drop(plan);
@@ -313,6 +316,28 @@ Future<> NodeDropper::adopt_pages_and_jobs(std::vector<NodeId> survivors, Epoch 
     requests[backup].replicated_job_names.push_back(name);
   }
   co_await context_.broadcaster.call_each(requests, kForever);
+  co_return Ok{};
+}
+
+// The seal of a node that rebooted during the commit of the base cut names an earlier cut, as that of an old disk does.
+Future<> NodeDropper::verify_readmitted_disks(DropPlan plan) {
+  const wire::StoredCutT* cut = find_cut(context_.get_record(), context_.get_record().base_cut);
+  if (cut == nullptr || std::ranges::all_of(std::views::keys(plan.readmitted_process_ids), [&](NodeId node) {
+        return context_.monitor.get_report(node).initial_base_cut == cut->id;
+      })) {
+    co_return Ok{};
+  }
+  count_probe<"control.readmitted_disks_verified">();
+  Future<wire::VerifyReplyT> verification =
+      verify_cut(*this, context_, store_, *cut, VerifyDepth::kIndexes, plan.list_removed_nodes());
+  const std::vector<NodeId> nodes = list_survivors(plan.list_removed_nodes());
+  const wire::VerifyReplyT verdict =
+      co_await context_.broadcaster.supervise(list_survivors(plan.nodes), 0s, std::move(verification));
+  if (!verdict.is_restorable) {
+    const bool is_conclusive = context_.monitor.select_unreachable(nodes).empty();
+    co_return make_error(is_conclusive ? ErrorCode::kDataLoss : ErrorCode::kTimeout,
+                         "the disks of the restarted nodes lack fragments of cut {}", verdict.cut);
+  }
   co_return Ok{};
 }
 

@@ -46,6 +46,8 @@ class NodeDropper : public AsyncScope {
   std::vector<NodeId> select_nodes() const;
   std::vector<NodeId> list_survivors(const std::vector<NodeId>& nodes) const;
   Future<> wait_for_leases(std::vector<NodeId> nodes);
+  /// Fails with kDataLoss if a readmitted node has not sealed the base cut, and the disks of `plan` cannot restore it.
+  Future<> verify_readmitted_disks(DropPlan plan);
   /// Completes as `future` does. Until then, no publication or supervised request waits for the nodes to drop.
   template <typename T>
   Future<T> bypass_selected_nodes(Future<T> future);

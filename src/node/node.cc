@@ -68,7 +68,12 @@ class Node::Components : public AsyncScope {
   Future<> run() {
     replica_.wait_for_restart().then(guard([this](Result<> result) { request_rejoin(std::move(result)).detach(); }));
     co_await replica_.open();
-    initial_generation_ = replica_.get_record().generation;
+    // A disk whose seal is older than the one that the member file names is an old copy.
+    const SealVersion last_seal = seeds_.get_last_seal(replica_.get_sealed_lineage().id());
+    if (std::pair(replica_.get_record().term, replica_.get_record().version) >=
+        std::pair(last_seal.term, last_seal.version)) {
+      initial_generation_ = replica_.get_record().generation;
+    }
     initial_base_cut_ = replica_.get_record().base_cut;
     co_await storage_.open();
     messenger_.serve<wire::HeartbeatT>([this](NodeId leader, const auto& heartbeat) -> Future<wire::NodeReportT> {
