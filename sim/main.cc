@@ -22,12 +22,14 @@ namespace {
 /// scripted test that requires it by name.
 constexpr auto kScriptedProbes = std::to_array<std::string_view>({
     "coherence.compaction",
+    "coherence.gradual_deletion",
     "coherence.invalidation_of_dropped_reader",
     "coherence.read_of_dropped_hint_repeated",
     "coherence.read_waits_for_home_request",
     "coherence.stale_predicted_moves",
     "coherence.superseded_read_granted",
     "control.admission_yields",
+    "control.capture_interrupted",
     "control.checkpoint_restarted",
     "control.cut_compacted",
     "control.detach_reduces_dirty_pages",

@@ -162,6 +162,9 @@ Scenario draw_scenario(uint64_t seed, const ScenarioLimits& limits) {
   cluster.node.is_compression_enabled = draw_chance(random, 0.5);
   cluster.world.compute.long_delay = draw_one_of<Duration>(random, {3ms, 50ms});
   draw_machines(random, scenario);
+  // With short slices, a small node takes the paths of a large one.
+  cluster.world.mapping.slice_page_count = draw_one_of<uint64_t>(random, {8192, 8192, 2});
+  cluster.world.mapping.yield_delay = draw_one_of<Duration>(random, {20us, 10ms});
   return scenario;
 }
 

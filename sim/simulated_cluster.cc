@@ -85,6 +85,12 @@ NodeId SimulatedCluster::add_node() {
   NodeOptions& options = node_options_[machine.id] = node_template_;
   options.id = machine.id;
   options.address = make_address(machine.id);
+  machine.clock.set_processor_meter([this, node = machine.id, charged_count = uint64_t{0}]() mutable -> Duration {
+    Participant* participant = find_participant(node);
+    const uint64_t count = participant != nullptr ? participant->get_space().get_pages().table.get_visit_count() : 0;
+    // Each generation counts from 0.
+    return (count - std::min(count, std::exchange(charged_count, count))) * world_.options.mapping.entry_time;
+  });
   return machine.id;
 }
 

@@ -23,6 +23,13 @@ Clock::TimerId MachineClock::schedule(Duration delay, Callback callback) {
 
 void MachineClock::cancel(TimerId timer) { scheduler_.cancel(timer); }
 
+void MachineClock::end_turn() {
+  longest_turn_time_ = std::max(longest_turn_time_, turn_time_);
+  if (const Duration turn_time = std::exchange(turn_time_, {}); turn_time >= kMinBlockingTime) {
+    busy_end_time_ = scheduler_.now() + turn_time;
+  }
+}
+
 void MachineClock::set_rate(double rate) {
   rate_change_boot_time_ = get_boot_time();
   rate_change_time_ = scheduler_.now();
@@ -89,8 +96,13 @@ void Scheduler::run_for(Duration duration) {
 }
 
 void Scheduler::notify_observer() {
-  if (event_clock_ != nullptr && event_clock_->event_observer_) {
+  if (event_clock_ == nullptr) {
+    return;
+  }
+  event_clock_->charge_processor_time(event_clock_->processor_meter_());
+  if (event_clock_->event_observer_) {
     event_clock_->event_observer_();
+    event_clock_->processor_meter_();  // The observer's work is not the machine's.
   }
 }
 
@@ -102,7 +114,9 @@ bool Scheduler::run_next(TimePoint limit) {
     notify_observer();
     return true;
   }
-  event_clock_ = nullptr;
+  if (MachineClock* clock = std::exchange(event_clock_, nullptr)) {
+    clock->end_turn();
+  }
   if (timers_.empty() || timers_.begin()->first.first > limit) {
     return false;
   }
@@ -110,6 +124,17 @@ bool Scheduler::run_next(TimePoint limit) {
   now_ = std::max(now_, timer.key().first);
   MachineClock* clock = timer.mapped().clock;
   if (clock != nullptr && clock->is_paused()) {
+    suspended_timers_.insert(std::move(timer));
+    return true;
+  }
+  // The timers of a busy machine keep their keys, and so the order of its messages.
+  if (clock != nullptr && (now_ < clock->busy_end_time_ || clock->is_blocked_)) {
+    if (!std::exchange(clock->is_blocked_, true)) {
+      schedule(clock->busy_end_time_ - now_, [this, clock] {
+        clock->is_blocked_ = false;
+        timers_.merge(suspended_timers_);
+      });
+    }
     suspended_timers_.insert(std::move(timer));
     return true;
   }

@@ -36,14 +36,32 @@ class MachineClock : public Clock {
   /// `observer` is called after each timer of this clock, and after each callback that follows from that timer.
   void set_event_observer(Callback observer) { event_observer_ = std::move(observer); }
 
+  /// Charges processor time to the current *turn*: a timer of this clock, with the callbacks that follow from it. After
+  /// a turn of at least kMinBlockingTime, no timer of this clock runs for that long.
+  void charge_processor_time(Duration duration) { turn_time_ += duration; }
+  /// `meter` returns the processor time that has been used, but not charged, since its previous call.
+  void set_processor_meter(Function<Duration()> meter) { processor_meter_ = std::move(meter); }
+  /// Returns the processor time of the longest turn since the previous call.
+  Duration take_longest_turn() { return std::exchange(longest_turn_time_, {}); }
+
  private:
   friend class Scheduler;
 
   /// Returns the virtual time after which this clock has advanced by at least `delay`.
   Duration to_virtual_delay(Duration delay) const;
 
+  /// A shorter turn is within the jitter of the devices.
+  static constexpr Duration kMinBlockingTime = 1ms;
+
+  void end_turn();
+
   Scheduler& scheduler_;
   Callback event_observer_;
+  Function<Duration()> processor_meter_ = [] { return Duration(); };
+  Duration turn_time_{};
+  Duration longest_turn_time_{};
+  TimePoint busy_end_time_;  ///< In virtual time.
+  bool is_blocked_ = false;  ///< Expired timers wait for `busy_end_time_`.
   bool is_paused_ = false;
   double rate_ = 1;
   TimePoint rate_change_time_;       ///< In virtual time.
@@ -53,7 +71,7 @@ class MachineClock : public Clock {
 };
 
 /// Virtual time and the deterministic run queue of a simulation. It is the Executor of the constructing thread.
-/// Posted callbacks take no time; the clock jumps to the next timer when none is left.
+/// Posted callbacks take no virtual time; the clock jumps to the next timer when none is left.
 class Scheduler : public Executor, public Clock {
  public:
   ~Scheduler() override;
@@ -97,7 +115,7 @@ class Scheduler : public Executor, public Clock {
   TimePoint now_{1h};
   std::deque<Callback> ready_;
   TimerQueue timers_;
-  TimerQueue suspended_timers_;  ///< Expired while their clock was paused.
+  TimerQueue suspended_timers_;  ///< Expired while their clock was paused or busy.
   absl::flat_hash_map<TimerId, TimePoint> expiry_by_timer_;
   std::deque<MachineClock> machine_clocks_;
   uint64_t timer_count_ = 0;

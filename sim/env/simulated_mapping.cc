@@ -21,6 +21,9 @@ void SimulatedMapping::reset(Generation generation) {
   while (!clients_.empty()) {
     detach_client(clients_.begin()->first);
   }
+  if (frames_.size() > options_.slice_page_count) {
+    reset_end_time_ = clock_.now() + frames_.size() * options_.freeing_time;
+  }
   frames_.clear();
   generation_ = generation;
   ++reset_count_;
@@ -28,7 +31,18 @@ void SimulatedMapping::reset(Generation generation) {
   lease_changed_.notify_all();
 }
 
+Future<> SimulatedMapping::wait_for_reset() {
+  return clock_.now() < reset_end_time_ ? sleep_for(clock_, reset_end_time_ - clock_.now()) : Future<>(Ok{});
+}
+
+Future<> SimulatedMapping::yield_turn() {
+  return sleep_for(clock_, 1us + draw_duration(random_, options_.yield_delay));
+}
+
 void SimulatedMapping::extend_lease(Duration expiry) {
+  if (clock_.now() < reset_end_time_) {
+    return;
+  }
   lease_expiry_ = std::max(lease_expiry_, expiry);
   lease_changed_.notify_all();
 }
@@ -101,7 +115,9 @@ void SimulatedMapping::zero_frames(PageRun run) {
 }
 
 void SimulatedMapping::free_frames(PageRun run) {
+  const size_t frame_count = frames_.size();
   frames_.erase(frames_.lower_bound(run.first), frames_.lower_bound(run.end()));
+  clock_.charge_processor_time((frame_count - frames_.size()) * options_.freeing_time);
   for (auto& [id, client] : clients_) {
     client.page_table.erase(client.page_table.lower_bound(run.first), client.page_table.lower_bound(run.end()));
   }
@@ -132,12 +148,26 @@ void SimulatedMapping::map(ClientId client, PageRun run, Access access) {
 }
 
 void SimulatedMapping::write_protect(PageRun run) {
+  clock_.charge_processor_time(protect_entries(run) * options_.protection_time);
+}
+
+// It protects the pages at one instant in the middle, so that stores both precede and follow that.
+Future<> SimulatedMapping::write_protect_gradually(PageRun run) {
+  co_await sleep_for(clock_, draw_duration(random_, options_.yield_delay));
+  co_await sleep_for(clock_,
+                     protect_entries(run) * options_.protection_time + draw_duration(random_, options_.yield_delay));
+  co_return Ok{};
+}
+
+uint64_t SimulatedMapping::protect_entries(PageRun run) {
+  uint64_t count = 0;
   for (auto& [id, client] : clients_) {
     const auto end = client.page_table.lower_bound(run.end());
     for (auto entry = client.page_table.lower_bound(run.first); entry != end; ++entry) {
-      entry->second = Access::kRead;
+      count += std::exchange(entry->second, Access::kRead) == Access::kWrite ? 1 : 0;
     }
   }
+  return count;
 }
 
 void SimulatedMapping::fail(const PageFault& fault) {

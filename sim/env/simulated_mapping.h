@@ -20,6 +20,12 @@ struct MappingOptions {
   Duration long_wake_delay = 3ms;
   double duplicate_fault_probability = 0.05;
   Duration copy_delay = 200us;  ///< A copy off the event loop takes up to this long.
+  uint64_t slice_page_count = 8192;
+  Duration yield_delay = 20us;  ///< `yield_turn` takes up to this long.
+  /// The processor time for each page, from journal/large-nodes.md.
+  Duration protection_time = 100ns;
+  Duration freeing_time = 300ns;
+  Duration entry_time = 20ns;  ///< For each unit of PageTable::get_visit_count.
 };
 
 /// A thread of a client. It executes one instruction at a time.
@@ -58,6 +64,9 @@ class SimulatedMapping : public PageMapping, public AsyncScope {
 
   void set_fault_handler(FaultHandler handler) override { fault_handler_ = std::move(handler); }
   void reset(Generation generation) override;
+  Future<> wait_for_reset() override;
+  uint64_t get_slice_page_count() const override { return options_.slice_page_count; }
+  Future<> yield_turn() override;
   Duration read_lease_clock() const override { return clock_.get_boot_time().time_since_epoch(); }
   void extend_lease(Duration expiry) override;
   bool has_lease() const override { return read_lease_clock() < lease_expiry_; }
@@ -71,6 +80,7 @@ class SimulatedMapping : public PageMapping, public AsyncScope {
   void free_frames(PageRun run) override;
   void map(ClientId client, PageRun run, Access access) override;
   void write_protect(PageRun run) override;
+  Future<> write_protect_gradually(PageRun run) override;
   void fail(const PageFault& fault) override;
 
   /// Returns the generation of the new client, or kUnavailable if none can attach.
@@ -114,6 +124,8 @@ class SimulatedMapping : public PageMapping, public AsyncScope {
     std::map<uint32_t, BlockedThread> blocked_threads;
   };
 
+  /// Returns the number of entries that were writable.
+  uint64_t protect_entries(PageRun run);
   Future<uint64_t> execute(ClientThread thread, Instruction instruction);
   std::optional<PageFault> find_fault(ClientThread thread, const Instruction& instruction) const;
   Future<> raise_fault(const PageFault& fault);
@@ -128,6 +140,7 @@ class SimulatedMapping : public PageMapping, public AsyncScope {
   FaultHandler fault_handler_;
   Generation generation_ = kAnyGeneration;
   uint64_t reset_count_ = 0;
+  TimePoint reset_end_time_;
   Duration lease_expiry_{};
   Condition lease_changed_;
   uint64_t fault_count_ = 0;

@@ -67,6 +67,27 @@ std::vector<PageRun> PageSet::find_runs(PageRun run) const {
   return runs;
 }
 
+PageRun PageSet::find_slice(PageRun range, uint64_t max_page_count) const {
+  auto word = words_.lower_bound(range.first / kWordSize);
+  for (uint64_t count = 0; word != words_.end() && count < std::max(max_page_count, kWordSize); count += kWordSize) {
+    ++word;
+  }
+  return word == words_.end() ? range
+                              : PageRun{range.first, std::min(word->first * kWordSize - range.first, range.count)};
+}
+
+PageIndex PageSet::get_member(uint64_t index) const {
+  auto word = words_.begin();
+  for (; index >= static_cast<uint64_t>(std::popcount(word->second)); ++word) {
+    index -= std::popcount(word->second);
+  }
+  uint64_t bits = word->second;
+  for (; index > 0; --index) {
+    bits &= bits - 1;
+  }
+  return word->first * kWordSize + std::countr_zero(bits);
+}
+
 std::vector<PageRun> PageSet::find_gaps(PageRun run) const {
   std::vector<PageRun> members = find_runs(run);
   members.push_back({run.end(), 0});

@@ -22,6 +22,10 @@ class PageSet {
   /// These return the maximal runs of members, and of non-members, inside `run`, in ascending order.
   std::vector<PageRun> find_runs(PageRun run) const;
   std::vector<PageRun> find_gaps(PageRun run) const;
+  /// Returns the longest prefix of `range` whose members lie in at most `max_page_count / 64` groups, and at least one.
+  PageRun find_slice(PageRun range, uint64_t max_page_count) const;
+  /// Returns the member with `index` lower members, in time linear in the groups. `index` is below `size`.
+  PageIndex get_member(uint64_t index) const;
 
  private:
   absl::btree_map<uint64_t, uint64_t> words_;  ///< By page index / 64. No word is zero.

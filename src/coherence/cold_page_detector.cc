@@ -57,7 +57,7 @@ Future<> ColdPageDetector::run_periods() {
         std::ranges::any_of(cohorts_, [](const Cohort& cohort) { return cohort.initial_count > 0; });
     if (cohorts_.size() == kCohortCount) {
       may_sweep = may_sweep || cohorts_.front().initial_count > 0;
-      expire_oldest_cohort();
+      co_await expire_oldest_cohort();
     }
     may_sweep = may_sweep && !is_hot;
     cohorts_.emplace_back();
@@ -69,15 +69,23 @@ Future<> ColdPageDetector::run_periods() {
   }
 }
 
-void ColdPageDetector::expire_oldest_cohort() {
+Future<> ColdPageDetector::expire_oldest_cohort() {
   const Cohort& cohort = cohorts_.front();
-  for (const PageRun unwritten_run : cohort.unwritten_pages.find_runs(kWholeSpace)) {
-    for (const PageRun run : watched_pages_.erase(unwritten_run)) {
-      (cohort.is_confirmed ? cold_pages_ : unwatched_pages_).insert(run);
+  LocalPages::SliceFinder find_slice = [&](PageRun rest) {
+    return cohort.unwritten_pages.find_slice(rest, pages_.mapping.get_slice_page_count());
+  };
+  LocalPages::SliceVisitor expire = [&](PageRun slice) -> Result<> {
+    for (const PageRun unwritten_run : cohort.unwritten_pages.find_runs(slice)) {
+      for (const PageRun run : watched_pages_.erase(unwritten_run)) {
+        (cohort.is_confirmed ? cold_pages_ : unwatched_pages_).insert(run);
+      }
     }
-  }
+    return Ok{};
+  };
+  co_await pages_.for_each_slice(kWholeSpace, std::move(find_slice), std::move(expire));
   cohorts_.pop_front();
   on_cold_();
+  co_return Ok{};
 }
 
 void ColdPageDetector::protect_sample() {
@@ -86,13 +94,12 @@ void ColdPageDetector::protect_sample() {
   const auto draw_index = [&](uint64_t stratum) {
     return stratum * stride + mix_bits(clock_.now().time_since_epoch().count() + stratum) % stride;
   };
-  uint64_t index = draw_index(0);
-  uint64_t skipped_count = 0;
-  for (const PageRun run : unwatched_pages_.find_runs(kWholeSpace)) {
-    for (; index < skipped_count + run.count; index = draw_index(index / stride + 1)) {
-      protect_runs(unwatched_pages_.erase({run.first + index - skipped_count, 1}));
-    }
-    skipped_count += run.count;
+  std::vector<PageIndex> sample;
+  for (uint64_t index = draw_index(0); index < unwatched_pages_.size(); index = draw_index(index / stride + 1)) {
+    sample.push_back(unwatched_pages_.get_member(index));
+  }
+  for (const PageIndex page : sample) {
+    protect_runs(unwatched_pages_.erase({page, 1}));
   }
 }
 

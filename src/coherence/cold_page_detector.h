@@ -43,7 +43,7 @@ class ColdPageDetector : public AsyncScope {
   };
 
   Future<> run_periods();
-  void expire_oldest_cohort();
+  Future<> expire_oldest_cohort();
   void protect_sample();
   Future<> protect_all_pages();
   /// Adds `runs`, which are in ascending order, to the newest cohort. No page between them is writable.

@@ -31,9 +31,11 @@ bool Directory::claim_untouched(PageRun run) {
   return claimed_run.count > 0;
 }
 
-std::vector<wire::DirectoryExtent> Directory::list_extents() const {
+std::vector<wire::DirectoryExtent> Directory::list_extents(PageRun range) const {
   std::vector<wire::DirectoryExtent> extents;
-  for (const auto& [chunk_index, chunk] : chunks_) {
+  const uint64_t end_chunk = divide_rounding_up(range.end(), kChunkPageCount);
+  for (const auto& [chunk_index, chunk] :
+       std::ranges::subrange(chunks_.lower_bound(get_chunk(range.first)), chunks_.lower_bound(end_chunk))) {
     const auto& owners = chunk->owners;
     for (auto first = owners.begin(); first != owners.end();) {
       const auto last = std::find_if(first, owners.end(), [first](NodeId owner) { return owner != *first; });
@@ -44,6 +46,16 @@ std::vector<wire::DirectoryExtent> Directory::list_extents() const {
     }
   }
   return extents;
+}
+
+PageRun Directory::find_slice(PageRun range, uint64_t max_page_count) const {
+  auto chunk = chunks_.lower_bound(get_chunk(range.first));
+  for (uint64_t count = 0; chunk != chunks_.end() && count < max_page_count; count += kChunkPageCount) {
+    ++chunk;
+  }
+  return chunk == chunks_.end()
+             ? range
+             : PageRun{range.first, std::min(chunk->first * kChunkPageCount - range.first, range.count)};
 }
 
 void Directory::set_suspected_nodes(std::vector<NodeId> nodes) {

@@ -27,7 +27,10 @@ class Directory {
   bool has_open_transfers(PageRun range = kWholeSpace) const {
     return transfers_.lower_bound(range.first) != transfers_.lower_bound(range.end());
   }
-  std::vector<wire::DirectoryExtent> list_extents() const;
+  /// Includes every chunk that `range` overlaps.
+  std::vector<wire::DirectoryExtent> list_extents(PageRun range = kWholeSpace) const;
+  /// See PageTable::find_slice.
+  PageRun find_slice(PageRun range, uint64_t max_page_count) const;
 
   /// Defers the requests of `nodes` for ownership until the next call. Those of departed nodes are then discarded.
   void set_suspected_nodes(std::vector<NodeId> nodes);

@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "base/ids.h"
+#include "coherence/page_table.h"
 #include "store/page_store.h"
 
 namespace floe {
@@ -26,11 +27,23 @@ wire::OwnedExtent extend_by_one_page(const wire::OwnedExtent& extent) {
 }
 
 void append_page(std::vector<wire::OwnedExtent>& extents, PageIndex page, const wire::Location& location) {
-  if (!extents.empty() && continues_extent(extents.back(), page, location)) {
-    extents.back() = extend_by_one_page(extents.back());
+  append_extent(extents, {page, 1}, location);
+}
+
+void append_extent(std::vector<wire::OwnedExtent>& extents, PageRun run, const wire::Location& location) {
+  if (!extents.empty() && continues_extent(extents.back(), run.first, location)) {
+    extents.back() = {extents.back().first_page(), extents.back().page_count() + run.count, extents.back().location()};
   } else {
-    extents.emplace_back(page, 1, location);
+    extents.emplace_back(run.first, run.count, location);
   }
+}
+
+void append_owned_extents(PageTable& table, PageRun range, std::vector<wire::OwnedExtent>& extents) {
+  table.for_each_run(range, [&extents](PageRun run, const PageEntry& entry) {
+    if (entry.is_owned()) {
+      append_extent(extents, run, entry.storage == Storage::kClean ? entry.location : wire::Location());
+    }
+  });
 }
 
 std::vector<wire::Location> list_stripes(std::span<const wire::OwnedExtent> extents) {

@@ -11,6 +11,8 @@
 
 namespace floe {
 
+class PageTable;
+
 template <typename Extent>
 PageRun get_run(const Extent& extent) {
   return {extent.first_page(), extent.page_count()};
@@ -38,6 +40,10 @@ wire::Location get_page_location(const wire::Location& first, uint64_t page_offs
 bool continues_extent(const wire::OwnedExtent& extent, PageIndex page, const wire::Location& location);
 wire::OwnedExtent extend_by_one_page(const wire::OwnedExtent& extent);
 void append_page(std::vector<wire::OwnedExtent>& extents, PageIndex page, const wire::Location& location);
+/// `run` is inside one chunk, and `location` is that of its first page.
+void append_extent(std::vector<wire::OwnedExtent>& extents, PageRun run, const wire::Location& location);
+/// Appends the owned pages of `range`, in time linear in their runs. One that is not yet durable has no location.
+void append_owned_extents(PageTable& table, PageRun range, std::vector<wire::OwnedExtent>& extents);
 
 /// Returns the location of the first page of each distinct stripe of `extents`.
 std::vector<wire::Location> list_stripes(std::span<const wire::OwnedExtent> extents);

@@ -18,6 +18,7 @@ FrameCache::FrameCache(Clock& clock, LocalPages& pages, Callback on_shortage)
 }
 
 void FrameCache::install(PageRun run, const Buffer& data) {
+  finish_deletions();
   if (data.empty()) {
     pages_.mapping.allocate_frames(run);
   } else {
@@ -52,6 +53,47 @@ void FrameCache::drop(PageRun range) {
   }
 }
 
+void FrameCache::begin_deletion(PageRun range) {
+  const bool is_freeing = !deleted_slices_.empty();
+  while (range.count > 0) {
+    const PageRun slice = pages_.table.find_slice(range, pages_.mapping.get_slice_page_count());
+    uint64_t count = 0;
+    pages_.table.for_each_run(
+        slice, [&count](PageRun run, const PageEntry& entry) { count += entry.is_resident ? run.count : 0; });
+    if (count > 0) {
+      deleted_slices_.push_back(slice);
+      resident_count_ -= count;
+      pages_.frames.release(count);
+    }
+    range = {slice.end(), range.count - slice.count};
+  }
+  if (!is_freeing) {
+    free_deleted_slices().detach();
+  }
+}
+
+Future<> FrameCache::free_deleted_slices() {
+  while (deleted_slices_.size() > 1) {
+    count_probe<"coherence.gradual_deletion">();
+    pages_.mapping.free_frames(deleted_slices_.back());
+    deleted_slices_.pop_back();
+    co_await pages_.yield_turn();
+  }
+  finish_deletions();
+  co_return Ok{};
+}
+
+Future<> FrameCache::wait_for_deletions() {
+  return deleted_slices_.empty() ? Future<>(Ok{}) : deletions_finished_.wait();
+}
+
+void FrameCache::finish_deletions() {
+  for (const PageRun slice : std::exchange(deleted_slices_, {})) {
+    pages_.mapping.free_frames(slice);
+  }
+  deletions_finished_.notify_all();
+}
+
 void FrameCache::record_clean(PageIndex page) {
   blocks_.insert_as_oldest(PageTable::get_block(page));
   schedule_eviction(0s);
@@ -69,7 +111,15 @@ void FrameCache::schedule_eviction(Duration delay) {
 
 void FrameCache::evict() {
   on_shortage_();
-  for (size_t block_count = blocks_.size(); block_count > 0 && is_above(kLowWatermark); --block_count) {
+  evict_blocks(blocks_.size());
+}
+
+void FrameCache::evict_blocks(size_t block_count) {
+  const uint64_t max_count = divide_rounding_up(pages_.mapping.get_slice_page_count(), PageTable::kBlockPageCount);
+  for (uint64_t count = 0; block_count > 0 && !blocks_.empty() && is_above(kLowWatermark); ++count, --block_count) {
+    if (count == max_count) {
+      return eviction_timer_.start(1us, [this, block_count] { evict_blocks(block_count); });
+    }
     evict_block(blocks_.get_oldest());
   }
   if (!blocks_.empty()) {

@@ -17,15 +17,24 @@ class FrameCache : public AsyncScope {
   void install(PageRun run, const Buffer& data);
   /// Frees the frames of the resident pages of `range`. A reader stops being one; an owner stays one.
   void drop(PageRun range);
+  /// Frees the frames of `range`, whose entries are about to be erased, one slice in each turn of the event loop.
+  /// Clients can read them until then.
+  void begin_deletion(PageRun range);
+  Future<> wait_for_deletions();
+  /// Frees the remaining slices at once. It must precede any new use of their pages, on any node.
+  void finish_deletions();
 
   void record_use(PageIndex page) { blocks_.touch(PageTable::get_block(page)); }
   void record_clean(PageIndex page);
   uint64_t get_resident_count() const { return resident_count_; }
 
  private:
+  Future<> free_deleted_slices();
   bool is_above(uint64_t sixteenths_of_limit) const;
   void schedule_eviction(Duration delay);
   void evict();
+  /// Examines up to `block_count` blocks, one slice in each turn of the event loop.
+  void evict_blocks(size_t block_count);
   void evict_block(uint64_t block);
 
   LocalPages& pages_;
@@ -33,6 +42,8 @@ class FrameCache : public AsyncScope {
   LruList<BlockIndex> blocks_;  ///< Includes every block with a resident page that is neither dirty nor flushing.
   uint64_t resident_count_ = 0;
   Timer eviction_timer_;
+  std::vector<PageRun> deleted_slices_;  ///< They still have frames.
+  Condition deletions_finished_;
 };
 
 }  // namespace floe

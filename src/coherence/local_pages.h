@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include "base/buffer.h"
+#include "coherence/extents.h"
 #include "coherence/hold_table.h"
 #include "coherence/page_budget.h"
 #include "coherence/page_table.h"
@@ -41,6 +42,21 @@ struct LocalPages : AsyncScope {
 
   /// Withdraws write access to the pages of `range`.
   void write_protect(PageRun range);
+  /// The same in slices. Each page is protected at some time before the result is ready, which is at once for one
+  /// slice.
+  Future<> write_protect_gradually(PageRun range);
+
+  /// Returns a non-empty prefix of its argument.
+  using SliceFinder = Function<PageRun(PageRun)>;
+  using SliceVisitor = Function<Result<>(PageRun)>;
+  /// Calls `visit` for consecutive parts of `range` that have a slice of entries each, until it fails. Other events run
+  /// between them, but never within a chunk. The result is ready at once if there is only one.
+  Future<> for_each_slice(PageRun range, SliceVisitor visit);
+  Future<> for_each_slice(PageRun range, SliceFinder find_slice, SliceVisitor visit);
+  Future<> yield_turn() { return mapping.yield_turn(); }
+  /// Returns the owned pages, each as it was at some time during the call. One that is not durable has no location.
+  Future<std::vector<wire::OwnedExtent>> list_owned_extents();
+
   /// Returns a copy of the frames of `run`, which is write-protected.
   Buffer copy_frames(PageRun run);
 

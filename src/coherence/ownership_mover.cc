@@ -2,18 +2,25 @@
 
 namespace floe {
 
-std::vector<PageRun> OwnershipMover::protect_and_list_idle_pages() {
-  const auto is_idle = [](PageIndex /*page*/, const PageEntry& entry) {
-    return entry.is_owned() && !entry.is_writable;
-  };
+Future<std::vector<PageRun>> OwnershipMover::protect_and_list_idle_pages() {
   std::vector<PageRun> runs;
-  for (const PageRun run : pages_.table.find_runs(kWholeSpace, is_idle)) {
-    for (PageIndex page = run.first; page < run.end(); page = runs.back().end()) {
-      runs.push_back({page, std::min({run.end(), get_chunk_end(page), page + kMaxRunPageCount}) - page});
+  LocalPages::SliceVisitor list_and_protect = [&](PageRun slice) -> Result<> {
+    std::vector<PageRun> idle_runs;
+    pages_.table.for_each_run(slice, [&idle_runs](PageRun run, const PageEntry& entry) {
+      if (entry.is_owned() && !entry.is_writable) {
+        append_run(idle_runs, run);
+      }
+    });
+    for (const PageRun run : idle_runs) {
+      for (PageIndex page = run.first; page < run.end(); page = runs.back().end()) {
+        runs.push_back({page, std::min({run.end(), get_chunk_end(page), page + kMaxRunPageCount}) - page});
+      }
     }
-  }
-  pages_.write_protect(kWholeSpace);
-  return runs;
+    pages_.write_protect(slice);
+    return Ok{};
+  };
+  co_await pages_.for_each_slice(kWholeSpace, std::move(list_and_protect));
+  co_return std::move(runs);
 }
 
 Future<> OwnershipMover::acquire_pages(PageRun run, Function<bool()> may_request) {

@@ -13,7 +13,7 @@ class OwnershipMover : public AsyncScope {
       : pages_(pages), owner_(owner), requester_(requester), regions_(regions) {}
 
   /// Returns the owned pages that are not writable, as runs inside one chunk each, and write-protects the others.
-  std::vector<PageRun> protect_and_list_idle_pages();
+  Future<std::vector<PageRun>> protect_and_list_idle_pages();
   /// Makes this node the owner of each page of `run`, which is inside one chunk, without making it writable or dirty.
   /// Fails once `may_request`, which is checked before each request, returns false.
   Future<> acquire_pages(PageRun run, Function<bool()> may_request);

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "base/page_set.h"
 
 namespace floe {
 namespace {
@@ -126,6 +125,20 @@ void PackedEntries::load_block(uint64_t block, EntryBlock& entries) const {
   }
 }
 
+void PackedEntries::erase(PageRun range) {
+  for (auto group = runs_by_group_.lower_bound(range.first / kGroupPageCount);
+       group != runs_by_group_.end() && group->first * kGroupPageCount < range.end();) {
+    Runs& runs = group->second;
+    run_count_ -= std::erase_if(runs, [&, group_page = group->first * kGroupPageCount](const Run& run) {
+      const bool is_erased = range.contains(group_page + run.first);
+      hint_count_ -= is_erased && run.state.is_hint() ? 1 : 0;
+      return is_erased;
+    });
+    runs.shrink_to_fit();
+    group = runs.empty() ? runs_by_group_.erase(group) : std::next(group);
+  }
+}
+
 std::optional<uint64_t> PackedEntries::find_block(uint64_t first_block) const {
   for (auto group = runs_by_group_.lower_bound(first_block / kBlocksPerGroup); group != runs_by_group_.end(); ++group) {
     const uint64_t group_block = group->first * kBlocksPerGroup;
@@ -137,16 +150,24 @@ std::optional<uint64_t> PackedEntries::find_block(uint64_t first_block) const {
   return std::nullopt;
 }
 
-std::vector<PageRun> PackedEntries::list_owned_runs() const {
-  std::vector<PageRun> owned_runs;
-  for (const auto& [group, runs] : runs_by_group_) {
-    for (const Run& run : runs) {
-      if (run.state.is_owned()) {
-        append_run(owned_runs, {group * kGroupPageCount + run.first, run.count});
+void PackedEntries::for_each_run(PageRun range, absl::FunctionRef<void(PageRun, PageEntry&)> visit) {
+  for (auto group = runs_by_group_.lower_bound(range.first / kGroupPageCount);
+       group != runs_by_group_.end() && group->first * kGroupPageCount < range.end(); ++group) {
+    const PageIndex group_page = group->first * kGroupPageCount;
+    Runs& runs = group->second;
+    for (auto run = find_block_runs(runs, std::max(range.first, group_page) / kBlockSize).begin();
+         run != runs.end() && group_page + run->first < range.end(); ++run) {
+      PageEntry entry{run->state, {}};
+      if (has_location(entry)) {
+        const auto [stripe, placement_group, page_count] = stripes_[run->stripe_index];
+        const auto page_offset = static_cast<uint16_t>(run->page_offset);
+        entry.location = decode_location(entry.storage, {stripe, placement_group, page_count, page_offset});
       }
+      visit({group_page + run->first, run->count}, entry);
+      hint_count_ = hint_count_ - (run->state.is_hint() ? 1 : 0) + (entry.is_hint() ? 1 : 0);
+      run->state = entry;
     }
   }
-  return owned_runs;
 }
 
 void PackedEntries::collect_garbage() {

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <optional>
 #include <span>
@@ -22,11 +23,15 @@ class PackedEntries {
   void store_block(uint64_t block, const EntryBlock& entries);
   /// `entries` has only default entries.
   void load_block(uint64_t block, EntryBlock& entries) const;
+  /// `range` consists of whole blocks.
+  void erase(PageRun range);
   /// Returns the lowest block, from `first_block`, with an entry that is not the default.
   std::optional<uint64_t> find_block(uint64_t first_block) const;
 
-  /// Returns the maximal runs of owned pages, in ascending order.
-  std::vector<PageRun> list_owned_runs() const;
+  /// Calls `visit(run, entry)` for the runs of `range`, which consists of whole blocks, in order. `entry` is that of
+  /// the run's first page. Changes to its state are kept, but must leave `role` and `storage` as they are.
+  void for_each_run(PageRun range, absl::FunctionRef<void(PageRun, PageEntry&)> visit);
+
   size_t get_run_count() const { return run_count_; }
   size_t get_stripe_count() const { return stripes_.size(); }
 

@@ -7,9 +7,15 @@
 
 namespace floe {
 
-PageAccess::PageAccess(LocalPages& pages, PageLoader& loader, Owner& owner, Requester& requester,
+PageAccess::PageAccess(LocalPages& pages, FrameCache& cache, PageLoader& loader, Owner& owner, Requester& requester,
                        const GrantWindow& grants, const RegionMap& regions)
-    : pages_(pages), loader_(loader), owner_(owner), requester_(requester), grants_(grants), regions_(regions) {}
+    : pages_(pages),
+      cache_(cache),
+      loader_(loader),
+      owner_(owner),
+      requester_(requester),
+      grants_(grants),
+      regions_(regions) {}
 
 void PageAccess::acquire(std::shared_ptr<AccessRequest> request) {
   if (!request->on_ready) {
@@ -32,15 +38,19 @@ void PageAccess::acquire(std::shared_ptr<AccessRequest> request) {
   const PageRun window{page, std::min({request->window.count, region_page_count, get_chunk_end(page) - page,
                                        kMaxRunPageCount, divide_rounding_up(pages_.frames.get_limit(), 16)})};
 
+  // During a gradual protection, a page that is still writable in the table counts as protected.
+  const auto allows_access = [this, access](PageIndex /*page*/, const PageEntry& entry) {
+    return entry.allows(access) && !(access == Access::kWrite && is_write_protected_);
+  };
   const bool is_client_write = request->client && access == Access::kWrite &&
-                               (level_ < StopLevel::kWritesStopped || pages_.table[page].is_writable);
+                               (level_ < StopLevel::kWritesStopped || allows_access(page, pages_.table[page]));
   if (!pages_.mapping.has_lease() || (is_client_write && !may_write_(*request->client))) {
     return add_stopped_request(std::move(request));
   }
 
   const PageEntry& entry = pages_.table[page];
   request->is_first_write = access == Access::kWrite && entry.is_owned() && entry.storage == Storage::kZero;
-  while (!entry.allows(access)) {
+  while (!allows_access(page, entry)) {
     if (entry.is_unreadable) {
       return complete(*request, make_error(ErrorCode::kDataLoss, "the page at address {:#x} is unreadable",
                                            kSpaceAddress + page * kPageSize));
@@ -62,9 +72,7 @@ void PageAccess::acquire(std::shared_ptr<AccessRequest> request) {
       return pages_.wait(blocker, page, [this, request = std::move(request), stall] { acquire(request); });
     }
   }
-  complete(*request, pages_.table.take_while(window, [access](PageIndex /*page*/, const PageEntry& candidate) {
-    return candidate.allows(access);
-  }));
+  complete(*request, pages_.table.take_while(window, allows_access));
   loader_.read_ahead(window);
 }
 
@@ -126,16 +134,42 @@ Future<> PageAccess::validate_range(uint64_t offset, uint64_t size) {
 
 void PageAccess::set_stop_level(StopLevel level, bool keeps_write_access) {
   const StopLevel previous_level = std::exchange(level_, level);
+  if (level < StopLevel::kAllStopped) {
+    cache_.finish_deletions();
+  }
   if (level < StopLevel::kWritesStopped) {
     is_write_protected_ = false;
   } else if (!keeps_write_access && !std::exchange(is_write_protected_, true)) {
-    pages_.write_protect(kWholeSpace);
+    protect_all_pages().detach();
   }
   if (level > previous_level) {
     pages_.holds.release_all();
   } else if (level < previous_level) {
     retry_stopped_requests();
   }
+}
+
+// It outlasts a stop that ends early, which then costs the writers the same faults as any other.
+Future<> PageAccess::protect_all_pages() {
+  ++started_protection_count_;
+  co_await pages_.write_protect_gradually(kWholeSpace);
+  ++completed_protection_count_;
+  protection_completed_.notify_all();
+  co_return Ok{};
+}
+
+Future<> PageAccess::wait_for_protection() {
+  while (completed_protection_count_ < started_protection_count_) {
+    co_await protection_completed_.wait();
+  }
+  co_return Ok{};
+}
+
+Result<uint64_t> PageAccess::get_protection_number() const {
+  if (!is_write_protected_ || completed_protection_count_ < started_protection_count_) {
+    return make_error(ErrorCode::kConflict, "writes are not stopped");
+  }
+  return started_protection_count_;
 }
 
 void PageAccess::set_reads_paused(bool are_reads_paused) {
@@ -167,6 +201,8 @@ void PageAccess::add_stopped_request(std::shared_ptr<AccessRequest> request) {
 }
 
 Future<> PageAccess::wait_until_stopped(PageRun range) {
+  co_await wait_for_protection();
+  co_await cache_.wait_for_deletions();
   co_await requester_.wait_for_requests(Access::kWrite, range);
   if (level_ == StopLevel::kAllStopped) {
     co_await requester_.wait_for_requests(Access::kRead);

@@ -14,7 +14,7 @@ namespace floe {
 enum class StopLevel : uint8_t {
   kRunning,
   kTransfersStopped,  ///< It requests no ownership, so the owner tables are stable.
-  kWritesStopped,     ///< No page is writable.
+  kWritesStopped,     ///< No page becomes writable, and all are write-protected.
   kAllStopped,        ///< It requests no read copy either.
 };
 
@@ -33,8 +33,8 @@ struct AccessRequest {
 /// Drives a local access through the protocol until its page allows it.
 class PageAccess : public AsyncScope {
  public:
-  PageAccess(LocalPages& pages, PageLoader& loader, Owner& owner, Requester& requester, const GrantWindow& grants,
-             const RegionMap& regions);
+  PageAccess(LocalPages& pages, FrameCache& cache, PageLoader& loader, Owner& owner, Requester& requester,
+             const GrantWindow& grants, const RegionMap& regions);
 
   /// May complete `request` before it returns.
   void acquire(std::shared_ptr<AccessRequest> request);
@@ -64,20 +64,28 @@ class PageAccess : public AsyncScope {
   /// Runs `retry` once `admits_write` may have changed.
   void wait_for_admission(Callback retry) { admission_waiters_.push_back(std::move(retry)); }
 
-  /// With `keeps_write_access`, pages that are already writable stay so at any level.
+  /// With `keeps_write_access`, pages that are already writable stay so at any level. Otherwise stores to them may go
+  /// on until `wait_for_protection` completes.
   void set_stop_level(StopLevel level, bool keeps_write_access = false);
+  /// Completes once the write protection that earlier stop levels began is in effect.
+  Future<> wait_for_protection();
+  /// Fails unless no page is writable. Two calls return the same number only if none was writable between them.
+  Result<uint64_t> get_protection_number() const;
   /// While reads are paused, those of pages that this node does not have in memory wait.
   void set_reads_paused(bool are_reads_paused);
-  /// Completes when everything that this node started, and that the current level forbids, is fully acknowledged.
+  /// Completes when everything that this node started, and that the current level forbids, is fully acknowledged,
+  /// and no client can access a deleted region.
   /// It does not wait for the ownership of pages outside `range`, which consists of whole chunks.
   Future<> wait_until_stopped(PageRun range = kWholeSpace);
 
  private:
   bool is_stopped_for(const PageEntry& entry, Access access) const;
+  Future<> protect_all_pages();
   void add_stopped_request(std::shared_ptr<AccessRequest> request);
   Blocker advance(PageRun window, Access access, Urgency urgency);
 
   LocalPages& pages_;
+  FrameCache& cache_;
   PageLoader& loader_;
   Owner& owner_;
   Requester& requester_;
@@ -86,6 +94,9 @@ class PageAccess : public AsyncScope {
   Function<bool(ClientId)> may_write_ = [](ClientId /*client*/) { return true; };
   StopLevel level_ = StopLevel::kAllStopped;
   bool is_write_protected_ = true;
+  uint64_t started_protection_count_ = 0;
+  uint64_t completed_protection_count_ = 0;
+  Condition protection_completed_;
   bool are_reads_paused_ = false;
   std::vector<std::shared_ptr<AccessRequest>> stopped_requests_;
   std::vector<Callback> admission_waiters_;

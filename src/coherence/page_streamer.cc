@@ -19,6 +19,17 @@ constexpr Duration kEagerFlushDeferral = 1s;
 constexpr double kMaxStepDelayFraction = 0.05;
 constexpr Duration kMaxReplyDelay = 1s;
 
+/// Returns the parts of `runs`, which are in ascending order, that lie in `range`.
+std::vector<PageRun> clip_runs(const std::vector<PageRun>& runs, PageRun range) {
+  std::vector<PageRun> clipped_runs;
+  for (auto run = std::ranges::upper_bound(runs, range.first, {}, &PageRun::end);
+       run != runs.end() && run->first < range.end(); ++run) {
+    const PageIndex first = std::max(run->first, range.first);
+    clipped_runs.push_back({first, std::min(run->end(), range.end()) - first});
+  }
+  return clipped_runs;
+}
+
 }  // namespace
 
 PageStreamer::PageStreamer(wire::Router& router, Generation generation, LocalPages& pages, PageAccess& access,
@@ -30,16 +41,20 @@ PageStreamer::PageStreamer(wire::Router& router, Generation generation, LocalPag
       regions_(regions),
       working_sets_(working_sets),
       writeback_(writeback) {
-  messenger_.receive<wire::StreamTaskPagesT>([this](NodeId /*home*/, const auto& message) { start_streams(message); });
+  messenger_.receive<wire::StreamTaskPagesT>(
+      [this](NodeId /*home*/, const auto& message) { start_streams(message).detach(); });
   messenger_.serve<wire::WaitForTaskPagesRequestT>(
       [this](NodeId /*home*/, const auto& request) { return wait_for_pages(request.job_id); });
   messenger_.serve<wire::FetchPagesRequestT>(
       [this](NodeId /*old_host*/, auto request) { return fetch_pages(std::move(request)); });
 }
 
-Future<> PageStreamer::wait_for_streams() { return open_batch_count_ > 0 ? streams_ended_.wait() : Future<>(Ok{}); }
+Future<> PageStreamer::wait_for_streams() {
+  return open_batch_count_ > 0 || !planned_job_ids_.empty() ? streams_ended_.wait() : Future<>(Ok{});
+}
 
 void PageStreamer::deprioritize_streams() {
+  ++deprioritization_count_;
   cancel_batches([](const Batch& batch) { return !batch.moves_dirty_pages; });
   for (auto& [job_id, progress] : progress_by_job_) {
     progress.is_deprioritized = true;
@@ -49,14 +64,14 @@ void PageStreamer::deprioritize_streams() {
 
 // A moved task owns what it wrote. It also owns the pages that only moved tasks read, because the copies of a page are
 // dropped when its owner detaches.
-PageStreamer::Batches PageStreamer::plan_batches(const WorkingSets::Job& job, const wire::StreamTaskPagesT& message) {
-  Batches batches;
+void PageStreamer::plan_batches(Plan& plan, PageRun slice) {
+  const wire::StreamTaskPagesT& message = plan.message;
   const auto add_pages = [&](NodeId destination, PageRun range, bool takes_ownership, bool moves_dirty_pages,
                              auto is_selected) {
     const auto is_streamed = [&](PageIndex page, const PageEntry& entry) {
       return entry.is_resident && is_selected(page, entry);
     };
-    std::vector<Batch>& list = batches[{destination, moves_dirty_pages}];
+    std::vector<Batch>& list = plan.batches[{destination, moves_dirty_pages}];
     for (const PageRun run : pages_.table.find_runs(range, is_streamed)) {
       for (PageIndex page = run.first; page < run.end();) {
         const uint64_t count = std::min(run.end() - page, kMaxRunPageCount - page % kMaxRunPageCount);
@@ -70,26 +85,26 @@ PageStreamer::Batches PageStreamer::plan_batches(const WorkingSets::Job& job, co
     }
   };
 
-  std::map<uint32_t, std::vector<PageRun>> written_runs = job.attribute_written_pages();
+  const auto find_written_runs = [&](uint32_t task_index) { return clip_runs(plan.written_runs[task_index], slice); };
   PageSet claimed_pages;
-  for (const auto& [task_index, task] : job.tasks) {
+  for (const auto& [task_index, task] : plan.tasks) {
     const bool is_moved = std::ranges::count(message.moves, task_index, &wire::TaskMove::task_index) > 0;
-    for (const PageRun run : is_moved ? written_runs[task_index] : task.touched_pages.find_runs(kWholeSpace)) {
+    for (const PageRun run : is_moved ? find_written_runs(task_index) : task.touched_pages.find_runs(slice)) {
       claimed_pages.insert(run);
     }
   }
   for (const wire::TaskMove& move : message.moves) {
-    const auto task = job.tasks.find(move.task_index());
-    if (task == job.tasks.end()) {
+    const auto task = plan.tasks.find(move.task_index());
+    if (task == plan.tasks.end()) {
       continue;
     }
-    for (const PageRun run : written_runs[move.task_index()]) {
+    for (const PageRun run : find_written_runs(move.task_index())) {
       claimed_pages.erase(run);
     }
     const auto is_given = [&](PageIndex page, const PageEntry& entry) {
       return entry.is_owned() && !claimed_pages.contains(page);
     };
-    for (const PageRun run : task->second.touched_pages.find_runs(kWholeSpace)) {
+    for (const PageRun run : task->second.touched_pages.find_runs(slice)) {
       for (const bool is_dirty : {true, false}) {
         add_pages(move.destination(), run, true, is_dirty, [&](PageIndex page, const PageEntry& entry) {
           return is_given(page, entry) && (entry.storage == Storage::kDirty) == is_dirty;
@@ -99,15 +114,23 @@ PageStreamer::Batches PageStreamer::plan_batches(const WorkingSets::Job& job, co
       claimed_pages.insert(run);
     }
   }
-  return batches;
 }
 
-void PageStreamer::start_streams(const wire::StreamTaskPagesT& message) {
+Future<> PageStreamer::start_streams(wire::StreamTaskPagesT message) {
   const auto job = working_sets_.get_jobs().find(message.job_id);
   if (job == working_sets_.get_jobs().end()) {
-    return;
+    co_return Ok{};
   }
-  for (auto& [key, batches] : plan_batches(job->second, message)) {
+  Plan plan{.message = message, .tasks = job->second.tasks, .written_runs = job->second.attribute_written_pages()};
+  const uint64_t initial_deprioritization_count = deprioritization_count_;
+  const auto planned_job_id = planned_job_ids_.insert(message.job_id);
+  LocalPages::SliceVisitor plan_slice = [&](PageRun slice) -> Result<> {
+    plan_batches(plan, slice);
+    return Ok{};
+  };
+  co_await pages_.for_each_slice(kWholeSpace, std::move(plan_slice));
+  planned_job_ids_.erase(planned_job_id);
+  for (auto& [key, batches] : plan.batches) {
     for (size_t index = 0; index < batches.size(); ++index) {
       batches[index].position = static_cast<double>(index) / static_cast<double>(batches.size());
       progress_by_job_.try_emplace(message.job_id, Progress{clock_.now()}).first->second.remaining_page_count +=
@@ -119,7 +142,12 @@ void PageStreamer::start_streams(const wire::StreamTaskPagesT& message) {
   // senders receives at an even rate.
   std::ranges::stable_sort(queued_batches_, {},
                            [](const Batch& batch) { return std::pair(!batch.moves_dirty_pages, batch.position); });
+  if (deprioritization_count_ != initial_deprioritization_count) {
+    deprioritize_streams();
+  }
   send_batches();
+  batch_ended_.notify_all();
+  co_return Ok{};
 }
 
 void PageStreamer::send_batches() {
@@ -140,7 +168,7 @@ void PageStreamer::send_batches() {
       batch_ended_.notify_all();
     }));
   }
-  if (open_batch_count_ == 0) {
+  if (open_batch_count_ == 0 && planned_job_ids_.empty()) {
     streams_ended_.notify_all();
   }
 }
@@ -178,7 +206,7 @@ bool PageStreamer::must_job_wait(uint64_t job_id) const {
 
 Future<> PageStreamer::wait_for_pages(uint64_t job_id) {
   const TimePoint reply_time = clock_.now() + kMaxReplyDelay;
-  while (must_job_wait(job_id)) {
+  while (planned_job_ids_.contains(job_id) || must_job_wait(job_id)) {
     if (clock_.now() >= reply_time) {
       co_return make_error(ErrorCode::kBusy, "node {} is still streaming the pages of job {}", messenger_.get_self(),
                            job_id);

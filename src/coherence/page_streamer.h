@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "coherence/page_access.h"
 #include "coherence/working_sets.h"
@@ -47,8 +48,16 @@ class PageStreamer : public AsyncScope {
     bool is_deprioritized = false;
   };
 
-  Batches plan_batches(const WorkingSets::Job& job, const wire::StreamTaskPagesT& message);
-  void start_streams(const wire::StreamTaskPagesT& message);
+  /// What the batches of one message are planned from. The old processes may exit meanwhile, so it is a copy.
+  struct Plan {
+    wire::StreamTaskPagesT message;
+    std::map<uint32_t, WorkingSets::Task> tasks;
+    std::map<uint32_t, std::vector<PageRun>> written_runs;
+    Batches batches;
+  };
+
+  void plan_batches(Plan& plan, PageRun slice);
+  Future<> start_streams(wire::StreamTaskPagesT message);
   void send_batches();
   void cancel_batches(Function<bool(const Batch&)> is_cancelled);
   void record_batch_end(const Batch& batch);
@@ -68,6 +77,8 @@ class PageStreamer : public AsyncScope {
   Function<bool(uint64_t)> may_write_ = [](uint64_t /*job_id*/) { return false; };
   std::deque<Batch> queued_batches_;
   size_t open_batch_count_ = 0;
+  std::multiset<uint64_t> planned_job_ids_;  ///< One for each `start_streams` that has not yet queued its batches.
+  uint64_t deprioritization_count_ = 0;
   Condition streams_ended_;
   std::map<uint64_t, Progress> progress_by_job_;
   Condition batch_ended_;

@@ -13,6 +13,7 @@ EntryBlock& PageTable::unpack_block(uint64_t block) {
   if (!entries) {
     entries = std::make_unique<EntryBlock>();
     packed_.load_block(block, *entries);
+    visit_count_ += kBlockPageCount;
     if (blocks_.size() > kMaxUnpackedBlockCount && !std::exchange(is_packing_posted_, true)) {
       post(guard([this] {
         is_packing_posted_ = false;
@@ -61,9 +62,47 @@ PageIndex PageTable::find_next_page(PageRun range) const {
   return std::max(range.first, get_block_run(block).first);
 }
 
-std::vector<PageRun> PageTable::list_owned_runs() {
-  pack_all_blocks();
-  return packed_.list_owned_runs();
+void PageTable::for_each_run(PageRun range, absl::FunctionRef<void(PageRun, PageEntry&)> visit) {
+  const auto visit_and_count = [&](PageRun run, PageEntry& entry) {
+    ++visit_count_;
+    visit(run, entry);
+  };
+  for (PageIndex page = range.first; page < range.end();) {
+    // Whole blocks stay packed, up to the next one that is unpacked.
+    const auto unpacked = blocks_.lower_bound(get_block(page));
+    const uint64_t end_block =
+        std::min<uint64_t>(get_block(range.end()), unpacked == blocks_.end() ? UINT64_MAX : unpacked->first);
+    if (page % kBlockPageCount == 0 && get_block(page) < end_block) {
+      packed_.for_each_run({page, end_block * kBlockPageCount - page}, visit_and_count);
+      page = end_block * kBlockPageCount;
+    } else {
+      const PageIndex end = std::min(get_block_run(get_block(page)).end(), range.end());
+      for_each({page, end - page}, [&](PageIndex index, PageEntry& entry) { visit({index, 1}, entry); });
+      page = end;
+    }
+  }
+}
+
+PageRun PageTable::find_slice(PageRun range, uint64_t max_page_count) const {
+  const auto find_entry = [&](PageIndex page) {
+    return page < range.end() ? find_next_page({page, range.end() - page}) : page;
+  };
+  PageIndex end = range.first;
+  for (uint64_t count = 0; count < max_page_count && end < range.end(); count += kBlockPageCount) {
+    end = (find_entry(end) / kBlockPageCount + 1) * kBlockPageCount;
+  }
+  end = get_chunk_end(end - 1);
+  return find_entry(end) < range.end() ? PageRun{range.first, end - range.first} : range;
+}
+
+std::vector<PageRun> PageTable::list_owned_runs(PageRun range) {
+  std::vector<PageRun> runs;
+  for_each_run(range, [&runs](PageRun run, const PageEntry& entry) {
+    if (entry.is_owned()) {
+      append_run(runs, run);
+    }
+  });
+  return runs;
 }
 
 void PageTable::set_awaiting(PageRun run, Awaiting awaiting) {
@@ -101,12 +140,19 @@ void PageTable::set_writable(PageRun run) {
   writable_pages_.insert(run);
 }
 
-std::vector<PageRun> PageTable::clear_writable(PageRun range) {
-  std::vector<PageRun> runs = writable_pages_.erase(range);
-  for (const PageRun run : runs) {
-    for_each(run, [](PageIndex /*page*/, PageEntry& entry) { entry.is_writable = false; });
+PageRun PageTable::clear_writable(PageRun range) {
+  const std::vector<PageRun> runs = writable_pages_.erase(range);
+  if (runs.empty()) {
+    return {};
   }
-  return runs;
+  PageIndex cleared_end = range.first;
+  for (const PageRun run : runs) {
+    // Whole blocks need not be unpacked.
+    const PageIndex first = std::max(cleared_end, get_block_run(get_block(run.first)).first);
+    cleared_end = std::min(range.end(), get_block_run(get_block(run.end() - 1)).end());
+    for_each_run({first, cleared_end - first}, [](PageRun /*run*/, PageEntry& entry) { entry.is_writable = false; });
+  }
+  return {runs.front().first, runs.back().end() - runs.front().first};
 }
 
 void PageTable::add_reader(PageIndex page, NodeId reader) {
@@ -156,13 +202,16 @@ void PageTable::erase_block_if_unused(uint64_t block) {
 }
 
 void PageTable::erase(PageRun range) {
-  const uint64_t end_block = get_block(range.end());
-  blocks_.erase(blocks_.lower_bound(get_block(range.first)), blocks_.lower_bound(end_block));
+  for_each_run(range, [this](PageRun run, const PageEntry& entry) {
+    FLOE_CHECK(!entry.is_writable && !entry.is_captured, "page {}", run.first);
+    owned_count_ -= entry.is_owned() ? run.count : 0;
+    for (PageIndex page = run.first; entry.has_more_readers && page < run.end(); ++page) {
+      more_readers_.erase(page);
+    }
+  });
+  blocks_.erase(blocks_.lower_bound(get_block(range.first)), blocks_.lower_bound(get_block(range.end())));
   cached_entries_ = nullptr;
-  for (auto block = packed_.find_block(get_block(range.first)); block && *block < end_block;
-       block = packed_.find_block(*block)) {
-    packed_.store_block(*block, {});
-  }
+  packed_.erase(range);
 }
 
 }  // namespace floe

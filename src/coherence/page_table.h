@@ -15,11 +15,13 @@ namespace floe {
 
 using BlockIndex = uint32_t;
 
+inline constexpr PageRun kWholeSpace{0, kSpacePageCount};
+
 /// This node's entries and copy sets. Its size follows the runs of pages that the node holds.
 ///
 /// A block of entries is unpacked into an array when it is used. Once there are many arrays, a posted callback packs
 /// them all again. So a reference to an entry is valid only within one callback of the event loop, and until a call
-/// of `list_owned_runs`, `erase_block_if_unused` or `erase`.
+/// of `erase_block_if_unused` or `erase`.
 class PageTable : public AsyncScope {
  public:
   static constexpr uint64_t kBlockPageCount = std::tuple_size_v<EntryBlock>;
@@ -75,19 +77,32 @@ class PageTable : public AsyncScope {
     }
   }
 
+  /// Calls `visit(run, entry)`, in order, for runs of `range` whose pages have one state and consecutive locations, and
+  /// lie in one block. It may skip default entries. `entry` is that of the first page. `visit` may change the state of
+  /// the run through it, except for `role` and `storage`, and must not use the table. No whole block is unpacked.
+  void for_each_run(PageRun range, absl::FunctionRef<void(PageRun, PageEntry&)> visit);
+
+  /// Returns a prefix of `range` with about `max_page_count` entries. Unless it is `range`, it ends with a chunk.
+  PageRun find_slice(PageRun range, uint64_t max_page_count) const;
+  /// The entries that have been unpacked, and the runs that have been visited. It measures processor time.
+  uint64_t get_visit_count() const { return visit_count_; }
+  /// About the number of runs that `for_each_run` visits in the whole space.
+  size_t estimate_run_count() const { return packed_.get_run_count() + blocks_.size(); }
+
   void set_awaiting(PageRun run, Awaiting awaiting);
 
   /// Makes this node the owner of an unshared page, or ends its ownership and leaves `new_owner` as the hint.
   void take_ownership(PageIndex page, Storage storage, const wire::Location& location);
   void release_ownership(PageIndex page, NodeId new_owner);
   uint64_t get_owned_count() const { return owned_count_; }
-  /// Returns the maximal runs of owned pages, in ascending order.
-  std::vector<PageRun> list_owned_runs();
+  /// Returns the maximal runs of the owned pages of `range`, in ascending order.
+  std::vector<PageRun> list_owned_runs(PageRun range = kWholeSpace);
   size_t get_unpacked_block_count() const { return blocks_.size(); }
 
   void set_writable(PageRun run);
-  /// Returns the runs of `range` that were writable.
-  std::vector<PageRun> clear_writable(PageRun range);
+  /// Returns the shortest run that includes the pages of `range` that were writable.
+  PageRun clear_writable(PageRun range);
+  const PageSet& get_writable_pages() const { return writable_pages_; }
 
   // The copy set of an owned page: a superset of the nodes that have a read copy.
   void add_reader(PageIndex page, NodeId reader);
@@ -96,7 +111,7 @@ class PageTable : public AsyncScope {
   std::vector<NodeId> take_readers(PageIndex page);
 
   void erase_block_if_unused(uint64_t block);
-  /// Erases the blocks of `range`, which is aligned to blocks and has no owned or resident page.
+  /// Erases the blocks of `range`, which is aligned to blocks and has no writable or captured page.
   void erase(PageRun range);
 
  private:
@@ -118,10 +133,9 @@ class PageTable : public AsyncScope {
   EntryBlock* cached_entries_ = nullptr;
   absl::flat_hash_map<PageIndex, std::vector<NodeId>> more_readers_;
   uint64_t owned_count_ = 0;
+  uint64_t visit_count_ = 0;
   /// Spares a stop point, during which every writer waits, a scan of all entries.
   PageSet writable_pages_;
 };
-
-inline constexpr PageRun kWholeSpace{0, kSpacePageCount};
 
 }  // namespace floe

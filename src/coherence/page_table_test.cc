@@ -78,6 +78,39 @@ TEST(PageTableTest, KeepsRandomEntriesThroughPacking) {
   EXPECT_EQ(table.list_owned_runs(), expected_runs);
 }
 
+TEST(PageTableTest, RunsOfSlicesCoverEachEntryOnceAndKeepChanges) {
+  QueueExecutor executor;
+  PageTable table;
+  std::map<PageIndex, PageEntry> model;
+  std::mt19937_64 random(2);
+  for (int round = 0; round < 20; ++round) {
+    executor.run_callbacks();
+    for (int index = 0; index < (round % 2 == 0 ? 300 : 10); ++index) {
+      set_random_entries(random, {random() % kPageCount, 1 + random() % 150}, table, model);
+    }
+    const PageRun range{random() % kPageCount, random() % kPageCount};
+    auto expected = model.lower_bound(range.first);
+    const auto check_run = [&](PageRun run, PageEntry& entry) {
+      for (uint64_t offset = 0; entry != PageState() && offset < run.count; ++offset, ++expected) {
+        ASSERT_EQ(run.first + offset, expected->first);
+        ASSERT_TRUE(entry == expected->second && (offset > 0 || entry.location == expected->second.location));
+        expected->second.continues_write = !entry.continues_write;
+      }
+      entry.continues_write = entry != PageState() && !entry.continues_write;
+    };
+    for (PageRun rest = range; rest.count > 0;) {
+      const PageRun slice = table.find_slice(rest, 1000);
+      ASSERT_TRUE(slice == rest || (slice.count > 0 && slice.end() % kChunkPageCount == 0));
+      table.for_each_run(slice, check_run);
+      rest = {slice.end(), rest.count - slice.count};
+    }
+    ASSERT_EQ(expected, model.lower_bound(range.end()));
+  }
+  for (const auto& [page, entry] : model) {
+    ASSERT_TRUE(table[page] == entry && table[page].location == entry.location) << "page " << page;
+  }
+}
+
 TEST(PageTableTest, KeepsAReferenceValidUntilTheCallbackReturns) {
   QueueExecutor executor;
   PageTable table;

@@ -27,11 +27,7 @@ Reassignment::Reassignment(wire::Router& router, Generation generation, const Ho
 
 std::vector<wire::OwnedExtent> Reassignment::list_owned_extents() {
   std::vector<wire::OwnedExtent> extents;
-  pages_.table.for_each(kWholeSpace, [&](PageIndex page, const PageEntry& entry) {
-    if (entry.is_owned()) {
-      append_page(extents, page, entry.storage == Storage::kClean ? entry.location : wire::Location());
-    }
-  });
+  append_owned_extents(pages_.table, kWholeSpace, extents);
   return extents;
 }
 

@@ -14,7 +14,7 @@ Space::Space(wire::Router& router, wire::ClientDispatcher& clients, PageMapping&
       grants_(router, generation, store),
       owner_(router, generation, homes_, pages_, cache_, loader_, writeback_, grants_),
       requester_(router, generation, homes_, pages_, cache_, writeback_, directory_),
-      access_(pages_, loader_, owner_, requester_, grants_, regions_),
+      access_(pages_, cache_, loader_, owner_, requester_, grants_, regions_),
       predictor_(router, generation, pages_, cache_, access_),
       streamer_(router, generation, pages_, access_, regions_, working_sets_, writeback_),
       faults_(router.get_clock(), pages_, cache_, writeback_, access_, predictor_, working_sets_),
@@ -26,13 +26,24 @@ Space::Space(wire::Router& router, wire::ClientDispatcher& clients, PageMapping&
   requester_.set_invalidation_observer([this](PageRun run) { predictor_.record_invalidation(run); });
 }
 
-uint64_t Space::protect_resident_pages(PageRun range) {
-  pages_.write_protect(range);
+Future<uint64_t> Space::protect_resident_pages(PageRun range) {
+  co_await pages_.write_protect_gradually(range);
   uint64_t count = 0;
-  pages_.table.for_each(range, [&count](PageIndex /*page*/, const PageEntry& entry) {
-    count += entry.is_local_for(Access::kWrite) ? 1 : 0;
-  });
-  return count;
+  LocalPages::SliceVisitor count_resident_pages = [&](PageRun slice) -> Result<> {
+    pages_.table.for_each_run(slice, [&count](PageRun run, const PageEntry& entry) {
+      count += entry.is_local_for(Access::kWrite) ? run.count : 0;
+    });
+    return Ok{};
+  };
+  co_await pages_.for_each_slice(range, std::move(count_resident_pages));
+  co_return count;
+}
+
+Future<> Space::for_each_slice(PageRun range, LocalPages::SliceVisitor visit) {
+  const auto find_slice = [this, page_count = pages_.mapping.get_slice_page_count()](PageRun rest) {
+    return pages_.table.find_slice(directory_.find_slice(rest, page_count), page_count);
+  };
+  return pages_.for_each_slice(range, find_slice, std::move(visit));
 }
 
 void Space::handle_client_closed(ClientId client) {
@@ -43,11 +54,17 @@ void Space::handle_client_closed(ClientId client) {
   working_sets_.remove_client(client);
 }
 
+// The leader waits for the frames of a deletion before it ends the stop point, unless it is preempted or deposed.
 void Space::set_regions(RegionMap regions) {
+  const bool has_new_region =
+      std::ranges::any_of(regions, [this](const auto& region) { return !regions_.contains(region.first); });
   for (const auto& [first_page, size] : std::exchange(regions_, std::move(regions))) {
     if (!regions_.contains(first_page)) {
       delete_pages(get_region_chunks(first_page, size));
     }
+  }
+  if (has_new_region) {
+    cache_.finish_deletions();
   }
 }
 
@@ -73,12 +90,7 @@ void Space::delete_pages(PageRun range) {
   predictor_.discard_moves_in_flight();
   pages_.write_protect(range);
   writeback_.forget(range);
-  pages_.table.for_each(range, [this](PageIndex page, const PageEntry& entry) {
-    if (entry.is_owned()) {
-      pages_.table.release_ownership(page, NodeId::kNone);
-    }
-  });
-  cache_.drop(range);
+  cache_.begin_deletion(range);
   pages_.table.erase(range);
   directory_.erase(range);
   pages_.waiters.wake(range);

@@ -38,7 +38,9 @@ class Space : public AsyncScope {
   /// `observer` is called for every run that becomes writable on this node.
   void set_write_observer(Function<void(PageRun)> observer) { pages_.on_writable = std::move(observer); }
   /// Withdraws write access to `range`, and returns how many of its pages this node owns and has in memory.
-  uint64_t protect_resident_pages(PageRun range);
+  Future<uint64_t> protect_resident_pages(PageRun range);
+  /// See LocalPages::for_each_slice. A slice also has a bounded number of directory entries.
+  Future<> for_each_slice(PageRun range, LocalPages::SliceVisitor visit);
 
   void handle_client_closed(ClientId client);
 
@@ -46,7 +48,7 @@ class Space : public AsyncScope {
   const PageBudget& get_dirty_budget() const { return pages_.dirty; }
   StallMeter& get_write_stalls() { return pages_.write_stalls; }
   uint64_t get_owned_count() const { return pages_.table.get_owned_count(); }
-  std::vector<PageRun> list_owned_runs() { return pages_.table.list_owned_runs(); }
+  LocalPages& get_pages() { return pages_; }
   uint64_t get_resident_count() const { return cache_.get_resident_count(); }
   Directory& get_directory() { return directory_; }
   PageAccess& get_access() { return access_; }

@@ -55,8 +55,8 @@ void Writeback::mark_dirty(PageRun run) {
 
 void Writeback::forget(PageRun range) {
   uint64_t dirty_count = 0;
-  pages_.table.for_each(range, [&dirty_count](PageIndex /*page*/, const PageEntry& entry) {
-    dirty_count += entry.storage == Storage::kDirty ? 1 : 0;
+  pages_.table.for_each_run(range, [&dirty_count](PageRun run, const PageEntry& entry) {
+    dirty_count += entry.storage == Storage::kDirty ? run.count : 0;
     if (entry.is_captured) {
       count_probe<"coherence.captured_page_leaves">();
     }
@@ -218,6 +218,11 @@ uint64_t Writeback::create_batch() {
   }
   for (const PageRun run : runs) {
     assign_slots(batch, run);
+    // Otherwise one later search for dirty pages would pass all the blocks of a capture.
+    for (uint64_t block = divide_rounding_up(run.first, PageTable::kBlockPageCount);
+         block < PageTable::get_block(run.end()); ++block) {
+      dirty_blocks_.erase(static_cast<BlockIndex>(block));
+    }
   }
   assign_excess_slots(batch, end_slot - next_slot_, runs);
   batch.buffer.append_frames(pages_.mapping, std::move(runs));

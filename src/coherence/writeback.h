@@ -52,6 +52,7 @@ class Writeback : public AsyncScope {
  public:
   /// `on_clean` is called for each resident page that becomes clean.
   Writeback(Clock& clock, LocalPages& pages, PageStore& store, Function<void(PageIndex)> on_clean);
+  ~Writeback();
 
   /// Whether making the page writable takes one page of disk space.
   static bool needs_space(const PageEntry& entry) { return entry.storage != Storage::kDirty || entry.is_captured; }
@@ -100,8 +101,12 @@ class Writeback : public AsyncScope {
   /// Completes when nothing is dirty and no image is left. The caller keeps new writes out.
   Future<> flush_all();
 
-  /// Captures the owned pages of `range`, none of them writable, in place of any earlier capture.
-  Future<FlushedPages> capture(PageRun range);
+  /// Begins an empty capture, in place of any earlier one. The result is ready after `seal_capture`, once it is
+  /// durable.
+  Future<FlushedPages> begin_capture();
+  /// Adds the owned pages of `range`, none of which is writable or was added before, to the unsealed capture.
+  void capture_pages(PageRun range);
+  void seal_capture();
   /// Also frees the images that are in no batch.
   void abandon_capture();
   bool has_capture() const { return capture_.has_value(); }
@@ -123,6 +128,7 @@ class Writeback : public AsyncScope {
     uint64_t image_count = 0;
     PageSet unchanged_pages;  ///< The dirty pages that still equal their copy in `images`.
     bool images_take_credit = false;
+    bool is_sealed = false;
     uint64_t remaining_count = 0;
     Promise<FlushedPages> promise;
   };

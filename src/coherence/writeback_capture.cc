@@ -5,44 +5,72 @@
 #include "coherence/writeback.h"
 
 namespace floe {
+namespace {
 
-Future<FlushedPages> Writeback::capture(PageRun range) {
+/// Frees `images` a few in each turn of the event loop, since unmapping takes about 0.1 s for each GiB.
+void free_gradually(Clock& clock, std::deque<StripeBuffer> images) {
+  constexpr uint64_t kMaxPageCount = 8192;
+  for (uint64_t page_count = 0; !images.empty() && page_count < kMaxPageCount; images.pop_back()) {
+    page_count += images.back().get_page_count();
+  }
+  if (!images.empty()) {
+    clock.schedule(1us, [&clock, images = std::move(images)]() mutable { free_gradually(clock, std::move(images)); });
+  }
+}
+
+}  // namespace
+
+Writeback::~Writeback() {
+  if (capture_) {
+    free_gradually(clock_, std::move(capture_->images));
+  }
+}
+
+Future<FlushedPages> Writeback::begin_capture() {
   abandon_capture();
   Capture& capture = capture_.emplace(Capture());
   // Free images would give a throttled writer one burst, and then stall it until all of them are sent.
   capture.images_take_credit = limits_.images_take_credit || is_overflowing();
-  const auto capture_page = [&](PageIndex page, PageEntry& entry) {
-    if (!entry.is_owned()) {
-      return false;
-    }
-    FLOE_CHECK(!entry.is_writable, "page {}", page);
-    if (entry.storage == Storage::kZero || entry.storage == Storage::kClean) {
-      append_page(capture.result.extents, page, entry.location);
-      return false;
-    }
-    ++capture.remaining_count;
-    if (entry.storage == Storage::kFlushing) {
-      count_probe<"coherence.capture_finds_flushing_page">();
-      auto& [first_slot, batch] = *std::prev(batches_.upper_bound(entry.location.stripe()));
-      batch.captured_slots.at(entry.location.stripe() - first_slot) = true;
-      return false;
-    }
-    entry.is_captured = true;
-    return true;
-  };
-  for (const PageRun run : pages_.table.find_runs(range, capture_page)) {
-    capture.uncopied_pages.insert(run);
-  }
-  capture.result.flushed_page_count = capture.remaining_count;
-  if (freeze_start_ && freeze_start_->dirty_count > capture.remaining_count) {
-    capture.result.flushed_page_count =
-        std::min(freeze_start_->dirty_count, capture.remaining_count + written_count_ - freeze_start_->written_count);
-  }
+  // A reallocation would copy all extents in one turn. The ends of stripes divide some runs.
+  capture.result.extents.reserve(pages_.table.estimate_run_count() * 3 / 2);
+  return capture.promise.get_future();
+}
 
-  Future<FlushedPages> future = capture.promise.get_future();
+void Writeback::capture_pages(PageRun range) {
+  FLOE_CHECK(capture_ && !capture_->is_sealed);
+  Capture& capture = *capture_;
+  pages_.table.for_each_run(range, [&](PageRun run, PageEntry& entry) {
+    if (!entry.is_owned()) {
+      return;
+    }
+    FLOE_CHECK(!entry.is_writable, "page {}", run.first);
+    if (entry.storage == Storage::kZero || entry.storage == Storage::kClean) {
+      return append_extent(capture.result.extents, run, entry.location);
+    }
+    capture.remaining_count += run.count;
+    capture.result.flushed_page_count += run.count;
+    if (entry.storage == Storage::kDirty) {
+      entry.is_captured = true;
+      return capture.uncopied_pages.insert(run);
+    }
+    count_probe<"coherence.capture_finds_flushing_page">();
+    for (uint64_t slot = entry.location.stripe(); slot < entry.location.stripe() + run.count; ++slot) {
+      auto& [first_slot, batch] = *std::prev(batches_.upper_bound(slot));
+      batch.captured_slots.at(slot - first_slot) = true;
+    }
+  });
+}
+
+void Writeback::seal_capture() {
+  FLOE_CHECK(capture_ && !capture_->is_sealed);
+  capture_->is_sealed = true;
+  uint64_t& flushed_count = capture_->result.flushed_page_count;
+  if (freeze_start_ && freeze_start_->dirty_count > flushed_count) {
+    flushed_count =
+        std::min(freeze_start_->dirty_count, capture_->remaining_count + written_count_ - freeze_start_->written_count);
+  }
   complete_capture_if_durable();
   handle_pressure();
-  return future;
 }
 
 // No page loses its only copy here: the page of an image is still dirty, on this node or on its new owner.
@@ -51,8 +79,8 @@ void Writeback::abandon_capture() {
     return;
   }
   count_probe<"coherence.capture_abandoned">();
-  for (const PageRun run : capture_->uncopied_pages.find_runs(kWholeSpace)) {
-    pages_.table.for_each(run, [](PageIndex /*page*/, PageEntry& entry) { entry.is_captured = false; });
+  if (capture_->uncopied_pages.size() > 0) {
+    pages_.table.for_each_run(kWholeSpace, [](PageRun /*run*/, PageEntry& entry) { entry.is_captured = false; });
   }
   for (auto& [first_slot, batch] : batches_) {
     batch.captured_slots.assign(batch.captured_slots.size(), false);
@@ -62,6 +90,7 @@ void Writeback::abandon_capture() {
   }
   pages_.frames.release(capture_->image_count);
   pages_.dirty.release(capture_->image_count - get_uncharged_image_count());
+  free_gradually(clock_, std::move(capture_->images));
   capture_.reset();
   update_dirty_limit();
   store_.set_pending_page_count(get_pending_count());
@@ -69,7 +98,7 @@ void Writeback::abandon_capture() {
 }
 
 void Writeback::complete_capture_if_durable() {
-  if (capture_ && capture_->remaining_count == 0) {
+  if (capture_ && capture_->is_sealed && capture_->remaining_count == 0) {
     capture_->promise.set(std::move(capture_->result));
     capture_.reset();
   }

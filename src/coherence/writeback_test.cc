@@ -65,6 +65,13 @@ class WritebackTest : public testing::Test {
     }
   }
 
+  Future<FlushedPages> capture_all_pages() {
+    Future<FlushedPages> pages = writeback_.begin_capture();
+    writeback_.capture_pages(kWholeSpace);
+    writeback_.seal_capture();
+    return pages;
+  }
+
   /// Runs a writer that never ends until it is at the limit in a steady state.
   void saturate_store() {
     write_pages(UINT64_MAX);
@@ -148,7 +155,7 @@ TEST_F(WritebackTest, CopyOnWriteTakesCreditOnABatteryNode) {
   writeback_.set_limits(
       {.target_count = 1000, .max_count = 1000, .max_written_count = UINT64_MAX, .images_take_credit = true});
   write_pages(300);
-  Future<FlushedPages> capture = writeback_.capture(kWholeSpace);
+  Future<FlushedPages> capture = capture_all_pages();
   writeback_.mark_dirty({299, 1});
   EXPECT_EQ(pages_.dirty.get_used(), 301);
   const Result<FlushedPages> flushed = scheduler_.run_until_ready(std::move(capture));
@@ -160,7 +167,7 @@ TEST_F(WritebackTest, CopyOnWriteTakesCreditOnABatteryNode) {
 
 TEST_F(WritebackTest, ImagesTakeFramesButNoCreditUntilTheyAreSent) {
   write_pages(800);
-  Future<FlushedPages> capture = writeback_.capture(kWholeSpace);
+  Future<FlushedPages> capture = capture_all_pages();
   writeback_.mark_dirty({0, 800});
   EXPECT_EQ(pages_.dirty.get_used(), 800);
   EXPECT_EQ(pages_.frames.get_used(), 800);
@@ -175,7 +182,7 @@ TEST_F(WritebackTest, ImagesTakeFramesButNoCreditUntilTheyAreSent) {
 TEST_F(WritebackTest, ImagesTakeDiskSpace) {
   writeback_.set_limits({.target_count = 1000, .max_count = 1000, .max_written_count = 900});
   write_pages(800);
-  const Future<FlushedPages> capture = writeback_.capture(kWholeSpace);
+  const Future<FlushedPages> capture = capture_all_pages();
   writeback_.mark_dirty({0, 100});
   EXPECT_EQ(writeback_.get_free_space_count(), 0);
   EXPECT_EQ(pages_.dirty.get_available(), 0);
@@ -183,7 +190,7 @@ TEST_F(WritebackTest, ImagesTakeDiskSpace) {
 
 TEST_F(WritebackTest, AbandonedCaptureFreesItsUnsentImages) {
   write_pages(800);
-  const Future<FlushedPages> capture = writeback_.capture(kWholeSpace);
+  const Future<FlushedPages> capture = capture_all_pages();
   writeback_.mark_dirty({0, 800});
   scheduler_.run_for(kStripeTime / 2);
   writeback_.abandon_capture();
@@ -195,7 +202,7 @@ TEST_F(WritebackTest, AbandonedCaptureFreesItsUnsentImages) {
 
 TEST_F(WritebackTest, CaptureCompletesAfterAllCreditIsLost) {
   write_pages(800);
-  Future<FlushedPages> capture = writeback_.capture(kWholeSpace);
+  Future<FlushedPages> capture = capture_all_pages();
   writeback_.mark_dirty({0, 800});
   set_credit(0, 0);
   ASSERT_TRUE(scheduler_.run_until_ready(std::move(capture)));
@@ -204,7 +211,7 @@ TEST_F(WritebackTest, CaptureCompletesAfterAllCreditIsLost) {
 
 TEST_F(WritebackTest, PreparedImageCleansOnlyAnUnchangedPage) {
   write_pages(300);
-  Future<FlushedPages> capture = writeback_.capture(kWholeSpace);
+  Future<FlushedPages> capture = capture_all_pages();
   writeback_.prepare_images({0, 300});
   writeback_.mark_dirty({150, 1});
   ASSERT_TRUE(scheduler_.run_until_ready(std::move(capture)));

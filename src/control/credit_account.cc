@@ -31,22 +31,26 @@ CreditAccount::CreditAccount(Clock& clock, const NodeOptions& options, Space& sp
 }
 
 // It takes a pass over the page table, so it waits until a fixed fraction of the pages may have changed.
-void CreditAccount::update_manifest_size() {
+Future<> CreditAccount::update_manifest_size() {
   const uint64_t written_count = space_.get_writeback().get_written_count();
   const uint64_t owned_count = space_.get_owned_count();
   const auto [low_count, high_count] = std::minmax(owned_count, measured_owned_count_);
-  if (written_count - measured_written_count_ + high_count - low_count > owned_count / 16) {
-    // The directory has, on average over the nodes, no more extents than the owner table.
-    manifest_size_ = space_.get_reassignment().list_owned_extents().size() *
-                     (sizeof(wire::OwnedExtent) + sizeof(wire::DirectoryExtent));
-    measured_written_count_ = written_count;
-    measured_owned_count_ = owned_count;
+  if (written_count - measured_written_count_ + high_count - low_count <= owned_count / 16 ||
+      std::exchange(is_measuring_manifest_, true)) {
+    co_return Ok{};
   }
+  const std::vector<wire::OwnedExtent> extents = co_await space_.get_pages().list_owned_extents();
+  // The directory has, on average over the nodes, no more extents than the owner table.
+  manifest_size_ = extents.size() * (sizeof(wire::OwnedExtent) + sizeof(wire::DirectoryExtent));
+  measured_written_count_ = written_count;
+  measured_owned_count_ = owned_count;
+  is_measuring_manifest_ = false;
+  co_return Ok{};
 }
 
 void CreditAccount::apply_grant(const wire::HeartbeatT& heartbeat, Duration flush_time, uint64_t output_bytes) {
   output_bytes_ = output_bytes;
-  update_manifest_size();
+  update_manifest_size().detach();
   has_flush_time_ = has_flush_time_ || flush_time > 0s;
   const double drain_rate = store_.get_drain_rate();
   if (max_credit_.update(get_max_credit(drain_rate, flush_time, manifest_size_ + output_bytes_),

@@ -10,7 +10,7 @@ namespace floe {
 
 /// A node's side of the dirty bound: it limits the dirty pages to the leader's grant and to what the node itself can
 /// flush in time, and reports both. It keeps the last limit while no heartbeat arrives.
-class CreditAccount {
+class CreditAccount : public AsyncScope {
  public:
   /// `request_credit` asks the leader to revise the grants, and completes once it has.
   CreditAccount(Clock& clock, const NodeOptions& options, Space& space, const Store& store,
@@ -26,7 +26,7 @@ class CreditAccount {
 
  private:
   uint64_t get_max_count() const { return std::min(max_credit_.get_value(), space_.get_max_dirty_count()); }
-  void update_manifest_size();
+  Future<> update_manifest_size();
   uint64_t forecast_dirty_count(Duration boundary_wait, bool has_stalled);
   double predict_flush_latency(const wire::NodeReportT& report) const;
 
@@ -42,6 +42,7 @@ class CreditAccount {
   RecentRate dirtying_rate_;
   RecentRate stall_rate_;  ///< Of the ticks of Duration in which a writer waited for credit.
   uint64_t manifest_size_ = 0;
+  bool is_measuring_manifest_ = false;
   /// The jobs' output that the manifest holds besides.
   uint64_t output_bytes_ = 0;
   /// The written and the owned pages when `manifest_size_` was computed.

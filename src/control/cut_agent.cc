@@ -28,6 +28,29 @@ wire::OwnershipSummaryT make_summary(const OwnershipChecksum& owned, const Owner
           .directory_count = directory.page_count};
 }
 
+/// Adds the pages of `slice` to the checksums, and returns its directory entries.
+std::vector<wire::DirectoryExtent> add_ownership(Space& space, NodeId self, PageRun slice, OwnershipChecksum& owned,
+                                                 OwnershipChecksum& directory) {
+  for (const PageRun run : space.get_pages().table.list_owned_runs(slice)) {
+    owned.add(run, self);
+  }
+  std::vector<wire::DirectoryExtent> extents = space.get_directory().list_extents(slice);
+  for (const wire::DirectoryExtent& extent : extents) {
+    directory.add(intersect_runs(get_run(extent), slice), extent.owner());
+  }
+  return extents;
+}
+
+/// Removes extents from the front of `extents` until they have `page_count` pages.
+template <typename Extent>
+std::vector<Extent> take_extents(std::span<const Extent>& extents, uint64_t page_count) {
+  std::vector<Extent> taken_extents;
+  for (uint64_t count = 0; !extents.empty() && count < page_count; extents = extents.subspan(1)) {
+    count += taken_extents.emplace_back(extents.front()).page_count();
+  }
+  return taken_extents;
+}
+
 void add_health(wire::VerifyManifestsReplyT& reply, const Result<StripeHealth>& result) {
   const StripeHealth health = result ? *result : StripeHealth{.redundancy = -1, .problem = result.error().message};
   if (!health.problem.empty()) {
@@ -60,25 +83,22 @@ CutAgent::CutAgent(wire::Router& router, const Replica& replica, Participant& pa
       [this](NodeId /*leader*/, auto request) { return verify_manifests(std::move(request)); });
 }
 
-// Every node answers before a restore commits, so no task starts while its old process, on any node, holds its files.
+// Every node answers before a restore commits, so no task starts while its old process, on any node, holds its files,
+// and no client of an earlier generation can access a frame afterwards.
 Future<wire::OwnershipSummaryT> CutAgent::check_ownership() {
   if (replica_.get_record().mode == wire::Mode::kRestoring) {
     co_await participant_.get_jobs().wait_for_killed_processes();
   }
-  co_return summarize_ownership(kWholeSpace);
-}
-
-wire::OwnershipSummaryT CutAgent::summarize_ownership(PageRun range) {
   Space& space = participant_.get_space();
+  co_await space.get_pages().mapping.wait_for_reset();
   OwnershipChecksum owned;
-  for (const PageRun run : space.list_owned_runs()) {
-    owned.add(intersect_runs(run, range), messenger_.get_self());
-  }
   OwnershipChecksum directory;
-  for (const wire::DirectoryExtent& extent : space.get_directory().list_extents()) {
-    directory.add(intersect_runs(get_run(extent), range), extent.owner());
-  }
-  return make_summary(owned, directory);
+  LocalPages::SliceVisitor add_slice = [&](PageRun slice) -> Result<> {
+    add_ownership(space, messenger_.get_self(), slice, owned, directory);
+    return Ok{};
+  };
+  co_await space.for_each_slice(kWholeSpace, std::move(add_slice));
+  co_return make_summary(owned, directory);
 }
 
 Future<wire::OwnershipSummaryT> CutAgent::measure_and_capture(wire::CaptureRequestT request) {
@@ -86,28 +106,62 @@ Future<wire::OwnershipSummaryT> CutAgent::measure_and_capture(wire::CaptureReque
   if (request.file_measurement_seconds > 0) {
     co_await participant_.get_jobs().measure_files(from_seconds(request.file_measurement_seconds));
   }
-  co_return capture(request);
+  co_await participant_.get_space().get_access().wait_for_protection();
+  co_return co_await capture(request);
 }
 
-Result<wire::OwnershipSummaryT> CutAgent::capture(const wire::CaptureRequestT& request) {
-  FLOE_RETURN_IF_ERROR(participant_.check_stopped(request.epoch, StopLevel::kWritesStopped));
+// No page changes while the slices are taken. Only a read of an untouched page changes its owner, in the owner table
+// and the directory of its home at once, so each slice takes both.
+Future<wire::OwnershipSummaryT> CutAgent::capture(wire::CaptureRequestT request) {
+  co_await participant_.check_stopped(request.epoch, StopLevel::kWritesStopped);
   Space& space = participant_.get_space();
+  const uint64_t protection_number = co_await space.get_access().get_protection_number();
   const PageRun range{request.first_page, request.page_count};
   if (space.get_directory().has_open_transfers(range)) {
-    return make_error(ErrorCode::kUnavailable, "node {} has an open transfer with a node that did not stop",
-                      messenger_.get_self());
+    co_return make_error(ErrorCode::kUnavailable, "node {} has an open transfer with a node that did not stop",
+                         messenger_.get_self());
+  }
+  Writeback& writeback = space.get_writeback();
+  const bool is_cut = !request.is_image;
+  const uint64_t capture_number = ++capture_count_;
+  const auto check_uninterrupted = [&]() -> Result<> {
+    if (const Result<uint64_t> number = space.get_access().get_protection_number();
+        !number || *number != protection_number || capture_number != capture_count_ || !writeback.has_capture()) {
+      return make_error(ErrorCode::kConflict, "the stop point of node {} ended during its capture",
+                        messenger_.get_self());
+    }
+    return participant_.check_stopped(request.epoch, StopLevel::kWritesStopped);
+  };
+  flush_.reset();
+  Future<FlushedPages> pages = writeback.begin_capture();
+  OwnershipChecksum owned;
+  OwnershipChecksum directory;
+  std::vector<wire::DirectoryExtent> directory_extents;
+  LocalPages::SliceVisitor capture_slice = [&](PageRun slice) -> Result<> {
+    FLOE_RETURN_IF_ERROR(check_uninterrupted());
+    writeback.capture_pages(slice);
+    const auto extents = add_ownership(space, messenger_.get_self(), slice, owned, directory);
+    if (is_cut) {
+      std::ranges::copy(extents, std::back_inserter(directory_extents));
+    }
+    return Ok{};
+  };
+  Result<> result = co_await space.for_each_slice(range, std::move(capture_slice)).as_result();
+  if (result = result ? check_uninterrupted() : result; !result) {
+    count_probe<"control.capture_interrupted">();
+    if (capture_number == capture_count_) {
+      writeback.abandon_capture();
+    }
+    co_return result.error();
   }
   count_probe<"control.capture">();
-  const bool is_cut = !request.is_image;
   JobCapture jobs = is_cut ? participant_.get_jobs().capture_jobs(participant_.get_max_output_bytes()) : JobCapture();
-  const bool has_unheld_job = jobs.has_unheld_job;
-  flush_.emplace(request.epoch,
-                 flush(space.get_writeback().capture(range),
-                       is_cut ? space.get_directory().list_extents() : std::vector<wire::DirectoryExtent>(),
-                       std::move(jobs), is_cut && participant_.get_write_recorder().handle_capture()));
-  wire::OwnershipSummaryT summary = summarize_ownership(range);
-  summary.has_unheld_job = has_unheld_job;
-  return summary;
+  wire::OwnershipSummaryT summary = make_summary(owned, directory);
+  summary.has_unheld_job = jobs.has_unheld_job;
+  writeback.seal_capture();
+  flush_.emplace(request.epoch, flush(std::move(pages), std::move(directory_extents), std::move(jobs),
+                                      is_cut && participant_.get_write_recorder().handle_capture()));
+  co_return summary;
 }
 
 Future<wire::FlushReplyT> CutAgent::flush(Future<FlushedPages> pages, std::vector<wire::DirectoryExtent> directory,
@@ -162,13 +216,34 @@ Future<wire::FlushReplyT> CutAgent::finish_flush(wire::FlushRequestT request) {
 Future<> CutAgent::load_manifests(wire::LoadManifestsRequestT request) {
   for (const auto& reference : request.manifests) {
     wire::ManifestT manifest = co_await read_manifest(participant_.get_store(), *reference);
-    co_await participant_.get_space().get_reassignment().restore(reference->node, std::move(manifest.owned),
-                                                                 std::move(manifest.directory),
-                                                                 list_participants(replica_.get_record()));
+    co_await restore_pages(reference->node, std::move(manifest.owned), std::move(manifest.directory));
     if (!manifest.jobs.empty()) {
       const Buffer snapshot = Buffer::copy_from(std::as_bytes(std::span(manifest.jobs)));
       co_await participant_.get_jobs().restore_jobs(snapshot, request.is_paused);
     }
+  }
+  co_return Ok{};
+}
+
+Future<> CutAgent::restore_pages(NodeId saved_by, std::vector<wire::OwnedExtent> owned,
+                                 std::vector<wire::DirectoryExtent> directory) {
+  constexpr size_t kMaxOpenSliceCount = 8;
+  Space& space = participant_.get_space();
+  const uint64_t page_count = space.get_pages().mapping.get_slice_page_count();
+  std::span<const wire::OwnedExtent> remaining_owned = owned;
+  std::span<const wire::DirectoryExtent> remaining_directory = directory;
+  for (std::deque<Future<>> slices; !remaining_owned.empty() || !remaining_directory.empty() || !slices.empty();) {
+    if ((remaining_owned.empty() && remaining_directory.empty()) || slices.size() == kMaxOpenSliceCount) {
+      co_await std::move(slices.front());
+      slices.pop_front();
+      continue;
+    }
+    if (!slices.empty()) {
+      co_await space.get_pages().yield_turn();
+    }
+    slices.push_back(space.get_reassignment().restore(saved_by, take_extents(remaining_owned, page_count),
+                                                      take_extents(remaining_directory, page_count),
+                                                      list_participants(replica_.get_record())));
   }
   co_return Ok{};
 }

@@ -20,13 +20,14 @@ class CutAgent : public AsyncScope {
   };
 
   Future<wire::OwnershipSummaryT> check_ownership();
-  wire::OwnershipSummaryT summarize_ownership(PageRun range);
   Future<wire::OwnershipSummaryT> measure_and_capture(wire::CaptureRequestT request);
-  Result<wire::OwnershipSummaryT> capture(const wire::CaptureRequestT& request);
+  Future<wire::OwnershipSummaryT> capture(wire::CaptureRequestT request);
   Future<wire::FlushReplyT> flush(Future<FlushedPages> pages, std::vector<wire::DirectoryExtent> directory,
                                   JobCapture jobs, bool keeps_changing);
   Future<wire::FlushReplyT> finish_flush(wire::FlushRequestT request);
   Future<> load_manifests(wire::LoadManifestsRequestT request);
+  Future<> restore_pages(NodeId saved_by, std::vector<wire::OwnedExtent> owned,
+                         std::vector<wire::DirectoryExtent> directory);
   Future<wire::VerifyManifestsReplyT> verify_manifests(wire::VerifyManifestsRequestT request);
 
   wire::Messenger messenger_;
@@ -34,6 +35,7 @@ class CutAgent : public AsyncScope {
   Participant& participant_;
   const Disk& disk_;
   FileSyncAgent& files_;
+  uint64_t capture_count_ = 0;
   std::optional<Flush> flush_;
 };
 

@@ -42,7 +42,7 @@ Future<> PageReturner::run(Duration period) {
       previous_runs.reset();
       continue;
     }
-    const std::vector<PageRun> runs = participant_.get_space().get_mover().protect_and_list_idle_pages();
+    const std::vector<PageRun> runs = co_await participant_.get_space().get_mover().protect_and_list_idle_pages();
     const wire::DirectiveT& directive = participant_.get_directive();
     const uint64_t idle_count =
         std::transform_reduce(runs.begin(), runs.end(), uint64_t{0}, std::plus(), std::mem_fn(&PageRun::count));
@@ -65,7 +65,8 @@ void PageReturner::set_suspend_imminent(bool is_suspend_imminent) {
 Future<> PageReturner::return_all_pages() {
   while (is_suspend_imminent_ && !contains_node(replica_.get_record().homes, messenger_.get_self())) {
     if (participant_.get_space().get_owned_count() != 0) {
-      co_await return_idle_pages(participant_.get_space().get_mover().protect_and_list_idle_pages()).as_result();
+      std::vector<PageRun> runs = co_await participant_.get_space().get_mover().protect_and_list_idle_pages();
+      co_await return_idle_pages(std::move(runs)).as_result();
     }
     co_await sleep_for(clock_, kRetryDelay / 2);
   }
@@ -142,13 +143,13 @@ Future<> PageReturner::record_unchanged(bool may_store_pages) {
     if (!may_store_pages) {
       co_return Ok{};
     }
-    space.get_mover().protect_and_list_idle_pages();
+    co_await space.get_mover().protect_and_list_idle_pages();
     co_await space.get_writeback().flush_all();
     co_await replica_.refresh();
     request.epoch = participant_.get_directive().epoch;
     request.image_count = static_cast<uint32_t>(std::ranges::count_if(
         replica_.get_record().exports, [](const auto& lease) { return is_handover_image(*lease); }));
-    extents = space.get_reassignment().list_owned_extents();
+    extents = co_await space.get_pages().list_owned_extents();
     wire::BlobT image = co_await write_image(extents);
     request.image = std::make_unique<wire::BlobT>(std::move(image));
   }

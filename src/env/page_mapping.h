@@ -26,6 +26,9 @@ struct PageFault {
 ///
 /// A client can access a page only as `map` has allowed, whether or not the page has a frame. Every call takes effect
 /// before it returns, even for a client that hangs, and ignores a client that has gone. A run may span chunks.
+///
+/// A call therefore blocks the event loop in proportion to its pages. Work on a node's whole memory is divided into
+/// *slices*, with `yield_turn` between them.
 class PageMapping {
  public:
   using FaultHandler = Function<void(PageFault fault)>;
@@ -37,7 +40,14 @@ class PageMapping {
 
   /// Ends the current generation: frees every frame, and makes every access by an existing client raise SIGBUS.
   /// New clients belong to `generation`; with kAnyGeneration, none can attach.
+  /// With many frames it takes effect only when `wait_for_reset` completes, and `extend_lease` does nothing until then.
   virtual void reset(Generation generation) = 0;
+  virtual Future<> wait_for_reset() = 0;
+
+  /// The number of pages that one slice should have.
+  virtual uint64_t get_slice_page_count() const = 0;
+  /// Completes after the event loop has served other events, or at once if it has done so recently.
+  virtual Future<> yield_turn() = 0;
   /// Makes the open and all later calls of the attached clients fail with `error`, and not as rolled back. A `reset`
   /// follows.
   virtual void disconnect_clients(const Error& /*error*/) {}
@@ -77,6 +87,9 @@ class PageMapping {
   virtual void map(ClientId client, PageRun run, Access access) = 0;
   /// Withdraws write access to `run` from every client. No store changes those frames after this returns.
   virtual void write_protect(PageRun run) = 0;
+  /// The same off the event loop, for all clients in parallel. Each page is protected at some time before the result is
+  /// ready, and `map` can make it writable again meanwhile. It makes a later `write_protect` of `run` cheap.
+  virtual Future<> write_protect_gradually(PageRun run) = 0;
   /// Raises SIGBUS for the access of `fault`.
   virtual void fail(const PageFault& fault) = 0;
 };

@@ -388,6 +388,12 @@ Future<> RegionRegistry::delete_region(wire::DeleteRegionRequestT request) {
     return Ok{};
   };
   co_await context_.broadcaster.commit_and_publish(std::move(remove));
+  // Each node answers once it has freed the frames. One whose stop point ends sooner blocks until it has.
+  wire::StopRequestT stop_request;
+  stop_request.directive = stops_.get_directive();
+  Future<std::vector<Ok>> freeing = context_.broadcaster.supervise(
+      list_participants(context_.get_record()), kAnswerTimeout, context_.broadcaster.gather(stop_request, kForever));
+  co_await permit->make_preemptible(std::move(freeing)).as_result();
   co_return Ok{};
 }
 

@@ -22,9 +22,7 @@ WriteWatcher::WriteWatcher(wire::Router& router, wire::FanoutTree& tree, wire::C
       [this](ClientId /*client*/, auto request) { return watch_region(std::move(request.name)); });
   handlers_.serve<wire::CheckWatchRequestT>([this](ClientId /*client*/, auto request) { return check_watch(request); });
   messenger_.serve<wire::StartLocalWatchRequestT>(
-      [this](NodeId /*sender*/, auto request) -> Future<wire::StartLocalWatchReplyT> {
-        return start_local_watch(request);
-      });
+      [this](NodeId /*sender*/, auto request) { return start_local_watch(request); });
   messenger_.serve<wire::CheckWatchRequestT>(
       [this](NodeId /*sender*/, auto request) -> Future<> { return check_local_watch(request); });
   participant_.get_space().set_write_observer(guard([this](PageRun run) {
@@ -73,17 +71,18 @@ Future<> WriteWatcher::check_watch(wire::CheckWatchRequestT request) {
   co_return Ok{};
 }
 
-Result<wire::StartLocalWatchReplyT> WriteWatcher::start_local_watch(const wire::StartLocalWatchRequestT& request) {
+Future<wire::StartLocalWatchReplyT> WriteWatcher::start_local_watch(wire::StartLocalWatchRequestT request) {
   const PageRun pages{request.first_page, count_pages(request.size)};
   if (pages.first >= kSpacePageCount || pages.count > kSpacePageCount - pages.first) {
-    return make_error(ErrorCode::kInvalidArgument, "{} pages from page {} are outside the space", pages.count,
-                      pages.first);
+    co_return make_error(ErrorCode::kInvalidArgument, "{} pages from page {} are outside the space", pages.count,
+                         pages.first);
   }
   if (watches_.size() == kMaxWatchCount) {
     watches_.pop_front();
   }
   watches_.push_back({request.id, pages});
-  return wire::StartLocalWatchReplyT{.resident_count = participant_.get_space().protect_resident_pages(pages)};
+  const uint64_t resident_count = co_await participant_.get_space().protect_resident_pages(pages);
+  co_return wire::StartLocalWatchReplyT{.resident_count = resident_count};
 }
 
 Result<> WriteWatcher::check_local_watch(const wire::CheckWatchRequestT& request) const {

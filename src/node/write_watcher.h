@@ -26,7 +26,7 @@ class WriteWatcher : public AsyncScope {
 
   Future<wire::WriteWatchT> watch_region(std::string name);
   Future<> check_watch(wire::CheckWatchRequestT request);
-  Result<wire::StartLocalWatchReplyT> start_local_watch(const wire::StartLocalWatchRequestT& request);
+  Future<wire::StartLocalWatchReplyT> start_local_watch(wire::StartLocalWatchRequestT request);
   Result<> check_local_watch(const wire::CheckWatchRequestT& request) const;
 
   wire::Messenger messenger_;

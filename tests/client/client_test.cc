@@ -224,6 +224,68 @@ TEST_F(ClientTest, BlockedWriteProtectionLosesNoStoreAndAllowsNoLaterOne) {
   EXPECT_EQ(load_word(0), stored_count);
 }
 
+TEST_F(ClientTest, GradualWriteProtectionLosesNoStoreAndAllowsNoLaterOne) {
+  constexpr PageRun kPages{0, 8192};
+  constexpr uint64_t kStride = 37;
+  std::atomic<uint64_t> stored_count = 0;
+  std::jthread writer([&](const std::stop_token& stop) {
+    for (PageIndex page = 0; !stop.stop_requested(); page = (page + kStride) % kPages.count) {
+      ++std::atomic_ref(*get_page(page));
+      ++stored_count;
+    }
+  });
+  const auto sum_frames = [&](State& state) {
+    uint64_t sum = 0;
+    for (const PageIndex page : kPages.get_pages()) {
+      sum += read_frame_word(state, page);
+    }
+    return sum;
+  };
+  const auto allow_writes = [&](State& state) {
+    state.ignores_faults = false;
+    state.allocate_missing_frames(kPages);
+    state.mapping->map(state.faults.back().client, kPages, Access::kWrite);
+  };
+  wait_until([](State& state) { return !state.faults.empty(); });
+  for (const bool is_client_hung : {false, true, false}) {
+    node->run(allow_writes);
+    wait_until([&, start_count = stored_count.load()](State&) { return stored_count > start_count + 1000; });
+    const IoctlGate gate(is_client_hung ? UFFDIO_WRITEPROTECT : 0);
+    const Future<> protection = node->run([&](State& state) {
+      state.ignores_faults = true;
+      Future<> future = state.mapping->write_protect_gradually(kPages);
+      EXPECT_FALSE(future.is_ready());
+      return future;
+    });
+    wait_until([&](State&) { return protection.is_ready(); });
+    const uint64_t sum = node->run(sum_frames);
+    std::this_thread::sleep_for(5ms);
+    EXPECT_EQ(node->run(sum_frames), sum);
+  }
+  node->run(allow_writes);
+  writer = {};
+  EXPECT_EQ(node->run(sum_frames), stored_count);
+}
+
+TEST_F(ClientTest, ResetOfManyFramesRevokesAccessBeforeAnyNewLease) {
+  constexpr PageRun kPages{0, 16384};
+  store_word(0, 1);
+  const Future<> reset = node->run([&](State& state) {
+    state.allocate_missing_frames(kPages);
+    state.mapping->map(state.faults.back().client, kPages, Access::kWrite);
+    state.mapping->reset(state.generation = 2);
+    state.mapping->extend_lease(kForever);
+    EXPECT_FALSE(state.mapping->has_lease());
+    return state.mapping->wait_for_reset();
+  });
+  wait_until([&](State&) { return reset.is_ready(); });
+  EXPECT_TRUE(raises_sigbus(kPages.end() - 1, Access::kRead));
+  EXPECT_TRUE(node->run([](State& state) {
+    state.mapping->extend_lease(kForever);
+    return state.mapping->has_lease();
+  }));
+}
+
 TEST_F(ClientTest, BlockedMappingGrantsNoAccessThatWasWithdrawnMeanwhile) {
   const std::vector<uint64_t> words(3 * kPageSize / sizeof(uint64_t), 7);
   EXPECT_EQ(load_word(9), 0);

@@ -20,6 +20,25 @@ constexpr unsigned long kPoisonRequest = _IOWR(UFFDIO, 0x08, uffdio_continue);  
 /// 4 MiB of page tables. Keeping some spares a chunk that is emptied and mapped again at every step.
 constexpr size_t kMaxEmptyChunkCount = 1024;
 
+/// One ioctl takes about 0.2 ms for so many pages, and a copy of their frames 10 ms.
+constexpr uint64_t kMaxIoctlPageCount = 2048;
+/// The slices of one background call, which outlasts several polls of the event loop.
+constexpr size_t kMaxQueuedSliceCount = 32;
+
+/// Each ioctl costs a TLB shootdown, so one covers all runs of a chunk. The pages between them share their page table,
+/// and protecting those allocates nothing.
+std::vector<PageRun> merge_runs(const std::vector<PageRun>& runs) {
+  std::vector<PageRun> merged_runs;
+  for (const PageRun run : runs) {
+    if (!merged_runs.empty() && get_chunk(run.first) <= get_chunk(merged_runs.back().end())) {
+      merged_runs.back().count = run.end() - merged_runs.back().first;
+    } else {
+      merged_runs.push_back(run);
+    }
+  }
+  return merged_runs;
+}
+
 constexpr PageRun get_chunk_pages(uint64_t chunk) { return {chunk * kChunkPageCount, kChunkPageCount}; }
 
 }  // namespace
@@ -41,15 +60,18 @@ bool ClientPageTable::try_unblock() {
   if (!outcome) {
     return false;
   }
-  if (blocked_call_.request == UFFDIO_CONTINUE && !is_retired()) {
-    frames_->reveal_frames(blocked_call_.run);
+  if (!protecting_runs_.empty()) {
+    record_protection(*outcome);
+  } else if (blocked_call_.request == UFFDIO_CONTINUE && !is_retired()) {
+    frames_->reveal_frames(blocked_call_.runs.front());
   } else if (blocked_call_.request == kPoisonRequest && outcome->error_number == 0) {
-    send_notice(blocked_call_.run);
+    send_notice(blocked_call_.runs.front());
   }
   return true;
 }
 
-bool ClientPageTable::allows(PageIndex page, Access access) const {
+bool ClientPageTable::allows(PageIndex page, Access access) {
+  interrupt_protection();
   return (access == Access::kWrite ? writable_ : mapped_).contains(page);
 }
 
@@ -68,13 +90,14 @@ std::vector<PageFault> ClientPageTable::read_faults() {
 }
 
 void ClientPageTable::map(PageRun run, Access access) {
+  interrupt_protection();
   if (is_blocked()) {
     return;
   }
   if (access == Access::kWrite) {
     for (const PageRun unwritable_run : writable_.find_gaps(run)) {
       for (const PageRun read_only_run : mapped_.find_runs(unwritable_run)) {
-        change_protection(read_only_run, 0);
+        change_protection({&read_only_run, 1}, 0);
       }
     }
     writable_.insert(run);
@@ -87,16 +110,71 @@ void ClientPageTable::map(PageRun run, Access access) {
   mapped_.insert(run);
 }
 
-// Each call costs a TLB shootdown, so one covers all runs of a chunk. The pages between them share their page table,
-// and protecting those allocates nothing.
 void ClientPageTable::write_protect(PageRun run) {
-  const std::vector<PageRun> runs = writable_.erase(run);
-  for (auto next = runs.begin(); next != runs.end();) {
-    PageRun merged_run = *next++;
-    for (; next != runs.end() && get_chunk(next->first) <= get_chunk(merged_run.end()); ++next) {
-      merged_run.count = next->end() - merged_run.first;
+  if (const std::vector<PageRun> runs = merge_runs(writable_.erase(run)); !runs.empty()) {
+    change_protection(runs, UFFDIO_WRITEPROTECT_MODE_WP);
+  }
+}
+
+bool ClientPageTable::advance_protection(PageRun& range) {
+  if (!protecting_runs_.empty() && !is_blocked()) {
+    if (const std::optional<PageTableWorker::Outcome> outcome = worker_->take_late_outcome()) {
+      record_protection(*outcome);
+    } else if (is_blocked()) {
+      block_handler_();
+    } else {
+      return false;
     }
-    change_protection(merged_run, UFFDIO_WRITEPROTECT_MODE_WP);
+  }
+  const bool was_queue_empty = queued_runs_.empty();
+  for (size_t count = 0; was_queue_empty && range.count > 0 && count < kMaxQueuedSliceCount; ++count) {
+    const PageRun slice = writable_.find_slice(range, kMaxIoctlPageCount);
+    std::ranges::copy(merge_runs(writable_.find_runs(slice)), std::back_inserter(queued_runs_));
+    range = {slice.end(), range.count - slice.count};
+  }
+  if (is_blocked()) {
+    // The call in progress may still have to protect its runs, so they are copied too.
+    for (const PageRun run : protecting_runs_) {
+      if (!writable_.find_runs(run).empty()) {
+        write_protect(run);
+        return false;
+      }
+    }
+    if (!queued_runs_.empty()) {
+      write_protect(queued_runs_.front());
+      queued_runs_.pop_front();
+    }
+    return queued_runs_.empty() && range.count == 0;
+  }
+  if (queued_runs_.empty()) {
+    return range.count == 0;
+  }
+  protecting_runs_.assign(queued_runs_.begin(), queued_runs_.end());
+  queued_runs_.clear();
+  worker_->start_call({.request = UFFDIO_WRITEPROTECT,
+                       .runs = {protecting_runs_.begin(), protecting_runs_.end()},
+                       .mode = UFFDIO_WRITEPROTECT_MODE_WP});
+  return false;
+}
+
+void ClientPageTable::interrupt_protection() {
+  if (protecting_runs_.empty() || is_blocked()) {
+    return;
+  }
+  if (const std::optional<PageTableWorker::Outcome> outcome = worker_->interrupt_call()) {
+    record_protection(*outcome);
+  } else {
+    block_handler_();
+  }
+}
+
+void ClientPageTable::record_protection(const PageTableWorker::Outcome& outcome) {
+  for (size_t index = 0; const PageRun run : std::exchange(protecting_runs_, {})) {
+    if (index++ < outcome.run_count) {
+      writable_.erase(run);
+    } else if (!is_retired()) {
+      queued_runs_.push_back(run);
+    }
   }
 }
 
@@ -141,7 +219,8 @@ void ClientPageTable::poison(PageIndex page) {
   // Poison with no notice would be permanent. While the client's queue is full, the thread faults again instead.
   if (can_send_notice()) {
     clear_markers(run);
-    if (const auto outcome = run_call({.request = kPoisonRequest, .run = run}); outcome && outcome->error_number == 0) {
+    if (const auto outcome = run_call({.request = kPoisonRequest, .runs = {run}});
+        outcome && outcome->error_number == 0) {
       send_notice(run);
     }
   }
@@ -154,11 +233,13 @@ void ClientPageTable::retire() {
   frames_ = nullptr;
   mapped_ = {};
   writable_ = {};
+  queued_runs_.clear();
   empty_chunks_.clear();
   wake(ipc::kAllPages);
 }
 
 std::optional<PageTableWorker::Outcome> ClientPageTable::run_call(const PageTableWorker::Call& call) {
+  interrupt_protection();
   if (is_blocked()) {
     return std::nullopt;
   }
@@ -167,7 +248,7 @@ std::optional<PageTableWorker::Outcome> ClientPageTable::run_call(const PageTabl
     blocked_call_ = call;
     // The call cannot be cancelled, and would map whatever frames the pages have by the time that it proceeds.
     if (call.request == UFFDIO_CONTINUE) {
-      frames_->hide_frames(call.run);
+      frames_->hide_frames(call.runs.front());
     }
     block_handler_();
   }
@@ -188,13 +269,14 @@ void ClientPageTable::install_visible_entries(PageRun run, Access access) {
   while (run.count > 0) {
     const PageRun part{run.first, std::min(run.count, max_page_count)};
     const auto outcome = run_call({.request = UFFDIO_CONTINUE,
-                                   .run = part,
+                                   .runs = {part},
                                    .mode = access == Access::kRead ? kContinueModeWriteProtect : 0,
                                    .lease_expiry = lease_.get_expiry()});
     if (!outcome) {
       return;
     }
-    const auto [error_number, installed_count] = *outcome;
+    const int error_number = outcome->error_number;
+    const uint64_t installed_count = outcome->page_count;
     if (installed_count > 0) {
       run = {run.first + installed_count, run.count - installed_count};
       max_page_count = 2 * part.count;
@@ -215,27 +297,14 @@ void ClientPageTable::install_visible_entries(PageRun run, Access access) {
   }
 }
 
-void ClientPageTable::change_protection(PageRun run, uint64_t mode) {
-  const auto outcome = run_call({.request = UFFDIO_WRITEPROTECT, .run = run, .mode = mode});
-  if (!outcome) {
-    // If the call proceeds later, it finds no entry to change.
+void ClientPageTable::change_protection(std::span<const PageRun> runs, uint64_t mode) {
+  if (run_call({.request = UFFDIO_WRITEPROTECT, .runs = {runs.begin(), runs.end()}, .mode = mode})) {
+    return;
+  }
+  // If the call proceeds later, it finds no entry to change.
+  for (const PageRun run : runs) {
     for (const PageRun mapped_run : mapped_.find_runs(run)) {
       frames_->unmap_frames(mapped_run);
-    }
-    return;
-  }
-  // ESRCH: no thread of the client remains.
-  const int error_number = outcome->error_number;
-  if (error_number == 0 || error_number == ESRCH) {
-    return;
-  }
-  // ENOENT: the client has replaced its mapping of a page. ENOMEM: a page has no page table, and none can be allocated.
-  // Such a page has no entry to protect, but the kernel has skipped the pages after it.
-  FLOE_CHECK(error_number == ENOENT || error_number == ENOMEM, "UFFDIO_WRITEPROTECT for client {} failed with errno {}",
-             client_, error_number);
-  if (run.count > 1) {
-    for (const PageIndex page : run.get_pages()) {
-      change_protection({page, 1}, mode);
     }
   }
 }

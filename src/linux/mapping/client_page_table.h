@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include <asio/posix/stream_descriptor.hpp>
+#include <deque>
 #include <vector>
 
 #include "base/file_descriptor.h"
@@ -21,6 +22,9 @@ namespace floe {
 ///
 /// The page table is *blocked* from the timeout of an ioctl until `try_unblock` succeeds. It then gets no new entry,
 /// and the invariant is kept through the FrameFile, which needs no lock of the client.
+///
+/// Write protection can also run in the background. Its pages stay in `writable_` until the worker has reported them,
+/// so every method that reads `writable_` or makes an ioctl first interrupts it.
 class ClientPageTable {
  public:
   ClientPageTable(asio::io_context& context, const MappingLease& lease, FrameFile& frames, ClientId client,
@@ -34,7 +38,8 @@ class ClientPageTable {
 
   bool is_retired() const { return frames_ == nullptr; }
   asio::posix::stream_descriptor& get_userfault() { return userfault_; }
-  bool allows(PageIndex page, Access access) const;
+  bool allows(PageIndex page, Access access);
+  uint64_t get_writable_count() const { return writable_.size(); }
   bool maps_any_page(PageRun run) const { return !mapped_.find_runs(run).empty(); }
   std::vector<PageRun> find_mapped_runs(PageRun run) const { return mapped_.find_runs(run); }
 
@@ -43,6 +48,9 @@ class ClientPageTable {
 
   void map(PageRun run, Access access);
   void write_protect(PageRun run);
+  /// Advances the background write protection, and removes the pages that it has queued from the front of `range`.
+  /// Returns true once all of `range` has been protected. While blocked, each call copies a slice of frames.
+  bool advance_protection(PageRun& range);
   /// Installs the entry of an allowed `page`, and of those after it, again if they were dropped, and wakes the threads
   /// blocked on it.
   void restore(PageIndex page);
@@ -65,9 +73,11 @@ class ClientPageTable {
   void install_entries(PageRun run, Access access);
   /// Stops at the first entry that exists or cannot be installed. Poisons that entry if its frame has been removed.
   void install_visible_entries(PageRun run, Access access);
-  void change_protection(PageRun run, uint64_t mode);
+  void change_protection(std::span<const PageRun> runs, uint64_t mode);
+  void interrupt_protection();
+  void record_protection(const PageTableWorker::Outcome& outcome);
   /// Unprotecting is what removes the marker that a write-protected entry leaves behind. `run` is not mapped.
-  void clear_markers(PageRun run) { change_protection(run, 0); }
+  void clear_markers(PageRun run) { change_protection({&run, 1}, 0); }
   void reclaim_empty_chunks();
   bool can_send_notice() const;
   void send_notice(PageRun run);
@@ -77,6 +87,8 @@ class ClientPageTable {
   ClientId client_;
   std::unique_ptr<PageTableWorker> worker_;  ///< Outlives `userfault_`.
   PageTableWorker::Call blocked_call_;
+  std::deque<PageRun> queued_runs_;       ///< To protect in the background.
+  std::vector<PageRun> protecting_runs_;  ///< Those of the worker's background call, if it has one.
   Callback block_handler_;
   asio::posix::stream_descriptor userfault_;
   FileDescriptor notice_socket_;

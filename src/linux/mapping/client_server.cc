@@ -53,7 +53,7 @@ ClientServer::ClientServer(EventLoop& loop, FileDescriptor listener, UserfaultMa
 ClientServer::~ClientServer() {
   mapping_.set_hangup_predicate(nullptr);
   for (const auto& [client, session] : sessions_) {
-    mapping_.remove_client(client);
+    mapping_.remove_client(client).detach();
   }
 }
 
@@ -80,9 +80,14 @@ void ClientServer::accept_connection() {
 }
 
 void ClientServer::remove_session(ClientId client) {
-  mapping_.remove_client(client);
+  Future<> removal = mapping_.remove_client(client);
   sessions_.erase(client);
-  close_handler_(client);
+  // The handler releases the client's locks, which no store of the client may follow.
+  if (removal.is_ready()) {
+    close_handler_(client);
+  } else {
+    removal.then(guard([this, client](const Result<>& /*result*/) { close_handler_(client); }));
+  }
 }
 
 }  // namespace floe

@@ -26,6 +26,9 @@ constexpr uint64_t kMaxQueuedPageCount = 16384;
 constexpr uint64_t kWindowStridePageCount = 32768;
 constexpr size_t kMaxWindowCount = 16;
 
+/// Freeing this takes about 10 ms.
+constexpr uint64_t kMaxInlineTruncationSize = uint64_t{32} << 20;
+
 constexpr Duration kAllocationRetryDelay = 50ms;
 
 /// The capacity of the pipe during `move_frames`. Otherwise it is one page, since it counts towards a limit of the
@@ -280,10 +283,22 @@ void FrameFile::move_frames(PageRun run, PageIndex destination) {
   ::fcntl(pipe_.write_end.get(), F_SETPIPE_SZ, kPageSize);
 }
 
-void FrameFile::truncate() {
+Future<> FrameFile::truncate() {
   complete_operations({0, 2 * kSpacePageCount}, Access::kWrite);
-  const bool is_truncated = ::ftruncate(file_.get(), 0) == 0;
-  FLOE_CHECK(is_truncated, "{}", make_system_error("cannot truncate the frames").message);
+  windows_.clear();  // munmap would wait for the truncation.
+  struct stat status {};
+  const uint64_t size = ::fstat(file_.get(), &status) == 0 ? status.st_blocks * uint64_t{S_BLKSIZE} : 0;
+  // The deleter truncates, so that a pool that is destroyed and discards the function does so too.
+  std::shared_ptr<void> truncation(
+      nullptr, [file = std::make_shared<FileDescriptor>(std::move(file_))](void* /*null*/) {
+        const bool is_truncated = ::ftruncate(file->get(), 0) == 0;
+        FLOE_CHECK(is_truncated, "{}", make_system_error("cannot truncate the frames").message);
+      });
+  auto truncate_file = [truncation = std::move(truncation)]() mutable -> Result<> {
+    truncation.reset();
+    return Ok{};
+  };
+  return size <= kMaxInlineTruncationSize ? truncate_file() : compute_.run<Ok>(std::move(truncate_file));
 }
 
 void FrameFile::complete_operations(PageRun run, Access access) {

@@ -56,8 +56,9 @@ class FrameFile {
   void reveal_frames(PageRun run);
   /// Returns the parts of `run` that are not hidden.
   std::vector<PageRun> find_visible_runs(PageRun run) const { return hidden_pages_.find_gaps(run); }
-  /// Frees all frames, and makes every access through a mapping raise SIGBUS. Only destruction may follow.
-  void truncate();
+  /// Frees all frames, and makes every access through a mapping raise SIGBUS. Only destruction may follow, and it
+  /// need not wait for the result. That is ready at once unless the frames are many.
+  Future<> truncate();
   /// Returns once no earlier operation conflicts with an `access` to `run`.
   void complete_operations(PageRun run, Access access);
   bool has_pending_writes(PageRun run) const;
@@ -79,7 +80,7 @@ class FrameFile {
   /// Returns null if there can be none.
   std::shared_ptr<const FrameWindow> obtain_window(PageRun run);
 
-  const FileDescriptor file_;
+  FileDescriptor file_;
   const FileDescriptor userfault_;  ///< Of this process, for `windows_`.
   const Pipe pipe_;                 ///< Created in advance, so that `move_frames` needs no free descriptor.
   ComputePool& compute_;

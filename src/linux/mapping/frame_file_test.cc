@@ -18,9 +18,9 @@ Buffer make_buffer(size_t size, std::byte value) {
   return buffer;
 }
 
-struct stat get_status(const FrameFile& file) {
+struct stat get_status(int descriptor) {
   struct stat status {};
-  EXPECT_EQ(::fstat(file.get_descriptor(), &status), 0);
+  EXPECT_EQ(::fstat(descriptor, &status), 0);
   return status;
 }
 
@@ -41,7 +41,7 @@ TEST_F(FrameFileTest, CopyHasTheContentsAtItsCall) {
       file->punch_hole({127, 1});
     }
   }
-  file->truncate();
+  completions.push_back(file->truncate());
   ASSERT_TRUE(loop.run_until_ready(wait_for_all(std::move(completions))));
   for (size_t index = 0; index < copies.size(); ++index) {
     EXPECT_EQ(std::ranges::count(copies[index].span(), static_cast<std::byte>(index)), kSize) << "copy " << index;
@@ -93,7 +93,7 @@ TEST_F(FrameFileTest, ConcurrentWritesFillAbsentAndPresentFramesInManyWindows) {
     file->read(get_offset(index), actual.span());
     ASSERT_TRUE(actual.as_text() == sources[index].as_text()) << "write " << index;
   }
-  EXPECT_EQ(get_status(*file).st_blocks * 512, kWriteCount * kSize);
+  EXPECT_EQ(get_status(file->get_descriptor()).st_blocks * 512, kWriteCount * kSize);
 }
 
 TEST_F(FrameFileTest, CompletedOperationsAreVisibleThroughTheDescriptor) {
@@ -101,7 +101,7 @@ TEST_F(FrameFileTest, CompletedOperationsAreVisibleThroughTheDescriptor) {
   file->allocate({1, 4095});
   file->write(4096 * kPageSize, make_buffer(128 * kPageSize, std::byte{7}));
   file->complete_operations({4095, 2}, Access::kRead);
-  EXPECT_GE(get_status(*file).st_blocks * 512, (4096 + 128) * kPageSize);
+  EXPECT_GE(get_status(file->get_descriptor()).st_blocks * 512, (4096 + 128) * kPageSize);
   std::byte last_byte{};
   ASSERT_EQ(::pread(file->get_descriptor(), &last_byte, 1, (4096 + 128) * kPageSize - 1), 1);
   EXPECT_EQ(last_byte, std::byte{7});
@@ -112,9 +112,10 @@ TEST_F(FrameFileTest, NoQueuedWriteFollowsTruncation) {
   for (uint64_t index = 0; index < 64; ++index) {
     file->write(index * block.size(), block);
   }
-  file->truncate();
-  EXPECT_EQ(get_status(*file).st_size, 0);
-  EXPECT_EQ(get_status(*file).st_blocks, 0);
+  const FileDescriptor duplicate(::dup(file->get_descriptor()));
+  ASSERT_TRUE(loop.run_until_ready(file->truncate()));
+  EXPECT_EQ(get_status(duplicate.get()).st_size, 0);
+  EXPECT_EQ(get_status(duplicate.get()).st_blocks, 0);
 }
 
 }  // namespace

@@ -25,6 +25,8 @@ constexpr Duration kMaxIoctlTimeout = 200ms;
 constexpr Duration kMinIoctlTimeout = 5ms;
 /// The budget that a wait has used is available again after this multiple of its duration.
 constexpr int kRefillFactor = 4;
+/// Nothing waits for a background call, so its timeout is long enough for a thread on an overloaded machine.
+constexpr Duration kBackgroundIoctlTimeout = 1s;
 
 /// The common layout of uffdio_continue, uffdio_poison and, without the last field, uffdio_writeprotect.
 struct IoctlArguments {
@@ -59,8 +61,8 @@ Result<std::unique_ptr<ipc::SignalTimer>> create_lease_timer() {
 }
 
 /// The lease timer of this thread is set to `call.lease_expiry`, if there is one.
-PageTableWorker::Outcome make_ioctl(int userfault, const PageTableWorker::Call& call) {
-  IoctlArguments arguments{.range = ipc::get_address_range(call.run), .mode = call.mode};
+PageTableWorker::Outcome make_ioctl(int userfault, const PageTableWorker::Call& call, PageRun run) {
+  IoctlArguments arguments{.range = ipc::get_address_range(run), .mode = call.mode};
   if (call.lease_expiry) {
     leased_arguments = &arguments;
     if (ipc::read_lease_clock() >= *call.lease_expiry) {
@@ -90,6 +92,8 @@ void WaitBudget::record_wait(TimePoint start_time, TimePoint end_time) {
 struct PageTableWorker::Channel {
   int userfault = -1;  ///< In the descriptor table of the thread.
   std::promise<std::optional<Error>> start_error;
+  std::atomic<uint64_t> ioctl_count = 0;
+  std::atomic<bool> is_interrupted = false;
   std::condition_variable changed;
   std::mutex mutex;  ///< Guards the members below.
   std::optional<Call> call;
@@ -120,23 +124,46 @@ PageTableWorker::~PageTableWorker() {
     thread_.detach();
   }
   const std::scoped_lock lock(channel_->mutex);
+  channel_->is_interrupted = true;
   channel_->is_closed = true;
   channel_->changed.notify_all();
 }
 
 std::optional<PageTableWorker::Outcome> PageTableWorker::run_call(const Call& call) {
-  FLOE_CHECK(!is_blocked_, "the previous call is still in progress");
   // The thread takes the core that the caller is about to leave. Waking an idle one costs more than most calls.
   if (const int core = ::sched_getcpu(); std::exchange(core_, core) != core) {
     cpu_set_t cores{};
     CPU_SET(core, &cores);
     ::pthread_setaffinity_np(thread_.native_handle(), sizeof(cores), &cores);
   }
+  submit_call(call);
+  return wait_for_outcome();
+}
+
+void PageTableWorker::start_call(const Call& call) {
+  if (cpu_set_t cores{}; std::exchange(core_, -1) != -1 && ::sched_getaffinity(0, sizeof(cores), &cores) == 0) {
+    ::pthread_setaffinity_np(thread_.native_handle(), sizeof(cores), &cores);
+  }
+  progress_time_ = std::chrono::steady_clock::now();
+  submit_call(call);
+}
+
+std::optional<PageTableWorker::Outcome> PageTableWorker::interrupt_call() {
+  channel_->is_interrupted = true;
+  return wait_for_outcome();
+}
+
+void PageTableWorker::submit_call(const Call& call) {
+  FLOE_CHECK(!is_blocked_, "the previous call is still in progress");
   std::unique_lock lock(channel_->mutex);
+  channel_->is_interrupted = false;
   channel_->call = call;
   lock.unlock();
   channel_->changed.notify_all();
-  lock.lock();
+}
+
+std::optional<PageTableWorker::Outcome> PageTableWorker::wait_for_outcome() {
+  std::unique_lock lock(channel_->mutex);
   const TimePoint start_time = std::chrono::steady_clock::now();
   is_blocked_ = !channel_->changed.wait_for(lock, budget_.get_timeout(start_time),
                                             [this] { return channel_->outcome.has_value(); });
@@ -146,8 +173,42 @@ std::optional<PageTableWorker::Outcome> PageTableWorker::run_call(const Call& ca
 
 std::optional<PageTableWorker::Outcome> PageTableWorker::take_late_outcome() {
   const std::scoped_lock lock(channel_->mutex);
-  is_blocked_ = is_blocked_ && !channel_->outcome;
+  const TimePoint now = std::chrono::steady_clock::now();
+  if (const uint64_t count = channel_->ioctl_count; std::exchange(seen_ioctl_count_, count) != count) {
+    progress_time_ = now;
+  }
+  is_blocked_ = !channel_->outcome && (is_blocked_ || now - progress_time_ > kBackgroundIoctlTimeout);
   return std::exchange(channel_->outcome, std::nullopt);
+}
+
+PageTableWorker::Outcome PageTableWorker::execute_call(Channel& channel, const Call& call) {
+  const auto execute_ioctl = [&](PageRun run) {
+    const Outcome outcome = make_ioctl(channel.userfault, call, run);
+    ++channel.ioctl_count;
+    return outcome;
+  };
+  if (call.request != UFFDIO_WRITEPROTECT) {
+    return execute_ioctl(call.runs.front());
+  }
+  // ESRCH: no thread of the client remains. ENOENT: the client has replaced its mapping of a page. ENOMEM: a page has
+  // no page table, and none can be allocated. Such a page has no entry to protect, but the kernel skips the pages after
+  // it.
+  const auto change_protection = [&](PageRun run) {
+    const int error_number = execute_ioctl(run).error_number;
+    const bool has_skipped_pages = error_number == ENOENT || error_number == ENOMEM;
+    FLOE_CHECK(error_number == 0 || error_number == ESRCH || has_skipped_pages,
+               "UFFDIO_WRITEPROTECT failed with errno {}", error_number);
+    return !has_skipped_pages;
+  };
+  Outcome outcome;
+  do {
+    if (const PageRun run = call.runs[outcome.run_count++]; !change_protection(run) && run.count > 1) {
+      for (const PageIndex page : run.get_pages()) {
+        change_protection({page, 1});
+      }
+    }
+  } while (outcome.run_count < call.runs.size() && !channel.is_interrupted);
+  return outcome;
 }
 
 void PageTableWorker::serve_calls(Channel& channel) {
@@ -171,7 +232,7 @@ void PageTableWorker::serve_calls(Channel& channel) {
     if (call->lease_expiry && std::exchange(armed_expiry, call->lease_expiry) != call->lease_expiry) {
       (*timer)->set(*call->lease_expiry, 0s);
     }
-    const Outcome outcome = make_ioctl(channel.userfault, *call);
+    const Outcome outcome = execute_call(channel, *call);
     lock.lock();
     channel.outcome = outcome;
     lock.unlock();

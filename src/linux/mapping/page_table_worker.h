@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
 #include <optional>
 #include <thread>
@@ -25,12 +27,14 @@ class WaitBudget {
 /// The thread that makes the ioctls on one client's userfaultfd.
 ///
 /// Each takes the client's mmap_lock, in a wait that no signal ends, and a client holds that lock for as long as it
-/// waits for a file server in mmap or munmap. The event loop therefore waits for the thread, with a timeout.
+/// waits for a file server in mmap or munmap. The event loop therefore waits for the thread, with a timeout, or
+/// leaves a long call to run in the background.
 class PageTableWorker {
  public:
   struct Call {
     unsigned long request = 0;  ///< UFFDIO_CONTINUE, UFFDIO_WRITEPROTECT or UFFDIO_POISON.
-    PageRun run;
+    /// One ioctl for each. Only UFFDIO_WRITEPROTECT may have several.
+    absl::InlinedVector<PageRun, 1> runs;
     uint64_t mode = 0;
     /// If the call enters the kernel at or after this time on the lease clock, it fails with EINVAL. Testing the lease
     /// first is not enough, since the node may be stopped between the test and the call.
@@ -39,6 +43,7 @@ class PageTableWorker {
   struct Outcome {
     int error_number = 0;
     uint64_t page_count = 0;  ///< The entries that UFFDIO_CONTINUE or UFFDIO_POISON has installed.
+    size_t run_count = 0;     ///< The runs that were processed: all, unless the call was interrupted.
   };
 
   /// The thread has a duplicate of `userfault`. Close `userfault` first, since the last close takes the mmap_lock too.
@@ -55,18 +60,28 @@ class PageTableWorker {
   bool is_blocked() const { return is_blocked_; }
   /// Returns nothing if `call` times out. Requires `!is_blocked()`.
   std::optional<Outcome> run_call(const Call& call);
-  /// Returns the outcome of the call that timed out, or nothing if it is still in progress.
+  /// Starts `call` in the background, on any core. No other call may start until its outcome has been returned.
+  void start_call(const Call& call);
+  /// Ends the background call after its current run, and waits for that as `run_call` does.
+  std::optional<Outcome> interrupt_call();
+  /// Returns the outcome of the background call or of the one that timed out, or nothing if it is still in progress.
+  /// A background call times out once it has long completed no ioctl.
   std::optional<Outcome> take_late_outcome();
 
  private:
   struct Channel;
 
   static void serve_calls(Channel& channel);
+  static Outcome execute_call(Channel& channel, const Call& call);
+  void submit_call(const Call& call);
+  std::optional<Outcome> wait_for_outcome();
 
   WaitBudget& budget_;
   const std::shared_ptr<Channel> channel_;
   std::thread thread_;
-  int core_ = -1;  ///< To which `thread_` is bound.
+  int core_ = -1;  ///< To which `thread_` is bound, or -1 for none.
+  uint64_t seen_ioctl_count_ = 0;
+  TimePoint progress_time_;  ///< When the background call started, or `seen_ioctl_count_` last changed.
   bool is_blocked_ = false;
 };
 

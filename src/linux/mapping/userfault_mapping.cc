@@ -3,6 +3,8 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <deque>
+#include <ranges>
 
 #include "base/system_error.h"
 #include "ipc/userfault.h"
@@ -16,6 +18,12 @@ namespace {
 constexpr uint64_t kFaultLookaheadPageCount = 128;
 
 constexpr Duration kBlockedCallPollPeriod = 2ms;
+/// A worker has its own descriptor table, so it cannot wake the event loop.
+constexpr Duration kProtectionPollPeriod = 500us;
+
+/// Protecting so many pages takes 1 ms, freeing them 5 ms, and copying them for a hung client 40 ms.
+constexpr uint64_t kSlicePageCount = 8192;
+constexpr Duration kMaxTurnTime = 2ms;
 
 }  // namespace
 
@@ -38,13 +46,13 @@ UserfaultMapping::UserfaultMapping(EventLoop& loop, ComputePool& compute, std::u
 UserfaultMapping::~UserfaultMapping() = default;
 
 void UserfaultMapping::reset(Generation generation) {
-  frames_->truncate();
+  track_truncation(frames_->truncate()).detach();
   frames_.reset();
   frames_ = *FrameFile::create(compute_);
   stale_pages_ = {};
   generation_ = generation;
   lease_->set_expiry({});
-  for (const auto& [client, page_table] : page_tables_) {
+  for (const std::shared_ptr<ClientPageTable>& page_table : list_page_tables()) {
     page_table->retire();
   }
   for (const std::shared_ptr<ClientPageTable>& page_table : blocked_page_tables_) {
@@ -55,6 +63,31 @@ void UserfaultMapping::reset(Generation generation) {
   }
 }
 
+Future<> UserfaultMapping::track_truncation(Future<> truncation) {
+  ++truncation_count_;
+  co_await truncation.as_result();
+  --truncation_count_;
+  truncation_completed_.notify_all();
+  co_return Ok{};
+}
+
+Future<> UserfaultMapping::wait_for_reset() {
+  while (truncation_count_ > 0) {
+    co_await truncation_completed_.wait();
+  }
+  co_return Ok{};
+}
+
+uint64_t UserfaultMapping::get_slice_page_count() const { return kSlicePageCount; }
+
+Future<> UserfaultMapping::yield_turn() {
+  if (loop_.now() - yield_time_ >= kMaxTurnTime) {
+    co_await sleep_for(loop_, 1us);
+    yield_time_ = loop_.now();
+  }
+  co_return Ok{};
+}
+
 void UserfaultMapping::disconnect_clients(const Error& error) {
   if (reset_handler_) {
     reset_handler_(error);
@@ -63,7 +96,8 @@ void UserfaultMapping::disconnect_clients(const Error& error) {
 
 void UserfaultMapping::extend_lease(Duration expiry) {
   const Duration previous_expiry = lease_->get_expiry();
-  if (expiry <= previous_expiry) {
+  // The clients of earlier generations watch the same lease.
+  if (expiry <= previous_expiry || truncation_count_ > 0) {
     return;
   }
   lease_->set_expiry(expiry);
@@ -138,6 +172,40 @@ void UserfaultMapping::write_protect(PageRun run) {
   for (const auto& [client, page_table] : page_tables_) {
     page_table->write_protect(run);
   }
+  for (const std::shared_ptr<ClientPageTable>& page_table : closing_page_tables_) {
+    page_table->write_protect(run);
+  }
+}
+
+Future<> UserfaultMapping::write_protect_gradually(PageRun run) { return protect_page_tables(list_page_tables(), run); }
+
+UserfaultMapping::PageTables UserfaultMapping::list_page_tables() const {
+  PageTables page_tables = closing_page_tables_;
+  std::ranges::copy(std::views::values(page_tables_), std::back_inserter(page_tables));
+  return page_tables;
+}
+
+Future<> UserfaultMapping::protect_page_tables(PageTables page_tables, PageRun range) {
+  // A page table that has been removed meanwhile has no writable page.
+  std::deque<std::pair<std::weak_ptr<ClientPageTable>, PageRun>> remaining_ranges;
+  for (const std::shared_ptr<ClientPageTable>& page_table : std::exchange(page_tables, {})) {
+    remaining_ranges.emplace_back(page_table, range);
+  }
+  while (true) {
+    for (size_t index = 0; index < std::min(remaining_ranges.size(), compute_.get_thread_limit());) {
+      auto& [weak_page_table, remaining_range] = remaining_ranges[index];
+      if (const auto page_table = weak_page_table.lock();
+          page_table && !page_table->advance_protection(remaining_range)) {
+        ++index;
+      } else {
+        remaining_ranges.erase(remaining_ranges.begin() + static_cast<ptrdiff_t>(index));
+      }
+    }
+    if (remaining_ranges.empty()) {
+      co_return Ok{};
+    }
+    co_await sleep_for(loop_, kProtectionPollPeriod);
+  }
 }
 
 void UserfaultMapping::fail(const PageFault& fault) {
@@ -177,16 +245,27 @@ Result<> UserfaultMapping::add_client(ClientId client, FileDescriptor userfault,
   page_tables_[client] =
       std::make_shared<ClientPageTable>(loop_.get_context(), *lease_, *frames_, client, *std::move(worker),
                                         std::move(userfault), std::move(notice_socket));
-  page_tables_[client]->set_block_handler([this, client] { add_blocked_page_table(page_tables_.at(client)); });
+  page_tables_[client]->set_block_handler(
+      [this, page_table = std::weak_ptr(page_tables_[client])] { add_blocked_page_table(page_table.lock()); });
   wait_for_faults(client);
   return Ok{};
 }
 
-void UserfaultMapping::remove_client(ClientId client) {
-  if (ClientPageTable* page_table = find_page_table(client)) {
-    page_table->write_protect(ipc::kAllPages);
+Future<> UserfaultMapping::remove_client(ClientId client) {
+  const auto removed = page_tables_.extract(client);
+  if (!removed) {
+    co_return Ok{};
   }
-  page_tables_.erase(client);
+  const std::shared_ptr<ClientPageTable> page_table = removed.mapped();
+  if (page_table->get_writable_count() <= kSlicePageCount) {
+    page_table->write_protect(ipc::kAllPages);
+    co_return Ok{};
+  }
+  closing_page_tables_.push_back(page_table);
+  Future<> protection = protect_page_tables({page_table}, ipc::kAllPages);
+  co_await std::move(protection);
+  std::erase(closing_page_tables_, page_table);
+  co_return Ok{};
 }
 
 ClientPageTable* UserfaultMapping::find_page_table(ClientId client) {
@@ -222,10 +301,13 @@ void UserfaultMapping::handle_fault(const PageFault& fault) {
   }
   ClientPageTable& page_table = *found->second;
   if (page_table.is_retired()) {
-    page_table.wake({fault.page, 1});  // The fault raced with `reset`. Its retry raises SIGBUS.
-  } else if (page_table.is_blocked()) {
+    return page_table.wake({fault.page, 1});  // The fault raced with `reset`. Its retry raises SIGBUS.
+  }
+  const bool is_allowed = page_table.allows(fault.page, fault.access);
+  if (page_table.is_blocked()) {
     return;  // `poll_blocked_page_tables` wakes the thread.
-  } else if (page_table.allows(fault.page, fault.access)) {
+  }
+  if (is_allowed) {
     page_table.restore(fault.page);
   } else if (fault_handler_) {
     fault_handler_(fault);

@@ -33,6 +33,9 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
 
   void set_fault_handler(FaultHandler handler) override { fault_handler_ = std::move(handler); }
   void reset(Generation generation) override;
+  Future<> wait_for_reset() override;
+  uint64_t get_slice_page_count() const override;
+  Future<> yield_turn() override;
   Duration read_lease_clock() const override { return ipc::read_lease_clock(); }
   void extend_lease(Duration expiry) override;
   bool has_lease() const override { return lease_->is_valid(); }
@@ -48,6 +51,7 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   void free_frames(PageRun run) override;
   void map(ClientId client, PageRun run, Access access) override;
   void write_protect(PageRun run) override;
+  Future<> write_protect_gradually(PageRun run) override;
   /// For about 10 ms, until the client discards the poisoned entry, its other accesses to the page raise SIGBUS too.
   void fail(const PageFault& fault) override;
 
@@ -63,12 +67,19 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   void set_hangup_predicate(Function<bool(ClientId)> predicate) { hangup_predicate_ = std::move(predicate); }
   /// Serves the faults of `client`, which has mapped the memfd of the current generation.
   Result<> add_client(ClientId client, FileDescriptor userfault, FileDescriptor notice_socket);
-  /// Withdraws the write access of `client`, whose process may still run, and forgets it.
-  void remove_client(ClientId client);
+  /// Withdraws the write access of `client`, whose process may still run, and forgets it. The result is ready at once
+  /// unless it has many writable pages.
+  Future<> remove_client(ClientId client);
   /// Returns null unless `client` belongs to the current generation.
   ClientPageTable* find_page_table(ClientId client);
 
  private:
+  using PageTables = std::vector<std::shared_ptr<ClientPageTable>>;
+
+  /// Includes `closing_page_tables_`.
+  PageTables list_page_tables() const;
+  Future<> protect_page_tables(PageTables page_tables, PageRun range);
+  Future<> track_truncation(Future<> truncation);
   void wait_for_faults(ClientId client);
   void handle_faults(ClientId client);
   void handle_fault(const PageFault& fault);
@@ -92,7 +103,12 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   WaitBudget wait_budget_;
   absl::btree_map<ClientId, std::shared_ptr<ClientPageTable>> page_tables_;
   /// Includes those of removed clients, whose frames may still be hidden.
-  std::vector<std::shared_ptr<ClientPageTable>> blocked_page_tables_;
+  PageTables blocked_page_tables_;
+  /// Those of removed clients that can still write. They get no new entry.
+  PageTables closing_page_tables_;
+  size_t truncation_count_ = 0;  ///< The memfds of earlier generations that still have frames.
+  Condition truncation_completed_;
+  TimePoint yield_time_;  ///< When `yield_turn` last let other events run.
   Timer poll_timer_{loop_};
 };
 
