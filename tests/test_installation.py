@@ -69,10 +69,12 @@ def test_init_writes_one_self_contained_directory_for_each_host(tmp_path):
     assert "real machines" in run_floe("down", "--cluster", output, exit_code=1).stderr
 
 
-def test_init_reports_a_misspelled_attribute_as_the_rack_that_it_became(tmp_path):
-    (tmp_path / "hosts").write_text("node[1-2] a\nlaptop1 battery\nlaptop2 batery\n")
-    output = run_floe("init", "--hosts", tmp_path / "hosts", "--out", tmp_path / "lab").stdout
-    assert "\n  battery: 1 machine\n  rack a: 2 machines\n  rack batery: 1 machine\n" in output
+def test_init_lists_the_attributes_and_refuses_a_misspelled_one(tmp_path):
+    arguments = ("init", "--hosts", tmp_path / "hosts", "--out", tmp_path / "lab")
+    (tmp_path / "hosts").write_text("node[1-2] rack=a\nlaptop1 batery\n")
+    assert 'hosts:2: unexpected "batery"' in run_floe(*arguments, exit_code=1).stderr
+    (tmp_path / "hosts").write_text("node[1-2] rack=a\nlaptop1 battery\n")
+    assert "\n  battery: 1 machine\n  rack a: 2 machines\n" in run_floe(*arguments).stdout
 
 
 def test_init_names_the_line_of_an_error_and_writes_nothing(tmp_path):

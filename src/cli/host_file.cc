@@ -79,13 +79,15 @@ Result<> expand_pattern(const std::string& pattern, std::vector<Host>& hosts) {
 
 Result<> apply_attribute(const std::string& word, Host& host) {
   const std::string lower_case_word = absl::AsciiStrToLower(word);
-  const std::string rack = lower_case_word.starts_with("rack=") ? lower_case_word.substr(5) : lower_case_word;
+  constexpr std::string_view kRackPrefix = "rack=";
   if (lower_case_word == "battery") {
     host.is_battery = true;
-  } else if (host.rack.empty() && is_valid_name(rack)) {
-    host.rack = rack;
+  } else if (lower_case_word.starts_with(kRackPrefix) && host.rack.empty() &&
+             is_valid_name(lower_case_word.substr(kRackPrefix.size()))) {
+    host.rack = lower_case_word.substr(kRackPrefix.size());
   } else if (!word.starts_with("slots=") && !word.starts_with("max_slots=")) {  // From a host file of Open MPI.
-    return make_error(kInvalid, "unexpected {:?}: a line is HOST[:PORT] [rack=NAME] [battery]", word);
+    return make_error(kInvalid, "unexpected {:?}: a line is HOST[:PORT] [rack=NAME] [battery], and # starts a comment",
+                      word);
   }
   return Ok{};
 }
@@ -112,37 +114,15 @@ std::vector<HostLine> split_host_lines(std::string_view text) {
   return lines;
 }
 
-/// A title such as "Lab machines" has the syntax of a host and its rack. It is recognized by a word that titles and
-/// column headings use or, on the first line, by a second word, if no other line has one or has its capital letter.
-bool is_title(const HostLine& line, const std::vector<HostLine>& lines) {
+/// A title such as "Workstations" has the syntax of a host. It is recognized by the words that titles and column
+/// headings use.
+bool is_title(const HostLine& line) {
   static const std::set<std::string> title_words = {
       "address", "addresses", "cluster", "computers", "host",    "hostfile",     "hostname", "hostnames",
       "hosts",   "inventory", "ip",      "list",      "machine", "machines",     "name",     "names",
       "node",    "nodes",     "rack",    "servers",   "total",   "workstations", "fqdn"};
-  if (!absl::c_all_of(line.words, is_valid_name)) {
-    return false;
-  }
-  const auto is_heading = [](const std::string& word) {
-    const std::set<std::string> parts = absl::StrSplit(absl::AsciiStrToLower(word), absl::ByAnyChar("-_"));
-    return absl::c_includes(title_words, parts);
-  };
-  if (is_heading(line.words.front())) {
-    return true;
-  }
-  if (!absl::c_all_of(line.words.front(), absl::ascii_isalpha)) {
-    return false;
-  }
-  if (absl::c_any_of(line.words, is_heading)) {
-    return true;
-  }
-  const auto is_unique = [&](const auto& predicate) {
-    return predicate(line) && absl::c_count_if(lines, predicate) == 1;
-  };
-  return &line == &lines.front() && lines.size() > 1 && line.words.size() > 1 &&
-         (is_unique([](const HostLine& other) { return absl::ascii_isupper(other.words.front().front()); }) ||
-          is_unique([](const HostLine& other) {
-            return other.words.size() > 1 && absl::AsciiStrToLower(other.words[1]) != "battery";
-          }));
+  const std::set<std::string> parts = absl::StrSplit(absl::AsciiStrToLower(line.words.front()), absl::ByAnyChar("-_"));
+  return absl::c_all_of(line.words, is_valid_name) && absl::c_includes(title_words, parts);
 }
 
 Result<std::vector<Host>> parse_line(const std::vector<std::string>& words) {
@@ -189,7 +169,7 @@ Result<std::vector<Host>> parse_host_file(std::string_view text, std::string_vie
     const auto make_line_error = [&](const std::string& message) {
       return make_error(kInvalid, "{}:{}: {}", file_name, line.number, message);
     };
-    if (is_title(line, lines)) {
+    if (is_title(line)) {
       return make_line_error(
           fmt::format("\"{}\" looks like a title: put # before it, or if it is a machine, add :PORT or rack=NAME",
                       fmt::join(line.words, " ")));

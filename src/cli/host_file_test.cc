@@ -16,7 +16,7 @@ TEST(HostFileTest, AcceptsCommentsBlankLinesAndEveryLineEnding) {
 }
 
 TEST(HostFileTest, ExpandsRangesAndKeepsTheirWidth) {
-  EXPECT_THAT(*parse_host_file("node[099-100,007] rack=A\nr[1-2]n[9] b battery", "hosts"),
+  EXPECT_THAT(*parse_host_file("node[099-100,007] rack=A\nr[1-2]n[9] rack=b battery", "hosts"),
               ElementsAre(Host{"node099", 0, "a"}, Host{"node100", 0, "a"}, Host{"node007", 0, "a"},
                           Host{"r1n9", 0, "b", true}, Host{"r2n9", 0, "b", true}));
   EXPECT_EQ(parse_host_file("node[001-256]", "hosts")->size(), 256);
@@ -30,17 +30,23 @@ TEST(HostFileTest, NamesTheLineAndTheValueOfAnError) {
   EXPECT_THAT(get_error("10.0.0.[008-010]"), HasSubstr("invalid host \"10.0.0.008\""));
   EXPECT_THAT(get_error("a:70000"), HasSubstr("invalid port"));
   EXPECT_THAT(get_error("a:8"), HasSubstr("not a count of slots"));
-  EXPECT_THAT(get_error("a b c"), HasSubstr("unexpected \"c\""));
+  EXPECT_THAT(get_error("a rack=b rack=c"), HasSubstr("unexpected \"rack=c\""));
   EXPECT_THAT(get_error("n[0-4000000000]m[0-4000000000]"), HasSubstr("more than 4096 hosts"));
   EXPECT_EQ(get_error("# none\n"), "hosts lists no host");
 }
 
+TEST(HostFileTest, TakesNoBareWordAsARack) {
+  for (const std::string line :
+       {"laptop batery", "10.0.0.1 sea01", "node1 b", "Ocean lab", "lab machines", "Exported 2027-01-08"}) {
+    EXPECT_THAT(get_error("node0 rack=a\n" + line),
+                HasSubstr("hosts:2: unexpected \"" + line.substr(line.find(' ') + 1)));
+  }
+}
+
 TEST(HostFileTest, RefusesTitles) {
-  for (const std::string title : {"Hosts", "hostname rack", "Ocean lab", "lab machines", "Exported 2027-01-08",
-                                  "Workstations", "host_name", "IP-Address"}) {
+  for (const std::string title : {"Hosts", "hostname rack", "Workstations", "host_name", "IP-Address"}) {
     EXPECT_THAT(get_error(title + "\nnode1\nnode2"), HasSubstr("hosts:1: \"" + title + "\" looks like a title"));
   }
-  EXPECT_THAT(get_error("Ocean lab\nnode1 a"), HasSubstr("looks like a title"));
   EXPECT_THAT(get_error("node1\n\nRack B\nnode2"), HasSubstr("hosts:3: "));
   for (const std::string line : {"master", "node:7400", "host rack=a", "laptop battery"}) {
     EXPECT_EQ(parse_host_file(line + "\nnode1", "hosts")->size(), 2) << line;
