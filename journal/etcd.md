@@ -75,3 +75,9 @@ Limits that remain:
 Repeating a write whose answer was lost could report a conflict with itself. Each write is sent once, after a
 linearizable read, which can be repeated, has shown that a leader exists. Keys carry the ensemble id, and an answer is
 discarded if the member has ended meanwhile, because a successor reuses the port.
+
+## Later versions
+etcd 3.7 has removed the experimental flags (H394), and 3.6 accepts both names of the one that Floe passes. Asking for the version would add a
+start of etcd to every formation. So a member that refuses the old name is started again with the new one: it has created no data by then.
+`--max-snapshots` is to be removed in 3.8, and is now an environment variable, which etcd only warns of if it does not know it. Only a stand-in
+for those versions has been run.

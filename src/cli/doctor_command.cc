@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <regex>
 
 #include "base/system_error.h"
 #include "base/units.h"
@@ -19,6 +20,7 @@
 #include "linux/power/sysfs_battery.h"
 #include "linux/power/system_power_supply.h"
 #include "linux/power/ups_client.h"
+#include "linux/process/child_process.h"
 
 namespace floe::cli {
 namespace {
@@ -62,6 +64,45 @@ Finding check_etcd() {
   }
   return {"etcd", Severity::kError, version.error().message,
           "install etcd 3.4.16 or later: apt install etcd-server; systemctl disable --now etcd"};
+}
+
+/// Whether `systemctl` confirms `query` for the unit of Debian's package.
+bool query_etcd_unit(EventLoop& loop, const std::string& query) {
+  constexpr Duration kQueryTimeout = 10s;
+  const FileDescriptor output(::open("/dev/null", O_WRONLY | O_CLOEXEC));
+  const auto process = ChildProcess::spawn(loop, {.program = "systemctl",
+                                                  .arguments = {"systemctl", query, "etcd.service"},
+                                                  .output_descriptor = output.get(),
+                                                  .error_descriptor = output.get()});
+  const Result<ExitStatus> status =
+      process ? loop.run_until_ready(with_timeout(loop, (*process)->wait_for_exit(), kQueryTimeout)) : process.error();
+  return status && status->is_success();
+}
+
+Finding check_etcd_service() {
+  const Path settings_path = "/etc/default/etcd";
+  EventLoop loop;
+  if (!query_etcd_unit(loop, "is-active") && !query_etcd_unit(loop, "is-enabled")) {
+    return {"etcd service", Severity::kOk, "etcd.service, which Floe does not use, is off"};
+  }
+  const Result<std::string> settings = read_text_file(settings_path, kMaxConfigurationSize);
+  const std::regex authentication(R"((^|\n)\s*ETCD_CLIENT_CERT_AUTH=["']?(true|1))");
+  if (settings && std::regex_search(*settings, authentication)) {
+    return {"etcd service", Severity::kOk, "etcd.service, which Floe does not use, requires client certificates"};
+  }
+  return {"etcd service", Severity::kWarning,
+          fmt::format("etcd.service, which Floe does not use, is on, and {} requires no authentication",
+                      settings_path.native()),
+          "systemctl disable --now etcd"};
+}
+
+Finding check_shared_memory() {
+  constexpr const char* kDirectory = "/dev/shm";
+  if (const FileDescriptor file(::open(kDirectory, O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600)); !file) {
+    return {"shared memory", Severity::kError, make_system_error("create a file in {}", kDirectory).message,
+            "mount a tmpfs there, read-write and with mode 1777"};
+  }
+  return {"shared memory", Severity::kOk, fmt::format("{} is writable", kDirectory)};
 }
 
 /// Returns the bytes per second of synced direct writes to an unnamed file.
@@ -209,7 +250,8 @@ Report report_findings(const std::vector<Finding>& findings) {
 }  // namespace
 
 Result<Report> check_machine(std::string configuration_path, const std::optional<std::string>& cluster_path) {
-  std::vector<Finding> findings = {check_kernel(), check_kernel_mode_faults(), check_etcd()};
+  std::vector<Finding> findings = {check_kernel(), check_kernel_mode_faults(), check_shared_memory(), check_etcd(),
+                                   check_etcd_service()};
   if (configuration_path.empty() && cluster_path) {
     if (const Result<ClusterDirectory> cluster = ClusterDirectory::open(*cluster_path)) {
       configuration_path = cluster->get_configuration_path(cluster->list_nodes().front());

@@ -12,14 +12,17 @@
 namespace floe {
 namespace {
 
+/// etcd dials from the default source address, which need not be the one in its certificate. The authority's signature
+/// is still verified. Version 3.6 accepts either name, but not both.
+constexpr const char* kSanFlagUntilVersion36 = "--experimental-peer-skip-client-san-verification";
+constexpr const char* kSanFlag = "--peer-skip-client-san-verification";
+
 /// journal/etcd.md has the measurements behind these values.
 constexpr std::array kFixedArguments = {
     "etcd",
     "--client-cert-auth",
     "--peer-client-cert-auth",
-    // etcd dials from the default source address, which need not be the one in its certificate. The authority's
-    // signature is still verified.
-    "--experimental-peer-skip-client-san-verification",
+    kSanFlagUntilVersion36,
     // Raft syncs so that a member can restart on its data. These members never do.
     "--unsafe-no-fsync",
     "--heartbeat-interval=50",
@@ -27,7 +30,6 @@ constexpr std::array kFixedArguments = {
     "--pre-vote",
     "--max-request-bytes=9437184",
     "--snapshot-count=1000",
-    "--max-snapshots=1",
     "--max-wals=1",
     "--logger=zap",
     "--log-outputs=stderr",
@@ -57,6 +59,16 @@ std::string EtcdEndpoint::get_url() const {
 }
 
 std::vector<std::string> get_fixed_etcd_arguments() { return {kFixedArguments.begin(), kFixedArguments.end()}; }
+
+bool rename_refused_flag(std::string_view output, std::vector<std::string>& arguments) {
+  const auto flag = std::ranges::find(arguments, kSanFlagUntilVersion36);
+  if (flag == arguments.end() ||
+      output.find(fmt::format("not defined: {}", flag->substr(1))) == std::string_view::npos) {
+    return false;
+  }
+  *flag = kSanFlag;
+  return true;
+}
 
 Result<EtcdCommand> make_etcd_command(const Ensemble& ensemble, NodeId self,
                                       const std::filesystem::path& data_directory, const CredentialPaths& credentials) {

@@ -30,6 +30,9 @@ struct EtcdCommand {
 /// Returns argument 0 and the flags that are the same for all members.
 std::vector<std::string> get_fixed_etcd_arguments();
 
+/// If `output` shows that etcd has refused a flag that later versions have renamed, renames it and returns true.
+bool rename_refused_flag(std::string_view output, std::vector<std::string>& arguments);
+
 /// Fails with kInvalidArgument if `self` is not a member, or if the id, the slot or an address is invalid.
 Result<EtcdCommand> make_etcd_command(const Ensemble& ensemble, NodeId self,
                                       const std::filesystem::path& data_directory, const CredentialPaths& credentials);

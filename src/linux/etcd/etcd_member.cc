@@ -54,13 +54,19 @@ void maintain_reserve(const std::filesystem::path& directory) {
   }
 }
 
-std::string read_last_line(const std::filesystem::path& path) {
-  std::ifstream file(path);
+struct LogSummary {
+  std::string first_line;
   std::string last_line;
+};
+
+LogSummary read_log_summary(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  LogSummary summary;
   for (std::string line; std::getline(file, line);) {
-    last_line = line.substr(0, kMaxLogLineLength);
+    summary.last_line = line.substr(0, kMaxLogLineLength);
+    summary.first_line = summary.first_line.empty() ? summary.last_line : summary.first_line;
   }
-  return last_line;
+  return summary;
 }
 
 /// Empties `directory`, calls `write_credentials`, and returns the descriptor of a new log.
@@ -93,7 +99,7 @@ Future<> EtcdMember::prepare_and_spawn(EtcdCommand command, Function<Result<>()>
       workers_.run<FileDescriptor>([directory = directory_, write = std::move(write_credentials)]() mutable {
         return prepare_directory(directory, write);
       });
-  const Result<FileDescriptor> log = co_await preparation.as_result();
+  Result<FileDescriptor> log = co_await preparation.as_result();
   is_preparing_ = false;
   preparation_ended_.notify_all();
   if (!log) {
@@ -102,7 +108,9 @@ Future<> EtcdMember::prepare_and_spawn(EtcdCommand command, Function<Result<>()>
   if (command.rank > 0) {
     co_await wait_for_first_peer(command);
   }
-  co_return failure_ ? *failure_ : spawn_process(command, *log);
+  arguments_ = std::move(command.arguments);
+  log_ = *std::move(log);
+  co_return failure_ ? *failure_ : spawn_process();
 }
 
 Future<> EtcdMember::start(EtcdCommand command, Function<Result<>()> write_credentials, Future<> predecessor_stopped) {
@@ -138,12 +146,13 @@ Future<> EtcdMember::wait_for_first_peer(EtcdCommand command) {
 }
 
 // Without fallocate, etcd creates sparse log segments. Otherwise it would take 128 MB that a flush may need.
-Result<> EtcdMember::spawn_process(const EtcdCommand& command, const FileDescriptor& log) {
+Result<> EtcdMember::spawn_process() {
+  // Unlike a flag, a variable that a version has removed is only a warning.
   auto process = ChildProcess::spawn(loop_, {.program = "etcd",
-                                             .arguments = command.arguments,
-                                             .environment = {"GOMAXPROCS=2", "GOGC=25"},
-                                             .output_descriptor = log.get(),
-                                             .error_descriptor = log.get(),
+                                             .arguments = arguments_,
+                                             .environment = {"GOMAXPROCS=2", "GOGC=25", "ETCD_MAX_SNAPSHOTS=1"},
+                                             .output_descriptor = log_.get(),
+                                             .error_descriptor = log_.get(),
                                              .disables_preallocation = true});
   if (process.has_error(ErrorCode::kNotFound)) {
     return make_error(ErrorCode::kNotFound, "etcd is not in PATH: install the package etcd-server");
@@ -158,13 +167,17 @@ Future<> EtcdMember::watch_exit() {
   if (failure_) {
     co_return Ok{};
   }
-  Future<std::string> reading =
-      workers_.run<std::string>([path = directory_ / "log"]() -> Result<std::string> { return read_last_line(path); });
-  const Result<std::string> last_line = co_await with_timeout(loop_, std::move(reading), kLogReadTimeout).as_result();
+  Future<LogSummary> reading =
+      workers_.run<LogSummary>([path = directory_ / "log"]() -> Result<LogSummary> { return read_log_summary(path); });
+  const Result<LogSummary> log = co_await with_timeout(loop_, std::move(reading), kLogReadTimeout).as_result();
+  // etcd parses its flags before it creates any data, so this is no restart of a member.
+  if (!failure_ && log && rename_refused_flag(log->first_line, arguments_) && spawn_process()) {
+    co_return co_await watch_exit();
+  }
   if (!failure_) {
     failure_ = make_error(ErrorCode::kUnavailable, "etcd exited with {} {}; the last line of {} is: {}",
                           status.signal != 0 ? "signal" : "code", status.signal != 0 ? status.signal : status.exit_code,
-                          (directory_ / "log").native(), last_line ? *last_line : "(unreadable)");
+                          (directory_ / "log").native(), log ? log->last_line : "(unreadable)");
     spdlog::warn("{}", failure_->message);
   }
   co_return Ok{};

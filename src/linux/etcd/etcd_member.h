@@ -36,7 +36,7 @@ class EtcdMember : public AsyncScope {
  private:
   Future<> prepare_and_spawn(EtcdCommand command, Function<Result<>()> write_credentials);
   Future<> wait_for_first_peer(EtcdCommand command);
-  Result<> spawn_process(const EtcdCommand& command, const FileDescriptor& log);
+  Result<> spawn_process();
   Future<> watch_exit();
   Future<> trim_files_periodically();
 
@@ -44,6 +44,8 @@ class EtcdMember : public AsyncScope {
   WorkerPool& workers_;
   const std::filesystem::path directory_;
   std::unique_ptr<ChildProcess> process_;
+  std::vector<std::string> arguments_;
+  FileDescriptor log_;
   std::optional<Error> failure_;
   bool is_preparing_ = false;  ///< A worker is filling `directory_`, so no successor may use it.
   Condition preparation_ended_;

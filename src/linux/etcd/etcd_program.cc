@@ -42,7 +42,11 @@ Result<std::string> query_etcd_version(EventLoop& loop, std::vector<std::string>
 
 Result<std::string> check_etcd_program() {
   EventLoop loop;
-  Result<std::string> result = query_etcd_version(loop, get_fixed_etcd_arguments());
+  std::vector<std::string> arguments = get_fixed_etcd_arguments();
+  Result<std::string> result = query_etcd_version(loop, arguments);
+  if (!result && rename_refused_flag(result.error().message, arguments)) {
+    result = query_etcd_version(loop, arguments);
+  }
   if (result) {
     return result;
   }
