@@ -47,3 +47,9 @@ slept. Not measured: a limit on the receiver alone, 256 limited processes, and t
   The test with a cutting proxy found it.
 - Asio 1.22 chooses between `aligned_alloc` and `operator new` by whether a standard header was included before it, so
   one file freed handlers that another had allocated differently. AddressSanitizer found it.
+
+## Host names with several addresses
+A node listened on the first address of its name, and dialed the first of a peer's. `getaddrinfo` orders them by the asker's own addresses, so the two
+differed, and the cluster never formed (H391). A node now listens on every address of its name that the machine has. A failed dial moves on to the
+peer's next address, and a connection from the peer selects its source. That choice is shared by all lanes, by relays and by etcd. Dialing all addresses
+at once would save 2 s for each one that drops packets, once, but would multiply the dials to dead peers.

@@ -40,6 +40,20 @@ class NamedMachines(NamespacedMachines):
         return [*super().get_command_prefix(node), "unshare", "--mount", "sh", "-c", script, str(self.hosts_path)]
 
 
+class MultihomedMachines(NamedMachines):
+    """Each name has three addresses, and the lowest is on no machine."""
+
+    def __init__(self):
+        super().__init__()
+        lines = []
+        for node in range(4):
+            change_address(self, node, "add", f"fd00::{node + 1}/64", "nodad")
+            change_address(self, node, "add", f"198.51.100.{60 * node + 1}/24")
+            hosts = [f"fd00::{node + 1}", f"198.51.100.{60 * node + 1}", f"192.0.2.{node + 101}"]
+            lines += [f"{host} box{node}\n" for host in hosts]
+        self.hosts_path.write_text("".join(lines))
+
+
 def change_address(machines, node, *arguments):
     subprocess.run([*machines.get_command_prefix(node), "ip", "address", *arguments, "dev", "eth0"], check=True)
 
@@ -57,6 +71,17 @@ def test_hosts_may_mix_ipv4_and_ipv6():
         create_cluster(machines, 3)
         machines.cut_power(1)  # The next commit needs the etcd members of both families.
         machines.wait_for_active_nodes(2)
+        machines.run("freeze")
+
+
+def test_nodes_try_every_address_of_a_name():
+    with MultihomedMachines() as machines:
+        create_cluster(machines, 4)
+        machines.cut_power(3)
+        change_address(machines, 3, "delete", "198.51.100.181/24")  # Only its IPv6 address remains.
+        machines.wait_for_active_nodes(3)
+        machines.start(3)
+        machines.wait_for_active_nodes(4)
         machines.run("freeze")
 
 

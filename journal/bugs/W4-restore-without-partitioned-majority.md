@@ -1,6 +1,6 @@
 # W4: Two generations acknowledged writes after a restore without a partitioned majority
 
-State: no fix possible
+State: partly fixed
 
 **Found by** the fault campaign (K5), and again by an independent tester (a model). `floe restore --without 0,1` on the cut-off node 2
 started a generation, while nodes 0 and 1 went on with the old one.
@@ -9,16 +9,18 @@ started a generation, while nodes 0 and 1 went on with the old one.
 ones, so the two groups together could be a majority.
 
 **Fix.** The restore is refused, and a formation waits, while a majority of the controllers may be running out of reach
-(`Formation::check_absent_controllers`). A controller is known not to be if it answers, if its machine refuses the connection, or if
-the operator says so with `--powered-off`. A refusal counts only if no other omitted controller is silent: a second tester (a model)
-showed that a crashed node can restart and form a majority with a cut-off one.
+(`Formation::check_absent_controllers`). A controller is known not to be if it answers, if the operator says so with `--powered-off`,
+or if it has a loopback address at which the kernel lets this node bind. The last counts only if no other omitted controller is silent:
+a second tester (a model) showed that a crashed node can restart and form a majority with a cut-off one.
 
-**Cost.** Going on without a majority whose machines are dead needs that option.
+**A wrong guess (W386).** A refused connection counted as proof too. A firewall that rejects connections then gave two generations with
+no `--powered-off`. The pid files of a local cluster were rejected as the proof: a command may see only some of the nodes' directories.
+
+**Cost.** Going on without a majority on other machines needs that option.
 
 **What cannot be fixed.** The majority cannot tell the cut-off node from a dead one, and must go on without it. The cut-off node
 cannot tell the majority from dead machines. No message passes between them, so only the operator or a third party can decide. A false
-`--powered-off`, or a firewall that answers for running nodes with refusals, still gives two generations.
+`--powered-off` still gives two generations.
 
-**Tests.** `test_restore_without_a_silent_majority_of_the_controllers_needs_confirmation` and
-`test_a_crashed_controller_counts_towards_a_silent_majority` show the refusal. `test_stale_state.py` also has the false
-confirmation, as an expected failure.
+**Tests.** `test_stale_state.py` has the refusals of a local cluster. `test_partitions.py` has the firewall, and the false
+confirmation as an expected failure.

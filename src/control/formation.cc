@@ -237,13 +237,13 @@ Future<> Formation::check_absent_controllers(std::vector<NodeId> absent_nodes) {
     const ProbeReplies replies = co_await discovery_.probe_nodes(batch, 0, kAnswerTimeout / 2);
     // A machine that refuses connections is on, so its node may restart and form a majority with a silent one.
     const bool is_any_silent = std::ranges::any_of(batch, [&](NodeId node) {
-      return !replies.contains(node) && !network_.is_refusing_connections(node) &&
+      return !replies.contains(node) && !network_.is_known_to_be_stopped(node) &&
              !contains_node(discovery_.list_unrelated_nodes(), node);
     });
     for (const NodeId node : batch) {
       const bool has_other_leader = replies.contains(node) && contains_node(absent_nodes, node) &&
                                     replies.at(node).leader != NodeId::kNone && is_leaderless();
-      if ((replies.contains(node) && !has_other_leader) || (!is_any_silent && network_.is_refusing_connections(node)) ||
+      if ((replies.contains(node) && !has_other_leader) || (!is_any_silent && network_.is_known_to_be_stopped(node)) ||
           contains_node(discovery_.list_unrelated_nodes(), node)) {
         std::erase(nodes, node);
       }

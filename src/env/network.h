@@ -74,8 +74,9 @@ class Network {
   /// Returns why the last connection to `peer` failed, or an empty string if none has failed since one succeeded.
   virtual std::string get_last_error(NodeId /*peer*/) { return {}; }
 
-  /// Whether the machine of `peer` has just refused a connection, which shows that it runs no node.
-  virtual bool is_refusing_connections(NodeId /*peer*/) { return false; }
+  /// Whether `peer` belongs on this machine, and no process listens at its address. The network proves nothing about
+  /// another machine, since a firewall can refuse connections to a running node.
+  virtual bool is_known_to_be_stopped(NodeId /*peer*/) { return false; }
 };
 
 }  // namespace floe

@@ -7,6 +7,7 @@
 #include <deque>
 #include <map>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "base/memory_shortage.h"
@@ -21,23 +22,11 @@ constexpr Duration kRefreshInterval = 5s;
 constexpr Duration kLookupRetryInterval = 500ms;
 constexpr size_t kMaxThreadCount = 4;
 
-Result<Addresses> resolve_host(const std::string& host) {
-  asio::io_context context;
-  std::error_code error;
-  const auto entries =
-      asio::ip::tcp::resolver(context).resolve(host, "0", asio::ip::tcp::resolver::numeric_service, error);
-  if (error) {
-    return make_error(ErrorCode::kNotFound, "cannot resolve the host: {}", error.message());
-  }
-  Addresses addresses;
-  for (const bool is_ipv4 : {true, false}) {
-    for (const auto& entry : entries) {
-      if (entry.endpoint().address().is_v4() == is_ipv4) {
-        addresses.push_back(entry.endpoint().address());
-      }
-    }
-  }
-  return addresses;
+/// Rotates `addresses` so that `first` is first. Returns false if it is absent.
+bool rotate_to_front(Addresses& addresses, const asio::ip::address& first) {
+  const auto found = std::ranges::find(addresses, first);
+  std::ranges::rotate(addresses, found);
+  return found != addresses.end();
 }
 
 std::optional<asio::ip::address> parse_literal(const std::string& host) {
@@ -68,6 +57,14 @@ class HostCache : public std::enable_shared_from_this<HostCache> {
     }
   }
 
+  /// Calls `change` with the addresses of `host`, if any are known.
+  void change_addresses(const std::string& host, const auto& change) {
+    const std::scoped_lock lock(mutex_);
+    if (const auto found = entry_by_host_.find(host); found != entry_by_host_.end() && found->second.addresses) {
+      change(*found->second.addresses);
+    }
+  }
+
  private:
   struct Entry {
     Result<Addresses> addresses = make_error(ErrorCode::kNotFound, "the host is being resolved");
@@ -94,6 +91,9 @@ class HostCache : public std::enable_shared_from_this<HostCache> {
       Result<Addresses> addresses = resolve_host(host);
       lock.lock();
       Entry& entry = entry_by_host_[host];
+      if (addresses && entry.addresses) {
+        rotate_to_front(*addresses, entry.addresses->front());
+      }
       if (addresses || !entry.addresses) {
         entry.addresses = std::move(addresses);
       }
@@ -118,6 +118,21 @@ HostCache& get_host_cache() {
 
 }  // namespace
 
+Result<Addresses> resolve_host(const std::string& host) {
+  asio::io_context context;
+  std::error_code error;
+  const auto entries =
+      asio::ip::tcp::resolver(context).resolve(host, "0", asio::ip::tcp::resolver::numeric_service, error);
+  if (error) {
+    return make_error(ErrorCode::kNotFound, "cannot resolve the host: {}", error.message());
+  }
+  std::set<asio::ip::address> addresses;
+  for (const auto& entry : entries) {
+    addresses.insert(entry.endpoint().address());
+  }
+  return Addresses(addresses.begin(), addresses.end());
+}
+
 Result<Addresses> find_host_addresses(const std::string& host, Duration timeout) {
   if (const auto literal = parse_literal(host)) {
     return Addresses{*literal};
@@ -125,11 +140,25 @@ Result<Addresses> find_host_addresses(const std::string& host, Duration timeout)
   return get_host_cache().find_addresses(host, timeout);
 }
 
-Result<TcpEndpoint> find_endpoint(const HostAndPort& address, const asio::ip::address& source) {
+Result<TcpEndpoint> find_endpoint(const HostAndPort& address) {
   const Result<Addresses> addresses = find_host_addresses(address.host);
   FLOE_RETURN_IF_ERROR(addresses);
-  const auto match = std::ranges::find(*addresses, source.is_v4(), &asio::ip::address::is_v4);
-  return TcpEndpoint(match != addresses->end() ? *match : addresses->front(), address.port);
+  return TcpEndpoint(addresses->front(), address.port);
+}
+
+void skip_host_address(const std::string& host, const asio::ip::address& address) {
+  get_host_cache().change_addresses(host, [&](Addresses& addresses) {
+    if (addresses.front() == address) {
+      std::ranges::rotate(addresses, addresses.begin() + 1);
+    }
+  });
+}
+
+bool prefer_host_address(const std::string& host, const asio::ip::address& address) {
+  bool is_known = parse_literal(host) == address;
+  get_host_cache().change_addresses(host,
+                                    [&](Addresses& addresses) { is_known = rotate_to_front(addresses, address); });
+  return is_known;
 }
 
 void prefetch_host_addresses(const std::string& host) {

@@ -20,7 +20,8 @@ struct LinkPeer {
   std::string last_error;  ///< Cleared when a connection is established.
   /// The node through which the last connection that this node dialed passes, or kNone.
   NodeId relay = NodeId::kNone;
-  /// Until then, the last refusal of a connection shows that nothing listens at `address`.
+  /// Until then, the last refusal of a connection suggests that nothing listens at `address`, so fewer relays are
+  /// tried.
   TimePoint refusal_end_time;
   /// Of the connection that was last adopted on any lane, or 0.
   uint64_t incarnation = 0;

@@ -52,7 +52,7 @@ void LinkChannel::attach(std::unique_ptr<TlsConnection> connection, uint64_t con
   is_resuming_ = outgoing_.has_unacknowledged_bytes();
   is_acknowledgement_due_ = true;
   silent_tick_count_ = 0;
-  segment_header_size_ = 0;
+  segment_header_size_ = unread_padding_size_ = 0;
   report_demand();
   wait_for_socket(reading_, TcpSocket::wait_read);
   write();
@@ -131,6 +131,7 @@ void LinkChannel::write() {
                             lane_ == Lane::kControl ? kMaxControlSegmentSize : kMaxSegmentSize});
     if (size > 0 && acquire_bandwidth(writing_, TlsConnection::get_wire_size(sizeof(SegmentHeader) + size))) {
       write_segment(size, StreamFault::kNone);
+      write_probe_if_due();
     } else if (is_acknowledgement_due_) {
       writing_.throttle.charge(context_.loop.now(), TlsConnection::get_wire_size(sizeof(SegmentHeader)));
       write_segment(0, StreamFault::kNone);
@@ -153,6 +154,21 @@ void LinkChannel::write_segment(size_t max_size, StreamFault fault) {
   is_acknowledgement_due_ = false;
   outgoing_.write_segment({.acknowledged_offset = reported_offset_, .fault = fault}, max_size, context_.loop.now(),
                           [this](std::span<const std::byte> bytes) { connection_->write(bytes); });
+}
+
+// A node's heartbeats are among its most frequent segments, so a fault of its port soon makes it unreachable.
+void LinkChannel::write_probe_if_due() {
+  if (lane_ != Lane::kControl || (!is_probe_reply_due_ && context_.loop.now() < context_.next_probe_time)) {
+    return;
+  }
+  static constexpr std::array<std::byte, kPaddingSize> kPadding{};
+  SegmentHeader header{.acknowledged_offset = reported_offset_, .probe = PathProbe::kReply};
+  if (!std::exchange(is_probe_reply_due_, false)) {
+    header.probe = PathProbe::kRequest;
+    context_.next_probe_time = context_.loop.now() + kPathProbeInterval;
+  }
+  connection_->write(view_bytes(header));
+  connection_->write(kPadding);
 }
 
 void LinkChannel::read() {
@@ -196,6 +212,16 @@ void LinkChannel::read() {
 
 Result<> LinkChannel::read_segments(std::vector<Packet>& packets) {
   while (true) {
+    if (unread_padding_size_ > 0) {
+      std::array<std::byte, kPaddingSize> padding{};
+      const auto size = connection_->read(std::span(padding).first(unread_padding_size_));
+      FLOE_RETURN_IF_ERROR(size);
+      if (*size == 0) {
+        return Ok{};
+      }
+      unread_padding_size_ -= *size;
+      continue;
+    }
     const bool is_in_header = segment_header_size_ < sizeof(SegmentHeader);
     std::span<std::byte> destination = view_bytes(segment_).subspan(segment_header_size_);
     if (!is_in_header) {
@@ -230,10 +256,12 @@ Result<> LinkChannel::handle_segment_header() {
   if (segment_.fault != StreamFault::kNone && segment_.size == 0) {
     return make_error(ErrorCode::kInvalidArgument, "the peer received {}", describe_fault(segment_.fault));
   }
-  if (segment_.fault != StreamFault::kNone || segment_.size > kMaxSegmentSize ||
+  if (segment_.fault != StreamFault::kNone || segment_.size > kMaxSegmentSize || segment_.probe > PathProbe::kReply ||
       !outgoing_.acknowledge(segment_.acknowledged_offset) || (segment_.size > 0 && !incoming_.seek(segment_.offset))) {
     return report_fault(StreamFault::kMalformedSegment);
   }
+  unread_padding_size_ = segment_.probe == PathProbe::kNone ? 0 : kPaddingSize;
+  is_probe_reply_due_ = is_probe_reply_due_ || segment_.probe == PathProbe::kRequest;
   if (std::exchange(is_resuming_, false)) {
     outgoing_.rewind();
     post_transfer(writing_);

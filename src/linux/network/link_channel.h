@@ -57,6 +57,7 @@ class LinkChannel : public std::enable_shared_from_this<LinkChannel> {
 
   void write();
   void write_segment(size_t max_size, StreamFault fault);
+  void write_probe_if_due();
   void read();
   Result<> read_segments(std::vector<Packet>& packets);
   Result<> handle_segment_header();
@@ -94,6 +95,8 @@ class LinkChannel : public std::enable_shared_from_this<LinkChannel> {
   int silent_tick_count_ = 0;
   SegmentHeader segment_;  ///< Once it is complete, its `size` counts the bytes that remain.
   size_t segment_header_size_ = 0;
+  size_t unread_padding_size_ = 0;
+  bool is_probe_reply_due_ = false;
 };
 
 }  // namespace floe

@@ -11,6 +11,9 @@
 
 namespace floe {
 
+/// For all links of a node together, so the cost does not grow with the cluster.
+inline constexpr Duration kPathProbeInterval = 4s;
+
 /// Logs each distinct line at most once in a period, and a bounded number of lines in all.
 class RateLimitedLog {
  public:
@@ -46,12 +49,15 @@ struct LinkContext {
   NodeId self;
   uint64_t incarnation;
   std::string listening_address;
+  /// Unspecified if the node listens on several addresses, so that the kernel chooses the one for each route.
   asio::ip::address source_address;
   TlsContext tls;
   LinkThrottle send_throttle;
   LinkThrottle receive_throttle;
   /// The address of this node on its last connection, for when `source_address` is unspecified.
   std::optional<asio::ip::address> connected_address{};
+  /// The first segment of any control lane after this time is followed by a PathProbe.
+  TimePoint next_probe_time = loop.now() + kPathProbeInterval;
   RateLimitedLog refusal_log{spdlog::level::warn};
   RateLimitedLog outage_log{spdlog::level::info};
 };

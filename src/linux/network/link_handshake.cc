@@ -12,8 +12,6 @@ namespace {
 constexpr Duration kConnectTimeout = 2s;
 /// Long, because an overloaded peer that is abandoned has to repeat its work.
 constexpr Duration kHandshakeTimeout = 10s;
-/// A dialer sends its first bytes as soon as it has connected.
-constexpr Duration kMinIdleTime = 1s;
 
 }  // namespace
 
@@ -37,18 +35,18 @@ void LinkHandshake::accept(TcpSocket socket) {
   context_.loop.post(bind_weak(this, [this] { advance(); }));
 }
 
-bool LinkHandshake::is_idle() const {
-  return context_.loop.now() - start_time_ >= kMinIdleTime && connection_ && connection_->get_received_size() == 0 &&
-         connection_->get_available_size() == 0;
-}
-
 void LinkHandshake::resolve(const std::string& address) {
   const auto parsed = parse_host_and_port(address);
   if (!parsed) {
     return finish(parsed.error());
   }
-  const Result<TcpEndpoint> endpoint = find_endpoint(*parsed, context_.source_address);
-  endpoint ? connect(*endpoint) : finish(endpoint.error());
+  const Result<TcpEndpoint> endpoint = find_endpoint(*parsed);
+  if (!endpoint) {
+    return finish(endpoint.error());
+  }
+  dialed_host_ = parsed->host;
+  dialed_address_ = endpoint->address();
+  connect(*endpoint);
 }
 
 void LinkHandshake::connect(const TcpEndpoint& endpoint) {
@@ -62,9 +60,13 @@ void LinkHandshake::connect(const TcpEndpoint& endpoint) {
 }
 
 void LinkHandshake::start_timeout(Duration timeout, const char* stage) {
-  timeout_.start(timeout, bind_weak(this, [this, timeout, stage] {
-                   finish(make_error(ErrorCode::kTimeout, "no {} within {:.0f} s", stage, to_seconds(timeout)));
-                 }));
+  timeout_.start(
+      timeout, bind_weak(this, [this, timeout, stage] {
+        finish(make_error(ErrorCode::kTimeout, "no {} within {:.0f} s{}", stage, to_seconds(timeout),
+                          has_completed_tls()
+                              ? ", although TLS has started: check that the path carries packets of the interfaces' MTU"
+                              : ""));
+      }));
 }
 
 void LinkHandshake::wait_for(TcpSocket::wait_type event) {
@@ -101,6 +103,7 @@ void LinkHandshake::advance() {
 }
 
 void LinkHandshake::start_relayed_handshake() {
+  dialed_host_.clear();
   dialed_peer_ = std::exchange(relay_target_, is_relayed_identification_ ? relay_target_ : NodeId::kNone);
   connection_ = std::make_unique<TlsConnection>(*context_.tls, std::move(connection_->get_socket()),
                                                 TlsConnection::Role::kDialer);
@@ -204,6 +207,9 @@ void LinkHandshake::finish(Result<EstablishedConnection> result) {
   if (result) {
     context_.connected_address = get_local_endpoint(connection_->get_socket()).address();
     result->connection = std::move(connection_);
+  }
+  if (!result && !dialed_host_.empty()) {
+    skip_host_address(dialed_host_, dialed_address_);
   }
   connection_.reset();
   completion_(std::move(result));

@@ -39,8 +39,7 @@ class LinkHandshake : public std::enable_shared_from_this<LinkHandshake> {
   void accept(TcpSocket socket);
   bool has_started_tls() const { return has_started_tls_; }
   bool has_completed_tls() const { return authenticated_peer_.has_value(); }
-  /// For an accepted connection: whether the peer has had time to start TLS, and has sent no byte.
-  bool is_idle() const;
+  TimePoint get_start_time() const { return start_time_; }
 
  private:
   void resolve(const std::string& address);
@@ -62,6 +61,9 @@ class LinkHandshake : public std::enable_shared_from_this<LinkHandshake> {
   Timer timeout_;
   std::unique_ptr<TlsConnection> connection_;
   std::optional<NodeId> dialed_peer_;
+  /// Empty unless a failure may be a fault of `dialed_address_`.
+  std::string dialed_host_;
+  asio::ip::address dialed_address_;
   NodeId relay_target_ = NodeId::kNone;
   Lane lane_ = Lane::kControl;
   bool is_relayed_identification_ = false;

@@ -18,6 +18,8 @@ namespace floe {
 
 static_assert(std::endian::native == std::endian::little, "the structures below are sent as they are in memory");
 
+/// Fills a jumbo frame.
+inline constexpr size_t kPaddingSize = 9216;
 inline constexpr uint32_t kLinkMagic = 0x454f4c46;  // "FLOE"
 inline constexpr uint32_t kLinkProtocolVersion = 8;
 
@@ -34,8 +36,8 @@ struct Hello {
   NodeId relay_target = NodeId::kNone;
   Lane lane = Lane::kControl;
   std::array<char, 259> address{};  ///< The source's listening HOST:PORT, padded with zeros.
-  /// Fills a jumbo frame, so that no connection is established on a path that drops large packets.
-  std::array<char, 9216> padding{};
+  /// No connection is established on a path that drops large packets.
+  std::array<char, kPaddingSize> padding{};
 };
 static_assert(sizeof(Hello) == 9496);
 
@@ -43,7 +45,11 @@ static_assert(sizeof(Hello) == 9496);
 inline constexpr std::array kHelloConfirmation{std::byte{1}};
 
 /// Why the sender of a segment closes the connection.
-enum class StreamFault : uint32_t { kNone, kMalformedSegment, kOversizedPacket };
+enum class StreamFault : uint16_t { kNone, kMalformedSegment, kOversizedPacket };
+
+/// Unless it is kNone, kPaddingSize bytes follow the segment's header, and are no part of the stream. They block a
+/// connection whose path has begun to drop large packets, so that fault shows before a flush depends on the path.
+enum class PathProbe : uint16_t { kNone, kRequest, kReply };
 
 inline constexpr size_t kMaxSegmentSize = size_t{256} << 10;
 
@@ -54,6 +60,7 @@ struct SegmentHeader {
   uint64_t acknowledged_offset = 0;  ///< The sender has received the opposite stream up to this offset.
   uint32_t size = 0;
   StreamFault fault = StreamFault::kNone;
+  PathProbe probe = PathProbe::kNone;
 };
 
 struct PacketPrefix {

@@ -22,11 +22,8 @@ void PeerAdmission::admit_connection(EstablishedConnection established, const as
 
 bool PeerAdmission::is_from_known_address(const EstablishedConnection& established,
                                           const asio::ip::address& source) const {
-  if (established.peer_address != peer_.address) {
-    return false;
-  }
-  const Result<TcpEndpoint> endpoint = find_endpoint(*parse_host_and_port(peer_.address), context_.source_address);
-  return endpoint && endpoint->address() == source;
+  return established.peer_address == peer_.address &&
+         prefer_host_address(parse_host_and_port(peer_.address)->host, source);
 }
 
 void PeerAdmission::handle_identification(const Result<EstablishedConnection>& listener, bool is_relayed) {

@@ -23,8 +23,8 @@ bool enable_option(int descriptor, int level, int option) {
 
 /// Binds a new socket to `local`, calls `start` on it, and only then registers it with `context`: an unconnected
 /// socket polls as hung up.
-Result<TcpSocket> open_socket(asio::io_context& context, const TcpEndpoint& local, bool is_listener,
-                              const auto& start) {
+Result<TcpSocket> open_socket(asio::io_context& context, const TcpEndpoint& local, bool is_listener, const auto& start,
+                              bool is_ipv6_only = false) {
   const int descriptor = ::socket(local.protocol().family(), SOCK_STREAM | kSocketFlags, 0);
   if (descriptor < 0) {
     return make_socket_error("cannot create a socket");
@@ -33,6 +33,7 @@ Result<TcpSocket> open_socket(asio::io_context& context, const TcpEndpoint& loca
   const bool is_bound = enable_option(descriptor, SOL_SOCKET, SO_REUSEADDR) &&
                         enable_option(descriptor, IPPROTO_TCP, TCP_NODELAY) &&
                         (is_listener || enable_option(descriptor, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT)) &&
+                        (!is_ipv6_only || enable_option(descriptor, IPPROTO_IPV6, IPV6_V6ONLY)) &&
                         ::bind(descriptor, local.data(), static_cast<socklen_t>(local.size())) == 0;
   if (!is_bound || !start(descriptor)) {
     Error error = make_socket_error(!is_bound ? "cannot bind" : is_listener ? "cannot listen" : "cannot connect");
@@ -60,12 +61,14 @@ Result<HostAndPort> parse_host_and_port(const std::string& address) {
   return make_error(ErrorCode::kInvalidArgument, "address {:?} is not HOST:PORT", address);
 }
 
-Result<TcpSocket> listen_on(asio::io_context& context, const TcpEndpoint& endpoint) {
-  return open_socket(context, endpoint, true, [](int descriptor) { return ::listen(descriptor, SOMAXCONN) == 0; });
+Result<TcpSocket> listen_on(asio::io_context& context, const TcpEndpoint& endpoint, bool is_one_family) {
+  return open_socket(
+      context, endpoint, true, [](int descriptor) { return ::listen(descriptor, SOMAXCONN) == 0; },
+      is_one_family && endpoint.address().is_v6());
 }
 
-bool can_bind_to(asio::io_context& context, const asio::ip::address& address) {
-  return static_cast<bool>(open_socket(context, {address, 0}, false, [](int /*descriptor*/) { return true; }));
+bool can_bind_to(asio::io_context& context, const TcpEndpoint& endpoint) {
+  return static_cast<bool>(open_socket(context, endpoint, false, [](int /*descriptor*/) { return true; }));
 }
 
 TcpEndpoint get_local_endpoint(TcpSocket& socket) {

@@ -23,8 +23,10 @@ struct HostAndPort {
 /// Parses HOST:PORT, where HOST is a name, an IPv4 address or an IPv6 address in brackets.
 Result<HostAndPort> parse_host_and_port(const std::string& address);
 
-Result<TcpSocket> listen_on(asio::io_context& context, const TcpEndpoint& endpoint);
-bool can_bind_to(asio::io_context& context, const asio::ip::address& address);
+/// Unless `is_one_family`, the unspecified IPv6 address also stands for every IPv4 address.
+Result<TcpSocket> listen_on(asio::io_context& context, const TcpEndpoint& endpoint, bool is_one_family = false);
+/// False if this machine lacks the address, or if a socket listens on `endpoint`.
+bool can_bind_to(asio::io_context& context, const TcpEndpoint& endpoint);
 TcpEndpoint get_local_endpoint(TcpSocket& socket);
 
 struct AcceptedSocket {

@@ -10,9 +10,9 @@
 
 #include "base/memory_shortage.h"
 #include "base/signal_blocker.h"
-#include "linux/network/bind_weak.h"
 #include "linux/network/host_cache.h"
 #include "linux/network/link.h"
+#include "linux/network/link_listener.h"
 #include "linux/network/peer_admission.h"
 #include "linux/network/socket_forwarder.h"
 #include "linux/worker_pool.h"
@@ -23,11 +23,7 @@ namespace {
 constexpr size_t kMaxWorkerCount = 6;
 /// The rate limit that one worker sustains in both directions at once.
 constexpr uint64_t kBytesPerSecondPerWorker = 400'000'000;
-/// Nor do handshakes take more than a quarter of the descriptors. Further connections wait in the kernel's backlog.
-constexpr size_t kMaxIncomingHandshakeCount = 1024;
 constexpr size_t kMinBulkTransferSize = 64 << 10;
-constexpr Duration kLinkAcceptRetryDelay = 100ms;
-constexpr Duration kAddressCheckInterval = 1s;
 constexpr Duration kRevocationRetryDelay = 1s;
 /// Bounds the handshakes that a node spends on relays while many of its peers are dead.
 constexpr Duration kMinRelayDialInterval = 250ms;
@@ -64,62 +60,6 @@ class Worker {
   std::thread thread_;
 };
 
-/// Accepts connections and runs their handshakes.
-class Listener : public std::enable_shared_from_this<Listener> {
- public:
-  using Consumer = Function<void(EstablishedConnection, const asio::ip::address& source)>;
-
-  Listener(LinkContext& context, TcpSocket socket, Consumer consumer)
-      : context_(context), socket_(std::move(socket)), consumer_(std::move(consumer)), retry_timer_(context.loop) {}
-
-  void wait_for_connection() {
-    socket_.async_wait(TcpSocket::wait_read, bind_weak(this, [this](std::error_code) { accept(); }));
-  }
-
- private:
-  void accept() {
-    if (handshakes_.size() >= std::min<size_t>(kMaxIncomingHandshakeCount, ::sysconf(_SC_OPEN_MAX) / 4)) {
-      absl::erase_if(handshakes_, [](const auto& entry) { return entry.second->is_idle(); });
-      return retry_later();
-    }
-    auto accepted = accept_connection(socket_);
-    if (!accepted) {
-      context_.log_failure(accepted.error());
-      return retry_later();
-    }
-    if (*accepted) {
-      start_handshake(std::move(**accepted));
-    }
-    wait_for_connection();
-  }
-
-  void retry_later() {
-    retry_timer_.start(kLinkAcceptRetryDelay, [this] { accept(); });
-  }
-
-  void start_handshake(AcceptedSocket accepted) {
-    const uint64_t number = ++handshake_count_;
-    auto completion = [this, number, host = accepted.remote_endpoint.address()](Result<EstablishedConnection> result) {
-      handshakes_.erase(number);
-      if (result) {
-        consumer_(std::move(*result), host);
-      } else {
-        context_.log_failure(
-            make_error(result.error().code, "connection from {}: {}", host.to_string(), result.error().message));
-      }
-    };
-    auto& handshake = handshakes_[number] = std::make_shared<LinkHandshake>(context_, std::move(completion));
-    handshake->accept(std::move(accepted.socket));
-  }
-
-  LinkContext& context_;
-  TcpSocket socket_;
-  Consumer consumer_;
-  Timer retry_timer_;
-  absl::flat_hash_map<uint64_t, std::shared_ptr<LinkHandshake>> handshakes_;
-  uint64_t handshake_count_ = 0;
-};
-
 uint64_t generate_incarnation() {
   std::random_device device;
   return std::uniform_int_distribution<uint64_t>(1)(device);
@@ -134,23 +74,23 @@ size_t choose_worker_count(uint64_t bytes_per_second) {
 class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
  public:
   TlsNetworkImpl(EventLoop& loop, const TlsNetworkOptions& options, TlsContext tls, RevocationList revoked_nodes,
-                 TcpSocket socket)
+                 std::vector<TcpSocket> sockets)
       : revoked_nodes_(std::move(revoked_nodes)),
         context_{loop,
                  options.self,
                  generate_incarnation(),
                  fmt::format("{}:{}", options.address.substr(0, options.address.rfind(':')),
-                             get_local_endpoint(socket).port()),
-                 get_local_endpoint(socket).address(),
+                             get_local_endpoint(sockets.front()).port()),
+                 asio::ip::address(),
                  std::move(tls),
                  LinkThrottle(options.bytes_per_second),
                  LinkThrottle(options.bytes_per_second)},
         workers_(choose_worker_count(options.bytes_per_second)),
-        address_timer_(loop),
+        listener_(std::make_shared<LinkListener>(context_, std::bind_front(&TlsNetworkImpl::handle_accepted, this),
+                                                 [this] { return list_peer_addresses(); })),
         revocation_writer_(loop, 1) {
     refuse_revoked_nodes(*context_.tls, revoked_nodes_);
-    start_listener(std::move(socket));
-    follow_own_address();
+    listener_->start(std::move(sockets));
   }
 
   ~TlsNetworkImpl() override {
@@ -188,9 +128,9 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
 
   std::string get_numeric_address(const std::string& address) override {
     const Result<HostAndPort> parsed = parse_host_and_port(address);
-    Result<TcpEndpoint> endpoint = parsed ? find_endpoint(*parsed, context_.source_address) : parsed.error();
-    if (parsed && address == context_.listening_address && context_.connected_address) {
-      endpoint = TcpEndpoint(*context_.connected_address, parsed->port);  // Its name may resolve to 127.0.1.1 here.
+    Result<TcpEndpoint> endpoint = parsed ? find_endpoint(*parsed) : parsed.error();
+    if (parsed && address == context_.listening_address && !listener_->get_own_address().is_unspecified()) {
+      endpoint = TcpEndpoint(listener_->get_own_address(), parsed->port);  // Its name may resolve to 127.0.1.1 here.
     }
     if (!endpoint) {
       return address;
@@ -210,8 +150,15 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
   void disconnect(NodeId peer) override { get_peer(peer).apply_to_links(&Link::disconnect); }
   std::string get_last_error(NodeId peer) override { return get_peer(peer).shared.last_error; }
 
-  bool is_refusing_connections(NodeId peer) override {
-    return context_.loop.now() < get_peer(peer).shared.refusal_end_time;
+  bool is_known_to_be_stopped(NodeId peer) override {
+    const Result<HostAndPort> parsed = parse_host_and_port(get_peer(peer).shared.address);
+    if (!parsed) {
+      return false;
+    }
+    // Another name may resolve to a loopback address on this machine only.
+    std::error_code error;
+    const auto address = asio::ip::make_address(parsed->host == "localhost" ? "127.0.0.1" : parsed->host, error);
+    return !error && address.is_loopback() && can_bind_to(context_.loop.get_context(), {address, parsed->port});
   }
 
   Result<> set_revocation_list(const std::string& text) override {
@@ -262,29 +209,16 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
     co_return Ok{};
   }
 
-  void start_listener(TcpSocket socket) {
-    listener_ = std::make_shared<Listener>(context_, std::move(socket),
-                                           std::bind_front(&TlsNetworkImpl::handle_accepted, this));
-    listener_->wait_for_connection();
-  }
-
-  /// Moves to the present address of this node's host name once the machine has lost the old one, as DHCP can cause.
-  void follow_own_address() {
-    address_timer_.start(kAddressCheckInterval, [this] { follow_own_address(); });
-    if (can_bind_to(context_.loop.get_context(), context_.source_address)) {
-      return;
+  std::set<asio::ip::address> list_peer_addresses() const {
+    std::set<asio::ip::address> addresses;
+    for (const auto& [id, peer] : peers_) {
+      if (const Result<HostAndPort> parsed = parse_host_and_port(peer.shared.address)) {
+        if (const auto host_addresses = find_host_addresses(parsed->host)) {
+          addresses.insert(host_addresses->begin(), host_addresses->end());
+        }
+      }
     }
-    const Result<TcpEndpoint> endpoint =
-        find_endpoint(*parse_host_and_port(context_.listening_address), context_.source_address);
-    if (!endpoint || endpoint->address() == context_.source_address || endpoint->address().is_loopback()) {
-      return;
-    }
-    if (Result<TcpSocket> socket = listen_on(context_.loop.get_context(), *endpoint)) {
-      spdlog::info("the address of {} has changed to {}", context_.listening_address, endpoint->address().to_string());
-      context_.source_address = endpoint->address();
-      context_.connected_address.reset();
-      start_listener(*std::move(socket));
-    }
+    return addresses;
   }
 
   Peer& get_peer(NodeId id) {
@@ -350,7 +284,7 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
   Result<> relay_connection(TcpSocket socket, NodeId target) {
     const Result<HostAndPort> address = parse_host_and_port(get_peer(target).shared.address);
     FLOE_RETURN_IF_ERROR(address);
-    const Result<TcpEndpoint> endpoint = find_endpoint(*address, context_.source_address);
+    const Result<TcpEndpoint> endpoint = find_endpoint(*address);
     FLOE_RETURN_IF_ERROR(endpoint);
     asio::io_context& thread = assign_worker();
     Result<TcpSocket> outgoing = start_connecting(thread, context_.source_address, *endpoint);
@@ -402,34 +336,10 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
   std::minstd_rand random_{context_.incarnation};
   std::deque<Worker> workers_;  // Their contexts outlive the sockets and timers of `peers_`.
   absl::node_hash_map<NodeId, Peer> peers_;
-  std::shared_ptr<Listener> listener_;
-  Timer address_timer_;
+  std::shared_ptr<LinkListener> listener_;
   WorkerPool revocation_writer_;
   bool is_saving_revocations_ = false;
 };
-
-Result<TcpEndpoint> resolve_listening_address(EventLoop& loop, const std::string& address) {
-  const auto parsed = parse_host_and_port(address);
-  FLOE_RETURN_IF_ERROR(parsed);
-  std::error_code error;
-  const auto entries =
-      asio::ip::tcp::resolver(loop.get_context())
-          .resolve(parsed->host, std::to_string(parsed->port), asio::ip::tcp::resolver::numeric_service, error);
-  if (error) {
-    return make_error(ErrorCode::kInvalidArgument, "cannot resolve {}: {}", parsed->host, error.message());
-  }
-  // Preferring IPv4 makes nodes whose names have both kinds of address agree on one.
-  const auto ipv4_entry = std::find_if(entries.begin(), entries.end(),
-                                       [](const auto& entry) { return entry.endpoint().address().is_v4(); });
-  TcpEndpoint endpoint = (ipv4_entry != entries.end() ? ipv4_entry : entries.begin())->endpoint();
-  if (const std::string literal = endpoint.address().to_string();
-      endpoint.address().is_loopback() && parsed->host != literal && parsed->host != "localhost") {
-    // Debian's and Ubuntu's installers map a machine's own name to 127.0.1.1, which other machines cannot reach.
-    spdlog::info("{} resolves to the loopback address {}, so the node listens on all addresses", parsed->host, literal);
-    return TcpEndpoint(endpoint.protocol(), endpoint.port());
-  }
-  return endpoint;
-}
 
 }  // namespace
 
@@ -438,14 +348,10 @@ Result<std::unique_ptr<TlsNetwork>> TlsNetwork::open(EventLoop& loop, const TlsN
   FLOE_RETURN_IF_ERROR(tls);
   auto revoked_nodes = RevocationList::load(options.credentials);
   FLOE_RETURN_IF_ERROR(revoked_nodes);
-  const auto endpoint = resolve_listening_address(loop, options.address);
-  FLOE_RETURN_IF_ERROR(endpoint);
-  auto socket = listen_on(loop.get_context(), *endpoint);
-  if (!socket) {
-    return make_error(socket.error().code, "address {}: {}", options.address, socket.error().message);
-  }
+  auto sockets = LinkListener::open_sockets(loop.get_context(), options.address);
+  FLOE_RETURN_IF_ERROR(sockets);
   return std::make_unique<TlsNetworkImpl>(loop, options, std::move(*tls), std::move(*revoked_nodes),
-                                          std::move(*socket));
+                                          std::move(*sockets));
 }
 
 }  // namespace floe

@@ -13,7 +13,7 @@ namespace floe {
 
 struct TlsNetworkOptions {
   NodeId self{};
-  std::string address;  ///< HOST:PORT. The node listens on it, and connects from HOST.
+  std::string address;  ///< HOST:PORT. The node listens on every address of HOST, and connects from them.
   CredentialPaths credentials;
   uint64_t bytes_per_second = 0;  ///< The limit on each direction. 0 is unlimited.
 };
