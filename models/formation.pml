@@ -1,6 +1,7 @@
 /*
  * The creation and the power-ons of a cluster of up to three nodes, with empty, unmounted, old and late disks, seeds that
- * have left, and reinstalled founders. docs/guarantees.md states the three invariants that the assertions name.
+ * have left, machines from backups and reinstalled founders.
+ * docs/guarantees.md states the three invariants that the assertions name.
  *
  * It follows src/control. The limit of two lost disks is scaled down to one, so two seals complete a cut. A formation is
  * one step, since it is a round of Paxos, and any subset of the nodes answers in each step: the others are late. A
@@ -32,6 +33,7 @@
 #define RULE_SEEDS_FOLLOW_MEMBERS 11
 #define RULE_LATER_MEMBERS_ARE_AWAITED 12
 #define RULE_LATER_MEMBERS_NEED_DISKS 13
+#define RULE_COPIES_ARE_NOT_COUNTED 14
 #ifndef REMOVED_RULE
 #define REMOVED_RULE 0
 #endif
@@ -69,6 +71,7 @@ Record ensembles[LINEAGE_COUNT];
 byte founders, tokens, stopped_nodes;
 byte stored_members[NODE_COUNT], stored_order[NODE_COUNT];
 byte sealed_order[NODE_COUNT];  /* Of the first lineage. */
+byte unconfirmed_nodes;         /* Their member files are copied or lost, and they have sealed no record since. */
 
 byte commit_count, fault_count, lineage_count, unmounted_nodes, copied_nodes;
 byte cuts;  /* The commits that are cuts. */
@@ -78,11 +81,11 @@ byte completed_cuts;     /* Of the first lineage. */
 byte present_members;    /* Of the first lineage's last published record. */
 byte lost_nodes, reinstalled_nodes;
 byte informed_nodes;     /* They have had a record, or contact with a node that had one, since their installation. */
-bool has_old_disk, has_exceeded_limit;
+bool has_old_disk, has_old_machine, has_exceeded_limit;
 
 /* The choices of one step, and its temporaries. */
 byte answering_nodes, chosen_node;
-hidden byte node, peer, voters, asked_nodes, silent_nodes, intact_nodes, cut_holders, sealers, unknown_nodes;
+hidden byte node, peer, voters, asked_nodes, silent_nodes, intact_nodes, cut_holders, sealers, unknown_nodes, copies;
 hidden byte own_rank, peer_rank, max_order, lineage_index, is_accepted;
 hidden Record no_record;
 
@@ -171,6 +174,7 @@ inline commit_and_publish(recipients) {
          sealers = sealers | BIT(node))
   }
   informed_nodes = informed_nodes | (sealers & founders);
+  unconfirmed_nodes = unconfirmed_nodes & ~(sealers & LIVE.members);
   WHEN(HAS(RULE_CREATION_DESTROYS_TOKENS), tokens = tokens & ~sealers);
   sealers = sealers & LIVE.members;
   is_accepted = sealers == LIVE.members || COUNT(sealers) >= (HAS(RULE_CUT_AWAITS_SEALS) -> MIN_SEAL_COUNT : 1);
@@ -223,10 +227,11 @@ inline check_quorum() {
     WHEN(CONTAINS(OWN.members & voters, node) && GET_DISK_ID(OWN, node) == disks[node].id,
          intact_nodes = intact_nodes | BIT(node))
   }
+  copies = (HAS(RULE_COPIES_ARE_NOT_COUNTED) -> unconfirmed_nodes & intact_nodes : 0);
   is_accepted =
       CONTAINS(OWN.members & ~stopped_nodes, chosen_node) && IS_SUBSET(OWN.members, asked_nodes) &&
       (!HAS(RULE_SILENT_MEMBERS_ARE_AWAITED) || silent_nodes == 0 ||
-       (COUNT(silent_nodes) <= MAX_SILENT_COUNT && 2 * COUNT(intact_nodes) > COUNT(OWN.members))) &&
+       (COUNT(silent_nodes | copies) <= MAX_SILENT_COUNT && 2 * COUNT(intact_nodes & ~copies) > COUNT(OWN.members))) &&
       (!HAS_CUT(chosen_node) || intact_nodes != 0);
   FOR_EACH_NODE(node) {
     WHEN(CONTAINS(voters, node) && stored_order[node] > OWN.order &&
@@ -256,7 +261,8 @@ inline check_completed_cuts() {
                                                                      : disks[node].record.ancestry)),
          cut_holders = cut_holders | BIT(node))
   }
-  /* No replaced cut. */
+  /* No replaced cut. A machine from a backup cannot know of later members, nor wait for their unmounted disks. */
+  WHEN(has_old_machine && (!IS_SUBSET(present_members, OWN.members) || unmounted_nodes != 0), has_exceeded_limit = true);
   if
   :: has_exceeded_limit || COUNT(lost_nodes) > MAX_SILENT_COUNT || (cut_holders & present_members) == 0
   :: else -> assert(IS_SUBSET(completed_cuts, OWN.ancestry))
@@ -321,6 +327,21 @@ inline lose_disk() {
   clear_disk(disks[chosen_node], fault_count)
 }
 
+inline lose_member_file() {
+  unconfirmed_nodes = unconfirmed_nodes | BIT(chosen_node);
+  stored_members[chosen_node] = 0;
+  stored_order[chosen_node] = 0;
+  sealed_order[chosen_node] = 0
+}
+
+inline restore_old_disk() {
+  cut_power(BIT(chosen_node));
+  lost_nodes = lost_nodes | BIT(chosen_node);
+  restore_spare_disk();
+  copied_nodes = 0;
+  has_old_disk = true
+}
+
 inline unmount_disks() {
   cut_power(answering_nodes);
   fault_count++;
@@ -373,9 +394,7 @@ init {
                tokens = tokens | BIT(chosen_node);
                reinstalled_nodes = reinstalled_nodes | BIT(chosen_node);
                informed_nodes = informed_nodes & ~BIT(chosen_node);
-               stored_members[chosen_node] = 0;
-               stored_order[chosen_node] = 0;
-               sealed_order[chosen_node] = 0
+               lose_member_file()
              }
           :: d_step {
                CAN_LOSE_DISK && OWN.lineage != 0 && copied_nodes == 0 && !has_old_disk ->
@@ -386,11 +405,13 @@ init {
           :: d_step {  /* An old disk. A node that has also lost its stored members cannot know of later ones. */
                IS_ALONE && CONTAINS(copied_nodes, chosen_node) ->
                has_exceeded_limit = has_exceeded_limit || CONTAINS(reinstalled_nodes, chosen_node);
-               cut_power(BIT(chosen_node));
-               lost_nodes = lost_nodes | BIT(chosen_node);
-               restore_spare_disk();
-               copied_nodes = 0;
-               has_old_disk = true
+               restore_old_disk()
+             }
+          :: d_step {  /* A whole machine from a backup. Its member file says no more than a lost one. */
+               IS_ALONE && CONTAINS(copied_nodes, chosen_node) ->
+               has_old_machine = true;
+               restore_old_disk();
+               lose_member_file()
              }
           :: d_step { CAN_FAIL && unmounted_nodes == 0 && (answering_nodes & copied_nodes) == 0 -> unmount_disks(); skip }
           :: d_step {  /* The mount hides what the node has sealed meanwhile. */

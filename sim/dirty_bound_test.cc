@@ -93,7 +93,9 @@ TEST_F(DirtyBoundTest, AlarmFreesTheImagesOfACheckpoint) {
   start_rewriting_job(80);
   const Future<wire::CutReplyT> checkpoint = start_cut();
   ASSERT_TRUE(wait_until([this] {
-    return sum_over_nodes(&Writeback::get_uncharged_image_count) > task_page_count_ * kNodeCount * 3 / 4;
+    return std::ranges::all_of(cluster->get_world().get_node_ids(), [this](NodeId node) {
+      return get_space(node).get_writeback().get_uncharged_image_count() > task_page_count_ * 3 / 4;
+    });
   }));
   const double predicted_seconds = get_status().predicted_freeze_seconds;
   const TimePoint alarm_time = cluster->get_scheduler().now();

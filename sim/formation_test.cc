@@ -441,8 +441,10 @@ TEST_F(Formation, LateNodeKeepsACutThatTwoOldDisksLack) {
   const CutId old_cut = save_value(kNode0, 1);
   run_for(5s);
   std::map<NodeId, SimulatedDisk::Snapshot> old_disks;
+  std::map<NodeId, MemberList> old_member_lists;
   for (const NodeId node : {kNode0, kNode1}) {
     old_disks[node] = cluster->get_machine(node).disk.take_snapshot();
+    old_member_lists[node] = *cluster->get_machine(node).member_file.read_members();
   }
   const CutId cut = save_value(kNode0, 2);
   run_for(1s);
@@ -451,7 +453,7 @@ TEST_F(Formation, LateNodeKeepsACutThatTwoOldDisksLack) {
   cluster->get_cut_oracle().begin_restore(old_cut);  // No disk that has `cut` answers in time.
   for (const auto& [node, old_disk] : old_disks) {
     cluster->get_machine(node).disk.restore_snapshot(old_disk);
-    cluster->get_machine(node).member_file.remove_file();
+    cluster->get_machine(node).member_file.restore_block_image(old_member_lists.at(node));
   }
   // The second formation begins above every version that node 2 has seen.
   for (int count = 0; count < 70; ++count) {

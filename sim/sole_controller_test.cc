@@ -1,6 +1,4 @@
 // The disk of the only controller hangs at an alarm, while a third node's join makes the leader replace the ensemble.
-#include <gtest/gtest-spi.h>
-
 #include "sim/scripted_cluster.h"
 
 namespace floe::sim {
@@ -34,7 +32,7 @@ TEST_F(SoleControllerTest, DiskHangsWhileTheNewEnsembleStarts) {
 TEST_F(SoleControllerTest, DiskHangsAsTheRecordNamesTheNewEnsemble) {
   ASSERT_TRUE(wait_until([this] { return cluster->get_record().controllers.size() == 3; }));
   const wire::CutReplyT reply = freeze_with_hung_disk();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply.outcome, wire::CutOutcome::kCompleted) << "L220", "L220");
+  EXPECT_EQ(reply.outcome, wire::CutOutcome::kCompleted) << reply.reason;
 }
 
 }  // namespace

@@ -17,7 +17,7 @@ from harness.processes import get_build_directory, get_program, run_floe, wait_u
 @pytest.fixture
 def lab(tmp_path):
     """A directory of `floe init`."""
-    (tmp_path / "hosts").write_text("node[1-3] A\n")
+    (tmp_path / "hosts").write_text("node[1-3] rack=A\n")
     run_floe("init", "--hosts", tmp_path / "hosts", "--out", tmp_path / "lab")
     return tmp_path / "lab"
 

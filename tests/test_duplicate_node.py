@@ -3,8 +3,7 @@
 import json
 import shutil
 import subprocess
-
-import pytest
+import time
 
 from harness.namespaces import NamespacedMachines
 from harness.processes import wait_until
@@ -38,7 +37,6 @@ def test_running_node_replaces_a_copy_that_it_accepted_by_the_member_that_the_le
         assert json.loads(machines.run("--json", "freeze", "--alarm").stdout)["result"] == "completed"
 
 
-@pytest.mark.xfail(reason="L57: a node and its copy each complete a majority across a partition", strict=True)
 def test_only_one_side_of_a_partition_with_a_copied_node_acknowledges_writes():
     with NamespacedMachines(4) as machines:
         start_cluster(machines, node_count=3, node_timeout="3s")
@@ -54,12 +52,11 @@ def test_only_one_side_of_a_partition_with_a_copied_node_acknowledges_writes():
         for node in range(4):
             machines.start(node)
 
-        def is_running(node):
-            status = json.loads(machines.run("--json", "status", node=node, exit_code=None).stdout)
-            return status.get("state") == "running"
+        def get_status(node):
+            return json.loads(machines.run("--json", "status", node=node, exit_code=None).stdout)
 
-        try:
-            wait_until(lambda: is_running(0) and is_running(2), "both sides are running", timeout=240)
-        except TimeoutError:
-            return  # A correct cluster runs on at most one side.
-        assert sum(run_client(machines, node, "increment", "--count=1")["count"] for node in (0, 2)) <= 1
+        wait_until(lambda: get_status(0).get("state") == "running", "the side of the original runs")
+        assert run_client(machines, 0, "increment", "--count=1")["count"] == 1
+        wait_until(lambda: "node 1 were copied" in get_status(2).get("reason", ""), "the other side names the copy")
+        time.sleep(4)  # Longer than the node timeout.
+        assert get_status(2)["state"] == "restoring"

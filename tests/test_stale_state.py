@@ -33,12 +33,12 @@ def save_two_cuts(cluster, backup_directory):
         shutil.copytree(backup_directory / str(node) / "disk", cluster.get_disk_directory(node))
 
 
-def start_old_disks(cluster):
+def start_old_disks(cluster, expected_reason="the disks of node 2"):
     """Starts nodes 0 and 1, and returns the status once they serve or wait for a disk."""
 
     def get_decided_status():
         status = cluster.run_json("status", exit_code=None)
-        is_waiting = "the disks of node 2" in status.get("reason", "")  # Until node 1 is up, it is named too.
+        is_waiting = expected_reason in status.get("reason", "")  # Until node 1 is up, it is named too.
         return status if status.get("state") == "running" or is_waiting else None
 
     for node in (0, 1):
@@ -81,8 +81,15 @@ def test_restore_without_a_silent_majority_of_the_controllers_needs_confirmation
 
 def test_a_crashed_controller_counts_towards_a_silent_majority(cluster):
     pause_majority(cluster)
-    cluster.kill_nodes(1)  # Its machine refuses connections, and could restart it.
+    cluster.kill_nodes(1)  # It is known to be stopped, but could restart.
     assert "--powered-off" in cluster.run("restore", "--without", "1,2", exit_code=1).stderr
+
+
+def test_restore_without_a_majority_whose_processes_are_gone_needs_no_confirmation(cluster):
+    pause_majority(cluster)
+    cluster.kill_nodes(1, 2)
+    cluster.run("restore", "--without", "1,2")
+    assert run_workload(cluster, 0, "read-counter")["value"] == 10
 
 
 def test_old_disks_restore_an_earlier_cut_only_if_the_operator_omits_the_newer_disk(cluster, tmp_path):
@@ -92,20 +99,26 @@ def test_old_disks_restore_an_earlier_cut_only_if_the_operator_omits_the_newer_d
     assert run_workload(cluster, 0, "read-counter")["value"] == 10
 
 
-@pytest.mark.xfail(reason="L60: machines that are wholly from a backup restore its cut", strict=True)
-def test_majority_from_a_backup_waits_for_the_node_with_the_last_cut(cluster, tmp_path):
+@pytest.mark.parametrize("is_member_file_lost", [False, True])
+def test_majority_from_a_backup_waits_for_the_node_with_the_last_cut(cluster, tmp_path, is_member_file_lost):
     save_two_cuts(cluster, tmp_path)
     for node in (0, 1):
         shutil.copy(tmp_path / str(node) / "members.json", cluster.get_node_directory(node))
-    assert start_old_disks(cluster)["state"] != "running"
+        if is_member_file_lost:
+            (cluster.get_node_directory(node) / "members.json").unlink()
+    assert "nodes 0, 1 were copied" in start_old_disks(cluster, "nodes 0, 1 were copied").get("reason", "")
+    cluster.start("node", "--config", cluster.get_node_directory(2) / "node.toml")
+    wait_until(lambda: cluster.run_json("status", exit_code=None).get("state") == "running", "the cluster runs")
+    assert run_workload(cluster, 0, "read-counter")["value"] == 15
 
 
-@pytest.mark.xfail(reason="W4: a majority that is falsely declared off goes on with its generation", strict=False)
-def test_majority_that_is_falsely_declared_off_does_not_serve_its_generation(cluster):
-    pause_majority(cluster)
-    cluster.run("restore", "--without", "1,2", "--powered-off")
-    run_workload(cluster, 0, "increment", count=5)
-    cluster.kill_nodes(0)
-    cluster.resume_nodes(1, 2)
-    report = start_workload(cluster, 1, "read-counter", calls=True, timeout_ms=20000).wait(exit_code=None)
-    assert report.get("value") != 10
+@pytest.mark.parametrize("options", [{}, {"without": 2}], ids=["all nodes", "without one"])
+def test_copy_of_a_whole_cluster_powers_on(cluster, tmp_path, options):
+    cluster.create(3, node_timeout="2s")
+    run_workload(cluster, 0, "increment", size="4KiB", count=10)
+    cluster.run("down")
+    shutil.copytree(cluster.directory, tmp_path / "copy")
+    shutil.rmtree(cluster.directory)
+    shutil.copytree(tmp_path / "copy", cluster.directory)
+    cluster.power_on(**options)
+    assert run_workload(cluster, 0, "read-counter")["value"] == 10

@@ -1,6 +1,6 @@
 # L220: The only controller's disk hangs while a third node joins
 
-State: partly fixed
+State: fixed
 
 - **Found by:** The simulator's `protected-alarm`.
 - **How it showed:** A cluster of two was changing to three controllers when that disk hung. An alarm's freeze took 32 s, and its
@@ -9,6 +9,6 @@ State: partly fixed
   leader tested their disks before it started the new ensemble, and with a version that they had already sealed.
 - **Fix:** It tests them once the ensemble runs, with a new version. If that fails, the old ensemble stays.
 - **Cost:** One more commit and seal for each change of controllers.
-- **Remains:** A hang between that seal and the next, a few milliseconds. The old ensemble has then committed its own end, and
-  only a formation can go on without the seal.
-- **Tests:** `sim/sole_controller_test.cc`. `DiskHangsAsTheRecordNamesTheNewEnsemble` is the expected failure.
+- **The last case:** After a hang between that seal and the next, only a formation can go on. It waited 10 s for the hung disk's promise, and then
+  one lease for its node. A node that knows of its failed disk now promises in memory at once, and the quorum does not count it.
+- **Tests:** `sim/sole_controller_test.cc`.

@@ -23,6 +23,7 @@ connection to a process that listens at another address. Tests: `MemberAddressRe
 accepted the copy, and refused the member that the leader admitted. The freeze failed under `PROTECTED`. A node now also takes the record's
 address of a member whenever that member's process changes. Test: tests/test_duplicate_node.py.
 
-**What cannot be fixed.** If no path leads to the original, a node receives the same messages as if that machine were off and its
-disk had been moved to another, which must work. It admits the copy as a restart.
-`test_only_one_side_of_a_partition_with_a_copied_node_acknowledges_writes` in tests/test_duplicate_node.py is an expected failure.
+**Across a partition.** A node and its copy each completed a majority. A copy now counts for no quorum until it has been admitted:
+see [copied nodes](../copied-nodes.md), and `test_only_one_side_of_a_partition_with_a_copied_node_acknowledges_writes`.
+
+**What cannot be fixed.** A block image that keeps the machine id is the same node to itself and to every peer.

@@ -1,6 +1,6 @@
 # L60: A node that missed a seal, or machines from a backup, served an earlier cut
 
-State: no fix possible
+State: partly fixed
 
 **Found by** an independent tester (a model), from the documented limit K1.
 
@@ -22,12 +22,15 @@ A node with an unreadable seal could also overwrite it with an older record. It 
 
 **Cost.** A restore without two disks reads the whole cut first. A cluster of one or two nodes waits for a seed that never joined.
 
-**What cannot be fixed.** Take machines whose disks, member files and seeds all come from one backup, and that are a majority of the
-members in it, while every other node is off. Their state and every message that they receive equal those after a power cut at the time
-of the backup, after which they must start. They restore the backup's cut. The other nodes keep the newer one, and refuse to join.
-Neither inode numbers nor the clock tell the two apart: a disk image keeps the former, and a cluster may be off for any time.
+**Machines wholly from a backup.** A majority whose disks and member files came from one backup restored its cut while the other nodes
+were off. Such machines now know that they are [copies](../copied-nodes.md), and wait for every member.
+
+**What cannot be fixed.** After a block image or a snapshot is put back on the same machine, its state and every message that it receives
+equal those after a power cut at the time of the backup. So do those of a backup whose members all answer, and that names none of the
+present ones. They restore the backup's cut. The other nodes keep the newer one, and refuse to join.
 
 **Tests.** `StaleState.NodeThatMissedTheLastSealWaitsForTheUnmountedDisks`, `NodeThatWasDroppedAtTheAlarmWaitsForTheOnlyDiskWithTheFreeze`,
 `CorruptDiskWaitsForTwoUnmountedOnes`, and `Formation.TwoMachinesFromABackupWaitForTheSeedsThatWereAddedLater`.
 `NodeWithALaterRecordKeepsItsDiskFromALeaderWithAnOldOne` shows the refusal once a node with the newer cut is on, which is the first
-moment at which the case can be detected. `test_stale_state.py` has the remaining case, as an expected failure.
+moment at which a block image can be detected.
+`CopiedNode` in the simulator and `test_majority_from_a_backup_waits_for_the_node_with_the_last_cut` have the backups.

@@ -91,7 +91,7 @@ Future<wire::ProbeReplyT> Bootstrap::answer_probe(NodeId sender, wire::ProbeRequ
   if (replica_.check_peer_lineage(request.lineage)) {
     discovery_.record_probe(sender, request);
     if (request.term != 0 && contains_node(request.failed_disks, options_.id) && replica_.is_generation_member()) {
-      co_await formation_.promise_term_without_disk(request.term, request.failed_disks.size());
+      co_await formation_.promise_term_without_disk(request.term, request.failed_disks.size(), request.must_mark_disks);
     } else if (request.term != 0) {
       co_await formation_.promise_term(request.term);
     }
@@ -116,6 +116,7 @@ Future<wire::ProbeReplyT> Bootstrap::answer_probe(NodeId sender, wire::ProbeRequ
   reply.later_members = seeds_.list_later_members(request.lineage.id(), request.record_term, request.record_version);
   const SealVersion last_seal = seeds_.get_last_seal(request.lineage.id());
   reply.formation_obstacle = formation_obstacle_;
+  reply.instance_id = seeds_.get_instance_id();
   formation_.report_faults(reply);
   reply.sealed_term = last_seal.term;
   reply.sealed_version = last_seal.version;
@@ -139,6 +140,12 @@ Future<std::vector<NodeId>> Bootstrap::list_live_nodes(Duration timeout) {
   co_return std::move(nodes);
 }
 
+Future<bool> Bootstrap::can_reach_most_controllers(Duration timeout) {
+  const std::vector<NodeId> controllers = replica_.get_record().controllers;
+  const ProbeReplies replies = co_await discovery_.probe_nodes(controllers, 0, timeout);
+  co_return 2 * replies.size() > controllers.size();
+}
+
 // Only a member of the running generation can lead it, and only a node with a record knows whom to wait for.
 bool Bootstrap::has_precedence(NodeId node, const wire::ProbeReplyT& reply) const {
   if (must_coordinate_ || !reply.is_candidate || node == options_.id) {
@@ -149,12 +156,13 @@ bool Bootstrap::has_precedence(NodeId node, const wire::ProbeReplyT& reply) cons
       replica_.is_fork(reply.record_term, reply.ancestry)) {
     return false;
   }
-  const auto get_order = [](bool is_generation_member, const wire::Lineage& lineage, NodeId id) {
-    return std::tuple(!is_generation_member, lineage.rank() < wire::LineageRank::kRecord, id);
+  const auto get_order = [](bool is_generation_member, bool lacks_disk, const wire::Lineage& lineage, NodeId id) {
+    return std::tuple(!is_generation_member, lacks_disk, lineage.rank() < wire::LineageRank::kRecord, id);
   };
   return !formation_.can_coordinate() ||
-         get_order(reply.is_generation_member, reply.lineage, node) <
-             get_order(replica_.is_generation_member(), replica_.get_sealed_lineage(), options_.id);
+         get_order(reply.is_generation_member, reply.must_lead_without_disk, reply.lineage, node) <
+             get_order(replica_.is_generation_member(), formation_.must_lead_without_disk(),
+                       replica_.get_sealed_lineage(), options_.id);
 }
 
 // The lowest nodes of a running cluster may have left long ago, and each silent batch costs a timeout.
@@ -260,7 +268,8 @@ Future<> Bootstrap::join(wire::ProbeReplyT referral) {
                                    .highest_epoch = get_highest_epoch_(),
                                    .rack = options_.rack,
                                    .is_generation_member = replica_.is_generation_member(),
-                                   .detached_process_id = options_.detached_process_id};
+                                   .detached_process_id = options_.detached_process_id,
+                                   .instance_id = seeds_.get_instance_id()};
   Future<ClusterRecord> call = messenger_.call<ClusterRecord>(referral.leader, request, kJoinTimeout);
   if (lock) {
     call = supervise_future(*this, std::move(call),

@@ -11,7 +11,8 @@ namespace floe {
 /// Finds a leader for a node that has none. It joins a running cluster, waits for the node that coordinates a
 /// Formation, or coordinates one itself.
 ///
-/// Members of the running generation have precedence as the coordinator, then nodes with a record, then the lowest id.
+/// Members of the running generation have precedence as the coordinator, first those whose disks work. Then come nodes
+/// with a record, then the lowest id.
 class Bootstrap : public AsyncScope {
  public:
   Bootstrap(wire::Router& router, Random& random, const NodeOptions& options, const CreationToken& creation_token,
@@ -39,6 +40,8 @@ class Bootstrap : public AsyncScope {
 
   /// Returns the attached members that answer now. A member of a generation omits those that have restarted.
   Future<std::vector<NodeId>> list_live_nodes(Duration timeout);
+  /// Whether a majority of the controllers answers now, restarted or not.
+  Future<bool> can_reach_most_controllers(Duration timeout);
 
   /// What this node is waiting for.
   const std::string& get_progress() const { return progress_; }

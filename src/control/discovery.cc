@@ -52,9 +52,10 @@ std::vector<NodeId> Discovery::list_known_nodes() const {
 }
 
 Future<wire::ProbeReplyT> Discovery::probe_node(NodeId node, uint64_t term, Duration timeout,
-                                                std::vector<NodeId> failed_disks) {
+                                                std::vector<NodeId> failed_disks, bool must_mark_disks) {
   const wire::ProbeRequestT request{.term = term,
                                     .failed_disks = std::move(failed_disks),
+                                    .must_mark_disks = must_mark_disks,
                                     .lineage = replica_.get_sealed_lineage(),
                                     .record_term = replica_.get_record().term,
                                     .record_version = replica_.get_record().version,
@@ -80,11 +81,11 @@ std::string Discovery::get_promise_error(NodeId node) const {
 }
 
 Future<ProbeReplies> Discovery::probe_nodes(std::vector<NodeId> nodes, uint64_t term, Duration timeout,
-                                            std::vector<NodeId> failed_disks) {
+                                            std::vector<NodeId> failed_disks, bool must_mark_disks) {
   std::vector<Future<wire::ProbeReplyT>> calls;
   calls.reserve(nodes.size());
   for (const NodeId node : nodes) {
-    calls.push_back(probe_node(node, term, timeout, failed_disks));
+    calls.push_back(probe_node(node, term, timeout, failed_disks, must_mark_disks));
   }
   ProbeReplies replies;
   for (size_t index = 0; index < nodes.size(); ++index) {

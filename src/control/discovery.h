@@ -33,10 +33,10 @@ class Discovery : public AsyncScope {
 
   /// A nonzero `term` asks for a promise: see ProbeRequest. Fails if `node` is of an unrelated lineage.
   Future<wire::ProbeReplyT> probe_node(NodeId node, uint64_t term, Duration timeout,
-                                       std::vector<NodeId> failed_disks = {});
+                                       std::vector<NodeId> failed_disks = {}, bool must_mark_disks = false);
   /// Omits the nodes for which `probe_node` fails.
   Future<ProbeReplies> probe_nodes(std::vector<NodeId> nodes, uint64_t term, Duration timeout,
-                                   std::vector<NodeId> failed_disks = {});
+                                   std::vector<NodeId> failed_disks = {}, bool must_mark_disks = false);
   /// Returns the nodes whose last reply named an unrelated lineage.
   std::vector<NodeId> list_unrelated_nodes() const { return {unrelated_nodes_.begin(), unrelated_nodes_.end()}; }
   /// Returns the disk error with which `node` refused the last request for a promise, or an empty string.

@@ -58,6 +58,9 @@ void EnsembleHost::handle_record_change() {
     }
   }
   const uint64_t previous = std::exchange(current_ensemble_, replica_.get_record().ensemble_id);
+  if (record_store_.is_remote_ensemble(previous) && replica_.get_record().leader != messenger_.get_self()) {
+    record_store_.set_remote_ensemble(0, {});
+  }
   for (uint8_t slot = 0; slot < 2; ++slot) {
     if (previous != current_ensemble_ && ensemble_by_slot_[slot] == previous) {
       stop_member(slot);
@@ -77,6 +80,7 @@ bool EnsembleHost::has_new_member_exited() const {
 }
 
 void EnsembleHost::stop_members() {
+  record_store_.set_remote_ensemble(0, {});
   stop_member(0);
   stop_member(1);
 }
@@ -105,6 +109,9 @@ Future<ClusterRecord> EnsembleHost::form_ensemble(ClusterRecord record, std::vec
   record.ensemble_id = random_() | 1;
   record.ensemble_written_bytes = 0;
   record.ensemble_slot = record.ensemble_slot == 0 ? 1 : 0;
+  if (!contains_node(record.controllers, messenger_.get_self())) {
+    record_store_.set_remote_ensemble(record.ensemble_id, record.controllers);
+  }
 
   wire::StartMemberRequestT request{.term = record.term,
                                     .ensemble_id = record.ensemble_id,
@@ -130,7 +137,14 @@ Future<ClusterRecord> EnsembleHost::form_ensemble(ClusterRecord record, std::vec
       co_await result;
     }
   }
-  co_await record_store_.read_value(record.ensemble_id, kFormationTimeout);
+  // A read through another node ends after kMetadataTimeout.
+  const TimePoint deadline = clock_.now() + kFormationTimeout;
+  Result<VersionedValue> value = co_await record_store_.read_value(record.ensemble_id, kFormationTimeout).as_result();
+  while (!value && record_store_.is_remote_ensemble(record.ensemble_id) && clock_.now() < deadline) {
+    co_await sleep_for(clock_, kRetryDelay);
+    value = co_await record_store_.read_value(record.ensemble_id, kMetadataTimeout).as_result();
+  }
+  co_await value;
   co_return std::move(record);
 }
 
@@ -159,7 +173,7 @@ Future<uint64_t> EnsembleHost::write_record(uint64_t ensemble_id, uint64_t revis
   count_probe<"control.ambiguous_write">();
   // If most members have exited, only a new ensemble helps, and none is formed while this node leads.
   const TimePoint deadline = clock_.now() + kLeaderlessTimeout;
-  while (!written && metadata_.is_member_running(ensemble_id) && clock_.now() < deadline) {
+  while (!written && has_access(ensemble_id) && clock_.now() < deadline) {
     spdlog::warn("retrying a write to etcd: {}", written.error().message);
     co_await sleep_for(clock_, kRetryDelay);
     const Result<StoredRecord> stored = co_await read_record(ensemble_id).as_result();
@@ -213,8 +227,9 @@ Future<> EnsembleHost::replicate_record(const ClusterRecord& record, const std::
 
 Future<> EnsembleHost::replicate_to_majority(const ClusterRecord& record) {
   std::vector<NodeId> other_controllers = record.controllers;
-  std::erase(other_controllers, messenger_.get_self());
-  return replicate_record(record, other_controllers, record.controllers.size() / 2, Replication::kAdopt);
+  const size_t own_count = std::erase(other_controllers, messenger_.get_self());
+  return replicate_record(record, other_controllers, record.controllers.size() / 2 + 1 - own_count,
+                          Replication::kAdopt);
 }
 
 }  // namespace floe

@@ -27,7 +27,13 @@ class EnsembleHost : public AsyncScope {
 
   /// Whether this node runs a member of the ensemble that its record names.
   bool is_member_running() const { return metadata_.is_member_running(replica_.get_record().ensemble_id); }
-  /// Also false while that member answers no reads, because it hangs or cannot reach the other members.
+  /// Whether this node can use `ensemble_id`: it runs a member, or has formed the ensemble of other nodes, and has not
+  /// called `stop_members` since.
+  bool has_access(uint64_t ensemble_id) const {
+    return metadata_.is_member_running(ensemble_id) || record_store_.is_remote_ensemble(ensemble_id);
+  }
+  /// Unlike `is_member_running`, also false while that member answers no reads, because it hangs or cannot reach the
+  /// other members.
   bool is_member_serving() const {
     return is_member_running() && unresponsive_ensemble_ != replica_.get_record().ensemble_id;
   }
@@ -42,7 +48,7 @@ class EnsembleHost : public AsyncScope {
   /// Whether the member of an ensemble that was being formed has exited by itself, or did not start.
   bool has_new_member_exited() const;
 
-  /// Names a new ensemble of `controllers`, which include this node, in `record`, and completes once it serves.
+  /// Names a new ensemble of `controllers` in `record`, and completes once it serves.
   Future<ClusterRecord> form_ensemble(ClusterRecord record, std::vector<NodeId> controllers);
 
   Future<StoredRecord> read_record(uint64_t ensemble_id);

@@ -23,6 +23,12 @@ bool has_recorded_disk(const wire::MemberT& member, const wire::ProbeReplyT& rep
   return member.disk_id == 0 || member.disk_id == reply.disk_id;
 }
 
+/// Whether the node has the member's disk or a copy of it, but is not the installation that the record names.
+bool is_copy(const wire::MemberT& member, const wire::ProbeReplyT& reply) {
+  return member.instance_id != 0 && member.instance_id != reply.instance_id && !reply.is_generation_member &&
+         has_recorded_disk(member, reply);
+}
+
 /// Whether the record in `reply` is at least as new as each one whose seal the node has acknowledged.
 bool has_all_seals(const wire::MemberT& member, const wire::ProbeReplyT& reply) {
   return reply.is_generation_member ||
@@ -55,6 +61,14 @@ bool can_continue_generation(const Replica& replica) {
   return replica.is_generation_member() && replica.get_record().mode == wire::Mode::kRunning;
 }
 
+/// Whether every member answers, and the others are no quorum without `nodes`.
+bool are_needed_for_quorum(const ClusterRecord& record, const ProbeReplies& replies, const std::vector<NodeId>& nodes) {
+  const std::vector<NodeId> members = list_attached_nodes(record);
+  return !nodes.empty() && std::ranges::all_of(members, [&](NodeId node) { return replies.contains(node); }) &&
+         (nodes.size() > kMaxSilentCount || !has_majority_without(members, nodes) ||
+          !has_majority_without(record.controllers, nodes));
+}
+
 std::string describe_promise_error(NodeId node, const std::string& error) {
   return fmt::format("node {} cannot write to its disk: {}", node, error);
 }
@@ -83,9 +97,15 @@ Formation::Formation(wire::Router& router, Random& random, const NodeOptions& op
 
 bool Formation::is_leaderless() const { return replica_.get_leader_silence() >= kLeaderlessTimeout; }
 
-bool Formation::can_coordinate() const {
-  return clock_.now() - promise_start_time_.value_or(clock_.now()) < kPromiseTimeout &&
-         !is_within_backoff(member_failure_time_) && !has_failed_disk_();
+bool Formation::has_local_fault() const {
+  return clock_.now() - promise_start_time_.value_or(clock_.now()) >= kPromiseTimeout ||
+         is_within_backoff(member_failure_time_) || has_failed_disk_();
+}
+
+bool Formation::can_coordinate() const { return !has_local_fault() || can_continue_generation(replica_); }
+
+bool Formation::must_lead_without_disk() const {
+  return can_continue_generation(replica_) && (has_local_fault() || !own_promise_error_.empty());
 }
 
 bool Formation::is_within_backoff(std::optional<TimePoint> failure_time) const {
@@ -95,6 +115,7 @@ bool Formation::is_within_backoff(std::optional<TimePoint> failure_time) const {
 void Formation::report_faults(wire::ProbeReplyT& reply) const {
   reply.has_failed_disk = has_failed_disk_();
   reply.has_member_exited = is_within_backoff(member_exit_time_);
+  reply.must_lead_without_disk = must_lead_without_disk();
 }
 
 Result<> Formation::begin_promise(uint64_t term) {
@@ -111,9 +132,12 @@ Result<> Formation::begin_promise(uint64_t term) {
   return Ok{};
 }
 
-Future<> Formation::promise_term_without_disk(uint64_t term, size_t failed_disk_count) {
+Future<> Formation::promise_term_without_disk(uint64_t term, size_t failed_disk_count, bool must_mark_disk) {
   FLOE_RETURN_IF_ERROR(begin_promise(term));
   replica_.promise_term(term).detach();
+  if (!must_mark_disk) {
+    return Ok{};
+  }
   const ClusterRecord& record = replica_.get_record();
   const std::vector<NodeId> members = list_attached_nodes(record);
   // Without its battery nodes, a minority can be a quorum.
@@ -146,12 +170,21 @@ void Formation::reset_search() {
   is_excluded_ = lacks_quorum_ = false;
   quorum_start_time_.reset();
   promise_start_time_.reset();
+  own_promise_error_.clear();
 }
 
 Future<StoredRecord> Formation::form_leader(ProbeReplies replies, Callback on_quorum) {
   co_await adopt_newest_record(replies);
   const std::vector<NodeId> silent_seeds = co_await probe_other_seeds();
-  co_await check_quorum(replies, silent_seeds);
+  std::vector<NodeId> diskless_voters = list_diskless_voters(replies);
+  const bool must_mark_disks = are_needed_for_quorum(replica_.get_record(), replies, diskless_voters);
+  std::vector<NodeId> uncounted_voters = must_mark_disks ? std::vector<NodeId>() : diskless_voters;
+  // Their disks may work again, so they are asked for durable promises if no quorum exists without them.
+  if (!uncounted_voters.empty() && !check_quorum(replies, silent_seeds, uncounted_voters) && lacks_quorum_) {
+    diskless_voters.clear();
+    uncounted_voters.clear();
+  }
+  co_await check_quorum(replies, silent_seeds, uncounted_voters);
   co_await check_absent_controllers(discovery_.get_absent_nodes());
   if (clock_.now() < backoff_end_time_) {
     co_return make_error(
@@ -162,11 +195,10 @@ Future<StoredRecord> Formation::form_leader(ProbeReplies replies, Callback on_qu
   const uint64_t term = choose_term(replies);
   std::vector<NodeId> voters;
   std::ranges::copy(std::views::keys(replies), std::back_inserter(voters));
-  const std::vector<NodeId> diskless_voters = list_diskless_voters(replies);
   const TimePoint round_start_time = clock_.now();
-  replies = co_await discovery_.probe_nodes(voters, term, kPromiseTimeout, diskless_voters);
+  replies = co_await discovery_.probe_nodes(voters, term, kPromiseTimeout, diskless_voters, must_mark_disks);
   std::erase_if(voters, [&](NodeId node) { return replies.contains(node); });
-  if (!diskless_voters.empty() && !voters.empty()) {
+  if (must_mark_disks && !voters.empty()) {
     co_return make_error(ErrorCode::kUnavailable, "waiting for {}, since the disks of {} have failed",
                          describe_nodes(voters), describe_nodes(diskless_voters));
   }
@@ -175,7 +207,7 @@ Future<StoredRecord> Formation::form_leader(ProbeReplies replies, Callback on_qu
   if (!voters.empty() && can_continue_generation(replica_)) {
     quorum_start_time_ = quorum_start_time_.value_or(round_start_time);
   }
-  co_await check_quorum(replies, silent_seeds);
+  co_await check_quorum(replies, silent_seeds, uncounted_voters);
   if (replica_.get_record().term >= term) {
     co_return make_error(ErrorCode::kConflict, "node {} has started the cluster", replica_.get_record().leader);
   }
@@ -184,6 +216,10 @@ Future<StoredRecord> Formation::form_leader(ProbeReplies replies, Callback on_qu
   ClusterRecord record = make_first_record(replies, term);
   voters = subtract_nodes(list_attached_nodes(record), diskless_voters);
   std::erase_if(voters, [&](NodeId node) { return !replies.contains(node); });
+  if (voters.empty()) {
+    co_return make_error(ErrorCode::kUnavailable, "waiting for a node that can write to its disk");
+  }
+  const bool has_own_disk = contains_node(voters, options_.id);
   std::ranges::stable_sort(
       voters, {}, [&](NodeId node) { return std::pair(node != options_.id, find_member(record, node)->is_battery); });
   std::vector<NodeId> faulty_nodes = voters;
@@ -193,7 +229,7 @@ Future<StoredRecord> Formation::form_leader(ProbeReplies replies, Callback on_qu
   Result<ClusterRecord> formed =
       co_await ensembles_.form_ensemble(std::move(record), std::move(controllers)).as_result();
   // A promise to another node also stops the member.
-  if (!formed && replica_.get_promised_term() == term && !ensembles_.is_any_member_running()) {
+  if (!formed && has_own_disk && replica_.get_promised_term() == term && !ensembles_.is_any_member_running()) {
     member_failure_time_ = clock_.now();
   }
   record = co_await std::move(formed);
@@ -205,22 +241,22 @@ Future<StoredRecord> Formation::form_leader(ProbeReplies replies, Callback on_qu
   co_await ensembles_.replicate_record(record, voters, required_count, Replication::kSeal);
   const uint64_t revision = co_await ensembles_.write_record(record.ensemble_id, 0, record);
   count_probe<"control.formation">();
+  if (!has_own_disk) {
+    count_probe<"control.formation_without_disk">();
+  }
   co_return StoredRecord{std::move(record), revision};
 }
 
 std::vector<NodeId> Formation::list_diskless_voters(const ProbeReplies& replies) const {
-  const ClusterRecord& record = replica_.get_record();
-  const std::vector<NodeId> members = list_attached_nodes(record);
-  if (!replica_.is_generation_member() ||
-      !std::ranges::all_of(members, [&](NodeId node) { return replies.contains(node); })) {
-    return {};
-  }
-  std::vector<NodeId> nodes = members;
-  std::erase_if(
-      nodes, [&](NodeId node) { return !replies.at(node).has_failed_disk || !replies.at(node).is_generation_member; });
-  const bool are_needed = nodes.size() > kMaxSilentCount || !has_majority_without(members, nodes) ||
-                          !has_majority_without(record.controllers, nodes);
-  return are_needed && !contains_node(nodes, options_.id) ? nodes : std::vector<NodeId>();
+  std::vector<NodeId> voters = list_attached_nodes(replica_.get_record());
+  std::erase_if(voters, [&](NodeId node) { return !replies.contains(node); });
+  std::vector<NodeId> nodes = voters;
+  std::erase_if(nodes, [&](NodeId node) {
+    const wire::ProbeReplyT& reply = replies.at(node);
+    return node == options_.id ? !must_lead_without_disk() : !reply.has_failed_disk || !reply.is_generation_member;
+  });
+  const bool has_coordinator = contains_node(nodes, options_.id) || !has_failed_disk_();
+  return replica_.is_generation_member() && has_coordinator && nodes != voters ? nodes : std::vector<NodeId>();
 }
 
 Future<> Formation::check_absent_controllers(std::vector<NodeId> absent_nodes) {
@@ -235,7 +271,7 @@ Future<> Formation::check_absent_controllers(std::vector<NodeId> absent_nodes) {
   const std::array batches{expected_nodes, subtract_nodes(nodes, expected_nodes)};
   for (const std::vector<NodeId>& batch : batches) {
     const ProbeReplies replies = co_await discovery_.probe_nodes(batch, 0, kAnswerTimeout / 2);
-    // A machine that refuses connections is on, so its node may restart and form a majority with a silent one.
+    // A stopped node may restart and form a majority with a silent one.
     const bool is_any_silent = std::ranges::any_of(batch, [&](NodeId node) {
       return !replies.contains(node) && !network_.is_known_to_be_stopped(node) &&
              !contains_node(discovery_.list_unrelated_nodes(), node);
@@ -254,7 +290,7 @@ Future<> Formation::check_absent_controllers(std::vector<NodeId> absent_nodes) {
   }
   co_return make_error(ErrorCode::kConflict,
                        "a majority of the controllers ({}) may be only cut off or paused, and would keep acknowledging "
-                       "writes; bring them back, or power them off and run `floe restore --without {} --powered-off`",
+                       "writes; bring them back, or stop them and run `floe restore --without {} --powered-off`",
                        describe_nodes(nodes), format_node_list(absent_nodes));
 }
 
@@ -449,7 +485,29 @@ Result<> Formation::check_added_seeds(const ProbeReplies& replies, std::vector<N
                     describe_nodes(silent_seeds));
 }
 
-Result<> Formation::check_quorum(const ProbeReplies& replies, const std::vector<NodeId>& silent_seeds) {
+bool Formation::has_quorum_without(ProbeReplies replies, std::vector<NodeId> silent_nodes,
+                                   const std::vector<NodeId>& uncounted_nodes) const {
+  const ClusterRecord& record = replica_.get_record();
+  if (!is_created(record) || !replies.contains(options_.id)) {
+    return false;
+  }
+  for (const NodeId node : uncounted_nodes) {
+    if (replies.erase(node) > 0) {
+      silent_nodes.push_back(node);
+    }
+  }
+  std::ranges::sort(silent_nodes);
+  const size_t silent_controller_count =
+      std::ranges::count_if(record.controllers, [&](NodeId node) { return contains_node(silent_nodes, node); });
+  const bool has_quorum =
+      (silent_nodes.size() <= kMaxSilentCount && 2 * count_intact_disks(replies) > list_expected_voters().size()) ||
+      (can_continue_generation(replica_) && has_quorum_without_rack(record, replies));
+  return (has_quorum || has_mains_quorum(replies, silent_nodes)) &&
+         2 * silent_controller_count <= record.controllers.size();
+}
+
+Result<> Formation::check_quorum(const ProbeReplies& replies, const std::vector<NodeId>& silent_seeds,
+                                 std::vector<NodeId> uncounted_voters) {
   lacks_quorum_ = false;
   FLOE_RETURN_IF_ERROR(check_disks(replies));
   FLOE_RETURN_IF_ERROR(check_later_members(replies));
@@ -461,30 +519,30 @@ Result<> Formation::check_quorum(const ProbeReplies& replies, const std::vector<
   const ClusterRecord& record = replica_.get_record();
   const std::vector<NodeId> expected_nodes = list_expected_voters();
   std::vector<NodeId> silent_nodes;
+  std::vector<NodeId> copies;
   for (const NodeId node : expected_nodes) {
     const auto reply = replies.find(node);
     if (reply == replies.end()) {
       silent_nodes.push_back(node);
     } else if (!reply->second.is_leaderless) {
       return make_error(ErrorCode::kUnavailable, "waiting for the election of a leader");
+    } else if (const wire::MemberT* member = find_member(record, node); member && is_copy(*member, reply->second)) {
+      copies.push_back(node);
     }
+  }
+  if (silent_nodes.empty() && !uncounted_voters.empty() && !has_quorum_without(replies, {}, uncounted_voters)) {
+    lacks_quorum_ = true;
+    return make_error(ErrorCode::kUnavailable, "waiting for the disks of {}", describe_nodes(uncounted_voters));
   }
   // With at most 2 intact disks, every seal may be stale, so wait for the remaining seeds.
   if (silent_nodes.empty() && (silent_seeds.empty() || count_intact_disks(replies) > kMaxSilentCount)) {
     return Ok{};
   }
 
-  const size_t silent_controller_count =
-      std::ranges::count_if(record.controllers, [&](NodeId node) { return contains_node(silent_nodes, node); });
   // A generation that continues keeps its silent nodes, and may have a freeze to complete.
   const bool continues_generation = can_continue_generation(replica_);
-  const bool has_quorum =
-      (silent_nodes.size() <= kMaxSilentCount && 2 * count_intact_disks(replies) > expected_nodes.size()) ||
-      (continues_generation && has_quorum_without_rack(record, replies));
-  const bool can_proceed_without =
-      silent_nodes.empty() ||
-      (is_created(record) && (has_quorum || has_mains_quorum(replies, silent_nodes)) &&
-       2 * silent_controller_count <= record.controllers.size() && replies.contains(options_.id));
+  std::ranges::copy(copies, std::back_inserter(uncounted_voters));
+  const bool can_proceed_without = silent_nodes.empty() || has_quorum_without(replies, silent_nodes, uncounted_voters);
   lacks_quorum_ = !can_proceed_without;
   // The silence of a node means nothing while this one may have been the first to start, or cut off itself.
   quorum_start_time_ = can_proceed_without ? std::optional(quorum_start_time_.value_or(clock_.now())) : std::nullopt;
@@ -503,6 +561,11 @@ Result<> Formation::check_quorum(const ProbeReplies& replies, const std::vector<
     if (const std::string error = discovery_.get_promise_error(node); !error.empty()) {
       cause = describe_promise_error(node, error);
     }
+  }
+  if (!can_proceed_without && !copies.empty()) {
+    count_probe<"control.copy_not_counted">();
+    cause = fmt::format("the directories of {} were copied or reinstalled, so they may be old or run twice",
+                        describe_nodes(copies));
   }
   return make_error(ErrorCode::kUnavailable, "waiting for {}{}{}", describe_nodes(silent_nodes),
                     cause.empty() ? "" : fmt::format(" ({})", cause),
@@ -554,6 +617,7 @@ ClusterRecord Formation::make_first_record(const ProbeReplies& promises, uint64_
   for (const auto& [node, promise] : promises) {
     if (wire::MemberT* member = find_member(record, node)) {
       member->address = promise.address;
+      member->instance_id = promise.instance_id;
     }
     // The epoch of a stop point is not replicated either.
     if (promise.is_generation_member) {

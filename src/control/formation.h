@@ -23,16 +23,18 @@ class Formation : public AsyncScope {
   // The voter's part.
 
   bool is_leaderless() const;
-  /// False if the disk has failed or has not taken a promise in time, or this node's etcd member failed in a recent
-  /// formation. Another node then coordinates.
+  /// False if this node has a local fault, and no memory of a running generation. Another node then coordinates.
   bool can_coordinate() const;
+  /// Whether this node has such memory, but its disk takes no promise or no etcd member. As the coordinator it then
+  /// neither votes nor becomes a controller.
+  bool must_lead_without_disk() const;
   /// Completes once the promise is durable. Fails with kConflict if this node has a leader or a higher promise.
   Future<> promise_term(uint64_t term);
-  /// The same for a node whose data disk has failed. The member file marks the disk as old instead, so that a later
-  /// formation that hears from this node waits for all others. That write is awaited only if such nodes could start a
-  /// cluster by themselves.
-  Future<> promise_term_without_disk(uint64_t term, size_t failed_disk_count);
-  /// Sets `has_failed_disk` and `has_member_exited`.
+  /// The same, in memory only, for a node whose data disk has failed. If the quorum counts it, the member file must
+  /// mark the disk as old, so that a later formation that hears from this node waits for all others. That write is
+  /// awaited only if such nodes could start a cluster by themselves.
+  Future<> promise_term_without_disk(uint64_t term, size_t failed_disk_count, bool must_mark_disk);
+  /// Sets `has_failed_disk`, `has_member_exited` and `must_lead_without_disk`.
   void report_faults(wire::ProbeReplyT& reply) const;
 
   // The coordinator's part.
@@ -57,8 +59,11 @@ class Formation : public AsyncScope {
  private:
   /// Checks that `term` may be promised, and stops this node's etcd members.
   Result<> begin_promise(uint64_t term);
+  /// Whether the disk has failed or has not taken a promise in time, or this node's etcd member failed in a recent
+  /// formation.
+  bool has_local_fault() const;
   bool is_within_backoff(std::optional<TimePoint> failure_time) const;
-  /// Returns the voters with failed disks if the formation cannot do without them, and every voter answers.
+  /// Returns the members of the generation whose disks can store no promise, unless no other voter answers.
   std::vector<NodeId> list_diskless_voters(const ProbeReplies& replies) const;
   Future<> adopt_newest_record(ProbeReplies replies);
   /// Returns the silent ones among the seeds that are no attached members. Fails if one has a record with other
@@ -81,7 +86,13 @@ class Formation : public AsyncScope {
   Result<> check_ancestries(const ProbeReplies& replies) const;
   /// Fails if the seeds name nodes that were added after the record, and every disk that has it may be an old copy.
   Result<> check_added_seeds(const ProbeReplies& replies, std::vector<NodeId> silent_seeds) const;
-  Result<> check_quorum(const ProbeReplies& replies, const std::vector<NodeId>& silent_seeds);
+  /// Whether the formation may go on without `silent_nodes`, if it ignores the replies of `uncounted_nodes` too.
+  bool has_quorum_without(ProbeReplies replies, std::vector<NodeId> silent_nodes,
+                          const std::vector<NodeId>& uncounted_nodes) const;
+  /// The promises of `uncounted_voters` are not durable. While a voter is silent, copies do not count either, since
+  /// their originals may vote elsewhere or have later seals.
+  Result<> check_quorum(const ProbeReplies& replies, const std::vector<NodeId>& silent_seeds,
+                        std::vector<NodeId> uncounted_voters);
   uint64_t choose_term(const ProbeReplies& replies) const;
   ClusterRecord make_first_record(const ProbeReplies& promises, uint64_t term);
 

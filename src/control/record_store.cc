@@ -42,14 +42,23 @@ RecordStore::RecordStore(wire::Router& router, MetadataStore& metadata, const Re
       });
 }
 
+void RecordStore::set_remote_ensemble(uint64_t ensemble_id, std::vector<NodeId> members) {
+  remote_ensemble_ = ensemble_id;
+  remote_members_ = std::move(members);
+  proxy_ = remote_members_.empty() ? proxy_ : remote_members_.front();
+}
+
 bool RecordStore::may_use_proxy(uint64_t ensemble_id) const {
   const ClusterRecord& record = replica_.get_record();
-  return record.leader == messenger_.get_self() && record.ensemble_id == ensemble_id &&
-         metadata_.is_member_running(ensemble_id);
+  return is_remote_ensemble(ensemble_id) ||
+         (record.leader == messenger_.get_self() && record.ensemble_id == ensemble_id &&
+          metadata_.is_member_running(ensemble_id));
 }
 
 NodeId RecordStore::choose_member(uint64_t ensemble_id) const {
-  return proxy_ensemble_ == ensemble_id && may_use_proxy(ensemble_id) ? proxy_ : messenger_.get_self();
+  return (proxy_ensemble_ == ensemble_id || is_remote_ensemble(ensemble_id)) && may_use_proxy(ensemble_id)
+             ? proxy_
+             : messenger_.get_self();
 }
 
 Future<VersionedValue> RecordStore::read_value(uint64_t ensemble_id, Duration timeout) {
@@ -59,6 +68,9 @@ Future<VersionedValue> RecordStore::read_value(uint64_t ensemble_id, Duration ti
   read_through(member, ensemble_id, timeout).then(guard([this, member, reply](Result<VersionedValue> result) {
     if (!result && member == proxy_) {
       clear_proxy();
+      if (const auto next = std::ranges::upper_bound(remote_members_, member); !remote_members_.empty()) {
+        proxy_ = next == remote_members_.end() ? remote_members_.front() : *next;
+      }
     }
     reply->set(std::move(result));
   }));
@@ -81,7 +93,8 @@ Future<> RecordStore::read_through_others(NodeId slow_member, uint64_t ensemble_
   if (!reply->is_pending() || !may_use_proxy(ensemble_id)) {
     co_return Ok{};
   }
-  for (const NodeId member : subtract_nodes(replica_.get_record().controllers, {slow_member})) {
+  const auto& members = is_remote_ensemble(ensemble_id) ? remote_members_ : replica_.get_record().controllers;
+  for (const NodeId member : subtract_nodes(members, {slow_member})) {
     read_through(member, ensemble_id, timeout)
         .then(guard([this, member, ensemble_id, reply](Result<VersionedValue> result) {
           if (result && reply->is_pending()) {

@@ -9,6 +9,7 @@ namespace floe {
 ///
 /// etcd's traffic is not relayed, so one broken link can cut the leader's member off from etcd's leader. The leader
 /// then uses the member of another controller, its *proxy*. Every member is linearizable, so any of them will do.
+/// A leader that has formed an ensemble without its own disk has no member, and always uses a proxy.
 class RecordStore : public AsyncScope {
  public:
   RecordStore(wire::Router& router, MetadataStore& metadata, const Replica& replica);
@@ -17,9 +18,12 @@ class RecordStore : public AsyncScope {
   Future<uint64_t> compare_and_swap(uint64_t ensemble_id, uint64_t expected_revision, Buffer value);
   /// Call it when the local member answers.
   void clear_proxy() { proxy_ensemble_ = 0; }
+  /// This node uses `ensemble_id` through `members`, of which it is none. An id of 0 ends that.
+  void set_remote_ensemble(uint64_t ensemble_id, std::vector<NodeId> members);
+  bool is_remote_ensemble(uint64_t ensemble_id) const { return ensemble_id != 0 && ensemble_id == remote_ensemble_; }
 
  private:
-  /// Whether this node leads `ensemble_id`, and has not stopped its member, as a promise to a formation does.
+  /// Whether this node leads `ensemble_id`, and has not left it, as it does for a promise to a formation.
   bool may_use_proxy(uint64_t ensemble_id) const;
   /// Returns the proxy, or this node.
   NodeId choose_member(uint64_t ensemble_id) const;
@@ -35,6 +39,8 @@ class RecordStore : public AsyncScope {
   NodeId proxy_ = NodeId::kNone;
   /// The ensemble for which `proxy_` is valid, or 0.
   uint64_t proxy_ensemble_ = 0;
+  uint64_t remote_ensemble_ = 0;
+  std::vector<NodeId> remote_members_;
 };
 
 }  // namespace floe

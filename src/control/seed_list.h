@@ -35,6 +35,7 @@ class SeedList : public AsyncScope {
   void record_publication(uint64_t version);
   /// Completes once every change has been written, or the write has failed.
   Future<> write_file();
+  uint64_t get_instance_id() const { return file_.get_instance_id(); }
   bool has_write_failed() const { return has_write_failed_; }
 
  private:

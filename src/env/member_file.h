@@ -35,6 +35,9 @@ class MemberFile {
   virtual Result<MemberList> read_members() = 0;
   /// Atomically and durably replaces the file. Calls take effect in order.
   virtual Future<> write_members(MemberList members) = 0;
+  /// Identifies this installation of the node. `read_members` draws a new id if the file is absent or is a copy, which
+  /// may be old, and whose original may run elsewhere. 0 if the machine cannot store an id.
+  virtual uint64_t get_instance_id() const = 0;
 };
 
 }  // namespace floe

@@ -80,10 +80,20 @@ bool Broadcaster::has_failed_disk(NodeId node) const {
          2 * std::ranges::count_if(nodes, has_failed) <= std::ssize(nodes);
 }
 
+// A new leader of a running generation publishes before it can exclude a full disk, and a leader without its disk
+// readmits the nodes that could replace that disk. Either may only do without a minority.
+bool Broadcaster::blocks_takeover(NodeId node) const {
+  const ClusterRecord& record = writer_.get_record();
+  const bool is_diskless_leader = node == record.leader && !contains_node(record.controllers, node);
+  return full_nodes_.contains(node) && record.mode == wire::Mode::kRunning &&
+         (published_version_ == 0 || is_diskless_leader) &&
+         2 * full_nodes_.size() <= list_attached_nodes(record).size();
+}
+
 // No node is dropped once a freeze has committed, so a dead one would block its report, and any new leader.
 bool Broadcaster::is_bypassed(NodeId node) const {
   const ClusterRecord& record = writer_.get_record();
-  return contains_node(bypassed_nodes_, node) || has_failed_disk(node) ||
+  return contains_node(bypassed_nodes_, node) || has_failed_disk(node) || blocks_takeover(node) ||
          (full_nodes_.contains(node) && find_member(record, node)->is_disk_excluded) ||
          (record.mode == wire::Mode::kFrozen &&
           std::min(monitor_.get_silence(node), monitor_.get_quorum_contact_time()) >= kLeaderlessTimeout);

@@ -103,6 +103,7 @@ class Broadcaster : public AsyncScope {
   }
 
   bool has_failed_disk(NodeId node) const;
+  bool blocks_takeover(NodeId node) const;
   bool is_bypassed(NodeId node) const;
   /// Returns those of `nodes` that have sealed the record, and updates `stalled_nodes_`.
   Future<std::vector<NodeId>> request_seals(std::vector<NodeId> nodes, const wire::PublishRequestT& request);

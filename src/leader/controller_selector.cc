@@ -25,6 +25,10 @@ bool can_form_without_disks(const LeaderContext& context, const std::vector<Node
          });
 }
 
+bool has_unreachable_participant(const LeaderContext& context) {
+  return !context.monitor.select_unreachable(list_participants(context.get_record())).empty();
+}
+
 }  // namespace
 
 Future<> ControllerSelector::run() {
@@ -46,6 +50,24 @@ bool ControllerSelector::has_working_member(NodeId node) const {
   const NodeHealth& health = context_.monitor.get_health(node);
   return contains_node(context_.get_record().controllers, node) &&
          (health.last_round < first_valid_round_ || !health.report || health.report->is_member_running);
+}
+
+Future<> ControllerSelector::transfer_leadership(NodeId successor) {
+  // A successor would start to count the silence of a node anew, and may be that very node.
+  if (has_unreachable_participant(context_)) {
+    co_return Ok{};
+  }
+  const StopController::Permit permit = co_await stops_.acquire();
+  // Machines halt after a freeze, and a successor that lacks their seals could not tell the others that they are safe.
+  // Checkpoints and exports may always be waiting, and their requests are repeated at the successor.
+  if (!cuts_.is_freezing() &&
+      (!stops_.is_frozen() || contains_node(list_leaving_nodes(context_.get_record()), context_.options.id))) {
+    count_probe<"control.leadership_transfer">();
+    const wire::CampaignRequestT request;
+    co_await permit->make_preemptible(messenger_.call(successor, request, 2 * kMetadataTimeout));
+    co_await sleep_for(context_.clock, kAnswerTimeout);  // Its first heartbeat ends this leadership.
+  }
+  co_return Ok{};
 }
 
 Future<> ControllerSelector::adjust_controllers() {
@@ -76,6 +98,14 @@ Future<> ControllerSelector::adjust_controllers() {
         has_working_member(node) && context_.monitor.get_silence(node) < context_.options.node_timeout;
     return context_.monitor.has_restarted(node) || (!context_.monitor.is_reachable(node) && !is_tolerated);
   });
+  // A leader that has formed the ensemble without its disk leaves any change of it to a controller with memory.
+  if (!contains_node(record.controllers, self)) {
+    std::erase_if(candidates, [this](NodeId node) { return !has_working_member(node); });
+    if (!candidates.empty()) {
+      co_await transfer_leadership(candidates.front());
+    }
+    co_return Ok{};
+  }
   for (const NodeId node : record.controllers) {
     if (!has_working_member(node)) {
       failure_round_by_node_[node] = context_.monitor.get_round();
@@ -101,23 +131,8 @@ Future<> ControllerSelector::adjust_controllers() {
   }
 
   if (!contains_node(controllers, self)) {
-    // A successor would start to count the silence of a node anew, and may be that very node.
-    if (!context_.monitor.select_unreachable(list_participants(record)).empty()) {
-      co_return Ok{};
-    }
-    const NodeId successor = candidates.front();
-    if (has_working_member(successor)) {
-      const StopController::Permit permit = co_await stops_.acquire();
-      // Machines halt after a freeze, and a successor that lacks their seals could not tell the others that they are
-      // safe. Checkpoints and exports may always be waiting, and their requests are repeated at the successor.
-      if (!cuts_.is_freezing() &&
-          (!stops_.is_frozen() || contains_node(list_leaving_nodes(context_.get_record()), self))) {
-        count_probe<"control.leadership_transfer">();
-        const wire::CampaignRequestT request;
-        co_await permit->make_preemptible(messenger_.call(successor, request, 2 * kMetadataTimeout));
-        co_await sleep_for(context_.clock, kAnswerTimeout);  // Its first heartbeat ends this leadership.
-      }
-      co_return Ok{};
+    if (has_working_member(candidates.front()) || has_unreachable_participant(context_)) {
+      co_return co_await transfer_leadership(candidates.front());
     }
     // The leader writes through its own member, so it stays for one more ensemble.
     controllers.insert(std::ranges::lower_bound(controllers, self), self);

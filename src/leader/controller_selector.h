@@ -17,6 +17,8 @@ class ControllerSelector : public AsyncScope {
  private:
   bool has_working_member(NodeId node) const;
   Future<> adjust_controllers();
+  /// Does nothing while the transfer could delay a drop, a freeze or a halt.
+  Future<> transfer_leadership(NodeId successor);
 
   const LeaderContext& context_;
   StopController& stops_;

@@ -8,6 +8,7 @@
 #include "control/term.h"
 #include "control/timing.h"
 #include "leader/disk_health.h"
+#include "leader/instance_ids.h"
 #include "leader/restore_check.h"
 #include "leader/status.h"
 #include "power/power_summary.h"
@@ -21,6 +22,15 @@ std::string describe_memoryless_leader(const LeaderContext& context, const Repli
                                        const std::vector<NodeId>& possible_writers) {
   if (replica.find_own_member() != nullptr || context.get_record().mode == wire::Mode::kRestoring) {
     return "";
+  }
+  const std::vector<NodeId> nodes_with_memory = list_members(context.get_record(), [&](const wire::MemberT& member) {
+    return is_participant(member) && context.monitor.is_answering(member.id) &&
+           !context.monitor.has_restarted(member.id);
+  });
+  if (!nodes_with_memory.empty()) {
+    return fmt::format(
+        "the leader, node {}, has restarted; waiting for {}, with the live space in memory, to take over",
+        context.options.id, describe_nodes(nodes_with_memory));
   }
   if (!possible_writers.empty()) {
     return fmt::format(
@@ -123,6 +133,7 @@ Future<> Leader::run(StartOptions start) {
   run_in_background("sending heartbeats", monitor_.run());
   run_in_background("watching the leadership", resign_when_obsolete());
   run_in_background("supervising the power", power_.run());
+  run_in_background("recording instance ids", record_instance_ids(*this, context_));
   co_await monitor_.poll(kAnswerTimeout);
   has_polled_ = true;
   if (start.restore && !restore_ && !generation_ && !restore_error_ &&
@@ -182,7 +193,8 @@ void Leader::prepare_heartbeat(wire::HeartbeatT& heartbeat) {
 // Heartbeats keep the nodes from forming a new ensemble, so a leader whose ensemble has no majority must stop them.
 Future<> Leader::resign_when_obsolete() {
   const uint64_t term = context_.get_record().term;
-  while (ensembles_.is_member_running() && ensembles_.get_outage_time() < kLeaderlessTimeout && has_quorum_contact() &&
+  while (ensembles_.has_access(context_.get_record().ensemble_id) &&
+         ensembles_.get_outage_time() < kLeaderlessTimeout && has_quorum_contact() &&
          get_highest_promised_term() <= term) {
     co_await monitor_.wait_for_reports();
   }

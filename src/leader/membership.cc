@@ -80,7 +80,8 @@ Future<ClusterRecord> Membership::join(NodeId node, wire::JoinRequestT request) 
                                         .is_battery = request.is_battery,
                                         .process_id = request.process_id,
                                         .disk_id = request.disk_id,
-                                        .rack = request.rack};
+                                        .rack = request.rack,
+                                        .instance_id = request.instance_id};
     record.epoch = std::max(record.epoch, request.highest_epoch) + 1;
     return Ok{};
   };

@@ -87,7 +87,9 @@ Future<wire::StatusReplyT> AdminService::get_status() {
   }
 
   const bool is_starting = replica_.find_own_member() == nullptr;
+  Future<bool> controller_check = bootstrap_.can_reach_most_controllers(kAnswerTimeout / 4);
   const std::vector<NodeId> live_nodes = co_await bootstrap_.list_live_nodes(kAnswerTimeout / 4);
+  const bool has_controllers = co_await std::move(controller_check);
   wire::StatusReplyT status = describe_record(replica_.get_record(), options_);
   for (const auto& node : status.nodes) {
     if (node->state != wire::NodeState::kDetached && !contains_node(live_nodes, node->id)) {
@@ -99,10 +101,12 @@ Future<wire::StatusReplyT> AdminService::get_status() {
     status.reason = bootstrap_.get_progress();
   } else if (status.state != wire::ClusterState::kFrozen) {
     status.state = wire::ClusterState::kDegraded;
-    status.reason = fmt::format(
-        "the cluster has no leader, since too few of the controllers ({}) answer; bring them back, or run `floe "
-        "restore --without LIST`",
-        describe_nodes(replica_.get_record().controllers));
+    status.reason = has_controllers ? "the cluster has no leader, and is choosing one: " + bootstrap_.get_progress()
+                                    : fmt::format(
+                                          "the cluster has no leader, since too few of the controllers ({}) answer; "
+                                          "bring them back, or run `floe "
+                                          "restore --without LIST`",
+                                          describe_nodes(replica_.get_record().controllers));
   }
   co_return std::move(status);
 }

@@ -336,6 +336,7 @@ class Node::Components : public AsyncScope {
       }
     }
     report.process_id = replica_.get_process_id();
+    report.instance_id = seeds_.get_instance_id();
     report.disk_id = replica_.get_disk_id();
     report.is_battery = options_.is_battery;
     report.promised_term = replica_.get_promised_term();

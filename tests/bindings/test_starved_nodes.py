@@ -57,7 +57,7 @@ for value in range(1, 6):
         assert reader.wait(30) == 0
 
 
-@pytest.mark.xfail(reason="K37: the timeouts of etcd and of the leader do not adapt to slow machines", strict=False)
+@pytest.mark.xfail(reason="K37: the timeouts of etcd and of the leader do not adapt to slow machines", strict=True)
 def test_controllers_that_run_in_turn_complete_a_freeze(cluster):
     cluster.create(3, checkpoint_interval="off")
     run_workload(cluster, 0, "fill", size="1MiB")

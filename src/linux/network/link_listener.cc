@@ -13,7 +13,7 @@ constexpr size_t kMaxHandshakeCount = 1024;
 /// A peer's address keeps this many handshakes until their timeouts, and any further one for kMinPeerHandshakeTime.
 constexpr size_t kReservedHandshakeCount = 16;
 constexpr Duration kMinPeerHandshakeTime = 1s;
-constexpr Duration kAcceptRetryDelay = 100ms;
+constexpr Duration kLinkAcceptRetryDelay = 100ms;
 constexpr Duration kAddressCheckInterval = 1s;
 
 }  // namespace
@@ -119,7 +119,7 @@ void LinkListener::accept_next_connection(TcpSocket& socket) {
     context_.log_failure(accepted.error());
   }
   deferred_sockets_.push_back(&socket);
-  retry_timer_.start(kAcceptRetryDelay, [this] {
+  retry_timer_.start(kLinkAcceptRetryDelay, [this] {
     for (TcpSocket* deferred : std::exchange(deferred_sockets_, {})) {
       accept_next_connection(*deferred);
     }
