@@ -29,6 +29,7 @@ def measure_operation(cluster: LocalCluster, name: str, action: Callable[[], obj
     print(
         f"{name} with {dirty_bytes / 2**30:.1f} GiB dirty: {seconds:.1f} s, "
         f"longest delay {meter.longest_seconds * 1000:.0f} ms, "
+        f"most processor time in a delay {meter.longest_processor_seconds * 1000:.0f} ms, "
         f"load average {os.getloadavg()[0]:.0f}",
         flush=True,
     )

@@ -39,9 +39,9 @@ class LargeNode : public ScriptedCluster, public testing::WithParamInterface<uin
     }
     return longest_turn;
   }
-  void expect_written_pages() {
+  void expect_written_pages(NodeId reader = kNode2) {
     for (uint64_t index = 0; index < kPageCount; index += 97) {
-      ASSERT_EQ(load(kNode2, get_page(index)), 7) << "index " << index;
+      ASSERT_EQ(load(reader, get_page(index)), 7) << "index " << index;
     }
   }
   void expect_short_turns() { EXPECT_LT(to_seconds(take_longest_turn()), 0.25); }
@@ -57,11 +57,26 @@ TEST_P(LargeNode, KeepsAnsweringDuringAFreezeAndARestore) {
   expect_written_pages();
 }
 
-// An expected failure, for H389: Reassignment is not divided into slices.
 TEST_P(LargeNode, KeepsAnsweringDuringADetach) {
   start_with_writable_pages();
   expect_detached(cluster_operator->detach({.nodes = {kNode1}}));
-  EXPECT_NONFATAL_FAILURE(expect_short_turns(), "take_longest_turn");
+  expect_short_turns();
+  expect_written_pages();
+}
+
+TEST_P(LargeNode, KeepsAnsweringDuringTheDropOfAReaderAndThenOfTheOwner) {
+  options.node_count = 7;
+  start_with_writable_pages();
+  expect_completed(start_cut());
+  expect_written_pages(kNode3);
+  for (const NodeId node : {kNode3, kNode1}) {
+    cluster->get_cut_oracle().record_node_loss();
+    cluster->cut_power(node);
+    ASSERT_TRUE(wait_until([&] { return !contains_node(list_participants(cluster->get_record()), node); }));
+    run_for(1min);
+    expect_short_turns();
+  }
+  EXPECT_EQ(cluster->get_record().generation, 1);
   expect_written_pages();
 }
 

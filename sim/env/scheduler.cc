@@ -145,6 +145,9 @@ bool Scheduler::run_next(TimePoint limit) {
     return true;
   }
   event_clock_ = clock;
+  if (clock != nullptr) {
+    clock->processor_meter_();  // Since its last turn, only the test and other machines' observers have used it.
+  }
   expiry_by_timer_.erase(timer.key().second);
   timer.mapped().callback();
   notify_observer();

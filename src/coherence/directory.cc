@@ -48,6 +48,13 @@ std::vector<wire::DirectoryExtent> Directory::list_extents(PageRun range) const 
   return extents;
 }
 
+Future<> Directory::for_each_slice(PageRun range, LocalPages::SliceVisitor visit) {
+  const auto find_common_slice = [this, page_count = pages_.mapping.get_slice_page_count()](PageRun rest) {
+    return pages_.table.find_slice(find_slice(rest, page_count), page_count);
+  };
+  return pages_.for_each_slice(range, find_common_slice, std::move(visit));
+}
+
 PageRun Directory::find_slice(PageRun range, uint64_t max_page_count) const {
   auto chunk = chunks_.lower_bound(get_chunk(range.first));
   for (uint64_t count = 0; chunk != chunks_.end() && count < max_page_count; count += kChunkPageCount) {
@@ -67,8 +74,13 @@ void Directory::set_suspected_nodes(std::vector<NodeId> nodes) {
 
 std::vector<NodeId> Directory::find_suspected_owners() const {
   absl::btree_set<NodeId> owners;
-  for (const wire::DirectoryExtent& extent : list_extents()) {
-    owners.insert(extent.owner());
+  for (const auto& [chunk_index, chunk] : chunks_) {
+    NodeId previous_owner = NodeId::kNone;
+    for (const NodeId owner : chunk->owners) {
+      if (owner != NodeId::kNone && std::exchange(previous_owner, owner) != owner) {
+        owners.insert(owner);
+      }
+    }
   }
   for (const auto& [first_page, transfer] : transfers_) {
     owners.insert(transfer.requester);

@@ -29,8 +29,8 @@ class Directory {
   }
   /// Includes every chunk that `range` overlaps.
   std::vector<wire::DirectoryExtent> list_extents(PageRun range = kWholeSpace) const;
-  /// See PageTable::find_slice.
-  PageRun find_slice(PageRun range, uint64_t max_page_count) const;
+  /// See LocalPages::for_each_slice. A slice also has a bounded number of directory entries.
+  Future<> for_each_slice(PageRun range, LocalPages::SliceVisitor visit);
 
   /// Defers the requests of `nodes` for ownership until the next call. Those of departed nodes are then discarded.
   void set_suspected_nodes(std::vector<NodeId> nodes);
@@ -46,6 +46,9 @@ class Directory {
   void erase(PageRun range);
 
  private:
+  /// See PageTable::find_slice.
+  PageRun find_slice(PageRun range, uint64_t max_page_count) const;
+
   struct Chunk {
     Chunk() { owners.fill(NodeId::kNone); }
     std::array<NodeId, kChunkPageCount> owners;

@@ -4,31 +4,28 @@
 
 #include <algorithm>
 
-#include "coherence/region_map.h"
-
 namespace floe {
 namespace {
 
 constexpr Duration kHandoverTimeout = 60s;
 
+std::vector<wire::OwnedExtent> list_slice_extents(PageTable& table, PageRun slice) {
+  std::vector<wire::OwnedExtent> extents;
+  append_owned_extents(table, slice, extents);
+  return extents;
+}
+
 }  // namespace
 
 Reassignment::Reassignment(wire::Router& router, Generation generation, const HomeMap& homes, LocalPages& pages,
                            FrameCache& cache, Directory& directory)
-    : messenger_(router, generation),
-      clock_(router.get_clock()),
-      homes_(homes),
-      pages_(pages),
-      cache_(cache),
-      directory_(directory) {
+    : messenger_(router, generation), homes_(homes), pages_(pages), cache_(cache), directory_(directory) {
   messenger_.serve<wire::HandoverT>(
       [this](NodeId /*sender*/, const auto& handover) -> Future<> { return receive_handover(handover); });
 }
 
 std::vector<wire::OwnedExtent> Reassignment::list_owned_extents() {
-  std::vector<wire::OwnedExtent> extents;
-  append_owned_extents(pages_.table, kWholeSpace, extents);
-  return extents;
+  return list_slice_extents(pages_.table, kWholeSpace);
 }
 
 Future<> Reassignment::restore(NodeId saved_by, std::vector<wire::OwnedExtent> owned,
@@ -42,132 +39,192 @@ Future<> Reassignment::restore(NodeId saved_by, std::vector<wire::OwnedExtent> o
       take_ownership(extent);
     }
   }
-  return send_to_homes(directory, owned);
+  Handovers handovers;
+  for (const wire::DirectoryExtent& extent : directory) {
+    select_handover(handovers, extent.first_page(), 1).directory.push_back(extent);
+  }
+  for (const wire::OwnedExtent& extent : owned) {
+    select_handover(handovers, extent.first_page(), extent.page_count()).adopted.push_back(extent);
+  }
+  return send_handovers(attempt_count_, std::move(handovers));
 }
 
 Future<> Reassignment::prepare(std::vector<NodeId> homes, bool is_departing) {
   HomeMap next_homes;
   next_homes.set_homes(std::move(homes));
   absl::btree_set<NodeId> destinations;
-  for (const wire::DirectoryExtent& extent : directory_.list_extents()) {
-    destinations.insert(next_homes.get_page_home(extent.first_page()));
-  }
-  if (is_departing) {
-    for (const wire::OwnedExtent& extent : list_owned_extents()) {
-      destinations.insert(next_homes.get_page_home(extent.first_page()));
+  std::vector<Future<>> acknowledgements;
+  const auto open_link = [&](PageIndex page) {
+    if (const NodeId home = next_homes.get_page_home(page); destinations.insert(home).second) {
+      acknowledgements.push_back(messenger_.call(home, wire::HandoverT(), kHandoverTimeout));
     }
-  }
-  std::vector<Future<>> steps;
-  for (const NodeId destination : destinations) {
-    steps.push_back(messenger_.call(destination, wire::HandoverT(), kHandoverTimeout));
-  }
-  if (is_departing) {
-    steps.push_back(free_clean_frames());
-  }
-  co_await wait_for_all(std::move(steps));
+  };
+  LocalPages::SliceVisitor prepare_slice = [&](PageRun slice) -> Result<> {
+    for (const wire::DirectoryExtent& extent : directory_.list_extents(slice)) {
+      open_link(extent.first_page());
+    }
+    if (is_departing) {
+      for (const wire::OwnedExtent& extent : list_slice_extents(pages_.table, slice)) {
+        open_link(extent.first_page());
+      }
+      free_clean_frames(slice);
+    }
+    return Ok{};
+  };
+  co_await for_each_slice(attempt_count_, std::move(prepare_slice));
+  co_await wait_for_all(std::move(acknowledgements));
   co_return Ok{};
 }
 
-Future<> Reassignment::free_clean_frames() {
-  constexpr uint64_t kPagesPerTurn = 2048;
+void Reassignment::free_clean_frames(PageRun slice) {
+  // It includes the pages that have no frame, so that scattered frames are freed in one call.
   const auto is_evictable = [](PageIndex /*page*/, const PageEntry& entry) {
-    return entry.is_resident && entry.is_idle() &&
-           (entry.storage == Storage::kClean || entry.storage == Storage::kZero);
+    return entry.is_idle() && (entry.storage == Storage::kClean || entry.storage == Storage::kZero);
   };
-  const std::vector<PageRun> candidates = pages_.table.find_runs(kWholeSpace, is_evictable);
-  uint64_t freed_count = 0;
-  for (const PageRun candidate : candidates) {
-    for (PageIndex first = candidate.first; first < candidate.end(); first += kPagesPerTurn) {
-      const PageRun part{first, std::min(kPagesPerTurn, candidate.end() - first)};
-      for (const PageRun run : pages_.table.find_runs(part, is_evictable)) {
-        cache_.drop(run);
-      }
-      // The node still serves the others.
-      if (freed_count += part.count; freed_count >= kPagesPerTurn) {
-        freed_count = 0;
-        co_await sleep_for(clock_, 1us);
-      }
-    }
+  for (const PageRun run : pages_.table.find_runs(slice, is_evictable)) {
+    cache_.drop(run);
   }
-  co_return Ok{};
 }
 
 Future<> Reassignment::reassign(std::vector<NodeId> departing_nodes) {
   const auto is_departing = [&](NodeId node) { return std::ranges::binary_search(departing_nodes, node); };
   const NodeId self = messenger_.get_self();
-  forget_nodes(departing_nodes);
-
-  std::vector<wire::DirectoryExtent> moved_entries;
-  for (const wire::DirectoryExtent& extent : directory_.list_extents()) {
-    if (is_departing(extent.owner())) {
-      directory_.set_owner(get_run(extent), NodeId::kNone);
-    } else if (homes_.get_page_home(extent.first_page()) != self) {
-      moved_entries.push_back(extent);
-    }
-  }
-  std::vector<wire::OwnedExtent> moved_pages;
-  if (is_departing(self)) {
-    FLOE_CHECK(pages_.dirty.get_used() == 0, "a departing node has {} dirty pages", pages_.dirty.get_used());
-    moved_pages = list_owned_extents();
-  }
-
-  // Nothing is forgotten before its new holder has it, so a repetition sends it again.
-  co_await send_to_homes(moved_entries, moved_pages);
-  for (const wire::DirectoryExtent& extent : moved_entries) {
-    directory_.erase(get_region_chunks(get_chunk(extent.first_page()) * kChunkPageCount, 1));
-  }
-  if (is_departing(self)) {
-    pages_.table.for_each(kWholeSpace, [this](PageIndex page, PageEntry& entry) {
-      entry.awaiting = Awaiting::kNothing;
-      if (entry.is_owned()) {
-        pages_.table.release_ownership(page, NodeId::kNone);
+  FLOE_CHECK(!is_departing(self) || pages_.dirty.get_used() == 0, "a departing node has {} dirty pages",
+             pages_.dirty.get_used());
+  const uint64_t attempt = ++attempt_count_;
+  Handovers handovers;
+  absl::btree_set<uint64_t> moved_chunks;
+  LocalPages::SliceVisitor plan_slice = [&](PageRun slice) -> Result<> {
+    forget_nodes(slice, departing_nodes);
+    for (const wire::DirectoryExtent& extent : directory_.list_extents(slice)) {
+      if (is_departing(extent.owner())) {
+        directory_.set_owner(get_run(extent), NodeId::kNone);
+      } else if (homes_.get_page_home(extent.first_page()) != self) {
+        select_handover(handovers, extent.first_page(), 1).directory.push_back(extent);
+        moved_chunks.insert(get_chunk(extent.first_page()));
       }
-    });
-    cache_.drop(kWholeSpace);
-    pages_.waiters.wake(kWholeSpace);
+    }
+    if (is_departing(self)) {
+      for (const wire::OwnedExtent& extent : list_slice_extents(pages_.table, slice)) {
+        select_handover(handovers, extent.first_page(), extent.page_count()).adopted.push_back(extent);
+      }
+    }
+    return Ok{};
+  };
+  co_await for_each_slice(attempt, std::move(plan_slice));
+
+  // Nothing is forgotten before its new holder has it, so the next attempt sends it again.
+  co_await send_handovers(attempt, std::move(handovers));
+  co_await check_attempt(attempt);
+  for (const uint64_t chunk : moved_chunks) {
+    directory_.erase({chunk * kChunkPageCount, kChunkPageCount});
+  }
+  if (is_departing(self)) {
+    LocalPages::SliceVisitor release_slice = [this](PageRun slice) -> Result<> {
+      release_pages(slice);
+      return Ok{};
+    };
+    co_await for_each_slice(attempt, std::move(release_slice));
   }
   co_return Ok{};
 }
 
-void Reassignment::reset(Generation generation, std::span<const NodeId> nodes) {
+void Reassignment::release_pages(PageRun slice) {
+  pages_.table.for_each(slice, [this](PageIndex page, PageEntry& entry) {
+    entry.awaiting = Awaiting::kNothing;
+    if (entry.is_owned()) {
+      pages_.table.release_ownership(page, NodeId::kNone);
+    }
+  });
+  cache_.drop(slice);
+  pages_.waiters.wake(slice);
+}
+
+Future<> Reassignment::reset(Generation generation, std::vector<NodeId> nodes) {
   messenger_.set_generation(generation);
-  forget_nodes(nodes);
+  return for_each_slice(++attempt_count_, [this, nodes = std::move(nodes)](PageRun slice) -> Result<> {
+    forget_nodes(slice, nodes);
+    return Ok{};
+  });
 }
 
 Future<> Reassignment::register_pages() {
-  std::vector<wire::DirectoryExtent> entries;
-  for (const wire::OwnedExtent& extent : list_owned_extents()) {
-    entries.emplace_back(extent.first_page(), extent.page_count(), messenger_.get_self());
-  }
-  return send_to_homes(entries, {});
+  const uint64_t attempt = attempt_count_;
+  Handovers handovers;
+  LocalPages::SliceVisitor add_entries = [&](PageRun slice) -> Result<> {
+    for (const wire::OwnedExtent& extent : list_slice_extents(pages_.table, slice)) {
+      select_handover(handovers, extent.first_page(), 1)
+          .directory.emplace_back(extent.first_page(), extent.page_count(), messenger_.get_self());
+    }
+    return Ok{};
+  };
+  co_await for_each_slice(attempt, std::move(add_entries));
+  co_return co_await send_handovers(attempt, std::move(handovers));
 }
 
-Future<> Reassignment::adopt_unowned(std::span<const wire::OwnedExtent> extents) {
-  absl::btree_map<NodeId, wire::HandoverT> handovers;
-  for (const wire::OwnedExtent& extent : extents) {
-    handovers[homes_.get_page_home(extent.first_page())].adopted_if_unowned.push_back(extent);
+Future<> Reassignment::adopt_unowned(std::vector<wire::OwnedExtent> extents) {
+  const uint64_t attempt = attempt_count_;
+  Handovers handovers;
+  for (size_t index = 0; index < extents.size(); ++index) {
+    const wire::OwnedExtent& extent = extents[index];
+    select_handover(handovers, extent.first_page(), extent.page_count()).adopted_if_unowned.push_back(extent);
+    if ((index + 1) % pages_.mapping.get_slice_page_count() == 0) {
+      co_await pages_.yield_turn();
+    }
   }
-  return send_handovers(std::move(handovers));
+  co_return co_await send_handovers(attempt, std::move(handovers));
 }
 
-Future<> Reassignment::send_to_homes(std::span<const wire::DirectoryExtent> directory,
-                                     std::span<const wire::OwnedExtent> adopted) {
-  absl::btree_map<NodeId, wire::HandoverT> handovers;
-  for (const wire::DirectoryExtent& extent : directory) {
-    handovers[homes_.get_page_home(extent.first_page())].directory.push_back(extent);
+Result<> Reassignment::check_attempt(uint64_t attempt) const {
+  if (attempt != attempt_count_) {
+    return make_error(ErrorCode::kConflict, "node {} has begun a later reassignment", messenger_.get_self());
   }
-  for (const wire::OwnedExtent& extent : adopted) {
-    handovers[homes_.get_page_home(extent.first_page())].adopted.push_back(extent);
-  }
-  return send_handovers(std::move(handovers));
+  return Ok{};
 }
 
-Future<> Reassignment::send_handovers(absl::btree_map<NodeId, wire::HandoverT> handovers) {
+Future<> Reassignment::for_each_slice(uint64_t attempt, LocalPages::SliceVisitor visit) {
+  return directory_.for_each_slice(kWholeSpace,
+                                   [this, attempt, visit = std::move(visit)](PageRun slice) mutable -> Result<> {
+                                     FLOE_RETURN_IF_ERROR(check_attempt(attempt));
+                                     return visit(slice);
+                                   });
+}
+
+wire::HandoverT& Reassignment::select_handover(Handovers& handovers, PageIndex page, uint64_t entry_count) const {
+  HandoverQueue& queue = handovers[homes_.get_page_home(page)];
+  if (queue.messages.empty() || queue.last_entry_count >= pages_.mapping.get_slice_page_count()) {
+    queue.messages.emplace_back();
+    queue.last_entry_count = 0;
+  }
+  queue.last_entry_count += entry_count;
+  return queue.messages.back();
+}
+
+Future<> Reassignment::send_handovers(uint64_t attempt, Handovers handovers) {
   std::vector<Future<>> acknowledgements;
-  for (const auto& [home, handover] : handovers) {
-    acknowledgements.push_back(messenger_.call(home, handover, kHandoverTimeout));
+  uint64_t entry_count = 0;
+  for (auto& [home, queue] : handovers) {
+    if (entry_count >= pages_.mapping.get_slice_page_count()) {
+      entry_count = 0;
+      co_await pages_.yield_turn();
+    }
+    entry_count += queue.messages.size() > 1 ? pages_.mapping.get_slice_page_count() : queue.last_entry_count;
+    acknowledgements.push_back(send_to_home(attempt, home, std::move(queue.messages)));
   }
   co_await wait_for_all(std::move(acknowledgements));
+  co_return Ok{};
+}
+
+// With one message in flight, the home never has more than a slice from this node to handle in one turn.
+Future<> Reassignment::send_to_home(uint64_t attempt, NodeId home, std::deque<wire::HandoverT> messages) {
+  while (!messages.empty()) {
+    co_await check_attempt(attempt);
+    co_await messenger_.call(home, messages.front(), kHandoverTimeout);
+    messages.pop_front();
+    if (home == messenger_.get_self() && !messages.empty()) {
+      co_await pages_.yield_turn();
+    }
+  }
   co_return Ok{};
 }
 
@@ -203,7 +260,14 @@ void Reassignment::take_ownership(const wire::OwnedExtent& extent) {
 }
 
 // The new owner of a departing node's page starts with an empty copy set, so its readers drop their copies.
-void Reassignment::forget_nodes(std::span<const NodeId> nodes) {
+void Reassignment::forget_nodes(PageRun slice, std::span<const NodeId> nodes) {
+  bool has_peer = false;
+  pages_.table.for_each_run(slice, [&has_peer](PageRun /*run*/, const PageEntry& entry) {
+    has_peer = has_peer || entry.peer != NodeId::kNone;
+  });
+  if (!has_peer) {
+    return;
+  }
   const auto forget = [&](PageIndex page, PageEntry& entry) {
     if (entry.is_owned()) {
       for (const NodeId reader : pages_.table.take_readers(page)) {
@@ -218,7 +282,8 @@ void Reassignment::forget_nodes(std::span<const NodeId> nodes) {
     entry.must_ask_peer = entry.must_ask_peer && !is_forgotten;
     return is_forgotten;
   };
-  for (const PageRun run : pages_.table.find_runs(kWholeSpace, forget)) {
+  for (const PageRun run : pages_.table.find_runs(slice, forget)) {
+    std::ignore = pages_.table[run.first];  // Otherwise each short run would unpack and pack its block.
     cache_.drop(run);
   }
 }

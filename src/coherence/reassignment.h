@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <span>
 #include <vector>
 
@@ -11,6 +12,7 @@ namespace floe {
 
 /// Moves directory entries to their homes, and the pages of departed nodes to those homes as their new owners.
 /// Restore, detach and join all use it. It runs while every node is at kAllStopped, and is idempotent.
+/// It works in slices. A `reassign` or a `reset` makes every earlier call fail before its next slice or message.
 class Reassignment : public AsyncScope {
  public:
   Reassignment(wire::Router& router, Generation generation, const HomeMap& homes, LocalPages& pages, FrameCache& cache,
@@ -35,26 +37,38 @@ class Reassignment : public AsyncScope {
 
   /// Drops the read copies and copy sets that involve `nodes`, which is sorted, and from now on accepts only messages
   /// of `generation`.
-  void reset(Generation generation, std::span<const NodeId> nodes);
+  Future<> reset(Generation generation, std::vector<NodeId> nodes);
   /// Enters this node's pages at their homes.
   Future<> register_pages();
   /// Makes each page of `extents` that has no owner the page of its home.
-  Future<> adopt_unowned(std::span<const wire::OwnedExtent> extents);
+  Future<> adopt_unowned(std::vector<wire::OwnedExtent> extents);
 
  private:
-  Future<> free_clean_frames();
-  Future<> send_to_homes(std::span<const wire::DirectoryExtent> directory, std::span<const wire::OwnedExtent> adopted);
-  Future<> send_handovers(absl::btree_map<NodeId, wire::HandoverT> handovers);
+  /// The messages for one home, with about a slice of work in each.
+  struct HandoverQueue {
+    std::deque<wire::HandoverT> messages;
+    uint64_t last_entry_count = 0;  ///< Of the last message.
+  };
+  using Handovers = absl::btree_map<NodeId, HandoverQueue>;
+
+  Result<> check_attempt(uint64_t attempt) const;
+  Future<> for_each_slice(uint64_t attempt, LocalPages::SliceVisitor visit);
+  /// Returns the message to which an extent of `entry_count` entries from `page` is to be added.
+  wire::HandoverT& select_handover(Handovers& handovers, PageIndex page, uint64_t entry_count) const;
+  Future<> send_handovers(uint64_t attempt, Handovers handovers);
+  Future<> send_to_home(uint64_t attempt, NodeId home, std::deque<wire::HandoverT> messages);
   Result<> receive_handover(const wire::HandoverT& handover);
   void take_ownership(const wire::OwnedExtent& extent);
-  void forget_nodes(std::span<const NodeId> nodes);
+  void forget_nodes(PageRun slice, std::span<const NodeId> nodes);
+  void free_clean_frames(PageRun slice);
+  void release_pages(PageRun slice);
 
   wire::Messenger messenger_;
-  Clock& clock_;
   const HomeMap& homes_;
   LocalPages& pages_;
   FrameCache& cache_;
   Directory& directory_;
+  uint64_t attempt_count_ = 0;  ///< The calls of `reassign` and `reset`.
 };
 
 }  // namespace floe

@@ -39,13 +39,6 @@ Future<uint64_t> Space::protect_resident_pages(PageRun range) {
   co_return count;
 }
 
-Future<> Space::for_each_slice(PageRun range, LocalPages::SliceVisitor visit) {
-  const auto find_slice = [this, page_count = pages_.mapping.get_slice_page_count()](PageRun rest) {
-    return pages_.table.find_slice(directory_.find_slice(rest, page_count), page_count);
-  };
-  return pages_.for_each_slice(range, find_slice, std::move(visit));
-}
-
 void Space::handle_client_closed(ClientId client) {
   faults_.forget_client(client);
   memory_.forget_client(client);
@@ -76,14 +69,14 @@ void Space::set_departed_nodes(const std::vector<NodeId>& nodes) {
   requester_.repeat_lost_reads(has_new_node);
 }
 
-void Space::reset_directory(Epoch epoch, std::span<const NodeId> nodes) {
+Future<> Space::reset_directory(Epoch epoch, std::vector<NodeId> nodes) {
   pages_.directory_epoch = epoch;
   const Generation message_generation = generation_ | (Generation{epoch} << 32);
   predictor_.discard_moves_in_flight();
   directory_.reset(message_generation);
   owner_.reset(message_generation);
   requester_.reset(message_generation);
-  reassignment_.reset(message_generation, nodes);
+  return reassignment_.reset(message_generation, std::move(nodes));
 }
 
 void Space::delete_pages(PageRun range) {

@@ -29,7 +29,7 @@ class Space : public AsyncScope {
   /// Keeps the owned pages, and discards all else that the protocol knows of `nodes`, which is every member in order:
   /// requests, read copies, copy sets and the directory. Messages sent before the sender's own reset to `epoch` are
   /// refused from now on. The node is at kAllStopped, and no page is on its way to a new owner.
-  void reset_directory(Epoch epoch, std::span<const NodeId> nodes);
+  Future<> reset_directory(Epoch epoch, std::vector<NodeId> nodes);
   Epoch get_directory_epoch() const { return pages_.directory_epoch; }
 
   /// Dirty pages cannot be evicted, so they must leave some frames for reads.
@@ -39,8 +39,6 @@ class Space : public AsyncScope {
   void set_write_observer(Function<void(PageRun)> observer) { pages_.on_writable = std::move(observer); }
   /// Withdraws write access to `range`, and returns how many of its pages this node owns and has in memory.
   Future<uint64_t> protect_resident_pages(PageRun range);
-  /// See LocalPages::for_each_slice. A slice also has a bounded number of directory entries.
-  Future<> for_each_slice(PageRun range, LocalPages::SliceVisitor visit);
 
   void handle_client_closed(ClientId client);
 

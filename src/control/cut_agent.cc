@@ -97,7 +97,7 @@ Future<wire::OwnershipSummaryT> CutAgent::check_ownership() {
     add_ownership(space, messenger_.get_self(), slice, owned, directory);
     return Ok{};
   };
-  co_await space.for_each_slice(kWholeSpace, std::move(add_slice));
+  co_await space.get_directory().for_each_slice(kWholeSpace, std::move(add_slice));
   co_return make_summary(owned, directory);
 }
 
@@ -146,7 +146,7 @@ Future<wire::OwnershipSummaryT> CutAgent::capture(wire::CaptureRequestT request)
     }
     return Ok{};
   };
-  Result<> result = co_await space.for_each_slice(range, std::move(capture_slice)).as_result();
+  Result<> result = co_await space.get_directory().for_each_slice(range, std::move(capture_slice)).as_result();
   if (result = result ? check_uninterrupted() : result; !result) {
     count_probe<"control.capture_interrupted">();
     if (capture_number == capture_count_) {

@@ -74,14 +74,13 @@ Future<> DirectoryRebuilder::suspend_transfers(NodeId leader, wire::SuspendTrans
   co_return Ok{};
 }
 
-Result<> DirectoryRebuilder::reset_directory(wire::ResetDirectoryRequestT request) {
+Future<> DirectoryRebuilder::reset_directory(wire::ResetDirectoryRequestT request) {
   FLOE_RETURN_IF_ERROR(validate_homes(request.homes));
   FLOE_RETURN_IF_ERROR(check_attempt(request.epoch, false));
   Space& space = participant_.get_space();
   space.set_homes(std::move(request.homes));
-  space.reset_directory(request.epoch,
-                        list_members(replica_.get_record(), [](const wire::MemberT& /*member*/) { return true; }));
-  return Ok{};
+  return space.reset_directory(
+      request.epoch, list_members(replica_.get_record(), [](const wire::MemberT& /*member*/) { return true; }));
 }
 
 Future<> DirectoryRebuilder::adopt_unowned(wire::AdoptUnownedRequestT request) {
@@ -96,7 +95,7 @@ Future<> DirectoryRebuilder::adopt_unowned(wire::AdoptUnownedRequestT request) {
       return get_bytes_to_region_end(regions, extent.first_page() * kPageSize) == 0;
     });
     co_await check_attempt(request.epoch, true);
-    co_await participant_.get_space().get_reassignment().adopt_unowned(manifest.owned);
+    co_await participant_.get_space().get_reassignment().adopt_unowned(std::move(manifest.owned));
     co_await check_attempt(request.epoch, true);
     const Buffer snapshot = Buffer::copy_from(std::as_bytes(std::span(manifest.jobs)));
     co_await participant_.get_jobs().restore_jobs(snapshot, request.is_paused, request.job_names);

@@ -18,7 +18,7 @@ class DirectoryRebuilder : public AsyncScope {
 
   Future<wire::ListTaskHostsReplyT> list_task_hosts(NodeId leader, wire::ListTaskHostsRequestT request);
   Future<> suspend_transfers(NodeId leader, wire::SuspendTransfersRequestT request);
-  Result<> reset_directory(wire::ResetDirectoryRequestT request);
+  Future<> reset_directory(wire::ResetDirectoryRequestT request);
   Future<> adopt_unowned(wire::AdoptUnownedRequestT request);
 
   wire::Messenger messenger_;

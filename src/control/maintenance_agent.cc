@@ -51,12 +51,14 @@ MaintenanceAgent::MaintenanceAgent(wire::Router& router, Participant& participan
       [this](NodeId /*leader*/, auto request) { return save_handover(request.epoch); });
 }
 
-Result<> MaintenanceAgent::list_roots(Epoch epoch) {
-  FLOE_RETURN_IF_ERROR(participant_.check_stopped(epoch, StopLevel::kTransfersStopped));
+Future<> MaintenanceAgent::list_roots(Epoch epoch) {
+  co_await participant_.check_stopped(epoch, StopLevel::kTransfersStopped);
+  std::vector<wire::OwnedExtent> extents = co_await participant_.get_space().get_pages().list_owned_extents();
+  co_await participant_.check_stopped(epoch, StopLevel::kTransfersStopped);
   root_epoch_ = epoch;
-  root_extents_ = participant_.get_space().get_reassignment().list_owned_extents();
+  root_extents_ = std::move(extents);
   root_stripes_ = participant_.get_inherited_stripes();
-  return Ok{};
+  co_return Ok{};
 }
 
 Future<wire::MarkReplyT> MaintenanceAgent::mark(wire::MarkRequestT request) {
@@ -104,7 +106,8 @@ Future<> MaintenanceAgent::wait_for_reclamation() {
 Future<wire::RewriteUnreadablePagesReplyT> MaintenanceAgent::rewrite_unreadable_pages(
     wire::RewriteUnreadablePagesRequestT request) {
   std::map<uint64_t, std::vector<wire::OwnedExtent>> extents_by_stripe;
-  for (const wire::OwnedExtent& extent : participant_.get_space().get_reassignment().list_owned_extents()) {
+  const std::vector<wire::OwnedExtent> extents = co_await participant_.get_space().get_pages().list_owned_extents();
+  for (const wire::OwnedExtent& extent : extents) {
     extents_by_stripe[extent.location().stripe()].push_back(extent);
   }
   extents_by_stripe.erase(0);
@@ -140,7 +143,7 @@ Future<wire::CompactReplyT> MaintenanceAgent::compact_stripes(wire::CompactReque
     wire::ManifestT manifest = co_await read_manifest(store, *reference);
     manifests.push_back(std::move(manifest));
   }
-  std::vector<wire::OwnedExtent> extents = participant_.get_space().get_reassignment().list_owned_extents();
+  std::vector<wire::OwnedExtent> extents = co_await participant_.get_space().get_pages().list_owned_extents();
   for (const wire::ManifestT& manifest : manifests) {
     std::ranges::copy(manifest.owned, std::back_inserter(extents));
   }
@@ -225,9 +228,10 @@ Future<> MaintenanceAgent::reassign(wire::ReassignRequestT request) {
   co_await participant_.check_stopped(request.epoch, StopLevel::kAllStopped);
   if (contains_node(request.departing_nodes, messenger_.get_self())) {
     co_await participant_.get_space().get_writeback().flush_all();
+    std::vector<wire::OwnedExtent> extents = co_await participant_.get_space().get_pages().list_owned_extents();
     co_await participant_.check_stopped(request.epoch, StopLevel::kAllStopped);
     if (std::exchange(handover_epoch_, request.epoch) != request.epoch) {
-      handover_extents_ = participant_.get_space().get_reassignment().list_owned_extents();
+      handover_extents_ = std::move(extents);
     }
   }
   participant_.get_space().set_homes(std::move(request.homes));

@@ -11,7 +11,7 @@ class MaintenanceAgent : public AsyncScope {
   MaintenanceAgent(wire::Router& router, Participant& participant, FileSyncAgent& files);
 
  private:
-  Result<> list_roots(Epoch epoch);
+  Future<> list_roots(Epoch epoch);
   Future<wire::MarkReplyT> mark(wire::MarkRequestT request);
   Future<> wait_for_reclamation();
   Future<wire::RewriteUnreadablePagesReplyT> rewrite_unreadable_pages(wire::RewriteUnreadablePagesRequestT request);

@@ -57,8 +57,10 @@ Participant::Participant(const Environment& environment, const NodeOptions& opti
   mapping_.reset(generation_);
   // A readmitted process must refuse the coherence messages that were meant for its predecessor.
   const bool is_readmitted = is_being_readmitted(replica.get_record(), options.id);
-  space_.reset_directory(
-      is_readmitted ? replica.find_own_member()->readmission_epoch : replica.get_record().directory_epoch, {});
+  space_
+      .reset_directory(
+          is_readmitted ? replica.find_own_member()->readmission_epoch : replica.get_record().directory_epoch, {})
+      .detach();
   space_.get_access().set_write_gate(
       [this](ClientId client) { return !is_halting_ && write_recorder_.may_write(client); });
   space_.get_streamer().set_write_gate(

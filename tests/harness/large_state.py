@@ -4,6 +4,7 @@ import socket
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 from harness.cluster import LocalCluster
 from harness.processes import get_program
@@ -49,6 +50,8 @@ class DelayMeter:
 
     def __init__(self, cluster: LocalCluster, node: int) -> None:
         self.longest_seconds = 0.0
+        self.longest_processor_seconds = 0.0  # Of the event loop, in one delay. Other load changes it little.
+        self._statistics_path = Path(f"/proc/{cluster.get_process_group(node)}/schedstat")
         self._path = str(cluster.get_socket(node))
         self._is_stopping = threading.Event()
         self._thread = threading.Thread(target=self._measure_delays)
@@ -61,11 +64,17 @@ class DelayMeter:
         self._is_stopping.set()
         self._thread.join()
 
+    def _read_processor_seconds(self) -> float:
+        return int(self._statistics_path.read_text().split()[0]) / 1e9
+
     def _measure_delays(self) -> None:
         while not self._is_stopping.wait(0.005):
             start_time = time.monotonic()
+            start_processor_seconds = self._read_processor_seconds()
             with socket.socket(socket.AF_UNIX) as connection:
                 connection.connect(self._path)
                 connection.shutdown(socket.SHUT_WR)
                 connection.recv(1)
             self.longest_seconds = max(self.longest_seconds, time.monotonic() - start_time)
+            processor_seconds = self._read_processor_seconds() - start_processor_seconds
+            self.longest_processor_seconds = max(self.longest_processor_seconds, processor_seconds)
