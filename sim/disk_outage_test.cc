@@ -1,4 +1,5 @@
 // Which disks count as missing when an alarm's freeze must drop idle nodes.
+#include "control/disk_state.h"
 #include "sim/outage_fixture.h"
 
 namespace floe::sim {
@@ -18,7 +19,7 @@ class DiskOutageTest : public OutageTest {
     disk.get_options().capacity = disk.get_used_bytes() + (64 << 10);
     call<wire::VerifyReplyT>(wire::VerifyRequestT{});
     expect_completed(start_cut());
-    ASSERT_EQ(cluster->get_record().cuts.back()->damaged_disk_count, 1);
+    ASSERT_EQ(list_unreliable_disks(cluster->get_record()), std::vector{node});
   }
 };
 
@@ -34,7 +35,7 @@ TEST_F(DiskOutageTest, TwoIdleNodesDieAfterARepair) {
   expect_freeze_without({kNode3, kNode4});
 }
 
-/// The last cut names the disk of kDamagedNode as damaged.
+/// The disk of kDamagedNode is suspect.
 class KnownDamageTest : public DiskOutageTest {
  protected:
   static constexpr NodeId kDamagedNode{7};
@@ -55,12 +56,11 @@ TEST_F(KnownDamageTest, PowerOnKeepsTheDamageUntilTheScrubEnds) {
   cluster->get_machine(kDamagedNode).disk.get_options() = healthy_options;
   cluster->start_all();
   ASSERT_TRUE(cluster->wait_until_running());
-  ASSERT_FALSE(cluster->find_participant(kDamagedNode)->get_store().has_scrubbed_disk());
+  ASSERT_TRUE(is_damaged(kDamagedNode));
   EXPECT_EQ(get_redundancy(), 1);
   EXPECT_EQ(wait_for(start_cut()).redundancy, 1);
-  ASSERT_TRUE(wait_until([this] {
-    return cluster->find_participant(kDamagedNode)->get_store().has_scrubbed_disk() && !is_damaged(kDamagedNode);
-  }));
+  ASSERT_TRUE(wait_until([this] { return list_unreliable_disks(cluster->get_record()).empty(); }));
+  run_for(100ms);  // etcd has that record before the leader adopts it.
   EXPECT_EQ(get_redundancy(), 2);
   EXPECT_EQ(wait_for(start_cut()).redundancy, 2);
 }
@@ -76,7 +76,6 @@ TEST_F(KnownDamageTest, TwoIdleNodesDieAfterARepairAndAnotherNodesReboot) {
   cluster->cut_power(kNode3);
   cluster->cut_power(kNode4);
   expect_frozen(raise_alarm());
-  EXPECT_FALSE(cluster->find_participant(NodeId{6})->get_store().has_scrubbed_disk());
   expect_restored({kNode3, kNode4});
 }
 

@@ -233,7 +233,7 @@ TEST(DropPlacementTest, NodesThatJoinedAgainCanBeLostAgainBeforeTheRebuild) {
   const std::vector<NodeId> nodes = {kNode0, kNode1, kNode2, kNode3, kNode4};
   const wire::PlacementMapT whole = plan_placement({}, {.holders = nodes});
   EXPECT_TRUE(can_lose_disks(whole, {kNode3, kNode4}));
-  EXPECT_FALSE(can_lose_disks(whole, {kNode3, kNode4}, 1));
+  EXPECT_FALSE(can_lose_disks(whole, {kNode3, kNode4}, {kNode2}));
   EXPECT_FALSE(can_lose_disks(whole, {kNode2, kNode3, kNode4}));
 
   const wire::PlacementMapT dropped =

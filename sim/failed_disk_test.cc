@@ -1,6 +1,5 @@
 // Disks that return errors, hang or are corrupt while their nodes run.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "sim/scripted_cluster.h"
 #include "store/placement.h"
@@ -229,11 +228,10 @@ TEST_F(FailedDisk, DamageFoundAfterTheLastCutCountsAfterARestart) {
   wait_for(cluster_operator->thaw());
   run_for(5min);
   EXPECT_EQ(get_status().cut_health->redundancy, 2);
-  EXPECT_EQ(find_member(cluster->get_record(), kNode2)->damage_reporter_process_id, 0);
+  EXPECT_EQ(find_member(cluster->get_record(), kNode2)->disk_suspect_version, 0);
   expect_pages(kNode1, pages, 1);
 }
 
-// An expected failure, for L360: the plan of a drop omits the damage that an earlier process of node 2 reported.
 TEST_F(FailedDisk, DropAllowsForDamageFoundBeforeARestart) {
   start_with_saved_pages();
   expect_completed(start_cut());
@@ -245,10 +243,10 @@ TEST_F(FailedDisk, DropAllowsForDamageFoundBeforeARestart) {
   corrupt_blocks({kNode4});  // A second corruption restores the bytes, so the stripes are readable only with node 4.
   const auto is_node4_dropped = [this] { return is_dropped(*find_member(cluster->get_record(), kNode4)); };
   ASSERT_FALSE(wait_until(is_node4_dropped));
-  ASSERT_NE(find_member(cluster->get_record(), kNode2)->damage_reporter_process_id, 0);
+  ASSERT_NE(find_member(cluster->get_record(), kNode2)->disk_suspect_version, 0);
   cluster->crash(kNode2);
   cluster->start(kNode2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(wait_until(is_node4_dropped)), "is_node4_dropped");
+  EXPECT_FALSE(wait_until(is_node4_dropped));
 }
 
 TEST_F(FailedDisk, ThawIsRefusedIfItNeedsAnUnreadableFreeze) {

@@ -86,6 +86,19 @@ TEST_F(ReaderDropTest, DropOfTheLastActiveNodeWithdrawsTheDetaches) {
   expect_completed(start_cut());
 }
 
+TEST_F(ReaderDropTest, SilentReaderBecomesNoHolder) {
+  start_with_laptop(3);
+  store(kNode1, first_page, 1);
+  cluster->cut_power(laptop);
+  run_for(3s);
+  cluster_operator->detach({.nodes = {kNode2}}).detach();
+  ASSERT_TRUE(wait_until([&] { return contains_node(list_holders(cluster->get_record()), laptop); }));
+  ASSERT_TRUE(wait_until([&] {
+    return depends_on_node(*cluster->get_record().placement, laptop) || get_probe_count("control.reader_dropped") > 0;
+  }));
+  EXPECT_FALSE(depends_on_node(*cluster->get_record().placement, laptop));
+}
+
 /// The parameter tells whether the laptop has had a write recorded before the cut.
 class OmittedNodeTest : public ReaderDropTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(, OmittedNodeTest, testing::Bool());

@@ -8,6 +8,7 @@ import sys
 import pytest
 
 from harness import get_build_directory, wait_until
+from harness.workload import run_workload
 
 NODE_COUNT = 6
 REGION_SIZE = (6 << 20) + 123
@@ -291,3 +292,22 @@ def test_pages_that_are_corrupt_on_three_disks_are_never_served(cluster, tmp_pat
         copy_disk(tmp_path / str(node), cluster.get_disk_directory(node))
     cluster.power_on()
     check_region(cluster, "data")
+
+
+def test_detach_does_not_hide_an_old_disk(cluster, tmp_path):
+    cluster.create(NODE_COUNT, checkpoint_interval="off")
+    cluster.run("checkpoint")
+    shutil.copytree(cluster.get_disk_directory(2), tmp_path / "old", ignore=shutil.ignore_patterns("etcd"))
+    run_workload(cluster, 1, "fill", size="32MiB")
+    cluster.run("down")
+    cluster.wipe_disks(2)
+    shutil.copytree(tmp_path / "old", cluster.get_disk_directory(2))
+    path = cluster.get_node_directory(2) / "node.toml"
+    lines = [line for line in path.read_text().splitlines() if not line.startswith("disk_rate")]
+    path.write_text("\n".join(['disk_rate = "300KB/s"', *lines, ""]))  # The repair outlasts the test.
+    cluster.power_on()
+    wait_until(lambda: cluster.get_status()["redundancy"] == 1, "the old disk is noticed")
+    cluster.start("detach", 3)
+    wait_until(lambda: cluster.get_status()["nodes"][3]["state"] == "leaving", "the detach begins")
+    assert cluster.run_json("freeze", "--alarm")["redundancy"] == 1
+    assert cluster.get_status()["redundancy"] == 1

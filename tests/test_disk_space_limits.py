@@ -66,7 +66,6 @@ def test_imports_and_deletions_under_a_btrfs_quota_do_not_stall(cluster, tmp_pat
         cluster.run("delete", "data")
 
 
-@pytest.mark.xfail(reason="L39: a file system does not show that its thin volume lacks the space", strict=True)
 def test_region_that_exceeds_the_pool_of_a_thin_volume_is_refused(cluster, tmp_path):
     pool_script = 'mkdir "$0/pool" && mount -t tmpfs -o size=128m none "$0/pool"'
     volume_script = 'mkfs.ext4 -qF -J size=4 -N 1024 "$0/pool/image" 2G && mount -o loop "$0/pool/image" "$1"'

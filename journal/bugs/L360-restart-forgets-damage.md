@@ -1,6 +1,6 @@
 # L360: A restart forgot damage found after the last cut, and a thaw discarded the only readable copy
 
-State: partly fixed
+State: fixed
 
 - **Found by** an independent tester (a model). `floe verify` found three corrupt disks in a frozen cluster. After one of those nodes restarted, the status
   was `SAFE` and `floe down` exited 0. After all three restarted, a thaw discarded the readable memory for the unreadable cut.
@@ -9,8 +9,7 @@ State: partly fixed
   cut's outcome, until it has scrubbed its disk. A thaw that would discard live memory always reads the cut first.
 - **Cost.** One read of the cut in each such thaw. With more than two silent nodes it is refused, where it used to begin a restore and wait. One
   commit of the record when a node's damage begins, and one when it ends.
-- **Remains.** The plan of a drop, and the damaged disks that a new cut names, use the nodes' reports and the last cut, and not the new field.
-  `DropAllowsForDamageFoundBeforeARestart` in sim/failed_disk_test.cc is an expected failure for the drop.
-- **Tests.** `ThawReadsTheFreezeAlthoughNoDamageIsKnown` and `DamageFoundAfterTheLastCutCountsAfterARestart` in sim/failed_disk_test.cc.
+- **The drop.** Its plan first ignored that field. [L372](L372-migration-forgets-damage.md) replaced the field by a state that every consumer reads.
+- **Tests.** `DropAllowsForDamageFoundBeforeARestart`, `ThawReadsTheFreezeAlthoughNoDamageIsKnown` and `DamageFoundAfterTheLastCutCountsAfterARestart` in sim/failed_disk_test.cc.
   `ThawThatCannotReadItsCutIsRefusedUntilTheNodesReturn` in sim/interrupted_restore_test.cc has the former scenario of
   `ThawEndsAndALaterRestoreIsNotAffected`, which now loses its nodes after the restore has begun.

@@ -15,9 +15,11 @@ A second tester showed the same for containers, so the overlay mounts of one ker
 **Cost.** Regions that could never be written are refused. ZFS datasets with a quota each count as one of them, and so do overlays on
 different file systems of exactly one size.
 
-**What cannot be fixed.** A file system on a thin volume or a sparse image reports free blocks that the device below may lack, and
+**Sparse images.** sysfs names the image of a loop device, so the free space below it limits the disk as a quota does.
+
+**What cannot be fixed.** A file system on a dm-thin or a virtual volume reports free blocks that the device below may lack, and
 nothing tells an unprivileged process or a guest so. When the pool runs out, its writes fail or hang, and Floe reports a failed disk.
 
 **Tests.** `test_nodes_divide_the_free_space_of_their_file_system` in `tests/test_shared_resources.py`, and `NamesThePoolThatMountsShare`
 in `src/linux/disk/mount_table_test.cc`. ZFS was not tried on a real pool.
-`test_region_that_exceeds_the_pool_of_a_thin_volume_is_refused` in `tests/test_disk_space_limits.py` is the expected failure.
+`test_region_that_exceeds_the_pool_of_a_thin_volume_is_refused` in `tests/test_disk_space_limits.py` has a sparse image. Images that share one file system each count all its space.

@@ -3,6 +3,7 @@
 #include "base/units.h"
 #include "control/cluster_record.h"
 #include "control/cut_format.h"
+#include "control/disk_state.h"
 #include "control/quorum.h"
 #include "control/timing.h"
 #include "leader/cut_attempt.h"
@@ -84,9 +85,11 @@ ClusterRecord read_newest_record(const ClusterDirectory& cluster, const std::vec
 }
 
 wire::CutReplyT describe_sealed_cut(const ClusterDirectory& cluster) {
-  const ClusterRecord record = read_newest_record(cluster);
+  ClusterRecord record = read_newest_record(cluster);
+  upgrade_disk_states(record);
   std::vector<NodeId> lost_disks = list_attached_nodes(record);
   std::erase_if(lost_disks, [&](NodeId node) { return cluster.is_invited(node) || read_seal(cluster, node); });
+  std::ranges::copy(list_unreliable_disks(record), std::back_inserter(lost_disks));
   wire::CutReplyT reply = describe_last_cut(record);
   reply.redundancy =
       std::min<uint32_t>(reply.redundancy, std::max(predict_redundancy(*record.placement, lost_disks), 0));

@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "control/disk_state.h"
 #include "control/timing.h"
 
 namespace floe {
@@ -171,9 +172,9 @@ std::vector<NodeId> list_leaving_nodes(const ClusterRecord& record) {
 
 std::vector<NodeId> list_infrastructure_nodes(const ClusterRecord& record) {
   std::vector<NodeId> nodes = list_controller_candidates(record);
-  const auto has_failed_disk = [&](NodeId node) { return find_member(record, node)->has_failed_disk; };
-  if (!std::ranges::all_of(nodes, has_failed_disk)) {
-    std::erase_if(nodes, has_failed_disk);
+  const auto has_failed = [&](NodeId node) { return has_failed_disk(*find_member(record, node)); };
+  if (!std::ranges::all_of(nodes, has_failed)) {
+    std::erase_if(nodes, has_failed);
   }
   return nodes;
 }
@@ -193,7 +194,7 @@ std::vector<NodeId> list_controller_candidates(const ClusterRecord& record) {
 
 std::vector<NodeId> list_holders(const ClusterRecord& record) {
   std::vector<NodeId> nodes = list_infrastructure_nodes(record);
-  const auto is_excluded = [&](NodeId node) { return find_member(record, node)->is_disk_excluded; };
+  const auto is_excluded = [&](NodeId node) { return is_disk_excluded(*find_member(record, node)); };
   if (!std::ranges::all_of(nodes, is_excluded)) {
     std::erase_if(nodes, is_excluded);
   }

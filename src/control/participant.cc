@@ -189,8 +189,6 @@ void Participant::handle_heartbeat(const wire::HeartbeatT& heartbeat, Duration d
   report.boundary_delay_seconds = to_seconds(boundary_delay);
   report.owned_count = space_.get_owned_count();
   report.resident_count = space_.get_resident_count();
-  report.has_damaged_fragments = store_.has_damaged_fragments();
-  report.has_scrubbed_disk = store_.has_scrubbed_disk();
   const MigrationProgress migration = store_.get_migration_progress();
   report.migration_stripe_count = migration.stripe_count;
   report.migrated_stripe_count = migration.done_count;

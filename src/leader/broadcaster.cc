@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "control/disk_state.h"
 #include "control/quorum.h"
 #include "control/timing.h"
 
@@ -76,7 +77,7 @@ bool Broadcaster::has_failed_disk(NodeId node) const {
     return false;
   }
   const std::vector<NodeId> nodes = list_participants(writer_.get_record());
-  return find_member(writer_.get_record(), node)->has_failed_disk ||
+  return floe::has_failed_disk(*find_member(writer_.get_record(), node)) ||
          2 * std::ranges::count_if(nodes, has_failed) <= std::ssize(nodes);
 }
 
@@ -94,7 +95,7 @@ bool Broadcaster::blocks_takeover(NodeId node) const {
 bool Broadcaster::is_bypassed(NodeId node) const {
   const ClusterRecord& record = writer_.get_record();
   return contains_node(bypassed_nodes_, node) || has_failed_disk(node) || blocks_takeover(node) ||
-         (full_nodes_.contains(node) && find_member(record, node)->is_disk_excluded) ||
+         (full_nodes_.contains(node) && is_disk_excluded(*find_member(record, node))) ||
          (record.mode == wire::Mode::kFrozen &&
           std::min(monitor_.get_silence(node), monitor_.get_quorum_contact_time()) >= kLeaderlessTimeout);
 }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "control/disk_state.h"
 #include "control/quorum.h"
 #include "control/timing.h"
 
@@ -21,7 +22,7 @@ bool can_form_without_disks(const LeaderContext& context, const std::vector<Node
   const std::vector<NodeId> nodes = list_attached_nodes(record);
   return failed_disks.size() < nodes.size() && std::ranges::all_of(nodes, [&](NodeId node) {
            return context.monitor.is_answering(node) && !context.monitor.has_restarted(node) &&
-                  find_member(record, node)->has_failed_disk == contains_node(failed_disks, node);
+                  has_failed_disk(*find_member(record, node)) == contains_node(failed_disks, node);
          });
 }
 

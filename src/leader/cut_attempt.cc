@@ -7,6 +7,7 @@
 #include "base/probe.h"
 #include "coherence/region_map.h"
 #include "control/cut_format.h"
+#include "control/disk_state.h"
 #include "control/file_sync_agent.h"
 #include "control/timing.h"
 #include "jobs/job_cluster.h"
@@ -50,12 +51,11 @@ constexpr Duration kMaxResumeTime = 50ms;
 
 wire::CutReplyT describe_last_cut(const ClusterRecord& record) {
   const wire::StoredCutT& cut = *record.cuts.back();
-  const uint32_t redundancy = get_redundancy(*record.placement);
-  wire::CutReplyT reply{
-      .outcome = wire::CutOutcome::kCompleted,
-      .cut = cut.id,
-      .redundancy = redundancy - std::min(redundancy, cut.damaged_disk_count + cut.nonlocal_disk_count),
-      .unsynced_files = cut.unsynced_files};
+  const uint32_t redundancy = std::max(0, predict_redundancy(*record.placement, list_unreliable_disks(record)));
+  wire::CutReplyT reply{.outcome = wire::CutOutcome::kCompleted,
+                        .cut = cut.id,
+                        .redundancy = redundancy - std::min(redundancy, cut.nonlocal_disk_count),
+                        .unsynced_files = cut.unsynced_files};
   for (const auto& job : cut.jobs) {
     if (job->is_output_truncated) {
       reply.truncated_output_jobs.push_back(job->name);
@@ -220,8 +220,12 @@ Future<wire::BlobT> CutAttempt::save_image(PageRun range, wire::ExportLeaseT lea
   });
   const wire::StoredCutT image = co_await std::move(saving);
   lease.root = std::make_unique<wire::BlobT>(*image.root);
-  RecordWriter::Mutation add_lease = [lease = std::move(lease)](ClusterRecord& record) -> Result<> {
+  RecordWriter::Mutation add_lease = [lease = std::move(lease),
+                                      damaged_nodes = damaged_nodes_](ClusterRecord& record) -> Result<> {
     if (is_handover_image(lease)) {
+      for (const NodeId node : damaged_nodes) {
+        mark_disk_suspect(record, node);
+      }
       erase_handover_images(record);
     }
     record.exports.push_back(std::make_unique<wire::ExportLeaseT>(lease));
@@ -418,9 +422,8 @@ Future<wire::StoredCutT> CutAttempt::flush(wire::CutRootT root, Duration file_sy
       saved_nodes_.push_back(nodes_[index]);
     }
     cut.stored_bytes += reply.stored_bytes;
-    if (reply.has_damaged_fragments || has_recorded_damage(context_, nodes_[index])) {
-      ++cut.damaged_disk_count;
-      cut.damaged_disk_ids.push_back(find_member(context_.get_record(), nodes_[index])->disk_id);
+    if (reply.has_damaged_fragments) {
+      damaged_nodes_.push_back(nodes_[index]);
     }
     if (reply.has_nonlocal_disk && depends_on_node(*context_.get_record().placement, nodes_[index])) {
       ++cut.nonlocal_disk_count;
@@ -458,10 +461,13 @@ Future<> CutAttempt::commit(wire::StoredCutT cut) {
   begin_phase("committing");
   has_begun_commit_ = true;
   count_probe<"control.commit_begun">();
-  RecordWriter::Mutation complete_cut = [cut = std::move(cut), stopped_nodes = nodes_,
+  RecordWriter::Mutation complete_cut = [cut = std::move(cut), stopped_nodes = nodes_, damaged_nodes = damaged_nodes_,
                                          saved_nodes = saved_nodes_](ClusterRecord& record) -> Result<> {
     if (record.preparing_cut != cut.id) {
       return make_error(ErrorCode::kConflict, "cut {} is no longer being prepared", cut.id);
+    }
+    for (const NodeId node : damaged_nodes) {
+      mark_disk_suspect(record, node);
     }
     erase_handover_images(record);
     // A node that was left out still relies on the writes that it has had recorded.

@@ -98,6 +98,8 @@ class CutAttempt : public AsyncScope {
   std::vector<NodeId> omitted_nodes_;
   /// Those of `nodes_` that send a RecordWriteRequest before their next write. The commit marks them as unchanged.
   std::vector<NodeId> saved_nodes_;
+  /// Those of `nodes_` that have reported damaged fragments with their flush.
+  std::vector<NodeId> damaged_nodes_;
   Epoch epoch_ = 0;
   uint64_t flushed_bytes_ = 0;
   std::string_view phase_;

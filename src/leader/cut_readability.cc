@@ -57,6 +57,7 @@ Future<wire::VerifyReplyT> verify_cut_for_power_on(AsyncScope& scope, const Lead
                                                    wire::StoredCutT cut) {
   wire::VerifyReplyT verdict = co_await verify_cut(scope, context, store, cut);
   co_await context.monitor.poll(kAnswerTimeout);  // The reports then show the damage that was found.
+  co_await with_timeout(context.clock, record_disk_states(scope, context), kAnswerTimeout).as_result();
   const std::vector<NodeId> nodes = list_displaced_disks(context);
   if (!verdict.is_restorable || nodes.empty()) {
     co_return std::move(verdict);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "control/disk_state.h"
 #include "leader/capacity.h"
 #include "leader/detach_planner.h"
 #include "leader/holder_disks.h"
@@ -99,7 +100,9 @@ Future<> DiskExcluder::run() {
       }
       for (const NodeId node : nodes) {
         const bool is_excluded = !contains_node(next_holders, node);
-        if (std::exchange(find_member(record, node)->is_disk_excluded, is_excluded) != is_excluded) {
+        if (wire::MemberT& member = *find_member(record, node);
+            !has_failed_disk(member) && is_disk_excluded(member) != is_excluded) {
+          member.disk_state = is_excluded ? wire::DiskState::kExcluded : wire::DiskState::kOk;
           spdlog::warn("the disk of node {} {}", node,
                        is_excluded ? "has too little space, and gets no fragments" : "gets fragments again");
         }

@@ -2,68 +2,90 @@
 
 #include <spdlog/spdlog.h>
 
-#include <map>
-
+#include "base/probe.h"
+#include "control/disk_state.h"
+#include "leader/reclaimer.h"
 #include "store/placement.h"
 
 namespace floe {
 namespace {
 
-std::vector<NodeId> list_recorded_failures(const ClusterRecord& record) {
-  return list_members(record, [](const wire::MemberT& member) { return member.has_failed_disk; });
-}
-
-/// Returns the nodes that are to have `has_failed_disk`.
+/// Returns the nodes whose disks are to have the state kFailed.
 std::vector<NodeId> select_failed_disks(const LeaderContext& context) {
   const ClusterRecord& record = context.get_record();
   std::vector<NodeId> nodes = list_members(record, [&](const wire::MemberT& member) {
     return is_participant(member) && context.monitor.is_answering(member.id) &&
                    !context.monitor.has_restarted(member.id)
                ? !context.monitor.get_report(member.id).disk_failure.empty()
-               : member.has_failed_disk;
+               : has_failed_disk(member);
   });
   // The other disks could not replace so many, which probably share a device that has stalled.
-  if (nodes != list_recorded_failures(record) && predict_redundancy(*record.placement, nodes) < 0) {
-    std::erase_if(nodes, [&](NodeId node) { return !find_member(record, node)->has_failed_disk; });
+  if (nodes != list_members(record, has_failed_disk) && predict_redundancy(*record.placement, nodes) < 0) {
+    std::erase_if(nodes, [&](NodeId node) { return !has_failed_disk(*find_member(record, node)); });
   }
   return nodes;
 }
 
-/// Whether an earlier process of `member` reported damage, which the present one may not have found again yet.
-bool has_forgotten_damage(const wire::MemberT& member, const wire::NodeReportT& report) {
-  return member.damage_reporter_process_id != 0 && member.damage_reporter_process_id != report.process_id &&
-         !report.has_scrubbed_disk;
+/// What the last report of `node` says about its disk. It is a value, so that a mutation of the record can apply it.
+struct DiskReport {
+  NodeId node = NodeId::kNone;
+  bool has_failed = false;
+  bool is_damaged = false;
+  uint64_t repaired_version = 0;
+};
+
+bool must_be_suspect(const ClusterRecord& record, const DiskReport& report) {
+  return (report.is_damaged || find_member(record, report.node)->disk_suspect_version > report.repaired_version) &&
+         depends_on_node(*record.placement, report.node);
 }
 
-/// Returns the nodes whose `damage_reporter_process_id` is to change, and its new values.
-std::map<NodeId, uint64_t> list_damage_changes(const LeaderContext& context) {
-  std::map<NodeId, uint64_t> changes;
+/// Returns the reports that differ from the record.
+std::vector<DiskReport> list_disk_changes(const LeaderContext& context) {
+  const std::vector<NodeId> failed_disks = select_failed_disks(context);
+  std::vector<DiskReport> changes;
   for (const auto& member : context.get_record().members) {
-    const wire::NodeReportT& report = context.monitor.get_report(member->id);
-    uint64_t process_id = member->damage_reporter_process_id;
-    if (!is_participant(*member)) {
-      process_id = 0;
-    } else if (context.monitor.is_answering(member->id) && !context.monitor.has_restarted(member->id) &&
-               !has_forgotten_damage(*member, report)) {
-      process_id = report.has_persistent_damage ? report.process_id : 0;
+    DiskReport report{.node = member->id, .has_failed = contains_node(failed_disks, member->id)};
+    if (!context.monitor.has_new_disk(member->id)) {
+      report.is_damaged = context.monitor.get_report(member->id).has_damaged_fragments;
+      report.repaired_version = context.monitor.get_report(member->id).repaired_version;
     }
-    if (process_id != member->damage_reporter_process_id) {
-      changes.emplace(member->id, process_id);
+    if (report.has_failed != has_failed_disk(*member) ||
+        must_be_suspect(context.get_record(), report) != is_disk_suspect(*member)) {
+      changes.push_back(report);
     }
   }
   return changes;
 }
 
+void apply_disk_report(ClusterRecord& record, const DiskReport& report) {
+  wire::MemberT& member = *find_member(record, report.node);
+  if (report.has_failed != has_failed_disk(member)) {
+    spdlog::warn("the disk of node {} {}", member.id, report.has_failed ? "has failed" : "works again");
+    member.disk_state = report.has_failed ? wire::DiskState::kFailed : wire::DiskState::kOk;
+  }
+  if (must_be_suspect(record, report) == is_disk_suspect(member)) {
+    return;
+  }
+  if (is_disk_suspect(member)) {
+    count_probe<"control.disk_suspicion_cleared">();
+    spdlog::info("the disk of node {} has no damaged fragments any more", member.id);
+    member.disk_suspect_version = 0;
+  } else {
+    spdlog::warn("the disk of node {} has missing or corrupt fragments", member.id);
+    mark_disk_suspect(record, member.id);
+  }
+}
+
 }  // namespace
 
 std::vector<NodeId> list_faulty_disks(const LeaderContext& context) {
-  std::vector<NodeId> nodes = list_attached_nodes(context.get_record());
-  std::erase_if(nodes, [&](NodeId node) {
-    return !context.monitor.has_new_disk(node) && !context.monitor.get_report(node).has_damaged_fragments &&
-           !context.broadcaster.has_unreported_seal_failure(node) &&
-           !has_forgotten_damage(*find_member(context.get_record(), node), context.monitor.get_report(node));
+  return list_members(context.get_record(), [&context](const wire::MemberT& member) {
+    const wire::NodeReportT& report = context.monitor.get_report(member.id);
+    return is_disk_suspect(member) || has_failed_disk(member) ||
+           (member.state != wire::MemberState::kDetached &&
+            (context.monitor.has_new_disk(member.id) || report.has_damaged_fragments || report.has_disk_errors ||
+             context.broadcaster.has_unreported_seal_failure(member.id)));
   });
-  return nodes;
 }
 
 std::vector<NodeId> list_displaced_disks(const LeaderContext& context) {
@@ -82,28 +104,30 @@ std::string add_disk_failures(const LeaderContext& context, std::string reason) 
   return reason;
 }
 
-Future<> record_failed_disks(AsyncScope& /*scope*/, const LeaderContext& context) {
+Future<> record_disk_states(AsyncScope& /*scope*/, const LeaderContext& context) {
+  std::vector<DiskReport> changes = list_disk_changes(context);
+  if (changes.empty()) {
+    co_return Ok{};
+  }
+  RecordWriter::Mutation apply_changes = [changes = std::move(changes)](ClusterRecord& record) -> Result<> {
+    for (const DiskReport& report : changes) {
+      apply_disk_report(record, report);
+    }
+    return Ok{};
+  };
+  co_await context.writer.update(std::move(apply_changes));
+  context.broadcaster.start_publication();
+  co_return Ok{};
+}
+
+Future<> watch_disk_states(AsyncScope& scope, const LeaderContext& context, Reclaimer& reclaimer) {
   while (true) {
     co_await context.monitor.wait_for_reports();
-    const std::vector<NodeId> nodes = select_failed_disks(context);
-    const std::map<NodeId, uint64_t> damage_changes = list_damage_changes(context);
-    if (nodes == list_recorded_failures(context.get_record()) && damage_changes.empty()) {
-      continue;
+    if (std::ranges::any_of(list_participants(context.get_record()),
+                            [&context](NodeId node) { return context.monitor.get_report(node).needs_sweep; })) {
+      reclaimer.request_sweep();
     }
-    RecordWriter::Mutation set_failures = [nodes, damage_changes](ClusterRecord& record) -> Result<> {
-      for (const auto& member : record.members) {
-        if (const auto change = damage_changes.find(member->id); change != damage_changes.end()) {
-          member->damage_reporter_process_id = change->second;
-        }
-        const bool has_failed = contains_node(nodes, member->id);
-        if (std::exchange(member->has_failed_disk, has_failed) != has_failed) {
-          spdlog::warn("the disk of node {} {}", member->id, has_failed ? "has failed" : "works again");
-        }
-      }
-      return Ok{};
-    };
-    co_await context.writer.update(std::move(set_failures));
-    context.broadcaster.start_publication();
+    co_await record_disk_states(scope, context);
   }
 }
 

@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "coherence/home_map.h"
 #include "control/timing.h"
+#include "leader/disk_health.h"
 #include "leader/export_leases.h"
 #include "store/placement.h"
 
@@ -26,14 +27,6 @@ bool can_readmit(const LeaderContext& context, NodeId node) {
          context.monitor.is_answering(node) && !context.monitor.has_new_disk(node) &&
          report.initial_generation == record.generation && !report.is_reconfigured && !has_halt_permit(report) &&
          depends_on_node(*record.placement, node);
-}
-
-/// Whether the last report of `node` covers the damage that it knew of when `cut` was saved.
-bool reports_earlier_damage(const LeaderContext& context, NodeId node, const wire::StoredCutT& cut) {
-  const ClusterRecord& record = context.get_record();
-  const std::optional<wire::NodeReportT>& report = context.monitor.get_health(node).report;
-  return report && (report->has_scrubbed_disk ||
-                    (cut.generation == record.generation && find_member(record, node)->readmission_epoch < cut.epoch));
 }
 
 /// `process_id` is the last known process of `node`, which differs from that in `record` after a restart.
@@ -70,17 +63,6 @@ std::vector<NodeId> list_unavailable_nodes(const LeaderContext& context) {
   return list_failed_nodes(context, [&](NodeId node) { return !context.monitor.is_reachable(node); });
 }
 
-bool is_recorded_as_damaged(const ClusterRecord& record, uint64_t disk_id) {
-  return !record.cuts.empty() && std::ranges::count(record.cuts.back()->damaged_disk_ids, disk_id) > 0;
-}
-
-bool has_recorded_damage(const LeaderContext& context, NodeId node) {
-  const ClusterRecord& record = context.get_record();
-  const wire::NodeReportT& report = context.monitor.get_report(node);
-  return is_recorded_as_damaged(record, find_member(record, node)->disk_id) && !report.has_scrubbed_disk &&
-         (report.has_damaged_fragments || !reports_earlier_damage(context, node, *record.cuts.back()));
-}
-
 std::vector<wire::JobSummaryT> list_saved_jobs(const ClusterRecord& record, const std::vector<NodeId>& nodes) {
   std::vector<wire::JobSummaryT> jobs;
   if (const wire::StoredCutT* cut = find_cut(record, record.base_cut); cut != nullptr && !cut->jobs.empty()) {
@@ -102,24 +84,12 @@ std::vector<NodeId> DropPlan::list_removed_nodes() const {
 }
 
 DropPlan plan_drop(const LeaderContext& context, std::vector<NodeId> nodes) {
-  DropPlan plan{.nodes = std::move(nodes)};
-  const wire::StoredCutT* cut = find_cut(context.get_record(), context.get_record().base_cut);
-  const uint32_t cut_damage_count = cut == nullptr || !cut->damaged_disk_ids.empty() ? 0 : cut->damaged_disk_count;
-  uint32_t unscrubbed_disk_count = 0;
+  DropPlan plan{.nodes = std::move(nodes), .damaged_nodes = list_faulty_disks(context)};
   for (const NodeId node : list_participants(context.get_record())) {
-    const wire::NodeReportT& report = context.monitor.get_report(node);
-    if (!contains_node(plan.nodes, node)) {
-      if (report.has_damaged_fragments || has_recorded_damage(context, node)) {
-        plan.damaged_nodes.push_back(node);
-      } else if (cut != nullptr && !reports_earlier_damage(context, node, *cut)) {
-        ++unscrubbed_disk_count;
-      }
-    } else if (can_readmit(context, node)) {
-      plan.readmitted_process_ids.emplace(node, report.process_id);
+    if (contains_node(plan.nodes, node) && can_readmit(context, node)) {
+      plan.readmitted_process_ids.emplace(node, context.monitor.get_report(node).process_id);
     }
   }
-  const auto located_count = static_cast<uint32_t>(std::min<size_t>(cut_damage_count, plan.damaged_nodes.size()));
-  plan.unlocated_damage_count = std::min(unscrubbed_disk_count, cut_damage_count - located_count);
   return plan;
 }
 
@@ -136,7 +106,7 @@ Result<> check_droppable(const ClusterRecord& record, const DropPlan& plan) {
     return Ok{};
   }
   if (subtract_nodes(record.homes, plan.nodes).empty() ||
-      !can_lose_disks(*record.placement, removed_nodes, plan.unlocated_damage_count, plan.damaged_nodes)) {
+      !can_lose_disks(*record.placement, removed_nodes, plan.damaged_nodes)) {
     return make_error(ErrorCode::kConflict, "stored pages may need the disks that are missing");
   }
   if (record.is_reassigning || (record.mode != wire::Mode::kRunning && !plan.precedes_thaw)) {

@@ -13,11 +13,6 @@ std::vector<NodeId> list_drop_candidates(const LeaderContext& context);
 /// The participants that have restarted or are unreachable, however briefly, or are being dropped.
 std::vector<NodeId> list_unavailable_nodes(const LeaderContext& context);
 
-/// Whether the newest cut names `disk_id` as damaged.
-bool is_recorded_as_damaged(const ClusterRecord& record, uint64_t disk_id);
-/// Whether that is so for the disk of `node`, and neither a repair nor a scrub is known to have ended the damage.
-bool has_recorded_damage(const LeaderContext& context, NodeId node);
-
 /// Returns the jobs of the base cut whose home is one of `nodes`.
 std::vector<wire::JobSummaryT> list_saved_jobs(const ClusterRecord& record, const std::vector<NodeId>& nodes);
 
@@ -27,11 +22,8 @@ struct DropPlan {
   std::vector<NodeId> nodes;
   /// Those of `nodes` that have restarted with their fragments. Their new processes stay members and holders.
   std::map<NodeId, uint64_t> readmitted_process_ids;
-  /// The other participants that have damaged fragments.
+  /// The nodes whose disks cannot be relied on, readmitted or not.
   std::vector<NodeId> damaged_nodes;
-  /// The further disks that a base cut of an earlier release counts as damaged, and whose nodes may have forgotten
-  /// that.
-  uint32_t unlocated_damage_count = 0;
   /// A thaw waits for the drop, which may therefore begin while the space is frozen.
   bool precedes_thaw = false;
 

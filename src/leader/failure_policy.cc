@@ -6,6 +6,7 @@
 #include "control/job_state_changes.h"
 #include "control/quorum.h"
 #include "control/timing.h"
+#include "leader/disk_health.h"
 #include "leader/handover_image.h"
 #include "leader/restore_check.h"
 #include "leader/unsynced_files.h"
@@ -299,7 +300,8 @@ Future<> FailurePolicy::check_base_cut() {
   }
   const size_t silent_count =
       context_.monitor.select_unreachable(list_infrastructure_nodes(context_.get_record())).size();
-  const VerifyDepth depth = choose_verify_depth(context_.get_record(), silent_count);
+  const VerifyDepth depth =
+      choose_verify_depth(context_.get_record(), silent_count + list_faulty_disks(context_).size());
   Future<> check = check_restorable(*this, context_, store_, *cut, {}, depth);
   const Result<> result = co_await check.as_result();
   base_cut_problem_ = result.has_error(ErrorCode::kDataLoss) ? result.error().message : "";

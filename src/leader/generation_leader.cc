@@ -38,7 +38,7 @@ GenerationLeader::GenerationLeader(const LeaderContext& context, Store& store, L
 Future<> GenerationLeader::start() {
   run_in_background("handling node failures", failures_.run());
   run_in_background("dropping lost nodes", dropper_.run());
-  run_in_background("recording failed disks", record_failed_disks(*this, context_));
+  run_in_background("recording the disks' states", watch_disk_states(*this, context_, reclaimer_));
   RecordWriter::Mutation fail_open_cut = [](ClusterRecord& record) -> Result<> {
     record.preparing_cut = kNoCut;
     return Ok{};

@@ -35,13 +35,22 @@ std::optional<wire::PlacementMapT> plan_regrouping(const LeaderContext& context,
     used_bytes_by_node[node] = context.monitor.get_report(node).disk_used_bytes;
   }
   const wire::PlacementMapT planned = plan_placement(*record.placement, goal);
-  const auto has_room = [&](const auto& entry) {
-    return entry.second <=
-           static_cast<double>(get_free_bytes(context.monitor.get_report(entry.first), kMaxFillFraction));
+  const auto has_room = [&](const wire::PlacementMapT& map) {
+    return std::ranges::all_of(
+        estimate_migration_bytes(*record.placement, map, used_bytes_by_node), [&](const auto& entry) {
+          return entry.second <=
+                 static_cast<double>(get_free_bytes(context.monitor.get_report(entry.first), kMaxFillFraction));
+        });
   };
-  return std::ranges::all_of(estimate_migration_bytes(*record.placement, planned, used_bytes_by_node), has_room)
-             ? std::optional(planned)
-             : std::nullopt;
+  if (has_room(planned)) {
+    return planned;
+  }
+  // The estimate omits what a pending migration has yet to copy.
+  if (has_pending_migration(*record.placement)) {
+    return std::nullopt;
+  }
+  const wire::PlacementMapT partial = limit_plan_to_sets(*record.placement, planned, has_room);
+  return partial.version == record.placement->version ? std::nullopt : std::optional(partial);
 }
 
 HolderSpace measure_holders(const LeaderContext& context, const wire::PlacementMapT& placement,

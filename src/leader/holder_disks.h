@@ -13,8 +13,8 @@ class HolderSpace;
 /// The placement map that `record` would have with `holders`.
 wire::PlacementMapT plan_holders(const ClusterRecord& record, const std::vector<NodeId>& holders);
 
-/// The placement map of `record` with `PlacementGoal::may_regroup`, or nothing if a disk lacks the room for that
-/// migration. It is the present map while the space of a holder is unknown.
+/// The placement map of `record` with `PlacementGoal::may_regroup` in the sets whose disks have room for that
+/// migration, or nothing if there are none. It is the present map while the space of a holder is unknown.
 std::optional<wire::PlacementMapT> plan_regrouping(const LeaderContext& context, const ClusterRecord& record);
 
 /// The room in the sets of `placement`, if each holder can take the bytes that `get_size` returns for its report.

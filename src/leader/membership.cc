@@ -75,13 +75,15 @@ Future<ClusterRecord> Membership::join(NodeId node, wire::JoinRequestT request) 
     if (!may_join(record, node, request)) {
       return make_error(ErrorCode::kConflict, "node {} has meanwhile joined or been detached", node);
     }
+    const uint64_t disk_suspect_version = find_or_add_member(record, node).disk_suspect_version;
     find_or_add_member(record, node) = {.id = node,
                                         .address = request.address,
                                         .is_battery = request.is_battery,
                                         .process_id = request.process_id,
                                         .disk_id = request.disk_id,
                                         .rack = request.rack,
-                                        .instance_id = request.instance_id};
+                                        .instance_id = request.instance_id,
+                                        .disk_suspect_version = disk_suspect_version};
     record.epoch = std::max(record.epoch, request.highest_epoch) + 1;
     return Ok{};
   };
@@ -268,7 +270,10 @@ Future<> Membership::mark_leaving(std::vector<NodeId> nodes, TimePoint deadline,
         co_await with_timeout(context_.clock, reclaimer_.get_placement_mutex().lock(), timeout).as_result();
     placement_lock = lock ? *lock : nullptr;
   }
-  RecordWriter::Mutation mark = [nodes, may_plan = placement_lock != nullptr](ClusterRecord& record) -> Result<> {
+  const std::vector<NodeId> silent_nodes =
+      context_.monitor.select_unreachable(list_participants(context_.get_record()));
+  RecordWriter::Mutation mark = [nodes, silent_nodes,
+                                 may_plan = placement_lock != nullptr](ClusterRecord& record) -> Result<> {
     for (const NodeId node : nodes) {
       if (wire::MemberT& member = *find_member(record, node); member.state == wire::MemberState::kActive) {
         spdlog::info("node {} is leaving", node);
@@ -283,7 +288,11 @@ Future<> Membership::mark_leaving(std::vector<NodeId> nodes, TimePoint deadline,
     if (holders.empty()) {
       return make_last_node_error();
     }
-    if (may_plan) {
+    // A silent node that became a holder could no longer be dropped as a reader. Rebalancer then plans later.
+    const auto is_silent_new_holder = [&](NodeId node) {
+      return contains_node(silent_nodes, node) && !depends_on_node(*record.placement, node);
+    };
+    if (may_plan && std::ranges::none_of(holders, is_silent_new_holder)) {
       *record.placement = plan_placement(*record.placement, make_placement_goal(record, holders));
     }
     return Ok{};

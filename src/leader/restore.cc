@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "control/cut_format.h"
+#include "control/disk_state.h"
 #include "control/job_state_changes.h"
 #include "control/timing.h"
 #include "leader/link_probe_scheduler.h"
@@ -195,6 +196,7 @@ Future<> Restore::begin_generation() {
     if (cut != kNoCut) {
       FLOE_RETURN_IF_ERROR(select_cut(record, cut));
     }
+    upgrade_disk_states(record);
     const bool is_power_on = std::ranges::none_of(record.members, [&](const auto& member) {
       return reports.contains(member->id) && reports.at(member->id).process_id == member->process_id;
     });
@@ -367,7 +369,9 @@ Future<> Restore::commit(wire::CutRootT root) {
                                  root = std::move(root)](ClusterRecord& record) mutable -> Result<> {
     for (const auto& member : record.members) {
       if (const auto report = reports.find(member->id); report != reports.end()) {
-        member->disk_id = report->second.disk_id;
+        if (std::exchange(member->disk_id, report->second.disk_id) != report->second.disk_id) {
+          member->disk_suspect_version = 0;  // The map marks its slots as lost instead.
+        }
         member->disk_size_bytes = report->second.disk_size_bytes;
       } else {
         member->state = wire::MemberState::kDetached;

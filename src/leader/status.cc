@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/pages.h"
+#include "control/disk_state.h"
 #include "control/timing.h"
 #include "leader/cut_reader.h"
 #include "leader/disk_health.h"
@@ -35,7 +36,8 @@ int get_cut_redundancy(const ClusterRecord& record, uint32_t volatile_disk_count
 
 wire::CutHealthT describe_cut_health(const ClusterRecord& record, const wire::StoredCutT& cut) {
   wire::CutHealthT health;
-  health.redundancy = health.redundancy_with_silent_nodes = get_cut_redundancy(record, cut.nonlocal_disk_count, {});
+  health.redundancy = health.redundancy_with_silent_nodes =
+      get_cut_redundancy(record, cut.nonlocal_disk_count, list_unreliable_disks(record));
   health.target_redundancy =
       std::min<int>(store::kMaxParityCount, static_cast<int>(list_infrastructure_nodes(record).size()) - 1);
   if (std::ranges::any_of(list_pending_migrations(*record.placement), &PendingMigration::is_rebuild)) {

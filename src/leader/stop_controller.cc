@@ -5,6 +5,10 @@
 namespace floe {
 namespace {
 
+/// From this epoch on, each turn but that of an alarm takes kPacedTurnDelay, so that the epochs last for decades.
+constexpr Epoch kFirstPacedEpoch = Epoch{1} << 31;
+constexpr Duration kPacedTurnDelay = 1s;
+
 FreezeState get_inherited_state(const ClusterRecord& record) {
   if (record.mode == wire::Mode::kFrozen) {
     return FreezeState::kFrozen;
@@ -64,6 +68,10 @@ Future<StopController::Permit> StopController::acquire(OperationPriority priorit
 
 Future<> StopController::commit_unused_epoch(Future<> turn) {
   co_await std::move(turn);
+  const TimePoint end_time = context_.clock.now() + kPacedTurnDelay;
+  while (epoch_ >= kFirstPacedEpoch && context_.clock.now() < end_time && !context_.monitor.is_alarmed()) {
+    co_await sleep_for(context_.clock, kRetryDelay);
+  }
   if (context_.get_record().epoch <= epoch_) {
     RecordWriter::Mutation begin_epoch = [](ClusterRecord& record) -> Result<> {
       ++record.epoch;

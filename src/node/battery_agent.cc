@@ -55,9 +55,10 @@ Future<> BatteryAgent::run() {
     } else if (is_attached() && clock_.now() >= retry_time) {
       spdlog::warn("the battery is low: detaching");
       has_left_for_battery_ = true;
+      // A detach that has used up its time is repeated at once, before the writers dirty the flushed pages again.
+      retry_time = clock_.now() + kDetachRetryDelay;
       co_await leave(std::clamp(battery_.runtime.value_or(kForever) / 2, kMinPowerDeadline,
                                 std::max(options_.deadline, kMinPowerDeadline)));
-      retry_time = clock_.now() + kDetachRetryDelay;
     }
     co_await sleep_for(clock_, kPollPeriod);
   }

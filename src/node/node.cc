@@ -4,13 +4,13 @@
 
 #include "control/cut_agent.h"
 #include "control/directory_rebuilder.h"
+#include "control/disk_state.h"
 #include "control/election.h"
 #include "control/lineage.h"
 #include "control/maintenance_agent.h"
 #include "control/page_returner.h"
 #include "control/seed_list.h"
 #include "control/timing.h"
-#include "leader/drop_policy.h"
 #include "leader/leader.h"
 #include "node/admin_service.h"
 #include "node/battery_agent.h"
@@ -152,8 +152,11 @@ class Node::Components : public AsyncScope {
           returner(node.options_, node.router_, node.replica_, participant),
           regions(node.router_, node.clients_, node.environment_.random, node.replica_, participant,
                   node.leader_client_),
-          watcher(node.router_, node.tree_, node.clients_, node.environment_.random, node.replica_, participant),
-          has_inherited_damage(is_recorded_as_damaged(node.replica_.get_record(), node.replica_.get_disk_id())) {}
+          watcher(node.router_, node.tree_, node.clients_, node.environment_.random, node.replica_, participant) {
+      if (is_disk_suspect(*node.replica_.find_own_member())) {
+        participant.get_store().require_scrub();
+      }
+    }
 
     Participant participant;
     FileSyncAgent files;
@@ -163,8 +166,6 @@ class Node::Components : public AsyncScope {
     PageReturner returner;
     RegionService regions;
     WriteWatcher watcher;
-    /// An earlier process or generation knew of damaged fragments, which only the first scrub is sure to find again.
-    bool has_inherited_damage;
   };
 
   Error make_detached_error() const { return make_error(ErrorCode::kDisconnected, "node {} is detached", options_.id); }
@@ -222,10 +223,14 @@ class Node::Components : public AsyncScope {
   void add_disk_health(wire::NodeReportT& report) {
     storage_.get_disk().check_writable().detach();  // An idle disk has no operation that could fail.
     report.has_displaced_files = !report.disk_problem.empty() && environment_.disk.has_displaced_files();
-    report.has_damaged_fragments |=
-        generation_ && generation_->has_inherited_damage && !generation_->participant.get_store().has_scrubbed_disk();
-    report.has_persistent_damage = report.has_damaged_fragments;
-    report.has_damaged_fragments |= storage_.get_disk().is_suspected() && !storage_.get_index().empty();
+    report.has_damaged_fragments = !storage_.get_damaged_fragments().empty();
+    if (generation_) {
+      const Store& store = generation_->participant.get_store();
+      report.has_damaged_fragments |= store.has_damaged_fragments();
+      report.repaired_version = report.has_damaged_fragments ? 0 : replica_.get_record().version;
+      report.needs_sweep = store.needs_sweep();
+    }
+    report.has_disk_errors = storage_.get_disk().is_suspected() && !storage_.get_index().empty();
     report.disk_failure = storage_.get_disk().describe_failure();
     // The leader reserves room for these bytes on the other disks, and a failed disk cannot remove its garbage.
     if (!report.disk_failure.empty()) {

@@ -28,6 +28,7 @@ constexpr Duration kFlushPollPeriod = 100ms;
 constexpr Duration kMaxSegmentReclaimTime = 5s;
 /// Longer than a heartbeat period, and than the delay until a migration is retried.
 constexpr Duration kRefusalLifetime = 3s;
+constexpr size_t kMaxDamagedCount = size_t{1} << 16;
 
 uint64_t get_size(const FragmentStorage::Entry& entry) { return entry.stored.checksums.size() * kPageSize; }
 uint64_t subtract_saturating(uint64_t minuend, uint64_t subtrahend) { return minuend - std::min(minuend, subtrahend); }
@@ -80,8 +81,16 @@ Future<> FragmentStorage::erase_all() {
   while (is_writing_ || is_reclaiming_) {
     co_await progress_.wait();
   }
+  damaged_fragments_.clear();
   Future<> deletion = delete_fragments([](const store::FragmentKey& /*key*/) { return true; });
   co_return co_await std::move(deletion);
+}
+
+bool FragmentStorage::add_damaged_fragment(const wire::FragmentId& id) {
+  if (damaged_fragments_.size() < kMaxDamagedCount) {
+    damaged_fragments_.emplace(store::get_key(id), id);
+  }
+  return damaged_fragments_.contains(store::get_key(id));
 }
 
 uint64_t FragmentStorage::get_total_bytes(uint64_t withheld_bytes) const {
@@ -322,6 +331,9 @@ Future<Blocks> FragmentStorage::read_blocks(wire::FragmentId id, BlockRange rang
     if (bytes && bytes->size() == range.count * kPageSize) {
       blocks.bytes = *bytes;
       co_return std::move(blocks);
+    }
+    if (bytes.has_error(ErrorCode::kUnavailable)) {
+      co_return bytes.error();
     }
     // Retry if the fragment was relocated or deleted during the read.
     found = index_.find(store::get_key(id));

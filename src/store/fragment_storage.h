@@ -30,6 +30,7 @@ class FragmentStorage : public AsyncScope {
     /// Of the batch header that lists the fragment.
     uint64_t header_offset = 0;
   };
+  using DamagedFragments = absl::btree_map<store::FragmentKey, wire::FragmentId>;
   enum class Source : uint8_t { kNewStripe, kMigration };
   using Index = absl::btree_map<store::FragmentKey, Entry>;
 
@@ -69,6 +70,11 @@ class FragmentStorage : public AsyncScope {
   /// Whether the last fragment of a migration was refused for lack of space, and recently.
   bool is_migration_blocked() const { return clock_.now() < migration_blocked_until_; }
 
+  /// The fragments that this process has found missing or corrupt, in any generation, and that are not repaired.
+  DamagedFragments& get_damaged_fragments() { return damaged_fragments_; }
+  /// Adds `id` to those. Returns false if there are too many.
+  bool add_damaged_fragment(const wire::FragmentId& id);
+
   // The rest is for the Store.
 
   Duration get_batch_duration() const { return from_seconds(rate_meter_.get_batch_seconds()); }
@@ -84,7 +90,8 @@ class FragmentStorage : public AsyncScope {
   /// full, and with kUnavailable if the backlog is or the disk hangs.
   Future<> append_fragment(const wire::FragmentId& id, store::Blocks blocks, uint64_t layout_version,
                            Source source = Source::kNewStripe);
-  /// Does not verify the blocks. Fails with kNotFound if the index lacks `id`, and kDataLoss if the disk fails.
+  /// Does not verify the blocks. Fails with kNotFound if the index lacks `id`, kDataLoss if the disk fails, and
+  /// kUnavailable if the process lacks a resource.
   Future<store::Blocks> read_blocks(wire::FragmentId id, store::BlockRange range);
   /// Reads the fragment and checks it against its checksums, and checks that the next process would find it.
   Future<> verify_fragment(wire::FragmentId id);
@@ -149,6 +156,7 @@ class FragmentStorage : public AsyncScope {
   store::DiskRateMeter rate_meter_;
 
   Index index_;
+  DamagedFragments damaged_fragments_;
   absl::btree_map<store::SegmentNumber, Segment> segments_;
   uint64_t max_batch_size_ = 0;
   /// Of those above kMaxBatchSize, which exceed the limit once other files have filled the file system.

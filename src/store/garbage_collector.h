@@ -22,6 +22,9 @@ class GarbageCollector : public AsyncScope {
                    FragmentStorage& storage);
 
   void set_epoch(Epoch epoch);
+  Epoch get_current_epoch() const { return epoch_; }
+  /// The last epoch of which this object has received all marks and begun the sweep, or 0.
+  Epoch get_swept_epoch() const { return swept_epoch_; }
   Future<> mark_stripes(Epoch epoch, std::vector<wire::Location> stripes);
   Future<> sweep_stripes(Epoch epoch, bool is_short_of_space);
   /// Exempts a fragment that a migration assigns to this node from the sweeps whose marks may predate the assignment.

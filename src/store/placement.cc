@@ -482,7 +482,7 @@ std::vector<std::vector<NodeId>> list_writable_sets(const wire::PlacementMapT& m
   return sets;
 }
 
-bool can_lose_disks(const wire::PlacementMapT& map, const std::vector<NodeId>& nodes, uint32_t unlocated_damage_count,
+bool can_lose_disks(const wire::PlacementMapT& map, const std::vector<NodeId>& nodes,
                     const std::vector<NodeId>& damaged_nodes) {
   const Placement placement = *Placement::decode(map);
   return std::ranges::all_of(placement.sets, [&](const HolderSet& set) {
@@ -496,7 +496,7 @@ bool can_lose_disks(const wire::PlacementMapT& map, const std::vector<NodeId>& n
     for (Layout& layout : reduced_set) {
       store::mark_lost_slots(layout, damaged_nodes);
     }
-    return store::count_spare_parities(reduced_set) >= static_cast<int>(unlocated_damage_count);
+    return store::count_spare_parities(reduced_set) >= 0;
   });
 }
 
@@ -542,6 +542,23 @@ std::map<NodeId, double> estimate_migration_bytes(const wire::PlacementMapT& cur
     }
   }
   return bytes_by_node;
+}
+
+wire::PlacementMapT limit_plan_to_sets(const wire::PlacementMapT& current, const wire::PlacementMapT& planned,
+                                       const std::function<bool(const wire::PlacementMapT&)>& has_room) {
+  if (list_writable_sets(planned) != list_writable_sets(current)) {
+    return current;
+  }
+  const Placement source = *Placement::decode(current);
+  const Placement target = *Placement::decode(planned);
+  Placement next{.version = target.version, .sets = source.sets};
+  for (size_t index = 0; index < next.sets.size(); ++index) {
+    next.sets[index] = target.sets[index];
+    if (!has_room(next.encode())) {
+      next.sets[index] = source.sets[index];
+    }
+  }
+  return next.sets == source.sets ? current : next.encode();
 }
 
 std::string find_exposed_rack(const wire::PlacementMapT& map, const PlacementGoal& goal) {

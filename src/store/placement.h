@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -91,9 +92,9 @@ int predict_redundancy(const wire::PlacementMapT& map, const std::vector<NodeId>
 std::vector<std::vector<NodeId>> list_writable_sets(const wire::PlacementMapT& map);
 
 /// Whether every stripe stays readable without the disks of `nodes`, some of which `map` may already record as lost,
-/// and without the disks of `damaged_nodes` and `unlocated_damage_count` unknown others.
+/// and without the disks of `damaged_nodes`.
 bool can_lose_disks(const wire::PlacementMapT& map, const std::vector<NodeId>& nodes,
-                    uint32_t unlocated_damage_count = 0, const std::vector<NodeId>& damaged_nodes = {});
+                    const std::vector<NodeId>& damaged_nodes = {});
 
 /// Whether the evacuation `step` could leave a stripe with more fragments in one rack than it can lose, although no
 /// layout of its set has that many.
@@ -102,6 +103,10 @@ bool would_expose_rack(const wire::PlacementMapT& map, const MigrationStep& step
 std::map<NodeId, double> estimate_migration_bytes(const wire::PlacementMapT& current,
                                                   const wire::PlacementMapT& planned,
                                                   const std::map<NodeId, uint64_t>& used_bytes_by_node);
+/// Returns the successor of `current` with the layouts of `planned` in only those sets whose migration `has_room`
+/// accepts, together with the sets before them. It is `current` if `planned` changes any set's writable nodes.
+wire::PlacementMapT limit_plan_to_sets(const wire::PlacementMapT& current, const wire::PlacementMapT& planned,
+                                       const std::function<bool(const wire::PlacementMapT&)>& has_room);
 /// Returns a rack or a window that must be able to fail and cannot until a migration ends or more nodes hold fragments.
 /// Otherwise "".
 std::string find_exposed_rack(const wire::PlacementMapT& map, const PlacementGoal& goal);

@@ -53,6 +53,31 @@ TEST(PlacementTest, NoSetHasMoreOfARackThanAStripeCanLose) {
   }
 }
 
+TEST(PlacementTest, SetWithRoomRegroupsBeforeOneWithout) {
+  PlacementGoal goal{.holders = make_node_range(0, 32), .may_regroup = false};
+  for (const NodeId node : make_node_range(0, 64)) {
+    goal.racks[node] = std::to_string(to_index(node) / 8);
+  }
+  const wire::PlacementMapT initial = plan_placement({}, goal);
+  goal.holders = make_node_range(0, 64);
+  const wire::PlacementMapT grown = finish_migration(plan_placement(initial, goal));
+  PlacementGoal regrouping = goal;
+  regrouping.may_regroup = true;
+  const wire::PlacementMapT planned = plan_placement(grown, regrouping);
+  ASSERT_EQ(list_pending_migrations(planned).size(), 2);
+
+  const auto spares_first_set = [](const wire::PlacementMapT& map) {
+    return std::ranges::all_of(list_pending_migrations(map),
+                               [](const auto& other) { return other.step.set_index != 0; });
+  };
+  const wire::PlacementMapT partial = limit_plan_to_sets(grown, planned, spares_first_set);
+  ASSERT_EQ(list_pending_migrations(partial).size(), 1);
+  EXPECT_EQ(plan_placement(partial, goal), partial);
+  EXPECT_EQ(limit_plan_to_sets(grown, planned, [](const auto& /*map*/) { return false; }), grown);
+  EXPECT_NE(find_exposed_rack(finish_migration(partial), goal), "");
+  EXPECT_EQ(find_exposed_rack(finish_migration(plan_placement(finish_migration(partial), regrouping)), goal), "");
+}
+
 /// Plans and migrates `map` for `holders`, in racks of `rack_size` consecutive ids, and checks that each rack of at
 /// most an eighth of them can fail.
 void expect_rack_tolerance(wire::PlacementMapT& map, const std::vector<NodeId>& holders, size_t rack_size) {
@@ -266,9 +291,8 @@ TEST(PlacementTest, NodeOfAMergedSetTakesNoVacatedSlot) {
 
 TEST(PlacementTest, DamagedDiskCountsOnlyInItsOwnSets) {
   const std::vector<NodeId> lost_nodes = {NodeId{0}, NodeId{2}};
-  EXPECT_TRUE(can_lose_disks(make_map(32), lost_nodes, 0, {NodeId{1}}));
-  EXPECT_FALSE(can_lose_disks(make_map(32), lost_nodes, 0, {NodeId{4}}));
-  EXPECT_FALSE(can_lose_disks(make_map(32), lost_nodes, 1));
+  EXPECT_TRUE(can_lose_disks(make_map(32), lost_nodes, {NodeId{1}}));
+  EXPECT_FALSE(can_lose_disks(make_map(32), lost_nodes, {NodeId{4}}));
 }
 
 TEST(PlacementTest, MapIsCompact) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <deque>
 
@@ -12,24 +12,30 @@ namespace floe::store {
 ///
 /// There are four sources: a slow pass that reads every stored fragment, the marks of a sweep, which name every live
 /// fragment and so reveal those that the index lacks, the hints of readers, and failed verifications. A fragment counts
-/// as damaged from then until it is repaired or swept. One that a pending migration must supply is left to the
-/// Migrator.
+/// as damaged from then until it is repaired or swept, or no layout relies on this node for it. Only a fragment of the
+/// target layout is repaired: the migration replaces any other.
 class Scrubber : public AsyncScope {
  public:
   Scrubber(wire::Messenger& messenger, HolderClient& client, const Placement& placement, FragmentStorage& storage,
            GarbageCollector& collector, Migrator& migrator, const HolderService& service);
 
-  bool has_damaged_fragments() const { return !damaged_.empty(); }
-  /// Until then, this object may not know of damage that an earlier process or generation had found.
-  bool has_completed_pass() const { return has_completed_pass_; }
-  /// Forgets the fragments that this node no longer needs. Call it after a sweep and after a change of the map.
-  void forget_obsolete_fragments();
+  /// See Store for these three.
+  bool has_damaged_fragments() const;
+  void require_scrub();
+  bool needs_sweep() const;
+
+  void handle_placement_change();
+  void handle_sweep();
 
  private:
-  /// Whether every layout relies on this node for `id`, and the last sweep did not find it dead.
+  /// Whether some layout relies on this node for `id`, and the last sweep did not find it dead.
   bool is_required(const wire::FragmentId& id) const;
+  /// Whether a set in which this node has a slot is migrating, so that marks do not prove a fragment missing.
+  bool is_migrating() const;
+  void forget_obsolete_fragments();
   void record_damage(const wire::FragmentId& id);
-  void handle_repair_hint(const wire::Location& stripe);
+  /// Records `id` unless it may never have been written to this node.
+  void record_absence(const wire::FragmentId& id);
   Future<> verify_fragment(wire::FragmentId id, bool is_index_only);
 
   void enqueue_repair(const FragmentKey& key);
@@ -46,10 +52,17 @@ class Scrubber : public AsyncScope {
   const GarbageCollector& collector_;
   Migrator& migrator_;
   const HolderService& service_;
-  absl::btree_map<FragmentKey, wire::FragmentId> damaged_;
+  FragmentStorage::DamagedFragments& damaged_ = storage_.get_damaged_fragments();
   std::deque<FragmentKey> repair_queue_;
+  /// The damaged fragments that await a new placement map.
+  absl::btree_set<FragmentKey> deferred_keys_;
   size_t worker_count_ = 0;
-  bool has_completed_pass_ = false;
+  /// A pass over the stored fragments is required while these differ.
+  uint64_t pass_request_count_ = 0;
+  uint64_t served_pass_request_count_ = 0;
+  Condition pass_requested_;
+  /// If set, the marks of a later epoch are required.
+  std::optional<Epoch> unmarked_epoch_;
 };
 
 }  // namespace floe::store

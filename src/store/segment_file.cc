@@ -102,6 +102,11 @@ Result<DecodedRecord> decode_record(const Buffer& record, SegmentNumber segment,
 
 uint64_t get_size(const wire::StoredFragmentT& fragment) { return fragment.checksums.size() * kPageSize; }
 
+/// Whether the bytes of a failed read may be intact.
+bool is_read_error(const auto& result) {
+  return result.has_error(ErrorCode::kSystem) || result.has_error(ErrorCode::kUnavailable);
+}
+
 struct Batch {
   /// Their offsets are from the start of the segment.
   StoredFragments fragments;
@@ -134,7 +139,7 @@ Future<uint64_t> find_batch_header(const AsyncScope& /*scope*/, Disk& disk, Segm
                                    uint64_t file_size, bool& has_read_error) {
   for (; offset < file_size; offset += kSearchSize) {
     const Result<Buffer> bytes = co_await disk.read(get_segment_name(segment), offset, kSearchSize).as_result();
-    has_read_error |= bytes.has_error(ErrorCode::kSystem);
+    has_read_error |= is_read_error(bytes);
     for (size_t position = 0; bytes && position < bytes->size(); position += kPageSize) {
       if (read_prefix(bytes->span().subspan(position))) {
         co_return offset + position;
@@ -154,7 +159,7 @@ Future<StoredFragments> scan_segment(const AsyncScope& scope, Disk& disk, Segmen
       co_return batch.error();
     }
     if (!batch) {
-      has_read_error |= batch.has_error(ErrorCode::kSystem);
+      has_read_error |= is_read_error(batch);
       count_probe<"store.damaged_batch_header">();
       offset = co_await find_batch_header(scope, disk, segment, offset + kPageSize, size, has_read_error);
       continue;
@@ -170,7 +175,7 @@ Future<StoredFragments> scan_segment(const AsyncScope& scope, Disk& disk, Segmen
     if (bytes && verify_blocks(fragment.id, get_all_blocks(fragment.id), {*bytes, fragment.checksums})) {
       fragments.push_back(std::move(fragment));
     } else {
-      has_read_error |= bytes.has_error(ErrorCode::kSystem);
+      has_read_error |= is_read_error(bytes);
       count_probe<"store.torn_fragment">();
     }
   }
@@ -262,6 +267,9 @@ Future<bool> is_fragment_listed(const AsyncScope& scope, Disk& disk, SegmentNumb
     co_return true;
   }
   const Result<DecodedRecord> index = co_await read_index(scope, disk, segment).as_result();
+  if (batch.has_error(ErrorCode::kUnavailable) || index.has_error(ErrorCode::kUnavailable)) {
+    co_return batch.has_error(ErrorCode::kUnavailable) ? batch.error() : index.error();
+  }
   co_return index&& std::ranges::count(index->fragments, fragment) != 0;
 }
 

@@ -13,8 +13,18 @@ StandbyHolder::StandbyHolder(wire::Router& router, FragmentStorage& storage)
     if (request.is_index_only && storage_.get_index().contains(get_key(request.id))) {
       return Ok{};
     }
-    return storage_.verify_fragment(request.id);
+    return verify_fragment(request.id);
   });
+  messenger_.receive<wire::RepairHintT>(
+      [this](NodeId /*sender*/, const wire::RepairHintT& hint) { storage_.add_damaged_fragment(hint.id); });
+}
+
+Future<> StandbyHolder::verify_fragment(wire::FragmentId id) {
+  const Result<> result = co_await storage_.verify_fragment(id).as_result();
+  if (result.has_error(ErrorCode::kDataLoss)) {
+    storage_.add_damaged_fragment(id);
+  }
+  co_return result;
 }
 
 Future<wire::WithPayload<wire::ReadFragmentReplyT>> StandbyHolder::read_fragment(wire::ReadFragmentRequestT request) {

@@ -14,6 +14,7 @@ class StandbyHolder : public AsyncScope {
 
  private:
   Future<wire::WithPayload<wire::ReadFragmentReplyT>> read_fragment(wire::ReadFragmentRequestT request);
+  Future<> verify_fragment(wire::FragmentId id);
 
   FragmentStorage& storage_;
   wire::Messenger messenger_;

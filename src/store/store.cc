@@ -93,7 +93,7 @@ void Store::set_placement(const wire::PlacementMapT& map) {
     return;
   }
   components_->placement = *std::move(placement);
-  components_->scrubber.forget_obsolete_fragments();
+  components_->scrubber.handle_placement_change();
   for (const NodeId holder : components_->writer.update_placement()) {
     if (holder != components_->client.get_self()) {
       components_->network.connect(holder, Lane::kBulk);
@@ -237,19 +237,25 @@ void Store::retry_silent_holders() { components_->client.limit_silences(kRetried
 
 Future<StripeHealth> Store::verify_stripe(wire::Location stripe, std::vector<NodeId> absent_nodes) {
   co_await wait_for_placement();
-  const auto inspections = co_await components_->reader.inspect_stripe(stripe, std::move(absent_nodes));
+  const auto inspections = co_await components_->reader.inspect_stripe(stripe, absent_nodes);
+  components_->reader.send_repair_hints(stripe, inspections,
+                                        [&](NodeId node) { return !std::ranges::binary_search(absent_nodes, node); });
   co_return summarize_best_inspection(inspections);
 }
 
 Future<StripeHealth> Store::check_stripe_presence(wire::Location stripe, std::vector<NodeId> present_nodes) {
   co_await wait_for_placement();
-  const auto inspections = co_await components_->reader.inspect_indexes(stripe, std::move(present_nodes));
+  const auto inspections = co_await components_->reader.inspect_indexes(stripe, present_nodes);
+  components_->reader.send_repair_hints(stripe, inspections,
+                                        [&](NodeId node) { return std::ranges::binary_search(present_nodes, node); });
   co_return summarize_best_inspection(inspections);
 }
 
 bool Store::has_damaged_fragments() const { return components_->scrubber.has_damaged_fragments(); }
 
-bool Store::has_scrubbed_disk() const { return components_->scrubber.has_completed_pass(); }
+void Store::require_scrub() { components_->scrubber.require_scrub(); }
+
+bool Store::needs_sweep() const { return components_->scrubber.needs_sweep() || components_->writer.needs_new_epoch(); }
 
 double Store::get_drain_rate() const { return components_->writer.get_drain_rate(); }
 
@@ -279,7 +285,7 @@ Future<> Store::mark_stripes(Epoch epoch, std::vector<wire::Location> stripes) {
 
 Future<> Store::sweep_stripes(Epoch epoch, bool is_short_of_space) {
   Future<> sweep = components_->collector.sweep_stripes(epoch, is_short_of_space);
-  components_->scrubber.forget_obsolete_fragments();
+  components_->scrubber.handle_sweep();
   return sweep;
 }
 

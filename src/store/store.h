@@ -68,10 +68,14 @@ class Store : public PageStore, public AsyncScope {
   /// Checks that the holders' indexes have the fragments of the stripe, reading no disk. A holder that is not among
   /// `present_nodes`, which is sorted, lacks its fragment; any other that does not answer is assumed to have it.
   Future<StripeHealth> check_stripe_presence(wire::Location stripe, std::vector<NodeId> present_nodes);
-  /// Whether a live fragment of this node is known to be missing or damaged. The store repairs it in the background.
+  /// Whether a live fragment of this node is known to be missing or corrupt, or a required scrub has not ended. The
+  /// store repairs fragments in the background.
   bool has_damaged_fragments() const;
-  /// Whether this store has read every fragment that the disk had at its construction.
-  bool has_scrubbed_disk() const;
+  /// States that the disk may have damage which this process has not found. The scrub ends once every stored fragment
+  /// has been read, and the marks of a sweep have named every live one.
+  void require_scrub();
+  /// Whether that scrub waits only for the sweep, or the writer needs the new epoch that a sweep begins.
+  bool needs_sweep() const;
 
   /// Incompressible page bytes per second that this node can make durable while no other node writes: the limit of its
   /// link and of the disks that it writes to, parity included. From a probe and every write since; it falls at once.

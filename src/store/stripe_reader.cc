@@ -374,9 +374,35 @@ Future<Buffer> StripeReader::fetch_blocks(NodeId holder, wire::FragmentId id, Bl
   // While a migration is pending, missing fragments are expected.
   const bool is_migrating = placement_.sets[get_set_index(id.stripe())].size() > 1;
   if (result.has_error(ErrorCode::kDataLoss) || (result.has_error(ErrorCode::kNotFound) && !is_migrating)) {
-    router_.send(holder, Lane::kControl, wire::encode(wire::RepairHintT{.stripe = id.stripe()}), kAnyGeneration);
+    send_repair_hint(holder, id);
   }
   co_return result.error();
+}
+
+void StripeReader::send_repair_hint(NodeId holder, const wire::FragmentId& id) {
+  router_.send(holder, Lane::kControl, wire::encode(wire::RepairHintT{.id = id}), kAnyGeneration);
+}
+
+void StripeReader::send_repair_hints(const wire::Location& stripe, const std::vector<Inspection>& inspections,
+                                     Function<bool(NodeId)> is_present) {
+  const auto list_damaged_indexes = [&is_present](const Inspection& inspection) {
+    std::vector<uint32_t> indexes;
+    for (uint32_t index = 0; index < inspection.results.size(); ++index) {
+      const Result<>& result = inspection.results[index];
+      if ((result.has_error(ErrorCode::kNotFound) || result.has_error(ErrorCode::kDataLoss)) &&
+          !inspection.placement.is_lost(index) && is_present(inspection.placement.holders[index])) {
+        indexes.push_back(index);
+      }
+    }
+    return indexes;
+  };
+  // Of equally complete layouts the oldest is chosen, which is the last.
+  const Inspection& best =
+      *std::ranges::min_element(inspections.rbegin(), inspections.rend(), {},
+                                [&](const Inspection& inspection) { return list_damaged_indexes(inspection).size(); });
+  for (const uint32_t index : list_damaged_indexes(best)) {
+    send_repair_hint(best.placement.holders[index], make_fragment_id(stripe, best.placement.shape.data_count, index));
+  }
 }
 
 Future<std::vector<StripeReader::Inspection>> StripeReader::inspect_stripe(wire::Location stripe,

@@ -47,8 +47,14 @@ class StripeReader : public AsyncScope {
   /// Unless `may_be_garbage`, a holder that lacks its fragment records that as damage.
   Future<std::vector<Inspection>> inspect_indexes(wire::Location stripe, std::vector<NodeId> present_nodes,
                                                   bool may_be_garbage = false);
+  /// Unless `stripe` is whole in some layout, notifies the holders that lack an intact fragment in the most complete
+  /// one. During a migration, a holder alone cannot tell a missing fragment from one that it never had to store.
+  void send_repair_hints(const wire::Location& stripe, const std::vector<Inspection>& inspections,
+                         Function<bool(NodeId)> is_present);
 
  private:
+  void send_repair_hint(NodeId holder, const wire::FragmentId& id);
+
   struct Source {
     NodeId node;
     bool is_lost = false;

@@ -69,7 +69,7 @@ void StripeWriter::set_epoch(Epoch epoch) {
   if (epoch != epoch_) {
     epoch_ = epoch;
     // A random start makes it unlikely that a node that restarts within an epoch repeats an id.
-    sequence_ = random_() % (kMaxSequence / 2);
+    sequence_ = random_() % (get_max_sequence(epoch) * 2 / 3);
   }
 }
 
@@ -160,7 +160,7 @@ Future<wire::Location> StripeWriter::write_blocks(Buffer blocks) {
 }
 
 std::optional<wire::Location> StripeWriter::open_stripe(uint32_t page_count) {
-  if (!epoch_ || sequence_ == kMaxSequence) {
+  if (!epoch_ || sequence_ == get_max_sequence(*epoch_)) {
     return std::nullopt;
   }
   const std::optional<uint32_t> group =

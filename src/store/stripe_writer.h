@@ -23,6 +23,8 @@ class StripeWriter : public AsyncScope {
   /// Call after each change of the placement. Returns the nodes that a flush writes to first.
   std::vector<NodeId> update_placement();
   void set_epoch(Epoch epoch);
+  /// Whether only a sixth of the stripe ids of the epoch are left.
+  bool needs_new_epoch() const { return epoch_ && sequence_ > get_max_sequence(*epoch_) / 6 * 5; }
   WriteWindow& get_window() { return window_; }
 
   void set_pending_page_count(uint64_t page_count);

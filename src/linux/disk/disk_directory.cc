@@ -12,7 +12,6 @@
 
 #include "base/pages.h"
 #include "base/system_error.h"
-#include "linux/disk/mount_table.h"
 
 namespace floe {
 namespace {
@@ -24,6 +23,24 @@ constexpr uint64_t kEtcdQuotaSize = 16 << 20;
 constexpr uint32_t kMaxEtcdMemberCount = 5;
 /// For the files of an etcd member, a seal and the segments of a flush.
 constexpr uint64_t kMinFreeInodeCount = 64;
+
+/// As `make_system_error`, but a lack of descriptors or of memory is kUnavailable: it says nothing about the disk.
+template <typename... Arguments>
+Error make_disk_error(fmt::format_string<Arguments...> operation, Arguments&&... arguments) {
+  const bool is_shortage = errno == EMFILE || errno == ENFILE || errno == ENOMEM;
+  Error error = make_system_error(operation, std::forward<Arguments>(arguments)...);
+  error.code = is_shortage ? ErrorCode::kUnavailable : error.code;
+  return error;
+}
+
+/// Sets O_DIRECT, unless it needs more alignment than a page has, as on a device with larger sectors.
+bool enable_direct_io(const FileDescriptor& file) {
+  struct statx status {};
+  ::statx(file.get(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &status);
+  // Unlike open, fcntl leaves a usable descriptor where O_DIRECT is unsupported, as on tmpfs before Linux 6.6.
+  return std::max(status.stx_dio_mem_align, status.stx_dio_offset_align) <= kPageSize &&
+         ::fcntl(file.get(), F_SETFL, O_DIRECT) == 0;
+}
 
 Buffer gather_aligned(const std::vector<Buffer>& parts) {
   Buffer buffer = Buffer::allocate_aligned(count_bytes(parts));
@@ -68,7 +85,7 @@ Result<> write_fully(const FileDescriptor& file, const std::string& path, uint64
         ::pwritev(file.get(), unwritten.data(), static_cast<int>(std::min<size_t>(unwritten.size(), IOV_MAX)),
                   static_cast<off_t>(offset));
     if (count < 0) {
-      return make_system_error("writing {} bytes at offset {} of {}", count_bytes(parts), offset, path);
+      return make_disk_error("writing {} bytes at offset {} of {}", count_bytes(parts), offset, path);
     }
     auto size = static_cast<size_t>(count);
     offset += size;
@@ -87,7 +104,7 @@ Result<> write_fully(const FileDescriptor& file, const std::string& path, uint64
 Result<Buffer> read_fully(const FileDescriptor& file, const std::string& path, uint64_t offset, uint64_t size) {
   struct stat status {};
   if (::fstat(file.get(), &status) != 0) {
-    return make_system_error("reading the size of {}", path);
+    return make_disk_error("reading the size of {}", path);
   }
   const auto file_size = static_cast<uint64_t>(status.st_size);
   size = std::min(size, file_size - std::min(offset, file_size));
@@ -97,7 +114,7 @@ Result<Buffer> read_fully(const FileDescriptor& file, const std::string& path, u
     const ssize_t count =
         ::pread(file.get(), buffer.data() + total, buffer.size() - total, static_cast<off_t>(offset + total));
     if (count < 0) {
-      return make_system_error("reading {} bytes at offset {} of {}", size, offset, path);
+      return make_disk_error("reading {} bytes at offset {} of {}", size, offset, path);
     }
     if (count == 0) {
       break;
@@ -114,11 +131,11 @@ Result<> create_directories_durably(const std::filesystem::path& path) {
   }
   FLOE_RETURN_IF_ERROR(create_directories_durably(path.parent_path()));
   if (::mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) {
-    return make_system_error("creating the directory {}", path.native());
+    return make_disk_error("creating the directory {}", path.native());
   }
   const FileDescriptor parent(::open((path / "..").c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!parent || ::fsync(parent.get()) != 0) {
-    return make_system_error("syncing the parent of {}", path.native());
+    return make_disk_error("syncing the parent of {}", path.native());
   }
   return Ok{};
 }
@@ -137,16 +154,16 @@ Result<std::unique_ptr<DiskDirectory>> DiskDirectory::open(const std::filesystem
   FLOE_RETURN_IF_ERROR(create_directories_durably(path));
   FileDescriptor descriptor(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!descriptor) {
-    return make_system_error("opening the data directory {}", path.native());
+    return make_disk_error("opening the data directory {}", path.native());
   }
   if (::flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) {
     return errno == EWOULDBLOCK ? make_error(ErrorCode::kUnavailable,
                                              "the data directory {} is in use by another node process", path.native())
-                                : make_system_error("locking the data directory {}", path.native());
+                                : make_disk_error("locking the data directory {}", path.native());
   }
-  const Result<std::string> durability_problem = describe_nonlocal_directory(path);
-  FLOE_RETURN_IF_ERROR(durability_problem);
-  auto directory = std::make_unique<DiskDirectory>(path, std::move(descriptor), *durability_problem);
+  const Result<BackingStore> store = find_backing_store(path);
+  FLOE_RETURN_IF_ERROR(store);
+  auto directory = std::make_unique<DiskDirectory>(path, std::move(descriptor), *store);
   // A killed predecessor may have renamed a file without syncing: what this process reads must be durable.
   FLOE_RETURN_IF_ERROR(directory->sync_directory(0));
   FLOE_RETURN_IF_ERROR(directory->check_permissions());
@@ -202,10 +219,13 @@ Result<> DiskDirectory::sync(const std::string& name) {
   const auto file = get_cached_file(name);
   FLOE_RETURN_IF_ERROR(file);
   if (::fdatasync((*file)->descriptor.get()) != 0) {
-    Error error = make_system_error("syncing {}", get_path(name));
+    Error error = make_disk_error("syncing {}", get_path(name));
     const std::scoped_lock lock(mutex_);
     sync_errors_.emplace(name, error);
     return error;
+  }
+  if (!(*file)->is_direct) {
+    ::posix_fadvise((*file)->descriptor.get(), 0, 0, POSIX_FADV_DONTNEED);  // A scrub must read the disk.
   }
   if (!(*file)->is_directory_entry_synced) {
     FLOE_RETURN_IF_ERROR(sync_directory((*file)->directory_error_count));
@@ -225,7 +245,7 @@ Result<> DiskDirectory::punch_hole(const std::string& name, uint64_t offset, uin
   FLOE_RETURN_IF_ERROR(file);
   if (size > 0 && ::fallocate((*file)->descriptor.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
                               static_cast<off_t>(offset), static_cast<off_t>(size)) != 0) {
-    return make_system_error("freeing {} bytes at offset {} of {}", size, offset, get_path(name));
+    return make_disk_error("freeing {} bytes at offset {} of {}", size, offset, get_path(name));
   }
   has_uncommitted_deletions_ = true;
   refresh_existing_quota();
@@ -236,7 +256,7 @@ Result<> DiskDirectory::remove_file(const std::string& name) {
   close_file(name);
   const uint64_t error_count = directory_error_count_;
   if (::unlinkat(descriptor_.get(), name.c_str(), 0) != 0) {
-    return make_system_error("removing {}", get_path(name));
+    return make_disk_error("removing {}", get_path(name));
   }
   has_uncommitted_deletions_ = true;
   refresh_existing_quota();
@@ -253,7 +273,7 @@ Result<> DiskDirectory::replace_file(const std::string& name, const Buffer& cont
   Result<> result = write_fully(*file, get_path(temporary_name), 0, {contents});
   if (result && (::fdatasync(file->get()) != 0 ||
                  ::renameat(descriptor_.get(), temporary_name.c_str(), descriptor_.get(), name.c_str()) != 0)) {
-    result = make_system_error("replacing {}", get_path(name));
+    result = make_disk_error("replacing {}", get_path(name));
   }
   if (!result) {
     ::unlinkat(descriptor_.get(), temporary_name.c_str(), 0);
@@ -272,17 +292,17 @@ Result<Buffer> DiskDirectory::read_file(const std::string& name) const {
 // After an error, ext4 since Linux 6.6 and XFS stay mounted read-write, and only an open shows their state.
 Result<> DiskDirectory::check_writable(const std::string& name) const {
   if (::faccessat(descriptor_.get(), ".", W_OK, AT_EACCESS) != 0) {
-    return make_system_error("writing to {}", path_.native());
+    return make_disk_error("writing to {}", path_.native());
   }
   const FileDescriptor file(::openat(descriptor_.get(), name.c_str(), O_WRONLY | O_CLOEXEC));
   if (!file && (errno == EROFS || errno == EIO)) {
-    return make_system_error("opening {}", get_path(name));
+    return make_disk_error("opening {}", get_path(name));
   }
   return Ok{};
 }
 
 void DiskDirectory::refresh_quota() {
-  const DiskQuota quota = read_disk_quota(descriptor_);
+  const DiskQuota quota = read_disk_quota(descriptor_, image_paths_);
   const std::scoped_lock lock(quota_mutex_);
   quota_ = quota;
 }
@@ -370,7 +390,7 @@ std::string DiskDirectory::describe_displaced_files() {
     struct stat opened {};
     struct stat named {};
     if (::fstat(file.get(), &opened) != 0 || ::fstatat(descriptor_.get(), path, &named, 0) != 0) {
-      return errno == EIO;  // A failed disk is reported as such.
+      return errno == EIO || errno == ENOMEM;  // A failed disk is reported as such.
     }
     return named.st_dev == opened.st_dev && named.st_ino == opened.st_ino;
   };
@@ -396,7 +416,7 @@ std::string DiskDirectory::describe_displaced_files() {
 Result<FileDescriptor> DiskDirectory::open_file(const std::string& name, int flags) const {
   FileDescriptor file(::openat(descriptor_.get(), name.c_str(), flags | O_CLOEXEC, 0600));
   if (!file) {
-    Error error = make_system_error("opening {}", get_path(name));
+    Error error = make_disk_error("opening {}", get_path(name));
     // With O_CREAT, ENOENT means that the directory was deleted. The disk has then failed, and must be probed.
     if ((flags & O_CREAT) != 0 && error.code == ErrorCode::kNotFound) {
       error.code = ErrorCode::kSystem;
@@ -421,9 +441,8 @@ Result<std::shared_ptr<DiskDirectory::OpenFile>> DiskDirectory::get_cached_file(
   const uint64_t error_count = directory_error_count_;
   auto descriptor = open_file(name, O_RDWR | creation_flags);
   FLOE_RETURN_IF_ERROR(descriptor);
-  // Unlike open, fcntl leaves a usable descriptor where O_DIRECT is unsupported, as on tmpfs before Linux 6.6.
-  ::fcntl(descriptor->get(), F_SETFL, O_DIRECT);
-  auto file = std::make_shared<OpenFile>(OpenFile{name, *std::move(descriptor), error_count});
+  const bool is_direct = enable_direct_io(*descriptor);
+  auto file = std::make_shared<OpenFile>(OpenFile{name, *std::move(descriptor), error_count, is_direct});
   lock.lock();
   cached_files_.push_front(file);
   if (cached_files_.size() > kMaxCachedFileCount) {
@@ -460,7 +479,7 @@ Result<> DiskDirectory::sync_directory(uint64_t initial_error_count) {
   }
   if (::fsync(descriptor_.get()) != 0) {
     ++directory_error_count_;
-    return make_system_error("syncing the directory {}", path_.native());
+    return make_disk_error("syncing the directory {}", path_.native());
   }
   return Ok{};
 }

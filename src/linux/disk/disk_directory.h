@@ -9,6 +9,7 @@
 
 #include "base/file_descriptor.h"
 #include "env/disk.h"
+#include "linux/disk/backing_store.h"
 #include "linux/disk/disk_quota.h"
 
 namespace floe {
@@ -22,11 +23,12 @@ class DiskDirectory {
 
   /// Creates `path` if it is absent, and locks it until destruction. Fails if a file denies this account access.
   static Result<std::unique_ptr<DiskDirectory>> open(const std::filesystem::path& path);
-  DiskDirectory(std::filesystem::path path, FileDescriptor descriptor, std::string durability_problem)
+  DiskDirectory(std::filesystem::path path, FileDescriptor descriptor, const BackingStore& store)
       : path_(std::move(path)),
         canonical_path_(std::filesystem::weakly_canonical(path_)),
         descriptor_(std::move(descriptor)),
-        durability_problem_(std::move(durability_problem)) {}
+        durability_problem_(describe_nonlocal_store(path_, store)),
+        image_paths_(store.image_paths) {}
 
   std::string get_path(const std::string& name) const { return path_ / name; }
   Result<std::vector<FileInfo>> list_files() const;
@@ -59,6 +61,7 @@ class DiskDirectory {
     FileDescriptor descriptor;
     /// `directory_error_count_` before the file was opened.
     uint64_t directory_error_count = 0;
+    bool is_direct = false;
     bool is_directory_entry_synced = false;
   };
 
@@ -79,6 +82,7 @@ class DiskDirectory {
   const uint64_t file_system_id_ = compute_file_system_id();
 
   const std::string durability_problem_;
+  const std::vector<std::filesystem::path> image_paths_;
 
   std::mutex mutex_;  // Guards the next three members.
   /// They stay open, since no name leads to them, until they are back or this process removes them.

@@ -17,6 +17,7 @@
 #include <algorithm>
 #include <fstream>
 #include <span>
+#include <utility>
 
 namespace floe {
 namespace {
@@ -37,9 +38,13 @@ void add_byte_limit(DiskQuota& quota, uint64_t limit_bytes, uint64_t used_bytes)
 // Q_XGETQUOTA serves ext4 too. Unlike Q_GETQUOTA, it does not block on a frozen file system.
 void add_owner_limits(DiskQuota& quota, const FileDescriptor& directory, unsigned int type, uint32_t id) {
   constexpr uint64_t kBlockSize = 512;
+  const auto query = [&](unsigned int command, void* result) {
+    return ::syscall(SYS_quotactl_fd, directory.get(), QCMD(command, type), id, result) == 0;
+  };
   fs_disk_quota usage{};
-  if (::syscall(SYS_quotactl_fd, directory.get(), QCMD(static_cast<unsigned int>(Q_XGETQUOTA), type), id, &usage) !=
-      0) {
+  fs_quota_statv state{.qs_version = FS_QSTATV_VERSION1};
+  const unsigned int enforcement_flag = type == USRQUOTA ? FS_QUOTA_UDQ_ENFD : FS_QUOTA_GDQ_ENFD;
+  if (!query(Q_XGETQUOTA, &usage) || (query(Q_XGETQSTATV, &state) && (state.qs_flags & enforcement_flag) == 0)) {
     return;
   }
   for (const uint64_t limit : {usage.d_blk_softlimit, usage.d_blk_hardlimit}) {
@@ -82,10 +87,24 @@ void add_subvolume_limits(DiskQuota& quota, const FileDescriptor& directory) {
   }
 }
 
+// A write to a hole of the image needs a block of the file system below it.
+void add_image_limit(DiskQuota& quota, const std::filesystem::path& image_path) {
+  std::error_code error;
+  const std::filesystem::space_info space = std::filesystem::space(image_path, error);
+  struct stat status {};
+  if (!error && space.capacity > 0 && ::stat(image_path.c_str(), &status) == 0 &&
+      std::cmp_greater(status.st_size - status.st_blocks * S_BLKSIZE, space.available)) {
+    add_byte_limit(quota, space.capacity, space.capacity - space.available);
+  }
+}
+
 }  // namespace
 
-DiskQuota read_disk_quota(const FileDescriptor& directory) {
+DiskQuota read_disk_quota(const FileDescriptor& directory, const std::vector<std::filesystem::path>& image_paths) {
   DiskQuota quota;
+  for (const std::filesystem::path& image_path : image_paths) {
+    add_image_limit(quota, image_path);
+  }
   struct stat status {};
   if (is_on_btrfs(directory)) {
     add_subvolume_limits(quota, directory);

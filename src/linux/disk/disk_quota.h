@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <vector>
 
 #include "base/file_descriptor.h"
 
@@ -21,7 +22,8 @@ struct DiskQuota {
 };
 
 /// Returns the quota for the files that this process creates in `directory`. It may wait for the disk.
-DiskQuota read_disk_quota(const FileDescriptor& directory);
+/// The space below the sparse ones of `image_paths`, the loop devices' images that hold `directory`, also counts.
+DiskQuota read_disk_quota(const FileDescriptor& directory, const std::vector<std::filesystem::path>& image_paths = {});
 
 /// Returns the bytes that both the file system and the quota leave in `directory`, or UINT64_MAX if that is unknown.
 uint64_t measure_free_bytes(const std::filesystem::path& directory);

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <map>
 #include <memory>
 
 #include "base/system_error.h"
@@ -26,16 +25,18 @@ FileSystemKind classify_mount(const mntent& entry) {
   std::string_view type = entry.mnt_type;
   type = type.substr(0, type.find('.'));  // Without the subtype of "fuse.sshfs".
   // A volatile overlay ignores every sync.
-  if (std::ranges::count(kMemoryTypes, type) != 0 || source.starts_with("/dev/ram") ||
-      source.starts_with("/dev/zram") ||
+  if (std::ranges::count(kMemoryTypes, type) != 0 ||
       (type == "overlay" &&
        (::hasmntopt(&entry, "volatile") != nullptr || ::hasmntopt(&entry, "fsync=volatile") != nullptr))) {
     return FileSystemKind::kMemory;
   }
-  if (std::ranges::count(kRemoteTypes, type) != 0 || source.starts_with("/dev/nbd") || source.starts_with("/dev/rbd")) {
+  if (std::ranges::count(kRemoteTypes, type) != 0) {
     return FileSystemKind::kRemote;
   }
-  return FileSystemKind::kLocalDisk;
+  constexpr std::string_view kDevicePrefix = "/dev/";
+  return source.starts_with(kDevicePrefix) && source.rfind('/') < kDevicePrefix.size()
+             ? classify_device(source.substr(kDevicePrefix.size()))
+             : FileSystemKind::kLocalDisk;
 }
 
 }  // namespace
@@ -46,21 +47,20 @@ Result<std::vector<Mount>> read_mount_table(const std::filesystem::path& table_p
     return make_system_error("opening {}", table_path.native());
   }
   std::vector<Mount> mounts;
-  std::map<size_t, std::string> upper_directory_by_index;
   std::vector<char> line(kMaxLineSize);
   for (mntent entry{}; ::getmntent_r(table.get(), &entry, line.data(), kMaxLineSize) != nullptr;) {
-    if (const char* option = ::hasmntopt(&entry, "upperdir")) {
-      const std::string_view value = std::string_view(option).substr(std::string_view(option).find('=') + 1);
-      upper_directory_by_index[mounts.size()] = value.substr(0, value.find(','));
-    }
     mounts.push_back({entry.mnt_fsname, entry.mnt_dir, entry.mnt_type, classify_mount(entry),
                       ::hasmntopt(&entry, MNTOPT_RO) != nullptr});
+    if (const char* option = ::hasmntopt(&entry, "upperdir")) {
+      const std::string_view value = std::string_view(option).substr(std::string_view(option).find('=') + 1);
+      mounts.back().upper_directory = value.substr(0, value.find(','));
+    }
   }
   // An overlay writes to its upper directory, which is in memory on a diskless machine.
-  for (const auto& [index, upper_directory] : upper_directory_by_index) {
-    const Mount* upper = find_mount(mounts, upper_directory);
+  for (Mount& mount : mounts) {
+    const Mount* upper = mount.upper_directory.empty() ? nullptr : find_mount(mounts, mount.upper_directory);
     if (upper != nullptr && upper->kind != FileSystemKind::kLocalDisk) {
-      mounts[index].kind = upper->kind;
+      mount.kind = upper->kind;
     }
   }
   return mounts;
@@ -86,22 +86,11 @@ std::string get_pool_name(const Mount& mount) {
   return mount.type == "btrfs" ? mount.source : "";
 }
 
-Result<std::string> describe_nonlocal_directory(const std::filesystem::path& directory) {
-  std::error_code error;
-  const std::filesystem::path path = std::filesystem::canonical(directory, error);
-  if (error) {
-    return make_error(ErrorCode::kSystem, "resolving {}: {}", directory.native(), error.message());
+FileSystemKind classify_device(std::string_view name) {
+  if (name.starts_with("ram") || name.starts_with("zram") || name.starts_with("nullb")) {
+    return FileSystemKind::kMemory;
   }
-  const Result<std::vector<Mount>> mounts = read_mount_table();
-  FLOE_RETURN_IF_ERROR(mounts);
-  const Mount* mount = find_mount(*mounts, path);
-  if (mount == nullptr || mount->kind == FileSystemKind::kLocalDisk) {
-    return std::string();
-  }
-  return mount->kind == FileSystemKind::kMemory
-             ? fmt::format("{} is in memory ({}), and an outage erases it", path.native(), mount->type)
-             : fmt::format("{} is on a network or FUSE file system ({}), whose server an outage may stop first",
-                           path.native(), mount->type);
+  return name.starts_with("nbd") || name.starts_with("rbd") ? FileSystemKind::kRemote : FileSystemKind::kLocalDisk;
 }
 
 }  // namespace floe

@@ -20,6 +20,7 @@ struct Mount {
   std::string type;
   FileSystemKind kind = FileSystemKind::kLocalDisk;
   bool is_read_only = false;
+  std::filesystem::path upper_directory;  ///< Of a writable overlay.
 };
 
 /// Returns the mounts in the file `table_path`. It accesses none of them, so a hung file server cannot block it.
@@ -32,7 +33,7 @@ const Mount* find_mount(const std::vector<Mount>& mounts, const std::filesystem:
 /// device numbers differ. Returns "" for any other file system.
 std::string get_pool_name(const Mount& mount);
 
-/// Returns why an outage may lose synced writes under the existing `directory`, or "" if it is on a local disk.
-Result<std::string> describe_nonlocal_directory(const std::filesystem::path& directory);
+/// Returns the kind of the block device that the kernel calls `name`, such as "zram0".
+FileSystemKind classify_device(std::string_view name);
 
 }  // namespace floe

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
+#include "base/descriptor_limit.h"
 #include "base/system_error.h"
 #include "ipc/unix_socket.h"
 #include "linux/mapping/client_session.h"
@@ -66,6 +67,11 @@ void ClientServer::accept_connection() {
   FileDescriptor socket(::accept4(listener_.native_handle(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
   if (!socket && errno != EAGAIN) {
     spdlog::warn("{}", make_system_error("cannot accept a client").message);
+    loop_.schedule(kAcceptRetryDelay, guard([this] { wait_for_connection(); }));
+    return;
+  }
+  if (const Result<> reserve = check_descriptor_reserve(socket.get(), DescriptorUse::kConnection); !reserve) {
+    spdlog::warn("refused a client: {}", reserve.error().message);
     loop_.schedule(kAcceptRetryDelay, guard([this] { wait_for_connection(); }));
     return;
   }

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
+#include "base/descriptor_limit.h"
 #include "linux/mapping/client_page_table.h"
 #include "linux/mapping/shared_memory_registry.h"
 #include "wire/admin.fbs.h"
@@ -176,6 +177,7 @@ Result<ipc::Descriptors> ClientSession::register_mapping(const Packet& packet) {
                       "RegisterMappingRequest must follow an attach and carry 2 descriptors; the node received {}",
                       descriptors.size());
   }
+  FLOE_RETURN_IF_ERROR(check_descriptor_reserve(descriptors[1].get(), DescriptorUse::kMapping));
   FLOE_RETURN_IF_ERROR(mapping_.add_client(client_, std::move(descriptors[0]), std::move(descriptors[1])));
   return request->accepts_lock ? mapping_.get_client_lock().share_lock() : ipc::Descriptors();
 }

@@ -34,9 +34,11 @@ uint64_t get_usable_memory(const std::filesystem::path& membership_file, const s
       continue;
     }
     for (std::filesystem::path group = line.substr(4);; group = group.parent_path()) {
-      // The file holds "max" if there is no limit.
-      if (uint64_t limit = 0; std::ifstream(cgroup_root / group / "memory.max") >> limit) {
-        byte_count = std::min(byte_count, limit);
+      // A file holds "max" if there is no limit. Above memory.high, the kernel stalls each allocation.
+      for (const char* name : {"memory.max", "memory.high"}) {
+        if (uint64_t limit = 0; std::ifstream(cgroup_root / group / name) >> limit) {
+          byte_count = std::min(byte_count, limit);
+        }
       }
       if (!group.has_relative_path()) {
         break;

@@ -19,6 +19,8 @@ TEST(MemoryLimitTest, UsesTheLowestLimitOfTheCgroupAndItsAncestors) {
   std::ofstream(root / "memory.max") << "2097152\n";
   EXPECT_EQ(get_usable_memory(root / "cgroup", root), 1048576U);
   EXPECT_GT(get_usable_memory(root / "missing", root), 2097152U);
+  std::ofstream(root / "parent/child/memory.high") << "524288\n";
+  EXPECT_EQ(get_usable_memory(root / "cgroup", root), 524288U);
 }
 
 TEST(MemoryLimitTest, LocalNodesShareThreeQuarters) {

@@ -180,7 +180,8 @@ Result<UpsAddress> parse_ups_url(const std::string& url) {
                     name};
 }
 
-Result<UpsReading> query_ups(const std::string& url, Duration timeout) {
+// The stream's constructor throws if the process has no free descriptor.
+Result<UpsReading> query_ups(const std::string& url, Duration timeout) try {
   const Result<UpsAddress> address = parse_ups_url(url);
   FLOE_RETURN_IF_ERROR(address);
   const auto hosts = find_host_addresses(address->host, timeout);
@@ -199,6 +200,8 @@ Result<UpsReading> query_ups(const std::string& url, Duration timeout) {
     return make_stream_error(stream);
   }
   return address->protocol == UpsAddress::Protocol::kNut ? query_nut(stream, address->name) : query_apcupsd(stream);
+} catch (const std::system_error& error) {
+  return Error{ErrorCode::kSystem, error.what()};
 }
 
 Result<UpsReading> interpret_nut_variables(const UpsVariables& variables) {
