@@ -52,7 +52,8 @@ class FaultyAlarm {
         random_(cluster.get_world().random()) {}
 
   void run() {
-    if (faults_.has_corrupt_disk() || !scheduler_.run_until([this] { return is_settled(); }, kSettleTimeout)) {
+    if (faults_.has_corrupt_disk() ||
+        !scheduler_.run_until([this] { return is_cluster_settled(cluster_); }, kSettleTimeout)) {
       return;
     }
     while (victims_.empty()) {
@@ -69,19 +70,6 @@ class FaultyAlarm {
  private:
   bool loses_memory() const { return fault_ <= AlarmFault::kReboots; }
   bool hosts_tasks(NodeId node) const { return cluster_.find_participant(node)->get_jobs().get_task_count() > 0; }
-
-  bool is_settled() const {
-    const ClusterRecord& record = cluster_.get_record();
-    return record.mode == wire::Mode::kRunning && !record.is_alarmed && !has_pending_migration(*record.placement) &&
-           !record.is_reassigning && list_leaving_nodes(record).empty() &&
-           record.homes == list_infrastructure_nodes(record) &&
-           record.controllers.size() == choose_controllers(record, record.homes).size() &&
-           std::ranges::all_of(record.homes, [&](NodeId node) { return depends_on_node(*record.placement, node); }) &&
-           std::ranges::all_of(record.controllers, [&](NodeId node) {
-             return contains_node(record.homes, node) &&
-                    cluster_.get_machine(node).metadata.is_member_running(record.ensemble_id);
-           });
-  }
 
   /// Returns a named rack of at most an eighth of the holders or, if no rack has a name, an eighth with consecutive
   /// ids.
@@ -156,7 +144,8 @@ class FaultyAlarm {
       }
       scheduler_.run_for(draw_duration(random_, 2s));
     }
-    return is_settled() && std::ranges::none_of(victims_, [this](NodeId node) { return hosts_tasks(node); });
+    return is_cluster_settled(cluster_) &&
+           std::ranges::none_of(victims_, [this](NodeId node) { return hosts_tasks(node); });
   }
 
   void raise_alarm() {
@@ -197,33 +186,11 @@ class FaultyAlarm {
       } else if (fault_ == AlarmFault::kHungDisk) {
         break_disk(cluster_, faults_, random_, node);
       } else if (loses_memory()) {
-        silence_node(node);
+        silence_node(cluster_, faults_, random_, node);
       } else {
-        block_links(node, victims_, fault_ == AlarmFault::kPacketLoss ? loss_time : kRelayFailoverTime);
+        block_links(cluster_, faults_, node, victims_,
+                    fault_ == AlarmFault::kPacketLoss ? loss_time : kRelayFailoverTime);
       }
-    }
-  }
-
-  void silence_node(NodeId node) {
-    if (const uint64_t choice = draw_below(random_, 3); choice == 0) {
-      cluster_.cut_power(node);
-    } else if (choice == 1) {
-      cluster_.pause(node);
-      faults_.schedule_repair(1h, [&cluster = cluster_, node] { cluster.resume(node); });
-    } else {
-      block_links(node, cluster_.get_world().get_node_ids(), 1h);
-    }
-  }
-
-  void block_links(NodeId node, const std::vector<NodeId>& peers, Duration duration) {
-    NetworkFabric& fabric = cluster_.get_world().fabric;
-    for (const NodeId peer : subtract_nodes(peers, {node})) {
-      fabric.block(node, peer);
-      fabric.block(peer, node);
-      faults_.schedule_repair(duration, [&fabric, node, peer] {
-        fabric.unblock(node, peer);
-        fabric.unblock(peer, node);
-      });
     }
   }
 
@@ -238,6 +205,43 @@ class FaultyAlarm {
 };
 
 }  // namespace
+
+bool is_cluster_settled(CheckedCluster& cluster) {
+  const ClusterRecord& record = cluster.get_record();
+  return record.mode == wire::Mode::kRunning && !record.is_alarmed && !has_pending_migration(*record.placement) &&
+         !record.is_reassigning && list_leaving_nodes(record).empty() &&
+         record.homes == list_infrastructure_nodes(record) &&
+         record.controllers.size() == choose_controllers(record, record.homes).size() &&
+         std::ranges::all_of(record.homes, [&](NodeId node) { return depends_on_node(*record.placement, node); }) &&
+         std::ranges::all_of(record.controllers, [&](NodeId node) {
+           return contains_node(record.homes, node) &&
+                  cluster.get_machine(node).metadata.is_member_running(record.ensemble_id);
+         });
+}
+
+void block_links(CheckedCluster& cluster, FaultInjector& faults, NodeId node, const std::vector<NodeId>& peers,
+                 Duration duration) {
+  NetworkFabric& fabric = cluster.get_world().fabric;
+  for (const NodeId peer : subtract_nodes(peers, {node})) {
+    fabric.block(node, peer);
+    fabric.block(peer, node);
+    faults.schedule_repair(duration, [&fabric, node, peer] {
+      fabric.unblock(node, peer);
+      fabric.unblock(peer, node);
+    });
+  }
+}
+
+void silence_node(CheckedCluster& cluster, FaultInjector& faults, Random& random, NodeId node) {
+  if (const uint64_t choice = draw_below(random, 3); choice == 0) {
+    cluster.cut_power(node);
+  } else if (choice == 1) {
+    cluster.pause(node);
+    faults.schedule_repair(1h, [&cluster, node] { cluster.resume(node); });
+  } else {
+    block_links(cluster, faults, node, cluster.get_world().get_node_ids(), 1h);
+  }
+}
 
 void run_faulty_alarm(CheckedCluster& cluster, Operator& cluster_operator, FaultInjector& faults, ClientPool& clients) {
   FaultyAlarm(cluster, cluster_operator, faults, clients).run();

@@ -5,6 +5,14 @@
 
 namespace floe::sim {
 
+/// Whether no change of the members, the homes, the holders or the controllers is in progress or due.
+bool is_cluster_settled(CheckedCluster& cluster);
+/// Blocks the links between `node` and `peers` in both directions.
+void block_links(CheckedCluster& cluster, FaultInjector& faults, NodeId node, const std::vector<NodeId>& peers,
+                 Duration duration);
+/// Cuts the power of `node`, pauses it or isolates it, until the faults are healed.
+void silence_node(CheckedCluster& cluster, FaultInjector& faults, Random& random, NodeId node);
+
 /// Raises an alarm in a recovered cluster, with one fault just before or after it that loses no unsaved write. Aborts
 /// unless the freeze completes while the fault lasts. Then cuts the power, so that the oracles check the cut.
 void run_faulty_alarm(CheckedCluster& cluster, Operator& cluster_operator, FaultInjector& faults, ClientPool& clients);

@@ -140,55 +140,57 @@ TEST_F(DropTest, HostWhoseTaskWritesAcrossACutIsNotDropped) {
 
 class DropJobTest : public DropTest {
  protected:
-  /// Runs a job that accesses no page, and returns its home. Sets `host` to another node, which runs its task.
+  /// Runs a job that accesses no page, and returns the node that has created it. Sets `host` to another node, which
+  /// runs its task and so becomes its home.
   NodeId start_job(wire::StepResult result) {
     step = [result](SimulatedProcess& process, SimulatedTask& /*task*/, SimulatedMachine& machine) {
       return sleep_and_return(process, machine, result);
     };
     start_cluster();
-    const NodeId home = get_space(kNode0).get_homes().get_job_home("job");
-    host = home == kNode3 ? kNode4 : kNode3;
-    cluster_operator->set_entry_node(host == kNode3 ? (home == kNode1 ? kNode2 : kNode1) : kNode1);
+    const NodeId creator = get_space(kNode0).get_homes().get_job_home("job");
+    host = creator == kNode3 ? kNode4 : kNode3;
+    writer = creator == kNode1 ? kNode2 : kNode1;
+    cluster_operator->set_entry_node(writer);
     run_job({host});
     run_for(1s);
-    return home;
+    EXPECT_EQ(get_job_home(), host);
+    return creator;
   }
 
   NodeId host = NodeId::kNone;
+  NodeId writer = NodeId::kNone;
 };
 
 TEST_F(DropJobTest, FinishedJobOutlivesItsHome) {
-  const NodeId home = start_job(wire::StepResult::kDone);
+  start_job(wire::StepResult::kDone);
   expect_completed(start_cut());
-  store(host, first_page, 1);
-  kill_node(home);
-  expect_dropped(home);
+  store(writer, first_page, 1);
+  kill_node(host);
+  expect_dropped(host);
   EXPECT_EQ(wait_for_job(), wire::JobState::kDone);
 }
 
-TEST_F(DropJobTest, JobThatNoCutHoldsOutlivesItsHome) {
-  const NodeId home = start_job(wire::StepResult::kDone);
+TEST_F(DropJobTest, JobThatNoCutHoldsOutlivesTheNodeThatCreatedIt) {
+  const NodeId creator = start_job(wire::StepResult::kDone);
   store(host, first_page, 1);
-  kill_node(home);
-  expect_dropped(home);
+  kill_node(creator);
+  expect_dropped(creator);
   EXPECT_EQ(wait_for_job(), wire::JobState::kDone);
 }
 
-TEST_F(DropJobTest, HomeIsNotDroppedWithTheBackupOfAJobThatNoCutHolds) {
-  const NodeId home = start_job(wire::StepResult::kDone);
-  store(home == kNode1 ? kNode2 : kNode1, first_page, 1);
-  kill_node(home);
+TEST_F(DropJobTest, HomeOfAJobThatNoCutHoldsIsNotDropped) {
+  start_job(wire::StepResult::kDone);
+  store(writer, first_page, 1);
   kill_node(host);
   expect_degraded("may hold pages or jobs");
 }
 
-TEST_F(DropJobTest, HomeIsNotDroppedWithTheOnlyHostOfARunningJob) {
-  const NodeId home = start_job(wire::StepResult::kNext);
+TEST_F(DropJobTest, OnlyHostOfARunningJobIsNotDropped) {
+  start_job(wire::StepResult::kNext);
   expect_completed(start_cut());
-  store(home == kNode1 ? kNode2 : kNode1, first_page, 1);
-  kill_node(home);
+  store(writer, first_page, 1);
   kill_node(host);
-  expect_degraded("job job");
+  expect_degraded("may hold pages or jobs");
 }
 
 TEST_F(DropJobTest, HostOfATaskThatOnlyReadsCausesARollback) {

@@ -68,5 +68,40 @@ TEST_F(LaptopReturnTest, SuspendDuringALongStep) {
   expect_each_chunk(3);
 }
 
+class SuspendedReaderTest : public LaptopReturnTest {
+ protected:
+  /// The laptop has read the unsaved pages, and suspends in a long step.
+  void SetUp() override {
+    options.node.deadline = 10s;
+    step = [](SimulatedProcess& /*process*/, SimulatedTask& /*task*/, SimulatedMachine& machine) {
+      return sleep_through_step(machine, 1h);
+    };
+    start_with_unsaved_writes({kLaptop});
+    run_job({kLaptop});
+    run_for(1s);
+    cluster->get_machine(kLaptop).power.announce_suspend(true).detach();
+    run_for(SimulatedPowerSupply::kSuspendDelay);
+    cluster->get_machine(kLaptop).clock.suspend();
+  }
+};
+
+TEST_F(SuspendedReaderTest, WriterOfItsCopyDefeatsNoFreeze) {
+  Future<uint64_t> write = start_store(kNode1, get_unsaved_run(0).first, 2);
+  run_for(100ms);
+  EXPECT_TRUE(write.is_ready());
+  expect_completed(raise_alarm());
+  expect_restored({kLaptop});
+}
+
+TEST_F(SuspendedReaderTest, ReadsTheLatestWritesAfterItsResume) {
+  const PageIndex page = get_unsaved_run(0).first;
+  store(kWriter, page, 3);
+  cluster->resume(kLaptop);
+  cluster->get_machine(kLaptop).power.announce_suspend(false).detach();
+  EXPECT_EQ(load(kLaptop, page), 3);
+  store(kWriter, page, 4);
+  EXPECT_EQ(load(kLaptop, page), 4);
+}
+
 }  // namespace
 }  // namespace floe::sim

@@ -59,6 +59,7 @@ void draw_events(Random& random, const ScenarioLimits& limits, Scenario& scenari
   std::vector<EventKind> kinds = limits.event_kinds;
   if (kinds.empty()) {
     std::ranges::copy(std::views::values(get_event_kinds()), std::back_inserter(kinds));
+    std::erase(kinds, EventKind::kViewChangeAlarm);
   }
   scenario.event_kinds = {EventKind::kCheckpoint};
   for (size_t count = 2 + draw_below(random, 8); count > 0; --count) {
@@ -69,7 +70,8 @@ void draw_events(Random& random, const ScenarioLimits& limits, Scenario& scenari
 
 void draw_ups(Random& random, Scenario& scenario) {
   const auto needs_ups = [](EventKind kind) {
-    return kind == EventKind::kShortOutage || kind == EventKind::kLongOutage || kind == EventKind::kProtectedAlarm;
+    return kind == EventKind::kShortOutage || kind == EventKind::kLongOutage || kind == EventKind::kProtectedAlarm ||
+           kind == EventKind::kViewChangeAlarm;
   };
   if (std::ranges::none_of(scenario.event_kinds, needs_ups) && draw_chance(random, 0.8)) {
     return;
@@ -134,7 +136,8 @@ const std::map<std::string, EventKind>& get_event_kinds() {
                                                          {"ups-silence", kUpsSilence},
                                                          {"shutdown", kShutdown},
                                                          {"low-battery", kLowBattery},
-                                                         {"suspend", kSuspend}};
+                                                         {"suspend", kSuspend},
+                                                         {"view-change-alarm", kViewChangeAlarm}};
   return kinds;
 }
 

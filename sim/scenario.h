@@ -41,6 +41,7 @@ enum class EventKind : uint8_t {
   kShutdown,
   kLowBattery,
   kSuspend,
+  kViewChangeAlarm,
 };
 
 /// Every kind, by its name on the command line.

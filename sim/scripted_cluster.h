@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/probe.h"
+#include "control/job_locations.h"
 #include "sim/env/simulated_task.h"
 #include "sim/recovery.h"
 #include "wire/task_protocol.h"
@@ -146,13 +147,17 @@ class ScriptedCluster : public testing::Test {
 
   /// Runs `step` as the job `name`, with one task on each of `nodes`.
   void run_job(std::vector<NodeId> nodes, const std::string& name = "job") {
-    call<wire::JobSummaryT>(wire::RunJobRequestT{.name = name,
-                                                 .task_count = static_cast<uint32_t>(nodes.size()),
-                                                 .nodes = nodes,
-                                                 .program = "/step",
-                                                 .arguments = {"/step"},
-                                                 .working_directory = "/"});
+    call<wire::JobSummaryT>(make_run_request(std::move(nodes), name));
   }
+  static wire::RunJobRequestT make_run_request(std::vector<NodeId> nodes, const std::string& name = "job") {
+    return {.name = name,
+            .task_count = static_cast<uint32_t>(nodes.size()),
+            .nodes = nodes,
+            .program = "/step",
+            .arguments = {"/step"},
+            .working_directory = "/"};
+  }
+  NodeId get_job_home(const std::string& name = "job") { return find_job_location(cluster->get_record(), name)->home; }
   /// Returns the state of the job once it has stopped running, or after a minute.
   wire::JobState wait_for_job() {
     return call<wire::WatchJobReplyT>(wire::WatchJobRequestT{.name = "job", .wait_seconds = 60}).job->state;

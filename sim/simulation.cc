@@ -5,6 +5,7 @@
 #include "sim/alarm_faults.h"
 #include "sim/env/sampling.h"
 #include "sim/recovery.h"
+#include "sim/view_change_alarm.h"
 #include "sim/virtual_time_log.h"
 #include "wire/transfer_limit.h"
 
@@ -151,6 +152,11 @@ void Simulation::run_event(EventKind kind) {
       faults_.heal();
       wait_for_thaws();
       return run_protected_alarm(cluster_, operator_, faults_, random_);
+    case EventKind::kViewChangeAlarm:
+      recover();
+      wait_for_thaws();
+      run_view_change_alarm(cluster_, operator_, faults_, power_, *clients_);
+      return recover();
     case EventKind::kUpsSilence:
       return power_.silence_ups();
     case EventKind::kShutdown:

@@ -19,13 +19,7 @@ class SpoolMoveTest : public ScriptedCluster {
       return sleep_through_step(machine, 10ms);
     };
     start_cluster();
-    home = get_space(kNode0).get_homes().get_job_home("job");
-    ASSERT_NE(home, kNode0);
-    HomeMap next_homes;
-    next_homes.set_homes(subtract_nodes(cluster->get_record().homes, {home}));
-    std::vector<NodeId> hosts = subtract_nodes(cluster->get_record().homes, {home});
-    std::erase(hosts, next_homes.get_job_home("job"));
-    run_job({hosts.back()});
+    run_job({home});
 
     const uint64_t job_id = call<wire::WatchJobReplyT>(wire::WatchJobRequestT{.name = "job"}).job->id;
     const Connection reader = cluster->connect(kNode0);
@@ -59,7 +53,7 @@ class SpoolMoveTest : public ScriptedCluster {
     }
   }
 
-  NodeId home = NodeId::kNone;
+  const NodeId home = kNode4;
 
  private:
   uint64_t remaining_line_count_ = 0;
@@ -80,18 +74,6 @@ TEST_P(SpoolDetachTest, FreezeIsInTimeAndNoOutputIsLost) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seconds, SpoolDetachTest, testing::Values(1, 18, 60));
-
-TEST_F(SpoolMoveTest, FreezeIsInTimeIfTheHomeDiesAtTheAlarm) {
-  cluster->cut_power(home);
-  expect_completed(start_cut(wire::CutKind::kFreeze, true));
-  expect_last_lines(50);
-}
-
-TEST_F(SpoolMoveTest, DropOfTheHomeLosesNoOutput) {
-  cluster->cut_power(home);
-  ASSERT_TRUE(wait_for_probe("control.unchanged_node_dropped"));
-  expect_last_lines(kLineCount);
-}
 
 }  // namespace
 }  // namespace floe::sim

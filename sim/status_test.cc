@@ -4,6 +4,12 @@
 namespace floe::sim {
 namespace {
 
+Future<wire::StepResult> read_page(SimulatedProcess& process, SimulatedMachine& machine, PageIndex page) {
+  const ClientThread thread{process.get_client(), 0};
+  co_await machine.mapping.load(thread, page * kPageSize);
+  co_return co_await sleep_through_step(machine, 50ms);
+}
+
 class StatusReport : public ScriptedCluster {
  protected:
   StatusReport() {
@@ -12,14 +18,6 @@ class StatusReport : public ScriptedCluster {
     };
   }
 
-  /// Returns a job name whose home is `home`.
-  std::string find_job_name(NodeId home) {
-    std::string name = "job";
-    while (get_space(kNode0).get_homes().get_job_home(name) != home) {
-      name += "x";
-    }
-    return name;
-  }
   wire::StatusReplyT get_status() { return call<wire::StatusReplyT>(wire::StatusRequestT{}); }
 };
 
@@ -35,7 +33,7 @@ TEST_F(StatusReport, RepeatedFreezeCountsANodeThatHasJustDied) {
 TEST_F(StatusReport, ListsAJobWhoseHomeHasDied) {
   for (const bool has_cut : {true, false}) {
     start_cluster();
-    run_job({kNode1}, find_job_name(kNode4));
+    run_job({kNode4});
     run_for(1s);
     if (has_cut) {
       expect_completed(start_cut());
@@ -49,7 +47,7 @@ TEST_F(StatusReport, ListsAJobWhoseHomeHasDied) {
 
 TEST_F(StatusReport, ListsAJobThatIsOnItsWayToANewHome) {
   start_cluster();
-  const std::string name = find_job_name(kNode4);
+  const std::string name = "job";
   run_job({kNode4}, name);
   ASSERT_EQ(wait_for(cluster_operator->call<wire::JobSummaryT>(
                          wire::ControlJobRequestT{.name = name, .action = wire::JobAction::kPause}))
@@ -58,13 +56,34 @@ TEST_F(StatusReport, ListsAJobThatIsOnItsWayToANewHome) {
   Future<wire::DetachReplyT> detach =
       cluster_operator->call<wire::DetachReplyT>(wire::DetachRequestT{.nodes = {kNode4}});
   ASSERT_TRUE(wait_until([this] { return cluster->find_participant(kNode4)->get_jobs().list_jobs().empty(); }));
-  // The new home is known only now, and the job has just been sent to it.
-  const NodeId home = get_space(kNode4).get_homes().get_job_home(name);
-  ASSERT_NE(home, kNode0);
-  cluster->pause(home);
+  cluster->pause(kNode4);
   EXPECT_EQ(get_status().jobs.size(), 1);
-  cluster->resume(home);
+  cluster->resume(kNode4);
   expect_detached(std::move(detach));
+}
+
+TEST_F(StatusReport, NamesTheSilentOwnerOfAPageThatAJobAwaits) {
+  step = [this](SimulatedProcess& process, SimulatedTask& task, SimulatedMachine& machine) {
+    return read_page(process, machine, first_page + task.get_step_index());
+  };
+  start_cluster();
+  run_job({kNode1});
+  for (uint64_t index = 0; index < 8; ++index) {
+    store(kNode4, first_page + 50 + index, 1);
+  }
+  cluster->pause(kNode4);
+  run_for(10s);
+  const wire::StatusReplyT status = get_status();
+  EXPECT_EQ(status.jobs.at(0)->wait_cause, wire::JobWaitCause::kSilentNodes);
+  EXPECT_TRUE(contains_node(status.jobs.at(0)->awaited_nodes, kNode4));
+}
+
+TEST_F(StatusReport, JobThatNeedsNoSilentNodeIsNotWaiting) {
+  start_cluster();
+  run_job({kNode1});
+  cluster->pause(kNode4);
+  run_for(10s);
+  EXPECT_EQ(get_status().jobs.at(0)->wait_cause, wire::JobWaitCause::kNone);
 }
 
 }  // namespace

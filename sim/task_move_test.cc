@@ -98,6 +98,15 @@ Future<wire::StepResult> write_pages(SimulatedProcess& process, SimulatedMachine
   co_return wire::StepResult::kNext;
 }
 
+Future<wire::StepResult> read_pages(SimulatedProcess& process, SimulatedMachine& machine, PageRun pages) {
+  const ClientThread thread{process.get_client(), 0};
+  for (const PageIndex page : pages.get_pages()) {
+    co_await machine.mapping.load(thread, page * kPageSize);
+  }
+  co_await sleep_for(machine.clock, 200ms);
+  co_return wire::StepResult::kNext;
+}
+
 TEST_P(TaskMoveTest, PagesOfALeavingNodeGoFromMemoryToMemory) {
   band_page_count = 4096;
   start_job(8, 16);
@@ -174,6 +183,34 @@ TEST_P(TaskMoveTest, CleanPagesOfAStreamDoNotDelayADetachPastItsDeadline) {
   const uint64_t detach_step_count = step_count;
   EXPECT_TRUE(wait_until([&] { return step_count >= detach_step_count + 2; }));
   EXPECT_EQ(load(kNode0, first_page + kPageCount - kHotPageCount - 1), 1);
+}
+
+TEST_P(TaskMoveTest, AlarmAfterADetachThatCutAStreamShortFindsTheJobAtABoundary) {
+  constexpr NodeId kLaptop{6};
+  constexpr uint64_t kPageCount = 40'000;  // They take 16 s on a link.
+  options.node_count = 7;
+  options.node.deadline = 10s;
+  options.world.network.bytes_per_second = 10'000'000;
+  battery_nodes = {kLaptop};
+  uint64_t step_count = 0;
+  step = [&](SimulatedProcess& process, SimulatedTask& task, SimulatedMachine& machine) {
+    step_count = task.get_step_index();
+    const PageRun pages{first_page, kPageCount};
+    return step_count == 0 ? write_pages(process, machine, pages, 1) : read_pages(process, machine, pages);
+  };
+  start_cluster(kPageCount);
+  run_job({kLaptop});
+  ASSERT_TRUE(wait_until([&] { return step_count >= 2; }));
+  expect_completed(start_cut());
+  run_for(2s);
+
+  expect_detached(cluster_operator->detach({.nodes = {kLaptop}, .deadline_seconds = 6}));
+  const wire::CutReplyT reply = wait_for(start_cut(wire::CutKind::kFreeze, true));
+  ASSERT_EQ(reply.outcome, wire::CutOutcome::kCompleted) << reply.reason;
+  EXPECT_TRUE(reply.interrupted_jobs.empty());
+  wait_for(cluster_operator->thaw());
+  const uint64_t thaw_step_count = step_count;
+  EXPECT_TRUE(wait_until([&] { return step_count >= thaw_step_count + 2; }));
 }
 
 TEST_P(TaskMoveTest, FreezeCompletesIfADestinationDiesBeforeTheMove) {

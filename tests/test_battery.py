@@ -231,10 +231,7 @@ def test_a_laptop_that_leaves_two_mains_nodes_keeps_the_redundancy(cluster):
     assert cluster.run_json("verify")["redundancy"] == 2
 
 
-READ_COPY_XFAIL = pytest.mark.xfail(reason="K14: a writer awaits the read copy of a suspended task host", strict=False)
-
-
-@pytest.mark.parametrize("has_waiting_writer", [False, pytest.param(True, marks=READ_COPY_XFAIL)])
+@pytest.mark.parametrize("has_waiting_writer", [False, True])
 def test_a_suspend_during_a_long_step_defeats_no_freeze(cluster, logind, has_waiting_writer):
     cluster.create(3, deadline="8s", checkpoint_interval="off")
     add_laptop_with_logind(cluster, 3)

@@ -1,6 +1,6 @@
 # L48: An alarm just after a task's move interrupts the job
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester (a model). The freeze saved the job in mid-step under `PROTECTED`, with half of the deadline
 unused.
@@ -26,4 +26,7 @@ detaches missed logind's delay. The wait alone, with a stream that did not ask f
 
 **Tests.** `AlarmDuringALongStreamFindsTheJobAtABoundary` in sim/task_move_test.cc, and `test_an_alarm_just_after_a_move_does_not_interrupt_the_job`.
 
-**Open.** By reading, an alarm can still interrupt a step that began after that shorter wait. No run has shown it, so it has no expected failure.
+**Second fix.** The step still began early if a detach, a stop point or scarce credit ended the stream, or after one deadline. Now the old host
+delegates every batch that it gives up to the new host, which fetches copies from wherever the pages are, and the job waits for both. A leaving node
+delegates only after its flush, so H370 stays fixed. The wait has no limit but the stream's end. A new host without free frames gives up, since its task
+pages in every step anyway. `AlarmAfterADetachThatCutAStreamShortFindsTheJobAtABoundary` tests it.

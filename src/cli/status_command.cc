@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 #include "base/pages.h"
@@ -80,6 +81,30 @@ std::string join_rows(const std::vector<std::string>& rows) {
 }
 
 /// Jobs that are done come last.
+std::string describe_wait(const wire::JobSummaryT& job) {
+  const std::string nodes = format_node_list(job.awaited_nodes);
+  switch (job.wait_cause) {
+    case wire::JobWaitCause::kReload:
+      return fmt::format("node {} is reloading pages from the disks; {:.0f}% are in memory", nodes,
+                         std::floor(100 * job.wait_progress));
+    case wire::JobWaitCause::kMovedPages:
+      return fmt::format("node {} is transferring the pages of moved tasks", nodes);
+    default:
+      return fmt::format("node {} does not answer, or has restarted", nodes);
+  }
+}
+
+Json convert_wait_to_json(const wire::JobSummaryT& job) {
+  std::vector<size_t> nodes;
+  std::ranges::transform(job.awaited_nodes, std::back_inserter(nodes), [](NodeId node) { return to_index(node); });
+  return {{"cause", job.wait_cause == wire::JobWaitCause::kReload       ? "reload"
+                    : job.wait_cause == wire::JobWaitCause::kMovedPages ? "moved_pages"
+                                                                        : "silent_nodes"},
+          {"nodes", nodes},
+          {"progress", job.wait_progress < 0 ? Json() : Json(job.wait_progress)},
+          {"reason", describe_wait(job)}};
+}
+
 std::string format_jobs(const wire::StatusReplyT& status) {
   std::vector<std::string> rows;
   for (const bool is_done : {false, true}) {
@@ -177,6 +202,9 @@ std::string describe_job(const wire::JobSummaryT& job) {
   if (is_cancelled(job)) {
     return fmt::format("job {} was cancelled at step {}", job.name, job.step_index);
   }
+  if (job.wait_cause != wire::JobWaitCause::kNone) {
+    return fmt::format("job {} is waiting at step {}: {}", job.name, job.step_index, describe_wait(job));
+  }
   if (const auto& task = job.slowest_task; job.steps_per_second > 0) {
     return fmt::format("job {} is running at step {}, {:.{}f} steps/s; slowest: task {} on node {}, {:.3f} ms a step",
                        job.name, job.step_index, job.steps_per_second, job.steps_per_second < 1 ? 4 : 1, task.index(),
@@ -194,6 +222,7 @@ Json convert_to_json(const wire::JobSummaryT& job) {
           {"step_index", job.step_index},
           {"task_count", job.task_count},
           {"reason", job.reason},
+          {"waiting", job.wait_cause != wire::JobWaitCause::kNone ? convert_wait_to_json(job) : Json()},
           {"cancelled", is_cancelled(job)},
           {"untruncated_files", job.untruncated_files},
           {"steps_per_second", is_measured ? Json(job.steps_per_second) : Json()},

@@ -310,7 +310,7 @@ void BarrierPredictor::apply_moves(NodeId sender, Job* job, const Moves& moves) 
 // A push that is ignored is like a copy that was evicted. One for a page whose ownership is awaited must be kept,
 // since the grant may then come without data.
 void BarrierPredictor::install_push(NodeId owner, Job* job, uint64_t phase, PageRun run, const Buffer& data) {
-  const bool can_cache = job != nullptr && pages_.frames.get_available() >= run.count;
+  const bool can_cache = job != nullptr && !pages_.refuses_copies && pages_.frames.get_available() >= run.count;
   const auto must_install = [can_cache](PageIndex /*page*/, const PageEntry& entry) {
     return entry.role == Role::kNone && (entry.is_idle() ? can_cache : entry.awaiting == Awaiting::kOwnershipGrant);
   };

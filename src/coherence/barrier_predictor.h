@@ -70,7 +70,7 @@ class BarrierPredictor : public BarrierObserver, public AsyncScope {
   };
 
   Job* find_job(uint64_t job_id);
-  bool can_send_to(NodeId node) const { return can_send_ && !pages_.departed_nodes.contains(node); }
+  bool can_send_to(NodeId node) const { return can_send_ && pages_.may_have_copies(node); }
   /// Returns the pushes that `reader` has asked for at the end of `phase`, and forgets those of earlier phases.
   static std::vector<PageRun> take_pushes(Job& job, NodeId reader, uint64_t phase);
   /// Drops the released copies and adds the reader of the pushed pages.

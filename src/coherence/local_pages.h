@@ -40,6 +40,10 @@ struct LocalPages : AsyncScope {
   /// For a request from one of `departed_nodes`: runs `retry` if that node turns out to have joined again.
   void retry_if_rejoined(NodeId node, Callback retry);
 
+  bool may_have_copies(NodeId node) const {
+    return !departed_nodes.contains(node) && !nodes_without_copies.contains(node);
+  }
+
   /// Withdraws write access to the pages of `range`.
   void write_protect(PageRun range);
   /// The same in slices. Each page is protected at some time before the result is ready, which is at once for one
@@ -73,6 +77,10 @@ struct LocalPages : AsyncScope {
   uint64_t write_fault_count = 0;
   /// Nodes that have left the generation, and whose leases have ended. Their copies and requests no longer count.
   absl::btree_set<NodeId> departed_nodes;
+  /// The nodes that have released their read copies, and have not read a page from this node since. See CopyReleaser.
+  absl::btree_set<NodeId> nodes_without_copies;
+  /// This node neither requests nor accepts a read copy.
+  bool refuses_copies = false;
   /// The epoch of the last reset of the directory, or 0.
   Epoch directory_epoch = 0;
   /// Brings the regions and `departed_nodes` up to date.

@@ -8,11 +8,11 @@ namespace floe {
 namespace {
 
 void remove_departed_readers(LocalPages& pages, PageIndex page) {
-  if (pages.departed_nodes.empty()) {
+  if (pages.departed_nodes.empty() && pages.nodes_without_copies.empty()) {
     return;
   }
   for (const NodeId reader : pages.table.take_readers(page)) {
-    if (!pages.departed_nodes.contains(reader)) {
+    if (pages.may_have_copies(reader)) {
       pages.table.add_reader(page, reader);
     }
   }
@@ -132,6 +132,7 @@ void Owner::serve_read(const wire::ReadRequestT& request) {
   if (pages_.departed_nodes.contains(request.requester)) {
     return pages_.retry_if_rejoined(request.requester, [this, request] { serve_read(request); });
   }
+  pages_.nodes_without_copies.erase(request.requester);
   const PageRun window = get_message_run(request);
   const PageEntry& first = pages_.table[window.first];
   if (!first.is_owned()) {
@@ -264,7 +265,7 @@ void Owner::invalidate_readers(PageRun run, NodeId exempt, Function<void(std::ve
     for (const NodeId reader : pages_.table.take_readers(page)) {
       if (reader == exempt) {
         exempt_has_copy[page - run.first] = true;
-      } else if (!pages_.departed_nodes.contains(reader)) {
+      } else if (pages_.may_have_copies(reader)) {
         readers.insert(reader);
       }
     }
@@ -286,7 +287,7 @@ void Owner::invalidate_readers(PageRun run, NodeId exempt, Function<void(std::ve
     invalidation.confirms_discard = reader == discarder;
     send_invalidation(number, reader, invalidation).detach();
   }
-  invalidations_.emplace(number, Invalidation{std::move(readers), std::move(finish)});
+  invalidations_.emplace(number, Invalidation{std::move(readers), std::move(finish), discarder});
 }
 
 // A reader refuses while it takes no part in this generation. If it has restarted, its old clients may outlive its
@@ -310,7 +311,8 @@ Future<> Owner::send_invalidation(uint64_t number, NodeId reader, wire::Invalida
 void Owner::forget_departed_readers() {
   for (const auto& [number, invalidation] : invalidations_) {
     for (const NodeId reader : invalidation.readers) {
-      if (pages_.departed_nodes.contains(reader)) {
+      if (pages_.departed_nodes.contains(reader) ||
+          (reader != invalidation.discarder && !pages_.may_have_copies(reader))) {
         count_probe<"coherence.invalidation_of_dropped_reader">();
         post(guard([this, number = number, reader] { acknowledge_invalidation(number, reader); }));
       }

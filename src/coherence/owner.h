@@ -28,8 +28,9 @@ class Owner : public AsyncScope {
   /// invalidate them and returns an empty run.
   PageRun make_exclusive(PageRun window);
 
-  /// Stops waiting for the acknowledgements of `departed_nodes`.
+  /// Stops waiting for the acknowledgements of the nodes that have no copy.
   void forget_departed_readers();
+  bool has_open_invalidations() const { return !invalidations_.empty(); }
 
   /// Completes when no invalidation is unacknowledged.
   Future<> wait_for_invalidations();
@@ -46,6 +47,7 @@ class Owner : public AsyncScope {
   struct Invalidation {
     absl::btree_set<NodeId> readers;  ///< Those that have not acknowledged.
     Callback finish;
+    NodeId discarder = NodeId::kNone;
   };
 
   void serve_read(const wire::ReadRequestT& request);

@@ -94,7 +94,7 @@ void PageAccess::prefetch(PageRun range, Access access, uint64_t request_page_co
     return;
   }
   // A freeze cannot recall the grants that wait for an owner's link, so no prefetch may lengthen that queue.
-  if (!is_write && (are_reads_paused_ || requester_.are_reads_congested())) {
+  if (!is_write && (are_reads_paused_ || pages_.refuses_copies || requester_.are_reads_congested())) {
     return;
   }
   bool has_allocated = false;
@@ -213,7 +213,7 @@ Future<> PageAccess::wait_until_stopped(PageRun range) {
 
 bool PageAccess::is_stopped_for(const PageEntry& entry, Access access) const {
   if (access == Access::kRead) {
-    return level_ >= StopLevel::kAllStopped || are_reads_paused_;
+    return level_ >= StopLevel::kAllStopped || are_reads_paused_ || (pages_.refuses_copies && !entry.is_owned());
   }
   return level_ >= (entry.is_owned() ? StopLevel::kWritesStopped : StopLevel::kTransfersStopped);
 }

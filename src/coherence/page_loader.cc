@@ -180,6 +180,7 @@ Future<> PageLoader::read_extents(std::vector<wire::OwnedExtent> extents) {
     extent_page_count += extent.page_count();
   }
   loading_count_ += extent_page_count;
+  last_read_time_ = clock_.now();
   // The caller is about to wait for the page, so the result must not be delivered before it returns.
   co_await sleep_for(clock_, 0s);
   const wire::Location first = extents.front().location();

@@ -27,6 +27,8 @@ class PageLoader : public AsyncScope {
   /// Puts the load that `page` awaits, if any, before the read-ahead. Another node's fault would otherwise wait for
   /// the whole scan that is reading ahead to this page.
   void expedite_load(PageIndex page);
+  /// Whether a read from the store is open, or has begun in the last second.
+  bool is_loading() const { return loading_count_ > 0 || (last_read_time_ && clock_.now() - *last_read_time_ < 1s); }
 
  private:
   /// Returns whether the miss continues a scan.
@@ -53,6 +55,7 @@ class PageLoader : public AsyncScope {
   std::deque<PageIndex> recent_misses_{0};
   /// The number of misses in a row that each came shortly after the one before.
   uint64_t loading_count_ = 0;  ///< The pages of the open reads.
+  std::optional<TimePoint> last_read_time_;
   uint64_t ascending_miss_count_ = 0;
   /// The number of windows that a scan reads ahead beyond the minimum. It is 0 unless loads complete quickly.
   uint64_t extra_window_count_ = 0;

@@ -18,6 +18,8 @@ constexpr Duration kEagerFlushDeferral = 1s;
 /// A freeze always waits for a step boundary for twice this fraction of its deadline.
 constexpr double kMaxStepDelayFraction = 0.05;
 constexpr Duration kMaxReplyDelay = 1s;
+/// With fewer, PageAccess prefetches no run.
+constexpr uint64_t kMinFreeFrameCount = 4 * kMaxRunPageCount;
 
 /// Returns the parts of `runs`, which are in ascending order, that lie in `range`.
 std::vector<PageRun> clip_runs(const std::vector<PageRun>& runs, PageRun range) {
@@ -55,11 +57,22 @@ Future<> PageStreamer::wait_for_streams() {
 
 void PageStreamer::deprioritize_streams() {
   ++deprioritization_count_;
-  cancel_batches([](const Batch& batch) { return !batch.moves_dirty_pages; });
+  std::ranges::move(take_queued_batches([](const Batch& batch) { return !batch.moves_dirty_pages; }),
+                    std::back_inserter(withheld_batches_));
+  if (!withholding_timer_.is_pending()) {
+    withholding_timer_.start(deadline_, [this] { delegate_withheld_batches().detach(); });
+  }
   for (auto& [job_id, progress] : progress_by_job_) {
     progress.is_deprioritized = true;
   }
   batch_ended_.notify_all();
+}
+
+Future<> PageStreamer::delegate_withheld_batches() {
+  withholding_timer_.cancel();
+  std::ranges::move(take_queued_batches([](const Batch& /*batch*/) { return true; }),
+                    std::back_inserter(withheld_batches_));
+  return delegate_batches(std::exchange(withheld_batches_, {}));
 }
 
 // A moved task owns what it wrote. It also owns the pages that only moved tasks read, because the copies of a page are
@@ -133,9 +146,7 @@ Future<> PageStreamer::start_streams(wire::StreamTaskPagesT message) {
   for (auto& [key, batches] : plan.batches) {
     for (size_t index = 0; index < batches.size(); ++index) {
       batches[index].position = static_cast<double>(index) / static_cast<double>(batches.size());
-      progress_by_job_.try_emplace(message.job_id, Progress{clock_.now()}).first->second.remaining_page_count +=
-          batches[index].page_count;
-      queued_batches_.push_back(std::move(batches[index]));
+      queue_batch(std::move(batches[index]));
     }
   }
   // Dirty pages go first, since a detach waits for them. All streams end together, so that a destination with several
@@ -150,19 +161,25 @@ Future<> PageStreamer::start_streams(wire::StreamTaskPagesT message) {
   co_return Ok{};
 }
 
+void PageStreamer::queue_batch(Batch batch) {
+  Progress& progress = progress_by_job_.try_emplace(batch.request.job_id, Progress{clock_.now()}).first->second;
+  progress.remaining_page_count += batch.page_count;
+  queued_batches_.push_back(std::move(batch));
+}
+
 void PageStreamer::send_batches() {
   while (!queued_batches_.empty() && open_batch_count_ < kMaxOpenBatchCount) {
     Batch batch = std::move(queued_batches_.front());
     queued_batches_.pop_front();
-    batch.request.is_job_waiting = batch.moves_dirty_pages && must_job_wait(batch.request.job_id);
+    batch.request.is_job_waiting = batch.moves_dirty_pages && must_job_wait(batch.request.job_id) &&
+                                   !progress_by_job_.at(batch.request.job_id).is_deprioritized;
     ++open_batch_count_;
-    writeback_.defer_eager_flush(kEagerFlushDeferral);
+    if (batch.destination != messenger_.get_self()) {
+      writeback_.defer_eager_flush(kEagerFlushDeferral);
+    }
     count_probe<"coherence.task_pages_streamed">();
     messenger_.call(batch.destination, batch.request, kBatchTimeout).then(guard([this, batch](const Result<>& result) {
-      record_batch_end(batch);
-      if (!result) {
-        cancel_batches([&](const Batch& queued) { return queued.destination == batch.destination; });
-      }
+      result ? record_batch_end(batch) : handle_batch_failure(batch);
       --open_batch_count_;
       send_batches();
       batch_ended_.notify_all();
@@ -173,13 +190,39 @@ void PageStreamer::send_batches() {
   }
 }
 
-void PageStreamer::cancel_batches(Function<bool(const Batch&)> is_cancelled) {
-  for (const Batch& batch : queued_batches_) {
-    if (is_cancelled(batch)) {
-      record_batch_end(batch);
+std::vector<PageStreamer::Batch> PageStreamer::take_queued_batches(Function<bool(const Batch&)> is_selected) {
+  std::vector<Batch> batches;
+  std::ranges::copy_if(queued_batches_, std::back_inserter(batches), std::ref(is_selected));
+  std::erase_if(queued_batches_, std::ref(is_selected));
+  return batches;
+}
+
+void PageStreamer::handle_batch_failure(Batch batch) {
+  // A stop point or a congested link ends. A lack of frames does not, and the task would then page in any step.
+  if (batch.destination == messenger_.get_self() && pages_.frames.get_available() >= kMinFreeFrameCount) {
+    queued_batches_.push_back(std::move(batch));
+    return;
+  }
+  std::vector<Batch> batches =
+      take_queued_batches([&](const Batch& queued) { return queued.destination == batch.destination; });
+  batches.push_back(std::move(batch));
+  delegate_batches(std::move(batches)).detach();
+}
+
+Future<> PageStreamer::delegate_batches(std::vector<Batch> batches) {
+  std::vector<Future<>> replies;
+  for (Batch& batch : batches) {
+    batch.request.is_delegated = true;
+    if (batch.destination != messenger_.get_self()) {
+      replies.push_back(messenger_.call(batch.destination, batch.request, kMaxReplyDelay));
     }
   }
-  std::erase_if(queued_batches_, std::ref(is_cancelled));
+  co_await wait_for_all(std::move(replies)).as_result();
+  for (const Batch& batch : batches) {
+    record_batch_end(batch);
+  }
+  batch_ended_.notify_all();
+  co_return Ok{};
 }
 
 void PageStreamer::record_batch_end(const Batch& batch) {
@@ -191,7 +234,6 @@ void PageStreamer::record_batch_end(const Batch& batch) {
   }
 }
 
-// The wait is bounded, since a step may need few of the pages that its task has ever used.
 bool PageStreamer::must_job_wait(uint64_t job_id) const {
   const auto found = progress_by_job_.find(job_id);
   if (found == progress_by_job_.end()) {
@@ -199,9 +241,8 @@ bool PageStreamer::must_job_wait(uint64_t job_id) const {
   }
   const Progress& progress = found->second;
   const Duration elapsed_time = clock_.now() - progress.start_time;
-  return !progress.is_deprioritized && elapsed_time < deadline_ &&
-         to_seconds(elapsed_time) * static_cast<double>(progress.remaining_page_count) >=
-             kMaxStepDelayFraction * to_seconds(deadline_) * static_cast<double>(progress.sent_page_count);
+  return to_seconds(elapsed_time) * static_cast<double>(progress.remaining_page_count) >=
+         kMaxStepDelayFraction * to_seconds(deadline_) * static_cast<double>(progress.sent_page_count);
 }
 
 Future<> PageStreamer::wait_for_pages(uint64_t job_id) {
@@ -218,6 +259,19 @@ Future<> PageStreamer::wait_for_pages(uint64_t job_id) {
 
 Future<> PageStreamer::fetch_pages(wire::FetchPagesRequestT request) {
   co_await validate_extents(request.runs);
+  if (request.is_delegated) {
+    count_probe<"coherence.stream_batch_delegated">();
+    Batch batch{messenger_.get_self(), {.job_id = request.job_id}};
+    for (const wire::StreamedRun& run : request.runs) {
+      batch.request.runs.emplace_back(run.first_page(), run.page_count(), false);
+      batch.page_count += run.page_count();
+    }
+    if (batch.page_count > 0) {
+      queue_batch(std::move(batch));
+      send_batches();
+    }
+    co_return Ok{};
+  }
   std::vector<Future<>> fetches;
   fetches.reserve(request.runs.size());
   for (const wire::StreamedRun& run : request.runs) {

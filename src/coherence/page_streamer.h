@@ -12,8 +12,9 @@ namespace floe {
 /// Makes the working set of a moved task follow it at the rate of the link, while its new process starts.
 ///
 /// The old host names the pages in batches, of which a fixed number are open, and the new host prefetches them with
-/// ordinary requests. So a stream that ends early costs only time: the task's own faults fetch the remaining pages.
-/// The job stays at its boundary while the rest of a stream would take more than a small part of a freeze's deadline.
+/// ordinary requests. The old host *delegates* the batches that have failed, or that its detach has no time for: the
+/// new host then fetches copies of their pages by itself, from wherever they are. The job stays at its boundary while
+/// the rest of a stream would take more than a small part of a freeze's deadline.
 class PageStreamer : public AsyncScope {
  public:
   PageStreamer(wire::Router& router, Generation generation, LocalPages& pages, PageAccess& access,
@@ -24,9 +25,11 @@ class PageStreamer : public AsyncScope {
   void set_deadline(Duration deadline) { deadline_ = deadline; }
   /// Completes when no stream leaves this node.
   Future<> wait_for_streams();
-  /// For the flush of a detach: cancels the queued batches that take no dirty pages from this node. No job waits for
-  /// the other batches, so they no longer wait for credit.
+  /// For the flush of a detach: withholds the queued batches that take no dirty pages from this node. The other batches
+  /// no longer wait for credit.
   void deprioritize_streams();
+  /// Called after that flush. Completes once the new hosts have taken over the withheld batches.
+  Future<> delegate_withheld_batches();
 
  private:
   struct Batch {
@@ -59,7 +62,10 @@ class PageStreamer : public AsyncScope {
   void plan_batches(Plan& plan, PageRun slice);
   Future<> start_streams(wire::StreamTaskPagesT message);
   void send_batches();
-  void cancel_batches(Function<bool(const Batch&)> is_cancelled);
+  void queue_batch(Batch batch);
+  void handle_batch_failure(Batch batch);
+  std::vector<Batch> take_queued_batches(Function<bool(const Batch&)> is_selected);
+  Future<> delegate_batches(std::vector<Batch> batches);
   void record_batch_end(const Batch& batch);
   bool must_job_wait(uint64_t job_id) const;
   Future<> wait_for_pages(uint64_t job_id);
@@ -76,6 +82,9 @@ class PageStreamer : public AsyncScope {
   Writeback& writeback_;
   Function<bool(uint64_t)> may_write_ = [](uint64_t /*job_id*/) { return false; };
   std::deque<Batch> queued_batches_;
+  std::vector<Batch> withheld_batches_;
+  /// Ends the wait of `withheld_batches_` for a flush that has failed or hangs.
+  Timer withholding_timer_{clock_};
   size_t open_batch_count_ = 0;
   std::multiset<uint64_t> planned_job_ids_;  ///< One for each `start_streams` that has not yet queued its batches.
   uint64_t deprioritization_count_ = 0;

@@ -15,6 +15,7 @@ Space::Space(wire::Router& router, wire::ClientDispatcher& clients, PageMapping&
       owner_(router, generation, homes_, pages_, cache_, loader_, writeback_, grants_),
       requester_(router, generation, homes_, pages_, cache_, writeback_, directory_),
       access_(pages_, cache_, loader_, owner_, requester_, grants_, regions_),
+      copy_releaser_(router, generation, pages_, cache_, owner_, requester_, access_),
       predictor_(router, generation, pages_, cache_, access_),
       streamer_(router, generation, pages_, access_, regions_, working_sets_, writeback_),
       faults_(router.get_clock(), pages_, cache_, writeback_, access_, predictor_, working_sets_),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coherence/copy_releaser.h"
 #include "coherence/discard_service.h"
 #include "coherence/fault_handler.h"
 #include "coherence/memory_service.h"
@@ -48,6 +49,9 @@ class Space : public AsyncScope {
   uint64_t get_owned_count() const { return pages_.table.get_owned_count(); }
   LocalPages& get_pages() { return pages_; }
   uint64_t get_resident_count() const { return cache_.get_resident_count(); }
+  /// Whether an access waits for a page or an acknowledgement from another node.
+  bool is_awaiting_peers() const { return requester_.get_awaited_page_count() > 0 || owner_.has_open_invalidations(); }
+  bool is_loading_pages() const { return loader_.is_loading(); }
   Directory& get_directory() { return directory_; }
   PageAccess& get_access() { return access_; }
   BarrierPredictor& get_predictor() { return predictor_; }
@@ -57,6 +61,7 @@ class Space : public AsyncScope {
   Writeback& get_writeback() { return writeback_; }
   PageRelocator& get_relocator() { return relocator_; }
   Reassignment& get_reassignment() { return reassignment_; }
+  CopyReleaser& get_copy_releaser() { return copy_releaser_; }
   OwnershipMover& get_mover() { return mover_; }
 
  private:
@@ -76,6 +81,7 @@ class Space : public AsyncScope {
   Requester requester_;
   OwnershipMover mover_{pages_, owner_, requester_, regions_};
   PageAccess access_;
+  CopyReleaser copy_releaser_;
   BarrierPredictor predictor_;
   WorkingSets working_sets_;
   PageStreamer streamer_;

@@ -2,7 +2,6 @@
 
 #include "control/cut_format.h"
 #include "control/record_validation.h"
-#include "jobs/job_recovery.h"
 
 namespace floe {
 
@@ -20,8 +19,6 @@ Future<> flush_links(wire::Messenger& messenger, const std::vector<NodeId>& node
 
 DirectoryRebuilder::DirectoryRebuilder(wire::Router& router, const Replica& replica, Participant& participant)
     : messenger_(router, participant.get_generation()), replica_(replica), participant_(participant) {
-  messenger_.serve<wire::ListTaskHostsRequestT>(
-      [this](NodeId leader, auto request) { return list_task_hosts(leader, std::move(request)); });
   messenger_.serve<wire::SuspendTransfersRequestT>(
       [this](NodeId leader, auto request) { return suspend_transfers(leader, std::move(request)); });
   messenger_.serve<wire::FlushLinkRequestT>([](NodeId /*sender*/, auto /*request*/) -> Future<> { return Ok{}; });
@@ -43,23 +40,6 @@ Result<> DirectoryRebuilder::check_attempt(Epoch epoch, bool is_reset) const {
                       messenger_.get_self(), epoch);
   }
   return participant_.check_stopped(participant_.get_directive().epoch, StopLevel::kAllStopped);
-}
-
-Future<wire::ListTaskHostsReplyT> DirectoryRebuilder::list_task_hosts(NodeId leader,
-                                                                      wire::ListTaskHostsRequestT request) {
-  co_await participant_.accept_directive(leader, *request.directive);
-  co_await participant_.check_stopped(request.directive->epoch, StopLevel::kAllStopped);
-  participant_.exclude_task_hosts(request.excluded_nodes);
-  wire::ListTaskHostsReplyT reply;
-  reply.nodes = participant_.get_jobs().list_hosts();
-  HomeMap homes;  // An earlier attempt may have changed those of the space.
-  homes.set_homes(replica_.get_record().homes);
-  for (wire::JobReplicaSummaryT& job : participant_.get_jobs().get_replicas().list_replicas()) {
-    if (contains_node(request.excluded_nodes, homes.get_job_home(job.name))) {
-      reply.replicas.push_back(std::make_unique<wire::JobReplicaSummaryT>(std::move(job)));
-    }
-  }
-  co_return std::move(reply);
 }
 
 Future<> DirectoryRebuilder::suspend_transfers(NodeId leader, wire::SuspendTransfersRequestT request) {
@@ -100,8 +80,6 @@ Future<> DirectoryRebuilder::adopt_unowned(wire::AdoptUnownedRequestT request) {
     const Buffer snapshot = Buffer::copy_from(std::as_bytes(std::span(manifest.jobs)));
     co_await participant_.get_jobs().restore_jobs(snapshot, request.is_paused, request.job_names);
   }
-  co_await check_attempt(request.epoch, true);
-  co_await participant_.get_jobs().get_replicas().send_replicas_to_homes(request.replicated_job_names);
   co_return Ok{};
 }
 

@@ -16,7 +16,6 @@ class DirectoryRebuilder : public AsyncScope {
   /// Fails unless the node is stopped, and `epoch` is that of a new attempt or, if `is_reset`, of the current one.
   Result<> check_attempt(Epoch epoch, bool is_reset) const;
 
-  Future<wire::ListTaskHostsReplyT> list_task_hosts(NodeId leader, wire::ListTaskHostsRequestT request);
   Future<> suspend_transfers(NodeId leader, wire::SuspendTransfersRequestT request);
   Future<> reset_directory(wire::ResetDirectoryRequestT request);
   Future<> adopt_unowned(wire::AdoptUnownedRequestT request);

@@ -41,8 +41,10 @@ MaintenanceAgent::MaintenanceAgent(wire::Router& router, Participant& participan
       [this](NodeId leader, auto request) { return drain(leader, std::move(request)); });
   messenger_.serve<wire::MigrateRequestT>(
       [this](NodeId leader, auto request) { return migrate(leader, std::move(request)); });
-  messenger_.serve<wire::RebalanceTasksRequestT>(
-      [this](NodeId /*leader*/, auto /*request*/) { return rebalance_tasks(); });
+  messenger_.serve<wire::RebalanceTasksRequestT>([this](NodeId /*leader*/, auto /*request*/) -> Future<> {
+    participant_.get_jobs().request_rebalance();
+    return Ok{};
+  });
   messenger_.serve<wire::PrepareReassignmentRequestT>(
       [this](NodeId leader, auto request) { return prepare_reassignment(leader, std::move(request)); });
   messenger_.serve<wire::ReassignRequestT>(
@@ -183,6 +185,7 @@ Future<> MaintenanceAgent::drain(NodeId leader, wire::DrainRequestT request) {
   participant_.get_space().get_streamer().deprioritize_streams();
   co_await participant_.get_space().get_access().wait_until_stopped();
   co_await participant_.get_space().get_writeback().flush_all();
+  co_await participant_.get_space().get_streamer().delegate_withheld_batches();
   co_return co_await std::move(syncing);
 }
 
@@ -192,32 +195,9 @@ Future<> MaintenanceAgent::migrate(NodeId leader, wire::MigrateRequestT request)
   co_return co_await participant_.get_store().migrate_fragments(step);
 }
 
-Future<wire::RebalanceTasksReplyT> MaintenanceAgent::rebalance_tasks() {
-  constexpr Duration kMaxWaitTime = 100ms;
-  JobService& jobs = participant_.get_jobs();
-  jobs.request_rebalance();
-  const TimePoint deadline = clock_.now() + kMaxWaitTime;
-  while (!jobs.list_former_hosts().empty() && clock_.now() < deadline) {
-    co_await sleep_for(clock_, kMaxWaitTime / 20);
-  }
-  co_return wire::RebalanceTasksReplyT{.former_hosts = jobs.list_former_hosts()};
-}
-
 Future<> MaintenanceAgent::prepare_reassignment(NodeId leader, wire::PrepareReassignmentRequestT request) {
-  const uint64_t number = ++preparation_count_;
   co_await validate_homes(request.homes);
   co_await participant_.accept_directive(leader, *request.directive);
-  HomeMap homes;
-  homes.set_homes(request.homes);
-  Future<> staging =
-      participant_.get_jobs().prepare_hand_over([homes](const std::string& name) { return homes.get_job_home(name); });
-  co_await std::move(staging);
-  // The leader does not wait for a staging that a freeze or a timeout has overtaken.
-  if (participant_.get_directive().epoch != request.directive->epoch ||
-      participant_.get_directive().departing_nodes != request.directive->departing_nodes ||
-      number != preparation_count_) {
-    co_return make_error(ErrorCode::kConflict, "node {} has a newer directive", messenger_.get_self());
-  }
   const bool is_departing = contains_node(participant_.get_directive().departing_nodes, messenger_.get_self());
   co_await participant_.get_space().get_reassignment().prepare(std::move(request.homes), is_departing);
   co_return Ok{};
@@ -237,7 +217,6 @@ Future<> MaintenanceAgent::reassign(wire::ReassignRequestT request) {
   participant_.get_space().set_homes(std::move(request.homes));
   participant_.get_space().get_predictor().discard_moves_in_flight();
   co_await participant_.get_space().get_reassignment().reassign(std::move(request.departing_nodes));
-  co_await participant_.get_jobs().hand_over_jobs();
   co_return Ok{};
 }
 

@@ -18,7 +18,6 @@ class MaintenanceAgent : public AsyncScope {
   Future<wire::CompactReplyT> compact_stripes(wire::CompactRequestT request);
   Future<> drain(NodeId leader, wire::DrainRequestT request);
   Future<> migrate(NodeId leader, wire::MigrateRequestT request);
-  Future<wire::RebalanceTasksReplyT> rebalance_tasks();
   Future<> prepare_reassignment(NodeId leader, wire::PrepareReassignmentRequestT request);
   Future<> reassign(wire::ReassignRequestT request);
   Future<wire::SaveHandoverReplyT> save_handover(Epoch epoch);
@@ -27,7 +26,6 @@ class MaintenanceAgent : public AsyncScope {
   Clock& clock_;
   Participant& participant_;
   FileSyncAgent& files_;
-  uint64_t preparation_count_ = 0;
   Epoch root_epoch_ = 0;
   std::vector<wire::Location> root_stripes_;
   std::vector<wire::OwnedExtent> root_extents_;

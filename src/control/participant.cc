@@ -2,10 +2,10 @@
 
 #include <ranges>
 
+#include "control/job_locations.h"
 #include "control/job_state_changes.h"
 #include "control/node_survey.h"
 #include "control/timing.h"
-#include "jobs/job_recovery.h"
 #include "jobs/output_log.h"
 #include "store/placement.h"
 #include "store/stripe_id.h"
@@ -102,7 +102,7 @@ void Participant::handle_record_change() {
   space_.set_regions(std::move(regions));
   space_.get_write_stalls().set_paused(record.mode == wire::Mode::kFrozen);
   forget_departed_nodes();
-  jobs_.get_replicas().discard_saved_replicas();
+  jobs_.handle_cluster_change();
   update_detach_priority();
 }
 
@@ -189,12 +189,14 @@ void Participant::handle_heartbeat(const wire::HeartbeatT& heartbeat, Duration d
   report.boundary_delay_seconds = to_seconds(boundary_delay);
   report.owned_count = space_.get_owned_count();
   report.resident_count = space_.get_resident_count();
+  report.is_awaiting_peers = space_.is_awaiting_peers();
+  report.is_loading_pages = space_.is_loading_pages();
   const MigrationProgress migration = store_.get_migration_progress();
   report.migration_stripe_count = migration.stripe_count;
   report.migrated_stripe_count = migration.done_count;
   report.task_count = jobs_.get_task_count();
   if (heartbeat.include_jobs) {
-    for (wire::JobSummaryT& job : jobs_.list_jobs_and_copies()) {
+    for (wire::JobSummaryT& job : jobs_.list_jobs()) {
       report.jobs.push_back(std::make_unique<wire::JobSummaryT>(std::move(job)));
     }
   }
@@ -250,9 +252,6 @@ void Participant::apply_directive(wire::DirectiveT directive) {
   storage_.set_reservation_open(is_flushing_cut || directive_.must_flush_eagerly);
 
   const StopLevel level = get_stop_level(directive_);
-  if (level < StopLevel::kAllStopped) {
-    excluded_hosts_.clear();
-  }
   space_.get_predictor().set_epoch(directive_.epoch, level < StopLevel::kAllStopped);
   if (contains_node(directive_.departing_nodes, options_.id)) {
     space_.get_access().set_stop_level(StopLevel::kAllStopped);
@@ -286,6 +285,15 @@ void Participant::set_halting(bool is_halting) {
   }
 }
 
+void Participant::set_suspend_imminent(bool is_suspend_imminent) {
+  if (std::exchange(is_suspend_imminent_, is_suspend_imminent) == is_suspend_imminent) {
+    return;
+  }
+  CopyReleaser& releaser = space_.get_copy_releaser();
+  is_suspend_imminent ? releaser.release_copies(list_participants(replica_.get_record())) : releaser.admit_copies();
+  jobs_.handle_cluster_change();
+}
+
 Result<> Participant::check_stopped(Epoch epoch, StopLevel level) const {
   if (directive_.epoch != epoch || get_stop_level(directive_) < level) {
     return make_error(ErrorCode::kConflict, "node {} is no longer at the stop point of epoch {}", options_.id, epoch);
@@ -296,6 +304,9 @@ Result<> Participant::check_stopped(Epoch epoch, StopLevel level) const {
 Future<> Participant::stop(NodeId leader, wire::DirectiveT directive, PageRun range) {
   co_await accept_directive(leader, directive);
   co_await check_stopped(directive.epoch, get_stop_level(directive));
+  if (is_stopped_for_cut()) {
+    co_await jobs_.wait_for_hand_overs();
+  }
   co_await space_.get_access().wait_until_stopped(range);
   co_return check_stopped(directive.epoch, get_stop_level(directive));
 }
@@ -319,25 +330,66 @@ Future<wire::FindOwnersReplyT> Participant::find_owners(NodeId leader, wire::Dir
   if (directive_.suspected_nodes != directive.suspected_nodes) {
     co_return make_error(ErrorCode::kConflict, "node {} has a newer list of suspected nodes", options_.id);
   }
-  wire::FindOwnersReplyT reply{.owners = space_.get_directory().find_suspected_owners()};
-  std::ranges::copy_if(jobs_.list_hosts(), std::back_inserter(reply.owners),
-                       [this](NodeId node) { return contains_node(directive_.suspected_nodes, node); });
-  co_return std::move(reply);
+  co_return wire::FindOwnersReplyT{.owners = space_.get_directory().find_suspected_owners()};
 }
 
-NodeId Participant::get_job_home(const std::string& name) const { return space_.get_homes().get_job_home(name); }
+NodeId Participant::get_job_home(const std::string& name) const {
+  const wire::JobLocationT* location = find_job_location(name);
+  return location != nullptr ? location->home : space_.get_homes().get_job_home(name);
+}
+
+const wire::JobLocationT* Participant::find_job_location(const std::string& name) const {
+  return floe::find_job_location(replica_.get_record(), name);
+}
+
+Future<> Participant::record_job_location(wire::RecordJobLocationRequestT request) {
+  while (true) {
+    const Result<wire::RecordJobLocationReplyT> reply =
+        co_await messenger_.call<wire::RecordJobLocationReplyT>(replica_.get_leader(), request, kAnswerTimeout)
+            .as_result();
+    if (reply) {
+      co_await replica_.refresh();
+      co_return reply->is_refused
+          ? Result<>(make_error(ErrorCode::kConflict, "a node of job '{}' is not active", request.name))
+          : Ok{};
+    }
+    co_await sleep_for(clock_, kRetryDelay);
+  }
+}
+
+// A battery node is a home only while it runs a task, and a leaving node only while no other node is better.
+std::vector<NodeId> Participant::list_preferred_homes(const std::vector<NodeId>& hosts) const {
+  const auto select_hosts = [&](const std::vector<NodeId>& nodes) {
+    std::vector<NodeId> selection;
+    std::ranges::set_intersection(hosts, nodes, std::back_inserter(selection));
+    return selection;
+  };
+  const std::vector<NodeId> mains_nodes = get_default_task_hosts();
+  for (std::vector<NodeId> nodes :
+       {select_hosts(mains_nodes), select_hosts(get_task_hosts()), select_hosts({options_.id}), mains_nodes}) {
+    if (is_suspend_imminent_) {
+      std::erase(nodes, options_.id);
+    }
+    if (!nodes.empty()) {
+      return nodes;
+    }
+  }
+  return {options_.id};
+}
+
+bool Participant::is_stopped_for_cut() const {
+  return get_stop_level(directive_) >= StopLevel::kWritesStopped && directive_.capture_epoch != 0 &&
+         directive_.capture_epoch == directive_.cut_epoch;
+}
+
+bool Participant::may_move_jobs() const {
+  return get_stop_level(directive_) < StopLevel::kAllStopped && !is_stopped_for_cut();
+}
 
 wire::HostSurveyT Participant::survey_node(uint64_t job_id) const {
   wire::HostSurveyT survey = survey_pages(space_, job_id, credit_.estimate_dirty_capacity());
   survey.machine_name = get_machine_name(options_.address);
   return survey;
-}
-
-// A restore changes no job of the cut.
-bool Participant::may_add_job() { return !is_serving() || write_recorder_.may_change_node(); }
-
-bool Participant::are_homes_changing() const {
-  return replica_.get_record().is_reassigning || !replica_.get_record().dropping_nodes.empty();
 }
 
 Future<> Participant::record_job_state(uint64_t job_id, const RecordedJobState& state) {
@@ -419,7 +471,7 @@ bool Participant::is_file_in_abandoned_cut(uint64_t job_id, uint64_t path_hash) 
 std::vector<NodeId> Participant::get_task_hosts() const {
   std::vector<NodeId> hosts = list_active_nodes(replica_.get_record());
   std::erase_if(hosts, [this](NodeId node) {
-    return contains_node(directive_.suspected_nodes, node) || contains_node(excluded_hosts_, node);
+    return contains_node(directive_.suspected_nodes, node) || contains_node(replica_.get_record().dropping_nodes, node);
   });
   return hosts;
 }

@@ -53,9 +53,8 @@ class Participant : public AsyncScope, private JobCluster {
 
   /// While the machine may halt, no page becomes writable on it, whatever the directive says.
   void set_halting(bool is_halting);
-
-  /// Until the stop ends, places no task on `nodes`.
-  void exclude_task_hosts(std::vector<NodeId> nodes) { excluded_hosts_ = std::move(nodes); }
+  /// While this is set, the node gives up its read copies and its jobs, so that a freeze can leave it out.
+  void set_suspend_imminent(bool is_suspend_imminent);
 
   /// The most output of this node's jobs for which a freeze has time and disk space.
   uint64_t get_max_output_bytes() const { return max_output_bytes_; }
@@ -63,20 +62,26 @@ class Participant : public AsyncScope, private JobCluster {
  private:
   void update_output_limit(Duration deadline);
   NodeId get_job_home(const std::string& name) const override;
+  const wire::JobLocationT* find_job_location(const std::string& name) const override;
+  Future<> record_job_location(wire::RecordJobLocationRequestT request) override;
+  size_t get_job_count() const override { return replica_.get_record().job_locations.size(); }
+  Future<> refresh_record() override { return replica_.refresh(); }
+  std::vector<NodeId> list_preferred_homes(const std::vector<NodeId>& hosts) const override;
+  bool may_move_jobs() const override;
+  bool is_suspend_imminent() const override { return is_suspend_imminent_; }
+  /// Whether a cut has stopped this node, and may not have captured every node yet.
+  bool is_stopped_for_cut() const;
   std::vector<NodeId> get_task_hosts() const override;
   std::vector<NodeId> get_default_task_hosts() const override;
   wire::HostSurveyT survey_node(uint64_t job_id) const override;
-  bool may_add_job() override;
   Future<> protect_task_files() override;
   Epoch get_epoch() const override { return directive_.epoch; }
-  bool is_epoch_saved(Epoch epoch) const override { return !is_after_base_cut(replica_.get_record(), epoch); }
   bool is_node_dropped(NodeId node) const override;
   size_t count_append_file_jobs(uint64_t path_hash) const override;
   bool is_restoring_abandoned_cut() const override;
   bool is_file_in_abandoned_cut(uint64_t job_id, uint64_t path_hash) const override;
   bool is_cluster_frozen() const override { return replica_.get_record().mode == wire::Mode::kFrozen; }
   bool is_holding_for_checkpoint() const override { return directive_.must_hold_jobs && !directive_.is_freezing; }
-  bool are_homes_changing() const override;
   bool is_freeze_pending() const override { return directive_.must_flush_eagerly || directive_.must_pause_reads; }
   Future<> record_job_state(uint64_t job_id, const RecordedJobState& state) override;
   std::optional<RecordedJobState> find_recorded_job_state(uint64_t job_id) const override;
@@ -111,6 +116,7 @@ class Participant : public AsyncScope, private JobCluster {
   Timer file_recording_timer_{clock_};
   std::vector<std::string> recorded_unsynced_files_;
   bool is_halting_ = false;
+  bool is_suspend_imminent_ = false;
   bool is_measuring_link_ = false;
   bool has_measured_link_ = false;
   uint64_t max_output_bytes_ = UINT64_MAX;
@@ -119,7 +125,6 @@ class Participant : public AsyncScope, private JobCluster {
   std::vector<NodeId> departed_nodes_;
   StallMeter::Stall task_stall_;  ///< Set while the stop point of a cut holds tasks of this node.
   std::vector<NodeId> disconnected_nodes_;
-  std::vector<NodeId> excluded_hosts_;
   std::vector<wire::Location> inherited_stripes_;
 };
 

@@ -59,17 +59,42 @@ Future<> CollectiveExchange::send_arrival(uint64_t number, ArrivalSet arrivals) 
   for (size_t offset = 1; offset < hosts_.size(); ++offset) {
     messenger_.send(hosts_[(own_index + offset) % hosts_.size()], message);
   }
-  handle_arrival(std::move(message));
+  handle_arrival(messenger_.get_self(), std::move(message));
   co_return Ok{};
 }
 
-void CollectiveExchange::handle_arrival(wire::PeerArrivalT message) {
+void CollectiveExchange::handle_arrival(NodeId host, wire::PeerArrivalT message) {
+  if (std::ranges::count(hosts_, host) == 0) {
+    return;
+  }
   Collective& collective = collectives_[message.number];
   collective.arrivals.add_arrival(std::move(*message.arrival));
-  if (++collective.host_count == hosts_.size()) {
-    complete_collective(std::move(collectives_.extract(message.number).mapped().arrivals)).detach();
-  }
+  collective.hosts.insert(host);
+  complete_if_all_arrived(message.number);
   arrive_if_ready();
+}
+
+void CollectiveExchange::set_finished_hosts(std::vector<wire::FinishedHost> hosts) {
+  finished_hosts_ = std::move(hosts);
+  for (const wire::FinishedHost& host : finished_hosts_) {
+    std::erase(hosts_, host.node());
+  }
+  complete_if_all_arrived(arrived_number_);
+}
+
+void CollectiveExchange::complete_if_all_arrived(uint64_t number) {
+  const auto found = collectives_.find(number);
+  if (found == collectives_.end() || !std::ranges::includes(found->second.hosts, hosts_)) {
+    return;
+  }
+  Collective collective = std::move(collectives_.extract(found).mapped());
+  for (const wire::FinishedHost& host : finished_hosts_) {
+    if (!collective.hosts.contains(host.node()) &&
+        host.last_step_index() >= collective.arrivals.get_signature().step_index()) {
+      collective.arrivals.add_finished_task(host.task_index());
+    }
+  }
+  complete_collective(std::move(collective.arrivals)).detach();
 }
 
 Future<> CollectiveExchange::complete_collective(ArrivalSet arrivals) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "jobs/arrival_set.h"
 #include "sync/task_segment.h"
@@ -44,18 +45,22 @@ class CollectiveExchange : public AsyncScope {
   bool has_waiting_tasks() const { return has_arrived() && has_contributed_; }
   /// Acts on the present state of the segment.
   void arrive_if_ready();
-  void handle_arrival(wire::PeerArrivalT message);
+  void handle_arrival(NodeId host, wire::PeerArrivalT message);
+  /// Waits for `hosts` no longer. Their arrivals in all collectives to which they have contributed are here.
+  void set_finished_hosts(std::vector<wire::FinishedHost> hosts);
+  const std::vector<NodeId>& list_peers() const { return hosts_; }
 
  private:
   struct Collective {
     ArrivalSet arrivals;
-    size_t host_count = 0;
+    std::set<NodeId> hosts;
   };
 
   bool has_arrived() const { return arrived_number_ > segment_.get_header().completed_count; }
   /// Returns the step of collective `number`, if any task is known to wait in it.
   std::optional<uint64_t> find_step_index(uint64_t number) const;
   Future<> send_arrival(uint64_t number, ArrivalSet arrivals);
+  void complete_if_all_arrived(uint64_t number);
   Future<> complete_collective(ArrivalSet arrivals);
 
   wire::Messenger& messenger_;
@@ -63,7 +68,9 @@ class CollectiveExchange : public AsyncScope {
   const TaskSegment& segment_;
   uint64_t job_id_;
   uint64_t assignment_round_;
+  /// Without `finished_hosts_`.
   std::vector<NodeId> hosts_;
+  std::vector<wire::FinishedHost> finished_hosts_;
   /// By number. Another host is at most one collective ahead.
   std::map<uint64_t, Collective> collectives_;
   uint64_t arrived_number_ = 0;

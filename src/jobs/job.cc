@@ -41,16 +41,18 @@ Job::Job(wire::Messenger& messenger, Clock& clock, JobCluster& cluster, HomeStat
   if (record_.state != JobState::kRunning && record_.state != JobState::kPaused) {
     output_.flush_all_tasks();
   }
-  replicated_output_offset_ = output_.get_end_offset();
+  if (runtime_.age_seconds >= 0) {
+    creation_time_ = clock_.now() - from_seconds(runtime_.age_seconds);
+  }
   for (const wire::HostRecord& host : std::exchange(runtime_.hosts, {})) {
     hosts_[host.node()] = host.last_report_sequence();
   }
-  set_hosts(get_hosts());
+  build_barrier_tree();
   start_round();
   for (uint32_t index = 0; index < record_.tasks.size(); ++index) {
     if (is_task_done(record_.tasks[index])) {
       record_done_task(index);
-      schedule_idle_host_check();
+      schedule_finished_host_check();
     }
   }
 }
@@ -85,8 +87,6 @@ void Job::advance_job() {
     } else if (!std::exchange(is_finishing_, true)) {
       finish_job().detach();
     }
-  } else if (runtime_.must_repeat_assignment) {
-    assign_hosts().detach();
   } else if (runtime_.is_stopped) {
     advance_stopped_job();
   } else {
@@ -101,8 +101,7 @@ bool Job::can_save_as_unstarted() const {
 }
 
 bool Job::must_stop() const {
-  return home_.is_holding_job(record_.request->name) || runtime_.is_pause_requested ||
-         runtime_.is_rebalance_requested || (has_idle_host_ && can_stop());
+  return home_.is_holding_job(record_.request->name) || runtime_.is_pause_requested || runtime_.is_rebalance_requested;
 }
 
 bool Job::must_await_exit() {
@@ -141,7 +140,6 @@ void Job::stop_job(bool is_yielded) {
   step_timer_.record_stop(clock_.now(), is_yielded);
   runtime_.is_stopped = true;
   runtime_.is_yielded = is_yielded;
-  runtime_.streaming_nodes.clear();  // A replica may have those of an earlier stop.
   exit_timer_.cancel();
   exit_timeout_ = {};
   placer_.handle_job_stop();
@@ -189,7 +187,9 @@ void Job::advance_stopped_job() {
   if (runtime_.are_callbacks_running && !is_awaiting_callbacks_) {
     run_cut_callbacks(false).detach();
   }
-  if (runtime_.needs_checkpoint && !std::exchange(is_checkpoint_started_, true)) {
+  // A cut omits a job that has no location.
+  if (runtime_.needs_checkpoint && !is_awaiting_new_home() &&
+      cluster_.find_job_location(record_.request->name) != nullptr && !std::exchange(is_checkpoint_started_, true)) {
     // Posted, because the checkpoint calls back into this home.
     post(guard([this] {
       cluster_.checkpoint_new_job().then(guard([this](const Result<>& /*result*/) {
@@ -204,10 +204,8 @@ void Job::advance_stopped_job() {
   if (runtime_.is_pause_requested && !runtime_.is_yielded) {
     runtime_.next_state = JobState::kPaused;
     advance_job();
-  } else if (hosts_.empty() ? !home_.is_locked : runtime_.is_rebalance_requested) {
+  } else if (hosts_.empty() ? !home_.is_locked && !is_awaiting_new_home() : runtime_.is_rebalance_requested) {
     place_job().detach();
-  } else if (must_release_host()) {
-    assign_hosts().detach();
   } else if (home_.is_holding_job(record_.request->name) || (home_.is_locked && runtime_.needs_launch)) {
     if (!cluster_.is_holding_for_checkpoint()) {
       launch_check_expiry_.reset();
@@ -218,7 +216,7 @@ void Job::advance_stopped_job() {
     }
     if (record_.is_moving) {
       start_moved_tasks().detach();
-    } else if (runtime_.streaming_nodes.empty()) {
+    } else if (runtime_.streaming_nodes.empty() && runtime_.fetching_nodes.empty()) {
       release_stopped_job();
     } else if (!is_awaiting_pages_) {
       wait_for_moved_pages().detach();
@@ -260,7 +258,8 @@ void Job::enter_next_state() {
   if (record_.state != JobState::kPaused) {
     output_.flush_all_tasks();
   }
-  replicate_job().detach();
+  record_location().detach();
+  update_home_candidates();
   home_.changed.notify_all();
   advance_job();
 }
@@ -299,6 +298,7 @@ void Job::resume_job(bool must_accept_program) {
   record_.blocking_node = NodeId::kNone;
   record_.reason.clear();
   record_.state = JobState::kRunning;
+  update_home_candidates();
   home_.changed.notify_all();
   advance_job();
 }
@@ -309,7 +309,6 @@ void Job::handle_report(NodeId host, const wire::TaskReportT& report) {
     return;
   }
   found->second = report.sequence;
-  replicated_output_offset_ = get_replicated_output_offset();
   for (const auto& event : report.events) {
     if (event->task_index < record_.tasks.size()) {
       handle_event(*event);
@@ -317,22 +316,6 @@ void Job::handle_report(NodeId host, const wire::TaskReportT& report) {
   }
   home_.changed.notify_all();
   advance_job();
-}
-
-// A home that is its own backup hosts tasks, and so is never dropped.
-Future<> Job::settle_reports() {
-  if (replicator_.get_backup() != messenger_.get_self()) {
-    const uint64_t end_offset = output_.get_end_offset();
-    co_await replicate_job();
-    replicated_output_offset_ = std::max(replicated_output_offset_, end_offset);
-    home_.changed.notify_all();
-  }
-  co_return co_await wait_for_reader();
-}
-
-uint64_t Job::get_replicated_output_offset() const {
-  return record_.state == JobState::kRunning && replicator_.has_pending_update() ? replicated_output_offset_
-                                                                                 : output_.get_end_offset();
 }
 
 void Job::handle_event(const wire::TaskEventT& event) {
@@ -370,7 +353,7 @@ void Job::handle_event(const wire::TaskEventT& event) {
       if (event.kind == wire::TaskEventKind::kExited) {
         set_task_progress(task, TaskProgress::kExited);
         output_.flush_task(event.task_index);
-        schedule_idle_host_check();
+        schedule_finished_host_check();
         if (!is_ending() && std::ranges::all_of(record_.tasks, [](const wire::TaskRecord& other) {
               return other.progress() == TaskProgress::kExited;
             })) {
@@ -393,6 +376,11 @@ bool Job::has_task_with(TaskProgress progress) const {
 wire::JobSummaryT Job::get_summary() const {
   wire::JobSummaryT summary = summarize_record(record_);
   placer_.add_speed(summary);
+  summary.seconds_since_step = to_seconds(clock_.now() - progress_time_);
+  if (is_awaiting_pages_) {
+    summary.wait_cause = wire::JobWaitCause::kMovedPages;
+    summary.awaited_nodes = runtime_.streaming_nodes.empty() ? runtime_.fetching_nodes : runtime_.streaming_nodes;
+  }
   summary.untruncated_files = record_.untruncated_files;
   return summary;
 }
@@ -425,33 +413,12 @@ wire::JobRecordT Job::capture_record(size_t max_output_size) const {
 }
 
 wire::AdoptJobRequestT Job::export_job(uint64_t output_offset) {
-  FLOE_CHECK(!is_assigning());
+  FLOE_CHECK(can_export());
   yield_schedule_.cancel_schedule();
-  return copy_job(output_offset);
-}
-
-std::vector<NodeId> Job::list_expected_hosts() const {
-  std::vector<NodeId> hosts = get_hosts();
-  if (hosts.empty() && record_.state == JobState::kRunning && !is_ending()) {
-    if (const Result<std::vector<wire::TaskRecord>> tasks = placer_.plan_placement()) {
-      for (const wire::TaskRecord& task : *tasks) {
-        if (!is_task_done(task)) {
-          hosts.push_back(task.node());
-        }
-      }
-    }
-  }
-  return hosts;
-}
-
-wire::AdoptJobRequestT Job::copy_job(uint64_t output_offset) const {
   wire::AdoptJobRequestT request;
   request.record = std::make_unique<wire::JobRecordT>(copy_record(OutputLog::kMaxSpoolSize, output_offset));
   request.runtime = std::make_unique<wire::JobRuntimeT>(runtime_);
-  request.is_saved = hosts_.empty() && replicator_.is_saved();
-  request.runtime->backup = replicator_.get_backup();
-  request.runtime->replica_version = home_.last_replica_version;
-  request.runtime->must_repeat_assignment = is_assigning_;
+  request.runtime->age_seconds = creation_time_ ? to_seconds(clock_.now() - *creation_time_) : -1;
   for (const auto& [host, last_report_sequence] : hosts_) {
     request.runtime->hosts.emplace_back(last_report_sequence, host);
   }

@@ -10,7 +10,6 @@
 #include "jobs/arrival_set.h"
 #include "jobs/job_cluster.h"
 #include "jobs/job_placer.h"
-#include "jobs/job_replicator.h"
 #include "jobs/output_log.h"
 #include "jobs/progress_table.h"
 #include "jobs/step_timer.h"
@@ -28,7 +27,8 @@ struct HomeState {
   std::vector<std::string> hold_scope;
   /// Notified when the output, the state or the hosts of a job change, or it stops. Not notified at each step.
   Condition changed;
-  uint64_t last_replica_version = 0;
+  /// Moves the job of this name to a better home, if it still has one when it can move.
+  Function<void(const std::string& name)> request_hand_over;
 
   bool is_holding_job(const std::string& name) const {
     return is_holding && (hold_scope.empty() || std::ranges::find(hold_scope, name) != hold_scope.end());
@@ -57,9 +57,7 @@ class Job : public AsyncScope {
   const wire::JobRecordT& get_record() const { return record_; }
   const OutputLog& get_output() const { return output_; }
   /// Whether a cut can save the job as it is.
-  bool is_stopped() const {
-    return runtime_.is_stopped && !start_timer_.is_pending() && !callback_timer_.is_pending() && !must_release_host();
-  }
+  bool is_stopped() const { return runtime_.is_stopped && !start_timer_.is_pending() && !callback_timer_.is_pending(); }
   /// Whether a checkpoint need not wait for the job, because it has run without reading or changing the space.
   bool can_save_as_unstarted() const;
   StepTiming get_step_timing() const { return step_timer_.estimate_timing(clock_.now()); }
@@ -90,9 +88,8 @@ class Job : public AsyncScope {
   }
   void request_rebalance();
 
-  /// Known only on the home that created the job.
+  /// Unknown for a job that was loaded from a cut.
   const std::optional<TimePoint>& get_creation_time() const { return creation_time_; }
-  void set_creation_time(TimePoint creation_time) { creation_time_ = creation_time; }
   /// Adds to `JobRecord.applied_request_ids`. With `supersedes_earlier`, the ids that are there become superseded.
   void record_request(uint64_t request_id, bool supersedes_earlier);
 
@@ -105,8 +102,6 @@ class Job : public AsyncScope {
   void set_reader_connected(bool is_connected);
   /// Completes once the tasks need not wait for the attached reader. The reply to a TaskReport waits for this.
   Future<> wait_for_reader();
-  /// The end of the output that readers may see. The next home may get what follows in another order.
-  uint64_t get_replicated_output_offset() const;
 
   /// Records the sizes of the append-only files for the `capture_record` that follows. Never fails.
   Future<> measure_files(Duration timeout);
@@ -115,16 +110,27 @@ class Job : public AsyncScope {
   void apply_stop_sizes(const wire::StoreStopSizesRequestT& sizes) { raise_converted_sizes(record_, sizes); }
   /// Returns the record from which a restore continues.
   wire::JobRecordT capture_record(size_t max_output_size) const;
-  /// Returns the job for its next home. Requires `!is_assigning()`. The caller then destroys this object.
-  wire::AdoptJobRequestT export_job(uint64_t output_offset);
-  /// Completes once the job, as it is now, would survive the drop of this home.
-  Future<> replicate_job() { return replicator_.replicate_job(); }
+  /// Completes once the cluster record names the job's hosts, and shows that the job has changed.
+  Future<> record_location();
   /// Completes once an automatic rollback would keep the job in its present state.
   Future<> record_state();
-  /// Completes once no node that is leaving has the job's only replica.
-  Future<> replace_leaving_backup() { return replicator_.needs_new_backup() ? replicate_job() : Ok{}; }
-  /// Completes once the reports so far may be acknowledged.
-  Future<> settle_reports();
+
+  // For the hand-over to another home.
+
+  /// Requests a hand-over if the job has a better home. Call it whenever the members or the HomeState change.
+  void update_home_candidates();
+  /// Returns kNone if this node is among the job's best homes.
+  NodeId choose_next_home();
+  /// Each failure selects another of the best homes.
+  void set_failed_hand_over_count(uint32_t count);
+  bool can_export() const { return !is_assigning() && draining_hosts_.empty(); }
+  /// Returns the request that makes `home` the job's home, unless its location changes first.
+  wire::RecordJobLocationRequestT make_location_request(NodeId home) const;
+  /// Returns the job for its next home. Requires `can_export()`. The caller then destroys this object.
+  wire::AdoptJobRequestT export_job(uint64_t output_offset);
+  OutputLog take_output() { return std::move(output_); }
+  /// Makes the hosts report to this home, and bypass the finished hosts.
+  void redirect_hosts();
 
  private:
   enum class LimitState : uint8_t {
@@ -155,8 +161,24 @@ class Job : public AsyncScope {
   void handle_event(const wire::TaskEventT& event);
   bool has_task_with(wire::TaskProgress progress) const;
   wire::JobRecordT copy_record(size_t max_output_size, uint64_t output_offset = 0) const;
-  wire::AdoptJobRequestT copy_job(uint64_t output_offset) const;
-  std::vector<NodeId> list_expected_hosts() const;
+
+  // job_location.cc: the job's entry in the cluster record.
+  /// The hosts that the cluster record must name.
+  std::vector<NodeId> list_needed_hosts() const;
+  /// Fails with kConflict if a host is not active, or another node is the job's home.
+  Future<> try_record_location();
+  /// The hosts with a task that has not exited.
+  std::vector<NodeId> list_working_hosts() const;
+  /// Empty if this node is among the job's best homes.
+  std::vector<NodeId> list_home_candidates() const;
+  /// Whether a job without hosts defers its start and its recording, so that it never depends on this node.
+  bool is_awaiting_new_home() const;
+  void schedule_finished_host_check();
+  /// Gives up the hosts whose tasks have all exited, also in mid-step, so that they can be dropped.
+  Future<> release_finished_hosts();
+  Future<> drain_hosts(std::vector<NodeId> hosts);
+  /// Removes the ascending `hosts` from the present round, and from all later ones.
+  void bypass_finished_hosts(const std::vector<NodeId>& hosts);
 
   // job_repeated_output.cc: the lines that a step prints again after a restore.
   void append_task_output(const wire::TaskEventT& event);
@@ -177,7 +199,7 @@ class Job : public AsyncScope {
   void complete_step();
 
   // job_steps.cc: the step limit and yields.
-  bool has_step_limit() const { return runtime_.has_neighbors || hosts_.size() == 1; }
+  bool has_step_limit() const { return runtime_.has_neighbors || hosts_.size() + runtime_.finished_hosts.size() == 1; }
   void advance_step_index(uint64_t step_index);
   uint64_t get_window_size() const;
   void update_step_limit();
@@ -188,19 +210,20 @@ class Job : public AsyncScope {
 
   // job_assignment.cc: placement.
   void set_hosts(const std::vector<NodeId>& hosts);
-  /// Whether all tasks of a host are done. The stopped job then gives that host up, so that it can be dropped.
-  bool must_release_host() const;
-  /// Updates `has_idle_host_` shortly, once for all the tasks that exit together.
-  void schedule_idle_host_check();
-  /// Returns whether each node of the planned placement answers.
-  Future<bool> probe_expected_hosts();
+  void build_barrier_tree();
+  /// The nodes of the planned placement, in ascending order.
+  std::vector<NodeId> list_planned_hosts() const;
+  /// Returns whether the cluster record names every node of the planned placement.
+  Future<bool> record_planned_hosts();
+  /// Fails unless those of `hosts` that are not yet hosts answer.
+  Future<> probe_new_hosts(const std::vector<NodeId>& hosts);
   Future<> place_job();
   /// Sends the placement in the record to the old and the new hosts. An ending job has no new hosts.
   Future<> assign_hosts();
   /// Starts the new processes of moved tasks while the job stays stopped, so that a failure to start loses no work.
   Future<> start_moved_tasks();
-  /// Removes from `runtime_.streaming_nodes` those that have few pages left to send, or do not answer. A step that
-  /// waits for many pages could not end in time for a freeze.
+  /// Removes from `runtime_.streaming_nodes`, or else `fetching_nodes`, those that have few pages left or do not
+  /// answer. A step that waits for many pages could not end in time for a freeze.
   Future<> wait_for_moved_pages();
   /// Places the tasks again, without the excluded nodes, or else pauses the job with `reason`.
   void retry_placement(const std::string& reason);
@@ -268,8 +291,17 @@ class Job : public AsyncScope {
   bool is_awaiting_pages_ = false;
   bool is_finishing_ = false;
   AsyncMutex state_recording_mutex_;
-  /// Valid while `replicator_` has a pending update.
-  uint64_t replicated_output_offset_ = 0;
+  AsyncMutex location_mutex_;
+  uint32_t pending_recording_count_ = 0;
+  /// The hosts of the placement that is being recorded or assigned.
+  std::vector<NodeId> planned_hosts_;
+  /// The hosts that `release_finished_hosts` is giving up.
+  std::vector<NodeId> draining_hosts_;
+  /// Held by an assignment and by `release_finished_hosts`.
+  AsyncMutex host_mutex_;
+  Timer finished_host_timer_{clock_};
+  std::vector<NodeId> home_candidates_;
+  uint32_t failed_hand_over_count_ = 0;
   bool is_reader_connected_ = false;
   Timer reader_timer_;
   Condition output_unblocked_;
@@ -287,9 +319,6 @@ class Job : public AsyncScope {
   /// The length of the last wait of `must_await_exit` since the job was stopped.
   Duration exit_timeout_{};
   bool has_unawaited_exit_ = true;
-  /// `must_release_host` has held, so the job stops at its next boundary.
-  bool has_idle_host_ = false;
-  Timer idle_host_timer_{clock_};
   /// All tasks have ended the step, and `complete_step` waits for `must_await_exit`.
   bool is_step_end_pending_ = false;
 
@@ -301,6 +330,8 @@ class Job : public AsyncScope {
   ArrivalSet arrivals_;
 
   TimePoint release_time_ = clock_.now();
+  /// When this home got the job, or last learned that a step had ended.
+  TimePoint progress_time_ = clock_.now();
   StepTimer step_timer_;
   YieldSchedule yield_schedule_;
   ProgressTable progress_;
@@ -308,14 +339,6 @@ class Job : public AsyncScope {
   StepWindow step_window_;
   LimitState limit_state_ = LimitState::kUnsent;
   uint64_t step_limit_ = 0;
-  JobReplicator replicator_{messenger_,
-                            clock_,
-                            cluster_,
-                            home_.last_replica_version,
-                            record_.request->name,
-                            runtime_.backup,
-                            {[this] { return list_expected_hosts(); },
-                             [this](uint64_t output_offset) { return copy_job(output_offset); }, record_.id, output_}};
 };
 
 }  // namespace floe

@@ -65,13 +65,28 @@ std::vector<NodeId> Job::get_hosts() const { return list_keys(hosts_); }
 
 void Job::set_hosts(const std::vector<NodeId>& hosts) {
   absl::erase_if(hosts_, [&](const auto& entry) { return !std::ranges::binary_search(hosts, entry.first); });
-  has_idle_host_ = false;
-  children_.clear();
+  runtime_.finished_hosts.clear();
+  build_barrier_tree();
+}
+
+// The tree is that of the assignment, in which the children of a finished relay have become children of the home.
+void Job::build_barrier_tree() {
+  std::vector<NodeId> hosts = get_hosts();
+  std::ranges::transform(runtime_.finished_hosts, std::back_inserter(hosts), &wire::FinishedHost::node);
+  std::ranges::sort(hosts);
   last_host_by_child_.clear();
   for (const std::span<const NodeId> subtree : split_into_subtrees(hosts)) {
-    children_.push_back(subtree.front());
-    last_host_by_child_[subtree.front()] = subtree.back();
+    if (hosts_.contains(subtree.front())) {
+      last_host_by_child_[subtree.front()] = subtree.back();
+      continue;
+    }
+    for (const NodeId host : subtree) {
+      if (hosts_.contains(host)) {
+        last_host_by_child_[host] = host;
+      }
+    }
   }
+  children_ = list_keys(last_host_by_child_);
 }
 
 bool Job::has_host_outside(const std::vector<NodeId>& nodes) const {
@@ -92,58 +107,55 @@ void Job::request_rebalance() {
   advance_job();
 }
 
-bool Job::must_release_host() const {
-  if (!last_done_task_ || is_ending() || runtime_.are_callbacks_running) {
-    return false;
-  }
-  absl::btree_map<NodeId, bool> has_work_by_node;
-  for (const wire::TaskRecord& task : record_.tasks) {
-    has_work_by_node[task.node()] |= !is_task_done(task);
-  }
-  return std::ranges::any_of(has_work_by_node,
-                             [this](const auto& entry) { return !entry.second && hosts_.contains(entry.first); });
-}
-
-void Job::schedule_idle_host_check() {
-  constexpr Duration kDelay = 20ms;
-  if (!idle_host_timer_.is_pending() && !hosts_.empty()) {
-    idle_host_timer_.start(kDelay, [this] {
-      has_idle_host_ = must_release_host();
-      if (has_idle_host_) {
-        advance_job();
+std::vector<NodeId> Job::list_planned_hosts() const {
+  absl::btree_set<NodeId> hosts;
+  if (record_.state == wire::JobState::kRunning && !is_ending()) {
+    if (const Result<std::vector<wire::TaskRecord>> tasks = placer_.plan_placement()) {
+      for (const wire::TaskRecord& task : *tasks) {
+        if (!is_task_done(task)) {
+          hosts.insert(task.node());
+        }
       }
-    });
+    }
   }
+  return {hosts.begin(), hosts.end()};
 }
 
-Future<bool> Job::probe_expected_hosts() {
-  const std::vector<NodeId> nodes = list_expected_hosts();
-  const absl::btree_set<NodeId> hosts(nodes.begin(), nodes.end());
-  const wire::GetTaskGroupStateRequestT request{.job_id = record_.id};
-  std::vector<Future<wire::TaskGroupStateT>> calls;
-  calls.reserve(hosts.size());
-  for (const NodeId host : hosts) {
-    calls.push_back(messenger_.call<wire::TaskGroupStateT>(host, request, kHostProbeTimeout));
+Future<> Job::probe_new_hosts(const std::vector<NodeId>& hosts) {
+  std::vector<NodeId> new_hosts;
+  std::ranges::set_difference(hosts, get_hosts(), std::back_inserter(new_hosts));
+  return ping_hosts(*this, messenger_, std::move(new_hosts), kHostProbeTimeout);
+}
+
+// A recorded host cannot be dropped. So a silent node is not recorded, and one that has fallen silent meanwhile is
+// removed again. The job waits until it answers or has been dropped, unless it can use other nodes.
+Future<bool> Job::record_planned_hosts() {
+  const std::vector<NodeId> hosts = list_planned_hosts();
+  Result<> result = co_await probe_new_hosts(hosts).as_result();
+  if (result) {
+    planned_hosts_ = hosts;
+    result = co_await try_record_location().as_result();
   }
-  const auto replies = co_await wait_for_all(std::move(calls)).as_result();
-  if (!replies) {
-    placer_.release_lock();
-    co_await sleep_for(clock_, kJobRetryDelay);
+  if (result) {
+    result = co_await probe_new_hosts(hosts).as_result();
   }
-  co_return replies&& list_expected_hosts() == nodes;
+  if (result && !is_ending() && std::ranges::includes(hosts, list_planned_hosts())) {
+    co_return true;
+  }
+  planned_hosts_.clear();
+  record_location().detach();
+  placer_.release_lock();
+  co_await sleep_for(clock_, kJobRetryDelay);
+  co_return false;
 }
 
 Future<> Job::place_job() {
   is_placing_ = true;
   co_await placer_.begin_placement();
-  // A host cannot be dropped, so the job waits until a silent node answers or has been dropped.
-  bool can_place = true;
-  if (hosts_.empty()) {
-    can_place = co_await probe_expected_hosts();
-  }
+  const bool can_place = co_await record_planned_hosts();
   is_placing_ = false;
   if (!can_place) {
-    placer_.release_lock();
+    update_home_candidates();
     home_.changed.notify_all();
     advance_job();
     co_return Ok{};
@@ -155,6 +167,13 @@ Future<> Job::place_job() {
     if (has_processes && *tasks != record_.tasks) {
       record_.is_moving = true;
       std::ranges::copy(placer_.stream_pages(*tasks), std::back_inserter(runtime_.streaming_nodes));
+      absl::btree_set<NodeId> destinations;
+      for (uint32_t index = 0; index < tasks->size(); ++index) {
+        if ((*tasks)[index].node() != record_.tasks[index].node()) {
+          destinations.insert((*tasks)[index].node());
+        }
+      }
+      runtime_.fetching_nodes.assign(destinations.begin(), destinations.end());
     }
     for (uint32_t index = 0; index < tasks->size(); ++index) {
       record_.is_moving |= (*tasks)[index].node() != record_.tasks[index].node() && has_task_started(record_, index);
@@ -178,15 +197,15 @@ Future<> Job::assign_hosts() {
   ++assignment_count_;
   is_starting_tasks_ = false;
   start_timer_.cancel();
-  runtime_.has_neighbors = runtime_.must_repeat_assignment = false;
+  runtime_.has_neighbors = false;
   notify_if_output_unblocked();
+  const AsyncMutex::Lock lock = co_await host_mutex_.lock();
   Assignments assignments = is_ending() ? Assignments() : build_assignments(record_);
   const std::vector<NodeId> new_hosts = list_keys(assignments);
   for (const NodeId host : new_hosts) {
     hosts_.try_emplace(host, 0);
   }
   const bool must_kill = runtime_.next_state == wire::JobState::kFailed;
-  co_await replicate_job();
   std::vector<Future<>> replies;
   for (const NodeId host : get_hosts()) {
     wire::AssignTasksRequestT& assignment = assignments[host];
@@ -211,13 +230,15 @@ Future<> Job::assign_hosts() {
   is_assigning_ = false;
   launch_check_expiry_ = clock_.now() + kLaunchCheckLifetime;
   set_hosts(new_hosts);
+  planned_hosts_.clear();
   home_.changed.notify_all();
   if (!result) {
     fail_job(fmt::format("a node refused the job's tasks: {}", result.error().message));
   } else if (new_hosts.empty() && !is_ending()) {
     runtime_.next_state = wire::JobState::kDone;
   }
-  replicate_job().detach();
+  record_location().detach();
+  update_home_candidates();
   advance_job();
   co_return Ok{};
 }
@@ -275,7 +296,10 @@ Future<> Job::start_moved_tasks() {
 Future<> Job::wait_for_moved_pages() {
   is_awaiting_pages_ = true;
   const wire::WaitForTaskPagesRequestT request{.job_id = record_.id};
-  const std::vector<NodeId> nodes = runtime_.streaming_nodes;
+  // An old host answers only once the new hosts have taken over the rest of its stream.
+  std::vector<NodeId>& awaited_nodes =
+      runtime_.streaming_nodes.empty() ? runtime_.fetching_nodes : runtime_.streaming_nodes;
+  const std::vector<NodeId> nodes = awaited_nodes;
   const uint64_t assignment_count = assignment_count_;
   std::vector<Future<>> replies;
   replies.reserve(nodes.size());
@@ -290,7 +314,7 @@ Future<> Job::wait_for_moved_pages() {
     }
   }
   if (assignment_count == assignment_count_) {
-    runtime_.streaming_nodes = std::move(busy_nodes);
+    awaited_nodes = std::move(busy_nodes);
   }
   is_awaiting_pages_ = false;
   advance_job();

@@ -9,8 +9,7 @@
 #include "base/future.h"
 #include "base/ids.h"
 #include "sync/barrier_observer.h"
-#include "wire/jobs.fbs.h"
-#include "wire/placement.fbs.h"
+#include "wire/job_protocol.fbs.h"
 
 namespace floe {
 
@@ -36,26 +35,33 @@ class JobCluster {
  public:
   virtual ~JobCluster() = default;
 
-  /// The node that holds the record, progress and output of the job. It changes only while jobs are locked.
+  /// The node that holds the record, progress and output of the job, or that creates it if it has no location.
   virtual NodeId get_job_home(const std::string& name) const = 0;
+  /// From this node's copy of the cluster record. Null if there is none. Valid until the next suspension.
+  virtual const wire::JobLocationT* find_job_location(const std::string& name) const = 0;
+  /// The number of jobs that have a location.
+  virtual size_t get_job_count() const { return 0; }
+  /// Completes once `find_job_location` shows the outcome of `request`. Fails only if it was refused, with kConflict.
+  virtual Future<> record_job_location(wire::RecordJobLocationRequestT request) = 0;
+  /// Completes once `find_job_location` shows every change that preceded the call.
+  virtual Future<> refresh_record() { return Ok{}; }
+  /// The best homes for a job whose tasks run on `hosts`. Both lists are in ascending order.
+  virtual std::vector<NodeId> list_preferred_homes(const std::vector<NodeId>& hosts) const = 0;
+  /// Whether this node may begin its part in a hand-over.
+  virtual bool may_move_jobs() const { return true; }
+  virtual bool is_suspend_imminent() const { return false; }
   /// The nodes that may be given tasks, in ascending order: active, and not leaving.
   virtual std::vector<NodeId> get_task_hosts() const = 0;
   /// The task hosts that get tasks without being named.
   virtual std::vector<NodeId> get_default_task_hosts() const = 0;
   /// Returns this node's `machine_name`, and its `page_limits` and `working_sets` for the job.
   virtual wire::HostSurveyT survey_node(uint64_t /*job_id*/) const { return {}; }
-  /// Whether this node may hold a job, or a replica, that is newer than the last cut. If not, it soon may.
-  virtual bool may_add_job() { return true; }
   /// Called before this node stops being a host of a job. Completes once a drop of this node cannot lose the files that
   /// its tasks have written.
   virtual Future<> protect_task_files() { return Ok{}; }
   virtual Epoch get_epoch() const { return 0; }
-  /// Whether the last cut holds all that happened in `epoch`.
-  virtual bool is_epoch_saved(Epoch /*epoch*/) const { return false; }
   /// Whether `node` has been or is being dropped, so that its messages as a home are void.
   virtual bool is_node_dropped(NodeId /*node*/) const { return false; }
-  /// Whether a reassignment or a drop may have a job on its way between two homes.
-  virtual bool are_homes_changing() const { return false; }
   /// Succeeds once no automatic rollback can remove the job or put it in another state than `state`.
   virtual Future<> record_job_state(uint64_t /*job_id*/, const RecordedJobState& /*state*/) { return Ok{}; }
   /// During an automatic rollback, the state of the job's last `record_job_state` after the cut.

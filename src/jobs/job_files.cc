@@ -82,12 +82,11 @@ Future<> Job::measure_files(Duration timeout) {
   const TimePoint deadline = clock_.now() + timeout;
   const std::vector<NodeId> hosts = list_file_hosts();
   // A broken link gets more time than a file server that does not answer.
-  const wire::GetTaskGroupStateRequestT probe{.job_id = record_.id};
-  std::vector<Future<wire::TaskGroupStateT>> probes;
+  std::vector<Future<>> probes;
   probes.reserve(hosts.size());
   for (const NodeId host : hosts) {
     probes.push_back(
-        messenger_.call<wire::TaskGroupStateT>(host, probe, timeout - std::min(timeout / 2, kFileMeasurementTimeout)));
+        messenger_.call(host, wire::PingHostRequestT{}, timeout - std::min(timeout / 2, kFileMeasurementTimeout)));
   }
   co_await wait_for_all(std::move(probes)).as_result();
   const FileSurvey survey = co_await survey_files(
@@ -201,9 +200,9 @@ Future<> Job::observe_restored_files() {
   co_return co_await publish_restored_files();
 }
 
-// A running job gets a replica before it starts. Any node may become the next home of a paused one.
+// Until the job has hosts, its home may be dropped, and any node may become the next.
 Future<> Job::publish_restored_files() {
-  if (record_.state != wire::JobState::kPaused || record_.append_files.empty()) {
+  if (!can_resume(record_.state) || !hosts_.empty() || record_.append_files.empty()) {
     co_return Ok{};
   }
   wire::StoreRestoredFilesRequestT request;
@@ -260,7 +259,7 @@ Future<> Job::prepare_launch(std::vector<NodeId> hosts) {
     record_.reason = reason;
     runtime_.next_state = wire::JobState::kPaused;
   }
-  co_return co_await replicate_job();  // A successor of this home must not truncate again.
+  co_return Ok{};
 }
 
 Future<> Job::poll_appended_files() {

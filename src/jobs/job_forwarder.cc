@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kReplyTimeout = 5s;
 constexpr int kMaxTimeoutCount = 6;
+/// Each retry asks the leader where the job is.
+constexpr Duration kMaxRetryDelay = 200ms;
 constexpr double kMaxWatchSeconds = 60;
 
 }  // namespace
@@ -25,6 +27,7 @@ Future<Reply> JobForwarder::forward_request(ClientId client, std::string name, R
   }
   int timeout_count = 0;
   bool may_have_effect = false;
+  Duration retry_delay = kJobRetryDelay / 4;
   while (clients_.contains(client)) {
     Result<Reply> reply =
         co_await messenger_.call<Reply>(cluster_.get_job_home(name), request, wait + kReplyTimeout).as_result();
@@ -38,7 +41,9 @@ Future<Reply> JobForwarder::forward_request(ClientId client, std::string name, R
       co_return make_error(may_have_effect ? ErrorCode::kTimeout : ErrorCode::kConflict,
                            "the cluster is frozen; job '{}' can start or change after `floe thaw`", name);
     }
-    co_await sleep_for(clock_, kJobRetryDelay);
+    co_await sleep_for(clock_, retry_delay);
+    retry_delay = std::min(retry_delay * 5 / 4, kMaxRetryDelay);
+    co_await with_timeout(clock_, cluster_.refresh_record(), kMaxRetryDelay).as_result();
   }
   co_return make_error(ErrorCode::kDisconnected, "client {} has disconnected", client);
 }

@@ -2,16 +2,11 @@
 
 #include <algorithm>
 
-#include "base/probe.h"
 #include "jobs/job_record.h"
-#include "jobs/job_recovery.h"
 #include "jobs/retry.h"
 
 namespace floe {
 namespace {
-
-/// How long after the start of a lock a hand-over is expected to have delivered its jobs.
-constexpr Duration kAdoptionTimeout = 10s;
 
 /// Repeats on the `record` of a cut the last pause, resumption, cancellation or failure since that cut.
 void apply_recorded_state(wire::JobRecordT& record, const std::optional<RecordedJobState>& change) {
@@ -32,6 +27,7 @@ void apply_recorded_state(wire::JobRecordT& record, const std::optional<Recorded
 
 JobHome::JobHome(wire::Router& router, JobCluster& cluster, Generation generation)
     : messenger_(router, generation), clock_(router.get_clock()), cluster_(cluster) {
+  state_.request_hand_over = [this](const std::string& name) { request_hand_over(name); };
   messenger_.serve<wire::CreateJobRequestT>(
       [this](NodeId /*sender*/, auto request) { return create_job(std::move(request)); });
   messenger_.serve<wire::ControlJobRequestT>(
@@ -44,14 +40,10 @@ JobHome::JobHome(wire::Router& router, JobCluster& cluster, Generation generatio
       [this](NodeId sender, auto request) -> Future<wire::StageOutputReplyT> {
         return staged_outputs_.append_piece(sender, request.job_id, std::move(request.output));
       });
-  messenger_.serve<wire::AdoptJobRequestT>([this](NodeId sender, auto request) {
-    add_staged_output(sender, *request.record);
-    return adopt_job(std::move(request));
-  });
-  messenger_.serve<wire::RecoverJobRequestT>([this](NodeId backup, auto request) {
-    add_staged_output(backup, *request.job->record);
-    return recover_job(std::move(*request.job));
-  });
+  messenger_.serve<wire::AdoptJobRequestT>(
+      [this](NodeId /*sender*/, auto request) { return adopt_job(std::move(request)); });
+  messenger_.serve<wire::HandOverJobRequestT>(
+      [this](NodeId previous_home, auto request) { return take_over_job(previous_home, std::move(request)); });
   messenger_.serve<wire::StoreRestoredFilesRequestT>([this](NodeId /*home*/, const auto& request) -> Future<> {
     restored_files_[request.job_id] = request;
     return Ok{};
@@ -70,7 +62,7 @@ JobHome::JobHome(wire::Router& router, JobCluster& cluster, Generation generatio
                         report.job_id);
     }
     job->handle_report(host, report);
-    return job->settle_reports();
+    return job->wait_for_reader();
   });
   messenger_.receive<wire::ReaderHeartbeatT>([this](NodeId /*sender*/, const auto& message) {
     if (Job* job = find_job_by_id(message.job_id)) {
@@ -90,6 +82,11 @@ void JobHome::handle_arrival(NodeId host, wire::BarrierArrivalT arrival) {
   }
 }
 
+bool JobHome::is_recorded_home(const std::string& name) const {
+  const wire::JobLocationT* location = cluster_.find_job_location(name);
+  return location != nullptr && location->home == messenger_.get_self();
+}
+
 Job* JobHome::find_job(const std::string& name) const {
   const auto found = jobs_.find(name);
   return found == jobs_.end() ? nullptr : found->second.get();
@@ -101,9 +98,9 @@ Job* JobHome::find_job_by_id(uint64_t job_id) const {
 }
 
 Job& JobHome::add_job(wire::JobRecordT record, wire::JobRuntimeT runtime) {
-  state_.last_replica_version = std::max(state_.last_replica_version, runtime.replica_version);
   std::unique_ptr<Job>& job = jobs_[record.request->name];
   job = std::make_unique<Job>(messenger_, clock_, cluster_, state_, std::move(record), std::move(runtime));
+  job->update_home_candidates();
   job->advance_job();
   state_.changed.notify_all();
   return *job;
@@ -128,7 +125,7 @@ Future<std::vector<std::string>> JobHome::hold_jobs(Duration timeout) {
   state_.is_holding = true;
   advance_jobs();
   while (true) {
-    std::vector<std::string> running_jobs;
+    std::vector<std::string> running_jobs(jobs_in_transit_.begin(), jobs_in_transit_.end());
     for (const auto& [name, job] : jobs_) {
       if (!job->is_stopped() && !job->can_save_as_unstarted() && (!state_.is_holding || state_.is_holding_job(name))) {
         running_jobs.push_back(name);
@@ -162,8 +159,21 @@ void JobHome::set_hold_scope(std::vector<std::string> names) {
 }
 
 void JobHome::set_locked(bool is_locked) {
-  if (std::exchange(state_.is_locked, is_locked) != is_locked) {
-    adoption_deadline_ = clock_.now() + (is_locked ? kAdoptionTimeout : 0s);
+  state_.is_locked = is_locked;
+  handle_cluster_change();
+}
+
+void JobHome::handle_cluster_change() {
+  // Two nodes may each have created a job of one name. Only the one whose location was committed has run.
+  absl::erase_if(jobs_, [this](const auto& entry) {
+    return cluster_.find_job_location(entry.first) != nullptr && !is_recorded_home(entry.first);
+  });
+  for (const auto& [name, job] : jobs_) {
+    // The record may omit a finished job from the cut's summary, so that a restore gives it no location.
+    if (!state_.is_locked && !job->get_creation_time() && !is_recorded_home(name)) {
+      job->record_location().detach();
+    }
+    job->update_home_candidates();
   }
   advance_jobs();
 }
@@ -197,6 +207,9 @@ JobCapture JobHome::capture_jobs(uint64_t max_output_bytes) const {
   JobCapture capture;
   std::vector<wire::JobRecordT> records;
   for (const auto& [name, job] : jobs_) {
+    if (job->get_creation_time() && !is_recorded_home(name)) {
+      continue;  // Its creation has not been acknowledged.
+    }
     records.push_back(job->capture_record(max_output_size));
     capture.jobs.push_back(summarize_record(records.back()));
     capture.jobs.back().is_interrupted_by_cut =
@@ -250,7 +263,6 @@ Future<> JobHome::restore_jobs(Buffer snapshot, bool is_paused, std::optional<st
     const NodeId home = cluster_.get_job_home(record.request->name);
     wire::AdoptJobRequestT request;
     request.is_rollback = !names;
-    request.is_saved = true;
     request.runtime = std::make_unique<wire::JobRuntimeT>();
     request.record = std::make_unique<wire::JobRecordT>(std::move(record));
     adoptions.push_back(call_until_served(*this, messenger_, clock_, home, std::move(request), Lane::kBulk));
@@ -259,10 +271,21 @@ Future<> JobHome::restore_jobs(Buffer snapshot, bool is_paused, std::optional<st
   co_return Ok{};
 }
 
-Future<> JobHome::adopt_job(wire::AdoptJobRequestT request) {
+Result<> JobHome::validate_adoption(const wire::AdoptJobRequestT& request) {
   FLOE_RETURN_IF_ERROR(validate_record(*request.record));
   if (request.runtime->next_state > wire::JobState::kFailed) {
     return make_error(ErrorCode::kInvalidArgument, "job '{}' has an invalid next state", request.record->request->name);
+  }
+  return Ok{};
+}
+
+Future<> JobHome::adopt_job(wire::AdoptJobRequestT request) {
+  co_await validate_adoption(request);
+  if (const std::string& name = request.record->request->name; !request.is_rollback) {
+    co_await cluster_.refresh_record();
+    if (!is_recorded_home(name) || !cluster_.find_job_location(name)->is_orphaned || find_job(name) != nullptr) {
+      co_return Ok{};  // It is from an earlier attempt of the drop.
+    }
   }
   if (const auto restored = restored_files_.find(request.record->id); restored != restored_files_.end()) {
     apply_restored_files(*request.record, restored->second);
@@ -271,99 +294,9 @@ Future<> JobHome::adopt_job(wire::AdoptJobRequestT request) {
     raise_converted_sizes(*request.record, sizes);
   }
   Job& job = add_job(std::move(*request.record), std::move(*request.runtime));
-  if (!request.is_saved) {
-    return job.replicate_job();  // The previous home may have been its own backup.
+  if (request.is_rollback) {
+    co_await job.observe_restored_files();
   }
-  return request.is_rollback ? job.observe_restored_files() : Ok{};
-}
-
-Future<> JobHome::recover_job(wire::AdoptJobRequestT replica) {
-  co_await validate_record(*replica.record);
-  const AsyncMutex::Lock lock = co_await recovery_mutex_.lock();
-  const Job* job = find_job_by_id(replica.record->id);
-  if (job == nullptr) {  // Otherwise the drop is being repeated.
-    wire::AdoptJobRequestT current = co_await reconcile_with_hosts(*this, messenger_, clock_, std::move(replica));
-    job = &add_job(std::move(*current.record), std::move(*current.runtime));
-  }
-  co_return co_await redirect_hosts(job->get_record().id, job->get_record().request->name, job->get_hosts());
-}
-
-Future<uint64_t> JobHome::stage_job_output(const std::string& name, NodeId home) {
-  const Job* job = find_job(name);
-  const uint64_t job_id = job != nullptr ? job->get_record().id : 0;
-  // A later staging supersedes this one, whose `home` may have been dropped.
-  const auto find_output = [this, job_id, number = staging_count_]() -> const OutputLog* {
-    const Job* current_job = find_job_by_id(job_id);
-    return current_job != nullptr && number == staging_count_ ? &current_job->get_output() : nullptr;
-  };
-  return stage_output_at_home(*this, messenger_, clock_, cluster_, home, job_id, find_output);
-}
-
-void JobHome::add_staged_output(NodeId sender, wire::JobRecordT& record) {
-  if (record.output) {
-    staged_outputs_.prepend_staged_output(sender, record.id, *record.output);
-  }
-}
-
-Future<> JobHome::prepare_hand_over(Function<NodeId(const std::string&)> get_next_home) {
-  const uint64_t number = ++staging_count_;
-  const std::vector<wire::JobSummaryT> jobs = list_jobs();
-  for (auto job = jobs.begin(); job != jobs.end() && number == staging_count_; ++job) {
-    co_await stage_job_output(job->name, get_next_home(job->name));
-  }
-  co_return Ok{};
-}
-
-Future<> JobHome::hand_over_jobs() {
-  // A repeated reassignment must wait for the jobs that the first one has removed but not yet delivered.
-  const AsyncMutex::Lock lock = co_await hand_over_mutex_.lock();
-  ++staging_count_;
-  std::vector<Future<>> hand_overs;
-  departing_jobs_ = list_jobs();
-  hand_overs.reserve(departing_jobs_.size());
-  for (const wire::JobSummaryT& job : departing_jobs_) {
-    hand_overs.push_back(hand_over_job(job.name));
-  }
-  co_await wait_for_all(std::move(hand_overs));
-  departing_jobs_.clear();
-  co_return Ok{};
-}
-
-Future<> JobHome::hand_over_job(std::string name) {
-  const uint64_t output_offset = co_await stage_job_output(name, cluster_.get_job_home(name));
-  Job* job = nullptr;
-  while (true) {
-    job = find_job(name);
-    if (job == nullptr) {
-      co_return Ok{};
-    }
-    if (cluster_.get_job_home(name) == messenger_.get_self()) {
-      co_return co_await job->replace_leaving_backup();
-    }
-    if (!job->is_assigning()) {
-      break;
-    }
-    count_probe<"jobs.hand_over_awaited_assignment">();
-    co_await state_.changed.wait();
-  }
-  const uint64_t job_id = job->get_record().id;
-  const std::vector<NodeId> hosts = job->get_hosts();
-  wire::AdoptJobRequestT request = job->export_job(output_offset);
-  jobs_.erase(name);
-  state_.changed.notify_all();
-
-  co_await call_until_served(*this, messenger_, clock_, cluster_.get_job_home(name), std::move(request), Lane::kBulk);
-  co_return co_await redirect_hosts(job_id, name, hosts);
-}
-
-Future<> JobHome::redirect_hosts(uint64_t job_id, std::string job_name, std::vector<NodeId> hosts) {
-  const wire::RedirectJobRequestT redirect{.job_id = job_id, .home = cluster_.get_job_home(job_name)};
-  std::vector<Future<>> replies;
-  replies.reserve(hosts.size());
-  for (const NodeId host : hosts) {
-    replies.push_back(call_until_served(*this, messenger_, clock_, host, redirect));
-  }
-  co_await wait_for_all(std::move(replies));
   co_return Ok{};
 }
 
@@ -371,21 +304,6 @@ void JobHome::request_rebalance() {
   for (const auto& [name, job] : jobs_) {
     job->request_rebalance();
   }
-}
-
-std::vector<NodeId> JobHome::list_hosts() const {
-  std::vector<NodeId> hosts;
-  for (const auto& [name, job] : jobs_) {
-    std::ranges::copy(job->get_hosts(), std::back_inserter(hosts));
-  }
-  return hosts;
-}
-
-std::vector<NodeId> JobHome::list_former_hosts() const {
-  const std::vector<NodeId> task_hosts = cluster_.get_task_hosts();
-  std::vector<NodeId> hosts = list_hosts();
-  std::erase_if(hosts, [&](NodeId node) { return std::ranges::binary_search(task_hosts, node); });
-  return hosts;
 }
 
 }  // namespace floe

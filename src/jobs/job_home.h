@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <map>
 #include <memory>
@@ -8,7 +9,6 @@
 #include <string>
 #include <vector>
 
-#include "base/async_mutex.h"
 #include "jobs/job.h"
 #include "jobs/output_staging.h"
 
@@ -22,6 +22,8 @@ class JobHome : public AsyncScope {
  public:
   /// Beyond this, a new job replaces the oldest finished one.
   static constexpr size_t kMaxJobCount = 128;
+  /// The same for the jobs of all homes, whose locations must fit in the cluster record.
+  static constexpr size_t kMaxClusterJobCount = 8192;
   /// How long a ControlJobRequest waits for its effect before the sender must repeat it.
   static constexpr Duration kControlWaitTimeout = 2s;
 
@@ -36,44 +38,51 @@ class JobHome : public AsyncScope {
   uint64_t sum_output_bytes() const;
   void set_locked(bool is_locked);
   Future<> restore_jobs(Buffer snapshot, bool is_paused, std::optional<std::vector<std::string>> names);
-  Future<> prepare_hand_over(Function<NodeId(const std::string&)> get_next_home);
-  Future<> hand_over_jobs();
+  void handle_cluster_change();
+  Future<> wait_for_hand_overs();
   void request_rebalance();
-  std::vector<NodeId> list_hosts() const;
-  std::vector<NodeId> list_former_hosts() const;
   std::vector<wire::JobSummaryT> list_jobs() const;
-  /// While `hand_over_jobs` runs, returns the jobs as they were at its start.
-  const std::vector<wire::JobSummaryT>& get_departing_jobs() const { return departing_jobs_; }
 
   void handle_arrival(NodeId host, wire::BarrierArrivalT arrival);
 
  private:
   // job_home_requests.cc: the requests of users.
   Future<wire::JobSummaryT> create_job(wire::CreateJobRequestT request);
-  /// Returns the summary of `job` once it is replicated, or kDisconnected if the job leaves this home first.
+  /// Returns the summary of `job` once its change is recorded, or kDisconnected if the job leaves this home first.
   Future<wire::JobSummaryT> confirm_job(Job& job);
-  Result<> remove_replaced_job(const std::string& name);
+  /// Removes the oldest finished job if this home or the cluster has its limit of jobs.
+  Result<> make_room_for_job();
+  uint64_t get_next_creation_index() const;
   Future<wire::JobSummaryT> control_job(wire::ControlJobRequestT request);
   /// Fails with kConflict if the caller of `request` has gone, or if the job was created after the request was made.
   Future<> confirm_control_request(wire::ControlJobRequestT request);
   Future<wire::WatchJobReplyT> watch_job(wire::WatchJobRequestT request);
-  Future<wire::ListTasksReplyT> list_tasks(const std::string& name);
-  /// For a job that this node does not have.
-  Error make_absence_error(const std::string& name) const;
+  Future<wire::ListTasksReplyT> list_tasks(std::string name);
+  /// For a job that this node does not have. It always fails: with kNotFound if no node has the job.
+  Future<> explain_absence(std::string name);
   Result<> check_accepting(const std::string& name) const;
 
+  // job_hand_over.cc: moves between homes.
+  void request_hand_over(const std::string& name);
+  /// Repeats `hand_over_job` until the job has left, or has no better home.
+  Future<> move_job(std::string name);
+  /// May succeed without moving the job, if its best homes have changed meanwhile.
+  Future<> hand_over_job(std::string name, NodeId next_home);
+  Future<> send_job(wire::HandOverJobRequestT request, Duration timeout);
+  /// Completes once this node's record shows who has the job, and `location` can no longer change that.
+  Future<> resolve_hand_over(wire::RecordJobLocationRequestT location, bool is_acknowledged);
+  Future<> take_over_job(NodeId previous_home, wire::HandOverJobRequestT request);
+  void resume_job(wire::AdoptJobRequestT request, bool is_changed);
+  /// Erases a finished job and its location.
+  Future<> remove_job(std::string name);
+
+  bool is_recorded_home(const std::string& name) const;
+  static Result<> validate_adoption(const wire::AdoptJobRequestT& request);
   Job* find_job(const std::string& name) const;
   Job* find_job_by_id(uint64_t job_id) const;
   Job& add_job(wire::JobRecordT record, wire::JobRuntimeT runtime);
   void advance_jobs();
   Future<> adopt_job(wire::AdoptJobRequestT request);
-  Future<> recover_job(wire::AdoptJobRequestT replica);
-  /// Makes `hosts` report to the present home of `job_name`.
-  Future<> redirect_hosts(uint64_t job_id, std::string job_name, std::vector<NodeId> hosts);
-  Future<> hand_over_job(std::string name);
-  /// See `stage_output`.
-  Future<uint64_t> stage_job_output(const std::string& name, NodeId home);
-  void add_staged_output(NodeId sender, wire::JobRecordT& record);
   /// Completes when a job changes, at `deadline`, or spuriously.
   Future<> wait_for_change(TimePoint deadline);
 
@@ -81,18 +90,17 @@ class JobHome : public AsyncScope {
   Clock& clock_;
   JobCluster& cluster_;
   HomeState state_;
-  /// Until then, a job that is absent may still be on its way here.
-  TimePoint adoption_deadline_ = TimePoint::max();
   /// By name.
   absl::btree_map<std::string, std::unique_ptr<Job>> jobs_;
   /// By job id, for the jobs of every home.
   absl::btree_map<uint64_t, wire::StoreRestoredFilesRequestT> restored_files_;
   std::vector<wire::StoreStopSizesRequestT> stop_sizes_;
   StagedOutputs staged_outputs_{clock_};
-  uint64_t staging_count_ = 0;
-  AsyncMutex hand_over_mutex_;
-  std::vector<wire::JobSummaryT> departing_jobs_;
-  AsyncMutex recovery_mutex_;
+  /// The jobs for which `move_job` runs.
+  absl::btree_set<std::string> moving_names_;
+  /// The jobs that are not in `jobs_`, and whose location this node is changing or has offered to another.
+  absl::btree_set<std::string> jobs_in_transit_;
+  Condition stop_requested_;
 };
 
 }  // namespace floe

@@ -113,7 +113,7 @@ void Job::record_request(uint64_t request_id, bool supersedes_earlier) {
 }
 
 Result<> JobHome::check_accepting(const std::string& name) const {
-  if (state_.is_locked || cluster_.get_job_home(name) != messenger_.get_self()) {
+  if (state_.is_locked || jobs_in_transit_.contains(name) || cluster_.get_job_home(name) != messenger_.get_self()) {
     return make_error(ErrorCode::kUnavailable, "node {} is locked, or is not the home of job '{}'",
                       messenger_.get_self(), name);
   }
@@ -122,6 +122,9 @@ Result<> JobHome::check_accepting(const std::string& name) const {
 
 Future<wire::JobSummaryT> JobHome::create_job(wire::CreateJobRequestT request) {
   co_await validate_run_request(*request.request);
+  if (find_job(request.request->name) == nullptr) {
+    co_await cluster_.refresh_record();  // Another node may have a job of this name.
+  }
   co_await messenger_.get_requests().confirm_ticket(request.ticket);
   if (Job* job = find_job_by_id(request.id)) {
     co_return co_await confirm_job(*job);
@@ -130,45 +133,49 @@ Future<wire::JobSummaryT> JobHome::create_job(wire::CreateJobRequestT request) {
   co_await check_accepting(request.request->name);
   co_await validate_run_nodes(*request.request, cluster_.get_task_hosts(), cluster_.get_default_task_hosts().size());
   std::vector<uint64_t> inherited_ids = list_inherited_request_ids(find_job(request.request->name));
-  co_await remove_replaced_job(request.request->name);
-  uint64_t creation_index = 0;
-  for (const auto& [name, job] : jobs_) {
-    creation_index = std::max(creation_index, job->get_record().creation_index + 1);
+  if (const Job* job = find_job(request.request->name); job == nullptr) {
+    co_await make_room_for_job();
+  } else if (!is_finished(*job)) {
+    co_return make_error(ErrorCode::kConflict,
+                         "job '{0}' exists and has not finished: choose another name, or run `floe cancel {0}`",
+                         request.request->name);
   }
-  wire::JobRecordT record = create_record(request.id, creation_index, std::move(*request.request));
+  wire::JobRecordT record = create_record(request.id, get_next_creation_index(), std::move(*request.request));
   record.superseded_request_ids = std::move(inherited_ids);
-  Job& job = add_job(std::move(record), {.needs_checkpoint = true});
-  job.set_creation_time(clock_.now());
+  Job& job = add_job(std::move(record), {.needs_checkpoint = true, .age_seconds = 0});
   co_return co_await confirm_job(job);
 }
 
 Future<wire::JobSummaryT> JobHome::confirm_job(Job& job) {
   wire::JobSummaryT summary = summarize_for_user(job.get_record());
   Future<> pending_recording = job.record_state();
-  const Result<> replication = co_await job.replicate_job().as_result();
+  const Result<> location = co_await job.record_location().as_result();
   const Result<> recording = co_await pending_recording.as_result();
-  if (!replication || !recording) {
+  if (!location || !recording) {
     co_return make_error(ErrorCode::kDisconnected, "job '{}' has left node {}", summary.name, messenger_.get_self());
   }
   co_return std::move(summary);
 }
 
-Result<> JobHome::remove_replaced_job(const std::string& name) {
-  if (const Job* job = find_job(name)) {
-    if (!is_finished(*job)) {
-      return make_error(ErrorCode::kConflict,
-                        "job '{0}' exists and has not finished: choose another name, or run `floe cancel {0}`", name);
-    }
-    jobs_.erase(name);
-  } else if (jobs_.size() >= kMaxJobCount) {
+uint64_t JobHome::get_next_creation_index() const {
+  uint64_t creation_index = 0;
+  for (const auto& [name, job] : jobs_) {
+    creation_index = std::max(creation_index, job->get_record().creation_index + 1);
+  }
+  return creation_index;
+}
+
+Result<> JobHome::make_room_for_job() {
+  if (jobs_.size() >= kMaxJobCount || (!jobs_.empty() && cluster_.get_job_count() >= kMaxClusterJobCount)) {
     const auto oldest = std::ranges::min_element(jobs_, {}, [](const auto& entry) {
       return std::pair(!is_finished(*entry.second), entry.second->get_record().creation_index);
     });
-    if (!is_finished(*oldest->second)) {
+    if (is_finished(*oldest->second)) {
+      remove_job(oldest->first).detach();
+    } else if (jobs_.size() >= kMaxJobCount) {
       return make_error(ErrorCode::kNoSpace, "node {} is the home of {} unfinished jobs, which is the limit",
                         messenger_.get_self(), jobs_.size());
     }
-    jobs_.erase(oldest);
   }
   return Ok{};
 }
@@ -189,6 +196,9 @@ Future<wire::JobSummaryT> JobHome::control_job(wire::ControlJobRequestT request)
   const auto is_recorded = [id = request.ticket.id()](const Job* job) {
     return job != nullptr && std::ranges::count(job->get_record().applied_request_ids, id) != 0;
   };
+  if (find_job(request.name) == nullptr) {
+    co_await explain_absence(request.name);
+  }
   co_await check_not_superseded(find_job(request.name), request.ticket.id());
   if (!is_recorded(find_job(request.name))) {
     co_await confirm_control_request(request);
@@ -222,29 +232,31 @@ Future<wire::JobSummaryT> JobHome::control_job(wire::ControlJobRequestT request)
   co_return make_error(ErrorCode::kDisconnected, "job '{}' has not stopped yet", request.name);
 }
 
-Error JobHome::make_absence_error(const std::string& name) const {
-  if (cluster_.get_job_home(name) != messenger_.get_self() || clock_.now() < adoption_deadline_ ||
-      cluster_.are_homes_changing()) {
-    return make_error(ErrorCode::kUnavailable, "job '{}' may be moving between homes", name);
+Future<> JobHome::explain_absence(std::string name) {
+  if (cluster_.find_job_location(name) == nullptr) {
+    co_await cluster_.refresh_record();
   }
-  return make_not_found_error(name);
+  if (cluster_.find_job_location(name) != nullptr || jobs_in_transit_.contains(name)) {
+    co_return make_error(ErrorCode::kUnavailable, "job '{}' is moving between homes, or has moved", name);
+  }
+  co_return make_not_found_error(name);
 }
 
-Future<wire::ListTasksReplyT> JobHome::list_tasks(const std::string& name) {
-  Job* job = find_job(name);
-  if (job == nullptr) {
-    return make_absence_error(name);
+Future<wire::ListTasksReplyT> JobHome::list_tasks(std::string name) {
+  if (find_job(name) == nullptr) {
+    co_await explain_absence(name);
   }
-  return job->list_tasks();
+  Job* job = find_job(name);
+  co_return co_await job->list_tasks();
 }
 
 Future<wire::WatchJobReplyT> JobHome::watch_job(wire::WatchJobRequestT request) {
   const TimePoint deadline = clock_.now() + from_seconds(std::max(0.0, request.wait_seconds));
   while (true) {
-    Job* job = find_job(request.name);
-    if (job == nullptr) {
-      co_return make_absence_error(request.name);
+    if (find_job(request.name) == nullptr) {
+      co_await explain_absence(request.name);
     }
+    Job* job = find_job(request.name);
     const OutputLog& output = job->get_output();
     const std::vector<wire::OutputRestore>& restores = job->get_record().output_restores;
     request.cursor = std::min({request.cursor, output.get_end_offset(),
@@ -252,14 +264,14 @@ Future<wire::WatchJobReplyT> JobHome::watch_job(wire::WatchJobRequestT request) 
     if (std::exchange(request.is_attached, false) && request.job_id == job->get_record().id) {
       job->advance_reader(request.cursor);
     }
-    const bool has_output = request.include_output && request.cursor < job->get_replicated_output_offset();
+    const bool has_output = request.include_output && request.cursor < output.get_end_offset();
     if (has_output || job->get_record().state != JobState::kRunning || clock_.now() >= deadline) {
       wire::WatchJobReplyT reply;
       reply.job = std::make_unique<wire::JobSummaryT>(summarize_for_user(job->get_record()));
       reply.next_cursor = request.cursor;
       reply.restores = restores;
       if (has_output) {
-        output.read_output(request.cursor, reply, job->get_replicated_output_offset());
+        output.read_output(request.cursor, reply);
       }
       co_return reply;
     }

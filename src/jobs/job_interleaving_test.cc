@@ -188,7 +188,9 @@ class FaultDriver {
     draw_hosts();
     JobService& home = cluster_.get_home_service();
     home.request_rebalance();
-    for (int poll_count = 0; !home.list_former_hosts().empty(); ++poll_count) {
+    for (int poll_count = 0;
+         !std::ranges::includes(cluster_.task_hosts, cluster_.locations.at(TestCluster::kJobName).hosts);
+         ++poll_count) {
       ASSERT_LT(poll_count, 6000);
       ASSERT_TRUE(cluster_.wait_for(sleep_for(cluster_.world.scheduler, 100ms)));
       home.request_rebalance();

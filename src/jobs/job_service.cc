@@ -2,7 +2,6 @@
 
 #include "jobs/job_forwarder.h"
 #include "jobs/job_home.h"
-#include "jobs/job_recovery.h"
 #include "jobs/placement_agent.h"
 #include "jobs/task_host.h"
 
@@ -15,7 +14,6 @@ JobService::JobService(wire::Router& router, wire::ClientDispatcher& clients, Ra
       host_(std::make_unique<TaskHost>(router, clients, random, launcher, cluster, observer, generation)),
       placement_agent_(std::make_unique<PlacementAgent>(router, launcher, cluster, *host_, generation)),
       forwarder_(std::make_unique<JobForwarder>(router, clients, random, cluster, generation)),
-      replicas_(std::make_unique<JobReplicaStore>(router, cluster, *host_, generation)),
       messenger_(router, generation) {
   // One node may be both the root of a job's barrier tree and a relay in it.
   messenger_.receive<wire::BarrierArrivalT>([this](NodeId sender, wire::BarrierArrivalT arrival) {
@@ -54,33 +52,18 @@ Future<> JobService::restore_jobs(Buffer snapshot, bool is_paused, std::optional
   return home_->restore_jobs(std::move(snapshot), is_paused, std::move(names));
 }
 
-Future<> JobService::prepare_hand_over(Function<NodeId(const std::string&)> get_next_home) {
-  return home_->prepare_hand_over(std::move(get_next_home));
-}
+void JobService::handle_cluster_change() { home_->handle_cluster_change(); }
 
-Future<> JobService::hand_over_jobs() { return home_->hand_over_jobs(); }
+Future<> JobService::wait_for_hand_overs() { return home_->wait_for_hand_overs(); }
 
 void JobService::request_rebalance() { home_->request_rebalance(); }
-
-std::vector<NodeId> JobService::list_hosts() const { return home_->list_hosts(); }
-
-std::vector<NodeId> JobService::list_former_hosts() const { return home_->list_former_hosts(); }
 
 void JobService::handle_client_closed(ClientId client) { forwarder_->handle_client_closed(client); }
 
 std::vector<wire::JobSummaryT> JobService::list_jobs() const { return home_->list_jobs(); }
 
-std::vector<wire::JobSummaryT> JobService::list_jobs_and_copies() const {
-  std::vector<wire::JobSummaryT> jobs = home_->list_jobs();
-  for (const auto& copies : {home_->get_departing_jobs(), replicas_->list_unsaved_jobs()}) {
-    for (const wire::JobSummaryT& job : copies) {
-      jobs.emplace_back(job).is_copy = true;
-    }
-  }
-  return jobs;
-}
-
-uint32_t JobService::get_task_count() const { return host_->get_task_count(); }
+// A node whose tasks have exited reports one until their home has released it, so a node that reports none can be lost.
+uint32_t JobService::get_task_count() const { return std::max<uint32_t>(host_->get_task_count(), host_->has_groups()); }
 
 Duration JobService::get_boundary_delay() const { return host_->get_boundary_delay(); }
 

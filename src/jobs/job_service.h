@@ -15,7 +15,6 @@ namespace floe {
 
 class JobForwarder;
 class JobHome;
-class JobReplicaStore;
 class PlacementAgent;
 class TaskHost;
 
@@ -59,31 +58,21 @@ class JobService : public AsyncScope {
   void unlock_jobs();
 
   /// Sends each job of `snapshot`, from any node of an earlier generation, to its home. Every node is locked.
-  /// With `names`, those of a dropped home, it leaves out all other jobs and rolls no file back.
+  /// With `names`, those of orphaned jobs, it leaves out all other jobs and rolls no file back.
   Future<> restore_jobs(Buffer snapshot, bool is_paused, std::optional<std::vector<std::string>> names = std::nullopt);
-  /// Sends the output of each job to its next home, so that `hand_over_jobs` is short. It ends early for a freeze.
-  Future<> prepare_hand_over(Function<NodeId(const std::string&)> get_next_home);
-  /// Sends each job whose home is no longer this node to its new home. Every node is locked; the job may be mid-step.
-  /// Until this completes, a job may be in no node's capture.
-  Future<> hand_over_jobs();
-  /// The jobs whose backup is this node.
-  JobReplicaStore& get_replicas() { return *replicas_; }
+  /// Starts to hand over the jobs that have a better home. Call it whenever a result of the JobCluster changes.
+  void handle_cluster_change();
+  /// Called at the stop point of a cut, once `JobCluster::may_move_jobs` is false. Completes once no job is in transit.
+  Future<> wait_for_hand_overs();
 
   /// Starts to move tasks of the jobs whose home is this node, at a boundary or a yield and also while held: off nodes
   /// that are no task hosts, and over the default hosts if the job named no nodes. May be repeated at any time.
   void request_rebalance();
-  /// The nodes that the jobs whose home is this node use. A node may occur twice.
-  std::vector<NodeId> list_hosts() const;
-  /// The nodes that are no task hosts, but that a job whose home is this node still uses. A node may occur twice.
-  /// Once a node is not listed, its processes have exited, their output is at the home, and no job sends to it.
-  std::vector<NodeId> list_former_hosts() const;
 
   void handle_client_closed(ClientId client);
 
   /// The jobs whose home is this node.
   std::vector<wire::JobSummaryT> list_jobs() const;
-  /// Also returns, with `is_copy`, the jobs that this node backs up or is handing over.
-  std::vector<wire::JobSummaryT> list_jobs_and_copies() const;
   /// The tasks that this node hosts.
   uint32_t get_task_count() const;
   /// A recent upper estimate of the time that this node's tasks take to reach a boundary or to yield.
@@ -97,7 +86,6 @@ class JobService : public AsyncScope {
   std::unique_ptr<TaskHost> host_;
   std::unique_ptr<PlacementAgent> placement_agent_;
   std::unique_ptr<JobForwarder> forwarder_;
-  std::unique_ptr<JobReplicaStore> replicas_;
   wire::Messenger messenger_;
 };
 

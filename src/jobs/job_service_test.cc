@@ -362,38 +362,49 @@ TEST_F(JobServiceTest, UnreadableSnapshotIsRefused) {
 }
 
 TEST_F(JobServiceTest, ReportThatBothHomesReceiveIsAppendedOnce) {
-  cluster_.set_step_function([this](SimulatedProcess& process, SimulatedTask&) {
-    cluster_.world.fabric.block(to_node_id(0), to_node_id(1));  // Holds back the acknowledgement.
-    process.print("line\n");
+  // The home withholds its acknowledgement while the attached reader lags.
+  const std::string line = std::string(1023, 'x') + '\n';
+  constexpr size_t kLineCount = 1500;
+  cluster_.set_step_function([&](SimulatedProcess& process, SimulatedTask&) {
+    for (size_t index = 0; index < kLineCount; ++index) {
+      process.print(line);
+    }
     return return_after(process, sleep_for(clock_, 1h), StepResult::kNext);
   });
   wire::RunJobRequestT request = TestCluster::make_run_request(1);
   request.nodes = {to_node_id(1)};
+  request.is_attached = true;
   ASSERT_TRUE(cluster_.run_job(request));
   clock_.run_for(1s);
-  cluster_.home = to_node_id(2);
-  cluster_.nodes[0].service->hand_over_jobs().detach();
+  const uint64_t redirection_count = get_probe_counts().at("jobs.report_redirected");
+  ASSERT_TRUE(cluster_.move_home(to_node_id(2)));
   clock_.run_for(1s);
+  EXPECT_GT(get_probe_counts().at("jobs.report_redirected"), redirection_count);
   ASSERT_TRUE(control_job(JobAction::kCancel));
-  EXPECT_EQ(cluster_.read_output(), "line\n");
+  EXPECT_EQ(cluster_.read_output().size(), kLineCount * line.size());
 }
 
-TEST_F(JobServiceTest, RepeatedHandOverWaitsForTheJobThatIsStillInTransit) {
+TEST_F(JobServiceTest, HandOverThatLosesItsLinkAtAnyInstantLeavesOneHome) {
   cluster_.set_step_function([this](SimulatedProcess& process, SimulatedTask&) {
-    return return_after(process, sleep_for(clock_, 1h), StepResult::kNext);
+    return return_after(process, sleep_for(clock_, 10ms), StepResult::kNext);
   });
-  ASSERT_TRUE(cluster_.run_job(1));
-  clock_.run_for(1s);
-  cluster_.world.fabric.block(to_node_id(0), to_node_id(2));
-  cluster_.home = to_node_id(2);
-  cluster_.nodes[0].service->hand_over_jobs().detach();
-  clock_.run_for(1s);
-  Future<> repetition = cluster_.nodes[0].service->hand_over_jobs();
-  clock_.run_for(1s);
-  EXPECT_FALSE(repetition.is_ready());
-  cluster_.world.fabric.heal();
-  EXPECT_TRUE(cluster_.wait_for(std::move(repetition)));
-  EXPECT_EQ(cluster_.get_home_service().list_jobs().size(), 1);
+  ASSERT_TRUE(cluster_.run_job(2));
+  const uint64_t withdrawal_count = get_probe_counts().at("jobs.hand_over_withdrawn");
+  for (Duration delay = 0us; delay < 2ms; delay += 40us) {
+    const NodeId old_home = cluster_.home;
+    const NodeId new_home = to_node_id(old_home == to_node_id(2) ? 3 : 2);
+    cluster_.start_home_move(new_home);
+    clock_.run_for(delay);
+    cluster_.world.fabric.block(old_home, new_home);
+    clock_.run_for(3s);
+    cluster_.world.fabric.heal();
+    clock_.run_for(3s);
+    ASSERT_EQ(cluster_.nodes[to_index(old_home)].service->list_jobs().size(), 0);
+    const uint64_t step_index = cluster_.get_home_service().list_jobs().at(0).step_index;
+    clock_.run_for(100ms);
+    ASSERT_GT(cluster_.get_summary().step_index, step_index);
+  }
+  EXPECT_GT(get_probe_counts().at("jobs.hand_over_withdrawn"), withdrawal_count);
 }
 
 TEST(JobScaleTest, YieldRequestThatARelayedReleaseOvertookIsIgnored) {

@@ -23,6 +23,7 @@ void Job::advance_step_index(uint64_t step_index) {
     step_window_.record_steps(clock_.now(), step_index - record_.step_index);
     step_timer_.record_steps(clock_.now(), step_index - record_.step_index);
     record_.step_index = step_index;
+    progress_time_ = clock_.now();
     record_.started_tasks.clear();
     record_.interrupted_line_hashes.clear();
   }

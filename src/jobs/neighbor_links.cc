@@ -1,6 +1,7 @@
 #include "jobs/neighbor_links.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/probe.h"
 
@@ -56,6 +57,11 @@ std::optional<PhaseSource::PeerPhase> NeighborLinks::find_peer_phase(NodeId peer
   }
   const Link& link = found->second;
   return PhaseSource::PeerPhase{link.received_phase, link.sent_phase > link.received_phase};
+}
+
+std::vector<NodeId> NeighborLinks::list_peers() const {
+  const auto peers = std::views::keys(links_);
+  return {peers.begin(), peers.end()};
 }
 
 void NeighborLinks::load_border_task(BorderTask& task) const {

@@ -26,6 +26,9 @@ class NeighborLinks : public AsyncScope {
                 uint64_t job_id, uint64_t assignment_round, std::span<const wire::NeighborEdge> edges);
 
   std::span<const uint32_t> get_neighbors(uint32_t task_index) const;
+  std::vector<NodeId> list_peers() const;
+  /// Whether `send_signals` has not yet reached every link.
+  bool is_sending() const { return is_send_posted_; }
   bool has_remote_neighbor(uint32_t task_index) const;
   /// Returns nothing if no link leads to `peer`.
   std::optional<PhaseSource::PeerPhase> find_peer_phase(NodeId peer) const;

@@ -1,7 +1,5 @@
 #include "jobs/output_staging.h"
 
-#include "jobs/retry.h"
-
 namespace floe {
 namespace {
 
@@ -39,18 +37,37 @@ void StagedOutputs::prepend_staged_output(NodeId sender, uint64_t job_id, wire::
   }
 }
 
-Future<uint64_t> stage_output_at_home(const AsyncScope& scope, wire::Messenger& messenger, Clock& clock,
-                                      const JobCluster& cluster, NodeId home, uint64_t job_id,
-                                      std::function<const OutputLog*()> find_output) {
-  while (true) {
-    Future<uint64_t> staging =
-        stage_output<wire::StageJobOutputRequestT>(scope, messenger, cluster, home, job_id, 0, find_output);
-    const Result<uint64_t> offset = co_await staging.as_result();
-    if (offset) {
-      co_return offset;
+Future<uint64_t> stage_output(const AsyncScope& /*scope*/, wire::Messenger& messenger, const JobCluster& cluster,
+                              NodeId peer, uint64_t job_id, std::function<const OutputLog*()> find_output) {
+  constexpr uint64_t kPieceSize = uint64_t{256} << 10;
+  constexpr Duration kPieceTimeout = 30s;
+  wire::StageJobOutputRequestT request;
+  request.job_id = job_id;
+  uint64_t offset = 0;
+  // A job may print faster than the link sends.
+  for (uint64_t sent_size = 0; sent_size < 2 * OutputLog::kMaxSpoolSize; sent_size += kPieceSize) {
+    const OutputLog* output = find_output();
+    if (output == nullptr) {
+      break;
     }
-    co_await sleep_for(clock, kJobRetryDelay);
+    const uint64_t end_offset = output->get_end_offset();
+    offset = std::clamp(offset, output->get_start_offset(), end_offset);
+    if (end_offset - offset <= kPieceSize) {
+      break;
+    }
+    if (sent_size > 0) {  // The first request only asks what is staged.
+      if (cluster.is_freeze_pending() && end_offset - offset > OutputLog::kMaxRetainedSize) {
+        co_return make_error(ErrorCode::kUnavailable, "a freeze needs the link");
+      }
+      request.output = std::make_unique<wire::StoredOutputT>(output->copy_range(offset, offset + kPieceSize));
+    }
+    const wire::StageOutputReplyT staged =
+        co_await messenger.call<wire::StageOutputReplyT>(peer, request, kPieceTimeout, Lane::kBulk);
+    if (staged.start_offset <= offset && staged.end_offset <= end_offset) {
+      offset = std::max(offset, staged.end_offset);
+    }
   }
+  co_return offset;
 }
 
 }  // namespace floe

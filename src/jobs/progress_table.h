@@ -26,6 +26,7 @@ class ProgressTable {
  public:
   /// Of the tasks that are not done.
   void add_report(NodeId host, wire::ProgressReportT report);
+  void remove_host(NodeId host) { hosts_.erase(host); }
   /// Returns nothing until `host_count` hosts have reported.
   std::optional<ProgressSummary> summarize_reports(size_t host_count) const;
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "wire/job_protocol.fbs.h"
 #include "wire/router.h"
 
 namespace floe {
@@ -19,6 +20,19 @@ Future<Reply> call_until_served(const AsyncScope& /*scope*/, wire::Messenger& me
     }
     co_await sleep_for(clock, kJobRetryDelay);
   }
+}
+
+/// Completes once each of `nodes` has this node's earlier messages of `lane`. `scope` owns `messenger`.
+inline Future<> ping_hosts(const AsyncScope& /*scope*/, wire::Messenger& messenger, std::vector<NodeId> nodes,
+                           Duration timeout, Lane lane = Lane::kControl) {
+  const wire::PingHostRequestT request;
+  std::vector<Future<>> replies;
+  replies.reserve(nodes.size());
+  for (const NodeId node : nodes) {
+    replies.push_back(messenger.call(node, request, timeout, lane));
+  }
+  co_await wait_for_all(std::move(replies));
+  co_return Ok{};
 }
 
 }  // namespace floe

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "jobs/job_record.h"
+#include "jobs/retry.h"
 #include "jobs/step_window.h"
 
 namespace floe {
@@ -52,6 +53,7 @@ Future<> TaskGroup::assign_tasks(NodeId home, wire::AssignTasksRequestT assignme
   delayed_release_.reset();
   parent_ = assignment.parent;
   children_ = std::move(assignment.children);
+  finished_hosts_.clear();
   assignment_round_ = assignment.round;
   if (assignment.request) {
     request_ = std::move(*assignment.request);
@@ -59,7 +61,6 @@ Future<> TaskGroup::assign_tasks(NodeId home, wire::AssignTasksRequestT assignme
   observer_.set_phase_source(job_id_, nullptr);
   reporter_.reset();
   links_.reset();
-  neighbor_pairs_.clear();
   exchange_.reset();
   conditions_ = {.limit_sequence = step_limit_.sequence};
   const std::shared_ptr<const TaskSegment> previous_segment = std::exchange(segment_, nullptr);
@@ -135,27 +136,48 @@ bool TaskGroup::is_in_cut_callback() const {
   return std::ranges::any_of(tasks_, [](const auto& entry) { return entry.second->is_in_cut_callback(); });
 }
 
-wire::TaskGroupStateT TaskGroup::get_state() const {
-  wire::TaskGroupStateT state;
-  state.last_release = std::make_unique<wire::BarrierReleaseT>(last_release_);
-  state.step_round = last_release_.is_collective ? step_round_number_ : last_release_.round;
-  state.yield_sequence = yield_sequence_;
-  state.limit_sequence = step_limit_.sequence;
-  state.has_neighbors = links_ || (delayed_release_ && delayed_release_->has_neighbors);
-  state.neighbor_pairs = neighbor_pairs_;
-  state.is_in_cut_callback = is_in_cut_callback();
-  return state;
-}
-
-void TaskGroup::redirect_to_home(NodeId home) {
+void TaskGroup::redirect_to_home(NodeId home, const std::vector<wire::FinishedHost>& finished_hosts) {
   reports_.set_home(home);
+  bool was_child_awaited = false;
+  for (const wire::FinishedHost& host : finished_hosts) {
+    parent_ = parent_ == host.node() ? NodeId::kNone : parent_;
+    std::erase(children_, host.node());
+    finished_hosts_.insert(host.node());
+    was_child_awaited |= round_ && round_->awaited_children.erase(host.node()) > 0;
+  }
+  if (exchange_) {
+    exchange_->set_finished_hosts(finished_hosts);
+  }
   if (round_) {
     reporter_->repeat_report();
   }
-  if (round_ && round_->sent_arrival && parent_ == NodeId::kNone) {
+  if (was_child_awaited) {
+    send_arrival_if_complete();
+  } else if (round_ && round_->sent_arrival && parent_ == NodeId::kNone) {
     count_probe<"jobs.arrival_redirected">();
+    round_->sent_arrival->is_for_home = true;
     send_arrival();
   }
+}
+
+Future<> TaskGroup::drain_messages() {
+  // A relay forwards a release when it starts the round, and an arrival in an exchange follows the output.
+  while (delayed_release_ || (links_ && links_->is_sending())) {
+    co_await sleep_for(clock_, kJobRetryDelay);
+  }
+  co_await flush_output();
+  std::vector<NodeId> peers = children_;
+  if (exchange_) {
+    std::ranges::copy(exchange_->list_peers(), std::back_inserter(peers));
+  }
+  const std::vector<NodeId> neighbors = links_ ? links_->list_peers() : std::vector<NodeId>();
+  std::ranges::copy(neighbors, std::back_inserter(peers));
+  std::erase_if(peers, [this](NodeId peer) { return finished_hosts_.contains(peer); });
+  co_await ping_hosts(*this, messenger_, peers, kForever);
+  for (const Lane lane : kPageLanes) {  // A signal may travel with predicted pages.
+    co_await ping_hosts(*this, messenger_, peers, kForever, lane);
+  }
+  co_return Ok{};
 }
 
 void TaskGroup::set_launch_allowed(bool is_allowed) {

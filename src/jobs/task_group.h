@@ -32,13 +32,14 @@ class TaskGroup : public AsyncScope, private PhaseSource, private CollectiveExch
   Future<> start_tasks(NodeId home);
   /// Serves a RunCutCallbacksRequest.
   Future<> run_cut_callbacks(bool must_start);
-  void redirect_to_home(NodeId home);
-  /// What the successor of a dropped home needs to know.
-  wire::TaskGroupStateT get_state() const;
+  /// Serves a RedirectJob.
+  void redirect_to_home(NodeId home, const std::vector<wire::FinishedHost>& finished_hosts);
+  /// Serves a DrainTaskGroupRequest.
+  Future<> drain_messages();
   /// Starts the round once the moves that `release` announces have arrived, or after a timeout.
   void handle_release(wire::BarrierReleaseT release);
   void handle_child_arrival(NodeId child, wire::BarrierArrivalT arrival);
-  void handle_peer_arrival(wire::PeerArrivalT message);
+  void handle_peer_arrival(NodeId peer, wire::PeerArrivalT message);
   void handle_yield_request(wire::YieldRequestT request);
   void handle_step_limit(const wire::StepLimitT& limit);
   void handle_signal(NodeId peer, const wire::NeighborSignalT& signal);
@@ -126,6 +127,8 @@ class TaskGroup : public AsyncScope, private PhaseSource, private CollectiveExch
 
   NodeId parent_ = NodeId::kNone;
   std::vector<NodeId> children_;
+  /// The hosts that have left this assignment, and may be dead.
+  absl::btree_set<NodeId> finished_hosts_;
   uint64_t assignment_round_ = 0;
   uint64_t round_number_ = 0;
   /// The last round that a release started other than by ending a collective.
@@ -135,8 +138,6 @@ class TaskGroup : public AsyncScope, private PhaseSource, private CollectiveExch
   /// The release that waits for moves.
   std::optional<wire::BarrierReleaseT> delayed_release_;
 
-  /// The newest release that has arrived, without its moves and edges.
-  wire::BarrierReleaseT last_release_;
   std::optional<wire::YieldRequestT> yield_request_;
   uint64_t yield_sequence_ = 0;
   wire::StepLimitT step_limit_;
@@ -147,8 +148,6 @@ class TaskGroup : public AsyncScope, private PhaseSource, private CollectiveExch
   std::shared_ptr<const TaskSegment> segment_;
   /// Exists once the tasks have exchanged their declarations.
   std::optional<NeighborLinks> links_;
-  /// See TaskGroupState. A new home rebuilds the edges from them.
-  std::vector<wire::NeighborPair> neighbor_pairs_;
   std::optional<CollectiveExchange> exchange_;
   /// Exists with `segment_`.
   std::optional<ProgressReporter> reporter_;

@@ -62,9 +62,9 @@ Future<> TaskGroup::wait_for_moves(std::span<const NodeId> move_targets) {
   co_return Ok{};
 }
 
-void TaskGroup::handle_peer_arrival(wire::PeerArrivalT message) {
+void TaskGroup::handle_peer_arrival(NodeId peer, wire::PeerArrivalT message) {
   if (exchange_ && message.assignment_round == assignment_round_) {
-    exchange_->handle_arrival(std::move(message));
+    exchange_->handle_arrival(peer, std::move(message));
   }
 }
 
@@ -84,12 +84,6 @@ void TaskGroup::handle_release(wire::BarrierReleaseT release) {
     return;
   }
   delayed_release_.reset();
-  last_release_ = {.job_id = job_id_,
-                   .round = release.round,
-                   .step_index = release.step_index,
-                   .is_collective = release.is_collective,
-                   .values = release.values,
-                   .has_neighbors = release.has_neighbors};
   Future<> moves = wait_for_moves(release.move_targets);
   if (moves.is_ready()) {
     return start_round(std::move(release));
@@ -189,10 +183,6 @@ Future<> TaskGroup::handle_local_arrival() {
     }
     if (const wire::JoinGroupRequestT* request = task->find_join_request()) {
       arrivals.add_neighbors(index, request->neighbors);
-      neighbor_pairs_.emplace_back(index, index);
-      for (const uint32_t neighbor : request->neighbors) {
-        neighbor_pairs_.emplace_back(index, neighbor);
-      }
     }
   }
   const uint64_t round_number = round_number_;

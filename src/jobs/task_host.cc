@@ -91,14 +91,16 @@ TaskHost::TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random
   messenger_.serve<wire::ListAppendedFilesRequestT>([this](NodeId /*home*/, const auto& request) {
     return make_paths_reply(launcher_.list_appended_files(request.job_id, request.excluded_paths));
   });
-  messenger_.serve<wire::RedirectJobRequestT>([this](NodeId /*sender*/, const auto& request) -> Future<> {
-    visit_group(request.job_id, [&](TaskGroup& group) { group.redirect_to_home(request.home); });
-    return Ok{};
+  messenger_.receive<wire::RedirectJobT>([this](NodeId home, const auto& message) {
+    visit_group_for_home(home, message.job_id,
+                         [&](TaskGroup& group) { group.redirect_to_home(home, message.finished_hosts); });
   });
-  messenger_.serve<wire::GetTaskGroupStateRequestT>(
-      [this](NodeId /*home*/, auto request) -> Future<wire::TaskGroupStateT> {
-        return has_group(request.job_id) ? groups_.at(request.job_id)->get_state() : wire::TaskGroupStateT();
-      });
+  messenger_.serve<wire::DrainTaskGroupRequestT>([this](NodeId /*home*/, const auto& request) {
+    Future<> reply = Ok{};
+    visit_group(request.job_id, [&](TaskGroup& group) { reply = group.drain_messages(); });
+    return reply;
+  });
+  messenger_.serve<wire::PingHostRequestT>([](NodeId /*sender*/, auto /*request*/) -> Future<> { return Ok{}; });
   messenger_.receive<wire::BarrierReleaseT>([this](NodeId sender, const auto& release) {
     visit_group_for_home(sender, release.job_id, [&](TaskGroup& group) { group.handle_release(release); });
   });
@@ -108,8 +110,8 @@ TaskHost::TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random
   messenger_.receive<wire::StepLimitT>([this](NodeId home, const auto& limit) {
     visit_group_for_home(home, limit.job_id, [&](TaskGroup& group) { group.handle_step_limit(limit); });
   });
-  messenger_.receive<wire::PeerArrivalT>([this](NodeId /*peer*/, auto message) {
-    visit_group(message.job_id, [&](TaskGroup& group) { group.handle_peer_arrival(std::move(message)); });
+  messenger_.receive<wire::PeerArrivalT>([this](NodeId peer, auto message) {
+    visit_group(message.job_id, [&](TaskGroup& group) { group.handle_peer_arrival(peer, std::move(message)); });
   });
   messenger_.receive<wire::NeighborSignalT>([this](NodeId peer, const auto& signal) {
     visit_group(signal.job_id, [&](TaskGroup& group) { group.handle_signal(peer, signal); });

@@ -20,8 +20,8 @@ class TaskHost : public AsyncScope {
   void allow_launches();
   void handle_child_arrival(NodeId child, wire::BarrierArrivalT arrival);
 
-  bool has_group(uint64_t job_id) const { return groups_.contains(job_id); }
   uint32_t get_task_count() const;
+  bool has_groups() const { return !groups_.empty(); }
   uint32_t get_job_task_count(uint64_t job_id) const {
     return groups_.contains(job_id) ? groups_.at(job_id)->get_task_count() : 0;
   }

@@ -5,13 +5,15 @@
 
 #include <deque>
 
+#include "jobs/job_record.h"
 #include "jobs/job_service.h"
+#include "jobs/test_job_cluster.h"
 #include "sim/env/simulated_task.h"
 #include "sim/env/simulated_world.h"
 
 namespace floe {
 
-class TestCluster : public JobCluster {
+class TestCluster : public TestJobCluster {
  public:
   static constexpr const char* kJobName = "model";
   static constexpr const char* kProgramPath = "/bin/model";
@@ -38,7 +40,6 @@ class TestCluster : public JobCluster {
     unlock_jobs();
   }
 
-  NodeId get_job_home(const std::string& /*name*/) const override { return home; }
   std::vector<NodeId> get_task_hosts() const override { return task_hosts; }
   std::vector<NodeId> get_default_task_hosts() const override { return task_hosts; }
   Future<> checkpoint_new_job() override { return on_new_job ? on_new_job() : Ok{}; }
@@ -117,13 +118,13 @@ class TestCluster : public JobCluster {
     visit_services([timeout](JobService& service) { service.hold_jobs(timeout).detach(); });
     return wait_for(get_home_service().hold_jobs(timeout))->empty();
   }
-  Result<> move_home(NodeId new_home) {
-    lock_jobs();
-    JobService& old_home = get_home_service();
+  void start_home_move(NodeId new_home) {
     home = new_home;
-    Result<> result = wait_for(old_home.hand_over_jobs());
-    unlock_jobs();
-    return result;
+    visit_services(&JobService::handle_cluster_change);
+  }
+  bool move_home(NodeId new_home) {
+    start_home_move(new_home);
+    return world.scheduler.run_until([this] { return !get_home_service().list_jobs().empty(); }, 10min);
   }
 
   /// Kills every task, and leaves every node locked with no job.
@@ -137,6 +138,12 @@ class TestCluster : public JobCluster {
   }
   Result<> restore_jobs(const Buffer& snapshot, bool is_paused = false) {
     start_generation();
+    locations.clear();
+    if (const auto records = deserialize_snapshot(snapshot)) {
+      for (const wire::JobRecordT& record : *records) {
+        locations[record.request->name] = {.name = record.request->name, .version = 1, .home = home};
+      }
+    }
     Result<> result = wait_for(nodes.front().service->restore_jobs(snapshot, is_paused));
     unlock_jobs();
     return result;
@@ -144,7 +151,6 @@ class TestCluster : public JobCluster {
 
   sim::SimulatedWorld world;
   std::deque<Node> nodes;
-  NodeId home = to_node_id(0);
   std::vector<NodeId> task_hosts;
   std::function<Future<>()> on_new_job;
 

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/probe.h"
+#include "control/job_locations.h"
 #include "control/timing.h"
 
 namespace floe {
@@ -22,7 +23,8 @@ std::vector<NodeId> list_needed_nodes(const LeaderContext& context) {
   std::vector<NodeId> nodes = list_participants(record);
   std::erase_if(nodes, [&](NodeId node) {
     const bool is_dead = !context.monitor.is_reachable(node) || context.monitor.has_restarted(node);
-    return is_dead && !contains_node(record.homes, node) && context.monitor.get_report(node).owned_count == 0;
+    return is_dead && !contains_node(record.homes, node) && !contains_node(list_job_homes(record), node) &&
+           context.monitor.get_report(node).owned_count == 0;
   });
   return nodes;
 }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "control/job_locations.h"
 #include "control/timing.h"
 #include "leader/detach_planner.h"
 #include "leader/unsynced_files.h"
@@ -79,23 +80,19 @@ void Departures::update_priorities() {
 }
 
 Future<> Departures::move_tasks() {
-  const std::map<NodeId, Departure> departures = departures_;
-  const std::vector<NodeId> homes = context_.get_record().homes;
-  const Epoch directory_epoch = context_.get_record().directory_epoch;
-  const bool was_dropping = !context_.get_record().dropping_nodes.empty();
+  const std::vector<NodeId> homes = list_job_homes(context_.get_record());
   co_await context_.broadcaster.sync_record(homes, kMaxStopTime);
   const wire::RebalanceTasksRequestT request;
-  const auto replies = co_await context_.broadcaster.gather<wire::RebalanceTasksReplyT>(homes, request, kMaxStopTime);
-  if (was_dropping || !context_.get_record().dropping_nodes.empty() ||
-      context_.get_record().directory_epoch != directory_epoch) {
-    co_return make_error(ErrorCode::kUnavailable, "a drop has moved jobs between the homes");
+  co_await context_.broadcaster.gather(homes, request, kMaxStopTime);
+  const auto is_used = [this](NodeId node) { return is_used_by_jobs(context_.get_record(), node); };
+  if (const std::vector<NodeId> nodes = list_nodes(Stage::kAwaitingTaskMoves);
+      !nodes.empty() && std::ranges::all_of(nodes, is_used)) {
+    co_await with_timeout(context_.clock, context_.writer.wait_for_change(), kRetryDelay).as_result();
   }
 
-  for (const auto& [node, earlier] : departures) {
-    Departure* departure = find_departure(node, earlier.leave_version);
-    const auto is_used = [id = node](const auto& reply) { return contains_node(reply.former_hosts, id); };
-    if (departure != nullptr && departure->stage == Stage::kAwaitingTaskMoves &&
-        std::ranges::none_of(replies, is_used)) {
+  // The leader gives a leaving node no further task or job.
+  for (const NodeId node : list_nodes(Stage::kAwaitingTaskMoves)) {
+    if (Departure* departure = &departures_.at(node); !is_used(node)) {
       departure->stage = Stage::kAwaitingFlush;
       update_closed_nodes();
       run_in_background("draining a leaving node", drain_node(node, departure->leave_version));

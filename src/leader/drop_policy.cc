@@ -1,7 +1,7 @@
 #include "leader/drop_policy.h"
 
 #include "base/probe.h"
-#include "coherence/home_map.h"
+#include "control/job_locations.h"
 #include "control/timing.h"
 #include "leader/disk_health.h"
 #include "leader/export_leases.h"
@@ -63,20 +63,6 @@ std::vector<NodeId> list_unavailable_nodes(const LeaderContext& context) {
   return list_failed_nodes(context, [&](NodeId node) { return !context.monitor.is_reachable(node); });
 }
 
-std::vector<wire::JobSummaryT> list_saved_jobs(const ClusterRecord& record, const std::vector<NodeId>& nodes) {
-  std::vector<wire::JobSummaryT> jobs;
-  if (const wire::StoredCutT* cut = find_cut(record, record.base_cut); cut != nullptr && !cut->jobs.empty()) {
-    HomeMap homes;
-    homes.set_homes(record.homes);
-    for (const auto& job : cut->jobs) {
-      if (contains_node(nodes, homes.get_job_home(job->name))) {
-        jobs.push_back(*job);
-      }
-    }
-  }
-  return jobs;
-}
-
 std::vector<NodeId> DropPlan::list_removed_nodes() const {
   std::vector<NodeId> removed_nodes = nodes;
   std::erase_if(removed_nodes, [this](NodeId node) { return readmitted_process_ids.contains(node); });
@@ -96,7 +82,7 @@ DropPlan plan_drop(const LeaderContext& context, std::vector<NodeId> nodes) {
 Result<> check_droppable(const ClusterRecord& record, const DropPlan& plan) {
   const std::vector<NodeId> new_nodes = subtract_nodes(plan.nodes, record.dropping_nodes);
   for (const NodeId node : new_nodes) {
-    if (has_changed_since_base_cut(record, node)) {
+    if (has_changed_since_base_cut(record, node) || has_job_progress(record, node)) {
       return make_error(ErrorCode::kConflict, "node {} may hold pages or jobs that are newer than the last cut", node);
     }
   }

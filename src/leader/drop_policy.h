@@ -13,9 +13,6 @@ std::vector<NodeId> list_drop_candidates(const LeaderContext& context);
 /// The participants that have restarted or are unreachable, however briefly, or are being dropped.
 std::vector<NodeId> list_unavailable_nodes(const LeaderContext& context);
 
-/// Returns the jobs of the base cut whose home is one of `nodes`.
-std::vector<wire::JobSummaryT> list_saved_jobs(const ClusterRecord& record, const std::vector<NodeId>& nodes);
-
 /// What the reports say about a drop. It is a value, so that a mutation of the record can check it again.
 struct DropPlan {
   /// The nodes whose memory is discarded.

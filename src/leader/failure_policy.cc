@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "control/job_locations.h"
 #include "control/job_state_changes.h"
 #include "control/quorum.h"
 #include "control/timing.h"
@@ -56,7 +57,8 @@ Result<> add_write(ClusterRecord& record, NodeId node, wire::RecordWriteRequestT
 /// Whether `record` gives `node` no role, and no change of the homes is in progress.
 bool has_no_role(const ClusterRecord& record, NodeId node) {
   return !contains_node(record.homes, node) && !contains_node(record.controllers, node) &&
-         !depends_on_node(*record.placement, node) && !record.is_reassigning && record.dropping_nodes.empty();
+         !is_used_by_jobs(record, node) && !depends_on_node(*record.placement, node) && !record.is_reassigning &&
+         record.dropping_nodes.empty();
 }
 
 bool may_be_reader(const LeaderContext& context, NodeId node) {

@@ -4,6 +4,7 @@
 #include "leader/credit_granter.h"
 #include "leader/disk_excluder.h"
 #include "leader/failure_policy.h"
+#include "leader/job_registry.h"
 #include "leader/link_probe_scheduler.h"
 #include "leader/membership.h"
 #include "leader/region_registry.h"
@@ -62,6 +63,7 @@ class GenerationLeader : public AsyncScope {
   ControllerSelector controllers_;
   NodeDropper dropper_;
   FailurePolicy failures_;
+  JobRegistry jobs_{context_};
   wire::Messenger messenger_;
   bool has_reports_ = false;
   bool is_serving_ = false;

@@ -9,6 +9,7 @@
 #include "control/timing.h"
 #include "leader/disk_health.h"
 #include "leader/instance_ids.h"
+#include "leader/job_waits.h"
 #include "leader/restore_check.h"
 #include "leader/status.h"
 #include "power/power_summary.h"
@@ -568,9 +569,7 @@ Future<wire::StatusReplyT> Leader::get_status() {
     known_jobs_.clear();
   }
   for (const auto& job : jobs) {
-    if (!job->is_copy) {
-      known_jobs_[job->name] = *job;
-    }
+    known_jobs_[job->name] = *job;
   }
   for (const auto& [name, job] : known_jobs_) {
     status.jobs.push_back(std::make_unique<wire::JobSummaryT>(job));
@@ -607,6 +606,7 @@ Future<wire::StatusReplyT> Leader::get_status() {
   }
   if (status.state != wire::ClusterState::kRestoring) {
     add_missing_jobs(context_.get_record(), jobs, status);
+    add_job_waits(context_, status);
   }
   co_return std::move(status);
 }

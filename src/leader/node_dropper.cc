@@ -6,7 +6,7 @@
 
 #include "base/probe.h"
 #include "control/cut_format.h"
-#include "control/job_state_changes.h"
+#include "control/job_locations.h"
 #include "control/timing.h"
 #include "leader/cut_reader.h"
 #include "leader/export_leases.h"
@@ -38,17 +38,9 @@ AdoptionRequests make_adoption_requests(const ClusterRecord& record, const wire:
   return requests;
 }
 
-/// Whether a restore has paused every job of the base cut. A job that has been resumed since has a replica.
+/// Whether a restore has paused every job of the base cut.
 bool are_saved_jobs_paused(const ClusterRecord& record) {
   return record.is_restore_paused && record.restored_cut == record.base_cut;
-}
-
-/// Whether `job`, of the base cut, has continued from that cut without a command.
-bool has_run_since_base_cut(const ClusterRecord& record, const wire::JobSummaryT& job) {
-  const std::optional<RecordedJobState> change = find_changed_job_state(record, job.id);
-  const bool is_stopped_by_rollback = find_cut(record, record.base_cut)->generation != record.generation && change &&
-                                      change->state != wire::JobState::kRunning;
-  return job.state == wire::JobState::kRunning && !are_saved_jobs_paused(record) && !is_stopped_by_rollback;
 }
 
 }  // namespace
@@ -181,13 +173,12 @@ Future<> NodeDropper::drop_nodes(std::vector<NodeId> nodes) {
   const DropPlan plan = make_plan(nodes);
   co_await verify_readmitted_disks(plan);
   const std::vector<NodeId> removed_nodes = plan.list_removed_nodes();
-  const JobBackups backups = co_await find_job_backups(nodes);
   co_await begin_drop(plan);
   const Epoch epoch = context_.get_record().epoch;
   const std::vector<NodeId> survivors = list_survivors(removed_nodes);
   // An alarm may add a survivor that has been silent for this long to the next attempt.
   const Duration lease_time = get_lease_time(context_.options.node_timeout, context_.get_record().members.size());
-  co_await context_.broadcaster.supervise(survivors, lease_time, rebuild_directory(survivors, epoch, backups));
+  co_await context_.broadcaster.supervise(survivors, lease_time, rebuild_directory(survivors, epoch));
   co_await wait_for_leases(nodes);
   // A second loss may leave too few nodes to seal it.
   co_await bypass_selected_nodes(commit_drop(removed_nodes, epoch));
@@ -203,49 +194,6 @@ Future<> NodeDropper::drop_nodes(std::vector<NodeId> nodes) {
   co_return Ok{};
 }
 
-// A task that has not yet written is known only to its job's home, which places no further one during the stop.
-Future<NodeDropper::JobBackups> NodeDropper::find_job_backups(std::vector<NodeId> nodes) {
-  const std::vector<NodeId> survivors = list_survivors(nodes);
-  wire::ListTaskHostsRequestT request;
-  request.excluded_nodes = nodes;
-  request.directive = stops_.get_directive();
-  // The nodes must agree on the homes and on the base cut.
-  co_await context_.broadcaster.sync_record(survivors, kAnswerTimeout);
-  const auto replies =
-      co_await context_.broadcaster.gather<wire::ListTaskHostsReplyT>(survivors, request, kAnswerTimeout);
-  std::vector<NodeId> idle_nodes = nodes;
-  JobBackups backups;
-  std::map<std::string, uint64_t> version_by_job;
-  for (size_t index = 0; index < replies.size(); ++index) {
-    idle_nodes = subtract_nodes(std::move(idle_nodes), replies[index].nodes);
-    for (const auto& job : replies[index].replicas) {
-      idle_nodes = subtract_nodes(std::move(idle_nodes), job->hosts);
-      if (job->version > version_by_job[job->name]) {
-        version_by_job[job->name] = job->version;
-        backups[job->name] = survivors[index];
-      }
-    }
-  }
-  std::vector<wire::JobSummaryT> lost_jobs = list_saved_jobs(context_.get_record(), nodes);
-  std::erase_if(lost_jobs, [&](const auto& job) {
-    return !has_run_since_base_cut(context_.get_record(), job) || backups.contains(job.name);
-  });
-  if (!lost_jobs.empty()) {
-    idle_nodes.clear();
-  }
-  RecordWriter::Mutation mark_hosts = [hosts = subtract_nodes(nodes, idle_nodes)](ClusterRecord& record) -> Result<> {
-    for (const NodeId host : hosts) {
-      find_member(record, host)->change_epoch = record.epoch;
-    }
-    return Ok{};
-  };
-  co_await context_.writer.update(std::move(mark_hosts));
-  if (!lost_jobs.empty()) {
-    co_return make_error(ErrorCode::kDataLoss, "the progress of job {} was kept there", lost_jobs.front().name);
-  }
-  co_return std::move(backups);
-}
-
 Future<> NodeDropper::begin_drop(DropPlan plan) {
   RecordWriter::Mutation begin = [plan](ClusterRecord& record) -> Result<> {
     if (!subtract_nodes(plan.nodes, list_participants(record)).empty()) {
@@ -253,6 +201,7 @@ Future<> NodeDropper::begin_drop(DropPlan plan) {
     }
     FLOE_RETURN_IF_ERROR(check_droppable(record, plan));
     record.dropping_nodes = plan.nodes;
+    orphan_jobs(record, plan.nodes, subtract_nodes(record.homes, plan.nodes));
     for (const NodeId node : plan.list_removed_nodes()) {
       find_member(record, node)->readmission_epoch = 0;
     }
@@ -269,7 +218,7 @@ Future<> NodeDropper::begin_drop(DropPlan plan) {
   co_return Ok{};
 }
 
-Future<> NodeDropper::rebuild_directory(std::vector<NodeId> survivors, Epoch epoch, JobBackups backups) {
+Future<> NodeDropper::rebuild_directory(std::vector<NodeId> survivors, Epoch epoch) {
   Broadcaster& broadcaster = context_.broadcaster;
   const wire::ResetDirectoryRequestT reset{
       .epoch = epoch, .homes = subtract_nodes(context_.get_record().homes, context_.get_record().dropping_nodes)};
@@ -282,7 +231,7 @@ Future<> NodeDropper::rebuild_directory(std::vector<NodeId> survivors, Epoch epo
   co_await broadcaster.gather(survivors, reset, kForever);
   const wire::RegisterPagesRequestT register_pages{.epoch = epoch};
   co_await broadcaster.gather(survivors, register_pages, kForever);
-  co_await adopt_pages_and_jobs(survivors, epoch, backups);
+  co_await adopt_pages_and_jobs(survivors, epoch);
   const wire::CheckOwnershipRequestT check;
   const auto summaries = co_await broadcaster.gather<wire::OwnershipSummaryT>(survivors, check, kForever);
   co_await check_single_ownership(summaries);
@@ -290,7 +239,7 @@ Future<> NodeDropper::rebuild_directory(std::vector<NodeId> survivors, Epoch epo
 }
 
 // A restore or an earlier drop may have given a lost node the pages of any manifest.
-Future<> NodeDropper::adopt_pages_and_jobs(std::vector<NodeId> survivors, Epoch epoch, JobBackups backups) {
+Future<> NodeDropper::adopt_pages_and_jobs(std::vector<NodeId> survivors, Epoch epoch) {
   const ClusterRecord record = context_.get_record();
   wire::CutRootT root;
   if (const wire::StoredCutT* cut = find_cut(record, record.base_cut)) {
@@ -305,16 +254,9 @@ Future<> NodeDropper::adopt_pages_and_jobs(std::vector<NodeId> survivors, Epoch 
     const AdoptionRequests requests = make_adoption_requests(record, image_root, survivors, common);
     co_await context_.broadcaster.call_each(requests, kForever);
   }
-  for (const wire::JobSummaryT& job : list_saved_jobs(record, record.dropping_nodes)) {
-    if (!backups.contains(job.name)) {
-      common.job_names.push_back(job.name);
-    }
-  }
+  common.job_names = list_orphaned_jobs(record);
   common.is_paused = are_saved_jobs_paused(record);
   AdoptionRequests requests = make_adoption_requests(record, root, survivors, common);
-  for (const auto& [name, backup] : backups) {
-    requests[backup].replicated_job_names.push_back(name);
-  }
   co_await context_.broadcaster.call_each(requests, kForever);
   co_return Ok{};
 }
@@ -351,6 +293,7 @@ Future<> NodeDropper::commit_drop(std::vector<NodeId> removed_nodes, Epoch epoch
     }
     record.homes = subtract_nodes(record.homes, nodes);
     record.directory_epoch = epoch;
+    clear_orphaned_jobs(record);
     *record.placement =
         plan_placement(*record.placement, make_placement_goal(record, list_holders(record), removed_nodes));
     return Ok{};

@@ -37,9 +37,6 @@ class NodeDropper : public AsyncScope {
   Result<> check_drop(std::vector<NodeId> lost_nodes) const;
 
  private:
-  /// The node with the newest replica, by job name.
-  using JobBackups = std::map<std::string, NodeId>;
-
   Future<> notify_dropped_nodes();
   DropPlan make_plan(std::vector<NodeId> nodes) const;
   /// Returns the nodes to drop now, which may be none.
@@ -54,11 +51,9 @@ class NodeDropper : public AsyncScope {
 
   Future<> stop_and_drop();
   Future<> drop_nodes(std::vector<NodeId> nodes);
-  /// Also marks those of `nodes` that a job cannot do without as changed, which prevents their drop.
-  Future<JobBackups> find_job_backups(std::vector<NodeId> nodes);
   Future<> begin_drop(DropPlan plan);
-  Future<> rebuild_directory(std::vector<NodeId> survivors, Epoch epoch, JobBackups backups);
-  Future<> adopt_pages_and_jobs(std::vector<NodeId> survivors, Epoch epoch, JobBackups backups);
+  Future<> rebuild_directory(std::vector<NodeId> survivors, Epoch epoch);
+  Future<> adopt_pages_and_jobs(std::vector<NodeId> survivors, Epoch epoch);
   Future<> commit_drop(std::vector<NodeId> removed_nodes, Epoch epoch);
 
   const LeaderContext& context_;

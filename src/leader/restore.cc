@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "control/cut_format.h"
 #include "control/disk_state.h"
+#include "control/job_locations.h"
 #include "control/job_state_changes.h"
 #include "control/timing.h"
 #include "leader/link_probe_scheduler.h"
@@ -238,6 +239,7 @@ Future<> Restore::begin_generation() {
     record.regions.clear();
     record.exports.clear();
     record.homes = list_infrastructure_nodes(record);
+    reset_job_locations(record);
     if (record.cuts.empty()) {
       wire::PlacementMapT empty_map;
       empty_map.version = record.placement ? record.placement->version : 0;

@@ -4,6 +4,7 @@
 
 #include "base/pages.h"
 #include "control/disk_state.h"
+#include "control/job_state_changes.h"
 #include "control/timing.h"
 #include "leader/cut_reader.h"
 #include "leader/disk_health.h"
@@ -174,6 +175,14 @@ void add_missing_jobs(const ClusterRecord& record, const Monitor::Jobs& reported
     }
   }
   status.jobs.clear();
+  for (const auto& location : record.job_locations) {
+    const std::optional<RecordedJobState> change = find_changed_job_state(record, location->job_id);
+    const wire::JobSummaryT unreported_job{.id = location->job_id,
+                                           .name = location->name,
+                                           .state = change ? change->state : wire::JobState::kRunning,
+                                           .task_count = location->task_count};
+    job_by_name.try_emplace(location->name, unreported_job);
+  }
   for (auto& [name, job] : job_by_name) {
     status.jobs.push_back(std::make_unique<wire::JobSummaryT>(std::move(job)));
   }

@@ -248,6 +248,7 @@ class Node::Components : public AsyncScope {
     if (generation_) {
       const bool is_suspend_imminent = battery_ && battery_->is_suspend_imminent();
       generation_->participant.set_halting(safety_.has_halt_permit() || is_suspend_imminent);
+      generation_->participant.set_suspend_imminent(is_suspend_imminent);
       generation_->returner.set_suspend_imminent(is_suspend_imminent);
     }
   }

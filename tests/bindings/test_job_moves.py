@@ -130,7 +130,6 @@ def test_detach_waits_for_the_step_while_the_job_home_reboots(cluster, jobs):
     jobs.wait_for_progress("c")
 
 
-@pytest.mark.xfail(reason="L33: the host of a finished task cannot be dropped until the step ends", strict=True)
 def test_death_of_the_host_of_a_finished_task_defeats_no_freeze(cluster, jobs):
     cluster.create(6, deadline="12s", node_timeout="3s", checkpoint_interval="off")
     step = """

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "jobs/job_service.h"
+#include "jobs/test_job_cluster.h"
 #include "linux/mapping/client_server.h"
 #include "linux/process/process_launcher.h"
 #include "linux/temporary_directory.h"
@@ -27,7 +28,7 @@ class AbsentNetwork : public Network {
   void disconnect(NodeId /*peer*/) override {}
 };
 
-class TaskApiTest : public testing::Test, public JobCluster {
+class TaskApiTest : public testing::Test, public TestJobCluster {
  protected:
   TaskApiTest() {
     mapping_->reset(kGeneration);
@@ -44,7 +45,6 @@ class TaskApiTest : public testing::Test, public JobCluster {
     service_.unlock_jobs();
   }
 
-  NodeId get_job_home(const std::string& /*name*/) const override { return kSelf; }
   std::vector<NodeId> get_task_hosts() const override { return {kSelf}; }
   std::vector<NodeId> get_default_task_hosts() const override { return {kSelf}; }
   Future<> checkpoint_new_job() override { return Ok{}; }
