@@ -30,7 +30,8 @@ class JobRegistry : public AsyncScope {
     next_batch_.push_back(pending);
     AsyncMutex::Lock lock = co_await commit_mutex_.lock();
     if (!pending->commit_result) {
-      co_await commit_batch(std::exchange(next_batch_, {}));
+      Batch batch = std::exchange(next_batch_, {});
+      co_await commit_batch(std::move(batch));
     }
     lock.reset();
     co_await *pending->commit_result;
