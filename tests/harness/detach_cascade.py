@@ -44,7 +44,7 @@ def run_detach_cascade(cluster: LocalCluster, options: CascadeOptions, seed: int
     run_workload(cluster, 1, "fill", region="live", size="2MiB")
     start_workload_job(
         cluster, "job", len(hosts), "dirty", "--on", format_node_list(hosts),
-        region="job", size=len(hosts) * 2**19, steps=10**9, count=WRITES_PER_STEP, step_seconds=0.05,
+        region="job", size=len(hosts) * 2**19, steps=10**9, count=WRITES_PER_STEP, step_seconds="0.05",
     )
     cluster.wait_for_step("job", 3)
     clients = [start_workload(cluster, n, "verify", region=name) for n in readers for name in ("table", "live")]
