@@ -22,4 +22,5 @@ nothing tells an unprivileged process or a guest so. When the pool runs out, its
 
 **Tests.** `test_nodes_divide_the_free_space_of_their_file_system` in `tests/test_shared_resources.py`, and `NamesThePoolThatMountsShare`
 in `src/linux/disk/mount_table_test.cc`. ZFS was not tried on a real pool.
-`test_region_that_exceeds_the_pool_of_a_thin_volume_is_refused` in `tests/test_disk_space_limits.py` has a sparse image. Images that share one file system each count all its space.
+`test_region_that_exceeds_the_pool_of_a_thin_volume_is_refused` in `tests/test_disk_space_limits.py` has a sparse image, and
+`test_region_that_exceeds_the_pool_of_a_virtual_volume_is_refused` is the expected failure. Images that share one file system each count all its space.
