@@ -3,8 +3,6 @@
 import resource
 import time
 
-import pytest
-
 from harness.file_server import run_file_server
 from harness.workload import run_workload
 from test_task_files import create_beside_server, start_job_on_server
@@ -20,7 +18,6 @@ def test_unanswered_fsync_blocks_no_shutdown(cluster, tmp_path):
         assert cluster.power_on()["last_cut"] == cut
 
 
-@pytest.mark.xfail(reason="K36: a node can abort if a library's own malloc is the first to fail", strict=False)
 def test_node_outlasts_a_refusal_of_heap_memory(cluster, tmp_path):
     cluster.create(1, checkpoint_interval="off")
     run_workload(cluster, 0, "fill", region="data", size="128MiB")

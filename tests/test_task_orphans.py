@@ -12,14 +12,14 @@ from harness import wait_until
 
 def start_task_with_child(cluster, stack, pid_path, exit_code):
     """Returns pidfds of a task on node 1, which SIGUSR1 ends with `exit_code`, and of its child."""
-    script = f"trap 'exit {exit_code}' USR1; sleep 100 >&- 2>&- & echo $$ $! > {pid_path}; wait"
+    script = f"trap 'exit {exit_code}' USR1; sleep 100 & echo $$ $! > {pid_path}; wait"
     cluster.run("run", f"--name=job{exit_code}", "--tasks=1", "--on=1", "--background", "--", "sh", "-c", script)
     process_ids = wait_until(lambda: pid_path.exists() and pid_path.read_text().split(), "the child starts")
     return [stack.enter_context(open(os.pidfd_open(int(process_id)))).fileno() for process_id in process_ids]
 
 
 @pytest.mark.parametrize("exit_codes", [(0, 1), (1, 0)])
-def test_only_the_child_of_the_failed_task_is_killed(cluster, tmp_path, exit_codes):
+def test_child_of_the_successful_task_may_finish_its_output(cluster, tmp_path, exit_codes):
     cluster.create(3)
     with contextlib.ExitStack() as stack:
         tasks, children = {}, {}
@@ -35,3 +35,4 @@ def test_only_the_child_of_the_failed_task_is_killed(cluster, tmp_path, exit_cod
             os.kill(node_id, signal.SIGCONT)
         assert select.select([children[1]], [], [], 30)[0]
         assert not select.select([children[0]], [], [], 2)[0]
+        assert select.select([children[0]], [], [], 60)[0]

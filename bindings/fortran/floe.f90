@@ -15,7 +15,8 @@ module floe
   public :: floe_get_task_identity, floe_set_neighbors, floe_neighbor_barrier, floe_cut_callback, floe_set_cut_callback
 
   integer, parameter, public :: FLOE_OK = 0, FLOE_INVALID_ARGUMENT = 1, FLOE_NOT_FOUND = 2, FLOE_NO_SPACE = 3, &
-                                FLOE_UNAVAILABLE = 4, FLOE_ROLLED_BACK = 5, FLOE_DISCONNECTED = 6
+                                FLOE_UNAVAILABLE = 4, FLOE_ROLLED_BACK = 5, FLOE_DISCONNECTED = 6, FLOE_STOPPED = 7, &
+                                FLOE_OUTCOME_UNKNOWN = 8
   integer, parameter, public :: FLOE_STEP_NEXT = 0, FLOE_STEP_DONE = 1, FLOE_STEP_YIELD = 2, FLOE_STEP_FAILED = 3
   integer, parameter, public :: FLOE_SUM = 0, FLOE_MIN = 1, FLOE_MAX = 2
   integer, parameter, public :: FLOE_PAGE_SIZE = 4096
@@ -63,7 +64,6 @@ module floe
 
   type :: step_call
     procedure(floe_step_function), pointer, nopass :: step => null()
-    integer :: result = FLOE_STEP_NEXT
   end type
 
   type :: cut_call
@@ -175,6 +175,10 @@ module floe
       type(c_ptr), value :: values
       integer(c_size_t), value :: count
       integer(c_int), value :: reduction
+    end function
+    integer(c_int) function c_dup2(source_descriptor, target_descriptor) bind(c, name='dup2')
+      import
+      integer(c_int), value :: source_descriptor, target_descriptor
     end function
     integer(c_size_t) function c_strlen(text) bind(c, name='strlen')
       import
@@ -294,16 +298,23 @@ contains
     call report_status(result, status)
   end subroutine
 
-  ! `is_done` is false if the task has moved or is paused.
+  ! If the task has moved or is paused, `is_done` is false and `status` is FLOE_STOPPED. A caller that passes neither
+  ! cannot tell: it continues, so that it closes its files, but what it prints then goes to stderr, after a notice.
   subroutine floe_run_task(client, step, is_done, status)
     type(floe_client), intent(in) :: client
     procedure(floe_step_function) :: step
     logical, intent(out), optional :: is_done
     integer, intent(out), optional :: status
     type(step_call), target :: state
+    integer(c_int) :: result
     state%step => step
-    call report_status(c_run_task(client%handle, c_funloc(run_step), c_loc(state)), status)
-    if (present(is_done)) is_done = state%result == FLOE_STEP_DONE
+    result = c_run_task(client%handle, c_funloc(run_step), c_loc(state))
+    if (present(is_done)) is_done = result == FLOE_OK
+    if (result /= FLOE_STOPPED .or. present(status)) then
+      call report_status(result, status)
+    else if (.not. present(is_done)) then
+      call redirect_output_to_stderr()
+    end if
   end subroutine
 
   logical function floe_should_yield(task)
@@ -483,9 +494,8 @@ contains
     type(c_ptr), value :: user_data
     type(step_call), pointer :: state
     call c_f_pointer(user_data, state)
-    state%result = state%step(task)
+    run_step = int(state%step(task), c_int)
     call flush_units()
-    run_step = int(state%result, c_int)
   end function
 
   subroutine run_cut_callback(task, user_data) bind(c, name='')
@@ -506,6 +516,15 @@ contains
       inquire (units(unit_index), opened=is_open)
       if (is_open) flush (units(unit_index), iostat=ignored_status)
     end do
+  end subroutine
+
+  ! It replaces the descriptor, so that a unit which the program has connected to a file stays connected.
+  subroutine redirect_output_to_stderr()
+    integer(c_int), parameter :: stdout_descriptor = 1, stderr_descriptor = 2
+    write (error_unit, '(a)') 'floe: the task is not done, and continues in another process. This process now prints &
+                              &to stderr, because floe_run_task was called without is_done.'
+    call flush_units()
+    if (c_dup2(stderr_descriptor, stdout_descriptor) < 0) call stop_program('floe: cannot redirect stdout to stderr')
   end subroutine
 
   subroutine report_status(result, status)

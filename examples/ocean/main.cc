@@ -44,6 +44,10 @@ void add_options(CLI::App& app, RunOptions& options) {
   app.add_option("--relief-variable", options.relief.variable_name, "Name of the relief variable");
   app.add_option("--relief-positive", options.relief.positive, "Direction in which the relief is positive")
       ->check(CLI::IsMember({"up", "down"}));
+  app.add_option("--relief-units", options.relief.units, "Units of the relief, in place of the file's");
+  app.add_option("--wind-units", options.winds.units, "Units of the wind or the stress, in place of the file's");
+  app.add_option("--stress-positive", options.winds.stress_positive, "down: stress on the sea; up: stress on the air")
+      ->check(CLI::IsMember({"up", "down"}));
   app.add_option("--eastward-wind-variable", options.winds.eastward_variable_name, "Name of the eastward component");
   app.add_option("--northward-wind-variable", options.winds.northward_variable_name, "Name of the northward component");
   app.add_option("--max-latitude", options.relief.max_latitude, "Latitude of the polar walls, in degrees")

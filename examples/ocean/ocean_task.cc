@@ -257,7 +257,8 @@ Result<> run_job_task(const RunOptions& options, const Console& console) {
   };
   if (declare_neighbors(client) != FLOE_OK || floe_set_cut_callback(client, on_cut, &context) != FLOE_OK) {
     context.result = make_api_error("configure task");
-  } else if (floe_run_task(client, step, &context) != FLOE_OK && context.result) {
+  } else if (const floe_status status = floe_run_task(client, step, &context);
+             status != FLOE_OK && status != FLOE_STOPPED && context.result) {
     context.result = make_api_error("run task");
   }
   floe_disconnect(client);

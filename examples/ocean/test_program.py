@@ -72,8 +72,10 @@ def run_program(directory: Path, *arguments: str, **options: Any) -> "subprocess
 
 def run_model(directory: Path, relief: InputFile = RELIEF, winds: InputFile = WINDS,
               **options: Any) -> "subprocess.CompletedProcess[str]":
-    relief.write_file(directory / "relief.nc")
-    winds.write_file(directory / "winds.nc")
+    for file, name, units in [(relief, "relief.nc", "m"), (winds, "winds.nc", "m/s")]:
+        if not any(key.lower() == "units" for key in file.attributes):
+            file = replace(file, attributes=file.attributes | {"units": units})
+        file.write_file(directory / name)
     return run_program(directory, "--reference", **options)
 
 
@@ -100,6 +102,9 @@ ENCODINGS = {
     "south to north": lambda file: replace(file, latitude_units="degrees south to north"),
     "deg_south": lambda file: replace(file, latitudes=-LATITUDES, latitude_units="deg_south"),
     "degree_S": lambda file: replace(file, latitudes=-LATITUDES, latitude_units="degree_S"),
+    "degS": lambda file: replace(file, latitudes=-LATITUDES, latitude_units="degS"),
+    "degreeS": lambda file: replace(file, latitudes=-LATITUDES, latitude_units="degreeS"),
+    "DEGREES_N": lambda file: replace(file, latitude_units="DEGREES_N"),
     "capitalized attributes": lambda file: file.map_values(lambda values: values * 2,
                                                            attributes=file.attributes | {"Scale_Factor": 0.5}),
     "descending latitudes": lambda file: file.map_values(np.flipud, latitudes=LATITUDES[::-1]),
@@ -121,12 +126,6 @@ def test_encoding_does_not_change_the_result(tmp_path: Path, expected_digest: st
     encode = ENCODINGS[encoding]
     assert get_digest(run_model(tmp_path, relief=encode(RELIEF))) == expected_digest
     assert get_digest(run_model(tmp_path, winds=encode(WINDS))) == expected_digest
-
-
-@pytest.mark.xfail(reason="W365: the S of degS is read as a plural", strict=True)
-def test_deg_s_is_southward(tmp_path: Path, expected_digest: str) -> None:
-    relief = replace(RELIEF, latitudes=-LATITUDES, latitude_units="degS")
-    assert get_digest(run_model(tmp_path, relief=relief)) == expected_digest
 
 
 @pytest.mark.parametrize("options", [
@@ -159,6 +158,8 @@ def test_deg_s_is_southward(tmp_path: Path, expected_digest: str) -> None:
     {"winds": WINDS.map_values(lambda values: values * 100, attributes={"Units": "cm/s"})},
     {"winds": replace(WINDS, attributes={"UNITS": "cm/s", "units": "m/s", "Units": "cm/s"})},
     {"winds": replace(WINDS, extra_dimensions=(("time", 2),))},
+    {"winds": WINDS.map_values(lambda values: values * 100, attributes={"units": ""}), "wind_units": "cm/s"},
+    {"relief": RELIEF.map_values(lambda values: values / 1000, attributes={"units": ""}), "relief_units": "km"},
     {"winds": replace(WINDS, variables=dict(zip("ab", WINDS.variables.values()))),
      "eastward_wind_variable": "a", "northward_wind_variable": "b"},
 ])
@@ -244,6 +245,8 @@ def test_regional_relief_across_the_prime_meridian_is_closed(tmp_path: Path) -> 
     ({"winds": replace(WINDS, extra_dimensions=(("level", 3),))}, 1, "dimension level of variable u10 has length 3"),
     ({"winds": WINDS.map_values(lambda values: values * np.nan)}, 1, "no data over the relief's ocean"),
     ({"winds": WINDS.map_values(lambda values: values - 9999)}, 1, "check their units and _FillValue"),
+    ({"relief": replace(RELIEF, attributes={"units": ""})}, 1, "set --relief-units"),
+    ({"winds": replace(WINDS, attributes={"units": ""})}, 1, "set --wind-units"),
     ({"output": "absent/out.nc"}, 1, "output directory absent/: No such file"),
     ({"output": "out.png"}, 2, "--output"),
     ({"output": "relief.nc"}, 2, "is an input file"),
@@ -291,6 +294,29 @@ def test_upward_stress_has_the_opposite_sign(tmp_path):
     downward = WINDS.map_values(lambda values: (values + 0.5) / 64, attributes={"units": "Pa"})
     upward = downward.map_values(np.negative, attributes={"units": "Pa", "positive": "up"})
     assert get_digest(run_model(tmp_path, winds=upward)) == get_digest(run_model(tmp_path, winds=downward))
+
+
+@pytest.mark.parametrize("has_wind", [False, True])
+def test_unmarked_stress_on_the_air_is_refused(tmp_path, has_wind):
+    wind = np.outer(-np.cos(np.radians(4 * LATITUDES)), np.ones(len(LONGITUDES))) * (-1 if has_wind else 1)
+    on_sea = InputFile({"TAUX": wind / 8, "TAUY": 0 * wind} | ({"U": wind} if has_wind else {}), {"units": "N/m2"})
+    on_air = replace(on_sea, variables=on_sea.variables | {"TAUX": -wind / 8})
+    result = run_model(tmp_path, winds=on_air)
+    assert result.returncode == 1 and "set --stress-positive up" in result.stderr
+    expected_digest = get_digest(run_model(tmp_path, winds=on_sea))
+    assert get_digest(run_model(tmp_path, winds=on_air, stress_positive="up")) == expected_digest
+    named = replace(on_air, attributes={"units": "Pa", "standard_name": "surface_upward_stress"})
+    assert get_digest(run_model(tmp_path, winds=named)) == expected_digest
+
+
+@pytest.mark.parametrize("units, exit_code", [("degrees", 0), ("DEGREES", 0), ("degs", 0), ("degrees_sud", 1),
+                                              ("degrees (south positive)", 1)])
+def test_degrees_in_an_unknown_direction_are_refused(tmp_path, expected_digest, units, exit_code):
+    run_model(tmp_path, relief=replace(RELIEF, latitude_units=units))
+    with netCDF4.Dataset(tmp_path / "relief.nc", "a") as dataset:
+        dataset["y"].long_name = "latitude"
+    result = run_program(tmp_path, "--reference")
+    assert f"has units '{units}'" in result.stderr if exit_code else get_digest(result) == expected_digest
 
 
 def test_stress_is_preferred_to_variables_that_may_be_currents(tmp_path):

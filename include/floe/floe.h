@@ -20,9 +20,11 @@ typedef enum floe_status {
   FLOE_INVALID_ARGUMENT,
   FLOE_NOT_FOUND,
   FLOE_NO_SPACE,
-  FLOE_UNAVAILABLE, /* Refused or timed out. A call within one page had no effect. */
-  FLOE_ROLLED_BACK, /* This client's generation has ended. Disconnect and connect again. */
-  FLOE_DISCONNECTED /* The node is gone. The outcome of a call in progress is unknown. */
+  FLOE_UNAVAILABLE,    /* Refused or timed out. A call within one page had no effect. */
+  FLOE_ROLLED_BACK,    /* This client's generation has ended. Disconnect and connect again. */
+  FLOE_DISCONNECTED,   /* The node is gone. The outcome of a call in progress is unknown. */
+  FLOE_STOPPED,        /* From floe_run_task: the task is not done, and continues in another process. No error. */
+  FLOE_OUTCOME_UNKNOWN /* The node did not answer a write by its timeout. The write may still take effect. */
 } floe_status;
 
 /* One client per process, usable from any thread. A NULL socket_path means $FLOE_SOCKET. */
@@ -82,6 +84,9 @@ floe_status floe_read_snapshot(floe_snapshot* snapshot, size_t offset, void* des
 /* FLOE_INVALID_ARGUMENT if size bytes of the snapshot, read as layout, conflict with the layout that the region had
    recorded at the cut. size == 0 checks only the element type. */
 floe_status floe_check_snapshot_layout(floe_snapshot* snapshot, size_t size, const floe_array_layout* layout);
+/* The same for the bytes from offset, which must not be inside an element or inside a recorded row of layout. */
+floe_status floe_check_snapshot_part(floe_snapshot* snapshot, size_t offset, size_t size,
+                                     const floe_array_layout* layout);
 
 typedef struct floe_task {
   floe_client* client;
@@ -96,7 +101,9 @@ typedef enum floe_step_result {
 } floe_step_result;
 typedef floe_step_result (*floe_step_function)(const floe_task* task, void* user_data);
 
-/* For a program started by `floe run`: calls step, from any step_index, until the task is done or has moved. */
+/* For a program started by `floe run`: calls step, from any step_index. Returns FLOE_OK once the task is done, and
+   FLOE_STOPPED if it continues in another process, as after a move or a pause. In both cases the program then closes
+   its files and exits. */
 floe_status floe_run_task(floe_client* client, floe_step_function step, void* user_data);
 int floe_should_yield(const floe_task* task); /* Nonzero when a cut or a detach waits for this task. Cheap. */
 /* For languages in which a call is costly: the byte that floe_should_yield reads. The address stays valid until the

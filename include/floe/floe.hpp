@@ -204,24 +204,24 @@ class Client {
     struct Call {
       StepFunction& step;
       std::exception_ptr& exception;
-      floe_step_result result = FLOE_STEP_NEXT;
     } call{step, cut_callback_->exception};
-    const auto run_step = [](const floe_task* task, void* user_data) noexcept {
+    const auto run_step = [](const floe_task* task, void* user_data) noexcept -> floe_step_result {
       Call& state = *static_cast<Call*>(user_data);
       try {
-        state.result = state.exception ? FLOE_STEP_FAILED : state.step(Task(*task));
+        return state.exception ? FLOE_STEP_FAILED : state.step(Task(*task));
       } catch (...) {
         state.exception = std::current_exception();
-        state.result = FLOE_STEP_FAILED;
+        return FLOE_STEP_FAILED;
       }
-      return state.result;
     };
     const floe_status status = floe_run_task(client_.get(), run_step, &call);
     if (call.exception) {
       std::rethrow_exception(std::exchange(call.exception, nullptr));
     }
-    detail::check_status(status);
-    return call.result == FLOE_STEP_DONE;
+    if (status != FLOE_STOPPED) {
+      detail::check_status(status);
+    }
+    return status == FLOE_OK;
   }
 
  private:
@@ -247,13 +247,13 @@ class Snapshot {
   /// In bytes.
   size_t get_size() const { return floe_get_snapshot_size(snapshot_.get()); }
 
-  /// `offset` is in bytes. Throws if the region has recorded another element type.
+  /// `offset` is in bytes. Throws if the region has recorded another element type, or `offset` is inside an element.
   template <Shareable T>
   void read(size_t offset, std::span<T> destination) const {
     const std::string element_type = detail::get_element_type<T>();
     const uint64_t extent = destination.size();
     const floe_array_layout layout{element_type.c_str(), &extent, 1, 0};
-    detail::check_status(floe_check_snapshot_layout(snapshot_.get(), 0, &layout));
+    detail::check_status(floe_check_snapshot_part(snapshot_.get(), offset, 0, &layout));
     detail::check_status(floe_read_snapshot(snapshot_.get(), offset, destination.data(), destination.size_bytes()));
   }
   template <Shareable T>

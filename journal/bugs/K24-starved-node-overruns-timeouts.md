@@ -1,6 +1,6 @@
 # K24: `floe_read` and `floe_write` overrun their timeout on a starved node
 
-State: partly fixed
+State: fixed
 
 **Found by** the fault campaign, with 256 nodes on 8 cores. Calls returned up to 30 s late after a drop.
 
@@ -11,7 +11,7 @@ received, since the node would otherwise reach its limits, stop reading, and blo
 
 **Cost.** A read that a slow node would have answered over 0.5 s late now returns `FLOE_UNAVAILABLE`.
 
-**No fix is possible** for a write. `FLOE_UNAVAILABLE` promises that it had no effect, and the node can stop between applying it and replying.
+**Writes.** `FLOE_UNAVAILABLE` promises that a write had no effect, and the node can stop between applying it and replying. So 2 s after its timeout a write
+returns `FLOE_OUTCOME_UNKNOWN`. The watchdog thread sends the rest of a request that filled the socket, since closing the connection would end the client.
 
-**Tests.** `test_a_transfer_returns_by_its_timeout_on_a_starved_node`, whose write is an expected failure, and
-`test_late_replies_to_reads_disturb_no_later_call`.
+**Tests.** tests/bindings/test_starved_nodes.py.

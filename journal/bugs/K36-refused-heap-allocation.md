@@ -1,6 +1,6 @@
 # K36: A node aborts if the kernel refuses it memory
 
-State: partly fixed
+State: fixed
 
 **Found by** a developer (a model), for `vm.overcommit_memory=2` set while a node runs. A lowered `RLIMIT_DATA` shows the same.
 
@@ -15,11 +15,9 @@ make it store a unit uncompressed.
 **Tried.** `CRYPTO_set_mem_functions` refuses an allocator that waits, because cpp-httplib initializes OpenSSL before `main`. A call from
 `.preinit_array` would come early enough, but would apply to every command, and run before the libraries' constructors.
 
-**Open.** Allocations inside OpenSSL, glibc and libsystemd are not covered, and glibc aborts if it cannot register a thread-local destructor. Only a
-replacement of `malloc` reaches those. It would also run in the child of a `vfork`, and displace the allocator of a sanitizer or of
-`LD_PRELOAD`, in every node, for a setting that a node refuses at its start.
+**Second fix.** Allocations inside OpenSSL, glibc and libsystemd were not covered. `floe` now defines `malloc`, `calloc` and `realloc`, which forward to the next
+allocator and, in a node, repeat a call that fails. Sanitized builds omit them.
 
 **Tests.** `AllocationsWaitForMemory` in src/base/memory_shortage_test.cc. It does not fail zstd's own allocation.
 `test_node_outlasts_a_refusal_of_heap_memory` in
-tests/test_kernel_refusals.py failed before the fix, and has passed 12 of 12 runs since. It is marked as an expected failure because it
-does not control which allocation fails first.
+tests/test_kernel_refusals.py failed before the fix of `new`. It does not control which allocation fails first.

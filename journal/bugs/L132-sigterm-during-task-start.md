@@ -1,6 +1,6 @@
 # L132: A shutdown during the start of a resumed task failed its job
 
-State: partly fixed
+State: fixed
 
 Found by an independent tester (a model). SIGTERM to a node's process group, just after a resume or a power-on, left the job
 `failed`.
@@ -17,6 +17,5 @@ process ends before `floe_run_task`. The task then reaches a boundary, and moves
 **Lead: a second start that fails.** It skips the exit callback, as a first start that fails does, and nothing waits for that. The job fails
 with the cause, and the node exits (`test_failed_restart_of_a_task_after_sigterm_ends_its_job_and_its_node`).
 
-**Open.** A new job that is not restartable still fails if the signal ends a program that has not loaded libfloe. Running it again
-could repeat its effects, and [it cannot be made to ignore the signal](L232-shutdown-ends-workers.md). The job has done no step.
-`test_sigterm_to_a_machine_during_the_first_start_of_a_task_keeps_the_job` is expected to fail.
+**Second fix.** A new job that is not restartable still failed if its program had not loaded libfloe. Each task now has its own process group. See [a task's processes](../task-process-groups.md).
+The test is `test_sigterm_to_a_node_group_during_the_first_start_of_a_task_keeps_the_job`.

@@ -1,6 +1,6 @@
 # L232: A shutdown ended a task's child processes
 
-State: partly fixed
+State: fixed
 
 Found by an independent tester (a model). After SIGTERM to the nodes' process groups, a job with a `multiprocessing.Pool` was `interrupted`,
 and jobs with a `ProcessPoolExecutor` or `subprocess.run` had failed. The service unit signals only the node, and is not affected.
@@ -16,9 +16,8 @@ returns at once unless it is the installed one (`test_handler_of_a_task_may_call
 
 **Test.** `test_sigterm_to_a_machine_spares_the_workers_of_a_task`.
 
-**Open.** A child that has not loaded libfloe, such as a shell command or Python's fork server, still ends. Only an ignored or blocked signal
-survives `execve`, and then no task could terminate its children. A process group for tasks would not cover the end of a login session, and a
-node's group would no longer stand for its machine. The test's `exec` case is expected to fail.
+**Second fix.** A child that had not loaded libfloe, such as a shell command, still ended. Each task now has its own process group, which covers all but the
+end of a login session. See [a task's processes](../task-process-groups.md).
 
 **Tried.** A library in `LD_PRELOAD` that installs a handler in every process, in an experiment without a cluster. It saved `sleep`, `tee` and bash scripts. It did not save
 scripts of Debian's `sh`, static programs or children with a cleared environment. And a program built with AddressSanitizer refused to start, which would fail jobs

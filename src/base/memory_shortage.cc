@@ -9,7 +9,7 @@
 
 namespace floe {
 
-void wait_for_memory() {
+bool sleep_after_failed_allocation() {
   constexpr size_t kProbeSize = size_t{256} << 20;
   constexpr int kMaxUnexplainedFailureCount = 20;
   thread_local int unexplained_failure_count = 0;
@@ -17,9 +17,16 @@ void wait_for_memory() {
   if (probe == MAP_FAILED) {
     unexplained_failure_count = 0;
   } else if (::munmap(probe, kProbeSize); ++unexplained_failure_count > kMaxUnexplainedFailureCount) {
-    throw std::bad_alloc();
+    return false;
   }
   std::this_thread::sleep_for(50ms);
+  return true;
+}
+
+void wait_for_memory() {
+  if (!sleep_after_failed_allocation()) {
+    throw std::bad_alloc();
+  }
 }
 
 }  // namespace floe

@@ -6,6 +6,9 @@
 
 namespace floe {
 
+/// Returns false, without sleeping, if only an excessive size explains the failure. Allocates nothing.
+bool sleep_after_failed_allocation();
+
 /// A handler for std::set_new_handler that sleeps while the kernel refuses memory, so that a node pauses and keeps its
 /// dirty pages. It throws std::bad_alloc if only an excessive size explains the failure.
 void wait_for_memory();

@@ -12,6 +12,9 @@ configure_file(service_unit.h.in ${FLOE_GENERATED_DIRECTORY}/cli/service_unit.h 
 
 # The target `floe` is the client library.
 add_executable(floe_program main.cc)
+if(NOT FLOE_SANITIZERS)
+  target_sources(floe_program PRIVATE allocator_main.cc)
+endif()
 set_target_properties(floe_program PROPERTIES OUTPUT_NAME floe)
 target_link_libraries(floe_program PRIVATE floe_cli)
 install(TARGETS floe_program)

@@ -175,6 +175,8 @@ class CommandLine : public CommandParser {
            "A file that tasks only append to, which a restore truncates to its size at the cut; may be repeated")
         ->type_name("FILE")
         ->allow_extra_args(false);
+    run->add_flag("--replace-processes", run_.request.replaces_processes,
+                  "Run each step in new processes, to test that the program keeps its state in regions");
     run->add_flag("--no-balance", run_.request.is_balancing_disabled, "Move tasks only when nodes join or leave");
     run->add_flag("--background", run_.is_background, "Return once the job has started");
 
@@ -198,6 +200,8 @@ class CommandLine : public CommandParser {
              add_cluster_command("tasks", "List the node, host and process of each task of a job",
                                  [this](const auto& cluster) { return list_job_tasks(cluster, name_); }),
              add_cluster_command("cancel", "Stop a job", make_control_handler(wire::JobAction::kCancel)),
+             add_cluster_command("remove", "Forget a job that is done or failed",
+                                 make_control_handler(wire::JobAction::kRemove)),
              add_cluster_command("pause", "Stop a job at a step boundary",
                                  make_control_handler(wire::JobAction::kPause)),
              resume,

@@ -75,12 +75,15 @@ bool has_ended(const wire::JobSummaryT& job) {
 }
 
 Report report_job(const wire::JobSummaryT& job) {
-  return {.text = describe_job(job) + "\n", .json = convert_to_json(job)};
+  return {.text = job.is_removed ? fmt::format("job {} is removed\n", job.name) : describe_job(job) + "\n",
+          .json = convert_to_json(job)};
 }
 
 struct RestartPoint {
   CutId cut = kNoCut;
   uint64_t step_index = 0;
+  /// The other jobs that were running at the cut.
+  std::vector<std::string> running_jobs;
 };
 
 /// Returns the cuts once the one that is being written, which may hold a job that has failed since, has its outcome.
@@ -109,7 +112,13 @@ std::optional<RestartPoint> find_restart_point(const ClusterDirectory& cluster, 
   for (const auto& cut : std::views::reverse(reply->cuts)) {
     for (const auto& saved : cut->jobs) {
       if (!cut->is_abandoned && saved->id == job.id && !has_ended(*saved)) {
-        return RestartPoint{cut->id, saved->step_index};
+        RestartPoint point{cut->id, saved->step_index};
+        for (const auto& other : cut->jobs) {
+          if (other->id != job.id && other->state == wire::JobState::kRunning) {
+            point.running_jobs.push_back(other->name);
+          }
+        }
+        return point;
       }
     }
   }
@@ -130,6 +139,9 @@ Report report_job_end(const ClusterDirectory& cluster, const wire::JobSummaryT& 
         "\nCut {0} holds the job at step {1}. To roll the whole space and every job back to it, fix the program and "
         "run:\n  floe restore --cut {0} --paused\n  floe resume --accept-program {2}",
         point->cut, point->step_index, job.name);
+    for (const std::string& name : point->running_jobs) {
+      report.error += "\n  floe resume " + name;
+    }
   }
   return report;
 }
@@ -239,6 +251,11 @@ Result<Report> run_job(const ClusterDirectory& cluster, RunOptions options) {
   if (lost_byte_count > 0 && report.exit_code == ExitCode::kSuccess) {
     report.exit_code = ExitCode::kFailure;
     report.error = fmt::format("job {} is done, but {} bytes of its output were lost", job->name, lost_byte_count);
+  } else if (job->has_killed_writer && report.exit_code == ExitCode::kSuccess) {
+    report.exit_code = ExitCode::kFailure;
+    report.error = fmt::format(
+        "job {} is done, but its output may be incomplete: make each task wait for its children, or end them",
+        job->name);
   }
   return report;
 }
@@ -266,8 +283,12 @@ Result<Report> print_job_output(const ClusterDirectory& cluster, const std::stri
       print_chunk(chunk, std::cout);
     }
   };
+  const auto check_reply = [&](const wire::WatchJobReplyT& /*reply*/) -> Result<> {
+    return std::cout && std::cerr ? Result<>(Ok{}) : make_system_error("cannot write the output of job {}", name);
+  };
   const Result<wire::JobSummaryT> job = watch_job(cluster, name,
                                                   {.consume_output = consume_output,
+                                                   .check_reply = check_reply,
                                                    .should_stop = [is_following](const auto&) { return !is_following; },
                                                    .retry_timeout = is_following ? kForever : kRequestTimeout});
   FLOE_RETURN_IF_ERROR(job);

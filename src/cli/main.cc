@@ -6,10 +6,11 @@
 #include "cli/command_line.h"
 
 int main(int argument_count, char** arguments) {
-  // If the caller closed a standard stream, the next file to be opened must not take its place.
+  // If the caller closed a standard stream, the next file to be opened must not take its place. Writes must still
+  // fail, also through /dev/stdout.
   for (int descriptor = STDIN_FILENO; descriptor <= STDERR_FILENO; ++descriptor) {
     if (::fcntl(descriptor, F_GETFD) < 0) {
-      ::open("/dev/null", O_RDWR);
+      ::open(descriptor == STDIN_FILENO ? "/dev/null" : "/dev/full", O_RDONLY);
     }
   }
   // Threads of abandoned calls may still run, so no static destructor may.

@@ -59,9 +59,11 @@ std::string format_cluster_metrics(const wire::StatusReplyT& status) {
          format_family("ups_on_battery", "1 during an outage.", power.ups, &wire::UpsReportT::is_on_battery) +
          format_family("ups_silent", "1 if the server gives no data.", power.ups, &wire::UpsReportT::is_silent) +
          format_family("job_step", "The job's step index.", status.jobs, &wire::JobSummaryT::step_index) +
-         format_family("job_failed", "1 if the job is failed or interrupted.", status.jobs, [](const auto& job) {
-           return job.state == wire::JobState::kFailed || job.state == wire::JobState::kInterrupted;
-         });
+         format_family("job_failed", "1 if the job is interrupted, or failed and not cancelled.", status.jobs,
+                       [](const auto& job) {
+                         return (job.state == wire::JobState::kFailed && !is_cancelled(job)) ||
+                                job.state == wire::JobState::kInterrupted;
+                       });
 }
 
 std::string format_node_metrics(const wire::StatusReplyT& status) {

@@ -11,6 +11,7 @@
 #include "cli/cluster_client.h"
 #include "cli/protection.h"
 #include "cli/quoting.h"
+#include "cli/region_report.h"
 #include "cli/throttle_report.h"
 #include "jobs/job_record.h"
 
@@ -42,13 +43,6 @@ Json convert_node_to_json(const wire::NodeStatusT& node) {
           {"disk_used_bytes", node.disk_used_bytes},
           {"task_count", node.task_count},
           {"battery_charge", node.battery_charge < 0 ? Json() : Json(node.battery_charge)}};
-}
-
-Json convert_region_to_json(const wire::RegionT& region) {
-  return {{"name", region.name},
-          {"address", fmt::format("{:#x}", kSpaceAddress + region.first_page * kPageSize)},
-          {"size", region.size},
-          {"incomplete", region.is_incomplete}};
 }
 
 std::string format_node_state(const wire::NodeStatusT& node) {
@@ -118,17 +112,6 @@ std::string format_jobs(const wire::StatusReplyT& status) {
         }
       }
     }
-  }
-  return join_rows(rows);
-}
-
-std::string format_regions(const wire::StatusReplyT& status) {
-  std::vector<std::string> rows;
-  rows.reserve(status.regions.size());
-  for (const auto& region : status.regions) {
-    rows.push_back(fmt::format(
-        "region {} {}", make_printable(region->name),
-        region->is_incomplete ? "is incomplete: its import has not finished" : "has " + format_size(region->size)));
   }
   return join_rows(rows);
 }
@@ -224,6 +207,7 @@ Json convert_to_json(const wire::JobSummaryT& job) {
           {"reason", job.reason},
           {"waiting", job.wait_cause != wire::JobWaitCause::kNone ? convert_wait_to_json(job) : Json()},
           {"cancelled", is_cancelled(job)},
+          {"output_incomplete", job.has_killed_writer},
           {"untruncated_files", job.untruncated_files},
           {"steps_per_second", is_measured ? Json(job.steps_per_second) : Json()},
           {"slowest_task", is_measured ? Json{{"index", task.index()},
@@ -249,7 +233,7 @@ Json convert_to_json(const wire::StatusReplyT& status) {
                {"throttle", status.throttle ? convert_throttle_to_json(*status.throttle) : Json()},
                {"nodes", convert_to_json_array(status.nodes, convert_node_to_json)},
                {"jobs", convert_to_json(status.jobs)},
-               {"regions", convert_to_json_array(status.regions, convert_region_to_json)}};
+               {"regions", convert_regions_to_json(status)}};
   add_protection_to_json(status, json);
   return json;
 }
@@ -257,7 +241,7 @@ Json convert_to_json(const wire::StatusReplyT& status) {
 Result<Report> show_status(const ClusterDirectory& cluster) {
   const Result<wire::StatusReplyT> status = ClusterClient(cluster).get_status();
   FLOE_RETURN_IF_ERROR(status);
-  return Report{.text = format_overview(*status) + format_regions(*status) + "\n" +
+  return Report{.text = format_overview(*status) + join_rows(describe_regions(*status)) + "\n" +
                         format_node_table(*status, kMaxRowCount, false),
                 .json = convert_to_json(*status)};
 }

@@ -214,8 +214,8 @@ void find_direct_calls(const dl_phdr_info& object, const CodeSegment& segment, S
   const auto has_call = [&](uint16_t number) {
     return has_direct_call({reinterpret_cast<const char*>(segment.start), segment.size}, number);
   };
-  search.has_unsafe_calls |= has_call(SYS_madvise);
-  if (std::ranges::any_of(kVectoredReadNumbers, has_call)) {
+  // The number of a call may be computed, so any call can be madvise or a vectored read.
+  if (has_any_call({reinterpret_cast<const char*>(segment.start), segment.size})) {
     search.has_unsafe_calls = true;
     search.vectored_read_segments.push_back(segment);
   }

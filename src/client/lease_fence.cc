@@ -4,7 +4,9 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <atomic>
 #include <csignal>
+#include <mutex>
 #include <thread>
 
 #include "base/pages.h"
@@ -45,6 +47,20 @@ struct KernelSignalAction {
 };
 
 SignalHandler library_handler = nullptr;
+
+struct FenceRegistry {
+  const pid_t process_id = ::getpid();
+  std::mutex mutex;
+  LeaseFence* fence = nullptr;
+};
+
+/// Never destroyed. The child of a fork, in which the mutex may be locked, replaces it when it connects.
+std::atomic<FenceRegistry*> registry = nullptr;
+
+FenceRegistry* find_own_registry() {
+  FenceRegistry* const found = registry;
+  return found != nullptr && found->process_id == ::getpid() ? found : nullptr;
+}
 
 const ipc::SharedLease& get_lease() { return *reinterpret_cast<const ipc::SharedLease*>(kLeaseAddress); }
 
@@ -111,6 +127,9 @@ Result<std::unique_ptr<LeaseFence>> LeaseFence::open(const FileDescriptor& lease
   if (::mmap(address, kPageSize, PROT_READ, MAP_SHARED | MAP_FIXED, lease_file.get(), 0) != address) {
     return make_system_error("cannot map the node's lease");
   }
+  if (find_own_registry() == nullptr) {
+    registry = new FenceRegistry();
+  }
   auto fence = std::make_unique<LeaseFence>();
   FLOE_RETURN_IF_ERROR(install_handler());
   while (fence->spare_timers_.size() < kSpareTimerCount) {
@@ -119,12 +138,40 @@ Result<std::unique_ptr<LeaseFence>> LeaseFence::open(const FileDescriptor& lease
     fence->spare_timers_.push_back(*std::move(timer));
   }
   FLOE_RETURN_IF_ERROR(fence->add_new_threads());
+  {
+    const std::scoped_lock lock(registry.load()->mutex);
+    registry.load()->fence = fence.get();
+  }
   fence->update();
   return fence;
 }
 
+LeaseFence::~LeaseFence() {
+  if (FenceRegistry* const own = find_own_registry()) {
+    const std::scoped_lock lock(own->mutex);
+    own->fence = own->fence == this ? nullptr : own->fence;
+  }
+}
+
+void LeaseFence::fence_current_thread() {
+  FenceRegistry* const own = find_own_registry();
+  if (own == nullptr) {
+    return;
+  }
+  const std::scoped_lock lock(own->mutex);
+  if (own->fence == nullptr) {
+    return;
+  }
+  // After a failure the thread has the spare timers, and `update` tries again.
+  if (auto timer = ipc::SignalTimer::create(kFenceSignal, ::gettid())) {
+    (*timer)->set(get_lease().get_expiry(), kRepeatPeriod);
+    own->fence->timers_[::gettid()] = *std::move(timer);
+  }
+}
+
 Duration LeaseFence::update() {
   drop_entries_if_lapsed();
+  const std::scoped_lock lock(registry.load()->mutex);
   static_cast<void>(add_new_threads());  // A shortage of descriptors or timers may pass before the next call.
 
   // Once the entries are dropped, no signal is needed until a renewed lease can have lapsed.
@@ -146,6 +193,7 @@ Duration LeaseFence::update() {
 }
 
 void LeaseFence::end_futex_waits() {
+  const std::scoped_lock lock(registry.load()->mutex);
   static_cast<void>(add_new_threads());
   const Duration deadline = ipc::read_lease_clock() + kFutexPollDuration;  // A debugger may have stopped a waiter.
   while (wake_futex_waiters() && ipc::read_lease_clock() < deadline) {

@@ -22,8 +22,9 @@ void drop_entries(PageRun run);
 /// Every access then faults, and the node serves no fault until its lease is renewed. The rest of the process keeps
 /// running, unless it is a task (see task_suspension.h). A thread that wakes from a stop or a suspend handles a pending
 /// signal before its next instruction, so each must find one, and then cannot use a stale page first. A known thread
-/// has its own timer. A thread that began since the last `update` takes the signal of a spare timer, which is aimed at
-/// the whole process. No thread takes a second signal before it has dropped the entries.
+/// has its own timer, and one from `pthread_create` is known before its function runs (thread_starts.h). Any other that
+/// began since the last `update` takes the signal of a spare timer, which is aimed at the whole process. No thread
+/// takes a second signal before it has dropped the entries.
 ///
 /// The signal is one that the C library keeps for itself and removes from every signal mask, so no thread can block it.
 /// The timers fire only if the lease lapses or the process has been stopped.
@@ -31,6 +32,10 @@ class LeaseFence {
  public:
   /// Maps the node's SharedLease, and fences the existing threads.
   static Result<std::unique_ptr<LeaseFence>> open(const FileDescriptor& lease_file);
+  ~LeaseFence();
+
+  /// Gives the calling thread its timer, if this process has a fence.
+  static void fence_current_thread();
 
   /// Fences new threads and follows renewals. Returns how soon to call it again. For one thread at a time.
   Duration update();
@@ -38,6 +43,8 @@ class LeaseFence {
   void end_futex_waits();
 
  private:
+  // These two require the mutex of the process's fence, which guards `timers_` and `armed_expiry_`.
+
   /// Returns whether there were any.
   bool wake_futex_waiters();
   Result<> add_new_threads();

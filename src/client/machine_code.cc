@@ -26,9 +26,12 @@ constexpr long kRepeatResult = -513;
 
 /// An absolute jump, which is too long to overwrite a running function with.
 struct Trampoline {
+  uint64_t undo_instructions;  ///< If not 0, they run first, and revert the function's instruction before the jump.
   uint64_t instructions;
   uintptr_t target;
+  uint64_t padding = 0;
 };
+static_assert(kPageSize % sizeof(Trampoline) == 0);
 
 #if defined(__x86_64__)
 
@@ -66,17 +69,28 @@ bool is_number_load(uint64_t code, uint16_t number) {
   return opcode >= 0xb8 && opcode <= 0xc0 && opcode != 0xbf && static_cast<uint32_t>(code >> 8) == number;
 }
 
-/// `before` and `after` surround the bytes of a system call instruction. In a displacement, 0 or 0xff follows them.
+/// `after` follows the bytes of a system call instruction. In a displacement, 0 or 0xff follows them.
+bool is_displacement(std::string_view after) {
+  return after.substr(0, 2).find_first_of({"\0\xff", 2}) != std::string_view::npos;
+}
+
+/// `before` and `after` surround the bytes of a system call instruction.
 bool is_direct_call(std::string_view before, std::string_view after, uint16_t number) {
   const std::array<char, 5> load{'\xb8', static_cast<char>(number), static_cast<char>(number >> 8)};  // mov to eax
   const size_t offset = before.rfind({load.data(), load.size()});
   return offset != std::string_view::npos && !before.substr(0, offset).ends_with('\x41') &&  // That prefix selects r8d.
-         after.substr(0, 2).find_first_of({"\0\xff", 2}) == std::string_view::npos;
+         !is_displacement(after);
+}
+
+/// Since glibc 2.41 the cancellation points begin with `sub $size, %rsp`. Under a breakpoint, returns the matching
+/// `add` and a 4-byte `nop`. Otherwise returns 0.
+uint64_t get_undo_instructions(std::string_view code) {
+  return code.starts_with("\xcc\x83\xec") ? 0x00401f0f'00c48348 | uint64_t{static_cast<uint8_t>(code[3])} << 24 : 0;
 }
 
 /// Returns the offset in `code` at which a jump can go. A debugger's breakpoint replaces the first byte, which the
 /// debugger later restores, so the jump must then follow the first instruction. Returns nothing unless that instruction
-/// is known to preserve the arguments and the stack pointer.
+/// is known to preserve the arguments, and to preserve the stack pointer or have `get_undo_instructions`.
 std::optional<size_t> find_jump_offset(std::string_view code) {
   using std::string_view_literals::operator""sv;
   if (!code.starts_with('\xcc')) {
@@ -87,6 +101,9 @@ std::optional<size_t> find_jump_offset(std::string_view code) {
   }
   if (code.substr(1, 2) == "\x89\xca") {  // mov %rcx, %r10
     return 3;
+  }
+  if (get_undo_instructions(code) != 0) {
+    return 4;
   }
   if (code.substr(3, 4) == "\0\0\x0f\x05"sv) {  // mov $number, %eax; syscall
     return 5;
@@ -176,6 +193,8 @@ SystemCall get_returned_futex_call(const mcontext_t& context) {
   return call;
 }
 
+bool is_displacement(std::string_view /*after*/) { return false; }
+uint64_t get_undo_instructions(std::string_view /*code*/) { return 0; }
 void set_result(mcontext_t& context, long result) { context.regs[0] = result; }
 long get_result(const mcontext_t& context) { return static_cast<long>(context.regs[0]); }
 long get_call_number(const mcontext_t& context) { return static_cast<long>(context.regs[8]); }
@@ -277,6 +296,16 @@ bool has_direct_call(std::string_view code, uint16_t number) {
   return false;
 }
 
+bool has_any_call(std::string_view code) {
+  for (size_t offset = code.find(kSystemCallInstruction); offset != std::string_view::npos;
+       offset = code.find(kSystemCallInstruction, offset + 1)) {
+    if (!is_displacement(code.substr(offset + kSystemCallInstruction.size()))) {
+      return true;
+    }
+  }
+  return false;
+}
+
 std::vector<uintptr_t> list_call_return_addresses(std::string_view code, size_t max_count) {
   std::vector<uintptr_t> addresses;
   for (size_t offset = code.find(kSystemCallInstruction);
@@ -334,8 +363,10 @@ Result<> redirect_function(const char* name, uintptr_t replacement, const char* 
   const auto source = reinterpret_cast<uintptr_t>(code + *jump_offset);
   const Result<uintptr_t> trampoline = allocate_trampoline(source);
   FLOE_RETURN_IF_ERROR(trampoline);
-  FLOE_RETURN_IF_ERROR(write_code(*trampoline, Trampoline{kTrampolineCode, replacement}));
-  return write_code(source, encode_jump(source, *trampoline));
+  const uint64_t undo_instructions = get_undo_instructions({code, sizeof(uint64_t)});
+  FLOE_RETURN_IF_ERROR(write_code(*trampoline, Trampoline{undo_instructions, kTrampolineCode, replacement}));
+  const size_t entry_offset = undo_instructions != 0 ? 0 : offsetof(Trampoline, instructions);
+  return write_code(source, encode_jump(source, *trampoline + entry_offset));
 }
 
 }  // namespace floe

@@ -46,6 +46,9 @@ bool has_inline_call(std::string_view code, uint16_t number);
 /// so `has_inline_call` would find one in any large program.
 bool has_direct_call(std::string_view code, uint16_t number);
 
+/// Whether `code` has bytes that are likelier a system call instruction than a displacement.
+bool has_any_call(std::string_view code);
+
 /// Returns the addresses that follow the first `max_count` byte sequences in `code` that may be system call
 /// instructions.
 std::vector<uintptr_t> list_call_return_addresses(std::string_view code, size_t max_count);

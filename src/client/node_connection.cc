@@ -72,7 +72,7 @@ Result<> NodeConnection::check_not_inherited() const {
 void NodeConnection::shut_down() { ::shutdown(socket_.get(), SHUT_RDWR); }
 
 Result<Packet> NodeConnection::call_packet(Packet request, Duration timeout, ipc::Descriptors descriptors,
-                                           std::shared_ptr<void> reservation) {
+                                           std::shared_ptr<void> reservation, bool* is_abandoned) {
   ::pthread_testcancel();
   const CancellationBlocker cancellation_blocker;
   FLOE_RETURN_IF_ERROR(check_not_inherited());
@@ -92,6 +92,9 @@ Result<Packet> NodeConnection::call_packet(Packet request, Duration timeout, ipc
     wait_for_reply(lock, call, deadline);
     if (reservation && !call.reply && !failure_) {
       abandoned_reservations_[request_id] = std::move(reservation);
+      if (is_abandoned != nullptr) {
+        *is_abandoned = true;
+      }
     }
   }
   std::optional<Packet> reply = std::move(call.reply);
@@ -115,18 +118,36 @@ Result<bool> NodeConnection::send_frame(ipc::OutgoingFrame frame, Deadline deadl
   } else if (!lock.try_lock_until(*deadline)) {
     return false;
   }
-  while (true) {
-    Result<bool> is_complete = frame.send(socket_.get());
-    if (!is_complete || *is_complete) {
-      return is_complete;
-    }
-    if (is_expired(deadline)) {
-      if (frame.is_started()) {
-        shut_down();  // No other frame can follow a partial one.
-      }
+  if (Result<bool> is_free = finish_frame(deadline); !is_free || !*is_free) {
+    return is_free;
+  }
+  unfinished_frame_.emplace(std::move(frame));
+  FLOE_RETURN_IF_ERROR(finish_frame(deadline));
+  if (unfinished_frame_ && !unfinished_frame_->is_started()) {
+    unfinished_frame_.reset();
+    return false;
+  }
+  return true;
+}
+
+Result<bool> NodeConnection::finish_frame(Deadline deadline) {
+  while (unfinished_frame_) {
+    const Result<bool> is_complete = unfinished_frame_->send(socket_.get());
+    FLOE_RETURN_IF_ERROR(is_complete);
+    if (*is_complete) {
+      unfinished_frame_.reset();
+    } else if (is_expired(deadline)) {
       return false;
+    } else {
+      poll_socket(socket_.get(), POLLOUT, deadline);
     }
-    poll_socket(socket_.get(), POLLOUT, deadline);
+  }
+  return true;
+}
+
+void NodeConnection::continue_sending() {
+  if (const std::unique_lock lock(send_mutex_, std::try_to_lock); lock) {
+    std::ignore = finish_frame(TimePoint());  // The next call reports a failure.
   }
 }
 

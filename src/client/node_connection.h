@@ -38,16 +38,21 @@ class NodeConnection {
     return wire::decode<Reply>(*reply);
   }
 
-  /// The same for a request that has no effect. `reservation` is released once the node no longer has the request:
-  /// after a timeout, that is when any call or `receive_late_replies` has received the reply, or the connection fails.
+  /// The same for a request that the caller may leave to the node. `reservation` is released once the node no longer
+  /// has the request: after a timeout, that is when any call or `receive_late_replies` has received the reply, or the
+  /// connection fails. After a timeout, `is_abandoned` is set if the node may still serve the request.
   template <typename Reply, typename Request>
-  Result<Reply> call_abandonable(const Request& request, Duration timeout, std::shared_ptr<void> reservation) {
-    const Result<Packet> reply = call_packet(wire::encode(request), timeout, {}, std::move(reservation));
+  Result<Reply> call_abandonable(const Request& request, Duration timeout, std::shared_ptr<void> reservation,
+                                 bool* is_abandoned = nullptr) {
+    const Result<Packet> reply = call_packet(wire::encode(request), timeout, {}, std::move(reservation), is_abandoned);
     FLOE_RETURN_IF_ERROR(reply);
     return wire::decode<Reply>(*reply);
   }
   /// If a `call_abandonable` has timed out and no call is receiving, receives for up to `timeout`.
   void receive_late_replies(Duration timeout);
+
+  /// Sends more of a request whose call timed out while it was being sent. Does not block.
+  void continue_sending();
 
   /// Fails with kDisconnected in the child of a fork, where the socket is the parent's and any lock may be held.
   Result<> check_not_inherited() const;
@@ -81,9 +86,11 @@ class NodeConnection {
   using Deadline = std::optional<TimePoint>;
 
   Result<Packet> call_packet(Packet request, Duration timeout, ipc::Descriptors descriptors,
-                             std::shared_ptr<void> reservation = nullptr);
-  /// Returns false at `deadline`.
+                             std::shared_ptr<void> reservation = nullptr, bool* is_abandoned = nullptr);
+  /// Returns false if no byte was sent by `deadline`.
   Result<bool> send_frame(ipc::OutgoingFrame frame, Deadline deadline);
+  /// Returns whether `unfinished_frame_` is empty by `deadline`. Requires `send_mutex_`.
+  Result<bool> finish_frame(Deadline deadline);
   /// Returns nothing at `deadline`.
   Result<std::optional<Packet>> receive_packet(Deadline deadline);
   Result<std::optional<Packet>> block_for_packet(Deadline deadline);
@@ -102,6 +109,8 @@ class NodeConnection {
   Generation generation_ = kAnyGeneration;
   Callback disconnect_handler_;
   std::timed_mutex send_mutex_;
+  std::optional<ipc::OutgoingFrame>
+      unfinished_frame_;     ///< Guarded by `send_mutex_`. No other frame can precede its rest.
   ipc::FrameReader reader_;  ///< Belongs to the thread that set `is_receiving_`.
   /// Belongs to that thread too. It outlasts the wait for a slower task, so that a task keeps its core between steps.
   ipc::Poller poller_{10ms, 20ms};

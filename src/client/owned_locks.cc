@@ -127,7 +127,7 @@ int lock_mutex_with_clock(pthread_mutex_t* mutex, clockid_t clock, const timespe
 }
 
 /// The kernel takes part in priority inheritance and robustness, and knows only its own thread ids. A refused mutex is
-/// initialized all the same, for a program that ignores the result.
+/// initialized all the same, without robustness, for a program that ignores the result.
 int initialize_mutex(pthread_mutex_t* mutex, const pthread_mutexattr_t* requested_attributes) {
   if (!is_in_space(mutex) || requested_attributes == nullptr) {
     return ::pthread_mutex_init(mutex, requested_attributes);
@@ -142,10 +142,14 @@ int initialize_mutex(pthread_mutex_t* mutex, const pthread_mutexattr_t* requeste
   if (is_shared && get_attribute(::pthread_mutexattr_getprotocol) == PTHREAD_PRIO_INHERIT) {
     ::pthread_mutexattr_setprotocol(&attributes, PTHREAD_PRIO_NONE);
   }
+  const bool is_robust = is_shared && get_attribute(::pthread_mutexattr_getrobust) == PTHREAD_MUTEX_ROBUST;
+  if (is_robust) {
+    ::pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_STALLED);
+  }
   const int type = get_attribute(::pthread_mutexattr_gettype);
   const int error = ::pthread_mutex_init(mutex, &attributes);
   const bool checks_owner = type == PTHREAD_MUTEX_RECURSIVE || type == PTHREAD_MUTEX_ERRORCHECK;
-  return error == 0 && is_shared && checks_owner && !needs_owner_scope(mutex) ? ENOTSUP : error;
+  return error == 0 && (is_robust || (is_shared && checks_owner && !needs_owner_scope(mutex))) ? ENOTSUP : error;
 }
 
 /// A wait for a condition variable that ends spuriously. glibc's own would compare thread ids when it locks `mutex`.

@@ -1,9 +1,11 @@
 #include "base/pages.h"
 #include "client/client.h"
+#include "client/device_registration.h"
 #include "client/inline_call_trap.h"
 #include "client/owned_locks.h"
 #include "client/retry.h"
 #include "client/space_mapping.h"
+#include "client/thread_starts.h"
 #include "wire/client.fbs.h"
 
 namespace floe {
@@ -18,8 +20,17 @@ Result<> open_region(floe_client* client, const char* name, size_t size, const f
   FLOE_RETURN_IF_ERROR(set_layout(request, layout));
   FLOE_RETURN_IF_ERROR(trap_inline_calls());
   FLOE_RETURN_IF_ERROR(redirect_lock_calls());
+  FLOE_RETURN_IF_ERROR(redirect_device_registration());
+  FLOE_RETURN_IF_ERROR(redirect_thread_creation());
   const auto reply = retry_while_unavailable([&] { return client->connection->call<wire::RegionT>(request); });
   FLOE_RETURN_IF_ERROR(reply);
+  if (reply->is_inherited && size > 0) {
+    fmt::print(
+        stderr,
+        "floe: region \"{}\" is not zero-filled: it has the data of an earlier job that has ended. To start from "
+        "zeros, run `floe delete` on it before the job.\n",
+        reply->name);
+  }
   client->mapping->apply_discard_notices();  // An access before the region existed may have left poison in it.
   *region = {reinterpret_cast<void*>(kSpaceAddress + reply->first_page * kPageSize), reply->size};
   return Ok{};

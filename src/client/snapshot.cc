@@ -121,9 +121,9 @@ Result<> read_snapshot(floe_snapshot* snapshot, size_t offset, std::byte* destin
   return Ok{};
 }
 
-Result<> check_snapshot_layout(floe_snapshot* snapshot, size_t size, const floe_array_layout* layout) {
+Result<> check_snapshot_part(floe_snapshot* snapshot, size_t offset, size_t size, const floe_array_layout* layout) {
   FLOE_RETURN_IF_ERROR(check_not_null(snapshot, "snapshot"));
-  wire::CheckExportLayoutRequestT request{.size = size};
+  wire::CheckExportLayoutRequestT request{.size = size, .offset = offset};
   FLOE_RETURN_IF_ERROR(set_layout(request, layout));
   return call_snapshot_node(*snapshot, request);
 }
@@ -156,7 +156,12 @@ uint64_t floe_get_snapshot_cut(const floe_snapshot* snapshot) {
 }
 
 floe_status floe_check_snapshot_layout(floe_snapshot* snapshot, size_t size, const floe_array_layout* layout) {
-  return floe::run_api_call([&] { return floe::check_snapshot_layout(snapshot, size, layout); });
+  return floe_check_snapshot_part(snapshot, 0, size, layout);
+}
+
+floe_status floe_check_snapshot_part(floe_snapshot* snapshot, size_t offset, size_t size,
+                                     const floe_array_layout* layout) {
+  return floe::run_api_call([&] { return floe::check_snapshot_part(snapshot, offset, size, layout); });
 }
 
 floe_status floe_read_snapshot(floe_snapshot* snapshot, size_t offset, void* destination, size_t size) {

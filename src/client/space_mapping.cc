@@ -150,6 +150,7 @@ void SpaceMapping::run_watchdog() {
   std::array<pollfd, 2> entries{
       {{.fd = connection_.get_socket(), .events = POLLRDHUP}, {.fd = notice_socket_.get(), .events = POLLIN}}};
   while (true) {
+    connection_.continue_sending();
     if (::poll(entries.data(), entries.size(), static_cast<int>(fence_->update() / 1ms)) == 0) {
       continue;
     }

@@ -94,7 +94,8 @@ Result<> set_neighbors(const floe_client* client, const uint32_t* task_indexes, 
   return change_program("floe_set_neighbors", [&](auto& program) { program.neighbors = std::move(neighbors); });
 }
 
-Result<> run_task(floe_client* client, floe_step_function step, void* user_data) {
+/// Returns whether the task is done.
+Result<bool> run_task(floe_client* client, floe_step_function step, void* user_data) {
   FLOE_RETURN_IF_ERROR(check_not_null(client, "client"));
   FLOE_RETURN_IF_ERROR(check_not_null(reinterpret_cast<const void*>(step), "step"));
   const Result<floe_task> task = read_task_identity("floe_run_task", client);
@@ -136,7 +137,17 @@ bool has_run_task() { return get_task_state().has_run; }
 }  // namespace floe
 
 floe_status floe_run_task(floe_client* client, floe_step_function step, void* user_data) {
-  return floe::run_api_call([&] { return floe::run_task(client, step, user_data); });
+  bool is_stopped = false;
+  const floe_status status = floe::run_api_call([&]() -> floe::Result<> {
+    const floe::Result<bool> is_done = floe::run_task(client, step, user_data);
+    FLOE_RETURN_IF_ERROR(is_done);
+    is_stopped = !*is_done;
+    if (is_stopped) {  // Sets the message of floe_get_last_error.
+      return floe::Error{floe::ErrorCode::kUnavailable, "the task has stopped, and continues in another process"};
+    }
+    return floe::Ok{};
+  });
+  return is_stopped ? FLOE_STOPPED : status;
 }
 
 floe_status floe_get_task_identity(const floe_client* client, uint32_t* task_index, uint32_t* task_count) {

@@ -4,7 +4,6 @@
 #include <pthread.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -40,7 +39,7 @@ bool has_unread_bytes(int descriptor) {
 
 }  // namespace
 
-Result<> TaskRunner::run_task(floe_task task, uint64_t token, Program program) {
+Result<bool> TaskRunner::run_task(floe_task task, uint64_t token, Program program) {
   task_ = task;
   token_ = token;
   program_ = std::move(program);
@@ -49,17 +48,12 @@ Result<> TaskRunner::run_task(floe_task task, uint64_t token, Program program) {
                                   .has_neighbors = program_.neighbors.has_value(),
                                   .neighbors = program_.neighbors.value_or(std::vector<uint32_t>()),
                                   .has_cut_callback = program_.cut_callback != nullptr};
-  for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO}) {
-    if (struct stat status{}; ::fstat(descriptor, &status) == 0) {
-      request.output_inodes.push_back(status.st_ino);
-    }
-  }
   flush_initial_hdf5_files();
   for (flush_standard_streams();; request.is_rejoining = true) {
     const Result<wire::JoinGroupReplyT> reply = task_.client->connection->call<wire::JoinGroupReplyT>(request);
     FLOE_RETURN_IF_ERROR(reply);
     if (reply->must_stop) {
-      return Ok{};
+      return false;
     }
     const Result<> opening = open_segment(*reply);
     if (opening.has_error(ErrorCode::kNotFound)) {
@@ -69,7 +63,7 @@ Result<> TaskRunner::run_task(floe_task task, uint64_t token, Program program) {
     const Result<bool> is_done = run_steps();
     FLOE_RETURN_IF_ERROR(is_done);
     if (*is_done) {
-      return Ok{};
+      return true;
     }
   }
 }

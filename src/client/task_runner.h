@@ -23,8 +23,8 @@ class TaskRunner {
     std::optional<std::vector<uint32_t>> neighbors;
   };
 
-  /// Returns when the task is done, has moved or has failed. `task` has no step index yet.
-  Result<> run_task(floe_task task, uint64_t token, Program program);
+  /// Returns true if the task is done, and false if it continues in another process. `task` has no step index yet.
+  Result<bool> run_task(floe_task task, uint64_t token, Program program);
 
   /// `values` is replaced by the result.
   Result<> run_collective(wire::CollectiveKind kind, std::span<double> values);

@@ -1,6 +1,6 @@
-// floe_read and floe_write. Once a write is sent, only the node enforces its timeout, because only it can guarantee
-// that the request has no later effect. A read is abandoned if the node does not answer in time. A local buffer that
-// lies in the space goes through the node too, since a load or a store could stall past the timeout.
+// floe_read and floe_write. Only the node can guarantee that a write has no later effect, so one that it does not
+// answer in time has an unknown outcome. A local buffer that lies in the space goes through the node too, since a load
+// or a store could stall past the timeout.
 #include <algorithm>
 #include <memory>
 
@@ -15,6 +15,8 @@ namespace {
 
 /// How long after its timeout a read waits for the node, which may be sending the data.
 constexpr Duration kReadGracePeriod = 500ms;
+/// The same for a write. It is longer, since an unknown outcome is harder to handle than a late result.
+constexpr Duration kWriteGracePeriod = 2s;
 /// How often a transfer that waits for its window receives the replies to abandoned reads, which hold room in it.
 constexpr Duration kLateReplyPollPeriod = 10ms;
 
@@ -28,6 +30,7 @@ struct Transfer {
   size_t size;
   int timeout_ms;
   TimePoint deadline = std::chrono::steady_clock::now() + (timeout_ms < 0 ? kForever : timeout_ms * 1ms);
+  bool is_write_abandoned = false;
 };
 
 /// Returns `send_request(timeout_seconds, reservation)`, called once `window` has room for `size` bytes. The last copy
@@ -67,20 +70,23 @@ Result<Buffer> read_piece(const Transfer& transfer, std::span<const std::byte> s
   return reply->payload;
 }
 
-Result<> write_piece(const Transfer& transfer, std::byte* destination, const Buffer& data) {
+Result<> write_piece(Transfer& transfer, std::byte* destination, const Buffer& data) {
   if (!is_in_space(destination)) {
     std::ranges::copy(data.span(), destination);
     return Ok{};
   }
-  return call_in_window(transfer, transfer.client->write_window, data.size(),
-                        [&](double timeout_seconds, const auto& /*reservation*/) {
-                          return transfer.client->connection->call(wire::WithPayload<wire::WriteMemoryRequestT>{
-                              {.offset = get_space_offset(destination), .timeout_seconds = timeout_seconds}, data});
-                        });
+  const auto send_request = [&](double timeout_seconds, const std::shared_ptr<void>& reservation) {
+    const wire::WithPayload<wire::WriteMemoryRequestT> request{
+        {.offset = get_space_offset(destination), .timeout_seconds = timeout_seconds}, data};
+    const Duration timeout = transfer.timeout_ms < 0 ? kForever : from_seconds(timeout_seconds) + kWriteGracePeriod;
+    return transfer.client->connection->call_abandonable<Ok>(request, timeout, reservation,
+                                                             &transfer.is_write_abandoned);
+  };
+  return call_in_window(transfer, transfer.client->write_window, data.size(), send_request);
 }
 
 /// Copies as memmove does, in pieces that are split at the page boundaries of `shared_pointer`, until one fails.
-Result<> run_transfer(const Transfer& transfer, const void* shared_pointer, const char* parameter_name) {
+Result<> run_transfer(Transfer& transfer, const void* shared_pointer, const char* parameter_name) {
   FLOE_RETURN_IF_ERROR(check_not_null(transfer.client, "client"));
   FLOE_RETURN_IF_ERROR(check_not_null(shared_pointer, parameter_name));
   FLOE_RETURN_IF_ERROR(check_not_null(transfer.source, "source"));
@@ -110,17 +116,22 @@ Result<> run_transfer(const Transfer& transfer, const void* shared_pointer, cons
   return Ok{};
 }
 
+floe_status run_transfer_call(Transfer transfer, const void* shared_pointer, const char* parameter_name) {
+  const floe_status status = run_api_call([&] { return run_transfer(transfer, shared_pointer, parameter_name); });
+  return transfer.is_write_abandoned ? FLOE_OUTCOME_UNKNOWN : status;
+}
+
 }  // namespace
 }  // namespace floe
 
 floe_status floe_read(floe_client* client, const void* shared_source, void* destination, size_t size, int timeout_ms) {
   const floe::Transfer transfer{client, static_cast<const std::byte*>(shared_source),
                                 static_cast<std::byte*>(destination), size, timeout_ms};
-  return floe::run_api_call([&] { return floe::run_transfer(transfer, shared_source, "shared_source"); });
+  return floe::run_transfer_call(transfer, shared_source, "shared_source");
 }
 
 floe_status floe_write(floe_client* client, void* shared_destination, const void* source, size_t size, int timeout_ms) {
   const floe::Transfer transfer{client, static_cast<const std::byte*>(source),
                                 static_cast<std::byte*>(shared_destination), size, timeout_ms};
-  return floe::run_api_call([&] { return floe::run_transfer(transfer, shared_destination, "shared_destination"); });
+  return floe::run_transfer_call(transfer, shared_destination, "shared_destination");
 }

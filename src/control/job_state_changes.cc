@@ -51,6 +51,14 @@ std::optional<RecordedJobState> find_changed_job_state(const ClusterRecord& reco
                           failure == record.job_failures.end() ? "" : (*failure)->reason};
 }
 
+bool is_job_unfinished(const ClusterRecord& record, uint64_t job_id) {
+  if (const std::optional<RecordedJobState> change = find_changed_job_state(record, job_id)) {
+    return change->state < wire::JobState::kDone;
+  }
+  const wire::JobSummaryT* job = find_saved_job(record, job_id);
+  return job != nullptr && job->state < wire::JobState::kDone;
+}
+
 Result<> check_jobs_survive_rollback(const ClusterRecord& record) {
   for (const wire::JobStateChange& change : record.job_state_changes) {
     const bool is_cancelled = change.state() == wire::JobState::kFailed &&

@@ -12,6 +12,8 @@ namespace floe {
 /// Replaces the earlier change of the same job, and removes those that the base cut holds.
 void add_job_state_change(ClusterRecord& record, wire::JobStateChange change, const std::string& failure_reason);
 std::optional<RecordedJobState> find_changed_job_state(const ClusterRecord& record, uint64_t job_id);
+/// Whether the job is running, paused or interrupted. The record forgets only jobs that have ended.
+bool is_job_unfinished(const ClusterRecord& record, uint64_t job_id);
 
 /// Fails, with the reason, if a rollback to the base cut would remove, rerun or interrupt a job.
 Result<> check_jobs_survive_rollback(const ClusterRecord& record);

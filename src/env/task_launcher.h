@@ -81,6 +81,10 @@ struct ExitStatus {
   int signal = 0;
   /// The node has got SIGTERM, which may also have reached the process.
   bool is_node_exiting = false;
+  /// A descendant was killed while it held the process's stdout or stderr open.
+  bool has_killed_writer = false;
+  /// A descendant was killed whose stdin was a pipe.
+  bool has_killed_filter = false;
 
   bool is_success() const { return signal == 0 && exit_code == 0; }
 };
@@ -94,8 +98,8 @@ struct TaskCallbacks {
   /// Called after `on_output`. Until it completes, only `drain_output` and the exit need read that stream, so that a
   /// process that keeps writing blocks.
   Function<Future<>()> wait_for_capacity = []() -> Future<> { return Ok{}; };
-  /// May precede `on_output`, while its bytes are still in the pipe with `inode`.
-  Function<void(uint64_t inode)> on_readable = [](uint64_t /*inode*/) {};
+  /// Whether the task continues in another process, so that the exit need not wait long for this one's helpers.
+  Function<bool()> is_retired = [] { return false; };
 };
 
 /// A started process, whose stdin is empty. The destructor kills it, if it is still running, and does not block.

@@ -37,6 +37,11 @@ Job::Job(wire::Messenger& messenger, Clock& clock, JobCluster& cluster, HomeStat
   if (const auto stored = std::move(record_.output)) {
     output_ = OutputLog(*stored);
   }
+  if (std::exchange(record_.repeats_step, false) || !std::exchange(record_.interrupted_line_hashes, {}).empty()) {
+    output_.flush_all_tasks();
+    output_.append_notice(
+        fmt::format("a cut interrupted step {}, which runs again and may repeat its lines", record_.step_index));
+  }
   set_reader_connected(true);
   if (record_.state != JobState::kRunning && record_.state != JobState::kPaused) {
     output_.flush_all_tasks();
@@ -101,7 +106,9 @@ bool Job::can_save_as_unstarted() const {
 }
 
 bool Job::must_stop() const {
-  return home_.is_holding_job(record_.request->name) || runtime_.is_pause_requested || runtime_.is_rebalance_requested;
+  return home_.is_holding_job(record_.request->name) || runtime_.is_pause_requested ||
+         runtime_.is_rebalance_requested ||
+         (record_.request->replaces_processes && record_.step_index > release_step_index_);
 }
 
 bool Job::must_await_exit() {
@@ -140,6 +147,10 @@ void Job::stop_job(bool is_yielded) {
   step_timer_.record_stop(clock_.now(), is_yielded);
   runtime_.is_stopped = true;
   runtime_.is_yielded = is_yielded;
+  if (record_.request->replaces_processes) {  // Each assignment of such a job ends its processes.
+    runtime_.needs_launch = true;
+    launch_check_expiry_.reset();
+  }
   exit_timer_.cancel();
   exit_timeout_ = {};
   placer_.handle_job_stop();
@@ -323,7 +334,13 @@ void Job::handle_event(const wire::TaskEventT& event) {
   switch (event.kind) {
     case wire::TaskEventKind::kStdout:
     case wire::TaskEventKind::kStderr:
-      append_task_output(event);
+      output_.append_output(event.task_index, event.kind == wire::TaskEventKind::kStderr, event.text);
+      break;
+    case wire::TaskEventKind::kWriterKilled:
+      record_.has_killed_writer = true;
+      output_.flush_task(event.task_index);
+      output_.append_notice(fmt::format(
+          "a child of task {} outlived it and was killed, so its output may be incomplete", event.task_index));
       break;
     case wire::TaskEventKind::kStarted:
       record_.startup_seconds = std::max(record_.startup_seconds, to_seconds(clock_.now() - release_time_));
@@ -392,7 +409,7 @@ wire::JobRecordT Job::copy_record(size_t max_output_size, uint64_t output_offset
 }
 
 wire::JobRecordT Job::capture_record(size_t max_output_size) const {
-  wire::JobRecordT record = copy_record(max_output_size);
+  wire::JobRecordT record = copy_record(record_.is_removed ? 0 : max_output_size);
   record.generation = messenger_.get_generation();
   if (is_ending()) {
     record.state = runtime_.next_state;
@@ -405,9 +422,7 @@ wire::JobRecordT Job::capture_record(size_t max_output_size) const {
   } else if (!runtime_.is_stopped) {
     const bool are_all_done = std::ranges::all_of(record.tasks, is_task_done);
     interrupt_step(record, std::max(get_end_step_index(record), are_all_done ? 0 : runtime_.end_step_index));
-    if (record.state == JobState::kRunning) {
-      add_interrupted_lines(record);
-    }
+    record.repeats_step = record.state == JobState::kRunning;
   }
   return record;
 }

@@ -75,6 +75,8 @@ class Job : public AsyncScope {
 
   /// Kills the processes, then leaves the job failed. Does nothing if it has failed or is done.
   void fail_job(std::string reason);
+  /// Requires a job that is done or failed.
+  void mark_removed() { record_.is_removed = true; }
   void request_pause();
   bool is_pause_requested() const { return runtime_.is_pause_requested; }
   /// Whether the processes are being ended for a pause, which can then not be withdrawn.
@@ -180,11 +182,6 @@ class Job : public AsyncScope {
   /// Removes the ascending `hosts` from the present round, and from all later ones.
   void bypass_finished_hosts(const std::vector<NodeId>& hosts);
 
-  // job_repeated_output.cc: the lines that a step prints again after a restore.
-  void append_task_output(const wire::TaskEventT& event);
-  /// `record` repeats its step.
-  void add_interrupted_lines(wire::JobRecordT& record) const;
-
   // job_reader.cc: backpressure from the attached reader.
   bool is_output_blocked() const;
   void notify_if_output_unblocked();
@@ -271,9 +268,6 @@ class Job : public AsyncScope {
   std::optional<TimePoint> creation_time_;
   wire::JobRecordT record_;
   OutputLog output_;
-  /// The first lines that the tasks have printed in step `output_step_index_` since the last stop.
-  std::vector<uint64_t> step_line_hashes_;
-  uint64_t output_step_index_ = 0;
   /// Its `hosts` are empty.
   wire::JobRuntimeT runtime_;
   /// The sequence of the last TaskReport from each host.
@@ -332,6 +326,7 @@ class Job : public AsyncScope {
   TimePoint release_time_ = clock_.now();
   /// When this home got the job, or last learned that a step had ended.
   TimePoint progress_time_ = clock_.now();
+  uint64_t release_step_index_ = record_.step_index;
   StepTimer step_timer_;
   YieldSchedule yield_schedule_;
   ProgressTable progress_;

@@ -36,7 +36,7 @@ void Job::release_round(bool is_collective, std::span<const wire::NeighborEdge> 
 void Job::release_stopped_job() {
   step_timer_.record_release(clock_.now());
   release_time_ = clock_.now();
-  step_line_hashes_.clear();  // A task does not repeat what it did before a yield.
+  release_step_index_ = record_.step_index;
   runtime_.is_stopped = false;
   runtime_.is_yielded = false;
   runtime_.needs_launch = false;

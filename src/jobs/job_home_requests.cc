@@ -68,6 +68,14 @@ Result<bool> apply_action(Job& job, wire::JobAction action, bool is_started) {
     job.fail_job(kCancelledReason);
     return is_finished(job);
   }
+  if (action == wire::JobAction::kRemove) {
+    if (!is_finished(job)) {
+      return make_error(ErrorCode::kConflict, "job '{0}' has not finished: run `floe cancel {0}` first",
+                        record.request->name);
+    }
+    job.mark_removed();
+    return true;
+  }
   if (action > wire::JobAction::MAX) {
     return make_error(ErrorCode::kInvalidArgument, "unknown job action {}", static_cast<int>(action));
   }
@@ -210,16 +218,19 @@ Future<wire::JobSummaryT> JobHome::control_job(wire::ControlJobRequestT request)
     }
     Job* job = find_job(request.name);
     co_await check_not_superseded(job, request.ticket.id());
-    if (job == nullptr || job_id.value_or(job->get_record().id) != job->get_record().id) {
+    if (job == nullptr || job_id.value_or(job->get_record().id) != job->get_record().id ||
+        (job->get_record().is_removed && !is_recorded(job))) {
       co_return make_not_found_error(request.name);
     }
-    const bool is_resume = request.action >= wire::JobAction::kResume;
+    const bool is_resume =
+        request.action == wire::JobAction::kResume || request.action == wire::JobAction::kResumeAcceptingProgram;
     if (is_resume && !job_id && !is_recorded(job) && job->is_pausing()) {
       co_await wait_for_change(deadline);
       continue;
     }
     const bool is_started = std::exchange(job_id, job->get_record().id).has_value() || is_recorded(job);
-    if (!is_started && (request.action == wire::JobAction::kCancel || job->get_record().state <= JobState::kPaused)) {
+    if (!is_started && (request.action == wire::JobAction::kCancel || request.action == wire::JobAction::kRemove ||
+                        job->get_record().state <= JobState::kPaused)) {
       job->record_request(request.ticket.id(),
                           is_resume && (job->get_record().state == JobState::kPaused || job->is_pause_requested()));
     }
@@ -247,6 +258,9 @@ Future<wire::ListTasksReplyT> JobHome::list_tasks(std::string name) {
     co_await explain_absence(name);
   }
   Job* job = find_job(name);
+  if (job->get_record().is_removed) {
+    co_return make_not_found_error(name);
+  }
   co_return co_await job->list_tasks();
 }
 
@@ -257,6 +271,9 @@ Future<wire::WatchJobReplyT> JobHome::watch_job(wire::WatchJobRequestT request) 
       co_await explain_absence(request.name);
     }
     Job* job = find_job(request.name);
+    if (job->get_record().is_removed) {
+      co_return make_not_found_error(request.name);
+    }
     const OutputLog& output = job->get_output();
     const std::vector<wire::OutputRestore>& restores = job->get_record().output_restores;
     request.cursor = std::min({request.cursor, output.get_end_offset(),

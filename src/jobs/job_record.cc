@@ -146,7 +146,9 @@ wire::JobSummaryT summarize_record(const wire::JobRecordT& record) {
           .state = record.state,
           .step_index = record.step_index,
           .task_count = record.request->task_count,
-          .reason = record.state == wire::JobState::kRunning ? "" : record.reason};
+          .reason = record.state == wire::JobState::kRunning ? "" : record.reason,
+          .has_killed_writer = record.has_killed_writer,
+          .is_removed = record.is_removed};
 }
 
 void set_task_progress(wire::TaskRecord& task, wire::TaskProgress progress) {

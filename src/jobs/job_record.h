@@ -19,7 +19,6 @@ inline constexpr uint32_t kMaxTaskCount = 16384;
 inline constexpr uint32_t kMaxTasksPerNode = 256;
 /// The program, arguments, environment and directory together.
 inline constexpr size_t kMaxCommandSize = size_t{1} << 20;
-inline constexpr uint64_t kUnknownStepIndex = UINT64_MAX;
 inline constexpr uint32_t kJobSnapshotVersion = 1;
 
 /// Checks what does not depend on the cluster.

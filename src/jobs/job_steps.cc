@@ -25,11 +25,13 @@ void Job::advance_step_index(uint64_t step_index) {
     record_.step_index = step_index;
     progress_time_ = clock_.now();
     record_.started_tasks.clear();
-    record_.interrupted_line_hashes.clear();
   }
 }
 
 uint64_t Job::get_window_size() const {
+  if (record_.request->replaces_processes) {
+    return 1;
+  }
   if (runtime_.has_neighbors) {
     return step_window_.get_size() + 1;  // So they never wait for the home, however long a step is.
   }

@@ -52,16 +52,8 @@ bool LocalTask::launch_process(TaskLauncher& launcher, uint64_t job_id, const wi
   set_variable(command.environment, kTaskTokenVariable, token_);
   TaskCallbacks callbacks;
   callbacks.on_output = [this](bool is_stderr, std::string_view text) {
-    reports_.push_event(index_, is_stderr ? wire::TaskEventKind::kStderr : wire::TaskEventKind::kStdout, text,
-                        std::exchange(output_step_index_, std::nullopt).value_or(kUnknownStepIndex));
+    reports_.push_event(index_, is_stderr ? wire::TaskEventKind::kStderr : wire::TaskEventKind::kStdout, text);
   };
-  if (request.is_restartable) {
-    callbacks.on_readable = [this](uint64_t inode) {
-      if (stage_ == Stage::kStarting || (stage_ <= Stage::kDone && std::ranges::count(drained_inodes_, inode) > 0)) {
-        output_step_index_ = get_step_index();
-      }
-    };
-  }
   callbacks.on_exit = [this, &launcher, job_id, &request, local_task_count,
                        on_exit = std::move(on_exit)](ExitStatus status) mutable {
     // Only floe_run_task makes a process ignore the node's SIGTERM, and the code before it may run again.
@@ -74,6 +66,7 @@ bool LocalTask::launch_process(TaskLauncher& launcher, uint64_t job_id, const wi
     report_exit(status);
     std::exchange(on_exit, nullptr)();
   };
+  callbacks.is_retired = [this] { return stage_ == Stage::kRetired; };
   callbacks.wait_for_capacity = [this] { return reports_.wait_for_capacity(); };
   Result<std::unique_ptr<TaskProcess>> process = launcher.launch(command, std::move(callbacks));
   if (!process) {
@@ -114,6 +107,11 @@ void LocalTask::retire_process(bool must_kill) {
 }
 
 void LocalTask::report_exit(ExitStatus status) {
+  // The next process of a stopped task starts its helpers again, but nothing replaces the data in a filter.
+  if (stage_ == Stage::kRetired ? status.has_killed_filter && status.has_killed_writer
+                                : status.is_success() && (status.has_killed_filter || status.has_killed_writer)) {
+    reports_.push_event(index_, wire::TaskEventKind::kWriterKilled);
+  }
   if (stage_ == Stage::kRetired || stage_ == Stage::kFailed) {
     return;
   }
@@ -185,7 +183,6 @@ Future<wire::JoinGroupReplyT> LocalTask::handle_join_request(ClientId client, wi
   }
   stage_ = Stage::kStepping;
   client_ = client;
-  drained_inodes_ = request.has_neighbors ? std::vector<uint64_t>() : request.output_inodes;
   if (!std::exchange(has_started_, true)) {
     reports_.push_event(index_, wire::TaskEventKind::kStarted);
   }

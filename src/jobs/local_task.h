@@ -95,10 +95,6 @@ class LocalTask {
   std::shared_ptr<const TaskSegment> segment_;
   wire::AssignedTask assignment_;
   std::optional<ClientId> client_;
-  /// The pipes that are empty whenever the task begins a step. One behind a filter such as `tee` is not among them.
-  std::vector<uint64_t> drained_inodes_;
-  /// The step that has printed the output that is about to be read.
-  std::optional<uint64_t> output_step_index_;
   bool has_cut_callback_ = false;
   bool is_in_cut_callback_ = false;
   bool has_callback_failed_ = false;

@@ -100,21 +100,13 @@ void OutputLog::append_output(uint32_t task_index, bool is_stderr, std::string_v
   }
 }
 
-void OutputLog::append_new_lines(uint32_t task_index, bool is_stderr, std::string_view text,
-                                 absl::FunctionRef<bool(std::string_view line)> is_repeated) {
-  while (const size_t size = text.find('\n') + 1) {
-    std::string line;
-    if (auto partial_line = partial_lines_.extract(Stream(task_index, is_stderr))) {
-      line = std::move(partial_line.mapped());
-      partial_byte_count_ -= line.size();
-    }
-    line += text.substr(0, size);
-    text.remove_prefix(size);
-    if (open_line_tasks_[is_stderr ? 1 : 0] == static_cast<int32_t>(task_index) || !is_repeated(line)) {
-      append_output(task_index, is_stderr, line);
+void OutputLog::append_notice(std::string_view text) {
+  for (const bool is_stderr : {false, true}) {
+    if (std::exchange(open_line_tasks_[is_stderr ? 1 : 0], kNoTask) != kNoTask) {
+      append_bytes(is_stderr, "\n");
     }
   }
-  append_output(task_index, is_stderr, text);
+  append_bytes(true, fmt::format("[floe: {}]\n", text));
 }
 
 void OutputLog::set_reader_cursor(std::optional<uint64_t> cursor) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/functional/function_ref.h>
 
 #include <array>
 #include <deque>
@@ -32,9 +31,8 @@ class OutputLog {
   void append_stored(const wire::StoredOutputT& stored);
 
   void append_output(uint32_t task_index, bool is_stderr, std::string_view text);
-  /// The same, but omits each line that `text` completes and for which `is_repeated` returns true.
-  void append_new_lines(uint32_t task_index, bool is_stderr, std::string_view text,
-                        absl::FunctionRef<bool(std::string_view line)> is_repeated);
+  /// Appends a line of Floe's own to stderr, and first ends an unterminated line of either stream.
+  void append_notice(std::string_view text);
   /// Appends the unterminated lines of one task, or of all.
   void flush_task(uint32_t task_index);
   void flush_all_tasks();

@@ -72,8 +72,9 @@ Future<> TaskGroup::assign_tasks(NodeId home, wire::AssignTasksRequestT assignme
   for (const wire::AssignedTask& assigned : assignment.tasks) {
     // A process that an earlier StartTasksRequest still waits for is replaced, since nobody would learn of its failure.
     const auto found = previous_tasks.find(assigned.index());
-    auto previous = found != previous_tasks.end() && found->second->is_stepping() ? previous_tasks.extract(found)
-                                                                                  : Tasks::node_type();
+    auto previous = found != previous_tasks.end() && found->second->is_stepping() && !request_.replaces_processes
+                        ? previous_tasks.extract(found)
+                        : Tasks::node_type();
     std::unique_ptr<LocalTask>& task = tasks_[assigned.index()];
     task = previous ? std::move(previous.mapped())
                     : std::make_unique<LocalTask>(clock_, reports_, messenger_.get_self(), assigned, random_());

@@ -12,5 +12,7 @@ Result<> validate_layout(const wire::OpenRegionRequestT& request);
 /// type, and one below that of `region` describes a part of it.
 /// A view is accepted: bytes, the transpose in the other order, or a shape that only merges or only splits dimensions.
 Result<> check_layout_matches(const wire::RegionT& region, const wire::OpenRegionRequestT& request);
+/// The same for a part that begins at byte `offset`, which must not be inside an element or inside a row of `part`.
+Result<> check_part_matches(const wire::RegionT& region, const wire::OpenRegionRequestT& part, uint64_t offset);
 
 }  // namespace floe

@@ -608,6 +608,7 @@ Future<wire::StatusReplyT> Leader::get_status() {
     add_missing_jobs(context_.get_record(), jobs, status);
     add_job_waits(context_, status);
   }
+  std::erase_if(status.jobs, [](const auto& job) { return job->is_removed; });
   co_return std::move(status);
 }
 

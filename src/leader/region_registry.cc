@@ -2,6 +2,7 @@
 
 #include "base/units.h"
 #include "coherence/region_map.h"
+#include "control/job_state_changes.h"
 #include "control/timing.h"
 #include "leader/array_layout.h"
 #include "leader/capacity.h"
@@ -192,8 +193,10 @@ Future<wire::RegionT> RegionRegistry::open_region(wire::OpenRegionRequestT reque
     co_await check_not_deleted(context_.get_record(), request);
     co_await create_region(request, replaces_import ? existing->creation_id : 0);
   }
-  co_await record_job(request);
-  co_return open_existing_region(context_.get_record(), request);
+  const bool is_inherited = co_await record_job(request);
+  wire::RegionT region = co_await open_existing_region(context_.get_record(), request);
+  region.is_inherited = is_inherited;
+  co_return std::move(region);
 }
 
 wire::RegionCatalogT RegionRegistry::get_catalog() const {
@@ -246,14 +249,14 @@ Future<> RegionRegistry::wait_for_disk_sizes(wire::OpenRegionRequestT request) {
   }
 }
 
-Future<> RegionRegistry::record_job(wire::OpenRegionRequestT request) {
+Future<bool> RegionRegistry::record_job(wire::OpenRegionRequestT request) {
   if (request.job_id == 0) {
-    co_return Ok{};
+    co_return false;
   }
   const AsyncMutex::Lock lock = co_await job_mutex_.lock();
   const wire::RegionT region = co_await open_existing_region(context_.get_record(), request);
   if (is_job_recorded(region, request.job_id)) {
-    co_return Ok{};
+    co_return false;
   }
   RecordWriter::Mutation add_job = [region, job_id = request.job_id](ClusterRecord& record) -> Result<> {
     if (wire::RegionT* live = find_created_region(record, region.name, region.creation_id)) {
@@ -266,7 +269,9 @@ Future<> RegionRegistry::record_job(wire::OpenRegionRequestT request) {
   if (region.job_ids.size() >= kJobCountThreshold) {
     run_in_background("removing the ended jobs of a region", remove_ended_jobs(region));
   }
-  co_return Ok{};
+  co_return !region.job_ids.empty() && std::ranges::none_of(region.job_ids, [this](uint64_t job_id) {
+    return is_job_unfinished(context_.get_record(), job_id);
+  });
 }
 
 Future<> RegionRegistry::remove_ended_jobs(wire::RegionT region) {

@@ -21,7 +21,8 @@ class RegionRegistry : public AsyncScope {
   Future<> create_region(wire::OpenRegionRequestT request, uint64_t replaced_import_id);
   /// Completes once the reports show that the region of `request` fits, or show for certain that it does not.
   Future<> wait_for_disk_sizes(wire::OpenRegionRequestT request);
-  Future<> record_job(wire::OpenRegionRequestT request);
+  /// Returns `Region.is_inherited`.
+  Future<bool> record_job(wire::OpenRegionRequestT request);
   Future<> remove_ended_jobs(wire::RegionT region);
   // These two need the stop permit, under which no job moves between homes.
   Future<wire::FindRegionUsersReplyT> find_users(wire::RegionT region);

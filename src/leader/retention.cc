@@ -25,7 +25,7 @@ using RestartCuts = std::map<CutId, wire::JobSummaryT>;
 
 bool needs_earlier_cut(const wire::JobSummaryT& job) {
   return job.state == wire::JobState::kInterrupted ||
-         (job.state == wire::JobState::kFailed && job.reason != "cancelled");
+         (job.state == wire::JobState::kFailed && job.reason != "cancelled" && !job.is_removed);
 }
 
 /// Returns the parent of each retained cut.

@@ -55,10 +55,12 @@ RegionService::RegionService(wire::Router& router, wire::ClientDispatcher& clien
     if (opened == exports_.end()) {
       return make_ended_export_error();
     }
-    return check_layout_matches(opened->second->region, {.size = request.size,
-                                                         .element_type = request.element_type,
-                                                         .shape = request.shape,
-                                                         .is_column_major = request.is_column_major});
+    return check_part_matches(opened->second->region,
+                              {.size = request.size,
+                               .element_type = request.element_type,
+                               .shape = request.shape,
+                               .is_column_major = request.is_column_major},
+                              request.offset);
   });
 }
 

@@ -169,3 +169,36 @@ def test_fortran_allreduce_changes_only_its_section(installation, shared_cluster
 
 def test_fortran_reports_bad_extents_in_status(installation, shared_cluster, array_arguments):
     installation.run(array_arguments, "refusals", socket=shared_cluster.get_socket(0))
+
+
+@pytest.mark.parametrize("order", "CF")
+def test_part_of_a_snapshot_is_refused_or_is_that_block_of_the_array(run_script, order):
+    run_script(f"""
+        import itertools
+        client = floe.connect()
+        for shape in [(3, 6), (4, 4), (3, 2, 4), (2, 1, 4), (1, 3, 4), (4, 2, 1), (2, 2, 2, 2)]:
+            name = f"blocks {order} {{shape}}"
+            array = client.open_array(name, shape, order="{order}")
+            array[:] = np.arange(array.size).reshape(shape)
+            with floe.open_snapshot(name, floe.NOW) as snapshot:
+                for part in itertools.product(*(range(1, extent + 1) for extent in shape)):
+                    expected = array[tuple(map(slice, part))]
+                    if expected.flags["{order}_CONTIGUOUS"]:
+                        assert np.array_equal(snapshot.read(part, order="{order}"), expected), (shape, part)
+                    else:
+                        pytest.raises(floe.InvalidArgumentError, snapshot.read, part, order="{order}")
+    """)
+
+
+def test_part_of_a_snapshot_begins_at_a_row_and_at_an_element(run_script):
+    run_script("""
+        array = floe.connect().open_array("offsets", (3, 100))
+        array[:] = np.arange(300).reshape(3, 100)
+        with floe.open_snapshot("offsets", floe.NOW) as snapshot:
+            assert np.array_equal(snapshot.read((2, 100), offset=800), array[1:])
+            assert snapshot.read(2, offset=80).tolist() == [10, 11]
+            for shape, offset in [((2, 100), 80), ((1, 100), 8), (2, 4)]:
+                with pytest.raises(floe.InvalidArgumentError, match="must be a multiple"):
+                    snapshot.read(shape, offset=offset)
+            pytest.raises(floe.InvalidArgumentError, snapshot.read, (3, 1), order="F")
+    """)

@@ -3,6 +3,7 @@
 import os
 import select
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -102,7 +103,9 @@ def hung_client(cluster, faulty_client, exchange_word, tmp_path):
 
 
 def test_client_that_hangs_in_munmap_blocks_no_shutdown(cluster, hung_client, exchange_word):
+    start_time = time.monotonic()
     cluster.run("down")
+    assert time.monotonic() - start_time < 50  # `floe down` waits 60 s for a process that cannot exit.
     cluster.power_on()
     assert exchange_word(2, 0) == 2
 

@@ -19,8 +19,7 @@ print("blocked" if reader.is_alive() else "returned")
 """
 
 
-@pytest.mark.parametrize("call", ["client.read(array, 0.1)", pytest.param(
-    "client.write(array, 1, 0.1)", marks=pytest.mark.xfail(reason="K24: only the node can end a write", strict=True))])
+@pytest.mark.parametrize("call", ["client.read(array, 0.1)", "client.write(array, 1, 0.1)"])
 def test_a_transfer_returns_by_its_timeout_on_a_starved_node(installation, cluster, call):
     cluster.create(1)
     command = ["env", f"FLOE_LIBRARY={installation.prefix}/lib/libfloe.so", installation.python, "-uc"]
@@ -29,6 +28,29 @@ def test_a_transfer_returns_by_its_timeout_on_a_starved_node(installation, clust
     cluster.pause_nodes(0)
     print(file=reader.stdin, flush=True)
     assert reader.stdout.readline() == "returned\n"
+
+
+@pytest.mark.parametrize("size", [4096, 8 << 20])
+def test_unanswered_write_has_an_unknown_outcome_and_disturbs_no_later_call(installation, cluster, size):
+    script = f"""
+client = floe.connect()
+array = client.open_array("array", {size}, "u1")
+input("ready\\n")
+pytest.raises(floe.OutcomeUnknownError, client.write, array, 1, 0.1)
+input("returned\\n")
+client.write(array, 2)
+assert (client.read(array) == 2).all()
+"""
+    cluster.create(1, node_timeout="60s")
+    command = ["env", f"FLOE_LIBRARY={installation.prefix}/lib/libfloe.so", installation.python, "-uc"]
+    writer = cluster.start_client(0, *command, PYTHON_PREAMBLE + script)
+    assert writer.stdout.readline() == "ready\n"
+    cluster.pause_nodes(0)
+    print(file=writer.stdin, flush=True)
+    assert select.select([writer.stdout], [], [], 30)[0] and writer.stdout.readline() == "returned\n"
+    cluster.resume_nodes(0)
+    print(file=writer.stdin, flush=True)
+    assert writer.wait(timeout=100) == 0
 
 
 def test_late_replies_to_reads_disturb_no_later_call(installation, cluster):

@@ -8,6 +8,7 @@ import pytest
 
 from harness import get_program, wait_until
 from harness.namespaces import create_mount_namespace
+from harness.processes import signal_sessions
 
 
 def test_task_can_terminate_its_forked_child_while_the_node_exits(cluster, jobs):
@@ -79,13 +80,12 @@ def test_sigterm_to_a_machine_keeps_the_output_of_a_wrapped_task(installation, c
         return sorted((result.stdout + result.stderr).replace("x" * 100_000, "output").splitlines())
 
     wait_until(lambda: marker.exists() and len(list_lines()) == 10, "the output of steps 0 to 4 arrives")
-    os.killpg(cluster.get_process_group(3), signal.SIGTERM)
+    cluster.signal_machines(signal.SIGTERM, 3)
     cluster.run("wait", "job")
     assert list_lines() == sorted(line for index in range(21) for line in (f"{index} output", f"error {index}"))
 
 
-@pytest.mark.xfail(reason="H347: SIGTERM to a node's process group ends the filter of a task's output", strict=True)
-def test_sigterm_to_a_machine_keeps_the_file_of_an_output_filter_whole(installation, cluster, tmp_path):
+def test_sigterm_to_a_node_group_keeps_the_file_of_an_output_filter_whole(installation, cluster, tmp_path):
     cluster.create(4)
     marker, log = tmp_path / "is_waiting", tmp_path / "log"
     command = ["bash", "-c", '"$@" | tee -a "$0"', log, installation.python, "-c", MODEL, marker]
@@ -112,7 +112,7 @@ def test_task_ignores_the_sigterm_of_a_node_whose_directory_is_read_only(cluster
         run_in_namespace("mount", "--bind", directory / "disk", directory / "disk")
         run_in_namespace("mount", "--rbind", directory, directory)
         run_in_namespace("mount", "-o", "remount,bind,ro", directory)
-    os.killpg(cluster.get_process_group(3), signal.SIGTERM)
+    cluster.signal_machines(signal.SIGTERM, 3)
     wait_until(lambda: cluster.get_status()["nodes"][3]["state"] != "active", "node 3 begins to leave")
     (jobs.directory / "may_continue").touch()
     cluster.wait_for_step("job", 10)
@@ -163,12 +163,15 @@ WORKER_MODEL = textwrap.dedent("""
 """)
 
 
+def signal_session(session, signal_number):
+    signal_sessions({session}, signal_number)
+
+
 @pytest.mark.parametrize("method, send_signal", [
-    ("fork", os.killpg),
-    ("spawn", os.killpg),
-    ("forkserver", os.kill),  # The worker's parent is not the process that terminates it.
-    pytest.param("exec", os.killpg, marks=pytest.mark.xfail(
-        reason="L232: SIGTERM to a node's process group ends children that have not loaded libfloe", strict=True)),
+    ("fork", signal_session),
+    ("spawn", signal_session),
+    ("forkserver", os.killpg),  # The worker's parent is not the process that terminates it.
+    ("exec", os.killpg),
 ])
 def test_sigterm_to_a_machine_spares_the_workers_of_a_task(installation, cluster, tmp_path, method, send_signal):
     cluster.create(4)

@@ -22,7 +22,7 @@ def test_sigterm_to_a_machine_during_the_start_of_a_resumed_task_keeps_the_job(c
     cluster.run("resume", "job")
     wait_until((tmp_path / "is_starting").exists, "the task starts")
     group = cluster.get_process_group(3)
-    os.killpg(group, signal.SIGTERM)
+    cluster.signal_machines(signal.SIGTERM, 3)
     wait_until(lambda: group not in list_live_groups(), "node 3 exits")
     cluster.wait_for_step("job", cluster.get_job("job")["step_index"] + 5)
 
@@ -41,7 +41,7 @@ def test_sigterm_to_a_machine_during_the_first_start_of_a_model_keeps_the_job(in
     options = ["--background", "--name=job", "--tasks=1", "--on=3"]
     installation.run_job(cluster.directory, *options, "--", installation.python, "-c", source, marker)
     wait_until(marker.exists, "the task starts")
-    os.killpg(cluster.get_process_group(3), signal.SIGTERM)
+    cluster.signal_machines(signal.SIGTERM, 3)
     cluster.run("wait", "job")
 
 
@@ -53,21 +53,21 @@ def test_failed_restart_of_a_task_after_sigterm_ends_its_job_and_its_node(cluste
     cluster.run("run", "--background", "--name=job", "--tasks=1", "--on=3", "--restartable", "--", program)
     wait_until(lambda: not program.exists(), "the task starts")
     group = cluster.get_process_group(3)
-    os.killpg(group, signal.SIGTERM)
+    cluster.signal_machines(signal.SIGTERM, 3)
     assert "could not be started" in cluster.run("wait", "job", exit_code=1).stderr
     wait_until(lambda: group not in list_live_groups(), "node 3 exits")
     cluster.run("checkpoint")
 
 
-@pytest.mark.xfail(reason="L132: SIGTERM fails a new job whose program has not loaded libfloe", strict=True)
-def test_sigterm_to_a_machine_during_the_first_start_of_a_task_keeps_the_job(cluster, tmp_path):
+def test_sigterm_to_a_node_group_during_the_first_start_of_a_task_keeps_the_job(cluster, tmp_path):
     cluster.create(4)
-    marker = tmp_path / "has_started"
-    script = '[ -e "$0" ] || { touch "$0"; exec sleep 1000; }'
+    marker = tmp_path / "starts"
+    script = 'echo started >> "$0"; until [ -e "$FLOE_EXIT_MARKER" ]; do sleep 0.05; done'
     cluster.run("run", "--background", "--name=job", "--tasks=1", "--on=3", "--", "sh", "-c", script, marker)
     wait_until(marker.exists, "the task starts")
     os.killpg(cluster.get_process_group(3), signal.SIGTERM)
-    assert cluster.run("wait", "job", exit_code=None).returncode == 0
+    cluster.run("wait", "job")
+    assert marker.read_text() == "started\n"
 
 
 @pytest.mark.parametrize("command", [["restore", "--paused"], ["cancel", "job"]], ids=" ".join)

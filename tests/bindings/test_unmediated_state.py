@@ -1,5 +1,6 @@
 """Memory accesses, buffers and code of a program that Floe does not see."""
 
+import platform
 import select
 import signal
 from pathlib import Path
@@ -19,7 +20,7 @@ def program(installation):
 
 @pytest.mark.parametrize(
     "case", ["remove_page", "read_invalid_vector", "block_fence_signal", "block_fence_signal_in_handler",
-             "create_robust_recursive_mutex"]
+             "create_robust_recursive_mutex", "create_robust_mutex"]
 )
 def test_an_invalid_call_is_refused(cluster, program, launcher, case):
     cluster.create(1)
@@ -64,14 +65,56 @@ def test_calls_of_a_client_at_fixed_addresses_are_trapped(cluster, fixed_address
     assert cluster.start_client(0, *launcher, fixed_address_program, case).wait(timeout=20) == 0
 
 
-@pytest.mark.xfail(reason="K15: an unprivileged process may get no filter for its inline calls", strict=False)
-@pytest.mark.parametrize("launcher", ["unprivileged"], indirect=True)
-def test_an_inline_call_with_a_computed_number_is_refused(cluster, installation, launcher, tmp_path):
+@pytest.mark.parametrize("case", ["remove_page", "read_vector_inline"])
+def test_an_inline_call_with_a_computed_number_is_trapped(cluster, installation, launcher, tmp_path, case):
     source = tmp_path / "computed_calls.c"
     source.write_text(f'#include "{SOURCE.name}"\n')
     program = installation.compile_program(source, "-D_GNU_SOURCE", "-O0", f"-I{SOURCE.parent}")
     cluster.create(1)
-    assert cluster.start_client(0, *launcher, program, "remove_page").wait(timeout=20) == 0
+    assert cluster.start_client(0, *launcher, program, case).wait(timeout=20) == 0
+
+
+@pytest.mark.xfail(reason="K15: an unprivileged process gets no filter for a library that opens no region", strict=True)
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="has x86-64 assembly")
+@pytest.mark.parametrize("launcher", ["unprivileged"], indirect=True)
+def test_an_inline_call_in_another_library_is_refused(installation, shared_cluster, launcher, tmp_path):
+    (tmp_path / "calls.c").write_text("""
+        long remove_page(long address) {
+          long result = 28; /* SYS_madvise, with MADV_REMOVE. */
+          __asm__ volatile("syscall" : "+a"(result) : "D"(address), "S"(4096), "d"(9) : "rcx", "r11", "memory");
+          return result;
+        }
+    """)
+    installation.run("cc", "-shared", "-fPIC", tmp_path / "calls.c", "-o", tmp_path / "calls.so")
+    source = f"""if True:
+        import ctypes, errno, floe
+        library = ctypes.CDLL("{tmp_path}/calls.so")
+        array = floe.connect().open_array("other library", 512)
+        assert library.remove_page(ctypes.c_long(array.ctypes.data)) == -errno.EINVAL
+    """
+    installation.run(*launcher, installation.python, "-c", source, socket=shared_cluster.get_socket(0))
+
+
+def test_a_region_cannot_be_registered_with_a_device(installation, shared_cluster, tmp_path):
+    (tmp_path / "device.c").write_text("""
+        void* ibv_reg_mr(void* domain, void* address, unsigned long size, int access) { return address; }
+        int cudaHostRegister(void* address, unsigned long size, unsigned flags) { return flags; }
+    """)
+    (tmp_path / "register.c").write_text("""
+        #include <floe/floe.h>
+        void* ibv_reg_mr(void* domain, void* address, size_t size, int access);
+        int cudaHostRegister(void* address, size_t size, unsigned flags);
+        int main(void) {
+          floe_client* client;
+          floe_region region;
+          return floe_connect(NULL, &client) || floe_open_region(client, "device", 4096, &region) ||
+                 ibv_reg_mr(NULL, region.address, 8, 0) != NULL || ibv_reg_mr(NULL, &region, 8, 0) != &region ||
+                 cudaHostRegister(region.address, 8, 0) != 1 || cudaHostRegister(&region, 8, 7) != 7;
+        }
+    """)
+    installation.run("cc", "-shared", "-fPIC", tmp_path / "device.c", "-o", tmp_path / "libdevice.so")
+    program = installation.compile_program(tmp_path / "register.c", str(tmp_path / "libdevice.so"))
+    assert "ibv_reg_mr" in installation.run(program, socket=shared_cluster.get_socket(0)).stderr
 
 
 def test_a_thread_that_blocks_every_signal_reads_no_stale_page(cluster, program):
@@ -88,6 +131,11 @@ def test_a_thread_that_blocks_every_signal_reads_no_stale_page(cluster, program)
         reader.send_signal(signal.SIGCONT)
     assert "stale\n" not in [reader.stdout.readline() for reader in readers
                              if select.select([reader.stdout], [], [], 0.2)[0]]
+
+
+def test_a_thread_has_its_lease_timer_before_its_function_runs(cluster, program):
+    cluster.create(1)
+    assert cluster.start_client(0, program, "start_threads").wait(timeout=100) == 0
 
 
 def test_a_recursive_mutex_excludes_a_thread_with_the_same_id(cluster, program):
@@ -146,16 +194,19 @@ def test_a_changed_module_pauses_the_restored_job(cluster, jobs):
 
 
 def repeat_step(cluster, jobs):
-    """Returns the job's output after a freeze in mid-step and a power-on."""
+    """Returns the job's stdout after a freeze in mid-step and a power-on, and checks the marker on its stderr."""
     jobs.wait_for_file("has_printed")
     cluster.run("down")
     jobs.create_files("job.done")
     cluster.power_on()
     cluster.run("wait", "job")
-    return cluster.run("logs", "job").stdout
+    logs = cluster.run("logs", "job")
+    assert logs.stderr == "[floe: a cut interrupted step 5, which runs again and may repeat its lines]\n"
+    return logs.stdout
 
 
-def check_output_of_repeated_step(cluster, jobs, node_count, setup=""):
+@pytest.mark.parametrize("node_count, setup", [(2, ""), (1, "pipe = os.popen('cat', 'w'); os.dup2(pipe.fileno(), 1)")])
+def test_repeated_step_is_marked_and_loses_no_line(cluster, jobs, node_count, setup):
     cluster.create(node_count, deadline="15s")
     step = """
         print(task.step_index, flush=True)
@@ -164,12 +215,7 @@ def check_output_of_repeated_step(cluster, jobs, node_count, setup=""):
             wait_for_file("job.done")
     """
     jobs.start_job("job", "--tasks=2", "--restartable", setup=setup, step=step)
-    assert repeat_step(cluster, jobs) == "".join(f"{step_index}\n" * 2 for step_index in range(6))
-
-
-@pytest.mark.parametrize("node_count", [1, 2])
-def test_a_step_that_a_freeze_interrupts_prints_its_lines_once(cluster, jobs, node_count):
-    check_output_of_repeated_step(cluster, jobs, node_count)
+    assert sorted(repeat_step(cluster, jobs).split()) == sorted("0123455" * 2)
 
 
 def test_repeated_step_keeps_the_lines_of_work_that_it_skips(cluster, jobs):
@@ -178,17 +224,12 @@ def test_repeated_step_keeps_the_lines_of_work_that_it_skips(cluster, jobs):
         if exists("has_printed"):
             print("converged")
         elif task.step_index == 5:
-            print("result", "converged", "converged", sep=os.linesep, flush=True)
+            print("result", "converged", sep=os.linesep, flush=True)
             open("has_printed", "w")
             wait_for_file("job.done")
     """
     jobs.start_job("job", "--tasks=1", "--restartable", step=step)
-    assert repeat_step(cluster, jobs) == "result\n" + "converged\n" * 3
-
-
-@pytest.mark.xfail(reason="K22: a repeated step repeats output that passes through a filter", strict=False)
-def test_filtered_output_of_a_repeated_step_appears_once(cluster, jobs):
-    check_output_of_repeated_step(cluster, jobs, 1, setup="pipe = os.popen('cat', 'w'); os.dup2(pipe.fileno(), 1)")
+    assert repeat_step(cluster, jobs) == "result\n" + "converged\n" * 2
 
 
 @pytest.mark.xfail(reason="K30: a step that never ends blocks every checkpoint", strict=True)

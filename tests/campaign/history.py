@@ -51,6 +51,7 @@ class Status(enum.IntEnum):
     UNAVAILABLE = 4
     ROLLED_BACK = 5
     DISCONNECTED = 6
+    OUTCOME_UNKNOWN = 8
     PENDING = 100
     BUS_ERROR = 101
     TORN_BLOCK = 102

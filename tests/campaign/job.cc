@@ -65,7 +65,7 @@ int main(int argument_count, char** arguments) {
     Job job{static_cast<uint64_t*>(region.address), std::stoull(arguments[1])};
     status = floe_run_task(client, run_step, &job);
   }
-  if (status != FLOE_OK) {
+  if (status != FLOE_OK && status != FLOE_STOPPED) {
     fprintf(stderr, "campaign_job: status %d: %s\n", status, floe_get_last_error());
     return 1;
   }

@@ -177,7 +177,8 @@ class Recorder {
       operation.status = access_word(page_words + kWordsPerPage - slot, operation);
     }
     log_.end_operation(operation);
-    is_connected_ = operation.status == FLOE_OK || operation.status == FLOE_UNAVAILABLE;
+    is_connected_ =
+        operation.status == FLOE_OK || operation.status == FLOE_UNAVAILABLE || operation.status == FLOE_OUTCOME_UNKNOWN;
     return operation.status == FLOE_OK;
   }
 

@@ -193,7 +193,9 @@ int main(int argument_count, char** arguments) {
   const std::array<uint32_t, 2> neighbors = list_neighbors(task_index, task_count);
   check_status(floe_set_neighbors(client, neighbors.data(), 1));  // The second neighbour names this task.
   check_status(floe_set_cut_callback(client, discard_next_band, &stencil));
-  check_status(floe_run_task(client, run_step, &stencil));
+  if (const floe_status status = floe_run_task(client, run_step, &stencil); status != FLOE_STOPPED) {
+    check_status(status);
+  }
   floe_disconnect(client);
   return 0;
 }

@@ -14,9 +14,10 @@ from harness.processes import (
     COMMAND_TIMEOUT_SECONDS,
     Argument,
     get_program,
-    list_live_groups,
+    get_session_by_live_group,
     make_environment,
     run_floe,
+    signal_sessions,
     wait_until,
 )
 
@@ -140,21 +141,25 @@ class LocalCluster:
 
     # Faults
 
+    def signal_machines(self, signal_number: int, *nodes: int) -> None:
+        """Sends the signal to every process of `nodes`, including their tasks."""
+        signal_sessions({self.get_process_group(node) for node in nodes}, signal_number)
+
     def pause_nodes(self, *nodes: int) -> None:
-        for node in nodes:
+        for node in nodes:  # A stopped node starts no task that the search for its processes could miss.
             os.killpg(self.get_process_group(node), signal.SIGSTOP)
+        self.signal_machines(signal.SIGSTOP, *nodes)
 
     def resume_nodes(self, *nodes: int) -> None:
-        for node in nodes:
-            os.killpg(self.get_process_group(node), signal.SIGCONT)
+        self.signal_machines(signal.SIGCONT, *nodes)
 
     def kill_nodes(self, *nodes: int) -> None:
-        """Sends SIGKILL to the process groups of `nodes` and waits until they are gone."""
+        """Sends SIGKILL to the process groups of `nodes` and waits until their sessions are empty."""
         groups = {self.get_process_group(node) for node in nodes}
         for group in groups:
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(group, signal.SIGKILL)
-        wait_until(lambda: groups.isdisjoint(list_live_groups()), f"the processes of nodes {nodes} exit")
+        wait_until(lambda: groups.isdisjoint(get_session_by_live_group().values()), f"nodes {nodes} exit")
         for node in nodes:
             (self.get_node_directory(node) / "pid").unlink()  # The id may be reused, so it must get no later signal.
 

@@ -1,10 +1,11 @@
 """Finds and runs the built programs, and observes processes."""
 
+import contextlib
 import os
 import shlex
 import subprocess
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from pathlib import Path
 from typing import Optional, TypeVar, Union
 
@@ -83,14 +84,30 @@ def read_process_files(name: str) -> Iterator[tuple[int, bytes]]:
                 continue  # The process has exited, or belongs to another account.
 
 
-def list_live_groups() -> set[int]:
+def get_session_by_live_group() -> dict[int, int]:
     """Returns the process groups with a member that is not a zombie. A container's init may never reap zombies."""
-    groups = set()
+    session_by_group = {}
     for _, stat in read_process_files("stat"):
         fields = stat.rpartition(b")")[2].split()
         if fields and (fields[0] not in (b"Z", b"X") or int(fields[17]) > 1):  # The state and the thread count.
-            groups.add(int(fields[2]))
-    return groups
+            session_by_group[int(fields[2])] = int(fields[3])
+    return session_by_group
+
+
+def list_live_groups() -> set[int]:
+    return set(get_session_by_live_group())
+
+
+def signal_sessions(sessions: Collection[int], signal_number: int) -> None:
+    """Sends the signal to every process group of `sessions`, and first to those of their leaders."""
+    groups = set()
+    for process_id in map(int, filter(str.isdigit, os.listdir("/proc"))):
+        with contextlib.suppress(ProcessLookupError):
+            if os.getsid(process_id) in sessions:
+                groups.add(os.getpgid(process_id))
+    for group in sorted(groups, key=lambda group: group not in sessions):
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(group, signal_number)
 
 
 def find_processes_using(directory: Path) -> list[int]:

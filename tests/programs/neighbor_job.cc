@@ -111,7 +111,9 @@ int main(int argc, char** argv) try {
   require(floe_set_neighbors(client, nullptr, 1), FLOE_INVALID_ARGUMENT);
   require(floe_set_neighbors(client, job.neighbors.data(), 2));  // The next task names this one.
   require(floe_set_cut_callback(client, print_cut, nullptr));
-  require(floe_run_task(client, run_step, &job));
+  if (const floe_status status = floe_run_task(client, run_step, &job); status != FLOE_STOPPED) {
+    require(status);
+  }
   require(floe_set_neighbors(client, nullptr, 0), FLOE_INVALID_ARGUMENT);
   return 0;
 } catch (const std::exception& exception) {

@@ -106,7 +106,9 @@ class Workload {
  private:
   void run_mode(Json& report) {
     if (options_.step_count > 0) {
-      require_ok(floe_run_task(client_, &run_step, this));
+      if (const floe_status status = floe_run_task(client_, &run_step, this); status != FLOE_STOPPED) {
+        require_ok(status);
+      }
     } else if (options_.mode == "fill") {
       fill_range(get_slice(0, 1));
     } else if (options_.mode == "verify") {

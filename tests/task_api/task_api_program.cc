@@ -75,8 +75,11 @@ int main(int argument_count, char** arguments) {
                                                         {"poll_yield_flag", poll_yield_flag},
                                                         {"raise_signal", raise_signal}};
   floe_client* client = nullptr;
-  if (floe_connect(nullptr, &client) != FLOE_OK ||
-      floe_run_task(client, steps.at(arguments[argument_count - 1]), nullptr) != FLOE_OK) {
+  floe_status status = floe_connect(nullptr, &client);
+  if (status == FLOE_OK) {
+    status = floe_run_task(client, steps.at(arguments[argument_count - 1]), nullptr);
+  }
+  if (status != FLOE_OK && status != FLOE_STOPPED) {
     std::fprintf(stderr, "%s\n", floe_get_last_error());
     return 1;
   }

@@ -1,6 +1,8 @@
 // The task functions of libfloe in real processes, against the JobService of a single node.
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "jobs/job_service.h"
 #include "jobs/test_job_cluster.h"
 #include "linux/mapping/client_server.h"
@@ -88,7 +90,8 @@ class TaskApiTest : public testing::Test, public TestJobCluster {
   TemporaryDirectory directory_;
   std::string socket_path_ = directory_.get_path() / "socket";
   EventLoop loop_;
-  Random random_{static_cast<uint64_t>(::getpid())};  // Tests that run at once need different task tokens.
+  // Each test needs its own task tokens: the sweeper of another test kills the processes that have its tokens.
+  Random random_{std::random_device()()};
   AbsentNetwork network_;
   wire::Router router_{kSelf, loop_, network_, random_};
   wire::ClientDispatcher clients_;

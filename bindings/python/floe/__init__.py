@@ -12,6 +12,7 @@ from floe._errors import (
     InvalidArgumentError,
     NoSpaceError,
     NotFoundError,
+    OutcomeUnknownError,
     RolledBackError,
     UnavailableError,
 )
@@ -28,6 +29,7 @@ __all__ = [
     "InvalidArgumentError",
     "NoSpaceError",
     "NotFoundError",
+    "OutcomeUnknownError",
     "Reduction",
     "RegionInfo",
     "RolledBackError",

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
 from floe._arrays import Array, Shape, check_dtype, check_shape, count_bytes, get_address, resolve_shape
-from floe._errors import Error, InvalidArgumentError
+from floe._errors import STOPPED_STATUS, Error, InvalidArgumentError
 from floe._layout import RegionInfo, decode_region, encode_layout
 from floe._library import (
     CutCallback,
@@ -204,8 +204,10 @@ class Client:
         status = library.floe_run_task(mapping.handle, library.floe_call_step_procedure, StepProcedure(runner.run_step))
         if runner.exception is not None:
             raise runner.exception
+        if status == STOPPED_STATUS:
+            return False
         mapping.check_status(status)
-        return runner.result is Step.DONE
+        return True
 
 
 def connect(socket_path: SocketPath = None) -> Client:

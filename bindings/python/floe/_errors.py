@@ -29,6 +29,10 @@ class DisconnectedError(Error, ConnectionError):
     """The node is gone. The outcome of a call in progress is unknown."""
 
 
+class OutcomeUnknownError(Error):
+    """The node did not answer a write by its timeout. The write may still take effect."""
+
+
 ERROR_BY_STATUS: dict[int, type[Error]] = {
     1: InvalidArgumentError,
     2: NotFoundError,
@@ -36,4 +40,6 @@ ERROR_BY_STATUS: dict[int, type[Error]] = {
     4: UnavailableError,
     5: RolledBackError,
     6: DisconnectedError,
+    8: OutcomeUnknownError,
 }
+STOPPED_STATUS = 7  # FLOE_STOPPED is no error.

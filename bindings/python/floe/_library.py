@@ -55,7 +55,7 @@ _SIGNATURES: dict[str, list[Any]] = {
     "floe_get_snapshot_size": [c_size_t, c_void_p],
     "floe_get_snapshot_cut": [c_uint64, c_void_p],
     "floe_read_snapshot": [c_int, c_void_p, c_size_t, c_void_p, c_size_t],
-    "floe_check_snapshot_layout": [c_int, c_void_p, c_size_t, c_void_p],
+    "floe_check_snapshot_part": [c_int, c_void_p, c_size_t, c_size_t, c_void_p],
     "floe_get_task_identity": [c_int, c_void_p, c_void_p, c_void_p],
     "floe_set_neighbors": [c_int, c_void_p, c_void_p, c_size_t],
     "floe_set_cut_callback": [c_int, c_void_p, CutCallback, c_void_p],

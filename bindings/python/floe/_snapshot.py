@@ -58,7 +58,7 @@ class Snapshot:
         extents = resolve_shape(shape, element_type, remaining_size)
         layout = encode_layout(element_type.base, extents + element_type.shape, order)
         array = np.empty(extents, element_type, order)
-        check_status(library.floe_check_snapshot_layout(self._handle, array.nbytes, ctypes.byref(layout)))
+        check_status(library.floe_check_snapshot_part(self._handle, offset, array.nbytes, ctypes.byref(layout)))
         check_status(library.floe_read_snapshot(self._handle, offset, get_address(array), array.nbytes))
         return array
 

@@ -5,9 +5,10 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 
-#include <array>
 #include <cmath>
 #include <initializer_list>
+
+#include "ocean/io/degree_units.h"
 
 namespace floe::ocean {
 namespace {
@@ -21,8 +22,8 @@ bool is_one_of(std::string_view text, std::initializer_list<std::string_view> ch
   return absl::c_linear_search(choices, text);
 }
 
-std::string get_normalized_units(const InputFile& file, const VariableInfo& variable) {
-  std::string units = file.get_text_attribute(variable, "units");
+std::string normalize_units(std::string_view text) {
+  std::string units = absl::AsciiStrToLower(std::string(text));
   std::erase_if(units, [](char character) { return absl::StrContains(" ._^*", character); });
   return units;
 }
@@ -38,32 +39,21 @@ DimensionKind classify_name(const std::string& name) {
   return is_one_of(lower_name, {"time", "month", "t"}) ? DimensionKind::kTime : DimensionKind::kOther;
 }
 
-/// Whether `coordinate` is in degrees toward `direction`, such as degrees_west, deg_west or degW for "west".
-/// Other text after it, as in "degrees west to east", names the axis but not its sign, and fails `is_exact`.
-bool has_direction(const InputFile& file, const VariableInfo& coordinate, std::string_view direction,
-                   bool is_exact = false) {
-  const std::string units = file.get_text_attribute(coordinate, "units");
-  return std::ranges::any_of(std::array<std::string_view, 4>{"degrees", "degree", "degs", "deg"}, [&](auto prefix) {
-    std::string suffix = units.starts_with(prefix) ? units.substr(prefix.size()) : "";
-    const bool is_plural = suffix.starts_with('s') && !prefix.ends_with('s');
-    std::erase_if(suffix, [](char character) { return !absl::ascii_isalpha(character); });
-    const bool is_named =
-        suffix.starts_with(direction) &&
-        (!is_exact || is_one_of(suffix.substr(direction.size()), {"", "ward", "wards", "longitude", "latitude"}));
-    return is_named || (suffix == direction.substr(0, 1) && !is_plural);
-  });
+DegreeDirection get_direction(const InputFile& file, const VariableInfo& coordinate) {
+  return parse_degree_units(file.get_cased_attribute(coordinate, "units"));
 }
 
 DimensionKind classify_coordinate(const InputFile& file, const VariableInfo& coordinate) {
-  const std::string units = get_normalized_units(file, coordinate);
+  const std::string units = normalize_units(file.get_text_attribute(coordinate, "units"));
+  const DegreeDirection direction = get_direction(file, coordinate);
   const std::string standard_name = file.get_text_attribute(coordinate, "standard_name");
   if (standard_name.starts_with("grid_") || standard_name.starts_with("projection_")) {
     return DimensionKind::kOther;
   }
-  if (has_direction(file, coordinate, "east") || has_direction(file, coordinate, "west")) {
+  if (direction == DegreeDirection::kEast || direction == DegreeDirection::kWest) {
     return DimensionKind::kLongitude;
   }
-  if (has_direction(file, coordinate, "north") || has_direction(file, coordinate, "south")) {
+  if (direction == DegreeDirection::kNorth || direction == DegreeDirection::kSouth) {
     return DimensionKind::kLatitude;
   }
   if (absl::StrContains(units, "since")) {
@@ -102,11 +92,15 @@ Coordinate find_coordinate(const InputFile& file, const Dimension& dimension) {
 
 /// Returns all of `variable` in degrees east or north.
 Result<std::vector<double>> read_degrees(const InputFile& file, const VariableInfo& variable) {
+  const DegreeDirection direction = get_direction(file, variable);
+  if (direction == DegreeDirection::kUnknown) {
+    return file.make_file_error("coordinate {} has units '{}'; expected degrees east, west, north or south",
+                                variable.name, file.get_cased_attribute(variable, "units"));
+  }
   std::vector<size_t> count(variable.dimensions.size());
   std::ranges::transform(variable.dimensions, count.begin(), &Dimension::length);
   Result<std::vector<double>> values = file.read_values(variable, std::vector<size_t>(count.size()), count);
-  if (values && (has_direction(file, variable, "west", /*is_exact=*/true) ||
-                 has_direction(file, variable, "south", /*is_exact=*/true))) {
+  if (values && (direction == DegreeDirection::kWest || direction == DegreeDirection::kSouth)) {
     std::ranges::transform(*values, values->begin(), std::negate());
   }
   return values;
@@ -172,6 +166,7 @@ Result<GriddedVariable> GriddedVariable::open(const InputFile& file, const Varia
   const Result<const VariableInfo*> info = find_variable(file, query);
   FLOE_RETURN_IF_ERROR(info);
   GriddedVariable variable(file, **info);
+  variable.units_ = query.units.empty() ? variable.get_text_attribute("units") : query.units;
   FLOE_RETURN_IF_ERROR(variable.load_dimensions());
   FLOE_RETURN_IF_ERROR(variable.check_grid());
   return variable;
@@ -260,7 +255,7 @@ Result<> GriddedVariable::check_auxiliary_coordinate(const VariableInfo& coordin
 }
 
 std::optional<double> GriddedVariable::find_unit_factor(std::span<const Unit> units) const {
-  const std::string spelling = get_normalized_units(*file_, *info_);
+  const std::string spelling = normalize_units(units_);
   for (const Unit& unit : units) {
     if (absl::c_linear_search(unit.spellings, spelling)) {
       return unit.factor;

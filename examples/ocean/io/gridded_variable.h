@@ -17,6 +17,7 @@ struct VariableQuery {
   /// Lower-case variable names or CF standard names, the most preferred first.
   std::vector<std::string_view> default_names;
   std::string_view option;  ///< The command-line option that sets `name`, for messages.
+  std::string units;        ///< The user's choice. If it is empty, the `units` attribute applies.
 };
 
 /// The spellings of one unit, in lower case with no spaces, '.', '_', '^' or '*', and its value in SI units.
@@ -39,7 +40,8 @@ class GriddedVariable {
   const Axis& get_latitudes() const { return latitudes_; }
   size_t get_record_count() const { return time_position_ ? info_->dimensions[*time_position_].length : 1; }
 
-  /// Returns the factor of the one of `units` that the `units` attribute names, if any.
+  const std::string& get_units() const { return units_; }
+  /// Returns the factor of the one of `units` that `get_units` names, if any.
   std::optional<double> find_unit_factor(std::span<const Unit> units) const;
 
   /// Reads one time record, ordered by the canonical axes with longitude varying fastest. Missing values are NaN.
@@ -56,6 +58,7 @@ class GriddedVariable {
 
   const InputFile* file_;
   const VariableInfo* info_;
+  std::string units_;
   Axis longitudes_;
   Axis latitudes_;
   // Positions among the variable's dimensions.

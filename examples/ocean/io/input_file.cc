@@ -126,6 +126,10 @@ Result<> InputFile::check_file_size() const {
 }
 
 std::string InputFile::get_text_attribute(const VariableInfo& variable, const char* name) const {
+  return absl::AsciiStrToLower(get_cased_attribute(variable, name));
+}
+
+std::string InputFile::get_cased_attribute(const VariableInfo& variable, const char* name) const {
   const std::string spelling = find_attribute_name(id_, variable, name);
   nc_type type = NC_NAT;
   size_t length = 0;
@@ -142,7 +146,7 @@ std::string InputFile::get_text_attribute(const VariableInfo& variable, const ch
     text = value != nullptr ? value : "";
     nc_free_string(1, &value);
   }
-  return absl::AsciiStrToLower(absl::StripAsciiWhitespace(text));
+  return std::string(absl::StripAsciiWhitespace(text));
 }
 
 Result<std::vector<double>> InputFile::read_numeric_attribute(const VariableInfo& variable, const char* name) const {

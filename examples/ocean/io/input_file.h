@@ -35,6 +35,8 @@ class InputFile {
 
   /// Returns the attribute in lower case with no surrounding space. Empty if it is absent or not text.
   std::string get_text_attribute(const VariableInfo& variable, const char* name) const;
+  /// The same in the file's own case.
+  std::string get_cased_attribute(const VariableInfo& variable, const char* name) const;
 
   /// Reads a hyperslab, and decodes it as the attributes of `variable` describe. A missing value becomes NaN.
   Result<std::vector<double>> read_values(const VariableInfo& variable, const std::vector<size_t>& start,

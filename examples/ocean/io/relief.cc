@@ -40,15 +40,15 @@ Result<bool> is_positive_down(const GriddedVariable& relief, const ReliefOptions
 
 /// Returns the factor that converts a value to a depth in metres.
 Result<double> get_depth_factor(const InputFile& file, const GriddedVariable& relief, const ReliefOptions& options) {
-  const Unit units[] = {{{"", "m", "meter", "meters", "metre", "metres"}, 1},
+  const Unit units[] = {{{"m", "meter", "meters", "metre", "metres"}, 1},
                         {{"km", "kilometer", "kilometers", "kilometre", "kilometres"}, 1000},
                         {{"cm", "centimeter", "centimeters", "centimetre", "centimetres"}, 0.01},
                         {{"ft", "foot", "feet"}, 0.3048},
                         {{"fathom", "fathoms"}, 1.8288}};
   const std::optional<double> factor = relief.find_unit_factor(units);
   if (!factor) {
-    return file.make_file_error("variable {} has units '{}'; expected m, km, cm, feet or fathoms", relief.get_name(),
-                                relief.get_text_attribute("units"));
+    return file.make_file_error("variable {} has units '{}'; set --relief-units to m, km, cm, feet or fathoms",
+                                relief.get_name(), relief.get_units());
   }
   const Result<bool> is_down = is_positive_down(relief, options);
   FLOE_RETURN_IF_ERROR(is_down);
@@ -123,7 +123,8 @@ Result<Basin> read_relief(const ReliefOptions& options) {
              {"rose", "elevation", "z", "topo", "topography", "relief", "altitude", "height", "bath", "bathymetry",
               "depth", "deptho", "surface_altitude", "height_above_mean_sea_level", "sea_floor_depth_below_geoid",
               "sea_floor_depth_below_sea_surface", "sea_floor_depth_below_mean_sea_level"},
-             "--relief-variable"});
+             "--relief-variable",
+             options.units});
   FLOE_RETURN_IF_ERROR(relief);
   if (relief->get_record_count() != 1) {
     return file.make_file_error("variable {} has {} time records; a relief has 1", relief->get_name(),

@@ -33,6 +33,7 @@ struct VectorMean {
 struct WindUnit {
   double factor;
   bool is_stress;
+  bool has_known_sign = true;
 };
 
 double get_magnitude(Vector vector) { return std::sqrt(vector.real() * vector.real() + vector.imag() * vector.imag()); }
@@ -42,9 +43,23 @@ bool is_named_as_stress(const GriddedVariable& variable) {
          absl::StrContains(variable.get_text_attribute("standard_name"), "_stress");
 }
 
-Result<WindUnit> get_wind_unit(const GriddedVariable& variable) {
+/// An upward stress is that of the sea on the air. Returns nothing if neither `options` nor the metadata tell.
+std::optional<bool> is_stress_upward(const GriddedVariable& variable, const WindOptions& options) {
+  for (const std::string& text : {options.stress_positive, variable.get_text_attribute("positive")}) {
+    if (text.starts_with("up") || text.starts_with("down")) {
+      return text.starts_with("up");
+    }
+  }
+  const std::string standard_name = variable.get_text_attribute("standard_name");
+  if (absl::StrContains(standard_name, "upward") || absl::StrContains(standard_name, "downward")) {
+    return absl::StrContains(standard_name, "upward");
+  }
+  return std::nullopt;
+}
+
+Result<WindUnit> get_wind_unit(const GriddedVariable& variable, const WindOptions& options) {
   const InputFile& file = variable.get_file();
-  const Unit velocity_units[] = {{{"", "m/s", "ms-1", "m/sec", "meter/second", "meters/second", "metres/second",
+  const Unit velocity_units[] = {{{"m/s", "ms-1", "m/sec", "meter/second", "meters/second", "metres/second",
                                    "meterspersecond", "metrespersecond", "metersecond-1"},
                                   1},
                                  {{"cm/s", "cms-1", "cm/sec"}, 0.01},
@@ -55,38 +70,91 @@ Result<WindUnit> get_wind_unit(const GriddedVariable& variable) {
   if (const std::optional<double> factor = variable.find_unit_factor(velocity_units)) {
     if (is_named_as_stress(variable)) {
       return file.make_file_error("variable {} is a stress, but has units '{}'; expected Pa, N/m2 or dyn/cm2",
-                                  variable.get_name(), variable.get_text_attribute("units"));
+                                  variable.get_name(), variable.get_units());
     }
     return WindUnit{*factor, false};
   }
   if (const std::optional<double> factor = variable.find_unit_factor(stress_units)) {
-    // An upward stress is that of the sea on the air.
-    return WindUnit{variable.get_text_attribute("positive").starts_with("up") ? -*factor : *factor, true};
+    const std::optional<bool> is_upward = is_stress_upward(variable, options);
+    return WindUnit{is_upward.value_or(false) ? -*factor : *factor, true, is_upward.has_value()};
   }
-  return file.make_file_error("variable {} has units '{}'; expected m/s, cm/s, km/h, knots, Pa, N/m2 or dyn/cm2",
-                              variable.get_name(), variable.get_text_attribute("units"));
+  return file.make_file_error(
+      "variable {} has units '{}'; set --wind-units to m/s, cm/s, km/h, knots, Pa, N/m2 or dyn/cm2",
+      variable.get_name(), variable.get_units());
+}
+
+bool have_same_axes(const GriddedVariable& first, const GriddedVariable& second) {
+  return first.get_longitudes().coordinates == second.get_longitudes().coordinates &&
+         first.get_latitudes().coordinates == second.get_latitudes().coordinates;
 }
 
 Result<> check_same_grid(const InputFile& file, const GriddedVariable& eastward, const GriddedVariable& northward) {
-  if (eastward.get_longitudes().coordinates != northward.get_longitudes().coordinates ||
-      eastward.get_latitudes().coordinates != northward.get_latitudes().coordinates ||
-      eastward.get_record_count() != northward.get_record_count()) {
+  if (!have_same_axes(eastward, northward) || eastward.get_record_count() != northward.get_record_count()) {
     return file.make_file_error("variables {} and {} have different coordinates", eastward.get_name(),
                                 northward.get_name());
   }
   return Ok{};
 }
 
+/// Returns from -1, if the eastward part of `stress` always opposes `double get_wind(size_t index)`, to 1.
+double measure_agreement(const std::vector<VectorMean>& stress, auto get_wind) {
+  double sum = 0;
+  double magnitude = 0;
+  for (size_t index = 0; index < stress.size(); ++index) {
+    if (const double product = stress[index].get_value().real() * get_wind(index); !std::isnan(product)) {
+      sum += product;
+      magnitude += std::abs(product);
+    }
+  }
+  return magnitude > 0 ? sum / magnitude : 0;
+}
+
+/// Atmosphere models write the stress on the air under the same names, and without a sign in the metadata. Fails if
+/// `stress` opposes the file's own wind or, if that is absent or inconclusive, the trade winds and the westerlies.
+Result<> check_stress_direction(const GriddedVariable& eastward, const std::vector<VectorMean>& stress) {
+  constexpr double kMinAgreement = 0.5;
+  const InputFile& file = eastward.get_file();
+  double agreement = 0;
+  const Result<GriddedVariable> wind = GriddedVariable::open(file, {"", {"uwnd", "uas", "eastward_wind", "u"}, "", ""});
+  if (wind && wind->get_name() != eastward.get_name() && have_same_axes(*wind, eastward)) {
+    const Result<std::vector<double>> velocities = wind->read_record(0);
+    FLOE_RETURN_IF_ERROR(velocities);
+    agreement = measure_agreement(stress, [&](size_t index) { return (*velocities)[index]; });
+  }
+  if (std::abs(agreement) < kMinAgreement) {
+    const size_t column_count = eastward.get_longitudes().coordinates.size();
+    agreement = measure_agreement(stress, [&](size_t index) {
+      const double latitude = std::abs(eastward.get_latitudes().coordinates[index / column_count]);
+      if (latitude >= 5 && latitude <= 25) {
+        return -1.0;
+      }
+      return latitude >= 40 && latitude <= 60 ? 1.0 : 0.0;
+    });
+  }
+  if (agreement < -kMinAgreement) {
+    return file.make_file_error(
+        "variable {} opposes the winds; set --stress-positive up if it is the stress on the air, or down if it is that "
+        "on the sea",
+        eastward.get_name());
+  }
+  return Ok{};
+}
+
 /// Stress is quadratic in the wind, so each record is converted before the mean is taken.
 Result<std::vector<VectorMean>> compute_mean_stress(const InputFile& file, const GriddedVariable& eastward,
-                                                    const GriddedVariable& northward) {
-  const Result<WindUnit> eastward_unit = get_wind_unit(eastward);
+                                                    const GriddedVariable& northward, const WindOptions& options) {
+  const Result<WindUnit> eastward_unit = get_wind_unit(eastward, options);
   FLOE_RETURN_IF_ERROR(eastward_unit);
-  const Result<WindUnit> northward_unit = get_wind_unit(northward);
+  const Result<WindUnit> northward_unit = get_wind_unit(northward, options);
   FLOE_RETURN_IF_ERROR(northward_unit);
   if (eastward_unit->is_stress != northward_unit->is_stress) {
     return file.make_file_error("one of variables {} and {} is a velocity and the other a stress", eastward.get_name(),
                                 northward.get_name());
+  }
+  if (eastward_unit->has_known_sign != northward_unit->has_known_sign &&
+      eastward_unit->factor * northward_unit->factor < 0) {
+    return file.make_file_error("only one of variables {} and {} is marked as upward; set --stress-positive up or down",
+                                eastward.get_name(), northward.get_name());
   }
   std::vector<VectorMean> means;
   for (size_t record_index = 0; record_index < eastward.get_record_count(); ++record_index) {
@@ -110,6 +178,9 @@ Result<std::vector<VectorMean>> compute_mean_stress(const InputFile& file, const
       }
       means[index].add_sample(stress, 1);
     }
+  }
+  if (!eastward_unit->has_known_sign) {
+    FLOE_RETURN_IF_ERROR(check_stress_direction(eastward, means));
   }
   return means;
 }
@@ -179,16 +250,18 @@ Result<double> read_winds(const WindOptions& options, Basin& basin) {
   const Result<GriddedVariable> eastward = open_component(
       files, {options.eastward_variable_name,
               {"uwnd", "u10", "uas", "eastward_wind", "taux", "tauu", "surface_downward_eastward_stress", "u"},
-              "--eastward-wind-variable"});
+              "--eastward-wind-variable",
+              options.units});
   FLOE_RETURN_IF_ERROR(eastward);
   const Result<GriddedVariable> northward = open_component(
       files, {options.northward_variable_name,
               {"vwnd", "v10", "vas", "northward_wind", "tauy", "tauv", "surface_downward_northward_stress", "v"},
-              "--northward-wind-variable"});
+              "--northward-wind-variable",
+              options.units});
   FLOE_RETURN_IF_ERROR(northward);
   const InputFile& file = eastward->get_file();
   FLOE_RETURN_IF_ERROR(check_same_grid(file, *eastward, *northward));
-  const Result<std::vector<VectorMean>> stress = compute_mean_stress(file, *eastward, *northward);
+  const Result<std::vector<VectorMean>> stress = compute_mean_stress(file, *eastward, *northward, options);
   FLOE_RETURN_IF_ERROR(stress);
   const double coverage = regrid_stress(*stress, eastward->get_longitudes(), eastward->get_latitudes(), basin);
   if (coverage == 0) {

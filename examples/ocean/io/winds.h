@@ -14,6 +14,9 @@ struct WindOptions {
   std::vector<std::filesystem::path> paths;
   std::string eastward_variable_name;   ///< Empty: a conventional name.
   std::string northward_variable_name;  ///< Empty: a conventional name.
+  std::string units;                    ///< Empty: from the variables' metadata.
+  /// "down" for a stress on the sea, "up" for one on the air. Empty: from the variables' metadata.
+  std::string stress_positive;
 };
 
 /// Sets the stress arrays of `basin` to the time mean of the files' wind stress, interpolated bilinearly. The variables

@@ -115,6 +115,7 @@ void disable_preallocation() {
   // The node may have died before the parent-death signal was set.
   if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != plan.parent_id ||
       ::prctl(PR_SET_CHILD_SUBREAPER, plan.options.kills_descendants ? 1 : 0) != 0 ||
+      (plan.options.has_own_process_group && ::setpgid(0, 0) != 0) ||
       !install_standard_streams(plan.standard_streams) ||
       (!plan.options.cores.empty() && !set_allowed_cores(0, plan.options.cores)) ||
       !std::ranges::all_of(plan.options.resource_limits, set_resource_limit)) {

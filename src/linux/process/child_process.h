@@ -24,7 +24,7 @@ FileDescriptor open_process(pid_t process_id);
 /// Returns a variable of the environment with which the process started, if that is readable.
 std::optional<std::string> read_process_variable(pid_t process_id, std::string_view name);
 
-/// A program that the node runs. It is in the node's process group, starts with default signal dispositions and only
+/// A program that the node runs. It is in the node's session, starts with default signal dispositions and only
 /// its three standard streams, and receives SIGKILL when the event loop's thread ends. For the event loop's thread.
 class ChildProcess : public AsyncScope {
  public:
@@ -39,6 +39,8 @@ class ChildProcess : public AsyncScope {
     int error_descriptor = -1;
     /// Makes `kill` end the processes that the child started, too. The child adopts its orphaned descendants.
     bool kills_descendants = false;
+    /// Otherwise the child is in the node's process group.
+    bool has_own_process_group = false;
     /// The kernel's OOM killer selects the child and its descendants before the node and etcd, whatever their sizes.
     bool is_preferred_oom_victim = false;
     /// The child's `fallocate` fails with EOPNOTSUPP, if the kernel accepts a seccomp filter.

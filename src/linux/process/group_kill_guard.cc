@@ -5,19 +5,23 @@
 
 #include <csignal>
 
-#include "base/check.h"
+#include "base/system_error.h"
 
 namespace floe {
 
-GroupKillGuard::GroupKillGuard() {
+Result<std::unique_ptr<GroupKillGuard>> GroupKillGuard::create(pid_t group_id) {
   std::array<int, 2> descriptors{};
-  FLOE_CHECK(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, descriptors.data()) == 0);
-  sockets_ = {FileDescriptor(descriptors[0]), FileDescriptor(descriptors[1])};
+  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, descriptors.data()) != 0) {
+    return make_system_error("creating the sockets that guard process group {}", group_id);
+  }
+  std::unique_ptr<GroupKillGuard> guard(new GroupKillGuard());
+  guard->sockets_ = {FileDescriptor(descriptors[0]), FileDescriptor(descriptors[1])};
   for (const int descriptor : descriptors) {
-    ::fcntl(descriptor, F_SETOWN, -::getpgrp());
+    ::fcntl(descriptor, F_SETOWN, -group_id);
     ::fcntl(descriptor, F_SETSIG, SIGKILL);
     ::fcntl(descriptor, F_SETFL, O_ASYNC);
   }
+  return guard;
 }
 
 GroupKillGuard::~GroupKillGuard() {

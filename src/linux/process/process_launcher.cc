@@ -5,6 +5,8 @@
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 
+#include <csignal>
+
 #include "base/pipe.h"
 #include "base/system_error.h"
 #include "linux/disk/directory_identity.h"
@@ -18,9 +20,12 @@ namespace floe {
 namespace {
 
 constexpr std::string_view kSocketVariablePrefix = "FLOE_SOCKET=";
-/// How long the descendants of a process that has succeeded may keep writing, not counting the time that they block.
-constexpr Duration kOutputEndTimeout = 1s;
-constexpr Duration kOutputPollInterval = 5ms;
+/// How long a task's descendants may outlive its process. After an exit that SIGTERM may have caused, the node also has
+/// this long to handle its own.
+constexpr Duration kDescendantExitTimeout = 1s;
+/// Replaces that for those that may have output of a process that has succeeded. It excludes the time that they block.
+constexpr Duration kOutputEndTimeout = 10s;
+constexpr Duration kExitPollInterval = 5ms;
 
 /// Passes the bytes of a pipe to `on_output`. It never has a read in flight, so `drain` cannot reorder them.
 class PipeReader : public AsyncScope {
@@ -28,9 +33,6 @@ class PipeReader : public AsyncScope {
   PipeReader(EventLoop& loop, FileDescriptor read_end, bool is_stderr, TaskCallbacks& callbacks)
       : pipe_(loop.get_context(), read_end.release()), is_stderr_(is_stderr), callbacks_(callbacks) {
     ::fcntl(pipe_.native_handle(), F_SETFL, O_NONBLOCK);
-    if (struct stat status{}; ::fstat(pipe_.native_handle(), &status) == 0) {
-      inode_ = status.st_ino;
-    }
     wait_for_text();
   }
 
@@ -40,7 +42,6 @@ class PipeReader : public AsyncScope {
     if (!pipe_.is_open() || ::ioctl(pipe_.native_handle(), FIONREAD, &byte_count) != 0 || byte_count == 0) {
       return 0;
     }
-    callbacks_.on_readable(inode_);
     std::string text(byte_count, '\0');
     text.resize(std::max<ssize_t>(0, ::read(pipe_.native_handle(), text.data(), text.size())));
     callbacks_.on_output(is_stderr_, text);
@@ -73,42 +74,43 @@ class PipeReader : public AsyncScope {
   }
 
   asio::posix::stream_descriptor pipe_;
-  uint64_t inode_ = 0;
   bool is_stderr_;
   TaskCallbacks& callbacks_;
 };
 
 class LaunchedProcess final : public TaskProcess, public AsyncScope {
  public:
-  LaunchedProcess(EventLoop& loop, std::shared_ptr<ChildProcess> process, FileDescriptor output, FileDescriptor errors,
-                  TaskCallbacks callbacks, CoreBinder& binder, ExitWaiter& exit_waiter)
+  LaunchedProcess(EventLoop& loop, std::shared_ptr<ChildProcess> process, std::shared_ptr<ProcessFamily> family,
+                  FileDescriptor output, FileDescriptor errors, TaskCallbacks callbacks, CoreBinder& binder,
+                  ExitWaiter& exit_waiter)
       : binder_(binder),
         exit_waiter_(exit_waiter),
         callbacks_(std::move(callbacks)),
         output_(loop, std::move(output), false, callbacks_),
         errors_(loop, std::move(errors), true, callbacks_),
-        process_(std::move(process)) {
+        process_(std::move(process)),
+        family_(std::move(family)) {
     process_->wait_for_exit().then(guard([this, process_id = process_->get_process_id()](const auto& /*status*/) {
       binder_.remove_process(process_id);
     }));
   }
 
-  /// Reports the exit. While the node is exiting, a task lasts until its last process ends.
-  Future<> watch_exit(Clock& clock, ProcessSupervisor& supervisor, std::string task_token) {
-    ExitStatus status = co_await supervisor.supervise_process(process_);
-    while (std::shared_ptr<ChildProcess> survivor = supervisor.find_surviving_process(task_token)) {
-      process_ = std::move(survivor);
-      if (is_killed_) {
-        kill_process_tree();
+  /// Reports the exit of the process, once its descendants have ended too.
+  Future<> watch_exit(Clock& clock, ProcessSupervisor& supervisor) {
+    ExitStatus status = co_await process_->wait_for_exit();
+    for (Duration time = 0s; must_await_descendants(status, time, supervisor.is_node_exiting());
+         time += kExitPollInterval) {
+      if (status.is_success() || callbacks_.is_retired()) {
+        (void)co_await callbacks_.wait_for_capacity().as_result();
       }
-      co_await process_->wait_for_exit();
+      co_await sleep_for(clock, kExitPollInterval);
     }
-    if (is_killed_) {
+    kill();
+    if (has_killed_process_) {
       co_await exit_waiter_.wait_for_exits();
     }
-    if (status.is_success()) {
-      (void)co_await wait_for_output_end(clock).as_result();
-    }
+    status.has_killed_writer = has_killed_writer_;
+    status.has_killed_filter = has_killed_filter_;
     status.is_node_exiting = supervisor.is_node_exiting();
     post(guard([this, status] { report_exit(status); }));  // The callback may destroy this object.
     co_return Ok{};
@@ -117,7 +119,7 @@ class LaunchedProcess final : public TaskProcess, public AsyncScope {
   // Before the pipes close: SIGPIPE must not end the process before its descendants.
   ~LaunchedProcess() override {
     binder_.remove_process(process_->get_process_id());
-    kill_process_tree();
+    family_->kill_members(exit_waiter_);
   }
 
   void drain_output() override {
@@ -125,30 +127,42 @@ class LaunchedProcess final : public TaskProcess, public AsyncScope {
     errors_.drain();
   }
   void kill() override {
-    is_killed_ = true;
-    kill_process_tree();
+    if (!family_->is_killed() && !family_->is_empty()) {
+      has_killed_process_ = true;
+      has_killed_writer_ = !process_->is_running() && has_output_writer();
+      has_killed_filter_ = !process_->is_running() && family_->has_filter();
+    }
+    family_->kill_members(exit_waiter_);
   }
 
  private:
-  void kill_process_tree() {
-    if (process_->is_running()) {
-      exit_waiter_.add_process_tree(process_->get_process_id());
-      process_->kill();
-    }
-  }
+  bool has_output_writer() { return output_.has_writer() || errors_.has_writer(); }
 
-  // A filter, as in `exec > >(tee log)`, still holds output when the process exits.
-  Future<> wait_for_output_end(Clock& clock) {
-    for (Duration time = 0s; time < kOutputEndTimeout && (output_.has_writer() || errors_.has_writer());
-         time += kOutputPollInterval) {
-      co_await callbacks_.wait_for_capacity();
-      co_await sleep_for(clock, kOutputPollInterval);
+  /// `time` has passed since the process exited with `status`.
+  bool must_await_descendants(ExitStatus status, Duration time, bool is_node_exiting) {
+    if (family_->is_killed()) {
+      return false;
     }
-    co_return Ok{};
+    if (is_node_exiting && !status.is_success()) {
+      // The end of a login session also ends a wrapper script, whose program must still reach a step boundary.
+      return !family_->is_empty();
+    }
+    if (status.signal != 0) {
+      return (status.signal == SIGTERM || status.signal == SIGHUP) && time < kDescendantExitTimeout;
+    }
+    if (family_->is_empty()) {
+      return false;
+    }
+    if (time < kDescendantExitTimeout) {
+      return true;
+    }
+    // The exit status of a retired process has no meaning.
+    const bool is_retired = callbacks_.is_retired();
+    return (is_retired || status.is_success()) && time < kOutputEndTimeout &&
+           (family_->has_filter() || (!is_retired && has_output_writer()));
   }
 
   void report_exit(ExitStatus status) {
-    // A descendant may keep the pipes open, so this does not wait for their end.
     output_.drain_and_close();
     errors_.drain_and_close();
     std::exchange(callbacks_.on_exit, nullptr)(status);
@@ -160,7 +174,10 @@ class LaunchedProcess final : public TaskProcess, public AsyncScope {
   PipeReader output_;
   PipeReader errors_;
   std::shared_ptr<ChildProcess> process_;
-  bool is_killed_ = false;
+  std::shared_ptr<ProcessFamily> family_;
+  bool has_killed_process_ = false;
+  bool has_killed_writer_ = false;
+  bool has_killed_filter_ = false;
 };
 
 std::string get_task_token(const TaskCommand& command) {
@@ -269,6 +286,7 @@ Result<std::unique_ptr<TaskProcess>> ProcessLauncher::launch(const TaskCommand& 
                                 .output_descriptor = output->write_end.get(),
                                 .error_descriptor = errors->write_end.get(),
                                 .kills_descendants = true,
+                                .has_own_process_group = true,
                                 .is_preferred_oom_victim = true,
                                 .resource_limits = command.resource_limits,
                                 .umask = command.umask,
@@ -287,14 +305,16 @@ Result<std::unique_ptr<TaskProcess>> ProcessLauncher::launch(const TaskCommand& 
   auto spawned = ChildProcess::spawn(loop_, options);
   FLOE_RETURN_IF_ERROR(spawned);
   const std::shared_ptr<ChildProcess> process = *std::move(spawned);
+  Result<std::shared_ptr<ProcessFamily>> family = supervisor_.supervise_process(process);
+  FLOE_RETURN_IF_ERROR(family);
   binder_.add_process(command, process->get_process_id(), options.cores);
   if (launch_observer_) {
     launch_observer_(process->get_process_id(), command, link_targets_);
   }
   auto launched =
-      std::make_unique<LaunchedProcess>(loop_, process, std::move(output->read_end), std::move(errors->read_end),
-                                        std::move(callbacks), binder_, exit_waiter_);
-  launched->watch_exit(loop_, supervisor_, get_task_token(command)).detach();
+      std::make_unique<LaunchedProcess>(loop_, process, *std::move(family), std::move(output->read_end),
+                                        std::move(errors->read_end), std::move(callbacks), binder_, exit_waiter_);
+  launched->watch_exit(loop_, supervisor_).detach();
   return std::unique_ptr<TaskProcess>(std::move(launched));
 }
 

@@ -66,10 +66,16 @@ class ProcessLauncherTest : public testing::Test {
 };
 
 TEST_F(ProcessLauncherTest, PassesCommandAndReportsExitCode) {
-  launch_script("cat; echo $0 $A $FLOE_SOCKET $(pwd) $HOME $(cut -d' ' -f5 /proc/$$/stat); echo failed >&2; exit 7");
+  launch_script("cat; echo $0 $A $FLOE_SOCKET $(pwd) $HOME; echo failed >&2; exit 7");
   EXPECT_EQ(wait_for_exit().exit_code, 7);
-  EXPECT_EQ(output, fmt::format("name 1 /run/floe/socket /usr {}\n", ::getpgrp()));
+  EXPECT_EQ(output, "name 1 /run/floe/socket /usr\n");
   EXPECT_EQ(errors, "failed\n");
+}
+
+TEST_F(ProcessLauncherTest, ProcessLeadsAGroupInTheSessionOfTheNode) {
+  launch_script("set -- $(cat /proc/$$/stat); echo $(($5 - $$)) $6");
+  wait_for_exit();
+  EXPECT_EQ(output, fmt::format("0 {}\n", ::getsid(0)));
 }
 
 TEST_F(ProcessLauncherTest, DeliversAllOutputBeforeExit) {
@@ -79,7 +85,7 @@ TEST_F(ProcessLauncherTest, DeliversAllOutputBeforeExit) {
 }
 
 TEST_F(ProcessLauncherTest, DeliversTheOutputOfAFilterThatOutlivesTheProcess) {
-  launch_script("(while kill -0 $$; do sleep 0.01; done; echo last) &");
+  launch_script("(while kill -0 $$; do sleep 0.01; done; sleep 2; echo last) &");
   EXPECT_TRUE(wait_for_exit().is_success());
   EXPECT_EQ(output, "last\n");
 }
@@ -113,12 +119,14 @@ TEST_F(ProcessLauncherTest, KillEndsDescendantsAndOrphans) {
   EXPECT_TRUE(std::ranges::all_of(descendants, wait_for_process_exit));
 }
 
-TEST_F(ProcessLauncherTest, OrphanOfASuccessfulProcessKeepsRunning) {
-  launch_script("sleep 600 & echo $!");
-  const std::vector<FileDescriptor> orphans = open_printed_processes(1);
+TEST_F(ProcessLauncherTest, OrphansOfASuccessfulProcessEndBeforeItsExitIsReported) {
+  launch_script("sleep 600 >&- 2>&- & echo $!; setsid env -i sleep 600 >&- 2>&- & echo $!");
+  const std::vector<FileDescriptor> orphans = open_printed_processes(2);
   EXPECT_TRUE(wait_for_exit().is_success());
-  pollfd request{orphans[0].get(), POLLIN};
-  EXPECT_EQ(::poll(&request, 1, 200), 0);
+  for (const FileDescriptor& orphan : orphans) {
+    pollfd request{orphan.get(), POLLIN};
+    EXPECT_EQ(::poll(&request, 1, 0), 1);
+  }
 }
 
 TEST_F(ProcessLauncherTest, ProcessThatStartsWithoutALeaseWaitsForIt) {

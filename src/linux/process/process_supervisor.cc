@@ -5,21 +5,12 @@
 #include <sys/stat.h>
 #include <sys/wait.h>
 
-#include <csignal>
 #include <random>
-#include <thread>
 
-#include "base/signal_blocker.h"
 #include "base/system_error.h"
-#include "wire/task_protocol.h"
 
 namespace floe {
 namespace {
-
-/// After an exit that SIGTERM may have caused, the node and the other processes have this long to handle their own.
-constexpr Duration kSignalDeliveryTime = 1s;
-
-constexpr Duration kTokenReadTimeout = 1s;
 
 /// The node's own directory may be hung or read-only at a shutdown. No other account can guess the name.
 std::string make_exit_marker_path() {
@@ -37,7 +28,9 @@ ProcessSupervisor::ProcessSupervisor(EventLoop& loop, const MappingLease& lease)
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
   // Otherwise the group may have processes that the node did not start, such as those of a shell's pipeline.
   if (::getsid(0) == ::getpid() && inherited_ids_.empty()) {
-    group_kill_guard_.emplace();
+    Result<std::unique_ptr<GroupKillGuard>> group_guard = GroupKillGuard::create(::getpgrp());
+    FLOE_CHECK(group_guard);
+    group_kill_guard_ = *std::move(group_guard);
   }
 }
 
@@ -59,45 +52,31 @@ Result<> ProcessSupervisor::register_task(const std::string& task_token, std::ve
   return Ok{};
 }
 
-Future<ExitStatus> ProcessSupervisor::supervise_process(const std::shared_ptr<ChildProcess>& process) {
-  return watch_process(process, false);
+Result<std::shared_ptr<ProcessFamily>> ProcessSupervisor::supervise_process(
+    const std::shared_ptr<ChildProcess>& process) {
+  Result<std::unique_ptr<GroupKillGuard>> group_guard = GroupKillGuard::create(process->get_process_id());
+  FLOE_RETURN_IF_ERROR(group_guard);
+  auto family = std::make_shared<ProcessFamily>(read_marker(process->get_process_id()), *std::move(group_guard));
+  watch_process(process, family).detach();
+  return family;
 }
 
 std::optional<uint64_t> ProcessSupervisor::read_marker(pid_t process_id) const {
   return sweeper_ ? sweeper_->read_marker(process_id) : std::nullopt;
 }
 
-Future<ExitStatus> ProcessSupervisor::watch_process(std::shared_ptr<ChildProcess> process, bool is_adopted) {
+Future<> ProcessSupervisor::watch_process(std::shared_ptr<ChildProcess> process,
+                                          std::shared_ptr<ProcessFamily> family) {
   const pid_t process_id = process->get_process_id();
-  const std::optional<uint64_t> marker = read_marker(process_id);
-  Future<ExitStatus> exit = process->wait_for_exit();
-  processes_[process_id] = std::move(process);
+  family->add_member(process);
+  family_by_process_[process_id] = family;
   watchdog_.add_process(process_id);
-  const ExitStatus status = co_await std::move(exit);
+  co_await process->wait_for_exit();
   watchdog_.remove_process(process_id);
-  processes_.erase(process_id);
-  token_reads_.erase(process_id);
-  // If several tasks exit together, the first exit to be handled adopts the orphans of all.
-  const std::set<pid_t> adopted_ids = adopt_orphans();
-  std::vector<std::weak_ptr<ChildProcess>> orphans;
-  for (const auto& [other_id, other] : processes_) {
-    const bool is_new = adopted_ids.contains(other_id);
-    const std::optional<uint64_t> other_marker = read_marker(other_id);
-    if (marker && other_marker ? marker == other_marker && (is_new || !is_adopted) : is_new) {
-      orphans.push_back(other);
-    }
-  }
-  if (status.signal == SIGTERM || status.signal == SIGHUP || (status.exit_code != 0 && !orphans.empty())) {
-    co_await sleep_for(loop_, kSignalDeliveryTime);
-  }
-  if (!status.is_success() && !is_node_exiting()) {
-    for (const std::weak_ptr<ChildProcess>& orphan : orphans) {
-      if (const std::shared_ptr<ChildProcess> child = orphan.lock()) {
-        child->kill();
-      }
-    }
-  }
-  co_return status;
+  family->remove_member(process_id);
+  adopt_orphans(family);
+  family_by_process_.erase(process_id);
+  co_return Ok{};
 }
 
 void ProcessSupervisor::mark_node_exiting() {
@@ -112,41 +91,20 @@ void ProcessSupervisor::update_exit_marker() {
   }
 }
 
-std::shared_ptr<ChildProcess> ProcessSupervisor::find_surviving_process(const std::string& task_token) {
-  if (!is_node_exiting()) {
-    return nullptr;
-  }
-  for (const auto& [process_id, process] : processes_) {
-    if (!token_reads_.contains(process_id)) {
-      std::packaged_task read_token([id = process_id] { return read_process_variable(id, kTaskTokenVariable); });
-      token_reads_[process_id] = {read_token.get_future(), std::chrono::steady_clock::now() + kTokenReadTimeout};
-      const SignalBlocker blocker;  // The new thread inherits the mask.
-      std::thread(std::move(read_token)).detach();
-    }
-  }
-  std::shared_ptr<ChildProcess> survivor;
-  for (const auto& [process_id, process] : processes_) {
-    if (TokenRead& read = token_reads_.at(process_id);
-        read.token.wait_until(read.deadline) == std::future_status::ready) {
-      if (!survivor && read.token.get() == task_token && process->is_running()) {
-        survivor = process;
-      }
-      token_reads_.erase(process_id);
-    }
-  }
-  return survivor;
-}
-
-std::set<pid_t> ProcessSupervisor::adopt_orphans() {
+// If several tasks exit together, the first exit to be handled adopts the orphans of all.
+void ProcessSupervisor::adopt_orphans(const std::shared_ptr<ProcessFamily>& default_family) {
   std::erase_if(inherited_ids_, [](pid_t process_id) { return ::waitpid(process_id, nullptr, WNOHANG) != 0; });
-  std::set<pid_t> orphan_ids = ChildProcess::list_unowned_children();
-  std::erase_if(orphan_ids, [this](pid_t process_id) { return inherited_ids_.contains(process_id); });
-  for (const pid_t process_id : orphan_ids) {
+  for (const pid_t process_id : ChildProcess::list_unowned_children()) {
+    if (inherited_ids_.contains(process_id)) {
+      continue;
+    }
+    const std::optional<uint64_t> marker = read_marker(process_id);
+    const auto relative = std::ranges::find_if(
+        family_by_process_, [&](const auto& entry) { return marker && entry.second->get_marker() == marker; });
     if (const std::shared_ptr<ChildProcess> orphan = ChildProcess::adopt(loop_, process_id)) {
-      watch_process(orphan, true).detach();
+      watch_process(orphan, relative != family_by_process_.end() ? relative->second : default_family).detach();
     }
   }
-  return orphan_ids;
 }
 
 }  // namespace floe

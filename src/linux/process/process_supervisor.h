@@ -1,6 +1,5 @@
 #pragma once
 
-#include <future>
 #include <map>
 #include <memory>
 #include <set>
@@ -8,14 +7,14 @@
 #include "linux/process/child_process.h"
 #include "linux/process/group_kill_guard.h"
 #include "linux/process/lease_watchdog.h"
+#include "linux/process/process_family.h"
 #include "linux/process/task_sweeper.h"
 
 namespace floe {
 
 /// Keeps every process that a task has started under the node's control, so that none writes files for a task that
-/// runs elsewhere. The node is a child subreaper: when a task's process ends, its children become the node's. They are
-/// killed unless that process exited with status 0, or the node is exiting: the SIGTERM of a shutdown also ends a
-/// wrapper script, whose program must still reach a step boundary. The destructor kills all processes.
+/// runs elsewhere. The node is a child subreaper: when a task's process ends, its children become the node's, and
+/// members of that task's ProcessFamily. The destructor kills all processes.
 class ProcessSupervisor : public AsyncScope {
  public:
   ProcessSupervisor(EventLoop& loop, const MappingLease& lease);
@@ -24,38 +23,29 @@ class ProcessSupervisor : public AsyncScope {
   /// Has the processes of the task with `task_token` killed even if the node crashes. Call it before they start.
   /// Adds to the task's `resource_limits`.
   Result<> register_task(const std::string& task_token, std::vector<ResourceLimit>& resource_limits);
-  /// Suspends `process` and its descendants whenever the lease has lapsed. Completes once it has exited, and its
-  /// children have been adopted or killed.
-  Future<ExitStatus> supervise_process(const std::shared_ptr<ChildProcess>& process);
-  /// If the node is exiting, returns an adopted process of the task with `task_token`. Otherwise returns null.
-  std::shared_ptr<ChildProcess> find_surviving_process(const std::string& task_token);
+  /// Suspends `process`, which leads a process group, and its descendants whenever the lease has lapsed. The returned
+  /// family is empty only once all of them have exited.
+  Result<std::shared_ptr<ProcessFamily>> supervise_process(const std::shared_ptr<ChildProcess>& process);
   /// Tells the tasks, through the file at `get_exit_marker_path`, that the node has got SIGTERM.
   void mark_node_exiting();
   bool is_node_exiting() const { return is_node_exiting_; }
   const std::string& get_exit_marker_path() const { return exit_marker_path_; }
 
  private:
-  /// A read of a process's environment. It takes the process's mmap_lock, which a hung application may hold, so it runs
-  /// on a thread of its own.
-  struct TokenRead {
-    std::future<std::optional<std::string>> token;
-    TimePoint deadline;
-  };
-
   void update_exit_marker();
-  Future<ExitStatus> watch_process(std::shared_ptr<ChildProcess> process, bool is_adopted);
+  Future<> watch_process(std::shared_ptr<ChildProcess> process, std::shared_ptr<ProcessFamily> family);
   std::optional<uint64_t> read_marker(pid_t process_id) const;
-  std::set<pid_t> adopt_orphans();
+  /// An orphan whose marker is that of no family joins `default_family`.
+  void adopt_orphans(const std::shared_ptr<ProcessFamily>& default_family);
 
   EventLoop& loop_;
   const std::string exit_marker_path_;
   bool is_node_exiting_ = false;
   /// The children that the node had before, such as those of a shell that ran `exec floe node`, and the sweeper.
   std::set<pid_t> inherited_ids_;
-  std::map<pid_t, std::shared_ptr<ChildProcess>> processes_;
-  std::map<pid_t, TokenRead> token_reads_;  ///< Those in progress, for some of `processes_`.
+  std::map<pid_t, std::shared_ptr<ProcessFamily>> family_by_process_;
   LeaseWatchdog watchdog_;
-  std::optional<GroupKillGuard> group_kill_guard_;
+  std::unique_ptr<GroupKillGuard> group_kill_guard_;
   std::optional<TaskSweeper> sweeper_;
 };
 

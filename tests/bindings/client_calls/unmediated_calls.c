@@ -94,6 +94,38 @@ static int initialize_recursive_mutex(int robustness) {
 
 static void create_robust_recursive_mutex(void) { EXPECT(initialize_recursive_mutex(PTHREAD_MUTEX_ROBUST) == ENOTSUP); }
 
+static void create_robust_mutex(void) {
+  pthread_mutexattr_t attributes;
+  pthread_mutexattr_init(&attributes);
+  pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
+  EXPECT(pthread_mutex_init((pthread_mutex_t*)word, &attributes) == 0);
+  pthread_mutexattr_setpshared(&attributes, PTHREAD_PROCESS_SHARED);
+  EXPECT(pthread_mutex_init((pthread_mutex_t*)word, &attributes) == ENOTSUP);
+}
+
+static void* expect_own_timer(void* argument) {
+  char expected[32];
+  char line[128];
+  int has_timer = 0;
+  snprintf(expected, sizeof(expected), "/tid.%d\n", gettid());
+  FILE* timers = fopen("/proc/self/timers", "re");
+  EXPECT(timers != NULL);
+  while (!has_timer && fgets(line, sizeof(line), timers) != NULL) {
+    has_timer = strstr(line, expected) != NULL;
+  }
+  EXPECT(has_timer && fclose(timers) == 0);
+  return argument;
+}
+
+static void start_threads(void) {
+  for (int count = 0; count < 100; ++count) {
+    pthread_t thread;
+    void* result = NULL;
+    EXPECT(pthread_create(&thread, NULL, expect_own_timer, &count) == 0 && pthread_join(thread, &result) == 0);
+    EXPECT(result == &count);
+  }
+}
+
 static void hold_recursive_mutex(void) {
   EXPECT(initialize_recursive_mutex(PTHREAD_MUTEX_STALLED) == 0);
   EXPECT(pthread_mutex_lock((pthread_mutex_t*)word) == 0);
@@ -115,6 +147,8 @@ int main(int argument_count, char** arguments) {
                             TEST_CASE(block_fence_signal),
                             TEST_CASE(block_fence_signal_in_handler),
                             TEST_CASE(create_robust_recursive_mutex),
+                            TEST_CASE(create_robust_mutex),
+                            TEST_CASE(start_threads),
                             TEST_CASE(run_child),
                             TEST_CASE(run_own_program),
                             {NULL, NULL}};
