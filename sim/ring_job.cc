@@ -1,5 +1,6 @@
 #include "sim/ring_job.h"
 
+#include "base/probe.h"
 #include "sim/env/sampling.h"
 #include "wire/task_protocol.h"
 
@@ -13,7 +14,7 @@ constexpr double kUnsynchronizedLoadProbability = 0.3;
 }  // namespace
 
 RingJob::RingJob(SimulatedCluster& cluster, RingJobOptions options, MemoryOracle* oracle)
-    : oracle_(oracle), options_(options) {
+    : files_(cluster.get_task_files()), oracle_(oracle), options_(options) {
   cluster.register_program(kProgramPath, [this, &cluster](SimulatedProcess& process, NodeId node) {
     return run_program(process, *this, cluster.get_machine(node));
   });
@@ -26,6 +27,20 @@ wire::RunJobRequestT RingJob::make_request() const {
           .program = kProgramPath,
           .arguments = {kProgramPath},
           .working_directory = "/"};
+}
+
+void RingJob::check_file(const wire::JobSummaryT& job) const {
+  if (!options_.has_file || !job.untruncated_files.empty()) {
+    return;
+  }
+  count_probe<"sim.task_file_checked">();
+  std::vector<uint64_t> record_counts(options_.task_count);
+  for (const auto& [task_index, step_index] : files_.get_records(job.id)) {
+    FLOE_CHECK(step_index == record_counts[task_index]++, "record {} of task {} in its file is that of step {}",
+               record_counts[task_index] - 1, task_index, step_index);
+  }
+  FLOE_CHECK(std::ranges::min(record_counts) == job.step_index + 1, "a task has {} records in its file after step {}",
+             std::ranges::min(record_counts), job.step_index);
 }
 
 Future<int> RingJob::run_program(SimulatedProcess& process, RingJob& job, SimulatedMachine& machine) {
@@ -50,6 +65,7 @@ Future<int> RingJob::run_program(SimulatedProcess& process, RingJob& job, Simula
   }
   const int exit_code = co_await run_task(process, step, task_options);
   co_await sleep_for(machine.clock, job.options_.exit_delay);
+  process.close_file();
   co_return exit_code;
 }
 
@@ -113,6 +129,9 @@ Future<wire::StepResult> RingJob::run_step(SimulatedProcess& process, RingJob& j
                task.get_index(), value, min_value);
   }
   process.print(fmt::format("step {}\n", step_index));
+  if (job.options_.has_file) {
+    process.write_record(step_index);
+  }
   ++job.finished_step_count_;
   co_return step_index == job.last_step_index_ ? wire::StepResult::kDone : wire::StepResult::kNext;
 }

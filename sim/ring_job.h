@@ -23,6 +23,8 @@ struct RingJobOptions {
   bool has_neighbors = false;
   /// Whether each task also has a page that is live only inside a step, and that its cut callback discards.
   bool has_scratch_page = false;
+  /// Whether each task keeps a file open, to which it appends a record in each step.
+  bool has_file = false;
   /// Whether a wrong value aborts the simulation.
   bool checks_values = true;
 };
@@ -43,6 +45,8 @@ class RingJob {
   uint64_t get_region_size() const { return get_scratch_offset(options_.has_scratch_page ? options_.task_count : 0); }
   /// The steps that tasks have finished, repeated ones included.
   uint64_t get_finished_step_count() const { return finished_step_count_; }
+  /// Aborts unless the file of the `job`, which is done, has each record once or is named in its status.
+  void check_file(const wire::JobSummaryT& job) const;
   /// Makes the job end with the step after the highest one that any task has begun.
   void finish() { last_step_index_ = highest_step_index_ + 1; }
 
@@ -63,6 +67,7 @@ class RingJob {
   static Future<wire::StepResult> run_step(SimulatedProcess& process, RingJob& job, SimulatedTask& task,
                                            TaskMemory memory);
 
+  SimulatedTaskFiles& files_;
   MemoryOracle* oracle_;
   RingJobOptions options_;
   std::map<std::pair<Generation, uint64_t>, uint64_t> stored_values_;  ///< By generation and offset.

@@ -168,6 +168,8 @@ Scenario draw_scenario(uint64_t seed, const ScenarioLimits& limits) {
   // With short slices, a small node takes the paths of a large one.
   cluster.world.mapping.slice_page_count = draw_one_of<uint64_t>(random, {8192, 8192, 2});
   cluster.world.mapping.yield_delay = draw_one_of<Duration>(random, {20us, 10ms});
+  // A cut of such a job waits for its exit as well as for its step, and fails if its deadline has no room for both.
+  scenario.job.has_file = draw_chance(random, 0.5) && 3 * scenario.job.exit_delay < cluster.node.deadline;
   return scenario;
 }
 

@@ -15,7 +15,8 @@ std::string make_address(NodeId node) { return fmt::format("machine{}:7000", nod
 /// A Node, its tasks and its client socket. Destroying it fails the calls in progress.
 class SimulatedCluster::NodeProcess : public AsyncScope {
  public:
-  NodeProcess(SimulatedMachine& machine, const NodeOptions& options, const std::map<std::string, Program>& programs)
+  NodeProcess(SimulatedMachine& machine, const NodeOptions& options, const std::map<std::string, Program>& programs,
+              std::shared_ptr<SimulatedTaskFiles> files)
       : machine_(machine),
         node_({machine.clock, machine.random, machine.compute, machine.network, machine.disk, machine.creation_token,
                machine.mapping, machine.metadata, launcher_, machine.member_file, &machine.power},
@@ -24,6 +25,7 @@ class SimulatedCluster::NodeProcess : public AsyncScope {
       launcher_.register_program(
           path, [program, node = machine.id](SimulatedProcess& process) { return program(process, node); });
     }
+    launcher_.set_task_files(std::move(files));
     launcher_.connect_node(
         [this](ClientId client, const Packet& request, wire::ClientDispatcher::ReplySink sink) {
           node_.handle_client_request(client, request, std::move(sink));
@@ -98,8 +100,8 @@ void SimulatedCluster::start(NodeId node) {
   get_machine(node).start();
   exit_errors_.erase(node);
   ++start_counts_[node];
-  NodeProcess& process =
-      *(processes_[node] = std::make_unique<NodeProcess>(get_machine(node), node_options_.at(node), programs_));
+  NodeProcess& process = *(processes_[node] = std::make_unique<NodeProcess>(get_machine(node), node_options_.at(node),
+                                                                            programs_, task_files_));
   process.run().then(process.guard([this, node](const Result<>& result) {
     exit_errors_.emplace(node, result ? Error{ErrorCode::kSystem, "exited with no error"} : result.error());
     crash(node);

@@ -54,6 +54,7 @@ class SimulatedCluster : public AsyncScope {
   NodeOptions& get_node_options(NodeId node) { return node_options_.at(node); }
   /// Takes effect at each node's next start.
   void register_program(const std::string& path, Program program) { programs_[path] = std::move(program); }
+  SimulatedTaskFiles& get_task_files() { return *task_files_; }
 
   /// Adds a machine whose seeds are the initial nodes, without starting it.
   NodeId add_node();
@@ -136,6 +137,7 @@ class SimulatedCluster : public AsyncScope {
   NodeOptions node_template_;
   std::map<NodeId, NodeOptions> node_options_;
   std::map<std::string, Program> programs_;
+  const std::shared_ptr<SimulatedTaskFiles> task_files_ = std::make_shared<SimulatedTaskFiles>();
   std::map<NodeId, Error> exit_errors_;
   std::map<NodeId, uint64_t> start_counts_;
   std::map<NodeId, std::unique_ptr<NodeProcess>> processes_;

@@ -274,6 +274,9 @@ std::string Simulation::describe_job() {
   }
   FLOE_CHECK(job.state == wire::JobState::kRunning || job.state == wire::JobState::kDone, "the job is {}: {}",
              EnumNameJobState(job.state), job.reason);
+  if (job.state == wire::JobState::kDone) {
+    job_.check_file(job);
+  }
   return job.state == wire::JobState::kDone ? "" : fmt::format("the job is in step {}", job.step_index);
 }
 

@@ -53,7 +53,8 @@ def create_beside_server(cluster, server, node_count):
 
 def start_job_on_server(cluster, server, node=0):
     path = server.mount_point / "history"
-    start_shell_job(cluster, f"exec 7>>{shlex.quote(str(path))}; echo record >&7", node)
+    # Each cut replaces the process. A write of the next one would wait for a stalled fsync.
+    start_shell_job(cluster, f"exec 7>>{shlex.quote(str(path))}; test -s /dev/fd/7 || echo record >&7", node)
     return str(path)
 
 
@@ -114,6 +115,13 @@ def test_detach_syncs_the_files_of_the_tasks_that_it_moves(cluster, tmp_path):
     start_shell_job(cluster, f"test -e {tmp_path}/output || {WRITE_COMMAND} >{tmp_path}/output", node=3)
     cluster.run("detach", 3)
     assert count_unwritten_pages(tmp_path / "output") == 0
+
+
+def test_cut_syncs_a_closed_file_on_a_fuse_server(cluster, server):
+    create_beside_server(cluster, server, 1)
+    start_shell_job(cluster, f"echo record >> {shlex.quote(str(server.mount_point / 'history'))}")
+    assert cluster.run_json("checkpoint")["unsynced_files"] == []
+    assert server.sync_log.read_text() == "/history\n"
 
 
 def test_hung_file_server_delays_no_cut_and_its_files_are_named(cluster, server):

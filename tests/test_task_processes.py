@@ -54,7 +54,6 @@ def test_script_of_a_python_launcher_is_a_program_file(cluster, tmp_path):
     assert f"{script} has changed" in cluster.run("resume", "model", exit_code=1).stderr
 
 
-@pytest.mark.xfail(reason="K17: a child without libfloe can run before its woken node stops it", strict=True)
 def test_child_that_wakes_before_its_node_writes_nothing_after_a_rollback(cluster, tmp_path):
     cluster.create(4, node_timeout="3s")
     os.mkfifo(tmp_path / "fifo")

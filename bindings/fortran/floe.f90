@@ -308,6 +308,7 @@ contains
     type(step_call), target :: state
     integer(c_int) :: result
     state%step => step
+    call report_rewound_units()
     result = c_run_task(client%handle, c_funloc(run_step), c_loc(state))
     if (present(is_done)) is_done = result == FLOE_OK
     if (result /= FLOE_STOPPED .or. present(status)) then
@@ -506,8 +507,29 @@ contains
     call state%callback(task)
   end subroutine
 
-  ! The node collects a task's output when it reaches a barrier. With -static-libgfortran, the INQUIRE and FLUSH
-  ! statements also link the code through which libfloe flushes the program's other units after a step.
+  ! A new process would erase the file of a sequential unit that is not positioned at its end, so a checkpoint must keep
+  ! this one. The node observes the call with the invalid length, which has no other effect.
+  subroutine report_rewound_units()
+    interface
+      integer(c_int) function c_truncate_file(descriptor, length) bind(c, name='ftruncate')
+        import :: c_int, c_long
+        integer(c_int), value :: descriptor
+        integer(c_long), value :: length
+      end function
+    end interface
+    integer(c_int), parameter :: max_descriptor = 255
+    character(len=32) :: path, position, access, writability
+    integer(c_int) :: descriptor, status
+    do descriptor = 3, max_descriptor
+      write (path, '(a,i0)') '/proc/self/fd/', descriptor
+      inquire (file=path, position=position, access=access, write=writability, iostat=status)
+      if (status == 0 .and. access == 'SEQUENTIAL' .and. writability == 'YES' .and. position /= 'APPEND') then
+        status = c_truncate_file(descriptor, -1_c_long)
+      end if
+    end do
+  end subroutine
+
+  ! The node collects a task's output when it reaches a barrier.
   subroutine flush_units()
     integer, parameter :: units(2) = [output_unit, error_unit]
     integer :: unit_index, ignored_status

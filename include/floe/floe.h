@@ -141,8 +141,6 @@ void floe_fail_cut_callback(const floe_task* task);
    floe_step_procedure. The step fails unless that procedure stores another result. */
 typedef void (*floe_step_procedure)(const floe_task* task, floe_step_result* result);
 floe_step_result floe_call_step_procedure(const floe_task* task, void* procedure);
-/* For bindings that flush files: nonzero if no other thread can run the program's code until the caller wakes it. */
-int floe_are_other_threads_idle(const floe_task* task);
 
 /* Inside a step: returns once each neighbour has made the same call. The job fails if a neighbour ends its step
    instead. */

@@ -1,6 +1,6 @@
 # H142: The flush after each step slows some tasks
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester (a model), as a regression from the fixes of [K9](K9-library-buffers.md) and L84. They stay, because
 the records were lost before.
@@ -28,5 +28,7 @@ tasks flush before each stop. The first three cases then took 1.2 s instead of 4
 
 A flush only while `floe_should_yield` is set has both faults, and misses a task that ends its step before the cut begins.
 
-**Tests.** `test_chunk_that_several_steps_fill_is_not_written_in_each` in tests/bindings/test_dataset_buffers.py, an expected failure, and
-`test_later_xz_member_needs_no_larger_dictionary_than_its_preset_or_data`.
+**Final fix.** Those libraries are not flushed after a step. A cut ends the process, and a restore undoes the later writes, which removes the first
+fault above ([closing and undoing files](../closing-and-undoing-files.md)). Tasks that share a file through a C++ stream must flush it themselves.
+
+**Test.** `test_chunk_that_several_steps_fill_is_not_written_in_each`.

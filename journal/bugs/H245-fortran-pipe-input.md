@@ -1,6 +1,6 @@
 # H245: The flush after a step breaks a Fortran unit that reads a pipe
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester (a model). From the second step on, each READ of an unformatted stream from a pipe failed with ESPIPE.
 
@@ -14,10 +14,6 @@ units as before: a failed READ is better than lost output.
 
 **Cost.** Such a task makes up to 1,024 inquiries after a step if two units share a file.
 
-**Open.** A numbered unit that opens a named pipe without `action='read'` is still flushed. Its descriptor is open for both directions, and no inquiry tells a
-reader from a writer, whose output would otherwise be lost. `test_flush_leaves_a_numbered_fortran_unit_of_a_named_pipe_alone` is an expected failure.
+**Final fix.** A numbered unit of a named pipe was still flushed. libfloe no longer flushes any unit ([closing and undoing files](../closing-and-undoing-files.md)).
 
-**Regression.** An independent tester (a model) found that the search also flushed a `NEWUNIT=` unit that read such a pipe. Those units are flushed only if
-they belong to a regular file, stdout or stderr.
-
-**Tests.** `test_flush_leaves_a_fortran_unit_that_reads_a_pipe_alone` and `test_fortran_stream_unit_of_stdout_is_flushed_beside_an_input_unit`.
+**Tests.** `test_flush_leaves_a_fortran_unit_that_reads_a_pipe_alone` and `test_flush_leaves_a_numbered_fortran_unit_of_a_named_pipe_alone`.

@@ -1,6 +1,6 @@
 # K18: A job resumed with a changed library or module
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester (a model). A restored Python job imported a module that had changed since the freeze.
 
@@ -15,6 +15,6 @@ misses a module that a later step imports.
 
 **Test.** tests/bindings/test_program_dependencies.py and `test_a_changed_module_pauses_the_restored_job`.
 
-**Open.** A program that only a script's text names, `dlopen`, a computed module name and installed Python packages are not followed.
-A script's words are only guesses, and a path that one node lacks would pause a working job. The rest needs a record of what running
-processes load, which is a new mechanism. The last case of `test_module_that_is_loaded_by_name_keeps_the_job_paused` is expected to fail.
+**Final fix.** That missed a program that a script starts, `dlopen`, a computed module name and installed packages. The node now reports the digest of each
+code file that a task executes or opens, and the job checks those too. One that is absent later is ignored, since it may have been temporary. The test is
+`test_code_that_a_step_loads_keeps_the_restored_job_paused`.

@@ -1,6 +1,6 @@
 # K9: A cut omits what a library has buffered
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester (a model). A NetCDF file had none of the records of the steps before a completed freeze.
 
@@ -34,11 +34,7 @@ next. A program that flushes its streams pays neither.
 first (`test_thread_may_wait_in_a_callback_of_hdf5`). A stream that was freed without its destructor crashed the task, so each has a
 marker that is checked first. A wide stream with a character that its locale lacks failed the job, and is skipped.
 
-**Open.** Nothing is flushed while another thread runs, or can wake by itself. Other libraries, and static copies, are not reached.
+**Final fix.** That flush still missed other libraries, and everything beside a busy thread. It is deleted: a cut ends the processes that have files open
+([closing and undoing files](../closing-and-undoing-files.md)).
 
-Holding a busy thread in a signal handler for the flush was examined, and not built. The thread may be inside a stream's inline code, which
-no backtrace reveals, or hold a lock of the allocator, and the signal fails its sleeps with EINTR. A corrupt file or a hung job is worse
-than records that the program can flush by itself.
-
-**Tests.** tests/bindings/test_dataset_buffers.py, with the expected failure `test_netcdf_is_flushed_beside_a_running_thread`, and
-`test_cpp_stream_is_flushed_beside_idle_threads`.
+**Tests.** tests/bindings/test_file_writers.py and `test_netcdf_is_flushed_beside_a_running_thread`.

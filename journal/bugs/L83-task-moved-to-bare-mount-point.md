@@ -1,6 +1,6 @@
 # L83: A task moved to a node without the job's output mount
 
-State: partly fixed
+State: fixed
 
 Found by an independent tester (a model). The job was done, but some of its records were under the bare mount point of a node
 that had joined.
@@ -16,5 +16,6 @@ Each node resolves those paths itself, so they may have symbolic links, or be th
 
 **Test.** `test_job_waits_for_its_output_mount_on_a_new_node` and `test_job_waits_for_its_output_mount_on_one_of_its_first_nodes`.
 
-**Open.** The first nodes are not compared if no argument names the mount. Nothing then tells it from one that the job never uses,
-and comparing those would pause working jobs. The `cd output` case of the second test is expected to fail.
+**Final fix.** The first nodes are also compared for the mounts in the working directory. For any other mount, comparing would pause jobs that never use it.
+So each host gets the mounts of the others, and refuses a task's first write below a bare mount point. A job cannot pause inside a step, so it fails.
+The test is `test_task_does_not_write_below_a_bare_mount_point_that_only_its_code_names`.

@@ -5,6 +5,11 @@
 #include <utility>
 
 namespace floe::sim {
+namespace {
+
+constexpr const char* kFilePath = "/simulated/history";
+
+}  // namespace
 
 SimulatedProcess::SimulatedProcess(SimulatedLauncher& launcher, TaskCommand command,
                                    Function<void(bool is_stderr, std::string text)> write_output,
@@ -57,6 +62,21 @@ Future<Packet> SimulatedProcess::call_packet(Packet request) {
   return future;
 }
 
+void SimulatedProcess::write_record(uint64_t step_index) {
+  constexpr size_t kBufferSize = 5;
+  if (buffered_records_ && buffered_records_->size() == kBufferSize) {
+    close_file();
+  }
+  (buffered_records_ ? *buffered_records_ : buffered_records_.emplace()).emplace_back(command_.task_index, step_index);
+}
+
+void SimulatedProcess::close_file() {
+  if (buffered_records_) {
+    launcher_.files_->append_records(command_.job_id, command_.files.version,
+                                     *std::exchange(buffered_records_, std::nullopt));
+  }
+}
+
 class SimulatedLauncher::ProcessHandle : public TaskProcess, public AsyncScope {
  public:
   ProcessHandle(SimulatedLauncher& launcher, Program program, const TaskCommand& command, TaskCallbacks callbacks)
@@ -73,6 +93,20 @@ class SimulatedLauncher::ProcessHandle : public TaskProcess, public AsyncScope {
     }
   }
 
+  void set_file_version(FileVersion version) override {
+    if (process_) {
+      process_->set_file_version(version);
+    }
+  }
+  void mark_started() override {}
+  std::vector<FileEvent> take_file_events() override {
+    return std::vector<FileEvent>(
+        process_ && process_->has_open_file() && !std::exchange(has_reported_file_, true) ? 1 : 0);
+  }
+  OpenFiles list_open_files() const override {
+    return {.paths = std::vector<std::string>(process_ && process_->has_open_file() ? 1 : 0, kFilePath)};
+  }
+  uint64_t get_file_write_count() const override { return 0; }
   void kill() override { end_process({.signal = SIGKILL}); }
 
  private:
@@ -108,6 +142,7 @@ class SimulatedLauncher::ProcessHandle : public TaskProcess, public AsyncScope {
   TaskCallbacks callbacks_;
   std::vector<std::pair<bool, std::string>> pipe_;
   std::optional<SimulatedProcess> process_;
+  bool has_reported_file_ = false;
 };
 
 void SimulatedLauncher::connect_node(RequestHandler on_request, Function<void(ClientId)> on_close) {
@@ -129,8 +164,18 @@ Result<std::shared_ptr<SharedMemory>> SimulatedLauncher::create_shared_memory(si
   return std::shared_ptr<SharedMemory>(memory);
 }
 
+Future<std::vector<std::string>> SimulatedLauncher::roll_back_files(FileRollback rollback) {
+  return std::vector<std::string>(files_->roll_back_file(rollback) ? 0 : 1, kFilePath);
+}
+
+Future<> SimulatedLauncher::expire_undo_logs(UndoLogLocation location, FileVersion first_version) {
+  files_->expire_origins(location.job_id, first_version);
+  return Ok{};
+}
+
 Future<JobFiles> SimulatedLauncher::inspect_files(std::string /*working_directory*/, std::vector<std::string> paths,
-                                                  std::vector<std::string> /*used_paths*/) {
+                                                  std::vector<std::string> /*used_paths*/,
+                                                  std::vector<std::string> /*loaded_paths*/) {
   FLOE_RETURN_IF_ERROR(file_digest_);
   return JobFiles{.digests = std::vector<std::string>(paths.size(), *file_digest_)};
 }

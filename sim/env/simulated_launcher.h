@@ -8,6 +8,7 @@
 #include "env/clock.h"
 #include "env/task_launcher.h"
 #include "sim/env/simulated_shared_memory.h"
+#include "sim/env/simulated_task_files.h"
 #include "wire/dispatcher.h"
 
 namespace floe::sim {
@@ -31,6 +32,12 @@ class SimulatedProcess : public AsyncScope {
   void print(std::string text) { write_output_(false, std::move(text)); }
   void print_error(std::string text) { write_output_(true, std::move(text)); }
   bool has_unread_output() const { return has_unread_output_(); }
+
+  /// Adds a record of `step_index` to the buffer of the job's file, which opens it. A kill loses the buffer.
+  void write_record(uint64_t step_index);
+  void close_file();
+  bool has_open_file() const { return buffered_records_.has_value(); }
+  void set_file_version(FileVersion version) { command_.files.version = version; }
 
   Clock& get_clock() const;
   /// Returns null if the node has destroyed it.
@@ -57,6 +64,7 @@ class SimulatedProcess : public AsyncScope {
   ClientId client_;
   Function<void(bool is_stderr, std::string text)> write_output_;
   std::function<bool()> has_unread_output_;
+  std::optional<SimulatedTaskFiles::Records> buffered_records_;
   Condition woken_;
 };
 
@@ -84,22 +92,23 @@ class SimulatedLauncher : public TaskLauncher, public AsyncScope {
   /// What `inspect_files` reports for every file, or the error with which it fails.
   void set_file_digest(Result<std::string> digest) { file_digest_ = std::move(digest); }
 
+  /// The launchers of one cluster share their files.
+  void set_task_files(std::shared_ptr<SimulatedTaskFiles> files) { files_ = std::move(files); }
+
   /// The processes that have not ended.
   size_t get_process_count() const { return process_count_; }
 
   Result<std::unique_ptr<TaskProcess>> launch(const TaskCommand& command, TaskCallbacks callbacks) override;
   Result<std::shared_ptr<SharedMemory>> create_shared_memory(size_t size, Callback on_notification) override;
-  // Simulated tasks write no files.
+  // Simulated jobs declare no files.
   Future<std::vector<AppendFileStatus>> measure_files(std::vector<std::string> paths,
                                                       std::vector<AppendFileTruncation> /*truncations*/) override {
     return std::vector<AppendFileStatus>(paths.size(), {.is_known = true});
   }
-  Future<std::vector<std::string>> list_appended_files(uint64_t /*job_id*/,
-                                                       std::vector<std::string> /*excluded_paths*/) override {
-    return std::vector<std::string>();
-  }
+  Future<std::vector<std::string>> roll_back_files(FileRollback rollback) override;
+  Future<> expire_undo_logs(UndoLogLocation location, FileVersion first_version) override;
   Future<JobFiles> inspect_files(std::string working_directory, std::vector<std::string> paths,
-                                 std::vector<std::string> used_paths) override;
+                                 std::vector<std::string> used_paths, std::vector<std::string> loaded_paths) override;
   std::vector<uint32_t> list_cores() const override { return {0}; }
   /// A coroutine has no process id.
   std::vector<TaskProcessStatus> list_processes(uint64_t /*job_id*/) const override { return {}; }
@@ -113,6 +122,7 @@ class SimulatedLauncher : public TaskLauncher, public AsyncScope {
   std::vector<std::weak_ptr<SimulatedSharedMemory>> memories_;
   std::map<std::string, Program> programs_;
   Result<std::string> file_digest_ = std::string("0");
+  std::shared_ptr<SimulatedTaskFiles> files_ = std::make_shared<SimulatedTaskFiles>();
   RequestHandler on_request_;
   Function<void(ClientId)> on_close_;
   bool is_output_delayed_ = false;

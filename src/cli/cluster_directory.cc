@@ -100,6 +100,7 @@ Result<> ClusterDirectory::create(NodeConfiguration defaults, size_t node_count)
   defaults.seeds_file = kSharedSeedsFile;
   defaults.power_supply_directory = "power_supply";
   defaults.uses_logind = false;
+  defaults.undo_directory = "..";
   FLOE_RETURN_IF_ERROR(begin_creation(defaults));
   for (size_t index = 0; index < node_count; ++index) {
     FLOE_RETURN_IF_ERROR(check_interrupt());

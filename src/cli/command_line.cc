@@ -177,6 +177,8 @@ class CommandLine : public CommandParser {
         ->allow_extra_args(false);
     run->add_flag("--replace-processes", run_.request.replaces_processes,
                   "Run each step in new processes, to test that the program keeps its state in regions");
+    run->add_flag("--allow-setuid", run_.request.allows_setuid,
+                  "Let tasks gain privileges from setuid programs; a restore then rolls back only each --append-file");
     run->add_flag("--no-balance", run_.request.is_balancing_disabled, "Move tasks only when nodes join or leave");
     run->add_flag("--background", run_.is_background, "Return once the job has started");
 

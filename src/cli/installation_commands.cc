@@ -277,6 +277,10 @@ Result<Report> invite_machine(const ClusterDirectory& cluster, const InviteOptio
   FLOE_RETURN_IF_ERROR(seeds);
 
   NodeConfiguration configuration = configure_machine(*defaults, node, *host);
+  if (!configuration.undo_directory.empty()) {  // The invitation is used in another directory.
+    configuration.undo_directory =
+        (fs::absolute(cluster.get_node_directory(node)) / configuration.undo_directory).lexically_normal();
+  }
   configuration.is_founder = false;
   configuration.credentials_directory = cluster.get_credentials_directory(node).filename();
   configuration.node.seeds = *std::move(seeds);

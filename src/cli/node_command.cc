@@ -163,6 +163,8 @@ Result<> run_on_linux(NodeConfiguration& configuration, const Path& configuratio
   std::error_code path_error;
   TaskFileSyncer task_files(loop, std::filesystem::canonical(configuration.disk_directory, path_error));
   ProcessLauncher launcher(loop, configuration.socket, (*mapping)->get_lease());
+  launcher.set_undo_directory(configuration.undo_directory);
+  task_files.set_written_files(launcher.get_written_files());
   launcher.set_launch_observer(std::bind_front(&TaskFileSyncer::add_task, &task_files));
   launcher.get_binder().set_binding_condition([&configuration] { return has_own_cores(configuration); });
   SystemPowerSupply power(loop, configuration.power_supply_directory, configuration.uses_logind);

@@ -176,6 +176,7 @@ std::map<std::string_view, ValueReader> make_readers(NodeConfiguration& configur
       {"founder", make_boolean_reader(configuration.is_founder)},
       {"socket", make_reader(configuration.socket, parse_nonempty_text)},
       {"disk_directory", make_reader(configuration.disk_directory, parse_nonempty_text)},
+      {"undo_directory", make_reader(configuration.undo_directory, parse_nonempty_text)},
       {"credentials_directory", make_reader(configuration.credentials_directory, parse_nonempty_text)},
       {"seeds", make_table_reader(node.seeds, read_seed)},
       {"credentials", make_table_reader(configuration.credential_files, read_credential_file)},
@@ -269,6 +270,9 @@ Result<> write_node_configuration(const Path& path, const NodeConfiguration& con
   for (const uint32_t core : configuration.cores) {
     table.emplace<toml::array>("cores").first->second.as_array()->push_back(int64_t{core});
   }
+  if (!configuration.undo_directory.empty()) {
+    table.insert("undo_directory", configuration.undo_directory.native());
+  }
   if (!node.rack.empty()) {
     table.insert("rack", node.rack);
   }
@@ -300,6 +304,9 @@ Result<NodeConfiguration> load_node_configuration(const Path& path) {
   for (Path* member : {&configuration->seeds_file, &configuration->socket, &configuration->disk_directory,
                        &configuration->credentials_directory, &configuration->power_supply_directory}) {
     *member = directory / *member;
+  }
+  if (!configuration->undo_directory.empty()) {
+    configuration->undo_directory = directory / configuration->undo_directory;
   }
   return configuration;
 }

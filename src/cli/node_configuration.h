@@ -22,6 +22,8 @@ struct NodeConfiguration {
   bool is_founder = true;
   Path socket = "socket";
   Path disk_directory = "disk";
+  /// Holds the undo logs of the files of jobs, and is shared by all nodes. Empty: each job's working directory.
+  Path undo_directory;
   Path credentials_directory = "credentials";
   /// The contents of files of `credentials_directory`, by name. An invitation carries its credentials in this way.
   std::map<std::string, std::string> credential_files;

@@ -106,9 +106,8 @@ std::string format_jobs(const wire::StatusReplyT& status) {
       if ((job->state == wire::JobState::kDone) == is_done) {
         rows.push_back(describe_job(*job));
         if (!job->untruncated_files.empty()) {
-          rows.back() += fmt::format(
-              "; records may repeat in {}, which the restore did not truncate (see `floe run --append-file`)",
-              fmt::join(job->untruncated_files, ", "));
+          rows.back() +=
+              fmt::format("; records may repeat or be missing in {}", fmt::join(job->untruncated_files, ", "));
         }
       }
     }

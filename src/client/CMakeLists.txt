@@ -1,6 +1,4 @@
 floe_add_library(floe_client floe_ipc floe_sync Threads::Threads)
-# It accesses a std::wfilebuf as a std::filebuf, whose layout is the same in libstdc++.
-set_source_files_properties(cpp_streams.cc PROPERTIES COMPILE_OPTIONS -fno-sanitize=vptr)
 
 # libfloe.so: all of floe_client, with only the C API visible.
 add_library(floe SHARED library_main.cc ${PROJECT_SOURCE_DIR}/include/floe/floe.h)

@@ -1,15 +1,18 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <cstdio>
+
 #include "base/result.h"
 
 namespace floe {
 
-/// Writes what C and C++ streams of regular files, the units of libgfortran, NetCDF and HDF5 hold in their buffers. A
-/// job resumes after the steps that a cut holds, and the cut can sync only what the kernel has.
-Result<> flush_file_buffers(bool is_cut_waiting);
+/// Holds the lock of the list of streams meanwhile.
+void visit_c_streams(absl::FunctionRef<void(FILE*)> visit);
 
-/// Clears the write flags of HDF5 files that were opened before the first step, since a freeze may come before it too.
-/// A flush that fails is left to that step.
-void flush_initial_hdf5_files();
+/// Writes what the C streams of regular files and of the task's output hold in their buffers. Otherwise a full buffer
+/// would split a record, and another task could append its own between the two parts.
+Result<> flush_c_streams();
 
 }  // namespace floe

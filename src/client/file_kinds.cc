@@ -14,9 +14,6 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
-#include <filesystem>
-#include <map>
-#include <ranges>
 
 namespace floe {
 namespace {
@@ -71,54 +68,6 @@ OutputKind classify_output(int descriptor) {
     }
   }
   return OutputKind::kOther;
-}
-
-Result<std::vector<OpenDescriptor>> list_open_descriptors() {
-  struct OpenFile {
-    mode_t mode = 0;
-    std::map<int, int> access_mode_by_descriptor;
-  };
-  std::map<std::pair<dev_t, ino_t>, OpenFile> files;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry("/proc/self/fd", error), end; !error && entry != end;
-       entry.increment(error)) {
-    const int number = std::stoi(entry->path().filename());
-    const int flags = ::fcntl(number, F_GETFL);
-    if (struct stat status{}; flags >= 0 && ::fstat(number, &status) == 0) {
-      OpenFile& file = files[{status.st_dev, status.st_ino}];
-      file.mode = status.st_mode;
-      file.access_mode_by_descriptor[number] = flags & O_ACCMODE;
-    }
-  }
-  if (error) {
-    return make_error(ErrorCode::kSystem, "cannot list the open files to flush: {}", error.message());
-  }
-  std::vector<OpenDescriptor> descriptors;
-  for (const auto& [identity, file] : files) {
-    const std::map<int, int>& modes = file.access_mode_by_descriptor;
-    const auto has_mode = [&](int mode) { return std::ranges::count(std::views::values(modes), mode) > 0; };
-    const bool is_standard_stream = modes.contains(STDOUT_FILENO) || modes.contains(STDERR_FILENO);
-    for (const auto& [number, access_mode] : modes) {
-      descriptors.push_back({.number = number,
-                             .path = fmt::format("/proc/self/fd/{}", number),
-                             .kind = S_ISREG(file.mode)   ? OutputKind::kRegularFile
-                                     : is_standard_stream ? OutputKind::kStandardStream
-                                                          : OutputKind::kOther,
-                             .is_writable = access_mode != O_RDONLY,
-                             .is_input_pipe = S_ISFIFO(file.mode) && has_mode(O_RDONLY) && !has_mode(O_WRONLY),
-                             .has_other_descriptors = modes.size() > 1});
-    }
-  }
-  return descriptors;
-}
-
-Result<std::vector<OpenDescriptor>> list_writable_descriptors() {
-  Result<std::vector<OpenDescriptor>> descriptors = list_open_descriptors();
-  FLOE_RETURN_IF_ERROR(descriptors);
-  std::erase_if(*descriptors, [](const OpenDescriptor& descriptor) {
-    return descriptor.kind != OutputKind::kRegularFile || !descriptor.is_writable;
-  });
-  return descriptors;
 }
 
 }  // namespace floe

@@ -1,8 +1,6 @@
 // The initialization of libfloe.so. Programs that link floe_client statically, such as `floe`, do not have it.
 #include <cstdlib>
 
-#include "client/cpp_streams.h"
-#include "client/fortran_units.h"
 #include "client/inline_call_trap.h"
 #include "client/system_calls.h"
 #include "client/termination_filter.h"
@@ -19,8 +17,6 @@ namespace {
   handle_inherited_traps();
   if (std::getenv(kTaskTokenVariable) != nullptr) {
     install_initial_termination_filter();
-    track_cpp_streams();
-    unbuffer_hidden_fortran_runtimes();
   }
 }
 

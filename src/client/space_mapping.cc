@@ -10,7 +10,6 @@
 
 #include "base/signal_blocker.h"
 #include "base/system_error.h"
-#include "client/idle_threads.h"
 #include "client/task_suspension.h"
 #include "ipc/userfault.h"
 #include "wire/client.fbs.h"
@@ -145,7 +144,6 @@ void SpaceMapping::start_watchdog() {
 }
 
 void SpaceMapping::run_watchdog() {
-  register_watchdog_thread();
   // POLLRDHUP alone: replies do not wake this thread.
   std::array<pollfd, 2> entries{
       {{.fd = connection_.get_socket(), .events = POLLRDHUP}, {.fd = notice_socket_.get(), .events = POLLIN}}};

@@ -18,6 +18,7 @@
 #include "client/signal_masks.h"
 #include "client/space_pointers.h"
 #include "client/synchronous_io.h"
+#include "client/uninterruptible_calls.h"
 #include "ipc/userfault.h"
 
 namespace floe {
@@ -150,6 +151,7 @@ Result<> redirect_io_functions() {
       {"write", &forward_call<SYS_write>},
       {"__read_nocancel", &forward_call<SYS_read, false>},
       {"__write_nocancel", &forward_call<SYS_write, false>},
+      {"ftruncate", &forward_call<SYS_ftruncate, false>},
       {"pread", &forward_call<SYS_pread64>},
       {"pwrite", &forward_call<SYS_pwrite64>},
       {"readv", &forward_call<SYS_readv>},
@@ -239,11 +241,11 @@ long run_system_call(const SystemCall& call) {
   if (call.number == SYS_rt_sigprocmask) {
     return run_signal_mask_call(call);
   }
-  if (!is_intercepting) {
-    return enter_kernel(call);
-  }
   const int saved_errno = errno;
-  const long result = dispatch_call(call);
+  long result = 0;
+  do {
+    result = is_intercepting ? dispatch_call(call) : enter_kernel(call);
+  } while (result == -EINTR && is_uninterruptible_file_call(call));
   errno = saved_errno;
   return result;
 }

@@ -8,7 +8,6 @@
 #include <mutex>
 
 #include "client/client.h"
-#include "client/idle_threads.h"
 #include "client/task_runner.h"
 #include "client/termination_filter.h"
 #include "wire/task_protocol.h"
@@ -188,13 +187,6 @@ floe_step_result floe_call_step_procedure(const floe_task* task, void* procedure
     reinterpret_cast<floe_step_procedure>(procedure)(task, &result);
   }
   return result;
-}
-
-int floe_are_other_threads_idle(const floe_task* task) {
-  const std::atomic<bool>* flag = floe::find_yield_flag(task);
-  const floe::Result<bool> result =
-      floe::run_while_threads_are_idle([] { return floe::Result<>(floe::Ok{}); }, flag != nullptr && *flag, false);
-  return result && *result ? 1 : 0;
 }
 
 floe_status floe_neighbor_barrier(const floe_task* task) {

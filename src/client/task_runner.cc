@@ -12,7 +12,8 @@
 
 #include "base/system_error.h"
 #include "client/file_buffers.h"
-#include "client/hdf5_write_flags.h"
+#include "client/netcdf_datasets.h"
+#include "client/unclosed_streams.h"
 #include "ipc/mapped_memory.h"
 
 namespace floe {
@@ -29,6 +30,17 @@ void flush_standard_streams() {
   std::clog.flush();
   std::fflush(stdout);
   std::fflush(stderr);
+}
+
+/// Exit handlers run in reverse order, so this one precedes that of libhdf5.
+void close_files_at_exit() {
+  static const pid_t process_id = ::getpid();
+  std::ignore = std::atexit([] {
+    if (::getpid() == process_id) {  // The child of a fork has only copies of the buffers.
+      close_datasets();
+      flush_unclosed_streams();
+    }
+  });
 }
 
 /// FIONREAD also works on the write end of a pipe.
@@ -48,11 +60,11 @@ Result<bool> TaskRunner::run_task(floe_task task, uint64_t token, Program progra
                                   .has_neighbors = program_.neighbors.has_value(),
                                   .neighbors = program_.neighbors.value_or(std::vector<uint32_t>()),
                                   .has_cut_callback = program_.cut_callback != nullptr};
-  flush_initial_hdf5_files();
   for (flush_standard_streams();; request.is_rejoining = true) {
     const Result<wire::JoinGroupReplyT> reply = task_.client->connection->call<wire::JoinGroupReplyT>(request);
     FLOE_RETURN_IF_ERROR(reply);
     if (reply->must_stop) {
+      close_files_at_exit();
       return false;
     }
     const Result<> opening = open_segment(*reply);
@@ -63,6 +75,7 @@ Result<bool> TaskRunner::run_task(floe_task task, uint64_t token, Program progra
     const Result<bool> is_done = run_steps();
     FLOE_RETURN_IF_ERROR(is_done);
     if (*is_done) {
+      close_files_at_exit();
       return true;
     }
   }
@@ -175,7 +188,6 @@ Result<wire::StepResult> TaskRunner::run_step() {
   if (has_callback_failed_) {
     return wire::StepResult::kFailed;
   }
-  restore_hdf5_write_flags();
   record_compute_start();
   activity_ = Activity::kInStep;
   const auto result = static_cast<unsigned>(program_.step(&task_, program_.step_data));
@@ -184,11 +196,13 @@ Result<wire::StepResult> TaskRunner::run_step() {
                       task_.task_index);
   }
   record_compute_end();
-  const Result<> flushed = flush_file_buffers(*find_yield_flag());
+  const Result<> flushed = flush_c_streams();
   if (!flushed) {
     fmt::print(stderr, "floe: {}\n", flushed.error().message);
   }
   flush_standard_streams();
+  slot_.load()->has_open_dataset = has_open_datasets();
+  slot_.load()->has_cpp_stream = has_cpp_file_stream();
   if (failure_) {
     return *failure_;
   }

@@ -28,6 +28,24 @@ StopLevel get_stop_level(const wire::DirectiveT& directive) {
   return std::min(static_cast<StopLevel>(directive.stop_level), StopLevel::kAllStopped);
 }
 
+/// Whether `job`, of a cut, is the job with `job_id`, and a restore of that cut would roll its files back.
+bool needs_files(const wire::JobSummaryT& job, uint64_t job_id) {
+  return job.id == job_id && (can_resume(job.state) || job.state == wire::JobState::kDone);
+}
+
+/// Whether `is_selected` accepts a job of a retained cut that the live space does not descend from.
+bool has_abandoned_job(const ClusterRecord& record, auto is_selected) {
+  auto ancestor = static_cast<int64_t>(record.base_cut);
+  for (const auto& cut : std::views::reverse(record.cuts)) {
+    if (ancestor < 0 || static_cast<CutId>(ancestor) == cut->id) {
+      ancestor = cut->parent_cut;
+    } else if (std::ranges::any_of(cut->jobs, is_selected)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 Participant::Participant(const Environment& environment, const NodeOptions& options, wire::Router& router,
@@ -457,15 +475,21 @@ bool Participant::is_file_in_abandoned_cut(uint64_t job_id, uint64_t path_hash) 
     return (job->id == job_id && job->state == wire::JobState::kDone) ||
            std::ranges::count(job->append_file_hashes, path_hash) > 0;
   };
-  auto ancestor = static_cast<int64_t>(replica_.get_record().base_cut);
-  for (const auto& cut : std::views::reverse(replica_.get_record().cuts)) {
-    if (ancestor < 0 || static_cast<CutId>(ancestor) == cut->id) {
-      ancestor = cut->parent_cut;
-    } else if (std::ranges::any_of(cut->jobs, has_file)) {
-      return true;
+  return has_abandoned_job(replica_.get_record(), has_file);
+}
+
+bool Participant::is_job_in_abandoned_cut(uint64_t job_id) const {
+  return has_abandoned_job(replica_.get_record(), [&](const auto& job) { return needs_files(*job, job_id); });
+}
+
+uint64_t Participant::find_oldest_file_version(uint64_t job_id) const {
+  uint64_t version = UINT64_MAX;
+  for (const auto& cut : replica_.get_record().cuts) {
+    for (const auto& job : cut->jobs) {
+      version = needs_files(*job, job_id) ? std::min(version, job->file_version) : version;
     }
   }
-  return false;
+  return version;
 }
 
 std::vector<NodeId> Participant::get_task_hosts() const {

@@ -80,6 +80,8 @@ class Participant : public AsyncScope, private JobCluster {
   size_t count_append_file_jobs(uint64_t path_hash) const override;
   bool is_restoring_abandoned_cut() const override;
   bool is_file_in_abandoned_cut(uint64_t job_id, uint64_t path_hash) const override;
+  bool is_job_in_abandoned_cut(uint64_t job_id) const override;
+  uint64_t find_oldest_file_version(uint64_t job_id) const override;
   bool is_cluster_frozen() const override { return replica_.get_record().mode == wire::Mode::kFrozen; }
   bool is_holding_for_checkpoint() const override { return directive_.must_hold_jobs && !directive_.is_freezing; }
   bool is_freeze_pending() const override { return directive_.must_flush_eagerly || directive_.must_pause_reads; }

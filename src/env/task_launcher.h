@@ -11,6 +11,7 @@
 #include "base/result.h"
 #include "env/append_file.h"
 #include "env/shared_memory.h"
+#include "env/task_file_log.h"
 
 namespace floe {
 
@@ -38,6 +39,7 @@ struct TaskCommand {
   uint32_t local_task_count = 1;
   /// The absolute paths of the files that the task is declared to write.
   std::vector<std::string> append_files;
+  FileObservation files;
 };
 
 /// Returns the outermost level of OMP_NUM_THREADS in the NAME=VALUE entries of `environment`, or else 1.
@@ -72,6 +74,9 @@ struct JobFiles {
   std::vector<uint64_t> path_inodes;
   /// Each of `used_paths`, absolute and without symbolic links, or "" if it cannot be resolved.
   std::vector<std::string> resolved_paths;
+  /// "SHA256 PATH" for each of `loaded_paths` that exists.
+  std::vector<std::string> loaded_files;
+  std::vector<JobMount> mounts;
 };
 
 struct ExitStatus {
@@ -112,6 +117,17 @@ class TaskProcess {
   virtual void drain_output() = 0;
   /// Sends SIGKILL. `on_exit` follows.
   virtual void kill() = 0;
+
+  /// The version under which the changes to files are logged from now on.
+  virtual void set_file_version(FileVersion version) = 0;
+  /// Call it once the process has called floe_run_task.
+  virtual void mark_started() = 0;
+  /// Returns the events since the last call. Called at every step, so it must be cheap.
+  virtual std::vector<FileEvent> take_file_events() = 0;
+  /// Includes the files of descendants.
+  virtual OpenFiles list_open_files() const = 0;
+  /// Increases with each write to a file.
+  virtual uint64_t get_file_write_count() const = 0;
 };
 
 /// Starts and supervises the processes of tasks. It outlives them.
@@ -129,14 +145,16 @@ class TaskLauncher {
   /// Fails, naming the path, if a file of `paths` cannot be read or `working_directory` cannot be entered. May never
   /// complete, as on a network file system whose server is down.
   virtual Future<JobFiles> inspect_files(std::string working_directory, std::vector<std::string> paths,
-                                         std::vector<std::string> used_paths) = 0;
+                                         std::vector<std::string> used_paths,
+                                         std::vector<std::string> loaded_paths) = 0;
   /// Returns the status of each file. Unless `truncations` is empty, first applies its entry for each file, and fails
   /// if a file cannot be examined. May never complete.
   virtual Future<std::vector<AppendFileStatus>> measure_files(std::vector<std::string> paths,
                                                               std::vector<AppendFileTruncation> truncations) = 0;
-  /// Returns the files, other than `excluded_paths`, that the job's processes have open and write at the end of.
-  virtual Future<std::vector<std::string>> list_appended_files(uint64_t job_id,
-                                                               std::vector<std::string> excluded_paths) = 0;
+  /// Returns the files that it has not restored. May never complete.
+  virtual Future<std::vector<std::string>> roll_back_files(FileRollback rollback) = 0;
+  /// Deletes the job's undo logs before `first_version`. May never complete.
+  virtual Future<> expire_undo_logs(UndoLogLocation location, FileVersion first_version) = 0;
 
   /// The numbers of this machine's cores on which tasks may run, in ascending order.
   virtual std::vector<uint32_t> list_cores() const = 0;

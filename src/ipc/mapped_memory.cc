@@ -11,6 +11,7 @@
 #include <climits>
 
 #include "base/system_error.h"
+#include "ipc/unobserved_call.h"
 
 namespace floe::ipc {
 
@@ -44,7 +45,8 @@ void MappedMemory::wake_tasks(std::atomic<uint32_t>& word, uint32_t mask) {
 }
 
 void MappedMemory::notify_node() {
-  ::eventfd_write(event_.get(), 1);
+  const eventfd_t increment = 1;
+  make_unobserved_call(SYS_write, event_.get(), &increment, sizeof(increment));
   ::sched_yield();  // The node may be queued on this core, and other nodes wait for what it sends.
 }
 

@@ -4,12 +4,14 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/syscall.h>
 
 #include <array>
 #include <csignal>
 #include <string_view>
 
 #include "base/file_descriptor.h"
+#include "ipc/unobserved_call.h"
 
 namespace floe::ipc {
 namespace {
@@ -18,7 +20,8 @@ namespace {
 FileDescriptor open_process_file(fmt::format_string<pid_t&> pattern, pid_t process_id) {
   std::array<char, 64> path{};
   fmt::format_to_n(path.data(), path.size() - 1, pattern, process_id);
-  return FileDescriptor(::open(path.data(), O_RDONLY | O_CLOEXEC));
+  return FileDescriptor(
+      static_cast<int>(make_unobserved_call(SYS_openat, AT_FDCWD, path.data(), O_RDONLY | O_CLOEXEC)));
 }
 
 }  // namespace

@@ -8,7 +8,7 @@
 namespace floe {
 namespace {
 
-constexpr size_t kMaxUntruncatedFileCount = 16;
+constexpr size_t kMaxNamedFileCount = 16;
 /// A version that no file has.
 constexpr uint64_t kUnknownFileVersion = 0;
 
@@ -73,7 +73,7 @@ void plan_truncations(wire::JobRecordT& record, Generation generation, bool is_r
   if (!is_rollback && record.generation == generation) {
     return;
   }
-  record.is_restored = true;
+  record.is_restored = record.must_roll_back_files = true;
   record.untruncated_files.clear();
   for (size_t index = 0; index < record.append_files.size(); ++index) {
     wire::AppendFileRecordT& file = *record.append_files[index];
@@ -113,10 +113,23 @@ void skip_truncation(wire::JobRecordT& record, size_t file_index) {
 }
 
 void add_untruncated_files(wire::JobRecordT& record, const std::vector<std::string>& paths) {
+  add_named_files(record.untruncated_files, paths);
+}
+
+void add_named_files(std::vector<std::string>& named_paths, const std::vector<std::string>& paths) {
   absl::btree_set<std::string> all_paths(paths.begin(), paths.end());
-  all_paths.insert(record.untruncated_files.begin(), record.untruncated_files.end());
-  record.untruncated_files.assign(all_paths.begin(), all_paths.end());
-  record.untruncated_files.resize(std::min(all_paths.size(), kMaxUntruncatedFileCount));
+  all_paths.insert(named_paths.begin(), named_paths.end());
+  named_paths.assign(all_paths.begin(), all_paths.end());
+  named_paths.resize(std::min(all_paths.size(), kMaxNamedFileCount));
+}
+
+std::vector<std::string> list_inexact_files(const wire::JobRecordT& record) {
+  std::vector<std::string> paths = record.untruncated_files;
+  add_named_files(paths, record.damaged_files);
+  if (record.is_restored && record.has_unlogged_files) {
+    add_named_files(paths, {record.request->working_directory + "/"});
+  }
+  return paths;
 }
 
 void convert_file_sizes(wire::JobRecordT& record) {

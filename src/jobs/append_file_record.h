@@ -26,14 +26,18 @@ bool has_file_changed(const wire::AppendFileRecordT& file, const FileViews& view
 /// Whether the file ends as it did at the cut.
 bool is_file_at_cut(const wire::AppendFileRecordT& file, const FileViews& views);
 
-/// Schedules the truncations for `record`, which was read from a cut in `generation`. Unless `is_rollback`, the job
-/// only replaces one whose home was dropped.
+/// Schedules the truncations and the rollback of files for `record`, which was read from a cut in `generation`. Unless
+/// `is_rollback`, the job only replaces one whose home was dropped.
 void plan_truncations(wire::JobRecordT& record, Generation generation, bool is_rollback);
 /// Gives a job that replaces one whose home was dropped the versions that this home saw after the restore.
 void apply_restored_files(wire::JobRecordT& record, const wire::StoreRestoredFilesRequestT& restored);
 /// Cancels the truncation of the file with `file_index`, and names it in `untruncated_files`.
 void skip_truncation(wire::JobRecordT& record, size_t file_index);
 void add_untruncated_files(wire::JobRecordT& record, const std::vector<std::string>& paths);
+/// Merges `paths` into the ascending `named_paths`, up to the number of files that a status names.
+void add_named_files(std::vector<std::string>& named_paths, const std::vector<std::string>& paths);
+/// Returns the `untruncated_files` of the job's summary.
+std::vector<std::string> list_inexact_files(const wire::JobRecordT& record);
 
 /// Gives a record that has only `file_sizes` its `append_files`.
 void convert_file_sizes(wire::JobRecordT& record);

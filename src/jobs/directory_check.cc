@@ -23,15 +23,6 @@ bool is_new_node(const wire::JobRecordT& record, NodeId node) {
   return std::ranges::count(record.directories, node, &wire::DirectoryRecordT::node) == 0;
 }
 
-/// Whether a machine that lacks `mount_point` is expected to have its own copy of that directory: it belongs to the
-/// operating system, or holds a path that is checked by itself.
-bool may_have_own_copy(const wire::RunJobRequestT& request, const std::string& mount_point) {
-  const auto is_below = [&](const std::string& path) { return is_ancestor_path(mount_point, path + "/"); };
-  return std::ranges::any_of(std::array{"/boot", "/opt", "/tmp", "/usr", "/var/tmp"}, is_below) ||
-         is_below(request.working_directory) || is_below(request.program) ||
-         std::ranges::any_of(request.program_files, is_below);
-}
-
 Error make_wait_error(const wire::JobRecordT& record, NodeId node, const std::string& path, const std::string& cause) {
   return make_error(ErrorCode::kConflict,
                     "waiting until directory {} is mounted on node {} ({}); to use it as it is, run "
@@ -40,6 +31,13 @@ Error make_wait_error(const wire::JobRecordT& record, NodeId node, const std::st
 }
 
 }  // namespace
+
+bool may_have_own_copy(const wire::RunJobRequestT& request, const std::string& mount_point) {
+  const auto is_below = [&](const std::string& path) { return is_ancestor_path(mount_point, path + "/"); };
+  return std::ranges::any_of(std::array{"/boot", "/opt", "/tmp", "/usr", "/var/tmp"}, is_below) ||
+         is_below(request.working_directory) || is_below(request.program) ||
+         std::ranges::any_of(request.program_files, is_below);
+}
 
 std::vector<std::string> list_used_paths(const wire::JobRecordT& record, NodeId node) {
   std::set<std::string> paths;
@@ -162,7 +160,9 @@ const wire::DirectoryRecordT* find_reference_directory(const wire::JobRecordT& r
     return entry.second.size() == new_node_count || may_have_own_copy(*record.request, entry.first);
   });
   for (const auto& [mount_point, mounted] : directories_by_mount) {
-    if (std::ranges::count(mounted.front()->named_mount_points, mount_point) > 0) {
+    if (std::ranges::count(mounted.front()->named_mount_points, mount_point) > 0 ||
+        (record.request->working_directory != "/" &&
+         is_ancestor_path(record.request->working_directory, mount_point))) {
       return mounted.front();
     }
   }

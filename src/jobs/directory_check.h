@@ -8,6 +8,10 @@
 
 namespace floe {
 
+/// Whether a machine that lacks `mount_point` is expected to have its own copy of that directory: it belongs to the
+/// operating system, or holds a path that is checked by itself.
+bool may_have_own_copy(const wire::RunJobRequestT& request, const std::string& mount_point);
+
 /// Returns the paths in the job's arguments, and the mount points that the job has used on `node`, or on any
 /// node if `node` is new to it.
 std::vector<std::string> list_used_paths(const wire::JobRecordT& record, NodeId node);
@@ -27,8 +31,8 @@ Result<> check_new_node_mounts(const wire::JobRecordT& record, const wire::Inspe
 /// Adds `directories` to `record`, in place of earlier entries for their nodes.
 void record_directories(wire::JobRecordT& record, const std::vector<wire::DirectoryRecordT>& directories);
 
-/// Among the `directories` of nodes that are new to the job, returns one with a mount that the job's command names and
-/// that another lacks, or else null.
+/// Among the `directories` of nodes that are new to the job, returns one with a mount that the job's command names or
+/// that is below its working directory, and that another lacks, or else null.
 const wire::DirectoryRecordT* find_reference_directory(const wire::JobRecordT& record,
                                                        const std::vector<wire::DirectoryRecordT>& directories);
 

@@ -43,6 +43,7 @@ Job::Job(wire::Messenger& messenger, Clock& clock, JobCluster& cluster, HomeStat
         fmt::format("a cut interrupted step {}, which runs again and may repeat its lines", record_.step_index));
   }
   set_reader_connected(true);
+  record_.is_file_version_stale |= !runtime_.is_stopped;
   if (record_.state != JobState::kRunning && record_.state != JobState::kPaused) {
     output_.flush_all_tasks();
   }
@@ -79,9 +80,6 @@ void Job::advance_job() {
   }
   if (record_.state != JobState::kRunning || is_assigning()) {
     return;
-  }
-  if (record_.is_restored && !hosts_.empty() && !is_polling_files_) {
-    poll_appended_files().detach();
   }
   if (is_ending()) {
     yield_schedule_.reset_schedule();
@@ -187,7 +185,8 @@ Future<> Job::run_cut_callbacks(bool must_start) {
 bool Job::is_awaiting_processes() const {
   if (is_starting_tasks_) {
     const bool must_pause = runtime_.is_pause_requested && !runtime_.is_yielded;
-    return start_timer_.is_pending() || !(must_pause || runtime_.is_rebalance_requested);
+    return start_timer_.is_pending() || !(must_pause || runtime_.is_rebalance_requested ||
+                                          (home_.is_holding_job(record_.request->name) && must_close_files()));
   }
   // A callback's floe_discard waits for the thaw, so a detach from a frozen cluster ends its process instead.
   return runtime_.are_callbacks_running &&
@@ -217,6 +216,10 @@ void Job::advance_stopped_job() {
     advance_job();
   } else if (hosts_.empty() ? !home_.is_locked && !is_awaiting_new_home() : runtime_.is_rebalance_requested) {
     place_job().detach();
+  } else if (home_.is_holding_job(record_.request->name) && must_close_files()) {
+    if (!is_listing_files_) {
+      close_files().detach();
+    }
   } else if (home_.is_holding_job(record_.request->name) || (home_.is_locked && runtime_.needs_launch)) {
     if (!cluster_.is_holding_for_checkpoint()) {
       launch_check_expiry_.reset();
@@ -349,6 +352,14 @@ void Job::handle_event(const wire::TaskEventT& event) {
                                      event.task_index);
       }
       break;
+    case wire::TaskEventKind::kFileOpened:
+    case wire::TaskEventKind::kFileContinuable:
+    case wire::TaskEventKind::kFileDamaged:
+    case wire::TaskEventKind::kFileUnlogged:
+    case wire::TaskEventKind::kCodeLoaded:
+    case wire::TaskEventKind::kFileUnflushed:
+      handle_file_event(event);
+      break;
     case wire::TaskEventKind::kConnected:
       record_.has_connected = true;
       break;
@@ -398,7 +409,7 @@ wire::JobSummaryT Job::get_summary() const {
     summary.wait_cause = wire::JobWaitCause::kMovedPages;
     summary.awaited_nodes = runtime_.streaming_nodes.empty() ? runtime_.fetching_nodes : runtime_.streaming_nodes;
   }
-  summary.untruncated_files = record_.untruncated_files;
+  summary.untruncated_files = list_inexact_files(record_);
   return summary;
 }
 
@@ -424,6 +435,7 @@ wire::JobRecordT Job::capture_record(size_t max_output_size) const {
     interrupt_step(record, std::max(get_end_step_index(record), are_all_done ? 0 : runtime_.end_step_index));
     record.repeats_step = record.state == JobState::kRunning;
   }
+  capture_file_version(record);
   return record;
 }
 

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/async_mutex.h"
+#include "env/task_file_log.h"
 #include "jobs/append_file_record.h"
 #include "jobs/arrival_set.h"
 #include "jobs/job_cluster.h"
@@ -57,7 +58,9 @@ class Job : public AsyncScope {
   const wire::JobRecordT& get_record() const { return record_; }
   const OutputLog& get_output() const { return output_; }
   /// Whether a cut can save the job as it is.
-  bool is_stopped() const { return runtime_.is_stopped && !start_timer_.is_pending() && !callback_timer_.is_pending(); }
+  bool is_stopped() const {
+    return runtime_.is_stopped && !start_timer_.is_pending() && !callback_timer_.is_pending() && !must_close_files();
+  }
   /// Whether a checkpoint need not wait for the job, because it has run without reading or changing the space.
   bool can_save_as_unstarted() const;
   StepTiming get_step_timing() const { return step_timer_.estimate_timing(clock_.now()); }
@@ -107,6 +110,10 @@ class Job : public AsyncScope {
 
   /// Records the sizes of the append-only files for the `capture_record` that follows. Never fails.
   Future<> measure_files(Duration timeout);
+  /// Fixes the FileVersion for that `capture_record`, or learns which files are still open. Never fails.
+  Future<> prepare_file_capture(Duration timeout);
+  /// The files whose buffers that capture may lack.
+  std::vector<std::string> list_unflushed_files() const;
   /// Records the versions of the files that a restore will truncate. No job may start before it completes. Never fails.
   Future<> observe_restored_files();
   void apply_stop_sizes(const wire::StoreStopSizesRequestT& sizes) { raise_converted_sizes(record_, sizes); }
@@ -216,7 +223,8 @@ class Job : public AsyncScope {
   Future<> probe_new_hosts(const std::vector<NodeId>& hosts);
   Future<> place_job();
   /// Sends the placement in the record to the old and the new hosts. An ending job has no new hosts.
-  Future<> assign_hosts();
+  /// The processes of `closing_tasks` end, and are replaced before the next release.
+  Future<> assign_hosts(std::vector<uint32_t> closing_tasks = {});
   /// Starts the new processes of moved tasks while the job stays stopped, so that a failure to start loses no work.
   Future<> start_moved_tasks();
   /// Removes from `runtime_.streaming_nodes`, or else `fetching_nodes`, those that have few pages left or do not
@@ -232,10 +240,12 @@ class Job : public AsyncScope {
   /// Starts to pause the job if a node of `hosts` cannot reach the program or has another. Never fails.
   Future<> check_program(std::vector<NodeId> hosts);
   Future<> wait_for_program();
+  /// Fails if a new process could not start on one of `hosts`.
+  Future<> check_hosts(std::vector<NodeId> hosts, Duration timeout);
   /// A JobPlacer::MoveRequester. A job whose program has been rebuilt keeps its processes, since a move would pause it.
   Future<> request_move(std::vector<NodeId> hosts);
 
-  // job_files.cc: the files that tasks append to.
+  // job_files.cc: the files that the job has declared as append-only.
   struct FileSurvey {
     /// One for each of the `append_files`.
     std::vector<FileViews> files;
@@ -257,8 +267,24 @@ class Job : public AsyncScope {
   Future<> publish_restored_files();
   /// Runs `check_program`, and then the truncation that a restore calls for. Starts to pause the job if either fails.
   Future<> prepare_launch(std::vector<NodeId> hosts);
-  /// Adds to the record's `untruncated_files` for as long as the job has hosts.
-  Future<> poll_appended_files();
+
+  // job_file_versions.cc: all other files that tasks write.
+  /// Whether the processes that had files open have ended since tasks last ran or started.
+  enum class FileClosing : uint8_t { kNotDone, kDone, kSkipped };
+  FileVersion get_write_version() const;
+  void handle_file_event(const wire::TaskEventT& event);
+  /// Whether a cut must wait for `close_files`, or for processes that are exiting.
+  bool must_close_files() const;
+  Future<wire::ListOpenFilesReplyT> list_open_files(Duration timeout);
+  /// Ends the processes that have files open.
+  Future<> close_files();
+  void capture_file_version(wire::JobRecordT& record) const;
+  /// Has the hosts delete the logs that no retained cut needs.
+  void expire_undo_logs();
+  /// It has no timeout, since a rollback that took effect after the launch would remove new records.
+  Future<> roll_back_files(std::vector<NodeId> hosts);
+  /// For a job that is done: undoes the rollback to an earlier cut. Never fails.
+  Future<> roll_back_final_files();
 
   wire::Messenger& messenger_;
   Clock& clock_;
@@ -303,7 +329,14 @@ class Job : public AsyncScope {
   bool is_polling_program_ = false;
   uint64_t measurement_count_ = 0;
   bool is_polling_unseen_files_ = false;
-  bool is_polling_files_ = false;
+  FileClosing file_closing_ = FileClosing::kNotDone;
+  bool is_listing_files_ = false;
+  /// The files of the processes that were killed in this stop, and those that were open at the last capture.
+  std::vector<std::string> unflushed_files_;
+  std::vector<std::string> open_files_;
+  /// As in OpenFiles, at the last capture.
+  bool may_have_buffers_ = false;
+  FileVersion expired_file_version_ = 0;
   /// The task that was done in the highest step. No collective of that step may wait for it.
   std::optional<uint32_t> last_done_task_;
   bool is_awaiting_callbacks_ = false;

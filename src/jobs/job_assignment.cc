@@ -7,6 +7,7 @@
 #include "jobs/collective_exchange.h"
 #include "jobs/job.h"
 #include "jobs/job_record.h"
+#include "jobs/observed_files.h"
 #include "jobs/retry.h"
 #include "jobs/task_placement.h"
 
@@ -192,7 +193,7 @@ Future<> Job::place_job() {
   co_return Ok{};
 }
 
-Future<> Job::assign_hosts() {
+Future<> Job::assign_hosts(std::vector<uint32_t> closing_tasks) {
   is_assigning_ = true;
   ++assignment_count_;
   is_starting_tasks_ = false;
@@ -206,6 +207,7 @@ Future<> Job::assign_hosts() {
     hosts_.try_emplace(host, 0);
   }
   const bool must_kill = runtime_.next_state == wire::JobState::kFailed;
+  const FileVersion file_version = get_write_version();
   std::vector<Future<>> replies;
   for (const NodeId host : get_hosts()) {
     wire::AssignTasksRequestT& assignment = assignments[host];
@@ -216,10 +218,15 @@ Future<> Job::assign_hosts() {
       assignment.exchange_hosts = new_hosts;
     }
     assignment.must_kill = must_kill;
+    assignment.file_version = file_version;
+    assignment.continued_files = record_.continued_files;
+    std::ranges::copy_if(closing_tasks, std::back_inserter(assignment.closing_tasks), [&](uint32_t index) {
+      return index < record_.tasks.size() && record_.tasks[index].node() == host;
+    });
     replies.push_back(call_until_served(*this, messenger_, clock_, host, std::move(assignment)));
   }
   placer_.release_lock();
-  if (runtime_.needs_launch && !new_hosts.empty()) {
+  if (runtime_.needs_launch && !new_hosts.empty() && closing_tasks.empty()) {
     replies.push_back(prepare_launch(new_hosts));
   }
   const Result<std::vector<Ok>> result = co_await wait_for_all(std::move(replies)).as_result();
@@ -229,6 +236,10 @@ Future<> Job::assign_hosts() {
   }
   is_assigning_ = false;
   launch_check_expiry_ = clock_.now() + kLaunchCheckLifetime;
+  if (!closing_tasks.empty()) {
+    runtime_.needs_launch = record_.is_moving = true;
+    launch_check_expiry_.reset();
+  }
   set_hosts(new_hosts);
   planned_hosts_.clear();
   home_.changed.notify_all();
@@ -245,6 +256,7 @@ Future<> Job::assign_hosts() {
 
 Future<> Job::start_moved_tasks() {
   is_starting_tasks_ = true;
+  file_closing_ = FileClosing::kNotDone;
   start_timer_.start(kStartWaitTimeout, [this] {
     home_.changed.notify_all();
     advance_job();
@@ -252,7 +264,10 @@ Future<> Job::start_moved_tasks() {
   const Duration timeout = get_start_timeout(record_);
   const uint64_t assignment_count = assignment_count_;
   const std::vector<NodeId> hosts = get_hosts();
-  const wire::StartTasksRequestT request{.job_id = record_.id};
+  wire::StartTasksRequestT request;
+  request.job_id = record_.id;
+  request.file_version = get_write_version();
+  request.mounts = encode_mounts(record_);
   std::vector<Future<>> replies;
   replies.reserve(hosts.size());
   for (const NodeId host : hosts) {

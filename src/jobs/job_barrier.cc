@@ -4,6 +4,7 @@
 #include "jobs/job.h"
 #include "jobs/job_record.h"
 #include "jobs/neighbor_graph.h"
+#include "jobs/observed_files.h"
 
 namespace floe {
 
@@ -21,6 +22,10 @@ void Job::release_round(bool is_collective, std::span<const wire::NeighborEdge> 
                                 .step_index = record_.step_index,
                                 .is_collective = is_collective,
                                 .has_neighbors = arrivals_.is_setting_neighbors()};
+  if (!is_collective && runtime_.round == runtime_.stop_round + 1) {
+    release.file_version = get_write_version();
+    release.mounts = encode_mounts(record_);
+  }
   if (is_collective) {
     release.values = std::move(arrivals_).take_reduction();
   }
@@ -37,6 +42,9 @@ void Job::release_stopped_job() {
   step_timer_.record_release(clock_.now());
   release_time_ = clock_.now();
   release_step_index_ = record_.step_index;
+  record_.is_file_version_stale = true;
+  file_closing_ = FileClosing::kNotDone;
+  unflushed_files_.clear();
   runtime_.is_stopped = false;
   runtime_.is_yielded = false;
   runtime_.needs_launch = false;

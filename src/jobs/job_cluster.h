@@ -79,6 +79,10 @@ class JobCluster {
   /// Whether a retained cut that the live space does not descend from holds the job as done, or holds a job that can
   /// resume with the append-only file.
   virtual bool is_file_in_abandoned_cut(uint64_t /*job_id*/, uint64_t /*path_hash*/) const { return false; }
+  /// Whether such a cut holds the job as running, paused or done.
+  virtual bool is_job_in_abandoned_cut(uint64_t /*job_id*/) const { return false; }
+  /// The lowest `file_version` with which a retained cut holds the job as running, paused or done, or else UINT64_MAX.
+  virtual uint64_t find_oldest_file_version(uint64_t /*job_id*/) const { return 0; }
   /// Called at the job's home once a new job exists. Its first step waits for the result, whether or not it is an
   /// error; until then the job is at the boundary before step 0.
   virtual Future<> checkpoint_new_job() = 0;

@@ -1,4 +1,4 @@
-// How a job's home keeps the files that tasks append to consistent with the job's cuts.
+// How a job's home keeps the files that it has declared as append-only consistent with the job's cuts.
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -11,8 +11,6 @@ namespace floe {
 namespace {
 
 constexpr Duration kRestoredFilePollInterval = 1s;
-constexpr Duration kMinFilePollInterval = 250ms;
-constexpr Duration kMaxFilePollInterval = 30s;
 
 bool is_unseen(const wire::AppendFileRecordT& file) { return file.must_truncate && file.restored_versions.empty(); }
 
@@ -173,6 +171,7 @@ Future<> Job::rebuild_final_files() {
 }
 
 Future<> Job::observe_restored_files() {
+  co_await roll_back_final_files();
   // Within one history, only the user can have changed a finished job's file.
   if (record_.state == wire::JobState::kDone && cluster_.is_restoring_abandoned_cut() &&
       std::ranges::any_of(record_.append_files, &wire::AppendFileRecordT::is_final)) {
@@ -233,6 +232,14 @@ Future<> Job::poll_unseen_files() {
 Future<> Job::prepare_launch(std::vector<NodeId> hosts) {
   const bool accepts_absent_files = record_.must_accept_program;
   co_await check_program(hosts);
+  if (record_.must_roll_back_files && !is_ending()) {
+    const Result<> result = co_await roll_back_files(hosts).as_result();
+    if (!result && !is_ending()) {
+      record_.reason =
+          fmt::format("{}: fix the cause and run `floe resume {}`", result.error().message, record_.request->name);
+      runtime_.next_state = wire::JobState::kPaused;
+    }
+  }
   if (std::ranges::none_of(record_.append_files, &wire::AppendFileRecordT::must_truncate) || is_ending()) {
     co_return Ok{};
   }
@@ -259,27 +266,6 @@ Future<> Job::prepare_launch(std::vector<NodeId> hosts) {
     record_.reason = reason;
     runtime_.next_state = wire::JobState::kPaused;
   }
-  co_return Ok{};
-}
-
-Future<> Job::poll_appended_files() {
-  is_polling_files_ = true;
-  const wire::ListAppendedFilesRequestT request{.job_id = record_.id, .excluded_paths = record_.request->append_files};
-  for (Duration interval = kMinFilePollInterval; !hosts_.empty();
-       interval = std::min(2 * interval, kMaxFilePollInterval)) {
-    co_await sleep_for(clock_, interval);
-    std::vector<Future<wire::ListAppendedFilesReplyT>> calls;
-    for (const NodeId host : get_hosts()) {
-      calls.push_back(messenger_.call<wire::ListAppendedFilesReplyT>(host, request, kMaxFilePollInterval));
-    }
-    for (Future<wire::ListAppendedFilesReplyT>& call : calls) {
-      const Result<wire::ListAppendedFilesReplyT> reply = co_await call.as_result();
-      if (reply) {
-        add_untruncated_files(record_, reply->paths);
-      }
-    }
-  }
-  is_polling_files_ = false;
   co_return Ok{};
 }
 

@@ -181,6 +181,7 @@ void JobHome::handle_cluster_change() {
 Future<> JobHome::measure_files(Duration timeout) {
   std::vector<Future<>> measurements;
   for (const auto& [name, job] : jobs_) {
+    measurements.push_back(job->prepare_file_capture(timeout));
     measurements.push_back(job->measure_files(timeout));
   }
   for (Future<>& measurement : measurements) {
@@ -215,7 +216,9 @@ JobCapture JobHome::capture_jobs(uint64_t max_output_bytes) const {
     capture.jobs.back().is_interrupted_by_cut =
         records.back().state == wire::JobState::kInterrupted && job->get_record().state == wire::JobState::kRunning;
     capture.jobs.back().is_output_truncated = job->get_output().get_stored_size() > max_output_size;
+    capture.jobs.back().file_version = records.back().has_files ? records.back().file_version : 0;
     if (can_resume(records.back().state)) {
+      capture.jobs.back().unflushed_files = job->list_unflushed_files();
       std::ranges::transform(records.back().append_files, std::back_inserter(capture.jobs.back().append_file_hashes),
                              &wire::AppendFileRecordT::path_hash);
     }

@@ -41,7 +41,7 @@ bool is_finished(const Job& job) {
 
 wire::JobSummaryT summarize_for_user(const wire::JobRecordT& record) {
   wire::JobSummaryT summary = summarize_record(record);
-  summary.untruncated_files = record.untruncated_files;
+  summary.untruncated_files = list_inexact_files(record);
   return summary;
 }
 

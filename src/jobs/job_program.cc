@@ -1,10 +1,13 @@
 // How a job's home checks, before any process starts, that every host has the job's program and directory.
 #include <algorithm>
+#include <map>
+#include <ranges>
 
 #include "base/probe.h"
 #include "jobs/directory_check.h"
 #include "jobs/job.h"
 #include "jobs/job_record.h"
+#include "jobs/observed_files.h"
 #include "jobs/retry.h"
 
 namespace floe {
@@ -23,6 +26,7 @@ Future<wire::InspectFilesReplyT> Job::inspect_files(NodeId node) {
   request.paths.insert(request.paths.begin(), record_.request->program);
   std::ranges::copy(record_.request->dependency_files, std::back_inserter(request.paths));
   request.used_paths = list_used_paths(record_, node);
+  request.loaded_paths = list_loaded_paths(record_);
   Result<wire::InspectFilesReplyT> reply =
       co_await call_until_served<wire::InspectFilesReplyT>(*this, messenger_, clock_, node, request).as_result();
   if (!reply || reply->digests.size() != request.paths.size()) {
@@ -38,13 +42,17 @@ Future<wire::InspectFilesReplyT> Job::inspect_files(NodeId node) {
 Result<> Job::check_files_accepted(NodeId node, const wire::InspectFilesReplyT& files) const {
   FLOE_RETURN_IF_ERROR(check_directory_mounted(record_, *files.directory, files.is_directory_empty));
   FLOE_RETURN_IF_ERROR(check_new_node_mounts(record_, files));
-  for (const std::string& file : files.digests) {
+  std::string changed_path = find_changed_loaded_file(record_, files.loaded_files);
+  for (const std::string& file : std::views::reverse(files.digests)) {
     if (!record_.accepted_files.empty() && std::ranges::count(record_.accepted_files, file) == 0) {
-      return make_error(ErrorCode::kConflict,
-                        "program file {} has changed on node {}: put the original back, or run "
-                        "`floe resume --accept-program {}`",
-                        file.substr(file.find(' ') + 1), node, record_.request->name);
+      changed_path = file.substr(file.find(' ') + 1);
     }
+  }
+  if (!changed_path.empty()) {
+    return make_error(ErrorCode::kConflict,
+                      "program file {} has changed on node {}: put the original back, or run "
+                      "`floe resume --accept-program {}`",
+                      changed_path, node, record_.request->name);
   }
   return Ok{};
 }
@@ -57,6 +65,7 @@ Future<> Job::check_program(std::vector<NodeId> hosts) {
   }
   absl::btree_set<std::string> present_files;
   std::vector<wire::DirectoryRecordT> directories;
+  std::map<std::string, size_t> host_count_by_mount;
   for (size_t index = 0; index < hosts.size(); ++index) {
     const Result<wire::InspectFilesReplyT> files = co_await replies[index].as_result();
     if (is_ending()) {
@@ -68,6 +77,12 @@ Future<> Job::check_program(std::vector<NodeId> hosts) {
     }
     if (files && hash_program_files(files->digests) == std::exchange(record_.pending_program_hash, 0)) {
       record_.accepted_files = files->digests;
+    }
+    if (files) {
+      add_host_mounts(record_, files->mounts);
+      for (const auto& mount : files->mounts) {
+        ++host_count_by_mount[mount->path];
+      }
     }
     Result<> check = Ok{};
     if (!files) {
@@ -91,6 +106,10 @@ Future<> Job::check_program(std::vector<NodeId> hosts) {
   if (std::exchange(record_.must_accept_program, false)) {
     record_.accepted_files.assign(present_files.begin(), present_files.end());
     record_.directories.clear();
+    record_.loaded_files.clear();
+    for (const auto& mount : record_.mounts) {
+      mount->is_optional = host_count_by_mount[mount->path] < hosts.size();
+    }
   } else if (const wire::DirectoryRecordT* reference = find_reference_directory(record_, directories)) {
     record_directories(record_, std::vector(1, *reference));
     co_return co_await check_program(std::move(hosts));
@@ -99,17 +118,22 @@ Future<> Job::check_program(std::vector<NodeId> hosts) {
   co_return Ok{};
 }
 
-Future<> Job::request_move(std::vector<NodeId> hosts) {
-  const uint64_t assignment_count = assignment_count_;
+Future<> Job::check_hosts(std::vector<NodeId> hosts, Duration timeout) {
   std::vector<Future<wire::InspectFilesReplyT>> replies;
   replies.reserve(hosts.size());
   for (const NodeId host : hosts) {
-    replies.push_back(with_timeout(clock_, inspect_files(host), kProgramPollTimeout));
+    replies.push_back(with_timeout(clock_, inspect_files(host), timeout));
   }
   const std::vector<wire::InspectFilesReplyT> files = co_await wait_for_all(std::move(replies));
   for (size_t index = 0; index < hosts.size(); ++index) {
     co_await check_files_accepted(hosts[index], files[index]);
   }
+  co_return Ok{};
+}
+
+Future<> Job::request_move(std::vector<NodeId> hosts) {
+  const uint64_t assignment_count = assignment_count_;
+  co_await check_hosts(std::move(hosts), kProgramPollTimeout);
   if (assignment_count == assignment_count_) {
     runtime_.is_rebalance_requested = true;
     advance_job();

@@ -9,6 +9,9 @@
 namespace floe {
 namespace {
 
+/// Bounds the exit of a process whose threads never stop writing.
+constexpr uint32_t kMaxTimeoutCount = 6;
+
 void set_variable(std::vector<std::string>& environment, std::string_view name, const auto& value) {
   const std::string prefix = fmt::format("{}=", name);
   std::erase_if(environment, [&](const std::string& entry) { return entry.starts_with(prefix); });
@@ -33,12 +36,16 @@ wire::JoinGroupReplyT make_stop_reply() {
 }  // namespace
 
 bool LocalTask::launch_process(TaskLauncher& launcher, uint64_t job_id, const wire::RunJobRequestT& request,
-                               uint32_t local_task_count, Callback on_exit) {
+                               const FileObservation& files, uint32_t local_task_count, Callback on_exit) {
   TaskCommand command{request.program, request.arguments, request.environment, request.working_directory};
   command.job_id = job_id;
   command.task_index = index_;
   command.local_task_count = local_task_count;
   command.append_files = request.append_files;
+  command.files = files;
+  command.files.is_resumed = has_started_;
+  command.files.allows_setuid = request.allows_setuid;
+  working_directory_ = request.working_directory;
   for (const wire::ResourceLimit& limit : request.resource_limits) {
     command.resource_limits.push_back({limit.resource(), limit.soft_limit(), limit.hard_limit()});
   }
@@ -54,19 +61,22 @@ bool LocalTask::launch_process(TaskLauncher& launcher, uint64_t job_id, const wi
   callbacks.on_output = [this](bool is_stderr, std::string_view text) {
     reports_.push_event(index_, is_stderr ? wire::TaskEventKind::kStderr : wire::TaskEventKind::kStdout, text);
   };
-  callbacks.on_exit = [this, &launcher, job_id, &request, local_task_count,
+  callbacks.on_exit = [this, &launcher, job_id, &request, &files, local_task_count,
                        on_exit = std::move(on_exit)](ExitStatus status) mutable {
     // Only floe_run_task makes a process ignore the node's SIGTERM, and the code before it may run again.
-    if (status.is_node_exiting && stage_ == Stage::kStarting && (has_started_ || request.is_restartable) &&
-        !std::exchange(is_relaunched_, true)) {
+    if (stage_ == Stage::kStarting && (std::exchange(is_trial_ending_, false) ||
+                                       (status.is_node_exiting && (has_started_ || request.is_restartable) &&
+                                        !std::exchange(is_relaunched_, true)))) {
+      kill_timer_.cancel();
+      report_file_events();
       process_.reset();
-      launch_process(launcher, job_id, request, local_task_count, std::move(on_exit));
+      launch_process(launcher, job_id, request, files, local_task_count, std::move(on_exit));
       return;
     }
     report_exit(status);
     std::exchange(on_exit, nullptr)();
   };
-  callbacks.is_retired = [this] { return stage_ == Stage::kRetired; };
+  callbacks.is_retired = [this] { return stage_ == Stage::kRetired || is_trial_ending_; };
   callbacks.wait_for_capacity = [this] { return reports_.wait_for_capacity(); };
   Result<std::unique_ptr<TaskProcess>> process = launcher.launch(command, std::move(callbacks));
   if (!process) {
@@ -84,7 +94,58 @@ Future<> LocalTask::wait_for_start() {
 void LocalTask::drain_output() {
   if (process_) {
     process_->drain_output();
+    report_file_events();
   }
+}
+
+void LocalTask::report_file_events() {
+  for (const FileEvent& event : process_->take_file_events()) {
+    if (event.kind == FileEventKind::kMountMissing) {
+      if (stage_ <= Stage::kDone) {
+        report_failure(
+            fmt::format("could not write below {}, which is a mount point only on other machines,", event.path));
+      }
+      continue;
+    }
+    const int kind = static_cast<int>(wire::TaskEventKind::kFileOpened) + static_cast<int>(event.kind);
+    reports_.push_new_event(index_, static_cast<wire::TaskEventKind>(kind), event.path);
+  }
+  if (has_open_dataset() && !std::exchange(has_reported_dataset_, true)) {
+    reports_.push_event(index_, wire::TaskEventKind::kFileOpened);
+  }
+}
+
+bool LocalTask::has_open_dataset() const { return segment_->get_slot(index_).has_open_dataset; }
+
+void LocalTask::set_file_version(FileVersion version) {
+  if (process_) {
+    process_->set_file_version(version);
+  }
+}
+
+OpenFiles LocalTask::list_open_files() const {
+  if (stage_ == Stage::kRetired) {
+    return {.paths = closing_paths_, .may_have_buffers = !closing_paths_.empty()};
+  }
+  OpenFiles files = process_ && has_started_ && is_active() ? process_->list_open_files() : OpenFiles();
+  if (files.paths.empty() && is_stepping() && has_open_dataset()) {
+    files.paths.push_back(working_directory_ + "/");
+  }
+  files.may_have_buffers |= !files.paths.empty() && !files.are_all_recreated && is_stepping() &&
+                            (has_open_dataset() || segment_->get_slot(index_).has_cpp_stream);
+  return files;
+}
+
+void LocalTask::start_kill_timer() {
+  kill_timer_.start(closing_paths_.empty() ? kExitTimeout : kFileClosingTimeout,
+                    [this, write_count = process_->get_file_write_count()] {
+                      if (!closing_paths_.empty() && process_->get_file_write_count() != write_count &&
+                          ++timeout_count_ < kMaxTimeoutCount) {
+                        return start_kill_timer();
+                      }
+                      count_probe<"jobs.retired_process_killed">();
+                      process_->kill();
+                    });
 }
 
 void LocalTask::retire_process(bool must_kill) {
@@ -95,10 +156,8 @@ void LocalTask::retire_process(bool must_kill) {
   if (must_kill && stage_ != Stage::kFailed) {
     process_->kill();
   } else {
-    kill_timer_.start(kExitTimeout, [this] {
-      count_probe<"jobs.retired_process_killed">();
-      process_->kill();
-    });
+    closing_paths_ = list_open_files().paths;
+    start_kill_timer();
   }
   stage_ = Stage::kRetired;
   if (join_ && !must_kill) {
@@ -107,6 +166,11 @@ void LocalTask::retire_process(bool must_kill) {
 }
 
 void LocalTask::report_exit(ExitStatus status) {
+  report_file_events();
+  for (const std::string& path :
+       status.signal != 0 || status.has_killed_filter ? closing_paths_ : std::vector<std::string>()) {
+    reports_.push_event(index_, wire::TaskEventKind::kFileUnflushed, path);
+  }
   // The next process of a stopped task starts its helpers again, but nothing replaces the data in a filter.
   if (stage_ == Stage::kRetired ? status.has_killed_filter && status.has_killed_writer
                                 : status.is_success() && (status.has_killed_filter || status.has_killed_writer)) {
@@ -154,7 +218,11 @@ void LocalTask::mark_done() {
 }
 
 void LocalTask::assign_slot(std::shared_ptr<const TaskSegment> segment, const wire::AssignedTask& task) {
+  const bool had_open_dataset = segment_ && has_open_dataset();
+  const bool had_cpp_stream = segment_ && segment_->get_slot(index_).has_cpp_stream;
   segment_ = std::move(segment);
+  segment_->get_slot(index_).has_cpp_stream = had_cpp_stream;
+  segment_->get_slot(index_).has_open_dataset = had_open_dataset;
   assignment_ = task;
   // Neighbours that were stopped in different steps have nothing but the end of a step between them.
   segment_->get_slot(index_).phase = task.step_index() + (task.has_finished_step() ? 2 : 1);
@@ -174,6 +242,9 @@ void LocalTask::mark_joined() {
 }
 
 Future<wire::JoinGroupReplyT> LocalTask::handle_join_request(ClientId client, wire::JoinGroupRequestT request) {
+  if (process_) {
+    report_file_events();
+  }
   if (stage_ == Stage::kRetired) {
     return make_stop_reply();
   }
@@ -181,8 +252,20 @@ Future<wire::JoinGroupReplyT> LocalTask::handle_join_request(ClientId client, wi
       segment_->load_position(index_).state() != wire::TaskState::kJoining) {
     return make_error(ErrorCode::kInvalidArgument, "floe_run_task was already called for task {}", index_);
   }
+  // A checkpoint replaces this process, unless the next one would erase a file. Trying that now costs no record.
+  if (stage_ == Stage::kStarting && process_ && !std::exchange(has_checked_start_, true) &&
+      process_->list_open_files().has_untested_file) {
+    is_trial_ending_ = true;
+    kill_timer_.start(kFileClosingTimeout, [this] { process_->kill(); });
+  }
+  if (is_trial_ending_) {
+    return make_stop_reply();
+  }
   stage_ = Stage::kStepping;
   client_ = client;
+  if (process_) {
+    process_->mark_started();
+  }
   if (!std::exchange(has_started_, true)) {
     reports_.push_event(index_, wire::TaskEventKind::kStarted);
   }

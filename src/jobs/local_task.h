@@ -14,6 +14,8 @@ class LocalTask {
  public:
   /// How long a process that was told to stop may take to exit before it is killed.
   static constexpr Duration kExitTimeout = 2s;
+  /// The same for one that has files open, from its last write to a file.
+  static constexpr Duration kFileClosingTimeout = 10s;
 
   /// `token` identifies the process in its requests. `reports` outlives this object.
   LocalTask(Clock& clock, ReportQueue& reports, NodeId node, const wire::AssignedTask& task, uint64_t token)
@@ -29,16 +31,20 @@ class LocalTask {
   uint64_t get_token() const { return token_; }
 
   /// Starts the process. `on_exit` runs once it has exited and that is reported, and may destroy this object.
-  /// Returns false, after reporting the failure, if it cannot be started. `request` outlives this object.
+  /// Returns false, after reporting the failure, if it cannot be started. `request` and `files` outlive this object.
   bool launch_process(TaskLauncher& launcher, uint64_t job_id, const wire::RunJobRequestT& request,
-                      uint32_t local_task_count, Callback on_exit);
+                      const FileObservation& files, uint32_t local_task_count, Callback on_exit);
   /// Completes once the process has called floe_run_task, where it then waits for `admit_process`. If it fails before
   /// that, so does the future, with kConflict, and the home gets no report. Call it before `launch_process`.
   Future<> wait_for_start();
   bool is_launched() const { return process_ != nullptr; }
   /// Whether the process is inside floe_run_task.
   bool is_stepping() const { return stage_ == Stage::kStepping; }
+  /// Reports the output and the FileEvents so far.
   void drain_output();
+  void set_file_version(FileVersion version);
+  /// Empty unless the task has begun its steps and may run another.
+  OpenFiles list_open_files() const;
   /// Ends the process because the task leaves this node. Its exit status is ignored.
   void retire_process(bool must_kill);
 
@@ -79,6 +85,9 @@ class LocalTask {
   uint64_t get_step_index() const;
   void mark_joined();
   void mark_done();
+  bool has_open_dataset() const;
+  void start_kill_timer();
+  void report_file_events();
   void report_exit(ExitStatus status);
   void report_failure(std::string_view cause);
 
@@ -98,6 +107,15 @@ class LocalTask {
   bool has_cut_callback_ = false;
   bool is_in_cut_callback_ = false;
   bool has_callback_failed_ = false;
+  bool has_checked_start_ = false;
+  /// The process was told to stop before its first step, and another starts once it has exited.
+  bool is_trial_ending_ = false;
+  uint32_t timeout_count_ = 0;
+  bool has_reported_dataset_ = false;
+  /// Where a NetCDF dataset that has no descriptor is assumed to be.
+  std::string working_directory_;
+  /// The files that a retired process may not have closed yet.
+  std::vector<std::string> closing_paths_;
   TimePoint done_time_;
   std::optional<Promise<>> start_reply_;
   std::optional<PendingJoin> join_;

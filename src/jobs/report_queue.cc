@@ -1,5 +1,6 @@
 #include "jobs/report_queue.h"
 
+#include "base/hash.h"
 #include "base/probe.h"
 #include "jobs/retry.h"
 
@@ -39,6 +40,12 @@ void ReportQueue::push_event(uint32_t task_index, wire::TaskEventKind kind, std:
     queued_size_ += get_charged_size(events_.back().event);
   }
   start_next_report();
+}
+
+void ReportQueue::push_new_event(uint32_t task_index, wire::TaskEventKind kind, std::string_view text) {
+  if (event_hashes_.insert(hash_bytes(text) + static_cast<uint64_t>(kind)).second) {
+    push_event(task_index, kind, text);
+  }
 }
 
 Future<> ReportQueue::wait_for_capacity() { return queued_size_ < kTargetQueuedSize ? Future<>(Ok{}) : flush_events(); }

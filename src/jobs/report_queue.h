@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 #include <string_view>
 
 #include "wire/job_protocol.fbs.h"
@@ -20,6 +21,8 @@ class ReportQueue : public AsyncScope {
   void set_home(NodeId home);
 
   void push_event(uint32_t task_index, wire::TaskEventKind kind, std::string_view text = {}, uint64_t step_index = 0);
+  /// The same, unless an event of this kind and text has been pushed by it before.
+  void push_new_event(uint32_t task_index, wire::TaskEventKind kind, std::string_view text);
   /// Completes once the home has every event that was pushed before the call.
   Future<> flush_events();
   /// Completes at once if the queue is short, and otherwise as `flush_events` does.
@@ -41,6 +44,8 @@ class ReportQueue : public AsyncScope {
   uint64_t job_id_;
   NodeId home_;
   std::deque<QueuedEvent> events_;
+  /// Of the events of `push_new_event`.
+  std::set<uint64_t> event_hashes_;
   size_t queued_size_ = 0;
   uint64_t next_serial_ = 1;
   /// The report in flight. Its sequence is the serial of its first event.

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "jobs/append_file_record.h"
 #include "jobs/job_record.h"
+#include "jobs/observed_files.h"
 #include "jobs/retry.h"
 #include "jobs/step_window.h"
 
@@ -55,6 +57,8 @@ Future<> TaskGroup::assign_tasks(NodeId home, wire::AssignTasksRequestT assignme
   children_ = std::move(assignment.children);
   finished_hosts_.clear();
   assignment_round_ = assignment.round;
+  files_.version = std::max(files_.version, assignment.file_version);
+  files_.continued_files = std::move(assignment.continued_files);
   if (assignment.request) {
     request_ = std::move(*assignment.request);
   }
@@ -72,7 +76,8 @@ Future<> TaskGroup::assign_tasks(NodeId home, wire::AssignTasksRequestT assignme
   for (const wire::AssignedTask& assigned : assignment.tasks) {
     // A process that an earlier StartTasksRequest still waits for is replaced, since nobody would learn of its failure.
     const auto found = previous_tasks.find(assigned.index());
-    auto previous = found != previous_tasks.end() && found->second->is_stepping() && !request_.replaces_processes
+    auto previous = found != previous_tasks.end() && found->second->is_stepping() && !request_.replaces_processes &&
+                            std::ranges::count(assignment.closing_tasks, assigned.index()) == 0
                         ? previous_tasks.extract(found)
                         : Tasks::node_type();
     std::unique_ptr<LocalTask>& task = tasks_[assigned.index()];
@@ -99,10 +104,11 @@ Future<> TaskGroup::assign_tasks(NodeId home, wire::AssignTasksRequestT assignme
   co_return creation;
 }
 
-Future<> TaskGroup::start_tasks(NodeId home) {
+Future<> TaskGroup::start_tasks(NodeId home, FileVersion file_version) {
   if (home != reports_.get_home()) {
     co_return make_error(ErrorCode::kUnavailable, "node {} is not known as the home of job {}", home, job_id_);
   }
+  set_file_version(file_version);
   if (!start_) {
     start_ = std::make_unique<TaskStart>();
     std::vector<Future<>> starts;
@@ -186,13 +192,39 @@ void TaskGroup::set_launch_allowed(bool is_allowed) {
   launch_tasks();
 }
 
+void TaskGroup::set_file_version(FileVersion version) {
+  if (version != 0) {
+    files_.version = std::max(files_.version, version);
+    for (const auto& [index, task] : tasks_) {
+      task->set_file_version(files_.version);
+    }
+  }
+}
+
+void TaskGroup::set_mounts(const std::vector<std::string>& mounts) { files_.mounts = decode_mounts(mounts); }
+
+wire::ListOpenFilesReplyT TaskGroup::list_open_files() const {
+  wire::ListOpenFilesReplyT reply;
+  for (const Tasks* tasks : {&tasks_, &retired_tasks_}) {
+    for (const auto& [index, task] : *tasks) {
+      if (const OpenFiles files = task->list_open_files(); !files.paths.empty()) {
+        reply.tasks.push_back(index);
+        add_named_files(reply.paths, files.paths);
+        reply.is_restart_destructive |= files.is_restart_destructive;
+        reply.may_have_buffers |= files.may_have_buffers;
+      }
+    }
+  }
+  return reply;
+}
+
 void TaskGroup::launch_tasks() {
   if (!is_launch_allowed_ || (!round_ && !start_)) {
     return;
   }
   for (const auto& [index, task] : tasks_) {
     if (!task->is_launched() && task->is_active() &&
-        !task->launch_process(launcher_, job_id_, request_, static_cast<uint32_t>(tasks_.size()),
+        !task->launch_process(launcher_, job_id_, request_, files_, static_cast<uint32_t>(tasks_.size()),
                               [this, index = index] { handle_task_exit(index); })) {
       return;
     }

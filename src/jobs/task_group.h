@@ -29,7 +29,10 @@ class TaskGroup : public AsyncScope, private PhaseSource, private CollectiveExch
   /// Completes once the processes of the tasks that `assignment` omits have exited, and the home has their output.
   Future<> assign_tasks(NodeId home, wire::AssignTasksRequestT assignment);
   /// Serves a StartTasksRequest, which a new home may repeat.
-  Future<> start_tasks(NodeId home);
+  Future<> start_tasks(NodeId home, FileVersion file_version);
+  /// Sets those of the processes that start from now on.
+  void set_mounts(const std::vector<std::string>& mounts);
+  wire::ListOpenFilesReplyT list_open_files() const;
   /// Serves a RunCutCallbacksRequest.
   Future<> run_cut_callbacks(bool must_start);
   /// Serves a RedirectJob.
@@ -84,6 +87,8 @@ class TaskGroup : public AsyncScope, private PhaseSource, private CollectiveExch
 
   Result<> create_segment(const wire::AssignTasksRequestT& assignment);
   bool is_in_cut_callback() const;
+  /// Ignores a version below the present one.
+  void set_file_version(FileVersion version);
   void launch_tasks();
   void admit_processes();
   void handle_task_exit(uint32_t task_index);
@@ -115,6 +120,7 @@ class TaskGroup : public AsyncScope, private PhaseSource, private CollectiveExch
   BarrierObserver& observer_;
   uint64_t job_id_;
   wire::RunJobRequestT request_;
+  FileObservation files_;
   ReportQueue reports_;
   Tasks tasks_;
   /// Tasks that have left this node, until their processes exit.

@@ -84,6 +84,10 @@ void TaskGroup::handle_release(wire::BarrierReleaseT release) {
     return;
   }
   delayed_release_.reset();
+  set_file_version(release.file_version);
+  if (release.file_version != 0) {
+    set_mounts(release.mounts);
+  }
   Future<> moves = wait_for_moves(release.move_targets);
   if (moves.is_ready()) {
     return start_round(std::move(release));

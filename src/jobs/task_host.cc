@@ -21,10 +21,14 @@ Future<wire::MeasureFilesReplyT> make_status_reply(Future<std::vector<AppendFile
   co_return std::move(reply);
 }
 
-Future<wire::ListAppendedFilesReplyT> make_paths_reply(Future<std::vector<std::string>> paths) {
-  wire::ListAppendedFilesReplyT reply;
-  reply.paths = co_await std::move(paths);
+Future<wire::RollBackFilesReplyT> make_rollback_reply(Future<std::vector<std::string>> paths) {
+  wire::RollBackFilesReplyT reply;
+  reply.unrestored_paths = co_await std::move(paths);
   co_return std::move(reply);
+}
+
+UndoLogLocation get_location(const wire::JobDirectoriesT& directories) {
+  return {directories.job_id, directories.working_directory, directories.home_directory};
 }
 
 }  // namespace
@@ -70,7 +74,10 @@ TaskHost::TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random
       [this](NodeId home, auto assignment) { return assign_tasks(home, std::move(assignment)); });
   messenger_.serve<wire::StartTasksRequestT>([this](NodeId home, const auto& request) {
     Future<> reply = Ok{};
-    visit_group(request.job_id, [&](TaskGroup& group) { reply = group.start_tasks(home); });
+    visit_group(request.job_id, [&](TaskGroup& group) {
+      group.set_mounts(request.mounts);
+      reply = group.start_tasks(home, request.file_version);
+    });
     return reply;
   });
   messenger_.serve<wire::InspectFilesRequestT>(
@@ -88,8 +95,21 @@ TaskHost::TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random
         }
         return make_status_reply(launcher_.measure_files(request.paths, std::move(truncations)));
       });
-  messenger_.serve<wire::ListAppendedFilesRequestT>([this](NodeId /*home*/, const auto& request) {
-    return make_paths_reply(launcher_.list_appended_files(request.job_id, request.excluded_paths));
+  messenger_.serve<wire::ListOpenFilesRequestT>(
+      [this](NodeId /*home*/, const auto& request) -> Future<wire::ListOpenFilesReplyT> {
+        return has_group(request.job_id) ? groups_.at(request.job_id)->list_open_files() : wire::ListOpenFilesReplyT();
+      });
+  messenger_.serve<wire::RollBackFilesRequestT>(
+      [this](NodeId home, const auto& request) -> Future<wire::RollBackFilesReplyT> {
+        if (cluster_.is_node_dropped(home)) {
+          return make_error(ErrorCode::kUnavailable, "node {} has been dropped", home);
+        }
+        return make_rollback_reply(
+            launcher_.roll_back_files({get_location(*request.directories), request.target_version, request.own_version,
+                                       request.is_listing_only, request.must_log_changes, request.omits_shared_files}));
+      });
+  messenger_.serve<wire::ExpireUndoLogsRequestT>([this](NodeId /*home*/, const auto& request) {
+    return launcher_.expire_undo_logs(get_location(*request.directories), request.first_version);
   });
   messenger_.receive<wire::RedirectJobT>([this](NodeId home, const auto& message) {
     visit_group_for_home(home, message.job_id,
@@ -167,7 +187,8 @@ Future<> TaskHost::assign_tasks(NodeId home, wire::AssignTasksRequestT assignmen
 
 Future<wire::InspectFilesReplyT> TaskHost::inspect_files(wire::InspectFilesRequestT request) {
   const JobFiles files = co_await with_timeout(
-      clock_, launcher_.inspect_files(request.working_directory, request.paths, request.used_paths),
+      clock_,
+      launcher_.inspect_files(request.working_directory, request.paths, request.used_paths, request.loaded_paths),
       kInspectionTimeout);
   wire::InspectFilesReplyT reply;
   reply.digests = files.digests;
@@ -181,6 +202,11 @@ Future<wire::InspectFilesReplyT> TaskHost::inspect_files(wire::InspectFilesReque
   reply.directory->used_mount_inodes = files.used_mount_inodes;
   reply.directory->named_mount_points = select_named_mount_points(files.used_mount_points, files.resolved_paths);
   reply.path_inodes = files.path_inodes;
+  reply.loaded_files = files.loaded_files;
+  for (const JobMount& mount : files.mounts) {
+    reply.mounts.push_back(std::make_unique<wire::JobMountT>(
+        wire::JobMountT{.path = mount.path, .inode = mount.inode, .is_remote = mount.is_remote}));
+  }
   co_return std::move(reply);
 }
 

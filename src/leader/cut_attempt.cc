@@ -197,6 +197,7 @@ Future<wire::CutReplyT> CutAttempt::run_phases(wire::CutKind kind, bool is_alarm
   const Duration file_sync_timeout = std::max<Duration>((wait_deadline_ - context_.clock.now()) / 2, 1ms);
   wire::StoredCutT cut = co_await flush(std::move(root), file_sync_timeout);
   add_files_of_omitted_nodes(context_, nodes_, cut);
+  add_unflushed_files(cut, cut.unsynced_files);
   cut.id = *cut_;
   cut.is_freeze = kind == wire::CutKind::kFreeze;
   co_await commit(std::move(cut));

@@ -12,6 +12,7 @@
 #include "leader/power_supervisor.h"
 #include "leader/retention.h"
 #include "leader/throttle.h"
+#include "leader/unsynced_files.h"
 #include "store/layout.h"
 #include "store/placement.h"
 
@@ -142,6 +143,7 @@ void add_reports(const LeaderContext& context, const PageCounts& added_credit, w
     add_disk_reports(context, *cut, *status.cut_health);
     if (are_files_synced(context, *cut)) {
       status.unsynced_files = cut->failed_files;
+      add_unflushed_files(*cut, status.unsynced_files);
     }
   }
   if (context.get_record().mode == wire::Mode::kRunning) {

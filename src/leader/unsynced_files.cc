@@ -10,13 +10,17 @@ bool is_process_attached(const ClusterRecord& record, const wire::UnsyncedTaskFi
   return member != nullptr && is_participant(*member) && member->process_id == files.process_id;
 }
 
-void add_files(wire::StoredCutT& cut, NodeId node, const std::vector<std::string>& paths) {
-  cut.unsynced_file_nodes.insert(std::ranges::lower_bound(cut.unsynced_file_nodes, node), node);
-  for (const std::string& path : paths) {
-    if (cut.unsynced_files.size() < kMaxUnsyncedFileCount && std::ranges::count(cut.unsynced_files, path) == 0) {
-      cut.unsynced_files.push_back(path);
+void add_paths(const std::vector<std::string>& new_paths, std::vector<std::string>& paths) {
+  for (const std::string& path : new_paths) {
+    if (paths.size() < kMaxUnsyncedFileCount && std::ranges::count(paths, path) == 0) {
+      paths.push_back(path);
     }
   }
+}
+
+void add_files(wire::StoredCutT& cut, NodeId node, const std::vector<std::string>& paths) {
+  cut.unsynced_file_nodes.insert(std::ranges::lower_bound(cut.unsynced_file_nodes, node), node);
+  add_paths(paths, cut.unsynced_files);
 }
 
 }  // namespace
@@ -46,6 +50,12 @@ void add_files_of_omitted_nodes(const LeaderContext& context, const std::vector<
     if (context.monitor.get_health(node).last_task_count > 0) {
       add_files(cut, node, {"/"});
     }
+  }
+}
+
+void add_unflushed_files(const wire::StoredCutT& cut, std::vector<std::string>& paths) {
+  for (const auto& job : cut.jobs) {
+    add_paths(job->unflushed_files, paths);
   }
 }
 

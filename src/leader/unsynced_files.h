@@ -14,5 +14,7 @@ void add_files_of_omitted_nodes(const LeaderContext& context, const std::vector<
 
 /// Removes the entries of ended processes that `cut` has named.
 void erase_named_files(ClusterRecord& record, const wire::StoredCutT& cut);
+/// Adds to `paths` the files whose buffers `cut` may lack. No later sync brings those.
+void add_unflushed_files(const wire::StoredCutT& cut, std::vector<std::string>& paths);
 
 }  // namespace floe

@@ -11,6 +11,7 @@ namespace floe {
 // A killed node of which only these threads remain holds no socket and no lock, and changes no file.
 inline constexpr const char* kPageTableThreadName = "floe-page-table";
 inline constexpr const char* kFileSyncThreadName = "floe-file-sync";
+inline constexpr const char* kFileObserverThreadName = "floe-observer";
 
 /// Names the calling thread, and gives it a descriptor table of its own, with only `descriptor` unless that is -1.
 inline Result<> isolate_thread(const char* name, int descriptor) {

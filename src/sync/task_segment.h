@@ -57,6 +57,10 @@ class TaskSegment {
     std::atomic<wire::CollectiveKind> collective_kind;
     /// Set by the node and cleared by the task.
     std::atomic<bool> must_run_callback;
+    /// After its last step, the process had a NetCDF dataset open. Some have no descriptor.
+    std::atomic<bool> has_open_dataset;
+    /// The same for a C++ file stream.
+    std::atomic<bool> has_cpp_stream;
 
     /// As in wire::TaskTimes.
     alignas(SharedMemory::kAlignment) std::atomic<uint64_t> step_count;

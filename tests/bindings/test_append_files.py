@@ -1,10 +1,8 @@
-"""A restore truncates the files of `floe run --append-file`, and the status names those that it did not truncate."""
+"""A restore truncates the files of `floe run --append-file`."""
 
 from pathlib import Path
 
 import pytest
-
-from harness import wait_until
 
 DIRECTORY = Path(__file__).parent / "file_buffers"
 
@@ -54,17 +52,6 @@ def test_restore_to_step_0_keeps_earlier_contents_and_a_resume_truncates_once(in
     cluster.run("pause", "job")
     cluster.run("resume", "job")
     check_one_record_for_each_step(cluster, path, ["header"])
-
-
-@pytest.mark.parametrize("source_name", ["history.c", "history.f90"])
-def test_status_names_an_undeclared_file_after_a_restore(installation, cluster, tmp_path, source_name):
-    path = tmp_path / "log"
-    start_history_job(installation, cluster, source_name, path)
-    cluster.run("checkpoint")
-    assert cluster.get_job("job")["untruncated_files"] == []
-    cluster.run("restore")
-    wait_until(lambda: cluster.get_job("job")["untruncated_files"] == [str(path)], "the status names the file")
-    assert str(path) in cluster.run("status").stdout
 
 
 def test_directory_is_refused(installation, shared_cluster, tmp_path):

@@ -1,11 +1,9 @@
-"""A cut includes the records that its steps left in NetCDF or HDF5, and the flush disturbs no program."""
+"""A cut includes the records that its steps left in NetCDF or HDF5, and libfloe disturbs no program that uses them."""
 
 import shutil
 
 import netCDF4
 import pytest
-
-from harness import wait_until
 
 CREATE_DATASET = """
 import ctypes, netCDF4, threading
@@ -88,22 +86,16 @@ def test_job_resumes_with_an_hdf5_file_of_the_latest_format(cluster, jobs):
     jobs.wait_for_progress("job")
 
 
-def test_hdf5_file_of_the_latest_format_is_readable_before_the_first_step_after_a_move(cluster, jobs):
+def test_hdf5_file_of_the_latest_format_is_readable_in_a_cut_before_the_first_step_after_a_move(cluster, jobs):
     cluster.create(4)
     jobs.start_job("job", "--tasks=2", setup=OPEN_LATEST_HDF5_FILE)
     old_nodes = jobs.list_task_nodes("job")
     started_node, hung_node = sorted(set(range(4)) - set(old_nodes))
     jobs.create_files(f"node{hung_node}.hung")
     cluster.start("detach", ",".join(map(str, old_nodes)))
-
-    def can_open_file():
-        try:
-            netCDF4.Dataset(shutil.copy(jobs.directory / f"node{started_node}.h5", jobs.directory / "copy.h5")).close()
-        except OSError:
-            return False
-        return True
-
-    wait_until(can_open_file, "the file of the started task has no write flag", timeout=30)
+    jobs.wait_for_file(f"node{started_node}.h5")
+    cluster.run("freeze")
+    netCDF4.Dataset(shutil.copy(jobs.directory / f"node{started_node}.h5", jobs.directory / "copy.h5")).close()
 
 
 def test_define_mode_may_span_steps(cluster, jobs):
@@ -168,7 +160,6 @@ def finish_dataset():
     assert jobs.start_job("job", "--tasks=1", setup=setup, step=CLOSE_AT_LAST_STEP).wait(60) == 0
 
 
-@pytest.mark.xfail(reason="K9: NetCDF is not flushed while another thread of the task runs", strict=True)
 def test_netcdf_is_flushed_beside_a_running_thread(cluster, jobs):
     cluster.create(1)
     setup = CREATE_DATASET.format("NETCDF3_CLASSIC") + """
@@ -182,7 +173,6 @@ threading.Thread(target=hashlib.pbkdf2_hmac, args=("sha256", b"", b"", 2**31 - 1
         assert len(dataset["steps"]) == cluster.get_job("job")["step_index"]
 
 
-@pytest.mark.xfail(reason="H142: the flush after each step compresses and writes a chunk again", strict=True)
 def test_chunk_that_several_steps_fill_is_not_written_in_each(cluster, jobs):
     cluster.create(1)
     setup = CREATE_DATASET.format("NETCDF4") + """
@@ -234,9 +224,42 @@ def test_cut_holds_the_records_of_a_task_that_ended_its_step_earlier(cluster, jo
     assert jobs.get_states()["job"] == "paused"
 
 
-def test_cut_inside_a_restartable_step_holds_the_records_of_earlier_steps(cluster, jobs):
+@pytest.mark.parametrize("setup, statement, expected_state", [
+    ("import netCDF4; log = netCDF4.Dataset('log', 'a')", "log.createGroup(record)", "paused"),
+    ("import gzip; log = gzip.open('log.gz', 'at')", "print(record, file=log)", "paused"),
+    ("log = open('log', 'a')", "print(record, file=log)", "running"),
+], ids=["netcdf", "gzip", "flushed"])
+def test_job_pauses_if_a_cut_inside_its_step_may_lack_earlier_records(cluster, jobs, setup, statement, expected_state):
     cluster.create(1, deadline="15s")
-    step = "if task.step_index == 5: open('has_appended', 'w'); wait_for_file('job.done')"
-    start_job_that_waits_in_step_5(jobs, "--restartable", step=step)
-    with open_frozen_history(cluster, jobs) as dataset:
-        assert list(dataset["steps"][:5]) == list(range(5))
+    if "netCDF4" in setup:
+        netCDF4.Dataset(jobs.directory / "log", "w").close()
+    step = f"""
+        if task.step_index == 5:
+            open("has_appended", "w").close()
+            wait_for_file("job.done")
+        record = str(task.step_index)
+        {statement}
+    """
+    jobs.start_job("job", "--tasks=1", "--restartable", setup=setup, step=step)
+    jobs.wait_for_file("has_appended")
+    [path] = cluster.run_json("freeze")["unsynced_files"]
+    cluster.cut_power()
+    cluster.power_on()
+    job = cluster.get_job("job")
+    assert job["state"] == expected_state and job["untruncated_files"] == [path]
+    if expected_state == "paused":
+        assert f"could not close {path}" in job["reason"]
+    else:
+        assert (jobs.directory / "log").read_text().split() == list("01234")
+
+
+def test_library_that_the_program_does_not_call_is_not_initialized(installation, cluster, jobs):
+    names = ["H5Fget_obj_count", "H5Fget_obj_ids", "H5Fget_name", "H5Fflush", "H5Fstart_swmr_write"]
+    source = jobs.directory / "hdf5.c"
+    source.write_text("".join(f"long {name}(void) {{ __builtin_trap(); }}\n" for name in names))
+    installation.run("cc", "-shared", "-fPIC", "-o", jobs.directory / "libhdf5.so", source)
+    cluster.create(1)
+    setup = "import ctypes; ctypes.CDLL('./libhdf5.so'); log = open('log', 'a')"
+    jobs.start_job("job", "--tasks=1", setup=setup)
+    cluster.run("checkpoint")
+    jobs.wait_for_progress("job")

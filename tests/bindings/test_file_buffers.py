@@ -1,7 +1,6 @@
 """A cut includes the records that its steps left in the buffers of C, C++, Fortran or Python files."""
 
 import bz2
-import fcntl
 import gzip
 import lzma
 import tarfile
@@ -59,26 +58,12 @@ def test_flush_keeps_no_library_loaded(installation, cluster, tmp_path):
     assert (tmp_path / "log").read_text().split() == ["0", "3", "6"]
 
 
-@pytest.mark.parametrize("codec", [gzip, bz2, lzma])
-def test_flush_of_a_compressed_file_keeps_its_lock(cluster, jobs, codec):
-    cluster.create(1)
-    setup = f"import fcntl, {codec.__name__}; log = {codec.__name__}.open('log', 'wt'); fcntl.lockf(log, fcntl.LOCK_EX)"
-    jobs.start_job("job", "--tasks=1", setup=setup, step="print(task.step_index, file=log)")
-    jobs.wait_for_progress("job")
-    cluster.run("freeze")
-    with (jobs.directory / "log").open("r+b") as log:
-        assert len(codec.decompress(log.read()).split()) == cluster.get_job("job")["step_index"]
-        with pytest.raises(BlockingIOError):
-            fcntl.lockf(log, fcntl.LOCK_EX | fcntl.LOCK_NB)
-
-
 def test_fortran_file_with_several_units_is_flushed(installation, cluster, tmp_path):
     sources = [DIRECTORY / "new_unit_history.f90", DIRECTORY / "reread_kernel.f90"]
     program = installation.compile_program(*sources, "-std=gnu")
     check_record_of_every_frozen_step(installation, cluster, tmp_path, [program])
 
 
-@pytest.mark.xfail(reason="L140: a unit with a RECL= is taken for an internal unit, and is not flushed", strict=True)
 def test_fortran_file_with_several_units_and_a_record_length_is_flushed(installation, cluster, tmp_path):
     kernel = tmp_path / "kernel.f90"
     kernel.write_text((DIRECTORY / "reread_kernel.f90").read_text().replace("'append'", "'append', recl=80"))
@@ -119,7 +104,6 @@ def test_flush_leaves_the_status_of_an_asynchronous_read_to_the_program(installa
     check_record_of_every_frozen_step(installation, cluster, tmp_path, [program])
 
 
-@pytest.mark.xfail(reason="H245: a numbered unit of a named pipe with the default action is flushed", strict=True)
 def test_flush_leaves_a_numbered_fortran_unit_of_a_named_pipe_alone(installation, cluster, tmp_path):
     program = installation.compile_program(DIRECTORY / "stream_writer.f90")
     command = ["bash", "-c", 'mkfifo "$1"; yes > "$1" & exec "$0" 14 "$1" numbered', program, tmp_path / "pipe"]
@@ -168,23 +152,6 @@ def test_compressed_file_is_whole_after_its_close(cluster, jobs, codec, options)
     assert codec.decompress((jobs.directory / "log").read_bytes()) == b"1\n3\n5\n7\n"
 
 
-@pytest.mark.parametrize("preset, record_size", [(0, 3 << 20), (6, 100)])
-def test_later_xz_member_needs_no_larger_dictionary_than_its_preset_or_data(cluster, jobs, preset, record_size):
-    cluster.create(1)
-    step = f"""
-        if task.step_index == 3:
-            log.close()
-            return floe.Step.DONE
-        for _ in range(4):
-            log.write(b"%d" % task.step_index * {record_size // 4})
-    """
-    setup = f"import lzma; log = lzma.open('log', 'wb', preset={preset})"
-    assert jobs.start_job("job", "--tasks=1", setup=setup, step=step).wait(60) == 0
-    decompressor = lzma.LZMADecompressor()
-    assert decompressor.decompress((jobs.directory / "log").read_bytes()) == b"0" * record_size
-    assert lzma.decompress(decompressor.unused_data, memlimit=1 << 20) == b"1" * record_size + b"2" * record_size
-
-
 def test_compressed_tar_archive_stays_one_member(cluster, jobs):
     cluster.create(1)
     step = """
@@ -221,13 +188,9 @@ def test_thread_may_close_its_compressed_file_after_the_step(cluster, jobs):
     assert gzip.decompress((jobs.directory / "log").read_bytes()) == b"record" * 20
 
 
-@pytest.mark.parametrize(
-    "source_name, message", [("history.c", "cannot flush the stream"), ("history.f90", "cannot flush a Fortran unit")]
-)
-def test_failed_flush_fails_the_job(installation, cluster, tmp_path, source_name, message):
-    flags = ["-fno-backtrace"] if source_name.endswith(".f90") else []  # Otherwise libgfortran handles SIGXFSZ.
-    program = installation.compile_program(DIRECTORY / source_name, *flags)
+def test_failed_flush_fails_the_job(installation, cluster, tmp_path):
+    program = installation.compile_program(DIRECTORY / "history.c")
     command = ["sh", "-c", 'trap "" XFSZ; ulimit -f 0; exec "$@"', "sh", program, tmp_path / "log"]
     cluster.create(1)
     result = installation.run_job(cluster.directory, "--name=job", "--tasks=1", "--", *command, exit_code=1)
-    assert message in result.stderr
+    assert "cannot flush the stream" in result.stderr

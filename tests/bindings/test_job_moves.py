@@ -79,8 +79,7 @@ def create_with_output_mount(cluster, jobs, hidden_files):
     ["touch", "{}/file_link"],
     ["touch", "link"],
     ["touch", "output"],
-    pytest.param(["sh", "-c", "cd output; touch log"], marks=pytest.mark.xfail(
-        reason="L83: a job's first nodes are not compared for a mount that no argument names", strict=True)),
+    ["sh", "-c", "cd output; touch log"],
 ], ids=" ".join)
 def test_job_waits_for_its_output_mount_on_one_of_its_first_nodes(cluster, jobs, monkeypatch, command):
     output_directory = create_with_output_mount(cluster, jobs, [])
@@ -95,6 +94,17 @@ def test_job_waits_for_its_output_mount_on_one_of_its_first_nodes(cluster, jobs,
     assert f"{output_directory} is mounted on node 3" in cluster.get_job("model")["reason"]
     cluster.run("resume", "--accept-program", "model")
     cluster.run("wait", "model")
+
+
+def test_task_does_not_write_below_a_bare_mount_point_that_only_its_code_names(cluster, jobs):
+    output_directory = create_with_output_mount(cluster, jobs, [])
+    cluster.power_on(node=3)
+    command = ["sh", "-c", f'echo record > "$(echo {str(output_directory)[::-1]} | rev)/log"']
+    cluster.run("run", "--name=model", "--tasks=1", "--on=0", "--", *command)
+    cluster.run("run", "--name=model", "--tasks=2", "--on=0,3", "--", "true")
+    result = cluster.run("run", "--name=model", "--tasks=2", "--on=0,3", "--", *command, exit_code=1)
+    assert f"on node 3 could not write below {output_directory}" in result.stdout + result.stderr
+    assert list(output_directory.iterdir()) == []
 
 
 @pytest.mark.parametrize("hidden_files", [[], ["output/stray"]], ids=["empty", "occupied"])

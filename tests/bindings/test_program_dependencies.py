@@ -36,8 +36,7 @@ def test_large_package_does_not_displace_a_module_of_the_script(cluster, jobs):
 @pytest.mark.parametrize("setup", [
     "__import__('physics')",
     'import importlib; module = importlib.import_module(\n    "physics")',
-    pytest.param("__import__('PHYSICS'.lower())", marks=pytest.mark.xfail(
-        reason="K18: a module whose name is computed is not checked", strict=True)),
+    "__import__('PHYSICS'.lower())",
 ])
 def test_module_that_is_loaded_by_name_keeps_the_job_paused(cluster, jobs, setup):
     cluster.create(1)
@@ -46,6 +45,34 @@ def test_module_that_is_loaded_by_name_keeps_the_job_paused(cluster, jobs, setup
     cluster.run("pause", "job")
     (jobs.directory / "physics.py").write_text("GRAVITY = 1.625\n")
     assert "physics.py has changed" in cluster.run("resume", "job", exit_code=None).stderr
+
+
+@pytest.mark.parametrize("name, step", [
+    ("plugin.so", "__import__('ctypes').CDLL('./PLUGIN.SO'.lower())"),
+    ("helper", "os.system('env -i ./helper')"),
+    ("packages/site-packages/physics.py", "sys.path.append('packages/site-packages'); __import__('PHYSICS'.lower())"),
+], ids=["dlopen", "program", "package"])
+def test_code_that_a_step_loads_keeps_the_restored_job_paused(cluster, jobs, name, step):
+    def write_code(version):
+        path = jobs.directory / name
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(f"VERSION = {version}\n")
+        if path.suffix != ".py":
+            flags = ["-shared", "-fPIC"] if path.suffix == ".so" else ["-static"]
+            source = f"int version = {version}; int main(void) {{ return 0; }}"
+            subprocess.run(["cc", "-xc", "-", *flags, "-o", path], input=source, text=True, check=True)
+
+    cluster.create(1)
+    write_code(1)
+    jobs.start_job("job", "--tasks=1", step=step)
+    cluster.run("freeze")
+    cluster.cut_power()
+    write_code(2)
+    cluster.power_on()
+    wait_until(lambda: jobs.get_states()["job"] == "paused", "the job pauses")
+    assert f"{name} has changed" in cluster.get_job("job")["reason"]
+    cluster.run("resume", "--accept-program", "job")
+    jobs.wait_for_progress("job")
 
 
 @pytest.mark.parametrize("wrapper", [[], ["env", "A=1", "nice"]], ids=["direct", "wrapped"])

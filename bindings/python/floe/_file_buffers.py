@@ -1,4 +1,7 @@
-"""Flushes the program's files after a step, since a cut can sync only what the kernel has."""
+"""Flushes the program's plain files after a step.
+
+Otherwise a full buffer would split a record, and another task could append its own between the two parts.
+"""
 
 import contextlib
 import fcntl
@@ -8,12 +11,7 @@ import os
 import stat
 import sys
 import weakref
-from collections.abc import Callable
 from typing import Any, Optional, cast
-
-from floe._compressed_files import (
-    end_member, get_output_file, is_compressed_file, list_archive_stream_ids, list_compressed_file_types
-)
 
 _FILE_TYPES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, io.FileIO)
 _STANDARD_DESCRIPTORS = frozenset({1, 2})
@@ -24,7 +22,7 @@ _OpenFile = tuple[int, int, int]
 
 def _list_layers(file: Any) -> list[Any]:
     """Returns `file` and the objects that it wraps, the outermost first."""
-    inner = get_output_file(file) if is_compressed_file(file) else getattr(file, "buffer", getattr(file, "raw", file))
+    inner = getattr(file, "buffer", getattr(file, "raw", file))
     return [file] if inner is file else [file, *_list_layers(inner)]
 
 
@@ -39,20 +37,17 @@ def _list_output_inodes() -> set[tuple[int, int]]:
 
 
 def _list_open_layers(file: Optional[io.IOBase]) -> list[Any]:
-    """Empty unless `file` writes to a regular file or, uncompressed, to the output, and all its layers are open."""
+    """Empty unless `file` writes to a regular file or to the output, and all its layers are open."""
     try:
         if file is None or file.closed:
             return []
         layers = _list_layers(file)
         raw = layers[-1]
-        is_writable = all(layer.writable() for layer in layers if layer is raw or is_compressed_file(layer))
-        if not isinstance(raw, io.FileIO) or not is_writable:
+        if not isinstance(raw, io.FileIO) or not raw.writable():
             return []
         status = os.fstat(raw.fileno())
-        if stat.S_ISREG(status.st_mode):
-            return layers
         is_output = (status.st_dev, status.st_ino) in _list_output_inodes()
-        return layers if is_output and not any(map(is_compressed_file, layers)) else []
+        return layers if is_output or stat.S_ISREG(status.st_mode) else []
     except (ValueError, AttributeError, OSError):  # One of them is closed, detached or not initialized.
         return []
 
@@ -89,9 +84,8 @@ class FileBuffers:
     def _search_objects(self) -> set[int]:
         """Updates `_files`, and returns their descriptors."""
         candidates = [*gc.get_objects(), *(reference() for reference in self._files)]
-        file_types = (*_FILE_TYPES, *list_compressed_file_types())
-        file_by_id = {id(item): cast(io.IOBase, item) for item in candidates if issubclass(type(item), file_types)}
-        excluded_ids = list_archive_stream_ids(candidates)
+        file_by_id = {id(item): cast(io.IOBase, item) for item in candidates if issubclass(type(item), _FILE_TYPES)}
+        excluded_ids: set[int] = set()
         for stream in sys.__stdout__, sys.__stderr__:  # The caller flushes these.
             with contextlib.suppress(ValueError, AttributeError):  # The program may have replaced them by any object.
                 excluded_ids.update(map(id, _list_layers(stream) if stream and not stream.closed else []))
@@ -125,20 +119,14 @@ class FileBuffers:
             gc.freeze()
         self._reference_counts = self._count_references()
 
-    def _list_files(self, is_compressed: bool) -> list[Any]:
+    def _list_files(self) -> list[Any]:
         """Returns each wrapper before the objects that it wraps."""
         stacks = sorted((_list_open_layers(reference()) for reference in self._files), key=len, reverse=True)
-        return [layers[0] for layers in stacks if layers and any(map(is_compressed_file, layers)) == is_compressed]
+        return [layers[0] for layers in stacks if layers]
 
-    def flush_files(self, are_other_threads_idle: Callable[[], bool]) -> None:
+    def flush_files(self) -> None:
         self._update_files()
-        if self._list_files(is_compressed=True) and are_other_threads_idle():  # A compressor is not thread-safe.
-            self._update_files()  # Those threads may have opened or closed files before they became idle.
-            for file in self._list_files(is_compressed=True):
-                file.flush()
-                if is_compressed_file(file):
-                    end_member(file)
-        for file in self._list_files(is_compressed=False):
+        for file in self._list_files():
             try:
                 file.flush()
             except BrokenPipeError:

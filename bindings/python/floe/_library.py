@@ -62,7 +62,6 @@ _SIGNATURES: dict[str, list[Any]] = {
     "floe_run_task": [c_int, c_void_p, c_void_p, StepProcedure],
     "floe_call_step_procedure": [c_int, c_void_p, StepProcedure],
     "floe_fail_cut_callback": [None, c_void_p],
-    "floe_are_other_threads_idle": [c_int, c_void_p],
     "floe_should_yield": [c_int, c_void_p],
     "floe_barrier": [c_int, c_void_p],
     "floe_neighbor_barrier": [c_int, c_void_p],

@@ -120,7 +120,7 @@ class StepRunner:
             if not isinstance(self.result, Step):
                 raise TypeError(f"the step function returned {self.result!r}, not a floe.Step")
             _flush_streams()
-            self._file_buffers.flush_files(lambda: bool(library.floe_are_other_threads_idle(task_address)))
+            self._file_buffers.flush_files()
         except BaseException as exception:
             self.exception = exception
             return

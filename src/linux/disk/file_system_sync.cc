@@ -130,7 +130,8 @@ Result<std::set<std::string>> list_volatile_files(const std::vector<pid_t>& proc
   return paths;
 }
 
-Result<SyncPlans> plan_syncs(const std::vector<pid_t>& process_ids, std::set<std::string> used_directories) {
+Result<SyncPlans> plan_syncs(const std::vector<pid_t>& process_ids, std::set<std::string> used_directories,
+                             const std::vector<std::string>& written_paths) {
   const Result<std::vector<Mount>> mounts = read_mount_table();
   FLOE_RETURN_IF_ERROR(mounts);
   std::map<std::string, std::string> link_by_path;
@@ -138,6 +139,11 @@ Result<SyncPlans> plan_syncs(const std::vector<pid_t>& process_ids, std::set<std
     add_writable_files(process_id, link_by_path);
     std::error_code error;
     used_directories.insert(fs::read_symlink(fmt::format("/proc/{}/cwd", process_id), error));
+  }
+  for (const std::string& path : written_paths) {
+    if (const Mount* mount = find_mount(*mounts, path); mount != nullptr && mount->kind == FileSystemKind::kRemote) {
+      link_by_path.emplace(path, path);
+    }
   }
 
   SyncPlans plans;

@@ -32,8 +32,10 @@ struct SyncPlan {
 using SyncPlans = std::map<std::string, SyncPlan>;
 
 /// Returns a plan for every writable file system that is not in memory, since a closed file may be on any of them.
-/// Reads only /proc, for `process_ids` and their descendants, so a hung file server cannot block it.
-Result<SyncPlans> plan_syncs(const std::vector<pid_t>& process_ids, std::set<std::string> used_directories);
+/// Reads only /proc, for `process_ids` and their descendants, so a hung file server cannot block it. Those of
+/// `written_paths` that are on a file server are synced like open files, since FUSE does not pass syncfs on.
+Result<SyncPlans> plan_syncs(const std::vector<pid_t>& process_ids, std::set<std::string> used_directories,
+                             const std::vector<std::string>& written_paths = {});
 
 /// Returns the files that `process_ids` and their descendants have open for writing, as in SyncPlan::link_by_path.
 std::map<std::string, std::string> list_writable_files(const std::vector<pid_t>& process_ids);

@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <fstream>
 #include <optional>
 #include <thread>
 
@@ -14,7 +13,6 @@
 #include "base/file_descriptor.h"
 #include "base/hash.h"
 #include "base/system_error.h"
-#include "linux/disk/file_system_sync.h"
 #include "linux/disk/mount_table.h"
 #include "linux/process/saved_tails.h"
 
@@ -32,14 +30,6 @@ int64_t read_file_clock() {
   timespec time{};
   ::clock_gettime(CLOCK_REALTIME_COARSE, &time);
   return time.tv_sec * std::nano::den + time.tv_nsec;
-}
-
-uint64_t hash_bytes(std::string_view bytes) {
-  uint64_t hash = 0;
-  for (const char byte : bytes) {
-    hash = mix_bits(hash ^ static_cast<uint8_t>(byte));
-  }
-  return hash;
 }
 
 /// Returns the fingerprint of the first `size` bytes of `file`, which is open on `path`. `size` is not 0.
@@ -242,19 +232,6 @@ class AppendFile {
   FileDescriptor file_;
 };
 
-// Fortran's POSITION='APPEND' seeks to the end, and does not set O_APPEND.
-bool is_appending(const std::filesystem::path& descriptor_link) {
-  std::ifstream fields(descriptor_link.parent_path().parent_path() / "fdinfo" / descriptor_link.filename());
-  std::string name;
-  off_t position = 0;
-  int flags = 0;
-  struct stat status {};
-  // The size is read first, since both it and the position may be growing.
-  return ::stat(descriptor_link.c_str(), &status) == 0 && S_ISREG(status.st_mode) && status.st_size > 0 &&
-         fields >> name >> position >> name >> std::oct >> flags &&
-         ((flags & O_APPEND) != 0 || position >= status.st_size);
-}
-
 }  // namespace
 
 Result<AppendFileStatus> measure_append_file(const std::string& path) { return AppendFile(path).open_file(O_RDONLY); }
@@ -270,21 +247,6 @@ Result<std::vector<AppendFileStatus>> measure_append_files(const std::vector<std
     statuses.push_back(status ? *status : AppendFileStatus());
   }
   return statuses;
-}
-
-std::vector<std::string> find_appended_files(const std::vector<pid_t>& process_ids,
-                                             const std::vector<std::string>& excluded_paths) {
-  std::vector<std::string> paths;
-  for (const auto& entry : list_writable_files(process_ids)) {
-    const auto is_same_file = [&](const std::string& path) {
-      std::error_code ignored;
-      return std::filesystem::equivalent(path, entry.first, ignored);
-    };
-    if (is_appending(entry.second) && std::ranges::none_of(excluded_paths, is_same_file)) {
-      paths.push_back(entry.first);
-    }
-  }
-  return paths;
 }
 
 }  // namespace floe

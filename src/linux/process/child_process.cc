@@ -21,6 +21,7 @@
 #include "base/signal_blocker.h"
 #include "base/system_error.h"
 #include "ipc/process_tree.h"
+#include "ipc/unobserved_call.h"
 
 namespace floe {
 namespace {
@@ -112,6 +113,9 @@ void disable_preallocation() {
   if (plan.options.disables_preallocation) {
     disable_preallocation();
   }
+  if (plan.options.set_up_child) {
+    plan.options.set_up_child();
+  }
   // The node may have died before the parent-death signal was set.
   if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != plan.parent_id ||
       ::prctl(PR_SET_CHILD_SUBREAPER, plan.options.kills_descendants ? 1 : 0) != 0 ||
@@ -132,7 +136,9 @@ void disable_preallocation() {
   reset_signals();
   int error_number = ENOENT;
   for (const std::string& path : plan.program_paths) {
-    ::execve(path.c_str(), plan.arguments.data(), plan.environment.data());
+    // The node cannot serve a CallFilter of the child before this call has succeeded.
+    ipc::make_unobserved_call(SYS_execve, reinterpret_cast<long>(path.c_str()), plan.arguments.data(),
+                              reinterpret_cast<long>(plan.environment.data()));
     // An inaccessible directory in PATH also yields EACCES, and must not mask ENOENT.
     const int attempt_error_number = errno;
     if (plan.program_paths.size() == 1 || ::access(path.c_str(), F_OK) == 0) {

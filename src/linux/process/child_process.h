@@ -4,6 +4,7 @@
 
 #include <asio/posix/stream_descriptor.hpp>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <set>
@@ -49,6 +50,8 @@ class ChildProcess : public AsyncScope {
     std::vector<ResourceLimit> resource_limits;
     std::optional<mode_t> umask;
     CoreList cores;  ///< If empty, the node's.
+    /// Runs in the child before it loses the node's descriptors. It must not allocate.
+    std::function<void()> set_up_child;
   };
 
   /// Returns once the program is executing. A missing program or working directory is kNotFound.

@@ -11,6 +11,10 @@
 #include "base/system_error.h"
 #include "linux/disk/directory_identity.h"
 #include "linux/disk/file_digest.h"
+#include "linux/files/code_files.h"
+#include "linux/files/file_observer.h"
+#include "linux/files/file_rollback.h"
+#include "linux/files/shared_mounts.h"
 #include "linux/mapping/shared_memory_registry.h"
 #include "linux/process/append_files.h"
 #include "linux/process/child_process.h"
@@ -82,9 +86,10 @@ class LaunchedProcess final : public TaskProcess, public AsyncScope {
  public:
   LaunchedProcess(EventLoop& loop, std::shared_ptr<ChildProcess> process, std::shared_ptr<ProcessFamily> family,
                   FileDescriptor output, FileDescriptor errors, TaskCallbacks callbacks, CoreBinder& binder,
-                  ExitWaiter& exit_waiter)
+                  ExitWaiter& exit_waiter, std::unique_ptr<FileObserver> files)
       : binder_(binder),
         exit_waiter_(exit_waiter),
+        files_(std::move(files)),
         callbacks_(std::move(callbacks)),
         output_(loop, std::move(output), false, callbacks_),
         errors_(loop, std::move(errors), true, callbacks_),
@@ -126,6 +131,11 @@ class LaunchedProcess final : public TaskProcess, public AsyncScope {
     output_.drain();
     errors_.drain();
   }
+  void set_file_version(FileVersion version) override { files_->set_file_version(version); }
+  void mark_started() override { files_->mark_started(); }
+  std::vector<FileEvent> take_file_events() override { return files_->take_events(); }
+  OpenFiles list_open_files() const override { return files_->list_open_files(); }
+  uint64_t get_file_write_count() const override { return files_->get_write_count(); }
   void kill() override {
     if (!family_->is_killed() && !family_->is_empty()) {
       has_killed_process_ = true;
@@ -170,6 +180,7 @@ class LaunchedProcess final : public TaskProcess, public AsyncScope {
 
   CoreBinder& binder_;
   ExitWaiter& exit_waiter_;
+  std::unique_ptr<FileObserver> files_;
   TaskCallbacks callbacks_;
   PipeReader output_;
   PipeReader errors_;
@@ -195,7 +206,8 @@ std::string format_pipe_reference(const FileDescriptor& read_end) {
 }
 
 Result<JobFiles> read_job_files(const std::string& working_directory, const std::vector<std::string>& paths,
-                                const std::vector<std::string>& used_paths) {
+                                const std::vector<std::string>& used_paths,
+                                const std::vector<std::string>& loaded_paths) {
   const Result<DirectoryIdentity> directory = identify_directory(working_directory);
   FLOE_RETURN_IF_ERROR(directory);
   const std::vector<std::string> resolved_paths = resolve_paths(working_directory, used_paths);
@@ -214,6 +226,12 @@ Result<JobFiles> read_job_files(const std::string& working_directory, const std:
     FLOE_RETURN_IF_ERROR(digest);
     files.digests.push_back(*std::move(digest));
   }
+  for (const std::string& path : loaded_paths) {
+    if (const std::optional<std::string> digest = digest_code_file(path)) {
+      files.loaded_files.push_back(fmt::format("{} {}", *digest, path));
+    }
+  }
+  files.mounts = list_output_mounts();
   return files;
 }
 
@@ -233,9 +251,10 @@ Future<T> ProcessLauncher::run_file_operation(std::function<Result<T>()> operati
 }
 
 Future<JobFiles> ProcessLauncher::inspect_files(std::string working_directory, std::vector<std::string> paths,
-                                                std::vector<std::string> used_paths) {
-  Future<JobFiles> inspection = run_file_operation<JobFiles>(
-      [working_directory, paths, used_paths] { return read_job_files(working_directory, paths, used_paths); });
+                                                std::vector<std::string> used_paths,
+                                                std::vector<std::string> loaded_paths) {
+  Future<JobFiles> inspection =
+      run_file_operation<JobFiles>([=] { return read_job_files(working_directory, paths, used_paths, loaded_paths); });
   JobFiles files = co_await std::move(inspection);
   for (size_t index = 0; index < used_paths.size(); ++index) {
     const std::string path = (std::filesystem::path(working_directory) / used_paths[index]).lexically_normal();
@@ -253,16 +272,19 @@ Future<std::vector<AppendFileStatus>> ProcessLauncher::measure_files(std::vector
       [paths, truncations] { return measure_append_files(paths, truncations); });
 }
 
-Future<std::vector<std::string>> ProcessLauncher::list_appended_files(uint64_t job_id,
-                                                                      std::vector<std::string> excluded_paths) {
-  if (pending_operation_count_ >= kFileThreadCount / 2) {  // Polls of a hung file server must not occupy every thread.
-    return make_error(ErrorCode::kTimeout, "{} earlier accesses to the files of jobs have not ended",
-                      pending_operation_count_);
-  }
-  std::vector<pid_t> process_ids;
-  std::ranges::transform(list_processes(job_id), std::back_inserter(process_ids), &TaskProcessStatus::process_id);
+Future<std::vector<std::string>> ProcessLauncher::roll_back_files(FileRollback rollback) {
   return run_file_operation<std::vector<std::string>>(
-      [process_ids, excluded_paths] { return find_appended_files(process_ids, excluded_paths); });
+      [directory = undo_directory_, rollback] { return floe::roll_back_files(directory, rollback); });
+}
+
+Future<> ProcessLauncher::expire_undo_logs(UndoLogLocation location, FileVersion first_version) {
+  if (pending_operation_count_ >= kFileThreadCount / 2) {  // A hung file server must not occupy every thread.
+    return Ok{};
+  }
+  return run_file_operation<Ok>([directory = undo_directory_, location, first_version] {
+    floe::expire_undo_logs(directory, location, first_version);
+    return Ok{};
+  });
 }
 
 Result<std::shared_ptr<SharedMemory>> ProcessLauncher::create_shared_memory(size_t size, Callback on_notification) {
@@ -302,18 +324,22 @@ Result<std::unique_ptr<TaskProcess>> ProcessLauncher::launch(const TaskCommand& 
                                             format_pipe_reference(errors->read_end)));
   options.environment.push_back(fmt::format("{}{}", kSocketVariablePrefix, socket_path_.native()));
   FLOE_RETURN_IF_ERROR(supervisor_.register_task(get_task_token(command), options.resource_limits));
+  auto files = FileObserver::create(command, written_files_);
+  FLOE_RETURN_IF_ERROR(files);
+  options.set_up_child = (*files)->get_child_setup();
   auto spawned = ChildProcess::spawn(loop_, options);
   FLOE_RETURN_IF_ERROR(spawned);
   const std::shared_ptr<ChildProcess> process = *std::move(spawned);
+  (*files)->start_observing(process->get_process_id(), lease_, undo_directory_);
   Result<std::shared_ptr<ProcessFamily>> family = supervisor_.supervise_process(process);
   FLOE_RETURN_IF_ERROR(family);
   binder_.add_process(command, process->get_process_id(), options.cores);
   if (launch_observer_) {
     launch_observer_(process->get_process_id(), command, link_targets_);
   }
-  auto launched =
-      std::make_unique<LaunchedProcess>(loop_, process, *std::move(family), std::move(output->read_end),
-                                        std::move(errors->read_end), std::move(callbacks), binder_, exit_waiter_);
+  auto launched = std::make_unique<LaunchedProcess>(loop_, process, *std::move(family), std::move(output->read_end),
+                                                    std::move(errors->read_end), std::move(callbacks), binder_,
+                                                    exit_waiter_, *std::move(files));
   launched->watch_exit(loop_, supervisor_).detach();
   return std::unique_ptr<TaskProcess>(std::move(launched));
 }

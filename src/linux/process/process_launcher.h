@@ -6,6 +6,7 @@
 #include "env/task_launcher.h"
 #include "linux/disk/directory_identity.h"
 #include "linux/event_loop.h"
+#include "linux/files/written_files.h"
 #include "linux/process/core_binder.h"
 #include "linux/process/exit_waiter.h"
 #include "linux/process/process_supervisor.h"
@@ -20,6 +21,7 @@ class ProcessLauncher final : public TaskLauncher, public AsyncScope {
   /// Tasks find `socket_path` in FLOE_SOCKET, as an absolute path. `lease` outlives this object.
   ProcessLauncher(EventLoop& loop, std::filesystem::path socket_path, const MappingLease& lease)
       : loop_(loop),
+        lease_(lease),
         socket_path_(std::filesystem::absolute(socket_path)),
         workers_(loop, kFileThreadCount),
         supervisor_(loop, lease),
@@ -29,6 +31,9 @@ class ProcessLauncher final : public TaskLauncher, public AsyncScope {
   using LaunchObserver = Function<void(pid_t process_id, const TaskCommand& command, const LinkTargets& targets)>;
   /// `observer` is called for each task that has started.
   void set_launch_observer(LaunchObserver observer) { launch_observer_ = std::move(observer); }
+  /// As the `configured_directory` of `list_undo_directories`.
+  void set_undo_directory(std::filesystem::path directory) { undo_directory_ = std::move(directory); }
+  std::shared_ptr<WrittenFiles> get_written_files() const { return written_files_; }
   ProcessSupervisor& get_supervisor() { return supervisor_; }
   CoreBinder& get_binder() { return binder_; }
 
@@ -36,11 +41,11 @@ class ProcessLauncher final : public TaskLauncher, public AsyncScope {
   Future<> wait_for_killed_processes() override { return exit_waiter_.wait_for_exits(); }
   Result<std::shared_ptr<SharedMemory>> create_shared_memory(size_t size, Callback on_notification) override;
   Future<JobFiles> inspect_files(std::string working_directory, std::vector<std::string> paths,
-                                 std::vector<std::string> used_paths) override;
+                                 std::vector<std::string> used_paths, std::vector<std::string> loaded_paths) override;
   Future<std::vector<AppendFileStatus>> measure_files(std::vector<std::string> paths,
                                                       std::vector<AppendFileTruncation> truncations) override;
-  Future<std::vector<std::string>> list_appended_files(uint64_t job_id,
-                                                       std::vector<std::string> excluded_paths) override;
+  Future<std::vector<std::string>> roll_back_files(FileRollback rollback) override;
+  Future<> expire_undo_logs(UndoLogLocation location, FileVersion first_version) override;
   std::vector<uint32_t> list_cores() const override { return get_allowed_cores(); }
   std::vector<TaskProcessStatus> list_processes(uint64_t job_id) const override {
     return binder_.list_processes(job_id);
@@ -55,6 +60,9 @@ class ProcessLauncher final : public TaskLauncher, public AsyncScope {
   Future<T> run_file_operation(std::function<Result<T>()> operation);
 
   EventLoop& loop_;
+  const MappingLease& lease_;
+  std::filesystem::path undo_directory_;
+  const std::shared_ptr<WrittenFiles> written_files_ = std::make_shared<WrittenFiles>();
   const std::filesystem::path socket_path_;
   WorkerPool workers_;
   ProcessSupervisor supervisor_;

@@ -151,9 +151,17 @@ Future<> TaskFileSyncer::start_syncs() {
     process_ids.push_back(process_id);
   }
   ++planning_count_;
-  Future<SyncPlans> planning = planner_.run<SyncPlans>(
-      [process_ids, directories = used_directories_] { return plan_syncs(process_ids, directories); });
   std::set<std::string> files;
+  std::vector<std::string> written_paths;
+  for (const auto& [path, is_kept_open] : written_files_->take_paths()) {
+    written_paths.push_back(path);
+    if (is_kept_open && !path.starts_with("/run/")) {
+      files.insert(path);
+    }
+  }
+  Future<SyncPlans> planning = planner_.run<SyncPlans>([process_ids, directories = used_directories_, written_paths] {
+    return plan_syncs(process_ids, directories, written_paths);
+  });
   for (const auto& [process_id, paths] : append_files_) {
     files.insert(paths.begin(), paths.end());
   }

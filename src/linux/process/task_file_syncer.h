@@ -7,12 +7,13 @@
 #include "env/task_launcher.h"
 #include "linux/disk/directory_identity.h"
 #include "linux/disk/file_system_sync.h"
+#include "linux/files/written_files.h"
 #include "linux/worker_pool.h"
 
 namespace floe {
 
-/// The TaskFiles of a real node. An unprivileged process cannot learn which files a task has closed, so this syncs
-/// whole file systems, each on its own thread. It does nothing if no task has run since the last sync.
+/// The TaskFiles of a real node. A task may write files that are not observed, so this syncs whole file systems,
+/// each on its own thread. It does nothing if no task has run since the last sync.
 class TaskFileSyncer final : public TaskFiles, public AsyncScope {
  public:
   /// A file system that is mounted only at `disk_directory`, a canonical path, or at that of another node of the same
@@ -22,6 +23,8 @@ class TaskFileSyncer final : public TaskFiles, public AsyncScope {
 
   /// `process_id` is a child of this process that has not been reaped.
   void add_task(pid_t process_id, const TaskCommand& command, const LinkTargets& targets);
+
+  void set_written_files(std::shared_ptr<WrittenFiles> files) { written_files_ = std::move(files); }
 
   Future<> sync_files() override;
   std::vector<std::string> list_unsynced_files() const override;
@@ -54,6 +57,7 @@ class TaskFileSyncer final : public TaskFiles, public AsyncScope {
   Clock& clock_;
   WorkerPool planner_;
   const std::string disk_directory_;
+  std::shared_ptr<WrittenFiles> written_files_ = std::make_shared<WrittenFiles>();
   /// Pidfds. Empty only if no task has run since the last sync started.
   std::map<pid_t, FileDescriptor> tasks_;
   /// The working directories of the tasks, and the mount points that they are known to have used.

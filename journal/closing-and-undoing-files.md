@@ -1,0 +1,69 @@
+# Each record of a task's file exactly once
+
+**Problem.** Of 15 ordinary ways to write a file, 4 lacked records after a completed freeze and a power cut, and 8 repeated or lacked records after a
+rollback. Nothing said so. libfloe flushed the buffers that it knew after each step, and only files of `--append-file` were truncated. Each further
+library had needed its own code, and that code had corrupted a variable (L340), hung a job, and made steps 80 times slower (H142).
+
+There are two halves: the cut must get what libraries have buffered, and a restore must remove what came later.
+
+## Getting the buffers
+
+| Option | Result |
+|---|---|
+| Flush each library after each step | The state before. It cannot reach a ZIP archive, `gzFile`, `_pyio`, Zarr or a diskless dataset, nor anything beside a busy thread. |
+| Flush each library only at a cut | Tried earlier and reverted (H142): a kill between cuts left HDF5 files unreadable. |
+| End the processes only at a freeze, and name the files at a checkpoint | Every automatic rollback goes to a checkpoint, so it would only report the loss. |
+| Fork at the cut, and let the child exit into copies of the files | Not built. The child lacks the other threads, so an exit that joins one hangs. It also needs a copy of each file at each cut. |
+| End every process at every cut | The main job, which has no file open, would pay a start and all its page faults at each checkpoint. |
+| **End the processes that have a file open for writing, at every cut** | Chosen. The interface already lets a task continue in a new process between any two steps. |
+
+Three things remain that know a library, and none runs library code while the program does.
+
+- libnetcdf holds no descriptor for a Zarr or diskless dataset, and closes nothing at the exit. libfloe reads its count of datasets, and closes them at the exit.
+  Asking each dataset for its mode was rejected: another thread may be inside `nc_open`, whose entry is listed before it is valid.
+- A C++ stream that is never destroyed was flushed before. At the exit libfloe finds it through its `FILE`.
+- C streams and plain Python files are still flushed after each step. They have locks, and cost a system call only if they hold data. Without it, a full
+  buffer splits a record in a file that several tasks append to: an earlier trial tore 54 of 20,000 lines.
+
+**A new process runs the start of the program again.** So `model > log` or `fopen("log", "w")` would lose its log at each checkpoint, where it had lost it only at a move.
+The node therefore opens such a file without the truncation, at its end. That is sound only for a write-only stream. For any other file that the
+start truncates, a checkpoint keeps the process and names the file. So it does if the program was rebuilt, since the new process would pause the job.
+
+The first design took every truncating open for such a start. But "create it if it is absent, else append" looks the same in the first process, and
+those jobs then had no exact checkpoint. Observing `stat` would not tell them apart, since libgfortran always calls it. So a process that has created such a
+file is replaced once before its first step, when there is no record to lose. A Fortran unit at its default position makes no call
+that shows it before its first record, so the binding asks each unit.
+
+## Removing later changes
+
+| Option | Result |
+|---|---|
+| Observe only `open`, and truncate appended files | Leaves NetCDF, HDF5 and ZIP files, which rewrite a header or an index, inconsistent after a kill. The flush after each step had hidden that. |
+| Copy each file at its first writable `open` after a cut | A whole history file at each checkpoint. Few file servers have reflinks. |
+| Keep the sizes in the job's record | A file that is first opened after the cut is unknown to it after a power cut. |
+| Keep an undo log on the host's disk | The automatic rollback follows that host's death. |
+| `LD_PRELOAD`, or libfloe's own redirection | Misses static programs and children with a cleared environment. |
+| **Observe every write by seccomp notification, and log beside the job's files** | Chosen. It saves only the blocks that are overwritten. The same filter fences a woken child (K17), and sees loaded code (K18) and bare mount points (L83). |
+
+- A rollback logs its own changes. So the logs stay one sequence in time, and a later cut of an abandoned history needs no second mechanism.
+- An undeclared file may have other writers, whose lines must not be removed. Each log counts its process's growth of the file, without a sync. The count
+  is written back once the task is idle. Bytes beyond a count that a crash has cut short are kept and named. The first design removed them, which could remove another job's lines.
+- A cut that cannot end a process lacks its buffers, which the flush after each step had saved. The job is paused in that cut. Ending the processes
+  of a restartable job after every step would be exact, but would cost each step a start for a rare event. Pausing for any open file would stop jobs whose logs are complete.
+- A cut inside a step undoes nothing. The repeated step may skip work whose result is in the space, so neither the size at the step's start nor that at the cut is right.
+- Empty files are not logged. They have no record, and programs use them as markers.
+- `--append-file` stays for files that several jobs share, and for the cuts of earlier releases.
+
+## Costs
+
+One C task on one node, linked with libnetcdf, on ext4 of a 32-core machine whose load average was 55 to 60. Each cell is the range of three
+runs, which alternated between the builds. Step times are means of 3,000 steps that only write. The pause is the longest time between two steps of 5 ms across one checkpoint.
+
+| Open file | Step, 36616be | Step, now | Pause, 36616be | Pause, now |
+|---|---|---|---|---|
+| None | 37-70 us | 2 us | 8-11 ms | 7-10 ms |
+| A C stream, one line a step | 41-74 us | 17-31 us | 8-13 ms | 58-90 ms |
+| NetCDF-4, 4 kB a step | 140-220 us | 9-14 us | 9 ms | 75-110 ms |
+
+The pause is the start of a process, so it grows with the program's initialization and with the pages that it maps again.
+36616be was a release build, and this one had -O1. Not measured: a file server, and a large model.

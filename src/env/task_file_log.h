@@ -1,0 +1,109 @@
+// What a machine observes of the files of its tasks, and how it undoes their changes.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace floe {
+
+/// Orders the changes to a job's files in time, across restores. A cut stores the first version that it does not hold.
+using FileVersion = uint64_t;
+
+/// The version of a cut whose stop point has `epoch`, and of a rollback before the next stop point.
+constexpr FileVersion make_file_version(uint64_t generation, uint32_t epoch) {
+  return generation << 33 | uint64_t{epoch} << 1;
+}
+/// The version of the writes that tasks make after that cut or rollback.
+constexpr FileVersion make_write_version(uint64_t generation, uint32_t epoch) {
+  return make_file_version(generation, epoch) + 1;
+}
+constexpr bool is_write_version(FileVersion version) { return version % 2 == 1; }
+
+enum class FileEventKind : uint8_t {
+  /// The task may buffer data for a file. It has no path, and is reported once for each process.
+  kOpened,
+  /// The task truncated the file before its first step, and has appended to it since.
+  kContinuable,
+  /// The file has lost records.
+  kDamaged,
+  /// The task may change files without an undo log. It has no path.
+  kUnlogged,
+  /// The task has loaded code. The path is "SHA256 PATH".
+  kCodeLoaded,
+  /// A write below this path was refused, since it is one of the job's `mounts` but is not mounted here.
+  kMountMissing
+};
+
+struct FileEvent {
+  FileEventKind kind = FileEventKind::kOpened;
+  std::string path;
+};
+
+/// The files that the processes of a task have open for writing.
+struct OpenFiles {
+  std::vector<std::string> paths;
+  /// A new process of the task would erase one of them.
+  bool is_restart_destructive = false;
+  /// The process has created one of them at its start, so only a second process can show whether it would be erased.
+  bool has_untested_file = false;
+  /// A library may hold records of finished steps for one that a new process would not erase.
+  bool may_have_buffers = false;
+  /// A new process would erase all of them.
+  bool are_all_recreated = false;
+};
+
+/// A mount of one of a job's hosts.
+struct JobMount {
+  std::string path;
+  /// Of its root, which has the same on its file server.
+  uint64_t inode = 0;
+  bool is_remote = false;
+};
+
+/// How the files of one task's process are observed.
+struct FileObservation {
+  FileVersion version = 0;
+  /// An earlier process of the task has called floe_run_task.
+  bool is_resumed = false;
+  /// The `hash_bytes` of the path of each of the job's kContinuable events, in ascending order.
+  std::vector<uint64_t> continued_files;
+  std::vector<JobMount> mounts;
+  /// The process is not observed if that would keep setuid programs from gaining privileges.
+  bool allows_setuid = false;
+};
+
+/// Determines the directory of a job's undo logs.
+struct UndoLogLocation {
+  uint64_t job_id = 0;
+  std::string working_directory;
+  /// The job's $HOME, or empty.
+  std::string home_directory;
+};
+
+/// `environment` has NAME=VALUE entries.
+inline UndoLogLocation make_undo_log_location(uint64_t job_id, std::string working_directory,
+                                              const std::vector<std::string>& environment) {
+  constexpr std::string_view kPrefix = "HOME=";
+  const auto home =
+      std::ranges::find_if(environment, [&](const std::string& entry) { return entry.starts_with(kPrefix); });
+  return {job_id, std::move(working_directory), home == environment.end() ? "" : home->substr(kPrefix.size())};
+}
+
+/// Undoes the changes from `target_version` on.
+struct FileRollback {
+  UndoLogLocation location;
+  FileVersion target_version = 0;
+  /// The version under which the rollback logs its own changes.
+  FileVersion own_version = 0;
+  /// No file is changed, and each that the logs name counts as not restored.
+  bool is_listing_only = false;
+  /// A retained cut needs the present contents, so the rollback fails if it cannot log them.
+  bool must_log_changes = false;
+  /// Another machine has already restored the files that all machines share.
+  bool omits_shared_files = false;
+};
+
+}  // namespace floe

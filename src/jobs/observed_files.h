@@ -1,0 +1,25 @@
+// The rules by which a job's record follows the code that its tasks load, and the mounts that its hosts have.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "env/task_file_log.h"
+#include "wire/job_protocol.fbs.h"
+
+namespace floe {
+
+/// `file` is "SHA256 PATH".
+void add_loaded_file(wire::JobRecordT& record, const std::string& file);
+/// Returns the paths of the record's `loaded_files`, in ascending order.
+std::vector<std::string> list_loaded_paths(const wire::JobRecordT& record);
+/// Returns the path of one of `files`, as "SHA256 PATH", that the job has loaded only with other contents, or else "".
+std::string find_changed_loaded_file(const wire::JobRecordT& record, const std::vector<std::string>& files);
+
+/// Adds the `mounts` of one host to those of the job.
+void add_host_mounts(wire::JobRecordT& record, const std::vector<std::unique_ptr<wire::JobMountT>>& mounts);
+/// Returns "INODE IS_REMOTE PATH" for each mount of `record` that is not optional.
+std::vector<std::string> encode_mounts(const wire::JobRecordT& record);
+std::vector<JobMount> decode_mounts(const std::vector<std::string>& entries);
+
+}  // namespace floe

@@ -1,0 +1,275 @@
+#include "linux/files/call_filter.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/audit.h>
+#include <linux/falloc.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <climits>
+#include <cstddef>
+#include <cstring>
+
+#include "ipc/unobserved_call.h"
+
+namespace floe {
+namespace {
+
+using Kind = FileCall::Kind;
+
+#if defined(__x86_64__)
+constexpr uint32_t kNativeArchitecture = AUDIT_ARCH_X86_64;
+constexpr auto kLegacyCalls = std::to_array<uint32_t>({SYS_open, SYS_creat, SYS_unlink, SYS_rename});
+#else
+constexpr uint32_t kNativeArchitecture = AUDIT_ARCH_AARCH64;
+constexpr std::array<uint32_t, 0> kLegacyCalls{};
+#endif
+constexpr auto kFileCalls =
+    std::to_array<uint32_t>({SYS_write, SYS_openat, SYS_openat2, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2,
+                             SYS_sendfile, SYS_splice, SYS_copy_file_range, SYS_ftruncate, SYS_truncate, SYS_fallocate,
+                             SYS_unlinkat, SYS_renameat, SYS_renameat2, SYS_execve});
+
+/// No single call transfers more.
+constexpr uint64_t kMaxTransferSize = INT_MAX;
+
+/// Both architectures are little-endian.
+constexpr sock_filter load_argument(size_t index, bool is_upper_half = false) {
+  return {BPF_LD | BPF_ABS, 0, 0,
+          static_cast<uint32_t>(offsetof(seccomp_data, args) + index * sizeof(uint64_t) + (is_upper_half ? 4 : 0))};
+}
+
+/// One byte, with room for a descriptor.
+struct DescriptorMessage {
+  char byte = 0;
+  iovec segment{&byte, 1};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  msghdr header{.msg_iov = &segment, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+};
+
+/// Reads a call's arguments in the order of its signature. An invalid pointer makes the call kOther.
+class ArgumentReader {
+ public:
+  explicit ArgumentReader(const seccomp_notif& notification)
+      : arguments_(notification.data.args), thread_id_(static_cast<pid_t>(notification.pid)) {}
+
+  uint64_t get_number(size_t index) const { return arguments_[index]; }
+  int get_integer(size_t index) const { return static_cast<int>(arguments_[index]); }
+  bool is_valid() const { return is_valid_; }
+
+  template <typename Value>
+  Value read_value(size_t index) {
+    Value value{};
+    is_valid_ &= read_memory(index, &value, sizeof(value)) == sizeof(value);
+    return value;
+  }
+
+  std::optional<uint64_t> read_offset(size_t index) {
+    return arguments_[index] == 0 ? std::nullopt : std::optional(read_value<uint64_t>(index));
+  }
+
+  PathArgument read_path(size_t index, int directory = AT_FDCWD) {
+    std::array<char, PATH_MAX> buffer{};
+    is_valid_ &= read_memory(index, buffer.data(), buffer.size() - 1) > 0;
+    return {buffer[0] == '/'        ? fmt::format("/proc/{}/root", thread_id_)
+            : directory == AT_FDCWD ? fmt::format("/proc/{}/cwd", thread_id_)
+                                    : fmt::format("/proc/{}/fd/{}", thread_id_, directory),
+            buffer.data()};
+  }
+
+  /// Arguments 1 and 2 are an array of iovec and its length.
+  uint64_t sum_segment_sizes() {
+    std::vector<iovec> segments(std::clamp(get_integer(2), 0, IOV_MAX));
+    read_memory(1, segments.data(), segments.size() * sizeof(iovec));
+    uint64_t size = 0;
+    for (const iovec& segment : segments) {
+      size += std::min<uint64_t>(segment.iov_len, kMaxTransferSize);
+    }
+    return size;
+  }
+
+ private:
+  /// Returns the bytes that precede the first unreadable page, or -1.
+  ssize_t read_memory(size_t index, void* destination, size_t size) const {
+    const iovec local{destination, size};
+    const iovec remote{reinterpret_cast<void*>(arguments_[index]), size};
+    return ::process_vm_readv(thread_id_, &local, 1, &remote, 1, 0);
+  }
+
+  const __u64* arguments_;
+  pid_t thread_id_;
+  bool is_valid_ = true;
+};
+
+FileCall make_write(int descriptor, std::optional<uint64_t> offset, uint64_t size, int flags = 0) {
+  return {.kind = Kind::kWrite,
+          .descriptor = descriptor,
+          .flags = flags,
+          .offset = offset == UINT64_MAX ? std::nullopt : offset,
+          .size = std::min(size, kMaxTransferSize)};
+}
+
+FileCall make_transfer(int descriptor, std::optional<uint64_t> offset, uint64_t size) {
+  FileCall call = make_write(descriptor, offset, size);
+  call.is_transfer = true;
+  return call;
+}
+
+FileCall decode_allocation(const ArgumentReader& reader) {
+  const uint64_t offset = reader.get_number(2);
+  const uint64_t size = reader.get_number(3);
+  const int mode = reader.get_integer(1);
+  if (mode == FALLOC_FL_KEEP_SIZE) {
+    return {};
+  }
+  const bool shifts_contents = (mode & (FALLOC_FL_COLLAPSE_RANGE | FALLOC_FL_INSERT_RANGE)) != 0;
+  return {.kind = Kind::kWrite,
+          .descriptor = reader.get_integer(0),
+          .offset = offset,
+          .size = shifts_contents ? INT64_MAX - offset : size};
+}
+
+FileCall decode_arguments(int number, ArgumentReader& reader) {
+  const int descriptor = reader.get_integer(0);
+  switch (number) {
+#if defined(__x86_64__)
+    case SYS_open:
+      return {.kind = Kind::kOpen, .path = reader.read_path(0), .flags = reader.get_integer(1)};
+    case SYS_creat:
+      return {.kind = Kind::kOpen, .path = reader.read_path(0), .flags = O_CREAT | O_WRONLY | O_TRUNC};
+    case SYS_unlink:
+      return {.kind = Kind::kRemove, .path = reader.read_path(0)};
+    case SYS_rename:
+      return {.kind = Kind::kRename, .path = reader.read_path(0), .new_path = reader.read_path(1)};
+#endif
+    case SYS_openat:
+      return {.kind = Kind::kOpen, .path = reader.read_path(1, descriptor), .flags = reader.get_integer(2)};
+    case SYS_openat2:  // The flags are the first member of struct open_how.
+      return {.kind = Kind::kOpen, .path = reader.read_path(1, descriptor), .flags = reader.read_value<int>(2)};
+    case SYS_execve:
+      return {.kind = Kind::kExecute, .path = reader.read_path(0)};
+    case SYS_unlinkat:
+      return {.kind = Kind::kRemove, .path = reader.read_path(1, descriptor)};
+    case SYS_renameat:
+    case SYS_renameat2:
+      return {.kind = Kind::kRename,
+              .path = reader.read_path(1, descriptor),
+              .new_path = reader.read_path(3, reader.get_integer(2)),
+              .flags = number == SYS_renameat2 ? reader.get_integer(4) : 0};
+    case SYS_write:
+      return make_write(descriptor, std::nullopt, reader.get_number(2));
+    case SYS_pwrite64:
+      return make_write(descriptor, reader.get_number(3), reader.get_number(2));
+    case SYS_writev:
+      return make_write(descriptor, std::nullopt, reader.sum_segment_sizes());
+    case SYS_pwritev:
+      return make_write(descriptor, reader.get_number(3), reader.sum_segment_sizes());
+    case SYS_pwritev2:
+      return make_write(descriptor, reader.get_number(3), reader.sum_segment_sizes(),
+                        (reader.get_integer(5) & RWF_APPEND) != 0 ? O_APPEND : 0);
+    case SYS_sendfile:
+      return make_transfer(descriptor, std::nullopt, reader.get_number(3));
+    case SYS_splice:
+    case SYS_copy_file_range:
+      return make_transfer(reader.get_integer(2), reader.read_offset(3), reader.get_number(4));
+    case SYS_fallocate:
+      return decode_allocation(reader);
+    case SYS_ftruncate:
+      return {.kind = Kind::kResize, .descriptor = descriptor, .size = reader.get_number(1)};
+    case SYS_truncate:
+      return {.kind = Kind::kResize, .path = reader.read_path(0), .size = reader.get_number(1)};
+    case SYS_mmap:
+      return {.kind = Kind::kMap,
+              .descriptor = reader.get_integer(4),
+              .offset = reader.get_number(5),
+              .size = reader.get_number(1)};
+    default:
+      return {};
+  }
+}
+
+}  // namespace
+
+CallFilter::CallFilter() {
+  constexpr sock_filter kAllow{BPF_RET, 0, 0, SECCOMP_RET_ALLOW};
+  constexpr sock_filter kNotify{BPF_RET, 0, 0, SECCOMP_RET_USER_NOTIF};
+  // Of all mappings, only a shared and writable one of a file changes that file.
+  instructions_ = {{BPF_LD | BPF_ABS, 0, 0, offsetof(seccomp_data, arch)},
+                   {BPF_JMP | BPF_JEQ, 1, 0, kNativeArchitecture},
+                   kAllow,
+                   {BPF_LD | BPF_ABS, 0, 0, offsetof(seccomp_data, nr)},
+                   {BPF_JMP | BPF_JEQ, 0, 7, SYS_mmap},
+                   load_argument(2),
+                   {BPF_JMP | BPF_JSET, 0, 4, PROT_WRITE},
+                   load_argument(3),
+                   {BPF_JMP | BPF_JSET, 2, 0, MAP_ANONYMOUS},
+                   {BPF_JMP | BPF_JSET, 0, 1, MAP_SHARED},
+                   kNotify,
+                   kAllow};
+  std::vector<uint32_t> numbers(kFileCalls.begin(), kFileCalls.end());
+  numbers.insert(numbers.end(), kLegacyCalls.begin(), kLegacyCalls.end());
+  for (size_t index = 0; index < numbers.size(); ++index) {
+    instructions_.push_back({BPF_JMP | BPF_JEQ, static_cast<uint8_t>(numbers.size() - index), 0, numbers[index]});
+  }
+  // The remaining instructions compare the sixth argument with ipc::make_unobserved_marker.
+  instructions_.insert(instructions_.end(), {kAllow,
+                                             load_argument(0),
+                                             {BPF_ALU | BPF_XOR, 0, 0, ipc::kUnobservedCallKey},
+                                             {BPF_MISC | BPF_TAX, 0, 0, 0},
+                                             load_argument(5, true),
+                                             {BPF_JMP | BPF_JEQ | BPF_X, 0, 5, 0},
+                                             load_argument(1),
+                                             {BPF_MISC | BPF_TAX, 0, 0, 0},
+                                             load_argument(5),
+                                             {BPF_JMP | BPF_JEQ | BPF_X, 0, 1, 0},
+                                             kAllow,
+                                             kNotify});
+}
+
+void CallFilter::install_filter(int socket, bool may_disable_setuid) const {
+  const sock_fprog program{static_cast<uint16_t>(instructions_.size()), const_cast<sock_filter*>(instructions_.data())};
+  // With WAIT_KILLABLE_RECV, a signal handler cannot interrupt a call that the observer has received.
+  const auto set_filter = [&] {
+    return static_cast<int>(::syscall(
+        SYS_seccomp, SECCOMP_SET_MODE_FILTER,
+        SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV | SECCOMP_FILTER_FLAG_SPEC_ALLOW,
+        &program));
+  };
+  int listener = set_filter();
+  if (listener < 0 && errno == EACCES && may_disable_setuid && ::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0) {
+    listener = set_filter();
+  }
+  if (listener >= 0) {
+    DescriptorMessage message;
+    cmsghdr* const control = CMSG_FIRSTHDR(&message.header);
+    *control = {.cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
+    std::memcpy(CMSG_DATA(control), &listener, sizeof(int));
+    ::sendmsg(socket, &message.header, MSG_NOSIGNAL);
+  }
+}
+
+FileDescriptor receive_listener(int socket) {
+  DescriptorMessage message;
+  int listener = -1;
+  if (::recvmsg(socket, &message.header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC) == 1) {
+    if (const cmsghdr* const control = CMSG_FIRSTHDR(&message.header)) {
+      std::memcpy(&listener, CMSG_DATA(control), sizeof(int));
+    }
+  }
+  return FileDescriptor(listener);
+}
+
+FileCall decode_file_call(const seccomp_notif& notification) {
+  ArgumentReader reader(notification);
+  FileCall call = decode_arguments(notification.data.nr, reader);
+  call.thread_id = static_cast<pid_t>(notification.pid);
+  return reader.is_valid() ? call : FileCall();
+}
+
+}  // namespace floe

@@ -1,0 +1,64 @@
+// A seccomp filter that makes a process and its descendants wait before each system call that opens or changes a file,
+// until the holder of its *listener* descriptor lets the call continue. It is no sandbox.
+#pragma once
+
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/types.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/file_descriptor.h"
+
+namespace floe {
+
+/// A path argument. `directory` is the link in /proc to the directory from which the caller resolves `name`.
+struct PathArgument {
+  std::string directory;
+  std::string name;
+};
+
+/// A system call that has not run yet.
+struct FileCall {
+  enum class Kind : uint8_t { kOther, kOpen, kWrite, kResize, kMap, kRemove, kRename, kExecute };
+
+  Kind kind = Kind::kOther;
+  pid_t thread_id = 0;
+  /// The caller's descriptor of the file, or -1 if `path` names it.
+  int descriptor = -1;
+  PathArgument path;
+  PathArgument new_path;  ///< Of kRename.
+  /// Those of `openat` or `renameat2`, or O_APPEND for a write that requests it.
+  int flags = 0;
+  /// Absent if a write uses the descriptor's position.
+  std::optional<uint64_t> offset;
+  /// At least the bytes that are written or mapped. For kResize, the new size.
+  uint64_t size = 0;
+  /// The bytes come from another descriptor. The kernel refuses that for a file with O_APPEND.
+  bool is_transfer = false;
+};
+
+class CallFilter {
+ public:
+  CallFilter();
+
+  /// Installs the filter in the calling process, and sends the listener to the Unix `socket`. Without CAP_SYS_ADMIN
+  /// that needs no_new_privs, which it sets only if `may_disable_setuid`. Sends nothing if the kernel refuses the
+  /// filter, as it does if the process already has a listener. It does not allocate, so the child of a vfork may call
+  /// it.
+  void install_filter(int socket, bool may_disable_setuid) const;
+
+ private:
+  std::vector<sock_filter> instructions_;
+};
+
+/// Returns the listener that is queued on `socket`, or an empty descriptor.
+FileDescriptor receive_listener(int socket);
+
+/// Reads the arguments of `notification` from its caller's memory. The kind is kOther if they are invalid.
+FileCall decode_file_call(const seccomp_notif& notification);
+
+}  // namespace floe

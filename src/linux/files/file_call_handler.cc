@@ -1,0 +1,411 @@
+#include "linux/files/file_call_handler.h"
+
+#include <fcntl.h>
+#include <linux/openat2.h>
+#include <spdlog/spdlog.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdio>
+#include <fstream>
+
+#include "base/hash.h"
+#include "linux/files/code_files.h"
+#include "linux/files/shared_mounts.h"
+
+namespace floe {
+namespace {
+
+namespace fs = std::filesystem;
+using Kind = FileCall::Kind;
+
+constexpr size_t kMaxRememberedPathCount = 1024;
+
+struct DescriptorState {
+  uint64_t position = 0;
+  int flags = 0;
+};
+
+/// `link` is /proc/ID/fd/NUMBER.
+DescriptorState read_descriptor_state(const fs::path& link) {
+  std::ifstream fields(link.parent_path().parent_path() / "fdinfo" / link.filename());
+  DescriptorState state;
+  std::string name;
+  fields >> name >> state.position >> name >> std::oct >> state.flags;
+  return state;
+}
+
+/// `directory` is the root for an absolute `name`. A link in /proc/self would lead to a file of the node, so such links
+/// fail with ELOOP.
+FileDescriptor open_path(const FileDescriptor& directory, const std::string& name, int flags) {
+  const open_how how{
+      .flags = static_cast<uint64_t>(flags | O_PATH | O_CLOEXEC),
+      .resolve = static_cast<uint64_t>(RESOLVE_NO_MAGICLINKS | (name.starts_with('/') ? RESOLVE_IN_ROOT : 0))};
+  long descriptor = -1;
+  do {
+    descriptor = ::syscall(SYS_openat2, directory.get(), name.c_str(), &how, sizeof(how));
+  } while (descriptor < 0 && errno == EAGAIN);
+  return FileDescriptor(static_cast<int>(descriptor));
+}
+
+bool read_cached_status(const std::string& path, int flags, struct statx& status) {
+  return ::statx(AT_FDCWD, path.c_str(), flags | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_SIZE | STATX_INO, &status) == 0;
+}
+
+bool is_same_file(const std::string& path, const struct statx& expected) {
+  struct statx status {};
+  return read_cached_status(path, AT_SYMLINK_NOFOLLOW, status) && status.stx_ino == expected.stx_ino &&
+         status.stx_dev_major == expected.stx_dev_major && status.stx_dev_minor == expected.stx_dev_minor;
+}
+
+std::string get_own_link(const FileDescriptor& file) { return fmt::format("/proc/thread-self/fd/{}", file.get()); }
+
+bool has_fortran_runtime(const fs::path& process_directory) {
+  std::ifstream mappings(process_directory / "maps");
+  for (std::string line; std::getline(mappings, line);) {
+    if (line.find("/libgfortran") != std::string::npos) {
+      return true;
+    }
+  }
+  return false;
+}
+
+/// libgfortran assumes that a new descriptor is at offset 0, and truncates the file to the position that it has
+/// counted. It may be linked statically. Unlike C and C++ streams it sets O_CLOEXEC, but so does Python.
+bool may_be_fortran_open(const FileCall& call) {
+  std::error_code error;
+  const fs::path program = fs::read_symlink(fmt::format("/proc/{}/exe", call.thread_id), error);
+  return (call.flags & (O_CLOEXEC | O_APPEND)) == O_CLOEXEC && !program.filename().native().starts_with("python");
+}
+
+}  // namespace
+
+bool may_buffer_records(const fs::path& path, const fs::path& link) {
+  constexpr auto kCompressedSuffixes = std::to_array<std::string_view>({".gz", ".bz2", ".xz", ".zst", ".zip"});
+  const int flags = read_descriptor_state(link).flags;
+  return std::ranges::count(kCompressedSuffixes, path.extension().native()) > 0 ||
+         ((flags & O_APPEND) == 0 &&
+          ((flags & O_ACCMODE) == O_RDWR || has_fortran_runtime(link.parent_path().parent_path())));
+}
+
+void TaskFileState::add_event(FileEventKind kind, std::string path) {
+  const std::scoped_lock lock(mutex);
+  events.push_back({kind, std::move(path)});
+  has_events = true;
+}
+
+bool is_job_file(std::string_view path) {
+  constexpr auto kSystemDirectories = std::to_array<std::string_view>({"/dev/", "/proc/", "/sys/"});
+  constexpr auto kCacheDirectories = std::to_array<std::string_view>({"/__pycache__/", "/.cache/"});
+  return path.starts_with('/') && !path.ends_with(" (deleted)") &&
+         std::ranges::none_of(kSystemDirectories, [&](std::string_view prefix) { return path.starts_with(prefix); }) &&
+         std::ranges::none_of(kCacheDirectories, [&](std::string_view name) { return path.find(name) != path.npos; });
+}
+
+FileCallHandler::FileCallHandler(TaskCommand command, fs::path configured_directory, TaskFileState& state)
+    : command_(std::move(command)),
+      configured_directory_(std::move(configured_directory)),
+      state_(state),
+      bare_mount_points_(list_bare_mount_points(command_.files.mounts)) {}
+
+// A file that neither the node nor the caller can reach has been renamed or unmounted.
+bool FileCallHandler::check_file_reachable(const std::string& path, const struct statx& status) {
+  if (is_same_file(path, status)) {
+    return true;
+  }
+  if (is_same_file(fmt::format("/proc/{}/root{}", caller_id_, path), status)) {
+    report_condition(FileEventKind::kOpened);
+    report_condition(FileEventKind::kUnlogged);
+  }
+  return false;
+}
+
+std::optional<FileCallHandler::File> FileCallHandler::find_open_file(const std::string& link) {
+  std::error_code error;
+  std::string path = fs::read_symlink(link, error);
+  struct statx status {};
+  if (!is_job_file(path) || !read_cached_status(link, 0, status) || !check_file_reachable(path, status)) {
+    errno = ENOENT;
+    return std::nullopt;
+  }
+  const std::scoped_lock lock(state_.mutex);
+  if (state_.path_by_inode.size() >= kMaxRememberedPathCount) {
+    state_.path_by_inode.clear();
+  }
+  state_.path_by_inode[status.stx_ino] = path;
+  return File{std::move(path), status.stx_mode, status.stx_size};
+}
+
+std::optional<FileCallHandler::File> FileCallHandler::find_file(const PathArgument& path, bool follows_link) {
+  const FileDescriptor directory(::open(path.directory.c_str(), O_PATH | O_CLOEXEC));
+  if (const FileDescriptor file = open_path(directory, path.name, follows_link ? 0 : O_NOFOLLOW)) {
+    return find_open_file(get_own_link(file));
+  }
+  if (errno != ENOENT) {
+    return std::nullopt;
+  }
+  const fs::path name = path.name;
+  const FileDescriptor parent = open_path(directory, name.parent_path() / ".", O_DIRECTORY);
+  std::error_code error;
+  const fs::path parent_path = fs::read_symlink(get_own_link(parent), error);
+  std::string absent_path = parent_path / name.filename();
+  struct statx status {};
+  const bool is_valid = is_job_file(absent_path) && read_cached_status(get_own_link(parent), 0, status) &&
+                        check_file_reachable(parent_path, status);
+  errno = ENOENT;
+  return is_valid ? std::optional(File{std::move(absent_path)}) : std::nullopt;
+}
+
+CallResult FileCallHandler::handle_call(const FileCall& call) {
+  caller_id_ = call.thread_id;
+  if (call.kind == Kind::kOpen) {
+    return handle_open(call);
+  }
+  if (call.kind == Kind::kRename) {
+    handle_rename(call);
+  } else if (call.kind == Kind::kExecute) {
+    report_code_file(call.path.directory, call.path.name);
+  } else if (call.kind != Kind::kOther) {
+    const std::optional<File> file =
+        call.descriptor < 0 ? find_file(call.path, call.kind != Kind::kRemove)
+                            : find_open_file(fmt::format("/proc/{}/fd/{}", call.thread_id, call.descriptor));
+    if (file && S_ISREG(file->mode)) {
+      handle_write(call, *file);
+    }
+  }
+  return {};
+}
+
+// The path keeps its symbolic links, since the next process may find them pointing to other code.
+void FileCallHandler::report_code_file(const std::string& directory, const std::string& name) {
+  std::error_code error;
+  const fs::path parent = name.starts_with('/') ? fs::path() : fs::read_symlink(directory, error);
+  const std::string path = parent / (name.starts_with("./") ? name.substr(2) : name);
+  if (!is_job_file(path) || known_code_paths_.contains(path)) {
+    return;
+  }
+  if (const std::optional<std::string> digest = digest_code_file(path)) {
+    if (!generated_paths_.contains(fs::canonical(path, error))) {
+      state_.add_event(FileEventKind::kCodeLoaded, fmt::format("{} {}", *digest, path));
+    }
+    known_code_paths_.insert(path);
+  }
+}
+
+CallResult FileCallHandler::handle_open(const FileCall& call) {
+  if ((call.flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY || (call.flags & (O_PATH | O_DIRECTORY)) != 0) {
+    if (const std::optional<std::string> name = find_code_path(call.path.name)) {
+      report_code_file(call.path.directory, *name);
+    }
+    return {};
+  }
+  const std::optional<File> file = find_file(call.path, (call.flags & O_NOFOLLOW) == 0);
+  if (!file && errno == ELOOP) {
+    report_condition(FileEventKind::kOpened);
+    const std::scoped_lock lock(state_.mutex);
+    state_.output_opener_ids.insert(call.thread_id);
+  }
+  const bool is_exclusive = (call.flags & (O_CREAT | O_EXCL)) == (O_CREAT | O_EXCL);
+  if (!file || (file->mode == 0 ? (call.flags & O_CREAT) == 0 : !S_ISREG(file->mode) || is_exclusive)) {
+    return {};
+  }
+  for (const std::string& mount_point : bare_mount_points_) {
+    if (file->path.starts_with(mount_point + "/")) {
+      state_.add_event(FileEventKind::kMountMissing, mount_point);
+      return {.error_number = EROFS};
+    }
+  }
+  if (find_code_path(file->path)) {
+    generated_paths_.insert(file->path);
+  }
+  report_condition(FileEventKind::kOpened);
+  if (!state_.has_started) {
+    if (FileDescriptor result = handle_initial_open(call, *file)) {
+      return {std::move(result)};
+    }
+  } else if ((call.flags & O_TRUNC) != 0) {
+    initial_files_.erase(file->path);  // The steps themselves replace it.
+  }
+  if (file->mode == 0) {
+    get_log().note_creation(file->path);
+  } else if ((call.flags & O_TRUNC) != 0 && file->size > 0) {
+    log_change(*file, {.end_offset = UINT64_MAX});
+  }
+  return {};
+}
+
+// A cut replaces the process of a task that has a file open. The new process of `model > log` must not erase the log.
+FileDescriptor FileCallHandler::handle_initial_open(const FileCall& call, const File& file) {
+  InitialFile& initial = initial_files_[file.path];
+  const bool is_fortran_open = may_be_fortran_open(call);
+  const bool is_truncating = (call.flags & O_TRUNC) != 0;
+  const bool can_continue = (call.flags & O_ACCMODE) == O_WRONLY && !is_fortran_open;
+  if (initial.is_replaced || (is_truncating && !can_continue && file.mode != 0)) {
+    mark_recreated(file.path);
+  } else if (file.mode == 0 && (is_fortran_open || (is_truncating && !can_continue))) {
+    const std::scoped_lock lock(state_.mutex);
+    state_.untested_paths.insert(file.path);
+  }
+  initial.is_truncated |= is_truncating || initial.is_replaced;
+  if (!is_truncating) {
+    return {};
+  }
+  if (!has_earlier_records(file)) {
+    return {};
+  }
+  FileDescriptor continued(can_continue ? ::open(file.path.c_str(), (call.flags & ~(O_TRUNC | O_CREAT)) | O_CLOEXEC)
+                                        : -1);
+  const off_t size = ::lseek(continued.get(), 0, SEEK_END);
+  if (size < 0) {
+    state_.add_event(FileEventKind::kDamaged, file.path);
+    return {};
+  }
+  initial.continued_size = size;
+  return continued;
+}
+
+bool FileCallHandler::has_earlier_records(const File& file) const {
+  return command_.files.is_resumed && file.size > 0 &&
+         std::ranges::binary_search(command_.files.continued_files, hash_bytes(file.path));
+}
+
+void FileCallHandler::mark_recreated(const std::string& path) {
+  const std::scoped_lock lock(state_.mutex);
+  state_.recreated_paths.insert(path);
+}
+
+void FileCallHandler::handle_write(const FileCall& call, const File& file) {
+  if (call.kind == Kind::kResize && call.size > INT64_MAX) {  // See report_rewound_units in floe.f90.
+    initial_files_[file.path].is_rewound = true;
+    return file.size == 0 ? mark_recreated(file.path) : void();
+  }
+  if (call.kind == Kind::kRemove) {
+    initial_files_.erase(file.path);
+    if (!state_.has_started) {
+      initial_files_[file.path].is_replaced = true;
+      if (has_earlier_records(file)) {
+        state_.add_event(FileEventKind::kDamaged, file.path);
+      }
+    }
+    if (file.size > 0) {
+      log_change(file, {.end_offset = UINT64_MAX, .is_removal = true});
+    }
+    return;
+  }
+  if (call.kind == Kind::kResize) {
+    if (!state_.has_started && call.size <= file.size && initial_files_.contains(file.path) &&
+        (call.size == 0 || initial_files_[file.path].is_rewound)) {
+      mark_recreated(file.path);
+    }
+    if (call.size != file.size) {
+      update_initial_file(file, call.size, call.size < file.size);
+      log_change(file, {call.size, UINT64_MAX, call.size - std::min(call.size, file.size)});
+    }
+    return;
+  }
+  // The size was read first, so a concurrent write through the same descriptor can only increase the growth.
+  const DescriptorState descriptor =
+      read_descriptor_state(fmt::format("/proc/{}/fd/{}", call.thread_id, call.descriptor));
+  if (call.size == 0 || (descriptor.flags & O_ACCMODE) == O_RDONLY ||
+      (call.is_transfer && (descriptor.flags & O_APPEND) != 0)) {
+    return;
+  }
+  ++state_.write_count;
+  if (call.kind == Kind::kWrite && ((descriptor.flags | call.flags) & O_APPEND) != 0) {
+    update_initial_file(file, file.size, false);
+    return log_change(file, {.growth = call.size});
+  }
+  const uint64_t offset = call.offset.value_or(descriptor.position);
+  const uint64_t end_offset = offset + call.size;
+  update_initial_file(file, offset, false);
+  log_change(file, {offset, end_offset, call.kind == Kind::kMap ? 0 : end_offset - std::min(end_offset, file.size)});
+}
+
+void FileCallHandler::update_initial_file(const File& file, uint64_t offset, bool is_truncation) {
+  const auto found = initial_files_.find(file.path);
+  if (found == initial_files_.end()) {
+    return;
+  }
+  InitialFile& initial = found->second;
+  if (initial.is_rewound && state_.has_started && is_truncation) {
+    mark_recreated(file.path);
+  }
+  initial.is_rewound |= !state_.has_started && !is_truncation && offset == 0 && file.size > 0;
+  // A Fortran unit that is opened without POSITION='APPEND' truncates its file after its first record.
+  const bool is_rewound = is_truncation && offset < file.size / 2 && !initial.is_truncated && command_.files.is_resumed;
+  if (offset < initial.continued_size || is_rewound) {
+    state_.add_event(FileEventKind::kDamaged, file.path);
+    initial_files_.erase(found);
+  } else if (initial.is_truncated && state_.has_started && offset >= file.size &&
+             !std::exchange(initial.is_reported, true)) {
+    state_.add_event(FileEventKind::kContinuable, file.path);
+  }
+}
+
+void FileCallHandler::handle_rename(const FileCall& call) {
+  const std::optional<File> source = find_file(call.path, false);
+  const std::optional<File> target = find_file(call.new_path, false);
+  if (!source || !target || source->mode == 0 || is_declared_file(source->path) || is_declared_file(target->path) ||
+      ((call.flags & RENAME_NOREPLACE) != 0 && target->mode != 0)) {
+    return;
+  }
+  if (S_ISDIR(source->mode)) {
+    return log_change(*source, {});  // A rollback names it.
+  }
+  initial_files_.erase(source->path);
+  initial_files_.erase(target->path);
+  const auto get_size = [](const File& file) { return S_ISREG(file.mode) ? file.size : 0; };
+  if (get_size(*source) > 0 || get_size(*target) > 0) {
+    log_change(*source, {0, UINT64_MAX, (call.flags & RENAME_EXCHANGE) != 0 ? get_size(*target) : 0, true});
+    log_change(*target, {0, UINT64_MAX, get_size(*source)});
+  }
+}
+
+bool FileCallHandler::is_declared_file(const std::string& path) {
+  if (!declared_paths_) {
+    declared_paths_.emplace();
+    for (const std::string& declared_path : command_.append_files) {
+      std::error_code error;
+      declared_paths_->insert(fs::weakly_canonical(declared_path, error));
+    }
+  }
+  return declared_paths_->contains(path);
+}
+
+void FileCallHandler::start_log_writeback() {
+  if (log_) {
+    log_->start_writeback();
+  }
+}
+
+UndoLogWriter& FileCallHandler::get_log() {
+  if (const FileVersion version = state_.version; !log_ || log_->get_version() != version) {
+    const UndoLogLocation location =
+        make_undo_log_location(command_.job_id, command_.working_directory, command_.environment);
+    log_.emplace(list_undo_directories(configured_directory_, location).front(), version, UndoLogWriter::Limits());
+  }
+  return *log_;
+}
+
+void FileCallHandler::log_change(const File& file, const FileChange& change) {
+  state_.written_files->add_path(file.path, false);
+  if (is_declared_file(file.path)) {
+    return;
+  }
+  report_condition(FileEventKind::kOpened);
+  if (const Result<bool> result = get_log().record_change(file.path, change); !result) {
+    if (!reported_conditions_.contains(FileEventKind::kUnlogged)) {
+      spdlog::warn("a restore will not roll back {}: {}", file.path, result.error().message);
+    }
+    report_condition(FileEventKind::kUnlogged);
+  }
+}
+
+void FileCallHandler::report_condition(FileEventKind kind) {
+  if (reported_conditions_.insert(kind).second) {
+    state_.add_event(kind);
+  }
+}
+
+}  // namespace floe

@@ -1,0 +1,165 @@
+#include "linux/files/file_rollback.h"
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+#include <optional>
+#include <random>
+#include <sstream>
+
+#include "linux/files/undo_log.h"
+#include "linux/temporary_directory.h"
+
+namespace floe {
+namespace {
+
+namespace fs = std::filesystem;
+using Paths = std::vector<std::string>;
+
+/// Changes files as the observed tasks of a job do.
+class FileRollbackTest : public testing::Test {
+ protected:
+  static constexpr size_t kTaskCount = 2;
+
+  FileRollbackTest() { take_cut(); }
+
+  std::string get_path(const std::string& name) const { return directory / name; }
+
+  std::optional<std::string> read_file(const std::string& name) const {
+    std::ostringstream bytes;
+    bytes << std::ifstream(get_path(name)).rdbuf();
+    return fs::exists(get_path(name)) ? std::optional(bytes.str()) : std::nullopt;
+  }
+
+  FileVersion take_cut() {
+    ++epoch;
+    for (std::optional<UndoLogWriter>& log : logs) {
+      log.emplace(list_undo_directories({}, location).front(), make_write_version(1, epoch), limits);
+    }
+    return make_file_version(1, epoch);
+  }
+
+  void log_change(const std::string& name, const FileChange& change, size_t task_index = 0) {
+    ASSERT_TRUE(logs[task_index]->record_change(get_path(name), change));
+  }
+
+  void write_file(const std::string& name, uint64_t offset, const std::string& bytes, size_t task_index = 0) {
+    const uint64_t end_offset = offset + bytes.size();
+    log_change(name, {offset, end_offset, end_offset - std::min(end_offset, read_file(name).value_or("").size())},
+               task_index);
+    std::ofstream(get_path(name), std::ios::app).close();
+    std::fstream(get_path(name)).seekp(static_cast<std::streamoff>(offset)) << bytes;
+  }
+
+  void rename_file(const std::string& name, const std::string& new_name, size_t task_index = 0) {
+    log_change(name, {.end_offset = UINT64_MAX, .is_removal = true}, task_index);
+    log_change(new_name, {0, UINT64_MAX, read_file(name)->size()}, task_index);
+    fs::rename(get_path(name), get_path(new_name));
+  }
+
+  Paths roll_back(FileVersion version) {
+    const Result<Paths> paths = roll_back_files({}, {location, version, take_cut(), false, true});
+    EXPECT_TRUE(paths) << paths.error().message;
+    return *paths;
+  }
+
+  const TemporaryDirectory temporary_directory;
+  const fs::path directory = fs::canonical(temporary_directory.get_path());
+  const UndoLogLocation location{7, directory};
+  UndoLogWriter::Limits limits;
+  uint32_t epoch = 0;
+  std::array<std::optional<UndoLogWriter>, kTaskCount> logs;
+};
+
+TEST_F(FileRollbackTest, EveryCutOfABranchingHistoryGetsItsFilesBack) {
+  const Paths names{"first", "second"};
+  std::mt19937_64 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): the test is seeded.
+  std::vector<std::pair<FileVersion, std::vector<std::optional<std::string>>>> cuts;
+  const auto read_files = [&] { return std::vector{read_file(names[0]), read_file(names[1])}; };
+  for (int round = 0; round < 40; ++round) {
+    cuts.emplace_back(take_cut(), read_files());
+    for (int count = 0; count < 4; ++count) {
+      const size_t name_index = random() % names.size();
+      const std::string& name = names[name_index];
+      const size_t task_index = random() % kTaskCount;
+      const uint64_t size = read_file(name).value_or("").size();
+      const uint64_t offset = random() % (size + 1);
+      const uint64_t choice = size == 0 ? 0 : random() % 6;
+      if (choice < 4) {
+        const std::string bytes(1 + random() % (2 * kUndoBlockSize), static_cast<char>('a' + random() % 26));
+        write_file(name, choice < 2 ? size : offset, bytes, task_index);
+      } else if (choice == 4) {
+        log_change(name, {offset, UINT64_MAX}, task_index);
+        fs::resize_file(get_path(name), offset);
+      } else {
+        rename_file(name, names[1 - name_index], task_index);
+      }
+    }
+    if (random() % 2 == 0) {
+      const auto& [version, files] = cuts[random() % cuts.size()];
+      ASSERT_EQ(roll_back(version), Paths()) << "round " << round;
+      ASSERT_TRUE(read_files() == files) << "round " << round;
+    }
+  }
+}
+
+TEST_F(FileRollbackTest, FileThatAnotherProgramHasExtendedOrReplacedIsNamed) {
+  write_file("extended", 0, "first\n");
+  write_file("replaced", 0, "first\n");
+  const FileVersion version = take_cut();
+  write_file("extended", 6, "second\n");
+  write_file("replaced", 6, "second\n");
+  std::ofstream(get_path("extended"), std::ios::app) << "note\n";
+  std::ofstream(get_path("replaced")) << "other text\n";
+  EXPECT_EQ(roll_back(version), (Paths{get_path("extended"), get_path("replaced")}));
+  EXPECT_EQ(read_file("extended"), "first\nsecond\nnote\n");
+  EXPECT_EQ(read_file("replaced"), "other text\n");
+}
+
+TEST_F(FileRollbackTest, FileThatAnotherProgramHasCreatedAtTheOldPathOfARenamedOneIsKept) {
+  write_file("old", 0, "records of the job\n");
+  const FileVersion version = take_cut();
+  rename_file("old", "new");
+  std::ofstream(get_path("old")) << "note\n";
+  EXPECT_EQ(roll_back(version), (Paths{get_path("old"), get_path("new")}));
+  EXPECT_EQ(read_file("old"), "note\n");
+  EXPECT_EQ(read_file("new"), "records of the job\n");
+}
+
+TEST_F(FileRollbackTest, RenamedFileThatWasTooLargeToSaveIsKept) {
+  const std::string bytes(3 * kUndoBlockSize, 'x');
+  write_file("old", 0, bytes);
+  write_file("log", 0, "first\n");
+  limits.file_bytes = kUndoBlockSize;
+  const FileVersion version = take_cut();
+  rename_file("old", "new");
+  write_file("log", 6, "second\n");
+  EXPECT_EQ(roll_back(version), (Paths{get_path("old"), get_path("new")}));
+  EXPECT_TRUE(read_file("new") == bytes);
+  EXPECT_EQ(read_file("log"), "first\n");
+}
+
+TEST_F(FileRollbackTest, IncompleteLastRecordIsIgnored) {
+  write_file("log", 0, "first\n");
+  const FileVersion version = take_cut();
+  write_file("log", 6, "second\n");
+  log_change("log", {0, 1});
+  const fs::path log_path = list_undo_logs(list_undo_directories({}, location).front())->rbegin()->second;
+  std::fstream(log_path).seekp(-3, std::ios::end).write("\0\0\0", 3).seekp(-13, std::ios::end).put('\0');
+  EXPECT_EQ(roll_back(version), Paths());
+  EXPECT_EQ(read_file("log"), "first\n");
+}
+
+TEST_F(FileRollbackTest, ExpiryKeepsLaterLogsAndFinallyRemovesTheDirectory) {
+  write_file("log", 0, "first\n");
+  const FileVersion version = take_cut();
+  write_file("log", 6, "second\n");
+  expire_undo_logs({}, location, version);
+  EXPECT_EQ(roll_back(0), Paths());
+  EXPECT_EQ(read_file("log"), "first\n");
+  expire_undo_logs({}, location, UINT64_MAX);
+  EXPECT_FALSE(fs::exists(list_undo_directories({}, location).front()));
+}
+
+}  // namespace
+}  // namespace floe

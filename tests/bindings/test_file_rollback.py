@@ -1,0 +1,189 @@
+"""When a cut replaces a task's process, and what a restore does with files that it cannot simply roll back."""
+
+import subprocess
+
+import pytest
+
+from harness import get_program, wait_until
+
+APPEND_RECORD = "with open('log', 'a') as log: print(task.step_index, file=log)"
+OPEN_GZIP_FILE = "import gzip; log = gzip.open('log', 'at')"
+
+
+def get_process_id(cluster):
+    return wait_until(lambda: cluster.run_json("tasks", "job")["tasks"][0]["pid"], "the task has a process")
+
+
+def finish_job(cluster, jobs):
+    jobs.wait_for_progress("job")
+    jobs.create_files("job.done")
+    return cluster.run_json("wait", "job")
+
+
+def list_records(jobs):
+    return [int(word) for word in (jobs.directory / "log").read_text().split()]
+
+
+@pytest.mark.parametrize("setup, step, is_replaced", [("", APPEND_RECORD, False), (OPEN_GZIP_FILE, "", True)])
+def test_checkpoint_replaces_only_a_process_that_has_a_file_open(cluster, jobs, setup, step, is_replaced):
+    cluster.create(1)
+    jobs.start_job("job", "--tasks=1", setup=setup, step=step)
+    process_id = get_process_id(cluster)
+    cluster.run("checkpoint")
+    jobs.wait_for_progress("job")
+    assert (get_process_id(cluster) != process_id) == is_replaced
+
+
+@pytest.mark.parametrize("cause", ["changed_program", "truncation"])
+def test_checkpoint_names_the_file_of_a_process_that_it_must_not_replace(cluster, jobs, cause):
+    cluster.create(1)
+    (jobs.directory / "physics.py").write_text("GRAVITY = 9.81\n")
+    setup = "import physics; log = open('log', 'w+')" if cause == "truncation" else f"import physics; {OPEN_GZIP_FILE}"
+    jobs.start_job("job", "--tasks=1", setup=setup, step="print(task.step_index, file=log)")
+    process_id = get_process_id(cluster)
+    if cause == "changed_program":
+        (jobs.directory / "physics.py").write_text("GRAVITY = 1.625\n")
+    assert cluster.run_json("checkpoint")["unsynced_files"] == [str(jobs.directory / "log")]
+    assert cluster.get_status()["unsynced_files"] == [str(jobs.directory / "log")]
+    jobs.wait_for_progress("job")
+    assert get_process_id(cluster) == process_id
+    assert cluster.run_json("freeze")["unsynced_files"] == []
+
+
+def test_file_that_a_new_process_erases_is_named(cluster, jobs):
+    cluster.create(1)
+    jobs.start_job("job", "--tasks=1", setup="log = open('log', 'w+')", step="print(task.step_index, file=log)")
+    cluster.run("pause", "job")
+    cluster.run("resume", "job")
+    assert finish_job(cluster, jobs)["untruncated_files"] == [str(jobs.directory / "log")]
+
+
+def test_file_of_a_process_that_dies_in_its_exit_is_named(cluster, jobs):
+    cluster.create(1)
+    setup = f"{OPEN_GZIP_FILE}; import atexit; atexit.register(os.kill, os.getpid(), 9)"
+    jobs.start_job("job", "--tasks=1", setup=setup, step="print(task.step_index, file=log)")
+    assert cluster.run_json("freeze")["unsynced_files"] == [str(jobs.directory / "log")]
+    assert cluster.get_job("job")["untruncated_files"] == [str(jobs.directory / "log")]
+
+
+@pytest.mark.parametrize("setup", ["", "client.set_neighbors([0, 3])"], ids=["barrier", "neighbors"])
+def test_tasks_on_several_nodes_share_a_file(cluster, jobs, setup):
+    cluster.create(3, checkpoint_interval="off")
+    step = "print(task.step_index * 4 + task.index, ' ' * 1000, file=log)"
+    jobs.start_job("job", "--tasks=4", setup=f"log = open('log', 'a'); {setup}", step=step)
+    for command in ["checkpoint", "restore", "checkpoint", "restore"]:
+        cluster.run(command)
+        jobs.wait_for_progress("job")
+    cluster.run("pause", "job")
+    job = cluster.get_job("job")
+    assert sorted(list_records(jobs)) == list(range(4 * job["step_index"])) and job["untruncated_files"] == []
+
+
+def test_file_that_another_program_has_appended_to_is_kept_and_named(cluster, jobs):
+    cluster.create(1, checkpoint_interval="off")
+    jobs.start_job("job", "--tasks=1", step=APPEND_RECORD)
+    cluster.run("checkpoint")
+    jobs.wait_for_progress("job")
+    with (jobs.directory / "log").open("a") as log:
+        print(-1234567890, file=log)
+    cluster.run("restore")
+    assert finish_job(cluster, jobs)["untruncated_files"] == [str(jobs.directory / "log")]
+    assert -1234567890 in list_records(jobs)
+    assert str(jobs.directory / "log") in cluster.run("status").stdout
+
+
+def test_cut_of_a_finished_job_gets_its_records_back(cluster, jobs):
+    cluster.create(1, checkpoint_interval="off")
+    jobs.start_job("job", "--tasks=1", step=APPEND_RECORD)
+    earlier_cut = cluster.run_json("checkpoint")["cut"]
+    records = list(range(finish_job(cluster, jobs)["step_index"] + 1))
+    later_cut = cluster.run_json("checkpoint")["cut"]
+    cluster.run("restore", "--cut", earlier_cut)
+    job = cluster.run_json("wait", "job")
+    assert list_records(jobs) == list(range(job["step_index"] + 1)) != records
+    cluster.run("restore", "--cut", later_cut)
+    assert list_records(jobs) == records
+
+
+def test_logs_expire_with_the_cuts(cluster, jobs):
+    cluster.create(1, checkpoint_interval="off")
+    jobs.start_job("job", "--tasks=1", step=APPEND_RECORD)
+    cluster.run("checkpoint")
+    finish_job(cluster, jobs)
+    assert list(cluster.directory.glob(".floe-undo-*"))
+    for _ in range(4):
+        cluster.run("checkpoint")
+    wait_until(lambda: not list(cluster.directory.glob(".floe-undo-*")), "the job's logs are deleted")
+
+
+def test_script_that_runs_again_appends_once_and_logs_in_its_working_directory(cluster, tmp_path, monkeypatch):
+    cluster.create(1)
+    cluster.run("down")
+    configuration = cluster.get_node_directory(0) / "node.toml"
+    lines = configuration.read_text().splitlines(keepends=True)
+    configuration.write_text("".join(line for line in lines if not line.startswith("undo_directory")))
+    cluster.power_on()
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "log").write_text("header\n")
+    script = "echo first >> log; touch started; until [ -e done ]; do sleep 0.05; done; echo last >> log"
+    cluster.run("run", "--name=job", "--tasks=1", "--background", "--", "sh", "-c", script)
+    wait_until((tmp_path / "started").exists, "the script appends its first record")
+    cluster.run("checkpoint")
+    cluster.run("restore")
+    (tmp_path / "done").touch()
+    cluster.run("wait", "job")
+    assert (tmp_path / "log").read_text().split() == ["header", "first", "last"]
+    assert list(tmp_path.glob(".floe-undo-*"))
+
+
+@pytest.mark.parametrize("options", [[], ["--allow-setuid"]], ids=["default", "setuid"])
+def test_unprivileged_node_observes_files_unless_setuid_is_allowed(cluster, jobs, options):
+    floe = [get_program("floe"), "--cluster", cluster.directory, "up", "--nodes=1", "--checkpoint-interval=off"]
+    prefix = ["setpriv", "--bounding-set=-sys_admin", "--inh-caps=-all"]
+    if subprocess.run([*prefix, "true"], capture_output=True).returncode != 0:
+        prefix = []
+    subprocess.run([*prefix, *floe], check=True)
+    setup = "print(*(line for line in open('/proc/self/status') if line.startswith('NoNewPrivs')))"
+    jobs.start_job("job", "--tasks=1", *options, setup=setup, step=APPEND_RECORD)
+    cluster.run("checkpoint")
+    jobs.wait_for_progress("job")
+    cluster.run("restore")
+    job = finish_job(cluster, jobs)
+    assert cluster.run("logs", "job").stdout.split()[1] == ("0" if options else "1")
+    assert job["untruncated_files"] == ([f"{jobs.directory}/"] if options else [])
+    assert options or list_records(jobs) == list(range(job["step_index"] + 1))
+
+
+def test_restore_keeps_the_file_that_a_private_mount_of_the_task_hides(cluster, tmp_path):
+    cluster.create(1, checkpoint_interval="off")
+    for name in ["hidden", "output"]:
+        (tmp_path / name).mkdir()
+    (tmp_path / "hidden/log").write_text("first note\n")
+    script = "mount --bind output hidden; echo record > hidden/log; until [ -e done ]; do sleep 0.05; done"
+    command = ["env", f"--chdir={tmp_path}", "unshare", "--map-root-user", "--mount", "sh", "-ec", script]
+    cluster.run("run", "--name=job", "--tasks=1", "--background", "--", *command)
+    wait_until((tmp_path / "output/log").exists, "the task writes its file")
+    cluster.run("checkpoint")
+    (tmp_path / "hidden/log").write_text("other note\n")
+    cluster.run("restore")
+    (tmp_path / "done").touch()
+    assert cluster.run_json("wait", "job")["untruncated_files"] != []
+    assert (tmp_path / "hidden/log").read_text() == "other note\n"
+
+
+def test_signal_handler_fails_no_write(cluster, jobs):
+    cluster.create(1)
+    setup = """
+        import ctypes, signal
+        libc = ctypes.CDLL(None)
+        signal.signal(signal.SIGALRM, lambda *_: None)
+    """
+    step = """
+        signal.setitimer(signal.ITIMER_REAL, 1e-4, 1e-4)
+        for _ in range(1000):
+            descriptor = libc.open(b"log", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
+            assert libc.write(descriptor, b"x", 1) == 1 and libc.close(descriptor) == 0
+        signal.setitimer(signal.ITIMER_REAL, 0)
+    """
+    jobs.start_job("job", "--tasks=1", setup=setup, step=step)
+    assert finish_job(cluster, jobs)["state"] == "done"
