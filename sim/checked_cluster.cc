@@ -12,6 +12,7 @@ CheckedCluster::CheckedCluster(const ClusterOptions& options)
       ownership_(*this, cuts_.get_record()) {
   get_world().metadata_service.set_observer([this](const Buffer& value) {
     cuts_.handle_commit(*wire::deserialize<ClusterRecord>(Buffer::copy_from(value.span()).span()));
+    boundaries_.handle_commit(get_record());
     lost_disks_.handle_commit(get_record());
   });
   memory_.set_store_observer([this](NodeId node, Generation generation, bool is_plain) {
@@ -48,7 +49,8 @@ void CheckedCluster::detect_capture(NodeId node) {
   if (!captures_.take_change()) {
     return;
   }
-  if (const Participant* participant = find_participant(node)) {
+  if (Participant* participant = find_participant(node)) {
+    boundaries_.record_capture(*participant);
     cuts_.record_capture(participant->get_generation(), participant->get_directive().epoch);
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/probe.h"
+#include "sim/boundary_oracle.h"
 #include "sim/cut_oracle.h"
 #include "sim/lost_disk_counter.h"
 #include "sim/memory_oracle.h"
@@ -9,7 +10,7 @@
 
 namespace floe::sim {
 
-/// A SimulatedCluster under both oracles. After every event on a machine it also checks single ownership and the dirty
+/// A SimulatedCluster under the oracles. After every event on a machine it also checks single ownership and the dirty
 /// bound: a node has no more dirty pages than its limit or, where the limit has fallen, than it had before.
 class CheckedCluster : public SimulatedCluster {
  public:
@@ -18,6 +19,7 @@ class CheckedCluster : public SimulatedCluster {
   Scheduler& get_scheduler() { return get_world().scheduler; }
   MemoryOracle& get_memory_oracle() { return memory_; }
   CutOracle& get_cut_oracle() { return cuts_; }
+  BoundaryOracle& get_boundary_oracle() { return boundaries_; }
   LostDiskCounter& get_lost_disk_counter() { return lost_disks_; }
   const ClusterRecord& get_record() const { return cuts_.get_record(); }
 
@@ -45,6 +47,7 @@ class CheckedCluster : public SimulatedCluster {
 
   MemoryOracle memory_;
   CutOracle cuts_;
+  BoundaryOracle boundaries_{get_world()};
   LostDiskCounter lost_disks_;
   OwnershipChecker ownership_;
   ProbeWatcher captures_{"control.capture"};

@@ -1,6 +1,4 @@
 // Jobs that rewrite their whole state in every step, and pages that are written once.
-#include <gtest/gtest-spi.h>
-
 #include "sim/scripted_cluster.h"
 
 namespace floe::sim {
@@ -65,16 +63,26 @@ class DirtyBoundTest : public ScriptedCluster {
   uint64_t step_count_ = 0;
 };
 
-// An expected failure, for K8: each node has measured the whole rate of a disk that all of them share in a flush.
+// Each node has probed the whole rate of a disk that all of them share in a flush.
 TEST_F(DirtyBoundTest, FreezeMeetsItsDeadlineOnASharedDisk) {
+  options.world.disk.file_system_id = 1;
+  start_cluster(4 * kChunkCount * kChunkPageCount);
   start_rewriting_job(80);
   ASSERT_EQ(sum_over_nodes(&Writeback::get_written_count), 0);  // No flush has revealed the contention.
   for (const NodeId node : cluster->get_world().get_node_ids()) {
     cluster->get_machine(node).disk.get_options().bytes_per_second /= kNodeCount;
   }
-  const wire::CutReplyT reply = wait_for(start_cut(wire::CutKind::kFreeze, true));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply.outcome, wire::CutOutcome::kCompleted) << reply.reason,
-                          "did not finish in time");
+  expect_completed(start_cut(wire::CutKind::kFreeze, true));
+}
+
+TEST_F(DirtyBoundTest, WritebackShowsThatAFileSystemIsFastEnoughForAllNodes) {
+  const uint64_t unshared_count = sum_over_nodes(&Writeback::get_credit_count);
+  options.world.disk.file_system_id = 1;
+  start_cluster(4 * kChunkCount * kChunkPageCount);
+  EXPECT_LT(sum_over_nodes(&Writeback::get_credit_count), unshared_count / 4);
+  start_rewriting_job(400);
+  EXPECT_GT(sum_over_nodes(&Writeback::get_credit_count), unshared_count * 3 / 4);
+  EXPECT_FALSE(get_status().throttle);
 }
 
 TEST_F(DirtyBoundTest, CheckpointHardlyStallsAJobThatFits) {
@@ -118,14 +126,39 @@ TEST_F(DirtyBoundTest, JobKeepsItsSpeedAfterADetach) {
   EXPECT_GT(measure_step_rate([this] { run_for(10s); }), 0.85 * step_rate);
 }
 
-TEST_F(DirtyBoundTest, JobRecoversFromOneSlowStep) {
+TEST_F(DirtyBoundTest, SlowStepDoesNotThrottleAJob) {
   start_rewriting_job(80);
   const double step_rate = measure_step_rate([this] { run_for(20s); });
   step_time_ = 6s;
   run_for(1s);
   step_time_ = kRewriteStepTime;
   run_for(20s);
-  EXPECT_GT(sum_over_nodes(&Writeback::get_written_count), 0);
+  EXPECT_EQ(sum_over_nodes(&Writeback::get_written_count), 0);
+  EXPECT_GT(measure_step_rate([this] { run_for(10s); }), 0.85 * step_rate);
+}
+
+TEST_F(DirtyBoundTest, JobWithNeighborsKeepsItsSpeedAfterAPowerCut) {
+  has_ring_neighbors = true;
+  start_rewriting_job(78);
+  const double step_rate = measure_step_rate([this] { run_for(10s); });
+  expect_completed(start_cut(wire::CutKind::kFreeze, true));
+  cycle_power();
+  ASSERT_TRUE(wait_until([this, step_count = step_count_] { return step_count_ > step_count + 1; }));
+  EXPECT_GT(measure_step_rate([this] { run_for(10s); }), 0.85 * step_rate);
+  EXPECT_FALSE(get_status().throttle);
+}
+
+TEST_F(DirtyBoundTest, JobWithNeighborsKeepsItsSpeedAfterARollback) {
+  has_ring_neighbors = true;
+  start_rewriting_job(70);
+  const double step_rate = measure_step_rate([this] { run_for(10s); });
+  expect_completed(start_cut());
+  run_for(1s);
+  cluster->get_cut_oracle().record_node_loss();
+  cluster->cut_power(to_node_id(7));
+  ASSERT_TRUE(wait_for_probe("control.automatic_rollback"));
+  const uint64_t stopped_count = step_count_;
+  ASSERT_TRUE(wait_until([&] { return step_count_ > stopped_count + 1; }));
   EXPECT_GT(measure_step_rate([this] { run_for(10s); }), 0.85 * step_rate);
 }
 

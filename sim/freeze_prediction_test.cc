@@ -98,12 +98,17 @@ TEST_P(DegradedFlushTest, MeetsTheDeadlineWithoutTheLeadersDiskAndAnIdleNode) {
   for (const NodeId node : {kNode1, kNode2, kNode3}) {
     store_pages(node, {first_page + (to_index(node) - 1) * kPageCount, kPageCount}, 1);
   }
+  const double predicted_seconds = call<wire::StatusReplyT>(wire::StatusRequestT{}).predicted_degraded_freeze_seconds;
+  const TimePoint start_time = cluster->get_scheduler().now();
   cluster->get_cut_oracle().record_node_loss();
   SimulatedMachine& leader = cluster->get_machine(kNode0);
   leader.disk.get_options().write_failure_probability = leader.disk.get_options().sync_failure_probability = 1;
   leader.metadata.stop_all_members();
   cluster->cut_power(kNode4);
   expect_completed(start_cut(wire::CutKind::kFreeze, true));
+  // The leader's lease and its election take up to 9.3 s.
+  EXPECT_LT(to_seconds(cluster->get_scheduler().now() - start_time), predicted_seconds + 9.3);
+  EXPECT_GT(predicted_seconds, 0);
 }
 
 TEST_F(FreezePredictionTest, CountsOnlyTheRestOfAStep) {

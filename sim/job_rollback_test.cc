@@ -51,6 +51,25 @@ class JobRollbackTest : public ScriptedCluster {
   wire::StepResult other_result = wire::StepResult::kNext;
 };
 
+TEST_F(JobRollbackTest, PlainWriteIsSavedEarly) {
+  start_jobs();
+  store(kNode1, first_page, 1);
+  run_for(3s);
+  expect_rollback();
+  EXPECT_EQ(load(kNode0, first_page), 1);
+}
+
+TEST_F(JobRollbackTest, ClientThatKeepsWritingCausesEverFewerCheckpoints) {
+  start_jobs();
+  const CutId initial_cut = cluster->get_record().last_cut_id;
+  for (uint64_t value = 1; value <= 600; ++value) {
+    store(kNode1, first_page, value);
+    run_for(200ms);
+  }
+  EXPECT_GE(cluster->get_record().last_cut_id - initial_cut, 2);
+  EXPECT_LE(cluster->get_record().last_cut_id - initial_cut, 7);
+}
+
 TEST_F(JobRollbackTest, FinishedJobIsSavedEarly) {
   start_jobs();
   end_other_job(wire::StepResult::kDone);

@@ -51,6 +51,7 @@ Future<wire::CutReplyT> Operator::save_cut(wire::CutRequestT request) {
   spdlog::info("sim: requesting {} on node {}, with deadline {:.3f} and alarm {}", EnumNameCutKind(request.kind), node,
                request.deadline_seconds, request.is_alarm);
   const Instant start = cluster_.get_memory_oracle().get_instant(cluster_.get_machine(node).mapping.get_generation());
+  const auto open_request = cluster_.get_boundary_oracle().record_request(request, cluster_.get_node_options(node));
   const Result<wire::CutReplyT> reply = co_await call_by_deadline<wire::CutReplyT>(node, request).as_result();
   if (!reply) {
     log_outcome("cut", reply);

@@ -188,5 +188,17 @@ TEST_F(Shutdown, LaptopsDetachEvenIfTheyAreTheMajority) {
   EXPECT_EQ(cluster->get_record().mode, wire::Mode::kRunning);
 }
 
+TEST_F(Shutdown, FreezeEndsBeforeALoginScopeKillsTheNodes) {
+  options.node.deadline = 4min;
+  options.node.kill_timeout = 90s;
+  start_long_step(kNode1);
+  store(kNode2, first_page, 1);
+  std::vector<Future<>> exits = cluster->prepare_all_exits();
+  run_for(options.node.kill_timeout);
+  EXPECT_TRUE(std::ranges::all_of(exits, [](const Future<>& exit) { return exit.is_ready(); }));
+  cycle_power();
+  EXPECT_EQ(load(kNode0, first_page), 1);
+}
+
 }  // namespace
 }  // namespace floe::sim

@@ -20,7 +20,6 @@ def test_a_reloaded_rate_lowers_the_dirty_limits(cluster, key):
     )
 
 
-@pytest.mark.xfail(reason="H211: an idle holder does not measure its link again", raises=TimeoutError, strict=True)
 def test_a_raised_network_rate_raises_the_dirty_limits(cluster):
     cluster.create(4, network_rate="1MB/s", deadline="10s", checkpoint_interval="off")
     run_workload(cluster, 0, "fill", size="6MiB")

@@ -174,12 +174,6 @@ def test_down_beside_a_dead_node_refuses_an_unreadable_freeze(cluster):
     cluster.run("down", exit_code=1)
 
 
-@pytest.mark.xfail(reason="L56: the default deadline exceeds the 90 s that a login scope's processes get", strict=True)
-def test_default_freeze_of_a_local_cluster_ends_before_a_login_scope_kills_it(cluster):
-    cluster.create(1, checkpoint_interval="off")
-    assert cluster.get_status()["deadline_seconds"] <= 90  # A freeze may wait this long for steps and disks.
-
-
 def test_halt_waits_for_its_timeout_if_the_directory_is_inaccessible(tmp_path):
     (tmp_path / "loop").symlink_to("loop")  # Unlike a lack of permission, this also stops root.
     start_time = time.monotonic()

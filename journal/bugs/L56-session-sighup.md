@@ -1,6 +1,6 @@
 # L56: Rebooting a machine with a `floe up` cluster failed its job
 
-State: partly fixed
+State: fixed
 
 - **Found by:** An independent tester (a model).
 - **How it showed:** The last freeze saved the job as killed by SIGHUP.
@@ -8,10 +8,11 @@ State: partly fixed
 - **Fix:** Tasks and their supervisor treat both signals alike.
 - **Test:** `test_job_survives_the_sighup_of_a_login_session_that_ends` in tests/test_stopping_nodes.py.
 
-**Remains: the scope's SIGKILL after 90 s.** Settled by reading, and not run. It ends the nodes as an empty UPS would, so a freeze that needs
-longer is lost. A process cannot extend its login scope's timeout, as the service does for its own. `deadline` states the time that Floe
-may count on, so a local cluster that must survive a shutdown needs `--deadline 80s`, or `floe down` first.
+**The scope's SIGKILL after 90 s.** A process cannot extend its scope's timeout, as the service does for its own. A node whose cgroup is a
+scope, or that gets SIGHUP within a second of SIGTERM, therefore asks for a detach or a freeze within 85 s. In a scope the dirty pages must
+flush in 56 s, which with the hysteresis and the prediction's margin is 81 s. Outages keep their deadline.
 
-Two fixes were examined and not made. A default deadline of 80 s would interrupt, in every outage, the steps of 40 s to 2 minutes that
-survive today. A scope of its own would belong to the user's service manager, which ends at logout and has a stop timeout too.
-`test_default_freeze_of_a_local_cluster_ends_before_a_login_scope_kills_it` is an expected failure. It checks the deadline, with no systemd.
+A default deadline of 80 s was rejected: it would interrupt, in every outage, steps of 40 s to 2 minutes. So was a scope of Floe's own, which
+would belong to the user's service manager and has a stop timeout too. A changed `DefaultTimeoutStopSec` is not read.
+
+**Tests:** `Shutdown.FreezeEndsBeforeALoginScopeKillsTheNodes`, and `test_end_of_a_login_session_shortens_the_freeze`. Neither runs systemd.

@@ -10,6 +10,7 @@
 #include "base/system_error.h"
 #include "base/units.h"
 #include "cli/cluster_directory.h"
+#include "cli/ups_client_check.h"
 #include "cli/waiting.h"
 #include "ipc/userfault.h"
 #include "linux/disk/backing_store.h"
@@ -222,6 +223,13 @@ void check_node(const NodeConfiguration& configuration, std::vector<Finding>& fi
   }
   for (const std::string& url : node.ups_urls) {
     findings.push_back(check_ups(url, node.deadline));
+  }
+  const char* nut_directory = std::getenv("NUT_CONFPATH");
+  for (const auto& check : {check_upsmon(nut_directory != nullptr ? nut_directory : "/etc/nut", node.deadline),
+                            check_apcupsd("/etc/apcupsd", node.deadline)}) {
+    if (check) {
+      findings.push_back({"halt", check->fix.empty() ? Severity::kOk : Severity::kWarning, check->detail, check->fix});
+    }
   }
   if (node.is_battery || node.ups_urls.empty()) {
     findings.push_back(check_battery(configuration));

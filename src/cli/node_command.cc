@@ -18,6 +18,7 @@
 #include "base/signal_blocker.h"
 #include "base/system_error.h"
 #include "cli/disk_mount.h"
+#include "cli/exit_signals.h"
 #include "cli/json_member_file.h"
 #include "cli/metrics_server.h"
 #include "cli/node_configuration.h"
@@ -134,6 +135,7 @@ void start_exit_timer(ExitCode exit_code) {
 
 /// Sets `must_rejoin`, and updates `configuration`, if a new node is to replace this one.
 Result<> run_on_linux(NodeConfiguration& configuration, const Path& configuration_path, bool& must_rejoin) {
+  configuration.node.kill_timeout = find_kill_timeout();
   const NodeOptions& options = configuration.node;
   const CredentialPaths credentials = get_credential_paths(configuration.credentials_directory);
   EventLoop loop;
@@ -185,15 +187,11 @@ Result<> run_on_linux(NodeConfiguration& configuration, const Path& configuratio
 
   Promise<> exit;
   const auto complete_exit = [&exit](Result<> result) { exit.set(std::move(result)); };
-  // The set stays registered after the first signal, so that a second one changes nothing.
-  asio::signal_set signals(loop.get_context(), SIGTERM);
-  signals.async_wait([&](std::error_code error, int /*signal_number*/) {
-    if (!error) {
-      launcher.get_supervisor().mark_node_exiting();
-      const auto stop_timeout = std::chrono::duration_cast<std::chrono::microseconds>(get_exit_timeout(options) + 1min);
-      ::sd_notify(0, fmt::format("STOPPING=1\nEXTEND_TIMEOUT_USEC={}", stop_timeout.count()).c_str());
-      node.prepare_exit().then(complete_exit);
-    }
+  ExitSignals signals(loop, [&](Duration kill_timeout) {
+    launcher.get_supervisor().mark_node_exiting();
+    const auto stop_timeout = std::chrono::duration_cast<std::chrono::microseconds>(get_exit_timeout(options) + 1min);
+    ::sd_notify(0, fmt::format("STOPPING=1\nEXTEND_TIMEOUT_USEC={}", stop_timeout.count()).c_str());
+    node.prepare_exit(kill_timeout).then(complete_exit);
   });
   node.wait_for_rejoin().then([&](const Result<>& result) {
     must_rejoin = result && !launcher.get_supervisor().is_node_exiting();

@@ -63,6 +63,10 @@ void CreditAccount::apply_grant(const wire::HeartbeatT& heartbeat, Duration flus
     return;
   }
   grant_order_ = order;
+  freeze_credit_count_ =
+      heartbeat.max_flush_seconds > 0
+          ? get_max_credit(drain_rate, from_seconds(heartbeat.max_flush_seconds), manifest_size_ + output_bytes_)
+          : UINT64_MAX;
   const uint64_t granted_count = heartbeat.credit_grants[to_index(options_.id)];
   // The leader computed the free space from the previous reports.
   const double space_factor = std::isnan(heartbeat.space_factor) ? 0 : std::clamp(heartbeat.space_factor, 0.0, 1e6);

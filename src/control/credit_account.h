@@ -25,7 +25,9 @@ class CreditAccount : public AsyncScope {
   uint64_t estimate_dirty_capacity() const { return has_flush_time_ ? get_max_count() : space_.get_max_dirty_count(); }
 
  private:
-  uint64_t get_max_count() const { return std::min(max_credit_.get_value(), space_.get_max_dirty_count()); }
+  uint64_t get_max_count() const {
+    return std::min({max_credit_.get_value(), freeze_credit_count_, space_.get_max_dirty_count()});
+  }
   Future<> update_manifest_size();
   uint64_t forecast_dirty_count(Duration boundary_wait, bool has_stalled);
   double predict_flush_latency(const wire::NodeReportT& report) const;
@@ -37,6 +39,8 @@ class CreditAccount : public AsyncScope {
 
   std::pair<uint64_t, uint64_t> grant_order_;  ///< (term, round).
   StableLimit max_credit_;
+  /// The limit while a freeze waits for jobs. It has no hysteresis.
+  uint64_t freeze_credit_count_ = UINT64_MAX;
   bool has_flush_time_ = false;
   DirtyPeaks peaks_;
   RecentRate dirtying_rate_;

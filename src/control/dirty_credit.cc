@@ -10,7 +10,8 @@ namespace floe {
 namespace {
 
 constexpr double kFlushFractionOfDeadline = 0.36;
-constexpr double kFlushAndBoundaryFractionOfDeadline = 0.46;
+/// Above kPredictionMargin, so that the credit falls before the prediction ends the wait.
+constexpr double kWaitingFlushFactor = 1.125 * kPredictionMargin;
 constexpr double kExhaustedTolerance = 1.03;
 
 // Raises `shares` toward `ceilings` by equal amounts, and returns what is left of `pool`.
@@ -37,18 +38,13 @@ std::vector<uint64_t> project(std::span<const CreditDemand> demands, Projection 
 
 }  // namespace
 
-Duration get_flush_time_budget(Duration deadline, Duration boundary_delay) {
-  const Duration budget = from_seconds(to_seconds(deadline) * kFlushFractionOfDeadline);
-  const Duration total_budget = from_seconds(to_seconds(deadline) * kFlushAndBoundaryFractionOfDeadline);
-  return std::clamp<Duration>(total_budget - boundary_delay, budget / 2, budget);
+Duration get_flush_time_budget(Duration deadline) {
+  return from_seconds(to_seconds(deadline) * kFlushFractionOfDeadline);
 }
 
-// The boundary delay is a peak that decays slowly, so the discount outlasts the stalls, until there is a new peak.
-void BoundaryDiscount::update(Duration boundary_delay, double stall_fraction, Duration deadline) {
-  const Duration estimate = from_seconds(to_seconds(boundary_delay) * (1 - std::clamp(stall_fraction, 0.0, 1.0)));
-  const bool is_new_peak = boundary_delay > std::exchange(previous_delay_, boundary_delay);
-  unthrottled_delay_ = is_new_peak ? estimate : std::min(unthrottled_delay_, estimate);
-  value_ = std::min(boundary_delay - unthrottled_delay_, deadline / 4);
+Duration get_max_flush_time(Duration remaining_time, Duration margin) {
+  const Duration predictable_time = from_seconds(to_seconds(remaining_time - margin) / kWaitingFlushFactor);
+  return std::max<Duration>(std::min(predictable_time, remaining_time / 2), 1ms);
 }
 
 uint64_t get_max_credit(double drain_rate, Duration flush_time, uint64_t manifest_size) {

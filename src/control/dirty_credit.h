@@ -16,24 +16,13 @@ inline constexpr uint64_t kMinCreditPageCount = 64;
 /// unequal queues and the error of the measurements.
 inline constexpr double kPredictionMargin = 1.2;
 
-/// The time that the dirty pages may take to flush at the measured rates. With `boundary_delay`, in which the tasks end
-/// their step, it is under half of `deadline`, so that a freeze is still in time if those rates halve.
-Duration get_flush_time_budget(Duration deadline, Duration boundary_delay);
+/// The time that the dirty pages may take to flush at the measured rates. It is under half of `deadline`, so that a
+/// freeze is still in time if those rates halve. It does not depend on the jobs' steps, which credit would lengthen.
+Duration get_flush_time_budget(Duration deadline);
 
-/// Estimates the part of the boundary delay that writers spend waiting for credit. If that part lowered the credit, one
-/// slow step would throttle a job, whose slow steps would then keep it throttled for good.
-class BoundaryDiscount {
- public:
-  /// At most a quarter of the deadline, so that a freeze can still wait for the whole delay at the measured rates.
-  Duration get_value() const { return value_; }
-  /// `stall_fraction` is the part of the recent time in which writers waited for credit.
-  void update(Duration boundary_delay, double stall_fraction, Duration deadline);
-
- private:
-  Duration value_{};
-  Duration previous_delay_{};
-  Duration unthrottled_delay_{};
-};
+/// The same while a freeze that has `remaining_time` waits for jobs. Such a flush is in time at half the rates, and its
+/// prediction leaves `margin` unused. It is positive.
+Duration get_max_flush_time(Duration remaining_time, Duration margin);
 
 /// The most pages that a node can flush in `flush_time`, beside a manifest of `manifest_size` bytes.
 uint64_t get_max_credit(double drain_rate, Duration flush_time, uint64_t manifest_size);

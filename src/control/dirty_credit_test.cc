@@ -23,24 +23,16 @@ std::vector<uint64_t> converge_grants(std::vector<CreditDemand>& demands, uint64
   return grants;
 }
 
-TEST(DirtyCreditTest, FlushTimeLeavesRoomForHalvedRatesAndStepBoundaries) {
-  EXPECT_EQ(get_flush_time_budget(100s, 0s), 36s);
-  EXPECT_EQ(get_flush_time_budget(100s, 20s), 26s);
-  EXPECT_EQ(get_flush_time_budget(100s, 1h), 18s);
-}
+TEST(DirtyCreditTest, FlushTimeLeavesRoomForHalvedRates) { EXPECT_EQ(get_flush_time_budget(100s), 36s); }
 
-TEST(DirtyCreditTest, OnlyStallsForCreditAreDiscountedFromTheBoundaryDelay) {
-  BoundaryDiscount discount;
-  discount.update(20s, 0, 100s);
-  EXPECT_EQ(discount.get_value(), 0s);
-  discount.update(20s, 0.75, 100s);
-  EXPECT_EQ(discount.get_value(), 15s);
-  discount.update(19s, 0, 100s);
-  EXPECT_EQ(discount.get_value(), 14s);
-  discount.update(21s, 0, 100s);
-  EXPECT_EQ(discount.get_value(), 0s);
-  discount.update(80s, 1, 100s);
-  EXPECT_EQ(discount.get_value(), 25s);
+TEST(DirtyCreditTest, FlushOfAWaitingFreezeFitsAtHalfSpeedAndLeavesTheMargin) {
+  for (Duration remaining_time = 21s; remaining_time <= 100s; remaining_time += 1s) {
+    const Duration flush_time = get_max_flush_time(remaining_time, 20s);
+    EXPECT_LE(2 * flush_time, remaining_time);
+    EXPECT_LT(kPredictionMargin * to_seconds(flush_time), to_seconds(remaining_time - 20s));
+  }
+  EXPECT_GE(get_max_flush_time(75s, 20s), get_flush_time_budget(100s));
+  EXPECT_EQ(get_max_flush_time(-1s, 20s), 1ms);
 }
 
 TEST(DirtyCreditTest, MaxCreditDeductsTheManifestAndHasAMinimum) {

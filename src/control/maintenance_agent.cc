@@ -14,8 +14,10 @@ MaintenanceAgent::MaintenanceAgent(wire::Router& router, Participant& participan
       clock_(router.get_clock()),
       participant_(participant),
       files_(files) {
-  messenger_.serve<wire::MeasureRatesRequestT>(
-      [this](NodeId /*leader*/, auto request) { return participant_.measure_link(request.is_simultaneous); });
+  messenger_.serve<wire::MeasureRatesRequestT>([this](NodeId /*leader*/, auto request) {
+    return request.is_reset ? participant_.get_store().probe_drain_rate()
+                            : participant_.measure_link(request.is_simultaneous);
+  });
   messenger_.serve<wire::VerifyDrainRateRequestT>([this](NodeId /*leader*/, auto request) {
     Space& space = participant_.get_space();
     const uint64_t credit_count =

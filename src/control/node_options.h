@@ -48,6 +48,8 @@ struct NodeOptions {
   Duration deadline = 4min;
   Duration checkpoint_interval = 5min;  ///< 0: no checkpoint is taken unless it is requested.
   Duration node_timeout = 30s;
+  /// The time from SIGTERM until the service manager kills the process, if that is known and cannot be extended.
+  Duration kill_timeout = kForever;
   /// A battery node hands a page to a mains node between one and two of these periods after its last write.
   Duration page_return_period = 400ms;
 };

@@ -193,9 +193,14 @@ void Participant::handle_heartbeat(const wire::HeartbeatT& heartbeat, Duration d
   if (is_serving() && !has_measured_link_) {
     measure_link().detach();  // The leader's request may have been lost.
   }
-  const Duration discounted_delay = boundary_delay - from_seconds(heartbeat.boundary_discount_seconds);
+  Duration flush_time = get_flush_time_budget(deadline);
+  if (heartbeat.flush_seconds > 0) {
+    // The leader's budget replaces the cluster's deadline, but not a shorter one of this node, such as its battery's.
+    const bool has_own_deadline = deadline < from_seconds(heartbeat.deadline_seconds);
+    flush_time = std::min(from_seconds(heartbeat.flush_seconds), has_own_deadline ? flush_time : kForever);
+  }
   update_output_limit(deadline);
-  credit_.apply_grant(heartbeat, has_measured_link_ ? get_flush_time_budget(deadline, discounted_delay) : 0s,
+  credit_.apply_grant(heartbeat, has_measured_link_ ? flush_time : 0s,
                       std::min(max_output_bytes_, jobs_.sum_output_bytes()));
   space_.get_writeback().set_step_time(boundary_delay);
   space_.get_streamer().set_deadline(deadline);
@@ -205,6 +210,8 @@ void Participant::handle_heartbeat(const wire::HeartbeatT& heartbeat, Duration d
   credit_.fill_report(report, boundary_wait);
   report.boundary_wait_seconds = to_seconds(boundary_wait);
   report.boundary_delay_seconds = to_seconds(boundary_delay);
+  report.is_disk_rate_confirmed = storage_.is_write_rate_confirmed();
+  report.network_rate_limit = network_.get_rate_limit();
   report.owned_count = space_.get_owned_count();
   report.resident_count = space_.get_resident_count();
   report.is_awaiting_peers = space_.is_awaiting_peers();

@@ -31,6 +31,7 @@ struct BatteryReading {
   bool is_discharging = false;
   std::optional<double> charge;     ///< From 0 to 1.
   std::optional<Duration> runtime;  ///< Only while it discharges.
+  std::optional<bool> is_low;       ///< The driver's own verdict, if there is no `charge`.
 };
 
 /// The signals that announce the end of a machine's power.

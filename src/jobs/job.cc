@@ -31,7 +31,9 @@ Job::Job(wire::Messenger& messenger, Clock& clock, JobCluster& cluster, HomeStat
       record_(std::move(record)),
       runtime_(std::move(runtime)),
       reader_timer_(clock),
-      yield_schedule_(clock, [this](bool should_yield) { send_yield_request(should_yield); }),
+      yield_schedule_(
+          clock, [this](bool should_yield) { send_yield_request(should_yield); },
+          [this] { return progress_.has_yielded_task(runtime_.yield_sequence); }),
       placer_(messenger, clock, cluster, record_, runtime_, std::bind_front(&Job::request_move, this),
               [this] { request_rebalance(); }) {
   if (const auto stored = std::move(record_.output)) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "jobs/step_window.h"
+#include "jobs/yield_schedule.h"
 
 namespace floe {
 namespace {
@@ -15,6 +16,11 @@ constexpr Duration kTimesReportInterval = 250ms;
 void ProgressReporter::set_conditions(const Conditions& conditions) {
   if (conditions.yield_sequence != conditions_.yield_sequence) {
     yield_request_time_ = clock_.now();
+    yield_timer_.start(YieldSchedule::kFirstWindow, [this] {
+      if (conditions_.yield_sequence != 0 && yield_request_time_ && !are_tasks_idle(build_report())) {
+        estimator_.record_failed_yield();
+      }
+    });
   }
   conditions_ = conditions;
 }

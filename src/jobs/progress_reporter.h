@@ -74,6 +74,8 @@ class ProgressReporter : public AsyncScope {
   std::optional<uint64_t> timed_step_index_;
   /// Set until the estimator knows how long the tasks took to yield.
   std::optional<TimePoint> yield_request_time_;
+  /// Ends the trust in earlier yields if the tasks do not yield promptly.
+  Timer yield_timer_{clock_};
 };
 
 }  // namespace floe

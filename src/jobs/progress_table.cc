@@ -40,6 +40,14 @@ std::optional<ProgressSummary> ProgressTable::summarize_reports(size_t host_coun
   return summary;
 }
 
+bool ProgressTable::has_yielded_task(uint64_t yield_sequence) const {
+  const auto is_yielded = [](const auto& task) { return task.position().state() == wire::TaskState::kYielded; };
+  return std::ranges::any_of(hosts_, [&](const auto& entry) {
+    const wire::ProgressReportT& report = entry.second.report;
+    return report.yield_sequence == yield_sequence && std::ranges::any_of(report.tasks, is_yielded);
+  });
+}
+
 // The reports are from different instants. But if each task waits for one whose reported position does not satisfy it,
 // none can be the first to leave its reported position.
 std::optional<std::vector<wire::TaskPosition>> ProgressTable::find_yield_positions(uint64_t blocked_step) const {

@@ -30,6 +30,8 @@ class ProgressTable {
   /// Returns nothing until `host_count` hosts have reported.
   std::optional<ProgressSummary> summarize_reports(size_t host_count) const;
 
+  /// Whether a task has yielded to the request `yield_sequence`.
+  bool has_yielded_task(uint64_t yield_sequence) const;
   /// Returns the position of every task if some have yielded, and none can run until one of those does. A task cannot
   /// begin `blocked_step` or a later step. Requires that all reports answer the same request to yield.
   std::optional<std::vector<wire::TaskPosition>> find_yield_positions(uint64_t blocked_step) const;

@@ -10,7 +10,8 @@ namespace floe {
 ///
 /// A task that has yielded may block another that spins on it or waits in a collective, so a request is withdrawn
 /// after a window, and the job runs on towards its boundary for twice as long. Each window is twice the last, so that
-/// tasks that check the flag rarely are caught too.
+/// tasks that check the flag rarely are caught too. Until a task has yielded none is blocked, so the request stays in
+/// force. Tasks that save their state first yield at different times, so the others then get half as long again.
 class YieldSchedule {
  public:
   /// A job with shorter steps stops at its boundary with no extra message.
@@ -18,9 +19,9 @@ class YieldSchedule {
   static constexpr Duration kFirstWindow = 200ms;
   static constexpr Duration kMaxWindow = 60s;
 
-  /// `set_flag` sends the request to yield, or its withdrawal.
-  YieldSchedule(Clock& clock, Function<void(bool should_yield)> set_flag)
-      : timer_(clock), set_flag_(std::move(set_flag)) {}
+  /// `set_flag` sends the request to yield, or its withdrawal. `has_yielded_task` concerns the last request.
+  YieldSchedule(Clock& clock, Function<void(bool should_yield)> set_flag, Function<bool()> has_yielded_task)
+      : timer_(clock), set_flag_(std::move(set_flag)), has_yielded_task_(std::move(has_yielded_task)) {}
 
   bool is_window_open() const { return is_window_open_; }
 
@@ -49,14 +50,28 @@ class YieldSchedule {
   void open_window(Duration window) {
     is_window_open_ = true;
     set_flag_(true);
-    timer_.start(window, [this, window] {
-      cancel_schedule();
-      timer_.start(2 * window, [this, window] { open_window(std::min(2 * window, kMaxWindow)); });
+    timer_.start(window, [this, window] { has_yielded_task_() ? close_window(window) : extend_window(window); });
+  }
+
+  /// No task has yielded in `elapsed_time`.
+  void extend_window(Duration elapsed_time) {
+    timer_.start(kFirstWindow, [this, elapsed_time] {
+      if (!has_yielded_task_()) {
+        return extend_window(elapsed_time + kFirstWindow);
+      }
+      const Duration window = std::min(elapsed_time / 2, kMaxWindow);
+      timer_.start(window, [this, window] { close_window(std::max(window, kFirstWindow)); });
     });
+  }
+
+  void close_window(Duration window) {
+    cancel_schedule();
+    timer_.start(2 * window, [this, window] { open_window(std::min(2 * window, kMaxWindow)); });
   }
 
   Timer timer_;
   Function<void(bool should_yield)> set_flag_;
+  Function<bool()> has_yielded_task_;
   bool is_window_open_ = false;
 };
 

@@ -70,6 +70,32 @@ double sum_set_rates(const LeaderContext& context, const std::vector<NodeId>& ho
   return total_rate;
 }
 
+Duration predict_flush_time(const LeaderContext& context, uint64_t wire::NodeReportT::*dirty_count,
+                            const PageCounts& added_credit, double cluster_rate) {
+  const std::vector<NodeId> nodes = list_participants(context.get_record());
+  std::vector<FlushLoad> loads;
+  double total_bytes = kPageSize;
+  bool is_saturated = false;
+  for (const NodeId node : nodes) {
+    const wire::NodeReportT& report = context.monitor.get_report(node);
+    const uint64_t page_count = report.*dirty_count + (added_credit.contains(node) ? added_credit.at(node) : 0);
+    loads.push_back({.byte_count = static_cast<double>(page_count * kPageSize + report.manifest_bytes),
+                     .drain_rate = std::max(1.0, report.drain_rate),
+                     .shared_drain_rate = std::max(1.0, report.shared_drain_rate),
+                     .latency_seconds = report.flush_latency_seconds});
+    total_bytes += loads.back().byte_count;
+    is_saturated |= report.is_short_of_credit && report.credit_stall_fraction >= kSaturatedStallFraction;
+  }
+  // The other disks take the share of those that are full, or become so.
+  const double slowdown = measure_free_space(context, 1).find_share(total_bytes) / get_even_share(context, total_bytes);
+  double seconds = predict_drain_seconds(loads, cluster_rate / std::max(1.0, slowdown));
+  if (is_saturated) {
+    seconds = std::max(seconds - kDiskBatchSeconds, predict_drain_seconds(loads, std::numeric_limits<double>::max()));
+  }
+  // A cut commits twice, and its broadcasts, manifests and root take about as long as a third commit.
+  return from_seconds(kPredictionMargin * (seconds + 3 * to_seconds(context.broadcaster.get_commit_time())));
+}
+
 }  // namespace
 
 double get_amplification(const LeaderContext& context) {
@@ -104,7 +130,14 @@ double get_cluster_drain_rate(const LeaderContext& context, const std::vector<No
 
 double get_credited_drain_rate(const LeaderContext& context, const std::vector<NodeId>& holders) {
   const double degraded_rate = sum_set_rates(context, holders, store::kMaxParityCount);
-  return std::clamp(kMaxDegradedSlowdown * degraded_rate, 1.0, get_cluster_drain_rate(context, holders));
+  // Until batches have shown otherwise, the holders on one file system share the rate that each has probed.
+  double unshared_rate = 0;
+  for (const NodeId node : holders) {
+    const wire::NodeReportT& report = context.monitor.get_report(node);
+    unshared_rate += report.disk_rate / (report.is_disk_rate_confirmed ? 1 : std::max<int>(report.sharing_count, 1));
+  }
+  return std::clamp(std::min(kMaxDegradedSlowdown * degraded_rate, unshared_rate / get_amplification(holders)), 1.0,
+                    get_cluster_drain_rate(context, holders));
 }
 
 DiskSpace measure_disk_space(const LeaderContext& context) {
@@ -162,36 +195,27 @@ uint64_t count_flushable_pages(const LeaderContext& context, uint64_t page_count
 }
 
 Duration predict_flush_time(const LeaderContext& context, const PageCounts& added_credit) {
-  const std::vector<NodeId> nodes = list_participants(context.get_record());
-  std::vector<FlushLoad> loads;
-  double total_bytes = kPageSize;
-  bool is_saturated = false;
-  for (const NodeId node : nodes) {
-    const wire::NodeReportT& report = context.monitor.get_report(node);
-    const uint64_t page_count = report.dirty_forecast_count + (added_credit.contains(node) ? added_credit.at(node) : 0);
-    loads.push_back({.byte_count = static_cast<double>(page_count * kPageSize + report.manifest_bytes),
-                     .drain_rate = std::max(1.0, report.drain_rate),
-                     .shared_drain_rate = std::max(1.0, report.shared_drain_rate),
-                     .latency_seconds = report.flush_latency_seconds});
-    total_bytes += loads.back().byte_count;
-    is_saturated |= report.is_short_of_credit && report.credit_stall_fraction >= kSaturatedStallFraction;
-  }
-  // The other disks take the share of those that are full, or become so.
-  const double slowdown = measure_free_space(context, 1).find_share(total_bytes) / get_even_share(context, total_bytes);
-  double seconds = predict_drain_seconds(loads, get_cluster_drain_rate(context) / std::max(1.0, slowdown));
-  if (is_saturated) {
-    seconds = std::max(seconds - kDiskBatchSeconds, predict_drain_seconds(loads, std::numeric_limits<double>::max()));
-  }
-  // A cut commits twice, and its broadcasts, manifests and root take about as long as a third commit.
-  return from_seconds(kPredictionMargin * (seconds + 3 * to_seconds(context.broadcaster.get_commit_time())));
+  return predict_flush_time(context, &wire::NodeReportT::dirty_forecast_count, added_credit,
+                            get_cluster_drain_rate(context));
+}
+
+Duration predict_present_flush_time(const LeaderContext& context) {
+  return predict_flush_time(context, &wire::NodeReportT::dirty_count, {}, get_cluster_drain_rate(context));
 }
 
 Duration predict_freeze_time(const LeaderContext& context, const PageCounts& added_credit) {
   return kRequestTime + predict_boundary_wait(context) + predict_flush_time(context, added_credit);
 }
 
+Duration predict_degraded_freeze_time(const LeaderContext& context, const PageCounts& added_credit) {
+  const double degraded_rate = sum_set_rates(context, list_holders(context.get_record()), store::kMaxParityCount);
+  return kRequestTime + predict_boundary_wait(context) +
+         predict_flush_time(context, &wire::NodeReportT::dirty_forecast_count, added_credit,
+                            std::clamp(degraded_rate, 1.0, get_cluster_drain_rate(context)));
+}
+
 Duration get_freeze_reserve(const LeaderContext& context, Duration total_time) {
-  return std::min(predict_flush_time(context) + total_time / 5, total_time / 10 * 9);
+  return get_freeze_reserve(predict_flush_time(context), total_time);
 }
 
 Duration predict_boundary_wait(const LeaderContext& context) {
@@ -200,14 +224,6 @@ Duration predict_boundary_wait(const LeaderContext& context) {
     wait_seconds = std::max(wait_seconds, context.monitor.get_report(node).boundary_wait_seconds);
   }
   return from_seconds(wait_seconds);
-}
-
-Duration get_boundary_delay(const LeaderContext& context) {
-  double seconds = 0;
-  for (const NodeId node : list_participants(context.get_record())) {
-    seconds = std::max(seconds, context.monitor.get_report(node).boundary_delay_seconds);
-  }
-  return from_seconds(seconds);
 }
 
 }  // namespace floe

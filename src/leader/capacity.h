@@ -1,6 +1,7 @@
 // The cluster's disk space and flush speed, from the nodes' reports.
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "leader/leader_context.h"
@@ -62,13 +63,21 @@ double get_credited_drain_rate(const LeaderContext& context, const std::vector<N
 /// An upper estimate of the time from a stop until the dirty pages and the manifests are durable and the cut is sealed.
 /// The nodes of `added_credit` dirty that many pages more than they have forecast.
 Duration predict_flush_time(const LeaderContext& context, const PageCounts& added_credit = {});
+/// The same for the pages that are dirty now.
+Duration predict_present_flush_time(const LeaderContext& context);
 /// The same from the request of a freeze, which first waits for a step boundary.
 Duration predict_freeze_time(const LeaderContext& context, const PageCounts& added_credit);
-/// The part of its `total_time` in which a freeze no longer waits for a step boundary.
+/// The same if the two fastest holders of each set fail at the alarm, without the time to detect that.
+Duration predict_degraded_freeze_time(const LeaderContext& context, const PageCounts& added_credit);
+/// The part of its `total_time` that a freeze keeps for the tasks' files, late faults and errors of the prediction.
+constexpr Duration get_freeze_margin(Duration total_time) { return total_time / 5; }
+/// The part in which it no longer waits for a step boundary. It always waits for a tenth of `total_time`.
+constexpr Duration get_freeze_reserve(Duration flush_time, Duration total_time) {
+  return std::min(flush_time + get_freeze_margin(total_time), total_time / 10 * 9);
+}
+/// The same with the flush of the pages that are forecast for the boundary.
 Duration get_freeze_reserve(const LeaderContext& context, Duration total_time);
 /// The time until every job has reached a step boundary, for a freeze that is requested now.
 Duration predict_boundary_wait(const LeaderContext& context);
-/// The longest time that a task has recently taken to reach a step boundary.
-Duration get_boundary_delay(const LeaderContext& context);
 
 }  // namespace floe

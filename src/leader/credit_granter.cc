@@ -39,21 +39,14 @@ double CreditGranter::get_drain_rate() const {
   return rate_fraction_ * get_credited_drain_rate(context_, list_holders(context_.get_record()));
 }
 
-// While an alarm's freeze waits for a boundary, the credit is at most what half of its remaining time can flush. Less
-// would only keep the jobs from that boundary. A UPS's deadline has already fallen by the time that has passed.
-Duration CreditGranter::get_boundary_discount() const {
-  const ClusterRecord& record = context_.get_record();
-  if (!record.is_alarmed || record.preparing_cut == kNoCut || record.cut_deadline.term() != record.term) {
-    return boundary_discount_.get_value();
-  }
-  const Duration remaining_time = TimePoint(Duration(record.cut_deadline.nanoseconds())) - context_.clock.now();
-  const Duration elapsed_time = std::max<Duration>(deadline_ - remaining_time, 0s);
-  return std::max(boundary_discount_.get_value(), get_boundary_delay(context_) - elapsed_time / 2);
+uint64_t CreditGranter::count_pages_in_time(Duration flush_time, size_t node_count) const {
+  return std::max(get_max_credit(get_drain_rate(), flush_time, 0), kMinCreditPageCount * node_count);
 }
 
-uint64_t CreditGranter::estimate_time_limit(size_t node_count) const {
-  const Duration flush_time = get_flush_time_budget(deadline_, get_boundary_delay(context_) - get_boundary_discount());
-  return std::max(get_max_credit(get_drain_rate(), flush_time, 0), kMinCreditPageCount * node_count);
+uint64_t CreditGranter::update_time_limit(StableLimit& stable_limit, std::span<const CreditDemand> demands) const {
+  stable_limit.update(count_pages_in_time(flush_time_, demands.size()),
+                      std::ranges::any_of(demands, &CreditDemand::is_short));
+  return std::min(stable_limit.get_value(), count_pages_in_time(max_flush_time_.value_or(kForever), demands.size()));
 }
 
 uint64_t CreditGranter::get_total_credit(uint64_t time_limit, const DiskSpace& space) const {
@@ -61,32 +54,35 @@ uint64_t CreditGranter::get_total_credit(uint64_t time_limit, const DiskSpace& s
   return std::min(count_flushable_pages(context_, time_limit), static_cast<uint64_t>(space_limit));
 }
 
-void CreditGranter::add_grants(wire::HeartbeatT& heartbeat) {
+void CreditGranter::add_grants(wire::HeartbeatT& heartbeat, std::optional<Duration> max_flush_time) {
   const std::vector<NodeId> nodes = list_participants(context_.get_record());
   std::vector<CreditDemand> demands;
   uint64_t held_count = 0;
-  double stall_fraction = 0;
   for (const NodeId node : nodes) {
     NodeGrants& grants = grants_[node];
     if (context_.monitor.get_health(node).last_round >= grants.highest_unconfirmed.round) {
       grants.highest_unconfirmed = grants.last;
     }
     held_count += demands.emplace_back(get_demand(node, grants)).held_count;
-    if (context_.monitor.is_reachable(node)) {
-      stall_fraction = std::max(stall_fraction, context_.monitor.get_report(node).credit_stall_fraction);
-    }
   }
 
-  deadline_ = from_seconds(heartbeat.deadline_seconds);
-  boundary_discount_.update(get_boundary_delay(context_), stall_fraction, deadline_);
-  heartbeat.boundary_discount_seconds = to_seconds(get_boundary_discount());
-  if (time_limit_.update(estimate_time_limit(nodes.size()), std::ranges::any_of(demands, &CreditDemand::is_short))) {
+  max_flush_time_ = max_flush_time;
+  if (!max_flush_time || flush_time_ == 0s) {
+    // The freeze of a shutdown is predicted to end before the kill, with no allowance for a slowdown.
+    flush_time_ = std::min(get_flush_time_budget(from_seconds(heartbeat.deadline_seconds)),
+                           context_.options.kill_timeout / 8 * 5);
+  }
+  heartbeat.flush_seconds = to_seconds(flush_time_);
+  heartbeat.max_flush_seconds = to_seconds(max_flush_time.value_or(0s));
+  const uint64_t previous_limit = time_limit_.get_value();
+  const uint64_t time_limit = update_time_limit(time_limit_, demands);
+  if (time_limit_.get_value() != previous_limit) {
     spdlog::info("the cluster can flush {} dirty pages in time, at {:.2f} MB/s", time_limit_.get_value(),
                  get_drain_rate() / 1e6);
   }
   const DiskSpace space = measure_disk_space(context_);
   const double stored_page_size = get_amplification(context_) * kPageSize;
-  const std::vector<uint64_t> counts = allocate_credit(demands, get_total_credit(time_limit_.get_value(), space));
+  const std::vector<uint64_t> counts = allocate_credit(demands, get_total_credit(time_limit, space));
 
   double granted_count = 1;
   heartbeat.credit_grants.resize(nodes.empty() ? 0 : to_index(nodes.back()) + 1);
@@ -112,7 +108,7 @@ void CreditGranter::add_grants(wire::HeartbeatT& heartbeat) {
       get_degraded_share(context_, static_cast<double>(space.get_reserved_bytes()) / get_amplification(context_));
   heartbeat.credit_share_bytes =
       get_degraded_share(context_, std::max(granted_count, static_cast<double>(held_count)) * kPageSize);
-  heartbeat.is_overcommitted = held_count > time_limit_.get_value();
+  heartbeat.is_overcommitted = held_count > time_limit;
   heartbeat.may_write_cold_pages = are_disks_idle(context_) && space.writable_bytes > space.capacity_bytes / 4;
 }
 
@@ -130,10 +126,9 @@ PageCounts CreditGranter::forecast_credit() const {
     demand.is_short = can_use_credit(report);
     demand.held_count = demand.is_short ? report.dirty_limit_count : report.dirty_forecast_count;
   }
-  StableLimit time_limit = time_limit_;
-  time_limit.update(estimate_time_limit(nodes.size()), std::ranges::any_of(demands, &CreditDemand::is_short));
-  const std::vector<uint64_t> counts =
-      allocate_credit(demands, get_total_credit(time_limit.get_value(), measure_disk_space(context_)));
+  StableLimit stable_limit = time_limit_;
+  const std::vector<uint64_t> counts = allocate_credit(
+      demands, get_total_credit(update_time_limit(stable_limit, demands), measure_disk_space(context_)));
   PageCounts added_counts;
   for (size_t index = 0; index < nodes.size(); ++index) {
     const uint64_t held_count = std::max(demands[index].held_count, demands[index].dirty_count);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "control/dirty_credit.h"
 #include "leader/capacity.h"
@@ -12,7 +13,8 @@ class CreditGranter : public AsyncScope {
  public:
   explicit CreditGranter(const LeaderContext& context) : context_(context) {}
 
-  void add_grants(wire::HeartbeatT& heartbeat);
+  /// `max_flush_time` is set while a freeze waits for jobs, and then replaces the countdown of a UPS as the limit.
+  void add_grants(wire::HeartbeatT& heartbeat, std::optional<Duration> max_flush_time);
   /// Returns the credit that the next heartbeats would add for each node whose writers can use it at once.
   PageCounts forecast_credit() const;
   /// Sends heartbeats ahead of their period, and completes when the grants reflect the demand at the time of the call.
@@ -33,10 +35,10 @@ class CreditGranter : public AsyncScope {
 
   CreditDemand get_demand(NodeId node, const NodeGrants& grants) const;
   double get_drain_rate() const;
-  /// The part of the boundary delay that does not lower the credit.
-  Duration get_boundary_discount() const;
-  /// The pages that the cluster can flush in time at its present rates.
-  uint64_t estimate_time_limit(size_t node_count) const;
+  /// The pages that the cluster can flush in `flush_time` at its present rates.
+  uint64_t count_pages_in_time(Duration flush_time, size_t node_count) const;
+  /// Updates `stable_limit`, and returns its value, or less if `max_flush_time_` requires that.
+  uint64_t update_time_limit(StableLimit& stable_limit, std::span<const CreditDemand> demands) const;
   /// The part of `time_limit` that the disks have room for.
   uint64_t get_total_credit(uint64_t time_limit, const DiskSpace& space) const;
   Future<> run_revisions();
@@ -45,9 +47,9 @@ class CreditGranter : public AsyncScope {
   std::map<NodeId, NodeGrants> grants_;
   /// The pages that the cluster can flush in time.
   StableLimit time_limit_;
-  /// That of the last heartbeat.
-  Duration deadline_{};
-  BoundaryDiscount boundary_discount_;
+  /// Those of the last heartbeat.
+  Duration flush_time_{};
+  std::optional<Duration> max_flush_time_;
   double rate_fraction_ = 1;
   std::vector<Promise<>> revision_waiters_;
   bool is_revising_ = false;

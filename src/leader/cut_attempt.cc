@@ -7,6 +7,7 @@
 #include "base/probe.h"
 #include "coherence/region_map.h"
 #include "control/cut_format.h"
+#include "control/dirty_credit.h"
 #include "control/disk_state.h"
 #include "control/file_sync_agent.h"
 #include "control/timing.h"
@@ -67,6 +68,11 @@ wire::CutReplyT describe_last_cut(const ClusterRecord& record) {
   return reply;
 }
 
+bool has_tasks(const LeaderContext& context) {
+  return std::ranges::any_of(list_participants(context.get_record()),
+                             [&](NodeId node) { return context.monitor.get_health(node).last_task_count > 0; });
+}
+
 CutAttempt::CutAttempt(const LeaderContext& context, StopController& stops, Store& store, TimePoint deadline)
     : context_(context),
       stops_(stops),
@@ -125,17 +131,16 @@ Future<> CutAttempt::supervise_freeze() {
   if (list_unavailable_nodes(context_).empty()) {
     co_await sleep_for(context_.clock, kHoldPollPeriod);
   }
+  is_flushing_early_ = true;
   while (!has_begun_commit_) {
     if (is_alarm_state(stops_.get_freeze_state()) && !context_.get_record().is_alarmed) {
       context_.monitor.note_unrecorded_alarm();  // It has joined a freeze that began without one.
     }
     if (epoch_ == 0) {
       // Only a job needs to write until the stop point, and a failed alarm stops writes too.
-      const bool has_tasks = std::ranges::any_of(list_participants(context_.get_record()), [this](NodeId node) {
-        return context_.monitor.get_health(node).last_task_count > 0;
-      });
-      stops_.set_early_flush(has_tasks || !is_alarm_state(stops_.get_freeze_state()) ? EarlyFlush::kWithWritesRunning
-                                                                                     : EarlyFlush::kWithWritesStopped);
+      stops_.set_early_flush(has_tasks(context_) || !is_alarm_state(stops_.get_freeze_state())
+                                 ? EarlyFlush::kWithWritesRunning
+                                 : EarlyFlush::kWithWritesStopped);
     }
     if (restart_without_unneeded_nodes()) {
       count_probe<"control.freeze_restarted_without_node">();
@@ -237,9 +242,10 @@ Future<wire::BlobT> CutAttempt::save_image(PageRun range, wire::ExportLeaseT lea
 }
 
 Future<> CutAttempt::prepare(bool is_alarm) {
-  const bool is_first_attempt = !stops_.is_frozen();
+  const bool is_first_attempt = !stops_.is_frozen() && stops_.get_freeze_state() != FreezeState::kAlarmAwaitingJobs;
+  const TimePoint deadline = can_jobs_advance() ? wait_deadline_ : context_.clock.now();
   return context_.writer.update_unreplicated(
-      [cut = cut_, is_alarm, is_first_attempt, deadline = wait_deadline_](ClusterRecord& record) -> Result<> {
+      [cut = cut_, is_alarm, is_first_attempt, deadline](ClusterRecord& record) -> Result<> {
         *cut = record.preparing_cut = ++record.last_cut_id;
         record.is_alarmed = is_alarm;
         record.is_first_attempt = is_first_attempt;
@@ -252,17 +258,28 @@ Future<> CutAttempt::prepare(bool is_alarm) {
 void CutAttempt::shorten_waits(TimePoint deadline) {
   if (deadline < wait_deadline_) {
     wait_deadline_ = deadline;
-    total_wait_time_ = std::max<Duration>(deadline - context_.clock.now(), 0s);
+    restart_wait();
   }
 }
 
-// A freeze waits until the last safe moment, but always for a tenth of its time. A checkpoint waits for half.
-Duration CutAttempt::get_remaining_wait_time(wire::CutKind kind) const {
-  if (stops_.is_frozen()) {
-    return 0s;  // Writes are already stopped, so no job can get any further.
+void CutAttempt::restart_wait() { total_wait_time_ = std::max<Duration>(wait_deadline_ - context_.clock.now(), 0s); }
+
+std::optional<Duration> CutAttempt::find_max_flush_time() const {
+  if (!is_flushing_early_) {
+    return std::nullopt;
   }
-  const Duration reserved_time =
-      kind == wire::CutKind::kFreeze ? get_freeze_reserve(context_, total_wait_time_) : total_wait_time_ / 2;
+  return get_max_flush_time(wait_deadline_ - context_.clock.now(), get_freeze_margin(total_wait_time_));
+}
+
+// A freeze waits until the last safe moment for the pages that are dirty now, since `find_max_flush_time` bounds their
+// growth. A checkpoint waits for half of its time.
+Duration CutAttempt::get_remaining_wait_time(wire::CutKind kind) const {
+  if (!can_jobs_advance()) {
+    return 0s;
+  }
+  const Duration reserved_time = kind == wire::CutKind::kFreeze
+                                     ? get_freeze_reserve(predict_present_flush_time(context_), total_wait_time_)
+                                     : total_wait_time_ / 2;
   return std::max<Duration>(wait_deadline_ - context_.clock.now() - reserved_time, 0s);
 }
 
@@ -274,6 +291,7 @@ Future<std::vector<std::string>> CutAttempt::poll_unheld_jobs() {
            subtract_nodes(list_needed_nodes(context_), list_unavailable_nodes(context_)) !=
                list_needed_nodes(context_)) {
       co_await when_any(sleep_for(context_.clock, kRetryDelay), context_.writer.wait_for_change());
+      restart_wait();
     }
     const Duration wait_time = std::min(get_remaining_wait_time(wire::CutKind::kFreeze), kHoldPollPeriod);
     wire::HoldJobsRequestT request;
@@ -305,6 +323,7 @@ Future<std::vector<std::string>> CutAttempt::poll_unheld_jobs() {
       begin_phase("contacting the nodes");
       co_return replies.error();
     }
+    restart_wait();  // A job that has waited for that node gets its share of the time that is left.
   }
 }
 
@@ -314,11 +333,15 @@ Future<> CutAttempt::hold_jobs_for_freeze() {
     const std::vector<std::string> unheld_jobs = co_await poll_unheld_jobs();
     is_awaiting_jobs_ = !unheld_jobs.empty();
     if (!is_awaiting_jobs_) {
+      has_held_jobs_ = true;
       co_return Ok{};
     }
     if (get_remaining_wait_time(wire::CutKind::kFreeze) == 0s) {
       count_probe<"control.mid_step_cut">();
       co_return Ok{};
+    }
+    if (stops_.get_freeze_state() == FreezeState::kAlarmRetrying) {
+      stops_.apply_freeze_event(FreezeEvent::kJobsNeedWrites);
     }
   }
 }

@@ -11,6 +11,9 @@ namespace floe {
 /// Returns the report of the last completed cut of `record`, which has one.
 wire::CutReplyT describe_last_cut(const ClusterRecord& record);
 
+/// Whether a participant had a task at its last report.
+bool has_tasks(const LeaderContext& context);
+
 /// One attempt to save the space by stop-and-drain. Destroying it abandons the attempt and resumes the cluster.
 ///
 /// Prepare: the cut is recorded, and jobs are held at a step boundary. Stop: no node starts a transfer or admits a
@@ -42,6 +45,11 @@ class CutAttempt : public AsyncScope {
   void abandon() { abandoned_.notify_all(); }
   /// Stops the nodes early enough to complete by `deadline`, mid-step if necessary. The attempt may still take longer.
   void shorten_waits(TimePoint deadline);
+  /// Lets a freeze that finds writes stopped admit them again for a job that is inside a step.
+  void allow_writes_for_jobs() { may_admit_writes_ = true; }
+  /// While a freeze waits with writes admitted: the longest flush that the dirty credit may allow. It falls with the
+  /// remaining time, so that writers slow down before they could force a cut in mid-step.
+  std::optional<Duration> find_max_flush_time() const;
 
   CutId get_cut() const { return *cut_; }
   /// Until this is true, the cut can never be committed once the attempt is destroyed.
@@ -52,6 +60,8 @@ class CutAttempt : public AsyncScope {
   bool is_preempted() const { return is_preempted_; }
   /// Whether this is a freeze whose last poll found a job inside a step.
   bool is_awaiting_jobs() const { return is_awaiting_jobs_ && !permit_; }
+  /// Whether a freeze has found every job held, and has not captured one that was not.
+  bool has_held_jobs() const { return has_held_jobs_ && !has_captured_unheld_job_; }
   /// Names what the attempt is waiting for.
   std::string_view get_phase() const { return phase_; }
   /// The same for the status, with the jobs or nodes that a checkpoint waits for.
@@ -61,6 +71,9 @@ class CutAttempt : public AsyncScope {
   Duration get_remaining_time() const { return deadline_ - context_.clock.now(); }
   /// The time that may still be spent before the stop.
   Duration get_remaining_wait_time(wire::CutKind kind) const;
+  bool can_jobs_advance() const { return !stops_.is_frozen() || may_admit_writes_; }
+  /// Divides the time until `wait_deadline_` anew between the wait for jobs and its margin.
+  void restart_wait();
   void begin_phase(std::string_view phase);
 
   Future<wire::CutReplyT> run_phases(wire::CutKind kind, bool is_alarm);
@@ -106,7 +119,10 @@ class CutAttempt : public AsyncScope {
   OperationPriority priority_ = OperationPriority::kRoutine;
   /// An image neither holds jobs nor ends the hold of a cut.
   bool is_image_ = false;
+  bool may_admit_writes_ = false;
+  bool is_flushing_early_ = false;
   bool is_awaiting_jobs_ = false;
+  bool has_held_jobs_ = false;
   bool has_captured_unheld_job_ = false;
   bool is_preempted_ = false;
   bool has_begun_commit_ = false;

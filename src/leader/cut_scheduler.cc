@@ -21,6 +21,8 @@ constexpr Duration kMaxCheckpointRetryDelay = 30s;
 constexpr Duration kMinOverdueTime = 5s;
 /// How long an automatic rollback must have been barred before the periodic checkpoint is taken early.
 constexpr Duration kEarlyCheckpointDelay = 1s;
+/// With less time than this until its deadline, an alarm reports the failure of its last attempt.
+constexpr Duration kMinAlarmRetryTime = 3 * kRetryDelay;
 /// Each round of a compaction outdates the image again.
 constexpr Duration kMinHandoverImageInterval = 5s;
 
@@ -32,6 +34,14 @@ Result<> check_none_lost(const LeaderContext& context, const std::vector<NodeId>
     }
   }
   return Ok{};
+}
+
+/// Whether a node that every cut needs for its unsaved writes is lost.
+bool has_lost_writer(const LeaderContext& context) {
+  const std::vector<NodeId> needed_nodes = list_needed_nodes(context);
+  return std::ranges::any_of(list_lost_nodes(context), [&](NodeId node) {
+    return contains_node(needed_nodes, node) && has_changed_since_base_cut(context.get_record(), node);
+  });
 }
 
 bool is_rebuilding(const LeaderContext& context) {
@@ -80,6 +90,16 @@ bool overrides_outage(const LeaderContext& context, ThawCause cause) {
   return cause == ThawCause::kOperator && find_outage(summarize_power(context), true) != nullptr;
 }
 
+Future<> record_inherited_deadline(const LeaderContext& context) {
+  if (!context.inherited_cut_deadline) {
+    return Ok{};
+  }
+  return context.writer.update([deadline = *context.inherited_cut_deadline](ClusterRecord& record) -> Result<> {
+    record.cut_deadline = {record.term, deadline.time_since_epoch().count()};
+    return Ok{};
+  });
+}
+
 CutScheduler::CutScheduler(const LeaderContext& context, StopController& stops, Store& store, Reclaimer& reclaimer)
     : context_(context), stops_(stops), store_(store), reclaimer_(reclaimer) {}
 
@@ -101,6 +121,8 @@ Future<> CutScheduler::run() {
     if (!due_checkpoint_) {
       due_checkpoint_ = DueCheckpoint{.time = next_time};
     }
+    const TimePoint start_time = context_.clock.now();
+    const bool has_plain_write = is_after_base_cut(context_.get_record(), context_.get_record().plain_write_epoch);
     co_await wait_for_boundaries();
     if (due_checkpoint_) {
       const wire::CutReplyT reply = co_await checkpoint(context_.clock.now() + context_.options.deadline);
@@ -109,6 +131,9 @@ Future<> CutScheduler::run() {
       } else if (due_checkpoint_) {
         due_checkpoint_->obstacle = "the last attempt failed " + reply.reason;
       }
+    }
+    if (has_plain_write) {
+      defer_plain_write_checkpoint(start_time);
     }
     if (!attempt_) {
       stops_.set_holding_jobs(false);  // The checkpoint may have ended without an attempt.
@@ -119,7 +144,22 @@ Future<> CutScheduler::run() {
 }
 
 bool CutScheduler::needs_early_checkpoint() const {
-  return !due_checkpoint_ && !is_saving_cut() && !stops_.is_frozen() && needs_cut_for_rollback(context_.get_record());
+  const ClusterRecord& record = context_.get_record();
+  const bool has_plain_write = is_after_base_cut(record, record.plain_write_epoch) &&
+                               context_.clock.now() >= plain_write_due_time_ && has_tasks(context_);
+  return !due_checkpoint_ && !is_saving_cut() && !stops_.is_frozen() &&
+         (has_plain_write || needs_cut_for_rollback(record));
+}
+
+// A client that keeps writing bars the rollback again at once, so its delay doubles. These checkpoints take at most a
+// tenth of the time.
+void CutScheduler::defer_plain_write_checkpoint(TimePoint start_time) {
+  const TimePoint now = context_.clock.now();
+  const bool is_repeated = start_time < plain_write_due_time_ + 3 * kEarlyCheckpointDelay;
+  plain_write_delay_ =
+      std::min(std::max(is_repeated ? 2 * plain_write_delay_ : kEarlyCheckpointDelay, 9 * (now - start_time)),
+               context_.options.checkpoint_interval);
+  plain_write_due_time_ = now + plain_write_delay_;
 }
 
 // This is no attempt, so it has no deadline and delays no other operation. Any attempt takes the hold over, and ends
@@ -227,6 +267,7 @@ Future<> CutScheduler::resume_inherited_alarm() {
   if (context_.get_record().is_alarmed) {
     const TimePoint now = context_.clock.now();
     const TimePoint deadline = context_.inherited_cut_deadline.value_or(now + context_.options.deadline);
+    alarm_deadline_ = deadline;
     co_await join_freeze(std::move(lock), std::max(deadline, now + kMinPowerDeadline), true);
   }
   co_return Ok{};
@@ -234,16 +275,21 @@ Future<> CutScheduler::resume_inherited_alarm() {
 
 Future<wire::CutReplyT> CutScheduler::join_freeze(AsyncMutex::Lock request_lock, TimePoint deadline, bool is_alarm) {
   const bool was_freezing = is_freezing();
+  if (stops_.get_freeze_state() == FreezeState::kRunning) {
+    alarm_deadline_ = TimePoint::max();
+  }
   stops_.apply_freeze_event(is_alarm ? FreezeEvent::kAlarmRaised : FreezeEvent::kFreezeRequested);
   if (stops_.get_freeze_state() == FreezeState::kFrozen) {
     co_return co_await report_committed_freeze();
   }
-  Future<wire::CutReplyT> reply = freeze_waiters_.emplace_back().get_future();
+  Future<wire::CutReplyT> reply = freeze_waiters_.emplace_back(FreezeWaiter{.is_alarm = is_alarm}).promise.get_future();
+  const TimePoint report_time = deadline - get_report_margin(std::max<Duration>(deadline - context_.clock.now(), 0s));
+  alarm_deadline_ = is_alarm ? std::min(alarm_deadline_, report_time) : alarm_deadline_;
   if (!was_freezing) {
+    admit_writes_for_jobs();
     run_in_background("the freeze", run_freeze(deadline));
   } else {
-    joined_deadline_ = std::min(joined_deadline_,
-                                deadline - get_report_margin(std::max<Duration>(deadline - context_.clock.now(), 0s)));
+    joined_deadline_ = std::min(joined_deadline_, report_time);
     if (attempt_) {
       attempt_->shorten_waits(joined_deadline_);
     }
@@ -262,11 +308,17 @@ Future<> CutScheduler::run_freeze(TimePoint deadline) {
   image_attempt_.reset();
   attempt_.reset();
   while (true) {
-    std::vector<Promise<wire::CutReplyT>> waiters;
+    std::vector<FreezeWaiter> waiters;
     bool must_retry = false;
     // Unless `must_retry`, the next request starts another run_freeze, even while this one still seals a failure.
     const auto apply_outcome = [&](wire::CutOutcome outcome) {
+      const bool were_writes_admitted = !stops_.is_frozen();
       stops_.apply_freeze_event(get_freeze_event(outcome));
+      if (outcome != wire::CutOutcome::kFailed) {
+        alarm_deadline_ = context_.clock.now();
+      } else if (were_writes_admitted && !attempt_->has_held_jobs()) {
+        admit_writes_for_jobs();
+      }
       image_attempt_.reset();  // It may be queued behind the freeze, whose cut it then uses.
       joined_deadline_ = TimePoint::max();
       waiters = std::exchange(freeze_waiters_, {});
@@ -283,20 +335,54 @@ Future<> CutScheduler::run_freeze(TimePoint deadline) {
     if (!reply) {
       continue;  // It was preempted.
     }
-    for (Promise<wire::CutReplyT>& waiter : waiters) {
-      waiter.set(reply);
-    }
+    answer_freeze_waiters(std::move(waiters), *reply);
     if (!must_retry) {
       co_return Ok{};
     }
     count_probe<"control.alarm_retry">();
     co_await sleep_for(context_.clock, kRetryDelay);
-    if (!is_alarmed() && freeze_waiters_.empty()) {
-      stops_.apply_freeze_event(FreezeEvent::kCutFailed);
+    if (!is_alarmed() && std::ranges::all_of(freeze_waiters_, &FreezeWaiter::is_alarm)) {
+      stops_.apply_freeze_event(FreezeEvent::kCutFailed);  // A thaw has withdrawn the alarm.
+      joined_deadline_ = TimePoint::max();
+      answer_freeze_waiters(std::exchange(freeze_waiters_, {}), *reply);
       co_return Ok{};
     }
-    deadline = context_.clock.now() + context_.options.deadline;
+    const bool is_in_time = is_alarmed() && context_.clock.now() < alarm_deadline_;
+    deadline = is_in_time ? alarm_deadline_ : context_.clock.now() + context_.options.deadline;
   }
+}
+
+bool CutScheduler::has_alarm_time() const {
+  return is_alarmed() && context_.clock.now() + kMinAlarmRetryTime < alarm_deadline_;
+}
+
+void CutScheduler::admit_writes_for_jobs() {
+  if (stops_.get_freeze_state() == FreezeState::kAlarmRetrying && has_alarm_time() && has_tasks(context_)) {
+    count_probe<"control.alarm_retry_admits_writes">();
+    stops_.apply_freeze_event(FreezeEvent::kJobsNeedWrites);
+  }
+}
+
+// The loss of a writer is reported early, since only the operator can act on it. Writes stay stopped after any report.
+void CutScheduler::answer_freeze_waiters(std::vector<FreezeWaiter> waiters, const wire::CutReplyT& reply) {
+  const bool may_complete = reply.outcome == wire::CutOutcome::kFailed && has_alarm_time() &&
+                            !(stops_.is_frozen() && has_lost_writer(context_));
+  for (FreezeWaiter& waiter : waiters) {
+    if (waiter.is_alarm && may_complete) {
+      freeze_waiters_.push_back(std::move(waiter));
+    } else {
+      waiter.promise.set(reply);
+    }
+  }
+}
+
+std::optional<Duration> CutScheduler::update_max_flush_time() {
+  if (!is_freezing() || stops_.is_frozen() || (attempt_ && attempt_->has_permit())) {
+    max_flush_time_.reset();
+  } else if (const std::optional<Duration> flush_time = attempt_ ? attempt_->find_max_flush_time() : std::nullopt) {
+    max_flush_time_ = flush_time;
+  }
+  return max_flush_time_;
 }
 
 Future<wire::CutReplyT> CutScheduler::run_attempt(wire::CutKind kind, TimePoint deadline,
@@ -308,6 +394,10 @@ Future<wire::CutReplyT> CutScheduler::run_attempt(wire::CutKind kind, TimePoint 
   const std::weak_ptr<CutAttempt> attempt = attempt_;
   if (is_freeze) {
     attempt_->shorten_waits(joined_deadline_);
+    if (has_alarm_time()) {
+      attempt_->shorten_waits(alarm_deadline_);
+      attempt_->allow_writes_for_jobs();
+    }
   }
   Future<wire::CutReplyT> pending = attempt_->make_abandonable(attempt_->save_cut(kind, is_freeze && is_alarmed()));
   const Result<wire::CutReplyT> result =

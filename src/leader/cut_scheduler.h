@@ -12,6 +12,9 @@ Result<> check_thaw_cause(const ClusterRecord& record, ThawCause cause);
 /// Whether a thaw of `cause` overrides a UPS that was on battery when it fell silent.
 bool overrides_outage(const LeaderContext& context, ThawCause cause);
 
+/// Records the inherited deadline of an alarm by this leader's clock, so that the next leader inherits it too.
+Future<> record_inherited_deadline(const LeaderContext& context);
+
 /// Decides which cut runs, and reports each by its deadline.
 ///
 /// Checkpoints run one at a time, and so do export images. A freeze abandons both, and a second freeze joins the first.
@@ -35,6 +38,9 @@ class CutScheduler : public AsyncScope {
   /// Names what delays a periodic checkpoint that is overdue. Otherwise it is empty.
   std::string describe_overdue_checkpoint() const;
 
+  /// See CutAttempt::find_max_flush_time. The limit also holds between the attempts of a freeze.
+  std::optional<Duration> update_max_flush_time();
+
   bool is_freezing() const { return awaits_cut(stops_.get_freeze_state()); }
   bool is_busy() const { return is_saving_cut() || image_attempt_ != nullptr; }
   /// The cut that is at or past its stop point and has no outcome yet, or kNoCut.
@@ -45,6 +51,11 @@ class CutScheduler : public AsyncScope {
   struct DueCheckpoint {
     TimePoint time;
     std::string obstacle;
+  };
+
+  struct FreezeWaiter {
+    Promise<wire::CutReplyT> promise;
+    bool is_alarm = false;
   };
 
   /// Without a `root`, the attempt was preempted, or has failed without `missing_nodes`.
@@ -59,8 +70,11 @@ class CutScheduler : public AsyncScope {
   Future<> wait_for_nodes(std::vector<NodeId> nodes);
   /// Saves the whole space as a hand-over image whenever the record lacks one. Never completes.
   Future<> replace_missing_handover_images();
-  /// Whether the start or the end of a job bars the automatic rollback of a running job until the next cut.
+  /// Whether the start or the end of a job, or a plain client's write, bars the automatic rollback of a running job
+  /// until the next cut.
   bool needs_early_checkpoint() const;
+  /// Spaces the early checkpoints for plain clients, after a periodic checkpoint that began at `start_time`.
+  void defer_plain_write_checkpoint(TimePoint start_time);
   /// Completes once all jobs are held for `due_checkpoint_`, or it needs no attempt.
   Future<> wait_for_boundaries();
   Future<wire::CutReplyT> checkpoint(TimePoint deadline);
@@ -71,6 +85,12 @@ class CutScheduler : public AsyncScope {
   Future<wire::CutReplyT> wait_for_short_rebuild(wire::CutReplyT reply, TimePoint deadline);
   /// Runs for as long as the freeze state awaits a cut.
   Future<> run_freeze(TimePoint deadline);
+  /// Whether an alarm has time for a further attempt that waits for the jobs.
+  bool has_alarm_time() const;
+  /// Keeps writes admitted, or admits them again, if the next attempt of an alarm may find a job inside a step.
+  void admit_writes_for_jobs();
+  /// Answers the waiters with `reply`, except those of an alarm that a later attempt may still satisfy in time.
+  void answer_freeze_waiters(std::vector<FreezeWaiter> waiters, const wire::CutReplyT& reply);
   /// Fails only if the attempt is preempted. Otherwise it calls `on_outcome` just before the stop point ends.
   Future<wire::CutReplyT> run_attempt(wire::CutKind kind, TimePoint deadline,
                                       Function<void(wire::CutOutcome)> on_outcome = nullptr);
@@ -93,11 +113,18 @@ class CutScheduler : public AsyncScope {
   AsyncMutex image_mutex_;
   /// Orders the requests to freeze and to thaw.
   AsyncMutex request_mutex_;
-  std::vector<Promise<wire::CutReplyT>> freeze_waiters_;
+  std::vector<FreezeWaiter> freeze_waiters_;
   /// The earliest time by which one of the `freeze_waiters_` that joined a running freeze needs it to complete.
   TimePoint joined_deadline_ = TimePoint::max();
+  /// The earliest deadline of the alarms since the last thaw, less the time to report. A commit that may still take
+  /// effect ends that time.
+  TimePoint alarm_deadline_ = TimePoint::max();
+  std::optional<Duration> max_flush_time_;
 
   std::optional<DueCheckpoint> due_checkpoint_;
+  /// Until then a plain client's write causes no early checkpoint. It is `plain_write_delay_` after the last one.
+  TimePoint plain_write_due_time_;
+  Duration plain_write_delay_{};
   /// No local of `wait_for_boundaries`, whose frame can outlive this object and would keep the hold's coroutines
   /// running.
   std::optional<CheckpointHold> hold_;

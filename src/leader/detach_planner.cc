@@ -149,6 +149,12 @@ Result<> check_can_leave(const LeaderContext& context, NodeId node, const std::v
   if (context.monitor.has_restarted(node)) {
     return make_error(ErrorCode::kUnavailable, "it has restarted and lost its memory; run `floe restore`");
   }
+  // No node is dropped before the thaw, and a reassignment needs every node.
+  if (const std::vector<NodeId> nodes = context.monitor.select_restarted(list_participants(context.get_record()));
+      !nodes.empty() && context.get_record().mode == wire::Mode::kFrozen) {
+    return make_error(ErrorCode::kUnavailable, "{} restarted while the cluster is frozen; run `floe thaw` first",
+                      describe_nodes(nodes));
+  }
   if (next_holders.empty()) {
     return make_last_node_error();
   }

@@ -40,6 +40,14 @@ std::optional<FreezeState> find_next_state(FreezeState state, FreezeEvent event)
       {kAlarmRetrying, kCutCompleted, kFrozen},
       {kAlarmRetrying, kCutFailed, kAlarmRetrying},
       {kAlarmRetrying, kCutOutcomeUnknown, kAlarmRetrying},
+      {kAlarmRetrying, kJobsNeedWrites, kAlarmAwaitingJobs},
+
+      {kAlarmAwaitingJobs, kFreezeRequested, kAlarmAwaitingJobs},
+      {kAlarmAwaitingJobs, kAlarmRaised, kAlarmAwaitingJobs},
+      {kAlarmAwaitingJobs, kAlarmWithdrawn, kFreezing},
+      {kAlarmAwaitingJobs, kCutCompleted, kFrozen},
+      {kAlarmAwaitingJobs, kCutFailed, kAlarmRetrying},
+      {kAlarmAwaitingJobs, kCutOutcomeUnknown, kAlarmRetrying},
 
       {kUnresolved, kFreezeRequested, kResolving},
       {kUnresolved, kAlarmRaised, kAlarmRetrying},

@@ -16,6 +16,8 @@ enum class FreezeState : uint8_t {
   kAlarmInherited,
   /// An attempt of an alarm has not completed. Writes stay stopped, and attempts repeat.
   kAlarmRetrying,
+  /// The same before the alarm's deadline, but with writes admitted, because a job may be inside a step.
+  kAlarmAwaitingJobs,
   /// Writes are stopped and no attempt runs, but no freeze is known to be sealed: a commit has outlasted its deadline,
   /// or an alarm that had failed was inherited or withdrawn.
   kUnresolved,
@@ -31,6 +33,8 @@ enum class FreezeEvent : uint8_t {
   kCutCompleted,
   kCutFailed,
   kCutOutcomeUnknown,
+  /// A job may be inside a step, the alarm's deadline has not passed, and no earlier commit can still take effect.
+  kJobsNeedWrites,
   kThawCommitted,
 };
 
@@ -40,7 +44,7 @@ std::optional<FreezeState> find_next_state(FreezeState state, FreezeEvent event)
 /// Whether writes are stopped in `state` even when no stop point is in force.
 constexpr bool keeps_writes_stopped(FreezeState state) {
   return state != FreezeState::kRunning && state != FreezeState::kFreezing && state != FreezeState::kAlarmFreezing &&
-         state != FreezeState::kAlarmInherited;
+         state != FreezeState::kAlarmInherited && state != FreezeState::kAlarmAwaitingJobs;
 }
 
 /// Whether `state` awaits the outcome of an attempt.
@@ -50,7 +54,8 @@ constexpr bool awaits_cut(FreezeState state) {
 }
 
 constexpr bool is_alarm_state(FreezeState state) {
-  return state == FreezeState::kAlarmFreezing || state == FreezeState::kAlarmRetrying;
+  return state == FreezeState::kAlarmFreezing || state == FreezeState::kAlarmRetrying ||
+         state == FreezeState::kAlarmAwaitingJobs;
 }
 
 }  // namespace floe

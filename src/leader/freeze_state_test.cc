@@ -12,11 +12,15 @@ class FreezeStateTest : public testing::TestWithParam<int> {
   FreezeState state = static_cast<FreezeState>(GetParam());
 };
 
-TEST_P(FreezeStateTest, OnlyAThawAdmitsStoppedWrites) {
+TEST_P(FreezeStateTest, NoRequestOrOutcomeAdmitsStoppedWrites) {
   for (const FreezeEvent event :
        {kFreezeRequested, kAlarmRaised, kAlarmWithdrawn, kCutCompleted, kCutFailed, kCutOutcomeUnknown}) {
     EXPECT_GE(keeps_writes_stopped(find_next_state(state, event).value_or(state)), keeps_writes_stopped(state));
   }
+}
+
+TEST_P(FreezeStateTest, OnlyARetryOfAnAlarmAdmitsWritesForJobs) {
+  EXPECT_EQ(find_next_state(state, kJobsNeedWrites).has_value(), state == FreezeState::kAlarmRetrying);
 }
 
 TEST_P(FreezeStateTest, AnAlarmIsAlwaysAcceptedAndOutlastsAFailure) {

@@ -70,7 +70,7 @@ void GenerationLeader::prepare_heartbeat(wire::HeartbeatT& heartbeat) {
   }
   heartbeat.sharing_counts = count_sharing_holders(context_);
   if (has_reports_) {
-    credit_.add_grants(heartbeat);
+    credit_.add_grants(heartbeat, cuts_.update_max_flush_time());
   }
 }
 
@@ -170,7 +170,7 @@ void GenerationLeader::serve_requests() {
   messenger_.serve<wire::JoinRequestT>(
       [this](NodeId sender, auto request) { return membership_.join(sender, std::move(request)); });
   messenger_.serve<wire::PrepareExitRequestT>(
-      [this](NodeId sender, auto /*request*/) { return shutdowns_.prepare_exit(sender); });
+      [this](NodeId sender, auto request) { return shutdowns_.prepare_exit(sender, request); });
   messenger_.serve<wire::DetachRequestT>(
       [this](NodeId /*sender*/, auto request) { return membership_.detach(std::move(request)); });
 }

@@ -8,6 +8,7 @@
 #include "control/term.h"
 #include "control/timing.h"
 #include "leader/disk_health.h"
+#include "leader/drop_policy.h"
 #include "leader/instance_ids.h"
 #include "leader/job_waits.h"
 #include "leader/restore_check.h"
@@ -69,7 +70,8 @@ Error make_takeover_error(const ClusterRecord& record, const wire::RequestTicket
 
 std::optional<TimePoint> find_inherited_cut_deadline(wire::Router& router, const ClusterRecord& record) {
   const wire::LeaderTime now = router.get_requests().estimate_leader_time();
-  if (record.preparing_cut == kNoCut || now.term() == 0 || now.term() != record.cut_deadline.term()) {
+  if (!record.is_alarmed || record.mode != wire::Mode::kRunning || now.term() == 0 ||
+      now.term() != record.cut_deadline.term()) {
     return std::nullopt;
   }
   const double seconds =
@@ -135,6 +137,7 @@ Future<> Leader::run(StartOptions start) {
   run_in_background("watching the leadership", resign_when_obsolete());
   run_in_background("supervising the power", power_.run());
   run_in_background("recording instance ids", record_instance_ids(*this, context_));
+  run_in_background("recording the deadline of the alarm", record_inherited_deadline(context_));
   co_await monitor_.poll(kAnswerTimeout);
   has_polled_ = true;
   if (start.restore && !restore_ && !generation_ && !restore_error_ &&
@@ -558,10 +561,17 @@ Future<wire::StatusReplyT> Leader::get_status() {
   Monitor::Jobs jobs;
   if (generation_) {
     const Generation polled_generation = context_.get_record().generation;
+    const auto is_settled = [this, version = context_.get_record().version] {
+      const ClusterRecord& record = context_.get_record();
+      return record.version == version && !record.is_reassigning && list_unavailable_nodes(context_).empty();
+    };
+    const bool was_settled = is_settled();
     // With a shorter timeout, a node that has just died would still be listed as active.
     jobs = co_await monitor_.poll(kAnswerTimeout, true);
     if (context_.get_record().generation != polled_generation) {
       jobs.clear();
+    } else if (was_settled && is_settled()) {
+      known_jobs_.clear();  // Every home has listed its jobs, so any other has been evicted.
     }
   }
   wire::StatusReplyT status = describe_record(context_.get_record(), context_.options);

@@ -17,7 +17,7 @@ constexpr Duration kVerificationRetryInterval = 5s;
 }  // namespace
 
 wire::VerifyDrainRateRequestT make_drain_rate_verification(const LeaderContext& context, bool assumes_full_memory) {
-  return {.flush_seconds = to_seconds(get_flush_time_budget(get_cluster_deadline(context), 0s)),
+  return {.flush_seconds = to_seconds(get_flush_time_budget(get_cluster_deadline(context))),
           .assumes_full_memory = assumes_full_memory};
 }
 
@@ -60,7 +60,37 @@ Future<> LinkProbeScheduler::verify_drain_rates() {
   }
 }
 
+Future<> LinkProbeScheduler::follow_raised_limits() {
+  std::map<NodeId, uint64_t> limit_by_node;
+  std::optional<TimePoint> due_time;
+  while (true) {
+    co_await context_.monitor.wait_for_reports();
+    std::vector<NodeId> nodes = list_participants(context_.get_record());
+    std::erase_if(nodes, [this](NodeId node) { return context_.monitor.get_report(node).drain_rate == 0; });
+    for (const NodeId node : nodes) {
+      const uint64_t reported_limit = context_.monitor.get_report(node).network_rate_limit;
+      const uint64_t limit = reported_limit == 0 ? UINT64_MAX : reported_limit;
+      if (limit > std::exchange(limit_by_node.try_emplace(node, limit).first->second, limit)) {
+        due_time = context_.clock.now() + kMinVerificationGap;  // Other nodes may be about to follow.
+      }
+    }
+    if (!due_time || context_.clock.now() < *due_time || context_.get_record().preparing_cut != kNoCut) {
+      continue;
+    }
+    due_time.reset();
+    // The stripes of a throttled node measure its link, and would keep a verification from lowering its rate.
+    std::erase_if(nodes, [this](NodeId node) {
+      return !context_.monitor.is_reachable(node) || context_.monitor.get_report(node).is_short_of_credit;
+    });
+    const wire::MeasureRatesRequestT probe{.is_reset = true};
+    co_await context_.broadcaster.gather(nodes, probe, context_.options.node_timeout).as_result();
+    const wire::VerifyDrainRateRequestT verification = make_drain_rate_verification(context_, true);
+    co_await context_.broadcaster.gather(nodes, verification, context_.options.node_timeout).as_result();
+  }
+}
+
 Future<> LinkProbeScheduler::run() {
+  follow_raised_limits().detach();
   verify_drain_rates().detach();
   while (true) {
     std::vector<NodeId> nodes = list_participants(context_.get_record());

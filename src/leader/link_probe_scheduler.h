@@ -33,6 +33,8 @@ class LinkProbeScheduler : public AsyncScope {
 
   /// Never completes.
   Future<> verify_drain_rates();
+  /// Measures and verifies all links at once, as a restore does, after a configured limit has risen. Never completes.
+  Future<> follow_raised_limits();
   /// Returns the nodes with many dirty pages, the longest flush first.
   std::vector<NodeId> list_hot_nodes() const;
 

@@ -82,6 +82,9 @@ std::string Rebalancer::describe_obstacle(NodeId node) const {
       !silent_nodes.empty()) {
     return fmt::format("{} did not answer", describe_nodes(silent_nodes));
   }
+  if (const std::vector<NodeId> nodes = context_.monitor.select_restarted(list_participants(record)); !nodes.empty()) {
+    return fmt::format("{} restarted and lost its memory", describe_nodes(nodes));
+  }
   if (std::string obstacle = migrations_.describe_obstacle(node); !obstacle.empty()) {
     return obstacle;
   }

@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "leader/cut_readability.h"
 #include "leader/power_supervisor.h"
+#include "power/power_summary.h"
 #include "store/placement.h"
 
 namespace floe {
@@ -20,14 +21,18 @@ constexpr size_t kMinMainsCountWithoutLaptops = 2;
 
 }  // namespace
 
-Future<> ShutdownCoordinator::prepare_exit(NodeId node) {
+Future<> ShutdownCoordinator::prepare_exit(NodeId node, wire::PrepareExitRequestT exit) {
   const wire::MemberT* member = find_member(context_.get_record(), node);
   if (member == nullptr || member->state == wire::MemberState::kDetached) {
     co_return Ok{};
   }
   process_id_by_node_[node] = member->process_id;
   last_request_time_ = context_.clock.now();
-  Future<> detach = supervise_future(*this, detach_node(node), [this, node]() -> Future<> {
+  const Duration exit_timeout = exit.remaining_seconds > 0 ? from_seconds(exit.remaining_seconds) : kForever;
+  const TimePoint exit_deadline = context_.clock.now() + exit_timeout;
+  // The other half of the time is for the freeze.
+  const Duration detach_timeout = std::min(get_cluster_deadline(context_), exit_timeout) / 2;
+  Future<> detach = supervise_future(*this, detach_node(node, detach_timeout), [this, node]() -> Future<> {
     FLOE_RETURN_IF_ERROR(check_no_freeze_needed(node));
     return when_any(stops_.wait_for_change(), context_.writer.wait_for_change());
   });
@@ -35,7 +40,10 @@ Future<> ShutdownCoordinator::prepare_exit(NodeId node) {
   if (result) {
     co_return Ok{};
   }
-  spdlog::info("freezing, because node {} is exiting and cannot detach: {}", node, result.error().message);
+  const Duration timeout =
+      std::min(context_.options.deadline, std::max(exit_deadline - context_.clock.now(), kMinPowerDeadline));
+  spdlog::info("freezing within {:.0f} s, because node {} is exiting and cannot detach: {}", to_seconds(timeout), node,
+               result.error().message);
 
   count_probe<"control.shutdown_freeze">();
   if (check_cluster_continues() && !check_holders_remain(node)) {
@@ -46,7 +54,8 @@ Future<> ShutdownCoordinator::prepare_exit(NodeId node) {
     };
     run_in_background("recording the cause of the freeze", context_.writer.update(std::move(mark)));
   }
-  const wire::CutRequestT request{.kind = wire::CutKind::kFreeze, .is_alarm = true};
+  const wire::CutRequestT request{
+      .kind = wire::CutKind::kFreeze, .deadline_seconds = to_seconds(timeout), .is_alarm = true};
   ++freeze_waiter_count_;
   const Result<wire::CutReplyT> freeze =
       co_await save_readable_cut(*this, context_, store_, cuts_, request).as_result();
@@ -111,7 +120,7 @@ Result<> ShutdownCoordinator::check_no_freeze_needed(NodeId node) const {
   return check_holders_remain(node);
 }
 
-Future<> ShutdownCoordinator::detach_node(NodeId node) {
+Future<> ShutdownCoordinator::detach_node(NodeId node, Duration timeout) {
   const TimePoint latest_start_time = context_.clock.now() + kMaxCollectionTime;
   const auto get_remaining_time = [&] {
     return std::min(last_request_time_ + kQuietTime, latest_start_time) - context_.clock.now();
@@ -120,9 +129,7 @@ Future<> ShutdownCoordinator::detach_node(NodeId node) {
     co_await sleep_for(context_.clock, get_remaining_time());
   }
   co_await check_no_freeze_needed(node);
-  // The other half of the deadline is for the freeze.
-  const wire::DetachRequestT request{.nodes = {node},
-                                     .deadline_seconds = to_seconds(get_cluster_deadline(context_)) / 2};
+  const wire::DetachRequestT request{.nodes = {node}, .deadline_seconds = to_seconds(timeout)};
   const wire::DetachReplyT reply = co_await membership_.detach(request);
   if (const wire::DetachResultT& result = *reply.nodes.front(); !result.is_detached) {
     co_return Error{ErrorCode::kConflict, result.reason};

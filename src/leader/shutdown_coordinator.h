@@ -16,7 +16,7 @@ class ShutdownCoordinator : public AsyncScope {
       : context_(context), store_(store), stops_(stops), cuts_(cuts), membership_(membership) {}
 
   /// Completes once `node` may exit, and fails if neither a detach nor a freeze completed.
-  Future<> prepare_exit(NodeId node);
+  Future<> prepare_exit(NodeId node, wire::PrepareExitRequestT exit);
   /// Fails with kConflict while an exiting node waits for a freeze, which a thaw would make it exit without.
   Result<> check_thaw_allowed() const;
 
@@ -26,7 +26,7 @@ class ShutdownCoordinator : public AsyncScope {
   Result<> check_cluster_continues() const;
   Result<> check_holders_remain(NodeId node) const;
   Result<> check_no_freeze_needed(NodeId node) const;
-  Future<> detach_node(NodeId node);
+  Future<> detach_node(NodeId node, Duration timeout);
 
   const LeaderContext& context_;
   Store& store_;

@@ -148,6 +148,7 @@ void add_reports(const LeaderContext& context, const PageCounts& added_credit, w
   }
   if (context.get_record().mode == wire::Mode::kRunning) {
     status.predicted_freeze_seconds = to_seconds(predict_freeze_time(context, added_credit));
+    status.predicted_degraded_freeze_seconds = to_seconds(predict_degraded_freeze_time(context, added_credit));
     status.throttle = find_throttle(context);
     status.space_risk = describe_space_risk(context);
     if (status.space_risk.empty() && context.get_record().lacks_handover_image) {

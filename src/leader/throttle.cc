@@ -45,8 +45,7 @@ std::unique_ptr<wire::ThrottleT> find_throttle(const LeaderContext& context) {
 
   const Duration deadline = get_cluster_deadline(context);
   const double cluster_rate = get_credited_drain_rate(context, list_infrastructure_nodes(context.get_record()));
-  const uint64_t flushable_count =
-      get_max_credit(cluster_rate, get_flush_time_budget(deadline, get_boundary_delay(context)), 0);
+  const uint64_t flushable_count = get_max_credit(cluster_rate, get_flush_time_budget(deadline), 0);
   double time_factor = get_excess_factor(working_set_count, flushable_count);
   const bool lacks_memory = node_factor > 1 && worst_report->is_credit_limited_by_memory;
   // A node's drain rate that is close to the cluster's is that of the disks.

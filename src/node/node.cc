@@ -99,9 +99,10 @@ class Node::Components : public AsyncScope {
     co_return Ok{};
   }
 
-  Future<> prepare_exit() {
+  Future<> prepare_exit(Duration kill_timeout) {
     co_await safety_.begin_exit();
-    co_return co_await floe::prepare_exit(*this, options_, environment_.clock, replica_, safety_, leader_client_);
+    co_return co_await floe::prepare_exit(*this, options_, environment_.clock, replica_, safety_, leader_client_,
+                                          kill_timeout);
   }
 
   Future<> wait_for_rejoin() { return rejoin_.get_future(); }
@@ -412,7 +413,7 @@ Node::~Node() = default;
 
 Future<> Node::run() { return components_->run(); }
 
-Future<> Node::prepare_exit() { return components_->prepare_exit(); }
+Future<> Node::prepare_exit(Duration kill_timeout) { return components_->prepare_exit(kill_timeout); }
 
 Future<> Node::wait_for_rejoin() { return components_->wait_for_rejoin(); }
 

@@ -23,7 +23,8 @@ class Node {
 
   /// Detaches this node, or joins a freeze if the whole cluster is going down, and completes once the process can exit
   /// with no loss. Fails if neither was possible. `run` continues meanwhile.
-  Future<> prepare_exit();
+  /// A further call can shorten `kill_timeout`, the time until the process is killed.
+  Future<> prepare_exit(Duration kill_timeout = kForever);
 
   /// Completes if this battery node has detached for lack of power, and has power again. A detached node never serves
   /// again, so the caller replaces it with a new one. It waits while the node has a halt permit. Call it once.

@@ -11,6 +11,6 @@ inline Duration get_exit_timeout(const NodeOptions& options) { return 2 * option
 
 /// Implements Node::prepare_exit. It is abandoned with `scope`.
 Future<> prepare_exit(const AsyncScope& scope, const NodeOptions& options, Clock& clock, Replica& replica,
-                      SafetyService& safety, LeaderClient& leader);
+                      SafetyService& safety, LeaderClient& leader, Duration kill_timeout);
 
 }  // namespace floe

@@ -32,14 +32,15 @@ class WeakChargerDetector {
 constexpr bool must_leave(const BatteryReading& battery, Duration detach_time) {
   // This too is above the levels at which desktops hibernate or shut down.
   constexpr Duration kRuntimeReserve = 2min;
-  return battery.is_discharging && (battery.charge.value_or(1) <= kLowCharge ||
-                                    battery.runtime.value_or(kForever) <= kRuntimeReserve + 2 * detach_time);
+  // A battery that tells nothing may be empty.
+  const bool is_low = battery.charge ? *battery.charge <= kLowCharge : battery.is_low.value_or(!battery.runtime);
+  return battery.is_discharging && (is_low || battery.runtime.value_or(kForever) <= kRuntimeReserve + 2 * detach_time);
 }
 
 /// Far from the levels of `must_leave`, so that a node does not leave and return repeatedly.
 constexpr bool can_rejoin(const BatteryReading& battery) {
   if (!battery.is_discharging) {
-    return battery.charge.value_or(1) >= 0.25;
+    return battery.charge ? *battery.charge >= 0.25 : !battery.is_low.value_or(false);
   }
   return battery.charge.value_or(0) >= 0.5 && battery.runtime.value_or(kForever) >= 30min;
 }

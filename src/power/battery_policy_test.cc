@@ -17,5 +17,16 @@ TEST(WeakChargerDetector, IgnoresARiseInTheLastBitOfTheCharge) {
   EXPECT_FALSE(detector.record_charge(0.0801));
 }
 
+TEST(BatteryPolicy, LeavesIfADischargingBatteryHasNoCharge) {
+  EXPECT_TRUE(must_leave({.is_discharging = true}, 0s));
+  EXPECT_TRUE(must_leave({.is_discharging = true, .runtime = 1h, .is_low = true}, 0s));
+  EXPECT_FALSE(must_leave({.is_discharging = true, .is_low = false}, 0s));
+  EXPECT_FALSE(must_leave({.is_discharging = true, .runtime = 1h}, 0s));
+  EXPECT_FALSE(must_leave({}, 0s));
+  EXPECT_FALSE(can_rejoin({.is_discharging = true, .is_low = false}));
+  EXPECT_FALSE(can_rejoin({.is_low = true}));
+  EXPECT_TRUE(can_rejoin({}));
+}
+
 }  // namespace
 }  // namespace floe

@@ -108,6 +108,7 @@ Future<> DiskRateMeter::time_growing_writes(Disk& disk, uint64_t size_limit) {
 void DiskRateMeter::begin_batch(uint64_t byte_count) {
   batch_start_ = clock_.now();
   batch_bytes_ = byte_count;
+  batch_read_bytes_ = 0;
   has_batch_overlapped_compaction_ = is_compaction_reading_;
 }
 
@@ -131,7 +132,10 @@ void DiskRateMeter::end_batch(bool has_succeeded) {
   }
   // A partial batch is charged only its share of the latency of a full one.
   const double unused_fraction = std::max(0.0, 1 - bytes / static_cast<double>(get_batch_size_limit()));
-  const double seconds = std::max(elapsed / 2, elapsed - latency_seconds_ * unused_fraction);
+  const double shared_seconds = std::max(elapsed / 2, elapsed - latency_seconds_ * unused_fraction);
+  // A read may be cheaper than a write, so leaving out its share can only maintain a rate that was measured before.
+  const double own_seconds = shared_seconds * bytes / (bytes + static_cast<double>(batch_read_bytes_));
+  const double seconds = std::min(shared_seconds, std::max(own_seconds, bytes / rate_));
   // After idle time a cache or a token bucket makes a batch faster than the disk can sustain.
   unconfirmed_ += {bytes, follows_idle_time ? std::max(seconds, bytes / std::max(rate_, probed_rate_)) : seconds};
   // A short busy period measures mostly the time to wake the disk and the threads that serve it.
@@ -171,12 +175,17 @@ double DiskRateMeter::get_limited_rate() const {
   return probed_disk_ == nullptr ? rate_ : apply_rate_limit(rate_, probed_disk_->get_rate_limit());
 }
 
+bool DiskRateMeter::is_rate_confirmed() const {
+  return samples_.size() == kMaxSampleCount || (probed_disk_ != nullptr && probed_disk_->get_rate_limit() != 0);
+}
+
 double DiskRateMeter::get_rate() const {
   if (!batch_start_) {
     return get_limited_rate();
   }
   const double elapsed = std::max(kMinSeconds, to_seconds(clock_.now() - *batch_start_));
-  return std::min(get_limited_rate(), (static_cast<double>(batch_bytes_) + rate_ * kBatchSeconds) / elapsed);
+  return std::min(get_limited_rate(),
+                  (static_cast<double>(batch_bytes_ + batch_read_bytes_) + rate_ * kBatchSeconds) / elapsed);
 }
 
 double DiskRateMeter::get_batch_seconds() const {

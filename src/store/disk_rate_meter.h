@@ -31,6 +31,12 @@ class DiskRateMeter : public AsyncScope {
   void begin_compaction_read() { is_compaction_reading_ = has_batch_overlapped_compaction_ = true; }
   void end_compaction_read() { is_compaction_reading_ = false; }
 
+  /// A read has completed. It took a share of the disk from the running batch, which it would not in a freeze.
+  void record_read(uint64_t byte_count) { batch_read_bytes_ += byte_count; }
+  /// Whether the rate is a configured limit, or comes from batches. A probe does not show how other nodes that use the
+  /// same device slow it down.
+  bool is_rate_confirmed() const;
+
   /// Bytes per second, within the probed disk's rate limit, and lowered while the current batch is overdue.
   double get_rate() const;
   /// Long enough to amortize a sync, and short enough not to delay other users of the disk for long.
@@ -66,6 +72,7 @@ class DiskRateMeter : public AsyncScope {
   std::optional<TimePoint> batch_start_;
   TimePoint sync_start_;
   uint64_t batch_bytes_ = 0;
+  uint64_t batch_read_bytes_ = 0;
   TimePoint previous_batch_end_;
   bool is_compaction_reading_ = false;
   bool has_batch_overlapped_compaction_ = false;

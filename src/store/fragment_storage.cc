@@ -329,6 +329,7 @@ Future<Blocks> FragmentStorage::read_blocks(wire::FragmentId id, BlockRange rang
     const Result<Buffer> bytes =
         co_await monitored_disk_.read(store::get_segment_name(segment), offset, range.count * kPageSize).as_result();
     if (bytes && bytes->size() == range.count * kPageSize) {
+      rate_meter_.record_read(bytes->size());
       blocks.bytes = *bytes;
       co_return std::move(blocks);
     }

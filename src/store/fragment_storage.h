@@ -60,6 +60,7 @@ class FragmentStorage : public AsyncScope {
   void set_sharing_count(uint32_t count);
   /// Bytes per second of synced writes. It falls at once when the disk slows.
   double get_write_rate() const { return rate_meter_.get_rate(); }
+  bool is_write_rate_confirmed() const { return rate_meter_.is_rate_confirmed(); }
   /// Withholds `fraction` of the space that is free now from `append_fragment`, in place of any earlier reservation.
   void reserve_free_space(double fraction);
   /// Withholds `flush_bytes` from migrations, or `credit_bytes` as far as they are below kMaxFillFraction.

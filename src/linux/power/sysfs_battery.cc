@@ -17,6 +17,7 @@ using Number = std::optional<double>;
 /// Amounts are in microwatt-hours, and the rate in microwatts.
 struct Battery {
   std::string status;
+  std::string level;
   Number amount;
   Number full_amount;
   Number rate;
@@ -47,6 +48,7 @@ Battery read_battery(const fs::path& directory) {
     return energy ? energy : read_number(directory / charge_name, voltage);
   };
   Battery battery{.status = read_text(directory / "status"),
+                  .level = read_text(directory / "capacity_level"),
                   .amount = read_energy("energy_now", "charge_now"),
                   .full_amount = read_energy("energy_full", "charge_full"),
                   .rate = read_energy("power_now", "current_now"),
@@ -78,6 +80,16 @@ Number get_charge(const std::vector<Battery>& batteries) {
   }
   const Number charge_sum = get_sum(batteries, &Battery::charge);
   return charge_sum ? Number(*charge_sum / static_cast<double>(batteries.size())) : std::nullopt;
+}
+
+std::optional<bool> are_levels_low(const std::vector<Battery>& batteries) {
+  const auto has_level = [&](std::string_view level) {
+    return std::ranges::count(batteries, level, &Battery::level) > 0;
+  };
+  if (has_level("Normal") || has_level("High") || has_level("Full")) {
+    return false;
+  }
+  return has_level("Low") || has_level("Critical") ? std::optional(true) : std::nullopt;
 }
 
 // Batteries are often drained in turn, so one that is idle adds its energy and no rate.
@@ -126,6 +138,7 @@ Result<BatteryReading> read_sysfs_batteries(const fs::path& directory) {
     std::erase_if(batteries, is_unreadable);
   }
   reading.charge = get_charge(batteries);
+  reading.is_low = reading.charge ? std::nullopt : are_levels_low(batteries);
   reading.runtime = reading.is_discharging ? get_runtime(batteries) : std::nullopt;
   return reading;
 }
