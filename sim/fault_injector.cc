@@ -175,12 +175,25 @@ void FaultInjector::cycle_power() {
   for (const NodeId node : expendable_nodes_) {
     replace_disk(node);
   }
+  copy_member_files();
   if (const std::vector<NodeId> late_nodes = draw_late_disks(); late_nodes.empty()) {
     power_on();
   } else if (draw_chance(power_on_random_, 0.5)) {
     power_on_with_late_nodes(late_nodes);
   } else {
     power_on_with_unmounted_disks(late_nodes);
+  }
+}
+
+void FaultInjector::copy_member_files() {
+  const double probability = draw_one_of(power_on_random_, {0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.3, 1.0});
+  for (const NodeId node : operator_.list_installed_nodes()) {
+    if (draw_chance(power_on_random_, probability)) {
+      spdlog::info("sim: replacing the member file of node {} by a copy", node);
+      count_probe<"sim.member_file_copied">();
+      SimulatedMemberFile& file = cluster_.get_machine(node).member_file;
+      file.replace_by_copy(*file.read_members());
+    }
   }
 }
 

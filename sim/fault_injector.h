@@ -59,6 +59,8 @@ class FaultInjector : public AsyncScope {
   void start_nodes(std::vector<NodeId> nodes);
   /// Returns the nodes whose disks are missing at a power-on, and return intact.
   std::vector<NodeId> draw_late_disks();
+  /// Models the move of some or all nodes to other machines.
+  void copy_member_files();
   /// Both may run the cluster without the disks of `late_nodes` for longer than the node timeout.
   void power_on_with_late_nodes(const std::vector<NodeId>& late_nodes);
   void power_on_with_unmounted_disks(const std::vector<NodeId>& late_nodes);
