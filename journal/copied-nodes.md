@@ -18,7 +18,8 @@ as a whole must still start.
 | A new disk id | A moved cluster would lose every fragment. |
 | **A new instance id, which the record names for each member** | Chosen. A formation counts a node with another id as silent, unless no node is silent. |
 
-A join carries the id. Recording it in a second change delayed a freeze beside a slow link from 2.8 s to 4.4 s (`QueuedGrantsTest`, one simulation each).
+A join carries the id, which saves a second change of the record. With that change, the freeze of `QueuedGrantsTest` took 4.4 s, against
+2.8 s before it (one simulation each; the cause was not traced).
 
 A missing file counts as a copy, since a reinstalled machine may have an old disk. The file of an earlier release has no fingerprint, and
 its record has no ids, so an upgrade waits for no node.

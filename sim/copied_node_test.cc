@@ -54,6 +54,28 @@ TEST_F(CopiedNode, MajorityFromABackupWaitsForTheNodeWithTheLastCut) {
   expect_power_on(2);
 }
 
+TEST_F(CopiedNode, NodeFromABackupWaitsForTheUnmountedDisksOfTheOthers) {
+  start_with_cut(3);
+  const Backup backup = take_backup(kNode1);
+  store(kNode0, first_page, 2);
+  expect_completed(start_cut());
+  cluster->cut_all_power();  // No member file knows yet that the cut was published.
+  std::map<NodeId, SimulatedDisk::Snapshot> disks;
+  for (const NodeId node : {kNode0, kNode2}) {
+    disks[node] = cluster->get_machine(node).disk.take_snapshot();
+    cluster->wipe_disk(node);
+    cluster->start(node);
+  }
+  start_from_backup(kNode1, backup);
+  ASSERT_FALSE(cluster->wait_until_running(3 * kNodeTimeout));
+  for (const auto& [node, disk] : disks) {
+    cluster->cut_power(node);
+    cluster->get_machine(node).disk.restore_snapshot(disk);
+    cluster->start(node);
+  }
+  expect_power_on(2);
+}
+
 TEST_F(CopiedNode, MovedClusterPowersOnAndThenToleratesASilentNode) {
   start_with_cut(3);
   cluster->cut_all_power();

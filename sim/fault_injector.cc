@@ -187,8 +187,10 @@ void FaultInjector::cycle_power() {
 
 void FaultInjector::copy_member_files() {
   const double probability = draw_one_of(power_on_random_, {0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.3, 1.0});
+  // A copy cannot vouch for a lost disk, so copying an intact node beside one would need the operator's --without.
+  const std::set<NodeId>& lost_disks = lost_disks_.get_replaced_disks();
   for (const NodeId node : operator_.list_installed_nodes()) {
-    if (draw_chance(power_on_random_, probability)) {
+    if (draw_chance(power_on_random_, probability) && (lost_disks.empty() || lost_disks.contains(node))) {
       spdlog::info("sim: replacing the member file of node {} by a copy", node);
       count_probe<"sim.member_file_copied">();
       SimulatedMemberFile& file = cluster_.get_machine(node).member_file;

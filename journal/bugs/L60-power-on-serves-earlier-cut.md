@@ -25,6 +25,10 @@ A node with an unreadable seal could also overwrite it with an older record. It 
 **Machines wholly from a backup.** A majority whose disks and member files came from one backup restored its cut while the other nodes
 were off. Such machines now know that they are [copies](../copied-nodes.md), and wait for every member.
 
+**One machine from a backup, and two unmounted disks.** A simulation that drew copies found this. The member files of the two named a later seal,
+but the third node denied having sealed it, so that record counted as unpublished. A copy's denial no longer counts. The cost: if a wiped
+disk had the only seal of an unpublished record and the other nodes are copies, the power-on needs `--without`.
+
 **What cannot be fixed.** After a block image or a snapshot is put back on the same machine, its state and every message that it receives
 equal those after a power cut at the time of the backup. So do those of a backup whose members all answer, and that names none of the
 present ones. They restore the backup's cut. The other nodes keep the newer one, and refuse to join.

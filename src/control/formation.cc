@@ -429,20 +429,24 @@ Result<> Formation::check_later_seals(const ProbeReplies& replies) const {
   size_t mains_seal_count = 0;
   size_t silent_count = 0;
   std::vector<NodeId> awaited_nodes;
-  bool has_later_seal = false;
+  const bool has_later_seal = std::ranges::any_of(voters, [&](NodeId node) {
+    const auto reply = replies.find(node);
+    return reply != replies.end() && replica_.is_behind(reply->second.sealed_term, reply->second.sealed_version);
+  });
   for (const NodeId node : voters) {
     const wire::MemberT& member = *find_member(record, node);
     const auto reply = replies.find(node);
     const bool is_silent = reply == replies.end();
     const bool is_disk_missing = is_silent || !has_recorded_disk(member, reply->second);
     const bool has_sealed = !is_silent && replica_.is_behind(reply->second.sealed_term, reply->second.sealed_version);
-    if (!is_silent && !has_sealed && (!is_disk_missing || reply->second.sealed_version != 0)) {
+    // The original of a copy may have sealed what another node has.
+    const bool may_lack_seal = !is_silent && has_later_seal && is_copy(member, reply->second);
+    if (!is_silent && !has_sealed && !may_lack_seal && (!is_disk_missing || reply->second.sealed_version != 0)) {
       continue;
     }
     ++seal_count;
     mains_seal_count += member.is_battery ? 0 : 1;
     silent_count += is_silent ? 1 : 0;
-    has_later_seal = has_later_seal || has_sealed;
     if (is_disk_missing) {
       awaited_nodes.push_back(node);
     }
