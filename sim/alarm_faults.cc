@@ -239,7 +239,17 @@ void silence_node(CheckedCluster& cluster, FaultInjector& faults, Random& random
     cluster.pause(node);
     faults.schedule_repair(1h, [&cluster, node] { cluster.resume(node); });
   } else {
-    block_links(cluster, faults, node, cluster.get_world().get_node_ids(), 1h);
+    // By lane, so that the end of an overlapping partition does not restore some of the links.
+    const auto set_blocked = [&world = cluster.get_world(), node](bool is_blocked) {
+      for (const NodeId peer : subtract_nodes(world.get_node_ids(), {node})) {
+        for (const Lane lane : kLanes) {
+          world.fabric.set_lane_blocked(node, peer, lane, is_blocked);
+          world.fabric.set_lane_blocked(peer, node, lane, is_blocked);
+        }
+      }
+    };
+    set_blocked(true);
+    faults.schedule_repair(1h, [set_blocked] { set_blocked(false); });
   }
 }
 

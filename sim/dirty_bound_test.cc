@@ -206,7 +206,7 @@ TEST_F(DirtyBoundTest, DescendingWriterRegainsAccessAChunkAtATime) {
   expect_pages(kNode2, run, 1);
 }
 
-TEST_F(DirtyBoundTest, PagesThatWereOnlyWrittenBackPreventADrop) {
+TEST_F(DirtyBoundTest, PagesThatWereOnlyWrittenBackSurviveADrop) {
   const NodeId writer = to_node_id(7);
   expect_completed(start_cut());
   store_pages(writer, {first_page, 256}, 1);
@@ -214,8 +214,9 @@ TEST_F(DirtyBoundTest, PagesThatWereOnlyWrittenBackPreventADrop) {
   ASSERT_EQ(get_status().dirty_bytes, 0);
   cluster->cut_power(writer);
   run_for(2 * kNodeTimeout);
-  EXPECT_EQ(get_status().state, wire::ClusterState::kDegraded);
-  EXPECT_NE(wait_for(start_cut(wire::CutKind::kFreeze, true)).outcome, wire::CutOutcome::kCompleted);
+  EXPECT_EQ(get_status().state, wire::ClusterState::kRunning);
+  expect_pages(kNode1, {first_page, 256}, 1);
+  expect_completed(start_cut(wire::CutKind::kFreeze, true));
 }
 
 }  // namespace

@@ -108,7 +108,7 @@ TEST_F(DropTest, NodeThatHasWrittenIsNotDropped) {
   EXPECT_THAT(get_status().reason, HasSubstr("a plain client of node 1 wrote"));
 }
 
-TEST_F(DropTest, HomeThatAdoptedNewerPagesIsNotDropped) {
+TEST_F(DropTest, HomeThatAdoptedNewerPagesIsDroppedAtOnce) {
   start_cluster();
   store_chunks(kNode4, 0, 1);
   expect_completed(start_cut());
@@ -116,11 +116,11 @@ TEST_F(DropTest, HomeThatAdoptedNewerPagesIsNotDropped) {
   Future<wire::DetachReplyT> detach = cluster_operator->detach({.nodes = {kNode4}});
   ASSERT_TRUE(wait_until(
       [this] { return get_space(kNode4).get_owned_count() == 0 && get_stop_level(kNode0) == StopLevel::kRunning; }));
-  get_fabric().isolate(kNode4);  // It saves no hand-over image.
-  ASSERT_TRUE(wait_until([this] { return cluster->get_record().lacks_handover_image; }));
+  get_fabric().isolate(kNode4);
   kill_node(kNode3);
   expect_detached(std::move(detach));
-  expect_degraded("node 3 may hold pages");
+  ASSERT_TRUE(wait_for_probe("control.unchanged_node_dropped"));
+  expect_chunks(kNode1, 0, 2);
 }
 
 TEST_F(DropTest, HostWhoseTaskWritesAcrossACutIsNotDropped) {

@@ -259,8 +259,11 @@ TEST_F(PowerExecution, LeaderRestartsInAReassignmentDuringAnOutage) {
   cluster->resume(kNode3);
   cluster->start(kNode0);
   ASSERT_TRUE(wait_for_probe("control.reassignment_recovered"));
+  ASSERT_TRUE(wait_until([this] { return cluster->get_record().mode == wire::Mode::kFrozen; }));
   get_ups().end_outage();
-  EXPECT_TRUE(wait_for_probe("control.restore"));
+  ASSERT_TRUE(wait_until([this] { return cluster->get_record().mode == wire::Mode::kRunning; }));
+  store(kNode1, first_page, 1);
+  EXPECT_EQ(get_probe_count("control.restore"), 0);
 }
 
 TEST_F(PowerExecution, EveryMachineShutsDownAtOnce) {

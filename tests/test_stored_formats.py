@@ -8,6 +8,9 @@ and each whose index is a multiple of 2 or 3 is filled with that index, as doubl
 
 format-3.tar.gz holds the disks of 3 nodes. Its last cut is a freeze with a compressed stripe, which has units of every
 encoding, word size and order. The region "pages" is `make_format_3_image`, and the region "zeros" is 64 KiB of zeros.
+
+handover-image.tar.gz holds the disks of 5 nodes after a power cut. Cut 1 has a region filled with seed 1. Node 4 then
+filled it with seed 2 and detached, so the record has a hand-over image, which later releases lack. Node 3 is leaving.
 """
 
 import hashlib
@@ -22,25 +25,30 @@ import pytest
 from harness.workload import run_workload
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
-CLUSTER_IDS = {1: "format-fixture", 2: "89bec3742978e73d", 3: "f3c3b40daa06e6af"}
+CLUSTER_IDS = {
+    "format-1": "format-fixture",
+    "format-2": "89bec3742978e73d",
+    "format-3": "f3c3b40daa06e6af",
+    "handover-image": "f35ec063de75ae63",
+}
 
 
-def install_fixture(cluster, format_version, wiped_nodes):
-    cluster.create(3, checkpoint_interval="off")
+def install_fixture(cluster, name, wiped_nodes, node_count=3):
+    cluster.create(node_count, checkpoint_interval="off")
     cluster.cut_power()
-    cluster.wipe_disks(0, 1, 2)
-    with tarfile.open(FIXTURE_DIRECTORY / f"format-{format_version}.tar.gz") as archive:
+    cluster.wipe_disks(*range(node_count))
+    with tarfile.open(FIXTURE_DIRECTORY / f"{name}.tar.gz") as archive:
         archive.extractall(cluster.directory)
     cluster.wipe_disks(*wiped_nodes)
-    setting = f'cluster_id = "{CLUSTER_IDS[format_version]}"'
-    for node in range(3):
+    setting = f'cluster_id = "{CLUSTER_IDS[name]}"'
+    for node in range(node_count):
         path = cluster.get_node_directory(node) / "node.toml"
         path.write_text(re.sub(r"(?m)^cluster_id = .*$", setting, path.read_text()))
 
 
 @pytest.mark.parametrize("wiped_nodes", [(), (0, 2)], ids=["all disks", "one disk"])
 def test_format_version_1_restores(cluster, wiped_nodes):
-    install_fixture(cluster, 1, wiped_nodes)
+    install_fixture(cluster, "format-1", wiped_nodes)
     assert cluster.power_on()["last_cut"] == 2
     assert run_workload(cluster, 1, "verify", seed=2)["versions"] == [0]
     assert cluster.get_job("greeting")["state"] == "done"
@@ -50,7 +58,7 @@ def test_format_version_1_restores(cluster, wiped_nodes):
 
 
 def test_format_version_2_restores(cluster, tmp_path):
-    install_fixture(cluster, 2, wiped_nodes=(0,))
+    install_fixture(cluster, "format-2", wiped_nodes=(0,))
     assert cluster.power_on()["last_cut"] == 2
     cluster.run("export", "pages", tmp_path / "image")
     values = [0 if page % 2 and page % 3 else page for page in range(256)]
@@ -75,8 +83,22 @@ def make_format_3_image():
 
 
 def test_format_version_3_restores(cluster, tmp_path):
-    install_fixture(cluster, 3, wiped_nodes=(0,))
+    install_fixture(cluster, "format-3", wiped_nodes=(0,))
     cluster.power_on()
     for region, expected in (("pages", make_format_3_image()), ("zeros", bytes(65536))):
         cluster.run("export", region, tmp_path / region)
         assert (tmp_path / region).read_bytes() == expected
+
+
+def test_record_with_a_handover_image_and_a_leaving_node_restores(cluster):
+    install_fixture(cluster, "handover-image", wiped_nodes=(), node_count=5)
+    status = cluster.power_on()
+    assert status["last_cut"] == 1
+    assert [node["state"] for node in status["nodes"]] == ["active"] * 5
+
+    # The adopters of the dropped node's pages must ignore the image, whose writes the restore has discarded.
+    cluster.kill_nodes(max(status["nodes"], key=lambda node: node["owned_pages"])["id"])
+    assert cluster.run_json("freeze", "--alarm")["result"] == "completed"
+    cluster.cut_power()
+    cluster.power_on()
+    assert run_workload(cluster, 0, "verify", seed=1)["versions"] == [0]

@@ -11,7 +11,7 @@
 namespace floe {
 
 /// Moves directory entries to their homes, and the pages of departed nodes to those homes as their new owners.
-/// Restore, detach and join all use it. It runs while every node is at kAllStopped, and is idempotent.
+/// A restore and a view change use it, while every node is at kAllStopped.
 /// It works in slices. A `reassign` or a `reset` makes every earlier call fail before its next slice or message.
 class Reassignment : public AsyncScope {
  public:

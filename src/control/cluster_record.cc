@@ -97,6 +97,10 @@ bool is_being_readmitted(const ClusterRecord& record, NodeId node) {
   return contains_node(record.dropping_nodes, node) && find_member(record, node)->readmission_epoch != 0;
 }
 
+bool is_holder_or_controller(const ClusterRecord& record, NodeId node) {
+  return depends_on_node(*record.placement, node) || contains_node(record.controllers, node);
+}
+
 bool is_awaiting_rebuild(const ClusterRecord& record, const wire::MemberT& member) {
   return member.state == wire::MemberState::kDetached && record.placement &&
          depends_on_node(*record.placement, member.id);
@@ -130,7 +134,7 @@ bool is_after_base_cut(const ClusterRecord& record, Epoch epoch) {
 }
 
 bool has_changed_since_base_cut(const ClusterRecord& record, NodeId node) {
-  return record.lacks_handover_image || is_after_base_cut(record, find_member(record, node)->change_epoch);
+  return is_after_base_cut(record, find_member(record, node)->change_epoch);
 }
 
 bool can_resume_job(const ClusterRecord& record, uint64_t job_id) {

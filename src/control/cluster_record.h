@@ -54,6 +54,9 @@ inline bool is_rejoin_forbidden(const wire::MemberT& member, uint64_t detached_p
 /// Whether the drop in progress discards the memory of the member `node`, but keeps its new process as a holder.
 bool is_being_readmitted(const ClusterRecord& record, NodeId node);
 
+/// Whether the placement map or the ensemble needs `node`.
+bool is_holder_or_controller(const ClusterRecord& record, NodeId node);
+
 /// Whether `member` has been dropped, and the fragments on its disk have not all been rebuilt on other disks.
 bool is_awaiting_rebuild(const ClusterRecord& record, const wire::MemberT& member);
 
@@ -66,7 +69,7 @@ Result<wire::StoredCutT> select_cut(const ClusterRecord& record, CutId cut);
 
 /// Whether the base cut lacks what was written after the stop point of `epoch`. An `epoch` of 0 stands for no write.
 bool is_after_base_cut(const ClusterRecord& record, Epoch epoch);
-/// Whether the member `node` may hold a page or a job that differs from the base cut.
+/// Whether the member `node` is *marked*: it may hold a page that neither the base cut nor a published manifest has.
 bool has_changed_since_base_cut(const ClusterRecord& record, NodeId node);
 
 /// Whether a restore of the base cut would let the job run again.
@@ -124,8 +127,5 @@ std::vector<NodeId> subtract_nodes(std::vector<NodeId> nodes, const std::vector<
 
 /// Returns "node 3" or "nodes 3, 7", abbreviating a long list.
 std::string describe_nodes(const std::vector<NodeId>& nodes);
-
-/// See leader/handover_image.h.
-inline bool is_handover_image(const wire::ExportLeaseT& lease) { return lease.node == NodeId::kNone; }
 
 }  // namespace floe

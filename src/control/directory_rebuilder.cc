@@ -28,14 +28,17 @@ DirectoryRebuilder::DirectoryRebuilder(wire::Router& router, const Replica& repl
     FLOE_RETURN_IF_ERROR(check_attempt(request.epoch, true));
     return participant_.get_space().get_reassignment().register_pages();
   });
+  messenger_.serve<wire::PrepareReassignmentRequestT>(
+      [this](NodeId leader, auto request) { return prepare_reassignment(leader, std::move(request)); });
+  messenger_.serve<wire::ReassignRequestT>(
+      [this](NodeId /*leader*/, auto request) { return reassign(std::move(request)); });
   messenger_.serve<wire::AdoptUnownedRequestT>(
       [this](NodeId /*leader*/, auto request) { return adopt_unowned(std::move(request)); });
 }
 
 Result<> DirectoryRebuilder::check_attempt(Epoch epoch, bool is_reset) const {
   const Epoch directory_epoch = participant_.get_space().get_directory_epoch();
-  if (replica_.get_record().dropping_nodes.empty() ||
-      (is_reset ? epoch != directory_epoch : epoch <= directory_epoch)) {
+  if (!replica_.get_record().is_reassigning || (is_reset ? epoch != directory_epoch : epoch <= directory_epoch)) {
     return make_error(ErrorCode::kConflict, "node {} takes no part in a rebuild of the directory in epoch {}",
                       messenger_.get_self(), epoch);
   }
@@ -81,6 +84,29 @@ Future<> DirectoryRebuilder::adopt_unowned(wire::AdoptUnownedRequestT request) {
     co_await participant_.get_jobs().restore_jobs(snapshot, request.is_paused, request.job_names);
   }
   co_return Ok{};
+}
+
+Future<> DirectoryRebuilder::prepare_reassignment(NodeId leader, wire::PrepareReassignmentRequestT request) {
+  co_await validate_homes(request.homes);
+  co_await participant_.accept_directive(leader, *request.directive);
+  const bool is_departing = contains_node(participant_.get_directive().departing_nodes, messenger_.get_self());
+  co_return co_await participant_.get_space().get_reassignment().prepare(std::move(request.homes), is_departing);
+}
+
+Future<> DirectoryRebuilder::reassign(wire::ReassignRequestT request) {
+  co_await validate_homes(request.homes);
+  Space& space = participant_.get_space();
+  if (contains_node(request.departing_nodes, messenger_.get_self())) {
+    co_await space.get_writeback().flush_all();
+  }
+  co_await participant_.check_stopped(request.epoch, StopLevel::kAllStopped);
+  if (space.get_directory_epoch() != request.directory_epoch) {
+    co_return make_error(ErrorCode::kConflict, "node {} has reset its directory in epoch {}, not {}",
+                         messenger_.get_self(), space.get_directory_epoch(), request.directory_epoch);
+  }
+  space.set_homes(std::move(request.homes));
+  space.get_predictor().discard_moves_in_flight();
+  co_return co_await space.get_reassignment().reassign(std::move(request.departing_nodes));
 }
 
 }  // namespace floe

@@ -7,7 +7,7 @@ namespace floe {
 /// Completes once `nodes` have handled every coherence message that this node has sent them.
 Future<> flush_links(wire::Messenger& messenger, const std::vector<NodeId>& nodes, Duration timeout);
 
-/// This node's share of rebuilding the directory without lost nodes. The leader's NodeDropper describes the steps.
+/// This node's share of a view change. The leader's ViewChanger describes the steps.
 class DirectoryRebuilder : public AsyncScope {
  public:
   DirectoryRebuilder(wire::Router& router, const Replica& replica, Participant& participant);
@@ -19,6 +19,8 @@ class DirectoryRebuilder : public AsyncScope {
   Future<> suspend_transfers(NodeId leader, wire::SuspendTransfersRequestT request);
   Future<> reset_directory(wire::ResetDirectoryRequestT request);
   Future<> adopt_unowned(wire::AdoptUnownedRequestT request);
+  Future<> prepare_reassignment(NodeId leader, wire::PrepareReassignmentRequestT request);
+  Future<> reassign(wire::ReassignRequestT request);
 
   wire::Messenger messenger_;
   const Replica& replica_;

@@ -4,7 +4,6 @@
 
 #include "control/cut_format.h"
 #include "control/manifest_packing.h"
-#include "control/record_validation.h"
 #include "wire/drain_rate.fbs.h"
 
 namespace floe {
@@ -47,12 +46,6 @@ MaintenanceAgent::MaintenanceAgent(wire::Router& router, Participant& participan
     participant_.get_jobs().request_rebalance();
     return Ok{};
   });
-  messenger_.serve<wire::PrepareReassignmentRequestT>(
-      [this](NodeId leader, auto request) { return prepare_reassignment(leader, std::move(request)); });
-  messenger_.serve<wire::ReassignRequestT>(
-      [this](NodeId /*leader*/, auto request) { return reassign(std::move(request)); });
-  messenger_.serve<wire::SaveHandoverRequestT>(
-      [this](NodeId /*leader*/, auto request) { return save_handover(request.epoch); });
 }
 
 Future<> MaintenanceAgent::list_roots(Epoch epoch) {
@@ -195,46 +188,6 @@ Future<> MaintenanceAgent::migrate(NodeId leader, wire::MigrateRequestT request)
   co_await participant_.accept_directive(leader, *request.directive);
   const MigrationStep step{request.set_index, request.layout_version, std::move(request.nodes_to_evacuate)};
   co_return co_await participant_.get_store().migrate_fragments(step);
-}
-
-Future<> MaintenanceAgent::prepare_reassignment(NodeId leader, wire::PrepareReassignmentRequestT request) {
-  co_await validate_homes(request.homes);
-  co_await participant_.accept_directive(leader, *request.directive);
-  const bool is_departing = contains_node(participant_.get_directive().departing_nodes, messenger_.get_self());
-  co_await participant_.get_space().get_reassignment().prepare(std::move(request.homes), is_departing);
-  co_return Ok{};
-}
-
-Future<> MaintenanceAgent::reassign(wire::ReassignRequestT request) {
-  co_await validate_homes(request.homes);
-  co_await participant_.check_stopped(request.epoch, StopLevel::kAllStopped);
-  if (contains_node(request.departing_nodes, messenger_.get_self())) {
-    co_await participant_.get_space().get_writeback().flush_all();
-    std::vector<wire::OwnedExtent> extents = co_await participant_.get_space().get_pages().list_owned_extents();
-    co_await participant_.check_stopped(request.epoch, StopLevel::kAllStopped);
-    if (std::exchange(handover_epoch_, request.epoch) != request.epoch) {
-      handover_extents_ = std::move(extents);
-    }
-  }
-  participant_.get_space().set_homes(std::move(request.homes));
-  participant_.get_space().get_predictor().discard_moves_in_flight();
-  co_await participant_.get_space().get_reassignment().reassign(std::move(request.departing_nodes));
-  co_return Ok{};
-}
-
-Future<wire::SaveHandoverReplyT> MaintenanceAgent::save_handover(Epoch epoch) {
-  if (handover_epoch_ != epoch) {
-    co_return make_error(ErrorCode::kConflict, "node {} has no hand-over of epoch {}", messenger_.get_self(), epoch);
-  }
-  wire::SaveHandoverReplyT reply;
-  if (wire::ManifestT manifest{.owned = handover_extents_}; !manifest.owned.empty()) {
-    if (is_fragmented(manifest)) {
-      pack_extents(manifest);
-    }
-    wire::BlobT blob = co_await participant_.get_store().write_blob(wire::serialize(manifest));
-    reply.manifest = std::make_unique<wire::BlobT>(std::move(blob));
-  }
-  co_return std::move(reply);
 }
 
 }  // namespace floe

@@ -18,9 +18,6 @@ class MaintenanceAgent : public AsyncScope {
   Future<wire::CompactReplyT> compact_stripes(wire::CompactRequestT request);
   Future<> drain(NodeId leader, wire::DrainRequestT request);
   Future<> migrate(NodeId leader, wire::MigrateRequestT request);
-  Future<> prepare_reassignment(NodeId leader, wire::PrepareReassignmentRequestT request);
-  Future<> reassign(wire::ReassignRequestT request);
-  Future<wire::SaveHandoverReplyT> save_handover(Epoch epoch);
 
   wire::Messenger messenger_;
   Clock& clock_;
@@ -29,9 +26,6 @@ class MaintenanceAgent : public AsyncScope {
   Epoch root_epoch_ = 0;
   std::vector<wire::Location> root_stripes_;
   std::vector<wire::OwnedExtent> root_extents_;
-  /// The pages that this departing node gave away at the stop point of `handover_epoch_`.
-  std::vector<wire::OwnedExtent> handover_extents_;
-  Epoch handover_epoch_ = 0;
   /// Completes once the space of the last sweep is free.
   Future<> reclamation_ = Ok{};
 };

@@ -6,8 +6,6 @@
 #include "base/async_background.h"
 #include "base/probe.h"
 #include "coherence/extents.h"
-#include "control/cut_format.h"
-#include "control/directory_rebuilder.h"
 #include "control/timing.h"
 
 namespace floe {
@@ -48,7 +46,7 @@ Future<> PageReturner::run(Duration period) {
         std::transform_reduce(runs.begin(), runs.end(), uint64_t{0}, std::plus(), std::mem_fn(&PageRun::count));
     if (std::exchange(previous_runs, runs) == runs && idle_count == participant_.get_space().get_owned_count() &&
         directive.capture_epoch == 0 && storing.is_ready()) {
-      storing = record_unchanged(true);
+      storing = participant_.get_space().get_writeback().flush_all();
     }
     if (directive.stop_level == static_cast<uint8_t>(StopLevel::kRunning) && returning.is_ready()) {
       returning = return_idle_pages(runs);
@@ -71,18 +69,6 @@ Future<> PageReturner::return_all_pages() {
     co_await sleep_for(clock_, kRetryDelay / 2);
   }
   co_return Ok{};
-}
-
-Future<wire::BlobT> PageReturner::write_image(std::vector<wire::OwnedExtent> extents) {
-  const wire::ManifestT manifest{.owned = std::move(extents)};
-  wire::BlobT blob = co_await participant_.get_store().write_blob(wire::serialize(manifest));
-  wire::CutRootT root;
-  root.format_version = kCutFormatVersion;
-  root.regions = ClusterRecord(replica_.get_record()).regions;
-  wire::ManifestReferenceT& reference = *root.manifests.emplace_back(std::make_unique<wire::ManifestReferenceT>());
-  reference.node = messenger_.get_self();
-  reference.blob = std::make_unique<wire::BlobT>(std::move(blob));
-  co_return co_await participant_.get_store().write_blob(wire::serialize(root));
 }
 
 bool PageReturner::should_return_pages() const {
@@ -108,9 +94,6 @@ Future<> PageReturner::return_idle_pages(std::vector<PageRun> runs) {
     }
     count_probe<"control.idle_pages_returned">();
   }
-  if (participant_.get_space().get_owned_count() == 0) {
-    co_await record_unchanged(false);
-  }
   co_return Ok{};
 }
 
@@ -129,37 +112,6 @@ Result<NodeId> PageReturner::choose_receiver() const {
   }
   const std::vector<NodeId>& nodes = nodes_by_cost.begin()->second;
   return nodes[(to_index(messenger_.get_self()) + failure_count_) % nodes.size()];
-}
-
-// A page that is on its way from or to this node would be lost with it.
-Future<> PageReturner::record_unchanged(bool may_store_pages) {
-  WriteRecorder& recorder = participant_.get_write_recorder();
-  Space& space = participant_.get_space();
-  const uint64_t request_count = co_await recorder.close_gate();
-  co_await space.get_mover().wait_for_incoming_pages();
-  wire::RecordUnchangedRequestT request;
-  std::vector<wire::OwnedExtent> extents;
-  if (space.get_owned_count() != 0) {
-    if (!may_store_pages) {
-      co_return Ok{};
-    }
-    co_await space.get_mover().protect_and_list_idle_pages();
-    co_await space.get_writeback().flush_all();
-    co_await replica_.refresh();
-    request.epoch = participant_.get_directive().epoch;
-    request.image_count = static_cast<uint32_t>(std::ranges::count_if(
-        replica_.get_record().exports, [](const auto& lease) { return is_handover_image(*lease); }));
-    extents = co_await space.get_pages().list_owned_extents();
-    wire::BlobT image = co_await write_image(extents);
-    request.image = std::make_unique<wire::BlobT>(std::move(image));
-  }
-  const std::vector<NodeId> grantees = space.get_mover().select_grantees(list_participants(replica_.get_record()));
-  co_await flush_links(messenger_, grantees, kAnswerTimeout);
-  if (should_return_pages() && extents == space.get_reassignment().list_owned_extents()) {
-    co_await recorder.record_unchanged(request_count, std::move(request));
-    co_await replica_.refresh();  // Otherwise the local record may keep the mark, and the request is repeated.
-  }
-  co_return Ok{};
 }
 
 bool PageReturner::may_take_pages() {

@@ -7,11 +7,11 @@ namespace floe {
 /// Moves the idle pages of a battery node to a mains node, so that the battery node can vanish at no cost.
 ///
 /// In each period the battery node write-protects its pages, and asks a mains node to take those that no client has
-/// written since the last period. Once it owns nothing, it has the leader record it as unchanged. A node that hosts
+/// written since the last period. Once it owns nothing, the leader clears its mark. A node that hosts
 /// tasks keeps its pages, since it cannot be dropped anyway, until it is about to suspend.
 ///
 /// A silent receiver, home or reader, or an alarm's early stop, blocks the transfers. If no page has left in a period,
-/// the node instead writes its pages back, and has their locations recorded as a hand-over image.
+/// the node instead writes its pages back, so that it can publish its manifest.
 class PageReturner : public AsyncScope {
  public:
   PageReturner(const NodeOptions& options, wire::Router& router, Replica& replica, Participant& participant);
@@ -25,9 +25,6 @@ class PageReturner : public AsyncScope {
   bool should_return_pages() const;
   Future<> return_idle_pages(std::vector<PageRun> runs);
   Result<NodeId> choose_receiver() const;
-  /// Unless `may_store_pages`, it does nothing while the node owns a page.
-  Future<> record_unchanged(bool may_store_pages);
-  Future<wire::BlobT> write_image(std::vector<wire::OwnedExtent> extents);
 
   bool may_take_pages();
   Future<> take_pages(wire::TakePagesRequestT request);

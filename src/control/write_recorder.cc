@@ -51,22 +51,20 @@ Future<> WriteRecorder::record_job_state(uint64_t job_id, const RecordedJobState
 }
 
 bool WriteRecorder::may_be_recorded_as_changed() const {
-  // The leader also marks a node without its request: in a formation, and when it adopts pages as a home.
+  // The leader also marks a node without its request: in a formation.
   const ClusterRecord& record = replica_.get_record();
   const wire::MemberT* member = replica_.find_own_member();
-  return keeps_changing_ || is_after_base_cut(record, requested_change_epoch_) ||
+  return keeps_changing_ || is_after_base_cut(record, recorded_change_epoch_) ||
          (member != nullptr && is_after_base_cut(record, member->change_epoch));
 }
 
-Result<uint64_t> WriteRecorder::close_gate() {
+Result<> WriteRecorder::close_gate() {
   if (is_recording_) {
     return make_error(ErrorCode::kConflict, "a write is being recorded");
   }
-  if (std::exchange(keeps_changing_, false)) {
-    requested_change_epoch_ = cut_epoch_;
-  }
+  keeps_changing_ = false;
   recorded_change_epoch_ = 0;
-  return request_count_;
+  return Ok{};
 }
 
 Future<> WriteRecorder::record_unsynced_files(std::vector<std::string> paths) {
@@ -82,18 +80,6 @@ Future<> WriteRecorder::record_unsynced_files(std::vector<std::string> paths) {
   }
 }
 
-Future<> WriteRecorder::record_unchanged(uint64_t request_count, wire::RecordUnchangedRequestT request) {
-  if (request_count != request_count_) {
-    co_return make_error(ErrorCode::kConflict, "a client has written again");
-  }
-  request.term = replica_.get_promised_term();
-  co_await messenger_.call(replica_.get_leader(), request, kAnswerTimeout);
-  if (request_count == request_count_) {
-    requested_change_epoch_ = 0;
-  }
-  co_return Ok{};
-}
-
 wire::RecordWriteRequestT WriteRecorder::describe_write(uint64_t job_id, bool changes_node) const {
   return {.job_id = job_id,
           .is_recomputable = job_id != 0 && can_resume_job(replica_.get_record(), job_id),
@@ -106,6 +92,7 @@ uint64_t WriteRecorder::get_job_id(ClientId client) const {
 }
 
 bool WriteRecorder::ensure_recorded(wire::RecordWriteRequestT write) {
+  last_change_time_ = write.changes_node ? clock_.now() : last_change_time_;
   if ((write.is_recomputable || recorded_epoch_by_job_[write.job_id] >= cut_epoch_) &&
       (!write.changes_node || keeps_changing_ || recorded_change_epoch_ >= cut_epoch_)) {
     return true;
@@ -120,8 +107,6 @@ bool WriteRecorder::ensure_recorded(wire::RecordWriteRequestT write) {
 Future<> WriteRecorder::record_write(wire::RecordWriteRequestT write) {
   count_probe<"control.plain_write_recorded">();
   is_recording_ = true;
-  ++request_count_;
-  requested_change_epoch_ = write.changes_node ? write.epoch : requested_change_epoch_;
   const Result<> result = co_await messenger_.call(replica_.get_leader(), write, kAnswerTimeout).as_result();
   if (!result) {
     co_await sleep_for(clock_, kRetryDelay);

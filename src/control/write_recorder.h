@@ -41,14 +41,11 @@ class WriteRecorder : public AsyncScope {
   /// Makes one attempt to record a JobStateChange.
   Future<> record_job_state(uint64_t job_id, const RecordedJobState& state);
 
-  // The withdrawal of the second fact, by a node that has given away all that it held.
-
   bool may_be_recorded_as_changed() const;
-  /// Makes the next write wait for a new recording. Returns the number of recordings so far, or fails during one.
-  Result<uint64_t> close_gate();
-  /// Has the leader record that this node is unchanged. Fails if a recording has begun since `close_gate` returned
-  /// `request_count`.
-  Future<> record_unchanged(uint64_t request_count, wire::RecordUnchangedRequestT request);
+  /// The time since a page was last written or taken.
+  Duration get_idle_time() const { return clock_.now() - last_change_time_; }
+  /// Makes the next write wait for a new recording, so that the leader can withdraw the second fact. Fails during one.
+  Result<> close_gate();
   /// Completes once the record has `paths` as this node's unsynced files.
   Future<> record_unsynced_files(std::vector<std::string> paths);
 
@@ -65,9 +62,7 @@ class WriteRecorder : public AsyncScope {
   Epoch cut_epoch_;
   absl::flat_hash_map<uint64_t, Epoch> recorded_epoch_by_job_;
   Epoch recorded_change_epoch_ = 0;
-  /// The highest change epoch that the record may have for this node.
-  Epoch requested_change_epoch_ = 0;
-  uint64_t request_count_ = 0;
+  TimePoint last_change_time_;
   /// The record counts this node as changed, whichever cut is the last.
   bool keeps_changing_ = false;
   bool is_recording_ = false;

@@ -124,7 +124,12 @@ Future<std::vector<NodeId>> Broadcaster::request_seals(std::vector<NodeId> nodes
 }
 
 Future<> Broadcaster::sync_record(std::vector<NodeId> nodes, Duration timeout) {
-  const auto request = make_record_request<wire::SyncRecordRequestT>();
+  auto request = make_record_request<wire::SyncRecordRequestT>();
+  // A detached node has missed the publications since its detach.
+  if (const wire::MemberT* member = nodes.size() == 1 ? find_member(writer_.get_record(), nodes.front()) : nullptr;
+      member != nullptr && member->state == wire::MemberState::kDetached) {
+    request = replica_.make_update<wire::SyncRecordRequestT>(member->leave_version);
+  }
   co_await gather(std::move(nodes), request, timeout);
   co_return Ok{};
 }

@@ -10,7 +10,6 @@
 #include "control/timing.h"
 #include "leader/capacity.h"
 #include "leader/cut_reader.h"
-#include "leader/handover_image.h"
 #include "store/layout.h"
 
 namespace floe {
@@ -30,7 +29,6 @@ struct StripeCost {
   double copy_bytes = 0;
   /// What the copies take if they are not compressed.
   double max_copy_bytes = 0;
-  bool is_in_image = false;
   bool is_selected = false;
 
   double get_density() const { return copy_bytes / disk_bytes; }
@@ -51,8 +49,7 @@ uint64_t get_disk_bytes(const wire::Location& stripe) {
 
 // An export and a verification read through the old manifests.
 bool Compactor::is_suspended() const {
-  return stops_.get_freeze_state() != FreezeState::kRunning ||
-         context_.get_record().exports.size() > list_handover_images(context_.get_record()).size() ||
+  return stops_.get_freeze_state() != FreezeState::kRunning || !context_.get_record().exports.empty() ||
          context_.verification_token.use_count() > 1;
 }
 
@@ -69,14 +66,11 @@ Future<bool> Compactor::compact_stripes(UsageReports reports, SpacePressure pres
   if (std::exchange(referenced_block_count_, referenced_count) != referenced_count) {
     failed_round_count_ = 0;
   }
-  if (is_suspended() || (pressure == SpacePressure::kNone && !list_handover_images(context_.get_record()).empty())) {
+  if (is_suspended()) {
     co_return false;
   }
   if (!has_usage) {
     co_return referenced_count > 0 && needs_usage(pressure);
-  }
-  if (images_ != list_handover_images(context_.get_record())) {
-    co_await read_image_stripes();
   }
   Requests requests = select_stripes(reports, pressure);
   if (requests.empty()) {
@@ -89,25 +83,6 @@ Future<bool> Compactor::compact_stripes(UsageReports reports, SpacePressure pres
   }
   co_await result;
   co_return true;
-}
-
-Future<> Compactor::read_image_stripes() {
-  const StopController::Permit permit = stops_.enqueue(OperationPriority::kRoutine);
-  co_await permit->make_preemptible(permit->wait_for_turn());
-  const std::vector<wire::BlobT> images = list_handover_images(context_.get_record());
-  absl::flat_hash_set<uint64_t> stripe_ids;
-  for (const wire::BlobT& image : images) {
-    const wire::CutRootT root = co_await permit->make_preemptible(read_cut_root(store_, image));
-    for (const auto& reference : root.manifests) {
-      const wire::ManifestT manifest = co_await permit->make_preemptible(read_manifest(store_, *reference));
-      for (const wire::OwnedExtent& extent : manifest.owned) {
-        stripe_ids.insert(extent.location().stripe());
-      }
-    }
-  }
-  images_ = images;
-  image_stripe_ids_ = std::move(stripe_ids);
-  co_return Ok{};
 }
 
 // Writers and the flush of a cut keep all of their room. Half of the rest is left for manifests and narrow stripes.
@@ -132,25 +107,16 @@ Compactor::Requests Compactor::select_stripes(const UsageReports& reports, Space
                                  usage.stripe().stripe_page_count() * stored_page_size);
       cost.copy_bytes += usage.block_count() * stored_page_size;
       cost.max_copy_bytes += usage.page_count() * stored_page_size;
-      cost.is_in_image = image_stripe_ids_.contains(usage.stripe().stripe());
     }
   }
   std::vector<StripeCost*> candidates;
   double total_waste = 0;
   double candidate_waste = 0;
-  const auto add_candidates = [&](bool is_in_image) {
-    for (StripeCost& cost : std::views::values(costs)) {
-      if (cost.is_in_image == is_in_image && cost.get_density() < get_min_density(pressure)) {
-        candidates.push_back(&cost);
-        candidate_waste += cost.disk_bytes - cost.copy_bytes;
-      }
+  for (StripeCost& cost : std::views::values(costs)) {
+    if (cost.get_density() < get_min_density(pressure)) {
+      candidates.push_back(&cost);
+      candidate_waste += cost.disk_bytes - cost.copy_bytes;
     }
-  };
-  add_candidates(false);
-  if (pressure == SpacePressure::kExhausted && candidate_waste < kMinWasteBytesPerNode * node_count) {
-    add_candidates(true);
-  }
-  for (const StripeCost& cost : std::views::values(costs)) {
     total_waste += std::max(cost.disk_bytes - cost.copy_bytes, 0.0);
   }
   if (const std::optional<double> max_waste = std::exchange(max_expected_waste_, std::nullopt)) {
@@ -204,19 +170,6 @@ Future<> Compactor::run_round(Requests requests) {
   // A cut that was captured before the copies and committed after them would retain the old stripes.
   const StopController::Permit permit = stops_.enqueue(OperationPriority::kRoutine);
   co_await permit->make_preemptible(permit->wait_for_turn());
-  const bool changes_images = std::ranges::any_of(std::views::values(requests), [this](const auto& request) {
-    return std::ranges::any_of(request.stripe_ids, [this](uint64_t id) { return image_stripe_ids_.contains(id); });
-  });
-  RecordWriter::Mutation check_images = [changes_images, images = images_](ClusterRecord& next) -> Result<> {
-    if (!next.dropping_nodes.empty() || list_handover_images(next) != images) {
-      return make_error(ErrorCode::kConflict, "a drop is running, or the hand-over images have changed");
-    }
-    if (changes_images) {
-      expire_handover_images(next);
-    }
-    return Ok{};
-  };
-  co_await context_.writer.update(std::move(check_images));
   const std::vector<NodeId> nodes = list_participants(context_.get_record());
   std::erase_if(requests, [&](const auto& entry) { return !contains_node(nodes, entry.first); });
   const ClusterRecord record = context_.get_record();

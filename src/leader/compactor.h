@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <map>
 
 #include "leader/stop_controller.h"
@@ -25,8 +23,8 @@ using UsageReports = std::map<NodeId, wire::MarkReplyT>;
 /// them. It needs no cut, no step boundary and no stop.
 ///
 /// A cut keeps its id and its contents, and gets new manifests and a new root in one commit. Its old stripes stay whole
-/// until a sweep has published that commit. The caller runs no sweep during `compact_stripes`, since no root names the
-/// new manifests before the commit.
+/// until a sweep has published that commit, and has refreshed the published manifests. The caller runs no sweep during
+/// `compact_stripes`, since no root names the new manifests before the commit.
 class Compactor : public AsyncScope {
  public:
   Compactor(const LeaderContext& context, StopController& stops, Store& store)
@@ -42,8 +40,6 @@ class Compactor : public AsyncScope {
  private:
   using Requests = std::map<NodeId, wire::CompactRequestT>;
 
-  /// Updates `images_` and `image_stripe_ids_`.
-  Future<> read_image_stripes();
   /// Returns the requests, with only their stripes, of the nodes that have pages to copy.
   Requests select_stripes(const UsageReports& reports, SpacePressure pressure);
   /// The disk bytes that one round may write.
@@ -57,10 +53,6 @@ class Compactor : public AsyncScope {
   const LeaderContext& context_;
   StopController& stops_;
   Store& store_;
-  /// Hand-over images, and the stripes that they refer to. Compacting one of those expires the images, after which no
-  /// node can be dropped until a new image is saved.
-  std::vector<wire::BlobT> images_;
-  absl::flat_hash_set<uint64_t> image_stripe_ids_;
   bool is_sparse_ = false;
   double referenced_block_count_ = 0;
   /// The wasted disk bytes above which the last round has failed, as it does if its own stripes are narrow too.

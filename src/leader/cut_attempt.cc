@@ -15,7 +15,6 @@
 #include "leader/capacity.h"
 #include "leader/cut_reader.h"
 #include "leader/drop_policy.h"
-#include "leader/handover_image.h"
 #include "leader/retention.h"
 #include "leader/unsynced_files.h"
 #include "store/placement.h"
@@ -226,14 +225,7 @@ Future<wire::BlobT> CutAttempt::save_image(PageRun range, wire::ExportLeaseT lea
   });
   const wire::StoredCutT image = co_await std::move(saving);
   lease.root = std::make_unique<wire::BlobT>(*image.root);
-  RecordWriter::Mutation add_lease = [lease = std::move(lease),
-                                      damaged_nodes = damaged_nodes_](ClusterRecord& record) -> Result<> {
-    if (is_handover_image(lease)) {
-      for (const NodeId node : damaged_nodes) {
-        mark_disk_suspect(record, node);
-      }
-      erase_handover_images(record);
-    }
+  RecordWriter::Mutation add_lease = [lease = std::move(lease)](ClusterRecord& record) -> Result<> {
     record.exports.push_back(std::make_unique<wire::ExportLeaseT>(lease));
     return Ok{};
   };
@@ -493,7 +485,7 @@ Future<> CutAttempt::commit(wire::StoredCutT cut) {
     for (const NodeId node : damaged_nodes) {
       mark_disk_suspect(record, node);
     }
-    erase_handover_images(record);
+    record.published_roots.clear();
     // A node that was left out still relies on the writes that it has had recorded.
     if (std::ranges::any_of(list_participants(record), [&](NodeId node) {
           return !std::ranges::binary_search(stopped_nodes, node) && has_changed_since_base_cut(record, node);

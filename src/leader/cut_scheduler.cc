@@ -24,7 +24,6 @@ constexpr Duration kEarlyCheckpointDelay = 1s;
 /// With less time than this until its deadline, an alarm reports the failure of its last attempt.
 constexpr Duration kMinAlarmRetryTime = 3 * kRetryDelay;
 /// Each round of a compaction outdates the image again.
-constexpr Duration kMinHandoverImageInterval = 5s;
 
 Result<> check_none_lost(const LeaderContext& context, const std::vector<NodeId>& nodes) {
   for (const NodeId node : list_lost_nodes(context)) {
@@ -105,7 +104,6 @@ CutScheduler::CutScheduler(const LeaderContext& context, StopController& stops, 
 
 Future<> CutScheduler::run() {
   run_in_background("resuming the alarm", resume_inherited_alarm());
-  run_in_background("replacing missing hand-over images", replace_missing_handover_images());
   const Duration interval = context_.options.checkpoint_interval;
   // The interval counts from the last cut, which an earlier leader may have saved.
   TimePoint next_time = context_.clock.now() + interval - from_seconds(summarize_power(context_).unsaved_seconds);
@@ -552,27 +550,6 @@ Future<> CutScheduler::wait_for_nodes(std::vector<NodeId> nodes) {
     co_await context_.monitor.wait_for_reports();
   }
   co_return Ok{};
-}
-
-Future<> CutScheduler::replace_missing_handover_images() {
-  const auto is_due = [this] {
-    return context_.get_record().lacks_handover_image && stops_.get_freeze_state() == FreezeState::kRunning &&
-           !is_busy() && list_unavailable_nodes(context_).empty();
-  };
-  wire::ExportLeaseT lease;
-  lease.node = NodeId::kNone;
-  while (true) {
-    co_await context_.monitor.wait_for_reports();
-    if (!is_due()) {
-      continue;
-    }
-    AsyncMutex::Lock lock = co_await image_mutex_.lock();
-    if (is_due()) {
-      co_await try_save_image(kWholeSpace, lease).as_result();
-    }
-    lock.reset();
-    co_await sleep_for(context_.clock, kMinHandoverImageInterval);
-  }
 }
 
 Future<> CutScheduler::wait_until_image_allowed() {

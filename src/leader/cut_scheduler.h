@@ -68,8 +68,6 @@ class CutScheduler : public AsyncScope {
   Future<ImageOutcome> try_save_image(PageRun range, wire::ExportLeaseT lease);
   /// Completes once each of `nodes` answers or has been dropped, and fails once one is lost.
   Future<> wait_for_nodes(std::vector<NodeId> nodes);
-  /// Saves the whole space as a hand-over image whenever the record lacks one. Never completes.
-  Future<> replace_missing_handover_images();
   /// Whether the start or the end of a job, or a plain client's write, bars the automatic rollback of a running job
   /// until the next cut.
   bool needs_early_checkpoint() const;

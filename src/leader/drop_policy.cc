@@ -52,11 +52,14 @@ std::vector<NodeId> list_lost_nodes(const LeaderContext& context) {
 std::vector<NodeId> list_drop_candidates(const LeaderContext& context) {
   const Duration lease_time = get_lease_time(context.options.node_timeout, context.get_record().members.size());
   // After a failure of the whole network, the nodes reconnect one by one, and the last of them are not dead.
-  if ((!context.monitor.is_alarmed() && !context.monitor.has_urgent_detach()) ||
-      context.monitor.get_quorum_contact_time() < lease_time) {
+  if (context.monitor.get_quorum_contact_time() < lease_time) {
     return list_lost_nodes(context);
   }
-  return list_failed_nodes(context, [&](NodeId node) { return context.monitor.get_silence(node) >= lease_time; });
+  const bool is_urgent = context.monitor.is_alarmed() || context.monitor.has_urgent_detach();
+  return list_failed_nodes(context, [&](NodeId node) {
+    const bool stalls_view = context.get_record().is_reassigning && find_member(context.get_record(), node)->is_battery;
+    return context.monitor.get_silence(node) >= (is_urgent || stalls_view ? lease_time : context.options.node_timeout);
+  });
 }
 
 std::vector<NodeId> list_unavailable_nodes(const LeaderContext& context) {
@@ -91,12 +94,12 @@ Result<> check_droppable(const ClusterRecord& record, const DropPlan& plan) {
       std::ranges::none_of(removed_nodes, [&](NodeId node) { return is_being_readmitted(record, node); })) {
     return Ok{};
   }
-  if (subtract_nodes(record.homes, plan.nodes).empty() ||
+  if (subtract_nodes(list_participants(record), plan.nodes).empty() ||
       !can_lose_disks(*record.placement, removed_nodes, plan.damaged_nodes)) {
     return make_error(ErrorCode::kConflict, "stored pages may need the disks that are missing");
   }
-  if (record.is_reassigning || (record.mode != wire::Mode::kRunning && !plan.precedes_thaw)) {
-    return make_error(ErrorCode::kConflict, "pages were being reassigned or frozen");
+  if (record.mode != wire::Mode::kRunning && !plan.precedes_thaw) {
+    return make_error(ErrorCode::kConflict, "the space is frozen");
   }
   return Ok{};
 }

@@ -8,7 +8,7 @@ namespace floe {
 /// The participants that have restarted, have been silent for the node timeout, or are being dropped.
 std::vector<NodeId> list_lost_nodes(const LeaderContext& context);
 /// The lost nodes and, from an alarm until its freeze has committed or during an urgent detach, the nodes that have
-/// been silent for a lease time.
+/// been silent for a lease time. That time also applies to a battery node while a view change is open.
 std::vector<NodeId> list_drop_candidates(const LeaderContext& context);
 /// The participants that have restarted or are unreachable, however briefly, or are being dropped.
 std::vector<NodeId> list_unavailable_nodes(const LeaderContext& context);

@@ -21,7 +21,7 @@ Future<> resume_export_lease(const LeaderContext& context, NodeId node, const wi
       return make_error(ErrorCode::kUnavailable, "node {} has left the cluster", node);
     }
     if (std::ranges::none_of(record.exports, [&](const auto& lease) {
-          return lease->id == request.lease_id && lease->node != NodeId::kNone && *lease->root == *request.root;
+          return lease->id == request.lease_id && *lease->root == *request.root;
         })) {
       return make_error(ErrorCode::kRolledBack,
                         "a restore has ended the snapshot, or it has expired since its node left; open it again");

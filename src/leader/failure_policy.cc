@@ -8,7 +8,6 @@
 #include "control/quorum.h"
 #include "control/timing.h"
 #include "leader/disk_health.h"
-#include "leader/handover_image.h"
 #include "leader/restore_check.h"
 #include "leader/unsynced_files.h"
 #include "store/placement.h"
@@ -54,11 +53,10 @@ Result<> add_write(ClusterRecord& record, NodeId node, wire::RecordWriteRequestT
   return Ok{};
 }
 
-/// Whether `record` gives `node` no role, and no change of the homes is in progress.
+/// Whether `record` gives `node` no role, and no view change is open.
 bool has_no_role(const ClusterRecord& record, NodeId node) {
-  return !contains_node(record.homes, node) && !contains_node(record.controllers, node) &&
-         !is_used_by_jobs(record, node) && !depends_on_node(*record.placement, node) && !record.is_reassigning &&
-         record.dropping_nodes.empty();
+  return !contains_node(record.homes, node) && !is_holder_or_controller(record, node) &&
+         !is_used_by_jobs(record, node) && !record.is_reassigning;
 }
 
 bool may_be_reader(const LeaderContext& context, NodeId node) {
@@ -120,7 +118,7 @@ Result<> FailurePolicy::check_rollback(const std::vector<NodeId>& lost_nodes) co
 
 std::string FailurePolicy::describe_degradation() const {
   const std::vector<NodeId> nodes = list_lost_nodes(context_);
-  const Result<> drop = nodes.empty() ? Ok{} : dropper_.check_drop(nodes);
+  const Result<> drop = nodes.empty() ? Ok{} : views_.check_drop(nodes);
   if (drop) {
     return "";
   }
@@ -141,18 +139,17 @@ std::string FailurePolicy::describe_degradation() const {
 }
 
 FailurePolicy::FailurePolicy(const LeaderContext& context, Store& store, StopController& stops, LeaseGranter& leases,
-                             const NodeDropper& dropper, Callback roll_back)
+                             const ViewChanger& views, ManifestPublisher& publisher, Callback roll_back)
     : context_(context),
       store_(store),
       stops_(stops),
       leases_(leases),
-      dropper_(dropper),
+      views_(views),
+      publisher_(publisher),
       roll_back_(std::move(roll_back)),
       messenger_(context.router, context.get_record().generation) {
   messenger_.serve<wire::RecordWriteRequestT>(
       [this](NodeId node, auto request) { return record_write(node, request); });
-  messenger_.serve<wire::RecordUnchangedRequestT>(
-      [this](NodeId node, auto request) { return record_unchanged(node, std::move(request)); });
   messenger_.serve<wire::RecordUnsyncedFilesRequestT>([this](NodeId node, wire::RecordUnsyncedFilesRequestT request) {
     return context_.writer.update([node, paths = std::move(request.paths)](ClusterRecord& record) {
       return set_unsynced_files(record, node, paths);
@@ -189,6 +186,9 @@ Future<> FailurePolicy::run() {
 Future<> FailurePolicy::record_write(NodeId node, wire::RecordWriteRequestT request) {
   if (is_rolling_back_) {
     co_return make_error(ErrorCode::kUnavailable, "the space is being rolled back");
+  }
+  if (request.changes_node) {
+    publisher_.note_write(node);
   }
   // Every writing node asks after a cut, so one transaction takes all the requests that are queued by then.
   const auto own_write = std::make_shared<wire::RecordWriteRequestT>(request);
@@ -240,32 +240,6 @@ Future<> FailurePolicy::record_write(NodeId node, wire::RecordWriteRequestT requ
   co_return Ok{};
 }
 
-// A later RecordWriteRequest follows this one on its link, and so in the queue of mutations.
-Future<> FailurePolicy::record_unchanged(NodeId node, wire::RecordUnchangedRequestT request) {
-  // A cut or a sweep between the listing of the pages and the commit would outdate or free the image.
-  StopController::Permit permit;
-  if (request.image) {
-    permit = stops_.enqueue(OperationPriority::kRoutine);
-    if (!stops_.is_active() || !permit->has_turn() || stops_.get_directive()->epoch != request.epoch) {
-      co_return make_error(ErrorCode::kConflict, "a stop point has begun since epoch {}", request.epoch);
-    }
-  }
-  RecordWriter::Mutation clear_mark = [node, term = request.term, request](ClusterRecord& record) -> Result<> {
-    // A reassignment gives pages to its homes without asking them, and its commit reads the departing nodes' marks.
-    if (record.term != term || find_member(record, node) == nullptr || contains_node(record.homes, node) ||
-        contains_node(record.next_homes, node) || contains_node(record.departing_nodes, node)) {
-      return make_error(ErrorCode::kConflict, "node {} is a home, departing or no member, or term {} has ended", node,
-                        term);
-    }
-    if (request.image) {
-      FLOE_RETURN_IF_ERROR(append_handover_image(record, *request.image, request.image_count));
-    }
-    find_member(record, node)->change_epoch = 0;
-    return Ok{};
-  };
-  co_return co_await context_.writer.update_unreplicated(std::move(clear_mark));
-}
-
 // The homes defer the suspects' requests for ownership, so what they report stays true.
 Future<> FailurePolicy::drop_readers(std::vector<NodeId> nodes) {
   wire::FindOwnersRequestT request;
@@ -314,7 +288,7 @@ Future<> FailurePolicy::check_base_cut() {
 Future<> FailurePolicy::roll_back_if_safe() {
   const auto is_safe = [this] {
     const std::vector<NodeId> nodes = list_lost_nodes(context_);
-    return !nodes.empty() && !dropper_.check_drop(nodes) && check_rollback(nodes) && !stops_.is_frozen() &&
+    return !nodes.empty() && !views_.check_drop(nodes) && check_rollback(nodes) && !stops_.is_frozen() &&
            context_.get_record().mode == wire::Mode::kRunning && !context_.get_record().is_alarmed;
   };
   if (!is_safe()) {

@@ -3,21 +3,21 @@
 #include <map>
 #include <string>
 
-#include "leader/node_dropper.h"
+#include "leader/view_changer.h"
 
 namespace floe {
 
 /// Decides what happens to a generation once a node has restarted or has been silent for the node timeout.
 ///
-/// A node that held only read copies is dropped at once, and one that has changed nothing since the last cut is left to
-/// the NodeDropper. Otherwise, if only jobs have written since the last cut, the space is rolled back to it. Otherwise
+/// A node that held only read copies is dropped at once, and one that holds no unsaved change is left to
+/// the ViewChanger. Otherwise, if only jobs have written since the last cut, the space is rolled back to it. Otherwise
 /// nothing is done, and the cluster is degraded until the node returns or the operator restores. There is no rollback
 /// during an alarm, and no drop either once the space is frozen, since machines are then expected to vanish.
 class FailurePolicy : public AsyncScope {
  public:
   /// `roll_back` restores the base cut, and destroys this object.
   FailurePolicy(const LeaderContext& context, Store& store, StopController& stops, LeaseGranter& leases,
-                const NodeDropper& dropper, Callback roll_back);
+                const ViewChanger& views, ManifestPublisher& publisher, Callback roll_back);
 
   /// Never completes.
   Future<> run();
@@ -33,7 +33,6 @@ class FailurePolicy : public AsyncScope {
   /// Fails with the reason why the space is not rolled back automatically after the loss of `lost_nodes`.
   Result<> check_rollback(const std::vector<NodeId>& lost_nodes) const;
   Future<> record_write(NodeId node, wire::RecordWriteRequestT request);
-  Future<> record_unchanged(NodeId node, wire::RecordUnchangedRequestT request);
   /// Does nothing unless every one of `nodes` is known to have had no page, directory entry, fragment or task.
   Future<> drop_readers(std::vector<NodeId> nodes);
   Future<> roll_back_if_safe();
@@ -44,7 +43,8 @@ class FailurePolicy : public AsyncScope {
   Store& store_;
   StopController& stops_;
   LeaseGranter& leases_;
-  const NodeDropper& dropper_;
+  const ViewChanger& views_;
+  ManifestPublisher& publisher_;
   Callback roll_back_;
   wire::Messenger messenger_;
   std::shared_ptr<Writes> queued_writes_ = std::make_shared<Writes>();

@@ -19,16 +19,17 @@ GenerationLeader::GenerationLeader(const LeaderContext& context, Store& store, L
       credit_(context),
       link_probes_(context),
       stops_(context),
-      reclaimer_(context, stops_, store),
+      publisher_(context, stops_, store),
+      reclaimer_(context, stops_, store, publisher_),
       cuts_(context, stops_, store, reclaimer_),
       regions_(context, stops_),
-      rebalancer_(context, stops_, store, reclaimer_),
+      views_(context, store, stops_, leases, cuts_, reclaimer_, publisher_),
+      rebalancer_(context, stops_, store, reclaimer_, views_),
       excluder_(context, stops_),
-      membership_(context, stops_, credit_, leases, cuts_, reclaimer_, rebalancer_),
+      membership_(context, stops_, credit_, leases, cuts_, reclaimer_, rebalancer_, views_),
       shutdowns_(context, store, stops_, cuts_, membership_),
       controllers_(context, stops_, cuts_),
-      dropper_(context, store, stops_, leases, cuts_, reclaimer_),
-      failures_(context, store, stops_, leases, dropper_, std::move(roll_back)),
+      failures_(context, store, stops_, leases, views_, publisher_, std::move(roll_back)),
       messenger_(context.router, context.get_record().generation) {
   messenger_.serve<wire::CutRequestT>([this](NodeId /*sender*/, auto request) {
     return is_serving_ ? handle_cut_request(request) : save_cut(request);
@@ -37,7 +38,7 @@ GenerationLeader::GenerationLeader(const LeaderContext& context, Store& store, L
 
 Future<> GenerationLeader::start() {
   run_in_background("handling node failures", failures_.run());
-  run_in_background("dropping lost nodes", dropper_.run());
+  run_in_background("dropping lost nodes", views_.run());
   run_in_background("recording the disks' states", watch_disk_states(*this, context_, reclaimer_));
   RecordWriter::Mutation fail_open_cut = [](ClusterRecord& record) -> Result<> {
     record.preparing_cut = kNoCut;
@@ -47,8 +48,7 @@ Future<> GenerationLeader::start() {
   co_await context_.monitor.poll(kAnswerTimeout);
   has_reports_ = true;
   co_await context_.monitor.poll(kAnswerTimeout);
-  co_await dropper_.wait_for_recovery();
-  co_await rebalancer_.recover();
+  co_await views_.wait_until_closed();
   co_await stops_.activate();
 
   serve_requests();
@@ -57,6 +57,7 @@ Future<> GenerationLeader::start() {
   run_in_background("probing the links", link_probes_.run());
   run_in_background("reclaiming disk space", reclaimer_.run());
   run_in_background("expiring orphaned exports", expire_orphaned_leases(*this, context_, reclaimer_));
+  run_in_background("publishing the manifests of idle writers", publisher_.run());
   rebalancer_.start();
   run_in_background("excluding full disks", excluder_.run());
   run_in_background("enforcing detach deadlines", membership_.run());

@@ -21,7 +21,7 @@ class GenerationLeader : public AsyncScope {
   /// Finishes or fails what an earlier leader left open, lets the nodes run, and starts to serve requests.
   Future<> start();
   bool is_serving() const { return is_serving_; }
-  /// Also while an inherited reassignment waits for a lost node, since an alarm would prevent the rollback that ends
+  /// Also while an inherited view change waits for a lost node, since an alarm would prevent the rollback that ends
   /// it.
   bool can_thaw() const { return stops_.is_active(); }
   CutId get_pending_cut() const { return cuts_.get_pending_cut(); }
@@ -36,7 +36,7 @@ class GenerationLeader : public AsyncScope {
   void prepare_heartbeat(wire::HeartbeatT& heartbeat);
   PageCounts forecast_credit() const { return credit_.forecast_credit(); }
   Future<wire::CutReplyT> save_cut(wire::CutRequestT request);
-  Future<> drop_lost_nodes_while_frozen() { return dropper_.drop_while_frozen(); }
+  Future<> drop_lost_nodes_while_frozen() { return views_.drop_while_frozen(); }
   Future<> thaw(ThawCause cause, const wire::RequestTicket& ticket);
 
  private:
@@ -53,15 +53,16 @@ class GenerationLeader : public AsyncScope {
   CreditGranter credit_;
   LinkProbeScheduler link_probes_;
   StopController stops_;
+  ManifestPublisher publisher_;
   Reclaimer reclaimer_;
   CutScheduler cuts_;
   RegionRegistry regions_;
+  ViewChanger views_;
   Rebalancer rebalancer_;
   DiskExcluder excluder_;
   Membership membership_;
   ShutdownCoordinator shutdowns_;
   ControllerSelector controllers_;
-  NodeDropper dropper_;
   FailurePolicy failures_;
   JobRegistry jobs_{context_};
   wire::Messenger messenger_;

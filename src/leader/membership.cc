@@ -312,14 +312,14 @@ Future<wire::DetachResultT> Membership::wait_for_detach(NodeId node, TimePoint s
     if (remaining_time < context_.options.node_timeout) {
       context_.monitor.note_urgent_detach();
     }
-    const bool was_waiting = rebalancer_.is_awaiting_stop_point(node);
+    const bool was_waiting = views_.is_awaiting_stop_point(node);
     const Result<> change = co_await with_timeout(context_.clock, context_.writer.wait_for_change(),
                                                   std::min(remaining_time, kShortWaitTime))
                                 .as_result();
-    if (!change && was_waiting && rebalancer_.is_awaiting_stop_point(node) &&
+    if (!change && was_waiting && views_.is_awaiting_stop_point(node) &&
         (find_member(context_.get_record(), node)->is_battery ||
          remaining_time < 2 * predict_flush_time(context_) + 1s)) {
-      rebalancer_.expedite_reassignment();
+      views_.expedite_change();
     }
   }
   // Until the fragments of a dropped node are rebuilt, its disk is what saves the cuts if others fail.

@@ -16,14 +16,15 @@ namespace floe {
 class Membership : public AsyncScope {
  public:
   Membership(const LeaderContext& context, StopController& stops, CreditGranter& credit, LeaseGranter& leases,
-             CutScheduler& cuts, Reclaimer& reclaimer, Rebalancer& rebalancer)
+             CutScheduler& cuts, Reclaimer& reclaimer, Rebalancer& rebalancer, ViewChanger& views)
       : context_(context),
         stops_(stops),
         credit_(credit),
         leases_(leases),
         cuts_(cuts),
         reclaimer_(reclaimer),
-        rebalancer_(rebalancer) {}
+        rebalancer_(rebalancer),
+        views_(views) {}
 
   /// Makes a leaving node active again once the last deadline for its detach has passed. Never completes.
   Future<> run();
@@ -60,6 +61,7 @@ class Membership : public AsyncScope {
   CutScheduler& cuts_;
   Reclaimer& reclaimer_;
   Rebalancer& rebalancer_;
+  ViewChanger& views_;
   /// Held while a change of the holders is planned.
   AsyncMutex admission_mutex_;
   std::multiset<TimePoint> waiting_deadlines_;

@@ -8,14 +8,16 @@ namespace floe {
 
 /// In ascending order. An operation preempts every operation of a lower priority.
 enum class OperationPriority : uint8_t {
-  /// Checkpoints, exports, sweeps, joins, reassignments, region deletions and leadership transfers.
+  /// The publication of manifests that no node has requested.
+  kBackground,
+  /// Checkpoints, exports, sweeps, joins, view changes, region deletions and leadership transfers.
   kRoutine,
   /// A sweep without which the flush of a running checkpoint may not fit the disks.
   kUrgentSweep,
-  /// The reassignment for a node whose battery or detach deadline cannot wait for a checkpoint.
+  /// The view change for a node whose battery or detach deadline cannot wait for a checkpoint.
   kUrgentDetach,
   kFreeze,
-  /// An operation without which no freeze can complete: the drop of a lost node, or an inherited reassignment.
+  /// An operation without which no freeze can complete: a view change that is open, or that drops a lost node.
   kFreezePrerequisite,
 };
 

@@ -2,27 +2,25 @@
 
 #include "leader/departures.h"
 #include "leader/migration_scheduler.h"
-#include "leader/reclaimer.h"
+#include "leader/view_changer.h"
 
 namespace floe {
 
-/// Makes the placement map, the homes and the tasks follow the membership, and detaches a leaving node once nothing
-/// needs it.
+/// Makes the placement map and the tasks follow the membership. It requests a view change once a new node lacks its
+/// share of the directory, or nothing needs a leaving node.
 ///
 /// Each loop compares the record with what it should be, takes one step and looks again. Overlapping detaches, joins,
 /// refusals and changes of leader therefore need no plan that could go stale.
 class Rebalancer : public AsyncScope {
  public:
-  Rebalancer(const LeaderContext& context, StopController& stops, Store& store, Reclaimer& reclaimer)
+  Rebalancer(const LeaderContext& context, StopController& stops, Store& store, Reclaimer& reclaimer,
+             ViewChanger& views)
       : context_(context),
-        stops_(stops),
-        store_(store),
         reclaimer_(reclaimer),
+        views_(views),
         departures_(context, stops, [this] { wake_loops(); }),
         migrations_(context, stops, store, reclaimer, departures_) {}
 
-  /// Completes a reassignment that an earlier leader began.
-  Future<> recover();
   /// Starts the loops.
   void start();
 
@@ -31,10 +29,6 @@ class Rebalancer : public AsyncScope {
 
   /// Why the last step failed, or what a leaving `node` still waits for.
   std::string describe_obstacle(NodeId node) const;
-  /// Whether nothing but another stop point delays the detach of `node`.
-  bool is_awaiting_stop_point(NodeId node) const { return contains_node(nodes_awaiting_stop_point_, node); }
-  /// Lets the reassignment that awaits a stop point preempt routine operations.
-  void expedite_reassignment();
 
  private:
   Future<> watch_record();
@@ -51,27 +45,14 @@ class Rebalancer : public AsyncScope {
   Future<bool> retry_after_reports();
 
   bool is_ready_to_depart(NodeId node) const;
-  Future<> reassign(std::vector<NodeId> departing_nodes);
-  /// Stops the cluster, and waits until every formation would learn that the reassignment has begun.
-  Future<Epoch> seal_and_stop(StopController::Permit permit);
-  /// Does all that needs no stop, so that the stop is short.
-  Future<> prepare_reassignment(std::vector<NodeId> departing_nodes);
-  /// `is_inherited`: an earlier leader began the reassignment, and the nodes may not have stopped yet.
-  Future<> finish_reassignment(StopController::Permit permit, bool is_inherited);
-  Future<> move_to_new_homes(bool is_stopped);
-  /// Completes once every participant has adopted the current record, without waiting for their seals.
-  Future<> sync_record();
 
   const LeaderContext& context_;
-  StopController& stops_;
-  Store& store_;
   Reclaimer& reclaimer_;
+  ViewChanger& views_;
   Departures departures_;
   MigrationScheduler migrations_;
   /// The task hosts for which the tasks were last rebalanced.
   std::vector<NodeId> balanced_hosts_;
-  std::vector<NodeId> nodes_awaiting_stop_point_;
-  StopController::Permit::weak_type reassignment_permit_;
   std::string last_error_;
   uint64_t wakeup_count_ = 0;
   Condition wakeup_;

@@ -8,7 +8,6 @@
 #include "leader/capacity.h"
 #include "leader/cut_reader.h"
 #include "leader/departures.h"
-#include "leader/handover_image.h"
 #include "leader/retention.h"
 
 namespace floe {
@@ -164,8 +163,7 @@ Future<> Reclaimer::sweep() {
   co_return Ok{};
 }
 
-Future<Epoch> Reclaimer::list_roots(std::vector<NodeId>& nodes, std::vector<wire::BlobT>& roots,
-                                    std::vector<wire::BlobT>& handover_roots) {
+Future<Epoch> Reclaimer::list_roots(std::vector<NodeId>& nodes, std::vector<wire::BlobT>& roots) {
   // A freeze keeps the owner tables as it captured them, so a sweep shares its stop point and runs beside its flush.
   Epoch epoch = stops_.find_freeze_epoch().value_or(0);
   StopController::Permit permit;
@@ -180,6 +178,9 @@ Future<Epoch> Reclaimer::list_roots(std::vector<NodeId>& nodes, std::vector<wire
     // A drop needs the placement lock in its turn.
     Future<> turn = yield_to_placement_change(permit->make_preemptible(stops_.wait_for_turn(permit)));
     co_await supervise_future(*this, std::move(turn), std::move(update_priority));
+    if (!lacks_reserved_space()) {
+      co_await publisher_.refresh_manifests(permit).as_result();  // The old ones only cost space.
+    }
   }
   is_requested_ = false;
   nodes = list_participants(context_.get_record());
@@ -204,7 +205,9 @@ Future<Epoch> Reclaimer::list_roots(std::vector<NodeId>& nodes, std::vector<wire
   for (const auto& lease : context_.get_record().exports) {
     roots.push_back(*lease->root);
   }
-  handover_roots = list_handover_images(context_.get_record());
+  for (const auto& root : context_.get_record().published_roots) {
+    roots.push_back(*root);
+  }
   for (const auto& weak_root : context_.verified_roots) {
     if (const auto root = weak_root.lock(); root && std::ranges::count(roots, *root) == 0 &&
                                             measure_pressure() == SpacePressure::kNone && !lacks_reserved_space()) {
@@ -218,8 +221,7 @@ Future<UsageReports> Reclaimer::mark_and_sweep() {
   AsyncMutex::Lock placement_lock = co_await placement_mutex_.lock();
   std::vector<NodeId> nodes;
   std::vector<wire::BlobT> roots;
-  std::vector<wire::BlobT> handover_roots;
-  const Epoch epoch = co_await list_roots(nodes, roots, handover_roots);
+  const Epoch epoch = co_await list_roots(nodes, roots);
 
   // No seal that a power-on could pick may still name a cut whose stripes are about to go.
   co_await context_.broadcaster.publish();
@@ -233,13 +235,7 @@ Future<UsageReports> Reclaimer::mark_and_sweep() {
     const wire::CutRootT root = co_await yield_to_placement_change(read_cut_root(store_, blob));
     std::vector<wire::Location>& stripes = marks[context_.options.id].stripes;
     std::ranges::copy(blob.stripes, std::back_inserter(stripes));
-    if (std::ranges::count(handover_roots, blob) == 0) {
-      assign_manifests(root, nodes, marks);
-      continue;
-    }
-    for (const auto& manifest : root.manifests) {
-      std::ranges::copy(manifest->blob->stripes, std::back_inserter(stripes));
-    }
+    assign_manifests(root, nodes, marks);
   }
   // The drop of a silent node needs `placement_lock` as soon as its lease has ended.
   const Duration silence_limit = get_lease_time(context_.options.node_timeout, nodes.size());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "leader/compactor.h"
+#include "leader/manifest_publisher.h"
 
 namespace floe {
 
@@ -11,8 +12,8 @@ namespace floe {
 /// write. Only stripes begun before that stop can be swept.
 class Reclaimer : public AsyncScope {
  public:
-  Reclaimer(const LeaderContext& context, StopController& stops, Store& store)
-      : context_(context), stops_(stops), store_(store), compactor_(context, stops, store) {}
+  Reclaimer(const LeaderContext& context, StopController& stops, Store& store, ManifestPublisher& publisher)
+      : context_(context), stops_(stops), store_(store), publisher_(publisher), compactor_(context, stops, store) {}
 
   /// Never completes.
   Future<> run();
@@ -42,10 +43,8 @@ class Reclaimer : public AsyncScope {
   /// Completes as `step` of a sweep does, or fails with kConflict once the placement map must change.
   template <typename T>
   Future<T> yield_to_placement_change(Future<T> step);
-  /// Has `nodes` list their roots at a stop point, and returns its epoch. Adds the record's roots to `roots`, and those
-  /// of its hand-over images to `handover_roots` too.
-  Future<Epoch> list_roots(std::vector<NodeId>& nodes, std::vector<wire::BlobT>& roots,
-                           std::vector<wire::BlobT>& handover_roots);
+  /// Has `nodes` list their roots at a stop point, and returns its epoch. Adds the record's roots to `roots`.
+  Future<Epoch> list_roots(std::vector<NodeId>& nodes, std::vector<wire::BlobT>& roots);
   /// The caller holds `sweep_mutex_`.
   Future<UsageReports> mark_and_sweep();
   /// Applies `expire` to the record, and returns whether it has removed a cut.
@@ -54,6 +53,7 @@ class Reclaimer : public AsyncScope {
   const LeaderContext& context_;
   StopController& stops_;
   Store& store_;
+  ManifestPublisher& publisher_;
   Compactor compactor_;
   /// Held by a sweep and by the compaction that follows it.
   AsyncMutex sweep_mutex_;

@@ -232,12 +232,13 @@ Future<> Restore::begin_generation() {
     record.preparing_cut = kNoCut;
     record.plain_write_epoch = record.directory_epoch = 0;
     record.job_writes.clear();
-    record.is_alarmed = record.is_reassigning = record.lacks_handover_image = false;
+    record.is_alarmed = record.is_reassigning = false;
     record.exiting_process_id = 0;
     record.departing_nodes.clear();
     record.dropping_nodes.clear();
     record.regions.clear();
     record.exports.clear();
+    record.published_roots.clear();
     record.homes = list_infrastructure_nodes(record);
     reset_job_locations(record);
     if (record.cuts.empty()) {

@@ -151,9 +151,6 @@ void add_reports(const LeaderContext& context, const PageCounts& added_credit, w
     status.predicted_degraded_freeze_seconds = to_seconds(predict_degraded_freeze_time(context, added_credit));
     status.throttle = find_throttle(context);
     status.space_risk = describe_space_risk(context);
-    if (status.space_risk.empty() && context.get_record().lacks_handover_image) {
-      status.space_risk = "a freeze needs every node until the locations of a detached writer's pages are stored";
-    }
     const Duration deadline = get_cluster_deadline(context);
     const Duration total_time = deadline - get_report_margin(deadline);
     status.may_cut_mid_step = predict_boundary_wait(context) + get_freeze_reserve(context, total_time) > total_time;

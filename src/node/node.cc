@@ -8,6 +8,7 @@
 #include "control/election.h"
 #include "control/lineage.h"
 #include "control/maintenance_agent.h"
+#include "control/manifest_agent.h"
 #include "control/page_returner.h"
 #include "control/seed_list.h"
 #include "control/timing.h"
@@ -150,6 +151,7 @@ class Node::Components : public AsyncScope {
           cuts(node.router_, node.replica_, participant, node.environment_.disk, files),
           maintenance(node.router_, participant, files),
           rebuilder(node.router_, node.replica_, participant),
+          manifests(node.options_, node.router_, node.replica_, participant, node.environment_.task_files),
           returner(node.options_, node.router_, node.replica_, participant),
           regions(node.router_, node.clients_, node.environment_.random, node.replica_, participant,
                   node.leader_client_),
@@ -164,6 +166,7 @@ class Node::Components : public AsyncScope {
     CutAgent cuts;
     MaintenanceAgent maintenance;
     DirectoryRebuilder rebuilder;
+    ManifestAgent manifests;
     PageReturner returner;
     RegionService regions;
     WriteWatcher watcher;
@@ -340,6 +343,7 @@ class Node::Components : public AsyncScope {
         }
         generation_->participant.handle_heartbeat(heartbeat, get_deadline(heartbeat), report);
         generation_->files.add_to_report(report);
+        report.is_write_idle = generation_->manifests.is_write_idle();
       }
     }
     report.process_id = replica_.get_process_id();

@@ -1,14 +1,10 @@
-// Idle nodes die with pages that they took over from detached writers.
-#include "leader/handover_image.h"
-
-#include <gtest/gtest-spi.h>
-
+// Nodes die with pages that are newer than the last cut, and whose locations are published.
 #include "sim/outage_fixture.h"
 
 namespace floe::sim {
 namespace {
 
-class HandoverImageTest : public OutageTest {
+class PublishedManifestTest : public OutageTest {
  protected:
   PageIndex get_page(uint64_t chunk, uint64_t index) const {
     return first_page + chunk * kChunkPageCount + 100 + index;
@@ -18,7 +14,7 @@ class HandoverImageTest : public OutageTest {
       store_pages(node, {get_page(chunk, 0), page_count}, value);
     }
   }
-  /// The pages 0, 1 and 2 of each chunk are then 5, 4 and 3: from the second image, the first, and the base cut.
+  /// The pages 0, 1 and 2 of each chunk are then 5, 4 and 3: from the second manifest, the first, and the base cut.
   void detach_two_writers() {
     start_with_unsaved_writes({kNode0, kNode3});
     write_each_chunk(NodeId{7}, 3, 3);
@@ -31,7 +27,7 @@ class HandoverImageTest : public OutageTest {
   }
 };
 
-TEST_F(HandoverImageTest, TwoIdleHomesDieAfterTwoWritersHaveDetached) {
+TEST_F(PublishedManifestTest, TwoIdleHomesDieAfterTwoWritersHaveDetached) {
   detach_two_writers();
   expect_freeze_without({kNode0, kNode3});
   for (uint64_t chunk = 0; chunk < kChunkCount; ++chunk) {
@@ -41,7 +37,7 @@ TEST_F(HandoverImageTest, TwoIdleHomesDieAfterTwoWritersHaveDetached) {
   }
 }
 
-TEST_F(HandoverImageTest, ImageThatAChangeOfLeaderPreventedIsReplaced) {
+TEST_F(PublishedManifestTest, AdopterDiesAfterAChangeOfLeaderInTheDetach) {
   start_with_unsaved_writes({kNode3});
   write_each_chunk(NodeId{7}, 1, 4);
   Future<wire::DetachReplyT> detach = cluster_operator->detach({.nodes = {NodeId{7}}});
@@ -58,7 +54,7 @@ TEST_F(HandoverImageTest, ImageThatAChangeOfLeaderPreventedIsReplaced) {
   }
 }
 
-TEST_F(HandoverImageTest, IdleHomeDiesDuringACompaction) {
+TEST_F(PublishedManifestTest, IdleHomeDiesDuringACompaction) {
   constexpr uint64_t kPageCount = 8 * kChunkPageCount;
   options.node.disk_size = 12 << 20;
   options.node.deadline = 2s;
@@ -78,7 +74,7 @@ TEST_F(HandoverImageTest, IdleHomeDiesDuringACompaction) {
     if (const PageIndex page = first_page + random() % kPageCount; page != adopted_page) {
       store(kWriter, page, 3 + count);
     }
-    ASSERT_FALSE(cluster->get_record().lacks_handover_image);
+    ASSERT_FALSE(has_changed_since_base_cut(cluster->get_record(), kNode3));
   }
   cluster->get_cut_oracle().record_node_loss();
   cluster->cut_power(kNode3);
@@ -88,8 +84,8 @@ TEST_F(HandoverImageTest, IdleHomeDiesDuringACompaction) {
   EXPECT_EQ(load(kWriter, adopted_page), 2);
 }
 
-// An expected failure, for L203: only the image's stripes have waste, so their compaction expires the image.
-TEST_F(HandoverImageTest, IdleHomeDiesDuringACompactionOfTheImageOnFullDisks) {
+// Only the stripes of the detached writer have waste.
+TEST_F(PublishedManifestTest, IdleHomeDiesDuringACompactionOfPublishedPagesOnFullDisks) {
   constexpr uint64_t kPageCount = 8 * kChunkPageCount;
   options.node.disk_size = 24 << 20;
   options.node.deadline = 5s;
@@ -107,24 +103,62 @@ TEST_F(HandoverImageTest, IdleHomeDiesDuringACompactionOfTheImageOnFullDisks) {
   }
 
   // The pages are written once each, so the new stripes have no waste.
-  const auto lacks_image = [this] { return cluster->get_record().lacks_handover_image; };
-  for (uint64_t count = 0; count < kPageCount && !lacks_image(); ++count) {
-    const Future<uint64_t> write = start_store(kWriter, first_page + count * 7 % kPageCount, 3);
-    ASSERT_TRUE(wait_until([&] { return write.is_ready() || lacks_image(); }));
+  const uint64_t compaction_count = get_probe_count("coherence.compaction");
+  const auto has_compacted = [&] { return get_probe_count("coherence.compaction") > compaction_count; };
+  uint64_t count = 0;
+  for (; count < kPageCount && !has_compacted(); ++count) {
+    store(kWriter, first_page + count * 7 % kPageCount, 3);
   }
+  ASSERT_TRUE(has_compacted());
   cluster->get_cut_oracle().record_node_loss();
   cluster->cut_power(kNode3);
-  const wire::CutReplyT reply =
-      wait_for(cluster_operator->save_cut({.kind = wire::CutKind::kFreeze, .deadline_seconds = 30, .is_alarm = true}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply.outcome, wire::CutOutcome::kCompleted) << reply.reason,
-                          "node 3 did not answer");
+  expect_completed(
+      cluster_operator->save_cut({.kind = wire::CutKind::kFreeze, .deadline_seconds = 30, .is_alarm = true}));
+  cycle_power();
+  for (uint64_t index = 0; index < kPageCount; ++index) {
+    ASSERT_EQ(load(kWriter, first_page + index * 7 % kPageCount), index < count ? 3 : 2);
+  }
 }
 
-TEST_F(HandoverImageTest, NextCutReleasesTheImages) {
+TEST_F(PublishedManifestTest, IdleWriterDiesAtAnAlarm) {
+  start_with_unsaved_writes({kWriter});
+  ASSERT_TRUE(wait_until([this] { return !has_changed_since_base_cut(cluster->get_record(), kWriter); }));
+  cluster_operator->set_entry_node(kNode1);
+  expect_freeze_without({kWriter});
+}
+
+TEST_F(PublishedManifestTest, WriteAfterAPublicationMarksTheNodeAgain) {
+  start_with_unsaved_writes({});
+  ASSERT_TRUE(wait_until([this] { return !has_changed_since_base_cut(cluster->get_record(), kWriter); }));
+  store(kWriter, first_page, 3);
+  cluster_operator->set_entry_node(kNode1);
+  cluster->cut_power(kWriter);
+  EXPECT_EQ(wait_for(raise_alarm()).outcome, wire::CutOutcome::kFailed);
+  EXPECT_EQ(get_probe_count("control.unchanged_node_dropped"), 0);
+}
+
+TEST_F(PublishedManifestTest, ManyPublicationsKeepTheNewestPagesInFewRoots) {
+  constexpr uint64_t kRoundCount = 20;
+  start_with_unsaved_writes({NodeId{6}, NodeId{7}});
+  for (uint64_t round = 0; round < kRoundCount; ++round) {
+    const NodeId writer = round % 2 == 0 ? NodeId{6} : NodeId{7};
+    store(writer, get_page(0, 0), 10 + round);
+    store(writer, get_page(1, round), 10 + round);
+    ASSERT_TRUE(wait_until([&] { return !has_changed_since_base_cut(cluster->get_record(), writer); }));
+    ASSERT_LT(cluster->get_record().published_roots.size(), kRoundCount / 2);
+  }
+  expect_freeze_without({NodeId{6}, NodeId{7}});
+  EXPECT_EQ(load(kWriter, get_page(0, 0)), 10 + kRoundCount - 1);
+  for (uint64_t round = 0; round < kRoundCount; ++round) {
+    EXPECT_EQ(load(kWriter, get_page(1, round)), 10 + round);
+  }
+}
+
+TEST_F(PublishedManifestTest, NextCutReleasesTheManifests) {
   detach_two_writers();
-  ASSERT_EQ(list_handover_images(cluster->get_record()).size(), 2);
+  ASSERT_THAT(cluster->get_record().published_roots, testing::Not(testing::IsEmpty()));
   expect_completed(start_cut());
-  EXPECT_THAT(cluster->get_record().exports, testing::IsEmpty());
+  EXPECT_THAT(cluster->get_record().published_roots, testing::IsEmpty());
 }
 
 }  // namespace

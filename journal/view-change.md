@@ -1,0 +1,29 @@
+# One restartable view change
+
+## The problem
+
+Ownership moved in several procedures: the reassignment of a detach or a join, the drop, the readmission, and the hand-over images that a detach, a
+laptop or the leader saved for later drops. The reassignment could not be abandoned, and barred every drop. So the death of any node inside it, even of
+a laptop that had only read, failed the alarm's freeze ([L212](bugs/L212-death-during-reassignment.md)): 4 of 4 runs in the simulator, and 3 of 34
+freezes on real processes. The guarantees listed eight conditions under which a node could not be dropped.
+
+The root cause was the order. A leaving writer gave its pages away first, and their locations were stored afterwards, if at all. In between, and
+whenever an image was missing, every node counted as the holder of a sole copy.
+
+## The decision
+
+A node publishes its manifest **before** it leaves. No step of the view change then moves the only copy of anything, and any failure can be answered by the
+drop's sequence, which needs nothing from the previous attempt. [The control plane](../docs/internals/control-plane.md#a-view-change) describes it.
+
+`models/view_change.pml` was written before the code. It has 17 million states, and fails without each of its 16 rules.
+
+## Options
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| How to survive a death in a reassignment | Let the drop interrupt it, and resume it afterwards. That patch added 200 lines, and each procedure had to know the other's states. | One open view in the record, and attempts that share no state. |
+| Whether a planned change resets the directory | Always. Every owner would scan its pages and send them to every home, which is a million messages on 1,000 nodes, and all read copies would go. | The first attempt skips the reset if every node has finished its requests. Its stop has the same three rounds as before. |
+| Who publishes | Each node by itself, with a compare-and-swap on the number of images, as laptops did. Of 30 that publish at once, 29 would start again. | The leader, for all idle nodes in one commit. Their gates close before any lists its pages, so the manifests of a root need no order. |
+| Where the manifests are kept | One for each member, in the record. A node that rejoins would replace the manifest on which its adopters rely, and 1,000 entries would be sent with every version. | A short list of roots. One that covers every unmarked node replaces the others. |
+| Compaction | Rewrite the manifests with the cuts. The reader of a departed node's manifest and the page's owner would each copy the page, and pages that were rewritten since would be kept. | Compaction ignores them. They are roots of the sweep, and are replaced just before it. A manifest that is still accurate is kept, or else each sweep on full disks would cause the next. |
+| When an idle writer publishes | As soon as it has no dirty page. Clients that pass a page between nodes would then wait for a commit at each write. | After 5 s without a write fault, or 0.4 s if the node may vanish. |
