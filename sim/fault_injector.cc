@@ -187,10 +187,11 @@ void FaultInjector::cycle_power() {
 
 void FaultInjector::copy_member_files() {
   const double probability = draw_one_of(power_on_random_, {0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.3, 1.0});
-  // A copy cannot vouch for a lost disk, so copying an intact node beside one would need the operator's --without.
-  const std::set<NodeId>& lost_disks = lost_disks_.get_replaced_disks();
-  for (const NodeId node : operator_.list_installed_nodes()) {
-    if (draw_chance(power_on_random_, probability) && (lost_disks.empty() || lost_disks.contains(node))) {
+  // A copy may lack a seal, like a lost disk. If a disk can be lost, further copies would need --without.
+  const std::vector<NodeId> nodes = operator_.list_installed_nodes();
+  for (const NodeId node : nodes) {
+    const bool may_copy = expendable_nodes_.empty() || (nodes.size() > 2 && may_lose_disk(node));
+    if (draw_chance(power_on_random_, probability) && may_copy) {
       spdlog::info("sim: replacing the member file of node {} by a copy", node);
       count_probe<"sim.member_file_copied">();
       SimulatedMemberFile& file = cluster_.get_machine(node).member_file;

@@ -20,7 +20,6 @@ class LostDiskCounter {
   void record_recovery(const ClusterRecord& record);
 
   bool can_lose_disk(NodeId node) const;
-  const std::set<NodeId>& get_replaced_disks() const { return replaced_disks_; }
 
  private:
   /// Every node that has been a holder since no migration was last pending.
