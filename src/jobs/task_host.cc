@@ -97,7 +97,8 @@ TaskHost::TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random
       });
   messenger_.serve<wire::ListOpenFilesRequestT>(
       [this](NodeId /*home*/, const auto& request) -> Future<wire::ListOpenFilesReplyT> {
-        return groups_.contains(request.job_id) ? groups_.at(request.job_id)->list_open_files() : wire::ListOpenFilesReplyT();
+        return groups_.contains(request.job_id) ? groups_.at(request.job_id)->list_open_files()
+                                                : wire::ListOpenFilesReplyT();
       });
   messenger_.serve<wire::RollBackFilesRequestT>(
       [this](NodeId home, const auto& request) -> Future<wire::RollBackFilesReplyT> {
