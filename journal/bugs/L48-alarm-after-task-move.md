@@ -28,5 +28,5 @@ detaches missed logind's delay. The wait alone, with a stream that did not ask f
 
 **Second fix.** The step still began early if a detach, a stop point or scarce credit ended the stream, or after one deadline. Now the old host
 delegates every batch that it gives up to the new host, which fetches copies from wherever the pages are, and the job waits for both. A leaving node
-delegates only after its flush, so H370 stays fixed. The wait has no limit but the stream's end. A new host without free frames gives up, since its task
+delegates at the stop point of its departure, or 500 ms after its flush, so H370 stays fixed. Delegating at once made that stop 0.7 s instead of 0.03 s. The wait has no limit but the stream's end. A new host without free frames gives up, since its task
 pages in every step anyway. `AlarmAfterADetachThatCutAStreamShortFindsTheJobAtABoundary` tests it.

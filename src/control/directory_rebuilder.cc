@@ -98,6 +98,7 @@ Future<> DirectoryRebuilder::reassign(wire::ReassignRequestT request) {
   Space& space = participant_.get_space();
   if (contains_node(request.departing_nodes, messenger_.get_self())) {
     co_await space.get_writeback().flush_all();
+    co_await space.get_streamer().delegate_withheld_batches();
   }
   co_await participant_.check_stopped(request.epoch, StopLevel::kAllStopped);
   if (space.get_directory_epoch() != request.directory_epoch) {

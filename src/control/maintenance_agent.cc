@@ -180,7 +180,11 @@ Future<> MaintenanceAgent::drain(NodeId leader, wire::DrainRequestT request) {
   participant_.get_space().get_streamer().deprioritize_streams();
   co_await participant_.get_space().get_access().wait_until_stopped();
   co_await participant_.get_space().get_writeback().flush_all();
-  co_await participant_.get_space().get_streamer().delegate_withheld_batches();
+  // The stop point of the departure usually follows at once and delegates the batches. It would wait for open ones.
+  constexpr Duration kDelegationDelay = 500ms;
+  sleep_for(clock_, kDelegationDelay).then(guard([this](const Result<>& /*result*/) {
+    participant_.get_space().get_streamer().delegate_withheld_batches().detach();
+  }));
   co_return co_await std::move(syncing);
 }
 
