@@ -7,7 +7,6 @@
 
 #include "base/probe.h"
 #include "control/cut_format.h"
-#include "control/manifest_packing.h"
 #include "control/quorum.h"
 
 namespace floe {
@@ -49,6 +48,24 @@ std::vector<Extent> take_extents(std::span<const Extent>& extents, uint64_t page
     count += taken_extents.emplace_back(extents.front()).page_count();
   }
   return taken_extents;
+}
+
+struct ManifestTotals {
+  OwnershipChecksum owned;
+  OwnershipChecksum directory;
+  std::vector<wire::Location> stripes;
+};
+
+Future<ManifestTotals> add_manifest(ComputePool& compute, ManifestTotals totals, wire::ManifestT manifest,
+                                    NodeId saved_by) {
+  const size_t size = std::span(manifest.owned).size_bytes() + std::span(manifest.directory).size_bytes();
+  return compute.run_if_large<ManifestTotals>(
+      size, [totals = std::move(totals), manifest = std::move(manifest), saved_by]() mutable -> Result<ManifestTotals> {
+        totals.owned.add(manifest.owned, saved_by);
+        totals.directory.add(manifest.directory);
+        std::ranges::copy(list_stripes(manifest.owned), std::back_inserter(totals.stripes));
+        return std::move(totals);
+      });
 }
 
 void add_health(wire::VerifyManifestsReplyT& reply, const Result<StripeHealth>& result) {
@@ -182,12 +199,8 @@ Future<wire::FlushReplyT> CutAgent::flush(Future<FlushedPages> pages, std::vecto
   wire::ManifestT manifest{.owned = std::move(flushed.extents),
                            .directory = std::move(directory),
                            .jobs = {snapshot.begin(), snapshot.end()}};
-  if (is_fragmented(manifest)) {
-    count_probe<"control.manifest_packed">();
-    pack_extents(manifest);
-  }
   if (manifest != wire::ManifestT()) {
-    wire::BlobT blob = co_await participant_.get_store().write_blob(wire::serialize(manifest));
+    wire::BlobT blob = co_await write_manifest(participant_.get_store(), std::move(manifest));
     reply.manifest = std::make_unique<wire::BlobT>(std::move(blob));
   }
   reply.has_damaged_fragments = participant_.get_store().has_damaged_fragments();
@@ -251,21 +264,19 @@ Future<> CutAgent::restore_pages(NodeId saved_by, std::vector<wire::OwnedExtent>
 Future<wire::VerifyManifestsReplyT> CutAgent::verify_manifests(wire::VerifyManifestsRequestT request) {
   wire::VerifyManifestsReplyT reply;
   reply.redundancy = std::numeric_limits<int>::max();
-  OwnershipChecksum owned;
-  OwnershipChecksum directory;
-  std::vector<wire::Location> stripes;
+  ManifestTotals totals;
   const std::shared_ptr<void> read_permit = participant_.get_store().permit_reads(request.former_holders);
   for (const auto& reference : request.manifests) {
-    const Result<wire::ManifestT> manifest = co_await read_manifest(participant_.get_store(), *reference).as_result();
+    Result<wire::ManifestT> manifest = co_await read_manifest(participant_.get_store(), *reference).as_result();
     if (!manifest) {
       add_health(reply, manifest.error());
       continue;
     }
-    owned.add(manifest->owned, reference->node);
-    directory.add(manifest->directory);
-    std::ranges::copy(reference->blob->stripes, std::back_inserter(stripes));
-    std::ranges::copy(list_stripes(manifest->owned), std::back_inserter(stripes));
+    std::ranges::copy(reference->blob->stripes, std::back_inserter(totals.stripes));
+    totals = co_await add_manifest(participant_.get_store().get_compute(), std::move(totals), *std::move(manifest),
+                                   reference->node);
   }
+  const std::vector<wire::Location>& stripes = totals.stripes;
 
   Store& store = participant_.get_store();
   store.retry_silent_holders();
@@ -284,7 +295,7 @@ Future<wire::VerifyManifestsReplyT> CutAgent::verify_manifests(wire::VerifyManif
     add_health(reply, health);
   }
   reply.stripe_count = stripes.size();
-  reply.ownership = std::make_unique<wire::OwnershipSummaryT>(make_summary(owned, directory));
+  reply.ownership = std::make_unique<wire::OwnershipSummaryT>(make_summary(totals.owned, totals.directory));
   co_return std::move(reply);
 }
 

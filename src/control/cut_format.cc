@@ -5,6 +5,7 @@
 #include <array>
 #include <cstring>
 
+#include "base/probe.h"
 #include "coherence/extents.h"
 #include "control/manifest_packing.h"
 #include "control/record_validation.h"
@@ -80,11 +81,31 @@ Future<wire::ManifestT> read_manifest(Store& store, wire::ManifestReferenceT ref
     co_return make_error(bytes.error().code, "the manifest of node {} is unreadable: {}", reference.node,
                          bytes.error().message);
   }
-  wire::ManifestT manifest = co_await wire::deserialize<wire::ManifestT>(bytes->span());
-  co_await unpack_extents(manifest);
-  co_await validate_extents(manifest.owned);
-  co_await validate_extents(manifest.directory);
-  co_return std::move(manifest);
+  Function<Result<wire::ManifestT>()> decode = [bytes = *bytes]() -> Result<wire::ManifestT> {
+    Result<wire::ManifestT> manifest = wire::deserialize<wire::ManifestT>(bytes.span());
+    FLOE_RETURN_IF_ERROR(manifest);
+    FLOE_RETURN_IF_ERROR(unpack_extents(*manifest));
+    FLOE_RETURN_IF_ERROR(validate_extents(manifest->owned));
+    FLOE_RETURN_IF_ERROR(validate_extents(manifest->directory));
+    return manifest;
+  };
+  co_return co_await store.get_compute().run_if_large<wire::ManifestT>(bytes->size(), std::move(decode));
+}
+
+Future<wire::BlobT> write_manifest(Store& store, wire::ManifestT manifest) {
+  const bool must_pack = is_fragmented(manifest);
+  if (must_pack) {
+    count_probe<"control.manifest_packed">();
+  }
+  const size_t size = std::span(manifest.owned).size_bytes() + std::span(manifest.directory).size_bytes();
+  Function<Result<Buffer>()> encode = [manifest = std::move(manifest), must_pack]() mutable -> Result<Buffer> {
+    if (must_pack) {
+      pack_extents(manifest);
+    }
+    return wire::serialize(manifest);
+  };
+  Buffer bytes = co_await store.get_compute().run_if_large<Buffer>(size, std::move(encode));
+  co_return co_await store.write_blob(std::move(bytes));
 }
 
 }  // namespace floe

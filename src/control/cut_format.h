@@ -21,5 +21,7 @@ Result<wire::SealT> decode_seal(const Buffer& bytes);
 
 Future<wire::CutRootT> read_cut_root(Store& store, wire::BlobT blob);
 Future<wire::ManifestT> read_manifest(Store& store, wire::ManifestReferenceT reference);
+/// Packs the extents if they are fragmented.
+Future<wire::BlobT> write_manifest(Store& store, wire::ManifestT manifest);
 
 }  // namespace floe

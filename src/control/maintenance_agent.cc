@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "control/cut_format.h"
-#include "control/manifest_packing.h"
 #include "wire/drain_rate.fbs.h"
 
 namespace floe {
@@ -71,8 +70,14 @@ Future<wire::MarkReplyT> MaintenanceAgent::mark(wire::MarkRequestT request) {
     std::ranges::copy(reference->blob->stripes, std::back_inserter(stripes));
     std::ranges::copy(manifest.owned, std::back_inserter(extents));
   }
+  const size_t size = std::span(extents).size_bytes();
+  Function<Result<std::vector<StoredRun>>()> list_runs = [extents = std::move(extents)]() mutable {
+    return list_stored_runs(std::move(extents));
+  };
+  const std::vector<StoredRun> runs =
+      co_await participant_.get_store().get_compute().run_if_large<std::vector<StoredRun>>(size, std::move(list_runs));
   wire::MarkReplyT reply;
-  for (const StoredRun& run : list_stored_runs(std::move(extents))) {
+  for (const StoredRun& run : runs) {
     if (reply.usage.empty() || reply.usage.back().stripe().stripe() != run.first.stripe()) {
       reply.usage.emplace_back(stripes.emplace_back(store::get_stripe_start(run.first)), 0, 0);
       reply.stored_block_count += run.first.stripe_page_count();
@@ -159,10 +164,7 @@ Future<wire::CompactReplyT> MaintenanceAgent::compact_stripes(wire::CompactReque
   for (size_t index = 0; index < manifests.size(); ++index) {
     wire::BlobT blob = *request.manifests[index]->blob;
     if (wire::ManifestT& manifest = manifests[index]; relocations.update_extents(manifest.owned)) {
-      if (is_fragmented(manifest)) {
-        pack_extents(manifest);
-      }
-      blob = co_await store.write_blob(wire::serialize(manifest));
+      blob = co_await write_manifest(store, std::move(manifest));
     }
     reply.manifests.push_back(std::make_unique<wire::BlobT>(std::move(blob)));
   }

@@ -3,7 +3,6 @@
 #include "base/async_background.h"
 #include "control/cut_format.h"
 #include "control/directory_rebuilder.h"
-#include "control/manifest_packing.h"
 #include "control/timing.h"
 
 namespace floe {
@@ -92,10 +91,7 @@ Future<wire::StoreManifestReplyT> ManifestAgent::store_manifest(wire::StoreManif
       co_return std::move(reply);
     }
   }
-  if (is_fragmented(manifest)) {
-    pack_extents(manifest);
-  }
-  wire::BlobT blob = co_await store.write_blob(wire::serialize(manifest));
+  wire::BlobT blob = co_await write_manifest(store, std::move(manifest));
   reply.manifest = std::make_unique<wire::ManifestReferenceT>();
   reply.manifest->node = options_.id;
   reply.manifest->blob = std::make_unique<wire::BlobT>(std::move(blob));

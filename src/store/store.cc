@@ -54,6 +54,7 @@ struct Store::Components {
   Components(wire::Router& router, Random& random, ComputePool& compute, FragmentStorage& storage,
              Generation generation)
       : network(router.get_network()),
+        compute(compute),
         messenger(router, generation),
         client(router),
         writer(client, router, random, compute, placement, storage, generation),
@@ -65,6 +66,7 @@ struct Store::Components {
         scrubber(messenger, client, placement, storage, collector, migrator, service) {}
 
   Network& network;
+  ComputePool& compute;
   store::Placement placement;
   wire::Messenger messenger;
   store::HolderClient client;
@@ -82,6 +84,8 @@ Store::Store(wire::Router& router, Random& random, ComputePool& compute, Fragmen
     : components_(std::make_unique<Components>(router, random, compute, storage, generation)) {}
 
 Store::~Store() = default;
+
+ComputePool& Store::get_compute() const { return components_->compute; }
 
 void Store::set_placement(const wire::PlacementMapT& map) {
   if (map.version <= components_->placement.version) {

@@ -48,6 +48,8 @@ class Store : public PageStore, public AsyncScope {
   /// Fails the open calls to `holders`, which have restarted. A new process answers pings, but none of those calls.
   void cancel_calls(const std::vector<NodeId>& holders);
 
+  ComputePool& get_compute() const;
+
   uint32_t get_stripe_capacity() const override;
   void set_pending_page_count(uint64_t page_count) override;
   Future<> wait_for_write_capacity() override;
