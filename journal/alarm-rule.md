@@ -41,3 +41,6 @@ The margin stays a fifth of the time, for the sync of the tasks' files and for a
 - The leader's flush budget had replaced a node's own deadline, so a laptop's limit ignored its battery. A shorter deadline of the node now counts.
 - `BoundaryOracle` first failed a freeze of 95 ms that committed after 36 ms. A flush is predicted from reports that are a heartbeat period old,
   so the oracle's resolution is now that period. It also lacked the deadline of an outage that joins a running freeze, and now reads the UPS.
+- Two of 2,048 seeds then failed it, and the product was right in both. In one, two nodes took the battery for drained by earlier outages and reported
+  1 s, so the oracle now also reads the runtime that each node reports. In the other, a flush of 0.15 s on disks with 40 ms syncs had a deadline of 1 s.
+  The rule lets a flush run at half speed, so the oracle now counts the measured flush twice.

@@ -18,9 +18,13 @@ void BoundaryOracle::add_request(Duration timeout, std::weak_ptr<void> token) {
       {.halfway_time = world_.scheduler.now() + timeout / 2 - get_heartbeat_period(1), .token = std::move(token)});
 }
 
-void BoundaryOracle::record_capture(Participant& participant) {
+void BoundaryOracle::record_capture(Participant& participant, Duration ups_runtime) {
+  if (participant.get_directive().is_freezing && ups_runtime != kForever) {
+    add_request(ups_runtime, {});
+  }
   if (participant.get_directive().is_freezing && participant.get_jobs().capture_jobs(0).has_unheld_job) {
     mid_step_point_ = {participant.get_generation(), participant.get_directive().epoch};
+    mid_step_capture_time_ = world_.scheduler.now();
   }
 }
 
@@ -46,8 +50,9 @@ void BoundaryOracle::handle_commit(const ClusterRecord& record) {
     return;
   }
   count_probe<"sim.mid_step_freeze_checked">();
+  const Duration flush_time = world_.scheduler.now() - mid_step_capture_time_;
   const Duration early_time =
-      std::ranges::min(requests_, {}, &Request::halfway_time).halfway_time - world_.scheduler.now();
+      std::ranges::min(requests_, {}, &Request::halfway_time).halfway_time - world_.scheduler.now() - flush_time;
   FLOE_CHECK(early_time <= 0s, "freeze {} saved a job inside a step, {:.3f} s before half of its time had passed",
              cut->id, to_seconds(early_time));
 }

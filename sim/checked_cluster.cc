@@ -50,7 +50,7 @@ void CheckedCluster::detect_capture(NodeId node) {
     return;
   }
   if (Participant* participant = find_participant(node)) {
-    boundaries_.record_capture(*participant);
+    boundaries_.record_capture(*participant, get_record().is_power_freeze ? get_ups_runtime(node) : kForever);
     cuts_.record_capture(participant->get_generation(), participant->get_directive().epoch);
   }
 }

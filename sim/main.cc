@@ -51,6 +51,7 @@ constexpr auto kScriptedProbes = std::to_array<std::string_view>({
     "control.lineage_superseded",
     "control.old_record_replaced",
     "control.older_leader_refused",
+    "control.readmitted_disks_verified",
     "control.reassignment_abandoned",
     "control.reassignment_recovered",
     "control.superseded_restore_resumed",

@@ -39,6 +39,7 @@ class SimulatedCluster::NodeProcess : public AsyncScope {
   uint64_t get_detached_process_id() const { return node_.get_detached_process_id(); }
   Participant* find_participant() { return node_.find_participant(); }
   const Replica& get_replica() const { return node_.get_replica(); }
+  Duration get_ups_runtime() { return node_.get_ups_runtime(); }
 
   Future<Packet> call(const Connection& connection, Packet request) {
     const uint64_t request_id = ++last_request_id_;
@@ -119,6 +120,8 @@ Participant* SimulatedCluster::find_participant(NodeId node) {
   const auto process = processes_.find(node);
   return process == processes_.end() ? nullptr : process->second->find_participant();
 }
+
+Duration SimulatedCluster::get_ups_runtime(NodeId node) { return processes_.at(node)->get_ups_runtime(); }
 
 const Replica& SimulatedCluster::get_replica(NodeId node) const { return processes_.at(node)->get_replica(); }
 

@@ -78,6 +78,7 @@ class SimulatedCluster : public AsyncScope {
   bool is_running(NodeId node) const { return processes_.contains(node); }
   /// Null if the node has no process or takes part in no generation.
   Participant* find_participant(NodeId node);
+  Duration get_ups_runtime(NodeId node);
   /// Whether the node has a process that knows that it is detached. One that is still joining does not.
   bool has_detached(NodeId node) const { return is_running(node) && get_replica(node).has_detached(); }
   /// `node` is running.

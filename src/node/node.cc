@@ -139,6 +139,17 @@ class Node::Components : public AsyncScope {
     }
   }
 
+  Duration get_ups_runtime() {
+    wire::PowerReportT report;
+    if (ups_) {
+      ups_->add_reports(report);
+    }
+    Duration runtime = kForever;
+    for (const auto& ups : report.ups) {
+      runtime = std::min(runtime, from_seconds(ups->remaining_seconds));
+    }
+    return runtime;
+  }
   Participant* find_participant() { return generation_ ? &generation_->participant : nullptr; }
   const Replica& get_replica() const { return replica_; }
 
@@ -428,6 +439,8 @@ void Node::handle_client_request(ClientId client, const Packet& request, wire::C
 }
 
 void Node::handle_client_closed(ClientId client) { components_->handle_client_closed(client); }
+
+Duration Node::get_ups_runtime() { return components_->get_ups_runtime(); }
 
 Participant* Node::find_participant() { return components_->find_participant(); }
 

@@ -41,6 +41,8 @@ class Node {
   Participant* find_participant();
   /// For checks of invariants.
   const Replica& get_replica() const;
+  /// For checks of invariants: the least runtime that this node reports for a UPS, or kForever.
+  Duration get_ups_runtime();
 
  private:
   class Components;
