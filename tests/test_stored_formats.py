@@ -94,7 +94,7 @@ def test_record_with_a_handover_image_and_a_leaving_node_restores(cluster):
     install_fixture(cluster, "handover-image", wiped_nodes=(), node_count=5)
     status = cluster.power_on()
     assert status["last_cut"] == 1
-    assert [node["state"] for node in status["nodes"]] == ["active"] * 5
+    assert [node["state"] for node in status["nodes"]] == ["active"] * 4 + ["detached"]
 
     # The adopters of the dropped node's pages must ignore the image, whose writes the restore has discarded.
     cluster.kill_nodes(max(status["nodes"], key=lambda node: node["owned_pages"])["id"])
