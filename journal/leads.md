@@ -11,4 +11,4 @@ Testers and developers (all models) saw each of these, but none is diagnosed or 
 | Task files | Diskless persistent NetCDF files and `_pyio` files can miss a cut. Mixed non-advancing writes and reads of a Fortran stream gave different files with step boundaries. After an upgrade, a paused job's intact append-only file got the warning that records may repeat. |
 | Clients | By reading: `snapshot.read((3, 10))` of a (3, 100) region returns elements of the first row. The children of a paused task survive `floe cancel`. |
 | Model | `models/formation.pml` has three nodes and no controllers, so it lacks the rules for racks ([L258 and L320](bugs/README.md)). |
-| Freeze | A writer that has not yet sent a stripe to a holder with a slow link learns of it during the flush. With other stripe ids, the freeze of `QueuedGrantsTest.RequestersLinkIsFreeForTheFreeze/1` takes 4.9 s instead of 2.8 s, of a deadline of 10 s. |
+| View change | A node that reaches the leader but no other node for good stalls a view change, and with it an alarm's freeze. The simulator drew this by accident when two partitions overlapped. |

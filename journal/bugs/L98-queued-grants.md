@@ -10,7 +10,8 @@ the alarm. No freeze completed in 20 s on links of 10 MB/s.
 **Fix.** `GrantWindow` estimates the bytes of an owner's grants that wait for its link, from the link's rate and from receipts. Above
 200 ms, a grant has only the page that is needed. No request waits, so a stop point and other nodes' faults get through.
 Such a grant also pauses its reader's prefetches, which would otherwise continue in many short requests. A requester bounds its
-prefetches by its own link, which may be the slower one.
+prefetches by its own link, which may be the slower one. While that link is full, a write demands 8 pages instead of a whole run. Without this,
+eight writing threads kept 1 s of grants queued on a link of 4 MB/s, and the freeze took 4.7 to 4.9 s in four of five seeds; with it, 3.5 s in the test's seed.
 
 **Rejected.** A queue of requests at the owner: a stop point would have to refuse them, and a fault would wait behind prefetches.
 

@@ -66,7 +66,11 @@ void PageAccess::acquire(std::shared_ptr<AccessRequest> request) {
       }
       return add_stopped_request(std::move(request));
     }
-    if (const Blocker blocker = advance(window, access, Urgency::kDemand); blocker != Blocker::kNone) {
+    // Each calling thread would otherwise add a whole run to the grants that a stop point must await.
+    constexpr uint64_t kCongestedRunPageCount = 8;
+    const bool is_congested = access == Access::kWrite && entry.role == Role::kNone && is_link_full();
+    const PageRun run{page, is_congested ? std::min(window.count, kCongestedRunPageCount) : window.count};
+    if (const Blocker blocker = advance(run, access, Urgency::kDemand); blocker != Blocker::kNone) {
       const bool is_stall = is_client_write && (blocker == Blocker::kDirtyCredit || blocker == Blocker::kFrames);
       const StallMeter::Stall stall = is_stall ? pages_.write_stalls.begin_stall() : nullptr;
       return pages_.wait(blocker, page, [this, request = std::move(request), stall] { acquire(request); });
