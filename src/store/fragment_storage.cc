@@ -137,8 +137,10 @@ void FragmentStorage::reserve_free_space(double fraction) {
 
 void FragmentStorage::reserve_from_migrations(uint64_t flush_bytes, uint64_t credit_bytes) {
   const auto fill_limit = static_cast<uint64_t>(kMaxFillFraction * static_cast<double>(get_capacity_bytes()));
-  migration_reserved_bytes_ =
-      std::max(flush_bytes, std::min(credit_bytes, subtract_saturating(fill_limit, used_bytes_)));
+  // The manifests and the root of a cut are padded to whole pages, and each has a batch header.
+  constexpr uint64_t kFlushPaddingBytes = 32 * kPageSize;
+  migration_reserved_bytes_ = std::max(flush_bytes == 0 ? 0 : flush_bytes + kFlushPaddingBytes,
+                                       std::min(credit_bytes, subtract_saturating(fill_limit, used_bytes_)));
   // Writers avoid a holder that reports no room, so it may have no fragment to refuse.
   constexpr uint64_t kMinFlushFreeBytes = uint64_t{4} << 20;
   if (is_reservation_open_ && get_total_bytes() < size_limit_ &&

@@ -184,6 +184,23 @@ TEST_F(FragmentStorageTest, FullDiskRefusesAppendsAndIsCompacted) {
   }
 }
 
+TEST_F(FragmentStorageTest, MigrationLeavesWholePagesForASmallManifest) {
+  using Source = FragmentStorage::Source;
+  const auto append_page = [this](uint32_t sequence, Source source) {
+    const wire::FragmentId id = make_fragment_id({make_stripe_id(5, NodeId{0}, sequence), 1, 1, 0}, 1, 0);
+    return scheduler.run_until_ready(
+        storage->append_fragment(id, add_checksums(id, make_random_bytes(kPageSize, sequence)), 1, source));
+  };
+  storage->reserve_from_migrations(3000, 0);
+  uint32_t sequence = 0;
+  while (append_page(sequence, Source::kMigration)) {
+    ++sequence;
+  }
+  storage->set_reservation_open(true);
+  EXPECT_TRUE(append_page(sequence, Source::kNewStripe));      // The manifest.
+  EXPECT_TRUE(append_page(sequence + 1, Source::kNewStripe));  // The root.
+}
+
 TEST_F(FragmentStorageTest, SegmentsGrowOnceAFullFileSystemHasSpace) {
   const uint64_t capacity = std::exchange(disk.get_options().capacity, kFragmentSize);
   ASSERT_TRUE(reopen_storage());
