@@ -27,3 +27,17 @@ drop's sequence, which needs nothing from the previous attempt. [The control pla
 | Where the manifests are kept | One for each member, in the record. A node that rejoins would replace the manifest on which its adopters rely, and 1,000 entries would be sent with every version. | A short list of roots. One that covers every unmarked node replaces the others. |
 | Compaction | Rewrite the manifests with the cuts. The reader of a departed node's manifest and the page's owner would each copy the page, and pages that were rewritten since would be kept. | Compaction ignores them. They are roots of the sweep, and are replaced just before it. A manifest that is still accurate is kept, or else each sweep on full disks would cause the next. |
 | When an idle writer publishes | As soon as it has no dirty page. Clients that pass a page between nodes would then wait for a commit at each write. | After 5 s without a write fault, or 0.4 s if the node may vanish. |
+
+## What the first runs found
+
+| Failure | Cause | Fix |
+|---|---|---|
+| A laptop with a dead peer kept its mark for 2 s. | It announced its idleness only in a report, and a round of heartbeats waits for a silent node. | A battery node requests its publication. |
+| A detach missed its deadline on a saturated link. | The publication of idle writers held the turn, and the detach's own followed its preparation. | The former has the lowest priority, and the latter runs beside the preparation. |
+| An attempt never readmitted a restarted node. | A second drop was waiting for its turn, and had the broadcasts bypass that node. | A node that is being readmitted is not bypassed. |
+| Two deaths failed a freeze after a third node rebooted while joining. | That node became a holder before it had a seal, so its disk counted as lost. | A node becomes a holder once it has answered after the publication of its join. |
+| A freeze on full disks could not store its manifest. | A migration left room for the manifest's bytes, but not for whole pages and batch headers. | It leaves 32 more pages. |
+| Nodes that had "died" stalled the view change. | The simulator's repair of an overlapping partition restored some of their links. | A death blocks the lanes, which no partition does. |
+
+The change added 1,140 lines to `src` and deleted 1,046, so it did not make the control plane smaller: the publication of idle writers costs
+about as much as the hand-over images and the second procedure saved.

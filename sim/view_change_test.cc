@@ -117,6 +117,17 @@ TEST_F(DeathDuringReassignment, SilentWriterStallsItUntilItReturns) {
   EXPECT_EQ(get_probe_count("control.unchanged_node_dropped"), 0);
 }
 
+TEST_F(OutageTest, NodeThatRebootsBeforeItSealsItsJoinCostsNoRedundancy) {
+  const std::vector<NodeId> victims = {NodeId{5}, NodeId{6}};
+  start_with_unsaved_writes(victims);
+  const NodeId new_node = cluster->add_checked_node();
+  cluster->start(new_node);
+  ASSERT_TRUE(wait_until([&] { return contains_node(list_participants(cluster->get_record()), new_node); }));
+  reboot_nodes({new_node});
+  run_for(100ms);
+  expect_freeze_without(victims);
+}
+
 TEST_F(OutageTest, DetachKeepsTheReadCopiesOfOwnersThatStay) {
   start_with_unsaved_writes({kNode3});
   const uint64_t resident_count = get_space(kNode3).get_resident_count();

@@ -111,9 +111,18 @@ Future<bool> Rebalancer::plan_stripes() {
     co_return co_await regroup_holders();
   }
   AsyncMutex::Lock lock = co_await reclaimer_.get_placement_mutex().lock();
-  // A silent node that became a holder could no longer be dropped as a reader.
-  const auto is_new_holder = [this](NodeId node) { return !depends_on_node(*context_.get_record().placement, node); };
-  if (std::ranges::any_of(context_.monitor.select_unreachable(list_holders(context_.get_record())), is_new_holder)) {
+  // A new holder that is silent, or that restarted before it sealed its join, would count as a lost disk.
+  const auto list_new_holders = [this] {
+    std::vector<NodeId> nodes = list_holders(context_.get_record());
+    std::erase_if(nodes, [this](NodeId node) { return depends_on_node(*context_.get_record().placement, node); });
+    return nodes;
+  };
+  const std::vector<NodeId> new_holders = list_new_holders();
+  if (!new_holders.empty() && are_healthy(new_holders)) {
+    co_await context_.broadcaster.publish();
+    co_await context_.monitor.poll(kAnswerTimeout);
+  }
+  if (!are_healthy(new_holders) || list_new_holders() != new_holders) {
     lock.reset();
     co_return co_await retry_after_reports();
   }
