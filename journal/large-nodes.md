@@ -34,11 +34,11 @@ delay in ms, and in parentheses the most processor time that the event loop used
 | Pages | Freeze | Restore | Detach | Deletion |
 |---|---|---|---|---|
 | 32 GiB, 1 client | 17 (5) | 11 (11) | 38 (33) | |
-| 32 GiB, 64 clients | 43 (4) | 24 (15) | | |
+| 32 GiB, 64 clients | 43 (4) | 24 (15) | 113 (101) | |
 | 8 GiB, every third page, with manifests on the event loop | 950 (924) | 1,092 (1,086) | 698 (688) | 571 (569) |
 | 8 GiB, every third page | 55 (31) | 183 (170) | 32 (30) | 137 (136) |
 
-The first two rows precede the move of manifests to the compute pool. Slices alone did not suffice for scattered pages: stack samples
+The first two rows, except the 113, precede the move of manifests to the compute pool. Slices alone did not suffice for scattered pages: stack samples
 showed the sort in `pack_extents`, the decoding, and the checksums of `verify_manifests`. The simulator charges nothing for those.
 It did find that freeing scattered frames run by run unpacked and packed a block for each page.
 
@@ -49,6 +49,6 @@ With 32 GiB of scattered pages, the last row suggests that a restore and a delet
 - A home handles one slice from each sender, however many senders there are.
 
 ## The reader that got no answer after a power-on
-Not reproduced, and not diagnosed. On 36616be, at load averages near 100: 70 runs of the original case, and 39 runs of 6 power-ons with 12
+Not reproduced, and not diagnosed. On 36616be, at load averages near 100: 73 runs of the original case, and 42 runs of 6 power-ons with 12
 readers each, which start while the dropped node rejoins. In the simulator, with slices: 264 seeds of `ReaderAfterPowerOn`, which pauses
-nodes for up to 1.5 s. The original rate was 2 in 174, so 70 clean runs of that case exclude little.
+nodes for up to 1.5 s. The original rate was 2 in 174, so 73 clean runs of that case exclude little.
