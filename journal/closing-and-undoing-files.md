@@ -51,6 +51,8 @@ that shows it before its first record, so the binding asks each unit.
 - A cut that cannot end a process lacks its buffers, which the flush after each step had saved. The job is paused in that cut. Ending the processes
   of a restartable job after every step would be exact, but would cost each step a start for a rare event. Pausing for any open file would stop jobs whose logs are complete.
 - A cut inside a step undoes nothing. The repeated step may skip work whose result is in the space, so neither the size at the step's start nor that at the cut is right.
+- A freeze whose time ends while a process is exiting pauses the job too, although that exit usually completes. Simulator seeds 253 and 386 have
+  that case. Not built: proving at the restore that the exit and its sync had finished.
 - Empty files are not logged. They have no record, and programs use them as markers.
 - `--append-file` stays for files that several jobs share, and for the cuts of earlier releases.
 

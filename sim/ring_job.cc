@@ -30,17 +30,22 @@ wire::RunJobRequestT RingJob::make_request() const {
 }
 
 void RingJob::check_file(const wire::JobSummaryT& job) const {
-  if (!options_.has_file || !job.untruncated_files.empty()) {
+  const bool is_named = !job.untruncated_files.empty();
+  if (!options_.has_file || (is_named && may_lack_records_)) {
     return;
   }
   count_probe<"sim.task_file_checked">();
   std::vector<uint64_t> record_counts(options_.task_count);
   for (const auto& [task_index, step_index] : files_.get_records(job.id)) {
+    if (is_named && step_index < record_counts[task_index]) {
+      continue;
+    }
     FLOE_CHECK(step_index == record_counts[task_index]++, "record {} of task {} in its file is that of step {}",
                record_counts[task_index] - 1, task_index, step_index);
   }
-  FLOE_CHECK(std::ranges::min(record_counts) == job.step_index + 1, "a task has {} records in its file after step {}",
-             std::ranges::min(record_counts), job.step_index);
+  FLOE_CHECK(std::ranges::min(record_counts) == job.step_index + 1 ||
+                 (is_named && std::ranges::min(record_counts) > job.step_index),
+             "a task has {} records in its file after step {}", std::ranges::min(record_counts), job.step_index);
 }
 
 Future<int> RingJob::run_program(SimulatedProcess& process, RingJob& job, SimulatedMachine& machine) {

@@ -45,8 +45,10 @@ class RingJob {
   uint64_t get_region_size() const { return get_scratch_offset(options_.has_scratch_page ? options_.task_count : 0); }
   /// The steps that tasks have finished, repeated ones included.
   uint64_t get_finished_step_count() const { return finished_step_count_; }
-  /// Aborts unless the file of the `job`, which is done, has each record once or is named in its status.
+  /// Aborts unless the file of the `job`, which is done, has each record once. If its status names the file, records
+  /// may repeat, but be missing only after `accept_missing_records`.
   void check_file(const wire::JobSummaryT& job) const;
+  void accept_missing_records() { may_lack_records_ = true; }
   /// Makes the job end with the step after the highest one that any task has begun.
   void finish() { last_step_index_ = highest_step_index_ + 1; }
 
@@ -68,6 +70,7 @@ class RingJob {
                                            TaskMemory memory);
 
   SimulatedTaskFiles& files_;
+  bool may_lack_records_ = false;
   MemoryOracle* oracle_;
   RingJobOptions options_;
   std::map<std::pair<Generation, uint64_t>, uint64_t> stored_values_;  ///< By generation and offset.

@@ -272,6 +272,13 @@ std::string Simulation::describe_job() {
       job.reason.find("inside different steps") != std::string::npos) {
     return "";  // A freeze has run out of time.
   }
+  if (job.state == wire::JobState::kPaused && job.reason.starts_with("the cut could not close")) {
+    FLOE_CHECK(!job.untruncated_files.empty(), "the status names no file of the paused job");
+    job_.accept_missing_records();  // A freeze has run out of time.
+    const wire::ControlJobRequestT resumption{.name = RingJob::kName, .action = wire::JobAction::kResume};
+    std::ignore = cluster_.run(operator_.call<wire::JobSummaryT>(resumption));
+    return "the job is paused";
+  }
   FLOE_CHECK(job.state == wire::JobState::kRunning || job.state == wire::JobState::kDone, "the job is {}: {}",
              EnumNameJobState(job.state), job.reason);
   if (job.state == wire::JobState::kDone) {

@@ -104,7 +104,8 @@ class SimulatedLauncher::ProcessHandle : public TaskProcess, public AsyncScope {
         process_ && process_->has_open_file() && !std::exchange(has_reported_file_, true) ? 1 : 0);
   }
   OpenFiles list_open_files() const override {
-    return {.paths = std::vector<std::string>(process_ && process_->has_open_file() ? 1 : 0, kFilePath)};
+    return process_ && process_->has_open_file() ? OpenFiles{.paths = {kFilePath}, .may_have_buffers = true}
+                                                 : OpenFiles();
   }
   uint64_t get_file_write_count() const override { return 0; }
   void kill() override { end_process({.signal = SIGKILL}); }

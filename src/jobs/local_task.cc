@@ -125,7 +125,7 @@ void LocalTask::set_file_version(FileVersion version) {
 
 OpenFiles LocalTask::list_open_files() const {
   if (stage_ == Stage::kRetired) {
-    return {.paths = closing_paths_, .may_have_buffers = !closing_paths_.empty()};
+    return closing_files_;
   }
   OpenFiles files = process_ && has_started_ && is_active() ? process_->list_open_files() : OpenFiles();
   if (files.paths.empty() && is_stepping() && has_open_dataset()) {
@@ -137,9 +137,9 @@ OpenFiles LocalTask::list_open_files() const {
 }
 
 void LocalTask::start_kill_timer() {
-  kill_timer_.start(closing_paths_.empty() ? kExitTimeout : kFileClosingTimeout,
+  kill_timer_.start(closing_files_.paths.empty() ? kExitTimeout : kFileClosingTimeout,
                     [this, write_count = process_->get_file_write_count()] {
-                      if (!closing_paths_.empty() && process_->get_file_write_count() != write_count &&
+                      if (!closing_files_.paths.empty() && process_->get_file_write_count() != write_count &&
                           ++timeout_count_ < kMaxTimeoutCount) {
                         return start_kill_timer();
                       }
@@ -156,7 +156,7 @@ void LocalTask::retire_process(bool must_kill) {
   if (must_kill && stage_ != Stage::kFailed) {
     process_->kill();
   } else {
-    closing_paths_ = list_open_files().paths;
+    closing_files_ = list_open_files();
     start_kill_timer();
   }
   stage_ = Stage::kRetired;
@@ -168,7 +168,7 @@ void LocalTask::retire_process(bool must_kill) {
 void LocalTask::report_exit(ExitStatus status) {
   report_file_events();
   for (const std::string& path :
-       status.signal != 0 || status.has_killed_filter ? closing_paths_ : std::vector<std::string>()) {
+       status.signal != 0 || status.has_killed_filter ? closing_files_.paths : std::vector<std::string>()) {
     reports_.push_event(index_, wire::TaskEventKind::kFileUnflushed, path);
   }
   // The next process of a stopped task starts its helpers again, but nothing replaces the data in a filter.

@@ -115,7 +115,7 @@ class LocalTask {
   /// Where a NetCDF dataset that has no descriptor is assumed to be.
   std::string working_directory_;
   /// The files that a retired process may not have closed yet.
-  std::vector<std::string> closing_paths_;
+  OpenFiles closing_files_;
   TimePoint done_time_;
   std::optional<Promise<>> start_reply_;
   std::optional<PendingJoin> join_;
