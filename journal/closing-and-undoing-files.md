@@ -53,6 +53,8 @@ that shows it before its first record, so the binding asks each unit.
 - A cut inside a step undoes nothing. The repeated step may skip work whose result is in the space, so neither the size at the step's start nor that at the cut is right.
 - A freeze whose time ends while a process is exiting pauses the job too, although that exit usually completes. Simulator seeds 253 and 386 have
   that case. Not built: proving at the restore that the exit and its sync had finished.
+- Sizes alone did not identify a file. An independent tester (a model) had a restore overwrite a hard link's other name, a file that a user had replaced with a shorter one, and
+  the files of a renamed directory. The logs now hold each file's inode number and birth time, and the size and time of its last change, and a file that has replaced the original is separated from its other links.
 - Empty files are not logged. They have no record, and programs use them as markers.
 - `--append-file` stays for files that several jobs share, and for the cuts of earlier releases.
 

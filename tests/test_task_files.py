@@ -61,7 +61,9 @@ def start_job_on_server(cluster, server, node=0):
 @pytest.mark.parametrize("command", ["checkpoint", "freeze"])
 def test_cut_syncs_open_files_and_those_that_children_have_closed(cluster, tmp_path, command):
     cluster.create(2, checkpoint_interval="off")
-    start_shell_job(cluster, f"exec 7>{tmp_path}/open; {WRITE_COMMAND} >&7; {WRITE_COMMAND} >{tmp_path}/closed")
+    writes = f"{WRITE_COMMAND} >&7; {WRITE_COMMAND} >{tmp_path}/closed"
+    # The process that follows a checkpoint must not write them again.
+    start_shell_job(cluster, f"exec 7>>{tmp_path}/open; test -e {tmp_path}/closed || ({writes})")
     report = cluster.run_json(command)
     assert [count_unwritten_pages(tmp_path / name) for name in ("open", "closed")] == [0, 0]
     assert report["unsynced_files"] == []

@@ -92,6 +92,50 @@ def test_file_that_another_program_has_appended_to_is_kept_and_named(cluster, jo
     assert str(jobs.directory / "log") in cluster.run("status").stdout
 
 
+@pytest.mark.parametrize("preparation, job_command, user_command, name, expected_text", [
+    ("echo 1990 > old; echo 1991 > new; ln old input", "ln -f new input", "true", "new", "1991"),
+    ("echo one > state", "echo two > new; mv new state", "ln state backup", "backup", "two"),
+    ("true", "seq 20 > result", "echo notes > new; mv new result", "result", "notes"),
+    ("true", "seq 20 > result", "echo notes > result", "result", "notes"),
+    ("true", "echo one > result", "echo two > result; touch -d '2 minutes' result", "result", "two"),
+    ("echo one > message", "rm message", "echo two > message", "message", "two"),
+    ("echo one > part", "cat part > report", "echo 2 >> report", "report", "one 2"),
+    ("mkdir a b; echo 1 > a/f; echo 2 > b/f", "rm -r a; mv b a; echo 3 >> a/f", "true", "a/f", "2 3"),
+], ids=["hard_link", "backup", "replaced", "shortened", "edited", "delivered", "copied", "directory"])
+def test_restore_keeps_bytes_that_the_job_has_not_written(
+        cluster, jobs, preparation, job_command, user_command, name, expected_text):
+    cluster.create(1, checkpoint_interval="off")
+    subprocess.run(preparation, shell=True, check=True, cwd=jobs.directory)
+    step = f"if exists('go'): os.unlink('go'); assert os.system({job_command!r}) == 0; open('ran', 'w').close()"
+    jobs.start_job("job", "--tasks=1", step=step)
+    cluster.run("checkpoint")
+    jobs.create_files("go")
+    jobs.wait_for_file("ran")
+    subprocess.run(user_command, shell=True, check=True, cwd=jobs.directory)
+    cluster.run("restore")
+    is_named = str(jobs.directory / name) in finish_job(cluster, jobs)["untruncated_files"]
+    assert (jobs.directory / name).read_text().split() == expected_text.split()
+    assert is_named == (name not in ["new", "backup"])
+
+
+@pytest.mark.parametrize("setup, opening, earlier_names", [
+    ("log = None", "log = log or open('log', 'w')", ["log.floe-1"]),
+    ("exists('log') and os.rename('log', 'old'); log = open('log', 'w')", "", ["old"]),
+    ("os.system('rm -f log'); log = open('log', 'a')", "", []),
+    ("log = open('log', 'x')", "", []),
+], ids=["lazy", "rotated", "removed", "exclusive"])
+def test_checkpoints_lose_no_record_of_a_program_that_restarts_its_log(cluster, jobs, setup, opening, earlier_names):
+    cluster.create(1, checkpoint_interval="off")
+    jobs.start_job("job", "--tasks=1", setup=setup, step=f"global log\n{opening}\nprint(task.step_index, file=log)")
+    for _ in range(3):
+        jobs.wait_for_progress("job")
+        cluster.run("checkpoint")
+    job = finish_job(cluster, jobs)
+    text = "".join((jobs.directory / name).read_text() for name in [*earlier_names, "log"])
+    assert text.split() == [str(index) for index in range(job["step_index"] + 1)]
+    assert job["untruncated_files"] == ([str(jobs.directory / "log")] if earlier_names else [])
+
+
 def test_cut_of_a_finished_job_gets_its_records_back(cluster, jobs):
     cluster.create(1, checkpoint_interval="off")
     jobs.start_job("job", "--tasks=1", step=APPEND_RECORD)

@@ -115,9 +115,9 @@ FileCall make_write(int descriptor, std::optional<uint64_t> offset, uint64_t siz
           .size = std::min(size, kMaxTransferSize)};
 }
 
-FileCall make_transfer(int descriptor, std::optional<uint64_t> offset, uint64_t size) {
-  FileCall call = make_write(descriptor, offset, size);
-  call.is_transfer = true;
+FileCall add_source(FileCall call, int descriptor, std::optional<uint64_t> offset) {
+  call.source_descriptor = descriptor;
+  call.source_offset = offset;
   return call;
 }
 
@@ -174,10 +174,12 @@ FileCall decode_arguments(int number, ArgumentReader& reader) {
       return make_write(descriptor, reader.get_number(3), reader.sum_segment_sizes(),
                         (reader.get_integer(5) & RWF_APPEND) != 0 ? O_APPEND : 0);
     case SYS_sendfile:
-      return make_transfer(descriptor, std::nullopt, reader.get_number(3));
+      return add_source(make_write(descriptor, std::nullopt, reader.get_number(3)), reader.get_integer(1),
+                        reader.read_offset(2));
     case SYS_splice:
     case SYS_copy_file_range:
-      return make_transfer(reader.get_integer(2), reader.read_offset(3), reader.get_number(4));
+      return add_source(make_write(reader.get_integer(2), reader.read_offset(3), reader.get_number(4)), descriptor,
+                        reader.read_offset(1));
     case SYS_fallocate:
       return decode_allocation(reader);
     case SYS_ftruncate:

@@ -37,8 +37,10 @@ struct FileCall {
   std::optional<uint64_t> offset;
   /// At least the bytes that are written or mapped. For kResize, the new size.
   uint64_t size = 0;
-  /// The bytes come from another descriptor. The kernel refuses that for a file with O_APPEND.
-  bool is_transfer = false;
+  /// The descriptor from which the bytes come, or -1. The kernel refuses such a write to a file with O_APPEND.
+  int source_descriptor = -1;
+  /// Absent if it uses that descriptor's position.
+  std::optional<uint64_t> source_offset;
 };
 
 class CallFilter {

@@ -50,7 +50,22 @@ FileDescriptor open_path(const FileDescriptor& directory, const std::string& nam
 }
 
 bool read_cached_status(const std::string& path, int flags, struct statx& status) {
-  return ::statx(AT_FDCWD, path.c_str(), flags | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_SIZE | STATX_INO, &status) == 0;
+  return ::statx(AT_FDCWD, path.c_str(), flags | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_SIZE | STATX_INO | STATX_BTIME,
+                 &status) == 0;
+}
+
+/// Returns how many bytes the write `call` can take from its source.
+uint64_t get_write_size(const FileCall& call) {
+  if (call.source_descriptor < 0) {
+    return call.size;
+  }
+  const std::string link = fmt::format("/proc/{}/fd/{}", call.thread_id, call.source_descriptor);
+  struct statx status {};
+  if (!read_cached_status(link, 0, status) || !S_ISREG(status.stx_mode) || status.stx_size == 0) {
+    return call.size;
+  }
+  const uint64_t offset = call.source_offset.value_or(read_descriptor_state(link).position);
+  return std::min<uint64_t>(call.size, status.stx_size - std::min<uint64_t>(status.stx_size, offset));
 }
 
 bool is_same_file(const std::string& path, const struct statx& expected) {
@@ -134,7 +149,7 @@ std::optional<FileCallHandler::File> FileCallHandler::find_open_file(const std::
     state_.path_by_inode.clear();
   }
   state_.path_by_inode[status.stx_ino] = path;
-  return File{std::move(path), status.stx_mode, status.stx_size};
+  return File{std::move(path), status.stx_mode, status.stx_size, compute_file_identity(status)};
 }
 
 std::optional<FileCallHandler::File> FileCallHandler::find_file(const PathArgument& path, bool follows_link) {
@@ -170,7 +185,7 @@ CallResult FileCallHandler::handle_call(const FileCall& call) {
     const std::optional<File> file =
         call.descriptor < 0 ? find_file(call.path, call.kind != Kind::kRemove)
                             : find_open_file(fmt::format("/proc/{}/fd/{}", call.thread_id, call.descriptor));
-    if (file && S_ISREG(file->mode)) {
+    if (file && (S_ISREG(file->mode) || (file->mode == 0 && call.kind == Kind::kRemove))) {
       handle_write(call, *file);
     }
   }
@@ -225,7 +240,10 @@ CallResult FileCallHandler::handle_open(const FileCall& call) {
       return {std::move(result)};
     }
   } else if ((call.flags & O_TRUNC) != 0) {
-    initial_files_.erase(file->path);  // The steps themselves replace it.
+    handle_step_truncation(*file);
+  }
+  if (was_continuable(file->path)) {
+    reopened_paths_.insert(file->path);
   }
   if (file->mode == 0) {
     get_log().note_creation(file->path);
@@ -241,33 +259,63 @@ FileDescriptor FileCallHandler::handle_initial_open(const FileCall& call, const 
   const bool is_fortran_open = may_be_fortran_open(call);
   const bool is_truncating = (call.flags & O_TRUNC) != 0;
   const bool can_continue = (call.flags & O_ACCMODE) == O_WRONLY && !is_fortran_open;
-  if (initial.is_replaced || (is_truncating && !can_continue && file.mode != 0)) {
+  if (file.mode == 0 && was_continuable(file.path) && !std::exchange(initial.has_lost_records, true)) {
+    state_.add_event(FileEventKind::kDamaged, file.path);
+  }
+  const bool is_exclusive = (call.flags & O_EXCL) != 0 && can_continue;
+  if (initial.is_replaced || initial.has_lost_records || is_exclusive ||
+      (is_truncating && !can_continue && file.mode != 0)) {
     mark_recreated(file.path);
   } else if (file.mode == 0 && (is_fortran_open || (is_truncating && !can_continue))) {
     const std::scoped_lock lock(state_.mutex);
     state_.untested_paths.insert(file.path);
   }
   initial.is_truncated |= is_truncating || initial.is_replaced;
-  if (!is_truncating) {
-    return {};
-  }
-  if (!has_earlier_records(file)) {
+  if (!is_truncating || !has_earlier_records(file)) {
     return {};
   }
   FileDescriptor continued(can_continue ? ::open(file.path.c_str(), (call.flags & ~(O_TRUNC | O_CREAT)) | O_CLOEXEC)
                                         : -1);
   const off_t size = ::lseek(continued.get(), 0, SEEK_END);
   if (size < 0) {
-    state_.add_event(FileEventKind::kDamaged, file.path);
+    keep_earlier_records(file);
     return {};
   }
   initial.continued_size = size;
   return continued;
 }
 
+// A step that opens its file once in each process erases the records of the last one, and would do so at each cut.
+void FileCallHandler::handle_step_truncation(const File& file) {
+  initial_files_.erase(file.path);
+  if (has_earlier_records(file) && !reopened_paths_.contains(file.path)) {
+    keep_earlier_records(file);
+    mark_recreated(file.path);
+  }
+  const std::scoped_lock lock(state_.mutex);
+  if (state_.step_truncated_paths.size() >= kMaxRememberedPathCount) {
+    state_.step_truncated_paths.clear();
+  }
+  state_.step_truncated_paths.insert(file.path);
+}
+
+bool FileCallHandler::was_continuable(const std::string& path) const {
+  return command_.files.is_resumed && std::ranges::binary_search(command_.files.continued_files, hash_bytes(path));
+}
+
 bool FileCallHandler::has_earlier_records(const File& file) const {
-  return command_.files.is_resumed && file.size > 0 &&
-         std::ranges::binary_search(command_.files.continued_files, hash_bytes(file.path));
+  return file.size > 0 && was_continuable(file.path);
+}
+
+void FileCallHandler::keep_earlier_records(const File& file) {
+  state_.add_event(FileEventKind::kDamaged, file.path);
+  std::error_code error = std::make_error_code(std::errc::file_exists);
+  for (uint64_t number = 1; error == std::errc::file_exists; ++number) {
+    fs::copy_file(file.path, fmt::format("{}.floe-{}", file.path, number), error);
+  }
+  if (error) {
+    spdlog::warn("cannot copy {}, which a new process erases: {}", file.path, error.message());
+  }
 }
 
 void FileCallHandler::mark_recreated(const std::string& path) {
@@ -285,7 +333,7 @@ void FileCallHandler::handle_write(const FileCall& call, const File& file) {
     if (!state_.has_started) {
       initial_files_[file.path].is_replaced = true;
       if (has_earlier_records(file)) {
-        state_.add_event(FileEventKind::kDamaged, file.path);
+        keep_earlier_records(file);
       }
     }
     if (file.size > 0) {
@@ -307,19 +355,24 @@ void FileCallHandler::handle_write(const FileCall& call, const File& file) {
   // The size was read first, so a concurrent write through the same descriptor can only increase the growth.
   const DescriptorState descriptor =
       read_descriptor_state(fmt::format("/proc/{}/fd/{}", call.thread_id, call.descriptor));
-  if (call.size == 0 || (descriptor.flags & O_ACCMODE) == O_RDONLY ||
-      (call.is_transfer && (descriptor.flags & O_APPEND) != 0)) {
+  const uint64_t size = get_write_size(call);
+  if (size == 0 || (descriptor.flags & O_ACCMODE) == O_RDONLY ||
+      (call.source_descriptor >= 0 && (descriptor.flags & O_APPEND) != 0)) {
     return;
   }
   ++state_.write_count;
   if (call.kind == Kind::kWrite && ((descriptor.flags | call.flags) & O_APPEND) != 0) {
     update_initial_file(file, file.size, false);
-    return log_change(file, {.growth = call.size});
+    return log_change(file, {.growth = size});
   }
   const uint64_t offset = call.offset.value_or(descriptor.position);
-  const uint64_t end_offset = offset + call.size;
+  const uint64_t end_offset = offset + size;
   update_initial_file(file, offset, false);
-  log_change(file, {offset, end_offset, call.kind == Kind::kMap ? 0 : end_offset - std::min(end_offset, file.size)});
+  const bool is_mapping = call.kind == Kind::kMap;
+  log_change(file, {.offset = offset,
+                    .end_offset = end_offset,
+                    .growth = is_mapping ? 0 : end_offset - std::min(end_offset, file.size),
+                    .is_mapping = is_mapping});
 }
 
 void FileCallHandler::update_initial_file(const File& file, uint64_t offset, bool is_truncation) {
@@ -351,14 +404,20 @@ void FileCallHandler::handle_rename(const FileCall& call) {
     return;
   }
   if (S_ISDIR(source->mode)) {
-    return log_change(*source, {});  // A rollback names it.
+    log_change(*source, {});  // A rollback names both, and leaves their files as they are.
+    return log_change(*target, {});
+  }
+  if (const auto found = initial_files_.find(source->path);
+      found != initial_files_.end() && found->second.has_lost_records && target->size > 0) {
+    keep_earlier_records(*target);  // As in `model > raw && mv raw log`.
   }
   initial_files_.erase(source->path);
   initial_files_.erase(target->path);
   const auto get_size = [](const File& file) { return S_ISREG(file.mode) ? file.size : 0; };
   if (get_size(*source) > 0 || get_size(*target) > 0) {
-    log_change(*source, {0, UINT64_MAX, (call.flags & RENAME_EXCHANGE) != 0 ? get_size(*target) : 0, true});
-    log_change(*target, {0, UINT64_MAX, get_size(*source)});
+    log_change(*source, {0, UINT64_MAX, (call.flags & RENAME_EXCHANGE) != 0 ? get_size(*target) : 0, true,
+                         (call.flags & RENAME_EXCHANGE) != 0 ? target->identity : 0});
+    log_change(*target, {0, UINT64_MAX, get_size(*source), false, source->identity});
   }
 }
 
@@ -388,7 +447,9 @@ UndoLogWriter& FileCallHandler::get_log() {
   return *log_;
 }
 
-void FileCallHandler::log_change(const File& file, const FileChange& change) {
+void FileCallHandler::log_change(const File& file, FileChange change) {
+  change.previous_size = file.size;
+  change.identity = change.identity != 0 ? change.identity : file.identity;
   state_.written_files->add_path(file.path, false);
   if (is_declared_file(file.path)) {
     return;

@@ -31,6 +31,8 @@ struct TaskFileState {
   std::set<std::string> recreated_paths;
   /// Those that it created at its start in a way that may or may not erase an existing file.
   std::set<std::string> untested_paths;
+  /// Those that a step has truncated, and that no FileEvent has reported as continuable yet.
+  std::set<std::string> step_truncated_paths;
   /// The paths of recently changed files, by inode number. /proc omits the mount point after a lazy unmount.
   std::map<uint64_t, std::string> path_by_inode;
   /// The threads that have opened a path such as /dev/stdout for writing.
@@ -70,6 +72,7 @@ class FileCallHandler {
     /// 0 if the file is absent.
     mode_t mode = 0;
     uint64_t size = 0;
+    uint64_t identity = 0;
   };
 
   /// A file that the task opened for writing before its first step.
@@ -78,6 +81,8 @@ class FileCallHandler {
     /// The bytes that earlier processes of the task had written, if the open has kept them despite O_TRUNC.
     uint64_t continued_size = 0;
     bool is_reported = false;
+    /// The records of an earlier process are no longer at this path.
+    bool has_lost_records = false;
     /// The task has deleted an earlier file at this path.
     bool is_replaced = false;
     /// It is a sequential Fortran unit at its first record, or the start has overwritten its first byte.
@@ -96,6 +101,11 @@ class FileCallHandler {
   FileDescriptor handle_initial_open(const FileCall& call, const File& file);
   /// Whether the steps of an earlier process have appended to the file, after its start had truncated it.
   bool has_earlier_records(const File& file) const;
+  /// Whether an earlier process of the task has had records in the file at `path`.
+  bool was_continuable(const std::string& path) const;
+  /// Names the file, whose records the call would erase, and copies it to PATH.floe-N.
+  void keep_earlier_records(const File& file);
+  void handle_step_truncation(const File& file);
   void mark_recreated(const std::string& path);
   void handle_write(const FileCall& call, const File& file);
   void handle_rename(const FileCall& call);
@@ -104,7 +114,7 @@ class FileCallHandler {
   /// Whether the job has named the file with `--append-file`, which has its own rollback.
   bool is_declared_file(const std::string& path);
   UndoLogWriter& get_log();
-  void log_change(const File& file, const FileChange& change);
+  void log_change(const File& file, FileChange change);
   /// Reports an event that has no path, once.
   void report_condition(FileEventKind kind);
 
@@ -120,6 +130,8 @@ class FileCallHandler {
   std::set<std::string> known_code_paths_;
   std::set<std::string> generated_paths_;
   std::map<std::string, InitialFile> initial_files_;
+  /// Those of `was_continuable` that this process has opened for writing.
+  std::set<std::string> reopened_paths_;
   std::set<FileEventKind> reported_conditions_;
 };
 

@@ -174,6 +174,10 @@ OpenFiles FileObserver::list_open_files() const {
       files.paths.push_back(known != state_->path_by_inode.end() && known->second.ends_with(path) ? known->second
                                                                                                   : path);
       state_->written_files->add_path(path, true);
+      if (state_->step_truncated_paths.erase(path) > 0) {
+        state_->events.push_back({FileEventKind::kContinuable, path});
+        state_->has_events = true;
+      }
       const bool is_recreated = state_->recreated_paths.contains(path);
       files.is_restart_destructive |= is_recreated;
       files.has_untested_file |= !is_recreated && state_->untested_paths.contains(path);

@@ -1,10 +1,13 @@
 #include "linux/files/file_rollback.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "base/system_error.h"
 #include "linux/files/undo_log.h"
@@ -87,6 +90,45 @@ bool has_foreign_bytes(const FileHistory& history, uint64_t present_size) {
   return false;
 }
 
+/// Whether `file` is none of those that the job has had at its path. A FUSE server's inode numbers need not last.
+bool is_foreign_file(const FileHistory& history, const FileDescriptor& file) {
+  struct statfs file_system {};
+  const auto has_identity = [identity = read_file_identity(file.get())](const HistoryEntry& entry) {
+    return std::ranges::count(entry.file.identities, identity) > 0;
+  };
+  return std::ranges::none_of(history, has_identity) &&
+         (::fstatfs(file.get(), &file_system) != 0 || file_system.f_type != FUSE_SUPER_MAGIC);
+}
+
+/// Whether `file` is shorter than any process of the job has left it, or was modified well after the last of them.
+bool was_changed_later(const FileHistory& history, const FileDescriptor& file) {
+  // It covers the writeback of an NFS client, and a difference between the clocks.
+  constexpr int64_t kMaxModificationDelayNanoseconds = 60 * std::nano::den;
+  struct stat status {};
+  ::fstat(file.get(), &status);
+  const auto entries = std::ranges::equal_range(history, history.back().version, {}, &HistoryEntry::version);
+  const auto explains_size = [size = static_cast<uint64_t>(status.st_size)](const HistoryEntry& entry) {
+    return size == entry.file.last_change.previous_size || size >= entry.file.last_change.next_size;
+  };
+  const auto explains_time = [time = status.st_mtim.tv_sec * std::nano::den](const HistoryEntry& entry) {
+    return time - kMaxModificationDelayNanoseconds <= entry.file.last_change.time;
+  };
+  // A crash may have lost the end of the file or the latest entry.
+  return std::ranges::all_of(entries, &HistoryEntry::is_growth_complete) &&
+         (std::ranges::none_of(entries, explains_size) || std::ranges::none_of(entries, explains_time));
+}
+
+/// Whether one of `paths` is a directory above `path`.
+bool has_ancestor(const std::set<std::string>& paths, fs::path path) {
+  while (path.has_relative_path()) {
+    path = path.parent_path();
+    if (paths.contains(path)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 /// The rollback of one file.
 class FileRestorer {
  public:
@@ -119,7 +161,8 @@ class FileRestorer {
     };
     const FileDescriptor file = open_file(O_RDONLY);
     if ((!file && errno != ENOENT && errno != ENOTDIR) || S_ISDIR(origin_.mode) ||
-        std::ranges::any_of(history_, lacks_bytes) || has_foreign_bytes(history_, present_size_)) {
+        std::ranges::any_of(history_, lacks_bytes) || has_foreign_bytes(history_, present_size_) ||
+        (present_size_ > 0 && (is_foreign_file(history_, file) || was_changed_later(history_, file)))) {
       return false;
     }
     checked_size_ = present_size_;
@@ -174,6 +217,17 @@ class FileRestorer {
     }
     FLOE_RETURN_IF_ERROR(
         log_change({origin_.size, present_size_, origin_.size - std::min(origin_.size, present_size_)}));
+    if (file) {
+      FLOE_RETURN_IF_ERROR(separate_from_links(file));
+    }
+    std::error_code ignored;
+    fs::create_directories(fs::path(path_).parent_path(), ignored);
+    const bool is_recreated = !file;
+    file = open_file(O_RDWR | O_CREAT);
+    if (is_recreated) {
+      ::fchmod(file.get(), origin_.mode & ACCESSPERMS);
+    }
+    FLOE_RETURN_IF_ERROR(log_change({.identity = read_file_identity(file.get())}));
     return write_original_file(changed_offsets);
   }
 
@@ -217,9 +271,23 @@ class FileRestorer {
                            std::min(block->second.saved.size, get_block_size(offset)));
   }
 
+  /// Replaces `file` with a copy if it has taken the place of the original one and has other names, which keep it.
+  Result<> separate_from_links(const FileDescriptor& file) const {
+    const std::vector<uint64_t>& identities = history_.front().file.identities;
+    struct stat status {};
+    if ((::fstat(file.get(), &status) == 0 && status.st_nlink <= 1) ||
+        (!identities.empty() && identities.front() == read_file_identity(file.get()))) {
+      return Ok{};
+    }
+    const std::string copy_path = path_ + ".floe-copy";
+    std::error_code error;
+    if (fs::copy_file(path_, copy_path, fs::copy_options::overwrite_existing, error)) {
+      fs::rename(copy_path, path_, error);
+    }
+    return error ? make_error(ErrorCode::kSystem, "cannot copy {}: {}", path_, error.message()) : Result<>(Ok{});
+  }
+
   Result<> write_original_file(const std::vector<uint64_t>& changed_offsets) {
-    std::error_code ignored;
-    fs::create_directories(fs::path(path_).parent_path(), ignored);
     const FileDescriptor file = open_file(O_RDWR | O_CREAT);
     if (file) {
       FLOE_RETURN_IF_ERROR(check_size_unchanged());
@@ -252,11 +320,14 @@ Result<std::vector<std::string>> roll_back_files(const fs::path& configured_dire
   std::vector<std::string> unrestored_paths;
   std::vector<FileRestorer> restorers;
   bool is_removed_file_lost = false;
+  std::set<std::string> skipped_paths;  // A renamed directory precedes its files.
   for (const auto& [path, history] : *histories) {
-    if (FileRestorer restorer(path, history); !rollback.is_listing_only && restorer.can_restore_file()) {
+    if (FileRestorer restorer(path, history);
+        !rollback.is_listing_only && !has_ancestor(skipped_paths, path) && restorer.can_restore_file()) {
       restorers.push_back(std::move(restorer));
     } else {
       unrestored_paths.push_back(path);
+      skipped_paths.insert(path);
       is_removed_file_lost |= restorer.was_removed();
     }
   }

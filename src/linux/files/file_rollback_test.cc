@@ -1,5 +1,6 @@
 #include "linux/files/file_rollback.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 
 #include <fstream>
@@ -31,6 +32,10 @@ class FileRollbackTest : public testing::Test {
     return fs::exists(get_path(name)) ? std::optional(bytes.str()) : std::nullopt;
   }
 
+  uint64_t read_identity(const std::string& name) const {
+    return read_file_identity(FileDescriptor(::open(get_path(name).c_str(), O_PATH | O_CLOEXEC)).get());
+  }
+
   FileVersion take_cut() {
     ++epoch;
     for (std::optional<UndoLogWriter>& log : logs) {
@@ -49,11 +54,12 @@ class FileRollbackTest : public testing::Test {
                task_index);
     std::ofstream(get_path(name), std::ios::app).close();
     std::fstream(get_path(name)).seekp(static_cast<std::streamoff>(offset)) << bytes;
+    log_change(name, {.identity = read_identity(name)}, task_index);
   }
 
   void rename_file(const std::string& name, const std::string& new_name, size_t task_index = 0) {
     log_change(name, {.end_offset = UINT64_MAX, .is_removal = true}, task_index);
-    log_change(new_name, {0, UINT64_MAX, read_file(name)->size()}, task_index);
+    log_change(new_name, {0, UINT64_MAX, read_file(name)->size(), false, read_identity(name)}, task_index);
     fs::rename(get_path(name), get_path(new_name));
   }
 

@@ -13,6 +13,7 @@
 #include <fstream>
 #include <random>
 
+#include "base/hash.h"
 #include "base/system_error.h"
 #include "linux/disk/mount_table.h"
 
@@ -34,13 +35,15 @@ enum RecordKind : uint32_t {
   kBlock,      ///< The offset, the path and the bytes.
   kUnsaved,    ///< The offset and the path.
   kRemoval,    ///< Only the path.
-  kEnd
+  kEnd,
+  kIdentity  ///< The identity and the path.
 };
 
 /// The path and the data follow it.
 struct RecordHeader {
-  /// Of a kOrigin. It is updated in place, so `checksum` omits it.
+  /// Of a kOrigin. Both are updated in place, so `checksum` omits them.
   uint64_t growth = 0;
+  LastChange last_change;
   uint32_t checksum = 0;
   uint32_t kind = 0;
   int64_t time = 0;
@@ -48,7 +51,7 @@ struct RecordHeader {
   uint32_t path_size = 0;
   uint32_t data_size = 0;
 };
-static_assert(sizeof(RecordHeader) == 40 && sizeof(FileOrigin) == 16);
+static_assert(sizeof(RecordHeader) == 64 && sizeof(FileOrigin) == 16);
 
 template <typename Value>
 std::string_view get_bytes(const Value& value) {
@@ -77,12 +80,30 @@ bool is_on_file_server(const std::string& path) {
   return mount != nullptr && mount->kind == FileSystemKind::kRemote;
 }
 
+LastChange describe_change(const FileChange& change, int64_t previous_time) {
+  LastChange last{
+      .time = change.is_mapping
+                  ? INT64_MAX
+                  : std::max<int64_t>(previous_time, std::chrono::system_clock::now().time_since_epoch() / 1ns)};
+  if (change.previous_size) {
+    last.previous_size = *change.previous_size;
+    last.next_size =
+        change.end_offset == UINT64_MAX ? std::max(change.offset, change.growth) : last.previous_size + change.growth;
+  }
+  return last;
+}
+
 void apply_record(const RecordHeader& header, std::string_view data, uint64_t data_offset, LoggedFile& file) {
   if (header.kind == kOrigin) {
-    file = {.time = header.time, .growth = header.growth, .is_machine_local = header.value != 0};
+    file = {.time = header.time,
+            .growth = header.growth,
+            .last_change = header.last_change,
+            .is_machine_local = header.value != 0};
     std::memcpy(&file.origin, data.data(), std::min(data.size(), sizeof(file.origin)));
   } else if (header.kind == kBlock) {
     file.blocks[header.value] = {header.time, data_offset, data.size()};
+  } else if (header.kind == kIdentity) {
+    file.identities.push_back(header.value);
   } else if (header.kind == kUnsaved) {
     file.unsaved_offset = header.value;
   } else {
@@ -91,6 +112,18 @@ void apply_record(const RecordHeader& header, std::string_view data, uint64_t da
 }
 
 }  // namespace
+
+uint64_t compute_file_identity(const struct statx& status) {
+  const uint64_t birth_time =
+      (status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime.tv_sec * std::nano::den + status.stx_btime.tv_nsec : 0;
+  return mix_bits(status.stx_ino) ^ birth_time;
+}
+
+uint64_t read_file_identity(int descriptor) {
+  struct statx status {};
+  return ::statx(descriptor, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status) == 0 ? compute_file_identity(status)
+                                                                                       : 0;
+}
 
 uint32_t compute_undo_checksum(std::string_view bytes) {
   return ::crc32_iscsi(reinterpret_cast<unsigned char*>(const_cast<char*>(bytes.data())),
@@ -267,8 +300,10 @@ Result<UndoLogWriter::FileState> UndoLogWriter::record_origin(const std::string&
     origin.tail_checksum = compute_undo_checksum(tail ? *tail : "");
   }
   const bool is_machine_local = status.st_dev != log_device_ && !is_on_file_server(path);
-  const FileState state{.original_size = origin.size, .record_offset = log_size_};
+  const FileState state{
+      .original_size = origin.size, .record_offset = log_size_, .identity = file ? read_file_identity(file.get()) : 0};
   FLOE_RETURN_IF_ERROR(append_record(kOrigin, path, is_machine_local ? 1 : 0, get_bytes(origin)));
+  FLOE_RETURN_IF_ERROR(append_record(kIdentity, path, state.identity));
   must_sync_ |= origin.mode != 0 || std::chrono::steady_clock::now() > sync_time_ + kCreationSyncPeriod;
   return state;
 }
@@ -318,12 +353,18 @@ Result<bool> UndoLogWriter::record_change(const std::string& path, const FileCha
     FLOE_RETURN_IF_ERROR(append_record(kUnsaved, path, change.offset));
     file.unsaved_offset = change.offset;
   }
+  if (change.identity != 0 && change.identity != file.identity) {
+    FLOE_RETURN_IF_ERROR(append_record(kIdentity, path, change.identity));
+    file.identity = change.identity;
+  }
   if (change.is_removal && !file.is_removed && file.original_size > 0) {
     FLOE_RETURN_IF_ERROR(append_record(kRemoval, path, 0));
     file.is_removed = must_sync_ = true;
   }
+  file.last_change = describe_change(change, file.last_change.time);
   file.growth = std::min<uint64_t>(file.growth + std::min<uint64_t>(change.growth, INT64_MAX), INT64_MAX);
-  if ((change.growth > 0 && !write_file_range(log_.get(), file.record_offset, get_bytes(file.growth))) ||
+  if (!write_file_range(log_.get(), file.record_offset,
+                        fmt::format("{}{}", get_bytes(file.growth), get_bytes(file.last_change))) ||
       (must_sync_ && ::fdatasync(log_.get()) != 0)) {
     return make_system_error("cannot write an undo log in {}", directory_.native());
   }

@@ -5,6 +5,8 @@
 // logs from some version on is that block's contents at the start of that version.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <cstdint>
 #include <filesystem>
 #include <map>
@@ -24,6 +26,10 @@ inline constexpr uint64_t kUndoBlockSize = 64 << 10;
 /// The bytes at the end of a file whose checksum identifies it.
 inline constexpr uint64_t kUndoTailSize = 512;
 
+/// Tells a file from another one that has had its path or its inode number. `status` needs STATX_INO and STATX_BTIME.
+uint64_t compute_file_identity(const struct statx& status);
+/// The same for an open file. Returns 0 on failure.
+uint64_t read_file_identity(int descriptor);
 uint32_t compute_undo_checksum(std::string_view bytes);
 /// Returns fewer than `size` bytes at the end of the file.
 Result<std::string> read_file_range(int descriptor, uint64_t offset, uint64_t size);
@@ -53,18 +59,29 @@ struct SavedBlock {
   uint64_t size = 0;
 };
 
+/// The stored description of the latest change that a process has begun.
+struct LastChange {
+  uint64_t previous_size = 0;
+  uint64_t next_size = 0;
+  /// In nanoseconds since 1970. INT64_MAX once the file has been mapped, since its stores are not observed.
+  int64_t time = 0;
+};
+
 /// What one log says of one file.
 struct LoggedFile {
   int64_t time = 0;
   FileOrigin origin;
   /// At least the number of bytes by which the process has extended the file, unless the machine has crashed since.
   uint64_t growth = 0;
+  LastChange last_change;
   /// Other machines have another file at this path.
   bool is_machine_local = false;
   /// The process has deleted or renamed the file.
   bool is_removed = false;
   /// The lowest offset of a byte that the process has changed without saving it.
   uint64_t unsaved_offset = UINT64_MAX;
+  /// Those of the files that the process has changed at this path or moved to it, in that order.
+  std::vector<uint64_t> identities;
   /// By offset.
   std::map<uint64_t, SavedBlock> blocks;
 };
@@ -85,6 +102,11 @@ struct FileChange {
   uint64_t end_offset = 0;
   uint64_t growth = 0;
   bool is_removal = false;
+  /// Of the file that is at the path after the change, or 0.
+  uint64_t identity = 0;
+  /// The size before the change, if it is known.
+  std::optional<uint64_t> previous_size;
+  bool is_mapping = false;
 };
 
 /// Writes one log, which it creates at the first change. For one thread. Its calls block.
@@ -117,8 +139,10 @@ class UndoLogWriter {
   struct FileState {
     uint64_t original_size = 0;
     uint64_t growth = 0;
+    LastChange last_change;
     /// The offset of the file's first record.
     uint64_t record_offset = 0;
+    uint64_t identity = 0;
     bool is_removed = false;
     uint64_t unsaved_offset = UINT64_MAX;
     std::set<uint64_t> saved_offsets;
